@@ -1,0 +1,33 @@
+cmake_minimum_required(VERSION 3.25)
+project(perch VERSION 0.1.0 LANGUAGES C CXX)
+
+include(cmake/toolchain.cmake)
+include(cmake/dependencies.cmake)
+include(cmake/layers.cmake)
+
+enable_testing()
+
+# Lowest layer first. A folder can include only the folders that it names in its own CMakeLists.txt.
+foreach(folder
+    proto
+    src/base
+    src/config src/wire
+    src/routing src/tcp
+    src/bgp src/forwarding
+    src/sandbox src/ownership
+    src/runtime
+    src/controller src/host src/io
+    src/cli src/daemon
+    lab)
+  if(EXISTS ${CMAKE_SOURCE_DIR}/${folder}/CMakeLists.txt)
+    add_subdirectory(${folder})
+  endif()
+endforeach()
+
+if(PERCH_TESTS)
+  file(GLOB suites CONFIGURE_DEPENDS tests/*/CMakeLists.txt bench/CMakeLists.txt)
+  foreach(suite ${suites})
+    get_filename_component(folder ${suite} DIRECTORY)
+    add_subdirectory(${folder})
+  endforeach()
+endif()

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <concepts>
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include <boost/endian/conversion.hpp>
+
+namespace perch {
+
+using Bytes = std::span<const uint8_t>;
+using MutableBytes = std::span<uint8_t>;
+using Buffer = std::vector<uint8_t>;
+
+// Network byte order at any alignment. The caller has checked the bounds; see Reader and Writer otherwise.
+template <std::unsigned_integral T>
+T load_be(const uint8_t* at) {
+  return boost::endian::endian_load<T, sizeof(T), boost::endian::order::big>(at);
+}
+
+template <std::unsigned_integral T>
+void store_be(uint8_t* at, T value) {
+  boost::endian::endian_store<T, sizeof(T), boost::endian::order::big>(at, value);
+}
+
+inline Bytes bytes_of(std::string_view text) {
+  return {reinterpret_cast<const uint8_t*>(text.data()), text.size()};
+}
+
+inline std::string_view text_of(Bytes bytes) {
+  return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
+}
+
+inline Buffer copy_of(Bytes bytes) { return {bytes.begin(), bytes.end()}; }
+
+inline void append(Buffer& buffer, Bytes bytes) { buffer.insert(buffer.end(), bytes.begin(), bytes.end()); }
+
+}  // namespace perch

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+#include "base/time.h"
+
+namespace perch {
+
+struct Rate {
+  uint64_t per_s = 0;  // zero is unlimited
+  Duration burst = 100ms;
+};
+
+// A token bucket kept as one time (the generic cell rate algorithm). The rate stays with the caller's config.
+struct TokenBucket {
+  Time paid_until{};
+
+  // May run into debt by one call, so that no size is too large to pass.
+  bool take(Time now, Rate rate, uint64_t tokens = 1) {
+    if (rate.per_s == 0) return true;
+    if (now < ready_at(rate)) return false;
+    charge(now, rate, tokens);
+    return true;
+  }
+
+  void charge(Time now, Rate rate, uint64_t tokens) {
+    if (rate.per_s != 0)
+      paid_until = std::max(paid_until, now) + Duration(tokens * 1'000'000'000 / rate.per_s);
+  }
+
+  [[nodiscard]] Time ready_at(Rate rate) const { return paid_until - rate.burst; }
+};
+
+}  // namespace perch

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/address.h"
+#include "base/ids.h"
+
+namespace perch::config {
+
+inline constexpr uint16_t kVxlanPort = 4789;  // RFC 7348
+
+enum class Framing : uint8_t { plain, bundled };
+enum class Urpf : uint8_t { off, loose, strict };
+
+// Written 179 or "1024-65535".
+struct PortRange {
+  uint16_t first = 0;
+  uint16_t last = 65535;
+
+  bool operator==(const PortRange&) const = default;
+};
+
+enum class AclAction : uint8_t { permit, deny };
+
+struct AclRule {
+  AclAction action = AclAction::permit;
+  std::optional<Prefix> source;
+  std::optional<Prefix> destination;
+  std::optional<uint8_t> protocol;  // written as a number, or tcp, udp, icmp or icmpv6
+  std::optional<PortRange> source_port;
+  std::optional<PortRange> destination_port;
+
+  bool operator==(const AclRule&) const = default;
+};
+
+// The first rule that matches decides; a packet that matches none is denied.
+struct Acl {
+  std::string name;
+  std::vector<AclRule> rules;
+
+  bool operator==(const Acl&) const = default;
+};
+
+// An Ethernet segment that reaches the site as one VXLAN network.
+struct Circuit {
+  std::string name;
+  Vni vni{};
+  std::vector<Endpoint> switches;  // frames are taken from these addresses only, and sent to these ports
+  Framing framing = Framing::plain;
+  std::vector<Prefix> addresses;  // ours, with the length of their subnet
+  uint16_t mtu = 1500;
+  std::string acl_in;  // by name; for forwarded packets
+  std::string acl_out;
+  Urpf urpf = Urpf::off;
+  uint32_t rate_kbps = 0;  // polices what the circuit sends us; zero is unlimited
+
+  bool operator==(const Circuit&) const = default;
+};
+
+}  // namespace perch::config

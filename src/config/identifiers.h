@@ -1,0 +1,34 @@
+#pragma once
+
+// The numbers that name things in BGP, held as they appear on the wire.
+
+#include <compare>
+#include <cstdint>
+
+namespace perch::config {
+
+using Asn = uint32_t;
+
+// RFC 1997. Written "64500:100" or by a well-known name such as "no-export".
+enum class Community : uint32_t {};
+
+// RFC 4360. Written "target:64500:7", "target:192.0.2.1:7" or "origin:64500:7". Keys that can only hold a
+// route target or a site of origin take the short form "64500:7".
+enum class ExtendedCommunity : uint64_t {};
+
+// RFC 8092. Written "64500:1:2".
+struct LargeCommunity {
+  uint32_t global = 0;
+  uint32_t first = 0;
+  uint32_t second = 0;
+
+  auto operator<=>(const LargeCommunity&) const = default;
+};
+
+// RFC 4364, 4.2. Written "64500:7" or "192.0.2.1:7".
+enum class RouteDistinguisher : uint64_t {};
+
+// Twenty bits.
+enum class Label : uint32_t {};
+
+}  // namespace perch::config

@@ -1,0 +1,79 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/address.h"
+#include "config/identifiers.h"
+
+namespace perch::config {
+
+// Written "10.0.0.0/8" for that prefix alone, or with "ge 16", "le 24" or both for those within it.
+struct PrefixRange {
+  Prefix prefix;
+  uint8_t min_length = 0;
+  uint8_t max_length = 0;
+
+  bool operator==(const PrefixRange&) const = default;
+};
+
+struct PrefixList {
+  std::string name;
+  std::vector<PrefixRange> prefixes;
+
+  bool operator==(const PrefixList&) const = default;
+};
+
+// Written as one list in which the three kinds may be mixed.
+struct Communities {
+  std::vector<Community> standard;
+  std::vector<ExtendedCommunity> extended;
+  std::vector<LargeCommunity> large;
+
+  [[nodiscard]] bool empty() const { return standard.empty() && extended.empty() && large.empty(); }
+  bool operator==(const Communities&) const = default;
+};
+
+// Every condition that is given must hold. With none, every route matches.
+struct Match {
+  std::optional<Family> family;
+  std::string prefix_list;            // by name
+  std::vector<PrefixRange> prefixes;  // any of them
+  std::string as_path;                // RE2, searched in "64500 64501 {1,2}"; `_` is a space or either end
+  Communities communities;            // any of them
+
+  bool operator==(const Match&) const = default;
+};
+
+struct Set {
+  std::optional<uint32_t> local_pref;
+  std::optional<uint32_t> med;
+  std::vector<Asn> prepend;
+  Communities remove_communities;  // before the additions
+  Communities add_communities;
+
+  bool operator==(const Set&) const = default;
+};
+
+enum class Action : uint8_t { accept, reject, next };
+
+// Terms match the route as it entered the policy, whatever earlier terms have set.
+struct Term {
+  std::string name;
+  Match match;
+  Set set;
+  Action action = Action::accept;
+
+  bool operator==(const Term&) const = default;
+};
+
+// The first term that accepts or rejects decides; a route that passes them all is rejected.
+struct Policy {
+  std::string name;
+  std::vector<Term> terms;
+
+  bool operator==(const Policy&) const = default;
+};
+
+}  // namespace perch::config

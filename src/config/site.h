@@ -1,0 +1,42 @@
+#pragma once
+
+#include "config/customer.h"
+
+namespace perch::config {
+
+// The one circuit that all of a site's sandboxes share toward the backbone.
+struct Core {
+  Vni vni{};
+  std::vector<Endpoint> switches;
+  Framing framing = Framing::plain;
+  Prefix subnet;
+  Prefix sandbox_addresses;           // the part of the subnet that the controller hands out
+  std::vector<Ipv4Address> gateways;  // carry packets to any next hop but a reflector or a gateway, by flow
+  uint16_t mtu = 9000;
+
+  bool operator==(const Core&) const = default;
+};
+
+struct Site {
+  std::string name;
+  uint8_t number = 0;  // keeps what the controller hands out apart from other sites'
+  Asn asn = 0;
+  Core core;
+  std::vector<Ipv4Address> reflectors;
+  uint16_t hold_s = 9;
+  uint32_t recovery_updates_per_s = 400'000;  // prefixes that restarted sandboxes may send the reflectors
+
+  bool operator==(const Site&) const = default;
+};
+
+// All that a sandbox and its gate are told: valid, and with the identity filled in.
+struct Router {
+  CustomerId id{};
+  Revision revision{};
+  Site site;
+  Customer customer;
+
+  bool operator==(const Router&) const = default;
+};
+
+}  // namespace perch::config

@@ -1,0 +1,1 @@
+perch_library(runtime USES base spdlog::spdlog Threads::Threads)

@@ -1,0 +1,64 @@
+#pragma once
+
+// The seam between a node's logic and the world. perchd implements Network with sockets; the simulator
+// implements it with a queue of events, and runs the same Nodes in virtual time.
+
+#include <span>
+
+#include "base/address.h"
+#include "base/time.h"
+
+namespace perch::runtime {
+
+// The UDP sockets of a node. Only I/O nodes face outside.
+enum class Socket : uint8_t { fabric, outside };
+
+struct Datagram {
+  Endpoint peer;
+  Bytes bytes;
+};
+
+// A reliable, ordered connection that carries whole messages. Never reused; zero is none.
+enum class StreamId : uint64_t {};
+
+inline constexpr size_t kMaxMessageBytes = 64 << 20;
+
+enum class CloseReason : uint8_t {
+  refused,  // the machine answered that nothing listens there
+  lost,     // anything else
+};
+
+// No call here calls back into the Node.
+class Network {
+ public:
+  virtual ~Network() = default;
+
+  [[nodiscard]] virtual Time now() const = 0;
+
+  // Sends at once, or drops.
+  virtual void send(Socket socket, std::span<const Datagram> datagrams) = 0;
+
+  // Messages may be sent before the connection is up. A node listens at the port of its fabric socket.
+  virtual StreamId connect(Endpoint to) = 0;
+  virtual void send(StreamId stream, Bytes message) = 0;  // ignored on a closed stream
+  virtual void close(StreamId stream) = 0;                // drops what is unsent; no on_closed() follows
+
+  // Bytes accepted by send() that have not left this process. Senders bound it.
+  [[nodiscard]] virtual size_t backlog(StreamId stream) const = 0;
+};
+
+// Bytes are valid during the call only. An inbound stream shows itself by its first message.
+class Node {
+ public:
+  virtual ~Node() = default;
+
+  virtual void on_datagrams(Socket /*socket*/, std::span<const Datagram> /*datagrams*/) {}
+  virtual void on_message(StreamId stream, Bytes message) = 0;
+  virtual void on_closed(StreamId stream, CloseReason reason) = 0;
+
+  // Called after every round of events and at the deadline that it last returned. Runs timers and one short
+  // slice of background work, and returns a time not later than now if there is more.
+  virtual Time poll() = 0;
+};
+
+}  // namespace perch::runtime

@@ -1,0 +1,44 @@
+#pragma once
+
+// Copies a sandbox that keeps working.
+//
+// The tables are walked a chunk at a time, and changes behind the walk are sent after it. When nothing is
+// left, the last chunk adds all the small state in one step. The copy is then exact as of that moment, and
+// needs only the journal from there on.
+
+#include "sandbox/sandbox.h"
+
+namespace perch::sandbox {
+
+class CopySender {
+ public:
+  explicit CopySender(Sandbox& source);
+  ~CopySender();
+
+  struct Chunk {
+    Buffer bytes;
+    bool last = false;
+  };
+
+  // About `size` bytes, but for the last. Call it between journal batches: has_journal() must be false.
+  Chunk next(Time now, size_t size);
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+class CopyReceiver {
+ public:
+  CopyReceiver();
+  ~CopyReceiver();
+
+  // Null until the last chunk, which yields the sandbox with its forwarding table built.
+  Result<std::unique_ptr<Sandbox>> add(Time now, Bytes chunk);
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace perch::sandbox

@@ -1,0 +1,116 @@
+#pragma once
+
+// One customer's whole router, as plain data.
+//
+// Its control plane is a deterministic state machine. The owner writes every input into a journal, and a
+// follower that replays the journal holds the same state, down to TCP sequence numbers. The data plane only
+// reads that state, so packets are never journalled and any copy can forward them.
+//
+// Times are the calling host's. A sandbox keeps a clock of its own that runs on from host to host.
+
+#include <memory>
+
+#include <nlohmann/json_fwd.hpp>
+
+#include "base/result.h"
+#include "base/time.h"
+#include "config/site.h"
+#include "wire/frame.h"
+
+namespace perch::sandbox {
+
+// Copies and journals are exchanged only between releases that agree on this.
+inline constexpr uint32_t kFormatVersion = 1;
+
+// Where an owner's frames go.
+struct Output {
+  wire::FrameSink& frames;    // may leave at once
+  wire::FrameSink& segments;  // TCP: must wait for the journal batch that is being written
+};
+
+struct Summary {
+  Revision revision{};  // in effect: every route has been through this revision's policies
+  uint64_t routes = 0;
+  uint64_t memory_bytes = 0;
+  uint64_t packets = 0;  // forwarded, ever
+  uint32_t sessions = 0;
+  uint32_t established = 0;
+  bool recovering = false;  // from restart() until every peer has been sent End-of-RIB
+};
+
+class CopySender;
+
+class Sandbox {
+ public:
+  // Has no routes and no sessions, and says nothing until restart().
+  Sandbox(Time now, const config::Router& config, uint64_t seed);
+  ~Sandbox();
+
+  // --- As the owner. Each of these is journalled, but for the packets that on_frame() only forwards.
+
+  void on_frame(Time now, const wire::Frame& frame, Output out);
+  void configure(Time now, const config::Router& config, Output out);
+
+  // Runs the timers that are due and sends what the calls above left to send, such as one ACK for many
+  // segments. The host calls it once a round for each sandbox whose deadline has come.
+  void poll(Time now, Output out);
+  [[nodiscard]] Time next_deadline() const;
+
+  // One slice of long work, of at most a few hundred microseconds. While the sandbox is recovering it sends
+  // the reflectors about `backbone_allowance` prefixes at most; it returns how many it sent them.
+  uint32_t work(Time now, uint32_t backbone_allowance, Output out);
+  [[nodiscard]] bool has_work(bool with_backbone_allowance) const;
+
+  // Takes over from an owner that failed, with TCP intact: retransmits at once, and gives peers a whole
+  // hold and BFD detection time from now, as it was we who were deaf. A planned move needs no call.
+  void resume(Time now, Output out);
+
+  // Drops all TCP state without a word and opens the sessions anew, keeping the routes as stale. `outage` is
+  // how long ago the last owner was known to work, or nothing for a customer that has never had one.
+  void restart(Time now, std::optional<Duration> outage, Output out);
+
+  // Tells the switches, repeatedly, that the sandbox is now behind another gate.
+  void announce(Time now, Output out);
+
+  // Takes leave of every peer, as the customer is being deleted.
+  void shut_down(Time now, Output out);
+
+  // The inputs since the last batch, with a digest of their outcome. `with_counters` adds the data plane's
+  // counters and policers, which followers cannot derive; that makes a batch even if there were no inputs.
+  [[nodiscard]] bool has_journal() const;
+  [[nodiscard]] Buffer take_journal(Time now, bool with_counters);
+
+  // --- As a follower.
+
+  // Fails if the batch is malformed or its outcome differs from the owner's. The copy then still forwards,
+  // and can restart(), but must not resume.
+  Result<> replay(Time now, Bytes batch);
+
+  // Forwards a data packet and changes no journalled state; anything else is dropped.
+  void stand_in(Time now, const wire::Frame& frame, wire::FrameSink& out);
+
+  // --- As either.
+
+  // Any number may be under way. Each must be destroyed before the sandbox.
+  [[nodiscard]] std::unique_ptr<CopySender> start_copy();
+
+  [[nodiscard]] const config::Router& config() const;
+  [[nodiscard]] Summary summary() const;  // takes constant time
+
+  // Answers `perch show`; see docs/api.md. Long answers come a page at a time.
+  [[nodiscard]] Result<nlohmann::json> query(Time now, std::string_view what,
+                                             const nlohmann::json& arguments) const;
+
+  // Frees a slice of the tables, so that dropping a large sandbox stalls no neighbour. True when the rest is
+  // small. Nothing but this and the destructor may be called afterwards.
+  bool dismantle();
+
+ private:
+  friend class CopySender;
+  friend class CopyReceiver;
+  struct State;
+  explicit Sandbox(std::unique_ptr<State> state);
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace perch::sandbox

@@ -1,0 +1,1 @@
+perch_library(wire USES base)

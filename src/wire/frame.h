@@ -1,0 +1,32 @@
+#pragma once
+
+#include "base/address.h"
+#include "base/ids.h"
+
+namespace perch::wire {
+
+// The longest Ethernet frame that Perch carries: a 9,000-byte MTU with MPLS in UDP around it, and some slack.
+inline constexpr size_t kMaxFrameBytes = 9216;
+
+// Where a frame came from or goes to.
+struct Port {
+  Vni vni{};
+  Ipv4Address via;  // the switch; zero sends to every switch of the circuit
+
+  auto operator<=>(const Port&) const = default;
+};
+
+// An Ethernet frame without its checksum.
+struct Frame {
+  Port port;
+  Bytes bytes;
+};
+
+// Takes frames, which are built in place: the room is filled before the next call.
+class FrameSink {
+ public:
+  virtual ~FrameSink() = default;
+  virtual MutableBytes add_frame(Port port, size_t size) = 0;
+};
+
+}  // namespace perch::wire

@@ -1,0 +1,1 @@
+perch_tests(base USES base config)
