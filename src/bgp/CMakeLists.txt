@@ -1,0 +1,1 @@
+perch_library(bgp USES base config)
