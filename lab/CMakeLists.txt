@@ -1,0 +1,7 @@
+set(product_layers base wire)
+foreach(layer tcp runtime)
+  if(TARGET ${layer})
+    list(APPEND product_layers ${layer})
+  endif()
+endforeach()
+perch_library(lab USES ${product_layers} yaml-cpp nlohmann_json::nlohmann_json PkgConfig::httplib Threads::Threads)

@@ -1,0 +1,87 @@
+#pragma once
+
+// A scenario file as plain data; docs/lab.md describes the keys. Fields are named as their keys and hold the
+// defaults. Counts are per site.
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "lab/scenario/step.h"
+
+namespace perch::lab {
+
+struct FleetSpec {
+  uint32_t sites = 1;
+  uint32_t controllers = 3;
+  uint32_t io_nodes = 2;
+  uint32_t hosts = 4;
+  uint32_t host_memory_mb = 4096;
+  uint32_t racks = 0;  // zero puts each node in its own
+  uint32_t cores_per_node = 1;
+};
+
+inline constexpr uint32_t kReflectors = 2;  // in each site
+
+// A bounded Pareto of shape `skew`. A plain number has min == max.
+struct Spread {
+  uint32_t min = 0;
+  uint32_t max = 0;
+  double skew = 1;
+};
+
+// Members are named <name>-0, <name>-1, ... in each site.
+struct Group {
+  std::string name;  // the key is `group`
+  uint32_t count = 1;
+  Spread routes{50, 50};
+  Spread sessions{4, 4};               // in all, the two to the reflectors included; at least 3
+  std::optional<uint32_t> full_feeds;  // by default all routers up to 5,000 routes, else 2
+  double from_backbone = 0.2;
+  double ipv6 = 0;
+  double graceful_restart = 1;
+  double slow_readers = 0;
+  double weight = 1;
+  uint32_t policy_terms = 4;
+  double md5 = 0;
+  double bfd = 0;
+  uint16_t hold_s = 9;  // the parser has filled in bgp.hold_s where the file gives none
+  uint32_t span_sites = 1;
+  std::vector<NodeName> start_on;  // hosts, in turn; their site is ignored
+
+  // The most members that steps add: `provision` numbers them on from `count` and never reuses a number.
+  uint32_t provisioned = 0;
+};
+
+enum class LoadFraming : uint8_t { bundled, plain };
+
+struct Load {
+  uint64_t pps = 0;
+  std::optional<uint32_t> size_bytes;  // the key is `sizes`; nothing is IMIX
+  LoadFraming framing = LoadFraming::bundled;
+  double customer_skew = 0;
+  double prefix_skew = 0;
+  double churn_per_s = 0;
+  double config_changes_per_s = 0;
+};
+
+// A limit on a report key such as "groups.quiet.packets_lost".
+struct Expectation {
+  std::string key;
+  double limit = 0;
+  bool at_least = false;
+};
+
+struct Scenario {
+  std::string name;
+  uint64_t seed = 1;
+  FleetSpec fleet;
+  std::vector<Group> groups;  // the key is `customers`
+  uint16_t hold_s = 9;        // bgp.hold_s
+  Load load;
+  std::vector<Step> steps;  // in the order of the file, which numbers them
+  Duration run{};
+  std::vector<Expectation> expectations;
+};
+
+}  // namespace perch::lab
