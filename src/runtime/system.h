@@ -1,0 +1,38 @@
+#pragma once
+
+// Between our types and the system's.
+
+#include <string>
+
+#include <netinet/in.h>
+
+#include "base/address.h"
+#include "base/result.h"
+#include "base/time.h"
+#include "runtime/descriptor.h"
+
+namespace perch::runtime {
+
+// Counts the time that the machine was suspended too, so that nothing outlives its expiry by sleeping.
+Time monotonic_now();
+
+// From the kernel's generator.
+uint64_t random_bits();
+
+// "`what`: " and the text of errno.
+Error system_failure(std::string_view what);
+
+inline sockaddr_in to_sockaddr(Endpoint endpoint) {
+  return {
+      .sin_family = AF_INET, .sin_port = htons(endpoint.port), .sin_addr = {htonl(endpoint.address.value)}};
+}
+
+inline Endpoint to_endpoint(const sockaddr_in& address) {
+  return {{ntohl(address.sin_addr.s_addr)}, ntohs(address.sin_port)};
+}
+
+bool set_option(const Descriptor& socket, int level, int name, int value);
+bool bind_to(const Descriptor& socket, Endpoint local);
+Endpoint local_endpoint(const Descriptor& socket);
+
+}  // namespace perch::runtime

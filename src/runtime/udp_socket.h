@@ -1,0 +1,59 @@
+#pragma once
+
+#include <array>
+#include <memory>
+
+#include <netinet/in.h>
+#include <sys/socket.h>
+
+#include "base/result.h"
+#include "runtime/descriptor.h"
+#include "runtime/port.h"
+
+namespace perch::runtime {
+
+// A kernel UDP socket: one system call for each batch, and no allocation. One thread may send while another
+// receives.
+class UdpSocket final : public Port {
+ public:
+  static constexpr size_t kBatch = 64;
+  static constexpr size_t kDefaultBufferBytes = 64
+                                                << 20;  // rides out a stall of 100 ms at 2 million packets/s
+
+  // Port 0 takes any free one. Without CAP_NET_ADMIN the kernel caps the buffers at net.core.[rw]mem_max.
+  static Result<std::unique_ptr<UdpSocket>> open(Endpoint local, size_t buffer_bytes = kDefaultBufferBytes);
+
+  explicit UdpSocket(Descriptor socket);
+  UdpSocket(const UdpSocket&) = delete;
+  UdpSocket& operator=(const UdpSocket&) = delete;
+
+  [[nodiscard]] int fd() const override { return socket_.get(); }
+  std::span<const Datagram> receive() override;
+  [[nodiscard]] bool drained() const override { return drained_; }
+  size_t send(std::span<const Datagram> datagrams) override;
+  [[nodiscard]] uint64_t receive_drops() const override;
+  [[nodiscard]] uint64_t send_drops() const override { return send_drops_; }
+
+  [[nodiscard]] Endpoint local() const;
+  [[nodiscard]] size_t receive_buffer_bytes() const;  // what the kernel granted
+
+ private:
+  struct Headers {
+    Headers();
+    std::array<mmsghdr, kBatch> messages{};
+    std::array<iovec, kBatch> vectors{};
+    std::array<sockaddr_in, kBatch> peers{};
+  };
+
+  size_t send_batch(std::span<const Datagram> datagrams);
+
+  Descriptor socket_;
+  Headers in_;
+  Headers out_;
+  std::unique_ptr<uint8_t[]> slots_;  // only the pages that datagrams reach become resident
+  std::array<Datagram, kBatch> received_{};
+  bool drained_ = true;
+  uint64_t send_drops_ = 0;
+};
+
+}  // namespace perch::runtime
