@@ -16,6 +16,7 @@ foreach(folder
     src/bgp src/forwarding
     src/sandbox src/ownership
     src/runtime
+    src/node
     src/controller src/host src/io
     src/cli src/daemon
     lab)

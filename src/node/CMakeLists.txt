@@ -1,0 +1,1 @@
+perch_library(node USES base wire ownership proto runtime)

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "ownership/term.h"
+
+namespace perch::node {
+
+// What a host or an I/O node is told when it starts.
+struct Settings {
+  ownership::Process self;
+  std::string rack;
+  std::vector<Endpoint> controllers;
+  size_t bundle_bytes = 8900;
+  uint64_t memory_bytes = uint64_t{4} << 30;  // hosts only
+  uint64_t copy_bytes_per_s = 40'000'000;     // hosts only, each way
+};
+
+}  // namespace perch::node

@@ -1,0 +1,1 @@
+perch_library(ownership USES base wire proto)
