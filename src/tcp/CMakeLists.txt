@@ -1,0 +1,1 @@
+perch_library(tcp USES base wire OpenSSL::Crypto)

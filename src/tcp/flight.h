@@ -1,0 +1,74 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "tcp/round_trip.h"
+#include "tcp/segment.h"
+
+namespace perch::tcp {
+
+// The segments that were sent and are not yet acknowledged, and which of them are lost.
+//
+// As in RACK (RFC 8985), a segment is lost once one that left after it has arrived, and some allowance for
+// reordering has passed. That one rule also finds lost retransmissions, which counting duplicate ACKs cannot.
+class Flight {
+ public:
+  static constexpr size_t kMaxSegments = 512;
+
+  [[nodiscard]] bool empty() const { return segments_.empty(); }
+  [[nodiscard]] size_t size() const { return segments_.size(); }
+  [[nodiscard]] bool has_lost() const { return lost_bytes_ != 0; }
+  [[nodiscard]] uint32_t bytes_in_network() const { return in_network_bytes_; }
+
+  void add(Time now, Range range);
+  // Takes the first lost segment, which the caller sends again.
+  Range resend(Time now);
+
+  // Takes note of an ACK. True if it told of a segment that was not known to have arrived.
+  bool acknowledge(Time now, Sequence ack, const SackBlocks& sacks, RoundTrip& round_trip);
+
+  // Marks what has been overtaken for long enough. True if there was any.
+  bool detect_losses(Time now, const RoundTrip& round_trip);
+  [[nodiscard]] Time next_loss(const RoundTrip& round_trip) const;
+
+  void lose_first();
+  void lose_last();
+  // Also forgets what was selectively acknowledged, as the peer may have dropped it since (RFC 2018, 8).
+  void lose_all();
+
+  // Whether the segments cover exactly this range.
+  [[nodiscard]] bool covers(Range range) const;
+
+  template <class Archive>
+  void fields(Archive& a) {
+    a(segments_, transmissions_, newest_arrived_);
+    if constexpr (Archive::kLoading) recount();
+  }
+
+ private:
+  enum class Fate : uint8_t { in_network, arrived, lost };
+
+  struct Sent {
+    Range range;
+    Time time;
+    uint64_t number = 0;  // orders transmissions, many of which share a time
+    Fate fate = Fate::in_network;
+    bool resent = false;
+  };
+
+  void set_fate(Sent& sent, Fate fate);
+  void count(const Sent& sent, int sign);
+  void recount();
+  [[nodiscard]] bool overtaken(const Sent& sent) const {
+    return sent.fate == Fate::in_network && sent.number < newest_arrived_;
+  }
+
+  std::vector<Sent> segments_;  // in sequence order
+  uint64_t transmissions_ = 0;
+  uint64_t newest_arrived_ = 0;
+  uint32_t in_network_bytes_ = 0;
+  uint32_t lost_bytes_ = 0;
+};
+
+}  // namespace perch::tcp
