@@ -1,1 +1,1 @@
-perch_library(wire USES base)
+perch_library(wire USES base absl::flat_hash_map)

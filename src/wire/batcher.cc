@@ -1,0 +1,48 @@
+#include "wire/batcher.h"
+
+#include "base/check.h"
+
+namespace perch::wire {
+namespace {
+
+constexpr size_t kMemoryBytes = 1 << 20;
+
+}  // namespace
+
+Batcher::Batcher(size_t bundle_bytes, Send send)
+    : bundle_bytes_(std::min(bundle_bytes, kMaxDatagramBytes)),
+      send_(std::move(send)),
+      memory_(kMemoryBytes) {
+  datagrams_.reserve(kMaxDatagrams);
+}
+
+MutableBytes Batcher::add_datagram(Endpoint to, size_t size) { return begin_datagram(to, size, size); }
+
+void Batcher::flush() {
+  if (datagrams_.empty()) return;
+  send_(datagrams_);
+  datagrams_.clear();
+  open_bundles_.erase(open_bundles_.begin(), open_bundles_.end());  // unlike clear(), keeps the memory
+  last_ = nullptr;
+  used_ = 0;
+}
+
+Datagram& Batcher::bundle_with_room(Endpoint to, Bytes header, size_t size) {
+  const auto open = open_bundles_.find(to);
+  if (open != open_bundles_.end() && open->second->bytes.size() + size <= bundle_bytes_) return *open->second;
+  const MutableBytes room = begin_datagram(to, header.size(), std::max(bundle_bytes_, header.size() + size));
+  std::ranges::copy(header, room.begin());
+  open_bundles_[to] = &datagrams_.back();
+  return datagrams_.back();
+}
+
+MutableBytes Batcher::begin_datagram(Endpoint to, size_t size, size_t capacity) {
+  PERCH_CHECK(capacity <= kMaxDatagramBytes);
+  if (datagrams_.size() == kMaxDatagrams || used_ + capacity > memory_.size()) flush();
+  const MutableBytes room = MutableBytes(memory_).subspan(used_, size);
+  used_ += capacity;
+  datagrams_.push_back({to, room});
+  return room;
+}
+
+}  // namespace perch::wire

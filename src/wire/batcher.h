@@ -1,0 +1,59 @@
+#pragma once
+
+#include <functional>
+
+#include <absl/container/flat_hash_map.h>
+
+#include "base/address.h"
+
+namespace perch::wire {
+
+struct Datagram {
+  Endpoint to;
+  Bytes bytes;
+};
+
+// Builds outgoing datagrams in place and hands them over together, as sendmmsg wants them. The memory is
+// taken once; when it runs out, the batch is sent early. Room that is handed out must be filled before the
+// next call. What is added for one destination leaves in that order, if it is all added the same way.
+class Batcher {
+ public:
+  using Send = std::function<void(std::span<const Datagram>)>;  // the bytes last only for the call
+
+  static constexpr size_t kMaxDatagramBytes = 65507;
+  static constexpr size_t kMaxDatagrams = 1024;  // in one batch; the limit of sendmmsg
+
+  Batcher(size_t bundle_bytes, Send send);
+
+  // A datagram of its own.
+  MutableBytes add_datagram(Endpoint to, size_t size);
+
+  // A place in the open bundle for `to`. If there is none, or it would pass `bundle_bytes`, a new one is
+  // begun with `header`. An entry too large for any bundle travels in one of its own.
+  MutableBytes add_to_bundle(Endpoint to, Bytes header, size_t size) {
+    if (last_ == nullptr || last_->to != to || last_->bytes.size() + size > bundle_bytes_) [[unlikely]] {
+      last_ = &bundle_with_room(to, header, size);
+    }
+    const size_t used = last_->bytes.size();
+    last_->bytes = {last_->bytes.data(), used + size};
+    return MutableBytes(memory_).subspan(static_cast<size_t>(last_->bytes.data() - memory_.data()) + used,
+                                         size);
+  }
+
+  void flush();
+  [[nodiscard]] bool empty() const { return datagrams_.empty(); }
+
+ private:
+  Datagram& bundle_with_room(Endpoint to, Bytes header, size_t size);
+  MutableBytes begin_datagram(Endpoint to, size_t size, size_t capacity);
+
+  size_t bundle_bytes_;
+  Send send_;
+  Buffer memory_;
+  size_t used_ = 0;
+  std::vector<Datagram> datagrams_;  // never reallocated
+  absl::flat_hash_map<Endpoint, Datagram*> open_bundles_;
+  Datagram* last_ = nullptr;
+};
+
+}  // namespace perch::wire

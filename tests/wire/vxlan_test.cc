@@ -1,0 +1,63 @@
+#include "wire/vxlan.h"
+
+#include <map>
+
+#include <gtest/gtest.h>
+
+#include "base/random.h"
+
+namespace perch::wire {
+namespace {
+
+using Frames = std::vector<std::pair<Vni, Buffer>>;
+
+std::optional<Frames> frames_of(Bytes datagram) {
+  Frames frames;
+  if (!for_each_frame(datagram, [&](Vni vni, Bytes frame) { frames.emplace_back(vni, copy_of(frame)); })) {
+    return std::nullopt;
+  }
+  return frames;
+}
+
+TEST(Vxlan, ReadsBothKindsOfDatagram) {
+  EXPECT_EQ(frames_of(Buffer{8, 0, 0, 0, 0, 1, 2, 0, 0xaa}), (Frames{{Vni{0x102}, {0xaa}}}));
+  EXPECT_EQ(frames_of(Buffer{0x50, 1, 0, 0, 0, 0, 0, 5, 0, 1, 0xaa, 0, 0, 0, 6, 0, 1, 0xbb}),
+            (Frames{{Vni{5}, {0xaa}}, {Vni{6}, {0xbb}}}));
+}
+
+TEST(Vxlan, RefusesWhatIsCutShortOrUnknown) {
+  EXPECT_FALSE(frames_of(Buffer{}));
+  EXPECT_FALSE(frames_of(Buffer{8, 0, 0, 0, 0, 1, 2}));
+  EXPECT_FALSE(frames_of(Buffer{0, 0, 0, 0, 0, 1, 2, 0, 0xaa}));
+  EXPECT_FALSE(frames_of(Buffer{0x50, 2, 0, 0}));
+  EXPECT_FALSE(frames_of(Buffer{0x50, 1, 0, 0, 0, 0, 0, 5, 0, 2, 0xaa}));
+}
+
+TEST(Batcher, DeliversEveryFrameInOrderWithinTheBundleSize) {
+  constexpr size_t kBundleBytes = 1400;
+  std::map<Endpoint, Frames> sent;
+  std::map<Endpoint, Frames> received;
+  size_t fullest = 0;
+  Batcher batcher(kBundleBytes, [&](std::span<const Datagram> batch) {
+    for (const Datagram& datagram : batch) {
+      const Frames frames = frames_of(datagram.bytes).value();
+      EXPECT_TRUE(datagram.bytes.size() <= kBundleBytes || frames.size() == 1);
+      fullest = std::max(fullest, frames.size());
+      std::ranges::copy(frames, std::back_inserter(received[datagram.to]));
+    }
+  });
+  Random random{3};
+  for (uint32_t i = 0; i < 30'000; ++i) {
+    const Endpoint to{{static_cast<uint32_t>(random.below(8))}, 4789};
+    const Buffer frame(random.below(random.chance(0.05) ? kMaxFrameBytes : 200), static_cast<uint8_t>(i));
+    const auto add = to.address.value == 0 ? add_plain_frame : add_bundled_frame;
+    std::ranges::copy(frame, add(batcher, to, Vni{i}, frame.size()).begin());
+    sent[to].emplace_back(Vni{i}, frame);
+  }
+  batcher.flush();
+  EXPECT_TRUE(sent == received);
+  EXPECT_GT(fullest, 10u);
+}
+
+}  // namespace
+}  // namespace perch::wire
