@@ -1,0 +1,53 @@
+#pragma once
+
+// The logic of `perchd controller`. docs/controller.md says how it works.
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+#include "controller/api.h"
+#include "controller/store.h"
+#include "runtime/node.h"
+
+namespace perch::controller {
+
+struct Peer {
+  std::string name;
+  Ipv4Address address;
+};
+
+// Asks whether a node's machine is switched off. The answer comes once, on the node's thread.
+using PowerStatus = std::function<void(std::string node, std::function<void(bool off)>)>;
+
+struct Options {
+  std::string name;
+  std::string rack;
+  Endpoint self;
+  Incarnation incarnation{};
+  uint64_t seed = 0;
+  std::vector<Peer> controllers;  // this one too; all listen at the port of `self`
+  PowerStatus power_status;       // optional
+};
+
+class Controller final : public runtime::Node {
+ public:
+  // The store must run no callback once the controller is destroyed.
+  Controller(Options options, runtime::Network& network, Store& store);
+  ~Controller() override;
+
+  // Replies exactly once, within this call or later. Follow it with poll().
+  void handle(Request request, Reply reply);
+
+  void on_message(runtime::StreamId stream, Bytes message) override;
+  void on_closed(runtime::StreamId stream, runtime::CloseReason reason) override;
+  Time poll() override;
+
+ private:
+  class State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace perch::controller
