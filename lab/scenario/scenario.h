@@ -23,6 +23,17 @@ struct FleetSpec {
 
 inline constexpr uint32_t kReflectors = 2;  // in each site
 
+// What the lab's plan of loopback addresses has room for.
+inline constexpr uint32_t kMaxSites = 31;
+inline constexpr uint32_t kMaxNodesOfRole = 250;
+
+uint32_t count_of(const FleetSpec& fleet, Role role);  // in each site
+uint32_t rack_count(const FleetSpec& fleet);
+uint32_t rack_of(const FleetSpec& fleet, NodeName node);  // of a controller, an I/O node or a host
+
+// Site by site: controllers, I/O nodes, hosts.
+std::vector<NodeName> daemons_of(const FleetSpec& fleet);
+
 // A bounded Pareto of shape `skew`. A plain number has min == max.
 struct Spread {
   uint32_t min = 0;

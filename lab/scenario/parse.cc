@@ -1,0 +1,149 @@
+#include "lab/scenario/parse.h"
+
+#include <algorithm>
+#include <fstream>
+#include <sstream>
+
+#include <absl/strings/ascii.h>
+
+#include "lab/scenario/parse_steps.h"
+#include "lab/scenario/report_keys.h"
+
+namespace perch::lab {
+namespace {
+
+constexpr uint64_t kMaxRoutes = 10'000'000;
+constexpr uint64_t kMaxSessions = 1000;
+constexpr uint64_t kMinHoldS = 3;  // RFC 4271, 4.2
+
+FleetSpec parse_fleet(const Value& value) {
+  const Fields fields(
+      value, {"sites", "controllers", "io_nodes", "hosts", "host_memory_mb", "racks", "cores_per_node"});
+  FleetSpec fleet;
+  fields.read("sites", fleet.sites, 1, kMaxSites);
+  fields.read("controllers", fleet.controllers, 1, 9);
+  fields.read("io_nodes", fleet.io_nodes, 1, kMaxNodesOfRole);
+  fields.read("hosts", fleet.hosts, 1, kMaxNodesOfRole);
+  fields.read("host_memory_mb", fleet.host_memory_mb, 1, 1 << 24);
+  fields.read("racks", fleet.racks, 1, 1000);
+  fields.read("cores_per_node", fleet.cores_per_node, 1, 1024);
+  return fleet;
+}
+
+Spread parse_spread(const Value& value, uint64_t least, uint64_t most) {
+  Spread spread;
+  if (!value.is_map()) {
+    spread.min = spread.max = value.integer(least, most);
+    return spread;
+  }
+  const Fields fields(value, {"min", "max", "skew"});
+  spread.min = fields.required("min").integer(least, most);
+  spread.max = fields.required("max").integer(spread.min, most);
+  fields.read("skew", spread.skew, 0, 100);
+  return spread;
+}
+
+std::string parse_group_name(const Value& value, const Scenario& scenario) {
+  std::string name = value.text();
+  const auto allowed = [](char c) { return absl::ascii_isalnum(c) || c == '-' || c == '_'; };
+  if (name.empty() || !std::ranges::all_of(name, allowed)) value.reject("expected letters, digits, - and _");
+  if (std::ranges::count(scenario.groups, name, &Group::name) > 0) value.reject("two groups have this name");
+  return name;
+}
+
+Group parse_group(const Value& value, const Scenario& scenario) {
+  const Fields fields(value, {"group", "count", "routes", "sessions", "full_feeds", "from_backbone", "ipv6",
+                              "graceful_restart", "slow_readers", "weight", "policy_terms", "md5", "bfd",
+                              "hold_s", "span_sites", "start_on"});
+  Group group{.name = parse_group_name(fields.required("group"), scenario), .hold_s = scenario.hold_s};
+  fields.read("count", group.count, 0, 100'000);
+  if (const Value* routes = fields.find("routes")) group.routes = parse_spread(*routes, 1, kMaxRoutes);
+  if (const Value* sessions = fields.find("sessions")) {
+    group.sessions = parse_spread(*sessions, kReflectors + 1, kMaxSessions);
+  }
+  if (const Value* feeds = fields.find("full_feeds")) group.full_feeds = feeds->integer(0, kMaxSessions);
+  fields.read("from_backbone", group.from_backbone, 0, 1);
+  fields.read("ipv6", group.ipv6, 0, 1);
+  fields.read("graceful_restart", group.graceful_restart, 0, 1);
+  fields.read("slow_readers", group.slow_readers, 0, 1);
+  fields.read("weight", group.weight, 0, 1e9);
+  fields.read("policy_terms", group.policy_terms, 0, 10'000);
+  fields.read("md5", group.md5, 0, 1);
+  fields.read("bfd", group.bfd, 0, 1);
+  fields.read("hold_s", group.hold_s, kMinHoldS, UINT16_MAX);
+  fields.read("span_sites", group.span_sites, 1, kMaxSites);
+  group.span_sites = std::min(group.span_sites, scenario.fleet.sites);
+  if (const Value* hosts = fields.find("start_on")) {
+    for (const Value& host : hosts->items()) group.start_on.push_back(parse_host(host, scenario));
+  }
+  return group;
+}
+
+Load parse_load(const Value& value) {
+  const Fields fields(value, {"pps", "sizes", "framing", "customer_skew", "prefix_skew", "churn_per_s",
+                              "config_changes_per_s"});
+  Load load;
+  fields.read("pps", load.pps, 0, 1'000'000'000);
+  if (const Value* sizes = fields.find("sizes"); sizes && sizes->text() != "imix") {
+    load.size_bytes = sizes->integer(20, 9000);
+  }
+  if (const Value* framing = fields.find("framing")) {
+    load.framing = framing->choice<LoadFraming>({"bundled", "plain"});
+  }
+  fields.read("customer_skew", load.customer_skew, 0, 100);
+  fields.read("prefix_skew", load.prefix_skew, 0, 100);
+  fields.read("churn_per_s", load.churn_per_s, 0, 1e7);
+  fields.read("config_changes_per_s", load.config_changes_per_s, 0, 1e4);
+  return load;
+}
+
+void parse_expectations(const Value& value, bool at_least, Scenario& scenario) {
+  for (const auto& [key, limit] : value.entries()) {
+    if (!is_report_key(scenario, key)) limit.reject("the report has no such key");
+    scenario.expectations.push_back({key, limit.number(0, 1e18), at_least});
+  }
+}
+
+Scenario parse_document(const Value& document, const std::string& file_name) {
+  const Fields fields(document, {"name", "seed", "fleet", "customers", "bgp", "load", "steps", "run_s",
+                                 "expect", "expect_at_least"});
+  Scenario scenario{.name = std::filesystem::path(file_name).stem()};
+  if (const Value* name = fields.find("name")) scenario.name = name->text();
+  fields.read("seed", scenario.seed, 0, UINT64_MAX);
+  scenario.fleet = parse_fleet(fields.required("fleet"));
+  if (const Value* bgp = fields.find("bgp")) {
+    Fields(*bgp, {"hold_s"}).read("hold_s", scenario.hold_s, kMinHoldS, UINT16_MAX);
+  }
+  for (const Value& group : fields.required("customers").items()) {
+    scenario.groups.push_back(parse_group(group, scenario));
+  }
+  if (const Value* load = fields.find("load")) scenario.load = parse_load(*load);
+  if (const Value* steps = fields.find("steps")) parse_steps(*steps, scenario);
+  if (const Value* run = fields.find("run_s")) scenario.run = run->seconds();
+  if (const Value* limits = fields.find("expect")) parse_expectations(*limits, false, scenario);
+  if (const Value* limits = fields.find("expect_at_least")) parse_expectations(*limits, true, scenario);
+  return scenario;
+}
+
+}  // namespace
+
+Result<Scenario> parse_scenario(const std::string& text, const std::string& file_name) {
+  try {
+    return parse_document(Value(YAML::Load(text), "", 1), file_name);
+  } catch (const FileError& error) {
+    return fail("{}:{}: {}{}", file_name, error.line, error.key.empty() ? "" : error.key + ": ",
+                error.problem);
+  } catch (const YAML::Exception& error) {
+    return fail("{}:{}: {}", file_name, error.mark.line + 1, error.msg);
+  }
+}
+
+Result<Scenario> load_scenario(const std::filesystem::path& file) {
+  std::ifstream in(file);
+  if (!in || std::filesystem::is_directory(file)) return fail("{}: cannot be read", file.string());
+  std::ostringstream text;
+  text << in.rdbuf();
+  return parse_scenario(text.str(), file.string());
+}
+
+}  // namespace perch::lab

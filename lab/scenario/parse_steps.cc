@@ -1,0 +1,318 @@
+#include "lab/scenario/parse_steps.h"
+
+#include <algorithm>
+
+#include <absl/strings/numbers.h>
+#include <fmt/format.h>
+
+namespace perch::lab {
+namespace {
+
+using Kind = Selector::Kind;
+
+constexpr uint64_t kMaxCount = 1'000'000;
+
+bool consume(std::string& text, std::string_view prefix) {
+  if (!text.starts_with(prefix)) return false;
+  text.erase(0, prefix.size());
+  return true;
+}
+
+uint32_t number_below(const Value& value, const std::string& digits, uint32_t count, std::string_view what) {
+  uint32_t number = 0;
+  if (!absl::SimpleAtoi(digits, &number) || number >= count) {
+    value.reject(fmt::format("'{}' names no {}: there are {}, numbered from 0", value.text(), what, count));
+  }
+  return number;
+}
+
+// Takes "site-3/" off the front, if it is there.
+uint32_t consume_site(const Value& value, std::string& text, const Scenario& scenario, uint32_t otherwise) {
+  const size_t slash = text.find('/');
+  if (slash == std::string::npos || !text.starts_with("site-")) return otherwise;
+  const uint32_t site = number_below(value, text.substr(5, slash - 5), scenario.fleet.sites, "site");
+  text.erase(0, slash + 1);
+  return site;
+}
+
+uint32_t group_named(const Value& value, const std::string& name, const Scenario& scenario) {
+  const auto found = std::ranges::find(scenario.groups, name, &Group::name);
+  if (found == scenario.groups.end()) value.reject(fmt::format("there is no group named '{}'", name));
+  return found - scenario.groups.begin();
+}
+
+CustomerName customer_named(const Value& value, std::string text, const Scenario& scenario,
+                            uint32_t site = 0) {
+  site = consume_site(value, text, scenario, site);
+  const size_t dash = text.rfind('-');
+  if (dash == std::string::npos) value.reject("a customer is named <group>-<number>");
+  const uint32_t index = group_named(value, text.substr(0, dash), scenario);
+  const Group& group = scenario.groups[index];
+  return {site, index,
+          number_below(value, text.substr(dash + 1), group.count + group.provisioned, "customer")};
+}
+
+NodeName node_named(const Value& value, const std::string& text, const Scenario& scenario, uint32_t site) {
+  const std::optional<NodeName> node = parse_local_name(text, site);
+  if (!node) {
+    value.reject(fmt::format(
+        "'{}' is not a node: write controller-N, io-N, host-N, reflector-N, customers, leader, any:ROLE, "
+        "host-of:CUSTOMER, io-of:CUSTOMER, backup-of:CUSTOMER, rack-N or site-N",
+        value.text()));
+  }
+  number_below(value, std::to_string(node->number), count_of(scenario.fleet, node->role),
+               to_string(node->role));
+  return *node;
+}
+
+Role perchd_role(const Value& value, const std::string& text) {
+  for (const Role role : {Role::controller, Role::io, Role::host}) {
+    if (text == to_string(role)) return role;
+  }
+  value.reject(fmt::format("expected host, io or controller, not '{}'", text));
+}
+
+Selector parse_selector(const Value& value, const Scenario& scenario) {
+  std::string text = value.text();
+  const uint32_t site = consume_site(value, text, scenario, 0);
+  const auto make = [&](Kind kind, NodeName node) { return Selector{kind, node, {}, value.text()}; };
+  const auto carrier = [&](Kind kind, Role role) {
+    const CustomerName customer = customer_named(value, text, scenario, site);
+    return Selector{kind, {customer.site, role}, customer, value.text()};
+  };
+
+  if (text == "others") return make(Kind::others, {});
+  if (text == "leader") return make(Kind::leader, {site, Role::controller});
+  if (consume(text, "any:")) return make(Kind::any, {site, perchd_role(value, text)});
+  if (consume(text, "host-of:")) return carrier(Kind::host_of, Role::host);
+  if (consume(text, "io-of:")) return carrier(Kind::io_of, Role::io);
+  if (consume(text, "backup-of:")) return carrier(Kind::backup_of, Role::host);
+  if (consume(text, "site-"))
+    return make(Kind::site, {number_below(value, text, scenario.fleet.sites, "site")});
+  if (consume(text, "rack-")) {
+    return make(Kind::rack,
+                {site, Role::host, number_below(value, text, rack_count(scenario.fleet), "rack")});
+  }
+  return make(Kind::node, node_named(value, text, scenario, site));
+}
+
+// Reads the part of a step that says what to do, and words it for people.
+class ActionParser {
+ public:
+  ActionParser(const Fields& step, const Scenario& scenario) : step_(step), scenario_(scenario) {}
+
+  Action parse(std::string_view verb, const Value& value) {
+    text_ = verb;
+    if (verb == "drain") return step::Drain{carriers(value)};
+    if (verb == "undrain") return step::Undrain{carriers(value)};
+    if (verb == "move") return move(value);
+    if (verb == "patch_all") return patch_all(value);
+    if (verb == "fence") return step::Fence{daemons(value)};
+    if (verb == "provision") return provision(value);
+    if (verb == "kill") return kill(value);
+    if (verb == "pause") return step::Pause{nodes(value)};
+    if (verb == "partition") return partition(value);
+    if (verb == "loss") return loss(value);
+    if (verb == "flap") return flap(value);
+    return flood(value);
+  }
+
+  [[nodiscard]] const std::string& text() const { return text_; }
+
+ private:
+  void say(std::string_view words) { text_ += fmt::format(" {}", words); }
+
+  Selectors side(const Value& value) {
+    Selectors selectors;
+    for (const Value& item : value.items()) {
+      if (!selectors.empty()) text_ += ",";
+      selectors.push_back(parse_selector(item, scenario_));
+      say(item.text());
+    }
+    if (selectors.empty()) value.reject("expected at least one node");
+    return selectors;
+  }
+
+  Selectors nodes(const Value& value) {
+    Selectors selectors = side(value);
+    if (std::ranges::count(selectors, Kind::others, &Selector::kind) > 0) {
+      value.reject("'others' belongs in a partition");
+    }
+    return selectors;
+  }
+
+  Selectors daemons(const Value& value) {
+    Selectors selectors = nodes(value);
+    for (const Selector& selector : selectors) {
+      if (!is_perchd(selector.node.role))
+        value.reject(fmt::format("'{}' is not part of Perch", selector.text));
+    }
+    return selectors;
+  }
+
+  Selectors carriers(const Value& value) {
+    Selectors selectors = daemons(value);
+    for (const Selector& selector : selectors) {
+      if (selector.node.role == Role::controller) {
+        value.reject(fmt::format("'{}' is neither a host nor an I/O node", selector.text));
+      }
+    }
+    return selectors;
+  }
+
+  CustomerName customer(const Fields& fields) {
+    const Value& value = fields.required("customer");
+    say(value.text());
+    return customer_named(value, value.text(), scenario_);
+  }
+
+  step::Move move(const Value& value) {
+    const Fields fields(value, {"customer", "to"});
+    step::Move move{customer(fields)};
+    if (const Value* to = fields.find("to")) {
+      say("to");
+      const Selectors targets = carriers(*to);
+      if (targets.size() != 1) to->reject("expected one node");
+      move.to = targets.front();
+      if (!move.to->text.starts_with("site-")) move.to->node.site = move.customer.site;
+      if (move.to->node.site != move.customer.site) to->reject("a customer stays in its site");
+    }
+    return move;
+  }
+
+  step::PatchAll patch_all(const Value& value) {
+    const Fields fields(value, {"at_once", "roles"});
+    step::PatchAll patch;
+    fields.read("at_once", patch.at_once, 1, kMaxCount);
+    if (const Value* roles = fields.find("roles")) {
+      patch.roles.clear();
+      for (const Value& role : roles->items()) patch.roles.push_back(perchd_role(role, role.text()));
+    }
+    say(fmt::format("{} at once", patch.at_once));
+    return patch;
+  }
+
+  step::Provision provision(const Value& value) {
+    const Fields fields(value, {"group", "add", "remove"});
+    const Value& group = fields.required("group");
+    step::Provision provision{group_named(group, group.text(), scenario_)};
+    fields.read("add", provision.add, 0, kMaxCount);
+    fields.read("remove", provision.remove, 0, kMaxCount);
+    if (!fields.find("add") && !fields.find("remove")) value.reject("expected 'add' or 'remove'");
+    say(fmt::format("{} +{} -{}", group.text(), provision.add, provision.remove));
+    return provision;
+  }
+
+  step::Kill kill(const Value& value) {
+    const Value* disk = step_.find("disk");
+    return {nodes(value), disk ? disk->choice<Disk>({"kept", "empty", "old"}) : Disk::kept};
+  }
+
+  step::Partition partition(const Value& value) {
+    step::Partition partition;
+    for (const Value& item : value.items()) {
+      if (!partition.sides.empty()) say("|");
+      partition.sides.push_back(side(item));
+    }
+    if (partition.sides.size() < 2) value.reject("expected two sides or more, as in [[host-0], [others]]");
+    step_.read("one_way", partition.one_way);
+    return partition;
+  }
+
+  step::Loss loss(const Value& value) {
+    const Fields fields(value, {"nodes", "percent"});
+    step::Loss loss{nodes(fields.required("nodes")), fields.required("percent").number(0, 100)};
+    say(fmt::format("{}%", loss.percent));
+    return loss;
+  }
+
+  step::Flap flap(const Value& value) {
+    const Fields fields(value, {"customer", "share"});
+    step::Flap flap{customer(fields)};
+    fields.read("share", flap.share, 0, 1);
+    return flap;
+  }
+
+  step::Flood flood(const Value& value) {
+    const Fields fields(value, {"customer", "pps", "kind"});
+    step::Flood flood{customer(fields), fields.required("pps").integer(1, 1'000'000'000)};
+    if (const Value* kind = fields.find("kind")) {
+      flood.kind = kind->choice<FloodKind>({"data", "bgp", "garbage", "spoof"});
+      say("with " + kind->text());
+    }
+    return flood;
+  }
+
+  const Fields& step_;
+  const Scenario& scenario_;
+  std::string text_;
+};
+
+struct Verb {
+  std::string_view name;
+  std::vector<std::string_view> own_keys;
+};
+
+const std::vector<Verb> kVerbs{
+    {"drain"},
+    {"undrain"},
+    {"move"},
+    {"patch_all"},
+    {"fence"},
+    {"provision"},
+    {"flap"},
+    {"flood", {"for_s"}},
+    {"kill", {"for_s", "disk"}},
+    {"pause", {"for_s"}},
+    {"loss", {"for_s"}},
+    {"partition", {"for_s", "one_way"}},
+};
+
+const Verb& verb_of(const Value& step) {
+  std::vector<std::string_view> names;
+  for (const Verb& verb : kVerbs) {
+    for (const auto& [key, value] : step.entries()) {
+      if (key == verb.name) return verb;
+    }
+    names.push_back(verb.name);
+  }
+  names.insert(names.end(), {"at_s", "when", "may_be_refused", "for_s", "disk", "one_way"});
+  const Fields known(step, names);
+  step.reject("the step does not say what to do");
+}
+
+Step parse_step(const Value& value, const Scenario& scenario) {
+  const Verb& verb = verb_of(value);
+  std::vector<std::string_view> keys{"at_s", verb.name, "when", "may_be_refused"};
+  keys.insert(keys.end(), verb.own_keys.begin(), verb.own_keys.end());
+  const Fields fields(value, keys);
+
+  Step step{.at = fields.required("at_s").seconds()};
+  if (const Value* when = fields.find("when")) step.when = when->choice<When>({"now", "copying", "handover"});
+  if (const Value* lasts = fields.find("for_s")) step.lasts = lasts->seconds();
+  fields.read("may_be_refused", step.may_be_refused);
+  ActionParser parser(fields, scenario);
+  step.action = parser.parse(verb.name, fields.required(verb.name));
+  step.text = parser.text();
+  return step;
+}
+
+}  // namespace
+
+void parse_steps(const Value& steps, Scenario& scenario) {
+  // Any step may name a customer that another adds.
+  for (const Value& value : steps.items()) {
+    if (verb_of(value).name != "provision") continue;
+    const auto provision = std::get<step::Provision>(parse_step(value, scenario).action);
+    scenario.groups[provision.group].provisioned += provision.add;
+  }
+  for (const Value& value : steps.items()) scenario.steps.push_back(parse_step(value, scenario));
+}
+
+NodeName parse_host(const Value& value, const Scenario& scenario) {
+  const Selector selector = parse_selector(value, scenario);
+  if (selector.kind != Kind::node || selector.node.role != Role::host) value.reject("expected host-N");
+  return selector.node;
+}
+
+}  // namespace perch::lab
