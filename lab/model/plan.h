@@ -1,0 +1,88 @@
+#pragma once
+
+// Who the customers are: everything about them that follows from the scenario and its seed.
+
+#include "base/address.h"
+#include "base/ids.h"
+#include "lab/scenario/scenario.h"
+
+namespace perch::lab {
+
+// Dense over all sites, with the customers that a step will provision.
+using CustomerIndex = uint32_t;
+
+// A customer's peers are numbered with the reflectors first and then its routers.
+using PeerIndex = uint32_t;
+
+constexpr bool is_reflector(PeerIndex peer) { return peer < kReflectors; }
+
+struct CustomerPlan {
+  CustomerIndex index = 0;
+  CustomerName name;
+  std::string local_name;  // as its site's controllers know it
+  uint32_t in_site = 0;    // numbers its address, MAC and label
+  uint32_t shard = 0;
+  bool provisioned = false;  // absent until a step adds it
+  uint64_t seed = 0;
+
+  uint32_t routes = 0;
+  uint32_t routers = 0;
+  Vni first_vni{};  // of its first router's circuit; the others follow
+  double from_backbone = 0;
+  double ipv6 = 0;
+  uint32_t policy_terms = 0;
+  uint16_t hold_s = 0;
+  std::string preferred_host;
+
+  // How many of the routers have each trait; see RouterTraits.
+  uint32_t full_feeds = 0;
+  uint32_t graceful = 0;
+  uint32_t slow_readers = 0;
+  uint32_t md5 = 0;
+  uint32_t bfd = 0;
+
+  double traffic_share = 0;  // of its site's load
+  double churn_share = 0;
+
+  std::vector<CustomerIndex> vpn;  // itself and its namesakes in the sites that its group spans, by site
+
+  [[nodiscard]] uint32_t peers() const { return kReflectors + routers; }
+};
+
+struct RouterTraits {
+  bool full_feed = false;  // otherwise it is sent a default route
+  bool graceful = false;
+  bool slow_reader = false;
+  bool md5 = false;
+  bool bfd = false;
+};
+
+RouterTraits traits_of(const CustomerPlan& customer, PeerIndex router);
+
+class Plan {
+ public:
+  // Each shard is a thread that plays both ends for some of the customers of every site.
+  Plan(Scenario scenario, uint32_t shards);
+
+  // As many as the scenario's packets, sessions and routes need.
+  static uint32_t shards_wanted(const Scenario& scenario);
+
+  [[nodiscard]] const Scenario& scenario() const { return scenario_; }
+  [[nodiscard]] uint32_t shards() const { return shards_; }
+  [[nodiscard]] const std::vector<CustomerPlan>& customers() const { return customers_; }
+  [[nodiscard]] const CustomerPlan& customer(CustomerIndex index) const { return customers_[index]; }
+  [[nodiscard]] CustomerIndex index_of(CustomerName name) const;
+  [[nodiscard]] uint32_t customers_per_site() const { return group_starts_.back(); }
+
+ private:
+  void add_site(uint32_t site);
+  void share_load(uint32_t site);
+  void assign_shards();
+
+  Scenario scenario_;
+  uint32_t shards_;
+  std::vector<uint32_t> group_starts_;  // within a site, and one past the last
+  std::vector<CustomerPlan> customers_;
+};
+
+}  // namespace perch::lab

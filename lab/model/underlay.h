@@ -1,0 +1,24 @@
+#pragma once
+
+// Where the lab's switches and Perch's I/O nodes are on the real network.
+
+#include "base/address.h"
+#include "lab/scenario/scenario.h"
+
+namespace perch::lab {
+
+// One shard's VXLAN endpoints in one site. Each has an address of its own, so that a fault can single it out.
+struct ShardSwitches {
+  Endpoint customers;
+  std::array<Endpoint, kReflectors> reflectors;
+  Endpoint rogue;  // configured for no circuit
+};
+
+struct SiteUnderlay {
+  std::vector<Endpoint> io_nodes;     // their VXLAN ports
+  std::vector<ShardSwitches> shards;  // one for each of the plan's
+};
+
+using Underlay = std::vector<SiteUnderlay>;  // by site
+
+}  // namespace perch::lab
