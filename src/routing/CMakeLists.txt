@@ -1,0 +1,1 @@
+perch_library(routing USES base config PkgConfig::re2 PkgConfig::xxhash)

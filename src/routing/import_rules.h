@@ -1,0 +1,21 @@
+#pragma once
+
+#include "routing/policy.h"
+
+namespace perch::routing {
+
+// How a peer's routes are taken in. Routes that fail are kept, as filtered, so that a change of rules needs
+// nothing from the peer.
+struct ImportRules {
+  Policy policy;
+  std::vector<Asn> own_asns;  // a path that has one of these more than `allowas_in` times is a loop
+  uint8_t allowas_in = 0;
+  bool graceful_shutdown = false;  // treat every route as if it carried GRACEFUL_SHUTDOWN: local preference 0
+  bool blackhole = false;          // discard packets to routes that carry BLACKHOLE, and add NO_EXPORT
+  std::optional<ExtendedCommunity> site_of_origin;        // added to every route
+  std::optional<std::vector<ExtendedCommunity>> targets;  // a VPN route must carry one of them
+
+  bool operator==(const ImportRules&) const = default;
+};
+
+}  // namespace perch::routing

@@ -1,0 +1,59 @@
+#pragma once
+
+// A routing policy, compiled.
+//
+// The prefixes of an UPDATE share their attributes, so it runs in two steps: narrow() tests the conditions on
+// attributes, once, and decide() tests each prefix against the terms that are left.
+
+#include <memory>
+
+#include "config/customer.h"
+#include "routing/attributes.h"
+
+namespace perch::routing {
+
+// Immutable and cheap to copy. Two are equal if their terms are.
+class Policy {
+ public:
+  using Terms = absl::InlinedVector<uint16_t, 8>;
+
+  Policy() = default;  // rejects every route
+  static Policy accept_all();
+
+  // `definition` has its prefix lists written into its terms.
+  explicit Policy(config::Policy definition);
+  static config::Policy resolve(const config::Policy& policy, std::span<const config::PrefixList> lists);
+
+  // The terms that may match a route with these attributes.
+  [[nodiscard]] Terms narrow(Family family, const Attributes& attributes) const;
+  [[nodiscard]] bool depends_on_prefix(const Terms& narrowed) const;
+
+  // The terms that match, up to the one that decides.
+  [[nodiscard]] Terms decide(const Terms& narrowed, const Prefix& prefix) const;
+  [[nodiscard]] bool accepts(const Terms& matched) const;
+  [[nodiscard]] std::optional<uint16_t> rejecting_term(const Terms& matched) const;
+  [[nodiscard]] config::Set edit(const Terms& matched) const;  // all that they set, as one step
+
+  // No prefix of this length or longer is ever accepted.
+  [[nodiscard]] uint8_t length_limit(Family family) const;
+
+  [[nodiscard]] const config::Policy& definition() const;
+  [[nodiscard]] uint64_t digest() const { return digest_; }
+  bool operator==(const Policy& other) const { return digest_ == other.digest_; }
+
+  // Only the digest is saved, as many peers share a policy. Until the table has put the real one in its
+  // place, a loaded policy rejects every route.
+  template <class Archive>
+  void fields(Archive& a) {
+    a(digest_);
+  }
+
+  static uint64_t digest_of(const config::Policy& definition);
+
+ private:
+  struct Compiled;
+  std::shared_ptr<const Compiled> compiled_;
+  uint64_t digest_ = 0;
+};
+
+}  // namespace perch::routing

@@ -1,0 +1,67 @@
+#pragma once
+
+// Where routes come from and where they lead.
+
+#include "base/address.h"
+#include "base/ids.h"
+#include "config/identifiers.h"
+
+namespace perch::routing {
+
+// A BGP peer, for as long as it is configured. Handed out by the table, and the same in every copy.
+enum class PeerId : uint16_t {};
+inline constexpr PeerId kNoPeer{0xffff};
+
+// For one prefix, a connected route beats a static one, which beats any from BGP.
+enum class Protocol : uint8_t { connected, static_route, ebgp, ibgp };
+
+struct NextHop {
+  enum class Kind : uint8_t {
+    discard,    // a static route with no `via`, or a blackhole
+    connected,  // the destination itself is on `circuit`
+    neighbour,  // `address` is a router on `circuit`
+    backbone,   // `address` is another PE, as IPv4, that expects `label`
+  };
+
+  Kind kind = Kind::discard;
+  IpAddress address;
+  Vni circuit{};
+  config::Label label{};
+
+  bool operator==(const NextHop&) const = default;
+  template <class H>
+  friend H AbslHashValue(H h, const NextHop& n) {
+    return H::combine(std::move(h), n.kind, n.address, n.circuit, n.label);
+  }
+};
+
+// What the prefixes of one UPDATE have in common, beside their attributes.
+struct Via {
+  config::RouteDistinguisher rd{};  // zero outside a VPN; a peer has one path for each prefix and RD
+  NextHop next_hop;
+  Ipv4Address router_id;  // ORIGINATOR_ID if there is one (RFC 4456, 9), else the peer's BGP identifier
+  uint16_t cluster_list_length = 0;
+
+  bool operator==(const Via&) const = default;
+};
+
+template <class T>
+struct ByFamily {
+  T ipv4{};
+  T ipv6{};
+
+  T& operator[](Family family) { return family == Family::ipv4 ? ipv4 : ipv6; }
+  const T& operator[](Family family) const { return family == Family::ipv4 ? ipv4 : ipv6; }
+  bool operator==(const ByFamily&) const = default;
+};
+
+struct PeerCounts {
+  uint32_t received = 0;  // stale ones included, flushed ones not
+  uint32_t accepted = 0;
+  uint32_t stale = 0;
+  uint32_t advertised = 0;
+
+  bool operator==(const PeerCounts&) const = default;
+};
+
+}  // namespace perch::routing

@@ -1,0 +1,93 @@
+#pragma once
+
+// One customer's routes: all that its peers sent, the best path and next hops of each prefix, and what each
+// peer is still owed. docs/routing.md says how it works.
+//
+// It is deterministic: equal calls on a table and on its copy give equal results. No call takes long. What
+// concerns many routes is only noted, and then done by work() and pull() a slice at a time.
+
+#include "routing/export_view.h"
+#include "routing/import_rules.h"
+#include "routing/report.h"
+
+namespace perch::routing {
+
+struct TableState;
+
+class Table {
+ public:
+  Table();
+  Table(Table&&) noexcept;
+  Table& operator=(Table&&) noexcept;
+  ~Table();
+
+  // Takes the connected and static routes and max_paths, and compiles the policies. Peers keep the policies
+  // that they have until they are given new rules and views.
+  void configure(const config::Customer& customer);
+  [[nodiscard]] Policy policy(std::string_view name) const;  // an unknown name rejects every route
+
+  // --- Peers
+
+  PeerId add_peer(const IpAddress& address, Protocol protocol, ImportRules rules);
+  void remove_peer(PeerId peer);  // flushes its routes; the id must not be used again
+  [[nodiscard]] PeerCounts counts(PeerId peer, Family family) const;
+
+  // --- Routes in. The prefixes of a call are of one family, and have no host bits.
+
+  void announce(PeerId peer, const Via& via, const Attributes& attributes, std::span<const Prefix> prefixes);
+  void withdraw(PeerId peer, config::RouteDistinguisher rd, std::span<const Prefix> prefixes);
+
+  // Runs the peer's routes through the rules again, if they differ.
+  void set_import_rules(PeerId peer, ImportRules rules);
+
+  // The peer may go on announcing at once after any of these; what it announces then is not touched.
+  void flush(PeerId peer, Family family);
+  void mark_stale(PeerId peer, Family family);   // all that it has sent so far (RFC 4724, 4.2)
+  void flush_stale(PeerId peer, Family family);  // what it has not sent again since
+  void retain_stale(PeerId peer,
+                    Family family);  // tags those LLGR_STALE, or drops them if NO_LLGR (RFC 9494)
+
+  // --- Routes out
+
+  // Starts the first feed. Later calls, if the view differs, send what differs.
+  void set_export_view(PeerId peer, ExportView view);
+  void refresh(PeerId peer, Family family);  // sends everything again (RFC 2918)
+  void stop_export(PeerId peer);             // the session is down, so the peer holds nothing of ours
+
+  // Gives `sink` the next batches, for about `limit` prefixes, which the peer is then taken to have. It looks
+  // at a bounded number of routes, so it may give none though has_updates() stays true.
+  void pull(PeerId peer, size_t limit, Renderer render, BatchSink sink);
+  [[nodiscard]] bool has_updates(PeerId peer) const;
+  [[nodiscard]] bool is_sweeping(PeerId peer) const;  // a first feed, refresh or change of view is unfinished
+
+  // --- Long work
+
+  // While there is any, some routes are yet to be flushed, tagged or run through new rules.
+  [[nodiscard]] bool has_work() const;
+  void work();
+
+  // Frees a slice; true when little is left. Nothing but this and the destructor may be called afterwards.
+  bool dismantle();
+
+  // --- Reading
+
+  // The equal-cost next hops of the longest match; none if there is no route. Valid until the next change.
+  [[nodiscard]] std::span<const NextHop> lookup(const IpAddress& destination) const;
+
+  // In order, IPv4 first. Prefix{} is the start.
+  [[nodiscard]] RoutePage read(const Prefix& from, size_t limit) const;
+  [[nodiscard]] std::optional<Prefix> longest_match(const IpAddress& destination) const;
+
+  [[nodiscard]] uint64_t prefixes() const;
+  [[nodiscard]] uint64_t routes() const;  // paths from peers, filtered ones included
+
+  // Worked out from what is held, not from how, so that it is equal in every copy. Takes constant time.
+  [[nodiscard]] uint64_t memory_bytes() const;
+
+ private:
+  friend class TableSender;
+  friend class TableReceiver;
+  std::unique_ptr<TableState> state_;
+};
+
+}  // namespace perch::routing
