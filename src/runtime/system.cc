@@ -3,6 +3,7 @@
 #include <cerrno>
 #include <ctime>
 #include <system_error>
+#include <thread>
 
 #include <sys/random.h>
 #include <sys/socket.h>
@@ -33,7 +34,12 @@ bool set_option(const Descriptor& socket, int level, int name, int value) {
 
 bool bind_to(const Descriptor& socket, Endpoint local) {
   const sockaddr_in address = to_sockaddr(local);
-  return bind(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0;
+  const Time give_up_at = monotonic_now() + kBindPatience;
+  while (bind(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0) {
+    if (errno != EADDRINUSE || local.port == 0 || monotonic_now() >= give_up_at) return false;
+    std::this_thread::sleep_for(5ms);
+  }
+  return true;
 }
 
 Endpoint local_endpoint(const Descriptor& socket) {

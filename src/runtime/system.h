@@ -32,6 +32,9 @@ inline Endpoint to_endpoint(const sockaddr_in& address) {
 }
 
 bool set_option(const Descriptor& socket, int level, int name, int value);
+
+// A killed process keeps its ports until its memory is freed, so binding waits that long for one in use.
+inline constexpr Duration kBindPatience = 2s;
 bool bind_to(const Descriptor& socket, Endpoint local);
 Endpoint local_endpoint(const Descriptor& socket);
 

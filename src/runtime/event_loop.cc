@@ -1,0 +1,153 @@
+#include "runtime/event_loop.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/eventfd.h>
+
+#include "base/check.h"
+#include "base/ids.h"
+#include "runtime/system.h"
+#include "runtime/tcp_socket.h"
+#include "runtime/udp_socket.h"
+
+namespace perch::runtime {
+namespace {
+
+// Tokens in the Poller, above every stream's id. A port's is kPortToken plus its Socket.
+constexpr uint64_t kPortToken = uint64_t{1} << 63;
+constexpr uint64_t kListenerToken = kPortToken + 2;
+constexpr uint64_t kWakeupToken = kPortToken + 3;
+
+constexpr std::array kSockets{Socket::fabric, Socket::outside};
+
+constexpr Duration kStreamSlice = 300us;
+constexpr Duration kStall = 5ms;
+constexpr Duration kCatchUpLimit = 10ms;
+constexpr Duration kLongestBatch = 1ms;
+constexpr Duration kLongestWait = 1s;
+constexpr Duration kDropLogInterval = 1s;
+
+Result<std::unique_ptr<Port>> open_port(std::optional<Endpoint> local) {
+  if (!local) return std::unique_ptr<Port>();
+  auto socket = UdpSocket::open(*local);
+  if (!socket) return socket.error();
+  return std::unique_ptr<Port>(*std::move(socket));
+}
+
+}  // namespace
+
+Result<std::unique_ptr<EventLoop>> EventLoop::open(Endpoint fabric, std::optional<Endpoint> outside) {
+  auto listener = listen_tcp(fabric);
+  if (!listener) return listener.error();
+  auto fabric_port = open_port(fabric);
+  if (!fabric_port) return fabric_port.error();
+  auto outside_port = open_port(outside);
+  if (!outside_port) return outside_port.error();
+  return std::make_unique<EventLoop>(*std::move(listener), *std::move(fabric_port), *std::move(outside_port));
+}
+
+EventLoop::EventLoop(Descriptor listener, std::unique_ptr<Port> fabric, std::unique_ptr<Port> outside)
+    : listener_(std::move(listener)),
+      ports_{std::move(fabric), std::move(outside)},
+      streams_(poller_, local_endpoint(listener_).address),
+      wakeup_(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)) {
+  poller_.watch(listener_.get(), kListenerToken, EPOLLIN);
+  poller_.watch(wakeup_.get(), kWakeupToken, EPOLLIN);
+  for (const Socket socket : kSockets) {
+    if (const auto& port = ports_[raw(socket)]) poller_.watch(port->fd(), kPortToken + raw(socket), EPOLLIN);
+  }
+}
+
+void EventLoop::run(Node& node) {
+  Time polled_at = now();
+  Time deadline = polled_at;
+  while (!stopping_) {
+    const Time start = now();
+    const Time wake_at =
+        streams_.has_deliveries() ? start : std::clamp(deadline, start, start + kLongestWait);
+    for (const epoll_event& event : poller_.wait(wake_at - start)) dispatch(event, node);
+    streams_.deliver(node, now() + kStreamSlice);
+    if (now() - polled_at > kStall) catch_up(node);
+
+    polled_at = now();
+    deadline = node.poll();
+    if (streams_.flush()) deadline = std::min(deadline, polled_at);
+    if (polled_at >= log_drops_at_) log_drops();
+  }
+}
+
+void EventLoop::dispatch(const epoll_event& event, Node& node) {
+  const uint64_t token = event.data.u64;
+  if (token == kWakeupToken) return run_posted();
+  if (token == kListenerToken) return streams_.accept_from(listener_);
+  if (token < kPortToken) return streams_.on_event(StreamId{token}, event.events);
+  read_port(static_cast<Socket>(token - kPortToken), node);
+}
+
+// Returns whether more may be waiting.
+bool EventLoop::read_port(Socket socket, Node& node) {
+  Port* port = ports_[raw(socket)].get();
+  if (port == nullptr) return false;
+  const auto datagrams = port->receive();
+  if (!datagrams.empty()) node.on_datagrams(socket, datagrams);
+  return !port->drained();
+}
+
+// After a stall of our own, timers would find every peer silent while its heartbeats sit in the socket.
+void EventLoop::catch_up(Node& node) {
+  bool more = true;
+  for (Duration spent{}; more && spent < kCatchUpLimit;) {
+    const Time start = now();
+    more = false;
+    for (const Socket socket : kSockets) more |= read_port(socket, node);
+    const Duration took = now() - start;
+    more |= took > kStall;  // stalled again, so "empty" is old news
+    spent += std::min(took, kLongestBatch);
+  }
+}
+
+void EventLoop::stop() {
+  stopping_ = true;
+  wake();
+}
+
+void EventLoop::post(std::function<void()> task) {
+  const std::scoped_lock lock(mutex_);
+  if (posted_.empty()) wake();
+  posted_.push_back(std::move(task));
+}
+
+void EventLoop::wake() { eventfd_write(wakeup_.get(), 1); }
+
+void EventLoop::run_posted() {
+  std::vector<std::function<void()>> tasks;
+  {
+    const std::scoped_lock lock(mutex_);
+    eventfd_t count = 0;
+    eventfd_read(wakeup_.get(), &count);
+    tasks.swap(posted_);
+  }
+  for (const auto& task : tasks) task();
+}
+
+Time EventLoop::now() const { return monotonic_now(); }
+
+void EventLoop::send(Socket socket, std::span<const Datagram> datagrams) {
+  PERCH_CHECK(ports_[raw(socket)] != nullptr);
+  ports_[raw(socket)]->send(datagrams);
+}
+
+void EventLoop::log_drops() {
+  log_drops_at_ = now() + kDropLogInterval;
+  for (const Socket socket : kSockets) {
+    const auto& port = ports_[raw(socket)];
+    if (!port) continue;
+    const Drops total{port->receive_drops(), port->send_drops()};
+    const Drops before = std::exchange(logged_drops_[raw(socket)], total);
+    if (total.receiving == before.receiving && total.sending == before.sending) continue;
+    spdlog::warn("event=datagrams_dropped socket={} receiving={} sending={}",
+                 socket == Socket::fabric ? "fabric" : "outside", total.receiving - before.receiving,
+                 total.sending - before.sending);
+  }
+}
+
+}  // namespace perch::runtime

@@ -1,0 +1,76 @@
+#pragma once
+
+// Runs a Node on real sockets, on one thread. Each round:
+//
+//   1. waits for an event or the node's deadline;
+//   2. hands over one batch from each port that has any, so that neither starves the other;
+//   3. runs what other threads have posted;
+//   4. gives streams their turns for a bounded time, so that a copy never holds up packets;
+//   5. if the round came late, reads the ports until they are empty;
+//   6. calls poll(), and writes to each stream, once, all that the round sent to it.
+
+#include <atomic>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <vector>
+
+#include "base/result.h"
+#include "runtime/node.h"
+#include "runtime/poller.h"
+#include "runtime/port.h"
+#include "runtime/stream_set.h"
+
+namespace perch::runtime {
+
+class EventLoop final : public Network {
+ public:
+  // Binds UDP and TCP at `fabric`, and UDP at `outside` if there is one.
+  static Result<std::unique_ptr<EventLoop>> open(Endpoint fabric, std::optional<Endpoint> outside = {});
+
+  // `outside` may be null.
+  EventLoop(Descriptor listener, std::unique_ptr<Port> fabric, std::unique_ptr<Port> outside);
+
+  void run(Node& node);
+
+  // From any thread or a signal handler. The round under way is finished.
+  void stop();
+
+  // From any thread. Tasks run in order, and poll() follows. Callers bound how many they have waiting.
+  void post(std::function<void()> task);
+
+  [[nodiscard]] Time now() const override;
+  void send(Socket socket, std::span<const Datagram> datagrams) override;
+  StreamId connect(Endpoint to) override { return streams_.connect(to); }
+  void send(StreamId stream, Bytes message) override { streams_.send(stream, message); }
+  void close(StreamId stream) override { streams_.close(stream); }
+  [[nodiscard]] size_t backlog(StreamId stream) const override { return streams_.backlog(stream); }
+
+ private:
+  struct Drops {
+    uint64_t receiving = 0;
+    uint64_t sending = 0;
+  };
+
+  void dispatch(const epoll_event& event, Node& node);
+  bool read_port(Socket socket, Node& node);
+  void catch_up(Node& node);
+  void run_posted();
+  void wake();
+  void log_drops();
+
+  Poller poller_;
+  Descriptor listener_;
+  std::array<std::unique_ptr<Port>, 2> ports_;  // by Socket
+  std::array<Drops, 2> logged_drops_{};
+  Time log_drops_at_{};
+  StreamSet streams_;
+
+  Descriptor wakeup_;
+  std::atomic<bool> stopping_ = false;
+  std::mutex mutex_;
+  std::vector<std::function<void()>> posted_;
+};
+
+}  // namespace perch::runtime

@@ -1,0 +1,92 @@
+#include "runtime/stream.h"
+
+#include <array>
+#include <cerrno>
+
+#include <sys/socket.h>
+
+#include "base/check.h"
+#include "base/reader.h"
+#include "runtime/node.h"
+
+namespace perch::runtime {
+namespace {
+
+constexpr size_t kLengthBytes = 4;
+constexpr size_t kChunkBytes = 64 << 10;
+constexpr size_t kChunksPerWrite = 4;
+
+bool would_block() { return errno == EAGAIN || errno == EINTR; }
+
+}  // namespace
+
+void MessageReader::feed(Bytes bytes) {
+  buffer_.erase(buffer_.begin(), buffer_.begin() + static_cast<ptrdiff_t>(std::exchange(taken_, 0)));
+  append(buffer_, bytes);
+}
+
+std::optional<Bytes> MessageReader::next() {
+  Reader reader(Bytes(buffer_).subspan(taken_));
+  const size_t length = reader.u32();
+  broken_ = length > kMaxMessageBytes;
+  const Bytes message = reader.take(length);
+  if (broken_ || !reader.ok()) return std::nullopt;
+  taken_ += kLengthBytes + length;
+  return message;
+}
+
+void MessageReader::trim() {
+  if (taken_ < buffer_.size()) return;
+  buffer_ = Buffer();
+  taken_ = 0;
+}
+
+void Stream::queue(Bytes message) {
+  PERCH_CHECK(message.size() <= kMaxMessageBytes);
+  std::array<uint8_t, kLengthBytes> length{};
+  store_be(length.data(), static_cast<uint32_t>(message.size()));
+  append_output(length);
+  append_output(message);
+}
+
+void Stream::append_output(Bytes bytes) {
+  backlog_ += bytes.size();
+  while (!bytes.empty()) {
+    if (output_.empty() || output_.back().size() == kChunkBytes) output_.emplace_back();
+    const size_t size = std::min(bytes.size(), kChunkBytes - output_.back().size());
+    append(output_.back(), bytes.first(size));
+    bytes = bytes.subspan(size);
+  }
+}
+
+void Stream::drop_output(size_t bytes) {
+  backlog_ -= bytes;
+  written_ += bytes;
+  while (!output_.empty() && written_ >= output_.front().size()) {
+    written_ -= output_.front().size();
+    output_.pop_front();
+  }
+}
+
+bool Stream::read(MutableBytes scratch) {
+  const ssize_t size = recv(socket_.get(), scratch.data(), scratch.size(), 0);
+  if (size <= 0) return size < 0 && would_block();
+  messages_.feed(scratch.first(static_cast<size_t>(size)));
+  return true;
+}
+
+bool Stream::write() {
+  if (output_.empty()) return true;
+  std::array<iovec, kChunksPerWrite> chunks{};
+  const msghdr header{.msg_iov = chunks.data(), .msg_iovlen = std::min(chunks.size(), output_.size())};
+  for (size_t i = 0; i < header.msg_iovlen; ++i) {
+    const size_t skip = i == 0 ? written_ : 0;
+    chunks[i] = {output_[i].data() + skip, output_[i].size() - skip};
+  }
+  const ssize_t size = sendmsg(socket_.get(), &header, MSG_NOSIGNAL);
+  if (size < 0) return would_block();
+  drop_output(static_cast<size_t>(size));
+  return true;
+}
+
+}  // namespace perch::runtime

@@ -1,0 +1,149 @@
+#include "runtime/stream_set.h"
+
+#include <cerrno>
+
+#include "base/ids.h"
+#include "runtime/system.h"
+#include "runtime/tcp_socket.h"
+
+namespace perch::runtime {
+namespace {
+
+constexpr size_t kNotableBacklogBytes = 16 << 10;
+
+// A refusal is taken as proof that a process is gone, so no other error may pass for one.
+CloseReason reason_for(int connect_error) {
+  return connect_error == ECONNREFUSED ? CloseReason::refused : CloseReason::lost;
+}
+
+}  // namespace
+
+StreamId StreamSet::connect(Endpoint to) {
+  auto socket = connect_tcp(local_, to);
+  if (socket) return add(*std::move(socket), /*connecting=*/true);
+  const StreamId id = add(Descriptor(), /*connecting=*/true);
+  end(id, *find(id), reason_for(socket.error()));
+  return id;
+}
+
+void StreamSet::accept_from(const Descriptor& listener) {
+  Descriptor socket = accept_tcp(listener);
+  if (socket && connections_.size() < kMaxStreams) add(std::move(socket), /*connecting=*/false);
+}
+
+StreamId StreamSet::add(Descriptor socket, bool connecting) {
+  const StreamId id{++last_id_};
+  if (socket) poller_.watch(socket.get(), raw(id), connecting ? EPOLLIN | EPOLLOUT : EPOLLIN);
+  connections_[id] = std::make_shared<Connection>(
+      Connection{.stream = Stream(std::move(socket)), .connecting = connecting, .awaits_room = connecting});
+  return id;
+}
+
+StreamSet::Connection* StreamSet::find(StreamId id) const {
+  const auto found = connections_.find(id);
+  return found == connections_.end() ? nullptr : found->second.get();
+}
+
+void StreamSet::send(StreamId id, Bytes message) {
+  Connection* connection = find(id);
+  if (connection == nullptr || connection->ended) return;
+  const size_t backlog = connection->stream.backlog();
+  if (backlog > kMaxBacklogBytes) return end(id, *connection, CloseReason::lost);
+  if (backlog == 0 && !connection->awaits_room) unflushed_.push_back(id);
+  connection->stream.queue(message);
+}
+
+void StreamSet::close(StreamId id) {
+  Connection* connection = find(id);
+  if (connection == nullptr) return;
+  end(id, *connection, CloseReason::lost);
+  connections_.erase(id);
+}
+
+size_t StreamSet::backlog(StreamId id) const {
+  const Connection* connection = find(id);
+  return connection == nullptr ? 0 : connection->stream.backlog();
+}
+
+void StreamSet::on_event(StreamId id, uint32_t events) {
+  Connection* connection = find(id);
+  if (connection == nullptr || connection->ended) return;
+  if (std::exchange(connection->connecting, false)) {
+    const int error = connect_outcome(connection->stream.socket());
+    if (error != 0) return end(id, *connection, reason_for(error));
+  }
+  if ((events & EPOLLOUT) != 0) write(id, *connection);
+  if ((events & ~EPOLLOUT) != 0) give_turn(id, *connection);
+}
+
+bool StreamSet::flush() {
+  bool made_room = false;
+  for (const StreamId id : unflushed_) {
+    Connection* connection = find(id);
+    if (connection == nullptr || connection->ended) continue;
+    made_room |= connection->stream.backlog() >= kNotableBacklogBytes;
+    write(id, *connection);
+  }
+  unflushed_.clear();
+  return made_room;
+}
+
+void StreamSet::write(StreamId id, Connection& connection) {
+  // A failed write is left for the reading side to notice, after the peer's last messages.
+  if (!connection.stream.write()) return give_turn(id, connection);
+  const bool more = connection.stream.backlog() > 0;
+  if (more == std::exchange(connection.awaits_room, more)) return;
+  poller_.change(connection.stream.socket().get(), raw(id), more ? EPOLLIN | EPOLLOUT : EPOLLIN);
+}
+
+// The node hears of it in the stream's next turn.
+void StreamSet::end(StreamId id, Connection& connection, CloseReason reason) {
+  if (connection.ended) return;
+  connection.ended = reason;
+  if (connection.stream.socket()) poller_.forget(connection.stream.socket().get());
+  give_turn(id, connection);
+}
+
+void StreamSet::give_turn(StreamId id, Connection& connection) {
+  if (!std::exchange(connection.has_turn, true)) turns_.push_back(id);
+}
+
+void StreamSet::deliver(Node& node, Time until) {
+  for (size_t waiting = turns_.size(); waiting > 0; --waiting) {
+    const StreamId id = turns_.front();
+    turns_.pop_front();
+    take_turn(id, node, until);
+    if (monotonic_now() >= until) return;
+  }
+}
+
+void StreamSet::take_turn(StreamId id, Node& node, Time until) {
+  const auto found = connections_.find(id);
+  if (found == connections_.end()) return;
+  // The node may close the stream while it still looks at a message.
+  const std::shared_ptr<Connection> connection = found->second;
+  connection->has_turn = false;
+
+  MessageReader& messages = connection->stream.messages();
+  for (auto message = read_message(id, *connection); message; message = messages.next()) {
+    node.on_message(id, *message);
+    if (!connections_.contains(id)) return;
+    if (monotonic_now() >= until) return give_turn(id, *connection);
+  }
+  messages.trim();
+  if (messages.broken()) end(id, *connection, CloseReason::lost);
+  if (connection->ended) {
+    connections_.erase(id);
+    node.on_closed(id, *connection->ended);
+  }
+}
+
+// Leaves bytes in the kernel while whole messages wait here, so that a slow node slows its sender.
+std::optional<Bytes> StreamSet::read_message(StreamId id, Connection& connection) {
+  MessageReader& messages = connection.stream.messages();
+  if (auto message = messages.next(); message || connection.ended) return message;
+  if (!connection.stream.read(scratch_)) end(id, connection, CloseReason::lost);
+  return messages.next();
+}
+
+}  // namespace perch::runtime

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <vector>
+
+#include <absl/container/flat_hash_map.h>
+
+#include "runtime/node.h"
+#include "runtime/poller.h"
+#include "runtime/stream.h"
+
+namespace perch::runtime {
+
+// A node's streams. Those with something to deliver take turns; what is sent to one in a round leaves in one
+// write. A stream's token in the Poller is its id.
+class StreamSet {
+ public:
+  static constexpr size_t kMaxStreams = 4096;
+  static constexpr size_t kMaxBacklogBytes = 4 * kMaxMessageBytes;  // past it a stream is lost
+
+  StreamSet(Poller& poller, Ipv4Address local) : poller_(poller), local_(local) {}
+
+  StreamId connect(Endpoint to);
+  void accept_from(const Descriptor& listener);
+  void send(StreamId id, Bytes message);
+  void close(StreamId id);
+  [[nodiscard]] size_t backlog(StreamId id) const;
+
+  void on_event(StreamId id, uint32_t events);
+
+  // Delivers at least one message or closure if there is any, and stops once `until` has passed.
+  void deliver(Node& node, Time until);
+
+  // Returns whether it wrote so much that a sender may have been waiting for the backlog to shrink.
+  bool flush();
+
+  [[nodiscard]] bool has_deliveries() const { return !turns_.empty(); }
+
+ private:
+  struct Connection {
+    Stream stream;
+    bool connecting = false;
+    bool has_turn = false;
+    bool awaits_room = false;  // the Poller says when to write
+    std::optional<CloseReason> ended;
+  };
+
+  StreamId add(Descriptor socket, bool connecting);
+  [[nodiscard]] Connection* find(StreamId id) const;
+  void write(StreamId id, Connection& connection);
+  void end(StreamId id, Connection& connection, CloseReason reason);
+  void give_turn(StreamId id, Connection& connection);
+  void take_turn(StreamId id, Node& node, Time until);
+  std::optional<Bytes> read_message(StreamId id, Connection& connection);
+
+  Poller& poller_;
+  Ipv4Address local_;
+  uint64_t last_id_ = 0;
+  absl::flat_hash_map<StreamId, std::shared_ptr<Connection>> connections_;
+  std::deque<StreamId> turns_;
+  std::vector<StreamId> unflushed_;
+  Buffer scratch_ = Buffer(64 << 10);
+};
+
+}  // namespace perch::runtime

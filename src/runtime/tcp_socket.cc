@@ -1,0 +1,70 @@
+#include "runtime/tcp_socket.h"
+
+#include <cerrno>
+
+#include <netinet/tcp.h>
+#include <sys/socket.h>
+
+#include "runtime/system.h"
+
+namespace perch::runtime {
+namespace {
+
+// A connection that outlived a long partition would sit in its backoff long after the network healed.
+constexpr int kGiveUpMillis = 4'000;
+constexpr int kKeepaliveSeconds = 1;
+
+// Keeps the queue in our process, where senders can see and bound it.
+constexpr int kUnsentBytes = 256 << 10;
+
+Descriptor open_socket() {
+  return Descriptor(socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+}
+
+void tune(const Descriptor& socket) {
+  set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
+  set_option(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, kUnsentBytes);
+  set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, kGiveUpMillis);
+  set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveSeconds);
+  set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveSeconds);
+  set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
+}
+
+}  // namespace
+
+Result<Descriptor> listen_tcp(Endpoint local) {
+  Descriptor socket = open_socket();
+  if (!socket || !set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1) || !bind_to(socket, local) ||
+      listen(socket.get(), SOMAXCONN) != 0) {
+    return system_failure(fmt::format("cannot listen on TCP {}", local));
+  }
+  return socket;
+}
+
+Descriptor accept_tcp(const Descriptor& listener) {
+  Descriptor socket(accept4(listener.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+  if (socket) tune(socket);
+  return socket;
+}
+
+Result<Descriptor, int> connect_tcp(Ipv4Address from, Endpoint to) {
+  Descriptor socket = open_socket();
+  if (!socket) return errno;
+  tune(socket);
+  set_option(socket, IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, 1);
+  if (!bind_to(socket, {from, 0})) return errno;
+  const sockaddr_in address = to_sockaddr(to);
+  if (connect(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0 &&
+      errno != EINPROGRESS) {
+    return errno;
+  }
+  return socket;
+}
+
+int connect_outcome(const Descriptor& socket) {
+  int error = 0;
+  socklen_t size = sizeof error;
+  return getsockopt(socket.get(), SOL_SOCKET, SO_ERROR, &error, &size) == 0 ? error : errno;
+}
+
+}  // namespace perch::runtime

@@ -1,0 +1,22 @@
+#pragma once
+
+// Non-blocking kernel TCP sockets, set up for traffic between nodes.
+
+#include "base/address.h"
+#include "base/result.h"
+#include "runtime/descriptor.h"
+
+namespace perch::runtime {
+
+Result<Descriptor> listen_tcp(Endpoint local);
+
+// Empty if no connection is waiting.
+Descriptor accept_tcp(const Descriptor& listener);
+
+// Starts to connect, or gives errno. The socket turns writable when the attempt has ended.
+Result<Descriptor, int> connect_tcp(Ipv4Address from, Endpoint to);
+
+// How the attempt ended: zero or an errno.
+int connect_outcome(const Descriptor& socket);
+
+}  // namespace perch::runtime
