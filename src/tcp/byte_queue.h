@@ -4,6 +4,8 @@
 
 namespace perch::tcp {
 
+inline constexpr uint32_t kMaxBufferBytes = 16 << 20;
+
 // Bytes in one piece, added at the back and dropped from the front. Holds no memory while it is empty.
 class ByteQueue {
  public:

@@ -37,8 +37,8 @@ class Flight {
   // Also forgets what was selectively acknowledged, as the peer may have dropped it since (RFC 2018, 8).
   void lose_all();
 
-  // Whether the segments cover exactly this range.
-  [[nodiscard]] bool covers(Range range) const;
+  // Whether the segments cover exactly this range, and none is too long.
+  [[nodiscard]] bool covers(Range range, uint32_t longest) const;
 
   template <class Archive>
   void fields(Archive& a) {
@@ -60,6 +60,10 @@ class Flight {
   void set_fate(Sent& sent, Fate fate);
   void count(const Sent& sent, int sign);
   void recount();
+  // Whatever follows such a segment left later still, so nothing from here on is overtaken.
+  [[nodiscard]] bool ends_search(const Sent& sent) const {
+    return !sent.resent && sent.number >= newest_arrived_;
+  }
   [[nodiscard]] bool overtaken(const Sent& sent) const {
     return sent.fate == Fate::in_network && sent.number < newest_arrived_;
   }

@@ -12,9 +12,9 @@
 
 namespace perch::tcp {
 
-inline constexpr uint8_t kProtocol = 6;
 inline constexpr size_t kHeaderBytes = 20;
 inline constexpr size_t kSignatureOptionBytes = 20;  // with its padding
+inline constexpr uint8_t kMaxWindowScale = 14;       // RFC 7323, 2.3
 
 // Names a connection. "Local" is always our end, whichever way a segment travels.
 struct Tuple {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <utility>
 
 #include "tcp/byte_queue.h"
 #include "tcp/flight.h"
@@ -16,6 +17,7 @@ class Sender {
     Bytes payload;
     bool fin = false;
     bool push = false;
+    bool fresh = false;  // sent for the first time
   };
 
   Sender() = default;
@@ -23,7 +25,6 @@ class Sender {
 
   // The peer's SYN is in. `mss` is the payload of a full segment.
   void start(const Header& syn, uint16_t mss);
-  void add_round_trip(Duration sample) { round_trip_.add(sample); }
 
   [[nodiscard]] size_t writable() const { return capacity_ - std::min<size_t>(capacity_, queued()); }
   [[nodiscard]] size_t queued() const { return backlog_ ? backlog_->bytes.size() : 0; }
@@ -31,7 +32,7 @@ class Sender {
   void finish();
   // Everything has been acknowledged, the FIN too.
   [[nodiscard]] bool finished() const { return finishing_ && !backlog_; }
-  void discard() { backlog_.reset(); }
+  void discard();
 
   // Whether the peer could have sent this ACK (RFC 5961, 5.2).
   [[nodiscard]] bool plausible(Sequence ack) const;
@@ -44,6 +45,8 @@ class Sender {
   [[nodiscard]] unsigned timeouts() const { return backlog_ ? backlog_->timeouts : 0; }
 
   [[nodiscard]] bool ready() const;
+  // Also when bytes were written behind a closed window, and nothing is probing it yet.
+  [[nodiscard]] bool needs_poll() const { return ready() || (backlog_ && backlog_->timer == Timer::off); }
   // Only if ready().
   Piece take(Time now);
   // After the ACKs and pieces of a round, sets the timer.
@@ -52,6 +55,7 @@ class Sender {
   [[nodiscard]] Sequence unacknowledged() const { return unacknowledged_; }
   [[nodiscard]] Sequence next() const { return next_; }
   [[nodiscard]] bool sack_permitted() const { return sack_permitted_; }
+  RoundTrip& round_trip() { return round_trip_; }
   [[nodiscard]] const RoundTrip& round_trip() const { return round_trip_; }
   [[nodiscard]] uint32_t retransmissions() const { return retransmissions_; }
 
@@ -77,13 +81,15 @@ class Sender {
     uint16_t duplicate_acks = 0;  // counted only without SACK
     uint8_t probes = 0;           // since the last progress
     bool probe_due = false;       // one piece may leave whatever the windows say
+    bool fin_sent = false;
   };
 
   bool update_window(const Header& header);
   void advance(Sequence ack);
-  void count_duplicate_ack();
+  void detect_losses_without_sack(bool advanced, bool duplicate);
   void grow(uint32_t acknowledged);
   void enter_recovery();
+  void probe_tail();
   void time_out();
   Backlog& backlog();
 
@@ -92,7 +98,7 @@ class Sender {
   [[nodiscard]] uint32_t next_size() const;
   [[nodiscard]] bool has_new_piece() const;
   [[nodiscard]] bool congested() const;
-  [[nodiscard]] Piece piece(Range range) const;
+  [[nodiscard]] Piece piece(Range range, bool fresh) const;
   [[nodiscard]] std::pair<Timer, Time> choose_timer(Time now) const;
   [[nodiscard]] bool consistent() const;
 

@@ -1,0 +1,33 @@
+#pragma once
+
+// Config as text. docs/config.md is the reference.
+
+#include <nlohmann/json_fwd.hpp>
+
+#include "base/result.h"
+#include "config/problem.h"
+#include "config/site.h"
+
+namespace perch::config {
+
+struct Document {
+  std::optional<Site> site;
+  std::vector<Customer> customers;
+
+  bool operator==(const Document&) const = default;
+};
+
+// From YAML or JSON. The site and each customer have passed validate(), and no two customers share a name.
+// What depends on other customers, or on a customer and its site together, is the controller's to check.
+Result<Document, Problem> parse_document(std::string_view text);
+
+// The line of the key at `path`, or of the nearest one around it that the text has. Zero if there is none.
+[[nodiscard]] uint32_t line_of(std::string_view text, std::string_view path);
+
+// The canonical form: defaults are left out, and it parses back to an equal value. Secrets are included.
+[[nodiscard]] nlohmann::json to_json(const Site& site);
+[[nodiscard]] nlohmann::json to_json(const Customer& customer);
+[[nodiscard]] nlohmann::json to_json(const Document& document);
+[[nodiscard]] std::string to_yaml(const Document& document);
+
+}  // namespace perch::config
