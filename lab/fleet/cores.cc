@@ -1,0 +1,77 @@
+#include "lab/fleet/cores.h"
+
+#include <algorithm>
+#include <fstream>
+#include <thread>
+
+#include <fmt/format.h>
+
+#include "lab/fleet/claim.h"
+
+namespace perch::lab {
+namespace {
+
+constexpr size_t kLeastCoresForTheLab = 2;
+
+std::map<int, uint64_t> idle_ticks() {
+  std::map<int, uint64_t> ticks;
+  std::ifstream stat("/proc/stat");
+  for (std::string line; std::getline(stat, line);) {
+    int core = 0;
+    unsigned long long idle = 0;
+    if (!line.starts_with("cpu ") && std::sscanf(line.c_str(), "cpu%d %*u %*u %*u %llu", &core, &idle) == 2) {
+      ticks[core] = idle;
+    }
+  }
+  return ticks;
+}
+
+std::vector<int> idlest_first(const cpu_set_t& allowed) {
+  std::map<int, uint64_t> before = idle_ticks();
+  std::this_thread::sleep_for(100ms);
+  std::map<int, uint64_t> after = idle_ticks();
+  std::vector<int> cores;
+  for (int core = CPU_SETSIZE - 1; core >= 0; --core) {
+    if (CPU_ISSET(core, &allowed)) cores.push_back(core);
+  }
+  std::ranges::stable_sort(cores, std::greater{}, [&](int core) { return after[core] - before[core]; });
+  return cores;
+}
+
+}  // namespace
+
+Cores::Cores() { ::sched_getaffinity(0, sizeof shared_, &shared_); }
+
+Cores Cores::pin(const std::vector<NodeName>& nodes, uint32_t each) {
+  Cores cores;
+  std::vector<NodeName> carriers = nodes;
+  std::erase_if(carriers, [](NodeName node) { return node.role == Role::controller; });
+  const size_t needed = carriers.size() * each;
+  const size_t available = CPU_COUNT(&cores.shared_);
+  if (needed + kLeastCoresForTheLab > available) return cores;
+
+  std::vector<int> taken;
+  for (const int core : idlest_first(cores.shared_)) {
+    if (taken.size() == needed) break;
+    if (runtime::Descriptor held = claim(fmt::format("core/{}", core))) {
+      cores.claims_.push_back(std::move(held));
+      taken.push_back(core);
+    }
+  }
+  if (taken.size() < needed) return Cores();
+
+  for (size_t i = 0; i < needed; ++i) {
+    CPU_SET(taken[i], &cores.own_[carriers[i / each]]);
+    if (available - needed >= needed / 2) CPU_CLR(taken[i], &cores.shared_);
+  }
+  return cores;
+}
+
+const cpu_set_t& Cores::of(NodeName node) const {
+  const auto found = own_.find(node);
+  return found == own_.end() ? shared_ : found->second;
+}
+
+void Cores::confine_lab() const { ::sched_setaffinity(0, sizeof shared_, &shared_); }
+
+}  // namespace perch::lab

@@ -1,0 +1,134 @@
+#include "lab/fleet/daemon.h"
+
+#include <algorithm>
+#include <csignal>
+#include <fstream>
+
+#include "lab/fleet/namespaces.h"
+
+namespace perch::lab {
+
+namespace fs = std::filesystem;
+
+Daemon::Daemon(NodeName name, const Layout& layout, const Machine& machine)
+    : name_(name), layout_(layout), machine_(machine) {}
+
+fs::path Daemon::file(const fs::path& folder, std::string_view ending) const {
+  std::string name = to_string(name_);
+  std::ranges::replace(name, '/', '.');
+  return folder / name.append(ending);
+}
+
+fs::path Daemon::log() const { return file(machine_.logs, ".log"); }
+
+std::string Daemon::node_file() const {
+  const FleetSpec& fleet = layout_.fleet();
+  std::string text = fmt::format("name: {}\nrack: rack-{}\naddress: {}\ncontrollers:\n", local_name(name_),
+                                 rack_of(fleet, name_), layout_.address_of(name_));
+  for (uint32_t number = 0; number < fleet.controllers; ++number) {
+    const NodeName controller{name_.site, Role::controller, number};
+    text += fmt::format("  - {{name: {}, address: {}}}\n", local_name(controller),
+                        layout_.address_of(controller));
+  }
+  if (name_.role == Role::host) text += fmt::format("memory_mb: {}\n", fleet.host_memory_mb);
+  if (name_.role == Role::controller)
+    text += fmt::format("data_dir: '{}'\n", file(machine_.data, "").string());
+  return text;
+}
+
+Result<> Daemon::switch_on() {
+  if (name_.role == Role::controller && machine_.separate_controllers) {
+    Result<runtime::Descriptor> network = make_network_for(layout_.address_of(name_), machine_.workspace);
+    if (!network) return network.error();
+    network_ = *std::move(network);
+  }
+  std::ofstream(file(machine_.data, ".yaml")) << node_file();
+  on_ = true;
+  return start();
+}
+
+void Daemon::switch_off() {
+  kill();
+  on_ = false;
+}
+
+Result<> Daemon::start() {
+  if (!on_ || kills_ > 0) return Ok{};
+  const fs::path perchd = fs::read_symlink("/proc/self/exe").replace_filename("perchd");
+  Result<std::unique_ptr<Process>> process =
+      Process::start({{perchd, std::string(to_string(name_.role)), "--config", file(machine_.data, ".yaml")},
+                      log(),
+                      machine_.cores.of(name_),
+                      network_.get()},
+                     machine_.workspace);
+  if (!process) return process.error();
+  process_ = *std::move(process);
+  alive_ = true;
+  earlier_cpu_ = usage_.cpu;
+  if (pauses_ > 0) process_->signal(SIGSTOP);
+  return Ok{};
+}
+
+void Daemon::kill() {
+  ++kills_;
+  if (!alive_) return;
+  measure();
+  process_->signal(SIGKILL);
+  alive_ = false;
+}
+
+Result<> Daemon::release(Disk disk) {
+  --kills_;
+  process_.reset();
+  if (on_ && name_.role == Role::controller) {
+    if (Result<> replaced = replace_disk(disk); !replaced) return replaced;
+  }
+  return start();
+}
+
+void Daemon::pause() {
+  ++pauses_;
+  if (alive_) process_->signal(SIGSTOP);
+}
+
+void Daemon::resume() {
+  if (--pauses_ == 0 && alive_) process_->signal(SIGCONT);
+}
+
+Result<> Daemon::keep_disk() {
+  if (!on_ || name_.role != Role::controller) return Ok{};
+  pause();
+  Result<> copied =
+      run_tool({"cp", "-aT", "--sparse=always", file(machine_.data, ""), file(machine_.data, ".old")},
+               machine_.workspace);
+  resume();
+  return copied;
+}
+
+Result<> Daemon::replace_disk(Disk disk) {
+  if (disk == Disk::kept) return Ok{};
+  const fs::path folder = file(machine_.data, "");
+  std::error_code error;
+  fs::remove_all(folder, error);
+  if (error) return fail("cannot empty {}: {}", folder.string(), error.message());
+  if (disk == Disk::empty) return Ok{};
+  return run_tool({"cp", "-aT", file(machine_.data, ".old"), folder}, machine_.workspace);
+}
+
+std::optional<std::string> Daemon::find_crash() {
+  std::optional<std::string> ending = alive_ ? process_->ending() : std::nullopt;
+  if (!ending) return std::nullopt;
+  alive_ = false;
+  process_.reset();
+  return ending->empty() ? "exit code 0" : *ending;
+}
+
+const Usage& Daemon::measure() {
+  const Usage now = alive_ ? process_->usage() : Usage{};
+  usage_.cpu = std::max(usage_.cpu, earlier_cpu_ + now.cpu);
+  usage_.resident_bytes = now.resident_bytes;
+  usage_.peak_bytes = std::max(usage_.peak_bytes, now.peak_bytes);
+  return usage_;
+}
+
+}  // namespace perch::lab

@@ -1,0 +1,65 @@
+#pragma once
+
+#include "lab/fleet/cores.h"
+#include "lab/fleet/layout.h"
+#include "lab/fleet/process.h"
+
+namespace perch::lab {
+
+// What all the daemons of one machine have in common.
+struct Machine {
+  const Workspace& workspace;
+  Cores cores;
+  std::filesystem::path logs;
+  std::filesystem::path data;         // config files and the controllers' disks
+  bool separate_controllers = false;  // each in a network namespace of its own
+};
+
+// One node of the fleet, through all the processes that play it in turn. Faults may overlap: it runs when
+// it has been released as often as it was killed, and resumed as often as it was paused.
+class Daemon {
+ public:
+  Daemon(NodeName name, const Layout& layout, const Machine& machine);
+
+  // Before this, faults are only counted.
+  Result<> switch_on();
+  void switch_off();
+
+  void kill();
+  Result<> release(Disk disk);
+  void pause();
+  void resume();
+
+  // Keeps a controller's disk as it is now, for release(Disk::old).
+  Result<> keep_disk();
+
+  // Nothing, unless the process has ended by itself since the last call.
+  std::optional<std::string> find_crash();
+
+  // CPU time and the peak are over all its processes.
+  const Usage& measure();
+
+  [[nodiscard]] NodeName name() const { return name_; }
+  [[nodiscard]] std::filesystem::path log() const;
+
+ private:
+  [[nodiscard]] std::filesystem::path file(const std::filesystem::path& folder,
+                                           std::string_view ending) const;
+  [[nodiscard]] std::string node_file() const;
+  Result<> start();
+  Result<> replace_disk(Disk disk);
+
+  NodeName name_;
+  const Layout& layout_;
+  const Machine& machine_;
+  runtime::Descriptor network_;
+  std::unique_ptr<Process> process_;
+  bool on_ = false;
+  bool alive_ = false;
+  int kills_ = 0;
+  int pauses_ = 0;
+  Usage usage_;
+  Duration earlier_cpu_{};
+};
+
+}  // namespace perch::lab

@@ -1,0 +1,148 @@
+#include "lab/fleet/process.h"
+
+#include <atomic>
+#include <csignal>
+#include <cstring>
+#include <fstream>
+#include <sstream>
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
+#include <fcntl.h>
+#include <sys/wait.h>
+
+#include "runtime/system.h"
+
+namespace perch::lab {
+namespace {
+
+constexpr int kCannotRun = 127;
+
+// An ordinary user's PATH lacks the folders where nft and ip live.
+std::optional<std::string> find_program(const std::string& name) {
+  const char* path = std::getenv("PATH");
+  const std::string folders = std::string(path ? path : "/usr/bin") + ":/usr/sbin:/sbin";
+  for (const auto folder : absl::StrSplit(folders, ':')) {
+    std::string file = std::filesystem::path(std::string(folder)) / name;  // an absolute name stays as it is
+    if (::access(file.c_str(), X_OK) == 0) return file;
+  }
+  return std::nullopt;
+}
+
+// Shares the parent's memory, so it makes system calls and nothing else.
+[[noreturn]] void become(const char* program, char* const* words, const Command& command, int input,
+                         int output, const Workspace& workspace) {
+  ::setpgid(0, 0);
+  workspace.adopt(::getpid());
+  if (command.cores) ::sched_setaffinity(0, sizeof *command.cores, &*command.cores);
+  if (command.network_namespace >= 0 && ::setns(command.network_namespace, CLONE_NEWNET) != 0)
+    ::_exit(kCannotRun);
+  ::dup2(input, STDIN_FILENO);
+  ::dup2(output, STDOUT_FILENO);
+  ::dup2(output, STDERR_FILENO);
+  ::close_range(STDERR_FILENO + 1, ~0u, 0);
+  ::execv(program, words);
+  ::_exit(kCannotRun);
+}
+
+// vfork, because fork would stall the lab's own threads while it copied their page tables.
+[[gnu::noinline]] pid_t spawn(const char* program, char* const* words, const Command& command, int input,
+                              int output, const Workspace& workspace) {
+  const pid_t pid = ::vfork();                                              // NOLINT
+  if (pid == 0) become(program, words, command, input, output, workspace);  // NOLINT
+  return pid;
+}
+
+uint64_t status_bytes(const std::string& status, std::string_view key) {
+  const size_t at = status.find(key);
+  return at == std::string::npos ? 0 : std::strtoull(&status[at + key.size()], nullptr, 10) * 1024;
+}
+
+Duration cpu_time(const std::string& stat) {
+  // proc(5): utime, stime, cutime and cstime are fields 14 to 17, and the name in brackets is field 2.
+  std::istringstream fields(stat.substr(stat.rfind(')') + 1));
+  std::string field;
+  uint64_t ticks = 0;
+  for (int number = 3; number <= 17 && fields >> field; ++number) {
+    if (number >= 14) ticks += std::stoull(field);
+  }
+  return Duration(1s) * ticks / ::sysconf(_SC_CLK_TCK);
+}
+
+void add_usage(pid_t pid, Usage& usage) {
+  const std::filesystem::path folder = fmt::format("/proc/{}", pid);
+  const std::string status = read_text(folder / "status");
+  usage.cpu += cpu_time(read_text(folder / "stat"));
+  usage.resident_bytes += status_bytes(status, "VmRSS:");
+  usage.peak_bytes = std::max(usage.peak_bytes, status_bytes(status, "VmHWM:"));
+
+  std::error_code error;
+  for (std::filesystem::directory_iterator task(folder / "task", error), end; task != end;
+       task.increment(error)) {
+    std::istringstream children(read_text(task->path() / "children"));
+    for (pid_t child = 0; children >> child;) add_usage(child, usage);
+  }
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Process>> Process::start(const Command& command, const Workspace& workspace) {
+  const std::optional<std::string> program = find_program(command.words.front());
+  if (!program) return fail("cannot find the program {}", command.words.front());
+  const runtime::Descriptor input(::open("/dev/null", O_RDONLY | O_CLOEXEC));
+  const runtime::Descriptor output(
+      ::open(command.log.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644));
+  if (!output) return runtime::system_failure(command.log.string());
+
+  std::vector<char*> words;
+  for (const std::string& word : command.words) words.push_back(const_cast<char*>(word.c_str()));
+  words.push_back(nullptr);
+  const pid_t pid = spawn(program->c_str(), words.data(), command, input.get(), output.get(), workspace);
+  if (pid < 0) return runtime::system_failure("cannot start " + *program);
+  return std::unique_ptr<Process>(new Process(pid, workspace));
+}
+
+Process::~Process() {
+  signal(SIGKILL);
+  while (::waitpid(-pid_, nullptr, 0) > 0 || errno == EINTR) {
+  }
+  workspace_.disown(pid_);
+}
+
+void Process::signal(int number) const { ::killpg(pid_, number); }
+
+std::optional<std::string> Process::ending(bool wait) {
+  // It stays a zombie, so that its number is not given to another while we may still signal it.
+  siginfo_t info{};
+  if (::waitid(P_PID, pid_, &info, WEXITED | WNOWAIT | (wait ? 0 : WNOHANG)) != 0 || info.si_pid == 0) {
+    return std::nullopt;
+  }
+  if (info.si_code != CLD_EXITED) return ::strsignal(info.si_status);
+  return info.si_status == 0 ? "" : fmt::format("exit code {}", info.si_status);
+}
+
+Usage Process::usage() const {
+  Usage usage;
+  add_usage(pid_, usage);
+  return usage;
+}
+
+Result<> run_tool(std::vector<std::string> words, const Workspace& workspace, int network_namespace) {
+  static std::atomic<int> count;
+  const Command command{std::move(words), workspace.scratch() / fmt::format("tool-{}.txt", count++),
+                        std::nullopt, network_namespace};
+  Result<std::unique_ptr<Process>> process = Process::start(command, workspace);
+  if (!process) return process.error();
+  const std::string ending = (*process)->ending(true).value_or("lost");
+  if (ending.empty()) return Ok{};
+  return fail("{}: {}: {}", command.words.front(), ending,
+              std::string(absl::StripAsciiWhitespace(read_text(command.log))));
+}
+
+std::string read_text(const std::filesystem::path& file) {
+  std::ostringstream text;
+  text << std::ifstream(file).rdbuf();
+  return text.str();
+}
+
+}  // namespace perch::lab
