@@ -1,0 +1,87 @@
+#pragma once
+
+// Files one shard's observations by customer and by window. It ignores whatever happens before time 0.
+
+#include <memory>
+
+#include "lab/check/record.h"
+
+namespace perch::lab {
+
+class Recorder {
+ public:
+  explicit Recorder(const Plan& plan) : plan_(plan), customers_(plan.customers().size()) {}
+
+  void start(Time zero);
+  void begin_window(Time from);
+  void set_flooding(CustomerIndex customer, Time now, bool flooding);
+  [[nodiscard]] Record take();
+
+  [[nodiscard]] bool started() const { return zero_ != kNever; }
+  [[nodiscard]] Duration since_zero(Time at) const { return at - zero_; }
+  [[nodiscard]] bool flooding(CustomerIndex customer, Time at) const;
+
+  // Calls `change(Figures&)` for each set of figures in which the observation counts.
+  template <class Change>
+  void note(CustomerIndex customer, Time at, Change&& change) {
+    if (flooding(customer, at)) return change(record_.flooding);
+    note_even_if_flooding(customer, at, change);
+  }
+
+  template <class Change>
+  void note_even_if_flooding(CustomerIndex customer, Time at, Change&& change) {
+    if (at < zero_) return;
+    change(entry(customer).figures);
+    change(window_at(at));
+  }
+
+  // Counts it, and calls `evidence()` for its text if that is still worth keeping.
+  template <class Evidence>
+  void incident(Incident::Kind kind, CustomerIndex customer, Time at, Evidence&& evidence, uint64_t count = 1) {
+    if (count_incident(kind, customer, at, count)) {
+      record_.incidents.push_back({kind, customer, since_zero(at), evidence()});
+    }
+  }
+
+  void unexplained_updates(CustomerIndex customer, PeerIndex peer, Time at, uint64_t count, bool withdrawals);
+  void loss(CustomerIndex customer, Direction direction, Time sent);
+  void begin_outage(CustomerIndex customer, Time at);
+  void end_outage(CustomerIndex customer, Time at);
+
+  LabFaults& lab() { return record_.lab; }
+  [[nodiscard]] const std::vector<Figures>& windows() const { return record_.windows; }
+
+ private:
+  struct Entry {
+    Figures figures;
+    std::vector<std::pair<Time, Time>> floods;
+    std::array<std::optional<size_t>, 2> last_loss;  // by direction; these index the record's lists
+    std::optional<size_t> open_outage;
+    std::map<Incident::Kind, uint32_t> incidents_kept;
+  };
+
+  Entry& entry(CustomerIndex customer) {
+    if (!customers_[customer]) [[unlikely]] customers_[customer] = std::make_unique<Entry>();
+    return *customers_[customer];
+  }
+  Figures& window_at(Time at) {
+    size_t window = window_starts_.size() - 1;
+    while (window > 0 && at < window_starts_[window]) --window;
+    return record_.windows[window];
+  }
+  bool count_incident(Incident::Kind kind, CustomerIndex customer, Time at, uint64_t count);
+
+  const Plan& plan_;
+  Time zero_ = kNever;
+  std::vector<Time> window_starts_;
+  std::vector<std::unique_ptr<Entry>> customers_;
+  Record record_;
+};
+
+inline bool Recorder::flooding(CustomerIndex customer, Time at) const {
+  return customers_[customer] && std::ranges::any_of(customers_[customer]->floods, [&](const auto& flood) {
+           return flood.first <= at && at < flood.second;
+         });
+}
+
+}  // namespace perch::lab

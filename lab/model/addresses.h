@@ -1,0 +1,109 @@
+#pragma once
+
+// The addresses and numbers inside the VXLAN networks. Every customer uses the same ones on its circuits.
+
+#include "lab/model/plan.h"
+
+namespace perch::lab {
+
+inline constexpr uint32_t kProviderAs = 64500;
+inline constexpr Vni kCoreVni{100};
+inline constexpr Vni kFirstCircuitVni{1000};
+
+// --- The core circuit: 100.(64 + site).0.0/16, with the sandboxes in its upper half.
+
+constexpr Ipv4Address core_address(uint32_t site, uint32_t host) { return {0x64400000 + (site << 16) + host}; }
+inline constexpr uint32_t kFirstSandboxHost = 0x8001;
+
+constexpr Ipv4Address reflector_address(uint32_t site, PeerIndex reflector) {
+  return core_address(site, 1 + reflector);
+}
+
+inline Ipv4Address sandbox_address(const CustomerPlan& customer) {
+  return core_address(customer.name.site, kFirstSandboxHost + customer.in_site);
+}
+
+constexpr MacAddress make_mac(uint8_t kind, uint32_t number) {
+  return {{0x02, kind, static_cast<uint8_t>(number >> 24), static_cast<uint8_t>(number >> 16),
+           static_cast<uint8_t>(number >> 8), static_cast<uint8_t>(number)}};
+}
+
+inline MacAddress sandbox_mac(const CustomerPlan& customer) { return make_mac(0x1a, customer.index); }
+constexpr MacAddress peer_mac(PeerIndex peer) { return make_mac(0x1b, peer); }
+
+inline std::optional<CustomerIndex> customer_with_mac(const MacAddress& mac) {
+  const auto number = load_be<uint32_t>(&mac.octets[2]);
+  return mac == make_mac(0x1a, number) ? std::optional(number) : std::nullopt;
+}
+
+// --- VPN numbers. A route target and a distinguisher are written kProviderAs:number.
+
+inline uint32_t target_number(const CustomerPlan& customer) { return 1 + customer.vpn.front(); }
+inline uint32_t distinguisher_number(const CustomerPlan& customer) { return 1 + customer.index; }
+inline uint32_t sandbox_label(const CustomerPlan& customer) { return 1000 + customer.index; }
+
+// Those of the far PE, which the reflectors stand for.
+inline uint32_t backbone_distinguisher_number(const CustomerPlan& customer) {
+  return 1'000'000 + customer.index;
+}
+inline uint32_t backbone_label(const CustomerPlan& customer) { return 500'000 + customer.index; }
+
+constexpr uint64_t route_target(uint32_t number) { return 2ull << 48 | uint64_t{kProviderAs} << 32 | number; }
+constexpr uint64_t distinguisher(uint32_t number) { return uint64_t{kProviderAs} << 32 | number; }
+
+// --- Customer circuits: 10.x.y.0/24 and fd00:0:0:xy::/64 for router number xy.
+
+enum class End : uint8_t { sandbox = 1, peer = 2 };
+
+inline IpAddress circuit_address(Family family, PeerIndex router, End end) {
+  const uint32_t number = router - kReflectors;
+  if (family == Family::ipv4) return IpAddress::from({10u << 24 | number << 8 | raw(end)});
+  IpAddress address{Family::ipv6, {0xfd}};
+  store_be(&address.octets[6], static_cast<uint16_t>(number));
+  address.octets[15] = raw(end);
+  return address;
+}
+
+inline Vni vni_of(const CustomerPlan& customer, PeerIndex peer) {
+  return is_reflector(peer) ? kCoreVni : Vni{raw(customer.first_vni) + peer - kReflectors};
+}
+
+// --- Sessions.
+
+constexpr uint32_t peer_as(PeerIndex peer) {
+  if (is_reflector(peer)) return kProviderAs;
+  return peer % 4 == 3 || peer > 300 ? 4'200'000'000 + peer : 64600 + peer;
+}
+
+inline bool carries(const CustomerPlan& customer, Family family) {
+  return family == Family::ipv4 || customer.ipv6 > 0;
+}
+
+// Every other router of a customer with IPv6 routes holds its session over IPv6.
+inline Family transport_of(const CustomerPlan& customer, PeerIndex peer) {
+  return !is_reflector(peer) && customer.ipv6 > 0 && peer % 2 == 1 ? Family::ipv6 : Family::ipv4;
+}
+
+// On the core circuit both ends have IPv4 addresses only.
+inline IpAddress address_of(const CustomerPlan& customer, PeerIndex peer, End end, Family family) {
+  if (!is_reflector(peer)) return circuit_address(family, peer, end);
+  return IpAddress::from(end == End::sandbox ? sandbox_address(customer)
+                                             : reflector_address(customer.name.site, peer));
+}
+
+inline std::string md5_password(const CustomerPlan& customer, PeerIndex router) {
+  return fmt::format("secret-{}-{}", customer.index, router);
+}
+
+inline constexpr Duration kBfdInterval = 300ms;
+inline constexpr uint8_t kBfdMultiplier = 3;
+
+// --- Config markers: 198.18.0.0/15 (RFC 2544) holds one host route for each version.
+
+inline constexpr uint32_t kFirstMarker = 0xc6120000;
+inline constexpr uint32_t kMarkers = 1 << 17;
+
+// Every fourth change also edits a policy, which shows as this community on the marker.
+constexpr uint32_t marker_community(uint32_t version) { return 65003u << 16 | version / 4; }
+
+}  // namespace perch::lab

@@ -1,0 +1,24 @@
+#include "lab/model/attributes.h"
+
+#include <algorithm>
+
+#include <fmt/format.h>
+
+namespace perch::lab {
+
+void Attributes::add_community(uint32_t community) {
+  const auto at = std::lower_bound(communities.begin(), communities.end(), community);
+  if (at == communities.end() || *at != community) communities.insert(at, community);
+}
+
+std::string to_string(const Attributes& attributes) {
+  std::string text = fmt::format("path [{}] origin {}", fmt::join(attributes.as_path, " "), attributes.origin);
+  if (attributes.med) text += fmt::format(" med {}", *attributes.med);
+  if (attributes.local_pref) text += fmt::format(" local_pref {}", *attributes.local_pref);
+  for (const uint32_t community : attributes.communities) {
+    text += fmt::format(" {}:{}", community >> 16, community & 0xffff);
+  }
+  return text;
+}
+
+}  // namespace perch::lab

@@ -1,0 +1,126 @@
+#include "lab/model/config.h"
+
+#include <nlohmann/json.hpp>
+
+#include "lab/model/addresses.h"
+#include "lab/model/policy.h"
+#include "wire/mpls.h"
+
+namespace perch::lab {
+namespace {
+
+using nlohmann::json;
+
+constexpr uint32_t kEthernetMtu = 1500;
+constexpr uint32_t kJumboMtu = 9000;
+
+std::string framing_of(const Plan& plan) {
+  return plan.scenario().load.framing == LoadFraming::bundled ? "bundled" : "plain";
+}
+
+uint32_t circuit_mtu(const Plan& plan) {
+  return std::max(kEthernetMtu, plan.scenario().load.size_bytes.value_or(0));
+}
+
+std::string provider_number(uint32_t number) { return fmt::format("{}:{}", kProviderAs, number); }
+
+json circuit(const Plan& plan, const CustomerPlan& customer, PeerIndex router, Endpoint its_switch) {
+  json addresses = json::array();
+  for (const Family family : kFamilies) {
+    const Prefix address{circuit_address(family, router, End::sandbox),
+                         static_cast<uint8_t>(family == Family::ipv4 ? 24 : 64)};
+    if (carries(customer, family)) addresses.push_back(to_string(address));
+  }
+  return {{"name", fmt::format("circuit-{}", router - kReflectors)},
+          {"vni", raw(vni_of(customer, router))},
+          {"switches", json::array({to_string(its_switch)})},
+          {"framing", framing_of(plan)},
+          {"addresses", addresses},
+          {"mtu", circuit_mtu(plan)}};
+}
+
+json neighbour(const CustomerPlan& customer, PeerIndex router) {
+  const RouterTraits traits = traits_of(customer, router);
+  json neighbour{{"address", to_string(circuit_address(transport_of(customer, router), router, End::peer))},
+                 {"asn", peer_as(router)},
+                 {"hold_s", customer.hold_s},
+                 {"import_policy", "import"}};
+  if (carries(customer, Family::ipv6)) neighbour["families"] = json::array({"ipv4", "ipv6"});
+  if (traits.full_feed) neighbour["export_policy"] = "export";
+  if (!traits.full_feed) neighbour["default_originate"] = true;
+  if (traits.md5) neighbour["md5_password"] = md5_password(customer, router);
+  if (traits.bfd) neighbour["bfd"] = {{"interval_ms", kBfdInterval / 1ms}, {"multiplier", kBfdMultiplier}};
+  return neighbour;
+}
+
+// Only the reflectors are sent the marker.
+json policies(const CustomerPlan& customer, ConfigVersion version) {
+  const json markers{{"prefixes", json::array({"198.18.0.0/15 ge 32"})}};
+  json to_routers = Policy(Policy::Side::export_, customer.policy_terms).terms();
+  to_routers.insert(to_routers.begin(), json{{"name", "marker"}, {"match", markers}, {"action", "reject"}});
+
+  const uint32_t community = marker_community(version);
+  const json tag{{"add_communities", json::array({fmt::format("{}:{}", community >> 16, community & 0xffff)})}};
+  const json to_backbone =
+      json::array({{{"name", "marker"}, {"match", markers}, {"set", tag}, {"action", "accept"}},
+                   {{"name", "rest"}, {"action", "accept"}}});
+  return json::array(
+      {{{"name", "import"}, {"terms", Policy(Policy::Side::import, customer.policy_terms).terms()}},
+       {{"name", "export"}, {"terms", to_routers}},
+       {{"name", "to-backbone"}, {"terms", to_backbone}}});
+}
+
+}  // namespace
+
+json site_config(const Plan& plan, const Underlay& underlay, uint32_t site) {
+  json switches = json::array();
+  json reflectors = json::array();
+  for (PeerIndex reflector = 0; reflector < kReflectors; ++reflector) {
+    reflectors.push_back(to_string(reflector_address(site, reflector)));
+    for (const ShardSwitches& shard : underlay[site].shards) switches.push_back(to_string(shard.reflectors[reflector]));
+  }
+  const json core{{"vni", raw(kCoreVni)},
+                  {"switches", switches},
+                  {"framing", framing_of(plan)},
+                  {"subnet", fmt::format("{}/16", core_address(site, 0))},
+                  {"sandbox_addresses", fmt::format("{}/17", core_address(site, kFirstSandboxHost - 1))},
+                  {"gateways", reflectors},
+                  {"mtu", std::max<size_t>(kJumboMtu, circuit_mtu(plan) + wire::kMplsInUdpBytes)}};
+  return {{"name", fmt::format("site-{}", site)},
+          {"number", site},
+          {"asn", kProviderAs},
+          {"core", core},
+          {"reflectors", reflectors},
+          {"hold_s", plan.scenario().hold_s}};
+}
+
+json customer_config(const Plan& plan, const Underlay& underlay, CustomerIndex index, ConfigVersion version,
+                     bool held) {
+  const CustomerPlan& customer = plan.customer(index);
+  const json targets = json::array({provider_number(target_number(customer))});
+  const auto marker = fmt::format("{}/32", Ipv4Address{kFirstMarker + version % kMarkers});
+  json config{{"name", customer.local_name},
+              {"identity",
+               {{"address", to_string(sandbox_address(customer))},
+                {"mac", to_string(sandbox_mac(customer))},
+                {"rd", provider_number(distinguisher_number(customer))},
+                {"label", sandbox_label(customer)}}},
+              {"vpn",
+               {{"import_targets", targets},
+                {"export_targets", targets},
+                {"import_policy", "import"},
+                {"export_policy", "to-backbone"},
+                {"hold_s", customer.hold_s}}},
+              {"static_routes", json::array({json{{"prefix", marker}}})},
+              {"policies", policies(customer, version)},
+              {"expected_routes", customer.routes}};
+  const Endpoint its_switch = underlay[customer.name.site].shards[customer.shard].customers;
+  for (PeerIndex router = kReflectors; router < customer.peers(); ++router) {
+    config["circuits"].push_back(circuit(plan, customer, router, its_switch));
+    config["neighbours"].push_back(neighbour(customer, router));
+  }
+  if (held && !customer.preferred_host.empty()) config["preferred_host"] = customer.preferred_host;
+  return config;
+}
+
+}  // namespace perch::lab

@@ -1,0 +1,179 @@
+#include "lab/model/plan.h"
+
+#include <cmath>
+#include <numeric>
+
+#include "base/check.h"
+#include "base/random.h"
+#include "lab/model/addresses.h"
+
+namespace perch::lab {
+namespace {
+
+constexpr uint32_t kFullFeedsUpToRoutes = 5000;
+
+uint32_t draw(const Spread& spread, Random& random) {
+  const double unit = random.unit();
+  if (spread.min >= spread.max) return spread.min;
+  const double low = std::max(spread.min, 1u);
+  const double high = spread.max + 1.0;
+  const double value = spread.skew <= 0
+                           ? low * std::pow(high / low, unit)
+                           : low / std::pow(1 - unit * (1 - std::pow(low / high, spread.skew)), 1 / spread.skew);
+  return std::clamp(static_cast<uint32_t>(value), spread.min, spread.max);
+}
+
+// Rounds at random, so that the share holds over a group whose members have few routers.
+uint32_t share_of(uint32_t count, double share, Random& random) {
+  return std::min(count, static_cast<uint32_t>(count * share + random.unit()));
+}
+
+void draw_shape(CustomerPlan& customer, const Group& group) {
+  Random random{customer.seed};
+  customer.routes = draw(group.routes, random);
+  customer.routers = std::max(draw(group.sessions, random), kReflectors + 1) - kReflectors;
+  customer.from_backbone = group.from_backbone;
+  customer.ipv6 = group.ipv6;
+  customer.policy_terms = std::max(group.policy_terms, 1u);
+  customer.hold_s = group.hold_s;
+  const uint32_t usual_feeds = customer.routes <= kFullFeedsUpToRoutes ? customer.routers : 2;
+  customer.full_feeds = std::min(group.full_feeds.value_or(usual_feeds), customer.routers);
+  customer.graceful = share_of(customer.routers, group.graceful_restart, random);
+  customer.slow_readers = share_of(customer.routers, group.slow_readers, random);
+  customer.md5 = share_of(customer.routers, group.md5, random);
+  customer.bfd = share_of(customer.routers, group.bfd, random);
+}
+
+std::vector<CustomerName> flooders(const Scenario& scenario) {
+  std::vector<CustomerName> names;
+  for (const Step& step : scenario.steps) {
+    if (const auto* flood = std::get_if<step::Flood>(&step.action)) names.push_back(flood->customer);
+  }
+  return names;
+}
+
+// The part of one thread that a customer keeps busy, by its packets and by its BGP.
+double effort(const CustomerPlan& customer, const Load& load) {
+  const double pps_per_thread = load.framing == LoadFraming::bundled ? 250'000 : 60'000;
+  return customer.traffic_share * static_cast<double>(load.pps) / pps_per_thread + customer.peers() / 40'000.0 +
+         customer.routes / 10'000'000.0;
+}
+
+}  // namespace
+
+RouterTraits traits_of(const CustomerPlan& customer, PeerIndex router) {
+  const uint32_t number = router - kReflectors;
+  const auto among = [&](uint32_t count, uint64_t salt) {
+    return (number + mix(customer.seed + salt) % customer.routers) % customer.routers < count;
+  };
+  // Slow readers are counted from the second router: one of two full feeds is then slow, and one is not.
+  return {.full_feed = number < customer.full_feeds,
+          .graceful = among(customer.graceful, 1),
+          .slow_reader = (number + customer.routers - 1) % customer.routers < customer.slow_readers,
+          .md5 = among(customer.md5, 2),
+          .bfd = among(customer.bfd, 3)};
+}
+
+Plan::Plan(Scenario scenario, uint32_t shards) : scenario_(std::move(scenario)), shards_(shards) {
+  PERCH_CHECK(shards > 0);
+  group_starts_.push_back(0);
+  for (const Group& group : scenario_.groups) {
+    group_starts_.push_back(group_starts_.back() + group.count + group.provisioned);
+  }
+  for (uint32_t site = 0; site < scenario_.fleet.sites; ++site) {
+    add_site(site);
+    share_load(site);
+  }
+  assign_shards();
+}
+
+uint32_t Plan::shards_wanted(const Scenario& scenario) {
+  const Plan plan(scenario, 1);
+  double total = 0;
+  for (const CustomerPlan& customer : plan.customers()) total += effort(customer, scenario.load);
+  return std::max(1u, static_cast<uint32_t>(std::ceil(total))) + (flooders(scenario).empty() ? 0 : 1);
+}
+
+CustomerIndex Plan::index_of(CustomerName name) const {
+  return name.site * customers_per_site() + group_starts_[name.group] + name.number;
+}
+
+void Plan::add_site(uint32_t site) {
+  uint32_t next_vni = raw(kFirstCircuitVni);
+  for (uint32_t g = 0; g < scenario_.groups.size(); ++g) {
+    const Group& group = scenario_.groups[g];
+    const uint32_t span = std::max(group.span_sites, 1u);
+    const uint32_t first_site = site / span * span;
+    for (uint32_t number = 0; number < group.count + group.provisioned; ++number) {
+      CustomerPlan customer{.index = index_of({site, g, number}),
+                            .name = {site, g, number},
+                            .local_name = fmt::format("{}-{}", group.name, number),
+                            .in_site = group_starts_[g] + number,
+                            .provisioned = number >= group.count,
+                            // The members of a VPN share one table, and so one seed.
+                            .seed = mix(mix(mix(mix(scenario_.seed) + first_site) + g) + number),
+                            .first_vni = Vni{next_vni}};
+      draw_shape(customer, group);
+      next_vni += customer.routers;
+      if (!group.start_on.empty() && !customer.provisioned) {
+        customer.preferred_host = local_name(group.start_on[number % group.start_on.size()]);
+      }
+      for (uint32_t other = first_site; other < std::min(first_site + span, scenario_.fleet.sites); ++other) {
+        customer.vpn.push_back(index_of({other, g, number}));
+      }
+      customers_.push_back(std::move(customer));
+    }
+  }
+}
+
+// Packets follow Zipf's law over the customers. Churn follows the root of a table's size instead: the busiest
+// customer may have 50 routes, which cannot take a fifth of a site's churn.
+void Plan::share_load(uint32_t site) {
+  const auto members = std::span(customers_).last(customers_per_site());
+  std::vector<uint32_t> ranks(members.size());
+  std::iota(ranks.begin(), ranks.end(), 1);
+  Random random{mix(scenario_.seed + 1) + site};
+  for (size_t i = ranks.size(); i > 1; --i) std::swap(ranks[i - 1], ranks[random.below(i)]);
+
+  double traffic = 0;
+  double churn = 0;
+  for (CustomerPlan& customer : members) {
+    const double weight = scenario_.groups[customer.name.group].weight;
+    customer.traffic_share = weight * std::pow(ranks[customer.in_site], -scenario_.load.customer_skew);
+    customer.churn_share = weight * std::sqrt(customer.routes);
+    if (customer.provisioned) continue;
+    traffic += customer.traffic_share;
+    churn += customer.churn_share;
+  }
+  for (CustomerPlan& customer : members) {
+    if (traffic > 0) customer.traffic_share /= traffic;
+    if (churn > 0) customer.churn_share /= churn;
+  }
+}
+
+// Largest first, each to the shard with least to do. Customers that will flood get the last shard to
+// themselves, so that what comes back of a flood does not crowd their neighbours out of the lab's own sockets.
+void Plan::assign_shards() {
+  std::vector<bool> floods(customers_.size());
+  const auto names = flooders(scenario_);
+  for (const CustomerName& name : names) floods[customers_[index_of(name)].vpn.front()] = true;
+  std::vector<double> busy(shards_ > 1 && !names.empty() ? shards_ - 1 : shards_);
+
+  std::vector<std::pair<double, CustomerIndex>> vpns;
+  for (const CustomerPlan& customer : customers_) {
+    if (customer.vpn.front() != customer.index) continue;
+    vpns.emplace_back(0, customer.index);
+    for (const CustomerIndex member : customer.vpn) vpns.back().first += effort(customers_[member], scenario_.load);
+  }
+  std::ranges::sort(vpns, std::greater());
+  for (const auto& [cost, first] : vpns) {
+    auto shard = shards_ - 1;
+    if (!floods[first]) {
+      shard = static_cast<uint32_t>(std::ranges::min_element(busy) - busy.begin());
+      busy[shard] += cost;
+    }
+    for (const CustomerIndex member : customers_[first].vpn) customers_[member].shard = shard;
+  }
+}
+
+}  // namespace perch::lab

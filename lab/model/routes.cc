@@ -1,0 +1,65 @@
+#include "lab/model/routes.h"
+
+namespace perch::lab {
+namespace {
+
+// A router may tell its peers of a change a moment before it forwards by it.
+constexpr Duration kForwardingLag = 50ms;
+
+// How long a change is given to take effect when there is no peer to see it.
+constexpr Duration kUnobserved = 2s;
+
+}  // namespace
+
+void Routes::change(Time now, RouteIndex route, bool withdraw, bool timed) {
+  changed_[route] = true;
+  RouteChange& change = changes_[route];
+  change.toggled = withdraw != change.withdrawn;
+  change.withdrawn = withdraw;
+  if (!withdraw) ++change.variant;
+  change.timed = timed;
+  change.sent = now;
+  change.settled = now + kUnobserved;
+}
+
+bool Routes::may_change(Time now, RouteIndex route) const {
+  const RouteChange* change = last_change(route);
+  return change == nullptr || (!change->under_way(now) && now > change->sent + kOvertaking + kForwardingLag);
+}
+
+void Routes::stop_awaiting(Time now, RouteIndex route) {
+  RouteChange& change = changes_[route];
+  if (--change.awaited == 0) change.settled = now + kForwardingLag;
+}
+
+void Routes::set_present(uint32_t member, bool present) {
+  if (member >= absent_.size()) absent_.resize(member + 1);
+  absent_[member] = !present;
+}
+
+Lookup Routes::look_up(Time now, const ShortPrefix& address) const {
+  Lookup lookup;
+  table_.covering(address, [&](RouteIndex route) {
+    const RouteChange* change = last_change(route);
+    if (change != nullptr && change->under_way(now)) lookup.changing = true;
+    if (change != nullptr && change->withdrawn) return false;
+    const AttributeSet set = table_.set_of(route);
+    if (table_.import_policy().accepts(set.tag) && present(set.origin)) lookup.origin = set.origin;
+    return lookup.origin.has_value();
+  });
+  return lookup;
+}
+
+bool Routes::overtaken(Time sent, const ShortPrefix& address) const {
+  bool overtaken = false;
+  table_.covering(address, [&](RouteIndex route) {
+    const RouteChange* change = last_change(route);
+    overtaken = change != nullptr && change->toggled && change->sent >= sent && change->sent <= sent + kOvertaking;
+    const bool decides = (change == nullptr || !change->withdrawn) &&
+                         table_.import_policy().accepts(table_.set_of(route).tag);
+    return overtaken || decides;
+  });
+  return overtaken;
+}
+
+}  // namespace perch::lab
