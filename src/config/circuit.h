@@ -10,6 +10,7 @@
 namespace perch::config {
 
 inline constexpr uint16_t kVxlanPort = 4789;  // RFC 7348
+inline constexpr uint32_t kMaxVni = (1 << 24) - 1;
 
 enum class Framing : uint8_t { plain, bundled };
 enum class Urpf : uint8_t { off, loose, strict };

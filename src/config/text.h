@@ -7,6 +7,10 @@
 
 namespace perch::config {
 
+// Someone else's text, made short and printable enough to quote in a message.
+std::string abridged(std::string_view text);
+[[nodiscard]] bool is_printable(std::string_view text);  // ASCII
+
 // Decimal digits alone.
 std::optional<uint64_t> parse_number(std::string_view text, uint64_t max);
 

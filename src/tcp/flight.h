@@ -18,6 +18,7 @@ class Flight {
 
   [[nodiscard]] bool empty() const { return segments_.empty(); }
   [[nodiscard]] size_t size() const { return segments_.size(); }
+  [[nodiscard]] uint64_t transmissions() const { return transmissions_; }
   [[nodiscard]] bool has_lost() const { return lost_bytes_ != 0; }
   [[nodiscard]] uint32_t bytes_in_network() const { return in_network_bytes_; }
 

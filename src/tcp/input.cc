@@ -112,8 +112,9 @@ void Connection::synchronise(const Header& syn) {
 
 void Connection::establish(Time now) {
   RoundTrip& round_trip = sender_.round_trip();
-  if (syns_sent_ == 1 && state_deadline_ != kNever)
-    round_trip.add(now - (state_deadline_ - round_trip.timeout()));
+  // Timed from the last SYN, against Karn's rule. The first is often lost to address resolution, and on a slow
+  // path a sample that is too short still makes a better timeout than none.
+  if (state_deadline_ != kNever) round_trip.add(now - (state_deadline_ - round_trip.timeout()));
   state_ = State::established;
   state_deadline_ = kNever;
   syn_due_ = false;

@@ -145,8 +145,8 @@ std::pair<Sender::Timer, Time> Sender::choose_timer(Time now) const {
   if (const Time loss = sack_permitted_ ? b.flight.next_loss(round_trip_) : kNever; loss != kNever)
     return {Timer::reordering, loss};
 
-  // The ACK for a lone segment may be delayed, so its silence means nothing yet (RFC 8985, 7.2).
-  if (b.probes < kTailProbes && round_trip_.measured() && (b.flight.size() > 1 || b.recovery_end)) {
+  // The ACK for a lone keepalive may be delayed, so its silence means nothing yet (RFC 8985, 7.2).
+  if (b.probes < kTailProbes && round_trip_.measured() && b.flight.transmissions() > 1) {
     const Duration wait =
         std::max({2 * round_trip_.smoothed(), round_trip_.upper_bound(), kMinTailProbeTimeout});
     if (wait < round_trip_.timeout()) return {Timer::tail_probe, now + wait};

@@ -1,0 +1,71 @@
+#include "config/checker.h"
+
+namespace perch::config {
+namespace {
+
+constexpr size_t kMaxNameLength = 63;
+constexpr size_t kMaxSwitches = 256;
+constexpr Asn kAsTrans = 23456;  // RFC 6793
+
+bool is_alphanumeric(char c) { return (c >= '0' && c <= '9') || (c >= 'a' && c <= 'z') || (c >= 'A' && c <= 'Z'); }
+
+}  // namespace
+
+void Checker::range(std::string_view key, uint64_t value, uint64_t least, uint64_t most) {
+  require(value >= least && value <= most, key, "must be from {} to {}, not {}", least, most, value);
+}
+
+void Checker::name(std::string_view key, std::string_view name) {
+  const auto allowed = [](char c) { return is_alphanumeric(c) || c == '-' || c == '_' || c == '.'; };
+  require(!name.empty() && name.size() <= kMaxNameLength && is_alphanumeric(name[0]) &&
+              std::ranges::all_of(name, allowed),
+          key, "a name is 1 to {} letters, digits, '-', '_' or '.', and starts with a letter or digit",
+          kMaxNameLength);
+}
+
+void Checker::reference(std::string_view key, std::string_view name, const std::set<std::string_view>& names,
+                        std::string_view list) {
+  if (name.empty() || names.contains(name)) return;
+  require(false, key, "\"{}\" is not among this customer's {}", abridged(name), list);
+}
+
+void Checker::asn(std::string_view key, Asn asn) {
+  require(asn != 0 && asn != kAsTrans && asn != UINT32_MAX, key, "AS {} is reserved", asn);
+}
+
+// RFC 4271, 4.2.
+void Checker::hold_time(std::string_view key, uint16_t hold_s) {
+  require(hold_s == 0 || hold_s >= 3, key, "must be 0, or 3 or more, not {}", hold_s);
+}
+
+void Checker::unicast(std::string_view key, const IpAddress& address) {
+  const bool reserved = address.family == Family::ipv4 && (address.octets[0] == 0 || address.octets[0] >= 240);
+  require(!address.is_unspecified() && !address.is_multicast() && !reserved, key, "{} is not a unicast address",
+          address);
+}
+
+void Checker::host_of(std::string_view key, const IpAddress& address, const Prefix& subnet) {
+  unicast(key, address);
+  require(subnet.contains(address), key, "{} is not on the subnet {}", address, subnet.network());
+  if (address.family != Family::ipv4 || subnet.length >= 31) return;  // RFC 3021
+  const uint32_t mask = UINT32_MAX >> subnet.length;
+  const uint32_t host = address.v4().value & mask;
+  require(host != 0 && host != mask, key, "{} is the {} address of {}", address,
+          host == 0 ? "network" : "broadcast", subnet.network());
+}
+
+void Checker::network(std::string_view key, const Prefix& prefix) {
+  require(prefix == prefix.network(), key, "{} has host bits set; its network is {}", prefix, prefix.network());
+}
+
+void Checker::switches(const std::vector<Endpoint>& switches) {
+  require(!switches.empty(), "switches", "needs at least one switch");
+  std::set<Ipv4Address> seen;
+  each("switches", switches, kMaxSwitches, [&](Endpoint endpoint) {
+    unicast("", IpAddress::from(endpoint.address));
+    range("", endpoint.port, 1, UINT16_MAX);
+    unique("", seen, endpoint.address);
+  });
+}
+
+}  // namespace perch::config

@@ -1,0 +1,67 @@
+#pragma once
+
+// What the validation of customers, policies and sites has in common.
+
+#include <set>
+
+#include "config/problem.h"
+#include "config/site.h"
+#include "config/text.h"
+
+namespace perch::config {
+
+// Keeps the first problem that it is told of, and the path to what is being checked.
+class Checker {
+ public:
+  template <class... Args>
+  void require(bool holds, std::string_view key, fmt::format_string<Args...> format, Args&&... args) {
+    if (!holds && !problem_) problem_ = {std::string(key), fmt::format(format, std::forward<Args>(args)...)};
+  }
+
+  void within(std::string_view key, auto&& check) {
+    if (problem_) return;
+    check();
+    if (problem_) problem_ = problem_->under(key);
+  }
+
+  template <class T>
+  void each(std::string_view key, const std::vector<T>& items, size_t most, auto&& check) {
+    require(items.size() <= most, key, "has {} entries; the most is {}", items.size(), most);
+    for (size_t i = 0; i < items.size() && !problem_; ++i) {
+      check(items[i]);
+      if (problem_) problem_ = problem_->under(fmt::format("{}[{}]", key, i));
+    }
+  }
+
+  template <class T>
+  void unique(std::string_view key, std::set<T>& seen, const std::type_identity_t<T>& value) {
+    require(seen.insert(value).second, key, "{} is given twice", value);
+  }
+
+  void range(std::string_view key, uint64_t value, uint64_t least, uint64_t most);
+  void name(std::string_view key, std::string_view name);
+  // An empty name refers to nothing.
+  void reference(std::string_view key, std::string_view name, const std::set<std::string_view>& names,
+                 std::string_view list);
+  void asn(std::string_view key, Asn asn);
+  void hold_time(std::string_view key, uint16_t hold_s);
+  void unicast(std::string_view key, const IpAddress& address);
+  void host_of(std::string_view key, const IpAddress& address, const Prefix& subnet);
+  void network(std::string_view key, const Prefix& prefix);
+  void switches(const std::vector<Endpoint>& switches);
+
+  [[nodiscard]] const std::optional<Problem>& problem() const { return problem_; }
+
+ private:
+  std::optional<Problem> problem_;
+};
+
+// The names that a customer's policies and ACLs have.
+struct Filters {
+  std::set<std::string_view> policies;
+  std::set<std::string_view> acls;
+};
+
+Filters check_filters(Checker& check, const Customer& customer);
+
+}  // namespace perch::config

@@ -1,0 +1,137 @@
+#pragma once
+
+// How each kind of value is written as a scalar. A form has parse(text), print(value) and expected().
+
+#include <algorithm>
+#include <limits>
+
+#include <fmt/ranges.h>
+
+#include "config/text.h"
+
+namespace perch::config {
+
+template <class T>
+struct Form;
+
+template <>
+struct Form<std::string> {
+  static std::optional<std::string> parse(std::string_view text) { return std::string(text); }
+  static std::string print(const std::string& value) { return value; }
+  static std::string expected() { return "text"; }
+};
+
+template <>
+struct Form<bool> {
+  static std::optional<bool> parse(std::string_view text) {
+    return text == "true" || text == "false" ? std::optional(text == "true") : std::nullopt;
+  }
+  static bool print(bool value) { return value; }
+  static std::string expected() { return "true or false"; }
+};
+
+template <class T, uint64_t max>
+struct NumberForm {
+  static std::optional<T> parse(std::string_view text) {
+    const auto number = parse_number(text, max);
+    return number ? std::optional(static_cast<T>(*number)) : std::nullopt;
+  }
+  static uint64_t print(T value) { return static_cast<uint64_t>(value); }
+  static std::string expected() { return fmt::format("a whole number up to {}", max); }
+};
+
+template <std::unsigned_integral T>
+struct Form<T> : NumberForm<T, std::numeric_limits<T>::max()> {};
+template <>
+struct Form<Vni> : NumberForm<Vni, kMaxVni> {};
+template <>
+struct Form<Label> : NumberForm<Label, kMaxLabel> {};
+
+// The words for an enum's values, in their order.
+template <class T>
+inline constexpr std::nullptr_t kWords{};
+template <>
+inline constexpr std::array kWords<Family>{"ipv4", "ipv6"};
+template <>
+inline constexpr std::array kWords<Framing>{"plain", "bundled"};
+template <>
+inline constexpr std::array kWords<Urpf>{"off", "loose", "strict"};
+template <>
+inline constexpr std::array kWords<AclAction>{"permit", "deny"};
+template <>
+inline constexpr std::array kWords<Action>{"accept", "reject", "next"};
+
+template <class T>
+requires std::ranges::range<decltype(kWords<T>)>
+struct Form<T> {
+  static std::optional<T> parse(std::string_view text) {
+    const auto word = std::find(kWords<T>.begin(), kWords<T>.end(), text);
+    return word == kWords<T>.end() ? std::nullopt : std::optional(static_cast<T>(word - kWords<T>.begin()));
+  }
+  static std::string print(T value) { return kWords<T>.at(raw(value)); }
+  static std::string expected() { return fmt::format("one of {}", fmt::join(kWords<T>, ", ")); }
+};
+
+#define PERCH_TEXT_FORM(Type, parser, description)                              \
+  template <>                                                                   \
+  struct Form<Type> {                                                           \
+    static std::optional<Type> parse(std::string_view text) { return parser(text); } \
+    static std::string print(const Type& value) { return to_string(value); }    \
+    static std::string expected() { return description; }                       \
+  }
+PERCH_TEXT_FORM(Ipv4Address, Ipv4Address::parse, "an IPv4 address");
+PERCH_TEXT_FORM(IpAddress, IpAddress::parse, "an IP address");
+PERCH_TEXT_FORM(MacAddress, MacAddress::parse, "a MAC address such as 02:00:00:00:00:01");
+PERCH_TEXT_FORM(Prefix, Prefix::parse, "an address and a length such as 192.0.2.0/24");
+PERCH_TEXT_FORM(PrefixRange, parse_prefix_range, "a prefix such as 10.0.0.0/8, or 10.0.0.0/8 ge 16 le 24");
+PERCH_TEXT_FORM(PortRange, parse_port_range, "a port, or a range such as 1024-65535");
+PERCH_TEXT_FORM(RouteDistinguisher, parse_route_distinguisher, "a route distinguisher such as 64500:7");
+#undef PERCH_TEXT_FORM
+
+// Of a switch.
+template <>
+struct Form<Endpoint> {
+  static std::optional<Endpoint> parse(std::string_view text) { return Endpoint::parse(text, kVxlanPort); }
+  static std::string print(Endpoint value) {
+    return value.port == kVxlanPort ? to_string(value.address) : to_string(value);
+  }
+  static std::string expected() { return "an IPv4 address, with or without :PORT"; }
+};
+
+struct ProtocolForm {
+  static constexpr std::array<std::pair<std::string_view, uint8_t>, 4> kNames{
+      {{"icmp", 1}, {"tcp", 6}, {"udp", 17}, {"icmpv6", 58}}};
+
+  static std::optional<uint8_t> parse(std::string_view text) {
+    for (const auto& [name, number] : kNames) {
+      if (text == name) return number;
+    }
+    return Form<uint8_t>::parse(text);
+  }
+  static std::string print(uint8_t value) {
+    for (const auto& [name, number] : kNames) {
+      if (value == number) return std::string(name);
+    }
+    return fmt::to_string(value);
+  }
+  static std::string expected() { return "tcp, udp, icmp, icmpv6 or a number up to 255"; }
+};
+
+// For keys that hold one kind of extended community, so that its name may be left out.
+template <const std::string_view& kind>
+struct ExtendedForm {
+  static std::optional<ExtendedCommunity> parse(std::string_view text) {
+    if (text.starts_with(kind)) text.remove_prefix(kind.size());
+    return parse_extended_community(fmt::format("{}{}", kind, text));
+  }
+  static std::string print(ExtendedCommunity value) {
+    const std::string text = to_string(value);
+    return text.starts_with(kind) ? text.substr(kind.size()) : text;
+  }
+  static std::string expected() { return "ASN:NUMBER or ADDRESS:NUMBER, such as 64500:7"; }
+};
+
+inline constexpr std::string_view kTarget = "target:";
+inline constexpr std::string_view kOrigin = "origin:";
+
+}  // namespace perch::config

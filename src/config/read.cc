@@ -1,0 +1,147 @@
+#include <set>
+
+#include "config/schema.h"
+#include "config/tree.h"
+#include "config/validate.h"
+
+namespace perch::config {
+namespace {
+
+using Node = Tree::Node;
+using Kind = Tree::Kind;
+using Outcome = std::optional<Problem>;
+
+// Each read() returns a problem with a path from its own node. The callers add theirs on the way out.
+//
+// A key without a value is refused: it is most often a slip, and must not pass for "no filter" or "no password".
+class TreeReader {
+ public:
+  explicit TreeReader(const Tree& tree) : tree_(tree) {}
+
+  template <class Special = void, class T>
+  Outcome read(const Node& node, T& value) const {
+    if constexpr (kIsOptional<T>) {
+      return read<Special>(node, value.emplace());
+    } else if constexpr (kIsList<T>) {
+      return read_list(node, [&](const Node& item) { return read<Special>(item, value.emplace_back()); });
+    } else if constexpr (std::same_as<T, Communities>) {
+      return read_list(node, [&](const Node& item) { return read_community(item, value); });
+    } else if constexpr (HasSchema<T>) {
+      return read_struct(node, value);
+    } else {
+      auto parsed = node.kind == Kind::scalar ? FormOf<T, Special>::parse(tree_.text(node)) : std::nullopt;
+      if (!parsed) return unexpected(node, FormOf<T, Special>::expected());
+      value = std::move(*parsed);
+      return std::nullopt;
+    }
+  }
+
+ private:
+  Outcome read_list(const Node& node, auto&& read_item) const {
+    if (node.kind != Kind::list) return unexpected(node, "a list");
+    for (size_t i = 0; const Node& item : tree_.children(node)) {
+      if (const Outcome problem = read_item(item)) return problem->under(fmt::format("[{}]", i));
+      ++i;
+    }
+    return std::nullopt;
+  }
+
+  [[nodiscard]] Outcome read_community(const Node& node, Communities& communities) const {
+    const std::string_view text = node.kind == Kind::scalar ? tree_.text(node) : "";
+    if (const auto standard = parse_community(text)) {
+      communities.standard.push_back(*standard);
+    } else if (const auto extended = parse_extended_community(text)) {
+      communities.extended.push_back(*extended);
+    } else if (const auto large = parse_large_community(text)) {
+      communities.large.push_back(*large);
+    } else {
+      return unexpected(node, "a community such as 64500:100, no-export, target:64500:7 or 64500:1:2");
+    }
+    return std::nullopt;
+  }
+
+  template <class T>
+  Outcome read_struct(const Node& node, T& value) const {
+    if (node.kind != Kind::map) return unexpected(node, "keys and values");
+    const auto entries = tree_.children(node);
+    for (size_t i = 0; i < entries.size(); i += 2) {
+      const std::string_view name = tree_.text(entries[i]);
+      if (has_key(entries.first(i), name)) return Problem{std::string(name), "given twice", entries[i].line};
+      if (const Outcome problem = read_entry(entries[i], entries[i + 1], value))
+        return problem->under(abridged(name));
+    }
+    Outcome missing;
+    for_each_key<T>([&](const auto& key) {
+      if (missing || key.presence != Presence::required) return;
+      if (!has_key(entries, key.name)) missing = {std::string(key.name), "is required", node.line};
+    });
+    return missing;
+  }
+
+  template <class T>
+  Outcome read_entry(const Node& name, const Node& node, T& value) const {
+    Outcome problem;
+    bool known = false;
+    for_each_key<T>([&, text = tree_.text(name)]<class K>(const K& key) {
+      if (key.name != text) return;
+      known = true;
+      problem = read<typename K::Form>(node, value.*key.member);
+    });
+    if (known) return problem;
+    std::vector<std::string_view> names;
+    for_each_key<T>([&](const auto& key) { names.push_back(key.name); });
+    return Problem{"", fmt::format("unknown key; the keys here are {}", fmt::join(names, ", ")), name.line};
+  }
+
+  [[nodiscard]] bool has_key(std::span<const Node> entries, std::string_view name) const {
+    for (size_t i = 0; i < entries.size(); i += 2) {
+      if (tree_.text(entries[i]) == name) return true;
+    }
+    return false;
+  }
+
+  [[nodiscard]] Problem unexpected(const Node& node, std::string_view expected) const {
+    const std::string found = node.kind == Kind::scalar ? fmt::format("\"{}\"", abridged(tree_.text(node)))
+                              : node.kind == Kind::list ? "a list"
+                              : node.kind == Kind::map  ? "keys and values"
+                                                        : "nothing";
+    return {"", fmt::format("expected {}, found {}", expected, found), node.line};
+  }
+
+  const Tree& tree_;
+};
+
+Outcome validate(const Document& document) {
+  if (const Outcome problem = document.site ? validate(*document.site) : std::nullopt)
+    return problem->under("site");
+  std::set<std::string_view> names;
+  for (size_t i = 0; i < document.customers.size(); ++i) {
+    const Customer& customer = document.customers[i];
+    Outcome problem = validate(customer);
+    if (!problem && !names.insert(customer.name).second)
+      problem = {"name", fmt::format("{} is given twice", customer.name)};
+    if (problem) return problem->under(fmt::format("customers[{}]", i));
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+Result<Document, Problem> parse_document(std::string_view text) {
+  const auto tree = Tree::parse(text);
+  if (!tree) return tree.error();
+  Document document;
+  if (const Outcome problem = TreeReader(*tree).read(tree->root(), document)) return *problem;
+  if (Outcome problem = validate(document)) {
+    problem->line = tree->line_of(problem->path);
+    return *problem;
+  }
+  return document;
+}
+
+uint32_t line_of(std::string_view text, std::string_view path) {
+  const auto tree = Tree::parse(text);
+  return tree ? tree->line_of(path) : 0;
+}
+
+}  // namespace perch::config

@@ -1,0 +1,110 @@
+#pragma once
+
+// The keys of each struct, for reading and printing alike.
+
+#include <tuple>
+
+#include <boost/pfr/core.hpp>
+
+#include "config/document.h"
+#include "config/forms.h"
+
+namespace perch::config {
+
+enum class Presence : uint8_t {
+  optional,
+  required,
+  shown,  // optional, but printed even if it is the default
+};
+
+// With a `Special` form, the member's scalars are written in that instead of their type's.
+template <class Struct, class Member, class Special = void>
+struct Key {
+  using Form = Special;
+
+  std::string_view name;
+  Member Struct::*member;
+  Presence presence = Presence::optional;
+};
+
+template <class Special = void, class Struct, class Member>
+constexpr Key<Struct, Member, Special> key(std::string_view name, Member Struct::*member, Presence presence) {
+  return {name, member, presence};
+}
+
+template <class T>
+struct Schema;
+
+template <class T>
+concept HasSchema = requires { Schema<T>::kKeys; };
+
+template <class T>
+inline constexpr bool kIsOptional = false;
+template <class T>
+inline constexpr bool kIsOptional<std::optional<T>> = true;
+template <class T>
+inline constexpr bool kIsList = false;
+template <class T>
+inline constexpr bool kIsList<std::vector<T>> = true;
+
+template <class T, class Special>
+using FormOf = std::conditional_t<std::is_void_v<Special>, Form<T>, Special>;
+
+#define KEY(name) key(#name, &T::name, Presence::optional)
+#define KEY_AS(name, form) key<form>(#name, &T::name, Presence::optional)
+#define REQUIRED(name) key(#name, &T::name, Presence::required)
+#define SHOWN(name) key(#name, &T::name, Presence::shown)
+#define SCHEMA(Struct, ...)                                                                         \
+  template <>                                                                                       \
+  struct Schema<Struct> {                                                                           \
+    using T = Struct;                                                                               \
+    static constexpr auto kKeys = std::make_tuple(__VA_ARGS__);                                     \
+    static_assert(std::tuple_size_v<decltype(kKeys)> == boost::pfr::tuple_size_v<T>, "a field has no key"); \
+  }
+
+SCHEMA(AclRule, SHOWN(action), KEY(source), KEY(destination), KEY_AS(protocol, ProtocolForm), KEY(source_port),
+       KEY(destination_port));
+SCHEMA(Acl, REQUIRED(name), KEY(rules));
+SCHEMA(Circuit, REQUIRED(name), REQUIRED(vni), REQUIRED(switches), KEY(framing), REQUIRED(addresses), KEY(mtu),
+       KEY(acl_in), KEY(acl_out), KEY(urpf), KEY(rate_kbps));
+
+SCHEMA(PrefixList, REQUIRED(name), KEY(prefixes));
+SCHEMA(Match, KEY(family), KEY(prefix_list), KEY(prefixes), KEY(as_path), KEY(communities));
+SCHEMA(Set, KEY(local_pref), KEY(med), KEY(prepend), KEY(remove_communities), KEY(add_communities));
+SCHEMA(Term, KEY(name), KEY(match), KEY(set), SHOWN(action));
+SCHEMA(Policy, REQUIRED(name), KEY(terms));
+
+SCHEMA(MaxPrefix, REQUIRED(limit), KEY(warn_percent), KEY(tear_down), KEY(retry_s));
+SCHEMA(Bfd, KEY(interval_ms), KEY(multiplier));
+SCHEMA(Neighbour, REQUIRED(address), REQUIRED(asn), KEY(families), KEY(hold_s), KEY(import_policy),
+       KEY(export_policy), KEY(default_originate), KEY(passive), KEY(shutdown), KEY(graceful_restart),
+       KEY(graceful_shutdown), KEY(blackhole), KEY(as_override), KEY_AS(site_of_origin, ExtendedForm<kOrigin>),
+       KEY(allowas_in), KEY(local_as), KEY(remove_private_as), KEY(max_prefix), KEY(md5_password),
+       KEY(ttl_security), KEY(send_hold_s), KEY(bfd));
+SCHEMA(StaticRoute, REQUIRED(prefix), KEY(via));
+SCHEMA(Identity, KEY(address), KEY(mac), KEY(rd), KEY(label));
+SCHEMA(Vpn, KEY_AS(import_targets, ExtendedForm<kTarget>), KEY_AS(export_targets, ExtendedForm<kTarget>),
+       KEY(import_policy), KEY(export_policy), KEY(hold_s));
+SCHEMA(Limits, KEY(routes), KEY(memory_mb), KEY(cpu_percent), KEY(control_pps), KEY(data_pps));
+SCHEMA(Customer, REQUIRED(name), KEY(identity), KEY(vpn), KEY(circuits), KEY(neighbours), KEY(static_routes),
+       KEY(advertise_connected), KEY(max_paths), KEY(prefix_lists), KEY(policies), KEY(acls), KEY(limits),
+       KEY(expected_routes), KEY(preferred_host));
+
+SCHEMA(Core, REQUIRED(vni), REQUIRED(switches), KEY(framing), REQUIRED(subnet), REQUIRED(sandbox_addresses),
+       KEY(gateways), KEY(mtu));
+SCHEMA(Site, REQUIRED(name), KEY(number), REQUIRED(asn), REQUIRED(core), KEY(reflectors), KEY(hold_s),
+       KEY(recovery_updates_per_s));
+SCHEMA(Document, KEY(site), KEY(customers));
+
+#undef KEY
+#undef KEY_AS
+#undef REQUIRED
+#undef SHOWN
+#undef SCHEMA
+
+template <HasSchema T>
+void for_each_key(auto&& visit) {
+  std::apply([&](const auto&... keys) { (visit(keys), ...); }, Schema<T>::kKeys);
+}
+
+}  // namespace perch::config

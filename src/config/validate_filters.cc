@@ -1,0 +1,101 @@
+// Prefix lists, policies and ACLs.
+
+#include "config/as_path_pattern.h"
+#include "config/checker.h"
+
+namespace perch::config {
+namespace {
+
+constexpr size_t kMaxFilters = 1024;  // of each kind
+constexpr size_t kMaxTerms = 1024;
+constexpr size_t kMaxRules = 1024;
+constexpr size_t kMaxPrefixes = 50'000;
+constexpr size_t kMaxCommunities = 64;  // of each kind
+constexpr size_t kMaxPrepends = 16;
+constexpr size_t kMaxPatternLength = 1024;
+
+void check_ranges(Checker& check, const std::vector<PrefixRange>& ranges) {
+  check.each("prefixes", ranges, kMaxPrefixes, [&](const PrefixRange& range) {
+    const uint8_t bits = address_bits(range.prefix.family());
+    check.network("", range.prefix);
+    check.require(
+        range.prefix.length <= range.min_length && range.min_length <= range.max_length && range.max_length <= bits,
+        "", "the lengths must keep the order {} <= ge <= le <= {}", range.prefix.length, bits);
+  });
+}
+
+void check_communities(Checker& check, std::string_view key, const Communities& communities) {
+  check.require(std::max({communities.standard.size(), communities.extended.size(), communities.large.size()}) <=
+                    kMaxCommunities,
+                key, "may have at most {} communities of each kind", kMaxCommunities);
+}
+
+void check_pattern(Checker& check, const std::string& pattern) {
+  if (pattern.empty()) return;
+  if (pattern.size() > kMaxPatternLength || !is_printable(pattern))
+    return check.require(false, "as_path", "must be at most {} printable ASCII characters", kMaxPatternLength);
+  const auto compiled = compile_as_path_pattern(pattern);
+  check.require(compiled->ok(), "as_path", "is not a valid RE2 expression: {}", abridged(compiled->error()));
+}
+
+void check_term(Checker& check, const Term& term, const std::set<std::string_view>& prefix_lists) {
+  check.within("match", [&] {
+    check.reference("prefix_list", term.match.prefix_list, prefix_lists, "prefix_lists");
+    check_ranges(check, term.match.prefixes);
+    check_pattern(check, term.match.as_path);
+    check_communities(check, "communities", term.match.communities);
+  });
+  check.within("set", [&] {
+    check.each("prepend", term.set.prepend, kMaxPrepends, [&](Asn asn) { check.asn("", asn); });
+    check_communities(check, "remove_communities", term.set.remove_communities);
+    check_communities(check, "add_communities", term.set.add_communities);
+  });
+}
+
+void check_terms(Checker& check, const Policy& policy, const std::set<std::string_view>& prefix_lists) {
+  std::set<std::string_view> names;
+  check.each("terms", policy.terms, kMaxTerms, [&](const Term& term) {
+    if (!term.name.empty()) {
+      check.name("name", term.name);
+      check.unique("name", names, term.name);
+    }
+    check_term(check, term, prefix_lists);
+  });
+}
+
+void check_rule(Checker& check, const AclRule& rule) {
+  constexpr std::array<uint8_t, 3> kWithPorts{6, 17, 132};
+  if (rule.source) check.network("source", *rule.source);
+  if (rule.destination) check.network("destination", *rule.destination);
+  check.require(!rule.source || !rule.destination || rule.source->family() == rule.destination->family(),
+                "destination", "is of another family than the source");
+  check.require(!(rule.source_port || rule.destination_port) || !rule.protocol ||
+                    std::ranges::count(kWithPorts, *rule.protocol) != 0,
+                "protocol", "has no ports");
+}
+
+template <class T>
+std::set<std::string_view> check_named(Checker& check, std::string_view key, const std::vector<T>& items,
+                                       auto&& check_item) {
+  std::set<std::string_view> names;
+  check.each(key, items, kMaxFilters, [&](const T& item) {
+    check.name("name", item.name);
+    check.unique("name", names, item.name);
+    check_item(item);
+  });
+  return names;
+}
+
+}  // namespace
+
+Filters check_filters(Checker& check, const Customer& customer) {
+  const auto prefix_lists = check_named(check, "prefix_lists", customer.prefix_lists,
+                                        [&](const PrefixList& list) { check_ranges(check, list.prefixes); });
+  return {check_named(check, "policies", customer.policies,
+                      [&](const Policy& policy) { check_terms(check, policy, prefix_lists); }),
+          check_named(check, "acls", customer.acls, [&](const Acl& acl) {
+            check.each("rules", acl.rules, kMaxRules, [&](const AclRule& rule) { check_rule(check, rule); });
+          })};
+}
+
+}  // namespace perch::config

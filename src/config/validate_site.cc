@@ -1,0 +1,46 @@
+#include "config/checker.h"
+#include "config/validate.h"
+
+namespace perch::config {
+namespace {
+
+constexpr size_t kMaxGateways = 256;
+constexpr size_t kMaxReflectors = 8;
+
+void check_core_routers(Checker& check, std::string_view key, const std::vector<Ipv4Address>& routers,
+                        size_t most, const Core& core) {
+  std::set<Ipv4Address> seen;
+  check.each(key, routers, most, [&](Ipv4Address router) {
+    check.host_of("", IpAddress::from(router), core.subnet);
+    check.require(!core.sandbox_addresses.contains(IpAddress::from(router)), "",
+                  "{} is inside sandbox_addresses, {}", router, core.sandbox_addresses);
+    check.unique("", seen, router);
+  });
+}
+
+void check_core(Checker& check, const Core& core) {
+  check.range("vni", raw(core.vni), 1, kMaxVni);
+  check.switches(core.switches);
+  check.require(core.subnet.family() == Family::ipv4, "subnet", "must be IPv4");
+  check.network("subnet", core.subnet);
+  check.network("sandbox_addresses", core.sandbox_addresses);
+  check.require(core.subnet.contains(core.sandbox_addresses), "sandbox_addresses",
+                "{} is not inside the subnet {}", core.sandbox_addresses, core.subnet);
+  check_core_routers(check, "gateways", core.gateways, kMaxGateways, core);
+  check.range("mtu", core.mtu, 1400, 9100);
+}
+
+}  // namespace
+
+std::optional<Problem> validate(const Site& site) {
+  Checker check;
+  check.name("name", site.name);
+  check.asn("asn", site.asn);
+  check.within("core", [&] { check_core(check, site.core); });
+  check_core_routers(check, "reflectors", site.reflectors, kMaxReflectors, site.core);
+  check.range("hold_s", site.hold_s, 3, UINT16_MAX);
+  check.range("recovery_updates_per_s", site.recovery_updates_per_s, 1, UINT32_MAX);
+  return check.problem();
+}
+
+}  // namespace perch::config
