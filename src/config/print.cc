@@ -21,7 +21,7 @@ Json print_communities(const Communities& communities) {
 
 template <class Json, class T>
 Json print_struct(const T& value) {
-  static const T defaults{};
+  const T defaults{};
   Json object = Json::object();
   for_each_key<T>([&]<class K>(const K& key) {
     if (key.presence != Presence::optional || value.*key.member != defaults.*key.member)
@@ -50,7 +50,9 @@ Json print(const T& value) {
 // Text goes bare only if every YAML reader takes it for text, not for a number, a time of day or a truth.
 bool needs_quotes(std::string_view text) {
   constexpr std::array kSpecial{"y", "n", "yes", "no", "on", "off", "true", "false", "null"};
-  const auto plain = [](unsigned char c) { return std::isalnum(c) || c == '.' || c == '-' || c == '_' || c == '/'; };
+  const auto plain = [](unsigned char c) {
+    return std::isalnum(c) || c == '.' || c == '-' || c == '_' || c == '/';
+  };
   if (text.empty() || !std::ranges::all_of(text, plain)) return true;
   if (std::isdigit(static_cast<unsigned char>(text[0]))) return std::ranges::count(text, '.') != 3;
   const auto same_word = [&](std::string_view word) {
@@ -62,7 +64,8 @@ bool needs_quotes(std::string_view text) {
 // Nothing for what takes several lines.
 std::optional<std::string> on_one_line(const Ordered& value) {
   constexpr size_t kMaxItems = 4;
-  if (value.is_string() && !needs_quotes(value.get_ref<const std::string&>())) return value.get<std::string>();
+  if (value.is_string() && !needs_quotes(value.get_ref<const std::string&>()))
+    return value.get<std::string>();
   if (value.is_primitive() || value.empty()) return value.dump();
   if (value.is_object() || value.front().is_object() || value.size() > kMaxItems) return std::nullopt;
   std::vector<std::string> items;

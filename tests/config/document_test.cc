@@ -1,0 +1,170 @@
+#include "config/document.h"
+
+#include <fstream>
+#include <sstream>
+
+#include <gmock/gmock.h>
+#include <nlohmann/json.hpp>
+
+#include "config/schema.h"
+#include "config/secrets.h"
+
+namespace perch::config {
+namespace {
+
+using ::testing::HasSubstr;
+using ::testing::Not;
+
+std::string read_file(const char* path) {
+  std::stringstream text;
+  text << std::ifstream(path).rdbuf();
+  return text.str();
+}
+
+Document parsed(const std::string& text) {
+  auto document = parse_document(text);
+  EXPECT_TRUE(document) << to_string(document.error()) << " in\n" << text;
+  return document ? *document : Document{};
+}
+
+const std::string& example() {
+  static const std::string text = read_file("examples/customers.yaml");
+  return text;
+}
+
+TEST(Document, ReadsTheExample) {
+  const Document document = parsed(example());
+  ASSERT_EQ(document.customers.size(), 2);
+  EXPECT_EQ(document.site->core.switches[0].port, kVxlanPort);
+  const Customer& acme = document.customers[1];
+  EXPECT_EQ(raw(acme.vpn.export_targets[0]), 0x0002'fbf4'0000'07d0);
+  EXPECT_EQ(acme.neighbours[1].md5_password, "change me") << "merged";
+  EXPECT_EQ(raw(*acme.neighbours[1].site_of_origin), 0x0003'fbf4'0000'0002) << "overridden";
+  EXPECT_EQ(acme.neighbours[0].bfd, (Bfd{.interval_ms = 100, .multiplier = 3}));
+  EXPECT_EQ(acme.acls[0].rules[0].protocol, 6);
+  EXPECT_EQ(acme.prefix_lists[0].prefixes[0], (PrefixRange{*Prefix::parse("10.0.0.0/8"), 8, 28}));
+}
+
+TEST(Document, PrintsWhatCanBeAppliedAgainUnchanged) {
+  Document document = parsed(example());
+  for (const char* password : {"null", "No", "0123", "a: b # c", "\"'\\", " x ", "*x", "-", "1.2.3.4"}) {
+    document.customers[1].neighbours[0].md5_password = password;
+    EXPECT_EQ(parsed(to_yaml(document)), document);
+    EXPECT_EQ(parsed(to_json(document).dump()), document);
+    EXPECT_EQ(parsed(to_json(document).dump(1, '\t')), document);
+  }
+  EXPECT_EQ(parsed(to_yaml({})), Document{});
+}
+
+TEST(Document, LeavesDefaultsOut) {
+  EXPECT_EQ(to_yaml(parsed("customers: [{max_paths: 1, limits: {}, name: a, vpn: {hold_s: 3}}]")),
+            "customers:\n  - name: a\n    vpn:\n      hold_s: 3\n");
+}
+
+TEST(Document, FindsTheLineOfAPathOrOfWhatSurroundsIt) {
+  const std::string text = "customers:\n  - name: a\n  - name: b\n    vpn:\n      hold_s: 3\n";
+  EXPECT_EQ(line_of(text, "customers[1].vpn.hold_s"), 5);
+  EXPECT_EQ(line_of(text, "customers[1].identity.label"), 3);
+  EXPECT_EQ(line_of(text, "customers[7].name"), 1);
+  EXPECT_EQ(line_of(text, "site"), 0);
+}
+
+TEST(Secrets, AreHiddenAndKeptWhenAppliedAgain) {
+  const Customer stored = parsed(example()).customers[1];
+  const std::string shown = to_yaml({.customers = {redacted(stored)}});
+  EXPECT_THAT(shown, Not(HasSubstr("change me")));
+
+  Customer again = parsed(shown).customers[0];
+  EXPECT_FALSE(restore_secrets(again, &stored));
+  EXPECT_EQ(again, stored);
+
+  Customer fresh = parsed(shown).customers[0];
+  EXPECT_EQ(restore_secrets(fresh, nullptr).value().path, "neighbours[0].md5_password");
+}
+
+// Each case spoils the example in one place, and the problem must be reported on that line.
+TEST(Document, NamesTheLineAndKeyOfEachMistake) {
+  struct Case {
+    std::string_view before, after, path, message;
+  };
+  const std::vector<Case> cases{
+      {"hold_s: 9", "hold: 9", "neighbours[0].hold", "unknown key"},
+      {"hold_s: 9", "hold_s: 2", "neighbours[0].hold_s", "0, or 3 or more"},
+      {"hold_s: 9", "hold_s: 65536", "hold_s", "up to 65535"},
+      {"hold_s: 9", "hold_s: -1", "hold_s", "whole number"},
+      {"hold_s: 9", "send_hold_s: 90", "send_hold_s", "more than hold_s"},
+      {"hold_s: 9", "asn: 65011", "asn", "given twice"},
+      {"acl_in: no-telnet", "acl_in:", "acl_in", "found nothing"},
+      {"acl_in: no-telnet", "acl_in: telnet", "circuits[0].acl_in", "not among this customer's acls"},
+      {"change me", "!secret", "", "needs quotes"},
+      {"change me", "\"caf\\u00e9\"", "md5_password", "printable"},
+      {"import_policy: from-acme", "import_policy: form-acme", "import_policy", "not among"},
+      {"prefix_list: internal", "prefix_list: external", "terms[1].match.prefix_list", "not among"},
+      {"^65010_", "(65010", "as_path", "RE2"},
+      {"^65010_", "(.{999}){999}", "as_path", "RE2"},
+      {"urpf: strict", "urpf: on", "urpf", "one of off, loose, strict"},
+      {"vni: 2002", "vni: 2001", "customers[1].circuits[1].vni", "given twice"},
+      {"vni: 2002", "vni: 16777216", "vni", "up to 16777215"},
+      {"vni: 1001, ", "", "customers[0].circuits[0].vni", "required"},
+      {"[192.0.2.22]", "[]", "switches", "at least one"},
+      {"[192.0.2.22]", "192.0.2.22", "switches", "a list"},
+      {"10.0.0.5/30", "10.0.0.5/29", "addresses[0]", "overlaps 10.0.0.1/30"},
+      {"10.0.0.5/30", "10.0.0.2/31", "addresses[0]", "overlaps 10.0.0.1/30"},
+      {"10.0.0.5/30", "10.0.0.4/30", "addresses[0]", "network address"},
+      {"rate_kbps: 1000000", "mtu: 1279", "mtu", "from 1280"},
+      {"address: 10.0.0.6", "address: 10.0.0.9", "neighbours[1].address", "not on the subnet of any"},
+      {"address: 10.0.0.6", "address: 10.0.0.5", "neighbours[1].address", "our own"},
+      {"address: 10.0.0.6", "address: 10.0.0.2", "neighbours[1].address", "given twice"},
+      {"families: [ipv4]", "families: [ipv6]", "families[0]", "no ipv6 address"},
+      {"asn: 65001", "asn: 23456", "asn", "reserved"},
+      {"10.99.0.0/16", "10.99.0.1/16", "static_routes[0].prefix", "host bits"},
+      {"via: [10.0.0.6]", "via: [10.9.9.9]", "via[0]", "not on the subnet"},
+      {"/8 le 28", "/8 le 7", "prefixes[0]", "order"},
+      {"[blackhole]", "[\"65536:1\"]", "communities[0]", "a community"},
+      {"protocol: tcp", "protocol: icmp", "protocol", "no ports"},
+      {"name: acme", "name: bakery", "customers[1].name", "given twice"},
+      {"name: acme", "name: ac/me", "customers[1].name", "a name is"},
+      {"max_paths: 2", "max_paths: 0", "max_paths", "from 1 to 64"},
+      {"100.64.128.0/17", "100.65.0.0/17", "site.core.sandbox_addresses", "not inside"},
+      {"[100.64.0.1,", "[100.64.200.1,", "site.reflectors[0]", "inside sandbox_addresses"},
+      {"urpf: strict", "urpf: a: b", "", "not allowed"},
+      {"*office", "*home", "", "anchor"},
+      {"urpf: strict", "urpf: \xff", "", "UTF-8"},
+  };
+  for (const Case& c : cases) {
+    SCOPED_TRACE(c.after);
+    std::string text = example();
+    const size_t at = text.find(c.before);
+    const auto document = parse_document(text.replace(at, c.before.size(), c.after));
+    ASSERT_FALSE(document);
+    EXPECT_THAT(document.error().path, ::testing::EndsWith(std::string(c.path)));
+    EXPECT_THAT(document.error().message, HasSubstr(c.message));
+    EXPECT_EQ(document.error().line, 1 + std::ranges::count(text.substr(0, at), '\n'));
+  }
+}
+
+TEST(Document, RefusesWhatWouldExhaustTheReader) {
+  std::string laughs = "a0: &a0 [x, x]\n";
+  for (int i = 1; i < 80; ++i) laughs += fmt::format("a{0}: &a{0} [*a{1}, *a{1}]\n", i, i - 1);
+  EXPECT_THAT(parse_document(laughs).error().message, HasSubstr("too large"));
+  EXPECT_THAT(parse_document(std::string(1'000'000, '[')).error().message, HasSubstr("too deeply"));
+  EXPECT_THAT(parse_document("{}\n---\n{}").error().message, HasSubstr("one document"));
+  EXPECT_THAT(parse_document("").error().message, HasSubstr("found nothing"));
+}
+
+template <class T>
+void expect_documented(const std::string& reference) {
+  if constexpr (kIsOptional<T> || kIsList<T>) {
+    expect_documented<typename T::value_type>(reference);
+  } else if constexpr (HasSchema<T>) {
+    for_each_key<T>([&](const auto& key) {
+      EXPECT_NE(reference.find(fmt::format("`{}`", key.name)), std::string::npos) << key.name;
+      expect_documented<std::remove_cvref_t<decltype(std::declval<T>().*key.member)>>(reference);
+    });
+  }
+}
+
+TEST(Reference, MentionsEveryKey) { expect_documented<Document>(read_file("docs/config.md")); }
+
+}  // namespace
+}  // namespace perch::config
