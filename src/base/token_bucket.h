@@ -29,6 +29,10 @@ struct TokenBucket {
       paid_until = std::max(paid_until, now) + Duration(tokens * 1'000'000'000 / rate.per_s);
   }
 
+  void refund(Rate rate) {
+    if (rate.per_s != 0) paid_until -= Duration(1'000'000'000 / rate.per_s);
+  }
+
   [[nodiscard]] Time ready_at(Rate rate) const { return paid_until - rate.burst; }
 };
 

@@ -36,6 +36,9 @@ class CopyReceiver {
   // Null until the last chunk, which yields the sandbox with its forwarding table built.
   Result<std::unique_ptr<Sandbox>> add(Time now, Bytes chunk);
 
+  // As Sandbox::dismantle(), for a copy that is given up.
+  bool dismantle();
+
  private:
   struct State;
   std::unique_ptr<State> state_;

@@ -1,0 +1,1 @@
+perch_library(forwarding USES base config wire routing)

@@ -1,0 +1,86 @@
+#include "forwarding/passage.h"
+
+namespace perch::forwarding {
+namespace {
+
+constexpr Rate kErrorRate{500, 200ms};  // the burst lets a whole traceroute through at once
+constexpr Rate kEchoRate{2000, 200ms};
+
+// RFC 1812, 4.3.2.3; RFC 4443, 2.4 (c).
+constexpr size_t longest_error(Family family) { return family == Family::ipv4 ? 576 : 1280; }
+
+// RFC 1812, 4.3.2.7; RFC 4443, 2.4 (e).
+bool deserves_error(const wire::IpPacket& packet) {
+  const auto transport = wire::find_transport(packet);
+  if (!transport) return false;
+  if (!transport->has_header) return packet.family() == Family::ipv6;
+  if (transport->protocol != wire::icmp_protocol(packet.family())) return true;
+  return !transport->bytes.empty() && !wire::is_icmp_error(packet.family(), transport->bytes[0]);
+}
+
+}  // namespace
+
+Passage::Outcome Passage::answer_echo(const wire::IpPacket& packet) {
+  auto message = wire::parse_icmp(packet);
+  if (!message) return Drop::malformed;
+  if (message->kind != wire::kEchoRequest.in(packet.family())) return Drop::unsupported;
+  if (!meters_.echoes.take(now_, kEchoRate)) return Drop::echo_limit;
+  message->kind = wire::kEchoReply.in(packet.family());
+  return answer({.source = packet.destination,
+                 .destination = packet.source,
+                 .protocol = packet.protocol,
+                 .traffic_class = packet.traffic_class},
+                *message);
+}
+
+// Tells the sender, if it should be told, and returns `reason`.
+Drop Passage::refuse(const wire::IpPacket& packet, Drop reason, const wire::IcmpMeaning& error, size_t mtu) {
+  if (mode_ == Mode::stand_in || !deserves_error(packet)) return reason;
+  if (!(reason == Drop::too_big ? meters_.too_big_errors : meters_.errors).take(now_, kErrorRate)) return reason;
+  const Family family = packet.family();
+  const size_t room = longest_error(family) - wire::ip_header_bytes(family) - wire::kIcmpHeaderBytes;
+  const Bytes quoted = packet.bytes.first(std::min(room, packet.bytes.size()));
+  // Traceroute knows that it has arrived by an answer from the address that it asked for.
+  const auto source = reason == Drop::closed_port ? packet.destination : error_source(packet);
+  if (source) {
+    answer({*source, packet.source, wire::icmp_protocol(family), 64, wire::kNetworkControl},
+           {error.in(family), static_cast<uint32_t>(mtu), quoted});
+  }
+  return reason;
+}
+
+// Always an address in the customer's own network: for a packet from the backbone, the one that it would have
+// left by.
+std::optional<IpAddress> Passage::error_source(const wire::IpPacket& packet) const {
+  std::optional<IpAddress> source;
+  if (!tunnelled_) {
+    source = in_->address_toward(packet.source);
+  } else if (const auto exit = route(packet); exit && !exit->interface->core) {
+    source = exit->interface->address_toward(exit->neighbour);
+  }
+  return source ? source : interfaces_.any_address_like(packet.source);
+}
+
+// Back to whoever handed us the frame, which needs neither a route nor a neighbour entry. A tunnel has no way
+// back but the routing table.
+Passage::Outcome Passage::answer(const wire::IpHeader& header, const wire::IcmpMessage& message) {
+  const IpAddress& to = header.destination;
+  if (is_martian(to) && (tunnelled_ || !to.is_link_local())) return Drop::martian;
+  Exit exit{in_};
+  std::optional<wire::Hop> hop = wire::Hop{frame_.port, interfaces_.mac(), sender_};
+  if (tunnelled_) {
+    const auto routed = route({header});
+    if (!routed) return routed.error();
+    exit = *routed;
+    hop = forwarder_.links_.neighbours().hop_to(*exit.interface, exit.neighbour);
+    if (!hop) return Drop::unresolved;
+  }
+  const size_t size = wire::ip_header_bytes(header.family()) + message.size();
+  if (size > exit.mtu()) return Drop::too_big;
+  Writer room(add_packet(exit, *hop, header, size));
+  wire::write_ip(room, header, message.size());
+  wire::write_icmp(room.extend(message.size()), header, message);
+  return std::nullopt;
+}
+
+}  // namespace perch::forwarding

@@ -1,0 +1,145 @@
+#include "forwarding/bfd_session.h"
+
+namespace perch::forwarding {
+namespace {
+
+using std::chrono::microseconds;
+using wire::BfdDiagnostic;
+using wire::BfdState;
+
+constexpr uint32_t kSlowIntervalUs = 1'000'000;  // unless the session is up (section 6.8.3)
+
+}  // namespace
+
+BfdSession::BfdSession(Time now, uint64_t seed) : transmit_at_(now), random_{seed} {
+  discriminator_ = static_cast<uint32_t>(random_.below(UINT32_MAX)) + 1;
+}
+
+void BfdSession::configure(Time now, const std::optional<config::Bfd>& config) {
+  if (!config) {  // section 6.8.16
+    if (state_ == BfdState::admin_down) return;
+    farewells_ = multiplier_;
+    enter(now, BfdState::admin_down, BfdDiagnostic::administratively_down);
+    return;
+  }
+  multiplier_ = config->multiplier;
+  interval_us_ = config->interval_ms * 1000;
+  if (state_ == BfdState::admin_down) enter(now, BfdState::down, BfdDiagnostic::none);
+  offer_timers();
+}
+
+// Section 6.8.3. We send more slowly, or expect packets sooner, only once the peer has confirmed the change.
+// One that comes during a poll sequence waits for its end, as a Final would not say which it confirms.
+void BfdSession::offer_timers() {
+  if (state_ != BfdState::up) {
+    in_force_ = offered_ = {std::max(interval_us_, kSlowIntervalUs), interval_us_};
+    polling_ = false;
+    return;
+  }
+  const Timers wanted{interval_us_, interval_us_};
+  if (polling_ || offered_ == wanted) return;
+  offered_ = wanted;
+  in_force_ = {std::min(in_force_.desired_tx_us, interval_us_), std::max(in_force_.required_rx_us, interval_us_)};
+  polling_ = true;
+}
+
+void BfdSession::enter(Time now, BfdState state, BfdDiagnostic diagnostic) {
+  state_ = state;
+  diagnostic_ = diagnostic;
+  transmit_at_ = now;
+  offer_timers();
+}
+
+// Section 6.8.6.
+BfdSession::Change BfdSession::on_packet(Time now, const wire::BfdPacket& packet) {
+  if (packet.your_discriminator != 0 && packet.your_discriminator != discriminator_) return Change::none;
+  peer_ = {packet.my_discriminator, packet.multiplier, packet.demand && packet.state == BfdState::up,
+           {packet.desired_tx_us, packet.required_rx_us}};
+  if (packet.final && polling_) {
+    polling_ = false;
+    in_force_ = offered_;
+    offer_timers();
+  }
+  detect_at_ = now + detection_time();
+  transmit_at_ = std::min(transmit_at_, now + transmit_interval());
+  if (state_ == BfdState::admin_down) return Change::none;
+  owes_final_ |= packet.poll;
+  return advance(now, packet.state);
+}
+
+BfdSession::Change BfdSession::advance(Time now, BfdState peer_state) {
+  const bool was_up = state_ == BfdState::up;
+  if (peer_state == BfdState::admin_down) {
+    if (state_ != BfdState::down) enter(now, BfdState::down, BfdDiagnostic::neighbour_signalled_down);
+  } else if (peer_state == BfdState::down) {
+    if (state_ == BfdState::down) enter(now, BfdState::init, diagnostic_);
+    if (!was_up) return Change::none;
+    enter(now, BfdState::down, BfdDiagnostic::neighbour_signalled_down);
+    return Change::failed;
+  } else if (state_ == BfdState::init || (state_ == BfdState::down && peer_state == BfdState::init)) {
+    enter(now, BfdState::up, BfdDiagnostic::none);
+    return Change::up;
+  }
+  return Change::none;
+}
+
+void BfdSession::resume(Time now) {
+  if (detect_at_ != kNever) detect_at_ = now + detection_time();
+  transmit_at_ = now;
+}
+
+// Section 6.8.4.
+BfdSession::Change BfdSession::expire(Time now) {
+  if (now < detect_at_) return Change::none;
+  detect_at_ = kNever;
+  peer_ = {};
+  const bool was_up = state_ == BfdState::up;
+  if (was_up || state_ == BfdState::init) enter(now, BfdState::down, BfdDiagnostic::detection_time_expired);
+  return was_up ? Change::failed : Change::none;
+}
+
+// Section 6.8.7.
+std::optional<wire::BfdPacket> BfdSession::poll_output(Time now) {
+  wire::BfdPacket next = packet();
+  if (std::exchange(owes_final_, false)) {
+    next.final = true;
+    return next;
+  }
+  if (now < transmit_at_ || !may_transmit()) return std::nullopt;
+  const auto percent = static_cast<int64_t>(75 + random_.below(multiplier_ == 1 ? 16 : 26));
+  transmit_at_ = now + transmit_interval() * percent / 100;
+  if (state_ == BfdState::admin_down) --farewells_;
+  next.poll = polling_;
+  return next;
+}
+
+bool BfdSession::may_transmit() const {
+  if (state_ == BfdState::admin_down) return farewells_ > 0;
+  const bool silenced = peer_.demands_silence && state_ == BfdState::up && !polling_;
+  return peer_.timers.required_rx_us != 0 && !silenced;
+}
+
+wire::BfdPacket BfdSession::packet() const {
+  return {.state = state_,
+          .diagnostic = diagnostic_,
+          .multiplier = multiplier_,
+          .my_discriminator = discriminator_,
+          .your_discriminator = peer_.discriminator,
+          .desired_tx_us = offered_.desired_tx_us,
+          .required_rx_us = offered_.required_rx_us};
+}
+
+Time BfdSession::next_deadline() const {
+  if (owes_final_) return Time{};
+  return may_transmit() ? std::min(transmit_at_, detect_at_) : detect_at_;
+}
+
+Duration BfdSession::transmit_interval() const {
+  return microseconds(std::max({in_force_.desired_tx_us, peer_.timers.required_rx_us, 1000u}));
+}
+
+Duration BfdSession::detection_time() const {
+  return peer_.multiplier * microseconds(std::max(in_force_.required_rx_us, peer_.timers.desired_tx_us));
+}
+
+}  // namespace perch::forwarding

@@ -1,0 +1,80 @@
+#pragma once
+
+// One BFD session in asynchronous mode (RFC 5880).
+
+#include "base/random.h"
+#include "base/time.h"
+#include "config/customer.h"
+#include "wire/bfd.h"
+
+namespace perch::forwarding {
+
+class BfdSession {
+ public:
+  // What BGP must hear of. AdminDown, at either end, is no failure (RFC 5882, 3.2).
+  enum class Change : uint8_t { none, up, failed };
+
+  BfdSession() = default;
+  BfdSession(Time now, uint64_t seed);
+
+  // With no config the session says AdminDown for long enough to be heard, and is then finished.
+  void configure(Time now, const std::optional<config::Bfd>& config);
+
+  Change on_packet(Time now, const wire::BfdPacket& packet);
+
+  // Grants the peer a whole detection time from now, and speaks at once.
+  void resume(Time now);
+
+  Change expire(Time now);
+  std::optional<wire::BfdPacket> poll_output(Time now);  // call until there is none
+  [[nodiscard]] Time next_deadline() const;
+
+  [[nodiscard]] bool is_finished() const { return state_ == wire::BfdState::admin_down && farewells_ == 0; }
+  [[nodiscard]] wire::BfdState state() const { return state_; }
+  [[nodiscard]] Duration transmit_interval() const;
+  [[nodiscard]] Duration detection_time() const;
+
+  template <class Archive>
+  void fields(Archive& a) {
+    a(state_, diagnostic_, multiplier_, farewells_, polling_, owes_final_, discriminator_, interval_us_, offered_,
+      in_force_, peer_, transmit_at_, detect_at_, random_);
+  }
+
+ private:
+  struct Timers {
+    uint32_t desired_tx_us = 0;
+    uint32_t required_rx_us = 0;
+
+    bool operator==(const Timers&) const = default;
+  };
+
+  struct Peer {
+    uint32_t discriminator = 0;
+    uint8_t multiplier = 0;
+    bool demands_silence = false;
+    Timers timers{.required_rx_us = 1};  // section 6.8.1
+  };
+
+  Change advance(Time now, wire::BfdState peer_state);
+  void enter(Time now, wire::BfdState state, wire::BfdDiagnostic diagnostic);
+  void offer_timers();
+  [[nodiscard]] bool may_transmit() const;
+  [[nodiscard]] wire::BfdPacket packet() const;
+
+  wire::BfdState state_ = wire::BfdState::down;
+  wire::BfdDiagnostic diagnostic_ = wire::BfdDiagnostic::none;
+  uint8_t multiplier_ = 0;
+  uint8_t farewells_ = 0;  // AdminDown packets still to send
+  bool polling_ = false;
+  bool owes_final_ = false;
+  uint32_t discriminator_ = 0;
+  uint32_t interval_us_ = 0;  // as configured
+  Timers offered_;            // in our packets
+  Timers in_force_;           // during a poll sequence, the safer of the old and the offered
+  Peer peer_;
+  Time transmit_at_ = kNever;
+  Time detect_at_ = kNever;
+  Random random_;
+};
+
+}  // namespace perch::forwarding

@@ -1,0 +1,41 @@
+#include "forwarding/flow.h"
+
+namespace perch::forwarding {
+namespace {
+
+bool within(const std::optional<config::PortRange>& range, uint16_t port) {
+  return !range || (range->first <= port && port <= range->last);
+}
+
+bool matches_but_for_ports(const config::AclRule& rule, const wire::IpPacket& packet, wire::Protocol protocol) {
+  return (!rule.source || rule.source->contains(packet.source)) &&
+         (!rule.destination || rule.destination->contains(packet.destination)) &&
+         (!rule.protocol || wire::Protocol{*rule.protocol} == protocol);
+}
+
+}  // namespace
+
+bool permits(const config::Acl& acl, const wire::IpPacket& packet) {
+  const auto transport = wire::find_transport(packet);
+  if (!transport) return false;
+  Reader header(transport->bytes);
+  const uint16_t source_port = header.u16();
+  const uint16_t destination_port = header.u16();
+  for (const config::AclRule& rule : acl.rules) {
+    if (!matches_but_for_ports(rule, packet, transport->protocol)) continue;
+    const bool permit = rule.action == config::AclAction::permit;
+    if (!rule.source_port && !rule.destination_port) return permit;
+    if (!has_ports(transport->protocol)) continue;
+    if (!transport->has_header) {
+      // A later fragment shows no ports. It may pass if its first could, and is useless without it.
+      if (permit) return true;
+    } else if (!header.ok()) {
+      return false;  // cut so as to hide the ports (RFC 1858, 3)
+    } else if (within(rule.source_port, source_port) && within(rule.destination_port, destination_port)) {
+      return permit;
+    }
+  }
+  return false;
+}
+
+}  // namespace perch::forwarding

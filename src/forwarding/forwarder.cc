@@ -1,0 +1,62 @@
+#include "forwarding/forwarder.h"
+
+#include "forwarding/passage.h"
+
+namespace perch::forwarding {
+namespace {
+
+constexpr Duration kMaxWait = 3s;
+constexpr size_t kBulkFrameBytes = 256;  // more than any ACK, keepalive or reset
+
+}  // namespace
+
+Forwarder::Forwarder(const Links& links, const routing::Table& table)
+    : links_(links), table_(table), interfaces_(links.interfaces()) {
+  meters_.circuits.resize(interfaces_->all().size());
+  configure();
+}
+
+void Forwarder::configure() {
+  const auto before = std::exchange(interfaces_, links_.interfaces());
+  interfaces_->carry_over(*before, meters_.circuits);
+  data_pps_ = interfaces_->config().customer.limits.data_pps;
+}
+
+Referral Forwarder::on_frame(Time now, const wire::Frame& frame, wire::FrameSink& out) {
+  return Passage(*this, now, frame, Passage::Mode::owner, out).run();
+}
+
+void Forwarder::stand_in(Time now, const wire::Frame& frame, wire::FrameSink& out) {
+  Passage(*this, now, frame, Passage::Mode::stand_in, out).run();
+}
+
+void Forwarder::release_waiting(Time now, wire::FrameSink& out) {
+  if (waiting_.empty()) return;
+  for (Waiting& packet : std::exchange(waiting_, {})) {
+    const Interface* on = interfaces_->find(packet.circuit);
+    const Neighbour* neighbour = on == nullptr ? nullptr : links_.neighbours().find(*on, packet.neighbour);
+    if (neighbour != nullptr && !neighbour->resolved && now - packet.since < kMaxWait) {
+      waiting_.push_back(std::move(packet));
+    } else {
+      Passage(*this, now, {packet.port, packet.frame}, Passage::Mode::second_try, out).run();
+    }
+  }
+}
+
+void Forwarder::count_control_sent(Vni circuit, size_t size) {
+  const Interface* on = interfaces_->find(circuit);
+  if (on == nullptr) return;
+  meters_.circuits[on->index].sent.count(size);
+  if (size >= kBulkFrameBytes) (on->core ? meters_.core_control : meters_.customer_control).refund(control_rate());
+}
+
+bool Forwarder::set_meters(Meters meters) {
+  if (meters.circuits.size() != meters_.circuits.size()) return false;
+  meters_ = std::move(meters);
+  return true;
+}
+
+// The burst takes the windows of several peers that all send a table at once.
+Rate Forwarder::control_rate() const { return {interfaces_->config().customer.limits.control_pps, 250ms}; }
+
+}  // namespace perch::forwarding

@@ -1,0 +1,66 @@
+#pragma once
+
+// The data plane. It reads the routing table and the links, and changes neither: what needs them changed is
+// referred to the caller, who journals it.
+
+#include "forwarding/links.h"
+#include "forwarding/meters.h"
+#include "routing/table.h"
+
+namespace perch::forwarding {
+
+struct Referral {
+  enum class Kind : uint8_t {
+    none,
+    control,  // give the frame to Links::on_frame()
+    resolve,  // give `circuit` and `address` to Links::resolve()
+  };
+
+  Kind kind = Kind::none;
+  Vni circuit{};
+  IpAddress address;
+};
+
+class Forwarder {
+ public:
+  Forwarder(const Links& links, const routing::Table& table);
+
+  // After the links have been configured.
+  void configure();
+
+  [[nodiscard]] Referral on_frame(Time now, const wire::Frame& frame, wire::FrameSink& out);
+
+  // Forwards, but sends nothing of its own and refers nothing.
+  void stand_in(Time now, const wire::Frame& frame, wire::FrameSink& out);
+
+  // After the links have changed: sends the packets that waited for a neighbour, or gives up on them.
+  void release_waiting(Time now, wire::FrameSink& out);
+
+  // The control plane has sent a frame. One that carries much earns the peer the right to acknowledge it.
+  void count_control_sent(Vni circuit, size_t size);
+
+  [[nodiscard]] const Meters& meters() const { return meters_; }
+  [[nodiscard]] bool set_meters(Meters meters);  // false unless they are for as many circuits
+
+ private:
+  friend class Passage;
+
+  struct Waiting {
+    Time since;
+    Vni circuit;
+    IpAddress neighbour;
+    wire::Port port;
+    Buffer frame;
+  };
+
+  [[nodiscard]] Rate control_rate() const;
+
+  const Links& links_;
+  const routing::Table& table_;
+  std::shared_ptr<const Interfaces> interfaces_;
+  uint32_t data_pps_ = 0;
+  Meters meters_;
+  std::vector<Waiting> waiting_;
+};
+
+}  // namespace perch::forwarding

@@ -1,0 +1,97 @@
+#include "forwarding/interfaces.h"
+
+#include "wire/nd.h"
+
+namespace perch::forwarding {
+namespace {
+
+const config::Acl* find_acl(const config::Customer& customer, const std::string& name) {
+  const auto found = std::ranges::find(customer.acls, name, &config::Acl::name);
+  return name.empty() || found == customer.acls.end() ? nullptr : &*found;
+}
+
+config::Circuit circuit_of(const config::Core& core, Ipv4Address address) {
+  return {.name = "core",
+          .vni = core.vni,
+          .switches = core.switches,
+          .framing = core.framing,
+          .addresses = {{IpAddress::from(address), core.subnet.length}},
+          .mtu = core.mtu};
+}
+
+bool is_ipv6_link_local(const IpAddress& address) {
+  return address.family == Family::ipv6 && address.is_link_local();
+}
+
+}  // namespace
+
+bool Interface::has_switch(Ipv4Address address) const {
+  return std::ranges::count(circuit->switches, address, &Endpoint::address) != 0;
+}
+
+bool Interface::on_link(const IpAddress& address) const {
+  return std::ranges::any_of(circuit->addresses, [&](const Prefix& own) {
+    return own.contains(address) || (own.family() == Family::ipv6 && is_ipv6_link_local(address));
+  });
+}
+
+std::optional<IpAddress> Interface::address_toward(const IpAddress& other) const {
+  std::optional<IpAddress> first;
+  for (const Prefix& own : circuit->addresses) {
+    if (own.contains(other)) return own.address;
+    if (!first && own.family() == other.family) first = own.address;
+  }
+  return first;
+}
+
+Interfaces::Interfaces(std::shared_ptr<const config::Router> config)
+    : mac_(config->customer.identity.mac.value()),
+      core_address_(config->customer.identity.address.value()),
+      label_(config->customer.identity.label.value()),
+      config_(std::move(config)),
+      core_circuit_(circuit_of(config_->site.core, core_address_)) {
+  interfaces_.reserve(config_->customer.circuits.size() + 1);
+  add(core_circuit_);
+  for (const config::Circuit& circuit : config_->customer.circuits) add(circuit);
+  std::ranges::stable_sort(interfaces_, {}, &Interface::vni);
+  std::ranges::sort(local_, AddressOrder{});
+  for (Interface& interface : interfaces_) {
+    interface.index = static_cast<uint32_t>(vnis_.size());
+    vnis_.push_back(interface.vni);
+  }
+  core_ = find(core_circuit_.vni);
+}
+
+void Interfaces::add(const config::Circuit& circuit) {
+  const bool core = &circuit == &core_circuit_;
+  interfaces_.push_back({.vni = circuit.vni,
+                         .rate_kbps = circuit.rate_kbps,
+                         .mtu = circuit.mtu,
+                         .core = core,
+                         .urpf = circuit.urpf,
+                         .acl_in = find_acl(config_->customer, circuit.acl_in),
+                         .acl_out = find_acl(config_->customer, circuit.acl_out),
+                         .circuit = &circuit});
+  if (core) return;
+  for (const Prefix& own : circuit.addresses) local_.push_back(own.address);
+}
+
+const Interface* Interfaces::facing(const IpAddress& address) const {
+  for (const Interface& interface : interfaces_) {
+    const auto holds = [&](const Prefix& own) { return own.contains(address); };
+    if (!interface.core && std::ranges::any_of(interface.circuit->addresses, holds)) return &interface;
+  }
+  return nullptr;
+}
+
+bool Interfaces::owns(const Interface& interface, const IpAddress& address) const {
+  if (std::ranges::count(interface.circuit->addresses, address, &Prefix::address) != 0) return true;
+  return address == wire::link_local_of(mac_) && interface.on_link(address);
+}
+
+std::optional<IpAddress> Interfaces::any_address_like(const IpAddress& other) const {
+  const auto found = std::ranges::find(local_, other.family, &IpAddress::family);
+  return found == local_.end() ? std::nullopt : std::optional(*found);
+}
+
+}  // namespace perch::forwarding

@@ -1,0 +1,98 @@
+#pragma once
+
+// A customer's circuits and the core circuit, arranged for the packet path. It follows from the config alone.
+
+#include <memory>
+
+#include "config/site.h"
+
+namespace perch::forwarding {
+
+// Orders addresses by three comparisons of integers, where their own order would call memcmp.
+struct AddressOrder {
+  bool operator()(const IpAddress& a, const IpAddress& b) const { return key(a) < key(b); }
+
+  static std::tuple<Family, uint64_t, uint64_t> key(const IpAddress& address) {
+    return {address.family, load_be<uint64_t>(&address.octets[0]), load_be<uint64_t>(&address.octets[8])};
+  }
+};
+
+struct Interface {
+  Vni vni{};
+  uint32_t index = 0;  // in Interfaces::all(), and in every vector that runs beside it
+  uint32_t rate_kbps = 0;
+  uint16_t mtu = 0;
+  bool core = false;
+  config::Urpf urpf = config::Urpf::off;
+  const config::Acl* acl_in = nullptr;
+  const config::Acl* acl_out = nullptr;
+  const config::Circuit* circuit = nullptr;
+
+  [[nodiscard]] bool has_switch(Ipv4Address address) const;
+
+  // Whether a neighbour here could have this address.
+  [[nodiscard]] bool on_link(const IpAddress& address) const;
+
+  // Ours on the subnet of `other`, or else our first in its family.
+  [[nodiscard]] std::optional<IpAddress> address_toward(const IpAddress& other) const;
+};
+
+class Interfaces {
+ public:
+  explicit Interfaces(std::shared_ptr<const config::Router> config);
+  Interfaces(const Interfaces&) = delete;
+
+  [[nodiscard]] const config::Router& config() const { return *config_; }
+  [[nodiscard]] std::span<const Interface> all() const { return interfaces_; }
+  [[nodiscard]] const Interface& core() const { return *core_; }
+  [[nodiscard]] const MacAddress& mac() const { return mac_; }
+  [[nodiscard]] Ipv4Address core_address() const { return core_address_; }
+  [[nodiscard]] config::Label label() const { return label_; }
+
+  [[nodiscard]] const Interface* find(Vni vni) const {
+    const auto found = std::ranges::lower_bound(vnis_, vni);
+    if (found == vnis_.end() || *found != vni) return nullptr;
+    return &interfaces_[static_cast<size_t>(found - vnis_.begin())];
+  }
+
+  // The customer's circuit whose subnet holds `address`.
+  [[nodiscard]] const Interface* facing(const IpAddress& address) const;
+
+  // Whether it is ours on any of the customer's circuits. The core address is no part of the customer's
+  // network, which may well use the same number for something else.
+  [[nodiscard]] bool is_local(const IpAddress& address) const {
+    return std::binary_search(local_.begin(), local_.end(), address, AddressOrder{});
+  }
+
+  // Whether it is ours on this very circuit, link-local included.
+  [[nodiscard]] bool owns(const Interface& interface, const IpAddress& address) const;
+
+  // Our first address in the family of `other`, on any of the customer's circuits.
+  [[nodiscard]] std::optional<IpAddress> any_address_like(const IpAddress& other) const;
+
+  // Rearranges a vector that ran beside `before` to run beside these, keeping what belongs to the same VNI.
+  template <class T>
+  void carry_over(const Interfaces& before, std::vector<T>& each) const {
+    std::vector<T> kept(interfaces_.size());
+    for (const Interface& interface : interfaces_) {
+      const Interface* same = before.find(interface.vni);
+      if (same != nullptr) kept[interface.index] = std::move(each[same->index]);
+    }
+    each = std::move(kept);
+  }
+
+ private:
+  void add(const config::Circuit& circuit);
+
+  std::vector<Vni> vnis_;  // beside interfaces_, and dense for the search
+  std::vector<Interface> interfaces_;
+  std::vector<IpAddress> local_;
+  const Interface* core_ = nullptr;
+  MacAddress mac_;
+  Ipv4Address core_address_;
+  config::Label label_;
+  std::shared_ptr<const config::Router> config_;
+  config::Circuit core_circuit_;
+};
+
+}  // namespace perch::forwarding

@@ -1,0 +1,140 @@
+#include "forwarding/links.h"
+
+namespace perch::forwarding {
+namespace {
+
+void report(BfdSession::Change change, const IpAddress& neighbour, LinkListener& listener) {
+  if (change != BfdSession::Change::none) listener.on_bfd(neighbour, change == BfdSession::Change::up);
+}
+
+}  // namespace
+
+Links::Links(std::shared_ptr<const config::Router> config, uint64_t seed)
+    : interfaces_(std::make_shared<Interfaces>(std::move(config))), neighbours_(*interfaces_, seed), random_{mix(seed)} {}
+
+void Links::configure(Time now, std::shared_ptr<const config::Router> config) {
+  const auto before = std::exchange(interfaces_, std::make_shared<Interfaces>(std::move(config)));
+  neighbours_.configure(now, *interfaces_);
+  configure_bfd(now);
+}
+
+void Links::configure_bfd(Time now) {
+  std::vector<BfdPeer> wanted;
+  for (const config::Neighbour& neighbour : interfaces_->config().customer.neighbours) {
+    if (!neighbour.bfd || neighbour.shutdown) continue;
+    const BfdSession* running = bfd(neighbour.address);
+    wanted.push_back({neighbour.address, running != nullptr ? *running : BfdSession(now, random_.next())});
+    wanted.back().session.configure(now, neighbour.bfd);
+  }
+  for (BfdPeer& peer : bfd_) {
+    if (std::ranges::count(wanted, peer.address, &BfdPeer::address) != 0) continue;
+    peer.session.configure(now, std::nullopt);
+    wanted.push_back(peer);
+  }
+  std::ranges::stable_sort(wanted, AddressOrder{}, &BfdPeer::address);
+  bfd_ = std::move(wanted);
+  if (!bfd_.empty()) bfd_at_ = now;
+}
+
+void Links::on_frame(Time now, const wire::Frame& frame, wire::FrameSink& out, LinkListener& listener) {
+  const Interface* in = interfaces_->find(frame.port.vni);
+  const auto ethernet = wire::parse_ethernet(frame.bytes);
+  if (!started_ || in == nullptr || !ethernet) return;
+  if (const auto packet = wire::parse_ip(*ethernet)) {
+    on_packet(now, *in, {frame.port, interfaces_->mac(), ethernet->source}, *packet, out, listener);
+  } else if (const auto arp = wire::parse_arp(ethernet->payload)) {
+    on_resolved(now, *in, neighbours_.on_arp(now, *in, frame.port.via, *arp, out), listener);
+  }
+}
+
+void Links::on_packet(Time now, const Interface& in, const wire::Hop& back, const wire::IpPacket& packet,
+                      wire::FrameSink& out, LinkListener& listener) {
+  if (packet.protocol == wire::Protocol::tcp) {
+    listener.on_segment(in.vni, packet);
+  } else if (packet.protocol == wire::Protocol::udp) {
+    on_bfd_packet(now, in, packet, listener);
+  } else if (const auto message = wire::parse_nd(packet)) {
+    on_resolved(now, in, neighbours_.on_nd(now, in, back, packet, *message, out), listener);
+  }
+}
+
+void Links::on_bfd_packet(Time now, const Interface& in, const wire::IpPacket& packet, LinkListener& listener) {
+  BfdSession* session = find_bfd(packet.source);
+  const auto control = wire::parse_bfd(packet);
+  if (session == nullptr || !control || in.core || !in.on_link(packet.source)) return;
+  report(session->on_packet(now, *control), packet.source, listener);
+  bfd_at_ = std::min(bfd_at_, session->next_deadline());
+}
+
+void Links::on_resolved(Time now, const Interface& on, const std::optional<IpAddress>& neighbour,
+                        LinkListener& listener) {
+  if (!neighbour) return;
+  listener.on_resolved(on.vni, *neighbour);
+  if (BfdSession* session = on.core ? nullptr : find_bfd(*neighbour)) {
+    session->resume(now);
+    bfd_at_ = now;
+  }
+}
+
+void Links::resolve(Time now, Vni circuit, const IpAddress& address) {
+  if (const Interface* on = interfaces_->find(circuit)) neighbours_.resolve(now, *on, address);
+}
+
+void Links::poll(Time now, wire::FrameSink& out, LinkListener& listener) {
+  if (!started_) return;
+  neighbours_.poll(now, out);
+  if (bfd_at_ <= now) poll_bfd(now, out, listener);
+}
+
+void Links::poll_bfd(Time now, wire::FrameSink& out, LinkListener& listener) {
+  bfd_at_ = kNever;
+  for (auto& [address, session] : bfd_) {
+    report(session.expire(now), address, listener);
+    while (const auto packet = session.poll_output(now)) send_bfd(address, *packet, out);
+    bfd_at_ = std::min(bfd_at_, session.next_deadline());
+  }
+  std::erase_if(bfd_, [](const BfdPeer& peer) { return peer.session.is_finished(); });
+}
+
+void Links::send_bfd(const IpAddress& to, const wire::BfdPacket& packet, wire::FrameSink& out) const {
+  const Interface* on = interfaces_->facing(to);
+  const auto hop = on == nullptr ? std::nullopt : neighbours_.hop_to(*on, to);
+  if (hop) wire::add_bfd_frame(out, *hop, on->address_toward(to).value(), to, packet);
+}
+
+Time Links::next_deadline() const { return started_ ? std::min(neighbours_.next_deadline(), bfd_at_) : kNever; }
+
+void Links::resume(Time now) {
+  for (BfdPeer& peer : bfd_) peer.session.resume(now);
+  if (!bfd_.empty()) bfd_at_ = now;
+}
+
+// BFD needs nothing from TCP, so a session that the peer still holds up stays up, and its routes with it.
+void Links::restart(Time now) {
+  started_ = true;
+  neighbours_.configure(now, *interfaces_);
+  neighbours_.restart(now);
+  configure_bfd(now);
+  resume(now);
+}
+
+void Links::shut_down(Time now) {
+  for (BfdPeer& peer : bfd_) peer.session.configure(now, std::nullopt);
+  bfd_at_ = now;
+}
+
+const BfdSession* Links::bfd(const IpAddress& neighbour) const {
+  const auto found = std::ranges::lower_bound(bfd_, neighbour, AddressOrder{}, &BfdPeer::address);
+  return found == bfd_.end() || found->address != neighbour ? nullptr : &found->session;
+}
+
+size_t Links::memory_bytes() const {
+  const config::Customer& customer = interfaces_->config().customer;
+  return interfaces_->all().size() * (sizeof(Interface) + sizeof(config::Circuit)) +
+         customer.neighbours.size() * (sizeof(Neighbour) + sizeof(config::Neighbour)) +
+         neighbours_.learned() * sizeof(Neighbour) + bfd_.size() * sizeof(BfdPeer);
+}
+
+BfdSession* Links::find_bfd(const IpAddress& neighbour) { return const_cast<BfdSession*>(bfd(neighbour)); }
+
+}  // namespace perch::forwarding

@@ -1,0 +1,74 @@
+#pragma once
+
+// The part of forwarding that is journalled: who is on each circuit, and whether they are alive. A
+// deterministic state machine, which the packet path only reads.
+
+#include "forwarding/bfd_session.h"
+#include "forwarding/neighbours.h"
+
+namespace perch::forwarding {
+
+// What lies above.
+class LinkListener {
+ public:
+  virtual ~LinkListener() = default;
+  virtual void on_segment(Vni circuit, const wire::IpPacket& packet) = 0;
+  virtual void on_resolved(Vni circuit, const IpAddress& neighbour) = 0;
+  virtual void on_bfd(const IpAddress& neighbour, bool up) = 0;
+};
+
+class Links {
+ public:
+  // Says nothing until restart().
+  Links(std::shared_ptr<const config::Router> config, uint64_t seed);
+
+  void configure(Time now, std::shared_ptr<const config::Router> config);
+
+  // A frame that the Forwarder has referred to the control plane.
+  void on_frame(Time now, const wire::Frame& frame, wire::FrameSink& out, LinkListener& listener);
+
+  void resolve(Time now, Vni circuit, const IpAddress& address);
+  void poll(Time now, wire::FrameSink& out, LinkListener& listener);
+  [[nodiscard]] Time next_deadline() const;
+
+  // As in sandbox::Sandbox. Each leaves something to send, so poll() next.
+  void resume(Time now);
+  void restart(Time now);
+  void announce(Time now) { neighbours_.announce(now); }
+  void shut_down(Time now);
+
+  [[nodiscard]] const std::shared_ptr<const Interfaces>& interfaces() const { return interfaces_; }
+  [[nodiscard]] const Neighbours& neighbours() const { return neighbours_; }
+  [[nodiscard]] const BfdSession* bfd(const IpAddress& neighbour) const;
+  [[nodiscard]] size_t memory_bytes() const;  // roughly, and in constant time
+
+  // To load, construct it with the config that the saved one had.
+  template <class Archive>
+  void fields(Archive& a) {
+    a(started_, neighbours_, bfd_, bfd_at_, random_);
+  }
+
+ private:
+  struct BfdPeer {
+    IpAddress address;
+    BfdSession session;
+  };
+
+  void on_packet(Time now, const Interface& in, const wire::Hop& back, const wire::IpPacket& packet,
+                 wire::FrameSink& out, LinkListener& listener);
+  void on_bfd_packet(Time now, const Interface& in, const wire::IpPacket& packet, LinkListener& listener);
+  void on_resolved(Time now, const Interface& on, const std::optional<IpAddress>& neighbour, LinkListener& listener);
+  void configure_bfd(Time now);
+  void poll_bfd(Time now, wire::FrameSink& out, LinkListener& listener);
+  void send_bfd(const IpAddress& to, const wire::BfdPacket& packet, wire::FrameSink& out) const;
+  BfdSession* find_bfd(const IpAddress& neighbour);
+
+  std::shared_ptr<const Interfaces> interfaces_;
+  bool started_ = false;
+  Neighbours neighbours_;
+  std::vector<BfdPeer> bfd_;  // by address
+  Time bfd_at_ = kNever;      // no later than any session's deadline
+  Random random_;
+};
+
+}  // namespace perch::forwarding

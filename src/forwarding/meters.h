@@ -1,0 +1,51 @@
+#pragma once
+
+// What the packet path changes. None of it is journalled, and nothing that is journalled may depend on it;
+// followers are sent it whole from time to time.
+
+#include <boost/container/flat_map.hpp>
+
+#include "base/token_bucket.h"
+#include "forwarding/drop.h"
+
+namespace perch::forwarding {
+
+struct Traffic {
+  uint64_t packets = 0;
+  uint64_t bytes = 0;  // of Ethernet frames
+
+  void count(size_t size) {
+    ++packets;
+    bytes += size;
+  }
+};
+
+using DropCounts = boost::container::flat_map<Drop, uint64_t>;
+
+struct CircuitMeters {
+  Traffic received;
+  Traffic sent;
+  TokenBucket policer;
+  DropCounts drops;  // of what it received
+};
+
+struct Meters {
+  std::vector<CircuitMeters> circuits;  // beside Interfaces::all()
+  uint64_t forwarded = 0;
+  DropCounts drops;  // of all circuits, past ones too
+
+  TokenBucket data;
+
+  // A flood from the customer cannot crowd out the reflectors, nor one from its hosts its routers.
+  TokenBucket core_control;
+  TokenBucket customer_control;
+  TokenBucket stranger_control;
+  TokenBucket resolutions;
+
+  // Path MTU discovery keeps working while other errors are being limited.
+  TokenBucket errors;
+  TokenBucket too_big_errors;
+  TokenBucket echoes;
+};
+
+}  // namespace perch::forwarding

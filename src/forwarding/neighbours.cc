@@ -1,0 +1,222 @@
+#include "forwarding/neighbours.h"
+
+namespace perch::forwarding {
+namespace {
+
+constexpr Duration kRefresh = 60s;
+constexpr Duration kRetry = 1s;  // RFC 1122, 2.3.2.1; RFC 4861, 10
+constexpr Duration kSlowRetry = 4s;
+constexpr uint8_t kTries = 3;  // directly, and then as many by broadcast
+
+// Timers are rounded up to this, so that a large table is not scanned for each of its entries.
+constexpr Duration kTick = 250ms;
+
+// The pauses between announcements.
+constexpr std::array<Duration, 5> kAnnouncementGaps{5ms, 20ms, 100ms, 400ms, 1500ms};
+
+Time round_up(Time at) { return at + (kTick - at.time_since_epoch() % kTick) % kTick; }
+
+void send_arp(wire::FrameSink& out, wire::Port port, const MacAddress& to, const wire::Arp& arp) {
+  Writer frame(out.add_frame(port, wire::kArpFrameBytes));
+  wire::write_arp_frame(frame, to, arp);
+}
+
+}  // namespace
+
+bool Neighbour::is_silent() const { return unanswered > kTries; }
+
+Neighbours::Neighbours(const Interfaces& interfaces, uint64_t seed)
+    : interfaces_(&interfaces), tables_(interfaces.all().size()), random_{seed} {}
+
+void Neighbours::configure(Time now, const Interfaces& interfaces) {
+  interfaces.carry_over(*std::exchange(interfaces_, &interfaces), tables_);
+  for (const Interface& interface : interfaces.all()) review(now, interface);
+
+  const config::Router& config = interfaces.config();
+  for (const auto* addresses : {&config.site.reflectors, &config.site.core.gateways}) {
+    for (const Ipv4Address address : *addresses) add_configured(now, &interfaces.core(), IpAddress::from(address));
+  }
+  for (const config::Neighbour& peer : config.customer.neighbours) {
+    add_configured(now, interfaces.facing(peer.address), peer.address);
+  }
+  for (const config::StaticRoute& route : config.customer.static_routes) {
+    for (const IpAddress& via : route.via) add_configured(now, interfaces.facing(via), via);
+  }
+
+  learned_ = 0;
+  for (const auto& table : tables_) learned_ += static_cast<size_t>(std::ranges::count(table, false, &Neighbour::configured));
+}
+
+// Brings a table into line with a new config.
+void Neighbours::review(Time now, const Interface& interface) {
+  std::vector<Neighbour>& table = tables_[interface.index];
+  std::erase_if(table, [&](const Neighbour& neighbour) { return !can_be_neighbour(interface, neighbour.address); });
+  for (Neighbour& neighbour : table) {
+    neighbour.configured = false;
+    if (!neighbour.resolved || interface.has_switch(neighbour.via)) continue;
+    neighbour.via = {};
+    schedule(neighbour, now);
+  }
+}
+
+void Neighbours::add_configured(Time now, const Interface* on, const IpAddress& address) {
+  if (on == nullptr) return;
+  Neighbour* neighbour = find_mutable(*on, address);
+  if (neighbour == nullptr) {
+    neighbour = &add(*on, address);
+    schedule(*neighbour, now);
+  }
+  neighbour->configured = true;
+}
+
+bool Neighbours::can_be_neighbour(const Interface& on, const IpAddress& address) const {
+  return on.on_link(address) && !interfaces_->owns(on, address);
+}
+
+Neighbour* Neighbours::find_mutable(const Interface& on, const IpAddress& address) {
+  return const_cast<Neighbour*>(find(on, address));
+}
+
+Neighbour& Neighbours::add(const Interface& on, const IpAddress& address) {
+  std::vector<Neighbour>& table = tables_[on.index];
+  return *table.insert(std::ranges::lower_bound(table, address, AddressOrder{}, &Neighbour::address), {address});
+}
+
+Neighbour* Neighbours::find_or_learn(const Interface& on, const IpAddress& address) {
+  if (Neighbour* known = find_mutable(on, address)) return known;
+  if (learned_ >= kMaxLearned || !can_be_neighbour(on, address)) return nullptr;
+  ++learned_;
+  return &add(on, address);
+}
+
+void Neighbours::schedule(Neighbour& neighbour, Time at) {
+  neighbour.ask_at = at;
+  ask_at_ = std::min(ask_at_, at);
+}
+
+std::optional<IpAddress> Neighbours::heard(Time now, Neighbour* neighbour, const MacAddress& mac, Ipv4Address via) {
+  if (neighbour == nullptr) return std::nullopt;
+  neighbour->mac = mac;
+  neighbour->via = via;
+  neighbour->unanswered = 0;
+  schedule(*neighbour, round_up(now + kRefresh - Duration(random_.below(kRefresh.count() / 4))));
+  return std::exchange(neighbour->resolved, true) ? std::nullopt : std::optional(neighbour->address);
+}
+
+// RFC 826, "Packet Reception": any message updates an entry, and one that is meant for us makes one.
+std::optional<IpAddress> Neighbours::on_arp(Time now, const Interface& in, Ipv4Address via, const wire::Arp& arp,
+                                            wire::FrameSink& out) {
+  if (arp.sender_mac.is_multicast()) return std::nullopt;
+  const bool for_us = interfaces_->owns(in, IpAddress::from(arp.target));
+  if (for_us && arp.operation == wire::ArpOperation::request) {
+    send_arp(out, {in.vni, via}, arp.sender_mac,
+             {wire::ArpOperation::reply, interfaces_->mac(), arp.target, arp.sender_mac, arp.sender});
+  }
+  const IpAddress sender = IpAddress::from(arp.sender);
+  return heard(now, for_us ? find_or_learn(in, sender) : find_mutable(in, sender), arp.sender_mac, via);
+}
+
+// RFC 4861, 7.2.3 to 7.2.5.
+std::optional<IpAddress> Neighbours::on_nd(Time now, const Interface& in, const wire::Hop& back,
+                                           const wire::IpHeader& packet, const wire::NdMessage& message,
+                                           wire::FrameSink& out) {
+  if (message.mac && message.mac->is_multicast()) return std::nullopt;
+  if (message.type == wire::NdType::advertisement) {
+    Neighbour* neighbour = find_mutable(in, message.target);
+    if (neighbour == nullptr || (!neighbour->resolved && !message.mac)) return std::nullopt;
+    const MacAddress mac = message.mac.value_or(neighbour->mac);
+    if (neighbour->resolved && mac != neighbour->mac && (message.flags & wire::kNdOverride) == 0) return std::nullopt;
+    return heard(now, neighbour, mac, back.port.via);
+  }
+  if (!interfaces_->owns(in, message.target)) return std::nullopt;
+  wire::NdMessage answer{wire::NdType::advertisement, wire::kNdRouter | wire::kNdOverride, message.target, back.from};
+  if (packet.source.is_unspecified()) {  // someone checks whether the address is free
+    wire::add_nd_frame(out, {back.port, back.from, wire::multicast_mac(wire::kAllNodes)}, message.target,
+                       wire::kAllNodes, answer);
+    return std::nullopt;
+  }
+  answer.flags |= wire::kNdSolicited;
+  wire::add_nd_frame(out, back, message.target, packet.source, answer);
+  return message.mac ? heard(now, find_or_learn(in, packet.source), *message.mac, back.port.via) : std::nullopt;
+}
+
+void Neighbours::resolve(Time now, const Interface& on, const IpAddress& address) {
+  if (find(on, address) != nullptr) return;
+  if (Neighbour* added = find_or_learn(on, address)) schedule(*added, now);
+}
+
+void Neighbours::restart(Time now) {
+  for (auto& table : tables_) {
+    for (Neighbour& neighbour : table) {
+      neighbour.unanswered = 0;
+      if (!neighbour.resolved) schedule(neighbour, now);
+    }
+  }
+  announce(now);
+}
+
+void Neighbours::announce(Time now) {
+  announce_at_ = now;
+  announcements_ = 0;
+}
+
+void Neighbours::poll(Time now, wire::FrameSink& out) {
+  if (announce_at_ <= now) {
+    for (const Interface& interface : interfaces_->all()) announce_on(interface, out);
+    announce_at_ = announcements_ < kAnnouncementGaps.size() ? now + kAnnouncementGaps[announcements_++] : kNever;
+  }
+  if (ask_at_ <= now) ask_those_due(now, out);
+}
+
+void Neighbours::ask_those_due(Time now, wire::FrameSink& out) {
+  size_t asked = 0;
+  ask_at_ = kNever;
+  for (const Interface& interface : interfaces_->all()) {
+    learned_ -= std::erase_if(tables_[interface.index], [&](const Neighbour& neighbour) {
+      const int tries = neighbour.resolved ? 2 * kTries : kTries;
+      return !neighbour.configured && neighbour.ask_at <= now && neighbour.unanswered >= tries;
+    });
+    for (Neighbour& neighbour : tables_[interface.index]) {
+      if (neighbour.ask_at <= now && asked++ < kMaxAskedPerPoll) {
+        ask(interface, neighbour, out);
+        const bool patient = neighbour.unanswered >= 2 * kTries;
+        if (!patient) ++neighbour.unanswered;
+        neighbour.ask_at = round_up(now + (patient ? kSlowRetry : kRetry));
+      }
+      ask_at_ = std::min(ask_at_, neighbour.ask_at);
+    }
+  }
+}
+
+void Neighbours::ask(const Interface& on, const Neighbour& neighbour, wire::FrameSink& out) const {
+  const auto source = on.address_toward(neighbour.address);
+  if (!source) return;
+  const MacAddress& mac = interfaces_->mac();
+  const bool directly = neighbour.resolved && neighbour.unanswered < kTries;
+  const wire::Port port{on.vni, directly ? neighbour.via : Ipv4Address{}};
+  if (source->family == Family::ipv4) {
+    send_arp(out, port, directly ? neighbour.mac : MacAddress::broadcast(),
+             {wire::ArpOperation::request, mac, source->v4(), {}, neighbour.address.v4()});
+    return;
+  }
+  const IpAddress to = directly ? neighbour.address : wire::solicited_node(neighbour.address);
+  wire::add_nd_frame(out, {port, mac, directly ? neighbour.mac : wire::multicast_mac(to)}, *source, to,
+                     {wire::NdType::solicitation, 0, neighbour.address, mac});
+}
+
+// RFC 5227, 2.3; RFC 4861, 7.2.6.
+void Neighbours::announce_on(const Interface& interface, wire::FrameSink& out) const {
+  const MacAddress& mac = interfaces_->mac();
+  const wire::Port everywhere{interface.vni};
+  for (const Prefix& own : interface.circuit->addresses) {
+    const IpAddress& address = own.address;
+    if (address.family == Family::ipv4) {
+      send_arp(out, everywhere, MacAddress::broadcast(), {wire::ArpOperation::request, mac, address.v4(), {}, address.v4()});
+    } else {
+      wire::add_nd_frame(out, {everywhere, mac, wire::multicast_mac(wire::kAllNodes)}, address, wire::kAllNodes,
+                         {wire::NdType::advertisement, wire::kNdRouter | wire::kNdOverride, address, mac});
+    }
+  }
+}
+
+}  // namespace perch::forwarding

@@ -1,0 +1,102 @@
+#pragma once
+
+// ARP and IPv6 neighbour discovery, over one table.
+//
+// Forwarding must not wait for either, and cannot tell us which entries it uses. So whoever the config names
+// (BGP neighbours, static next hops, reflectors, gateways) is asked for from the start, and every entry is
+// asked again each minute while it stays in use: first directly, then by broadcast in case it has moved. A
+// configured neighbour that does not answer keeps its last known MAC; any other is forgotten.
+
+#include "base/random.h"
+#include "base/time.h"
+#include "forwarding/interfaces.h"
+#include "wire/arp.h"
+#include "wire/nd.h"
+
+namespace perch::forwarding {
+
+struct Neighbour {
+  IpAddress address;
+  MacAddress mac;
+  bool resolved = false;
+  bool configured = false;
+  uint8_t unanswered = 0;  // requests since it was last heard
+  Ipv4Address via;         // the switch that it was heard on
+  Time ask_at{};
+
+  [[nodiscard]] bool is_silent() const;  // it has missed enough requests to be thought gone
+};
+
+class Neighbours {
+ public:
+  static constexpr size_t kMaxLearned = 4096;  // beside the configured ones
+  static constexpr size_t kMaxAskedPerPoll = 128;
+
+  Neighbours(const Interfaces& interfaces, uint64_t seed);
+
+  // `interfaces` must outlive the next call.
+  void configure(Time now, const Interfaces& interfaces);
+
+  // Each returns the address of a neighbour that was unresolved until now.
+  std::optional<IpAddress> on_arp(Time now, const Interface& in, Ipv4Address via, const wire::Arp& arp,
+                                  wire::FrameSink& out);
+  std::optional<IpAddress> on_nd(Time now, const Interface& in, const wire::Hop& back, const wire::IpHeader& packet,
+                                 const wire::NdMessage& message, wire::FrameSink& out);
+
+  // Starts to ask for an address, if there is room for it.
+  void resolve(Time now, const Interface& on, const IpAddress& address);
+
+  // Asks again for all that are unresolved, and announces our addresses.
+  void restart(Time now);
+
+  // Sends gratuitous ARP and unsolicited advertisements on every circuit, several times.
+  void announce(Time now);
+
+  void poll(Time now, wire::FrameSink& out);
+  [[nodiscard]] Time next_deadline() const { return std::min(ask_at_, announce_at_); }
+
+  [[nodiscard]] const Neighbour* find(const Interface& on, const IpAddress& address) const {
+    const std::vector<Neighbour>& table = tables_[on.index];
+    const auto found = std::ranges::lower_bound(table, address, AddressOrder{}, &Neighbour::address);
+    return found == table.end() || AddressOrder{}(address, found->address) ? nullptr : &*found;
+  }
+
+  // Nothing unless it is resolved.
+  [[nodiscard]] std::optional<wire::Hop> hop_to(const Interface& on, const IpAddress& address) const {
+    const Neighbour* neighbour = find(on, address);
+    if (neighbour == nullptr || !neighbour->resolved) return std::nullopt;
+    return wire::Hop{{on.vni, neighbour->via}, interfaces_->mac(), neighbour->mac};
+  }
+
+  [[nodiscard]] std::span<const Neighbour> on(const Interface& interface) const { return tables_[interface.index]; }
+  [[nodiscard]] size_t learned() const { return learned_; }
+
+  template <class Archive>
+  void fields(Archive& a) {
+    a(tables_, learned_, ask_at_, announce_at_, announcements_, random_);
+    a.require(tables_.size() == interfaces_->all().size());
+  }
+
+ private:
+  Neighbour* find_mutable(const Interface& on, const IpAddress& address);
+  Neighbour& add(const Interface& on, const IpAddress& address);
+  Neighbour* find_or_learn(const Interface& on, const IpAddress& address);
+  [[nodiscard]] bool can_be_neighbour(const Interface& on, const IpAddress& address) const;
+  void add_configured(Time now, const Interface* on, const IpAddress& address);
+  void review(Time now, const Interface& interface);
+  void schedule(Neighbour& neighbour, Time at);
+  std::optional<IpAddress> heard(Time now, Neighbour* neighbour, const MacAddress& mac, Ipv4Address via);
+  void ask(const Interface& on, const Neighbour& neighbour, wire::FrameSink& out) const;
+  void ask_those_due(Time now, wire::FrameSink& out);
+  void announce_on(const Interface& interface, wire::FrameSink& out) const;
+
+  const Interfaces* interfaces_;
+  std::vector<std::vector<Neighbour>> tables_;  // for each interface, in AddressOrder
+  size_t learned_ = 0;
+  Time ask_at_ = kNever;  // no later than any neighbour's
+  Time announce_at_ = kNever;
+  uint8_t announcements_ = 0;
+  Random random_;
+};
+
+}  // namespace perch::forwarding

@@ -1,0 +1,152 @@
+#include "forwarding/passage.h"
+
+#include "wire/mpls.h"
+
+namespace perch::forwarding {
+namespace {
+
+constexpr Rate kStrangerRate{1000, 1s};
+
+bool is_whole_udp(const wire::IpPacket& packet) {
+  return packet.protocol == wire::Protocol::udp &&
+         (packet.fragmentation & (wire::kMoreFragments | wire::kFragmentOffsetMask)) == 0;
+}
+
+}  // namespace
+
+Referral Passage::run() {
+  in_ = interfaces_.find(frame_.port.vni);
+  if (in_ == nullptr) {
+    ++meters_.drops[Drop::unknown_circuit];
+    return {};
+  }
+  CircuitMeters& circuit = meters_.circuits[in_->index];
+  if (mode_ != Mode::second_try) circuit.received.count(frame_.bytes.size());
+  if (const Outcome drop = receive()) [[unlikely]] {
+    ++circuit.drops[*drop];
+    ++meters_.drops[*drop];
+  }
+  return referral_;
+}
+
+Passage::Outcome Passage::receive() {
+  const auto ethernet = wire::parse_ethernet(frame_.bytes);
+  if (!ethernet || ethernet->source.is_multicast()) return Drop::malformed;
+  if (frame_.bytes.size() > wire::kMaxFrameBytes) return Drop::too_big;
+  sender_ = ethernet->source;
+  const MacAddress& own = interfaces_.mac();
+  if (sender_ == own || (ethernet->destination != own && !ethernet->destination.is_multicast())) {
+    return Drop::not_for_us;
+  }
+  switch (ethernet->type) {
+    case wire::EtherType::ipv4:
+    case wire::EtherType::ipv6: {
+      const auto packet = wire::parse_ip(*ethernet);
+      return packet ? receive_packet(*ethernet, *packet) : Drop::malformed;
+    }
+    case wire::EtherType::arp:
+      return receive_arp(ethernet->payload);
+    case wire::EtherType::mpls:
+    case wire::EtherType::mpls_multicast:
+      return Drop::labelled;
+  }
+  return Drop::unsupported;
+}
+
+Passage::Outcome Passage::receive_arp(Bytes payload) {
+  const auto arp = wire::parse_arp(payload);
+  if (!arp) return Drop::malformed;
+  const IpAddress sender = IpAddress::from(arp->sender);
+  if (!interfaces_.owns(*in_, IpAddress::from(arp->target))) {
+    // Others' requests matter only if they show that a neighbour has appeared or moved.
+    const Neighbour* known = forwarder_.links_.neighbours().find(*in_, sender);
+    if (known == nullptr || (known->mac == arp->sender_mac && known->via == frame_.port.via)) return Drop::not_for_us;
+  }
+  return refer_to_control(sender);
+}
+
+Passage::Outcome Passage::receive_packet(const wire::EthernetFrame& ethernet, const wire::IpPacket& packet) {
+  const IpAddress& to = packet.destination;
+  if (ethernet.destination.is_multicast() || to.is_multicast()) [[unlikely]] {
+    return wire::is_nd(packet) ? receive_nd(packet) : Drop::not_for_us;
+  }
+  if (in_->core) return receive_from_core(packet);
+  const bool for_us = interfaces_.is_local(to) || (to.is_link_local() && interfaces_.owns(*in_, to));
+  return for_us ? deliver(packet) : transit(packet);
+}
+
+Passage::Outcome Passage::receive_nd(const wire::IpPacket& packet) {
+  const auto message = wire::parse_nd(packet);
+  if (!message) return Drop::malformed;
+  if (message->type == wire::NdType::solicitation) {
+    return interfaces_.owns(*in_, message->target) ? refer_to_control(packet.source) : Drop::not_for_us;
+  }
+  const bool known = forwarder_.links_.neighbours().find(*in_, message->target) != nullptr;
+  return known ? refer_to_control(message->target) : Drop::not_for_us;
+}
+
+Passage::Outcome Passage::receive_from_core(const wire::IpPacket& packet) {
+  if (packet.family() != Family::ipv4 || packet.destination.v4() != interfaces_.core_address()) return Drop::not_for_us;
+  const auto udp = is_whole_udp(packet) ? wire::parse_udp(packet.payload) : std::nullopt;
+  if (!udp || udp->destination_port != wire::kMplsInUdpPort) return deliver(packet);
+  return wire::udp_checksum_ok(packet, *udp) ? receive_labelled(udp->payload) : Drop::bad_checksum;
+}
+
+// The backbone is one hop to the customer, so the label's TTL is ignored (RFC 3443's pipe model).
+Passage::Outcome Passage::receive_labelled(Bytes labelled) {
+  const auto mpls = wire::parse_mpls(labelled);
+  if (!mpls) return Drop::malformed;
+  if (config::Label{mpls->label} != interfaces_.label() || !mpls->bottom) return Drop::wrong_label;
+  const auto packet = wire::parse_ip(mpls->payload);
+  if (!packet) return Drop::malformed;
+  tunnelled_ = true;
+  return interfaces_.is_local(packet->destination) ? deliver(*packet) : transit(*packet);
+}
+
+// ARP, ND, BFD and BGP are spoken only with those who share a circuit with the address they use.
+Passage::Outcome Passage::deliver(const wire::IpPacket& packet) {
+  if (mode_ != Mode::owner) return Drop::standing_in;
+  const auto transport = wire::find_transport(packet);
+  if (!transport) return Drop::malformed;
+  if (transport->fragment) return Drop::fragment_for_us;
+  switch (packet.protocol) {
+    case wire::Protocol::tcp:
+      if (tunnelled_ || !interfaces_.owns(*in_, packet.destination)) {
+        return refuse(packet, Drop::closed_port, wire::kPortUnreachable);
+      }
+      if (wire::transport_checksum(packet, packet.payload) != 0) return Drop::bad_checksum;
+      return refer_to_control(packet.source);
+    case wire::Protocol::udp:
+      return deliver_udp(packet);
+    case wire::Protocol::icmp:
+    case wire::Protocol::icmpv6:
+      return !tunnelled_ && wire::is_nd(packet) ? receive_nd(packet) : answer_echo(packet);
+    case wire::Protocol::mpls:
+      return Drop::labelled;
+    default:
+      return Drop::unsupported;
+  }
+}
+
+Passage::Outcome Passage::deliver_udp(const wire::IpPacket& packet) {
+  const auto udp = wire::parse_udp(packet.payload);
+  if (!udp) return Drop::malformed;
+  if (udp->destination_port == wire::kMplsInUdpPort) return Drop::labelled;
+  if (!wire::udp_checksum_ok(packet, *udp)) return Drop::bad_checksum;
+  if (udp->destination_port != wire::kBfdPort) return refuse(packet, Drop::closed_port, wire::kPortUnreachable);
+  if (in_->core || forwarder_.links_.bfd(packet.source) == nullptr) return Drop::closed_port;
+  return wire::parse_bfd(packet) ? refer_to_control(packet.source) : Drop::malformed;
+}
+
+Passage::Outcome Passage::refer_to_control(const IpAddress& sender) {
+  if (mode_ != Mode::owner) return Drop::standing_in;
+  const Neighbour* known = forwarder_.links_.neighbours().find(*in_, sender);
+  const bool stranger = known == nullptr || !known->configured;
+  if (stranger && !meters_.stranger_control.take(now_, kStrangerRate)) return Drop::control_limit;
+  TokenBucket& bucket = in_->core ? meters_.core_control : meters_.customer_control;
+  if (!bucket.take(now_, forwarder_.control_rate())) return Drop::control_limit;
+  referral_.kind = Referral::Kind::control;
+  return std::nullopt;
+}
+
+}  // namespace perch::forwarding

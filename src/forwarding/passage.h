@@ -1,0 +1,93 @@
+#pragma once
+
+// One frame's way through the Forwarder: parsed once, and copied once, into the sink.
+//
+//   passage.cc   what kind of frame it is, and the packets that are for us
+//   transit.cc   filters, lookup and transmission
+//   answers.cc   ICMP
+//
+// Customers are kept from the core, and from each other, by what is absent. A packet from a customer's circuit
+// is looked up in that customer's table, which has no route to the core subnet, and reaches the core circuit
+// only under a label from that table. A packet from the core circuit is forwarded only from under our label.
+
+#include "base/result.h"
+#include "forwarding/forwarder.h"
+#include "wire/icmp.h"
+
+namespace perch::forwarding {
+
+class Passage {
+ public:
+  enum class Mode : uint8_t {
+    owner,
+    stand_in,
+    second_try,  // it has waited for a neighbour, and was counted and policed when it came
+  };
+
+  Passage(Forwarder& forwarder, Time now, const wire::Frame& frame, Mode mode, wire::FrameSink& out)
+      : forwarder_(forwarder), interfaces_(*forwarder.interfaces_), meters_(forwarder.meters_), now_(now),
+        frame_(frame), mode_(mode), out_(out) {}
+
+  Referral run();
+
+ private:
+  using Outcome = std::optional<Drop>;
+
+  // How a packet leaves.
+  struct Exit {
+    const Interface* interface = nullptr;
+    IpAddress neighbour;
+    const routing::NextHop* tunnel = nullptr;  // if to the backbone
+    uint32_t flow = 0;
+
+    [[nodiscard]] size_t mtu() const;
+  };
+
+  Outcome receive();
+  Outcome receive_arp(Bytes payload);
+  Outcome receive_packet(const wire::EthernetFrame& ethernet, const wire::IpPacket& packet);
+  Outcome receive_nd(const wire::IpPacket& packet);
+  Outcome receive_from_core(const wire::IpPacket& packet);
+  Outcome receive_labelled(Bytes labelled);
+  Outcome deliver(const wire::IpPacket& packet);
+  Outcome deliver_udp(const wire::IpPacket& packet);
+  Outcome refer_to_control(const IpAddress& sender);
+
+  Outcome transit(const wire::IpPacket& packet);
+  Outcome admit(const wire::IpPacket& packet);
+  [[nodiscard]] bool passes_urpf(const IpAddress& source) const;
+  Result<Exit, Drop> route(const wire::IpPacket& packet) const;
+  [[nodiscard]] std::optional<Ipv4Address> core_neighbour(Ipv4Address pe, uint32_t flow) const;
+  Outcome wait_for(const Exit& exit);
+  MutableBytes add_packet(const Exit& exit, const wire::Hop& hop, const wire::IpHeader& header, size_t size);
+  void send_in_fragments(const Exit& exit, const wire::Hop& hop, const wire::IpPacket& packet);
+
+  Outcome answer_echo(const wire::IpPacket& packet);
+  Drop refuse(const wire::IpPacket& packet, Drop reason, const wire::IcmpMeaning& error, size_t mtu = 0);
+  [[nodiscard]] std::optional<IpAddress> error_source(const wire::IpPacket& packet) const;
+  Outcome answer(const wire::IpHeader& header, const wire::IcmpMessage& message);
+
+  Forwarder& forwarder_;
+  const Interfaces& interfaces_;
+  Meters& meters_;
+  Time now_;
+  const wire::Frame& frame_;
+  Mode mode_;
+  wire::FrameSink& out_;
+
+  const Interface* in_ = nullptr;
+  MacAddress sender_;
+  bool tunnelled_ = false;  // the packet in hand came from under our label
+  Referral referral_;
+};
+
+// An address that no router forwards from or to (RFC 1812, 5.3.7; RFC 3927, 7; RFC 4291, 2.5).
+inline bool is_martian(const IpAddress& address) {
+  if (address.is_multicast() || address.is_link_local()) return true;
+  if (address.family == Family::ipv4) {
+    return address.octets[0] == 0 || address.octets[0] == 127 || address.v4().value == UINT32_MAX;
+  }
+  return load_be<uint64_t>(address.octets.data()) == 0;  // unspecified, loopback, and mapped IPv4
+}
+
+}  // namespace perch::forwarding

@@ -1,0 +1,170 @@
+#include "forwarding/flow.h"
+#include "forwarding/passage.h"
+#include "wire/mpls.h"
+
+namespace perch::forwarding {
+namespace {
+
+using Kind = routing::NextHop::Kind;
+
+constexpr Rate kResolutionRate{200, 1s};
+constexpr size_t kMaxWaiting = 64;
+constexpr size_t kMaxWaitingForOne = 32;
+constexpr uint8_t kLabelTtl = 255;
+
+// Maps 32 bits of a hash onto [0, n).
+size_t pick(uint32_t hash, size_t n) { return hash * uint64_t{n} >> 32; }
+
+// Options without the "copied" bit belong in the first fragment alone (RFC 791, 3.1).
+void blank_uncopied_options(MutableBytes options) {
+  constexpr uint8_t kEnd = 0;
+  constexpr uint8_t kNoOperation = 1;
+  while (!options.empty() && options[0] != kEnd) {
+    const size_t size = options[0] == kNoOperation || options.size() < 2 ? 1 : options[1];
+    const MutableBytes option = options.first(std::clamp<size_t>(size, 1, options.size()));
+    if ((option[0] & 0x80) == 0) std::ranges::fill(option, kNoOperation);
+    options = options.subspan(option.size());
+  }
+}
+
+void write_fragment(MutableBytes room, const wire::IpPacket& packet, size_t offset, Bytes piece) {
+  Writer out(room);
+  out.bytes(packet.bytes.first(packet.bytes.size() - packet.payload.size()));
+  const MutableBytes header = out.written();
+  out.bytes(piece);
+  if (offset > 0) blank_uncopied_options(header.subspan(wire::kIpv4HeaderBytes));
+  const bool more = offset + piece.size() < packet.payload.size();
+  store_be(&header[2], static_cast<uint16_t>(room.size()));
+  store_be(&header[6], static_cast<uint16_t>((packet.fragmentation + offset / 8) | (more ? wire::kMoreFragments : 0)));
+  header[8] = packet.ttl - 1;
+  store_be<uint16_t>(&header[10], 0);
+  store_be(&header[10], wire::checksum(header));
+}
+
+bool may_fragment(const wire::IpPacket& packet, size_t mtu) {
+  const size_t end = size_t{8} * (packet.fragmentation & wire::kFragmentOffsetMask) + packet.bytes.size();
+  return packet.family() == Family::ipv4 && (packet.fragmentation & wire::kDontFragment) == 0 && end <= UINT16_MAX &&
+         mtu >= 68;  // RFC 791, 3.2
+}
+
+}  // namespace
+
+size_t Passage::Exit::mtu() const { return interface->mtu - (tunnel != nullptr ? wire::kMplsInUdpBytes : 0); }
+
+Passage::Outcome Passage::transit(const wire::IpPacket& packet) {
+  if (const Outcome drop = admit(packet)) return drop;
+  if (packet.ttl <= 1) return refuse(packet, Drop::ttl_expired, wire::kTimeExceeded);
+  const auto exit = route(packet);
+  if (!exit) return exit.error() == Drop::no_route ? refuse(packet, Drop::no_route, wire::kNoRoute) : exit.error();
+
+  const config::Acl* acl = exit->interface->acl_out;
+  if (acl != nullptr && !permits(*acl, packet)) return refuse(packet, Drop::acl_out, wire::kProhibited);
+  const bool fits = packet.bytes.size() <= exit->mtu();
+  if (!fits && !may_fragment(packet, exit->mtu())) return refuse(packet, Drop::too_big, wire::kTooBig, exit->mtu());
+
+  const auto hop = forwarder_.links_.neighbours().hop_to(*exit->interface, exit->neighbour);
+  if (!hop) [[unlikely]] {
+    return mode_ == Mode::second_try ? refuse(packet, Drop::unresolved, wire::kHostUnreachable) : wait_for(*exit);
+  }
+  ++meters_.forwarded;
+  if (fits) {
+    const MutableBytes room = add_packet(*exit, *hop, packet, packet.bytes.size());
+    std::memcpy(room.data(), packet.bytes.data(), room.size());
+    wire::set_ttl(room, packet.ttl - 1);
+  } else {
+    send_in_fragments(*exit, *hop, packet);
+  }
+  return std::nullopt;
+}
+
+// Filters come before policers, so that what is refused anyway does not use up the customer's rate.
+Passage::Outcome Passage::admit(const wire::IpPacket& packet) {
+  if (is_martian(packet.source) || is_martian(packet.destination)) return Drop::martian;
+  if (in_->urpf != config::Urpf::off && !passes_urpf(packet.source)) return Drop::urpf;
+  if (in_->acl_in != nullptr && !permits(*in_->acl_in, packet)) return refuse(packet, Drop::acl_in, wire::kProhibited);
+  if (mode_ == Mode::second_try) return std::nullopt;
+  const Rate contracted{uint64_t{in_->rate_kbps} * 1000 / 8};
+  if (!meters_.circuits[in_->index].policer.take(now_, contracted, frame_.bytes.size())) return Drop::policer;
+  if (!meters_.data.take(now_, {forwarder_.data_pps_})) return Drop::data_limit;
+  return std::nullopt;
+}
+
+// RFC 3704, 2.2 and 2.4. A source that is routed to nowhere fails both checks (RFC 5635).
+bool Passage::passes_urpf(const IpAddress& source) const {
+  return std::ranges::any_of(forwarder_.table_.lookup(source), [&](const routing::NextHop& back) {
+    if (back.kind == Kind::discard) return false;
+    return in_->urpf == config::Urpf::loose || (back.kind != Kind::backbone && back.circuit == in_->vni);
+  });
+}
+
+Result<Passage::Exit, Drop> Passage::route(const wire::IpPacket& packet) const {
+  const auto next_hops = forwarder_.table_.lookup(packet.destination);
+  if (next_hops.empty()) return Drop::no_route;
+  const bool by_flow = next_hops.size() > 1 || next_hops[0].kind == Kind::backbone;
+  // Salted, or the routers before and after us would split the same flows the same way.
+  const uint64_t hash = by_flow ? flow_hash(packet, interfaces_.core_address().value) : 0;
+  const routing::NextHop& next = next_hops[pick(static_cast<uint32_t>(hash >> 32), next_hops.size())];
+  if (next.kind == Kind::discard) return Drop::blackhole;
+  if (next.kind == Kind::backbone) {
+    const auto flow = static_cast<uint32_t>(hash);
+    const auto neighbour = core_neighbour(next.address.v4(), flow);
+    if (!neighbour) return Drop::no_route;
+    return Exit{&interfaces_.core(), IpAddress::from(*neighbour), &next, flow};
+  }
+  // The table may be a moment behind the config, and still name a circuit that is gone.
+  const Interface* interface = interfaces_.find(next.circuit);
+  if (interface == nullptr || interface->core) return Drop::no_route;
+  return Exit{interface, next.kind == Kind::connected ? packet.destination : next.address};
+}
+
+std::optional<Ipv4Address> Passage::core_neighbour(Ipv4Address pe, uint32_t flow) const {
+  const config::Site& site = interfaces_.config().site;
+  const std::vector<Ipv4Address>& gateways = site.core.gateways;
+  if (gateways.empty()) return site.core.subnet.contains(IpAddress::from(pe)) ? std::optional(pe) : std::nullopt;
+  if (std::ranges::count(gateways, pe) + std::ranges::count(site.reflectors, pe) != 0) return pe;
+  const size_t first = pick(flow, gateways.size());
+  for (size_t step = 0, at = first; step < gateways.size(); ++step, at = (first + step) % gateways.size()) {
+    const Neighbour* gateway = forwarder_.links_.neighbours().find(interfaces_.core(), IpAddress::from(gateways[at]));
+    if (gateway != nullptr && gateway->resolved && !gateway->is_silent()) return gateways[at];
+  }
+  return gateways[first];
+}
+
+// RFC 1122, 2.3.2.2: the first packets to a neighbour are kept while we ask for it.
+Passage::Outcome Passage::wait_for(const Exit& exit) {
+  if (mode_ != Mode::owner) return Drop::unresolved;
+  const Vni circuit = exit.interface->vni;
+  if (forwarder_.links_.neighbours().find(*exit.interface, exit.neighbour) == nullptr) {
+    if (!meters_.resolutions.take(now_, kResolutionRate)) return Drop::unresolved;
+    referral_ = {Referral::Kind::resolve, circuit, exit.neighbour};
+  }
+  std::vector<Forwarder::Waiting>& waiting = forwarder_.waiting_;
+  const auto alike = static_cast<size_t>(std::ranges::count(waiting, exit.neighbour, &Forwarder::Waiting::neighbour));
+  if (waiting.size() >= kMaxWaiting || alike >= kMaxWaitingForOne) return Drop::unresolved;
+  waiting.push_back({now_, circuit, exit.neighbour, frame_.port, copy_of(frame_.bytes)});
+  return std::nullopt;
+}
+
+// Returns the room for an IP packet, behind whatever it needs in order to leave.
+MutableBytes Passage::add_packet(const Exit& exit, const wire::Hop& hop, const wire::IpHeader& header, size_t size) {
+  const size_t outer = exit.tunnel != nullptr ? wire::kMplsInUdpBytes : 0;
+  meters_.circuits[exit.interface->index].sent.count(wire::kEthernetHeaderBytes + outer + size);
+  if (exit.tunnel == nullptr) return wire::add_ethernet_frame(out_, hop, wire::ether_type(header.family()), size);
+  Writer room(wire::add_ethernet_frame(out_, hop, wire::EtherType::ipv4, outer + size));
+  // The customer's traffic class stays inside: it must not rank a packet above others' in the backbone.
+  const wire::MplsEntry entry{raw(exit.tunnel->label), kLabelTtl};
+  wire::write_mpls_in_udp(room, {interfaces_.core_address(), exit.tunnel->address.v4(), exit.flow, entry}, size);
+  return room.extend(size);
+}
+
+// Before the label goes on, so that no PE has to reassemble (RFC 7510, 4).
+void Passage::send_in_fragments(const Exit& exit, const wire::Hop& hop, const wire::IpPacket& packet) {
+  const size_t header_size = packet.bytes.size() - packet.payload.size();
+  const size_t step = (exit.mtu() - header_size) / 8 * 8;
+  for (size_t offset = 0; offset < packet.payload.size(); offset += step) {
+    const Bytes piece = packet.payload.subspan(offset, std::min(step, packet.payload.size() - offset));
+    write_fragment(add_packet(exit, hop, packet, header_size + piece.size()), packet, offset, piece);
+  }
+}
+
+}  // namespace perch::forwarding

@@ -1,0 +1,133 @@
+#include "sandbox/control_plane.h"
+
+#include <xxhash.h>
+
+namespace perch::sandbox {
+
+// The work of one input. It joins the layers, and digests each frame once its sender has filled it: at the
+// next frame or at the end, while the sink still has it.
+class ControlPlane::Step final : wire::FrameSink, bgp::SegmentSink, forwarding::LinkListener {
+ public:
+  Step(ControlPlane& plane, Time now, Output out)
+      : plane_(plane), links_(plane.links_), speaker_(plane.speaker_), now_(now), out_(out) {}
+
+  uint32_t run(const Input& input) {
+    std::visit([this](const auto& held) { on(held); }, input);
+    digest_last_frame();
+    return backbone_prefixes_;
+  }
+
+ private:
+  void on(const wire::Frame& frame) { links_.on_frame(now_, frame, *this, *this); }
+  void on(input::Poll /*unused*/) { poll(); }
+  void on(input::Work work) { backbone_prefixes_ = speaker_.work(now_, work.backbone_allowance, *this); }
+
+  void on(const input::Resolve& wanted) {
+    links_.resolve(now_, wanted.circuit, wanted.address);
+    links_.poll(now_, *this, *this);
+  }
+
+  void on(const input::Configure& change) {
+    plane_.config_ = change.config;
+    links_.configure(now_, change.config);
+    plane_.table_.configure(change.config->customer);
+    speaker_.configure(now_, change.config);
+    poll();
+  }
+
+  void on(const input::Restart& restart) {
+    links_.restart(now_);
+    speaker_.restart(now_, restart.outage);
+    poll();
+  }
+
+  void on(input::Resume /*unused*/) {
+    links_.resume(now_);
+    speaker_.resume(now_);
+    poll();
+  }
+
+  void on(input::Announce /*unused*/) {
+    links_.announce(now_);
+    poll();
+  }
+
+  void on(input::ShutDown /*unused*/) {
+    links_.shut_down(now_);
+    speaker_.shut_down(now_);
+    poll();
+  }
+
+  void poll() {
+    links_.poll(now_, *this, *this);
+    speaker_.poll(now_, *this);
+  }
+
+  void on_segment(Vni circuit, const wire::IpPacket& packet) override {
+    speaker_.on_segment(now_, {circuit, packet.destination, packet.source, packet.ttl}, packet.payload);
+  }
+
+  void on_resolved(Vni circuit, const IpAddress& neighbour) override { speaker_.on_resolved(now_, circuit, neighbour); }
+  void on_bfd(const IpAddress& neighbour, bool up) override { speaker_.on_bfd(now_, neighbour, up); }
+
+  MutableBytes add_frame(wire::Port port, size_t size) override { return add_to(out_.frames, port, size); }
+
+  // A segment for a peer that is unresolved is lost, and sent again on_resolved().
+  MutableBytes add_segment(const bgp::Envelope& envelope, size_t size) override {
+    const forwarding::Interface* on = links_.interfaces()->find(envelope.circuit);
+    const auto hop = on == nullptr ? std::nullopt : links_.neighbours().hop_to(*on, envelope.remote);
+    const Family family = envelope.local.family;
+    const size_t frame_size = wire::kEthernetHeaderBytes + wire::ip_header_bytes(family) + size;
+    Discard nowhere;
+    if (!hop) return add_to(nowhere, {envelope.circuit}, size);
+    Writer frame(add_to(out_.segments, hop->port, frame_size));
+    wire::write_ethernet(frame, {hop->to, hop->from, wire::ether_type(family)});
+    wire::write_ip(frame, {envelope.local, envelope.remote, wire::Protocol::tcp, envelope.ttl, wire::kNetworkControl},
+                   size);
+    return frame.extend(size);
+  }
+
+  MutableBytes add_to(wire::FrameSink& sink, wire::Port port, size_t size) {
+    digest_last_frame();
+    digest(uint64_t{raw(port.vni)} << 32 | port.via.value);
+    last_frame_ = sink.add_frame(port, size);
+    return last_frame_;
+  }
+
+  void digest_last_frame() {
+    if (!last_frame_.empty()) digest(XXH3_64bits(last_frame_.data(), last_frame_.size()));
+    last_frame_ = {};
+  }
+
+  void digest(uint64_t value) { plane_.sent_digest_ = mix(plane_.sent_digest_ + value + 1); }
+
+  ControlPlane& plane_;
+  forwarding::Links& links_;
+  bgp::Speaker& speaker_;
+  Time now_;
+  Output out_;
+  MutableBytes last_frame_;
+  uint32_t backbone_prefixes_ = 0;
+};
+
+ControlPlane::ControlPlane(std::shared_ptr<const config::Router> config, routing::Table table, uint64_t seed)
+    : config_(std::move(config)), table_(std::move(table)), links_(config_, mix(seed)), speaker_(table_, config_, seed) {}
+
+uint32_t ControlPlane::apply(Time time, const Input& input, Output out) {
+  progress_ = {progress_.inputs + 1, time};
+  return Step(*this, time, out).run(input);
+}
+
+// A difference in the routes or timers would show in the frames sooner or later; this shows it sooner.
+uint64_t ControlPlane::digest() const {
+  const auto deadline = static_cast<uint64_t>(next_deadline().time_since_epoch().count());
+  return mix(mix(mix(sent_digest_ + table_.routes()) + table_.prefixes()) + deadline);
+}
+
+MutableBytes Discard::add_frame(wire::Port /*port*/, size_t size) {
+  thread_local Buffer room;
+  if (room.size() < size) room.resize(size);
+  return MutableBytes(room).first(size);
+}
+
+}  // namespace perch::sandbox

@@ -1,0 +1,59 @@
+#pragma once
+
+// All of a sandbox that is journalled: the links, BGP and the routing table, behind one function of the input.
+// Owner and follower run the same code, and differ only in what becomes of the frames.
+
+#include "bgp/speaker.h"
+#include "forwarding/links.h"
+#include "routing/table.h"
+#include "sandbox/journal.h"
+#include "sandbox/sandbox.h"
+
+namespace perch::sandbox {
+
+class ControlPlane {
+ public:
+  // `table` has been configured, or is a copy of one that has.
+  ControlPlane(std::shared_ptr<const config::Router> config, routing::Table table, uint64_t seed);
+
+  // `time` is the sandbox's, and never goes back. Returns what Sandbox::work() does.
+  uint32_t apply(Time time, const Input& input, Output out);
+
+  [[nodiscard]] Time next_deadline() const { return std::min(links_.next_deadline(), speaker_.next_deadline()); }
+  [[nodiscard]] const Progress& progress() const { return progress_; }
+
+  // Of every frame that it has ever sent, and of where it stands now.
+  [[nodiscard]] uint64_t digest() const;
+
+  [[nodiscard]] const config::Router& config() const { return *config_; }
+  [[nodiscard]] const std::shared_ptr<const config::Router>& shared_config() const { return config_; }
+  [[nodiscard]] const forwarding::Links& links() const { return links_; }
+  [[nodiscard]] const bgp::Speaker& speaker() const { return speaker_; }
+  [[nodiscard]] const routing::Table& table() const { return table_; }
+  [[nodiscard]] routing::Table& table() { return table_; }
+
+  // Everything but the config and the table.
+  template <class Archive>
+  void fields(Archive& a) {
+    a(progress_, sent_digest_, links_, speaker_);
+    a.require(kBirth <= progress_.time && progress_.time < kEndOfTime);
+  }
+
+ private:
+  class Step;
+
+  std::shared_ptr<const config::Router> config_;
+  routing::Table table_;
+  forwarding::Links links_;
+  bgp::Speaker speaker_;
+  Progress progress_;
+  uint64_t sent_digest_ = 0;
+};
+
+// Takes frames that go nowhere.
+class Discard final : public wire::FrameSink {
+ public:
+  MutableBytes add_frame(wire::Port port, size_t size) override;
+};
+
+}  // namespace perch::sandbox

@@ -1,0 +1,76 @@
+#include "sandbox/copy.h"
+
+#include "routing/copy.h"
+#include "sandbox/state.h"
+
+// A chunk is the format version and the size of a chunk of the table, four bytes each, and then that chunk.
+// The last goes on with the config, the clock, the meters and the rest of the control plane.
+
+namespace perch::sandbox {
+namespace {
+
+constexpr size_t kHeaderBytes = 8;
+
+}  // namespace
+
+struct CopySender::State {
+  explicit State(Sandbox::State& from) : source(from), table(from.control.table()) {}
+
+  Sandbox::State& source;
+  routing::TableSender table;
+};
+
+CopySender::CopySender(Sandbox& source) : state_(std::make_unique<State>(*source.state_)) {}
+
+CopySender::~CopySender() = default;
+
+CopySender::Chunk CopySender::next(Time now, size_t size) {
+  const Sandbox::State& source = state_->source;
+  PERCH_CHECK(source.journal.empty());
+  Chunk chunk{Buffer(kHeaderBytes)};
+  chunk.last = state_->table.next(size, chunk.bytes);
+  Writer header(chunk.bytes);
+  header.u32(kFormatVersion);
+  header.u32(static_cast<uint32_t>(chunk.bytes.size() - kHeaderBytes));
+  if (chunk.last) {
+    Saver{chunk.bytes}(input::Configure{source.control.shared_config()}, source.clock(now), source.forwarder.meters(),
+                       source.control);
+  }
+  return chunk;
+}
+
+struct CopyReceiver::State {
+  routing::TableReceiver table;
+};
+
+CopyReceiver::CopyReceiver() : state_(std::make_unique<State>()) {}
+
+CopyReceiver::~CopyReceiver() = default;
+
+Result<std::unique_ptr<Sandbox>> CopyReceiver::add(Time now, Bytes chunk) {
+  Reader header(chunk);
+  const uint32_t version = header.u32();
+  const Bytes table_chunk = header.take(header.u32());
+  if (!header.ok()) return fail("a chunk of the copy is cut short");
+  if (version != kFormatVersion) return fail("the copy has format {}, not {}", version, kFormatVersion);
+  auto table = state_->table.add(table_chunk);
+  if (!table) return table.error();
+  if (!*table) return std::unique_ptr<Sandbox>();
+
+  Loader in(header.rest());
+  const auto config = in.get<input::Configure>().config;
+  const auto clock = in.get<Time>();
+  auto meters = in.get<forwarding::Meters>();
+  if (!in.ok()) return fail("the copy's config is malformed");
+  auto copy = std::make_unique<Sandbox::State>(config, std::move(**table), 0);
+  in(copy->control);
+  in.require(copy->control.progress().time <= clock && clock < kEndOfTime);
+  in.require(in.empty() && copy->forwarder.set_meters(std::move(meters)));
+  if (!in.ok()) return fail("the copy's sessions are malformed");
+  copy->set_clock(now, clock);
+  return std::unique_ptr<Sandbox>(new Sandbox(std::move(copy)));
+}
+
+bool CopyReceiver::dismantle() { return state_->table.dismantle(); }
+
+}  // namespace perch::sandbox

@@ -1,0 +1,58 @@
+#pragma once
+
+// Everything that can happen to a control plane. The order of the alternatives is part of kFormatVersion.
+
+#include <memory>
+#include <variant>
+
+#include "base/time.h"
+#include "config/site.h"
+#include "wire/frame.h"
+
+namespace perch::sandbox {
+
+// Whether a config that came from another process is what config::Router promises to be.
+bool is_complete(const config::Router& config);
+
+namespace input {
+
+struct Poll {};
+
+struct Work {
+  uint32_t backbone_allowance = 0;
+};
+
+// A data packet needs a neighbour that nobody has asked for.
+struct Resolve {
+  Vni circuit{};
+  IpAddress address;
+};
+
+struct Configure {
+  std::shared_ptr<const config::Router> config;
+
+  template <class Archive>
+  void fields(Archive& a) {
+    if constexpr (Archive::kLoading) {
+      config = std::make_shared<const config::Router>(a.template get<config::Router>());
+      a.require(a.ok() && is_complete(*config));
+    } else {
+      a(*config);
+    }
+  }
+};
+
+struct Restart {
+  std::optional<Duration> outage;
+};
+
+struct Resume {};
+struct Announce {};
+struct ShutDown {};
+
+}  // namespace input
+
+using Input = std::variant<wire::Frame, input::Poll, input::Work, input::Resolve, input::Configure, input::Restart,
+                           input::Resume, input::Announce, input::ShutDown>;
+
+}  // namespace perch::sandbox

@@ -1,0 +1,63 @@
+#include "sandbox/show.h"
+#include "sandbox/state.h"
+
+namespace perch::sandbox {
+namespace {
+
+using nlohmann::json;
+
+constexpr size_t kMaxLimit = 500;  // a page is made between two packets
+
+Result<> read_argument(Question& question, const std::string& key, const std::string& text) {
+  if (key == "prefix") {
+    question.address = IpAddress::parse(text);
+    if (question.address) return Ok{};
+    question.within = Prefix::parse(text);
+    if (!question.within) return fail("prefix: '{}' is neither a prefix nor an address", text);
+    question.within = question.within->network();
+  } else if (key == "peer") {
+    question.peer = IpAddress::parse(text);
+    if (!question.peer) return fail("peer: '{}' is not an address", text);
+  } else if (key == "view") {
+    if (text != "table" && text != "received") return fail("view: '{}' is neither table nor received", text);
+    question.as_received = text == "received";
+  } else if (key == "after") {
+    question.after = text;
+  } else {
+    return fail("unknown argument '{}'; there are prefix, peer, view, after and limit", key);
+  }
+  return Ok{};
+}
+
+Result<Question> read_question(const json& arguments) {
+  if (!arguments.is_null() && !arguments.is_object()) return fail("the arguments must be an object");
+  Question question;
+  for (const auto& [key, value] : arguments.items()) {
+    if (key == "limit") {
+      if (!value.is_number_integer() || value < 1) return fail("limit: must be a number above zero");
+      question.limit = std::min(value.get<size_t>(), kMaxLimit);
+    } else if (!value.is_string()) {
+      return fail("{}: must be a string", key);
+    } else if (const auto read = read_argument(question, key, value.get<std::string>()); !read) {
+      return read.error();
+    }
+  }
+  return question;
+}
+
+}  // namespace
+
+Result<json> Sandbox::query(Time now, std::string_view what, const json& arguments) const {
+  const ControlPlane& control = state_->control;
+  if (what == "peers") return control.speaker().query(state_->clock(now), what, arguments);
+  const auto question = read_question(arguments);
+  if (!question) return question.error();
+  const forwarding::Interfaces& interfaces = *control.links().interfaces();
+  if (what == "routes") return show_routes(control.table(), interfaces, *question);
+  if (what == "fib") return show_fib(control.table(), interfaces, *question);
+  if (what == "circuits") return show_circuits(interfaces, state_->forwarder.meters(), *question);
+  if (what == "neighbours") return show_neighbours(control.links(), *question);
+  return fail("cannot show '{}'; there are peers, routes, fib, circuits and neighbours", what);
+}
+
+}  // namespace perch::sandbox

@@ -1,0 +1,150 @@
+#include "sandbox/sandbox.h"
+
+#include "sandbox/copy.h"
+#include "sandbox/state.h"
+
+namespace perch::sandbox {
+namespace {
+
+// Counts the control plane's frames on their way out.
+class CountingSink final : public wire::FrameSink {
+ public:
+  CountingSink(forwarding::Forwarder& forwarder, wire::FrameSink& next) : forwarder_(forwarder), next_(next) {}
+
+  MutableBytes add_frame(wire::Port port, size_t size) override {
+    forwarder_.count_control_sent(port.vni, size);
+    return next_.add_frame(port, size);
+  }
+
+ private:
+  forwarding::Forwarder& forwarder_;
+  wire::FrameSink& next_;
+};
+
+routing::Table table_for(const config::Customer& customer) {
+  routing::Table table;
+  table.configure(customer);
+  return table;
+}
+
+}  // namespace
+
+uint32_t Sandbox::State::apply(Time time, const Input& input, Output out) {
+  CountingSink frames(forwarder, out.frames);
+  CountingSink segments(forwarder, out.segments);
+  const uint32_t backbone_prefixes = control.apply(time, input, {frames, segments});
+  if (std::holds_alternative<input::Configure>(input)) forwarder.configure();
+  return backbone_prefixes;
+}
+
+uint32_t Sandbox::State::journal_and_apply(Time now, const Input& input, Output out) {
+  const Time time = clock(now);
+  journal.add(control.progress(), time, input);
+  const uint32_t backbone_prefixes = apply(time, input, out);
+  forwarder.release_waiting(time, out.frames);
+  return backbone_prefixes;
+}
+
+Sandbox::Sandbox(Time now, const config::Router& config, uint64_t seed)
+    : state_(std::make_unique<State>(std::make_shared<const config::Router>(config), table_for(config.customer), seed)) {
+  state_->set_clock(now, kBirth);
+}
+
+Sandbox::Sandbox(std::unique_ptr<State> state) : state_(std::move(state)) {}
+
+Sandbox::~Sandbox() = default;
+
+void Sandbox::on_frame(Time now, const wire::Frame& frame, Output out) {
+  using Kind = forwarding::Referral::Kind;
+  const forwarding::Referral referral = state_->forwarder.on_frame(state_->clock(now), frame, out.frames);
+  if (referral.kind == Kind::control) {
+    state_->journal_and_apply(now, frame, out);
+  } else if (referral.kind == Kind::resolve) {
+    state_->journal_and_apply(now, input::Resolve{referral.circuit, referral.address}, out);
+  }
+}
+
+void Sandbox::configure(Time now, const config::Router& config, Output out) {
+  state_->journal_and_apply(now, input::Configure{std::make_shared<const config::Router>(config)}, out);
+}
+
+void Sandbox::poll(Time now, Output out) {
+  if (state_->control.next_deadline() <= state_->clock(now)) state_->journal_and_apply(now, input::Poll{}, out);
+}
+
+Time Sandbox::next_deadline() const {
+  const Time deadline = state_->control.next_deadline();
+  if (deadline >= kEndOfTime) return kNever;
+  return std::max(deadline, state_->control.progress().time) - state_->clock_offset;
+}
+
+uint32_t Sandbox::work(Time now, uint32_t backbone_allowance, Output out) {
+  if (!has_work(backbone_allowance > 0)) return 0;
+  return state_->journal_and_apply(now, input::Work{backbone_allowance}, out);
+}
+
+bool Sandbox::has_work(bool with_backbone_allowance) const {
+  return state_->control.speaker().has_work(with_backbone_allowance);
+}
+
+void Sandbox::resume(Time now, Output out) { state_->journal_and_apply(now, input::Resume{}, out); }
+
+void Sandbox::restart(Time now, std::optional<Duration> outage, Output out) {
+  state_->diverged = false;
+  state_->journal_and_apply(now, input::Restart{outage}, out);
+}
+
+void Sandbox::announce(Time now, Output out) { state_->journal_and_apply(now, input::Announce{}, out); }
+
+void Sandbox::shut_down(Time now, Output out) { state_->journal_and_apply(now, input::ShutDown{}, out); }
+
+bool Sandbox::has_journal() const { return !state_->journal.empty(); }
+
+Buffer Sandbox::take_journal(Time now, bool with_counters) {
+  Outcome outcome{state_->control.digest(), state_->clock(now)};
+  if (with_counters) outcome.meters = state_->forwarder.meters();
+  return state_->journal.close(state_->control.progress(), outcome);
+}
+
+Result<> Sandbox::replay(Time now, Bytes batch) {
+  State& state = *state_;
+  if (state.diverged) return fail("the copy has diverged from its owner");
+  auto read = read_batch(batch);
+  if (!read) return read.error();
+  if (read->start != state.control.progress()) {
+    return fail("a batch that follows input {} does not fit a copy at input {}", read->start.inputs,
+                state.control.progress().inputs);
+  }
+  Discard nowhere;
+  for (const auto& [time, input] : read->inputs) state.apply(time, input, {nowhere, nowhere});
+  Outcome& outcome = read->outcome;
+  state.set_clock(now, outcome.clock);
+  state.diverged = outcome.digest != state.control.digest() ||
+                   (outcome.meters && !state.forwarder.set_meters(std::move(*outcome.meters)));
+  if (state.diverged) return fail("the copy diverged from its owner by input {}", state.control.progress().inputs);
+  return Ok{};
+}
+
+void Sandbox::stand_in(Time now, const wire::Frame& frame, wire::FrameSink& out) {
+  state_->forwarder.stand_in(state_->clock(now), frame, out);
+}
+
+std::unique_ptr<CopySender> Sandbox::start_copy() { return std::make_unique<CopySender>(*this); }
+
+const config::Router& Sandbox::config() const { return state_->control.config(); }
+
+Summary Sandbox::summary() const {
+  const ControlPlane& control = state_->control;
+  const bgp::Summary bgp = control.speaker().summary();
+  return {.revision = bgp.revision,
+          .routes = control.table().routes(),
+          .memory_bytes = sizeof(State) + control.table().memory_bytes() + bgp.memory_bytes + control.links().memory_bytes(),
+          .packets = state_->forwarder.meters().forwarded,
+          .sessions = bgp.sessions,
+          .established = bgp.established,
+          .recovering = bgp.recovering};
+}
+
+bool Sandbox::dismantle() { return state_->control.table().dismantle(); }
+
+}  // namespace perch::sandbox

@@ -1,0 +1,29 @@
+#pragma once
+
+// The answers to `perch show`, as docs/api.md describes them.
+
+#include <nlohmann/json.hpp>
+
+#include "base/result.h"
+#include "forwarding/forwarder.h"
+
+namespace perch::sandbox {
+
+struct Question {
+  std::optional<Prefix> within;      // "prefix", if it has a length
+  std::optional<IpAddress> address;  // "prefix", if it has none
+  std::optional<IpAddress> peer;
+  bool as_received = false;
+  std::string after;  // the `next` of the page before
+  size_t limit = 100;
+};
+
+Result<nlohmann::json> show_routes(const routing::Table& table, const forwarding::Interfaces& interfaces,
+                                   const Question& question);
+Result<nlohmann::json> show_fib(const routing::Table& table, const forwarding::Interfaces& interfaces,
+                                const Question& question);
+Result<nlohmann::json> show_circuits(const forwarding::Interfaces& interfaces, const forwarding::Meters& meters,
+                                     const Question& question);
+Result<nlohmann::json> show_neighbours(const forwarding::Links& links, const Question& question);
+
+}  // namespace perch::sandbox

@@ -1,0 +1,111 @@
+#include <absl/strings/numbers.h>
+
+#include "sandbox/show.h"
+
+namespace perch::sandbox {
+namespace {
+
+using forwarding::Interface;
+using nlohmann::json;
+
+// Makes one page from rows that are offered in order. Its cursor is the number of rows before it.
+class Page {
+ public:
+  static Result<Page> open(const Question& question) {
+    size_t first = 0;
+    if (!question.after.empty() && !absl::SimpleAtoi(question.after, &first)) {
+      return fail("after: '{}' is not the `next` of a page", question.after);
+    }
+    return Page(first, question.limit);
+  }
+
+  void offer(const auto& make_row) {
+    if (offered_++ >= first_ && rows_.size() < limit_) rows_.push_back(make_row());
+  }
+
+  json close(const char* name) {
+    const size_t next = first_ + rows_.size();
+    json page{{name, std::move(rows_)}};
+    if (next < offered_) page["next"] = std::to_string(next);
+    return page;
+  }
+
+ private:
+  Page(size_t first, size_t limit) : first_(first), limit_(limit) {}
+
+  size_t first_;
+  size_t limit_;
+  size_t offered_ = 0;
+  json rows_ = json::array();
+};
+
+json drops_json(const forwarding::DropCounts& drops) {
+  json counts = json::object();
+  for (const auto& [reason, count] : drops) counts[std::string(to_string(reason))] = count;
+  return counts;
+}
+
+json circuit_json(const Interface& interface, const forwarding::CircuitMeters& meters) {
+  json addresses = json::array();
+  for (const Prefix& address : interface.circuit->addresses) addresses.push_back(to_string(address));
+  return {{"name", interface.circuit->name},
+          {"vni", raw(interface.vni)},
+          {"addresses", std::move(addresses)},
+          {"mtu", interface.mtu},
+          {"received_packets", meters.received.packets},
+          {"received_bytes", meters.received.bytes},
+          {"sent_packets", meters.sent.packets},
+          {"sent_bytes", meters.sent.bytes},
+          {"drops", drops_json(meters.drops)}};
+}
+
+json bfd_json(const forwarding::BfdSession& session) {
+  constexpr std::array kStates{"admin_down", "down", "init", "up"};
+  return {{"state", kStates[raw(session.state()) % kStates.size()]},
+          {"interval_ms", session.transmit_interval() / 1ms},
+          {"detection_ms", session.detection_time() / 1ms}};
+}
+
+json neighbour_json(const forwarding::Links& links, const Interface& on, const forwarding::Neighbour& neighbour) {
+  json row{{"address", to_string(neighbour.address)},
+           {"circuit", on.circuit->name},
+           {"configured", neighbour.configured},
+           {"state", "incomplete"}};
+  if (neighbour.resolved) {
+    row["state"] = neighbour.is_silent() ? "silent" : "reachable";
+    row["mac"] = to_string(neighbour.mac);
+    row["switch"] = to_string(neighbour.via);
+  }
+  if (const auto* session = on.core ? nullptr : links.bfd(neighbour.address)) row["bfd"] = bfd_json(*session);
+  return row;
+}
+
+}  // namespace
+
+Result<json> show_circuits(const forwarding::Interfaces& interfaces, const forwarding::Meters& meters,
+                           const Question& question) {
+  auto page = Page::open(question);
+  if (!page) return page.error();
+  for (const Interface& interface : interfaces.all()) {
+    page->offer([&] { return circuit_json(interface, meters.circuits[interface.index]); });
+  }
+  json answer = page->close("circuits");
+  answer["forwarded_packets"] = meters.forwarded;
+  answer["drops"] = drops_json(meters.drops);
+  return answer;
+}
+
+Result<json> show_neighbours(const forwarding::Links& links, const Question& question) {
+  auto page = Page::open(question);
+  if (!page) return page.error();
+  for (const Interface& interface : links.interfaces()->all()) {
+    for (const forwarding::Neighbour& neighbour : links.neighbours().on(interface)) {
+      if (question.within && !question.within->contains(neighbour.address)) continue;
+      if (question.address && *question.address != neighbour.address) continue;
+      page->offer([&] { return neighbour_json(links, interface, neighbour); });
+    }
+  }
+  return page->close("neighbours");
+}
+
+}  // namespace perch::sandbox
