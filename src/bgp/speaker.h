@@ -15,7 +15,7 @@
 #include "config/site.h"
 
 namespace perch::routing {
-class Rib;
+class Table;
 }
 
 namespace perch::bgp {
@@ -49,7 +49,7 @@ class Speaker {
  public:
   // Says nothing until restart(). The speaker is the only one to change `rib`, and puts the static and
   // connected routes there too. It keeps a reference to both; `config` must be replaced by configure().
-  Speaker(routing::Rib& rib, std::shared_ptr<const config::Router> config, uint64_t seed);
+  Speaker(routing::Table& table, std::shared_ptr<const config::Router> config, uint64_t seed);
   ~Speaker();
 
   // Any TCP segment for one of the sandbox's addresses. Takes time in proportion to the segment alone.

@@ -3,6 +3,8 @@
 // What the packet path changes. None of it is journalled, and nothing that is journalled may depend on it;
 // followers are sent it whole from time to time.
 
+#include <vector>
+
 #include <boost/container/flat_map.hpp>
 
 #include "base/token_bucket.h"
