@@ -5,18 +5,13 @@
 
 #include <span>
 
-#include "base/address.h"
+#include "base/datagram.h"
 #include "base/time.h"
 
 namespace perch::runtime {
 
 // The UDP sockets of a node. Only I/O nodes face outside.
 enum class Socket : uint8_t { fabric, outside };
-
-struct Datagram {
-  Endpoint peer;
-  Bytes bytes;
-};
 
 // A reliable, ordered connection that carries whole messages. Never reused; zero is none.
 enum class StreamId : uint64_t {};

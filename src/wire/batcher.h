@@ -4,14 +4,9 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "base/address.h"
+#include "base/datagram.h"
 
 namespace perch::wire {
-
-struct Datagram {
-  Endpoint to;
-  Bytes bytes;
-};
 
 // Builds outgoing datagrams in place and hands them over together, as sendmmsg wants them. The memory is
 // taken once; when it runs out, the batch is sent early. Room that is handed out must be filled before the
@@ -31,7 +26,7 @@ class Batcher {
   // A place in the open bundle for `to`. If there is none, or it would pass `bundle_bytes`, a new one is
   // begun with `header`. An entry too large for any bundle travels in one of its own.
   MutableBytes add_to_bundle(Endpoint to, Bytes header, size_t size) {
-    if (last_ == nullptr || last_->to != to || last_->bytes.size() + size > bundle_bytes_) [[unlikely]] {
+    if (last_ == nullptr || last_->peer != to || last_->bytes.size() + size > bundle_bytes_) [[unlikely]] {
       last_ = &bundle_with_room(to, header, size);
     }
     const size_t used = last_->bytes.size();

@@ -43,7 +43,7 @@ TEST(Batcher, DeliversEveryFrameInOrderWithinTheBundleSize) {
       const Frames frames = frames_of(datagram.bytes).value();
       EXPECT_TRUE(datagram.bytes.size() <= kBundleBytes || frames.size() == 1);
       fullest = std::max(fullest, frames.size());
-      std::ranges::copy(frames, std::back_inserter(received[datagram.to]));
+      std::ranges::copy(frames, std::back_inserter(received[datagram.peer]));
     }
   });
   Random random{3};

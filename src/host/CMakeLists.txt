@@ -1,0 +1,1 @@
+perch_library(host USES base config wire ownership sandbox node)

@@ -1,0 +1,120 @@
+#include "host/feed.h"
+
+#include "ownership/timing.h"
+
+namespace perch::host {
+namespace {
+
+// These bound a follower's queue, and so the work that it has left to do when it is promoted.
+constexpr uint64_t kWindowBatches = 256;
+constexpr uint64_t kCrowdedBatches = 48;
+constexpr size_t kMaxBacklogBytes = 1 << 20;
+
+// For a host that is copying, or a shadow that may come back.
+constexpr Duration kSpareTail = 3s;
+
+}  // namespace
+
+void Feed::on_follow(runtime::StreamId stream, Incarnation host, const Follow& follow) {
+  std::erase_if(subscribers_, [host](const Subscriber& s) { return s.host == host; });
+  subscribers_.push_back({stream, host, follow});
+}
+
+void Feed::on_applied(Time now, runtime::StreamId stream, Position position) {
+  const auto found = std::ranges::find(subscribers_, stream, &Subscriber::stream);
+  if (found == subscribers_.end() || found->state != State::following || position.index > found->sent) return;
+  found->applied = std::max(found->applied, position.index);
+  found->progress_at = now;
+}
+
+void Feed::remove(runtime::StreamId stream) {
+  const auto found = std::ranges::find(subscribers_, stream, &Subscriber::stream);
+  if (found == subscribers_.end()) return;
+  lost_ = found->host;
+  subscribers_.erase(found);
+}
+
+void Feed::pass(const ownership::Marker& marker, Incarnation host) {
+  const auto found = std::ranges::find(subscribers_, host, &Subscriber::host);
+  if (found != subscribers_.end()) found->marker = marker;
+}
+
+Time Feed::poll(Time now, Epoch epoch, Incarnation shadow) {
+  bool blocked = false;
+  for (Subscriber& subscriber : subscribers_) {
+    if (subscriber.state == State::asked && subscriber.request.epoch <= epoch) answer(now, subscriber);
+    if (subscriber.state == State::following) blocked |= !send_batches(subscriber);
+  }
+  trim(now, shadow);
+  if (blocked) return now + 1ms;
+  return journal_.first_index() <= journal_.head().index ? now + ownership::kAloneAfter : kNever;
+}
+
+void Feed::answer(Time now, Subscriber& subscriber) {
+  const auto& [request, epoch, have] = subscriber.request;
+  if (!have || !journal_.leads_on_from(*have)) {
+    subscriber.state = State::copying;
+    return channels_.send(subscriber.stream, {customer_, CopyFirst{request}});
+  }
+  subscriber.state = State::following;
+  subscriber.sent = have->index;
+  subscriber.applied = have->index;
+  subscriber.progress_at = now;
+  channels_.send(subscriber.stream, {customer_, Following{request, journal_.head().index}});
+}
+
+// False if the stream is full.
+bool Feed::send_batches(Subscriber& subscriber) {
+  const uint64_t last = std::min(journal_.head().index, subscriber.applied + kWindowBatches);
+  for (; subscriber.sent < last; ++subscriber.sent) {
+    if (channels_.backlog(subscriber.stream) > kMaxBacklogBytes) return false;
+    const Journal::Entry* entry = journal_.find(subscriber.sent + 1);
+    if (entry == nullptr) {
+      subscriber.state = State::copying;
+      channels_.send(subscriber.stream, {customer_, CopyFirst{subscriber.request.request}});
+      return true;
+    }
+    channels_.send(subscriber.stream, {customer_, Batch{entry->previous, entry->position,
+                                                        journal_.first_index(), entry->bytes}});
+  }
+  if (subscriber.marker && subscriber.sent == journal_.head().index) {
+    channels_.send(subscriber.stream, {customer_, *std::exchange(subscriber.marker, std::nullopt)});
+  }
+  return true;
+}
+
+void Feed::trim(Time now, Incarnation shadow) {
+  uint64_t wanted_from = journal_.head().index + 1;
+  bool spare = shadow != Incarnation{} && standing_of(shadow).progress != Progress::following;
+  for (const Subscriber& subscriber : subscribers_) {
+    if (subscriber.state == State::following) wanted_from = std::min(wanted_from, subscriber.applied + 1);
+    spare |= subscriber.state != State::following;
+  }
+  journal_.trim_below(wanted_from, spare ? now - kSpareTail : kNever);
+}
+
+void Feed::end(Epoch epoch) {
+  std::erase_if(subscribers_, [&](const Subscriber& subscriber) {
+    if (subscriber.request.epoch > epoch) return false;
+    channels_.send(subscriber.stream, {customer_, NotServing{subscriber.request.request}});
+    return true;
+  });
+  lost_ = {};
+}
+
+Feed::Standing Feed::standing_of(Incarnation host) const {
+  const auto found = std::ranges::find(subscribers_, host, &Subscriber::host);
+  if (found == subscribers_.end()) return {host == lost_ ? Progress::absent : Progress::expected};
+  if (found->state == State::following) return {Progress::following, found->applied};
+  return {found->state == State::asked ? Progress::expected : Progress::absent};
+}
+
+bool Feed::is_crowded(Time now) const {
+  return std::ranges::any_of(subscribers_, [&](const Subscriber& subscriber) {
+    return subscriber.state == State::following &&
+           journal_.head().index - subscriber.applied > kCrowdedBatches &&
+           now - subscriber.progress_at < ownership::kAloneAfter;
+  });
+}
+
+}  // namespace perch::host

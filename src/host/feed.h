@@ -1,0 +1,62 @@
+#pragma once
+
+// An owner's journal on its way to the shadow, and to any host that is about to become one or take over.
+
+#include "host/channels.h"
+#include "host/journal.h"
+
+namespace perch::host {
+
+class Feed {
+ public:
+  Feed(CustomerId customer, Journal& journal, Channels& channels)
+      : customer_(customer), journal_(journal), channels_(channels) {}
+
+  void on_follow(runtime::StreamId stream, Incarnation host, const Follow& follow);
+  void on_applied(Time now, runtime::StreamId stream, Position position);
+  void remove(runtime::StreamId stream);
+
+  // Sends the marker to `host` behind all that has been written.
+  void pass(const ownership::Marker& marker, Incarnation host);
+
+  // Answers and sends, and trims the journal. Only while serving at `epoch`.
+  Time poll(Time now, Epoch epoch, Incarnation shadow);
+
+  // Dismisses those who follow `epoch` or an earlier one.
+  void end(Epoch epoch);
+
+  enum class Progress : uint8_t { expected, absent, following };
+  struct Standing {
+    Progress progress = Progress::expected;
+    uint64_t applied = 0;
+  };
+  [[nodiscard]] Standing standing_of(Incarnation host) const;
+
+  // A follower is working hard and yet falling behind, so long work should wait for it.
+  [[nodiscard]] bool is_crowded(Time now) const;
+
+ private:
+  enum class State : uint8_t { asked, copying, following };
+  struct Subscriber {
+    runtime::StreamId stream{};
+    Incarnation host{};
+    Follow request;
+    State state = State::asked;
+    uint64_t sent = 0;
+    uint64_t applied = 0;
+    Time progress_at{};
+    std::optional<ownership::Marker> marker;
+  };
+
+  void answer(Time now, Subscriber& subscriber);
+  bool send_batches(Subscriber& subscriber);
+  void trim(Time now, Incarnation shadow);
+
+  CustomerId customer_;
+  Journal& journal_;
+  Channels& channels_;
+  std::vector<Subscriber> subscribers_;
+  Incarnation lost_{};  // the latest whose stream closed
+};
+
+}  // namespace perch::host

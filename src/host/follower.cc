@@ -1,0 +1,143 @@
+#include "host/follower.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/overloaded.h"
+
+namespace perch::host {
+namespace {
+
+constexpr Duration kAskAgain = 250ms;
+constexpr Duration kRetry = 100ms;
+constexpr Duration kRetryAfterError = 1s;
+
+}  // namespace
+
+Time Follower::poll(Time now, Epoch epoch, const ownership::Process& owner) {
+  if (epoch != epoch_) {
+    if (owner.incarnation != owner_.incarnation) unsubscribe();
+    epoch_ = epoch;
+    owner_ = owner;
+    retry(now, {});
+  }
+  if (state_ == State::copying || state_ == State::following) return kNever;
+  if (now < ask_at_) return ask_at_;
+
+  state_ = State::asked;
+  stream_ = host_.channels.open(owner_, Lane::journal);
+  request_ = host_.next_request();
+  const auto have = holding_.journal().has_history() ? std::optional(received()) : std::nullopt;
+  host_.channels.send(stream_, {customer_, Follow{request_, epoch_, have}});
+  return ask_at_ = now + kAskAgain;
+}
+
+void Follower::on_message(Time now, runtime::StreamId stream, const Message& message) {
+  const auto answers = [&](Request request) {
+    return stream == stream_ && request == request_ && state_ != State::idle;
+  };
+  const auto downloads = [&](Request request) { return download_ && download_->request() == request; };
+  const bool following = stream == stream_ && state_ == State::following;
+  std::visit(Overloaded{
+                 [&](const Following& answer) {
+                   if (!answers(answer.request)) return;
+                   state_ = State::following;
+                   in_step_at_ = answer.head;
+                   download_.reset();
+                 },
+                 [&](const CopyFirst& answer) { answers(answer.request) ? start_download() : void(); },
+                 [&](const NotServing& answer) { answers(answer.request) ? retry(now, kRetry) : void(); },
+                 [&](const Batch& batch) { following ? on_batch(now, batch) : void(); },
+                 [&](const ownership::Marker& marker) { marker_ = following ? marker : marker_; },
+                 [&](const Chunk& chunk) {
+                   if (!downloads(chunk.request)) return;
+                   bytes_copied_ += chunk.bytes.size();
+                   download_->on_chunk(chunk);
+                 },
+                 [&](const NoCopy& answer) { downloads(answer.request) ? on_closed(now, stream) : void(); },
+                 [](const auto& /*for owners*/) {},
+             },
+             message.body);
+}
+
+void Follower::on_closed(Time now, runtime::StreamId stream) {
+  const bool was_download = download_ && download_->stream() == stream;
+  if (was_download) download_.reset();
+  if (was_download || stream == stream_) retry(now, kRetry);
+}
+
+void Follower::on_batch(Time now, const Batch& batch) {
+  if (batch.previous != received() || batch.position.index != batch.previous.index + 1) return retry(now, {});
+  queue_.push_back({batch.position, batch.wanted_from, copy_of(batch.bytes)});
+}
+
+void Follower::start_download() {
+  state_ = State::copying;
+  if (download_) return;
+  // The preferred source spares the owner, but gets one try.
+  const bool preferred = preferred_source_ && preferred_source_->incarnation != tried_source_;
+  if (preferred) tried_source_ = preferred_source_->incarnation;
+  download_ = std::make_unique<Download>(customer_, preferred ? *preferred_source_ : owner_, host_);
+  bytes_copied_ = 0;
+}
+
+Time Follower::work_due_at() const {
+  if (!queue_.empty() || marker_) return Time{};
+  return download_ ? download_->due_at() : kNever;
+}
+
+std::optional<ownership::Marker> Follower::work(Time now) {
+  if (!queue_.empty()) {
+    if (replay_one(now)) host_.channels.send(stream_, {customer_, Applied{holding_.journal().head()}});
+  } else if (download_ && download_->due_at() <= now) {
+    add_chunk(now);
+  }
+  return queue_.empty() ? std::exchange(marker_, std::nullopt) : std::nullopt;
+}
+
+bool Follower::replay_one(Time now) {
+  Queued batch = std::move(queue_.front());
+  queue_.pop_front();
+  if (const auto replayed = holding_.sandbox()->replay(now, batch.bytes); !replayed) {
+    spdlog::error("event=replay_failed customer={} epoch={} index={} cause=\"{}\"", raw(customer_),
+                  raw(batch.position.epoch), batch.position.index, replayed.error().message);
+    holding_.mark_astray();
+    queue_.clear();
+    retry(now, kRetryAfterError);
+    return false;
+  }
+  holding_.journal().append(now, batch.position, std::move(batch.bytes));
+  holding_.journal().trim_below(batch.wanted_from);
+  return true;
+}
+
+void Follower::add_chunk(Time now) {
+  auto built = download_->add_chunk(now);
+  if (built && !built->sandbox) return;
+  download_.reset();
+  if (!built) {
+    spdlog::error("event=copy_failed customer={} cause=\"{}\"", raw(customer_), built.error().message);
+    return retry(now, kRetryAfterError);
+  }
+  holding_.replace(std::move(built->sandbox), built->position);
+  retry(now, {});
+}
+
+void Follower::finish(Time now) {
+  while (!queue_.empty()) replay_one(now);
+  unsubscribe();
+  download_.reset();
+  epoch_ = {};
+}
+
+void Follower::retry(Time now, Duration after) {
+  state_ = State::idle;
+  marker_.reset();
+  ask_at_ = now + after;
+}
+
+void Follower::unsubscribe() {
+  host_.channels.send(std::exchange(stream_, {}), {customer_, Unfollow{}});
+  retry({}, {});
+}
+
+}  // namespace perch::host

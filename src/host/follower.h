@@ -1,0 +1,76 @@
+#pragma once
+
+// Keeps a copy in step with whoever serves: asks for the journal from where the copy stands, and fetches a
+// new copy first if the journal does not lead on from there. The old copy is kept meanwhile, as stale routes
+// are better than none.
+
+#include "host/holding.h"
+
+namespace perch::host {
+
+class Follower {
+ public:
+  Follower(CustomerId customer, Holding& holding, Surroundings& host)
+      : customer_(customer), holding_(holding), host_(host) {}
+  ~Follower() { unsubscribe(); }
+  Follower(const Follower&) = delete;
+
+  void prefer_source(std::optional<ownership::Process> source) { preferred_source_ = std::move(source); }
+
+  void on_message(Time now, runtime::StreamId stream, const Message& message);
+  void on_closed(Time now, runtime::StreamId stream);
+
+  Time poll(Time now, Epoch epoch, const ownership::Process& owner);
+
+  // Replays some batches or adds a chunk. Returns the marker, if it has come to one.
+  [[nodiscard]] Time work_due_at() const;
+  std::optional<ownership::Marker> work(Time now);
+
+  // Replays all that it has received, and follows no more.
+  void finish(Time now);
+
+  [[nodiscard]] bool is_in_step() const {
+    return state_ == State::following && holding_.journal().head().index >= in_step_at_;
+  }
+  [[nodiscard]] bool is_copying() const { return download_ != nullptr; }
+  [[nodiscard]] uint64_t bytes_copied() const { return bytes_copied_; }
+
+ private:
+  enum class State : uint8_t { idle, asked, copying, following };
+  struct Queued {
+    Position position;
+    uint64_t wanted_from = 0;
+    Buffer bytes;
+  };
+
+  [[nodiscard]] Position received() const {
+    return queue_.empty() ? holding_.journal().head() : queue_.back().position;
+  }
+  void on_batch(Time now, const Batch& batch);
+  void start_download();
+  void add_chunk(Time now);
+  bool replay_one(Time now);
+  void retry(Time now, Duration after);
+  void unsubscribe();
+
+  CustomerId customer_;
+  Holding& holding_;
+  Surroundings& host_;
+
+  Epoch epoch_{};
+  ownership::Process owner_;
+  State state_ = State::idle;
+  runtime::StreamId stream_{};
+  Request request_{};
+  Time ask_at_{};
+  uint64_t in_step_at_ = 0;
+  std::deque<Queued> queue_;
+  std::optional<ownership::Marker> marker_;  // behind the queue
+
+  std::optional<ownership::Process> preferred_source_;
+  Incarnation tried_source_{};
+  std::unique_ptr<Download> download_;
+  uint64_t bytes_copied_ = 0;
+};
+
+}  // namespace perch::host

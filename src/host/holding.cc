@@ -1,0 +1,61 @@
+#include "host/holding.h"
+
+namespace perch::host {
+
+void Holding::replace(std::unique_ptr<sandbox::Sandbox> sandbox, Position position) {
+  // The new copy may come from a history that never saw the latest config.
+  if (sandbox_ && !assigned_ && sandbox_->config().revision > sandbox->config().revision) {
+    assigned_ = std::make_unique<config::Router>(sandbox_->config());
+  }
+  discard();
+  sandbox_ = std::move(sandbox);
+  journal_.reset(position);
+}
+
+void Holding::mark_astray() {
+  for (const Upload& upload : std::exchange(uploads_, {})) {
+    host_.channels.send(upload.stream(), {customer_, NoCopy{upload.request()}});
+  }
+  journal_.reset({});
+}
+
+void Holding::discard() {
+  mark_astray();
+  if (sandbox_) host_.discarded.push_back(std::move(sandbox_));
+}
+
+void Holding::assign(config::Router config) {
+  if ((assigned_ || sandbox_) && config.revision <= latest_config().revision) return;
+  assigned_ = std::make_unique<config::Router>(std::move(config));
+}
+
+const config::Router* Holding::unapplied_config() {
+  if (assigned_ && sandbox_ && assigned_->revision <= sandbox_->config().revision) assigned_.reset();
+  return assigned_.get();
+}
+
+void Holding::on_fetch(runtime::StreamId stream, const Fetch& fetch) {
+  if (fetch.first) {
+    end_upload(stream);
+    if (!journal_.has_history()) return host_.channels.send(stream, {customer_, NoCopy{fetch.request}});
+    uploads_.emplace_back(stream, fetch.request, *sandbox_);
+  }
+  const auto found = std::ranges::find(uploads_, stream, &Upload::stream);
+  if (found != uploads_.end() && found->request() == fetch.request) found->on_fetch();
+}
+
+void Holding::end_upload(runtime::StreamId stream) {
+  std::erase_if(uploads_, [stream](const Upload& upload) { return upload.stream() == stream; });
+}
+
+Time Holding::upload_due_at() const {
+  return uploads_.empty() ? kNever : std::ranges::min_element(uploads_, {}, &Upload::due_at)->due_at();
+}
+
+void Holding::upload(Time now) {
+  const auto next = std::ranges::min_element(uploads_, {}, &Upload::due_at);
+  if (next == uploads_.end() || next->due_at() > now) return;
+  if (next->send_chunk(now, customer_, journal_.head(), host_)) uploads_.erase(next);
+}
+
+}  // namespace perch::host

@@ -1,0 +1,48 @@
+#pragma once
+
+#include "host/journal.h"
+#include "host/transfer.h"
+
+namespace perch::host {
+
+// A host's copy of a sandbox, where it stands, and the copies that others are taking of it.
+class Holding {
+ public:
+  Holding(CustomerId customer, Surroundings& host) : customer_(customer), host_(host) {}
+  ~Holding() { discard(); }
+  Holding(const Holding&) = delete;
+
+  // Null until there is one.
+  [[nodiscard]] sandbox::Sandbox* sandbox() const { return sandbox_.get(); }
+  Journal& journal() { return journal_; }
+  [[nodiscard]] const Journal& journal() const { return journal_; }
+
+  void replace(std::unique_ptr<sandbox::Sandbox> sandbox, Position position);
+
+  // It still forwards, but nobody may resume from it or copy it.
+  void mark_astray();
+
+  // Config from the controller is kept here until the sandbox has it.
+  void assign(config::Router config);
+  [[nodiscard]] const config::Router* unapplied_config();
+  [[nodiscard]] const config::Router& latest_config() const {
+    return assigned_ ? *assigned_ : sandbox_->config();
+  }
+
+  void on_fetch(runtime::StreamId stream, const Fetch& fetch);
+  void end_upload(runtime::StreamId stream);
+  [[nodiscard]] Time upload_due_at() const;
+  void upload(Time now);
+
+ private:
+  void discard();
+
+  CustomerId customer_;
+  Surroundings& host_;
+  std::unique_ptr<sandbox::Sandbox> sandbox_;
+  Journal journal_;
+  std::unique_ptr<config::Router> assigned_;
+  std::vector<Upload> uploads_;
+};
+
+}  // namespace perch::host

@@ -1,0 +1,237 @@
+// A round of a host: frames are forwarded as they are read; then each customer that was stirred or is due is
+// attended to; then long work gets a short turn.
+
+#include "host/host.h"
+
+#include <nlohmann/json.hpp>
+
+#include "base/archive.h"
+#include "host/replica.h"
+#include "host/scheduler.h"
+#include "node/agenda.h"
+#include "node/member.h"
+
+namespace perch::host {
+namespace {
+
+static_assert(sandbox::kFormatVersion == node::kFormatVersion);
+
+constexpr Duration kTurn = 200us;
+constexpr int kMaxSlicesInTurn = 64;
+
+class Host final : public node::Member {
+ public:
+  Host(const node::Settings& settings, runtime::Network& network)
+      : Member(settings, proto::ROLE_HOST, network),
+        channels_(settings.self.incarnation, network,
+                  [this](runtime::StreamId stream) { on_channel_closed(stream); }),
+        surroundings_{fabric(), channels_, Pacer(settings.copy_bytes_per_s),
+                      Pacer(settings.copy_bytes_per_s)} {}
+
+ private:
+  void on_bundle(Time now, const node::Bundle& bundle) override;
+  void on_order(Time now, const proto::FromController& order) override;
+  void on_peer_message(Time now, runtime::StreamId stream, Bytes bytes) override;
+  void on_peer_closed(Time /*now*/, runtime::StreamId stream) override { channels_.on_closed(stream); }
+  Time work(Time now, bool liveness_changed) override;
+  void report(Time now, proto::Report& report, bool all) override;
+
+  void on_signal(Time now, const node::Link& from, const wire::Record& record);
+  void on_channel_closed(runtime::StreamId stream);
+  void assign(Time now, const proto::Assign& order);
+  void release(Time now, const proto::Release& order);
+  void query(Time now, const proto::Query& query);
+
+  void attend(Time now, CustomerId id, Replica& replica);
+  void take_turn(Time start);
+  void mark_changed(CustomerId id);
+
+  ownership::Seat seat(CustomerId id) { return {settings().self.incarnation, id, &fabric()}; }
+  ownership::Tenure& tenure(CustomerId id) { return tenures_.try_emplace(id, seat(id)).first->second; }
+  Replica* find(CustomerId id) const {
+    const auto found = replicas_.find(id);
+    return found == replicas_.end() ? nullptr : found->second.get();
+  }
+
+  Channels channels_;
+  Surroundings surroundings_;
+  std::map<CustomerId, ownership::Tenure> tenures_;  // never forgotten
+  absl::flat_hash_map<CustomerId, std::unique_ptr<Replica>> replicas_;
+  std::set<CustomerId> held_;  // the keys of replicas_, in order
+  std::set<CustomerId> changed_;
+  node::Agenda agenda_;
+  Scheduler scheduler_;
+  RecoveryBudget recovery_;
+  uint64_t stale_frames_ = 0;
+  uint64_t malformed_ = 0;
+};
+
+void Host::on_bundle(Time now, const node::Bundle& bundle) {
+  for (Reader in(bundle.records); !in.empty();) {
+    const auto record = wire::read_record(in);
+    if (!record) return void(++malformed_);
+    const wire::RecordHeader& header = record->header;
+    if (header.kind != wire::RecordKind::frame) {
+      on_signal(now, *bundle.from, *record);
+      continue;
+    }
+    Replica* replica = find(header.customer);
+    if (replica == nullptr ||
+        !replica->on_frame(now, *bundle.from, header.epoch, {header.port, record->payload})) {
+      ++stale_frames_;
+    }
+    if (replica != nullptr && replica->is_stirred()) agenda_.wake(header.customer);
+  }
+}
+
+void Host::on_signal(Time now, const node::Link& from, const wire::Record& record) {
+  const auto signal = load<ownership::Signal>(record.payload);
+  if (!signal || record.header.kind != wire::RecordKind::signal) return void(++malformed_);
+  tenure(record.header.customer).on_signal(now, from.peer(), *signal);
+  agenda_.wake(record.header.customer);
+}
+
+void Host::on_peer_message(Time now, runtime::StreamId stream, Bytes bytes) {
+  const auto received = channels_.receive(stream, bytes);
+  if (!received) return;
+  const auto& [id, body] = received->message;
+  if (Replica* replica = find(id)) {
+    replica->on_message(now, stream, received->from, received->message);
+    if (std::holds_alternative<ownership::Marker>(body)) scheduler_.hurry(id);
+    agenda_.wake(id);
+  } else if (const auto* fetch = std::get_if<Fetch>(&body)) {
+    channels_.send(stream, {id, NoCopy{fetch->request}});
+  }
+}
+
+void Host::on_channel_closed(runtime::StreamId stream) {
+  for (const CustomerId id : held_) {
+    find(id)->on_closed(network().now(), stream);
+    agenda_.wake(id);
+  }
+}
+
+void Host::on_order(Time now, const proto::FromController& order) {
+  if (order.has_lead()) recovery_.set_rate(order.lead().recovery_updates_per_s());
+  if (order.has_assign()) assign(now, order.assign());
+  if (order.has_release()) release(now, order.release());
+  if (order.has_query()) query(now, order.query());
+}
+
+void Host::assign(Time now, const proto::Assign& order) {
+  const CustomerId id{order.customer()};
+  auto config = load<config::Router>(bytes_of(order.config()));
+  if (find(id) == nullptr) {
+    // The leader takes a report of nothing for a sign that it must send the config.
+    if (!config) return mark_changed(id);
+    replicas_[id] =
+        std::make_unique<Replica>(seat(id), tenure(id), *std::exchange(config, {}), surroundings_);
+    held_.insert(id);
+  }
+  find(id)->on_assign(now, order, std::move(config));
+  agenda_.wake(id);
+}
+
+void Host::release(Time now, const proto::Release& order) {
+  const CustomerId id{order.customer()};
+  mark_changed(id);
+  if (Replica* replica = find(id); replica != nullptr && order.deleted()) replica->shut_down(now);
+  if (!tenure(id).release(now, order.deleted() ? Epoch{~0u} : Epoch{order.started_epoch()})) return;
+  replicas_.erase(id);
+  held_.erase(id);
+  scheduler_.forget(id);
+  recovery_.set_waiting(id, std::nullopt);
+}
+
+void Host::query(Time now, const proto::Query& query) {
+  const Replica* replica = find(CustomerId{query.customer()});
+  const auto arguments = nlohmann::json::parse(query.arguments_json(), nullptr, /*allow_exceptions=*/false);
+  const Result<nlohmann::json> result =
+      replica == nullptr || replica->sandbox() == nullptr
+          ? fail("{} holds no copy of this customer", settings().self.node)
+          : replica->sandbox()->query(now, query.what(),
+                                      arguments.is_object() ? arguments : nlohmann::json::object());
+  proto::Answer message;
+  message.set_id(query.id());
+  if (result) {
+    message.set_json(result->dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
+  } else {
+    message.set_error(result.error().message);
+  }
+  answer(std::move(message));
+}
+
+Time Host::work(Time now, bool /*liveness_changed*/) {
+  const Time channels_at = channels_.poll(now);
+  for (const CustomerId id : agenda_.take_due(now)) {
+    if (Replica* replica = find(id)) attend(now, id, *replica);
+  }
+  if (scheduler_.empty() && surroundings_.discarded.empty() && now < recovery_.due_at()) {
+    return std::min({channels_at, agenda_.next(), recovery_.due_at()});
+  }
+  fabric().flush();  // packets do not wait for long work
+  take_turn(now);
+  const bool more = !scheduler_.empty() || !surroundings_.discarded.empty();
+  return more ? now : std::min({channels_at, agenda_.next(), recovery_.due_at()});
+}
+
+void Host::attend(Time now, CustomerId id, Replica& replica) {
+  agenda_.set(id, replica.attend(now));
+  replica.has_work(now) ? scheduler_.add(id) : scheduler_.on_idle(id);
+  recovery_.set_waiting(
+      id, replica.wants_allowance(now) ? std::optional(replica.sandbox()->summary().routes) : std::nullopt);
+  if (replica.take_change()) mark_changed(id);
+}
+
+void Host::take_turn(Time start) {
+  Time now = network().now();
+  if (now >= recovery_.due_at()) {
+    const CustomerId id = recovery_.first();
+    recovery_.charge(now, find(id)->work(now, RecoveryBudget::kSlicePrefixes));
+    attend(now, id, *find(id));
+    now = network().now();
+  }
+  for (int slices = 0; slices == 0 || (slices < kMaxSlicesInTurn && now - start < kTurn); ++slices) {
+    const auto id = scheduler_.next(now);
+    if (!id) break;
+    Replica& replica = *find(*id);
+    replica.work(now, 0);
+    attend(now, *id, replica);
+    const Time before = std::exchange(now, network().now());
+    scheduler_.charge(now, *id, now - before, replica.limits().cpu_percent);
+  }
+  auto& discarded = surroundings_.discarded;
+  if (!discarded.empty() && discarded.back()->dismantle()) discarded.pop_back();
+}
+
+void Host::mark_changed(CustomerId id) {
+  changed_.insert(id);
+  report_soon();
+}
+
+void Host::report(Time now, proto::Report& report, bool all) {
+  if (all) {
+    changed_.insert(held_.begin(), held_.end());
+    (*report.mutable_counters())["dropped_stale_epoch"] = stale_frames_;
+    (*report.mutable_counters())["dropped_malformed"] = malformed_;
+  }
+  for (const CustomerId id : std::exchange(changed_, {})) {
+    proto::ReplicaReport& entry = *report.add_replicas();
+    if (Replica* replica = find(id)) {
+      replica->report(now, entry);
+    } else {
+      entry.set_customer(raw(id));
+      entry.set_state(proto::ReplicaReport::STATE_DROPPED);
+    }
+  }
+}
+
+}  // namespace
+
+std::unique_ptr<runtime::Node> make_host(const node::Settings& settings, runtime::Network& network) {
+  return node::restart_when_fenced(settings, [&network](const node::Settings& current) {
+    return std::make_unique<Host>(current, network);
+  });
+}
+
+}  // namespace perch::host

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <deque>
+#include <utility>
+
+#include "base/bytes.h"
+#include "base/ids.h"
+#include "base/time.h"
+
+namespace perch::host {
+
+// Where a copy stands in its customer's history, and the last few batches that led there. Followers keep a
+// tail too, as one that takes over must bring the others up to date.
+class Journal {
+ public:
+  struct Entry {
+    Position previous;
+    Position position;
+    Time at;
+    Buffer bytes;
+  };
+
+  [[nodiscard]] Position head() const { return head_; }
+
+  // False for a copy that started from config, or that has strayed from the owner's history.
+  [[nodiscard]] bool has_history() const { return head_ != Position{}; }
+
+  void reset(Position head) {
+    trim_below(head_.index + 1);
+    head_ = head;
+  }
+
+  void append(Time now, Position position, Buffer bytes) {
+    bytes_ += bytes.size();
+    entries_.push_back({std::exchange(head_, position), position, now, std::move(bytes)});
+    while (bytes_ > kMaxBytes) pop();
+  }
+
+  // Each epoch has one writer, so equal positions mean equal histories.
+  [[nodiscard]] bool leads_on_from(Position position) const {
+    const Entry* next = find(position.index + 1);
+    return position != Position{} && (position == head_ || (next != nullptr && next->previous == position));
+  }
+
+  [[nodiscard]] uint64_t first_index() const { return head_.index + 1 - entries_.size(); }
+
+  [[nodiscard]] const Entry* find(uint64_t index) const {
+    return index >= first_index() && index <= head_.index ? &entries_[index - first_index()] : nullptr;
+  }
+
+  // Drops the batches below `index`, but none written at `keep_since` or later.
+  void trim_below(uint64_t index, Time keep_since = kNever) {
+    while (!entries_.empty() && first_index() < index && entries_.front().at < keep_since) pop();
+  }
+
+ private:
+  static constexpr size_t kMaxBytes = 32 << 20;
+
+  void pop() {
+    bytes_ -= entries_.front().bytes.size();
+    entries_.pop_front();
+  }
+
+  Position head_;
+  std::deque<Entry> entries_;
+  size_t bytes_ = 0;
+};
+
+}  // namespace perch::host

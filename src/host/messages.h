@@ -1,0 +1,74 @@
+#pragma once
+
+// What hosts say to each other. The host that wants something opens the stream.
+
+#include <variant>
+
+#include "ownership/signals.h"
+
+namespace perch::host {
+
+// Pairs an answer with its question.
+enum class Request : uint32_t {};
+
+// --- On every stream.
+
+struct Open {
+  Incarnation from{};
+  Incarnation to{};
+};
+struct Ping {};
+
+// --- Following an owner's journal.
+
+struct Follow {
+  Request request{};
+  Epoch epoch{};  // the owner may hear of it after the follower does, and answers then
+  std::optional<Position> have;
+};
+struct Following {
+  Request request{};
+  uint64_t head = 0;
+};
+// The journal does not lead on from what the follower has. The owner keeps its tail until it is asked again.
+struct CopyFirst {
+  Request request{};
+};
+struct NotServing {
+  Request request{};
+};
+struct Batch {
+  Position previous;
+  Position position;
+  uint64_t wanted_from = 0;  // the oldest batch that any follower may still need
+  Bytes bytes;
+};
+struct Applied {
+  Position position;
+};
+struct Unfollow {};
+
+// --- Copying a sandbox. Each Fetch is answered with one Chunk, which paces the copy to its slower end.
+
+struct Fetch {
+  Request request{};
+  bool first = false;
+};
+struct Chunk {
+  Request request{};
+  std::optional<Position> last;  // where in the journal the finished copy stands
+  Bytes bytes;
+};
+struct NoCopy {
+  Request request{};
+};
+struct EndCopy {};
+
+struct Message {
+  CustomerId customer{};
+  std::variant<Open, Ping, Follow, Following, CopyFirst, NotServing, Batch, Applied, ownership::Marker,
+               Unfollow, Fetch, Chunk, NoCopy, EndCopy>
+      body;
+};
+
+}  // namespace perch::host

@@ -1,0 +1,42 @@
+#include "host/outbox.h"
+
+#include "ownership/timing.h"
+
+namespace perch::host {
+namespace {
+
+// A shadow that is this close is waited for again.
+constexpr uint64_t kCloseBatches = 8;
+
+}  // namespace
+
+void Outbox::open(node::Fabric& fabric, node::Watch gate, CustomerId customer, Epoch epoch) {
+  sink_ = GateSink(fabric, *gate, customer, epoch);
+  gate_ = std::move(gate);
+  alone_ = false;
+}
+
+void Outbox::on_written(Time now, Position position) {
+  if (!unwritten_.empty()) held_.push_back({position, now, std::exchange(unwritten_, {})});
+}
+
+Time Outbox::release(Time now, Feed::Standing shadow, uint64_t head) {
+  if (shadow.progress == Feed::Progress::following) {
+    if (head - shadow.applied <= kCloseBatches) alone_ = false;
+    release_through(shadow.applied);
+  }
+  const bool overdue = !held_.empty() && now - held_.front().at >= ownership::kAloneAfter;
+  alone_ = alone_ || overdue || shadow.progress == Feed::Progress::absent;
+  if (alone_) release_all();
+  return held_.empty() ? kNever : held_.front().at + ownership::kAloneAfter;
+}
+
+void Outbox::release_through(uint64_t index) {
+  const auto kind = alone_ ? wire::RecordKind::lone_segment : wire::RecordKind::segment;
+  for (; !held_.empty() && held_.front().position.index <= index; held_.pop_front()) {
+    Held& held = held_.front();
+    held.segments.drain([&](const wire::Frame& frame) { sink_.add_segment(kind, held.position, frame); });
+  }
+}
+
+}  // namespace perch::host

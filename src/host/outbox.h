@@ -1,0 +1,72 @@
+#pragma once
+
+// An owner's frames on their way to its gate. TCP segments wait here until the shadow has the journal behind
+// them, so that whatever a peer has seen, the shadow can carry on from (rule 5).
+
+#include <deque>
+
+#include "host/feed.h"
+#include "node/fabric.h"
+#include "sandbox/sandbox.h"
+#include "wire/frame_queue.h"
+
+namespace perch::host {
+
+// Frames that leave at once.
+class GateSink final : public wire::FrameSink {
+ public:
+  GateSink() = default;
+  GateSink(node::Fabric& fabric, node::Link& gate, CustomerId customer, Epoch epoch)
+      : fabric_(&fabric), gate_(&gate), customer_(customer), epoch_(epoch) {}
+
+  MutableBytes add_frame(wire::Port port, size_t size) override {
+    return fabric_->add(*gate_, {wire::RecordKind::frame, customer_, epoch_, port}, size);
+  }
+
+  void add_segment(wire::RecordKind kind, Position position, const wire::Frame& frame) {
+    Writer out(fabric_->add(*gate_, {kind, customer_, epoch_, frame.port},
+                            wire::kPositionBytes + frame.bytes.size()));
+    wire::write(out, position);
+    out.bytes(frame.bytes);
+  }
+
+ private:
+  node::Fabric* fabric_ = nullptr;
+  node::Link* gate_ = nullptr;
+  CustomerId customer_{};
+  Epoch epoch_{};
+};
+
+class Outbox {
+ public:
+  void open(node::Fabric& fabric, node::Watch gate, CustomerId customer, Epoch epoch);
+  void close() { *this = {}; }
+
+  sandbox::Output output() { return {sink_, unwritten_}; }
+
+  // The segments since the last call came of the batch at `position`.
+  void on_written(Time now, Position position);
+
+  // Lets go what the shadow has caught up with, or everything if it is no use waiting.
+  Time release(Time now, Feed::Standing shadow, uint64_t head);
+
+  // For a handover, which hands the journal to someone who is sure to have it.
+  void release_all() { release_through(~uint64_t{0}); }
+
+ private:
+  struct Held {
+    Position position;
+    Time at;
+    wire::FrameQueue segments;
+  };
+
+  void release_through(uint64_t index);
+
+  GateSink sink_;
+  node::Watch gate_;
+  wire::FrameQueue unwritten_;
+  std::deque<Held> held_;
+  bool alone_ = false;
+};
+
+}  // namespace perch::host

@@ -1,0 +1,89 @@
+#pragma once
+
+// One customer on one host, as its owner or as a follower.
+
+#include "host/follower.h"
+#include "host/outbox.h"
+#include "node/rate_meter.h"
+#include "ownership/tenure.h"
+#include "proto/control.pb.h"
+
+namespace perch::host {
+
+class Replica final : public ownership::Copy {
+ public:
+  Replica(ownership::Seat seat, ownership::Tenure& tenure, config::Router config, Surroundings& host);
+  ~Replica() override { tenure_.attach(nullptr); }
+  Replica(const Replica&) = delete;
+
+  // False if the gate and this host disagree on the epoch.
+  bool on_frame(Time now, node::Link& gate, Epoch epoch, const wire::Frame& frame) {
+    if (!tenure_.serves(gate.incarnation(), epoch) || tenure_.is_stopped()) [[unlikely]] {
+      return on_frame_otherwise(now, gate, epoch, frame);
+    }
+    holding_.sandbox()->on_frame(now, frame, outbox_.output());
+    return true;
+  }
+
+  // Whether on_frame() has left something for attend() to do.
+  [[nodiscard]] bool is_stirred() const { return is_running() && holding_.sandbox()->has_journal(); }
+
+  void on_assign(Time now, const proto::Assign& order, std::optional<config::Router> config);
+  void on_message(Time now, runtime::StreamId stream, Incarnation from, const Message& message);
+  void on_closed(Time now, runtime::StreamId stream);
+  void shut_down(Time now);
+
+  // Timers, config, the journal and held segments: all that is quick. Returns when to call it again.
+  Time attend(Time now);
+
+  // Long work, a slice at a time. A recovering sandbox needs an allowance to send routes to the backbone.
+  [[nodiscard]] bool has_work(Time now) const;
+  [[nodiscard]] bool wants_allowance(Time now) const;
+  uint32_t work(Time now, uint32_t allowance);
+
+  [[nodiscard]] const sandbox::Sandbox* sandbox() const { return holding_.sandbox(); }
+  [[nodiscard]] const config::Limits& limits() const { return holding_.latest_config().customer.limits; }
+
+  // Whether the leader should hear of it at once.
+  bool take_change();
+  void report(Time now, proto::ReplicaReport& report);
+
+  [[nodiscard]] bool is_in_step() const override;
+  [[nodiscard]] bool is_recovering() const override {
+    return sandbox() != nullptr && sandbox()->summary().recovering;
+  }
+
+ private:
+  void take_over(Time now, const ownership::Serve& serve) override;
+  void stop(Time now, const ownership::Marker& marker, Incarnation next_owner, bool first) override;
+  void step_down(Time now) override;
+
+  bool on_frame_otherwise(Time now, node::Link& gate, Epoch epoch, const wire::Frame& frame);
+  [[nodiscard]] bool is_running() const { return tenure_.is_serving() && !tenure_.is_stopped(); }
+  [[nodiscard]] bool is_following() const { return tenure_.epoch() != Epoch{} && !seat_.is(tenure_.owner()); }
+  [[nodiscard]] bool has_own_work(Time now, bool with_allowance) const;
+  [[nodiscard]] proto::ReplicaReport::State state() const;
+  Time serve(Time now);
+  void write_journal(Time now, bool with_counters);
+  void watch_gates();
+
+  ownership::Seat seat_;
+  ownership::Tenure& tenure_;
+  Surroundings& host_;
+  Holding holding_;
+  Outbox outbox_;
+  Feed feed_;
+  Follower follower_;
+
+  std::vector<node::Watch> gates_;
+  Epoch watched_for_{};
+  Revision revision_in_effect_{};  // as the leader knows it
+  Time counters_at_{};
+  Time announced_at_{};
+  bool uploads_first_ = false;
+
+  node::RateMeter meter_;
+  std::tuple<proto::ReplicaReport::State, Epoch, Epoch, Revision, Revision, bool> reported_;
+};
+
+}  // namespace perch::host

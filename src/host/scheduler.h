@@ -1,0 +1,63 @@
+#pragma once
+
+// Shares out the time that packets leave over. Customers with long work take turns, a slice each.
+
+#include <deque>
+#include <map>
+
+#include <absl/container/flat_hash_map.h>
+
+#include "base/ids.h"
+#include "base/token_bucket.h"
+
+namespace perch::host {
+
+class Scheduler {
+ public:
+  void add(CustomerId customer);
+
+  // It goes first until it has no work left, as its packets are being held.
+  void hurry(CustomerId customer);
+
+  // Takes it off the queue. One that is over its CPU limit waits while any other is not.
+  std::optional<CustomerId> next(Time now);
+  void charge(Time now, CustomerId customer, Duration used, uint8_t limit_percent);
+
+  void on_idle(CustomerId customer);
+  void forget(CustomerId customer);
+  [[nodiscard]] bool empty() const { return queue_.empty(); }
+
+ private:
+  struct Account {
+    TokenBucket cpu;
+    bool queued = false;
+    bool hurried = false;
+  };
+
+  std::deque<CustomerId> queue_;
+  absl::flat_hash_map<CustomerId, Account> accounts_;
+};
+
+// This host's share of what restarted sandboxes may send the reflectors. The smallest goes first, so most
+// customers are whole again long before the few large ones.
+class RecoveryBudget {
+ public:
+  static constexpr uint32_t kSlicePrefixes = 1000;
+
+  void set_rate(uint32_t per_s) { rate_.per_s = std::max(per_s, kLeastPerS); }
+  void set_waiting(CustomerId customer, std::optional<uint64_t> routes);
+
+  [[nodiscard]] Time due_at() const { return waiting_.empty() ? kNever : bucket_.ready_at(rate_); }
+  [[nodiscard]] CustomerId first() const;
+  void charge(Time now, uint32_t prefixes) { bucket_.charge(now, rate_, prefixes); }
+
+ private:
+  // Recovery goes on without a controller.
+  static constexpr uint32_t kLeastPerS = 10'000;
+
+  Rate rate_{kLeastPerS, 20ms};
+  TokenBucket bucket_;
+  std::map<CustomerId, uint64_t> waiting_;
+};
+
+}  // namespace perch::host

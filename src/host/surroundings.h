@@ -1,0 +1,39 @@
+#pragma once
+
+#include "base/token_bucket.h"
+#include "host/channels.h"
+#include "node/fabric.h"
+#include "sandbox/sandbox.h"
+
+namespace perch::host {
+
+// Spaces out the chunks of all copies in one direction. An unpaced copy alone stalls packets for 50 ms on a
+// small machine.
+class Pacer {
+ public:
+  explicit Pacer(uint64_t bytes_per_s) : rate_{bytes_per_s, 2ms} {}
+
+  // When the copy that has just moved `bytes` may move more. Copies thus take turns.
+  Time after(Time now, size_t bytes) {
+    bucket_.charge(now, rate_, bytes);
+    return bucket_.ready_at(rate_);
+  }
+
+ private:
+  Rate rate_;
+  TokenBucket bucket_;
+};
+
+// What the replicas of one host share.
+struct Surroundings {
+  node::Fabric& fabric;
+  Channels& channels;
+  Pacer uploads;
+  Pacer downloads;
+  std::vector<std::unique_ptr<sandbox::Sandbox>> discarded;  // freed a slice at a time
+  Request last_request{};
+
+  Request next_request() { return last_request = Request{raw(last_request) + 1}; }
+};
+
+}  // namespace perch::host

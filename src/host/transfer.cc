@@ -1,0 +1,42 @@
+#include "host/transfer.h"
+
+namespace perch::host {
+namespace {
+
+constexpr size_t kChunkBytes = 16 << 10;
+constexpr int kWindowChunks = 8;
+
+}  // namespace
+
+bool Upload::send_chunk(Time now, CustomerId customer, Position position, Surroundings& host) {
+  const auto [bytes, last] = sender_->next(now, kChunkBytes);
+  host.channels.send(stream_,
+                     {customer, Chunk{request_, last ? std::optional(position) : std::nullopt, bytes}});
+  --credits_;
+  paced_until_ = host.uploads.after(now, bytes.size());
+  return last;
+}
+
+Download::Download(CustomerId customer, const ownership::Process& source, Surroundings& host)
+    : customer_(customer),
+      host_(host),
+      stream_(host.channels.open(source, Lane::copy)),
+      request_(host.next_request()) {
+  for (int i = 0; i < kWindowChunks; ++i) host.channels.send(stream_, {customer, Fetch{request_, i == 0}});
+}
+
+Download::~Download() { host_.channels.send(stream_, {customer_, EndCopy{}}); }
+
+Result<Download::Built> Download::add_chunk(Time now) {
+  const Queued chunk = std::move(chunks_.front());
+  chunks_.pop_front();
+  auto sandbox = receiver_.add(now, chunk.bytes);
+  if (!sandbox) return sandbox.error();
+  if ((*sandbox != nullptr) != chunk.last.has_value()) return fail("the copy ended in the wrong place");
+
+  paced_until_ = host_.downloads.after(now, chunk.bytes.size());
+  if (!chunk.last) host_.channels.send(stream_, {customer_, Fetch{request_}});
+  return Built{*std::move(sandbox), chunk.last.value_or(Position{})};
+}
+
+}  // namespace perch::host

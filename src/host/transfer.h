@@ -1,0 +1,67 @@
+#pragma once
+
+// The two ends of a copy of a sandbox.
+
+#include <deque>
+
+#include "host/surroundings.h"
+#include "sandbox/copy.h"
+
+namespace perch::host {
+
+class Upload {
+ public:
+  Upload(runtime::StreamId stream, Request request, sandbox::Sandbox& source)
+      : stream_(stream), request_(request), sender_(source.start_copy()) {}
+
+  [[nodiscard]] runtime::StreamId stream() const { return stream_; }
+  [[nodiscard]] Request request() const { return request_; }
+
+  void on_fetch() { ++credits_; }
+  [[nodiscard]] Time due_at() const { return credits_ > 0 ? paced_until_ : kNever; }
+
+  // The source stands at `position`. True if that was the last chunk.
+  bool send_chunk(Time now, CustomerId customer, Position position, Surroundings& host);
+
+ private:
+  runtime::StreamId stream_;
+  Request request_;
+  std::unique_ptr<sandbox::CopySender> sender_;
+  int credits_ = 0;
+  Time paced_until_{};
+};
+
+class Download {
+ public:
+  Download(CustomerId customer, const ownership::Process& source, Surroundings& host);
+  ~Download();
+  Download(const Download&) = delete;
+
+  [[nodiscard]] runtime::StreamId stream() const { return stream_; }
+  [[nodiscard]] Request request() const { return request_; }
+
+  void on_chunk(const Chunk& chunk) { chunks_.push_back({chunk.last, copy_of(chunk.bytes)}); }
+  [[nodiscard]] Time due_at() const { return chunks_.empty() ? kNever : paced_until_; }
+
+  struct Built {
+    std::unique_ptr<sandbox::Sandbox> sandbox;  // null until the copy is whole
+    Position position;
+  };
+  Result<Built> add_chunk(Time now);
+
+ private:
+  struct Queued {
+    std::optional<Position> last;
+    Buffer bytes;
+  };
+
+  CustomerId customer_;
+  Surroundings& host_;
+  runtime::StreamId stream_;
+  Request request_;
+  sandbox::CopyReceiver receiver_;
+  std::deque<Queued> chunks_;
+  Time paced_until_{};
+};
+
+}  // namespace perch::host

@@ -1,0 +1,1 @@
+perch_library(io USES base config wire ownership node)

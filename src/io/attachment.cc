@@ -1,0 +1,84 @@
+#include "io/attachment.h"
+
+#include "wire/arp.h"
+#include "wire/ip.h"
+
+namespace perch::io {
+namespace {
+
+// Tells the planes apart from a few bytes. The sandbox does the real parsing; a mistake here costs no more
+// than the wrong rate limit.
+Plane plane_of(const Circuit& circuit, const wire::EthernetFrame& frame) {
+  const bool v4 = frame.type == wire::EtherType::ipv4;
+  if (!v4 && frame.type != wire::EtherType::ipv6) return Plane::control;
+  Reader in(frame.payload);
+  if (circuit.is_core) {
+    in.skip(9);
+    return v4 && wire::Protocol{in.u8()} == wire::Protocol::udp ? Plane::data : Plane::control;
+  }
+  in.skip(v4 ? 16 : 24);
+  const IpAddress to = v4 ? wire::read_address<Family::ipv4>(in) : wire::read_address<Family::ipv6>(in);
+  const bool local =
+      to.is_multicast() || to.is_link_local() || std::ranges::count(circuit.addresses, to) != 0;
+  return local || !in.ok() ? Plane::control : Plane::data;
+}
+
+std::optional<Ipv4Address> source_of(const wire::EthernetFrame& frame) {
+  if (frame.type == wire::EtherType::arp) {
+    const auto arp = wire::parse_arp(frame.payload);
+    return arp ? std::optional(arp->sender) : std::nullopt;
+  }
+  Reader in(frame.payload);
+  in.skip(12);
+  const Ipv4Address source{in.u32()};
+  return frame.type == wire::EtherType::ipv4 && in.ok() ? std::optional(source) : std::nullopt;
+}
+
+}  // namespace
+
+Attachment::Attachment(const config::Router& config)
+    : revision_(config.revision),
+      mac_(config.customer.identity.mac.value_or(MacAddress{})),
+      limits_(config.customer.limits) {
+  const config::Core& core = config.site.core;
+  core_ = {core.vni,
+           core.framing,
+           true,
+           {core.switches.begin(), core.switches.end()},
+           {IpAddress::from(config.customer.identity.address.value_or(Ipv4Address{}))}};
+  for (const config::Circuit& from : config.customer.circuits) {
+    Circuit& circuit = circuits_.emplace_back(
+        Circuit{from.vni, from.framing, false, {from.switches.begin(), from.switches.end()}});
+    for (const Prefix& address : from.addresses) circuit.addresses.push_back(address.address);
+  }
+  std::ranges::sort(circuits_, {}, &Circuit::vni);
+  for (const Circuit& circuit : circuits_) vnis_.push_back(circuit.vni);
+}
+
+const Circuit* Attachment::find_circuit(Vni vni) const {
+  if (vni == core_.vni) return &core_;
+  const auto found = std::ranges::lower_bound(vnis_, vni);
+  return found != vnis_.end() && *found == vni ? &circuits_[found - vnis_.begin()] : nullptr;
+}
+
+Result<Plane, Drop> Attachment::admit(const Circuit& circuit, const wire::Frame& frame) const {
+  if (circuit.find_switch(frame.port.via) == nullptr) return Drop::wrong_switch;
+  const auto ethernet = wire::parse_ethernet(frame.bytes);
+  if (!ethernet || frame.bytes.size() > wire::kMaxFrameBytes) return Drop::malformed;
+  if (ethernet->destination.is_multicast()) return Plane::control;
+  if (ethernet->destination != mac_) return Drop::wrong_destination;
+  return plane_of(circuit, *ethernet);
+}
+
+Result<const Circuit*, Drop> Attachment::check_outbound(const wire::Frame& frame) const {
+  const Circuit* circuit = find_circuit(frame.port.vni);
+  if (circuit == nullptr) return Drop::wrong_circuit;
+  const auto ethernet = wire::parse_ethernet(frame.bytes);
+  if (!ethernet) return Drop::malformed;
+  if (ethernet->source != mac_) return Drop::wrong_source;
+  // The core circuit is shared, so there the address counts too.
+  if (circuit->is_core && source_of(*ethernet) != core_.addresses.front().v4()) return Drop::wrong_source;
+  return circuit;
+}
+
+}  // namespace perch::io

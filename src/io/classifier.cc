@@ -1,0 +1,48 @@
+#include "io/classifier.h"
+
+#include "wire/arp.h"
+
+namespace perch::io {
+namespace {
+
+Ipv4Address address_of(const Customer& customer) { return customer.attachment.core().addresses.front().v4(); }
+
+}  // namespace
+
+void Classifier::add(Customer& customer) {
+  for (const Circuit& circuit : customer.attachment.circuits()) by_vni_[circuit.vni] = {&customer, &circuit};
+  by_mac_[customer.attachment.mac()] = &customer;
+  by_address_[address_of(customer)] = &customer;
+}
+
+void Classifier::remove(const Customer& customer) {
+  // A key may have passed to another customer meanwhile.
+  const auto erase = [&customer](auto& map, const auto& key, auto holder) {
+    const auto found = map.find(key);
+    if (found != map.end() && std::invoke(holder, found->second) == &customer) map.erase(found);
+  };
+  for (const Circuit& circuit : customer.attachment.circuits()) erase(by_vni_, circuit.vni, &Match::customer);
+  erase(by_mac_, customer.attachment.mac(), std::identity{});
+  erase(by_address_, address_of(customer), std::identity{});
+}
+
+Classifier::Match Classifier::classify(const wire::Frame& frame) const {
+  if (const auto found = by_vni_.find(frame.port.vni); found != by_vni_.end()) return found->second;
+  Customer* customer = on_core(frame.bytes);
+  if (customer == nullptr || customer->attachment.core().vni != frame.port.vni) return {};
+  return {customer, &customer->attachment.core()};
+}
+
+Customer* Classifier::on_core(Bytes frame) const {
+  const auto find = [](const auto& map, const auto& key) {
+    const auto found = map.find(key);
+    return found == map.end() ? nullptr : found->second;
+  };
+  const auto ethernet = wire::parse_ethernet(frame);
+  if (!ethernet) return nullptr;
+  if (!ethernet->destination.is_multicast()) return find(by_mac_, ethernet->destination);
+  const auto arp = ethernet->type == wire::EtherType::arp ? wire::parse_arp(ethernet->payload) : std::nullopt;
+  return arp ? find(by_address_, arp->target) : nullptr;
+}
+
+}  // namespace perch::io

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "io/customer.h"
+
+namespace perch::io {
+
+// Finds the customer of an inbound frame: by VNI, or on the core circuit by destination.
+class Classifier {
+ public:
+  struct Match {
+    Customer* customer = nullptr;
+    const Circuit* circuit = nullptr;
+  };
+
+  // Both go by the customer's present attachment.
+  void add(Customer& customer);
+  void remove(const Customer& customer);
+
+  [[nodiscard]] Match classify(const wire::Frame& frame) const;
+
+ private:
+  [[nodiscard]] Customer* on_core(Bytes frame) const;
+
+  absl::flat_hash_map<Vni, Match> by_vni_;
+  absl::flat_hash_map<MacAddress, Customer*> by_mac_;
+  absl::flat_hash_map<Ipv4Address, Customer*> by_address_;
+};
+
+}  // namespace perch::io

@@ -1,0 +1,50 @@
+#pragma once
+
+#include "base/token_bucket.h"
+#include "io/attachment.h"
+#include "node/fabric.h"
+#include "node/rate_meter.h"
+#include "ownership/gate.h"
+#include "wire/frame_queue.h"
+
+namespace perch::io {
+
+// A customer at an I/O node. What every frame needs comes first.
+struct Customer {
+  explicit Customer(ownership::Seat seat) : id(seat.customer), gate(seat) {}
+
+  // Where frames of one plane go, and under which epoch.
+  struct Target {
+    node::Link* link = nullptr;
+    Epoch epoch{};
+  };
+
+  CustomerId id;
+  ownership::Steering::Kind steering = ownership::Steering::Kind::closed;
+  Target data;
+  Target control;
+  uint64_t packets = 0;
+  TokenBucket data_bucket;
+  TokenBucket control_bucket;
+  Attachment attachment;
+  ownership::Gate gate;
+
+  wire::FrameQueue held;
+  Time held_since{};
+  std::vector<node::Watch> watches;
+
+  enum class Standing : uint8_t {
+    dropped,
+    assigned,
+    released,  // relays until the switches have learned the next gate
+    deleted,   // lets the sandbox's last words out
+  };
+  Standing standing = Standing::dropped;
+  Time drop_at{};
+  Time drop_by{};
+
+  node::RateMeter meter;
+  std::string reported;  // the last report's bytes, less the figures
+};
+
+}  // namespace perch::io

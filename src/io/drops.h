@@ -1,0 +1,29 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <string_view>
+
+namespace perch::io {
+
+enum class Drop : uint8_t {
+  malformed,
+  not_our_customer,  // flooded copies among them: they count only at the gate
+  wrong_switch,
+  wrong_destination,
+  no_term,
+  hold_overflow,
+  control_limit,
+  data_limit,
+  expired,
+  stale_epoch,
+  wrong_circuit,
+  wrong_source,
+};
+
+inline constexpr std::array<std::string_view, 12> kDropNames{
+    "malformed", "not_our_customer", "wrong_switch",  "wrong_destination",
+    "no_term",   "hold_overflow",    "control_limit", "data_limit",
+    "expired",   "stale_epoch",      "wrong_circuit", "wrong_source"};
+
+}  // namespace perch::io

@@ -1,0 +1,117 @@
+#include "io/frame_path.h"
+
+#include "wire/vxlan.h"
+
+namespace perch::io {
+
+using Kind = ownership::Steering::Kind;
+
+namespace {
+
+constexpr size_t kMaxHeldBytes = 256 << 20;
+constexpr size_t kMaxHeldBytesEach = 32 << 20;
+constexpr Duration kLongestHold = 1s;
+
+// The sandbox enforces its control limit exactly. This one only keeps a flood off the fabric.
+Rate control_rate(const config::Limits& limits) { return {uint64_t{2} * limits.control_pps, 500ms}; }
+
+}  // namespace
+
+FramePath::FramePath(node::Fabric& fabric, size_t bundle_bytes, runtime::Network& network)
+    : fabric_(fabric), outside_(bundle_bytes, [&network](std::span<const Datagram> datagrams) {
+        network.send(runtime::Socket::outside, datagrams);
+      }) {}
+
+void FramePath::inbound(Time now, const Datagram& datagram) {
+  const bool sound = wire::for_each_frame(datagram.bytes, [&](Vni vni, Bytes bytes) {
+    const wire::Frame frame{{vni, datagram.peer.address}, bytes};
+    const auto [customer, circuit] = classifier_.classify(frame);
+    if (customer == nullptr) return drop(Drop::not_our_customer);
+    admit(now, *customer, *circuit, frame);
+  });
+  if (!sound) drop(Drop::malformed);
+}
+
+void FramePath::admit(Time now, Customer& customer, const Circuit& circuit, const wire::Frame& frame) {
+  const auto plane = customer.attachment.admit(circuit, frame);
+  if (!plane) return drop(plane.error());
+  const config::Limits& limits = customer.attachment.limits();
+  if (*plane == Plane::control) {
+    if (!customer.control_bucket.take(now, control_rate(limits))) return drop(Drop::control_limit);
+  } else if (!customer.data_bucket.take(now, {limits.data_pps})) {
+    return drop(Drop::data_limit);
+  }
+  ++customer.packets;
+  // A flooded copy reaches the next gate by itself.
+  if (customer.steering == Kind::relay && (frame.bytes[0] & 1) != 0) return drop(Drop::not_our_customer);
+  steer(now, customer, *plane, frame);
+}
+
+void FramePath::relayed(Time now, Customer& customer, const wire::Frame& frame) {
+  // The word that the old gate has left may have been lost, and will come again.
+  if (customer.steering != Kind::open) return hold(now, customer, frame);
+  const Circuit* circuit = customer.attachment.find_circuit(frame.port.vni);
+  if (circuit == nullptr) return drop(Drop::wrong_circuit);
+  const auto plane = customer.attachment.admit(*circuit, frame);
+  plane ? steer(now, customer, *plane, frame) : drop(plane.error());
+}
+
+void FramePath::steer(Time now, Customer& customer, Plane plane, const wire::Frame& frame) {
+  if (customer.steering == Kind::hold) return hold(now, customer, frame);
+  if (customer.steering == Kind::closed) return drop(Drop::no_term);
+  const Customer::Target& target = plane == Plane::data ? customer.data : customer.control;
+  const auto kind = customer.steering == Kind::open ? wire::RecordKind::frame : wire::RecordKind::relayed;
+  const MutableBytes room =
+      fabric_.add(*target.link, {kind, customer.id, target.epoch, frame.port}, frame.bytes.size());
+  std::memcpy(room.data(), frame.bytes.data(), room.size());
+}
+
+void FramePath::hold(Time now, Customer& customer, const wire::Frame& frame) {
+  const size_t before = customer.held.bytes();
+  if (before >= kMaxHeldBytesEach || held_bytes_ >= kMaxHeldBytes) return drop(Drop::hold_overflow);
+  if (before == 0) customer.held_since = now;
+  customer.held.push(frame);
+  held_bytes_ += customer.held.bytes() - before;
+}
+
+void FramePath::release(Time now, Customer& customer) {
+  if (customer.held.empty() || customer.steering == Kind::hold) return;
+  const bool too_old = now - customer.held_since > kLongestHold;
+  if (customer.steering == Kind::closed && !too_old && customer.standing != Customer::Standing::dropped)
+    return;
+
+  held_bytes_ -= customer.held.bytes();
+  customer.held.drain([&](const wire::Frame& frame) {
+    if (too_old) return drop(Drop::hold_overflow);
+    customer.steering == Kind::open ? relayed(now, customer, frame)
+                                    : steer(now, customer, Plane::data, frame);
+  });
+}
+
+void FramePath::outbound(Customer& customer, const node::Bundle& bundle, const wire::Record& record) {
+  if (bundle.expired) return drop(Drop::expired);
+  const wire::RecordHeader& header = record.header;
+  const Incarnation sender = bundle.from->incarnation();
+  Reader in(record.payload);
+  const bool let_out = header.kind == wire::RecordKind::frame
+                           ? customer.gate.lets_out(sender, header.epoch)
+                           : customer.gate.lets_segment_out(sender, header.epoch, wire::read_position(in),
+                                                            header.kind == wire::RecordKind::lone_segment);
+  if (!let_out) return drop(Drop::stale_epoch);
+
+  const auto circuit = customer.attachment.check_outbound({header.port, in.rest()});
+  if (!circuit) return drop(circuit.error());
+  if (const Endpoint* to = (*circuit)->find_switch(header.port.via))
+    return transmit(**circuit, *to, in.rest());
+  // Unknown, or a switch that the circuit no longer has.
+  for (const Endpoint to : (*circuit)->switches) transmit(**circuit, to, in.rest());
+}
+
+void FramePath::transmit(const Circuit& circuit, Endpoint to, Bytes frame) {
+  const MutableBytes room = circuit.framing == config::Framing::bundled
+                                ? wire::add_bundled_frame(outside_, to, circuit.vni, frame.size())
+                                : wire::add_plain_frame(outside_, to, circuit.vni, frame.size());
+  std::memcpy(room.data(), frame.data(), frame.size());
+}
+
+}  // namespace perch::io

@@ -1,0 +1,246 @@
+#include "io/io_node.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/archive.h"
+#include "io/frame_path.h"
+#include "node/agenda.h"
+#include "node/member.h"
+
+namespace perch::io {
+namespace {
+
+using Kind = ownership::Steering::Kind;
+using Standing = Customer::Standing;
+
+// A gate that has left relays until no frame has come for a while, or a switch has had ample time to learn.
+constexpr Duration kQuiet = 1s;
+constexpr Duration kLongestRelay = 10s;
+constexpr Duration kLastWords = 500ms;
+
+class IoNode final : public node::Member {
+ public:
+  IoNode(const node::Settings& settings, runtime::Network& network)
+      : Member(settings, proto::ROLE_IO, network), path_(fabric(), settings.bundle_bytes, network) {}
+
+ private:
+  void on_outside(Time now, const Datagram& datagram) override { path_.inbound(now, datagram); }
+  void on_bundle(Time now, const node::Bundle& bundle) override;
+  void on_order(Time now, const proto::FromController& order) override;
+  void on_peer_message(Time /*now*/, runtime::StreamId stream, Bytes /*message*/) override {
+    network().close(stream);
+  }
+  Time work(Time now, bool liveness_changed) override;
+  void report(Time now, proto::Report& report, bool all) override;
+
+  void on_signal(Time now, const node::Link& from, const wire::Record& record);
+  void assign(Time now, const proto::Assign& order);
+  void release(Time now, const proto::Release& order);
+
+  Customer& find_or_add(CustomerId id);
+  void attend(Time now, Customer& customer);
+  void watch_peers(Customer& customer);
+  void follow_steering(Customer& customer);
+  Time linger(Time now, Customer& customer);
+
+  FramePath path_;
+  absl::flat_hash_map<CustomerId, std::unique_ptr<Customer>> customers_;  // never forgotten
+  std::set<CustomerId> held_;                                             // those that are not dropped
+  std::set<CustomerId> changed_;
+  node::Agenda agenda_;
+};
+
+proto::GateReport report_of(const Customer& customer) {
+  proto::GateReport report;
+  report.set_customer(raw(customer.id));
+  report.set_state(customer.standing == Standing::dropped ? proto::GateReport::STATE_DROPPED
+                   : customer.gate.epoch() != Epoch{}     ? proto::GateReport::STATE_OPEN
+                   : customer.steering == Kind::relay     ? proto::GateReport::STATE_RELAYING
+                                                          : proto::GateReport::STATE_WAITING);
+  report.set_epoch(raw(customer.gate.epoch()));
+  report.set_term_epoch(raw(customer.gate.latest_term()));
+  report.set_assigned_revision(raw(customer.attachment.revision()));
+  report.set_pause_us(static_cast<uint32_t>(customer.gate.last_pause() / 1us));
+  for (std::string& node : customer.gate.waiting_for()) report.add_waiting_for(std::move(node));
+  return report;
+}
+
+Customer& IoNode::find_or_add(CustomerId id) {
+  auto& customer = customers_[id];
+  if (!customer)
+    customer = std::make_unique<Customer>(ownership::Seat{settings().self.incarnation, id, &fabric()});
+  return *customer;
+}
+
+void IoNode::on_bundle(Time now, const node::Bundle& bundle) {
+  for (Reader in(bundle.records); !in.empty();) {
+    const auto record = wire::read_record(in);
+    if (!record) return path_.drop(Drop::malformed);
+    if (record->header.kind == wire::RecordKind::signal) {
+      on_signal(now, *bundle.from, *record);
+      continue;
+    }
+    const auto found = customers_.find(record->header.customer);
+    if (found == customers_.end() || found->second->standing == Standing::dropped) {
+      path_.drop(Drop::stale_epoch);
+    } else if (record->header.kind == wire::RecordKind::relayed) {
+      path_.relayed(now, *found->second, {record->header.port, record->payload});
+    } else {
+      path_.outbound(*found->second, bundle, *record);
+    }
+  }
+}
+
+void IoNode::on_signal(Time now, const node::Link& from, const wire::Record& record) {
+  const auto signal = load<ownership::Signal>(record.payload);
+  if (!signal) return path_.drop(Drop::malformed);
+  // Frames that were let out before this must really have left before the gate can say that it has.
+  path_.flush();
+  Customer& customer = find_or_add(record.header.customer);
+  customer.gate.on_signal(now, from.peer(), *signal);
+  attend(now, customer);
+}
+
+void IoNode::on_order(Time now, const proto::FromController& order) {
+  if (order.has_assign()) assign(now, order.assign());
+  if (order.has_release()) release(now, order.release());
+}
+
+void IoNode::assign(Time now, const proto::Assign& order) {
+  Customer& customer = find_or_add(CustomerId{order.customer()});
+  const ownership::Term term = ownership::from_proto(order.term());
+  if (customer.standing == Standing::deleted || term.members.epoch < customer.gate.latest_term()) return;
+
+  const auto config = load<config::Router>(bytes_of(order.config()));
+  if (config && config->revision > customer.attachment.revision()) {
+    if (customer.standing != Standing::dropped) path_.classifier().remove(customer);
+    customer.attachment = Attachment(*config);
+    path_.classifier().add(customer);
+  } else if (customer.standing == Standing::dropped) {
+    // The leader takes this for the answer to an Assign that it sent without config, and sends that.
+    changed_.insert(customer.id);
+    return report_soon();
+  }
+  customer.standing = Standing::assigned;
+  held_.insert(customer.id);
+  customer.gate.assign(
+      now, term, order.has_outage_ms() ? std::optional<Duration>(order.outage_ms() * 1ms) : std::nullopt);
+  watch_peers(customer);
+  attend(now, customer);
+}
+
+void IoNode::release(Time now, const proto::Release& order) {
+  Customer& customer = find_or_add(CustomerId{order.customer()});
+  changed_.insert(customer.id);
+  report_soon();
+  if (customer.standing == Standing::dropped || customer.standing == Standing::deleted) return;
+  if (order.deleted()) {
+    customer.standing = Standing::deleted;
+    customer.drop_by = now + kLastWords;
+  } else if (customer.standing == Standing::assigned && customer.gate.release(Epoch{order.started_epoch()})) {
+    customer.standing = Standing::released;
+    customer.drop_by = now + kLongestRelay;
+    customer.drop_at = {};
+  }
+  attend(now, customer);
+}
+
+Time IoNode::work(Time now, bool liveness_changed) {
+  path_.flush();
+  if (liveness_changed) {
+    for (const CustomerId id : held_) agenda_.wake(id);
+  }
+  for (const CustomerId id : agenda_.take_due(now)) attend(now, *customers_.at(id));
+  return agenda_.next();
+}
+
+void IoNode::attend(Time now, Customer& customer) {
+  const Epoch epoch = customer.gate.epoch();
+  const Time linger_at = linger(now, customer);
+  const Time gate_at = customer.gate.poll(now);
+  if (const Epoch next = customer.gate.epoch(); next != epoch) {
+    const bool promoted = next != ownership::term_of(next);
+    spdlog::log(promoted ? spdlog::level::warn : spdlog::level::info,
+                "event={} customer={} epoch={} pause_us={}",
+                promoted          ? "promoted"
+                : next == Epoch{} ? "left"
+                                  : "started",
+                raw(customer.id), raw(next), customer.gate.last_pause() / 1us);
+    watch_peers(customer);
+  }
+  follow_steering(customer);
+  path_.release(now, customer);
+  agenda_.set(customer.id, std::min({gate_at, linger_at, customer.held.empty() ? kNever : now + kQuiet}));
+
+  if (std::string state = report_of(customer).SerializeAsString(); state != customer.reported) {
+    customer.reported = std::move(state);
+    changed_.insert(customer.id);
+    report_soon();
+  }
+}
+
+void IoNode::watch_peers(Customer& customer) {
+  std::vector<node::Watch> watches;
+  for (const ownership::Process& peer : customer.gate.peers()) watches.push_back(fabric().watch(peer));
+  customer.watches = std::move(watches);
+}
+
+void IoNode::follow_steering(Customer& customer) {
+  const ownership::Steering steering = customer.gate.steering();
+  customer.steering = customer.standing == Standing::dropped ? Kind::closed : steering.kind;
+  if (customer.steering == Kind::closed || customer.steering == Kind::hold) return;
+
+  const auto link_to = [&](const ownership::Process& peer) {
+    node::Watch watch = fabric().watch(peer);
+    if (std::ranges::count(customer.watches, watch) == 0) customer.watches.push_back(watch);
+    return watch.get();
+  };
+  customer.data = customer.control = {link_to(*steering.owner), steering.epoch};
+  if (steering.stand_in != nullptr)
+    customer.data = {link_to(*steering.stand_in), ownership::promoted(steering.epoch)};
+}
+
+// Drops a customer that is needed here no longer, when its time has come.
+Time IoNode::linger(Time now, Customer& customer) {
+  if (customer.standing == Standing::assigned || customer.standing == Standing::dropped) return kNever;
+  if (customer.standing == Standing::deleted) {
+    customer.drop_at = customer.drop_by;
+  } else if (now >= customer.drop_at && customer.steering == Kind::relay) {
+    const bool quiet = customer.drop_at != Time{} && customer.packets == 0;
+    if (!quiet) customer.drop_at = std::min(now + kQuiet, customer.drop_by);
+    customer.packets = 0;
+  }
+  if (now < customer.drop_at) return customer.drop_at;
+
+  if (customer.standing == Standing::deleted) customer.gate.release(Epoch{~0u});
+  path_.classifier().remove(customer);
+  customer.attachment = {};
+  customer.standing = Standing::dropped;
+  customer.watches.clear();
+  held_.erase(customer.id);
+  return kNever;
+}
+
+void IoNode::report(Time now, proto::Report& report, bool all) {
+  if (all) {
+    changed_.insert(held_.begin(), held_.end());
+    for (size_t i = 0; i < kDropNames.size(); ++i) {
+      (*report.mutable_counters())[fmt::format("dropped_{}", kDropNames[i])] = path_.drops()[i];
+    }
+  }
+  for (const CustomerId id : std::exchange(changed_, {})) {
+    Customer& customer = *customers_.at(id);
+    proto::GateReport& entry = *report.add_gates() = report_of(customer);
+    entry.set_packets_per_s(customer.meter.per_s(now, customer.packets));
+  }
+}
+
+}  // namespace
+
+std::unique_ptr<runtime::Node> make_io_node(const node::Settings& settings, runtime::Network& network) {
+  return node::restart_when_fenced(settings, [&network](const node::Settings& current) {
+    return std::make_unique<IoNode>(current, network);
+  });
+}
+
+}  // namespace perch::io

@@ -1,0 +1,87 @@
+#include "node/controller_link.h"
+
+namespace perch::node {
+namespace {
+
+constexpr Duration kTick = 100ms;
+constexpr Duration kRetry = 200ms;
+
+// With no word from a leader, streams are opened afresh: a partition leaves them half open or backed off. The
+// leader's own is spared for longer, as it may only be busy.
+constexpr int kTicksUntilRefresh = 4;
+constexpr int kTicksUntilLeaderLost = 15;
+constexpr Duration kYoungStream = 700ms;
+
+constexpr size_t kMaxBacklogBytes = 4 << 20;
+
+}  // namespace
+
+ControllerLink::ControllerLink(proto::Hello hello, const std::vector<Endpoint>& controllers,
+                               runtime::Network& network)
+    : network_(network) {
+  proto::FromNode message;
+  *message.mutable_hello() = std::move(hello);
+  hello_ = message.SerializeAsString();
+  for (const Endpoint endpoint : controllers) controllers_.push_back({endpoint});
+}
+
+ControllerLink::~ControllerLink() {
+  for (const Controller& controller : controllers_) {
+    if (controller.stream != runtime::StreamId{}) network_.close(controller.stream);
+  }
+}
+
+bool ControllerLink::owns(runtime::StreamId stream) const {
+  return std::ranges::count(controllers_, stream, &Controller::stream) != 0;
+}
+
+std::optional<proto::FromController> ControllerLink::on_message(runtime::StreamId stream, Bytes message) {
+  proto::FromController parsed;
+  if (!parsed.ParseFromArray(message.data(), static_cast<int>(message.size()))) return std::nullopt;
+  if (parsed.has_lead() && parsed.lead().generation() >= generation_) {
+    new_leader_ |= stream != leader_ || parsed.lead().generation() > generation_;
+    generation_ = parsed.lead().generation();
+    leader_ = stream;
+  }
+  if (stream != leader_) return std::nullopt;
+  silent_ticks_ = 0;
+  return parsed;
+}
+
+void ControllerLink::on_closed(Time now, runtime::StreamId stream) {
+  Controller& controller = *std::ranges::find(controllers_, stream, &Controller::stream);
+  controller.stream = {};
+  controller.connect_at = now + kRetry;
+  if (stream == leader_) leader_ = {};
+}
+
+Time ControllerLink::poll(Time now) {
+  if (now < tick_at_) return tick_at_;
+  ++silent_ticks_;
+  for (Controller& controller : controllers_) {
+    if (controller.stream == runtime::StreamId{}) {
+      if (now >= controller.connect_at) reconnect(now, controller);
+    } else if (silent_ticks_ >= (controller.stream == leader_ ? kTicksUntilLeaderLost : kTicksUntilRefresh)) {
+      if (now - controller.connected_at >= kYoungStream) reconnect(now, controller);
+    }
+  }
+  return tick_at_ = now + kTick;
+}
+
+void ControllerLink::reconnect(Time now, Controller& controller) {
+  if (controller.stream != runtime::StreamId{}) network_.close(controller.stream);
+  if (controller.stream == leader_) leader_ = {};
+  controller.stream = network_.connect(controller.endpoint);
+  controller.connected_at = now;
+  network_.send(controller.stream, bytes_of(hello_));
+}
+
+bool ControllerLink::can_send() const {
+  return leader_ != runtime::StreamId{} && network_.backlog(leader_) < kMaxBacklogBytes;
+}
+
+void ControllerLink::send(const proto::FromNode& message) {
+  if (can_send()) network_.send(leader_, bytes_of(message.SerializeAsString()));
+}
+
+}  // namespace perch::node

@@ -1,0 +1,49 @@
+#pragma once
+
+#include "node/settings.h"
+#include "proto/control.pb.h"
+#include "runtime/node.h"
+
+namespace perch::node {
+
+// A stream to every controller, so that a new leader is heard the moment it leads.
+class ControllerLink {
+ public:
+  ControllerLink(proto::Hello hello, const std::vector<Endpoint>& controllers, runtime::Network& network);
+  ~ControllerLink();
+  ControllerLink(const ControllerLink&) = delete;
+
+  [[nodiscard]] bool owns(runtime::StreamId stream) const;
+
+  // Nothing unless it is from the leader.
+  std::optional<proto::FromController> on_message(runtime::StreamId stream, Bytes message);
+  void on_closed(Time now, runtime::StreamId stream);
+  Time poll(Time now);
+
+  // Whether the leader knows nothing of this node yet. Asking clears it.
+  bool take_new_leader() { return std::exchange(new_leader_, false); }
+
+  [[nodiscard]] bool can_send() const;
+  void send(const proto::FromNode& message);
+
+ private:
+  struct Controller {
+    Endpoint endpoint;
+    runtime::StreamId stream{};
+    Time connect_at{};
+    Time connected_at{};
+  };
+
+  void reconnect(Time now, Controller& controller);
+
+  runtime::Network& network_;
+  std::string hello_;
+  std::vector<Controller> controllers_;
+  runtime::StreamId leader_{};
+  uint64_t generation_ = 0;
+  bool new_leader_ = false;
+  int silent_ticks_ = 0;  // ticks, not time, so that a stall of our own does not count
+  Time tick_at_{};
+};
+
+}  // namespace perch::node

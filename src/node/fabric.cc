@@ -1,0 +1,228 @@
+#include "node/fabric.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/archive.h"
+#include "ownership/timing.h"
+
+namespace perch::node {
+
+using ownership::Liveness;
+
+namespace {
+
+// An echo is a round trip and a heartbeat old at best, so only age beyond this counts as silence.
+constexpr Duration kEchoSlack = 100ms;
+
+constexpr Duration kQuickAnswer = 1ms;
+constexpr Duration kProbeInterval = 100ms;
+constexpr Duration kForgetAfter = 10s;
+constexpr size_t kMaxLinks = 4096;
+
+struct Threshold {
+  Duration silence;
+  Liveness liveness;
+};
+constexpr std::array kThresholds{Threshold{ownership::kDoubtAfter, Liveness::up},
+                                 Threshold{ownership::kDownAfter, Liveness::doubted},
+                                 Threshold{ownership::kDownAfterIfBehind, Liveness::down}};
+
+}  // namespace
+
+Fabric::Fabric(Incarnation self, size_t bundle_bytes, runtime::Network& network)
+    : self_(self), network_(network), batcher_(bundle_bytes, [&network](std::span<const Datagram> datagrams) {
+        network.send(runtime::Socket::fabric, datagrams);
+      }) {}
+
+Fabric::~Fabric() {
+  for (const auto& [incarnation, link] : links_) end_probe(*link);
+}
+
+const Watch& Fabric::link_to(const ownership::Process& peer) {
+  Watch& link = links_[peer.incarnation];
+  if (!link) {
+    link = std::make_shared<Link>();
+    link->peer_ = peer;
+    link->used_at_ = network_.now();
+    link->heard_at_ = link->used_at_ - ownership::kDoubtAfter;
+  }
+  return link;
+}
+
+Watch Fabric::watch(const ownership::Process& peer) {
+  const Watch& link = link_to(peer);
+  if (!link->watched_) {
+    // Its silence until now means nothing, as it was not asked to speak.
+    link->peer_ = peer;
+    link->watched_ = true;
+    link->heard_at_ = std::max(link->heard_at_, network_.now() - ownership::kDoubtAfter);
+    if (link->liveness_ != Liveness::gone) link->liveness_ = std::min(link->liveness_, Liveness::doubted);
+    tend_at_ = {};
+  }
+  return link;
+}
+
+const Link* Fabric::find(Incarnation peer) const {
+  const auto found = links_.find(peer);
+  return found == links_.end() ? nullptr : found->second.get();
+}
+
+std::optional<Bundle> Fabric::receive(Time now, const Datagram& datagram) {
+  Reader in(datagram.bytes);
+  const auto header = wire::read_fabric_header(in);
+  if (!header) return std::nullopt;
+  if (header->kind == wire::BundleKind::gone) {
+    if (header->to == self_) declare_gone(header->from);
+    return std::nullopt;
+  }
+  if (header->to != self_) {
+    answer_gone(*header, datagram.peer);
+    return std::nullopt;
+  }
+  if (links_.size() >= kMaxLinks && !links_.contains(header->from)) return std::nullopt;
+
+  Link& link = *link_to({.incarnation = header->from, .endpoint = datagram.peer});
+  if (link.liveness_ == Liveness::gone) return std::nullopt;
+  link.used_at_ = now;
+  link.heard_at_ = std::max(link.heard_at_, std::min(now, header->echo + kEchoSlack));
+  if (header->stamp > link.stamp_) {
+    link.stamp_ = header->stamp;
+    link.stamped_at_ = now;
+  }
+  const bool was_wanted = now < link.wanted_until_;
+  if (header->kind == wire::BundleKind::watching) link.wanted_until_ = now + ownership::kDownAfter;
+  if (link.liveness_ != Liveness::up || was_wanted != (now < link.wanted_until_)) {
+    link.heartbeat_at_ = link.sent_at_ + kQuickAnswer;
+    tend_at_ = {};
+  }
+  return Bundle{&link, header->echo == Time{} || now - header->echo > ownership::kExpiry, in.rest()};
+}
+
+// The asker knew of that process before it sent this, and now we have its address: so it has ended.
+void Fabric::answer_gone(const wire::FabricHeader& header, Endpoint asker) {
+  Writer out(batcher_.add_datagram(asker, wire::FabricHeader::kBytes));
+  wire::write(out, {.kind = wire::BundleKind::gone, .from = header.to, .to = header.from});
+}
+
+void Fabric::write_header(Link& to) {
+  // Two incarnations of a node have one address, but must not share a bundle.
+  if (Link* other = std::exchange(writing_[to.peer_.endpoint], &to)) {
+    batcher_.flush();
+    other->header_round_ = 0;
+  }
+  to.header_round_ = round_;
+  to.used_at_ = to.sent_at_ = network_.now();
+  to.heartbeat_at_ = to.sent_at_ + ownership::kHeartbeat;
+  Writer out(to.header_);
+  wire::write(out, {to.watched_ ? wire::BundleKind::watching : wire::BundleKind::answering, self_,
+                    to.incarnation(), to.sent_at_, to.stamp_});
+}
+
+void Fabric::send(const ownership::Process& to, CustomerId customer, const ownership::Signal& signal) {
+  Link& link = *link_to(to);
+  if (link.liveness_ == Liveness::gone) return;
+  const Buffer bytes = save(signal);
+  std::ranges::copy(bytes, add(link, {wire::RecordKind::signal, customer}, bytes.size()).begin());
+}
+
+void Fabric::flush() {
+  batcher_.flush();
+  writing_.erase(writing_.begin(), writing_.end());
+  ++round_;
+}
+
+Time Fabric::poll(Time now) {
+  if (now < tend_at_) return tend_at_;
+
+  // Nobody is blamed for time in which we were not listening.
+  const Duration stall = promised_at_ == kNever ? Duration{} : std::max(now - promised_at_, Duration{});
+  tend_at_ = kNever;
+  for (auto entry = links_.begin(); entry != links_.end();) {
+    Link& link = *entry->second;
+    link.watched_ = entry->second.use_count() > 1;
+    if (link.watched_) link.used_at_ = now;
+    if (now - link.used_at_ > kForgetAfter) {
+      end_probe(link);
+      entry = links_.erase(entry);
+      continue;
+    }
+    if (stall > kQuickAnswer) link.heard_at_ = std::min(now, link.heard_at_ + stall);
+    tend_at_ = std::min({tend_at_, tend(now, link), now + kForgetAfter});
+    ++entry;
+  }
+  return promised_at_ = tend_at_;
+}
+
+Time Fabric::tend(Time now, Link& link) {
+  if (link.liveness_ == Liveness::gone) return kNever;
+
+  const auto* const threshold =
+      std::ranges::find_if(kThresholds, [&](Threshold t) { return now - link.heard_at_ < t.silence; });
+  judge(link, threshold == kThresholds.end() ? Liveness::long_down : threshold->liveness);
+  probe(now, link);
+
+  if (!link.watched_ && now >= link.wanted_until_) return kNever;
+  // Heartbeats that are nearly due go now, so that they leave together.
+  if (now + kQuickAnswer / 2 >= link.heartbeat_at_ && link.header_round_ != round_) room(link, 0);
+  const Time heartbeat_at = std::max(link.heartbeat_at_, now + kQuickAnswer / 2);
+  return threshold == kThresholds.end() ? heartbeat_at
+                                        : std::min(heartbeat_at, link.heard_at_ + threshold->silence);
+}
+
+void Fabric::judge(Link& link, Liveness liveness) {
+  const Liveness before = std::exchange(link.liveness_, liveness);
+  if (before == liveness || !link.watched_) return;
+  changed_ = true;
+  if (liveness == Liveness::gone) {
+    spdlog::warn("event=peer_gone peer={}", link.peer_.node);
+  } else if ((before >= Liveness::down) != (liveness >= Liveness::down)) {
+    spdlog::warn("event=peer_{} peer={}", liveness >= Liveness::down ? "silent" : "heard", link.peer_.node);
+  }
+}
+
+// A refused connection turns silence into proof.
+void Fabric::probe(Time now, Link& link) {
+  if (link.liveness_ == Liveness::up || !link.watched_) return end_probe(link);
+  if (now < link.probe_at_) return;
+  end_probe(link);
+  link.probe_ = network_.connect(link.peer_.endpoint);
+  link.probe_at_ = now + kProbeInterval;
+}
+
+void Fabric::end_probe(Link& link) {
+  if (link.probe_ != runtime::StreamId{}) network_.close(std::exchange(link.probe_, {}));
+}
+
+void Fabric::on_closed(runtime::StreamId stream, runtime::CloseReason reason) {
+  for (const auto& [incarnation, link] : links_) {
+    if (link->probe_ != stream) continue;
+    link->probe_ = {};
+    if (reason == runtime::CloseReason::refused) return judge(*link, Liveness::gone);
+    // A process that is dying accepts the connection and then resets it.
+    link->probe_at_ = std::min(link->probe_at_, network_.now() + ownership::kHeartbeat);
+  }
+}
+
+void Fabric::declare_gone(Incarnation peer) {
+  if (const auto found = links_.find(peer); found != links_.end()) {
+    end_probe(*found->second);
+    judge(*found->second, Liveness::gone);
+  }
+}
+
+Liveness Fabric::liveness(Incarnation peer) const {
+  const Link* link = find(peer);
+  return link == nullptr ? Liveness::doubted : link->liveness_;
+}
+
+Duration Fabric::silence(Incarnation peer) const {
+  const Link* link = find(peer);
+  return link == nullptr ? Duration{} : network_.now() - link->heard_at_;
+}
+
+Duration Fabric::stamp_age(Incarnation peer) const {
+  const Link* link = find(peer);
+  return link != nullptr && link->stamped_at_ ? network_.now() - *link->stamped_at_ : kForgetAfter;
+}
+
+}  // namespace perch::node

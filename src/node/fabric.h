@@ -1,0 +1,121 @@
+#pragma once
+
+// Bundles between I/O nodes and hosts, and what they tell of each peer's health.
+//
+// Every bundle carries a stamp from its sender's clock and echoes the latest stamp from its receiver's. A
+// recent echo proves that the path works both ways, and an old one marks frames that must no longer leave
+// (rule 4).
+
+#include <map>
+#include <memory>
+
+#include <absl/container/flat_hash_map.h>
+
+#include "ownership/signals.h"
+#include "runtime/node.h"
+#include "wire/batcher.h"
+#include "wire/fabric.h"
+
+namespace perch::node {
+
+class Link {
+ public:
+  [[nodiscard]] const ownership::Process& peer() const { return peer_; }
+  [[nodiscard]] Incarnation incarnation() const { return peer_.incarnation; }
+
+ private:
+  friend class Fabric;
+
+  ownership::Process peer_;
+  ownership::Liveness liveness_ = ownership::Liveness::doubted;
+  std::array<uint8_t, wire::FabricHeader::kBytes> header_{};
+  uint64_t header_round_ = 0;
+  bool watched_ = false;
+
+  Time heard_at_{};  // moved forward by our own stalls
+  Time stamp_{};     // the peer's latest, by its clock
+  std::optional<Time> stamped_at_;
+  Time sent_at_{};
+  Time heartbeat_at_{};
+  Time wanted_until_{};  // by the peer
+  Time used_at_{};
+
+  runtime::StreamId probe_{};
+  Time probe_at_{};
+};
+
+// Heartbeats flow to a peer for as long as someone holds one of these.
+using Watch = std::shared_ptr<Link>;
+
+struct Bundle {
+  Link* from = nullptr;
+  bool expired = false;
+  Bytes records;
+};
+
+class Fabric final : public ownership::Peers {
+ public:
+  Fabric(Incarnation self, size_t bundle_bytes, runtime::Network& network);
+  ~Fabric() override;
+
+  Watch watch(const ownership::Process& peer);
+
+  // Nothing if the datagram is malformed or meant for another process.
+  std::optional<Bundle> receive(Time now, const Datagram& datagram);
+
+  // The room for a record's payload, to be filled before the next call.
+  MutableBytes add(Link& to, const wire::RecordHeader& header, size_t payload_bytes) {
+    Writer out(room(to, wire::RecordHeader::kBytes + payload_bytes));
+    return wire::write(out, header, payload_bytes);
+  }
+
+  void send(const ownership::Process& to, CustomerId customer, const ownership::Signal& signal) override;
+  void flush();
+
+  // Sends heartbeats and judges silences.
+  Time poll(Time now);
+
+  // Whether the liveness of a watched peer has changed since the last call.
+  bool take_change() { return std::exchange(changed_, false); }
+
+  void declare_gone(Incarnation peer);
+  void on_closed(runtime::StreamId stream, runtime::CloseReason reason);
+
+  [[nodiscard]] ownership::Liveness liveness(Incarnation peer) const override;
+  [[nodiscard]] Duration silence(Incarnation peer) const override;
+  [[nodiscard]] Duration stamp_age(Incarnation peer) const override;
+
+  void for_each_watched(auto visit) const {
+    for (const auto& [incarnation, link] : links_) {
+      if (link.use_count() > 1) visit(incarnation);
+    }
+  }
+
+ private:
+  MutableBytes room(Link& to, size_t size) {
+    if (to.header_round_ != round_) [[unlikely]]
+      write_header(to);
+    return batcher_.add_to_bundle(to.peer_.endpoint, to.header_, size);
+  }
+
+  void write_header(Link& to);
+  void answer_gone(const wire::FabricHeader& header, Endpoint asker);
+  const Watch& link_to(const ownership::Process& peer);
+  [[nodiscard]] const Link* find(Incarnation peer) const;
+  Time tend(Time now, Link& link);
+  void judge(Link& link, ownership::Liveness liveness);
+  void probe(Time now, Link& link);
+  void end_probe(Link& link);
+
+  Incarnation self_;
+  runtime::Network& network_;
+  wire::Batcher batcher_;
+  std::map<Incarnation, Watch> links_;
+  absl::flat_hash_map<Endpoint, Link*> writing_;  // this round
+  uint64_t round_ = 1;
+  Time tend_at_{};
+  Time promised_at_ = kNever;
+  bool changed_ = false;
+};
+
+}  // namespace perch::node

@@ -1,0 +1,140 @@
+#include "node/member.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/random.h"
+
+namespace perch::node {
+namespace {
+
+constexpr Duration kReportGap = 2ms;
+constexpr Duration kReportInterval = 100ms;
+constexpr Duration kFiguresInterval = 1s;
+
+proto::Hello hello_of(const Settings& settings, proto::Role role) {
+  proto::Hello hello;
+  to_proto(settings.self, *hello.mutable_process());
+  hello.set_role(role);
+  hello.set_rack(settings.rack);
+  hello.set_memory_bytes(settings.memory_bytes);
+  hello.set_format_version(kFormatVersion);
+  return hello;
+}
+
+class Restarter final : public runtime::Node {
+ public:
+  Restarter(Settings settings, MakeMember make)
+      : settings_(std::move(settings)), make_(std::move(make)), member_(make_(settings_)) {}
+
+  void on_datagrams(runtime::Socket socket, std::span<const Datagram> datagrams) override {
+    member_->on_datagrams(socket, datagrams);
+  }
+
+  void on_message(runtime::StreamId stream, Bytes message) override {
+    member_->on_message(stream, message);
+    if (!member_->is_fenced()) return;
+    spdlog::error("event=fenced action=starting_afresh");
+    settings_.self.incarnation = Incarnation{mix(raw(settings_.self.incarnation))};
+    member_.reset();
+    member_ = make_(settings_);
+  }
+
+  void on_closed(runtime::StreamId stream, runtime::CloseReason reason) override {
+    member_->on_closed(stream, reason);
+  }
+
+  Time poll() override { return member_->poll(); }
+
+ private:
+  Settings settings_;
+  MakeMember make_;
+  std::unique_ptr<Member> member_;
+};
+
+}  // namespace
+
+Member::Member(const Settings& settings, proto::Role role, runtime::Network& network)
+    : settings_(settings),
+      network_(network),
+      fabric_(settings.self.incarnation, settings.bundle_bytes, network),
+      controllers_(hello_of(settings, role), settings.controllers, network) {}
+
+void Member::on_datagrams(runtime::Socket socket, std::span<const Datagram> datagrams) {
+  for (const Datagram& datagram : datagrams) {
+    // Read for each one, so that a pause in mid-batch cannot let expired frames out.
+    const Time now = network_.now();
+    if (socket == runtime::Socket::outside) {
+      on_outside(now, datagram);
+    } else if (const auto bundle = fabric_.receive(now, datagram)) {
+      on_bundle(now, *bundle);
+    }
+  }
+}
+
+void Member::on_message(runtime::StreamId stream, Bytes message) {
+  const Time now = network_.now();
+  if (!controllers_.owns(stream)) return on_peer_message(now, stream, message);
+
+  const auto order = controllers_.on_message(stream, message);
+  if (!order) return;
+  for (const uint64_t fenced : order->lead().fenced()) {
+    fenced_ |= Incarnation{fenced} == settings_.self.incarnation;
+    fabric_.declare_gone(Incarnation{fenced});
+  }
+  on_order(now, *order);
+}
+
+void Member::on_closed(runtime::StreamId stream, runtime::CloseReason reason) {
+  if (controllers_.owns(stream)) return controllers_.on_closed(network_.now(), stream);
+  fabric_.on_closed(stream, reason);
+  on_peer_closed(network_.now(), stream);
+}
+
+Time Member::poll() {
+  const Time now = network_.now();
+  fabric_.poll(now);
+  const bool liveness_changed = fabric_.take_change();
+  report_wanted_ |= liveness_changed;
+  const Time work_at = work(now, liveness_changed);
+  const Time fabric_at = fabric_.poll(now);  // work() may have begun to watch someone
+  fabric_.flush();
+  return std::min({work_at, fabric_at, controllers_.poll(now), send_report(now)});
+}
+
+Time Member::send_report(Time now) {
+  if (!controllers_.can_send()) return kNever;
+  const bool complete = controllers_.take_new_leader();
+  const Time due = reported_at_ + (report_wanted_ ? kReportGap : kReportInterval);
+  if (!complete && now < due) return due;
+
+  proto::FromNode message;
+  proto::Report& body = *message.mutable_report();
+  const bool all = complete || now >= figures_at_;
+  if (all) figures_at_ = now + kFiguresInterval;
+  body.set_complete(complete);
+  report(now, body, all);
+  fabric_.for_each_watched([&](Incarnation peer) {
+    const ownership::Liveness liveness = fabric_.liveness(peer);
+    if (liveness < ownership::Liveness::down) return;
+    proto::Silence& silence = *body.add_silences();
+    silence.set_incarnation(raw(peer));
+    silence.set_for_ms(static_cast<uint32_t>(std::min(to_millis(fabric_.silence(peer)), 1e9)));
+    silence.set_gone(liveness == ownership::Liveness::gone);
+  });
+  controllers_.send(message);
+  report_wanted_ = false;
+  reported_at_ = now;
+  return now + kReportInterval;
+}
+
+void Member::answer(proto::Answer answer) {
+  proto::FromNode message;
+  *message.mutable_answer() = std::move(answer);
+  controllers_.send(message);
+}
+
+std::unique_ptr<runtime::Node> restart_when_fenced(Settings settings, MakeMember make) {
+  return std::make_unique<Restarter>(std::move(settings), std::move(make));
+}
+
+}  // namespace perch::node

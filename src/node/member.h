@@ -1,0 +1,64 @@
+#pragma once
+
+// What hosts and I/O nodes have in common: the fabric, a leader to obey, and reports to send it.
+
+#include <functional>
+
+#include "node/controller_link.h"
+#include "node/fabric.h"
+
+namespace perch::node {
+
+// Of everything that nodes exchange: bundles, signals, copies and journals.
+inline constexpr uint32_t kFormatVersion = 1;
+
+class Member : public runtime::Node {
+ public:
+  void on_datagrams(runtime::Socket socket, std::span<const Datagram> datagrams) final;
+  void on_message(runtime::StreamId stream, Bytes message) final;
+  void on_closed(runtime::StreamId stream, runtime::CloseReason reason) final;
+  Time poll() final;
+
+  [[nodiscard]] bool is_fenced() const { return fenced_; }
+
+ protected:
+  Member(const Settings& settings, proto::Role role, runtime::Network& network);
+
+  virtual void on_bundle(Time now, const Bundle& bundle) = 0;
+  virtual void on_outside(Time /*now*/, const Datagram& /*datagram*/) {}
+  virtual void on_order(Time now, const proto::FromController& order) = 0;
+  virtual void on_peer_message(Time now, runtime::StreamId stream, Bytes message) = 0;
+  virtual void on_peer_closed(Time /*now*/, runtime::StreamId /*stream*/) {}
+
+  // `liveness_changed` is for any watched peer.
+  virtual Time work(Time now, bool liveness_changed) = 0;
+
+  // Adds the customers that have changed, or all of them with fresh figures.
+  virtual void report(Time now, proto::Report& report, bool all) = 0;
+
+  void report_soon() { report_wanted_ = true; }
+  void answer(proto::Answer answer);
+
+  [[nodiscard]] const Settings& settings() const { return settings_; }
+  [[nodiscard]] runtime::Network& network() const { return network_; }
+  Fabric& fabric() { return fabric_; }
+
+ private:
+  Time send_report(Time now);
+
+  Settings settings_;
+  runtime::Network& network_;
+  Fabric fabric_;
+  ControllerLink controllers_;
+  bool fenced_ = false;
+  bool report_wanted_ = false;
+  Time reported_at_{};
+  Time figures_at_{};
+};
+
+// A node that learns that it has been declared gone makes that true: it forgets everything and starts again
+// as a new incarnation, as if it had been restarted.
+using MakeMember = std::function<std::unique_ptr<Member>(const Settings&)>;
+std::unique_ptr<runtime::Node> restart_when_fenced(Settings settings, MakeMember make);
+
+}  // namespace perch::node

@@ -1,0 +1,87 @@
+#include "ownership/reign.h"
+
+#include "ownership/timing.h"
+
+namespace perch::ownership {
+
+Reign::Reign(Time now, Seat seat, Members members, const Serve& serve)
+    : seat_(seat), members_(std::move(members)), serve_(serve), repeat_at_(now) {
+  if (serve.outage && *serve.outage > Duration{}) fault_at_ = now - *serve.outage;
+}
+
+Reign::Host* Reign::find(const Process& process) {
+  if (!members_.has_host(process.incarnation)) return nullptr;
+  return process.incarnation == members_.owner.incarnation ? &owner_ : &shadow_;
+}
+
+void Reign::on_heard(const Process& from, const Heard& heard) {
+  Host* host = find(from);
+  if (host == nullptr || heard.epoch != serve_.epoch || heard.settled != serve_.settled) return;
+  host->heard = true;
+  shadow_has_copy_ |= host == &shadow_;
+  if (from.incarnation == owner().incarnation && !heard.recovering) fault_at_.reset();
+}
+
+void Reign::on_left(const Process& from, const Left& left) {
+  if (Host* host = find(from); host != nullptr && left.term == members_.epoch) host->left = true;
+}
+
+void Reign::call_off(Time now, Attempt attempt) {
+  serve_.settled = attempt;
+  (is_promoted() ? shadow_ : owner_).heard = false;
+  repeat_at_ = now;
+}
+
+Liveness Reign::shadow_liveness() const {
+  return members_.shadow && !is_promoted() ? liveness(*members_.shadow, shadow_) : Liveness::gone;
+}
+
+bool Reign::fail_over(Time now, Position mark, Attempt settled) {
+  const Liveness patience = shadow_has_copy_ && !owner_alone_ ? Liveness::down : Liveness::long_down;
+  if (owner_liveness() < patience || shadow_liveness() != Liveness::up) return false;
+
+  fault_at_ = now - outage(now);
+  serve_ = {.epoch = promoted(members_.epoch),
+            .settled = settled,
+            .mark = mark,
+            .new_gate = serve_.new_gate,
+            .outage = Duration{}};
+  owner_.heard = shadow_.heard = false;
+  repeat_at_ = now;
+  return true;
+}
+
+Time Reign::poll(Time now) {
+  const bool stand_in =
+      owner_liveness() != Liveness::up && shadow_liveness() == Liveness::up && shadow_has_copy_;
+  if (standing_in_ && !stand_in) calm_at_ = now + kRepeat;
+  standing_in_ = stand_in;
+
+  const bool due = now >= repeat_at_;
+  if (due && serve_.outage && fault_at_) serve_.outage = now - *fault_at_;
+  Duration interval = Duration::max();
+  members_.for_each_host([&](const Process& process) {
+    const Host host = *find(process);
+    if (host.heard || liveness(process, host) >= Liveness::down) return;
+    if (due) seat_.send(process, serve_);
+    interval = std::min(interval, &process == &owner() ? kRepeatUrgent : kRepeat);
+  });
+  if (interval == Duration::max()) return kNever;
+  if (due) repeat_at_ = now + interval;
+  return repeat_at_;
+}
+
+bool Reign::is_calm(Time now) const {
+  return owner_liveness() == Liveness::up && !standing_in_ && now >= calm_at_;
+}
+
+bool Reign::is_deserted() const {
+  return owner_liveness() >= Liveness::down && shadow_liveness() >= Liveness::down;
+}
+
+Duration Reign::outage(Time now) const {
+  if (fault_at_) return now - *fault_at_;
+  return seat_.liveness(owner()) == Liveness::up ? Duration{} : seat_.peers->silence(owner().incarnation);
+}
+
+}  // namespace perch::ownership

@@ -1,0 +1,70 @@
+#pragma once
+
+// A term while its gate runs it: who is let out, who stands in, and when the shadow is promoted (rule 1).
+
+#include "ownership/signals.h"
+
+namespace perch::ownership {
+
+class Reign {
+ public:
+  // `serve.epoch` is one of the two epochs of `members`.
+  Reign(Time now, Seat seat, Members members, const Serve& serve);
+
+  void on_heard(const Process& from, const Heard& heard);
+  void on_left(const Process& from, const Left& left);
+  void on_segment(bool lone) { owner_alone_ = lone; }
+
+  // Tells the hosts that the handovers up to `attempt` are off.
+  void call_off(Time now, Attempt attempt);
+
+  // Promotes the shadow if that is due, and returns whether it did.
+  bool fail_over(Time now, Position mark, Attempt settled);
+
+  // Repeats Serve to those who have not answered.
+  Time poll(Time now);
+
+  [[nodiscard]] const Members& members() const { return members_; }
+  [[nodiscard]] Epoch epoch() const { return serve_.epoch; }
+  [[nodiscard]] const Process& owner() const { return *members_.host_at(serve_.epoch); }
+  [[nodiscard]] bool standing_in() const { return standing_in_; }
+
+  // Nothing that was sent to a stand-in is likely to be still on its way.
+  [[nodiscard]] bool is_calm(Time now) const;
+
+  // No host of this term is left to serve.
+  [[nodiscard]] bool is_deserted() const;
+
+  // Since the first fault from which the customer has not recovered.
+  [[nodiscard]] Duration outage(Time now) const;
+
+ private:
+  struct Host {
+    bool heard = false;
+    bool left = false;
+  };
+
+  [[nodiscard]] bool is_promoted() const { return serve_.epoch != members_.epoch; }
+  [[nodiscard]] Liveness liveness(const Process& process, Host host) const {
+    return host.left ? Liveness::gone : seat_.liveness(process);
+  }
+  [[nodiscard]] Liveness owner_liveness() const {
+    return liveness(owner(), is_promoted() ? shadow_ : owner_);
+  }
+  [[nodiscard]] Liveness shadow_liveness() const;
+  Host* find(const Process& process);
+
+  Seat seat_;
+  Members members_;
+  Serve serve_;
+  Host owner_;
+  Host shadow_;
+  bool shadow_has_copy_ = false;
+  bool owner_alone_ = false;
+  bool standing_in_ = false;
+  std::optional<Time> fault_at_;
+  Time calm_at_{};
+  Time repeat_at_;
+};
+
+}  // namespace perch::ownership

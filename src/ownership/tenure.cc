@@ -1,0 +1,175 @@
+#include "ownership/tenure.h"
+
+#include <utility>
+
+#include "base/overloaded.h"
+#include "ownership/timing.h"
+
+namespace perch::ownership {
+
+void Tenure::assign(const Term& term) {
+  if (term.members.epoch < latest_term()) return;
+  if (term.members.epoch > latest_term()) ready_at_ = {};
+  latest_ = term;
+}
+
+void Tenure::learn_of_owner(Time now, Epoch epoch, const Process& owner) {
+  if (epoch <= epoch_ || seat_.is(owner)) return;
+  step_down(now);
+  leave_below(term_of(epoch));
+  epoch_ = epoch;
+  owner_ = owner;
+}
+
+bool Tenure::release(Time now, Epoch started) {
+  const auto keeps = [&](const Members& term) { return term.epoch >= started && is_in(term); };
+  if (latest_ && (keeps(latest_->members) || std::ranges::any_of(latest_->earlier, keeps))) return false;
+  if (current_ && keeps(*current_)) return false;
+  step_down(now);
+  leave_below(started);
+  unsaid_.reset();
+  return true;
+}
+
+void Tenure::leave_below(Epoch term) {
+  floor_ = std::max(floor_, term);
+  left_.erase(left_.begin(), left_.lower_bound(floor_));
+}
+
+void Tenure::step_down(Time now) {
+  if (!serving_) return;
+  serving_ = stopped_ = false;
+  copy_->step_down(now);
+}
+
+const Members* Tenure::find(Epoch epoch) const {
+  if (current_ && current_->epoch == term_of(epoch)) return &*current_;
+  return latest_ ? latest_->find(epoch) : nullptr;
+}
+
+void Tenure::on_signal(Time now, const Process& from, const Signal& signal) {
+  std::visit(Overloaded{
+                 [&](const Serve& serve) { on_serve(now, from, serve); },
+                 [&](const Marker& marker) { on_marker(now, from, marker); },
+                 [&](const Yield& yield) { on_yield(now, from, yield); },
+                 [](const auto& /*for gates*/) {},
+             },
+             signal);
+}
+
+void Tenure::on_serve(Time now, const Process& from, const Serve& serve) {
+  if (has_left(term_of(serve.epoch))) return correct(from, serve.epoch);
+  const Members* term = find(serve.epoch);
+  if (copy_ == nullptr || term == nullptr || term->gate.incarnation != from.incarnation) return;
+  if (serve.epoch < epoch_ || term->host_at(serve.epoch) == nullptr) return;
+
+  if (!current_ || current_->epoch != term->epoch) {
+    current_ = *term;
+    settled_ = {};
+    marker_ = {};
+  }
+  settled_ = std::max(settled_, serve.settled);
+  if (current_->has_host(seat_.self)) unsaid_ = Heard{serve.epoch, serve.settled};
+
+  const Process& owner = *current_->host_at(serve.epoch);
+  if (!seat_.is(owner)) return learn_of_owner(now, serve.epoch, owner);
+  if (serve.epoch > epoch_) {
+    if (!stopped_) step_down(now);
+    leave_below(current_->epoch);
+    epoch_ = serve.epoch;
+    owner_ = owner;
+    serving_ = true;
+    stopped_ = false;
+    copy_->take_over(now, serve);
+  } else if (stopped_ && settled_ >= marker_.attempt) {
+    stopped_ = false;
+  }
+}
+
+void Tenure::on_marker(Time now, const Process& from, const Marker& marker) {
+  if (!serves(from.incarnation, marker.epoch)) return correct(from, marker.epoch);
+  if (marker.attempt <= settled_ || marker.attempt < marker_.attempt || marker.next != latest_term()) return;
+
+  const bool first = !std::exchange(stopped_, true);
+  marker_ = marker;
+  const Process& next_owner = latest_->members.owner;
+  copy_->stop(now, marker, next_owner.incarnation, first);
+  seat_.send(from, Stopped{marker.attempt});
+  if (seat_.is(next_owner)) on_caught_up(marker);
+}
+
+void Tenure::on_caught_up(const Marker& marker) {
+  const Members* term = find(marker.epoch);
+  if (term != nullptr && marker.next == latest_term() && is_in(latest_->members)) {
+    seat_.send(term->gate, CaughtUp{marker.attempt});
+  }
+}
+
+void Tenure::on_yield(Time now, const Process& from, const Yield& yield) {
+  if (serving_ && term_of(epoch_) == yield.term) {
+    if (latest_term() != yield.next) return;
+    // The asker cannot hear our gate but we can, and it would put another host in our place.
+    if (seat_.liveness(gate()) < Liveness::down && !latest_->members.has_host(seat_.self)) return;
+    step_down(now);
+  }
+  if (!has_left(yield.term)) {
+    left_.insert(yield.term);
+    if (const Members* term = find(yield.term)) correct(term->gate, yield.term);
+  }
+  seat_.send(from, testimony(yield.term, yield.gate));
+}
+
+void Tenure::correct(const Process& gate, Epoch epoch) {
+  if (has_left(term_of(epoch))) seat_.send(gate, testimony(term_of(epoch), gate.incarnation));
+}
+
+Left Tenure::testimony(Epoch term, Incarnation gate) const {
+  return {.term = term, .mark = wrote_, .stamp_age = seat_.peers->stamp_age(gate)};
+}
+
+Time Tenure::poll(Time now) {
+  if (copy_ == nullptr || !latest_) return kNever;
+
+  const bool in_step = copy_->is_in_step();
+  const bool recovering = serving_ && copy_->is_recovering();
+  if (serving_ && said_recovering_ && !recovering) unsaid_ = Heard{epoch_, settled_};
+  // A deposed owner has nothing to offer, and says so at once.
+  if (unsaid_ && (in_step || unsaid_->epoch != current_->epoch)) {
+    unsaid_->recovering = said_recovering_ = recovering;
+    seat_.send(current_->gate, *std::exchange(unsaid_, std::nullopt));
+  }
+
+  const Members& next = latest_->members;
+  if (next.epoch <= epoch_ || !is_in(next)) return kNever;
+  if (now >= ready_at_ || in_step != said_in_step_) {
+    seat_.send(next.gate, Ready{next.epoch, in_step});
+    said_in_step_ = in_step;
+    // The first one may outrun the gate's copy of the term.
+    ready_at_ = now + (ready_at_ == Time{} ? kRepeatUrgent : kRepeat);
+  }
+  return ready_at_;
+}
+
+bool Tenure::may_stand_in(Incarnation gate, Epoch epoch) const {
+  return !serving_ && current_ && epoch == promoted(current_->epoch) && epoch > epoch_ && current_->shadow &&
+         seat_.is(*current_->shadow) && gate == current_->gate.incarnation && !has_left(current_->epoch);
+}
+
+Incarnation Tenure::shadow() const {
+  return epoch_ == current_->epoch && current_->shadow ? current_->shadow->incarnation : Incarnation{};
+}
+
+std::vector<Process> Tenure::gates() const {
+  std::vector<Process> gates;
+  const auto add = [&](const Members& term) {
+    if (is_in(term)) gates.push_back(term.gate);
+  };
+  if (current_) add(*current_);
+  if (latest_) {
+    add(latest_->members);
+    std::ranges::for_each(latest_->earlier, add);
+  }
+  return gates;
+}
+
+}  // namespace perch::ownership

@@ -1,0 +1,35 @@
+#pragma once
+
+// Only kExpiry bears on safety. The rest trade the length of an outage against false alarms.
+
+#include "base/time.h"
+
+namespace perch::ownership {
+
+inline constexpr Duration kHeartbeat = 10ms;
+
+// Standing in costs at most some reordering, so doubt comes early.
+inline constexpr Duration kDoubtAfter = 30ms;
+
+// Idle machines have been seen to stall for 142 ms. BFD at 3 x 300 ms leaves 600 ms at worst.
+inline constexpr Duration kDownAfter = 400ms;
+
+// Promoting a shadow that is behind costs the sessions, so the owner is given longer.
+inline constexpr Duration kDownAfterIfBehind = 1500ms;
+
+inline constexpr Duration kExpiry = 750ms;
+
+// kExpiry by a clock that may run a tenth faster than the old gate's.
+inline constexpr Duration kExpiryWait = kExpiry + kExpiry / 10;
+
+inline constexpr Duration kAloneAfter = 250ms;
+
+// Signals are repeated until they have had their effect.
+inline constexpr Duration kRepeatUrgent = 5ms;
+inline constexpr Duration kRepeat = 50ms;
+
+// A handover is called off after the first of these, which doubles with each failure up to the second.
+inline constexpr Duration kHandoverLimit = 25ms;
+inline constexpr Duration kLongestHandover = 400ms;
+
+}  // namespace perch::ownership

@@ -1,0 +1,107 @@
+#pragma once
+
+// The datagrams that I/O nodes and hosts exchange: a header, then any number of records. An empty bundle is a
+// heartbeat.
+
+#include <optional>
+
+#include "base/reader.h"
+#include "base/time.h"
+#include "base/writer.h"
+#include "wire/frame.h"
+
+namespace perch::wire {
+
+inline constexpr uint8_t kFabricVersion = 1;
+
+enum class BundleKind : uint8_t {
+  watching,  // the sender wants heartbeats in return
+  answering,
+  gone,  // from the process that now has the address of `from`
+};
+
+struct FabricHeader {
+  static constexpr size_t kBytes = 34;
+
+  BundleKind kind{};
+  Incarnation from{};
+  Incarnation to{};
+  Time stamp;  // by the sender's clock
+  Time echo;   // the latest stamp that the sender has had from the receiver
+};
+
+enum class RecordKind : uint8_t {
+  frame,
+  segment,       // host to gate: a journal position, then a TCP frame
+  lone_segment,  // the same, from an owner that has not waited for its shadow
+  relayed,       // a frame that reached a gate after it had left
+  signal,        // see ownership/signals.h
+};
+
+struct RecordHeader {
+  static constexpr size_t kBytes = 18;
+
+  RecordKind kind{};
+  CustomerId customer{};
+  Epoch epoch{};
+  Port port;
+};
+
+struct Record {
+  RecordHeader header;
+  Bytes payload;
+};
+
+inline constexpr size_t kPositionBytes = 12;
+inline constexpr size_t kMaxPayloadBytes = kMaxFrameBytes + kPositionBytes;
+
+inline void write(Writer& out, const FabricHeader& header) {
+  out.u8(kFabricVersion);
+  out.u8(raw(header.kind));
+  out.u64(raw(header.from));
+  out.u64(raw(header.to));
+  out.u64(header.stamp.time_since_epoch().count());
+  out.u64(header.echo.time_since_epoch().count());
+}
+
+inline std::optional<FabricHeader> read_fabric_header(Reader& in) {
+  // Two bits are dropped so that no arithmetic on a forged time can overflow.
+  const auto time = [&in] { return Time(Duration(in.u64() & (~uint64_t{0} >> 2))); };
+  if (in.u8() != kFabricVersion) return std::nullopt;
+  const FabricHeader header{BundleKind{in.u8()}, Incarnation{in.u64()}, Incarnation{in.u64()}, time(),
+                            time()};
+  if (!in.ok() || header.kind > BundleKind::gone) return std::nullopt;
+  return header;
+}
+
+// Returns the room for the payload.
+inline MutableBytes write(Writer& out, const RecordHeader& header, size_t payload_bytes) {
+  out.u16(static_cast<uint16_t>(payload_bytes));
+  out.u32(uint32_t{raw(header.kind)} << 24 | raw(header.port.vni));
+  out.u32(header.port.via.value);
+  out.u32(raw(header.customer));
+  out.u32(raw(header.epoch));
+  return out.extend(payload_bytes);
+}
+
+inline std::optional<Record> read_record(Reader& in) {
+  const size_t size = in.u16();
+  const uint32_t kind_and_vni = in.u32();
+  Record record;
+  record.header.kind = static_cast<RecordKind>(kind_and_vni >> 24);
+  record.header.port = {Vni{kind_and_vni & 0xffffff}, {in.u32()}};
+  record.header.customer = CustomerId{in.u32()};
+  record.header.epoch = Epoch{in.u32()};
+  record.payload = in.take(size);
+  if (!in.ok() || size > kMaxPayloadBytes || record.header.kind > RecordKind::signal) return std::nullopt;
+  return record;
+}
+
+inline void write(Writer& out, Position position) {
+  out.u32(raw(position.epoch));
+  out.u64(position.index);
+}
+
+inline Position read_position(Reader& in) { return {Epoch{in.u32()}, in.u64()}; }
+
+}  // namespace perch::wire
