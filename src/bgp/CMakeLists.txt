@@ -1,1 +1,1 @@
-perch_library(bgp USES base config)
+perch_library(bgp USES base config routing tcp)

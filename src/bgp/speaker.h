@@ -47,8 +47,8 @@ struct Summary {
 
 class Speaker {
  public:
-  // Says nothing until restart(). The speaker is the only one to change `rib`, and puts the static and
-  // connected routes there too. It keeps a reference to both; `config` must be replaced by configure().
+  // Says nothing, and leaves `table` alone, until restart(). The table is given each config before the
+  // speaker is; the speaker does its long work.
   Speaker(routing::Table& table, std::shared_ptr<const config::Router> config, uint64_t seed);
   ~Speaker();
 
@@ -78,8 +78,7 @@ class Speaker {
 
   [[nodiscard]] Summary summary() const;  // takes constant time
 
-  // `what` is "peers", or "routes" with the optional arguments "prefix", "peer", "view" ("table", "received"
-  // or "advertised"), "after" and "limit".
+  // For `perch show peers`; see docs/bgp.md.
   [[nodiscard]] Result<nlohmann::json> query(Time now, std::string_view what,
                                              const nlohmann::json& arguments) const;
 

@@ -1,0 +1,132 @@
+#include "bgp/channel.h"
+
+namespace perch::bgp {
+namespace {
+
+// RFC 4271 suggests four minutes, for which one mute connection would keep a better one out.
+constexpr Duration kOpenTimeout = 15s;
+
+// Three is usual. BIRD gives up after 75% of the hold time; with four, a failover still has half of it.
+constexpr int kKeepalivesPerHoldTime = 4;
+
+constexpr Duration kLeastDefaultSendHold = 8min;  // RFC 9687, 6
+
+}  // namespace
+
+void Channel::send_open(Time now, const Open& offer) {
+  Buffer message;
+  encode_open(message, offer);
+  write(now, message);
+  sent_ = offer;
+  phase_ = Phase::open_sent;
+  restart_hold_timer(now);
+}
+
+void Channel::confirm(Time now, const Open& received, Duration beat_offset) {
+  received_ = received;
+  phase_ = Phase::open_confirm;
+  restart_hold_timer(now);
+  send_keepalive(now);
+  if (hold_time() == 0s) return;
+  // All of a sandbox's keepalives fall on one beat, so that they share a journal batch and a bundle.
+  const Duration interval = keepalive_interval();
+  const Duration since_beat = ((now.time_since_epoch() + beat_offset) % interval + interval) % interval;
+  next_keepalive_ = now + interval - since_beat;
+}
+
+void Channel::close(Time now, const std::optional<Notification>& notification) {
+  if (notification) {
+    Buffer message;
+    encode_notification(message, *notification);
+    write(now, message);
+  }
+  tcp_.consume(tcp_.readable().size());
+  tcp_.close(now);
+  phase_ = Phase::closing;
+  hold_deadline_ = next_keepalive_ = kNever;
+}
+
+Decoded<std::optional<Message>> Channel::peek() const {
+  const Bytes bytes = tcp_.readable();
+  if (bytes.size() < kHeaderBytes) return std::optional<Message>();
+  const auto header = decode_header(bytes);
+  if (!header) return header.error();
+  if (bytes.size() < header->length) return std::optional<Message>();
+  return std::optional(Message{header->type, bytes.first(header->length).subspan(kHeaderBytes)});
+}
+
+bool Channel::has_input() const {
+  const auto message = peek();
+  return !message || message->has_value();
+}
+
+void Channel::consume(Time now, const Message& message) {
+  tcp_.consume(kHeaderBytes + message.body.size());
+  restart_hold_timer(now);
+}
+
+void Channel::write(Time now, Bytes messages) {
+  if (tcp_.unacknowledged() == 0) last_progress_ = now;
+  tcp_.write(messages);
+}
+
+tcp::Verdict Channel::on_segment(Time now, const tcp::Segment& segment) {
+  const size_t before = tcp_.unacknowledged();
+  const tcp::Verdict verdict = tcp_.on_segment(now, segment);
+  if (tcp_.unacknowledged() < before) last_progress_ = now;
+  if (phase_ == Phase::closing) tcp_.consume(tcp_.readable().size());
+  return verdict;
+}
+
+std::optional<ErrorCode> Channel::run_timers(Time now, Duration send_hold) {
+  if (now >= hold_deadline_) {
+    // A message that we have been too busy to read shows that the peer is not at fault.
+    if (!has_input()) return ErrorCode::hold_timer_expired;
+    restart_hold_timer(now);
+  }
+  if (now >= send_hold_deadline(send_hold)) return ErrorCode::send_hold_timer_expired;
+  if (now >= next_keepalive_) {
+    // A peer that has this much to read has no need of one, and the queue must not grow without bound.
+    if (tcp_.unacknowledged() < kMaxMessageBytes) send_keepalive(now);
+    const Duration interval = keepalive_interval();
+    next_keepalive_ = now + interval - (now - next_keepalive_) % interval;
+  }
+  return std::nullopt;
+}
+
+Time Channel::next_deadline(Duration send_hold) const {
+  return std::min({tcp_.next_deadline(), hold_deadline_, next_keepalive_, send_hold_deadline(send_hold)});
+}
+
+void Channel::resume(Time now) {
+  tcp_.retransmit_now();
+  if (phase_ == Phase::connecting || phase_ == Phase::closing) return;
+  restart_hold_timer(now);
+  last_progress_ = now;
+}
+
+void Channel::restart_hold_timer(Time now) {
+  if (phase_ == Phase::open_sent) {
+    hold_deadline_ = now + kOpenTimeout;
+  } else if (hold_time() != 0s) {
+    hold_deadline_ = now + hold_time();
+  } else {
+    hold_deadline_ = kNever;
+  }
+}
+
+void Channel::send_keepalive(Time now) {
+  Buffer message;
+  encode_keepalive(message);
+  write(now, message);
+}
+
+Duration Channel::keepalive_interval() const { return Duration(hold_time()) / kKeepalivesPerHoldTime; }
+
+Time Channel::send_hold_deadline(Duration send_hold) const {
+  if (phase_ != Phase::established || tcp_.unacknowledged() == 0) return kNever;
+  if (send_hold != 0s) return last_progress_ + send_hold;
+  return last_progress_ + std::max<Duration>(kLeastDefaultSendHold, 2 * hold_time());
+}
+
+}  // namespace perch::bgp

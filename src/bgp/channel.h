@@ -1,0 +1,83 @@
+#pragma once
+
+#include "bgp/open.h"
+#include "tcp/connection.h"
+
+namespace perch::bgp {
+
+// A message that has arrived whole. It points into the receive buffer.
+struct Message {
+  MessageType type{};
+  Bytes body;
+};
+
+// One TCP connection to a peer: how far BGP has got on it, and its timers. A session has several while two
+// connections collide, or while an old one is closing.
+class Channel {
+ public:
+  enum class Phase : uint8_t { connecting, open_sent, open_confirm, established, closing };
+
+  Channel() = default;
+  Channel(tcp::Connection connection, bool outbound) : tcp_(std::move(connection)), outbound_(outbound) {}
+
+  // Each enters the next phase.
+  void send_open(Time now, const Open& offer);
+  void confirm(Time now, const Open& received, Duration beat_offset);
+  void establish() { phase_ = Phase::established; }
+  void close(Time now, const std::optional<Notification>& notification);
+
+  // Nothing until a whole message is in. A bad header is an error as soon as it is seen.
+  [[nodiscard]] Decoded<std::optional<Message>> peek() const;
+  [[nodiscard]] bool has_input() const;
+  void consume(Time now, const Message& message);
+
+  void write(Time now, Bytes messages);
+  tcp::Verdict on_segment(Time now, const tcp::Segment& segment);
+
+  // Sends a KEEPALIVE if one is due. Returns the timer that has run out, if any.
+  std::optional<ErrorCode> run_timers(Time now, Duration send_hold);
+  [[nodiscard]] Time next_deadline(Duration send_hold) const;
+
+  // It was we who were deaf: the peer gets its whole hold time again.
+  void resume(Time now);
+
+  [[nodiscard]] Phase phase() const { return phase_; }
+  [[nodiscard]] bool outbound() const { return outbound_; }
+  [[nodiscard]] const Open& sent() const { return sent_; }
+  [[nodiscard]] const Open& received() const { return received_; }
+  [[nodiscard]] AfiSafiSet families() const { return sent_.families & received_.families; }
+  [[nodiscard]] std::chrono::seconds hold_time() const {
+    return std::chrono::seconds(std::min(sent_.hold_s, received_.hold_s));
+  }
+  // Whether both ends keep routes through a lost connection, and through a NOTIFICATION as well.
+  [[nodiscard]] bool graceful() const { return sent_.graceful_restart && received_.graceful_restart; }
+  [[nodiscard]] bool graceful_notification() const {
+    return graceful() && sent_.graceful_restart->notification && received_.graceful_restart->notification;
+  }
+
+  tcp::Connection& tcp() { return tcp_; }
+  [[nodiscard]] const tcp::Connection& tcp() const { return tcp_; }
+
+  template <class Archive>
+  void fields(Archive& archive) {
+    archive(tcp_, hold_deadline_, next_keepalive_, last_progress_, sent_, received_, phase_, outbound_);
+    archive.require(phase_ <= Phase::closing && (next_keepalive_ == kNever || hold_time() != 0s));
+  }
+
+ private:
+  void restart_hold_timer(Time now);
+  void send_keepalive(Time now);
+  [[nodiscard]] Duration keepalive_interval() const;
+  [[nodiscard]] Time send_hold_deadline(Duration send_hold) const;
+
+  tcp::Connection tcp_;
+  Time hold_deadline_ = kNever;
+  Time next_keepalive_ = kNever;
+  Time last_progress_{};  // when the peer last took some of what we had for it
+  Open sent_;
+  Open received_;
+  Phase phase_ = Phase::connecting;
+  bool outbound_ = false;
+};
+
+}  // namespace perch::bgp

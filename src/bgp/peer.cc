@@ -1,0 +1,140 @@
+#include "bgp/peer.h"
+
+namespace perch::bgp {
+namespace {
+
+constexpr uint8_t kDirectTtl = 255;  // RFC 5082
+
+}  // namespace
+
+void Peer::configure(PeerContext& context, const PeerConfig& config) {
+  if (retired()) return enrol(context, config);
+  const PeerConfig before = std::exchange(config_, config);
+  const config::Customer& old_customer = before.router().customer;
+  const config::Customer& customer = config.router().customer;
+
+  Listener listener(*this, context);
+  session_.configure(listener.lend(), config.session_settings(key().address));
+  if (config.neighbour().shutdown && !before.neighbour().shutdown) stale_.flush_all(routes(context));
+  if (is_reflector() && customer.identity != old_customer.identity) {
+    stop(context, {ErrorCode::config_change}, context.now);
+  }
+  const bool limits_may_differ =
+      config.neighbour() != before.neighbour() || customer.limits != old_customer.limits;
+  if (limits_may_differ && context.now < session_.idle_until()) session_.release(context.now);
+
+  context.table.set_import_rules(id_, config.import_rules(context.table));
+  enforce_max_prefix(context);
+  update_export(context, before);
+}
+
+void Peer::enrol(PeerContext& context, const PeerConfig& config) {
+  const IpAddress address = key().address;
+  config_ = config;
+  id_ = context.table.add_peer(address, is_reflector() ? routing::Protocol::ibgp : routing::Protocol::ebgp,
+                               config.import_rules(context.table));
+  session_ = Session(config.session_settings(address));
+  session_.start(context.now);
+  counters_ = {};
+  has_sent_table_ = true;  // it had none before the restart
+  told_ = false;
+}
+
+void Peer::retire(PeerContext& context) {
+  if (retired()) return;
+  stop(context, {ErrorCode::deconfigured}, kNever);
+  context.table.remove_peer(std::exchange(id_, routing::kNoPeer));
+  config_ = {};
+}
+
+void Peer::restart(PeerContext& context) {
+  session_.start(context.now);
+  stop_export(context.table);
+  awaited_ = {};
+  has_sent_table_ = told_ = false;
+  if (context.recovery.stale_deadline() > context.now) {
+    stale_.inherit(routes(context), context.recovery.stale_deadline());
+  } else {
+    stale_.flush_all(routes(context));
+  }
+}
+
+void Peer::resume(Time now) {
+  session_.resume(now);
+  last_update_ = now;
+}
+
+// Routes that are stale already stay: the BFD of a peer that restarts may fail with its BGP (RFC 5882, 4.3).
+void Peer::on_bfd_down(PeerContext& context) {
+  if (session_.established() != nullptr) stop(context, {ErrorCode::bfd_down}, context.now);
+}
+
+bool Peer::on_segment(PeerContext& context, const tcp::Segment& segment, uint8_t ttl) {
+  if (session_.settings().ttl_security && ttl != kDirectTtl) {
+    ++counters_.bad_ttls;
+    return true;
+  }
+  Listener listener(*this, context);
+  const Session::Reception reception = session_.on_segment(listener.lend(), segment);
+  if (reception == Session::Reception::bad_signature) ++counters_.bad_signatures;
+  return reception != Session::Reception::unwanted;
+}
+
+void Peer::poll(PeerContext& context, tcp::SegmentSink& out) {
+  if (context.now >= stale_.deadline()) {
+    stale_.on_deadline(context.now, routes(context));
+    context.eventful = true;
+  }
+  if (context.now >= quiet_deadline()) {
+    for (const AfiSafi kind : kAfiSafis) on_end_of_rib(context, kind);
+  }
+  Listener listener(*this, context);
+  session_.poll(listener.lend(), out);
+}
+
+Time Peer::next_deadline() const {
+  return std::min({session_.next_deadline(), stale_.deadline(), quiet_deadline()});
+}
+
+void Peer::report_to(Recovery::Progress& progress) const {
+  if (retired() || session_.settings().shutdown) return;
+  const bool connected = session_.established() != nullptr;
+  if (!told_) progress.told = false;
+  if (!told_ && connected) progress.owing = true;
+  if (has_sent_table_) return;
+  (connected ? progress.feeding : progress.missing) = true;
+  if (!is_reflector()) progress.customers = false;
+  if (is_reflector() && connected) progress.backbone = false;
+}
+
+void Peer::stop(PeerContext& context, const Notification& why, Time until) {
+  Listener listener(*this, context);
+  session_.stop(listener.lend(), why, until);
+  stale_.flush_all(routes(context));
+  has_sent_table_ = true;  // all that will count of it
+  context.eventful = true;
+}
+
+void Peer::on_established(PeerContext& context, const Channel& channel) {
+  stale_.on_established(context.now, routes(context), channel);
+  awaited_ = channel.families() - AfiSafiSet{AfiSafi::rt_constraint};
+  last_update_ = context.now;
+  owes_end_of_rib_ = true;
+  if (channel.families().has(AfiSafi::rt_constraint)) send_memberships(context.now);
+  start_export_if_allowed(context);
+  context.eventful = true;
+}
+
+void Peer::on_down(PeerContext& context, const Channel& channel, bool graceful) {
+  stop_export(context.table);
+  awaited_ = {};
+  graceful ? stale_.keep(context.now, routes(context), channel) : stale_.flush_all(routes(context));
+  context.eventful = true;
+}
+
+void Peer::stop_export(routing::Table& table) {
+  if (exporting_) table.stop_export(id_);
+  exporting_ = owes_end_of_rib_ = view_changed_ = false;
+}
+
+}  // namespace perch::bgp

@@ -1,0 +1,156 @@
+#pragma once
+
+// One peer: its session, joined to its part of the table.
+
+#include <nlohmann/json_fwd.hpp>
+
+#include "bgp/peer_config.h"
+#include "bgp/recovery.h"
+#include "bgp/stale_routes.h"
+#include "bgp/update.h"
+
+namespace perch::bgp {
+
+// What the peers of a speaker share, lent to one for the length of a call.
+struct PeerContext {
+  Time now;
+  routing::Table& table;
+  const Recovery& recovery;
+  Random& random;
+  Duration beat_offset;
+  bool eventful = false;  // set by a peer when something has happened that may concern the others
+};
+
+struct PeerCounters {
+  uint32_t updates_received = 0;
+  uint32_t treated_as_withdrawn = 0;  // UPDATEs, by RFC 7606 or for their next hop
+  uint32_t attributes_discarded = 0;  // UPDATEs that lost one or more
+  uint32_t bad_signatures = 0;        // segments
+  uint32_t bad_ttls = 0;
+  AttributeType last_damaged{};
+};
+
+class Peer {
+ public:
+  // What a slice of reading or sending took, in prefixes or their worth of other work.
+  struct Effort {
+    size_t cost = 0;
+    size_t prefixes = 0;
+  };
+
+  Peer() = default;
+  explicit Peer(const PeerKey& key) : circuit_(key.circuit), session_({.remote = key.address}) {}
+
+  // The config that it had must still exist.
+  void configure(PeerContext& context, const PeerConfig& config);
+  // After loading, for the config that it was saved with.
+  void rebind(const PeerConfig& config) { config_ = config; }
+  // It lingers until its connections have closed.
+  void retire(PeerContext& context);
+  void restart(PeerContext& context);
+  void resume(Time now);
+  void on_bfd_down(PeerContext& context);
+  void retransmit_now() { session_.retransmit_now(); }
+
+  // False if the segment belongs to no connection, and deserves a reset.
+  bool on_segment(PeerContext& context, const tcp::Segment& segment, uint8_t ttl);
+  void poll(PeerContext& context, tcp::SegmentSink& out);
+  [[nodiscard]] Time next_deadline() const;
+
+  // peer_input.cc
+  [[nodiscard]] bool has_input() const { return session_.has_input(); }
+  Effort read(PeerContext& context, size_t budget);
+
+  // peer_output.cc
+  void start_export_if_allowed(PeerContext& context);
+  [[nodiscard]] bool can_send_updates(const routing::Table& table) const;
+  [[nodiscard]] bool can_send_end_of_rib(const routing::Table& table, const Recovery& recovery) const;
+  Effort send_updates(PeerContext& context, size_t limit);
+  void send_end_of_rib(PeerContext& context);
+  // Whether the last change of config has yet to be worked through the routes that it is sent.
+  bool is_catching_up(const routing::Table& table, bool wait_for_slow_reader);
+
+  void report_to(Recovery::Progress& progress) const;
+  [[nodiscard]] nlohmann::json describe(Time now, const routing::Table& table) const;  // peer_report.cc
+
+  [[nodiscard]] PeerKey key() const { return {circuit_, session_.settings().remote}; }
+  [[nodiscard]] const Session& session() const { return session_; }
+  [[nodiscard]] bool is_reflector() const { return config_.exists() && config_.is_reflector(); }
+  [[nodiscard]] bool has_sent_table() const { return has_sent_table_; }
+  [[nodiscard]] bool retired() const { return id_ == routing::kNoPeer; }
+
+  template <class Archive>
+  void fields(Archive& archive) {
+    archive(circuit_, id_, session_, stale_, counters_, last_update_, awaited_, exporting_, owes_end_of_rib_,
+            view_changed_, has_sent_table_, told_);
+    archive.require(!exporting_ || session_.established() != nullptr);
+  }
+
+ private:
+  class Listener;
+
+  void enrol(PeerContext& context, const PeerConfig& config);
+  void stop(PeerContext& context, const Notification& why, Time until);
+  void on_established(PeerContext& context, const Channel& channel);
+  void on_down(PeerContext& context, const Channel& channel, bool graceful);
+  void stop_export(routing::Table& table);
+
+  // peer_input.cc
+  void import(PeerContext& context, const Channel& channel, Update& update);
+  void announce(PeerContext& context, const Channel& channel, const Update& update,
+                const Announcement& routes);
+  void withdraw(PeerContext& context, const NlriList& nlri);
+  [[nodiscard]] std::optional<IpAddress> usable_next_hop(const Announcement& routes) const;
+  void on_end_of_rib(PeerContext& context, AfiSafi kind);
+  [[nodiscard]] Time quiet_deadline() const;
+  void enforce_max_prefix(PeerContext& context);
+  [[nodiscard]] uint32_t fresh_routes(const routing::Table& table) const;
+
+  // peer_output.cc
+  void update_export(PeerContext& context, const PeerConfig& before);
+  void send_memberships(Time now);
+  void update_memberships(Time now, std::span<const config::ExtendedCommunity> before);
+
+  [[nodiscard]] AdjRibIn routes(const PeerContext& context) const { return {context.table, id_}; }
+
+  PeerConfig config_;
+  Vni circuit_{};
+  routing::PeerId id_ = routing::kNoPeer;
+  Session session_;
+  StaleRoutes stale_;
+  PeerCounters counters_;
+  Time last_update_{};
+  AfiSafiSet awaited_;  // the End-of-RIBs that have yet to come in this session
+  bool exporting_ = false;
+  bool owes_end_of_rib_ = false;
+  bool view_changed_ = false;
+  bool has_sent_table_ = false;  // since our restart
+  bool told_ = false;            // we have sent it End-of-RIB since our restart
+};
+
+// Hands a session's events to its peer.
+class Peer::Listener final : public SessionListener {
+ public:
+  Listener(Peer& peer, PeerContext& context) : peer_(peer), context_(context) {}
+
+  SessionContext lend() {
+    return {context_.now, *this, context_.random, context_.beat_offset, context_.recovery.active()};
+  }
+  [[nodiscard]] size_t prefixes_read() const { return prefixes_read_; }
+
+  [[nodiscard]] Open offer() const override {
+    return context_.recovery.offer(context_.now, peer_.session_.settings(), peer_.told_);
+  }
+  void on_established(const Channel& channel) override { peer_.on_established(context_, channel); }
+  void on_down(const Channel& channel, bool graceful) override { peer_.on_down(context_, channel, graceful); }
+  std::optional<Notification> on_update(const Channel& channel, Bytes body) override;
+  void on_route_refresh(AfiSafi kind) override;
+
+ private:
+  Peer& peer_;
+  PeerContext& context_;
+  std::optional<Update> update_;  // one for a whole slice
+  size_t prefixes_read_ = 0;
+};
+
+}  // namespace perch::bgp

@@ -1,0 +1,162 @@
+// From a peer's UPDATEs to the table.
+
+#include "bgp/peer.h"
+
+namespace perch::bgp {
+namespace {
+
+// A message costs about as much as this many prefixes, for its attributes.
+constexpr size_t kMessageCost = 3;
+
+// A peer that does not do graceful restart owes us no End-of-RIB. This much silence stands for one.
+constexpr Duration kQuiet = 5s;
+
+constexpr Duration kRetryAfterLimit = 60s;
+
+struct Usage {
+  uint64_t routes = 0;
+  uint64_t memory_bytes = 0;
+
+  static Usage of(const routing::Table& table) { return {table.routes(), table.memory_bytes()}; }
+  static Usage allowed(const config::Limits& limits) {
+    return {limits.routes, uint64_t{limits.memory_mb} << 20};
+  }
+
+  [[nodiscard]] bool exceeds(Usage other) const {
+    return routes > other.routes || memory_bytes > other.memory_bytes;
+  }
+  [[nodiscard]] Usage at_least(Usage other) const {
+    return {std::max(routes, other.routes), std::max(memory_bytes, other.memory_bytes)};
+  }
+};
+
+// RFC 4486, 4.
+Notification prefix_limit(AfiSafiSet families, uint32_t limit) {
+  const AfiSafi kind = families.has(AfiSafi::ipv4) ? AfiSafi::ipv4 : AfiSafi::ipv6;
+  Notification notification{ErrorCode::prefix_limit};
+  Appender data(notification.data);
+  data.u16(afi_number(kind));
+  data.u8(safi_number(kind));
+  data.u32(limit);
+  return notification;
+}
+
+}  // namespace
+
+Peer::Effort Peer::read(PeerContext& context, size_t budget) {
+  const Usage allowed = Usage::allowed(config_.router().customer.limits);
+  Listener listener(*this, context);
+  const SessionContext lent = listener.lend();
+  Effort effort;
+  Usage usage = Usage::of(context.table);
+  for (size_t messages = 1; effort.cost < budget; ++messages) {
+    // Routes that are on their way out may be all that is over the limit.
+    const bool settling = context.table.has_work();
+    if (settling && usage.exceeds(allowed)) break;
+    if (!session_.read(lent)) break;
+    effort = {listener.prefixes_read() + messages * kMessageCost, listener.prefixes_read()};
+    enforce_max_prefix(context);
+    const Usage before = std::exchange(usage, Usage::of(context.table));
+    if (!settling && usage.exceeds(allowed.at_least(before))) {
+      stop(context, {ErrorCode::out_of_resources}, context.now + kRetryAfterLimit);
+    }
+  }
+  return effort;
+}
+
+std::optional<Notification> Peer::Listener::on_update(const Channel& channel, Bytes body) {
+  if (!update_) update_.emplace();
+  const Dialect dialect{channel.families(), channel.received().four_byte_as, peer_.is_reflector()};
+  if (auto error = decode_update(body, dialect, *update_)) return error;
+  prefixes_read_ += update_->prefixes();
+  peer_.import(context_, channel, *update_);
+  return std::nullopt;
+}
+
+void Peer::import(PeerContext& context, const Channel& channel, Update& update) {
+  ++counters_.updates_received;
+  last_update_ = context.now;
+  if (update.damage == Damage::attribute_discarded) ++counters_.attributes_discarded;
+  if (update.damage != Damage::none) counters_.last_damaged = update.damaged;
+  if (update.end_of_rib) return on_end_of_rib(context, *update.end_of_rib);
+
+  if (!is_reflector()) {
+    // Only the operator's config may say which VPN a route belongs to.
+    auto& communities = update.attributes.extended_communities;
+    communities.erase(std::remove_if(communities.begin(), communities.end(), is_route_target),
+                      communities.end());
+  }
+  for (const NlriList& nlri : update.withdrawn) withdraw(context, nlri);
+  for (const Announcement& routes : update.announced) {
+    if (!routes.nlri.empty()) announce(context, channel, update, routes);
+  }
+}
+
+void Peer::announce(PeerContext& context, const Channel& channel, const Update& update,
+                    const Announcement& routes) {
+  // Our own route, reflected back (RFC 4456, 8).
+  if (update.originator_id == session_.settings().router_id) return withdraw(context, routes.nlri);
+  const auto next_hop = usable_next_hop(routes);
+  if (!next_hop || update.damage == Damage::treat_as_withdraw) {
+    ++counters_.treated_as_withdrawn;
+    if (update.damage != Damage::treat_as_withdraw) counters_.last_damaged = AttributeType::next_hop;
+    return withdraw(context, routes.nlri);
+  }
+
+  using Kind = routing::NextHop::Kind;
+  routing::Via via{.next_hop = is_reflector() ? routing::NextHop{Kind::backbone, *next_hop}
+                                              : routing::NextHop{Kind::neighbour, *next_hop, circuit_},
+                   .router_id = update.originator_id.value_or(channel.received().router_id),
+                   .cluster_list_length = update.cluster_list_length};
+  routes.nlri.for_each_run([&](VpnTag tag, std::span<const Prefix> prefixes) {
+    via.rd = tag.rd;
+    via.next_hop.label = tag.label;
+    context.table.announce(id_, via, update.attributes, prefixes);
+  });
+}
+
+void Peer::withdraw(PeerContext& context, const NlriList& nlri) {
+  nlri.for_each_run(
+      [&](VpnTag tag, std::span<const Prefix> prefixes) { context.table.withdraw(id_, tag.rd, prefixes); });
+}
+
+std::optional<IpAddress> Peer::usable_next_hop(const Announcement& routes) const {
+  const auto usable = [&](const IpAddress& address) {
+    return config_.reaches(address) && (is_reflector() || address.family == family_of(routes.nlri.kind()));
+  };
+  if (usable(routes.next_hop)) return routes.next_hop;
+  return routes.link_local && usable(*routes.link_local) ? routes.link_local : std::nullopt;
+}
+
+void Peer::on_end_of_rib(PeerContext& context, AfiSafi kind) {
+  if (!awaited_.has(kind)) return;
+  awaited_.remove(kind);
+  stale_.on_end_of_rib(routes(context), family_of(kind));
+  if (awaited_.empty()) has_sent_table_ = true;
+  context.eventful = true;
+}
+
+Time Peer::quiet_deadline() const {
+  if (awaited_.empty()) return kNever;
+  const Channel* channel = session_.established();
+  const bool applies = channel != nullptr && !channel->graceful() && channel->tcp().readable().empty();
+  return applies ? last_update_ + kQuiet : kNever;
+}
+
+void Peer::enforce_max_prefix(PeerContext& context) {
+  const auto& max_prefix = config_.neighbour().max_prefix;
+  if (!max_prefix || !max_prefix->tear_down || fresh_routes(context.table) <= max_prefix->limit) return;
+  stop(context, prefix_limit(session_.settings().families, max_prefix->limit),
+       max_prefix->retry_s == 0 ? kNever : context.now + std::chrono::seconds(max_prefix->retry_s));
+}
+
+uint32_t Peer::fresh_routes(const routing::Table& table) const {
+  uint32_t total = 0;
+  for (const Family family : kFamilies) {
+    const routing::PeerCounts counts = table.counts(id_, family);
+    total += counts.received - counts.stale;
+  }
+  return total;
+}
+
+}  // namespace perch::bgp

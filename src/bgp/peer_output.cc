@@ -1,0 +1,130 @@
+// From the table to a peer. Routes are taken from the table only as the peer's window opens, so a slow reader
+// costs a place in the table's log and no buffer.
+
+#include "bgp/peer.h"
+#include "bgp/render.h"
+#include "bgp/update_writer.h"
+
+namespace perch::bgp {
+namespace {
+
+// Of asking the table at all, in prefixes.
+constexpr size_t kPullCost = 8;
+
+bool contains(std::span<const config::ExtendedCommunity> targets, config::ExtendedCommunity target) {
+  return std::ranges::find(targets, target) != targets.end();
+}
+
+}  // namespace
+
+// A peer that cannot have kept our routes has nothing to gain from waiting.
+void Peer::start_export_if_allowed(PeerContext& context) {
+  const Channel* channel = session_.established();
+  if (exporting_ || channel == nullptr || (context.recovery.deferring() && channel->graceful())) return;
+  context.table.set_export_view(id_, config_.export_view(context.table, *channel));
+  exporting_ = true;
+}
+
+bool Peer::can_send_updates(const routing::Table& table) const {
+  return exporting_ && table.has_updates(id_) && session_.established()->tcp().writable() != 0;
+}
+
+Peer::Effort Peer::send_updates(PeerContext& context, size_t limit) {
+  const config::Identity& identity = config_.router().customer.identity;
+  const VpnTag tag{identity.rd.value_or(config::RouteDistinguisher{}),
+                   identity.label.value_or(config::Label{})};
+  const routing::ByFamily<IpAddress> next_hops{config_.own_next_hop(Family::ipv4).value_or(IpAddress{}),
+                                               config_.own_next_hop(Family::ipv6).value_or(IpAddress{})};
+  Buffer messages;
+  size_t prefixes = 0;
+  context.table.pull(id_, limit, render, [&](const routing::Batch& batch) {
+    UpdateWriter writer(messages, is_reflector() ? vpn(batch.family) : unicast(batch.family),
+                        next_hops[batch.family], tag);
+    batch.attributes.empty() ? writer.withdraw(batch.prefixes)
+                             : writer.announce(batch.attributes, batch.prefixes);
+    prefixes += batch.prefixes.size();
+  });
+  if (!messages.empty()) session_.established()->write(context.now, messages);
+  // A walk that finds nothing to send has still been work.
+  return {kPullCost + std::max(prefixes, context.table.has_updates(id_) ? limit : 0), prefixes};
+}
+
+bool Peer::can_send_end_of_rib(const routing::Table& table, const Recovery& recovery) const {
+  if (!owes_end_of_rib_ || !exporting_) return false;
+  if (!recovery.active() || told_) return !table.is_sweeping(id_);
+  // It removes whatever the peer still has from before the restart, so all that we know must go first.
+  return recovery.overdue() ||
+         (recovery.whole_for(is_reflector()) && !table.has_work() && !table.has_updates(id_));
+}
+
+void Peer::send_end_of_rib(PeerContext& context) {
+  Channel& channel = *session_.established();
+  Buffer messages;
+  for (const AfiSafi kind : kAfiSafis) {
+    if (channel.families().has(kind) && kind != AfiSafi::rt_constraint) encode_end_of_rib(messages, kind);
+  }
+  channel.write(context.now, messages);
+  owes_end_of_rib_ = false;
+  told_ = true;
+}
+
+void Peer::Listener::on_route_refresh(AfiSafi kind) {
+  context_.eventful = true;
+  if (kind == AfiSafi::rt_constraint) {
+    // These are written at once, so a peer that asks and asks but never reads must not be obliged.
+    if (peer_.session_.established()->tcp().writable() != 0) peer_.send_memberships(context_.now);
+  } else if (peer_.exporting_) {
+    context_.table.refresh(peer_.id_, family_of(kind));
+  }
+}
+
+bool Peer::is_catching_up(const routing::Table& table, bool wait_for_slow_reader) {
+  view_changed_ = view_changed_ && table.is_sweeping(id_);
+  return view_changed_ && (wait_for_slow_reader || can_send_updates(table));
+}
+
+void Peer::update_export(PeerContext& context, const PeerConfig& before) {
+  const Channel* channel = session_.established();
+  if (channel == nullptr) return;
+  if (is_reflector()) update_memberships(context.now, before.router().customer.vpn.import_targets);
+  if (!exporting_) return;
+  context.table.set_export_view(id_, config_.export_view(context.table, *channel));
+  for (const Family family : kFamilies) {
+    const bool moved = config_.own_next_hop(family) != before.own_next_hop(family);
+    if (moved && channel->families().has(unicast(family))) context.table.refresh(id_, family);
+  }
+  view_changed_ = context.table.is_sweeping(id_);
+}
+
+// A reflector may hold back its routes until this End-of-RIB, so it is never deferred (RFC 4684, 6).
+void Peer::send_memberships(Time now) {
+  update_memberships(now, {});
+  Buffer message;
+  encode_end_of_rib(message, AfiSafi::rt_constraint);
+  session_.established()->write(now, message);
+}
+
+void Peer::update_memberships(Time now, std::span<const config::ExtendedCommunity> before) {
+  Channel& channel = *session_.established();
+  const SessionSettings& settings = session_.settings();
+  const auto& targets = config_.router().customer.vpn.import_targets;
+  Buffer messages;
+  if (channel.families().has(AfiSafi::rt_constraint)) {
+    for (const auto target : targets) {
+      if (!contains(before, target))
+        encode_membership(messages, settings.local_asn, target, settings.router_id);
+    }
+    for (const auto target : before) {
+      if (!contains(targets, target)) encode_membership_withdrawal(messages, settings.local_asn, target);
+    }
+  } else if (channel.received().route_refresh &&
+             !std::ranges::all_of(targets, [&](auto target) { return contains(before, target); })) {
+    // The reflector filters for us, and may have been told of the new target already (RFC 4364, 4.3.2).
+    for (const Family family : kFamilies) {
+      if (channel.families().has(vpn(family))) encode_route_refresh(messages, vpn(family));
+    }
+  }
+  if (!messages.empty()) channel.write(now, messages);
+}
+
+}  // namespace perch::bgp

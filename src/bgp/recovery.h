@@ -1,0 +1,62 @@
+#pragma once
+
+// Graceful restart as the restarting side: what we offer, and when we may speak again. All deadlines run
+// from the fault, as the promise does. journal/graceful-restart.md has the reasons.
+//
+//   fault    restart                                                   +100 s      +110 s   +120 s
+//     |         | deferring | advertising, without End-of-RIB            | given up  | overdue |
+//
+// Each step comes early if the peers allow, and normally they all do within seconds.
+
+#include "bgp/session.h"
+
+namespace perch::bgp {
+
+class Recovery {
+ public:
+  // What the peers have done since the restart.
+  struct Progress {
+    bool feeding = false;   // a table is still coming in, or stale routes are being swept
+    bool missing = false;   // one has not come back
+    bool customers = true;  // every customer router has sent its table
+    bool backbone = true;   // a reflector has, and no other is in the middle of it
+    bool told = true;       // every peer has been sent End-of-RIB
+    bool owing = false;     // one that is connected has not
+  };
+
+  // With no outage there is nothing to recover.
+  void begin(Time now, std::optional<Duration> outage);
+  void advance(Time now, const Progress& progress);
+  [[nodiscard]] Time next_deadline(Time now) const;
+
+  // `told` is whether this peer has been sent End-of-RIB since the restart.
+  [[nodiscard]] Open offer(Time now, const SessionSettings& settings, bool told) const;
+
+  [[nodiscard]] bool active() const { return stage_ != Stage::over; }
+  [[nodiscard]] bool deferring() const { return stage_ == Stage::deferring; }
+  [[nodiscard]] bool overdue() const { return stage_ == Stage::overdue; }
+  // Whether the table holds all that such a peer is ever going to be sent of what was there before.
+  [[nodiscard]] bool whole_for(bool reflector) const { return customers_ && (reflector || backbone_); }
+  // When routes from before the restart must go.
+  [[nodiscard]] Time stale_deadline() const;
+
+  template <class Archive>
+  void fields(Archive& archive) {
+    archive(fault_, origin_, began_, stage_, customers_, backbone_);
+    archive.require(stage_ <= Stage::over);
+  }
+
+ private:
+  enum class Stage : uint8_t { deferring, advertising, overdue, over };
+
+  [[nodiscard]] Time deferral_deadline() const;
+
+  std::optional<Time> fault_;
+  Time origin_{};  // of the deadlines: the fault, unless that is too long ago to matter
+  Time began_{};
+  Stage stage_ = Stage::over;
+  bool customers_ = false;
+  bool backbone_ = false;
+};
+
+}  // namespace perch::bgp

@@ -1,0 +1,122 @@
+#include "bgp/render.h"
+
+#include "bgp/as_path.h"
+#include "bgp/open.h"
+#include "bgp/update_writer.h"
+
+namespace perch::bgp {
+namespace {
+
+using routing::Attributes;
+using routing::Rewrite;
+using Type = AttributeType;
+
+// RFC 6996, 5.
+bool is_private(config::Asn asn) {
+  return (asn >= 64512 && asn <= 65534) || (asn >= 4'200'000'000 && asn <= 4'294'967'294);
+}
+
+// Judged before the export policy's edits, so that a policy can add NO_EXPORT for the peer to obey.
+bool may_send(const Rewrite& rewrite, const routing::Offer& offer) {
+  const Attributes& attributes = offer.attributes;
+  if (rewrite.internal && offer.learned_by == routing::Protocol::ibgp) return false;
+  if (attributes.has(routing::kNoAdvertise)) return false;
+  if (attributes.has(routing::kLlgrStale) && !rewrite.long_lived_stale) return false;  // RFC 9494, 4.3
+  return rewrite.internal ||
+         !(attributes.has(routing::kNoExport) || attributes.has(routing::kNoExportSubconfed));
+}
+
+void erase_if(auto& list, const auto& unwanted) {
+  list.erase(std::remove_if(list.begin(), list.end(), unwanted), list.end());
+}
+
+void rewrite_path(const Rewrite& rewrite, config::Asn ours, routing::AsPath& path) {
+  for (routing::AsSegment& segment : path.segments) {
+    if (rewrite.as_override) std::ranges::replace(segment.asns, *rewrite.as_override, ours);
+    if (rewrite.remove_private_as) {
+      erase_if(segment.asns, [&](config::Asn asn) { return is_private(asn) && asn != ours; });
+    }
+  }
+  erase_if(path.segments, [](const routing::AsSegment& segment) { return segment.asns.empty(); });
+}
+
+void prepare_for_customer(const Rewrite& rewrite, const config::Set& edit, Attributes& attributes) {
+  const config::Asn ours = rewrite.local_as.value_or(rewrite.asn);
+  attributes.med.reset();  // RFC 4271, 5.1.4
+  erase_if(attributes.extended_communities, [](config::ExtendedCommunity community) {
+    return is_route_target(community) || !is_transitive(community);
+  });
+  rewrite_path(rewrite, ours, attributes.as_path);
+  attributes.apply(edit);
+  attributes.local_pref.reset();
+  attributes.as_path.prepend(ours);
+  if (rewrite.graceful_shutdown) attributes.add(routing::kGracefulShutdown);
+}
+
+void prepare_for_backbone(const Rewrite& rewrite, const config::Set& edit, Attributes& attributes) {
+  attributes.apply(edit);
+  if (!attributes.local_pref) attributes.local_pref = routing::kDefaultLocalPref;
+  for (const config::ExtendedCommunity target : rewrite.targets) attributes.add(target);
+}
+
+void encode_aggregator(Buffer& out, Type type, routing::Aggregator aggregator, bool four_byte_as) {
+  Writer value = add_attribute(out, type, four_byte_as ? 8 : 6);
+  if (four_byte_as) {
+    value.u32(aggregator.asn);
+  } else {
+    value.u16(static_cast<uint16_t>(aggregator.asn > 0xffff ? kAsTrans : aggregator.asn));
+  }
+  value.u32(aggregator.address.value);
+}
+
+template <class List>
+void encode_list(Buffer& out, Type type, const List& list, const auto& write_one) {
+  if (list.empty()) return;
+  Writer value = add_attribute(out, type, list.size() * sizeof(typename List::value_type));
+  for (const auto& element : list) write_one(value, element);
+}
+
+// RFC 6793, 4.2.2.
+void encode_for_old_speaker(Buffer& out, const Attributes& attributes) {
+  if (needs_four_bytes(attributes.as_path)) encode_as_path(out, Type::as4_path, attributes.as_path, true);
+  if (attributes.aggregator && attributes.aggregator->asn > 0xffff) {
+    encode_aggregator(out, Type::as4_aggregator, *attributes.aggregator, true);
+  }
+}
+
+}  // namespace
+
+void render(const Rewrite& rewrite, const routing::Offer& offer, Buffer& out) {
+  if (!may_send(rewrite, offer)) return;
+  if (rewrite.internal) {
+    prepare_for_backbone(rewrite, offer.edit, offer.attributes);
+  } else {
+    prepare_for_customer(rewrite, offer.edit, offer.attributes);
+  }
+  const size_t start = out.size();
+  encode_attributes(out, offer.attributes, rewrite.four_byte_as);
+  if (out.size() - start > kMaxAttributeBytes) out.resize(start);  // RFC 4271, 9.2
+}
+
+void encode_attributes(Buffer& out, const Attributes& attributes, bool four_byte_as) {
+  add_attribute(out, Type::origin, 1).u8(raw(attributes.origin));
+  encode_as_path(out, Type::as_path, attributes.as_path, four_byte_as);
+  if (attributes.med) add_attribute(out, Type::med, 4).u32(*attributes.med);
+  if (attributes.local_pref) add_attribute(out, Type::local_pref, 4).u32(*attributes.local_pref);
+  if (attributes.atomic_aggregate) add_attribute(out, Type::atomic_aggregate, 0);
+  if (attributes.aggregator) encode_aggregator(out, Type::aggregator, *attributes.aggregator, four_byte_as);
+  encode_list(out, Type::communities, attributes.communities,
+              [](Writer& value, config::Community community) { value.u32(raw(community)); });
+  encode_list(out, Type::extended_communities, attributes.extended_communities,
+              [](Writer& value, config::ExtendedCommunity community) { value.u64(raw(community)); });
+  if (!four_byte_as) encode_for_old_speaker(out, attributes);
+  encode_list(out, Type::large_communities, attributes.large_communities,
+              [](Writer& value, const config::LargeCommunity& community) {
+                value.u32(community.global);
+                value.u32(community.first);
+                value.u32(community.second);
+              });
+  append(out, attributes.unknown);
+}
+
+}  // namespace perch::bgp

@@ -1,0 +1,246 @@
+// How a session gets and loses its connections. What it does with their messages is in session_input.cc.
+
+#include "bgp/session.h"
+
+#include "bgp/speaker.h"
+
+namespace perch::bgp {
+namespace {
+
+constexpr size_t kMaxChannels = 4;
+constexpr uint16_t kFirstEphemeralPort = 49152;  // RFC 6335
+
+constexpr Duration kFirstRetry = 100ms;
+constexpr Duration kLongestUrgentRetry = 500ms;
+constexpr Duration kLongestRetry = 5s;
+// A session that fails sooner than this goes on backing off.
+constexpr Duration kStableAfter = 30s;
+
+tcp::Sequence initial_sequence(Random& random) { return {static_cast<uint32_t>(random.next())}; }
+
+bool needs_reset(const SessionSettings& before, const SessionSettings& after) {
+  return before.local != after.local || before.local_asn != after.local_asn ||
+         before.remote_asn != after.remote_asn || before.router_id != after.router_id ||
+         before.families != after.families || before.md5_password != after.md5_password;
+}
+
+bool keeps_routes(const Channel& channel, const Ending& ending) {
+  if (ending.cause != Ending::Cause::sent && ending.cause != Ending::Cause::received) {
+    return channel.graceful();
+  }
+  return channel.graceful_notification() && ending.notification.code != ErrorCode::hard_reset;
+}
+
+}  // namespace
+
+std::string_view name_of(SessionState state) {
+  constexpr std::array kNames{"Idle", "Connect", "Active", "OpenSent", "OpenConfirm", "Established"};
+  return kNames[raw(state)];
+}
+
+std::string to_string(const Ending& ending) {
+  switch (ending.cause) {
+    case Ending::Cause::sent:
+      return "sent: " + to_string(ending.notification);
+    case Ending::Cause::received:
+      return "received: " + to_string(ending.notification);
+    case Ending::Cause::closed:
+      return "connection closed";
+    case Ending::Cause::refused:
+      return "connection refused";
+    case Ending::Cause::reset:
+      return "connection reset";
+    case Ending::Cause::timed_out:
+      return "connection timed out";
+    case Ending::Cause::replaced:
+      return "the peer restarted";
+    case Ending::Cause::restarted:
+      return "the sandbox restarted";
+  }
+  return {};
+}
+
+void Session::start(Time now) {
+  if (established() != nullptr) {
+    ++resets_;
+    last_ending_ = std::make_unique<Ending>(Ending{Ending::Cause::restarted});
+  }
+  channels_ = std::vector<Channel>();
+  changed_at_ = now;
+  release(now);
+}
+
+void Session::stop(const SessionContext& context, const Notification& why, Time until) {
+  for (Channel& channel : channels_) {
+    if (channel.phase() == Phase::connecting) channel.close(context.now, std::nullopt);
+    if (channel.phase() == Phase::closing) continue;
+    reject(context, channel, channel.graceful_notification() ? as_hard_reset(why) : why);
+  }
+  idle_until_ = until;
+}
+
+void Session::configure(const SessionContext& context, SessionSettings settings) {
+  const bool retry_at_once = settings_.shutdown || needs_reset(settings_, settings);
+  if (settings.shutdown) {
+    stop(context, {ErrorCode::shut_down}, idle_until_);
+  } else if (retry_at_once) {
+    stop(context, {ErrorCode::config_change}, idle_until_);
+    failures_ = 0;
+    schedule_connect(context);
+  }
+  settings_ = std::move(settings);
+}
+
+void Session::release(Time now) {
+  idle_until_ = connect_at_ = now;
+  failures_ = 0;
+}
+
+void Session::resume(Time now) {
+  for (Channel& channel : channels_) channel.resume(now);
+}
+
+void Session::retransmit_now() {
+  for (Channel& channel : channels_) channel.tcp().retransmit_now();
+}
+
+Session::Reception Session::on_segment(const SessionContext& context, const tcp::Segment& segment) {
+  const auto channel = std::ranges::find_if(channels_, [&](const Channel& candidate) {
+    return candidate.tcp().tuple() == segment.tuple && !candidate.tcp().closed();
+  });
+  if (channel == channels_.end()) return accept(context, segment);
+  if (channel->on_segment(context.now, segment) == tcp::Verdict::bad_signature) {
+    return Reception::bad_signature;
+  }
+  advance(context, *channel);
+  return Reception::taken;
+}
+
+void Session::poll(const SessionContext& context, tcp::SegmentSink& out) {
+  if (may_connect() && context.now >= std::max(connect_at_, idle_until_)) connect(context);
+  for (Channel& channel : channels_) {
+    if (const auto expired = channel.run_timers(context.now, send_hold())) {
+      reject(context, channel, {*expired});
+    }
+    channel.tcp().poll(context.now, out);
+    if (channel.tcp().closed()) advance(context, channel);
+  }
+  drop_closed_channels();
+}
+
+Time Session::next_deadline() const {
+  Time deadline = may_connect() ? std::max(connect_at_, idle_until_) : kNever;
+  for (const Channel& channel : channels_) {
+    const bool finished = channel.phase() == Phase::closing && channel.tcp().closed();
+    deadline = std::min(deadline, finished ? Time{} : channel.next_deadline(send_hold()));
+  }
+  return deadline;
+}
+
+Channel* Session::established() { return const_cast<Channel*>(std::as_const(*this).established()); }
+
+const Channel* Session::established() const {
+  const auto found = std::ranges::find(channels_, Phase::established, &Channel::phase);
+  return found == channels_.end() ? nullptr : &*found;
+}
+
+SessionState Session::state(Time now) const {
+  if (any_in(Phase::established)) return SessionState::established;
+  if (any_in(Phase::open_confirm)) return SessionState::open_confirm;
+  if (any_in(Phase::open_sent)) return SessionState::open_sent;
+  if (any_in(Phase::connecting)) return SessionState::connect;
+  return settings_.shutdown || now < idle_until_ ? SessionState::idle : SessionState::active;
+}
+
+size_t Session::buffered_bytes() const {
+  size_t bytes = 0;
+  for (const Channel& channel : channels_) bytes += channel.tcp().buffered_bytes();
+  return bytes;
+}
+
+void Session::connect(const SessionContext& context) {
+  const auto port = kFirstEphemeralPort + context.random.below(65536 - kFirstEphemeralPort);
+  const tcp::Tuple tuple{settings_.local, settings_.remote, static_cast<uint16_t>(port), kPort};
+  add({tcp::Connection::connect(tuple, initial_sequence(context.random), tcp_settings()), true});
+}
+
+Session::Reception Session::accept(const SessionContext& context, const tcp::Segment& syn) {
+  if (!syn.signed_with(settings_.md5_password)) return Reception::bad_signature;
+  const bool listening = !settings_.shutdown && context.now >= idle_until_ &&
+                         syn.tuple.local == settings_.local && syn.tuple.local_port == kPort;
+  // A connection that is one KEEPALIVE short of Established has won any collision.
+  if (!listening || any_in(Phase::open_confirm)) return Reception::unwanted;
+  auto connection = tcp::Connection::accept(syn, initial_sequence(context.random), tcp_settings());
+  if (!connection) return Reception::unwanted;
+  // The peer would not be connecting again if it still cared for its last attempt.
+  std::erase_if(channels_, [](const Channel& channel) {
+    return !channel.outbound() && channel.phase() < Phase::open_confirm;
+  });
+  add({*std::move(connection), false});
+  return Reception::taken;
+}
+
+void Session::add(Channel channel) {
+  if (channels_.size() >= kMaxChannels) {
+    std::erase_if(channels_, [](const Channel& old) { return old.phase() == Phase::closing; });
+  }
+  channels_.reserve(channels_.size() + 1);
+  channels_.push_back(std::move(channel));
+}
+
+void Session::reject(const SessionContext& context, Channel& channel, const Notification& error) {
+  end(context, channel, {Ending::Cause::sent, error});
+}
+
+void Session::end(const SessionContext& context, Channel& channel, Ending ending) {
+  const bool was_established = channel.phase() == Phase::established;
+  const bool tell_peer = ending.cause == Ending::Cause::sent;
+  channel.close(context.now, tell_peer ? std::optional(ending.notification) : std::nullopt);
+  if (was_established) {
+    if (context.now - changed_at_ >= kStableAfter) failures_ = 0;
+    changed_at_ = context.now;
+    ++resets_;
+    context.listener.on_down(channel, keeps_routes(channel, ending));
+  }
+  schedule_connect(context);
+  // Why the session went down tells an operator more than how the attempts since have fared in TCP.
+  const bool notified = tell_peer || ending.cause == Ending::Cause::received;
+  const bool telling = notified ? ending.notification.code != ErrorCode::collision : !last_ending_;
+  if (was_established || (telling && established() == nullptr)) {
+    last_ending_ = std::make_unique<Ending>(std::move(ending));
+  }
+}
+
+void Session::schedule_connect(const SessionContext& context) {
+  constexpr uint8_t kMaxDoublings = 6;
+  const Duration wait = std::min(kFirstRetry * (1 << std::min(failures_, kMaxDoublings)),
+                                 context.urgent ? kLongestUrgentRetry : kLongestRetry);
+  if (failures_ < kMaxDoublings) ++failures_;
+  // The jitter of RFC 4271, 10, keeps two ends from colliding again and again.
+  connect_at_ = context.now + wait - Duration(context.random.below(wait.count() / 4));
+}
+
+void Session::drop_closed_channels() {
+  const auto dropped = std::erase_if(channels_, [](const Channel& channel) {
+    return channel.phase() == Phase::closing && channel.tcp().closed();
+  });
+  if (dropped != 0) channels_.shrink_to_fit();
+}
+
+bool Session::any_in(Phase phase) const {
+  return std::ranges::find(channels_, phase, &Channel::phase) != channels_.end();
+}
+
+bool Session::may_connect() const {
+  if (settings_.passive || settings_.shutdown) return false;
+  return std::ranges::all_of(channels_, [](const Channel& channel) {
+    return channel.phase() == Phase::closing || (channel.phase() == Phase::connecting && !channel.outbound());
+  });
+}
+
+tcp::Settings Session::tcp_settings() const {
+  const uint32_t bytes = uint32_t{settings_.buffer_kb} << 10;
+  return {settings_.mss, bytes, bytes / 2, settings_.md5_password};
+}
+
+}  // namespace perch::bgp

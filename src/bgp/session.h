@@ -1,0 +1,143 @@
+#pragma once
+
+// The state machine of RFC 4271, 8, for one peer. It knows nothing of routes; its listener does.
+
+#include "base/random.h"
+#include "bgp/channel.h"
+
+namespace perch::bgp {
+
+enum class SessionState : uint8_t { idle, connect, active, open_sent, open_confirm, established };
+
+std::string_view name_of(SessionState state);
+
+struct SessionSettings {
+  IpAddress local;
+  IpAddress remote;
+  uint16_t mss = 0;
+  uint16_t hold_s = 0;
+  config::Asn local_asn = 0;
+  config::Asn remote_asn = 0;
+  Ipv4Address router_id;
+  uint32_t send_hold_s = 0;
+  uint16_t buffer_kb = 0;  // for receiving; half as much for sending
+  AfiSafiSet families;
+  bool passive = false;
+  bool shutdown = false;
+  bool graceful_restart = false;
+  bool ttl_security = false;
+  std::string md5_password;
+
+  [[nodiscard]] bool internal() const { return local_asn == remote_asn; }
+};
+
+// Why a session, or an attempt at one, last ended.
+struct Ending {
+  enum class Cause : uint8_t { sent, received, closed, refused, reset, timed_out, replaced, restarted };
+
+  Cause cause{};
+  Notification notification;  // if one was sent or received
+};
+
+std::string to_string(const Ending& ending);
+
+class SessionListener {
+ public:
+  virtual ~SessionListener() = default;
+
+  [[nodiscard]] virtual Open offer() const = 0;
+  virtual void on_established(const Channel& channel) = 0;
+  // Returns the error, if the UPDATE is one that ends the session.
+  virtual std::optional<Notification> on_update(const Channel& channel, Bytes body) = 0;
+  virtual void on_route_refresh(AfiSafi kind) = 0;
+  // With `graceful`, the peer expects its routes to be kept for a while.
+  virtual void on_down(const Channel& channel, bool graceful) = 0;
+};
+
+// What a session borrows for the length of a call.
+struct SessionContext {
+  Time now;
+  SessionListener& listener;
+  Random& random;
+  Duration beat_offset;
+  bool urgent = false;  // peers are waiting for us to come back, so retry sooner
+};
+
+class Session {
+ public:
+  enum class Reception : uint8_t { taken, unwanted, bad_signature };
+
+  Session() = default;
+  explicit Session(SessionSettings settings) : settings_(std::move(settings)) {}
+
+  // Drops every connection without a word, even to the listener, and opens one as soon as it is polled.
+  void start(Time now);
+  // Tells the peer why, and not to keep our routes. No connection is made or accepted before `until`.
+  void stop(const SessionContext& context, const Notification& why, Time until);
+  // Resets the session only for what cannot change under it. A new hold time waits for the next OPEN.
+  void configure(const SessionContext& context, SessionSettings settings);
+  // Ends the wait that stop() began.
+  void release(Time now);
+  void resume(Time now);
+  void retransmit_now();
+
+  // Acts on all but UPDATEs, which are left for read().
+  Reception on_segment(const SessionContext& context, const tcp::Segment& segment);
+  // Acts on the next message. False if there was none.
+  bool read(const SessionContext& context);
+  [[nodiscard]] bool has_input() const;
+
+  void poll(const SessionContext& context, tcp::SegmentSink& out);
+  [[nodiscard]] Time next_deadline() const;
+
+  [[nodiscard]] Channel* established();
+  [[nodiscard]] const Channel* established() const;
+  [[nodiscard]] SessionState state(Time now) const;
+  [[nodiscard]] Time idle_until() const { return idle_until_; }
+  [[nodiscard]] bool has_connections() const { return !channels_.empty(); }
+  [[nodiscard]] size_t buffered_bytes() const;
+  [[nodiscard]] const SessionSettings& settings() const { return settings_; }
+  [[nodiscard]] const Ending* last_ending() const { return last_ending_.get(); }
+  [[nodiscard]] Time changed_at() const { return changed_at_; }
+  [[nodiscard]] uint32_t resets() const { return resets_; }
+
+  template <class Archive>
+  void fields(Archive& archive) {
+    archive(settings_, channels_, last_ending_, idle_until_, connect_at_, changed_at_, resets_, failures_);
+  }
+
+ private:
+  using Phase = Channel::Phase;
+
+  void connect(const SessionContext& context);
+  Reception accept(const SessionContext& context, const tcp::Segment& syn);
+  void add(Channel channel);
+  void advance(const SessionContext& context, Channel& channel);
+
+  void on_message(const SessionContext& context, Channel& channel, const Message& message);
+  void on_open(const SessionContext& context, Channel& channel, const Decoded<Open>& open);
+  [[nodiscard]] std::optional<Notification> check(const Open& open) const;
+  bool resolve_collision(const SessionContext& context, Channel& channel, const Open& open);
+  void establish(const SessionContext& context, Channel& channel);
+
+  void reject(const SessionContext& context, Channel& channel, const Notification& error);
+  void end(const SessionContext& context, Channel& channel, Ending ending);
+  void schedule_connect(const SessionContext& context);
+  void drop_closed_channels();
+
+  [[nodiscard]] bool any_in(Phase phase) const;
+  [[nodiscard]] bool may_connect() const;
+  [[nodiscard]] tcp::Settings tcp_settings() const;
+  [[nodiscard]] Duration send_hold() const { return std::chrono::seconds(settings_.send_hold_s); }
+
+  SessionSettings settings_;
+  std::vector<Channel> channels_;
+  std::unique_ptr<Ending> last_ending_;
+  Time idle_until_ = kNever;
+  Time connect_at_{};
+  Time changed_at_{};  // into or out of Established
+  uint32_t resets_ = 0;
+  uint8_t failures_ = 0;  // in a row
+};
+
+}  // namespace perch::bgp

@@ -1,0 +1,223 @@
+#include "bgp/speaker_state.h"
+
+#include <nlohmann/json.hpp>
+
+namespace perch::bgp {
+namespace {
+
+constexpr size_t kMaxRefusals = 64;
+
+class CircuitSink final : public tcp::SegmentSink {
+ public:
+  CircuitSink(Vni circuit, bgp::SegmentSink& out) : circuit_(circuit), out_(out) {}
+
+  MutableBytes add_segment(const tcp::Tuple& tuple, size_t size) override {
+    return out_.add_segment({circuit_, tuple.local, tuple.remote}, size);
+  }
+
+ private:
+  Vni circuit_;
+  bgp::SegmentSink& out_;
+};
+
+struct BufferSink final : tcp::SegmentSink {
+  Buffer segment;
+
+  MutableBytes add_segment(const tcp::Tuple& /*tuple*/, size_t size) override {
+    segment.resize(size);
+    return segment;
+  }
+};
+
+}  // namespace
+
+Speaker::State::State(routing::Table& table, std::shared_ptr<const config::Router> config, uint64_t seed)
+    : table_(table), config_(std::move(config)), random_{seed}, revision_(config_->revision) {
+  beat_offset_ = Duration(random_.below(Duration(60s).count()));
+}
+
+void Speaker::State::on_segment(Time now, const Envelope& envelope, Bytes bytes) {
+  const auto segment = tcp::decode(envelope.remote, envelope.local, bytes);
+  if (!segment) return;
+  const auto index = find({envelope.circuit, envelope.remote});
+  if (!index) return refuse(envelope, *segment, {});
+
+  Peer& peer = peers_[*index];
+  PeerContext context = context_at(now);
+  if (!peer.on_segment(context, *segment, envelope.ttl)) {
+    refuse(envelope, *segment, peer.session().settings().md5_password);
+  }
+  has_work_ |= context.eventful;
+  glance_at(*index);
+}
+
+void Speaker::State::on_bfd_down(Time now, const IpAddress& neighbour) {
+  PeerContext context = context_at(now);
+  for (Peer& peer : peers_) {
+    if (peer.key().address == neighbour && !peer.is_reflector()) peer.on_bfd_down(context);
+  }
+  glance_at_all();
+}
+
+void Speaker::State::on_resolved(const PeerKey& key) {
+  const auto index = find(key);
+  if (!index) return;
+  peers_[*index].retransmit_now();
+  glance_at(*index);
+}
+
+void Speaker::State::poll(Time now, SegmentSink& out) {
+  for (const Refusal& refusal : std::exchange(refusals_, {})) {
+    const Envelope envelope{refusal.envelope.circuit, refusal.envelope.local, refusal.envelope.remote};
+    std::ranges::copy(refusal.segment, out.add_segment(envelope, refusal.segment.size()).begin());
+  }
+  PeerContext context = context_at(now);
+  bool retired = false;
+  for (size_t index = 0; index < peers_.size(); ++index) {
+    if (glances_[index].deadline > now) continue;
+    poll_peer(context, index, out);
+    retired |= peers_[index].retired();
+  }
+  if (retired) forget_retired_peers();
+  if (now >= review_at_) {
+    review(context);
+    context.eventful = true;
+  }
+  has_work_ |= context.eventful;
+  find_next_deadline();
+}
+
+void Speaker::State::configure(Time now, std::shared_ptr<const config::Router> config) {
+  const auto before = std::exchange(config_, std::move(config));  // the peers still point into it
+  PeerContext context = context_at(now);
+  configured_at_ = now;
+  if (running_) apply_config(context);
+  review(context);
+  glance_at_all();
+}
+
+void Speaker::State::resume(Time now) {
+  for (Peer& peer : peers_) peer.resume(now);
+  glance_at_all();
+}
+
+void Speaker::State::restart(Time now, std::optional<Duration> outage) {
+  // A copy that is behind would otherwise draw the very ports that the last owner went on to use.
+  random_.state ^= mix(static_cast<uint64_t>(now.time_since_epoch().count()));
+  recovery_.begin(now, outage);
+  refusals_.clear();
+  std::erase_if(peers_, [](const Peer& peer) { return peer.retired(); });
+  PeerContext context = context_at(now);
+  if (!std::exchange(running_, true)) apply_config(context);
+  for (Peer& peer : peers_) peer.restart(context);
+  review(context);
+  glance_at_all();
+}
+
+void Speaker::State::shut_down(Time now) {
+  running_ = false;
+  PeerContext context = context_at(now);
+  for (Peer& peer : peers_) peer.retire(context);
+  forget_retired_peers();
+  review(context);
+  glance_at_all();
+}
+
+void Speaker::State::save(Saver& archive) { fields(archive); }
+
+void Speaker::State::load(Loader& archive) {
+  fields(archive);
+  peers_.shrink_to_fit();
+  size_t bound = 0;
+  for (const auto& [key, config] : PeerConfig::all_of(*config_)) {
+    const auto index = find(key);
+    if (!index || peers_[*index].retired()) continue;
+    peers_[*index].rebind(config);
+    ++bound;
+  }
+  archive.require(bound + std::ranges::count_if(peers_, &Peer::retired) == peers_.size());
+  if (!archive.ok()) peers_.clear();
+  glance_at_all();
+}
+
+Summary Speaker::State::summary() const {
+  const size_t sessions = config_->customer.neighbours.size() + config_->site.reflectors.size();
+  return {.revision = revision_,
+          .sessions = static_cast<uint32_t>(sessions),
+          .established = established_,
+          .memory_bytes = buffered_bytes_ + peers_.size() * (sizeof(Peer) + sizeof(Channel) + sizeof(Glance)),
+          .recovering = recovery_.active()};
+}
+
+nlohmann::json Speaker::State::describe_peers(Time now) const {
+  auto rows = nlohmann::json::array();
+  for (const Peer& peer : peers_) {
+    if (!peer.retired()) rows.push_back(peer.describe(now, table_));
+  }
+  return {{"peers", std::move(rows)}};
+}
+
+std::optional<size_t> Speaker::State::find(const PeerKey& key) const {
+  const auto found = std::ranges::lower_bound(peers_, key, {}, &Peer::key);
+  if (found == peers_.end() || found->key() != key) return std::nullopt;
+  return found - peers_.begin();
+}
+
+void Speaker::State::refuse(const Envelope& envelope, const tcp::Segment& segment, std::string_view md5_key) {
+  if (!running_ || refusals_.size() >= kMaxRefusals) return;
+  BufferSink sink;
+  tcp::refuse(segment, md5_key, sink);
+  if (!sink.segment.empty()) refusals_.push_back({envelope, std::move(sink.segment)});
+}
+
+void Speaker::State::apply_config(PeerContext& context) {
+  const auto wanted = PeerConfig::all_of(*config_);
+  for (Peer& peer : peers_) {
+    const auto key_of = [](const auto& entry) { return entry.first; };
+    if (!std::ranges::binary_search(wanted, peer.key(), {}, key_of)) peer.retire(context);
+  }
+  for (const auto& [key, config] : wanted) {
+    auto place = std::ranges::lower_bound(peers_, key, {}, &Peer::key);
+    if (place == peers_.end() || place->key() != key) place = peers_.emplace(place, key);
+    place->configure(context, config);
+  }
+  forget_retired_peers();
+  peers_.shrink_to_fit();
+}
+
+void Speaker::State::poll_peer(PeerContext& context, size_t index, SegmentSink& out) {
+  CircuitSink sink(peers_[index].key().circuit, out);
+  peers_[index].poll(context, sink);
+  glance_at(index);
+}
+
+void Speaker::State::forget_retired_peers() {
+  const auto gone = [](const Peer& peer) { return peer.retired() && !peer.session().has_connections(); };
+  if (std::erase_if(peers_, gone) != 0) glance_at_all();
+}
+
+void Speaker::State::glance_at(size_t index) {
+  const Peer& peer = peers_[index];
+  const Glance now{peer.next_deadline(), static_cast<uint32_t>(peer.session().buffered_bytes()),
+                   peer.session().established() != nullptr};
+  const Glance before = std::exchange(glances_[index], now);
+  buffered_bytes_ = buffered_bytes_ + now.buffered_bytes - before.buffered_bytes;
+  established_ = established_ + now.established - before.established;
+  next_deadline_ = std::min(next_deadline_, now.deadline);
+  note_work_of(peer);
+}
+
+void Speaker::State::glance_at_all() {
+  glances_.assign(peers_.size(), {});
+  buffered_bytes_ = established_ = 0;
+  for (size_t index = 0; index < peers_.size(); ++index) glance_at(index);
+  has_work_ = running_;
+  find_next_deadline();
+}
+
+void Speaker::State::find_next_deadline() {
+  next_deadline_ = review_at_;
+  for (const Glance& glance : glances_) next_deadline_ = std::min(next_deadline_, glance.deadline);
+}
+
+}  // namespace perch::bgp

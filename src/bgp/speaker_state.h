@@ -1,0 +1,102 @@
+#pragma once
+
+// Private to the speaker.
+//
+// A segment or a timer touches one peer. Whatever concerns them all waits for work(), so a sandbox that only
+// exchanges keepalives never walks its peers.
+
+#include "bgp/peer.h"
+#include "bgp/speaker.h"
+
+namespace perch::bgp {
+
+class Speaker::State {
+ public:
+  State(routing::Table& table, std::shared_ptr<const config::Router> config, uint64_t seed);
+
+  // speaker_state.cc
+  void on_segment(Time now, const Envelope& envelope, Bytes bytes);
+  void on_bfd_down(Time now, const IpAddress& neighbour);
+  void on_resolved(const PeerKey& key);
+  void poll(Time now, SegmentSink& out);
+  void configure(Time now, std::shared_ptr<const config::Router> config);
+  void resume(Time now);
+  void restart(Time now, std::optional<Duration> outage);
+  void shut_down(Time now);
+  void save(Saver& archive);
+  void load(Loader& archive);
+
+  // speaker_work.cc
+  uint32_t work(Time now, uint32_t backbone_allowance, SegmentSink& out);
+
+  [[nodiscard]] bool has_work(bool with_backbone_allowance) const {
+    return has_work_ || table_.has_work() || (with_backbone_allowance && has_paced_work_);
+  }
+  [[nodiscard]] Time next_deadline() const { return refusals_.empty() ? next_deadline_ : Time{}; }
+  [[nodiscard]] Summary summary() const;
+  [[nodiscard]] nlohmann::json describe_peers(Time now) const;
+
+ private:
+  // A reset for a segment that belongs to no connection, waiting for poll().
+  struct Refusal {
+    Envelope envelope;
+    Buffer segment;
+  };
+
+  // What is asked about a peer too often to go and look.
+  struct Glance {
+    Time deadline = kNever;
+    uint32_t buffered_bytes = 0;
+    bool established = false;
+  };
+
+  template <class Archive>
+  void fields(Archive& archive) {
+    archive(peers_, refusals_, recovery_, random_, beat_offset_, revision_, configured_at_, review_at_,
+            next_reader_, next_writer_, running_);
+  }
+
+  PeerContext context_at(Time now) { return {now, table_, recovery_, random_, beat_offset_}; }
+  [[nodiscard]] std::optional<size_t> find(const PeerKey& key) const;
+  void refuse(const Envelope& envelope, const tcp::Segment& segment, std::string_view md5_key);
+  void apply_config(PeerContext& context);
+  void poll_peer(PeerContext& context, size_t index, SegmentSink& out);
+  void forget_retired_peers();
+
+  void glance_at(size_t index);
+  void glance_at_all();
+  void find_next_deadline();
+
+  // speaker_work.cc
+  void read(PeerContext& context);
+  uint32_t write(PeerContext& context, uint32_t backbone_allowance);
+  void review(PeerContext& context);
+  [[nodiscard]] Recovery::Progress recovery_progress() const;
+  void note_work_of(const Peer& peer);
+  [[nodiscard]] bool is_paced(const Peer& peer) const { return recovery_.active() && peer.is_reflector(); }
+
+  routing::Table& table_;
+  std::shared_ptr<const config::Router> config_;
+
+  std::vector<Peer> peers_;  // in order of key
+  std::vector<Refusal> refusals_;
+  Recovery recovery_;
+  Random random_;
+  Duration beat_offset_{};
+  Revision revision_{};  // in effect
+  Time configured_at_{};
+  Time review_at_ = kNever;
+  uint32_t next_reader_ = 0;
+  uint32_t next_writer_ = 0;
+  bool running_ = false;
+
+  // Derived from the above. The last three may call for a poll() or work() that finds nothing to do.
+  std::vector<Glance> glances_;
+  uint64_t buffered_bytes_ = 0;
+  uint32_t established_ = 0;
+  Time next_deadline_ = kNever;
+  bool has_work_ = false;
+  bool has_paced_work_ = false;
+};
+
+}  // namespace perch::bgp

@@ -1,0 +1,95 @@
+// A slice of work: some of the table's own, some reading, some sending. Peers take turns at both.
+
+#include "bgp/speaker_state.h"
+
+namespace perch::bgp {
+namespace {
+
+// In prefixes or their worth.
+constexpr size_t kReadBudget = 512;
+constexpr size_t kWriteBudget = 1024;
+constexpr size_t kPullLimit = 512;
+
+// A revision is in effect without a peer that is still not reading after this long.
+constexpr Duration kPatienceWithSlowReaders = 10s;
+
+}  // namespace
+
+uint32_t Speaker::State::work(Time now, uint32_t backbone_allowance, SegmentSink& out) {
+  PeerContext context = context_at(now);
+  if (table_.has_work()) table_.work();
+  read(context);
+  review(context);
+  const uint32_t paced = write(context, backbone_allowance);
+  review(context);
+
+  has_work_ = has_paced_work_ = false;
+  for (size_t index = 0; index < peers_.size(); ++index) glance_at(index);
+  poll(now, out);
+  return paced;
+}
+
+void Speaker::State::read(PeerContext& context) {
+  size_t cost = 0;
+  for (size_t turn = 0; turn < peers_.size() && cost < kReadBudget; ++turn) {
+    next_reader_ = (next_reader_ + 1) % peers_.size();
+    Peer& peer = peers_[next_reader_];
+    if (peer.has_input()) cost += peer.read(context, kReadBudget - cost).cost;
+  }
+}
+
+uint32_t Speaker::State::write(PeerContext& context, uint32_t backbone_allowance) {
+  size_t cost = 0;
+  size_t paced = 0;
+  for (size_t turn = 0; turn < peers_.size() && cost < kWriteBudget; ++turn) {
+    // With little allowance, the reflector that comes first must not always be the same one.
+    if (paced != 0 && paced >= backbone_allowance) break;
+    next_writer_ = (next_writer_ + 1) % peers_.size();
+    Peer& peer = peers_[next_writer_];
+    const size_t limit = is_paced(peer) ? std::min(kPullLimit, backbone_allowance - paced) : kPullLimit;
+    if (limit != 0 && peer.can_send_updates(table_)) {
+      const Peer::Effort effort = peer.send_updates(context, limit);
+      cost += effort.cost;
+      if (is_paced(peer)) paced += effort.prefixes;
+    }
+    if (peer.can_send_end_of_rib(table_, recovery_)) peer.send_end_of_rib(context);
+  }
+  return static_cast<uint32_t>(paced);
+}
+
+// Moves on what depends on all the peers: a recovery, and the revision in effect.
+void Speaker::State::review(PeerContext& context) {
+  const Time now = context.now;
+  if (recovery_.active()) {
+    recovery_.advance(now, recovery_progress());
+    for (Peer& peer : peers_) peer.start_export_if_allowed(context);
+  }
+  review_at_ = recovery_.next_deadline(now);
+
+  if (revision_ == config_->revision) return;
+  const Time patient_until = configured_at_ + kPatienceWithSlowReaders;
+  bool unfinished = running_ && table_.has_work();
+  for (Peer& peer : peers_) unfinished |= peer.is_catching_up(table_, now < patient_until);
+  if (!unfinished) {
+    revision_ = config_->revision;
+  } else if (now < patient_until) {
+    review_at_ = std::min(review_at_, patient_until);
+  }
+}
+
+Recovery::Progress Speaker::State::recovery_progress() const {
+  Recovery::Progress progress{.feeding = table_.has_work()};
+  for (const Peer& peer : peers_) peer.report_to(progress);
+  const auto has_sent_backbone = [](const Peer& peer) {
+    return peer.is_reflector() && peer.has_sent_table();
+  };
+  progress.backbone &= config_->site.reflectors.empty() || std::ranges::any_of(peers_, has_sent_backbone);
+  return progress;
+}
+
+void Speaker::State::note_work_of(const Peer& peer) {
+  if (peer.can_send_updates(table_)) (is_paced(peer) ? has_paced_work_ : has_work_) = true;
+  if (peer.has_input() || peer.can_send_end_of_rib(table_, recovery_)) has_work_ = true;
+}
+
+}  // namespace perch::bgp

@@ -1,0 +1,46 @@
+#pragma once
+
+#include "bgp/message.h"
+#include "bgp/nlri.h"
+
+namespace perch::bgp {
+
+// Leaves room for the lengths, the longest MP_REACH_NLRI header and one prefix.
+inline constexpr size_t kMaxAttributeBytes = kMaxMessageBytes - kHeaderBytes - 4 - 33 - 28;
+
+// Appends UPDATEs of one kind for one peer, as many as the prefixes need.
+class UpdateWriter {
+ public:
+  // `next_hop` is IPv4 for both kinds of VPN route; `tag` matters only to them.
+  UpdateWriter(Buffer& out, AfiSafi kind, const IpAddress& next_hop, VpnTag tag = {})
+      : out_(out), kind_(kind), next_hop_(next_hop), tag_(tag) {}
+
+  // `attributes` are from encode_attributes(), and no longer than kMaxAttributeBytes.
+  void announce(Bytes attributes, std::span<const Prefix> prefixes);
+  void withdraw(std::span<const Prefix> prefixes);
+
+ private:
+  struct Fitted {
+    std::span<const Prefix> prefixes;
+    size_t bytes = 0;
+  };
+
+  Fitted take_what_fits(std::span<const Prefix>& prefixes, size_t other_bytes) const;
+  void announce_plain(Bytes attributes, std::span<const Prefix>& prefixes);
+  void announce_multiprotocol(Bytes attributes, std::span<const Prefix>& prefixes);
+  void withdraw_plain(std::span<const Prefix>& prefixes);
+  void withdraw_multiprotocol(std::span<const Prefix>& prefixes);
+
+  Buffer& out_;
+  AfiSafi kind_;
+  IpAddress next_hop_;
+  VpnTag tag_;
+};
+
+void encode_end_of_rib(Buffer& out, AfiSafi kind);
+
+// Asks a reflector for the routes that carry `target`, or takes that back (RFC 4684, 4).
+void encode_membership(Buffer& out, config::Asn asn, config::ExtendedCommunity target, Ipv4Address next_hop);
+void encode_membership_withdrawal(Buffer& out, config::Asn asn, config::ExtendedCommunity target);
+
+}  // namespace perch::bgp
