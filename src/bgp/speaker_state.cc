@@ -123,7 +123,10 @@ void Speaker::State::shut_down(Time now) {
   glance_at_all();
 }
 
-void Speaker::State::save(Saver& archive) { fields(archive); }
+void Speaker::State::save(Saver& archive) {
+  fields(archive);
+  archive(next_deadline_, has_work_, has_paced_work_);
+}
 
 void Speaker::State::load(Loader& archive) {
   fields(archive);
@@ -138,6 +141,7 @@ void Speaker::State::load(Loader& archive) {
   archive.require(bound + std::ranges::count_if(peers_, &Peer::retired) == peers_.size());
   if (!archive.ok()) peers_.clear();
   glance_at_all();
+  archive(next_deadline_, has_work_, has_paced_work_);
 }
 
 Summary Speaker::State::summary() const {

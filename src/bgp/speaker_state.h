@@ -90,10 +90,12 @@ class Speaker::State {
   uint32_t next_writer_ = 0;
   bool running_ = false;
 
-  // Derived from the above. The last three may call for a poll() or work() that finds nothing to do.
+  // Derived from the above.
   std::vector<Glance> glances_;
   uint64_t buffered_bytes_ = 0;
   uint32_t established_ = 0;
+
+  // These may call for a poll() or work() that finds nothing to do, so a copy cannot derive them.
   Time next_deadline_ = kNever;
   bool has_work_ = false;
   bool has_paced_work_ = false;
