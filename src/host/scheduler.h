@@ -4,6 +4,8 @@
 
 #include <deque>
 #include <map>
+#include <optional>
+#include <utility>
 
 #include <absl/container/flat_hash_map.h>
 
