@@ -1,0 +1,12 @@
+if(NOT TARGET controller OR NOT TARGET host OR NOT TARGET io)
+  return()
+endif()
+
+include(etcd/protocol.cmake)
+
+perch_library(daemon USES controller host io node runtime etcd_protocol PkgConfig::httplib yaml-cpp
+                          nlohmann_json::nlohmann_json)
+
+add_executable(perchd main.cc)
+target_link_libraries(perchd PRIVATE daemon CLI11::CLI11)
+target_compile_definitions(perchd PRIVATE PERCH_VERSION="${PROJECT_VERSION}")

@@ -1,0 +1,55 @@
+#include "daemon/etcd/command.h"
+
+#include "controller/store.h"
+
+namespace perch::daemon::etcd {
+namespace {
+
+// An election starts after one to two timeouts of silence. With pre-vote a needless one changes nothing.
+constexpr int kHeartbeatMillis = 50;
+constexpr int kElectionMillis = 500;
+
+constexpr size_t kEncodingBytesPerOp = 64;
+
+}  // namespace
+
+std::string peer_url(const NodeConfig& config, Ipv4Address controller) {
+  return fmt::format("http://{}:{}", controller, config.etcd_peer_port);
+}
+
+std::filesystem::path etcd_folder(const NodeConfig& config) { return config.data_dir / "etcd"; }
+
+Command etcd_command(const NodeConfig& config, std::filesystem::path program,
+                     std::vector<std::string> start) {
+  const std::string client_url = fmt::format("http://{}:{}", config.address, config.etcd_client_port);
+  const size_t request_bytes =
+      controller::kMaxTransactionBytes + controller::kMaxTransactionOps * kEncodingBytesPerOp;
+  std::vector<std::string> flags{
+      "--name=" + config.name,
+      "--data-dir=" + etcd_folder(config).string(),
+      "--listen-peer-urls=" + peer_url(config, config.address),
+      "--initial-advertise-peer-urls=" + peer_url(config, config.address),
+      "--listen-client-urls=" + client_url,
+      "--advertise-client-urls=" + client_url,
+      "--enable-grpc-gateway=false",
+      "--pre-vote",
+      fmt::format("--heartbeat-interval={}", kHeartbeatMillis),
+      fmt::format("--election-timeout={}", kElectionMillis),
+      // The check would refuse a learner while any voter is down. We remove only members that are not running
+      // and promote only those that are, which never costs a quorum.
+      "--strict-reconfig-check=false",
+      "--auto-compaction-mode=periodic",
+      "--auto-compaction-retention=1m",
+      "--snapshot-count=10000",
+      fmt::format("--max-txn-ops={}", controller::kMaxTransactionOps),
+      fmt::format("--max-request-bytes={}", request_bytes),
+      "--logger=zap",
+      "--log-outputs=stderr",
+      config.log_level <= spdlog::level::debug ? "--log-level=info" : "--log-level=error",
+  };
+  flags.insert(flags.end(), start.begin(), start.end());
+  // None of our environment: an ETCD_ variable or a proxy there would change what it does.
+  return {std::move(program), std::move(flags), std::vector<std::string>{"GOMAXPROCS=2"}};
+}
+
+}  // namespace perch::daemon::etcd

@@ -1,0 +1,18 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "daemon/child.h"
+#include "daemon/node_config.h"
+
+namespace perch::daemon::etcd {
+
+std::string peer_url(const NodeConfig& config, Ipv4Address controller);
+
+std::filesystem::path etcd_folder(const NodeConfig& config);
+
+// Runs this controller's member. `start` are the flags that say how it comes by its cluster.
+Command etcd_command(const NodeConfig& config, std::filesystem::path program, std::vector<std::string> start);
+
+}  // namespace perch::daemon::etcd

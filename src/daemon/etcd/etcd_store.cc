@@ -1,0 +1,239 @@
+#include "daemon/etcd/etcd_store.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/ids.h"
+
+namespace perch::daemon::etcd {
+namespace {
+
+using controller::Outcome;
+using controller::StoreRevision;
+
+constexpr Duration kProbeInterval = 100ms;
+constexpr Duration kProbeTimeout = 300ms;
+constexpr Duration kQuorumPatience = 1500ms;  // long enough for an election
+constexpr Duration kCallTimeout = 3s;
+constexpr size_t kCallBytesPerSecond = 4 << 20;  // a large transaction gets longer
+
+// The first key after all that start with `prefix`. To etcd, "\0" is the end of all keys.
+std::string end_of(std::string prefix) {
+  while (prefix.ends_with('\xff')) prefix.pop_back();
+  if (prefix.empty()) return {'\0'};
+  ++prefix.back();
+  return prefix;
+}
+
+pb::TxnRequest encode_read(std::string prefix) {
+  pb::TxnRequest request;
+  pb::RangeRequest& range = *request.add_success()->mutable_request_range();
+  range.set_range_end(end_of(prefix));
+  range.set_key(prefix.empty() ? std::string{'\0'} : std::move(prefix));
+  return request;
+}
+
+controller::Listing decode_read(pb::TxnResponse& response) {
+  controller::Listing listing{StoreRevision{response.header().revision()}};
+  for (pb::ResponseOp& part : *response.mutable_responses()) {
+    for (mvccpb::KeyValue& entry : *part.mutable_response_range()->mutable_kvs()) {
+      listing.entries.push_back(
+          {entry.key(), std::move(*entry.mutable_value()), StoreRevision{entry.mod_revision()}});
+    }
+  }
+  return listing;
+}
+
+pb::TxnRequest encode(controller::Transaction transaction) {
+  pb::TxnRequest request;
+  for (auto& [key, modified] : transaction.compares) {
+    pb::Compare& compare = *request.add_compare();
+    compare.set_key(std::move(key));
+    compare.set_target(pb::Compare::MOD);
+    compare.set_result(pb::Compare::EQUAL);
+    compare.set_mod_revision(raw(modified));
+  }
+  for (auto& [key, value] : transaction.puts) {
+    pb::PutRequest& put = *request.add_success()->mutable_request_put();
+    put.set_key(std::move(key));
+    put.set_value(std::move(value));
+  }
+  for (std::string& key : transaction.deletes) {
+    request.add_success()->mutable_request_delete_range()->set_key(std::move(key));
+  }
+  return request;
+}
+
+// Errors that etcd gives before it proposes anything. "Database space exceeded" is not among them: etcd can
+// apply a transaction and then say that.
+bool is_worth_another_try(const grpc::Status& status) {
+  return status.error_message() == kNoLeader || status.error_message() == "etcdserver: too many requests";
+}
+bool is_rejection(const grpc::Status& status) {
+  return status.error_code() == grpc::StatusCode::INVALID_ARGUMENT ||
+         status.error_message().starts_with("grpc: received message larger than max");
+}
+
+}  // namespace
+
+struct EtcdStore::Call {
+  grpc::ClientContext context;
+  grpc::Status status;
+  Member* member = nullptr;
+  uint64_t term = 0;
+};
+
+struct EtcdStore::Request {
+  pb::TxnRequest transaction;
+  std::function<void(Request&)> done;
+  Time refuse_at;
+  std::shared_ptr<Call> call;  // none while it waits
+  pb::TxnResponse response;
+
+  [[nodiscard]] bool is_read() const {
+    return transaction.success_size() == 1 && transaction.success(0).has_request_range();
+  }
+
+  [[nodiscard]] controller::Commit outcome() const {
+    if (!call)
+      return {.outcome = Outcome::refused, .reason = "this controller is not in touch with a quorum"};
+    if (!call->status.ok()) {
+      return {.outcome = is_rejection(call->status) ? Outcome::refused : Outcome::unknown,
+              .reason = fmt::format("etcd at {}: {}", call->member->endpoint, call->status.error_message())};
+    }
+    return {response.succeeded() ? Outcome::committed : Outcome::compare_failed,
+            StoreRevision{response.header().revision()}};
+  }
+};
+
+EtcdStore::EtcdStore(const std::vector<Endpoint>& members, runtime::EventLoop& loop,
+                     std::function<bool()> established)
+    : loop_(loop), established_(std::move(established)), completions_(loop) {
+  for (const Endpoint endpoint : members) members_.push_back({endpoint});
+  tick();
+}
+
+EtcdStore::~EtcdStore() {
+  for (const Member& member : members_) {
+    if (member.probe) member.probe->context.TryCancel();
+  }
+  for (const auto& request : requests_) {
+    if (request->call) request->call->context.TryCancel();
+  }
+}
+
+void EtcdStore::read(std::string prefix, std::function<void(Result<controller::Listing>)> done) {
+  submit(encode_read(std::move(prefix)), [done = std::move(done)](Request& request) {
+    const controller::Commit result = request.outcome();
+    if (result.outcome != Outcome::committed) return done(Error{result.reason});
+    done(decode_read(request.response));
+  });
+}
+
+void EtcdStore::commit(controller::Transaction transaction, std::function<void(controller::Commit)> done) {
+  submit(encode(std::move(transaction)),
+         [done = std::move(done)](Request& request) { done(request.outcome()); });
+}
+
+void EtcdStore::tick() {
+  if (chosen_ != nullptr) {
+    probe(*chosen_);
+  } else if (established_()) {
+    for (Member& member : members_) probe(member);
+  }
+  refuse_overdue();
+  timer_ = std::make_unique<grpc::Alarm>();
+  timer_->Set(completions_.queue(), deadline_in(kProbeInterval), Completions::then([this] { tick(); }));
+}
+
+void EtcdStore::probe(Member& member) {
+  if (member.probe) return;
+  if (!member.stub) member.stub = pb::KV::NewStub(open_channel(member.endpoint));
+  const auto call = member.probe = std::make_shared<Call>();
+  const auto response = std::make_shared<pb::RangeResponse>();
+  limit_call(call->context, kProbeTimeout);
+  member.stub->AsyncRange(&call->context, quorum_probe(), completions_.queue())
+      ->Finish(response.get(), &call->status, Completions::then([this, &member, call, response] {
+                 on_probed(member, call->status, response->header().raft_term());
+               }));
+}
+
+void EtcdStore::on_probed(Member& member, const grpc::Status& status, uint64_t term) {
+  member.probe.reset();
+  if (status.ok()) {
+    member.failed_probes = 0;
+    term_ = std::max(term_, term);
+    if (chosen_ == nullptr) {
+      chosen_ = &member;
+      spdlog::debug("event=etcd_member_chosen member={} raft_term={}", member.endpoint, term);
+    }
+  } else {
+    ++member.failed_probes;
+    if (!is_worth_another_try(status)) member.stub.reset();
+    if (chosen_ == &member) {
+      chosen_ = nullptr;
+      spdlog::info("event=etcd_member_lost member={} reason=\"{}\"", member.endpoint, status.error_message());
+      for (Member& other : members_) probe(other);
+    }
+  }
+  abandon_lost_calls();
+  send_waiting();
+}
+
+// Once there is a quorum to go on with, nobody should wait out the timeout of a call that went to a dead
+// member, or through a live one to a leader that has since been replaced.
+void EtcdStore::abandon_lost_calls() {
+  if (chosen_ == nullptr) return;
+  for (const auto& request : requests_) {
+    Call* call = request->call.get();
+    if (call == nullptr) continue;
+    if (call->term < term_ || call->member->failed_probes > 1) {
+      call->context.TryCancel();
+    } else if (call->member->failed_probes == 1) {
+      probe(*call->member);  // it may only have been busy with this very call
+    }
+  }
+}
+
+void EtcdStore::submit(pb::TxnRequest transaction, std::function<void(Request&)> done) {
+  requests_.push_back(std::make_shared<Request>(
+      Request{std::move(transaction), std::move(done), loop_.now() + kQuorumPatience}));
+  send_waiting();
+}
+
+void EtcdStore::send_waiting() {
+  if (chosen_ == nullptr) return;
+  for (const auto& request : requests_) {
+    if (!request->call) send(request);
+  }
+}
+
+void EtcdStore::refuse_overdue() {
+  for (const auto& request : std::vector(requests_.begin(), requests_.end())) {
+    if (!request->call && loop_.now() >= request->refuse_at) finish(request);
+  }
+}
+
+void EtcdStore::send(const std::shared_ptr<Request>& request) {
+  Call& call = *(request->call = std::make_shared<Call>());
+  call.member = chosen_;
+  call.term = term_;
+  limit_call(call.context,
+             kCallTimeout + std::chrono::seconds(request->transaction.ByteSizeLong() / kCallBytesPerSecond));
+  chosen_->stub->AsyncTxn(&call.context, request->transaction, completions_.queue())
+      ->Finish(&request->response, &call.status,
+               Completions::then([this, request] { on_answered(request); }));
+}
+
+void EtcdStore::on_answered(const std::shared_ptr<Request>& request) {
+  const grpc::Status& status = request->call->status;
+  const bool repeatable = is_worth_another_try(status) || (request->is_read() && !is_rejection(status));
+  if (status.ok() || !repeatable) return finish(request);
+  request->call.reset();  // it waits for the next probe
+}
+
+void EtcdStore::finish(const std::shared_ptr<Request>& request) {
+  requests_.remove(request);
+  request->done(*request);
+}
+
+}  // namespace perch::daemon::etcd

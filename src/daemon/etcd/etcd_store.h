@@ -1,0 +1,64 @@
+#pragma once
+
+// The controller's Store, on etcd.
+//
+// Requests go only to a member that has just proved, by a linearizable read, that it is part of a quorum.
+// That member is probed all the time. When a probe fails, all members are, and the first to answer takes its
+// place. Meanwhile requests wait here, where they can still be refused with certainty. A transaction that has
+// left is sent again only if etcd said that it did nothing with it.
+
+#include <list>
+#include <optional>
+#include <vector>
+
+#include "controller/store.h"
+#include "daemon/etcd/client.h"
+#include "daemon/etcd/completions.h"
+
+namespace perch::daemon::etcd {
+
+class EtcdStore final : public controller::Store {
+ public:
+  // Sends nothing until `established` says yes. All calls are made on
+  // the loop's thread, and the loop must have stopped before this is destroyed.
+  EtcdStore(const std::vector<Endpoint>& members, runtime::EventLoop& loop,
+            std::function<bool()> established);
+  ~EtcdStore() override;
+
+  void read(std::string prefix, std::function<void(Result<controller::Listing>)> done) override;
+  void commit(controller::Transaction transaction, std::function<void(controller::Commit)> done) override;
+
+ private:
+  struct Call;
+  struct Request;
+
+  struct Member {
+    Endpoint endpoint;
+    std::unique_ptr<pb::KV::Stub> stub;
+    std::shared_ptr<Call> probe;
+    int failed_probes = 0;  // in a row
+  };
+
+  void tick();
+  void probe(Member& member);
+  void on_probed(Member& member, const grpc::Status& status, uint64_t term);
+  void abandon_lost_calls();
+
+  void submit(pb::TxnRequest transaction, std::function<void(Request&)> done);
+  void send_waiting();
+  void refuse_overdue();
+  void send(const std::shared_ptr<Request>& request);
+  void on_answered(const std::shared_ptr<Request>& request);
+  void finish(const std::shared_ptr<Request>& request);
+
+  runtime::EventLoop& loop_;
+  std::function<bool()> established_;
+  std::vector<Member> members_;
+  Member* chosen_ = nullptr;
+  uint64_t term_ = 0;  // Raft's
+  std::list<std::shared_ptr<Request>> requests_;
+  Completions completions_;
+  std::unique_ptr<grpc::Alarm> timer_;
+};
+
+}  // namespace perch::daemon::etcd

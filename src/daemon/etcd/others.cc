@@ -1,0 +1,54 @@
+#include "daemon/etcd/others.h"
+
+#include <future>
+
+#include <httplib.h>
+
+namespace perch::daemon::etcd {
+namespace {
+
+constexpr Duration kAnswerTimeout = 300ms;
+
+template <class Other, class Question>
+auto ask_all(std::vector<Other>& others, Question question) {
+  std::vector<std::future<std::invoke_result_t<Question, Other&>>> answers;
+  answers.reserve(others.size());
+  for (Other& other : others) answers.push_back(std::async(std::launch::async, question, std::ref(other)));
+  return answers;
+}
+
+}  // namespace
+
+Others::Others(const NodeConfig& config) : config_(config) {
+  for (const controller::Peer& peer : config.controllers) {
+    if (peer.name != config.name) others_.push_back({peer, Client({peer.address, config.etcd_client_port})});
+  }
+}
+
+std::vector<Standing> Others::standings() {
+  std::vector<Standing> standings;
+  for (auto& answer : ask_all(others_, [this](const Other& other) { return standing_of(other.peer); })) {
+    if (auto standing = answer.get()) standings.push_back(*std::move(standing));
+  }
+  return standings;
+}
+
+std::optional<Standing> Others::standing_of(const controller::Peer& peer) const {
+  httplib::Client client(to_string(peer.address), config_.api_port);
+  client.set_interface(to_string(config_.address));
+  client.set_connection_timeout(kAnswerTimeout);
+  client.set_read_timeout(kAnswerTimeout);
+  const httplib::Result result = client.Get(kStandingPath);
+  auto standing = result ? parse_standing(result->body) : std::nullopt;
+  return standing && standing->name == peer.name ? standing : std::nullopt;
+}
+
+Client* Others::find_quorum() {
+  auto answers = ask_all(others_, [](Other& other) { return other.etcd.has_quorum(); });
+  for (size_t i = 0; i < answers.size(); ++i) {
+    if (answers[i].get()) return &others_[i].etcd;
+  }
+  return nullptr;
+}
+
+}  // namespace perch::daemon::etcd

@@ -1,0 +1,62 @@
+#include "daemon/files.h"
+
+#include <array>
+#include <thread>
+
+#include <fcntl.h>
+#include <sys/file.h>
+
+#include "runtime/system.h"
+
+namespace perch::daemon {
+namespace {
+
+using runtime::Descriptor;
+using runtime::system_failure;
+
+Descriptor open_folder(const std::filesystem::path& folder) {
+  return Descriptor(open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+}
+
+}  // namespace
+
+Result<std::string> read_file(const std::filesystem::path& file) {
+  const Descriptor in(open(file.c_str(), O_RDONLY | O_CLOEXEC));
+  std::string text;
+  std::array<char, 4096> chunk{};
+  while (in) {
+    const ssize_t size = read(in.get(), chunk.data(), chunk.size());
+    if (size == 0) return text;
+    if (size < 0) break;
+    text.append(chunk.data(), static_cast<size_t>(size));
+  }
+  return system_failure("cannot read " + file.string());
+}
+
+Result<> replace_file(const std::filesystem::path& file, std::string_view text) {
+  const std::string draft = file.string() + ".new";
+  const Descriptor out(open(draft.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600));
+  if (!out || write(out.get(), text.data(), text.size()) != std::ssize(text) || fsync(out.get()) != 0 ||
+      rename(draft.c_str(), file.c_str()) != 0 || fsync(open_folder(file.parent_path()).get()) != 0) {
+    return system_failure("cannot write " + file.string());
+  }
+  return Ok{};
+}
+
+Result<Descriptor> claim_folder(const std::filesystem::path& folder) {
+  std::error_code error;
+  std::filesystem::create_directories(folder, error);
+  if (error) return fail("cannot make {}: {}", folder.string(), error.message());
+  Descriptor lock = open_folder(folder);
+  if (!lock) return system_failure("cannot open " + folder.string());
+
+  const Time give_up_at = runtime::monotonic_now() + runtime::kBindPatience;
+  while (flock(lock.get(), LOCK_EX | LOCK_NB) != 0) {
+    if (runtime::monotonic_now() >= give_up_at)
+      return fail("{} is in use by another process", folder.string());
+    std::this_thread::sleep_for(5ms);
+  }
+  return lock;
+}
+
+}  // namespace perch::daemon

@@ -1,0 +1,56 @@
+#include <CLI/CLI.hpp>
+#include <spdlog/spdlog.h>
+
+#include "daemon/roles.h"
+#include "runtime/logging.h"
+
+namespace perch::daemon {
+namespace {
+
+constexpr int kFailed = 1;
+constexpr int kBadInput = 2;
+
+int run(Role role, const std::string& file, bool only_check) {
+  const auto config = read_node_config(file, role);
+  if (!config) {
+    fmt::print(stderr, "perchd: {}\n", config.error().message);
+    return kBadInput;
+  }
+  if (only_check) {
+    fmt::print("{} is valid\n", file);
+    return 0;
+  }
+  const runtime::Logging logging(config->name, config->log_level);
+  const auto ran = run_node(*config, role);
+  if (!ran) {
+    fmt::print(stderr, "perchd: {}\n", ran.error().message);
+    return kFailed;
+  }
+  spdlog::info("event=stopped");
+  return 0;
+}
+
+}  // namespace
+}  // namespace perch::daemon
+
+int main(int argc, char** argv) {
+  using perch::daemon::Role;
+  const std::map<std::string, Role> roles{
+      {"host", Role::host}, {"io", Role::io}, {"controller", Role::controller}};
+  std::string role;
+  std::string file;
+  bool only_check = false;
+
+  CLI::App app("Runs one node of a Perch site.", "perchd");
+  app.add_option("role", role, "What this node is")->required()->check(CLI::IsMember(roles));
+  app.add_option("-c,--config", file, "This node's settings")->required()->type_name("FILE");
+  app.add_flag("--check", only_check, "Check the file and start nothing");
+  app.set_version_flag("--version", "perchd " PERCH_VERSION);
+  app.footer("Example:\n  perchd host --config /etc/perch/node.yaml");
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? 0 : perch::daemon::kBadInput;
+  }
+  return perch::daemon::run(roles.at(role), file, only_check);
+}

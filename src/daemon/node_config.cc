@@ -1,0 +1,195 @@
+#include "daemon/node_config.h"
+
+#include <functional>
+#include <map>
+#include <set>
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
+#include <yaml-cpp/yaml.h>
+
+#include "daemon/files.h"
+
+namespace perch::daemon {
+namespace {
+
+constexpr size_t kMaxControllers = 7;
+constexpr size_t kMaxNameLength = 63;
+
+// A value and the path to it. Problems are thrown as yaml-cpp throws its own, to be caught in one place.
+struct Value {
+  YAML::Node node;
+  std::string key;
+  YAML::Mark mark;
+
+  [[noreturn]] void reject(std::string_view why) const {
+    throw YAML::Exception(mark, key.empty() ? std::string(why) : fmt::format("{}: {}", key, why));
+  }
+
+  [[nodiscard]] Value member(const std::string& name, const YAML::Node& value, YAML::Mark at) const {
+    return {value, key.empty() ? name : key + "." + name, at};
+  }
+
+  [[nodiscard]] Value member(const std::string& name) const {
+    return member(name, node[name], node[name].Mark());
+  }
+
+  [[nodiscard]] const std::string& text() const {
+    if (!node.IsScalar() || node.Scalar().empty()) reject("needs a single value");
+    return node.Scalar();
+  }
+};
+
+using Setter = std::function<void(const Value&)>;
+
+void read_map(const Value& map, const std::map<std::string, Setter>& setters,
+              std::initializer_list<const char*> required) {
+  if (!map.node.IsMap()) map.reject("expected keys with values");
+  std::set<std::string> seen;
+  for (const auto& entry : map.node) {
+    const std::string& name = entry.first.Scalar();
+    const Value value = map.member(name, entry.second, entry.first.Mark());
+    if (!setters.contains(name)) value.reject("unknown key");
+    if (!seen.insert(name).second) value.reject("given twice");
+    setters.at(name)(value);
+  }
+  for (const char* name : required) {
+    if (!seen.contains(name)) map.member(name, {}, map.mark).reject("missing");
+  }
+}
+
+template <class T>
+Setter number(T& field, uint32_t least, uint32_t most) {
+  return [&field, least, most](const Value& value) {
+    uint32_t parsed = 0;
+    if (!absl::SimpleAtoi(value.text(), &parsed) || parsed < least || parsed > most) {
+      value.reject(fmt::format("must be a number from {} to {}", least, most));
+    }
+    field = static_cast<T>(parsed);
+  };
+}
+
+Setter port(uint16_t& field) { return number(field, 1, 65'535); }
+
+Setter text(auto& field) {
+  return [&field](const Value& value) { field = value.text(); };
+}
+
+Setter name(std::string& field) {
+  return [&field](const Value& value) {
+    field = value.text();
+    const auto allowed = [](char c) { return absl::ascii_isalnum(c) || c == '-' || c == '_' || c == '.'; };
+    if (field.size() > kMaxNameLength || !absl::ascii_isalnum(field[0]) ||
+        !std::ranges::all_of(field, allowed)) {
+      value.reject(
+          fmt::format("must be up to {} letters, digits, '-', '_' or '.', starting with a letter or digit",
+                      kMaxNameLength));
+    }
+  };
+}
+
+Setter address(Ipv4Address& field) {
+  return [&field](const Value& value) {
+    const auto parsed = Ipv4Address::parse(value.text());
+    if (!parsed || parsed->value == 0 || IpAddress::from(*parsed).is_multicast()) {
+      value.reject("must be the IPv4 address of one machine");
+    }
+    field = *parsed;
+  };
+}
+
+Setter log_level(spdlog::level::level_enum& field) {
+  return [&field](const Value& value) {
+    field = spdlog::level::from_str(value.text());
+    if (field == spdlog::level::off && value.text() != "off")
+      value.reject("must be debug, info, warning, error or off");
+  };
+}
+
+Setter controllers(std::vector<controller::Peer>& field) {
+  return [&field](const Value& list) {
+    if (!list.node.IsSequence() || list.node.size() == 0 || list.node.size() > kMaxControllers) {
+      list.reject(fmt::format("must be a list of 1 to {} of {{name, address}}", kMaxControllers));
+    }
+    for (const YAML::Node& node : list.node) {
+      const Value item{node, fmt::format("{}[{}]", list.key, field.size()), node.Mark()};
+      controller::Peer peer;
+      read_map(item, {{"name", name(peer.name)}, {"address", address(peer.address)}}, {"name", "address"});
+      for (const controller::Peer& other : field) {
+        if (other.name == peer.name || other.address == peer.address) item.reject("repeats " + other.name);
+      }
+      field.push_back(peer);
+    }
+  };
+}
+
+void check_place_among_controllers(const Value& root, const NodeConfig& config, Role role) {
+  const auto listed = std::ranges::find(config.controllers, config.name, &controller::Peer::name);
+  if (role != Role::controller) {
+    if (listed != config.controllers.end()) root.member("name").reject("belongs to a controller");
+    return;
+  }
+  if (listed == config.controllers.end()) root.member("name").reject("is not among the controllers");
+  if (listed->address != config.address) {
+    root.member("address").reject(fmt::format("is {} in the list of controllers", listed->address));
+  }
+}
+
+void check_ports_differ(const Value& root, const NodeConfig& config, Role role) {
+  std::map<std::string, uint16_t> ports{{"port", config.port}};
+  if (role == Role::io) ports["vxlan_port"] = config.vxlan_port;
+  if (role == Role::controller) {
+    ports.insert({{"api_port", config.api_port},
+                  {"etcd_client_port", config.etcd_client_port},
+                  {"etcd_peer_port", config.etcd_peer_port}});
+  }
+  for (const auto& [key, number] : ports) {
+    for (const auto& [other_key, other] : ports) {
+      if (root.node[key] && key != other_key && number == other)
+        root.member(key).reject("is also " + other_key);
+    }
+  }
+}
+
+NodeConfig read_config(const Value& root, Role role) {
+  NodeConfig config;
+  read_map(root,
+           {{"name", name(config.name)},
+            {"rack", name(config.rack)},
+            {"address", address(config.address)},
+            {"controllers", controllers(config.controllers)},
+            {"port", port(config.port)},
+            {"vxlan_port", port(config.vxlan_port)},
+            {"api_port", port(config.api_port)},
+            {"etcd_client_port", port(config.etcd_client_port)},
+            {"etcd_peer_port", port(config.etcd_peer_port)},
+            {"bundle_bytes", number(config.bundle_bytes, 1'200, 65'000)},
+            {"memory_mb", number(config.memory_mb, 1, 64 << 20)},
+            {"copy_mb_per_s", number(config.copy_mb_per_s, 1, 100'000)},
+            {"data_dir", text(config.data_dir)},
+            {"power_status_command", text(config.power_status_command)},
+            {"log_level", log_level(config.log_level)}},
+           {"name", "rack", "address", "controllers"});
+  check_place_among_controllers(root, config, role);
+  check_ports_differ(root, config, role);
+  return config;
+}
+
+}  // namespace
+
+Result<NodeConfig> parse_node_config(const std::string& text, std::string_view file, Role role) {
+  try {
+    const YAML::Node root = YAML::Load(text);
+    return read_config({root, "", root.Mark()}, role);
+  } catch (const YAML::Exception& problem) {
+    return fail("{}:{}: {}", file, std::max(problem.mark.line, 0) + 1, problem.msg);
+  }
+}
+
+Result<NodeConfig> read_node_config(const std::filesystem::path& file, Role role) {
+  const auto text = read_file(file);
+  if (!text) return text.error();
+  return parse_node_config(*text, file.string(), role);
+}
+
+}  // namespace perch::daemon

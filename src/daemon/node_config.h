@@ -1,0 +1,42 @@
+#pragma once
+
+// node.yaml. docs/perchd.md describes the keys.
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include <spdlog/common.h>
+
+#include "base/result.h"
+#include "controller/controller.h"
+
+namespace perch::daemon {
+
+enum class Role : uint8_t { host, io, controller };
+
+struct NodeConfig {
+  std::string name;
+  std::string rack;
+  Ipv4Address address;
+  std::vector<controller::Peer> controllers;
+
+  uint16_t port = 7400;
+  uint16_t vxlan_port = 4789;
+  uint16_t api_port = 7480;
+  uint16_t etcd_client_port = 7479;
+  uint16_t etcd_peer_port = 7478;
+
+  uint32_t bundle_bytes = 8900;
+  uint32_t memory_mb = 0;  // zero is all that the machine has
+  uint32_t copy_mb_per_s = 40;
+  std::filesystem::path data_dir = "/var/lib/perch";
+  std::string power_status_command;
+  spdlog::level::level_enum log_level = spdlog::level::info;
+};
+
+// An error reads "FILE:LINE: KEY: what is wrong".
+Result<NodeConfig> parse_node_config(const std::string& text, std::string_view file, Role role);
+Result<NodeConfig> read_node_config(const std::filesystem::path& file, Role role);
+
+}  // namespace perch::daemon

@@ -1,0 +1,129 @@
+#include "daemon/roles.h"
+
+#include <csignal>
+
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+
+#include "daemon/api_server.h"
+#include "daemon/etcd/etcd_store.h"
+#include "daemon/etcd/supervisor.h"
+#include "daemon/power_hook.h"
+#include "host/host.h"
+#include "io/io_node.h"
+#include "runtime/event_loop.h"
+#include "runtime/system.h"
+
+namespace perch::daemon {
+namespace {
+
+using runtime::EventLoop;
+
+// Stops the loop on a first signal. A second one ends the process at once.
+class StopOnSignal {
+ public:
+  explicit StopOnSignal(EventLoop& loop) {
+    loop_ = &loop;
+    struct sigaction action {};
+    action.sa_flags = static_cast<int>(SA_RESTART | SA_RESETHAND);
+    action.sa_handler = [](int) {
+      if (EventLoop* running = loop_) running->stop();
+    };
+    for (const int signal : {SIGTERM, SIGINT}) sigaction(signal, &action, nullptr);
+  }
+  StopOnSignal(const StopOnSignal&) = delete;
+  StopOnSignal& operator=(const StopOnSignal&) = delete;
+  ~StopOnSignal() { loop_ = nullptr; }
+
+ private:
+  static inline std::atomic<EventLoop*> loop_;
+};
+
+void prepare_process() {
+  signal(SIGPIPE, SIG_IGN);
+  rlimit files{};
+  getrlimit(RLIMIT_NOFILE, &files);
+  files.rlim_cur = files.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &files);
+}
+
+// Never zero, which is nobody.
+Incarnation draw_incarnation() { return Incarnation{runtime::random_bits() | 1}; }
+
+uint64_t machine_memory_bytes() {
+  return static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE));
+}
+
+std::vector<Endpoint> controllers_at(const NodeConfig& config, uint16_t port) {
+  std::vector<Endpoint> endpoints;
+  for (const controller::Peer& peer : config.controllers) endpoints.push_back({peer.address, port});
+  return endpoints;
+}
+
+node::Settings settings_for(const NodeConfig& config, Incarnation incarnation) {
+  return {.self = {config.name, incarnation, {config.address, config.port}},
+          .rack = config.rack,
+          .controllers = controllers_at(config, config.port),
+          .bundle_bytes = config.bundle_bytes,
+          .memory_bytes = config.memory_mb == 0 ? machine_memory_bytes() : uint64_t{config.memory_mb} << 20,
+          .copy_bytes_per_s = uint64_t{config.copy_mb_per_s} * 1'000'000};
+}
+
+controller::Options options_for(const NodeConfig& config, Incarnation incarnation, PowerHook& hook) {
+  controller::Options options{.name = config.name,
+                              .rack = config.rack,
+                              .self = {config.address, config.port},
+                              .incarnation = incarnation,
+                              .seed = runtime::random_bits(),
+                              .controllers = config.controllers};
+  if (!config.power_status_command.empty()) options.power_status = std::bind_front(&PowerHook::ask, &hook);
+  return options;
+}
+
+Result<> run_controller(const NodeConfig& config, Incarnation incarnation, EventLoop& loop) {
+  const auto started = etcd::Supervisor::start(config);
+  if (!started) return started.error();
+  const etcd::Supervisor& supervisor = **started;
+
+  // Nothing may be acknowledged while the controllers could still decide to found the cluster afresh.
+  etcd::EtcdStore store(controllers_at(config, config.etcd_client_port), loop,
+                        [&] { return is_established(supervisor.standing().record); });
+  PowerHook hook(config.power_status_command, loop);
+  controller::Controller controller(options_for(config, incarnation, hook), loop, store);
+
+  const auto api = ApiServer::open({config.address, config.api_port}, [&](auto request, auto reply) {
+    if (request.path == etcd::kStandingPath)
+      return reply(controller::Response{.body = to_json(supervisor.standing())});
+    controller::parse_body(request);
+    loop.post([&controller, request = std::move(request), reply = std::move(reply)]() mutable {
+      controller.handle(std::move(request), std::move(reply));
+    });
+  });
+  if (!api) return api.error();
+  loop.run(controller);
+  return Ok{};
+}
+
+}  // namespace
+
+Result<> run_node(const NodeConfig& config, Role role) {
+  prepare_process();
+  const auto outside =
+      role == Role::io ? std::optional(Endpoint{config.address, config.vxlan_port}) : std::nullopt;
+  const auto opened = EventLoop::open({config.address, config.port}, outside);
+  if (!opened) return opened.error();
+  EventLoop& loop = **opened;
+  const StopOnSignal stop_on_signal(loop);
+
+  const Incarnation incarnation = draw_incarnation();
+  spdlog::info("event=started address={} rack={} incarnation={}", config.address, config.rack,
+               raw(incarnation));
+  if (role == Role::controller) return run_controller(config, incarnation, loop);
+
+  const node::Settings settings = settings_for(config, incarnation);
+  const auto node = role == Role::host ? host::make_host(settings, loop) : io::make_io_node(settings, loop);
+  loop.run(*node);
+  return Ok{};
+}
+
+}  // namespace perch::daemon

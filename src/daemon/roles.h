@@ -1,0 +1,10 @@
+#pragma once
+
+#include "daemon/node_config.h"
+
+namespace perch::daemon {
+
+// Runs a node until SIGTERM or SIGINT. Fails only if it cannot start.
+Result<> run_node(const NodeConfig& config, Role role);
+
+}  // namespace perch::daemon

@@ -1,0 +1,5 @@
+if(NOT TARGET daemon)
+  return()
+endif()
+
+perch_tests(daemon USES daemon)

@@ -1,0 +1,95 @@
+#include "daemon/api_server.h"
+
+#include <future>
+
+#include <gtest/gtest.h>
+#include <httplib.h>
+#include <poll.h>
+
+#include "../loopback.h"
+#include "runtime/tcp_socket.h"
+
+namespace perch::daemon {
+namespace {
+
+using controller::Reply;
+using controller::Request;
+
+constexpr uint16_t kPort = 7480;
+
+ApiServer::Handler forward_to(Ipv4Address leader) {
+  return [leader](const Request&, const Reply& reply) { reply({.forward_to = leader}); };
+}
+
+// A client that talks to a follower, which believes that the leader is at `leader_at`.
+class Api : public testing::Test {
+ protected:
+  Api() { client.set_read_timeout(30); }
+
+  void start_leader(ApiServer::Handler handler) { leader = *ApiServer::open(leader_at, std::move(handler)); }
+
+  const Endpoint leader_at{test::own_address(0), kPort};
+  const Endpoint follower_at{test::own_address(1), kPort};
+  std::unique_ptr<ApiServer> leader;
+  std::unique_ptr<ApiServer> follower = *ApiServer::open(follower_at, forward_to(leader_at.address));
+  httplib::Client client{to_string(follower_at.address), kPort};
+};
+
+TEST_F(Api, ARequestAndItsAnswerPassThroughAFollowerUnchanged) {
+  start_leader([](const Request& request, const Reply& reply) {
+    reply({.status = 409, .render = [request] {
+             return fmt::format("{} {} {} {}", request.method, request.path, request.query.at("k"),
+                                request.body.size());
+           }});
+  });
+  // What curl sends by default, and httplib would take apart and cap at 8 kB.
+  const auto result =
+      client.Post("/v1/a%20b?k=%25%26", std::string(100'000, 'x'), "application/x-www-form-urlencoded");
+  ASSERT_TRUE(result);
+  EXPECT_EQ(result->status, 409);
+  EXPECT_EQ(result->body, "POST /v1/a b %& 100000");
+  EXPECT_EQ(client.Delete("/v1/c?k=1")->body, "DELETE /v1/c 1 0");
+  EXPECT_EQ(client.Put("/v1/c?k=1")->body, "PUT /v1/c 1 0");
+  EXPECT_EQ(client.Get("/v1/c?k=1")->body, "GET /v1/c 1 0");
+}
+
+TEST_F(Api, AChangeThatCannotReachTheLeaderIsRefused) { EXPECT_EQ(client.Post("/v1/apply")->status, 503); }
+
+TEST_F(Api, AChangeThatTheLeaderTookToItsGraveHasAnUnknownOutcome) {
+  const auto listener = runtime::listen_tcp(leader_at);
+  auto result = std::async([&] { return client.Post("/v1/apply"); });
+  pollfd waiting{.fd = listener->get(), .events = POLLIN};
+  poll(&waiting, 1, -1);
+  {
+    const runtime::Descriptor connection = runtime::accept_tcp(*listener);
+    waiting.fd = connection.get();
+    poll(&waiting, 1, -1);
+  }
+  EXPECT_EQ(result.get()->status, 504);
+}
+
+TEST_F(Api, ControllersThatPointAtEachOtherRefuse) {
+  start_leader(forward_to(follower_at.address));
+  EXPECT_EQ(client.Post("/v1/apply")->status, 503);
+}
+
+TEST_F(Api, ShuttingDownEndsRequestsThatAreStillWaiting) {
+  std::promise<void> arrived;
+  start_leader([&](const Request&, const Reply&) { arrived.set_value(); });
+  auto result = std::async([&] { return client.Post("/v1/apply"); });
+  arrived.get_future().wait();
+  follower.reset();
+  EXPECT_EQ(result.get()->status, 504);
+  leader.reset();
+}
+
+TEST_F(Api, ASmallBodyThatInflatesPastTheLimitIsTurnedAway) {
+  client.set_compress(true);
+  const auto result =
+      client.Post("/v1/apply", std::string(ApiServer::kMaxBodyBytes + 1, ' '), "application/json");
+  ASSERT_TRUE(result);
+  EXPECT_EQ(result->status, 413);
+}
+
+}  // namespace
+}  // namespace perch::daemon

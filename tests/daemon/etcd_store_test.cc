@@ -1,0 +1,139 @@
+#include "daemon/etcd/etcd_store.h"
+
+#include <csignal>
+
+#include <gtest/gtest.h>
+
+#include "daemon/etcd/command.h"
+#include "running_loop.h"
+
+namespace perch::daemon::etcd {
+namespace {
+
+using namespace controller;
+
+// A store on three real etcd members.
+class Etcd : public testing::Test {
+ protected:
+  Etcd() {
+    std::string cluster = "--initial-cluster=";
+    for (uint32_t i = 0; i < 3; ++i) {
+      cluster += fmt::format("{}m{}={}", i == 0 ? "" : ",", i, peer_url({}, test::own_address(i)));
+    }
+    for (uint32_t i = 0; i < 3; ++i) {
+      const NodeConfig config{.name = fmt::format("m{}", i),
+                              .address = test::own_address(i),
+                              .data_dir = folder / std::to_string(i)};
+      members.push_back(*Child::start(etcd_command(config, *find_program("etcd"), {cluster})));
+      endpoints.push_back({config.address, config.etcd_client_port});
+    }
+    running.await<bool>([&](auto done) {
+      store.emplace(endpoints, running.loop(), [] { return true; });
+      done(true);
+    });
+    wait_for_quorum();
+  }
+
+  ~Etcd() override {
+    running.stop();
+    members.clear();
+    std::filesystem::remove_all(folder);
+  }
+
+  Commit commit(const Transaction& transaction) {
+    return running.await<Commit>([&](auto done) { store->commit(transaction, done); });
+  }
+  Result<Listing> read(const std::string& prefix) {
+    return running.await<Result<Listing>>([&](auto done) { store->read(prefix, done); });
+  }
+
+  void wait_for_quorum() {
+    for (int tries = 0; !read("/"); ++tries) ASSERT_LT(tries, 40);
+  }
+
+  size_t leader() {
+    for (size_t i = 0;; i = (i + 1) % 3) {
+      const auto status = Client(endpoints[i]).status();
+      if (status && status->leader() == status->header().member_id()) return i;
+    }
+  }
+
+  const std::filesystem::path folder = testing::TempDir() + fmt::format("perch-etcd-{}", getpid());
+  std::vector<std::unique_ptr<Child>> members;
+  std::vector<Endpoint> endpoints;
+  test::RunningLoop running;
+  std::optional<EtcdStore> store;
+};
+
+TEST_F(Etcd, ComparesAndSets) {
+  const Commit first =
+      commit({.compares = {{"/a/1", kAbsent}}, .puts = {{"/a/1", "x"}, {"/a/2", "y"}, {"/a0", "z"}}});
+  ASSERT_EQ(first.outcome, Outcome::committed);
+  EXPECT_EQ(commit({.compares = {{"/a/1", kAbsent}}, .puts = {{"/a/1", "no"}}}).outcome,
+            Outcome::compare_failed);
+  EXPECT_EQ(commit({.puts = {{"/a/3", "once"}, {"/a/3", "twice"}}}).outcome, Outcome::refused);
+  const Commit second = commit({.compares = {{"/a/1", first.revision}}, .deletes = {"/a/2"}});
+  EXPECT_EQ(second.outcome, Outcome::committed);
+
+  const Listing listing = *read("/a/");
+  EXPECT_EQ(listing.revision, second.revision);
+  ASSERT_EQ(listing.entries.size(), 1);
+  EXPECT_EQ(listing.entries[0].value, "x");
+  EXPECT_EQ(listing.entries[0].modified, first.revision);
+  EXPECT_EQ(read("")->entries.size(), 2);
+}
+
+TEST_F(Etcd, TakesTheLargestTransactionAndRefusesALargerOne) {
+  Transaction largest;
+  for (size_t i = 0; i < kMaxTransactionOps; ++i) {
+    const std::string key = fmt::format("/{:07}", i);
+    largest.puts.push_back({key, std::string(kMaxTransactionBytes / kMaxTransactionOps - key.size(), 'x')});
+  }
+  const Commit result = commit(largest);
+  EXPECT_EQ(result.outcome, Outcome::committed) << result.reason;
+  wait_for_quorum();
+  EXPECT_EQ(read("/")->entries.size(), kMaxTransactionOps);
+
+  largest.puts.push_back({"/one-more", ""});
+  EXPECT_EQ(commit(largest).outcome, Outcome::refused);
+  EXPECT_EQ(commit({.puts = {{"/huge", std::string(2 * kMaxTransactionBytes, 'x')}}}).outcome,
+            Outcome::refused);
+}
+
+TEST_F(Etcd, GoesOnWhileEachLeaderInTurnFallsSilentAndTellsTheTruthMeanwhile) {
+  std::map<std::string, Outcome> outcomes;
+  for (int round = 0; round < 3; ++round) {
+    const Child& silent = *members[leader()];
+    silent.signal(SIGSTOP);
+    const Time since = running.loop().now();
+    for (Outcome outcome = Outcome::unknown; outcome != Outcome::committed;) {
+      ASSERT_LT(running.loop().now() - since, 60s);
+      const std::string key = fmt::format("/{}", outcomes.size());
+      outcome = outcomes[key] = commit({.puts = {{key, ""}}}).outcome;
+    }
+    RecordProperty(fmt::format("outage_ms_{}", round),
+                   static_cast<int>(to_millis(running.loop().now() - since)));
+    silent.signal(SIGCONT);
+  }
+
+  wait_for_quorum();
+  const Listing listing = *read("/");
+  for (const auto& [key, outcome] : outcomes) {
+    const bool stored = std::ranges::count(listing.entries, key, &Entry::key) > 0;
+    EXPECT_TRUE(outcome == Outcome::unknown || stored == (outcome == Outcome::committed)) << key;
+  }
+}
+
+TEST_F(Etcd, AMinorityRefusesAndWhatItRefusedNeverAppears) {
+  const size_t alone = leader();
+  for (const size_t i : {1, 2}) members[(alone + i) % 3]->signal(SIGSTOP);
+  EXPECT_FALSE(read("/"));
+  EXPECT_EQ(commit({.puts = {{"/refused", ""}}}).outcome, Outcome::refused);
+
+  for (const auto& member : members) member->signal(SIGCONT);
+  wait_for_quorum();
+  EXPECT_TRUE(read("/")->entries.empty());
+}
+
+}  // namespace
+}  // namespace perch::daemon::etcd

@@ -1,0 +1,191 @@
+#include "runtime/event_loop.h"
+
+#include <thread>
+
+#include <gmock/gmock.h>
+#include <poll.h>
+
+#include "../loopback.h"
+#include "runtime/system.h"
+#include "runtime/tcp_socket.h"
+#include "runtime/udp_socket.h"
+
+namespace perch::runtime {
+namespace {
+
+using testing::ElementsAre;
+
+// A node on a real loop that does what each test says. Connecting to `fabric` reaches the node itself.
+class Loop : public testing::Test, public Node {
+ protected:
+  void run_until(std::function<bool()> condition) {
+    done_ = std::move(condition);
+    give_up_at_ = loop->now() + 30s;
+    loop->run(*this);
+    EXPECT_TRUE(done_());
+  }
+
+  void on_datagrams(Socket socket, std::span<const Datagram> batch) override {
+    datagrams[socket] += batch.size();
+    if (after_datagrams) after_datagrams();
+  }
+  void on_message(StreamId stream, Bytes message) override {
+    if (before_message) before_message(stream);
+    messages.emplace_back(text_of(message));
+  }
+  void on_closed(StreamId /*stream*/, CloseReason reason) override { closures.push_back(reason); }
+  Time poll() override {
+    const Time deadline = on_poll ? on_poll() : kNever;
+    if (done_() || loop->now() >= give_up_at_) loop->stop();
+    return std::min(deadline, give_up_at_);
+  }
+
+  void send_datagrams(Endpoint to, size_t count) {
+    peer->send(std::vector(count, Datagram{to, bytes_of("x")}));
+  }
+
+  const Endpoint fabric{test::own_address(), 7400};
+  const Endpoint outside{test::own_address(), 4789};
+  std::unique_ptr<EventLoop> loop = *EventLoop::open(fabric, outside);
+  std::unique_ptr<UdpSocket> peer = *UdpSocket::open({test::own_address(1), 0});
+
+  std::function<void()> after_datagrams;
+  std::function<void(StreamId)> before_message;
+  std::function<Time()> on_poll;
+  std::map<Socket, size_t> datagrams;
+  std::vector<std::string> messages;
+  std::vector<CloseReason> closures;
+
+ private:
+  std::function<bool()> done_;
+  Time give_up_at_;
+};
+
+TEST_F(Loop, DeliversMessagesOfEverySizeWholeAndInOrder) {
+  std::vector<std::string> sent;
+  for (const size_t size : {0, 1, 65'532, 65'536, 3, 5'000'000, 0, 70'000}) {
+    sent.emplace_back(size, static_cast<char>('a' + sent.size()));
+  }
+  const StreamId stream = loop->connect(fabric);
+  for (const std::string& message : sent) loop->send(stream, bytes_of(message));
+  EXPECT_GT(loop->backlog(stream), 5'000'000);
+
+  run_until([&] { return messages.size() == sent.size(); });
+  EXPECT_TRUE(messages == sent);
+  EXPECT_EQ(loop->backlog(stream), 0);
+}
+
+TEST_F(Loop, SaysRefusedWhenNothingListens) {
+  loop->connect({test::own_address(1), 7400});
+  run_until([&] { return !closures.empty(); });
+  EXPECT_THAT(closures, ElementsAre(CloseReason::refused));
+}
+
+TEST_F(Loop, SaysLostWhenThereIsNoWayThere) {
+  loop->connect({*Ipv4Address::parse("127.255.255.255"), 7400});
+  run_until([&] { return !closures.empty(); });
+  EXPECT_THAT(closures, ElementsAre(CloseReason::lost));
+}
+
+TEST_F(Loop, ANodeMayCloseAStreamWhileReadingItsMessage) {
+  const StreamId stream = loop->connect(fabric);
+  loop->send(stream, bytes_of("first"));
+  loop->send(stream, bytes_of("second"));
+  before_message = [&](StreamId inbound) { loop->close(inbound); };
+
+  run_until([&] { return !closures.empty(); });
+  EXPECT_THAT(messages, ElementsAre("first"));
+  EXPECT_THAT(closures, ElementsAre(CloseReason::lost));  // of the other end alone
+}
+
+TEST_F(Loop, DropsAPeerThatAnnouncesTooLongAMessage) {
+  const Descriptor socket = *connect_tcp(test::own_address(1), fabric);
+  pollfd connected{.fd = socket.get(), .events = POLLOUT};
+  ::poll(&connected, 1, -1);
+  const std::string bytes("\0\0\0\2ok\xff\xff\xff\xff", 10);
+  ASSERT_EQ(write(socket.get(), bytes.data(), bytes.size()), 10);
+
+  run_until([&] { return !closures.empty(); });
+  EXPECT_THAT(messages, ElementsAre("ok"));
+}
+
+TEST_F(Loop, ConnectsFromTheNodesOwnAddress) {
+  const Endpoint other{test::own_address(1), 7400};
+  const Descriptor listener = *listen_tcp(other);
+  loop->connect(other);
+  pollfd waiting{.fd = listener.get(), .events = POLLIN};
+  ::poll(&waiting, 1, -1);
+
+  sockaddr_in source{};
+  socklen_t size = sizeof source;
+  getpeername(accept_tcp(listener).get(), reinterpret_cast<sockaddr*>(&source), &size);
+  EXPECT_EQ(to_endpoint(source).address, fabric.address);
+}
+
+TEST_F(Loop, RebindsWhileItsOldConnectionsLinger) {
+  loop->send(loop->connect(fabric), bytes_of("hello"));
+  before_message = [&](StreamId inbound) { loop->close(inbound); };
+  run_until([&] { return !closures.empty(); });
+
+  loop.reset();
+  EXPECT_TRUE(EventLoop::open(fabric, outside));
+}
+
+TEST_F(Loop, ABusyStreamDoesNotHoldUpDatagrams) {
+  const StreamId stream = loop->connect(fabric);
+  for (int i = 0; i < 1000; ++i) loop->send(stream, bytes_of("slow to apply"));
+  before_message = [&](StreamId) {
+    if (messages.empty()) send_datagrams(fabric, 1);
+    std::this_thread::sleep_for(1ms);
+  };
+  after_datagrams = [&] { EXPECT_EQ(messages.size(), 1); };
+
+  run_until([&] { return datagrams[Socket::fabric] == 1; });
+}
+
+TEST_F(Loop, AnEndlessFloodOutsideStarvesNothing) {
+  send_datagrams(outside, 2 * UdpSocket::kBatch);
+  after_datagrams = [&] { send_datagrams(outside, UdpSocket::kBatch); };
+  send_datagrams(fabric, 1);
+  loop->send(loop->connect(fabric), bytes_of("hello"));
+
+  run_until([&] { return datagrams[Socket::fabric] == 1 && messages.size() == 1; });
+}
+
+TEST_F(Loop, AfterAStallTimersSeeEverythingThatArrivedMeanwhile) {
+  constexpr size_t kArrivals = 3 * UdpSocket::kBatch;
+  std::vector<size_t> seen_by_poll;
+  on_poll = [&] {
+    seen_by_poll.push_back(datagrams[Socket::fabric]);
+    if (seen_by_poll.size() == 1) {
+      send_datagrams(fabric, kArrivals);
+      std::this_thread::sleep_for(20ms);
+    }
+    return loop->now();
+  };
+
+  run_until([&] { return seen_by_poll.size() == 2; });
+  EXPECT_THAT(seen_by_poll, ElementsAre(0, kArrivals));
+}
+
+TEST_F(Loop, WaitsOutAShortDeadlineWithoutSpinning) {
+  const Time deadline = loop->now() + 700us;
+  int polls = 0;
+  on_poll = [&] { return ++polls, deadline; };
+
+  run_until([&] { return loop->now() >= deadline; });
+  EXPECT_LE(polls, 2);
+}
+
+TEST_F(Loop, RunsWhatOtherThreadsPostInOrder) {
+  std::vector<int> ran;
+  const std::jthread other([&] {
+    for (int i = 0; i < 10'000; ++i) loop->post([&ran, i] { ran.push_back(i); });
+  });
+
+  run_until([&] { return ran.size() == 10'000; });
+  EXPECT_TRUE(std::ranges::is_sorted(ran));
+}
+
+}  // namespace
+}  // namespace perch::runtime

@@ -1,0 +1,59 @@
+#include "runtime/udp_socket.h"
+
+#include <gmock/gmock.h>
+
+#include "../loopback.h"
+
+namespace perch::runtime {
+namespace {
+
+std::unique_ptr<UdpSocket> open_socket(size_t buffer_bytes = 1 << 20) {
+  return *UdpSocket::open({test::own_address(), 0}, buffer_bytes);
+}
+
+std::vector<std::string> drain(UdpSocket& socket) {
+  std::vector<std::string> texts;
+  do {
+    for (const Datagram& datagram : socket.receive()) texts.emplace_back(text_of(datagram.bytes));
+  } while (!socket.drained());
+  return texts;
+}
+
+TEST(UdpSocket, CarriesSeveralBatchesAndTheLargestDatagram) {
+  const auto sender = open_socket();
+  const auto receiver = open_socket();
+  std::vector<std::string> texts{std::string(65'507, 'x')};
+  for (int i = 0; i < 150; ++i) texts.push_back(std::to_string(i));
+  std::vector<Datagram> datagrams;
+  for (const std::string& text : texts) datagrams.push_back({receiver->local(), bytes_of(text)});
+
+  EXPECT_EQ(sender->send(datagrams), texts.size());
+  EXPECT_THAT(drain(*receiver), testing::UnorderedElementsAreArray(texts));
+}
+
+TEST(UdpSocket, ADatagramThatCannotBeSentCostsTheOthersNothing) {
+  const auto sender = open_socket();
+  const auto receiver = open_socket();
+  const Endpoint nowhere{test::own_address(), 0};
+  const std::vector<Datagram> datagrams{{nowhere, bytes_of("a")},
+                                        {receiver->local(), bytes_of("b")},
+                                        {nowhere, bytes_of("c")},
+                                        {receiver->local(), bytes_of("d")}};
+
+  EXPECT_EQ(sender->send(datagrams), 2);
+  EXPECT_EQ(sender->send_drops(), 2);
+  EXPECT_THAT(drain(*receiver), testing::UnorderedElementsAre("b", "d"));
+}
+
+TEST(UdpSocket, CountsWhatTheKernelHadNoRoomFor) {
+  const auto sender = open_socket();
+  const auto receiver = open_socket(8'000);
+  const std::vector datagrams(200, Datagram{receiver->local(), bytes_of("flood")});
+  sender->send(datagrams);
+
+  EXPECT_GT(receiver->receive_drops(), 0);
+  EXPECT_EQ(drain(*receiver).size() + receiver->receive_drops(), datagrams.size());
+}
+
+}  // namespace
+}  // namespace perch::runtime
