@@ -1,0 +1,76 @@
+#include "ownership/tenure.h"
+
+#include <gtest/gtest.h>
+
+#include "cast.h"
+
+namespace perch::ownership {
+namespace {
+
+class Owner : public testing::Test, Copy {
+ protected:
+  Owner() {
+    tenure.attach(this);
+    tenure.assign({kFirst});
+    tell(kGate, Serve{Epoch{2}});
+  }
+
+  void tell(const Process& from, const Signal& signal) { tenure.on_signal({}, from, signal); }
+
+  Postbox post;
+  Tenure tenure{post.seat(kOwner)};
+  int takeovers = 0;
+
+ private:
+  [[nodiscard]] bool is_in_step() const override { return true; }
+  [[nodiscard]] bool is_recovering() const override { return false; }
+  void take_over(Time /*now*/, const Serve& /*serve*/) override { ++takeovers; }
+  void stop(Time /*now*/, const Marker& /*marker*/, Incarnation /*next*/, bool /*first*/) override {}
+  void step_down(Time /*now*/) override {}
+};
+
+TEST_F(Owner, StartsOnceHoweverOftenItIsTold) {
+  tell(kGate, Serve{Epoch{2}});
+  EXPECT_EQ(takeovers, 1);
+}
+
+TEST_F(Owner, ObeysOnlyTheGateOfTheTerm) {
+  tell(kOtherGate, Serve{Epoch{3}});
+  EXPECT_TRUE(tenure.is_serving());
+  tell(kGate, Serve{Epoch{3}});
+  tell(kGate, Serve{Epoch{2}});
+  EXPECT_FALSE(tenure.is_serving());
+}
+
+TEST_F(Owner, IsNotStoppedAgainByAMarkerThatWasCalledOff) {
+  tenure.assign(kMove);
+  const Marker marker{Epoch{2}, Epoch{4}, Attempt{1}};
+  tell(kGate, marker);
+  EXPECT_TRUE(tenure.is_stopped());
+  tell(kGate, Serve{Epoch{2}, marker.attempt});
+  tell(kGate, marker);
+  EXPECT_FALSE(tenure.is_stopped());
+}
+
+TEST_F(Owner, LeavesOnlyWithTheNextTermInHand) {
+  const Yield yield{Epoch{2}, Epoch{4}, kGate.incarnation};
+  tell(kOtherGate, yield);
+  EXPECT_FALSE(post.take<Left>(kOtherGate));
+
+  tenure.on_wrote({Epoch{2}, 5});
+  tenure.assign(kNewGate);
+  tell(kOtherGate, yield);
+  EXPECT_EQ(post.take<Left>(kOtherGate)->mark, (Position{Epoch{2}, 5}));
+  tell(kGate, Serve{Epoch{2}});
+  EXPECT_FALSE(tenure.is_serving());
+}
+
+TEST_F(Owner, IgnoresAReleaseFromBeforeItsTerm) {
+  EXPECT_FALSE(tenure.release({}, Epoch{2}));
+  EXPECT_TRUE(tenure.is_serving());
+  EXPECT_TRUE(tenure.release({}, Epoch{4}));
+  EXPECT_FALSE(tenure.is_serving());
+}
+
+}  // namespace
+}  // namespace perch::ownership

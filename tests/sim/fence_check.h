@@ -1,0 +1,51 @@
+#pragma once
+
+// Watches the I/O nodes from outside, for promise 2. Each frame that one lets out is traced to the record
+// that it came in, and so to a host and an epoch.
+
+#include <absl/container/flat_hash_map.h>
+
+#include "base/ids.h"
+#include "machine.h"
+
+namespace perch::sim {
+
+class FenceCheck {
+ public:
+  using Complain = std::function<void(std::string)>;
+
+  explicit FenceCheck(Complain complain) : complain_(std::move(complain)) {}
+
+  void observe(const Machine& gate, runtime::Socket socket, bool sent, const Datagram& datagram);
+
+ private:
+  struct Origin {
+    CustomerId customer{};
+    Epoch epoch{};
+    Incarnation host{};
+    bool is_segment = false;
+  };
+
+  struct History {
+    Epoch term{};   // the latest in which a frame left
+    Epoch voice{};  // the latest epoch in which a segment did
+    std::string gate;
+    std::map<Epoch, Incarnation> senders;
+  };
+
+  void on_bundle(const Machine& gate, Bytes bundle);
+  void on_let_out(const Machine& gate, Bytes frame);
+  void check(const Machine& gate, const Origin& origin);
+
+  // Equal frames can come from two epochs, one of them refused; any origin that is in order will do.
+  struct Round {
+    Time at;
+    absl::flat_hash_map<size_t, std::vector<Origin>> origins;
+  };
+
+  Complain complain_;
+  std::map<Ipv4Address, Round> rounds_;
+  std::map<CustomerId, History> histories_;
+};
+
+}  // namespace perch::sim

@@ -1,0 +1,124 @@
+#include "machine.h"
+
+#include <spdlog/spdlog.h>
+
+namespace perch::sim {
+namespace {
+
+// What a round takes when the node asks for another at once.
+constexpr Duration kRound = 50us;
+constexpr size_t kSocketDatagrams = 500;
+
+}  // namespace
+
+Machine::Machine(std::string name, Ipv4Address address, Timeline& timeline, Underlay& underlay,
+                 Duration offset, double drift, Boot boot)
+    : name_(std::move(name)),
+      address_(address),
+      timeline_(timeline),
+      underlay_(underlay),
+      offset_(offset),
+      drift_(drift),
+      boot_(std::move(boot)) {
+  underlay.plug(address, *this);
+}
+
+Time Machine::now() const {
+  const Duration since = timeline_.now().time_since_epoch();
+  return Time(offset_ + since + std::chrono::duration_cast<Duration>(since * drift_));
+}
+
+void Machine::start() {
+  if (node_) return;
+  powered_ = true;
+  ++life_;
+  node_ = boot_(*this);
+  run_at(timeline_.now());
+}
+
+void Machine::stop(bool politely) {
+  underlay_.drop_streams(address_, politely);
+  ++life_;
+  node_.reset();
+  powered_ = politely && powered_;
+  paused_ = false;
+  letters_.clear();
+  tasks_.clear();
+}
+
+void Machine::resume() {
+  paused_ = false;
+  run_at(timeline_.now());
+}
+
+Station::Presence Machine::presence() const {
+  return node_ ? Presence::listening : powered_ ? Presence::refusing : Presence::absent;
+}
+
+void Machine::send(runtime::Socket socket, std::span<const Datagram> datagrams) {
+  for (const Datagram& datagram : datagrams) {
+    if (tap_) tap_(*this, socket, true, datagram);
+    underlay_.send({address_, socket == runtime::Socket::fabric ? kFabricPort : kOutsidePort}, datagram);
+  }
+}
+
+void Machine::close(runtime::StreamId stream) {
+  closed_.insert(stream);
+  underlay_.close(stream);
+}
+
+void Machine::receive(Endpoint from, uint16_t port, Buffer datagram) {
+  if (!node_ || letters_.size() >= kSocketDatagrams) return;
+  letters_.push_back(
+      {port == kFabricPort ? runtime::Socket::fabric : runtime::Socket::outside, from, std::move(datagram)});
+  run_at(timeline_.now());
+}
+
+void Machine::receive(runtime::StreamId stream, Buffer message) {
+  post([this, stream, message = std::move(message)] {
+    if (!closed_.contains(stream)) node_->on_message(stream, message);
+  });
+}
+
+void Machine::receive_close(runtime::StreamId stream, runtime::CloseReason reason) {
+  post([=, this] {
+    if (!closed_.contains(stream)) node_->on_closed(stream, reason);
+  });
+}
+
+void Machine::post(std::function<void()> task) {
+  if (!node_) return;
+  tasks_.push_back(std::move(task));
+  run_at(timeline_.now());
+}
+
+void Machine::run_at(Time when) {
+  if (when >= run_at_) return;
+  run_at_ = when;
+  timeline_.at(when, [this, when] {
+    if (run_at_ != when) return;
+    run_at_ = kNever;
+    if (node_ && !paused_) run();
+  });
+}
+
+void Machine::run() {
+  if (spdlog::should_log(spdlog::level::err)) {
+    spdlog::set_pattern(
+        fmt::format("{:.4f} {:<13} %v", to_seconds(timeline_.now().time_since_epoch()), name_));
+  }
+  for (const Letter& letter : std::exchange(letters_, {})) {
+    const Datagram datagram{letter.from, letter.bytes};
+    if (tap_) tap_(*this, letter.socket, false, datagram);
+    node_->on_datagrams(letter.socket, {&datagram, 1});
+  }
+  for (const auto& task : std::exchange(tasks_, {})) task();
+  if (tasks_.empty()) closed_.clear();
+
+  const Time deadline = node_->poll();
+  if (deadline == kNever) return;
+  const auto wait = std::chrono::duration_cast<Duration>((std::max(deadline, now()) - now()) / (1 + drift_));
+  run_at(timeline_.now() + std::max(wait + 1us, kRound));
+}
+
+}  // namespace perch::sim

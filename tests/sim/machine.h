@@ -1,0 +1,84 @@
+#pragma once
+
+// A simulated machine with one process on it, and a clock that is neither right nor steady.
+
+#include <variant>
+
+#include "underlay.h"
+
+namespace perch::sim {
+
+inline constexpr uint16_t kFabricPort = 7400;
+inline constexpr uint16_t kOutsidePort = 4789;
+
+class Machine final : public Station, public runtime::Network {
+ public:
+  using Boot = std::function<std::unique_ptr<runtime::Node>(Machine&)>;
+
+  // Sees every datagram that the process reads, and then every one that it sends in the same round.
+  using Tap = std::function<void(const Machine&, runtime::Socket, bool sent, const Datagram&)>;
+
+  // Its clock runs `drift` faster than true time.
+  Machine(std::string name, Ipv4Address address, Timeline& timeline, Underlay& underlay, Duration offset,
+          double drift, Boot boot);
+  ~Machine() override { node_.reset(); }
+
+  [[nodiscard]] const std::string& name() const { return name_; }
+  [[nodiscard]] Ipv4Address address() const { return address_; }
+  [[nodiscard]] bool is_up() const { return node_ != nullptr; }
+  [[nodiscard]] bool is_paused() const { return paused_; }
+  void set_tap(Tap tap) { tap_ = std::move(tap); }
+
+  void start();
+  void kill() { stop(true); }
+  void power_off() { stop(false); }
+  void pause() { paused_ = true; }
+  void resume();
+
+  // Runs `task` in the process, if the present one lives to do it.
+  void post(std::function<void()> task);
+  [[nodiscard]] uint32_t life() const { return life_; }
+
+  [[nodiscard]] Time now() const override;
+  void send(runtime::Socket socket, std::span<const Datagram> datagrams) override;
+  runtime::StreamId connect(Endpoint to) override { return underlay_.connect(address_, to.address); }
+  void send(runtime::StreamId stream, Bytes message) override { underlay_.send(stream, message); }
+  void close(runtime::StreamId stream) override;
+  [[nodiscard]] size_t backlog(runtime::StreamId stream) const override { return underlay_.backlog(stream); }
+
+ private:
+  [[nodiscard]] Presence presence() const override;
+  void receive(Endpoint from, uint16_t port, Buffer datagram) override;
+  void receive(runtime::StreamId stream, Buffer message) override;
+  void receive_close(runtime::StreamId stream, runtime::CloseReason reason) override;
+
+  struct Letter {
+    runtime::Socket socket;
+    Endpoint from;
+    Buffer bytes;
+  };
+
+  void stop(bool politely);
+  void run_at(Time when);
+  void run();
+
+  std::string name_;
+  Ipv4Address address_;
+  Timeline& timeline_;
+  Underlay& underlay_;
+  Duration offset_;
+  double drift_;
+  Boot boot_;
+  Tap tap_;
+
+  std::unique_ptr<runtime::Node> node_;
+  uint32_t life_ = 0;
+  bool powered_ = true;
+  bool paused_ = false;
+  Time run_at_ = kNever;
+  std::vector<Letter> letters_;
+  std::vector<std::function<void()>> tasks_;
+  std::set<runtime::StreamId> closed_;  // since the tasks were queued
+};
+
+}  // namespace perch::sim
