@@ -90,13 +90,13 @@ class Saver {
       if (value) save(*value);
     } else if constexpr (kIs<T, std::variant>) {
       save(value.index());
-      std::visit([this](const auto& held) { save(held); }, value);
+      std::visit([&](const auto& held) { save(held); }, value);
     } else if constexpr (kIs<T, std::pair>) {
       (*this)(value.first, value.second);
     } else if constexpr (std::ranges::range<T>) {
       save_range(value);
     } else {
-      boost::pfr::for_each_field(value, [this](const auto& field) { save(field); });
+      boost::pfr::for_each_field(value, [&](const auto& field) { save(field); });
     }
   }
 
@@ -176,7 +176,7 @@ class Loader {
     } else if constexpr (std::ranges::range<T>) {
       load_range(value);
     } else {
-      boost::pfr::for_each_field(value, [this](auto& field) { load(field); });
+      boost::pfr::for_each_field(value, [&](auto& field) { load(field); });
     }
   }
 

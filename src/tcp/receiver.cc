@@ -82,7 +82,7 @@ void Receiver::consume(size_t n) {
 SackBlocks Receiver::sacks() const {
   if (!pending_) return {};
   const std::vector<Range>& early = pending_->early;
-  return {early.data(), early.data() + std::min<size_t>(early.size(), SackBlocks::static_capacity)};
+  return {early.data(), early.data() + std::min(early.size(), SackBlocks::capacity())};
 }
 
 uint32_t Receiver::room() const {

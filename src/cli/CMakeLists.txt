@@ -1,0 +1,5 @@
+perch_library(cli USES config PkgConfig::httplib)
+
+add_executable(perch main.cc)
+target_link_libraries(perch PRIVATE cli CLI11::CLI11)
+target_compile_definitions(perch PRIVATE PERCH_VERSION="${PROJECT_VERSION}")

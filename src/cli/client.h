@@ -1,0 +1,53 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include <nlohmann/json.hpp>
+
+#include "base/address.h"
+#include "base/time.h"
+#include "cli/failure.h"
+
+namespace perch::cli {
+
+using Json = nlohmann::json;
+using Query = std::map<std::string, std::string>;
+
+// The API of one site (docs/api.md). Tries each controller in turn, for long enough to outlast an election,
+// and throws a Failure if none says yes.
+class Client {
+ public:
+  // "ADDRESS[:PORT],..."
+  explicit Client(std::string_view controllers);
+
+  Json get(const std::string& path, const Query& query = {});
+  Json post(const std::string& path, std::string body, bool dry_run = false);
+  Json remove(const std::string& path);
+
+  // Prefers the word of a controller that has a leader.
+  Json status();
+
+ private:
+  struct Request {
+    std::string method;
+    std::string target;
+    std::string body;
+    bool changes = false;
+  };
+
+  struct Attempt;
+
+  Json call(const Request& request);
+  [[nodiscard]] Attempt try_once(const Request& request) const;
+  void next_controller() { current_ = (current_ + 1) % controllers_.size(); }
+
+  std::vector<Endpoint> controllers_;
+  size_t current_ = 0;
+};
+
+// The paths of things in the API.
+std::string customer_path(std::string_view name);
+std::string node_path(std::string_view name);
+
+}  // namespace perch::cli

@@ -1,0 +1,56 @@
+#pragma once
+
+// The commands of `perch`. Each prints its result, and throws a Failure if it does not succeed.
+
+#include "cli/client.h"
+
+namespace perch::cli {
+
+// The command line. Each command reads only what it has options for.
+struct Arguments {
+  std::string api;
+  bool json = false;
+  bool dry_run = false;
+  bool wait = false;
+  bool unprotected = false;
+  double timeout_s = 900;
+  std::string file;
+  std::string customer;
+  std::string node;
+  std::vector<std::string> nodes;
+  Query filters;
+  uint64_t limit = 0;
+  std::string daemon;
+  std::string reflector;
+};
+
+// status.cc
+void status(const Arguments& arguments);
+void nodes(const Arguments& arguments);
+void events(const Arguments& arguments);
+void get_customers(const Arguments& arguments);
+
+// configure.cc
+void apply(const Arguments& arguments);
+void get_customer(const Arguments& arguments);
+void get_site(const Arguments& arguments);
+void get_config(const Arguments& arguments);
+void delete_customer(const Arguments& arguments);
+void delete_site(const Arguments& arguments);
+void delete_node(const Arguments& arguments);
+void reflector_config(const Arguments& arguments);
+
+// show.cc
+void show_peers(const Arguments& arguments);
+void show_routes(const Arguments& arguments);
+void show_fib(const Arguments& arguments);
+void show_circuits(const Arguments& arguments);
+void show_neighbours(const Arguments& arguments);
+
+// operate.cc
+void move(const Arguments& arguments);
+void drain(const Arguments& arguments);
+void undrain(const Arguments& arguments);
+void fence(const Arguments& arguments);
+
+}  // namespace perch::cli

@@ -1,0 +1,197 @@
+// perch: the operator's command line.
+
+#include <csignal>
+
+#include <CLI/CLI.hpp>
+
+#include "cli/commands.h"
+#include "cli/reflector.h"
+
+namespace perch::cli {
+namespace {
+
+constexpr int kExitFailed = 1;
+constexpr int kExitBadInput = 2;
+
+class CommandLine {
+ public:
+  CommandLine() {
+    app_.set_version_flag("--version", PERCH_VERSION);
+    app_.add_option("--api", arguments_.api, "The site's controllers, tried in turn")
+        ->envname("PERCH_API")
+        ->type_name("ADDRESS[:PORT],...");
+    app_.add_flag("--json", arguments_.json, "Print the result as JSON");
+    app_.fallthrough()->require_subcommand(1);
+    app_.footer(
+        "Example:\n  perch --api 192.0.2.1,192.0.2.2,192.0.2.3 status\n\n"
+        "Exits 0 on success, 1 if it failed, was refused or has an unknown outcome, and 2 on bad input.");
+    add_views();
+    add_config();
+    add_show();
+    add_operations();
+  }
+
+  // Throws a Failure.
+  int run(int argc, char** argv) {
+    try {
+      app_.parse(argc, argv);
+    } catch (const CLI::ParseError& error) {
+      return app_.exit(error) == 0 ? 0 : kExitBadInput;
+    }
+    chosen_(arguments_);
+    return 0;
+  }
+
+ private:
+  using Command = void (*)(const Arguments&);
+
+  CLI::App& add(CLI::App& parent, const char* name, Command command, const char* description,
+                const char* example) {
+    return *parent.add_subcommand(name, description)
+                ->footer(fmt::format(
+                    "Example:\n  perch {}\n\n--api and --json are described in `perch --help`.", example))
+                ->callback([this, command] { chosen_ = command; });
+  }
+
+  CLI::App& add_group(const char* name, const char* description) {
+    return *app_.add_subcommand(name, description)->require_subcommand(1);
+  }
+
+  CLI::App& with_customer(CLI::App& command) {
+    command.add_option("customer", arguments_.customer)->required();
+    return command;
+  }
+
+  CLI::App& with_nodes(CLI::App& command) {
+    command.add_option("node", arguments_.nodes, "Hosts or I/O nodes")->required();
+    return command;
+  }
+
+  CLI::App& with_timeout(CLI::App& command) {
+    command.add_option("--timeout", arguments_.timeout_s, "Stop waiting after this long; 0 waits for ever")
+        ->transform(CLI::AsNumberWithUnit(std::map<std::string, double>{{"s", 1}, {"m", 60}, {"h", 3600}})
+                        .description(""))
+        ->check(CLI::Range(0.0, 1e9).description(""))
+        ->type_name("SECONDS")
+        ->capture_default_str();
+    return command;
+  }
+
+  CLI::Option* add_filter(CLI::App& command, const std::string& name, const char* description) {
+    const std::string key = name.substr(name.find_first_not_of('-'));
+    return command.add_option_function<std::string>(
+        name, [this, key](const std::string& value) { arguments_.filters[key] = value; }, description);
+  }
+
+  CLI::App& with_pages(CLI::App& command) {
+    add_filter(command, "prefix", "A prefix, for those within it; or an address, for its longest match");
+    add_filter(command, "--after", "Go on from where --limit stopped");
+    command.add_option("--limit", arguments_.limit, "Stop after this many prefixes");
+    return command;
+  }
+
+  void add_views() {
+    add(app_, "status", status, "The site's health and its problems; exits 1 if it is down or has no leader",
+        "status");
+    add(app_, "nodes", nodes, "The controllers, hosts and I/O nodes", "nodes");
+    add(app_, "events", events, "What the leader has lately seen and done", "events");
+  }
+
+  void add_config() {
+    auto& applying = add(app_, "apply", apply, "Store a site or customers: all of the file, or nothing",
+                         "apply -f customers.yaml --wait");
+    applying.add_option("-f,--file", arguments_.file, "YAML or JSON; - is standard input")->required();
+    auto* wait = applying.add_flag("--wait", arguments_.wait, "Wait until the config is in effect");
+    with_timeout(applying).add_flag("--dry-run", arguments_.dry_run, "Only check it")->excludes(wait);
+
+    auto& get = add_group("get", "Print config, in a form that can be applied again, or list customers");
+    add_filter(add(get, "customers", get_customers, "List the customers and where they run",
+                   "get customers --node host-3"),
+               "--node", "Only those with a part on this node");
+    with_customer(
+        add(get, "customer", get_customer, "One customer's config", "get customer acme > acme.yaml"));
+    add(get, "site", get_site, "The site's config", "get site");
+    add(get, "config", get_config, "The site and all its customers", "get config > site.yaml");
+
+    auto& remove = add_group("delete", "Delete a customer, the site, or the record of a node");
+    with_customer(
+        add(remove, "customer", delete_customer, "End a customer's service", "delete customer acme"));
+    add(remove, "site", delete_site, "Delete the site, once it has no customers", "delete site");
+    add(remove, "node", delete_node, "Forget a node that is down and holds nothing", "delete node host-3")
+        .add_option("node", arguments_.node)
+        ->required();
+
+    auto& reflector = add(app_, "reflector-config", reflector_config,
+                          "Print a route reflector's config for the site's customers",
+                          "reflector-config bird --reflector 100.64.0.2 > bird.conf");
+    reflector.add_option("daemon", arguments_.daemon)->required()->check(CLI::IsMember(reflector_daemons()));
+    reflector.add_option("--reflector", arguments_.reflector,
+                         "Which of the site's reflectors; by default the first");
+    reflector.add_option("-f,--file", arguments_.file,
+                         "Read what `perch get config` printed, instead of asking the site");
+  }
+
+  void add_show() {
+    auto& show = add_group("show", "Look inside a customer's sandbox");
+    with_customer(add(show, "peers", show_peers, "BGP sessions", "show peers acme"));
+    auto& routes = with_pages(
+        with_customer(add(show, "routes", show_routes, "Routes, and why each won, lost or was filtered",
+                          "show routes acme 10.1.0.0/16")));
+    add_filter(routes, "--peer", "Only this peer's");
+    add_filter(routes, "--view", "table: after the import policy (the default); received: before it");
+    with_pages(with_customer(add(show, "fib", show_fib, "The forwarding table", "show fib acme 10.1.2.3")));
+    with_customer(
+        add(show, "circuits", show_circuits, "Circuits, their counters and drops", "show circuits acme"));
+    with_customer(
+        add(show, "neighbours", show_neighbours, "ARP, neighbour discovery and BFD", "show neighbours acme"))
+        .alias("neighbors");
+  }
+
+  void add_operations() {
+    with_timeout(with_customer(add(app_, "move", move, "Move a customer without a reset, and wait for it",
+                                   "move acme --to host-2")))
+        .add_option("--to,to", arguments_.node,
+                    "A host, or an I/O node to move its gate; by default the best host");
+    auto& draining = with_timeout(
+        with_nodes(add(app_, "drain", drain, "Empty nodes; exits 0 only when they are safe to switch off",
+                       "drain host-3 --timeout 5m")));
+    draining.add_flag("--dry-run", arguments_.dry_run, "Only say what would block it");
+    draining.add_flag("--unprotected", arguments_.unprotected,
+                      "Go ahead even if customers are left without a shadow");
+    with_nodes(add(app_, "undrain", undrain, "Return nodes to service", "undrain host-3"));
+    with_nodes(add(app_, "fence", fence,
+                   "Declare silent nodes gone. Switch them off first, or a customer may get two owners",
+                   "fence host-3 io-1"));
+  }
+
+  CLI::App app_{"Configures and operates a Perch site.", "perch"};
+  Arguments arguments_;
+  Command chosen_ = nullptr;
+};
+
+int report(const Failure& failure) {
+  constexpr std::array kLabels{"invalid", "failed", "refused", "outcome unknown"};
+  std::fflush(stdout);
+  fmt::print(stderr, "perch: {}: {}\n", kLabels.at(raw(failure.cause)), failure.message);
+  return failure.cause == Cause::bad_input ? kExitBadInput : kExitFailed;
+}
+
+}  // namespace
+}  // namespace perch::cli
+
+int main(int argc, char** argv) {
+  using namespace perch::cli;
+  std::signal(SIGPIPE, SIG_IGN);  // a controller that hangs up is one to pass over
+  try {
+    const int status = CommandLine().run(argc, argv);
+    if (std::fflush(stdout) != 0) throw std::system_error(errno, std::generic_category(), "cannot write");
+    return status;
+  } catch (const Failure& failure) {
+    return report(failure);
+  } catch (const Json::exception& error) {
+    return report(
+        {Cause::failed, fmt::format("cannot understand the controller's answer: {}", error.what())});
+  } catch (const std::system_error& error) {
+    return error.code() == std::errc::broken_pipe ? kExitFailed : report({Cause::failed, error.what()});
+  }
+}
