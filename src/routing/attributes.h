@@ -85,6 +85,12 @@ struct Attributes {
   bool operator==(const Attributes&) const = default;
 };
 
+// Makes `edit` do in one step what it did and then what `then` does.
+void compose(config::Set& edit, const config::Set& then);
+
+// Whether the attributes would have the community after the edit.
+bool carries(const Attributes& attributes, const config::Set& edit, Community community);
+
 // As policies see it: "64500 64501 {1,2}".
 std::string to_string(const AsPath& path);
 

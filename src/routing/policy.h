@@ -20,9 +20,16 @@ class Policy {
   Policy() = default;  // rejects every route
   static Policy accept_all();
 
-  // `definition` has its prefix lists written into its terms.
-  explicit Policy(config::Policy definition);
-  static config::Policy resolve(const config::Policy& policy, std::span<const config::PrefixList> lists);
+  // Stands alone, so that it can outlive the config that it came from.
+  struct Definition {
+    std::vector<config::Term> terms;
+    std::vector<config::PrefixList> prefix_lists;  // those that the terms name
+
+    static Definition of(const config::Policy& policy, std::span<const config::PrefixList> prefix_lists);
+    [[nodiscard]] uint64_t digest() const;
+  };
+
+  explicit Policy(Definition definition);
 
   // The terms that may match a route with these attributes.
   [[nodiscard]] Terms narrow(Family family, const Attributes& attributes) const;
@@ -37,7 +44,7 @@ class Policy {
   // No prefix of this length or longer is ever accepted.
   [[nodiscard]] uint8_t length_limit(Family family) const;
 
-  [[nodiscard]] const config::Policy& definition() const;
+  [[nodiscard]] const Definition& definition() const;
   [[nodiscard]] uint64_t digest() const { return digest_; }
   bool operator==(const Policy& other) const { return digest_ == other.digest_; }
 
@@ -47,8 +54,6 @@ class Policy {
   void fields(Archive& a) {
     a(digest_);
   }
-
-  static uint64_t digest_of(const config::Policy& definition);
 
  private:
   struct Compiled;

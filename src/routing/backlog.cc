@@ -1,0 +1,102 @@
+#include "routing/backlog.h"
+
+namespace perch::routing {
+namespace {
+
+constexpr size_t kTrimSlice = 512;
+constexpr size_t kDropSlice = 512;
+
+// A whole table's worth of well-packed UPDATEs fits, so a peer that is merely slower than the sender is still
+// sent them well packed.
+uint64_t log_bound(const TableState& table) { return 32 * 1024 + 16 * table.entries.size(); }
+
+PeerId id_of(const TableState& table, const Peer& peer) { return PeerId(&peer - table.peers.data()); }
+
+void evict_oldest(TableState& table) {
+  for (Peer& peer : table.peers) {
+    if (peer.out.active() && peer.out.cursor == table.log.begin()) spill(table, id_of(table, peer));
+  }
+  table.log.pop(table.paths);
+}
+
+void note_in_backlog(TableState& table, PeerId peer, const Prefix& prefix, PathId before, PathId after) {
+  uint64_t& value = table.peer(peer).backlog.insert(prefix);
+  if (value == 0) {
+    value = backlog_value(before);
+    table.paths.retain(before);
+    ++table.backlogs;
+    table.note_change(peer, prefix, false, true);
+  } else if (table.paths.same_offer(backlog_path(value), after)) {
+    // Back to what the peer has. Without this, prefixes that come and go would pile up for ever.
+    take_from_backlog(table, peer, prefix);
+  }
+}
+
+}  // namespace
+
+void publish(TableState& table, Change change) {
+  const uint64_t end = table.log.end();
+  const auto has_use_for_it = [&](const Peer& peer) { return concerns(table, id_of(table, peer), change); };
+  if (std::ranges::none_of(table.peers, has_use_for_it)) return;
+  // Peers that are up to date and have no use for it need not even wake.
+  for (Peer& peer : table.peers) {
+    if (peer.out.active() && peer.out.cursor == end && !has_use_for_it(peer)) ++peer.out.cursor;
+  }
+  table.log.push(table.paths, std::move(change));
+
+  // The bound falls as the table shrinks, so the log must be able to lose more than it gains.
+  const uint64_t least =
+      table.log.memory_bytes() - std::min(table.log.memory_bytes(), 2 * table.log[end].memory_bytes());
+  while (table.log.memory_bytes() > std::max(least, log_bound(table))) evict_oldest(table);
+}
+
+PathId seen_by(const TableState& table, PeerId peer, PathId path) {
+  return path != kNoPath && table.paths.source_of(path).peer == peer ? kNoPath : path;
+}
+
+bool concerns(const TableState& table, PeerId peer, const Change& change) {
+  return change.shortest < table.peers[raw(peer)].out.length_limit[change.family] &&
+         seen_by(table, peer, change.before) != seen_by(table, peer, change.after);
+}
+
+void spill(TableState& table, PeerId peer) {
+  const Change& change = table.log[table.peer(peer).out.cursor++];
+  if (!concerns(table, peer, change)) return;
+  const PathId before = seen_by(table, peer, change.before);
+  const PathId after = seen_by(table, peer, change.after);
+  const uint8_t length_limit = table.peer(peer).out.length_limit[change.family];
+  change.for_each_prefix([&](const Prefix& prefix) {
+    if (prefix.length < length_limit) note_in_backlog(table, peer, prefix, before, after);
+  });
+}
+
+std::optional<Held<PathId>> take_from_backlog(TableState& table, PeerId peer, const Prefix& prefix) {
+  PrefixMap& backlog = table.peer(peer).backlog;
+  const uint64_t value = backlog.get(prefix);
+  if (value == 0) return std::nullopt;
+  backlog.erase(prefix);
+  --table.backlogs;
+  table.note_change(peer, prefix, true, false);
+  return Held<PathId>(table.paths, backlog_path(value));
+}
+
+void trim_log(TableState& table) {
+  uint64_t needed = table.log.end();
+  for (const Peer& peer : table.peers) {
+    if (peer.out.active()) needed = std::min(needed, peer.out.cursor);
+  }
+  for (size_t i = 0; i < kTrimSlice && table.log.begin() < needed; ++i) table.log.pop(table.paths);
+  if (table.log.begin() < needed) table.untidy = true;
+}
+
+void drop_idle_backlogs(TableState& table) {
+  const auto is_idle = [](const Peer& peer) { return !peer.out.active() && !peer.backlog.empty(); };
+  const auto peer = std::ranges::find_if(table.peers, is_idle);
+  if (peer == table.peers.end()) return;
+  for (const auto& [prefix, value] : peer->backlog.read({}, std::nullopt, kDropSlice).items) {
+    take_from_backlog(table, id_of(table, *peer), prefix);
+  }
+  table.untidy = true;
+}
+
+}  // namespace perch::routing

@@ -1,0 +1,50 @@
+#include "routing/batcher.h"
+
+#include <xxhash.h>
+
+namespace perch::routing {
+
+std::vector<Prefix>& Batcher::batch_for(Family family, Bytes attributes) {
+  if (family != family_ || text_of(attributes) != text_of(attributes_)) {
+    emit();
+    family_ = family;
+    attributes_.assign(attributes.begin(), attributes.end());
+  }
+  return prefixes_;
+}
+
+void Batcher::add_in_any_order(const Prefix& prefix, Bytes attributes) {
+  if (!loose_.empty() && text_of(attributes) == text_of(attributes_of(loose_.back()))) {
+    loose_.emplace_back(loose_.back()).prefix = prefix;
+    return;
+  }
+  // XXH3 and not Abseil's hash, as the order of the batches must be the same in every process.
+  loose_.push_back({prefix, static_cast<uint32_t>(loose_attributes_.size()),
+                    static_cast<uint32_t>(attributes.size()),
+                    static_cast<uint32_t>(XXH3_64bits(attributes.data(), attributes.size()))});
+  append(loose_attributes_, attributes);
+}
+
+void Batcher::regroup() {
+  absl::InlinedVector<uint64_t, 512> order;
+  for (size_t i = 0; i < loose_.size(); ++i) order.push_back(uint64_t{loose_[i].hash} << 32 | i);
+  std::ranges::sort(order);
+  for (const uint64_t key : order) {
+    const Loose& loose = loose_[static_cast<uint32_t>(key)];
+    batch_for(loose.prefix.family(), attributes_of(loose)).push_back(loose.prefix);
+  }
+  loose_.clear();
+  loose_attributes_.clear();
+}
+
+void Batcher::finish() {
+  regroup();
+  emit();
+}
+
+void Batcher::emit() {
+  if (!prefixes_.empty()) sink_({family_, attributes_, prefixes_});
+  prefixes_.clear();
+}
+
+}  // namespace perch::routing

@@ -1,0 +1,42 @@
+#pragma once
+
+#include "routing/export_view.h"
+
+namespace perch::routing {
+
+// Gathers prefixes into as few batches as their order allows.
+class Batcher {
+ public:
+  explicit Batcher(BatchSink sink) : sink_(sink) {}
+
+  // The list to which the next prefixes with these attributes are to be added, in order.
+  std::vector<Prefix>& batch_for(Family family, Bytes attributes);
+
+  // For prefixes that all differ, whose order therefore does not matter, until regroup().
+  void add_in_any_order(const Prefix& prefix, Bytes attributes);
+  void regroup();
+
+  void finish();
+
+ private:
+  struct Loose {
+    Prefix prefix;
+    uint32_t offset;  // of its attributes in loose_attributes_
+    uint32_t size;
+    uint32_t hash;
+  };
+
+  [[nodiscard]] Bytes attributes_of(const Loose& loose) const {
+    return Bytes(loose_attributes_).subspan(loose.offset, loose.size);
+  }
+  void emit();
+
+  BatchSink sink_;
+  Family family_ = Family::ipv4;
+  Buffer attributes_;
+  std::vector<Prefix> prefixes_;
+  std::vector<Loose> loose_;
+  Buffer loose_attributes_;
+};
+
+}  // namespace perch::routing

@@ -1,0 +1,116 @@
+#include "routing/best_path.h"
+
+namespace perch::routing {
+namespace {
+
+struct Candidate {
+  size_t index;
+  const Path* path;
+  const Source* source;
+};
+
+// Drops candidates step by step, and notes the step at which each fell.
+class Contest {
+ public:
+  Contest(const Paths& paths, std::span<const PathId> ids, Choice& choice) : choice_(choice) {
+    for (size_t i = 0; i < ids.size(); ++i) {
+      if (paths[ids[i]].verdict.accepted()) left_.push_back({i, &paths[ids[i]], &paths.source_of(ids[i])});
+    }
+  }
+
+  [[nodiscard]] const auto& left() const { return left_; }
+
+  void keep_lowest(Step step, auto key) {
+    if (left_.size() < 2) return;
+    const auto lowest = key(*std::ranges::min_element(left_, {}, key));
+    drop(step, [&](const Candidate& candidate) { return key(candidate) != lowest; });
+  }
+
+  // MEDs compare only between routes from the same neighbouring AS.
+  void keep_lowest_meds() {
+    sort([](const Candidate& c) { return std::pair(c.path->merit.neighbour, c.path->merit.med); });
+    const Merit* lowest = nullptr;
+    drop(Step::med, [&](const Candidate& candidate) {
+      const Merit& merit = candidate.path->merit;
+      if (lowest == nullptr || lowest->neighbour != merit.neighbour) lowest = &merit;
+      return merit.med != lowest->med;
+    });
+  }
+
+  void sort(auto key) { std::ranges::sort(left_, {}, key); }
+
+ private:
+  void drop(Step step, auto loses) {
+    size_t kept = 0;
+    for (const Candidate& candidate : left_) {
+      if (loses(candidate)) {
+        choice_.lost_at[candidate.index] = step;
+      } else {
+        left_[kept++] = candidate;
+      }
+    }
+    left_.resize(kept);
+  }
+
+  Choice& choice_;
+  absl::InlinedVector<Candidate, 8> left_;
+};
+
+// The letters are those of RFC 4271, 9.1.2.2. There is no (e): every next hop is one hop or one tunnel away.
+void keep_equal_cost(Contest& contest) {
+  using C = const Candidate&;
+  contest.keep_lowest(Step::protocol, [](C c) { return std::min(c.source->protocol, Protocol::ebgp); });
+  contest.keep_lowest(Step::long_lived_stale,
+                      [](C c) { return c.path->merit.long_lived_stale; });                      // RFC 9494
+  contest.keep_lowest(Step::local_pref, [](C c) { return ~c.path->merit.local_pref; });         // 9.1.1
+  contest.keep_lowest(Step::as_path_length, [](C c) { return c.path->merit.as_path_length; });  // (a)
+  contest.keep_lowest(Step::origin, [](C c) { return c.path->merit.origin; });                  // (b)
+  contest.keep_lowest_meds();                                                                   // (c)
+  contest.keep_lowest(Step::external, [](C c) { return c.source->protocol; });                  // (d)
+}
+
+// (f), then RFC 4456, 9, then (g); and last what tells apart one reflector's paths.
+auto tie_breaks(const Candidate& c) {
+  return std::tie(c.source->via.router_id, c.source->via.cluster_list_length, c.source->peer_address,
+                  c.source->via.rd, c.source->peer);
+}
+
+Step tie_break(const Source& best, const Source& other) {
+  if (best.via.router_id != other.via.router_id) return Step::router_id;
+  if (best.via.cluster_list_length != other.via.cluster_list_length) return Step::cluster_list_length;
+  return best.peer_address != other.peer_address ? Step::peer_address : Step::route_distinguisher;
+}
+
+size_t most_hops(const Source& best, const NextHop& hop, uint8_t max_paths) {
+  if (hop.kind == NextHop::Kind::discard || hop.kind == NextHop::Kind::connected) return 1;
+  return best.protocol == Protocol::static_route ? SIZE_MAX : max_paths;
+}
+
+}  // namespace
+
+Choice choose(const Paths& paths, std::span<const PathId> ids, uint8_t max_paths) {
+  Choice choice;
+  choice.lost_at.resize(ids.size(), Step::filtered);
+  choice.forwards.resize(ids.size(), false);
+  Contest contest(paths, ids, choice);
+  if (contest.left().empty()) return choice;
+  keep_equal_cost(contest);
+  contest.sort(tie_breaks);
+
+  const Candidate& best = contest.left().front();
+  const NextHop& best_hop = paths[best.path->hops].front();
+  const size_t most = most_hops(*best.source, best_hop, max_paths);
+  for (const Candidate& candidate : contest.left()) {
+    choice.lost_at[candidate.index] = tie_break(*best.source, *candidate.source);
+    const NextHop& hop = paths[candidate.path->hops].front();
+    if (choice.hops.size() == most || hop.kind != best_hop.kind) continue;
+    if (std::ranges::find(choice.hops, hop) != choice.hops.end()) continue;
+    choice.hops.push_back(hop);
+    choice.forwards[candidate.index] = true;
+  }
+  choice.best = ids[best.index];
+  choice.lost_at[best.index] = Step::won;
+  return choice;
+}
+
+}  // namespace perch::routing

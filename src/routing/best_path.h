@@ -1,0 +1,35 @@
+#pragma once
+
+// The choice among the paths of one prefix. It depends on which paths there are, never on their order or age.
+
+#include "routing/paths.h"
+
+namespace perch::routing {
+
+// The steps, in order. Paths that are level up to and including `external` may share the traffic.
+enum class Step : uint8_t {
+  filtered,
+  protocol,
+  long_lived_stale,
+  local_pref,
+  as_path_length,
+  origin,
+  med,
+  external,
+  router_id,
+  cluster_list_length,
+  peer_address,
+  route_distinguisher,
+  won,
+};
+
+struct Choice {
+  PathId best = kNoPath;                   // none if all are filtered
+  Hops hops;                               // the best path's first
+  absl::InlinedVector<Step, 16> lost_at;   // for each path, as they were given
+  absl::InlinedVector<bool, 16> forwards;  // likewise: it gave one of the hops
+};
+
+Choice choose(const Paths& paths, std::span<const PathId> ids, uint8_t max_paths);
+
+}  // namespace perch::routing

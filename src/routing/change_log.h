@@ -1,0 +1,75 @@
+#pragma once
+
+#include <deque>
+
+#include "routing/paths.h"
+#include "routing/prefix_codec.h"
+
+namespace perch::routing {
+
+// Prefixes of one family whose offer went from one path to another, as those of an UPDATE do together.
+struct Change {
+  static constexpr size_t kMostPrefixes = 128;
+
+  PathId before = kNoPath;
+  PathId after = kNoPath;
+  Family family = Family::ipv4;
+  uint8_t shortest = UINT8_MAX;
+  uint16_t count = 0;
+  absl::InlinedVector<uint8_t, 32> prefixes;  // by a PrefixCodec
+
+  void for_each_prefix(auto&& action) const {
+    PrefixCodec codec;
+    for (Reader in(prefixes); !in.empty();) action(codec.read(in));
+  }
+
+  [[nodiscard]] uint64_t memory_bytes() const { return 48 + prefixes.size(); }
+};
+
+// The changes that some peer has yet to read, numbered in the order in which they happened.
+class ChangeLog {
+ public:
+  [[nodiscard]] uint64_t begin() const { return begin_; }
+  [[nodiscard]] uint64_t end() const { return begin_ + size(); }
+  [[nodiscard]] size_t size() const { return changes_ ? changes_->size() : 0; }
+  [[nodiscard]] uint64_t memory_bytes() const { return memory_bytes_; }
+
+  const Change& operator[](uint64_t number) const { return (*changes_)[number - begin_]; }
+
+  void push(Paths& paths, Change change) {
+    paths.retain(change.before);
+    paths.retain(change.after);
+    memory_bytes_ += change.memory_bytes();
+    if (!changes_) changes_ = std::make_unique<std::deque<Change>>();
+    changes_->push_back(std::move(change));
+  }
+
+  void pop(Paths& paths) {
+    const Change& change = changes_->front();
+    paths.release(change.before);
+    paths.release(change.after);
+    memory_bytes_ -= change.memory_bytes();
+    changes_->pop_front();
+    ++begin_;
+    if (changes_->empty()) changes_.reset();
+  }
+
+  // For a copy, which starts where the original is by now.
+  void skip_to(Paths& paths, uint64_t number) {
+    while (size() > 0 && begin_ < number) pop(paths);
+    begin_ = std::max(begin_, number);
+  }
+
+  // Frees a slice; true when nothing is left. Only for a log that will not be used again.
+  bool dismantle() {
+    if (changes_) changes_->resize(size() - std::min<size_t>(size(), 4096));
+    return size() == 0;
+  }
+
+ private:
+  std::unique_ptr<std::deque<Change>> changes_;  // null when idle, as even an empty deque takes 600 bytes
+  uint64_t begin_ = 0;
+  uint64_t memory_bytes_ = 0;
+};
+
+}  // namespace perch::routing

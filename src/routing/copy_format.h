@@ -1,0 +1,46 @@
+#pragma once
+
+// The stream that copies a table: a series of records, none of which spans two chunks.
+//
+// The sender walks the routes and each backlog in order. A prefix that changes behind a walk is noted, once,
+// and sent again as it is by then. The log follows, and last the ledger, in the chunk that leaves nothing
+// unsent.
+//
+// Pool ids stay at home. Whatever a record points to is defined before its first use and given a *name*,
+// counted from 1 for each kind. A name is written as its distance back from the newest, plus one; zero is
+// nothing. Next hops, merits and best paths are not sent, as the receiver derives them.
+//
+// A record starts with a number. If it is odd, the record is an item of the selected map: the number is
+// name << 2 | flag << 1 | 1, and a prefix follows. In the routes, the flag says that the name is a list's,
+// and no name removes the prefix. In a backlog, the flag says that the prefix is present. Otherwise it is a
+// Record << 1.
+
+#include <tuple>
+
+#include "routing/state.h"
+
+namespace perch::routing {
+
+enum class Record : uint8_t {
+  // Definitions: the name that is reused, or nothing for a new one, and then the value.
+  source,
+  attributes,
+  edit,
+  path,
+  list,
+
+  select,     // a MapName
+  log_begin,  // earlier changes are gone
+  change,     // the next in the log
+  forget,     // up to kForgetSlice more of the oldest names of each kind will not be used again
+  ledger,     // the policies' definitions, then the Ledger, and three sums to check the rest by
+};
+
+// The receiver holds a reference for each name. Dropping them in slices keeps the last step short.
+inline constexpr uint32_t kForgetSlice = 4096;
+
+template <template <class> class Names>
+using NamesOfEachKind =
+    std::tuple<Names<SourceId>, Names<AttributesId>, Names<EditId>, Names<PathId>, Names<ListId>>;
+
+}  // namespace perch::routing

@@ -1,0 +1,291 @@
+#include "base/archive.h"
+#include "routing/backlog.h"
+#include "routing/copy.h"
+#include "routing/copy_format.h"
+#include "routing/stretches.h"
+
+namespace perch::routing {
+namespace {
+
+constexpr uint64_t kMostChanges = uint64_t{1} << 62;
+
+// Holds a reference for each name that is not forgotten.
+template <class Id>
+struct Names {
+  // Null if there is no such name.
+  Id* at(uint64_t distance) {
+    return distance == 0 || distance > ids.size() - forgotten ? nullptr : &ids[ids.size() - distance];
+  }
+
+  void forget(Paths& paths, size_t count) {
+    for (; count > 0 && forgotten < ids.size(); --count) paths.release(ids[forgotten++]);
+  }
+
+  std::vector<Id> ids;
+  size_t forgotten = 0;
+};
+
+bool is_well_formed(const Source& source) {
+  const bool is_local = source.protocol <= Protocol::static_route;
+  return source.protocol <= Protocol::ibgp && is_local == (source.peer == kNoPeer) &&
+         source.via.next_hop.kind <= NextHop::Kind::backbone;
+}
+
+bool is_well_formed(const Peer& peer, const ChangeLog& log) {
+  const Outbound& out = peer.out;
+  return (peer.protocol == Protocol::ebgp || peer.protocol == Protocol::ibgp) && is_well_formed(out) &&
+         (!out.active() || (log.begin() <= out.cursor && out.cursor <= log.end()));
+}
+
+}  // namespace
+
+class TableReceiver::Stream {
+ public:
+  Result<std::optional<Table>> add(Bytes chunk) {
+    if (ended_) return fail("the copy of the table has already ended");
+    in_ = Loader(chunk);
+    while (!in_.empty() && !ended_) read_record();
+    in_.require(in_.empty());
+    if (!in_.ok()) {
+      ended_ = true;
+      return fail("the copy of the table is malformed");
+    }
+    if (!ended_) return std::optional<Table>();
+    Table table;
+    std::swap(table.state_, table_);
+    return std::optional(std::move(table));
+  }
+
+  bool dismantle() {
+    ended_ = true;
+    return table_->dismantle() &&
+           std::ranges::all_of(backlogs_, [](auto& named) { return named.second.dismantle(); });
+  }
+
+ private:
+  Paths& paths() { return table_->paths; }
+
+  void read_record() {
+    const auto head = in_.get<uint64_t>();
+    if ((head & 1) != 0) return read_item(head >> 2, (head & 2) != 0);
+    switch (static_cast<Record>(std::min<uint64_t>(head >> 1, UINT8_MAX))) {
+      case Record::source:
+        return define(&Stream::read_source);
+      case Record::attributes:
+        return define(&Stream::read_attributes);
+      case Record::edit:
+        return define(&Stream::read_edit);
+      case Record::path:
+        return define(&Stream::read_path);
+      case Record::list:
+        return define(&Stream::read_list);
+      case Record::select:
+        return in_(selected_);
+      case Record::log_begin:
+        return table_->log.skip_to(paths(), std::min(in_.get<uint64_t>(), kMostChanges));
+      case Record::change:
+        return read_change();
+      case Record::forget:
+        return forget(kForgetSlice);
+      case Record::ledger:
+        return read_ledger();
+    }
+    in_.require(false);
+  }
+
+  // --- Names
+
+  // Nothing if the distance is zero, and also, with the input failed, if it names nothing.
+  template <class Id>
+  Id named(uint64_t distance) {
+    const Id* id = std::get<Names<Id>>(names_).at(distance);
+    in_.require(id != nullptr || distance == 0);
+    return id != nullptr ? *id : Id{};
+  }
+
+  template <class Id>
+  Id read_name() {
+    return named<Id>(in_.get<uint64_t>());
+  }
+
+  template <class Id>
+  void define(Held<Id> (Stream::*read_value)()) {
+    Names<Id>& names = std::get<Names<Id>>(names_);
+    const auto distance = in_.get<uint64_t>();
+    Held<Id> value = (this->*read_value)();
+    Id* reused = names.at(distance);
+    in_.require(*value != Id{} && (reused != nullptr || distance == 0));
+    if (!in_.ok()) return;
+    if (reused == nullptr) reused = &names.ids.emplace_back();
+    paths().release(std::exchange(*reused, std::move(value).leak()));
+  }
+
+  void forget(size_t count) {
+    std::apply([&](auto&... kind) { (kind.forget(paths(), count), ...); }, names_);
+  }
+
+  // --- Definitions. Each gives nothing if it is malformed.
+
+  Held<SourceId> read_source() {
+    const auto source = in_.get<Source>();
+    return is_well_formed(source) ? paths().intern(source) : Held<SourceId>();
+  }
+
+  // They are checked by the path that uses them.
+  Held<AttributesId> read_attributes() { return paths().intern(PackedAttributes(in_.get<Bytes>())); }
+
+  Held<EditId> read_edit() { return paths().intern(in_.get<Edit>()); }
+
+  Held<PathId> read_path() {
+    const Path path{read_name<SourceId>(), read_name<AttributesId>(), read_name<EditId>(),
+                    in_.get<Verdict>()};
+    if (path.source == SourceId{} || path.received == AttributesId{}) return {};
+    if (path.verdict.kind > Verdict::Kind::no_term_accepts) return {};
+    if (!path.verdict.accepted() && paths()[path.source].peer == kNoPeer) return {};
+    Attributes attributes;
+    return paths()[path.received].unpack(attributes) ? paths().intern(path, attributes) : Held<PathId>();
+  }
+
+  Held<ListId> read_list() {
+    PathList list{.max_paths = in_.get<uint8_t>()};
+    for (auto count = in_.get<size_t>(); count > 0; --count) {
+      const PathId path = read_name<PathId>();
+      if (path == kNoPath) return {};
+      if (!list.paths.empty() &&
+          paths().source_of(path).name() <= paths().source_of(list.paths.back()).name()) {
+        return {};
+      }
+      list.paths.push_back(path);
+    }
+    return list.paths.size() > 1 && list.max_paths > 0 ? paths().intern(std::move(list)) : Held<ListId>();
+  }
+
+  // --- The maps and the log
+
+  void read_item(uint64_t name, bool flag) {
+    const Prefix& prefix = codec_.read(in_.in());
+    if (selected_ != kRoutes) return set_backlog(prefix, flag ? backlog_value(named<PathId>(name)) : 0);
+    set_route(prefix, flag ? entry_of(named<ListId>(name)) : entry_of(named<PathId>(name)));
+  }
+
+  template <class Id>
+  Entry entry_of(Id id) {
+    return id == Id{} ? Entry() : paths().entry_of(id);
+  }
+
+  static uint64_t exchange(PrefixMap& map, const Prefix& prefix, uint64_t value) {
+    const uint64_t old = std::exchange(map.insert(prefix), value);
+    if (value == 0) map.erase(prefix);
+    return old;
+  }
+
+  void set_route(const Prefix& prefix, Entry entry) {
+    const Entry old(exchange(table_->entries, prefix, entry.bits()));
+    count(entry, prefix.family(), 1);
+    count(old, prefix.family(), -1);
+    paths().retain(entry);
+    paths().release(old);
+  }
+
+  void count(Entry entry, Family family, int sign) {
+    paths().for_each_path(entry, [&](PathId id) {
+      const Path& path = paths()[id];
+      if (raw(path.source) >= tallies_.size()) tallies_.resize(raw(path.source) + 1);
+      Tally& tally = tallies_[raw(path.source)][family];
+      tally.received += sign;
+      tally.accepted += path.verdict.accepted() ? sign : 0;
+    });
+  }
+
+  void set_backlog(const Prefix& prefix, uint64_t value) {
+    paths().retain(backlog_path(value));
+    paths().release(backlog_path(exchange(backlogs_[selected_], prefix, value)));
+  }
+
+  void read_change() {
+    Change change{read_name<PathId>(), read_name<PathId>()};
+    in_(change.prefixes);
+    PrefixCodec codec;
+    Reader prefixes(change.prefixes);
+    while (!prefixes.empty() && change.count < Change::kMostPrefixes) {
+      const Prefix& prefix = codec.read(prefixes);
+      if (change.count++ == 0) change.family = prefix.family();
+      in_.require(prefix.family() == change.family);
+      change.shortest = std::min(change.shortest, prefix.length);
+    }
+    in_.require(prefixes.ok() && prefixes.empty() && change.count > 0);
+    if (in_.ok()) table_->log.push(paths(), std::move(change));
+  }
+
+  // --- The last step
+
+  void read_ledger() {
+    ended_ = true;
+    forget(SIZE_MAX);
+    std::map<uint64_t, Policy> policies{{Policy().digest(), Policy()}};
+    for (auto count = in_.get<size_t>(); count > 0 && in_.ok(); --count) {
+      const Policy policy(in_.get<Policy::Definition>());
+      policies.emplace(policy.digest(), policy);
+    }
+    in_(static_cast<Ledger&>(*table_));
+    table_->peers.shrink_to_fit();
+    table_->for_each_policy([&](Policy& policy) {
+      in_.require(policies.contains(policy.digest()));
+      policy = policies[policy.digest()];
+    });
+
+    // What we built must add up to what the sender has.
+    in_.require(in_.get<uint64_t>() == table_->log.end());
+    in_.require(in_.get<uint64_t>() == table_->entries.size());
+    in_.require(in_.get<uint64_t>() == paths().memory_bytes());
+    in_.require(table_->peers.size() <= raw(kNoPeer) && table_->max_paths > 0);
+    for (const Peer& peer : table_->peers) in_.require(is_well_formed(peer, table_->log));
+    in_.require(tallies_agree() && hand_out_backlogs());
+  }
+
+  bool tallies_agree() {
+    std::vector<ByFamily<Inbound>> counted;
+    for (const Peer& peer : table_->peers) {
+      ByFamily<Inbound>& in = counted.emplace_back(peer.in);
+      for (const Family family : kFamilies) in[family].current = in[family].stale = in[family].flushed = {};
+    }
+    for (uint32_t id = 0; id < tallies_.size(); ++id) {
+      if (tallies_[id] == ByFamily<Tally>()) continue;
+      const Source& source = paths()[SourceId{id}];
+      if (source.peer == kNoPeer) continue;
+      if (raw(source.peer) >= counted.size()) return false;
+      for (const Family family : kFamilies) {
+        counted[raw(source.peer)][family].tally_of(source.generation).add(tallies_[id][family]);
+        table_->routes += tallies_[id][family].received;
+      }
+    }
+    return std::ranges::equal(counted, table_->peers, {}, {}, &Peer::in);
+  }
+
+  bool hand_out_backlogs() {
+    for (auto& [peer, backlog] : backlogs_) {
+      if (raw(peer) >= table_->peers.size()) return false;
+      table_->backlogs += backlog.size();
+      table_->peer(peer).backlog = std::move(backlog);
+    }
+    return true;
+  }
+
+  std::unique_ptr<TableState> table_ = std::make_unique<TableState>();
+  std::map<PeerId, PrefixMap> backlogs_;  // until the ledger brings the peers
+  std::vector<ByFamily<Tally>> tallies_;  // by SourceId
+  NamesOfEachKind<Names> names_;
+  PrefixCodec codec_;
+  MapName selected_ = kRoutes;
+  Loader in_{Bytes()};
+  bool ended_ = false;
+};
+
+TableReceiver::TableReceiver() : stream_(std::make_unique<Stream>()) {}
+TableReceiver::~TableReceiver() = default;
+
+Result<std::optional<Table>> TableReceiver::add(Bytes chunk) { return stream_->add(chunk); }
+
+bool TableReceiver::dismantle() { return stream_->dismantle(); }
+
+}  // namespace perch::routing

@@ -1,0 +1,210 @@
+#include "base/archive.h"
+#include "routing/backlog.h"
+#include "routing/copy.h"
+#include "routing/copy_format.h"
+
+namespace perch::routing {
+namespace {
+
+// What the receiver holds of a changed prefix.
+constexpr uint64_t kWasAbsent = 1;
+constexpr uint64_t kWasPresent = 2;
+
+constexpr size_t kItemsAtOnce = 64;
+
+template <class Id>
+struct Names {
+  struct Given {
+    uint32_t serial = 0;  // tells whether the id still means what it meant then
+    uint32_t name = 0;
+  };
+
+  Given& operator[](Id id) {
+    if (raw(id) >= given.size()) given.resize(raw(id) + 1);
+    return given[raw(id)];
+  }
+  [[nodiscard]] uint32_t distance(uint32_t name) const { return name == 0 ? 0 : newest - name + 1; }
+
+  std::vector<Given> given;
+  uint32_t newest = 0;
+  uint32_t forgotten = 0;  // up to and including this one
+};
+
+}  // namespace
+
+void CopyProgress::note(MapName name, const Prefix& prefix, bool existed, bool exists) {
+  const auto found = maps_.find(name);
+  if (found == maps_.end()) return;
+  Map& map = found->second;
+  if (map.next && *map.next <= prefix) return;
+  uint64_t& state = map.changed.insert(prefix);
+  if (state == 0) state = existed ? kWasPresent : kWasAbsent;
+  if (state == kWasAbsent && !exists) map.changed.erase(prefix);
+}
+
+class TableSender::Stream {
+ public:
+  explicit Stream(TableState& table) : table_(table) { table_.copies.push_back(&progress_); }
+  ~Stream() { std::erase(table_.copies, &progress_); }
+
+  bool next(size_t size, Buffer& out) {
+    out_ = &out;
+    full_at_ = out.size() + std::max<size_t>(size, 1);
+    if (!send_map(kRoutes, table_.entries)) return false;
+    const bool forgot_enough = forget();
+    for (size_t peer = 0; peer < table_.peers.size(); ++peer) {
+      if (!send_map(PeerId(peer), table_.peers[peer].backlog)) return false;
+    }
+    if (!send_log() || !forgot_enough) return false;
+    send_ledger();
+    return true;
+  }
+
+ private:
+  [[nodiscard]] bool is_full() const { return out_->size() >= full_at_; }
+
+  void put(Record record, const auto&... values) { Saver{*out_}(uint32_t{raw(record)} << 1, values...); }
+
+  // Each of these returns true if it has nothing left to send.
+
+  bool send_map(MapName name, const PrefixMap& map) {
+    if (map.empty() && !progress_.has_begun(name)) return true;
+    CopyProgress::Map& progress = progress_[name];
+    while (progress.next) {
+      if (is_full()) return false;
+      const PrefixMap::Slice slice = map.read(*progress.next, std::nullopt, kItemsAtOnce);
+      if (name == kRoutes) prefetch(slice);
+      for (const auto& [prefix, value] : slice.items) send_item(name, prefix, value);
+      progress.next = slice.end;
+    }
+    while (!progress.changed.empty()) {
+      if (is_full()) return false;
+      for (const auto& [prefix, state] : progress.changed.read({}, std::nullopt, kItemsAtOnce).items) {
+        send_item(name, prefix, map.get(prefix));
+        progress.changed.erase(prefix);
+      }
+    }
+    return true;
+  }
+
+  bool send_log() {
+    const ChangeLog& log = table_.log;
+    if (log_begin_ != log.begin()) put(Record::log_begin, log_begin_ = log.begin());
+    for (log_end_ = std::max(log_end_, log_begin_); log_end_ < log.end(); ++log_end_) {
+      if (is_full()) return false;
+      const Change& change = log[log_end_];
+      const uint32_t before = define(change.before);
+      const uint32_t after = define(change.after);
+      put(Record::change, names<PathId>().distance(before), names<PathId>().distance(after), change.prefixes);
+    }
+    return true;
+  }
+
+  bool forget() {
+    const auto excess = [](const auto& names) { return names.newest - names.forgotten > 2 * kForgetSlice; };
+    if (!std::apply([&](auto&... kind) { return (excess(kind) || ...); }, names_)) return true;
+    put(Record::forget);
+    const auto advance = [](auto& names) {
+      names.forgotten = std::min(names.newest, names.forgotten + kForgetSlice);
+    };
+    std::apply([&](auto&... kind) { (advance(kind), ...); }, names_);
+    return false;
+  }
+
+  void send_ledger() {
+    std::map<uint64_t, const Policy*> policies;
+    table_.for_each_policy([&](const Policy& policy) {
+      if (policy != Policy()) policies.emplace(policy.digest(), &policy);
+    });
+    put(Record::ledger, policies.size());
+    Saver saver(*out_);
+    for (const auto& [digest, policy] : policies) saver(policy->definition());
+    saver(static_cast<const Ledger&>(table_), table_.log.end(), table_.entries.size(),
+          table_.paths.memory_bytes());
+  }
+
+  // Paths lie in the order in which they came, not in that of their prefixes, so each is a cache miss.
+  void prefetch(const PrefixMap::Slice& slice) const {
+    for (const auto& [prefix, value] : slice.items) {
+      const Entry entry(value);
+      entry.is_list() ? table_.paths.prefetch(entry.list()) : table_.paths.prefetch(entry.path());
+    }
+    for (const auto& [prefix, value] : slice.items) {
+      if (const Entry entry(value); !entry.is_list())
+        table_.paths.prefetch(table_.paths[entry.path()].received);
+    }
+  }
+
+  void send_item(MapName map, const Prefix& prefix, uint64_t value) {
+    if (selected_ != map) put(Record::select, selected_ = map);
+    const Entry entry(value);
+    const bool flag = map == kRoutes ? entry.is_list() : value != 0;
+    const uint64_t name = map != kRoutes    ? refer_to(backlog_path(value))
+                          : entry.is_list() ? refer_to(entry.list())
+                                            : refer_to(entry.path());
+    std::array<uint8_t, 10 + PrefixCodec::kMostBytes> room;
+    Writer item(room);
+    item.varint(name << 2 | (flag ? 2 : 0) | 1);
+    codec_.write(item, prefix);
+    append(*out_, item.written());
+  }
+
+  template <class Id>
+  Names<Id>& names() {
+    return std::get<Names<Id>>(names_);
+  }
+
+  // Good until another of its kind is defined.
+  template <class Id>
+  uint32_t refer_to(Id id) {
+    return names<Id>().distance(define(id));
+  }
+
+  // Returns its name, after sending its definition if the receiver does not have it.
+  template <class Id>
+  uint32_t define(Id id) {
+    if (id == Id{}) return 0;
+    Names<Id>& kind = names<Id>();
+    auto& given = kind[id];
+    if (given.name <= kind.forgotten) given = {};
+    if (given.serial != table_.paths.serial(id)) {
+      send_definition(kind.distance(given.name), table_.paths[id]);
+      given = {table_.paths.serial(id), given.name != 0 ? given.name : ++kind.newest};
+    }
+    return given.name;
+  }
+
+  void send_definition(uint32_t reused, const Source& source) { put(Record::source, reused, source); }
+  void send_definition(uint32_t reused, const Edit& edit) { put(Record::edit, reused, edit); }
+  void send_definition(uint32_t reused, const PackedAttributes& attributes) {
+    put(Record::attributes, reused, attributes.bytes());
+  }
+  void send_definition(uint32_t reused, const Path& path) {
+    const std::array parts{refer_to(path.source), refer_to(path.received), refer_to(path.edit)};
+    put(Record::path, reused, parts, path.verdict);
+  }
+  void send_definition(uint32_t reused, const PathList& list) {
+    absl::InlinedVector<uint32_t, 4> parts;
+    for (const PathId path : list.paths) parts.push_back(define(path));
+    for (uint32_t& name : parts) name = names<PathId>().distance(name);
+    put(Record::list, reused, list.max_paths, parts);
+  }
+
+  TableState& table_;
+  CopyProgress progress_;
+  NamesOfEachKind<Names> names_;
+  PrefixCodec codec_;
+  MapName selected_ = kRoutes;
+  uint64_t log_begin_ = 0;  // as the receiver has it
+  uint64_t log_end_ = 0;
+
+  Buffer* out_ = nullptr;
+  size_t full_at_ = 0;
+};
+
+TableSender::TableSender(Table& source) : stream_(std::make_unique<Stream>(*source.state_)) {}
+TableSender::~TableSender() = default;
+
+bool TableSender::next(size_t size, Buffer& out) { return stream_->next(size, out); }
+
+}  // namespace perch::routing

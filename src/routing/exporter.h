@@ -1,0 +1,52 @@
+#pragma once
+
+// Works out what to send a peer. Nothing is stored of what it was sent: that is derived (see Outbound), set
+// beside what it should have, and only a difference goes out.
+//
+// The log comes first. The backlog and a sweep compare with the table as it is now, so they run only when the
+// peer has no change left to read. A peer with a backlog is too slow for the log, and spills all of it.
+
+#include "routing/batcher.h"
+#include "routing/state.h"
+
+namespace perch::routing {
+
+// Lives for one pull.
+class Exporter {
+ public:
+  Exporter(TableState& table, PeerId peer, Renderer render, BatchSink sink);
+
+  void run(size_t limit);
+
+ private:
+  // A path through a view.
+  struct Sight {
+    const Stretch& stretch;
+    PathId path;
+  };
+
+  void read_log(size_t limit);
+  void send_change(const Change& change);
+  bool is_uniform(const Change& change);
+  void spill_log();
+  void drain_backlog(size_t limit);
+  size_t sweep(size_t limit);
+  size_t sweep_range(Prefix from, std::optional<Prefix>& end, size_t limit);
+  void sweep_prefix(const Prefix& prefix, Entry entry);
+
+  void reconcile(const Prefix& prefix, Sight held, Sight due, bool resend);
+  std::optional<Bytes> difference(const Prefix& prefix, Sight held, Sight due, bool resend,
+                                  uint32_t prefixes);
+  Bytes attributes(Sight sight, const Prefix& prefix);
+  [[nodiscard]] const Stretch& stretch_of(const Prefix& prefix) const;
+
+  TableState& table_;
+  PeerId id_;
+  Outbound& out_;
+  const PrefixMap& backlog_;
+  Renderer render_;
+  Batcher batcher_;
+  Buffer held_;
+};
+
+}  // namespace perch::routing

@@ -1,0 +1,58 @@
+#include "routing/importer.h"
+
+namespace perch::routing {
+
+Importer::Importer(Paths& paths, const ImportRules& rules, Family family, SourceId source,
+                   AttributesId received, const Attributes& attributes)
+    : paths_(paths), rules_(rules), source_(source), received_(received), attributes_(attributes) {
+  if (const auto refusal = screen()) {
+    fixed_ = *outcomes_.emplace_back(Outcome{{}, reject({*refusal})}).path;
+    return;
+  }
+  narrowed_ = rules.policy.narrow(family, attributes);
+  if (!rules.policy.depends_on_prefix(narrowed_)) fixed_ = decide({});
+}
+
+std::optional<Verdict::Kind> Importer::screen() const {
+  size_t own = 0;
+  for (const Asn asn : rules_.own_asns) own = std::max(own, attributes_.as_path.count(asn));
+  if (own > rules_.allowas_in) return Verdict::Kind::as_loop;
+
+  const auto is_carried = [&](ExtendedCommunity target) { return attributes_.has(target); };
+  if (rules_.targets && std::ranges::none_of(*rules_.targets, is_carried)) return Verdict::Kind::no_target;
+  return std::nullopt;
+}
+
+PathId Importer::decide(const Prefix& prefix) {
+  const Policy& policy = rules_.policy;
+  Policy::Terms matched = policy.decide(narrowed_, prefix);
+  const auto known = std::ranges::find(outcomes_, matched, &Outcome::matched);
+  if (known != outcomes_.end()) return *known->path;
+
+  const auto term = policy.rejecting_term(matched);
+  Held<PathId> path = policy.accepts(matched) ? accept(policy.edit(matched))
+                      : term                  ? reject({Verdict::Kind::rejected_by_term, *term})
+                                              : reject({Verdict::Kind::no_term_accepts});
+  return *outcomes_.emplace_back(Outcome{std::move(matched), std::move(path)}).path;
+}
+
+Held<PathId> Importer::accept(config::Set edit) {
+  Verdict verdict;
+  if (rules_.site_of_origin) compose(edit, {.add_communities = {.extended = {*rules_.site_of_origin}}});
+  // RFC 8326, 4.
+  if (rules_.graceful_shutdown) compose(edit, {.add_communities = {.standard = {kGracefulShutdown}}});
+  if (carries(attributes_, edit, kGracefulShutdown)) edit.local_pref = 0;
+  // RFC 7999, 3.2.
+  if (rules_.blackhole && carries(attributes_, edit, kBlackhole)) {
+    verdict.kind = Verdict::Kind::blackholed;
+    compose(edit, {.add_communities = {.standard = {kNoExport}}});
+  }
+  const Held<EditId> edit_id = paths_.intern(Edit{std::move(edit)});
+  return paths_.intern(Path{source_, received_, *edit_id, verdict}, attributes_);
+}
+
+Held<PathId> Importer::reject(Verdict verdict) {
+  return paths_.intern(Path{source_, received_, EditId{}, verdict}, attributes_);
+}
+
+}  // namespace perch::routing

@@ -1,0 +1,38 @@
+#pragma once
+
+#include "routing/import_rules.h"
+#include "routing/paths.h"
+
+namespace perch::routing {
+
+// Takes one set of attributes through a peer's import rules, for any number of prefixes.
+class Importer {
+ public:
+  Importer(Paths& paths, const ImportRules& rules, Family family, SourceId source, AttributesId received,
+           const Attributes& attributes);
+
+  // Accepted or filtered. The importer keeps it alive.
+  PathId path_for(const Prefix& prefix) { return fixed_ != kNoPath ? fixed_ : decide(prefix); }
+
+ private:
+  struct Outcome {
+    Policy::Terms matched;
+    Held<PathId> path;
+  };
+
+  [[nodiscard]] std::optional<Verdict::Kind> screen() const;
+  PathId decide(const Prefix& prefix);
+  Held<PathId> accept(config::Set edit);
+  Held<PathId> reject(Verdict verdict);
+
+  Paths& paths_;
+  const ImportRules& rules_;
+  SourceId source_;
+  AttributesId received_;
+  const Attributes& attributes_;
+  Policy::Terms narrowed_;
+  absl::InlinedVector<Outcome, 2> outcomes_;
+  PathId fixed_ = kNoPath;  // if the prefix makes no difference
+};
+
+}  // namespace perch::routing

@@ -1,0 +1,30 @@
+#pragma once
+
+#include "routing/attributes.h"
+
+namespace perch::routing {
+
+// Attributes as tables keep and copy them: equal attributes give equal bytes, and most fit without
+// allocating.
+class PackedAttributes {
+ public:
+  PackedAttributes() = default;
+  explicit PackedAttributes(const Attributes& attributes);
+  explicit PackedAttributes(Bytes bytes) : bytes_(bytes.begin(), bytes.end()) {}
+
+  [[nodiscard]] Bytes bytes() const { return bytes_; }
+
+  // Into attributes that are empty. False if the bytes were not made by packing.
+  bool unpack(Attributes& attributes) const;
+
+  bool operator==(const PackedAttributes&) const = default;
+  template <class H>
+  friend H AbslHashValue(H h, const PackedAttributes& a) {
+    return H::combine(std::move(h), text_of(a.bytes()));
+  }
+
+ private:
+  absl::InlinedVector<uint8_t, 40> bytes_;
+};
+
+}  // namespace perch::routing

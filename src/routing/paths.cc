@@ -1,0 +1,143 @@
+#include "routing/paths.h"
+
+#include "routing/best_path.h"
+
+namespace perch::routing {
+namespace {
+
+// Near what each takes, its place in the index included. They are fixed numbers so that all builds agree.
+uint64_t cost(const Source& /*source*/) { return 96; }
+uint64_t cost(const PackedAttributes& attributes) { return 48 + attributes.bytes().size(); }
+uint64_t cost(const Edit& /*edit*/) { return 320; }
+uint64_t cost(const Hops& hops) { return 36 + 28 * hops.size(); }
+uint64_t cost(const Path& /*path*/) { return 60; }
+uint64_t cost(const PathList& list) { return 56 + 4 * list.paths.size(); }
+
+// A route that came LLGR_STALE stays least preferred even if a policy takes the community off.
+Merit merit_of(const Attributes& received, const config::Set& edit) {
+  return {
+      .local_pref = edit.local_pref.value_or(received.local_pref.value_or(kDefaultLocalPref)),
+      .med = edit.med.value_or(received.med.value_or(0)),
+      .neighbour = received.as_path.neighbour(),
+      .as_path_length = static_cast<uint16_t>(
+          std::min<size_t>(received.as_path.length() + edit.prepend.size(), UINT16_MAX)),
+      .origin = received.origin,
+      .long_lived_stale = received.has(kLlgrStale) || carries(received, edit, kLlgrStale),
+  };
+}
+
+const config::Set kNoEdit;
+
+}  // namespace
+
+template <class Id, class T>
+Held<Id> Paths::add(T value, auto&& complete) {
+  return {*this, pool<Id>().intern(std::move(value), [&](T& added) {
+            memory_bytes_ += cost(added);
+            complete(added);
+          })};
+}
+
+HopsId Paths::add_hops(Hops hops) {
+  return hops.empty() ? HopsId{} : add<HopsId>(std::move(hops), [](Hops&) {}).leak();
+}
+
+Held<SourceId> Paths::intern(const Source& source) {
+  return add<SourceId>(source, [](Source&) {});
+}
+
+Held<AttributesId> Paths::intern(PackedAttributes attributes) {
+  return add<AttributesId>(std::move(attributes), [](PackedAttributes&) {});
+}
+
+Held<EditId> Paths::intern(Edit edit) {
+  if (edit.set == kNoEdit) return {};
+  return add<EditId>(std::move(edit), [](Edit&) {});
+}
+
+Held<PathId> Paths::intern(Path path, const Attributes& received) {
+  return add<PathId>(path, [&](Path& added) {
+    retain(added.source);
+    retain(added.received);
+    retain(added.edit);
+    if (!added.verdict.accepted()) return;
+    const bool discards = added.verdict.kind == Verdict::Kind::blackholed;
+    added.hops = add_hops({discards ? NextHop{} : (*this)[added.source].via.next_hop});
+    added.merit = merit_of(received, added.edit == EditId{} ? kNoEdit : (*this)[added.edit].set);
+  });
+}
+
+Held<ListId> Paths::intern(PathList list) {
+  return add<ListId>(std::move(list), [&](PathList& added) {
+    for (const PathId path : added.paths) retain(path);
+    Choice choice = choose(*this, added.paths, added.max_paths);
+    added.best = choice.best;
+    added.hops = add_hops(std::move(choice.hops));
+  });
+}
+
+Held<Entry> Paths::entry_of(PathIds paths, uint8_t max_paths) {
+  if (paths.empty()) return {};
+  if (paths.size() == 1) return hold(entry_of(paths.front()));
+  return {*this, entry_of(intern(PathList{std::move(paths), max_paths}).leak())};
+}
+
+void Paths::on_free(const Source& source) { memory_bytes_ -= cost(source); }
+void Paths::on_free(const PackedAttributes& attributes) { memory_bytes_ -= cost(attributes); }
+void Paths::on_free(const Edit& edit) { memory_bytes_ -= cost(edit); }
+void Paths::on_free(const Hops& hops) { memory_bytes_ -= cost(hops); }
+
+void Paths::on_free(const Path& path) {
+  memory_bytes_ -= cost(path);
+  release(path.source);
+  release(path.received);
+  release(path.edit);
+  release(path.hops);
+}
+
+void Paths::on_free(const PathList& list) {
+  memory_bytes_ -= cost(list);
+  for (const PathId path : list.paths) release(path);
+  release(list.hops);
+}
+
+PathIds Paths::paths_of(Entry entry) const {
+  PathIds paths;
+  for_each_path(entry, [&](PathId path) { paths.push_back(path); });
+  return paths;
+}
+
+const config::Set& Paths::edit_of(PathId path) const {
+  const EditId edit = (*this)[path].edit;
+  return edit == EditId{} ? kNoEdit : (*this)[edit].set;
+}
+
+Attributes Paths::received(PathId path) const {
+  Attributes attributes;
+  PERCH_CHECK((*this)[(*this)[path].received].unpack(attributes));
+  return attributes;
+}
+
+Attributes Paths::imported(PathId path) const {
+  Attributes attributes = received(path);
+  if ((*this)[path].edit != EditId{}) attributes.apply(edit_of(path));
+  return attributes;
+}
+
+PathId Paths::offer_of(Entry entry) const {
+  if (entry.hops() == HopsId{}) return kNoPath;
+  const PathId best = entry.is_list() ? (*this)[entry.list()].best : entry.path();
+  return source_of(best).forwarding_only ? kNoPath : best;
+}
+
+bool Paths::same_offer(PathId a, PathId b) const {
+  if (a == b || a == kNoPath || b == kNoPath) return a == b;
+  return (*this)[a].received == (*this)[b].received && (*this)[a].edit == (*this)[b].edit &&
+         source_of(a).peer == source_of(b).peer && source_of(a).protocol == source_of(b).protocol;
+}
+
+bool Paths::dismantle() {
+  return std::apply([](auto&... pool) { return (pool.dismantle() && ...); }, pools_);
+}
+
+}  // namespace perch::routing

@@ -1,0 +1,283 @@
+#pragma once
+
+// All that a table's prefixes point to, each thing kept once.
+//
+//   Entry --> PathList --> Path --> Source, PackedAttributes, Edit
+//     `--------`------------`-----> Hops
+//
+// An entry with one path skips the list. A path keeps the attributes as received and the edit that import
+// made to them, not the result: a policy makes few distinct edits, so routes before and after it cost one
+// copy.
+
+#include <boost/mp11/algorithm.hpp>
+
+#include "routing/packed_attributes.h"
+#include "routing/pool.h"
+#include "routing/route.h"
+
+namespace perch::routing {
+
+enum class SourceId : uint32_t {};
+enum class AttributesId : uint32_t {};
+enum class EditId : uint32_t {};
+enum class HopsId : uint32_t {};
+enum class PathId : uint32_t {};
+enum class ListId : uint32_t {};
+
+inline constexpr PathId kNoPath{};
+
+// A prefix has one path of each name at most.
+struct PathName {
+  PeerId peer;
+  config::RouteDistinguisher rd;  // numbers the local routes
+
+  auto operator<=>(const PathName&) const = default;
+};
+
+struct Source {
+  PeerId peer = kNoPeer;
+  Protocol protocol = Protocol::connected;
+  bool forwarding_only = false;  // is offered to no peer
+  IpAddress peer_address;
+  uint32_t generation = 0;  // the peer's, when it sent the route
+  Via via;
+
+  [[nodiscard]] PathName name() const { return {peer, via.rd}; }
+
+  bool operator==(const Source&) const = default;
+  template <class H>
+  friend H AbslHashValue(H h, const Source& s) {
+    return H::combine(std::move(h), s.peer, s.generation, s.via.rd, s.via.next_hop, s.via.router_id,
+                      s.via.cluster_list_length);
+  }
+};
+
+struct Edit {
+  config::Set set;
+
+  bool operator==(const Edit&) const = default;
+  template <class H>
+  friend H AbslHashValue(H h, const Edit& e) {
+    const config::Communities& added = e.set.add_communities;
+    for (const LargeCommunity& c : added.large) h = H::combine(std::move(h), c.global, c.first, c.second);
+    return H::combine(std::move(h), e.set.local_pref, e.set.med, e.set.prepend, added.standard,
+                      added.extended, e.set.remove_communities.standard, e.set.remove_communities.extended);
+  }
+};
+
+struct Verdict {
+  enum class Kind : uint8_t { accepted, blackholed, as_loop, no_target, rejected_by_term, no_term_accepts };
+
+  Kind kind = Kind::accepted;
+  uint16_t term = 0;
+
+  [[nodiscard]] bool accepted() const { return kind <= Kind::blackholed; }
+  bool operator==(const Verdict&) const = default;
+};
+
+// What the choice of best path needs of the attributes, as imported.
+struct Merit {
+  uint32_t local_pref = 0;
+  uint32_t med = 0;
+  Asn neighbour = 0;
+  uint16_t as_path_length = 0;
+  Origin origin = Origin::igp;
+  bool long_lived_stale = false;
+};
+
+struct Path {
+  SourceId source{};
+  AttributesId received{};
+  EditId edit{};  // none if import changed nothing
+  Verdict verdict;
+
+  // These follow from the above.
+  HopsId hops{};  // none if it is filtered
+  Merit merit;
+
+  bool operator==(const Path& o) const {
+    return source == o.source && received == o.received && edit == o.edit && verdict == o.verdict;
+  }
+  template <class H>
+  friend H AbslHashValue(H h, const Path& p) {
+    return H::combine(std::move(h), uint64_t{raw(p.source)} << 32 | raw(p.received),
+                      uint64_t{raw(p.edit)} << 32 | p.verdict.term);
+  }
+};
+
+using PathIds = absl::InlinedVector<PathId, 4>;
+using Hops = absl::InlinedVector<NextHop, 1>;
+
+struct PathList {
+  PathIds paths;  // two or more, by name
+  uint8_t max_paths = 1;
+
+  // These follow from the above.
+  PathId best{};
+  HopsId hops{};
+
+  bool operator==(const PathList& o) const { return paths == o.paths && max_paths == o.max_paths; }
+  template <class H>
+  friend H AbslHashValue(H h, const PathList& l) {
+    return H::combine(std::move(h), l.paths);
+  }
+};
+
+// What the trie holds for a prefix: a path or a list, and beside it the next hops, so that forwarding reads
+// neither. Zero is no entry.
+class Entry {
+ public:
+  static constexpr uint64_t kForwards = 0xffffffff00000000;  // an entry with next hops has one of these bits
+
+  Entry() = default;
+  explicit Entry(uint64_t bits) : bits_(bits) {}
+  Entry(PathId path, HopsId hops) : bits_(uint64_t{raw(hops)} << 32 | raw(path)) {}
+  Entry(ListId list, HopsId hops) : bits_(uint64_t{raw(hops)} << 32 | kIsList | raw(list)) {}
+
+  [[nodiscard]] uint64_t bits() const { return bits_; }
+  [[nodiscard]] bool empty() const { return bits_ == 0; }
+  [[nodiscard]] bool is_list() const { return (bits_ & kIsList) != 0; }
+  [[nodiscard]] PathId path() const { return PathId{static_cast<uint32_t>(bits_)}; }
+  [[nodiscard]] ListId list() const { return ListId{static_cast<uint32_t>(bits_ & (kIsList - 1))}; }
+  [[nodiscard]] HopsId hops() const { return HopsId{static_cast<uint32_t>(bits_ >> 32)}; }
+
+  bool operator==(const Entry&) const = default;
+
+ private:
+  static constexpr uint64_t kIsList = uint64_t{1} << 31;
+  uint64_t bits_ = 0;
+};
+
+class Paths;
+
+// One reference, for as long as a call needs it. What a table stores for longer it retains and releases
+// itself.
+template <class Id>
+class Held {
+ public:
+  Held() = default;
+  Held(Paths& paths, Id adopted) : paths_(&paths), id_(adopted) {}
+  Held(Held&& other) noexcept : paths_(std::exchange(other.paths_, nullptr)), id_(other.id_) {}
+  Held& operator=(Held&& other) noexcept {
+    std::swap(paths_, other.paths_);
+    std::swap(id_, other.id_);
+    return *this;
+  }
+  ~Held();
+
+  Id operator*() const { return id_; }
+  Id leak() && { return paths_ = nullptr, id_; }
+
+ private:
+  Paths* paths_ = nullptr;
+  Id id_{};
+};
+
+class Paths {
+  using Pools = std::tuple<Pool<SourceId, Source>, Pool<AttributesId, PackedAttributes>, Pool<EditId, Edit>,
+                           Pool<HopsId, Hops>, Pool<PathId, Path>, Pool<ListId, PathList>>;
+  using Ids = boost::mp11::mp_transform<boost::mp11::mp_first, Pools>;
+  template <class Id>
+  using PoolOf = boost::mp11::mp_at<Pools, boost::mp11::mp_find<Ids, Id>>;
+
+  template <class Id>
+  using ValueOf = boost::mp11::mp_second<PoolOf<Id>>;
+
+ public:
+  Held<SourceId> intern(const Source& source);
+  Held<AttributesId> intern(PackedAttributes attributes);
+  Held<EditId> intern(Edit edit);
+  Held<PathId> intern(Path path, const Attributes& received);
+  Held<ListId> intern(PathList list);
+
+  // For any number of paths, in the order of their names.
+  Held<Entry> entry_of(PathIds paths, uint8_t max_paths);
+  [[nodiscard]] Entry entry_of(PathId path) const { return {path, (*this)[path].hops}; }
+  [[nodiscard]] Entry entry_of(ListId list) const { return {list, (*this)[list].hops}; }
+
+  // References last until the next intern().
+  template <class Id>
+  const ValueOf<Id>& operator[](Id id) const {
+    return pool<Id>()[id];
+  }
+  template <class Id>
+  [[nodiscard]] uint32_t serial(Id id) const {
+    return pool<Id>().serial(id);
+  }
+  template <class Id>
+  void prefetch(Id id) const {
+    pool<Id>().prefetch(id);
+  }
+
+  // Nothing may be retained and released too.
+  template <class Id>
+  void retain(Id id) {
+    if (id != Id{}) pool<Id>().retain(id);
+  }
+  template <class Id>
+  void release(Id id) {
+    if (id != Id{}) pool<Id>().release(id, [this](const auto& value) { on_free(value); });
+  }
+  void retain(Entry entry) { entry.is_list() ? retain(entry.list()) : retain(entry.path()); }
+  void release(Entry entry) { entry.is_list() ? release(entry.list()) : release(entry.path()); }
+
+  template <class Id>
+  Held<Id> hold(Id id) {
+    retain(id);
+    return {*this, id};
+  }
+
+  void for_each_path(Entry entry, auto&& action) const {
+    if (entry.is_list()) {
+      for (const PathId path : (*this)[entry.list()].paths) action(path);
+    } else if (!entry.empty()) {
+      action(entry.path());
+    }
+  }
+  [[nodiscard]] PathIds paths_of(Entry entry) const;
+
+  [[nodiscard]] const Source& source_of(PathId path) const { return (*this)[(*this)[path].source]; }
+  [[nodiscard]] const config::Set& edit_of(PathId path) const;
+  [[nodiscard]] Attributes received(PathId path) const;
+  [[nodiscard]] Attributes imported(PathId path) const;
+
+  // The path that peers are offered, if any.
+  [[nodiscard]] PathId offer_of(Entry entry) const;
+
+  // No peer could tell the two apart.
+  [[nodiscard]] bool same_offer(PathId a, PathId b) const;
+
+  [[nodiscard]] uint64_t memory_bytes() const { return memory_bytes_; }
+  bool dismantle();
+
+ private:
+  template <class Id>
+  PoolOf<Id>& pool() {
+    return std::get<PoolOf<Id>>(pools_);
+  }
+  template <class Id>
+  const PoolOf<Id>& pool() const {
+    return std::get<PoolOf<Id>>(pools_);
+  }
+
+  template <class Id, class T>
+  Held<Id> add(T value, auto&& complete);
+  HopsId add_hops(Hops hops);
+
+  void on_free(const Source& source);
+  void on_free(const PackedAttributes& attributes);
+  void on_free(const Edit& edit);
+  void on_free(const Hops& hops);
+  void on_free(const Path& path);
+  void on_free(const PathList& list);
+
+  Pools pools_;
+  uint64_t memory_bytes_ = 0;
+};
+
+template <class Id>
+Held<Id>::~Held() {
+  if (paths_ != nullptr) paths_->release(id_);
+}
+
+}  // namespace perch::routing

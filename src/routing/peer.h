@@ -1,0 +1,81 @@
+#pragma once
+
+// What a table keeps for each peer. It is all saved, but for the backlog, which is copied as the routes are.
+
+#include "routing/export_view.h"
+#include "routing/import_rules.h"
+#include "routing/prefix_map.h"
+
+namespace perch::routing {
+
+struct Tally {
+  uint32_t received = 0;
+  uint32_t accepted = 0;
+
+  void add(Tally other) {
+    received += other.received;
+    accepted += other.accepted;
+  }
+  bool operator==(const Tally&) const = default;
+};
+
+// A peer's routes of one family. Each bears the generation in which it came, so marking all of them is one
+// step.
+struct Inbound {
+  uint32_t generation = 0;   // older routes are stale
+  uint32_t tag_below = 0;    // older routes are, or are about to be, tagged LLGR_STALE
+  uint32_t flush_below = 0;  // older routes are about to be removed
+  Tally current;
+  Tally stale;
+  Tally flushed;
+
+  Tally& tally_of(uint32_t of_generation) {
+    return of_generation < flush_below ? flushed : of_generation < generation ? stale : current;
+  }
+  [[nodiscard]] uint32_t held() const { return current.received + stale.received + flushed.received; }
+  bool operator==(const Inbound&) const = default;
+};
+
+// A range of prefixes, up to the next one's start, over which the peer holds what one view lets it see.
+struct Stretch {
+  Prefix start;
+  ExportView view;
+  ByFamily<bool> resend;  // it asked for these again
+  uint64_t digest = 0;    // of what in the view affects rendering
+};
+
+// What a peer holds for a prefix is its stretch's view of one path: the one in the backlog; failing that, the
+// one before the first change that it has not read; failing that, the table's offer.
+struct Outbound {
+  static constexpr size_t kMostStretches = 8;
+
+  // None while the session is down, and one when it is in step. A sweep grows the first at the others'
+  // expense.
+  std::vector<Stretch> stretches;
+  std::unique_ptr<Stretch> waiting;  // the next sweep, while there are too many stretches to start it
+  uint64_t cursor = 0;               // in the change log
+  Prefix backlog_from;               // the backlog is served round and round, so that no prefix starves
+  ByFamily<uint8_t> length_limit;    // no view accepts prefixes of this length or longer
+  ByFamily<uint32_t> advertised;
+
+  [[nodiscard]] bool active() const { return !stretches.empty(); }
+  [[nodiscard]] bool sweeping() const { return stretches.size() > 1; }
+};
+
+struct Peer {
+  bool configured = false;
+  bool revisit = false;  // its routes must go through import again
+  Protocol protocol = Protocol::ebgp;
+  IpAddress address;
+  Outbound out;
+  ByFamily<Inbound> in;
+  ImportRules rules;
+  PrefixMap backlog;  // to the path that it last saw, for changes that it did not read in time
+
+  template <class Archive>
+  void fields(Archive& a) {
+    a(configured, revisit, protocol, address, out, in, rules);
+  }
+};
+
+}  // namespace perch::routing

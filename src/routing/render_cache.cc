@@ -1,0 +1,73 @@
+#include "routing/render_cache.h"
+
+namespace perch::routing {
+namespace {
+
+constexpr size_t kMostSlots = 4096;
+
+// RFC 4360, 5: subtype 3, of whichever type.
+bool is_site_of_origin(ExtendedCommunity community) { return (raw(community) >> 48 & 0xff) == 3; }
+
+}  // namespace
+
+void RenderCache::expect(size_t paths) {
+  const size_t slots = std::bit_ceil(std::clamp<size_t>(paths, 2, kMostSlots));
+  if (slots > slots_.size()) slots_ = std::vector<Rendering>(slots);
+}
+
+RenderCache::Rendering& RenderCache::find(const Lookup& lookup) {
+  // Paths that arrive together have consecutive serials, so they never evict one another.
+  const uint32_t serial = lookup.paths.serial(lookup.path);
+  Rendering& slot = slots_[(serial + lookup.stretch.digest) & (slots_.size() - 1)];
+  if (slot.serial == serial && slot.view == lookup.stretch.digest && slot.family == lookup.family)
+    return slot;
+
+  const Policy& policy = lookup.stretch.view.policy;
+  Attributes attributes = lookup.paths.imported(lookup.path);
+  slot.view = lookup.stretch.digest;
+  slot.serial = serial;
+  slot.family = lookup.family;
+  slot.narrowed = policy.narrow(lookup.family, attributes);
+  slot.depends_on_prefix = policy.depends_on_prefix(slot.narrowed);
+  slot.sites_of_origin.clear();
+  std::ranges::copy_if(attributes.extended_communities, std::back_inserter(slot.sites_of_origin),
+                       is_site_of_origin);
+  slot.rendered_for.clear();
+  if (!slot.depends_on_prefix && policy.accepts(slot.narrowed))
+    render(lookup, attributes, slot.narrowed, slot);
+  return slot;
+}
+
+void RenderCache::render(const Lookup& lookup, Attributes& attributes, const Policy::Terms& matched,
+                         Rendering& into) {
+  const ExportView& view = lookup.stretch.view;
+  const Protocol learned_by = lookup.paths.source_of(lookup.path).protocol;
+  scratch_.clear();
+  lookup.render(view.rewrite, {lookup.family, learned_by, attributes, view.policy.edit(matched)}, scratch_);
+  into.bytes.assign(scratch_.begin(), scratch_.end());
+  into.rendered_for = matched;
+}
+
+Bytes RenderCache::attributes(const Lookup& lookup, const Prefix& prefix) {
+  const ExportView& view = lookup.stretch.view;
+  Rendering& slot = find(lookup);
+  if (view.site_of_origin && std::ranges::count(slot.sites_of_origin, *view.site_of_origin) > 0) return {};
+  if (!slot.depends_on_prefix) return slot.rendered_for.empty() ? Bytes() : Bytes(slot.bytes);
+
+  const Policy::Terms matched = view.policy.decide(slot.narrowed, prefix);
+  if (!view.policy.accepts(matched)) return {};
+  if (matched != slot.rendered_for) {
+    Attributes attributes = lookup.paths.imported(lookup.path);
+    render(lookup, attributes, matched, slot);
+  }
+  return slot.bytes;
+}
+
+Bytes RenderCache::originated_default(const ExportView& view, Family family, Renderer render) {
+  Attributes attributes;
+  scratch_.clear();
+  render(view.rewrite, {family, Protocol::static_route, attributes, {}}, scratch_);
+  return scratch_;
+}
+
+}  // namespace perch::routing

@@ -1,0 +1,51 @@
+#pragma once
+
+#include "routing/paths.h"
+#include "routing/peer.h"
+
+namespace perch::routing {
+
+// What a view makes of a path, worked out once for all the peers that have that view.
+//
+// It holds no references and is only ever a shortcut, so a copy with a cold cache behaves the same.
+class RenderCache {
+ public:
+  struct Lookup {
+    const Paths& paths;
+    const Stretch& stretch;
+    PathId path;
+    Family family;
+    Renderer render;
+  };
+
+  // Whether prefixes with this path may be treated differently from one another.
+  bool depends_on_prefix(const Lookup& lookup) { return find(lookup).depends_on_prefix; }
+
+  // Empty if the route is not sent. Lasts until the next call.
+  Bytes attributes(const Lookup& lookup, const Prefix& prefix);
+  Bytes originated_default(const ExportView& view, Family family, Renderer render);
+
+  // Makes room for about so many paths, within a bound; it must be called before the others.
+  void expect(size_t paths);
+  void clear() { *this = {}; }
+
+ private:
+  struct Rendering {
+    uint64_t view = 0;
+    uint32_t serial = 0;
+    Family family = Family::ipv4;
+    bool depends_on_prefix = false;
+    Policy::Terms narrowed;
+    absl::InlinedVector<ExtendedCommunity, 2> sites_of_origin;
+    Policy::Terms rendered_for;  // the terms that matched; none until one has accepted
+    absl::InlinedVector<uint8_t, 96> bytes;
+  };
+
+  Rendering& find(const Lookup& lookup);
+  void render(const Lookup& lookup, Attributes& attributes, const Policy::Terms& matched, Rendering& into);
+
+  std::vector<Rendering> slots_;
+  Buffer scratch_;
+};
+
+}  // namespace perch::routing

@@ -1,0 +1,91 @@
+#include "routing/route_writer.h"
+
+#include "routing/backlog.h"
+
+namespace perch::routing {
+
+void RouteWriter::put(const Prefix& prefix, PathName name, PathId path) {
+  uint64_t* cell = path != kNoPath ? &table_.entries.insert(prefix) : table_.entries.find(prefix);
+  if (cell == nullptr) return;
+  const Entry from(*cell);
+  if (*step_.from != from || step_puts_ != std::pair(name, path)) {
+    plan(from, with_path(from, name, path));
+    step_puts_ = {name, path};
+  }
+  take_step(prefix, *cell);
+}
+
+void RouteWriter::set(const Prefix& prefix, PathIds paths) {
+  uint64_t& cell = *table_.entries.find(prefix);
+  plan(Entry(cell), table_.paths.entry_of(std::move(paths), table_.max_paths));
+  step_puts_.reset();
+  take_step(prefix, cell);
+}
+
+void RouteWriter::plan(Entry from, Held<Entry> to) {
+  Paths& paths = table_.paths;
+  step_.before = paths.offer_of(from);
+  step_.after = paths.offer_of(*to);
+  step_.is_news = !paths.same_offer(step_.before, step_.after);
+  step_.from = paths.hold(from);
+  step_.to = std::move(to);
+}
+
+Held<Entry> RouteWriter::with_path(Entry entry, PathName name, PathId path) {
+  const auto name_of = [&](PathId id) { return table_.paths.source_of(id).name(); };
+  PathIds paths = table_.paths.paths_of(entry);
+  auto place = std::ranges::lower_bound(paths, name, {}, name_of);
+  if (place != paths.end() && name_of(*place) == name) place = paths.erase(place);
+  if (path != kNoPath) paths.insert(place, path);
+  return table_.paths.entry_of(std::move(paths), table_.max_paths);
+}
+
+void RouteWriter::take_step(const Prefix& prefix, uint64_t& cell) {
+  const Entry from = *step_.from;
+  const Entry to = *step_.to;
+  if (from == to) return;
+  cell = to.bits();
+  if (to.empty()) table_.entries.erase(prefix);
+  table_.paths.retain(to);
+  table_.paths.release(from);
+  count(from, prefix.family(), -1);
+  count(to, prefix.family(), 1);
+  table_.note_change(kRoutes, prefix, !from.empty(), !to.empty());
+  if (step_.is_news) log(prefix);
+}
+
+void RouteWriter::count(Entry entry, Family family, int sign) {
+  table_.paths.for_each_path(entry, [&](PathId id) {
+    const Path& path = table_.paths[id];
+    const Source& source = table_.paths[path.source];
+    if (source.peer == kNoPeer) return;
+    Tally& tally = table_.peer(source.peer).in[family].tally_of(source.generation);
+    tally.received += sign;
+    tally.accepted += path.verdict.accepted() ? sign : 0;
+    table_.routes += sign;
+  });
+}
+
+void RouteWriter::log(const Prefix& prefix) {
+  if (change_.count == Change::kMostPrefixes || change_.before != step_.before ||
+      change_.after != step_.after || change_.family != prefix.family()) {
+    publish_change();
+  }
+  if (change_.count++ == 0) {
+    change_.before = *(change_before_ = table_.paths.hold(step_.before));
+    change_.after = *(change_after_ = table_.paths.hold(step_.after));
+    change_.family = prefix.family();
+  }
+  change_.shortest = std::min(change_.shortest, prefix.length);
+  codec_.write(prefixes_, prefix);
+}
+
+void RouteWriter::publish_change() {
+  if (change_.count == 0) return;
+  const Bytes written = std::exchange(prefixes_, Writer(room_)).written();
+  change_.prefixes.assign(written.begin(), written.end());
+  codec_ = {};
+  publish(table_, std::exchange(change_, {}));
+}
+
+}  // namespace perch::routing

@@ -1,0 +1,224 @@
+#include "routing/table.h"
+
+#include "routing/backlog.h"
+#include "routing/exporter.h"
+#include "routing/importer.h"
+#include "routing/local_routes.h"
+#include "routing/route_writer.h"
+#include "routing/stretches.h"
+#include "routing/upkeep.h"
+
+namespace perch::routing {
+namespace {
+
+// Near what each takes; see Paths for the rest.
+constexpr ByFamily<uint64_t> kPrefixBytes{16, 40};
+constexpr uint64_t kBacklogBytes = 24;
+constexpr uint64_t kPeerBytes = 512;
+
+Policy compile(TableState& table, Policy::Definition definition) {
+  const uint64_t digest = definition.digest();
+  for (const auto& [name, policy] : table.policies) {
+    if (policy.digest() == digest) return policy;
+  }
+  return Policy(std::move(definition));
+}
+
+bool is_vacant(const Peer& peer) {
+  return !peer.configured && peer.in.ipv4.held() == 0 && peer.in.ipv6.held() == 0 && peer.backlog.empty();
+}
+
+bool has_updates(const TableState& table, const Peer& peer) {
+  return peer.out.active() &&
+         (peer.out.cursor < table.log.end() || peer.out.sweeping() || !peer.backlog.empty());
+}
+
+void free_what_was_read(TableState& table) {
+  trim_log(table);
+  if (std::ranges::none_of(table.peers, [&](const Peer& peer) { return has_updates(table, peer); })) {
+    table.renderings.clear();
+  }
+}
+
+}  // namespace
+
+Table::Table() : state_(std::make_unique<TableState>()) {}
+Table::Table(Table&&) noexcept = default;
+Table& Table::operator=(Table&&) noexcept = default;
+Table::~Table() = default;
+
+void Table::configure(const config::Customer& customer) {
+  decltype(state_->policies) policies;
+  for (const config::Policy& policy : customer.policies) {
+    policies.emplace_back(policy.name,
+                          compile(*state_, Policy::Definition::of(policy, customer.prefix_lists)));
+  }
+  state_->policies = std::move(policies);
+  state_->peers.reserve(customer.neighbours.size() + 2);  // and the reflectors
+
+  const uint8_t max_paths = std::max<uint8_t>(customer.max_paths, 1);
+  if (std::exchange(state_->max_paths, max_paths) != max_paths && !state_->entries.empty()) {
+    request_revisit(*state_);
+  }
+  set_local_routes(*state_, customer);
+}
+
+Policy Table::policy(std::string_view name) const {
+  for (const auto& [known, policy] : state_->policies) {
+    if (known == name) return policy;
+  }
+  return {};
+}
+
+PeerId Table::add_peer(const IpAddress& address, Protocol protocol, ImportRules rules) {
+  std::vector<Peer>& peers = state_->peers;
+  const size_t index = std::ranges::find_if(peers, is_vacant) - peers.begin();
+  PERCH_CHECK(index < raw(kNoPeer));
+  if (index == peers.size()) peers.emplace_back();
+  peers[index] = {.configured = true, .protocol = protocol, .address = address, .rules = std::move(rules)};
+  return PeerId(index);
+}
+
+void Table::remove_peer(PeerId peer) {
+  stop_export(peer);
+  for (const Family family : kFamilies) flush(peer, family);
+  state_->peer(peer).configured = false;
+  state_->peer(peer).rules = {};
+}
+
+PeerCounts Table::counts(PeerId id, Family family) const {
+  const Peer& peer = state_->peer(id);
+  const Inbound& in = peer.in[family];
+  return {.received = in.current.received + in.stale.received,
+          .accepted = in.current.accepted + in.stale.accepted,
+          .stale = in.stale.received,
+          .advertised = peer.out.advertised[family]};
+}
+
+void Table::announce(PeerId id, const Via& via, const Attributes& attributes,
+                     std::span<const Prefix> prefixes) {
+  if (prefixes.empty()) return;
+  const Family family = prefixes.front().family();
+  const Peer& peer = state_->peer(id);
+  Paths& paths = state_->paths;
+  const Held<SourceId> source = paths.intern(Source{.peer = id,
+                                                    .protocol = peer.protocol,
+                                                    .peer_address = peer.address,
+                                                    .generation = peer.in[family].generation,
+                                                    .via = via});
+  const Held<AttributesId> received = paths.intern(PackedAttributes(attributes));
+  Importer importer(paths, peer.rules, family, *source, *received, attributes);
+  RouteWriter writer(*state_);
+  for (const Prefix& prefix : prefixes) writer.put(prefix, {id, via.rd}, importer.path_for(prefix));
+}
+
+void Table::withdraw(PeerId peer, config::RouteDistinguisher rd, std::span<const Prefix> prefixes) {
+  RouteWriter writer(*state_);
+  for (const Prefix& prefix : prefixes) writer.put(prefix, {peer, rd}, kNoPath);
+}
+
+void Table::set_import_rules(PeerId id, ImportRules rules) {
+  Peer& peer = state_->peer(id);
+  if (peer.rules == rules) return;
+  peer.rules = std::move(rules);
+  if (peer.in.ipv4.held() == 0 && peer.in.ipv6.held() == 0) return;
+  peer.revisit = true;
+  request_revisit(*state_);
+}
+
+void Table::flush(PeerId peer, Family family) {
+  mark_stale(peer, family);
+  flush_stale(peer, family);
+}
+
+void Table::mark_stale(PeerId peer, Family family) {
+  Inbound& in = state_->peer(peer).in[family];
+  ++in.generation;
+  in.stale.add(std::exchange(in.current, {}));
+}
+
+void Table::flush_stale(PeerId peer, Family family) {
+  Inbound& in = state_->peer(peer).in[family];
+  if (in.stale.received == 0) return;
+  in.flush_below = in.generation;
+  in.flushed.add(std::exchange(in.stale, {}));
+  request_flush(*state_);
+}
+
+void Table::retain_stale(PeerId id, Family family) {
+  Peer& peer = state_->peer(id);
+  Inbound& in = peer.in[family];
+  if (in.stale.received == 0 || in.tag_below == in.generation) return;
+  in.tag_below = in.generation;
+  peer.revisit = true;
+  request_revisit(*state_);
+}
+
+void Table::set_export_view(PeerId peer, ExportView view) {
+  Outbound& out = state_->peer(peer).out;
+  if (out.active() && latest_view(out) == view) return;
+  if (!out.active()) out.cursor = state_->log.end();
+  start_sweep(out, std::move(view), {});
+}
+
+void Table::refresh(PeerId peer, Family family) {
+  Outbound& out = state_->peer(peer).out;
+  if (!out.active()) return;
+  ByFamily<bool> resend;
+  resend[family] = true;
+  start_sweep(out, latest_view(out), resend);
+}
+
+void Table::stop_export(PeerId id) {
+  Peer& peer = state_->peer(id);
+  // Its backlog may be large, and does no harm: a view that sends nothing makes every path look the same.
+  peer.out = {};
+  if (!peer.backlog.empty()) state_->untidy = true;
+  free_what_was_read(*state_);
+}
+
+void Table::pull(PeerId peer, size_t limit, Renderer render, BatchSink sink) {
+  if (!has_updates(peer)) return;
+  Exporter(*state_, peer, render, sink).run(limit);
+  free_what_was_read(*state_);
+}
+
+bool Table::has_updates(PeerId peer) const { return routing::has_updates(*state_, state_->peer(peer)); }
+
+bool Table::is_sweeping(PeerId peer) const { return state_->peer(peer).out.sweeping(); }
+
+bool Table::has_work() const { return state_->upkeep || state_->untidy; }
+
+void Table::work() {
+  if (state_->upkeep) return run_upkeep(*state_);
+  state_->untidy = false;
+  trim_log(*state_);
+  drop_idle_backlogs(*state_);
+}
+
+bool Table::dismantle() { return state_->dismantle(); }
+
+bool TableState::dismantle() {
+  renderings.clear();
+  return entries.dismantle() && log.dismantle() && paths.dismantle() &&
+         std::ranges::all_of(peers, [](Peer& peer) { return peer.backlog.dismantle(); });
+}
+
+std::span<const NextHop> Table::lookup(const IpAddress& destination) const {
+  const Entry entry(state_->entries.longest_match(destination, Entry::kForwards));
+  if (entry.empty()) return {};
+  return state_->paths[entry.hops()];
+}
+
+uint64_t Table::prefixes() const { return state_->entries.size(); }
+
+uint64_t Table::routes() const { return state_->routes; }
+
+uint64_t Table::memory_bytes() const {
+  uint64_t bytes = state_->paths.memory_bytes() + state_->log.memory_bytes() +
+                   kBacklogBytes * state_->backlogs + kPeerBytes * state_->peers.size();
+  for (const Family family : kFamilies) bytes += kPrefixBytes[family] * state_->entries.size(family);
+  return bytes;
+}
+
+}  // namespace perch::routing

@@ -1,0 +1,106 @@
+#include "routing/upkeep.h"
+
+#include "routing/importer.h"
+#include "routing/route_writer.h"
+
+namespace perch::routing {
+namespace {
+
+// A slice looks at so many paths, and a path that needs care counts as kCareCost of them.
+constexpr size_t kSlice = 4096;
+constexpr size_t kCareCost = 24;
+
+enum class Care : uint8_t { none, flush, revisit };
+
+Care care_for(TableState& table, PathId path, Family family) {
+  const Source& source = table.paths.source_of(path);
+  if (source.peer == kNoPeer) return Care::none;
+  const Peer& peer = table.peer(source.peer);
+  if (source.generation < peer.in[family].flush_below) return Care::flush;
+  return peer.revisit ? Care::revisit : Care::none;
+}
+
+bool needs_care(TableState& table, Entry entry, Family family) {
+  bool needed = entry.is_list() && table.paths[entry.list()].max_paths != table.max_paths;
+  table.paths.for_each_path(entry,
+                            [&](PathId path) { needed |= care_for(table, path, family) != Care::none; });
+  return needed;
+}
+
+// The path as it would be if it came in now; none if it is not to be kept.
+Held<PathId> revisit(TableState& table, const Prefix& prefix, PathId id) {
+  Paths& paths = table.paths;
+  const Path path = paths[id];
+  const Peer& peer = table.peer(paths[path.source].peer);
+  Attributes attributes = paths.received(id);
+  Held<AttributesId> received = paths.hold(path.received);
+
+  if (paths[path.source].generation < peer.in[prefix.family()].tag_below) {  // RFC 9494, 4.2
+    if (attributes.has(kNoLlgr) || carries(attributes, paths.edit_of(id), kNoLlgr)) return {};
+    attributes.add(kLlgrStale);
+    received = paths.intern(PackedAttributes(attributes));
+  }
+  Importer importer(paths, peer.rules, prefix.family(), path.source, *received, attributes);
+  return paths.hold(importer.path_for(prefix));
+}
+
+void take_care(TableState& table, RouteWriter& writer, const Prefix& prefix, Entry entry) {
+  absl::InlinedVector<Held<PathId>, 4> revisited;
+  PathIds kept;
+  for (PathId path : table.paths.paths_of(entry)) {
+    const Care care = care_for(table, path, prefix.family());
+    if (care == Care::revisit) path = *revisited.emplace_back(revisit(table, prefix, path));
+    if (care != Care::flush && path != kNoPath) kept.push_back(path);
+  }
+  writer.set(prefix, std::move(kept));
+}
+
+bool has_flushed_routes(const TableState& table) {
+  return std::ranges::any_of(table.peers, [](const Peer& peer) {
+    return peer.in.ipv4.flushed.received > 0 || peer.in.ipv6.flushed.received > 0;
+  });
+}
+
+void finish(TableState& table) {
+  table.upkeep.reset();
+  for (Peer& peer : table.peers) peer.revisit = false;
+}
+
+}  // namespace
+
+void request_flush(TableState& table) {
+  if (!table.upkeep) table.upkeep.emplace();
+  table.upkeep->end = table.upkeep->position;
+  table.upkeep->wraps = true;
+}
+
+void request_revisit(TableState& table) {
+  request_flush(table);
+  table.upkeep->thorough = true;
+}
+
+void run_upkeep(TableState& table) {
+  Upkeep& walk = *table.upkeep;
+  std::vector<std::pair<Prefix, Entry>> due;
+  size_t cost = 0;
+  const auto next = table.entries.visit(walk.position, [&](const Prefix& prefix, uint64_t value) {
+    if (cost >= kSlice || (!walk.wraps && walk.end <= prefix)) return false;
+    const Entry entry(value);
+    const size_t paths = entry.is_list() ? table.paths[entry.list()].paths.size() : 1;
+    const bool needed = needs_care(table, entry, prefix.family());
+    if (needed) due.emplace_back(prefix, entry);
+    cost += paths * (needed ? kCareCost : 1);
+    return true;
+  });
+
+  RouteWriter writer(table);
+  for (const auto& [prefix, entry] : due) take_care(table, writer, prefix, entry);
+
+  if (!next && !walk.wraps) return finish(table);
+  if (!next) walk.wraps = false;
+  walk.position = next.value_or(Prefix{});
+  if ((!walk.wraps && walk.end <= walk.position) || (!walk.thorough && !has_flushed_routes(table)))
+    finish(table);
+}
+
+}  // namespace perch::routing
