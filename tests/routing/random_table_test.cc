@@ -1,0 +1,78 @@
+#include <gtest/gtest.h>
+
+#include "exercise.h"
+
+namespace perch::routing::testing {
+namespace {
+
+// The parameter is the seed. Few prefixes make paths compete; many make walks take several slices.
+class RandomTable : public ::testing::TestWithParam<uint64_t> {
+ protected:
+  void run(int steps) {
+    for (int i = 0; i < steps && !HasFailure(); ++i) exercise.step();
+  }
+
+  // The table goes on changing between chunks.
+  void copy_while_changing(size_t copies) {
+    struct Copy {
+      TableSender sender;
+      TableReceiver receiver;
+      size_t size;
+
+      Copy(Table& table, size_t first_size) : sender(table), size(first_size) {}
+    };
+    std::list<Copy> under_way;
+    for (size_t i = 0; i < copies; ++i) under_way.emplace_back(exercise.original(), 1 + dice.below(500));
+    while (!under_way.empty() && !HasFailure()) {
+      run(dice.below(20));
+      under_way.remove_if(
+          [&](Copy& copy) { return send_chunk(copy.sender, copy.receiver, copy.size += 50); });
+    }
+  }
+
+  bool send_chunk(TableSender& sender, TableReceiver& receiver, size_t size) {
+    Buffer chunk;
+    const bool last = sender.next(size, chunk);
+    auto result = receiver.add(chunk);
+    EXPECT_TRUE(result && result->has_value() == last);
+    if (result && *result) exercise.add_copy(std::move(**result));
+    return last;
+  }
+
+  Dice dice{~GetParam()};
+  Exercise exercise{GetParam(), std::array<size_t, 3>{30, 400, 3000}[GetParam() % 3]};
+};
+
+TEST_P(RandomTable, AgreesWithTheModelAndSendsOnlyDifferences) {
+  for (int round = 0; round < 4 && !HasFailure(); ++round) {
+    run(dice.one_of({100, 1000, 3000}));
+    exercise.settle();
+  }
+}
+
+TEST_P(RandomTable, CopiesMadeUnderChangeBehaveAsTheOriginal) {
+  for (int round = 0; round < 3 && !HasFailure(); ++round) {
+    run(1000);
+    copy_while_changing(2);
+    run(500);
+    if (round == 1) exercise.settle();
+    exercise.retire_all_but_newest();
+  }
+  exercise.settle();
+}
+
+// A copy holds only what can be reached, and the receiver refuses one whose size differs from the sender's.
+TEST_P(RandomTable, LeaksNothing) {
+  run(1500);
+  copy_while_changing(1);
+  exercise.retire_all_but_newest();
+  run(500);
+  exercise.empty();
+  EXPECT_EQ(exercise.original().prefixes(), 0u);
+  EXPECT_TRUE(copy_at_once(exercise.original()));
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomTable, ::testing::Range<uint64_t>(0, 24));
+
+}  // namespace
+}  // namespace perch::routing::testing

@@ -1,0 +1,254 @@
+#include <gmock/gmock.h>
+
+#include "fixtures.h"
+
+namespace perch::routing::testing {
+namespace {
+
+using ::testing::ElementsAre;
+
+class TableTest : public ::testing::Test {
+ protected:
+  PeerId add_peer(Protocol protocol = Protocol::ebgp, ImportRules rules = {Policy::accept_all()}) {
+    return table.add_peer(IpAddress::from(Ipv4Address{++peers_}), protocol, std::move(rules));
+  }
+
+  PeerId add_reader(AdjRibOut& sent, ExportView view = view_of(Policy::accept_all())) {
+    const PeerId peer = add_peer();
+    table.set_export_view(peer, std::move(view));
+    sent.catch_up(table, peer);
+    return peer;
+  }
+
+  void announce(PeerId peer, const Attributes& attributes, std::vector<Prefix> prefixes = {kPrefix}) {
+    const NextHop hop{NextHop::Kind::neighbour, IpAddress::from(Ipv4Address{raw(peer)})};
+    table.announce(peer, {.next_hop = hop}, attributes, prefixes);
+  }
+
+  // UPDATEs of ten prefixes that lie far apart, as a table fed by attribute set does.
+  void feed(PeerId peer, uint32_t routes, Asn first_asn = 1) {
+    for (uint32_t set = 0; set < routes / 10; ++set) {
+      std::vector<Prefix> prefixes;
+      for (uint32_t i = 0; i < 10; ++i) prefixes.push_back(slash24(i * (routes / 10) + set));
+      announce(peer, through({first_asn, set}), prefixes);
+    }
+  }
+
+  std::vector<std::string> reasons() {
+    std::vector<std::string> reasons;
+    const RoutePage page = table.read(kPrefix, 1);
+    for (const PathReport& path : page.routes.at(0).paths) reasons.push_back(path.reason);
+    return reasons;
+  }
+
+  static inline const Prefix kPrefix = prefix("192.0.2.0/24");
+  Table table;
+
+ private:
+  uint32_t peers_ = 0;
+};
+
+TEST_F(TableTest, SaysWhyEachPathWonLostOrWasFiltered) {
+  const Policy picky = policy_of({{.name = "bogons", .action = config::Action::reject}});
+  announce(add_peer(), through({1, 2}));
+  announce(add_peer(Protocol::ibgp), through({1}));
+  announce(add_peer(), through({1}));
+  announce(add_peer(Protocol::ebgp, {picky}), through({1}));
+  announce(add_peer(Protocol::ebgp, {Policy::accept_all(), {1}}), through({1}));
+  announce(add_peer(Protocol::ebgp, {}), through({1}));
+  EXPECT_THAT(reasons(), ElementsAre("won on eBGP over iBGP", "lost on AS path length",
+                                     "lost on eBGP over iBGP", "rejected by term bogons of the import policy",
+                                     "our own AS is in the path", "there is no import policy"));
+}
+
+// RFC 3345's trap: compared two at a time, each of these beats another.
+TEST_F(TableTest, ChoosesTheSamePathInWhateverOrderMedsArrive) {
+  const std::array peers{add_peer(), add_peer(), add_peer()};
+  std::array routes{through({1}), through({2}), through({1})};
+  routes[0].med = 20;
+  routes[2].med = 10;
+  std::array order{0, 1, 2};
+  do {
+    for (const int i : order) announce(peers[i], routes[i]);
+    EXPECT_EQ(table.read(kPrefix, 1).routes[0].paths[0].attributes.as_path.neighbour(), 2u);
+    for (const PeerId peer : peers) table.withdraw(peer, {}, {&kPrefix, 1});
+  } while (std::ranges::next_permutation(order).found);
+}
+
+TEST_F(TableTest, AFilteredRouteDoesNotHideAShorterOne) {
+  announce(add_peer(), through({1}), {prefix("192.0.0.0/16")});
+  announce(add_peer(Protocol::ebgp, {}), through({2}));
+  EXPECT_EQ(table.longest_match(address("192.0.2.1")), prefix("192.0.0.0/16"));
+  EXPECT_EQ(table.lookup(address("192.0.2.1")).size(), 1u);
+  EXPECT_TRUE(table.lookup(address("192.1.0.0")).empty());
+}
+
+TEST_F(TableTest, PeersHearNothingOfAGracefulRestart) {
+  AdjRibOut sent;
+  const PeerId reader = add_reader(sent);
+  const PeerId peer = add_peer();
+  feed(peer, 1000);
+  sent.catch_up(table, reader);
+
+  table.mark_stale(peer, Family::ipv4);
+  EXPECT_EQ(table.counts(peer, Family::ipv4).stale, 1000u);
+  feed(peer, 1000);
+  table.flush_stale(peer, Family::ipv4);
+  EXPECT_FALSE(table.has_work());
+  EXPECT_FALSE(table.has_updates(reader));
+  EXPECT_EQ(table.routes(), 1000u);
+}
+
+TEST_F(TableTest, PassesUpdatesOnAsWellPackedAsTheyCame) {
+  AdjRibOut sent;
+  const PeerId reader = add_reader(sent);
+  feed(add_peer(), 50'000);
+  sent.catch_up(table, reader);
+  EXPECT_EQ(sent.announced, 50'000u);
+  EXPECT_EQ(sent.batches, 5'000u);
+}
+
+TEST_F(TableTest, PeersWithOneViewRenderEachPathOnce) {
+  AdjRibOut sent;
+  const std::array readers{add_reader(sent), add_reader(sent), add_reader(sent)};
+  feed(add_peer(), 1000);
+  size_t renderings = 0;
+  const auto counting = [&](const Rewrite& rewrite, const Offer& offer, Buffer& out) {
+    ++renderings;
+    render(rewrite, offer, out);
+  };
+  for (const PeerId reader : readers) {
+    while (table.has_updates(reader))
+      table.pull(reader, 100, counting, [&](const Batch& b) { sent.take(b); });
+  }
+  EXPECT_EQ(sent.announced, 3000u);
+  EXPECT_EQ(renderings, 100u);
+}
+
+TEST_F(TableTest, APeerThatGetsOnlyADefaultIsNotWokenByOtherRoutes) {
+  AdjRibOut sent;
+  const PeerId originated = add_reader(sent, {.families = {true, false}, .default_originate = true});
+  const PeerId filtered = add_reader(sent, view_of(policy_of({{.match = {.prefixes = {{Prefix{}}}}}})));
+  EXPECT_EQ(sent.announced, 1u);
+  add_reader(sent);
+  const PeerId peer = add_peer();
+  feed(peer, 1000);
+  EXPECT_FALSE(table.has_updates(originated));
+  EXPECT_FALSE(table.has_updates(filtered));
+  announce(peer, through({1}), {Prefix{}});
+  EXPECT_TRUE(table.has_updates(filtered));
+}
+
+TEST_F(TableTest, APeerThatDoesNotReadCostsBoundedMemoryAndHoldsUpNobody) {
+  AdjRibOut slow;
+  AdjRibOut fast;
+  const PeerId slow_reader = add_reader(slow);
+  const PeerId fast_reader = add_reader(fast);
+  const PeerId peer = add_peer();
+  uint64_t early_bytes = 0;
+  for (uint32_t round = 1; round <= 200; ++round) {
+    feed(peer, 1000, round);
+    std::vector<Prefix> passing;
+    for (uint32_t i = 0; i < 100; ++i) passing.push_back(slash24(1000 * round + i));
+    announce(peer, through({round}), passing);
+    table.withdraw(peer, {}, passing);
+    fast.catch_up(table, fast_reader);
+    if (round == 20) early_bytes = table.memory_bytes();
+  }
+  EXPECT_EQ(fast.announced, 200 * 1100u);
+  EXPECT_LT(table.memory_bytes(), early_bytes * 11 / 10);
+
+  slow.catch_up(table, slow_reader);
+  EXPECT_EQ(slow.announced, 1000u);
+  EXPECT_EQ(slow.routes, fast.routes);
+}
+
+TEST_F(TableTest, ASlowPeerGetsItsFirstFeedThroughAFlood) {
+  const PeerId peer = add_peer();
+  feed(peer, 1000);
+  const PeerId reader = add_peer();
+  table.set_export_view(reader, view_of(Policy::accept_all()));
+  AdjRibOut sent;
+  for (uint32_t round = 2; round < 1000 && table.is_sweeping(reader); ++round) {
+    feed(peer, 1000, round);
+    sent.pull(table, reader, 20);
+  }
+  EXPECT_FALSE(table.is_sweeping(reader));
+  EXPECT_EQ(sent.routes.size(), 1000u);
+}
+
+TEST_F(TableTest, AChangeOfPolicySendsOnlyTheDifferenceAndInSlices) {
+  AdjRibOut sent;
+  const PeerId reader = add_reader(sent);
+  const PeerId peer = add_peer();
+  feed(peer, 50'000);
+  sent.catch_up(table, reader);
+  const auto all_but = [](Prefix refused) {
+    return policy_of({{.match = {.prefixes = {{refused, 24, 24}}}, .action = config::Action::reject}, {}});
+  };
+
+  table.set_export_view(reader, view_of(all_but(prefix("1.1.0.0/16"))));
+  sent.pull(table, reader, SIZE_MAX);
+  EXPECT_TRUE(table.is_sweeping(reader));
+  table.set_import_rules(peer, {all_but(prefix("1.100.0.0/16"))});
+  table.work();
+  EXPECT_TRUE(table.has_work());
+
+  finish_work(table);
+  sent.catch_up(table, reader);
+  EXPECT_EQ(sent.announced, 50'000u);
+  EXPECT_EQ(sent.withdrawn, 512u);
+}
+
+TEST_F(TableTest, GivesBackAllMemoryWhenAPeerGoes) {
+  AdjRibOut sent;
+  const PeerId reader = add_reader(sent);
+  const PeerId peer = add_peer();
+  const uint64_t empty = table.memory_bytes();
+  feed(peer, 100'000);
+  table.flush(peer, Family::ipv4);
+  EXPECT_EQ(table.counts(peer, Family::ipv4), PeerCounts{});
+  finish_work(table);
+  sent.catch_up(table, reader);
+  finish_work(table);
+  EXPECT_TRUE(sent.routes.empty());
+  EXPECT_EQ(table.memory_bytes(), empty);
+}
+
+TEST_F(TableTest, ALargeCopyIsExactAndCanBeDismantledInSlices) {
+  AdjRibOut sent;
+  const PeerId reader = add_reader(sent);
+  feed(add_peer(), 200'000);
+  feed(add_peer(), 100'000, 2);
+  std::optional<Table> copy = copy_at_once(table);
+  ASSERT_TRUE(copy);
+
+  AdjRibOut sent_by_copy;
+  sent.catch_up(table, reader);
+  sent_by_copy.catch_up(*copy, reader);
+  EXPECT_EQ(sent_by_copy.batches, sent.batches);
+  EXPECT_TRUE(sent_by_copy.routes == sent.routes);
+
+  size_t slices = 1;
+  while (!copy->dismantle()) ++slices;
+  EXPECT_GT(slices, 10u);
+}
+
+TEST_F(TableTest, ACopyWithAChunkMissingIsRefused) {
+  feed(add_peer(), 1000);
+  std::vector<Buffer> chunks;
+  for (TableSender sender(table); !sender.next(500, chunks.emplace_back());) {
+  }
+  ASSERT_GT(chunks.size(), 4u);
+  for (const Buffer& missing : chunks) {
+    TableReceiver receiver;
+    for (const Buffer& chunk : chunks) {
+      if (&chunk == &missing) continue;
+      const auto result = receiver.add(chunk);
+      EXPECT_FALSE(result && *result);
+    }
+  }
+}
+
+}  // namespace
+}  // namespace perch::routing::testing
