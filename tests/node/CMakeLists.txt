@@ -1,0 +1,1 @@
+perch_tests(node USES node host io)

@@ -1,0 +1,30 @@
+#pragma once
+
+#include "runtime/node.h"
+
+namespace perch::node {
+
+// A network on which nothing arrives by itself, and whose clock is set by hand.
+struct Wiretap final : runtime::Network {
+  struct Sent {
+    runtime::Socket socket;
+    Endpoint to;
+    Buffer bytes;
+  };
+
+  [[nodiscard]] Time now() const override { return time; }
+  void send(runtime::Socket socket, std::span<const Datagram> datagrams) override {
+    for (const Datagram& datagram : datagrams)
+      sent.push_back({socket, datagram.peer, copy_of(datagram.bytes)});
+  }
+  runtime::StreamId connect(Endpoint /*to*/) override { return runtime::StreamId{++streams}; }
+  void send(runtime::StreamId /*stream*/, Bytes /*message*/) override {}
+  void close(runtime::StreamId /*stream*/) override {}
+  [[nodiscard]] size_t backlog(runtime::StreamId /*stream*/) const override { return 0; }
+
+  Time time{100s};
+  uint64_t streams = 0;
+  std::vector<Sent> sent;
+};
+
+}  // namespace perch::node
