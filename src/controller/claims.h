@@ -1,0 +1,43 @@
+#pragma once
+
+// What no two customers of a site may share, and the identities that the controller hands out.
+
+#include <map>
+
+#include "base/ids.h"
+#include "config/problem.h"
+#include "config/site.h"
+
+namespace perch::controller {
+
+class Claims {
+ public:
+  // Both take a customer whose identity may be incomplete.
+  void add(const config::Customer& customer);
+  void remove(const config::Customer& customer);
+
+  // The first thing in `customer` that another holds, or that the site does not allow it.
+  [[nodiscard]] std::optional<config::Problem> check(const config::Customer& customer,
+                                                     const config::Site& site) const;
+
+  // Fills in what the identity lacks with what is free. Each follows from the id where it can, so what a deleted
+  // customer had is the last to be used again.
+  [[nodiscard]] std::optional<config::Problem> complete(config::Identity& identity, CustomerId id,
+                                                        const config::Site& site) const;
+
+ private:
+  enum class Kind : uint8_t { vni, address, mac, rd, label };
+  using Claim = std::pair<Kind, uint64_t>;
+
+  static void for_each_claim(const config::Customer& customer, auto visit);
+
+  std::map<Claim, std::string> holders_;
+};
+
+// A route target that no other customer of any site is given.
+config::ExtendedCommunity own_target(CustomerId id, const config::Site& site);
+
+// Ids go into numbers that also hold the site's.
+inline constexpr CustomerId kMaxCustomerId{(1 << 23) - 1};
+
+}  // namespace perch::controller

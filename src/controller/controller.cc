@@ -1,0 +1,175 @@
+// A controller follows, loads or leads. It loses the lead by dropping its Leader, and with it all that it knew.
+
+#include "controller/controller.h"
+
+#include <spdlog/spdlog.h>
+
+#include "controller/election.h"
+#include "controller/front_desk.h"
+#include "controller/views.h"
+
+namespace perch::controller {
+namespace {
+
+using runtime::StreamId;
+
+constexpr Duration kHelloInterval = 200ms;
+constexpr Duration kRestAfterBadState = 5s;
+constexpr size_t kMaxCallers = 4096;
+
+bool is_valid(const proto::Hello& hello) {
+  const bool has_role = hello.role() != proto::ROLE_UNSPECIFIED && proto::Role_IsValid(hello.role());
+  const std::string& name = hello.process().node();
+  return has_role && hello.process().incarnation() != 0 && !name.empty() && name.size() <= 255;
+}
+
+}  // namespace
+
+class Controller::State {
+ public:
+  State(Options options, runtime::Network& network, Store& store)
+      : options_(std::move(options)),
+        self_{options_.name, options_.incarnation, options_.self},
+        network_(network),
+        store_(store),
+        election_(self_, options_.seed, network, store) {}
+
+  ~State() { step_down(); }
+
+  void handle(Request request, Reply reply) {
+    if (desk_) return desk_->handle(std::move(request), std::move(reply));
+    const Process* leader = ledger_ ? nullptr : election_.other_leader();
+    if (leader && !request.forwarded) return reply({.forward_to = leader->endpoint.address});
+    if (request.method == "GET" && request.path == "/v1/status") {
+      return reply(ok(leaderless_status_view(options_, election_.has_quorum())));
+    }
+    reply(refused(election_.has_quorum()
+                      ? "a leader is being elected; nothing was changed; try again"
+                      : options_.name + " cannot reach a majority of the controllers; nothing was changed"));
+  }
+
+  void on_message(StreamId stream, Bytes bytes) {
+    proto::FromNode message;
+    if (!message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) return hang_up(stream);
+    if (message.has_hello()) return on_hello(stream, message.hello());
+    const auto caller = callers_.find(stream);
+    if (caller == callers_.end() || caller->second.hello.role() == proto::ROLE_CONTROLLER) return hang_up(stream);
+    if (leader_ && message.has_report()) leader_->on_report(stream, caller->second.hello, message.report());
+    if (leader_ && message.has_answer()) leader_->queries.on_answer(message.answer());
+  }
+
+  void on_closed(StreamId stream, runtime::CloseReason reason) {
+    callers_.erase(stream);
+    if (stream == to_leader_) to_leader_ = {};
+    if (leader_) leader_->on_closed(stream, reason);
+  }
+
+  Time poll() {
+    if (auto victory = election_.take_victory()) take_over(*victory);
+    if (ledger_ && (ledger_->broken() || election_.generation() > generation_)) {
+      spdlog::warn("event=stepping_down cause=\"{}\"", ledger_->broken().value_or("another controller leads"));
+      step_down();
+    }
+    const Time now = network_.now();
+    if (!ledger_) return std::min(election_.poll(/*may_stand=*/now >= rest_until_), greet_leader(now));
+
+    Time deadline = kNever;
+    if (leader_) deadline = leader_->poll();
+    if (desk_) deadline = std::min(deadline, desk_->poll());
+    if (now > ledger_->confirmed_at() + Election::kTakeover) deadline = std::min(deadline, election_.poll(false));
+    return std::min(deadline, ledger_->poll(now));
+  }
+
+ private:
+  void on_hello(StreamId stream, const proto::Hello& hello) {
+    if (!is_valid(hello) || (!callers_.contains(stream) && callers_.size() >= kMaxCallers)) return hang_up(stream);
+    // A node has one stream to us, so an earlier one from the same place is dead, whether or not we were told.
+    const auto earlier = std::ranges::find_if(callers_, [&](const auto& entry) {
+      const proto::Process& known = entry.second.hello.process();
+      return entry.first != stream && known.node() == hello.process().node() &&
+             known.address() == hello.process().address();
+    });
+    if (earlier != callers_.end()) hang_up(earlier->first);
+    callers_[stream] = {hello, network_.now()};
+    if (leader_) leader_->greet(stream, hello);
+  }
+
+  void hang_up(StreamId stream) {
+    network_.close(stream);
+    on_closed(stream, runtime::CloseReason::lost);
+  }
+
+  // Lets the leader count us as ready.
+  Time greet_leader(Time now) {
+    if (now < hello_at_) return hello_at_;
+    const Process* leader = election_.other_leader();
+    if (to_leader_ != StreamId{} && (!leader || *leader != greeted_)) hang_up(to_leader_);
+    if (leader) {
+      if (to_leader_ == StreamId{}) to_leader_ = network_.connect((greeted_ = *leader).endpoint);
+      proto::FromNode message;
+      to_proto(self_, *message.mutable_hello()->mutable_process());
+      message.mutable_hello()->set_role(proto::ROLE_CONTROLLER);
+      if (network_.backlog(to_leader_) == 0) network_.send(to_leader_, bytes_of(message.SerializeAsString()));
+    }
+    return hello_at_ = now + kHelloInterval;
+  }
+
+  void take_over(const Election::Victory& victory) {
+    step_down();
+    if (to_leader_ != StreamId{}) hang_up(to_leader_);
+    generation_ = victory.leader.generation;
+    ledger_.emplace(store_, victory.leader, victory.revision, network_.now());
+    store_.read(keys::kState, [this, generation = generation_](const Result<Listing>& listing) {
+      if (ledger_ && generation == generation_) on_loaded(listing);
+    });
+  }
+
+  void on_loaded(const Result<Listing>& listing) {
+    const auto stored = listing ? decode_state(*listing) : listing.error();
+    if (!stored) {
+      spdlog::error("event=cannot_lead cause=\"{}\"", stored.error().message);
+      if (listing) rest_until_ = network_.now() + kRestAfterBadState;  // another release may know better
+      return step_down();
+    }
+    leader_.emplace(options_, generation_, network_, *ledger_, callers_, *stored);
+    desk_.emplace(*leader_);
+  }
+
+  void step_down() {
+    if (ledger_) ledger_->abandon();
+    desk_.reset();
+    leader_.reset();
+    ledger_.reset();
+  }
+
+  const Options options_;
+  const Process self_;
+  runtime::Network& network_;
+  Store& store_;
+  Election election_;
+  Callers callers_;
+  Time rest_until_ = Time::min();
+
+  // While following.
+  StreamId to_leader_{};
+  Process greeted_;
+  Time hello_at_ = Time::min();
+
+  // From the victory, and from the end of the load.
+  uint64_t generation_ = 0;
+  std::optional<Ledger> ledger_;
+  std::optional<Leader> leader_;
+  std::optional<FrontDesk> desk_;
+};
+
+Controller::Controller(Options options, runtime::Network& network, Store& store)
+    : state_(std::make_unique<State>(std::move(options), network, store)) {}
+
+Controller::~Controller() = default;
+
+void Controller::handle(Request request, Reply reply) { state_->handle(std::move(request), std::move(reply)); }
+void Controller::on_message(StreamId stream, Bytes message) { state_->on_message(stream, message); }
+void Controller::on_closed(StreamId stream, runtime::CloseReason reason) { state_->on_closed(stream, reason); }
+Time Controller::poll() { return state_->poll(); }
+
+}  // namespace perch::controller

@@ -1,0 +1,33 @@
+#pragma once
+
+// What the leader has done lately, for the log and for the API.
+
+#include <deque>
+#include <optional>
+
+#include "controller/customer.h"
+
+namespace perch::controller {
+
+struct Event {
+  std::string_view kind;
+  std::string customer;  // or empty
+  std::optional<Seat> seat;
+  std::string message;
+  uint64_t sequence = 0;
+  Time at{};
+};
+
+class Events {
+ public:
+  void add(Time now, Event event);
+
+  [[nodiscard]] const std::deque<Event>& recent() const { return recent_; }
+  [[nodiscard]] uint64_t last() const { return last_; }
+
+ private:
+  std::deque<Event> recent_;
+  uint64_t last_ = 0;
+};
+
+}  // namespace perch::controller

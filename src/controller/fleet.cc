@@ -1,0 +1,152 @@
+#include "controller/fleet.h"
+
+namespace perch::controller {
+namespace {
+
+constexpr Duration kUpFor = 500ms;  // after a report; five are due in that time
+constexpr Duration kCut = 300ms;
+constexpr Duration kWarmUp = 400ms;
+constexpr Duration kGatherAfterArrival = 700ms;
+constexpr Duration kGatherAtMost = 3s;
+
+}  // namespace
+
+Fleet::Fleet(const std::map<std::string, NodeRecord>& records, std::set<Incarnation> fenced, Time now)
+    : fenced_(std::move(fenced)), listening_since_(now) {
+  for (const auto& [name, record] : records) nodes_[name] = {.record = record, .heard_at = now};
+}
+
+Node* Fleet::find(const std::string& name) { return const_cast<Node*>(std::as_const(*this).find(name)); }
+
+const Node* Fleet::find(const std::string& name) const {
+  const auto found = nodes_.find(name);
+  return found == nodes_.end() ? nullptr : &found->second;
+}
+
+const Node* Fleet::running(const Process& process) const {
+  const Node* node = find(process.node);
+  return node && node->process().incarnation == process.incarnation ? node : nullptr;
+}
+
+bool Fleet::up(const Process& process) const {
+  const Node* node = running(process);
+  return node && node->up && !gone(process);
+}
+
+bool Fleet::gone(const Process& process) const {
+  if (fenced_.contains(process.incarnation) || proven_gone_.contains(process.incarnation)) return true;
+  // A node that came back at another address may still be running at the old one.
+  const Node* node = find(process.node);
+  return node && node->process().incarnation != process.incarnation &&
+         node->process().endpoint == process.endpoint;
+}
+
+bool Fleet::draining(const Process& process) const {
+  const Node* node = find(process.node);
+  return node && node->draining();
+}
+
+Duration Fleet::unheard_for(const Process& process, Time now) const {
+  const Node* node = running(process);
+  return now - (node ? node->heard_at : listening_since_);
+}
+
+Duration Fleet::silence(const Process& witness, const Process& subject) const {
+  const Node* node = running(witness);
+  if (!node || !node->up) return 0s;
+  const auto found = node->silences.find(subject.incarnation);
+  return found == node->silences.end() ? 0s : found->second;
+}
+
+Duration Fleet::silence_between(const Process& a, const Process& b) const {
+  return std::max(silence(a, b), silence(b, a));
+}
+
+bool Fleet::cut(const Process& a, const Process& b) const { return silence_between(a, b) >= kCut; }
+
+std::vector<const Node*> Fleet::in_doubt() const {
+  std::set<Incarnation> accused;
+  for (const auto& [name, node] : nodes_) {
+    for (const auto& [subject, length] : node.silences) {
+      if (node.up && length >= kCut) accused.insert(subject);
+    }
+  }
+  std::vector<const Node*> doubted;
+  for (const auto& [name, node] : nodes_) {
+    if (!up(node.process()) || accused.contains(node.process().incarnation)) doubted.push_back(&node);
+  }
+  return doubted;
+}
+
+bool Fleet::gathering(Time now) const {
+  return now < gathering_until_ && std::ranges::any_of(nodes_, [](auto& entry) { return !entry.second.up; });
+}
+
+bool Fleet::warming(Time now) const {
+  return now < listening_since_ + kWarmUp && std::ranges::any_of(nodes_, [this](auto& entry) {
+           return !entry.second.up && !gone(entry.second.process());
+         });
+}
+
+Node& Fleet::admit(const proto::Hello& hello, runtime::StreamId stream, Time now) {
+  const Process process = ownership::from_proto(hello.process());
+  Node& node = nodes_[process.node];
+  if (node.process() != process) {
+    node.up = false;
+    note_arrival(now);
+  }
+  node.record = {.process = process,
+                 .role = hello.role() == proto::ROLE_IO ? Role::io : Role::host,
+                 .rack = hello.rack(),
+                 .memory_bytes = hello.memory_bytes(),
+                 .format_version = hello.format_version(),
+                 .drain = node.record.drain};
+  node.stream = stream;
+  return node;
+}
+
+void Fleet::heard(Node& node, const proto::Report& report, Time now) {
+  if (!node.up) {
+    if (now - node.heard_at > kWarmUp) note_arrival(now);
+    node.up = true;
+    node.up_since = now;
+  }
+  node.heard_at = now;
+  proven_gone_.erase(node.process().incarnation);  // a firewall can refuse a connection too
+  node.silences.clear();
+  for (const auto& silence : report.silences()) {
+    node.silences[Incarnation{silence.incarnation()}] = std::chrono::milliseconds(silence.for_ms());
+    if (silence.gone()) prove_gone(Incarnation{silence.incarnation()});
+  }
+  if (!report.counters().empty()) node.counters = {report.counters().begin(), report.counters().end()};
+}
+
+// A node that keeps coming and going must not hold up the site, so a spell of gathering is bounded, and as
+// long again must pass before the next.
+void Fleet::note_arrival(Time now) {
+  if (now > first_arrival_ + 2 * kGatherAtMost) first_arrival_ = now;
+  gathering_until_ = std::min(now + kGatherAfterArrival, first_arrival_ + kGatherAtMost);
+}
+
+void Fleet::disconnect(Node& node) {
+  node.stream = {};
+  node.up = false;
+}
+
+void Fleet::expire(Time now) {
+  for (auto& [name, node] : nodes_) node.up = node.up && now - node.heard_at <= kUpFor;
+}
+
+void Fleet::excuse(Duration stall) {
+  listening_since_ += stall;
+  for (auto& [name, node] : nodes_) node.heard_at += stall;
+}
+
+void Fleet::forget_all_but(std::set<Incarnation> named) {
+  for (const auto& [name, node] : nodes_) named.insert(node.process().incarnation);
+  const auto unnamed = [&](Incarnation incarnation) { return !named.contains(incarnation); };
+  std::erase_if(fenced_, unnamed);
+  std::erase_if(proven_gone_, unnamed);
+}
+
+}  // namespace perch::controller

@@ -1,0 +1,193 @@
+#include "controller/front_desk.h"
+
+#include <absl/strings/str_split.h>
+
+#include "config/text.h"
+#include "controller/election.h"
+#include "controller/handlers.h"
+#include "controller/views.h"
+
+namespace perch::controller {
+namespace {
+
+constexpr size_t kMaxWaiting = 1024;
+constexpr Duration kRetry = 100ms;
+constexpr uint64_t kMaxWaitS = 10;
+constexpr size_t kMaxSmallBody = 64 << 10;
+
+// What must be known before an answer leaves.
+enum class Needs : uint8_t {
+  leadership,  // that nobody can have taken over yet
+  settled,     // and that it shows nothing uncommitted
+  barrier,     // that we led after the request came
+  commit,      // the same, for a request that may have written
+};
+
+struct Route {
+  std::string_view method;
+  std::string_view pattern;
+  Answer (*handler)(const Call&);
+  Needs needs;
+};
+
+Answer get_status(const Call& call) { return ok(status_view(call.leader)); }
+Answer list_moves(const Call& call) { return ok(moves_view(call.cell())); }
+
+Answer list_events(const Call& call) {
+  const auto number = [&](const char* key, uint64_t max) {
+    return call.argument(key).empty() ? 0 : config::parse_number(call.argument(key), max);
+  };
+  const auto after = number("after", UINT64_MAX);
+  const auto wait_s = number("wait_s", kMaxWaitS);
+  if (!after) return invalid({"after", "must be a number"});
+  if (!wait_s) return invalid({"wait_s", fmt::format("must be a whole number up to {}", kMaxWaitS)});
+  const uint64_t last = call.cell().events.last();
+  if (*after == last && call.waited < static_cast<int>(*wait_s) * 1s) return std::nullopt;
+  return ok(events_view(call.leader, *after > last ? 0 : *after));  // a larger number is an earlier leader's
+}
+
+constexpr std::array kRoutes{
+    Route{"GET", "/v1/moves", list_moves, Needs::leadership},
+    Route{"GET", "/v1/status", get_status, Needs::leadership},
+    Route{"GET", "/v1/events", list_events, Needs::leadership},
+    Route{"POST", "/v1/apply", apply, Needs::commit},
+    Route{"GET", "/v1/config", get_config, Needs::barrier},
+    Route{"GET", "/v1/site", get_site, Needs::barrier},
+    Route{"DELETE", "/v1/site", delete_site, Needs::commit},
+    Route{"GET", "/v1/customers", list_customers, Needs::barrier},
+    Route{"GET", "/v1/customers/*", get_customer, Needs::barrier},
+    Route{"DELETE", "/v1/customers/*", delete_customer, Needs::commit},
+    Route{"POST", "/v1/customers/*/move", move_customer, Needs::commit},
+    Route{"GET", "/v1/nodes", list_nodes, Needs::settled},
+    Route{"GET", "/v1/nodes/*", get_node, Needs::settled},
+    Route{"DELETE", "/v1/nodes/*", delete_node, Needs::commit},
+    Route{"POST", "/v1/drain", drain, Needs::commit},
+    Route{"POST", "/v1/undrain", undrain, Needs::commit},
+    Route{"GET", "/v1/drains", list_drains, Needs::settled},
+    Route{"POST", "/v1/fence", fence, Needs::commit},
+};
+
+// What stands in `path` for each * of `pattern`, if it matches.
+std::optional<std::vector<std::string>> match(std::string_view pattern, const std::string& path) {
+  const std::vector<std::string> wanted = absl::StrSplit(std::string(pattern), '/');
+  const std::vector<std::string> given = absl::StrSplit(path, '/');
+  if (wanted.size() != given.size()) return std::nullopt;
+  std::vector<std::string> names;
+  for (size_t i = 0; i < wanted.size(); ++i) {
+    if (wanted[i] == "*") {
+      names.push_back(given[i]);
+    } else if (wanted[i] != given[i]) {
+      return std::nullopt;
+    }
+  }
+  return names;
+}
+
+void show(const Call& call, Reply reply) {
+  const Customer* customer = call.cell().find(call.names[0]);
+  if (!customer) return reply(no_such_customer(call.names[0]));
+  if (!config::is_printable(call.names[1])) return reply(not_found("there is nothing of that name to show"));
+  Json arguments(call.request.query);
+  if (arguments.contains("limit")) {
+    const auto limit = config::parse_number(call.argument("limit"), UINT32_MAX);
+    if (!limit) return reply(invalid({"limit", "must be a number"}));
+    arguments["limit"] = *limit;
+  }
+  call.leader.queries.ask(*customer, call.names[1], to_text(arguments), std::move(reply));
+}
+
+void release(const Call& call, Needs needs, Response response, Reply reply) {
+  Ledger& ledger = call.cell().ledger;
+  if (needs == Needs::barrier && call.argument("config") == "false") needs = Needs::settled;
+  const bool leads = call.cell().now() < ledger.confirmed_at() + Election::kTakeover;
+  if (leads && (needs == Needs::leadership || (needs == Needs::settled && ledger.idle()))) {
+    return reply(std::move(response));
+  }
+  const bool wrote = needs == Needs::commit && response.status == 200 && !call.flag("dry_run");
+  ledger.then([wrote, response = std::move(response), reply = std::move(reply)](Outcome outcome) mutable {
+    if (outcome == Outcome::committed) return reply(std::move(response));
+    reply(wrote && outcome == Outcome::unknown
+              ? outcome_unknown("etcd did not say whether the change was stored; repeat the request")
+              : refused("this controller lost the lead or its quorum, and changed nothing; try again"));
+  });
+}
+
+// A misspelt dry_run must not be taken for a real one.
+std::optional<Response> check_query(const Route& route, const Request& request) {
+  if (route.needs != Needs::commit) return std::nullopt;
+  for (const auto& [key, value] : request.query) {
+    if (key != "dry_run" || (route.handler != apply && route.handler != drain)) {
+      return invalid({config::abridged(key), "is not an argument of this request"});
+    }
+    if (value != "true" && value != "false") return invalid({key, "must be true or false"});
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+std::string Call::argument(const std::string& key) const {
+  const auto found = request.query.find(key);
+  return found == request.query.end() ? "" : found->second;
+}
+
+Result<Json, Response> object_in(const Request& request, std::initializer_list<std::string_view> keys) {
+  if (request.body.size() > kMaxSmallBody) return invalid({"", "the body is too long"});
+  const auto shallow = [](int depth, Json::parse_event_t, Json&) { return depth <= 2; };
+  Json body = request.body.empty() ? Json::object() : Json::parse(request.body, shallow, false);
+  if (!body.is_object()) return invalid({"", "the body must be a JSON object"});
+  for (const auto& item : body.items()) {
+    if (std::ranges::count(keys, item.key()) == 0) return invalid({config::abridged(item.key()), "unknown key"});
+  }
+  return body;
+}
+
+FrontDesk::~FrontDesk() {
+  for (const Visit& visit : waiting_) visit.reply(refused("the leader is changing; try again"));
+}
+
+void FrontDesk::handle(Request request, Reply reply) {
+  if (waiting_.size() >= kMaxWaiting || leader_.cell.ledger.congested()) {
+    return reply(refused("the leader has too much waiting; try again"));
+  }
+  parse_body(request);
+  Visit visit{std::move(request), std::move(reply), leader_.cell.now()};
+  if (!serve(visit)) waiting_.push_back(std::move(visit));
+}
+
+Time FrontDesk::poll() {
+  const Time now = leader_.cell.now();
+  const bool news = std::exchange(events_seen_, leader_.cell.events.last()) != leader_.cell.events.last();
+  const bool due = now >= retry_at_;
+  if (due) retry_at_ = now + kRetry;
+  for (Visit& visit : std::exchange(waiting_, {})) {
+    const bool worth_trying = due || (news && visit.request.method == "GET");
+    if (!worth_trying || !serve(visit)) waiting_.push_back(std::move(visit));
+  }
+  return waiting_.empty() ? kNever : retry_at_;
+}
+
+bool FrontDesk::serve(Visit& visit) {
+  const Request& request = visit.request;
+  const Time now = leader_.cell.now();
+  // Until the nodes have reported, every view would be of a dead site. Config does not depend on them.
+  if (leader_.cell.fleet.warming(now) && !request.parsed) return false;
+
+  if (auto names = match("/v1/customers/*/show/*", request.path); names && request.method == "GET") {
+    show({leader_, request, std::move(*names)}, std::move(visit.reply));
+    return true;
+  }
+  for (const Route& route : kRoutes) {
+    auto names = route.method == request.method ? match(route.pattern, request.path) : std::nullopt;
+    if (!names) continue;
+    const Call call{leader_, request, std::move(*names), now - visit.arrived_at};
+    Answer answer = check_query(route, request);
+    if (!answer) answer = route.handler(call);
+    if (answer) release(call, route.needs, std::move(*answer), std::move(visit.reply));
+    return answer.has_value();
+  }
+  visit.reply(not_found(fmt::format("there is no {} {}", request.method, config::abridged(request.path))));
+  return true;
+}
+
+}  // namespace perch::controller

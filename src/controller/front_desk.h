@@ -1,0 +1,36 @@
+#pragma once
+
+// Takes the API's requests to their handlers, and decides when an answer may leave.
+
+#include <deque>
+
+#include "controller/leader.h"
+
+namespace perch::controller {
+
+class FrontDesk {
+ public:
+  explicit FrontDesk(Leader& leader) : leader_(leader) {}
+  ~FrontDesk();
+
+  void handle(Request request, Reply reply);
+
+  // Tries again the requests that are waiting for something.
+  Time poll();
+
+ private:
+  struct Visit {
+    Request request;
+    Reply reply;
+    Time arrived_at{};
+  };
+
+  [[nodiscard]] bool serve(Visit& visit);
+
+  Leader& leader_;
+  std::deque<Visit> waiting_;
+  Time retry_at_{};
+  uint64_t events_seen_ = 0;
+};
+
+}  // namespace perch::controller

@@ -1,0 +1,47 @@
+#pragma once
+
+// What each request of the API does.
+
+#include "controller/leader.h"
+#include "controller/responses.h"
+
+namespace perch::controller {
+
+struct Call {
+  Leader& leader;
+  const Request& request;
+  std::vector<std::string> names;  // what stood for each * in the route
+  Duration waited{};
+
+  [[nodiscard]] Cell& cell() const { return leader.cell; }
+  [[nodiscard]] std::string argument(const std::string& key) const;
+  [[nodiscard]] bool flag(const std::string& key) const { return argument(key) == "true"; }
+};
+
+// Nothing, to be called again a little later.
+using Answer = std::optional<Response>;
+
+Answer apply(const Call& call);
+Answer get_config(const Call& call);
+Answer get_site(const Call& call);
+Answer delete_site(const Call& call);
+Answer list_customers(const Call& call);
+Answer get_customer(const Call& call);
+Answer delete_customer(const Call& call);
+Answer move_customer(const Call& call);
+
+Answer list_nodes(const Call& call);
+Answer get_node(const Call& call);
+Answer delete_node(const Call& call);
+Answer drain(const Call& call);
+Answer undrain(const Call& call);
+Answer list_drains(const Call& call);
+Answer fence(const Call& call);
+
+// The body as a JSON object with no other keys than these. An empty body is an empty object.
+Result<Json, Response> object_in(const Request& request, std::initializer_list<std::string_view> keys);
+
+Response no_such_customer(const std::string& name);
+Response no_such_node(const std::string& name);
+
+}  // namespace perch::controller

@@ -1,0 +1,140 @@
+#include "config/secrets.h"
+#include "controller/handlers.h"
+#include "controller/moves.h"
+#include "controller/usage.h"
+#include "controller/views.h"
+
+namespace perch::controller {
+namespace {
+
+// Long enough for a healthy gate to let go of a customer that was deleted just before.
+constexpr Duration kWaitUntilFree = 2s;
+
+Response deferred(Deferred view) {
+  return {.render = [view = std::move(view)] { return to_text(view()); }};
+}
+
+// Finding the line means reading the document again.
+Response invalid_in(std::string document, config::Problem problem) {
+  return {.status = 400, .render = [document = std::move(document), problem = std::move(problem)] {
+            return invalid({problem.path, problem.message, config::line_of(document, problem.path)}).body;
+          }};
+}
+
+Result<Process, Response> move_target(Cell& cell, const Customer& customer, const std::string& to) {
+  if (to.empty()) {
+    const auto chosen = choose(customer, vacancy_for(customer, Seat::owner), cell.fleet);
+    const Process* shadow = customer.standing_shadow();
+    if (chosen) return *chosen;
+    if (shadow && cell.fleet.up(*shadow) && !cell.fleet.draining(*shadow)) return *shadow;
+    return conflict(chosen.error().message);
+  }
+  const Node* node = cell.fleet.find(to);
+  if (!node) return no_such_node(to);
+  const Process& gate = customer.running()->gate;
+  if (node->process() == gate || node->process() == *customer.serving()) return node->process();
+  const Vacancy vacancy = node->record.role == Role::io ? vacancy_for(customer, Seat::gate)
+                                                        : Vacancy{.company = {.gate = &gate}};
+  if (const auto fit = check_fit(customer, vacancy, *node, cell.fleet); !fit) return conflict(fit.error().message);
+  return node->process();
+}
+
+}  // namespace
+
+Response no_such_customer(const std::string& name) { return not_found("there is no customer " + name); }
+
+Answer apply(const Call& call) {
+  const auto& document = call.request.parsed->document;
+  if (!document) return invalid(document.error());
+  const auto applied = call.leader.catalog.apply(*document, call.flag("dry_run"));
+  if (!applied && !applied.error().temporary) return invalid_in(call.request.body, applied.error().problem);
+  if (!applied) return call.waited < kWaitUntilFree ? Answer() : conflict(to_string(applied.error().problem));
+  return ok({{"revision", raw(applied->revision)},
+             {"site", applied->site},
+             {"created", applied->created},
+             {"changed", applied->changed},
+             {"unchanged", applied->unchanged}});
+}
+
+Answer get_config(const Call& call) {
+  std::vector<std::shared_ptr<const CustomerRecord>> records;
+  for (const auto& [name, id] : call.cell().ids) records.push_back(call.cell().customers.at(id).stored);
+  return deferred([site = call.cell().site, records = std::move(records)] {
+    config::Document document;
+    if (site) document.site = *site;
+    for (const auto& record : records) document.customers.push_back(config::redacted(record->config));
+    return config::to_json(document);
+  });
+}
+
+Answer get_site(const Call& call) {
+  const Cell& cell = call.cell();
+  if (!cell.site) return not_found("no site is stored yet");
+  const auto behind = std::ranges::count_if(cell.customers, [&](const auto& entry) {
+    return !entry.second.deleted && entry.second.revision_in_effect < cell.site_revision;
+  });
+  return ok({{"revision", raw(cell.site_revision)}, {"customers_behind", behind}, {"config", config::to_json(*cell.site)}});
+}
+
+Answer delete_site(const Call& call) {
+  const bool existed = call.cell().site != nullptr;
+  const auto removed = call.leader.catalog.remove_site();
+  return removed ? ok({{"deleted", existed}}) : conflict(removed.error().message);
+}
+
+Answer list_customers(const Call& call) {
+  const Cell& cell = call.cell();
+  const Node* node = cell.fleet.find(call.argument("node"));
+  if (!node && !call.argument("node").empty()) return no_such_node(call.argument("node"));
+  std::vector<Deferred> views;
+  for (const auto& [name, id] : cell.ids) {
+    if (!node || node->customers.contains(id)) views.push_back(customer_view(cell, cell.customers.at(id), false));
+  }
+  return deferred([views = std::move(views)] {
+    Json customers = Json::array();
+    for (const Deferred& view : views) customers.push_back(view());
+    return Json{{"customers", std::move(customers)}};
+  });
+}
+
+Answer get_customer(const Call& call) {
+  const Customer* customer = call.cell().find(call.names[0]);
+  if (!customer) return no_such_customer(call.names[0]);
+  return deferred(customer_view(call.cell(), *customer, call.argument("config") != "false"));
+}
+
+Answer delete_customer(const Call& call) {
+  Customer* customer = call.cell().find(call.names[0]);
+  if (customer) call.leader.catalog.remove(*customer);
+  return ok({{"deleted", customer != nullptr}});
+}
+
+Answer move_customer(const Call& call) {
+  Cell& cell = call.cell();
+  const auto body = object_in(call.request, {"to"});
+  if (!body) return body.error();
+  const Json to = body->value("to", Json());
+  if (!to.is_string() && !to.is_null()) return invalid({"to", "must be the name of a node"});
+  Customer* customer = cell.find(call.names[0]);
+  if (!customer) return no_such_customer(call.names[0]);
+  if (!customer->serving() || !is_served(*customer, cell.fleet)) {
+    return call.waited < 1s ? Answer() : conflict(customer->name() + " is not being served, so it cannot move");
+  }
+
+  // Without a name, a repeat is the same request, not another.
+  discharge(*customer);
+  const auto target = move_target(cell, *customer, to.is_string() ? to.get<std::string>() : customer->record.move_to);
+  recharge(*customer, cell.fleet);
+  if (!target) return target.error();
+
+  const bool is_gate = cell.fleet.find(target->node)->record.role == Role::io;
+  customer->record.move_to = target->node;
+  customer->record.left_preferred |= !is_gate;
+  cell.save(*customer);
+  cell.to_plan.insert(customer->id);
+  return ok({{"customer", customer->name()},
+             {"from", is_gate ? customer->running()->gate.node : customer->serving()->node},
+             {"to", target->node}});
+}
+
+}  // namespace perch::controller

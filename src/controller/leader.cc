@@ -1,0 +1,187 @@
+#include "controller/leader.h"
+
+#include <spdlog/spdlog.h>
+
+#include "controller/copy_queue.h"
+#include "controller/dispatch.h"
+#include "controller/planner.h"
+#include "controller/reports.h"
+
+namespace perch::controller {
+namespace {
+
+constexpr Duration kTick = 50ms;
+constexpr Duration kLeadInterval = 100ms;
+constexpr Duration kStall = 4 * kTick;
+constexpr Duration kAdmitGap = 2ms;
+constexpr Duration kControllerSilent = 1s;
+
+// Reports, faults and config bring a customer to the planner at once. The sweep brings each once a second,
+// for its figures and its slow timers.
+constexpr size_t kTicksPerSweep = 1s / kTick;
+
+// Customers between two looks at the network.
+constexpr size_t kSlice = 256;
+
+}  // namespace
+
+Leader::Leader(const Options& options, uint64_t generation, runtime::Network& network, Ledger& ledger,
+               Callers& callers, const Stored& stored)
+    : options(options),
+      generation(generation),
+      cell(network, ledger, stored),
+      catalog(cell, stored),
+      drains(cell),
+      fences(cell, catalog.vacated(), options.power_status),
+      queries(cell),
+      callers_(callers),
+      probes_(network, cell.fleet),
+      stored_totals_(stored.totals),
+      polled_at_(network.now()),
+      tick_at_(polled_at_),
+      lead_at_(polled_at_) {
+  cell.log({.kind = "leading", .message = fmt::format("{}, generation {}", options.name, generation)});
+}
+
+void Leader::greet(runtime::StreamId stream, const proto::Hello& hello) {
+  if (hello.role() == proto::ROLE_CONTROLLER) return;
+  proto::FromController message;
+  proto::Lead& lead = *message.mutable_lead();
+  lead.set_generation(generation);
+  for (const Incarnation fenced : fences.committed()) lead.add_fenced(raw(fenced));
+  lead.set_recovery_updates_per_s(std::max(budget_.share_of(hello.process().node()), 1u));
+  send(cell, stream, message);
+}
+
+// A Hello may be old. A report answers our Lead, so it shows which process is the node's present one.
+void Leader::on_report(runtime::StreamId stream, const proto::Hello& hello, const proto::Report& report) {
+  Node* node = cell.fleet.find(hello.process().node());
+  if (!node || node->stream != stream) node = report.complete() ? admit(stream, hello) : nullptr;
+  if (node) take_report(cell, *node, report);
+}
+
+Node* Leader::admit(runtime::StreamId stream, const proto::Hello& hello) {
+  const Process process = ownership::from_proto(hello.process());
+  const Node* known = cell.fleet.find(process.node);
+  if (known && known->up && known->process().endpoint != process.endpoint) {
+    spdlog::error("event=name_in_use node={} at={} also_at={}", process.node, known->process().endpoint,
+                  process.endpoint);
+    cell.network.close(stream);
+    callers_.erase(stream);
+    return nullptr;
+  }
+  const NodeRecord before = known ? known->record : NodeRecord{};
+  Node& node = cell.fleet.admit(hello, stream, cell.now());
+  if (node.record != before) cell.save(node);
+  return &node;
+}
+
+void Leader::on_closed(runtime::StreamId stream, runtime::CloseReason reason) {
+  probes_.on_closed(stream, reason);
+  for (auto& [name, node] : cell.fleet.nodes()) {
+    if (node.stream == stream) cell.fleet.disconnect(node);
+  }
+  tick_at_ = std::min(tick_at_, cell.now() + kAdmitGap);
+}
+
+bool Leader::hears(const Peer& controller) const {
+  return controller.name == options.name || std::ranges::any_of(callers_, [&](const auto& entry) {
+           const Caller& caller = entry.second;
+           return caller.hello.role() == proto::ROLE_CONTROLLER &&
+                  caller.hello.process().node() == controller.name &&
+                  cell.now() - caller.hello_at < kControllerSilent;
+         });
+}
+
+Time Leader::poll() {
+  const Time now = cell.now();
+  if (now - polled_at_ > kStall) cell.fleet.excuse(now - polled_at_);
+  polled_at_ = now;
+  if (now >= tick_at_) tick(now);
+  if (cell.fleet.warming(now)) return tick_at_;
+
+  plan_some();
+  // Sorting the queue is worth doing only once the planner has filled it.
+  if (admit_at_ && now >= *admit_at_ && planning_.empty()) {
+    admit_moves(cell);
+    admitted_at_ = now;
+    admit_at_.reset();
+  }
+  dispatch_some();
+  if (!planning_.empty() || !cell.to_plan.empty() || !cell.to_dispatch.empty()) return now;
+  return std::min(tick_at_, admit_at_.value_or(kNever));
+}
+
+void Leader::tick(Time now) {
+  tick_at_ = now + kTick;
+  cell.fleet.expire(now);
+  probes_.tick();
+  budget_.tick(cell);
+  queries.tick();
+  if (now >= lead_at_) {
+    lead_at_ = now + kLeadInterval - kTick / 2;
+    for (const auto& [stream, caller] : callers_) greet(stream, caller.hello);
+  }
+  if (cell.fleet.warming(now)) return;
+
+  note_changes_of_state();
+  for (const Node* node : cell.fleet.in_doubt()) cell.replan_customers_of(*node);
+  sweep();
+  drains.tick();
+  fences.tick();
+  catalog.vacated().tick();
+  cell.to_dispatch.merge(std::exchange(backed_up_, {}));
+  if (cell.totals != stored_totals_) cell.ledger.put(keys::kTotals, stored_totals_ = cell.totals);
+}
+
+void Leader::note_changes_of_state() {
+  std::erase_if(states_, [this](const auto& entry) { return !cell.fleet.find(entry.first); });
+  for (const auto& [name, node] : cell.fleet.nodes()) {
+    const std::string_view state = state_of(node, cell.fleet);
+    if (std::exchange(states_[name], state) != state) {
+      cell.log({.kind = "node", .message = fmt::format("{} is {}", name, state)});
+    }
+  }
+}
+
+void Leader::sweep() {
+  auto next = cell.customers.upper_bound(swept_to_);
+  for (size_t n = cell.customers.size() / kTicksPerSweep + 1; n > 0 && next != cell.customers.end(); --n, ++next) {
+    cell.to_plan.insert(swept_to_ = next->first);
+  }
+  if (next == cell.customers.end()) swept_to_ = {};
+}
+
+// The largest choose first, while there is most room.
+void Leader::plan_some() {
+  if (planning_.empty() && !cell.to_plan.empty()) {
+    std::vector<std::pair<int64_t, CustomerId>> by_size;
+    for (const CustomerId id : std::exchange(cell.to_plan, {})) {
+      if (const Customer* customer = cell.find(id)) by_size.emplace_back(-customer->footprint(), id);
+    }
+    std::ranges::sort(by_size, std::greater{});
+    for (const auto& [size, id] : by_size) planning_.push_back(id);
+  }
+  for (size_t n = 0; n < kSlice && !planning_.empty(); ++n) {
+    if (Customer* customer = cell.find(planning_.back())) plan(cell, *customer);
+    planning_.pop_back();
+    if (!cell.moving.empty()) admit_at_ = admitted_at_ + kAdmitGap;
+  }
+  // Finished moves are counted in the same transaction as their terms.
+  if (cell.totals.moves != stored_totals_.moves) cell.ledger.put(keys::kTotals, stored_totals_ = cell.totals);
+}
+
+void Leader::dispatch_some() {
+  for (size_t n = 0; n < kSlice && !cell.to_dispatch.empty(); ++n) {
+    const CustomerId id = cell.to_dispatch.extract(cell.to_dispatch.begin()).value();
+    if (Customer* customer = cell.find(id); customer && !dispatch(cell, *customer)) backed_up_.insert(id);
+  }
+}
+
+std::string_view state_of(const Node& node, const Fleet& fleet) {
+  if (fleet.fenced().contains(node.process().incarnation)) return "fenced";
+  if (fleet.gone(node.process())) return "gone";
+  return node.up ? "up" : "silent";
+}
+
+}  // namespace perch::controller

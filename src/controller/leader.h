@@ -1,0 +1,67 @@
+#pragma once
+
+// A controller while it leads: its parts, its streams to the nodes, and the order in which work is done.
+
+#include "controller/catalog.h"
+#include "controller/drains.h"
+#include "controller/fences.h"
+#include "controller/probes.h"
+#include "controller/queries.h"
+#include "controller/recovery_budget.h"
+
+namespace perch::controller {
+
+// Whoever has opened a stream with Hello. Every controller keeps these, against the day that it leads.
+struct Caller {
+  proto::Hello hello;
+  Time hello_at{};
+};
+using Callers = std::map<runtime::StreamId, Caller>;
+
+class Leader {
+ public:
+  Leader(const Options& options, uint64_t generation, runtime::Network& network, Ledger& ledger, Callers& callers,
+         const Stored& stored);
+
+  void greet(runtime::StreamId stream, const proto::Hello& hello);
+  void on_report(runtime::StreamId stream, const proto::Hello& hello, const proto::Report& report);
+  void on_closed(runtime::StreamId stream, runtime::CloseReason reason);
+  Time poll();
+
+  [[nodiscard]] bool hears(const Peer& controller) const;
+
+  const Options& options;
+  const uint64_t generation;
+  Cell cell;
+  Catalog catalog;
+  Drains drains;
+  Fences fences;
+  Queries queries;
+
+ private:
+  Node* admit(runtime::StreamId stream, const proto::Hello& hello);
+  void tick(Time now);
+  void note_changes_of_state();
+  void sweep();
+  void plan_some();
+  void dispatch_some();
+
+  Callers& callers_;
+  Probes probes_;
+  RecoveryBudget budget_;
+  Totals stored_totals_;
+  std::map<std::string, std::string_view> states_;  // as last logged
+  std::vector<CustomerId> planning_;                // taken from cell.to_plan, the largest last
+  std::set<CustomerId> backed_up_;
+  CustomerId swept_to_{};
+  Time polled_at_;
+  Time tick_at_;
+  Time lead_at_;
+  std::optional<Time> admit_at_;
+  Time admitted_at_{};
+};
+
+// "up", "silent", "gone" or "fenced".
+std::string_view state_of(const Node& node, const Fleet& fleet);
+
+}  // namespace perch::controller

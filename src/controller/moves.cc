@@ -1,0 +1,238 @@
+#include "controller/moves.h"
+
+#include "controller/repair.h"
+
+namespace perch::controller {
+namespace {
+
+// Overload must not set off a chain of copies, so a copy that lags is given much longer than one that stands.
+constexpr Duration kCopyStalled = 15s;
+constexpr Duration kCopyLagging = 60s;
+constexpr Duration kShunFor = 10s;
+
+// A node must have been up this long before anything moves to it merely to improve matters.
+constexpr Duration kSettled = 3s;
+
+enum class Reason : uint8_t { none, requested, drain, unprotected, crowded, preferred, racks };
+
+bool is_stalled(const Customer& customer, const Process& host, Time since, Time now) {
+  if (customer.in_step(host)) return false;
+  const Link* link = customer.link(host);
+  const Time progress_at = link ? std::max(since, link->progress_at) : since;
+  return now - progress_at > (customer.has_copy(host) ? kCopyLagging : kCopyStalled);
+}
+
+// The standing shadow, unless it is lost to the gate or to the owner.
+const Process* sound_shadow(const Customer& customer, const Fleet& fleet) {
+  const Process* shadow = customer.standing_shadow();
+  if (!shadow || fleet.gone(*shadow)) return nullptr;
+  const Duration silence = std::max(fleet.silence(customer.running()->gate, *shadow),
+                                    fleet.silence(*customer.serving(), *shadow));
+  return silence < kHostLost ? shadow : nullptr;
+}
+
+class Review {
+ public:
+  Review(Cell& cell, Customer& customer)
+      : cell_(cell),
+        fleet_(cell.fleet),
+        customer_(customer),
+        now_(cell.now()),
+        owner_(*customer.serving()),
+        shadow_(sound_shadow(customer, cell.fleet)),
+        gate_(customer.running()->gate) {}
+
+  void run() {
+    std::erase_if(customer_.shunned, [this](const auto& entry) { return entry.second <= now_; });
+    const std::string& requested = customer_.record.move_to;
+    if (requested == owner_.node || requested == gate_.node) end_request();
+    for (const Seat seat : kSeats) review(seat);
+  }
+
+ private:
+  void review(Seat seat) {
+    const Reason reason = reason_for(seat);
+    if (customer_.move(seat)) {
+      if (reason == Reason::none || !serves(reason, seat, customer_.move(seat)->to)) {
+        customer_.moves.erase(seat);
+      } else if (const auto fault = fault_of(seat)) {
+        fail_move(cell_, customer_, seat, *fault);
+        if (reason == Reason::requested) return end_request();
+      } else {
+        return;
+      }
+    }
+    if (reason != Reason::none && !fleet_.gathering(now_)) begin(seat, reason);
+  }
+
+  // ---- Why
+
+  [[nodiscard]] Reason reason_for(Seat seat) const {
+    const Node* requested = fleet_.find(customer_.record.move_to);
+    if (requested && seat == (requested->record.role == Role::io ? Seat::gate : Seat::owner)) {
+      return Reason::requested;
+    }
+    if (seat == Seat::shadow) return reason_for_shadow();
+    if (fleet_.draining(seat == Seat::gate ? gate_ : owner_)) return Reason::drain;
+    if (seat == Seat::gate) return racks_could_improve(seat) ? Reason::racks : Reason::none;
+    const std::string& preferred = customer_.config().preferred_host;
+    const bool away = !preferred.empty() && !customer_.record.left_preferred && owner_.node != preferred;
+    return away ? Reason::preferred : Reason::none;
+  }
+
+  [[nodiscard]] Reason reason_for_shadow() const {
+    const Move* owner_move = customer_.move(Seat::owner);
+    if (shadow_ && owner_move && owner_move->to == *shadow_) return Reason::none;  // they will swap
+    if (!shadow_) return Reason::unprotected;
+    if (fleet_.draining(*shadow_)) return Reason::drain;
+    const Node* node = fleet_.running(*shadow_);
+    if (node && node->up) {
+      if (customer_.link(*shadow_) && is_stalled(customer_, *shadow_, node->up_since, now_)) {
+        return Reason::unprotected;
+      }
+      if (node->usage.memory - node->usage.leaving + customer_.footprint() > capacity(*node)) {
+        return Reason::crowded;
+      }
+    }
+    return racks_could_improve(Seat::shadow) ? Reason::racks : Reason::none;
+  }
+
+  [[nodiscard]] Company present() const { return {&owner_, shadow_, &gate_}; }
+
+  [[nodiscard]] bool racks_could_improve(Seat seat) const {
+    return shadow_ && customer_.moves.size() == customer_.moves.count(seat) && rack_risk(present(), fleet_) > 0;
+  }
+
+  [[nodiscard]] const std::string* named_target(Reason reason) const {
+    if (reason == Reason::requested) return &customer_.record.move_to;
+    return reason == Reason::preferred ? &customer_.config().preferred_host : nullptr;
+  }
+
+  // Whether moving the seat to `target` would answer the reason.
+  [[nodiscard]] bool serves(Reason reason, Seat seat, const Process& target) const {
+    const Move* owner_move = customer_.move(Seat::owner);
+    const bool taken = seat == Seat::shadow &&
+                       ((shadow_ && target == *shadow_) || (owner_move && owner_move->to == target));
+    if (target == owner_ || target == gate_ || taken || fleet_.draining(target)) return false;
+    if (const std::string* name = named_target(reason)) return target.node == *name;
+    Company after = present();
+    after[seat] = &target;
+    return reason != Reason::racks || rack_risk(after, fleet_) < rack_risk(present(), fleet_);
+  }
+
+  [[nodiscard]] std::optional<std::string> fault_of(Seat seat) {
+    const Move& move = *customer_.move(seat);
+    if (fleet_.gone(move.to)) return "it is gone";
+    if (fleet_.unheard_for(move.to, now_) >= kHostLost) return "it is silent";
+    if (move.phase != Phase::copying || !is_stalled(customer_, move.to, move.since, now_)) return std::nullopt;
+    customer_.shunned[move.to.node] = now_ + kShunFor;
+    return "its copy did not catch up";
+  }
+
+  // ---- Where to
+
+  void begin(Seat seat, Reason reason) {
+    const auto target = target_for(seat, reason);
+    if (!target) return on_no_target(seat, reason, target.error().message);
+    const bool optional = reason == Reason::racks || reason == Reason::crowded;
+    if (optional && (now_ - fleet_.running(*target)->up_since < kSettled || !serves(reason, seat, *target))) return;
+    const Process* from = present()[seat];
+    customer_.moves[seat] = {.from = from ? from->node : "", .to = *target, .since = now_};
+  }
+
+  [[nodiscard]] Result<Process> target_for(Seat seat, Reason reason) const {
+    Vacancy vacancy = vacancy_for(customer_, seat);
+    if (seat == Seat::shadow && !shadow_ && customer_.standing_shadow()) {
+      std::erase(vacancy.excluded, customer_.standing_shadow()->node);  // it may have restarted
+    }
+    if (const std::string* name = named_target(reason)) {
+      const Node* node = fleet_.find(*name);
+      if (!node || (reason == Reason::preferred && customer_.shunned.contains(*name))) return fail("no {}", *name);
+      const auto fit = check_fit(customer_, {.seat = seat, .company = {.gate = &gate_}}, *node, fleet_);
+      return fit ? Result<Process>(node->process()) : fit.error();
+    }
+    auto target = choose(customer_, vacancy, fleet_);
+    const bool can_swap = seat == Seat::owner && shadow_ && fleet_.up(*shadow_) && !fleet_.draining(*shadow_);
+    return target || !can_swap ? target : *shadow_;
+  }
+
+  void on_no_target(Seat seat, Reason reason, const std::string& obstacle) {
+    if (reason == Reason::drain || reason == Reason::unprotected) {
+      if (customer_.obstacle.empty()) customer_.obstacle = obstacle;
+    } else if (reason == Reason::requested) {
+      ++cell_.totals.moves_failed;
+      cell_.log({"move_failed", customer_.name(), seat, obstacle});
+      end_request();
+    }
+  }
+
+  void end_request() {
+    customer_.record.move_to.clear();
+    cell_.save(customer_);
+  }
+
+  Cell& cell_;
+  const Fleet& fleet_;
+  Customer& customer_;
+  Time now_;
+  const Process& owner_;
+  const Process* shadow_;
+  const Process& gate_;
+};
+
+const Process* ready_target(const Cell& cell, const Customer& customer, Seat seat) {
+  const Move* move = customer.move(seat);
+  if (!move || move->phase != Phase::copying || !cell.fleet.up(move->to)) return nullptr;
+  return seat == Seat::gate || customer.in_step(move->to) ? &move->to : nullptr;
+}
+
+// When nothing can replace the term's second host, it is still let go if it protects nothing, or if the
+// operator has allowed that.
+bool should_drop_second_host(const Cell& cell, const Customer& customer) {
+  const Members& members = *customer.running();
+  if (!members.shadow || !customer.moves.empty() || customer.obstacle.empty()) return false;
+  const Process& second = *customer.serving() == members.owner ? *members.shadow : members.owner;
+  const Node* node = cell.fleet.find(second.node);
+  if (node && node->record.drain == DrainMark::allow_unprotected) return true;
+  const bool useless = cell.fleet.gone(second) || cell.fleet.silence(members.gate, second) >= kHostLost;
+  return useless || (!customer.standing_shadow() && cell.fleet.draining(second));
+}
+
+}  // namespace
+
+void review_moves(Cell& cell, Customer& customer) { Review(cell, customer).run(); }
+
+std::optional<Members> members_after_moves(const Cell& cell, const Customer& customer) {
+  const Process* owner = ready_target(cell, customer, Seat::owner);
+  const Process* shadow = ready_target(cell, customer, Seat::shadow);
+  const Process* gate = ready_target(cell, customer, Seat::gate);
+  Members next{.gate = gate ? *gate : customer.running()->gate, .owner = owner ? *owner : *customer.serving()};
+  if (!owner && !shadow && !gate) {
+    return should_drop_second_host(cell, customer) ? std::optional(next) : std::nullopt;
+  }
+  if (!shadow) shadow = sound_shadow(customer, cell.fleet);
+  // An owner that hands over is the best shadow there is, until a better one is in step.
+  if (owner && (!shadow || *shadow == *owner)) shadow = customer.serving();
+  if (shadow) next.shadow = *shadow;
+  return next;
+}
+
+void fail_move(Cell& cell, Customer& customer, Seat seat, std::string_view cause) {
+  const Move move = std::move(customer.moves.extract(seat).mapped());
+  if (move.phase == Phase::queued) return;
+  if (seat != Seat::shadow) ++cell.totals.moves_failed;
+  cell.log({"move_failed", customer.name(), seat, fmt::format("{} to {}: {}", to_string(seat), move.to.node, cause)});
+}
+
+Vacancy vacancy_for(const Customer& customer, Seat seat) {
+  Vacancy vacancy{.seat = seat,
+                  .company = {customer.serving(), customer.standing_shadow(), &customer.running()->gate}};
+  for (const Seat each : kSeats) {
+    if (const Process* now = vacancy.company[each]) vacancy.excluded.push_back(now->node);
+    if (const Move* move = customer.move(each); move && each != seat) vacancy.company[each] = &move->to;
+  }
+  for (const auto& [name, until] : customer.shunned) vacancy.excluded.push_back(name);
+  return vacancy;
+}
+
+}  // namespace perch::controller

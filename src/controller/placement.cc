@@ -1,0 +1,181 @@
+#include "controller/placement.h"
+
+namespace perch::controller {
+namespace {
+
+// Kept free for the process itself, for copies in transit and for growth.
+constexpr int64_t kReservedBytes = 24 << 20;
+constexpr double kFillAtMost = 0.85;
+
+// A host keeps to the gates that it has until they carry this much more than the mean.
+constexpr double kGateImbalance = 1.2;
+constexpr double kGateSlack = 400;
+
+// Makes a host a little cheaper if it already has traffic with the customer's gate.
+constexpr double kSharedGateDiscount = 0.9;
+
+// From the least to the most nearly fitting, so that the highest found explains a failure best.
+enum class Misfit : uint8_t { role, taken, down, drained, format, unreachable, memory, none };
+
+int64_t load_with(const Node& host, const std::string& partner) {
+  const auto found = host.usage.load_with.find(partner);
+  return found == host.usage.load_with.end() ? 0 : found->second;
+}
+
+class Search {
+ public:
+  Search(const Customer& customer, const Vacancy& vacancy, const Fleet& fleet)
+      : customer_(customer), vacancy_(vacancy), fleet_(fleet), footprint_(customer.footprint()) {
+    Company company = vacancy.company;
+    for (const Seat seat : kSeats) {
+      const Node* node = seat != vacancy.seat && company[seat] ? fleet.find(company[seat]->node) : nullptr;
+      if (node) others_.push_back(node);
+      if (seat == Seat::owner) owner_ = node;
+    }
+  }
+
+  [[nodiscard]] Misfit misfit(const Node& node) const {
+    const bool host = vacancy_.seat != Seat::gate;
+    if (node.record.role != (host ? Role::host : Role::io)) return Misfit::role;
+    if (std::ranges::count(others_, &node) || std::ranges::count(vacancy_.excluded, node.name())) {
+      return Misfit::taken;
+    }
+    if (!fleet_.up(node.process())) return Misfit::down;
+    if (node.draining() && !vacancy_.may_use_drained) return Misfit::drained;
+    for (const Node* other : others_) {
+      if (other->record.format_version != node.record.format_version) return Misfit::format;
+      if (fleet_.cut(other->process(), node.process())) return Misfit::unreachable;
+    }
+    const bool needs_room = host && !vacancy_.may_overcommit && !customer_.has_copy(node.process());
+    return needs_room && node.usage.memory + footprint_ > capacity(node) ? Misfit::memory : Misfit::none;
+  }
+
+  [[nodiscard]] Result<Process> best() const {
+    std::vector<const Node*> fitting;
+    Misfit nearest = Misfit::role;
+    for (const auto& [name, node] : fleet_.nodes()) {
+      const Misfit found = misfit(node);
+      nearest = std::max(nearest, found);
+      if (found == Misfit::none) fitting.push_back(&node);
+    }
+    if (fitting.empty()) return explain(nearest);
+
+    const Means means = means_of(fitting);
+    const auto rank = [&](const Node* node) {
+      Company company = vacancy_.company;
+      company[vacancy_.seat] = &node->process();
+      return std::tuple(rack_risk(company, fleet_), !is_familiar(*node, means), cost(*node, means));
+    };
+    return std::ranges::min(fitting, {}, rank)->process();
+  }
+
+ private:
+  // Over the fitting nodes, with the customer's share added so that none is zero.
+  struct Means {
+    double fill = 0;
+    double arriving = 0;
+    double load = 0;
+  };
+
+  static double fill(const Node& host, int64_t bytes) {
+    return static_cast<double>(bytes) / static_cast<double>(std::max<int64_t>(capacity(host), 1));
+  }
+
+  // A shadow costs little until its owner dies, and then takes that host's load.
+  [[nodiscard]] double load_on(const Node& node) const {
+    const bool shadow = vacancy_.seat == Seat::shadow && owner_;
+    return static_cast<double>(shadow ? load_with(*owner_, node.name()) : node.usage.load);
+  }
+
+  [[nodiscard]] Means means_of(const std::vector<const Node*>& nodes) const {
+    Means means;
+    const auto count = static_cast<double>(nodes.size());
+    for (const Node* node : nodes) {
+      means.fill += fill(*node, node->usage.memory + footprint_) / count;
+      means.arriving += static_cast<double>(node->usage.arriving + footprint_) / count;
+      means.load += (load_on(*node) + static_cast<double>(customer_.load())) / count;
+    }
+    return means;
+  }
+
+  // A host that holds the customer saves a copy. A gate that the owner uses already fills its bundles.
+  [[nodiscard]] bool is_familiar(const Node& node, const Means& means) const {
+    if (vacancy_.seat != Seat::gate) return customer_.replica(node.process()) != nullptr;
+    const double after = load_on(node) + static_cast<double>(customer_.load());
+    return owner_ && load_with(*owner_, node.name()) > 0 && after <= means.load * kGateImbalance + kGateSlack;
+  }
+
+  // The growth of the sum of squares of each resource, measured in its mean: so a large table goes by memory
+  // and a busy customer by load.
+  [[nodiscard]] double cost(const Node& node, const Means& means) const {
+    const auto growth = [](double used, double added, double mean) {
+      return (2 * used + added) * added / (mean * mean);
+    };
+    double cost = growth(load_on(node), static_cast<double>(customer_.load()), means.load);
+    if (vacancy_.seat == Seat::gate) return cost;
+    cost += growth(fill(node, node.usage.memory), fill(node, footprint_), means.fill);
+    cost += growth(static_cast<double>(node.usage.arriving), static_cast<double>(footprint_), means.arriving);
+    const Process* gate = vacancy_.company.gate;
+    const bool shares_gate = vacancy_.seat == Seat::owner && gate && load_with(node, gate->node) > 0;
+    return shares_gate ? cost * kSharedGateDiscount : cost;
+  }
+
+  [[nodiscard]] Error explain(Misfit nearest) const {
+    const char* kind = vacancy_.seat == Seat::gate ? "I/O node" : "host";
+    switch (nearest) {
+      case Misfit::memory:
+        return fail("no host has {} MB free for its {}", (footprint_ >> 20) + 1, to_string(vacancy_.seat));
+      case Misfit::unreachable:
+        return fail("no other {} can reach the rest of its term", kind);
+      case Misfit::format:
+        return fail("no other {} has its format version", kind);
+      default:
+        return fail("no {} is left to be its {}", kind, to_string(vacancy_.seat));
+    }
+  }
+
+  const Customer& customer_;
+  const Vacancy& vacancy_;
+  const Fleet& fleet_;
+  int64_t footprint_;
+  std::vector<const Node*> others_;
+  const Node* owner_ = nullptr;
+};
+
+}  // namespace
+
+int64_t capacity(const Node& host) {
+  return static_cast<int64_t>(static_cast<double>(host.record.memory_bytes) * kFillAtMost) - kReservedBytes;
+}
+
+int rack_risk(const Company& company, const Fleet& fleet) {
+  const auto rack_of = [&](const Process* process) -> std::string_view {
+    const Node* node = process ? fleet.find(process->node) : nullptr;
+    return node ? std::string_view(node->record.rack) : std::string_view();
+  };
+  const auto shared = [](std::string_view a, std::string_view b) { return !a.empty() && a == b ? 1 : 0; };
+  const auto owner = rack_of(company.owner);
+  const auto shadow = rack_of(company.shadow);
+  const auto gate = rack_of(company.gate);
+  // Without both hosts the routes are lost. Without the gate and a host the customer waits for a fence.
+  return 4 * shared(owner, shadow) + 2 * shared(gate, owner) + shared(gate, shadow);
+}
+
+Result<> check_fit(const Customer& customer, const Vacancy& vacancy, const Node& node, const Fleet& fleet) {
+  static constexpr std::array kReasons{"has the wrong role",
+                                       "has another seat in its term",
+                                       "is not up",
+                                       "is drained",
+                                       "has another format version",
+                                       "cannot reach the rest of its term",
+                                       "has too little memory free"};
+  const Misfit misfit = Search(customer, vacancy, fleet).misfit(node);
+  if (misfit == Misfit::none) return Ok{};
+  return fail("{} {}", node.name(), kReasons[raw(misfit)]);
+}
+
+Result<Process> choose(const Customer& customer, const Vacancy& vacancy, const Fleet& fleet) {
+  return Search(customer, vacancy, fleet).best();
+}
+
+}  // namespace perch::controller

@@ -1,0 +1,45 @@
+#pragma once
+
+// Chooses a node for one seat of one customer. journal/placement.md gives the reasons.
+//
+// A node must be up, undrained, of the customer's format and have room. Of those, racks decide first; then a
+// copy that is there already; then the cost, which is how much the customer would add to the unevenness of
+// memory and load. The customer must be discharged, so that it is not counted against itself.
+
+#include "base/result.h"
+#include "controller/customer.h"
+
+namespace perch::controller {
+
+// Who has the other seats. Any may be null.
+struct Company {
+  const Process* owner = nullptr;
+  const Process* shadow = nullptr;
+  const Process* gate = nullptr;
+
+  const Process*& operator[](Seat seat) {
+    return seat == Seat::owner ? owner : seat == Seat::shadow ? shadow : gate;
+  }
+};
+
+struct Vacancy {
+  Seat seat = Seat::owner;
+  Company company;
+  std::vector<std::string> excluded;
+  bool may_use_drained = false;
+  bool may_overcommit = false;
+};
+
+// The memory that placement may fill.
+int64_t capacity(const Node& host);
+
+// Zero when the seats are in three racks; otherwise the higher, the more the loss of one rack would cost.
+int rack_risk(const Company& company, const Fleet& fleet);
+
+// Why `node` cannot take the seat, if it cannot.
+Result<> check_fit(const Customer& customer, const Vacancy& vacancy, const Node& node, const Fleet& fleet);
+
+// The best node, or what is lacking.
+Result<Process> choose(const Customer& customer, const Vacancy& vacancy, const Fleet& fleet);
+
+}  // namespace perch::controller

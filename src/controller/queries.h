@@ -1,0 +1,31 @@
+#pragma once
+
+// Passes `perch show` to a customer's owner, and its answer back.
+
+#include "controller/api.h"
+#include "controller/cell.h"
+
+namespace perch::controller {
+
+class Queries {
+ public:
+  explicit Queries(Cell& cell) : cell_(cell) {}
+  ~Queries();
+
+  void ask(const Customer& customer, const std::string& what, std::string arguments_json, Reply reply);
+  void on_answer(const proto::Answer& answer);
+  void tick();
+
+ private:
+  struct Open {
+    std::string owner;
+    Time deadline{};
+    Reply reply;
+  };
+
+  Cell& cell_;
+  std::map<uint64_t, Open> open_;
+  uint64_t last_id_ = 0;
+};
+
+}  // namespace perch::controller

@@ -1,0 +1,54 @@
+#include "controller/records.h"
+
+#include <charconv>
+
+namespace perch::controller {
+namespace {
+
+constexpr std::string_view kCustomers = "perch/state/customer/";
+constexpr std::string_view kTerms = "perch/state/term/";
+constexpr std::string_view kVacated = "perch/state/vacated/";
+constexpr std::string_view kNodes = "perch/state/node/";
+
+template <class Record>
+bool decode_into(std::string_view value, Record& record) {
+  auto decoded = decode<Record>(value);
+  if (decoded) record = std::move(*decoded);
+  return decoded.has_value();
+}
+
+template <class Record>
+bool decode_by_id(const Entry& entry, std::string_view prefix, std::map<CustomerId, Record>& records) {
+  uint32_t id = 0;
+  std::from_chars(entry.key.data() + prefix.size(), entry.key.data() + entry.key.size(), id);
+  return id != 0 && decode_into(entry.value, records[CustomerId{id}]);
+}
+
+bool decode_entry(const Entry& entry, Stored& stored) {
+  const std::string& key = entry.key;
+  if (key == keys::kCatalog) return decode_into(entry.value, stored.catalog);
+  if (key == keys::kFenced) return decode_into(entry.value, stored.fenced);
+  if (key == keys::kTotals) return decode_into(entry.value, stored.totals);
+  if (key.starts_with(kCustomers)) return decode_by_id(entry, kCustomers, stored.customers);
+  if (key.starts_with(kTerms)) return decode_by_id(entry, kTerms, stored.terms);
+  if (key.starts_with(kVacated)) return decode_by_id(entry, kVacated, stored.vacated);
+  return key.starts_with(kNodes) && decode_into(entry.value, stored.nodes[key.substr(kNodes.size())]);
+}
+
+}  // namespace
+
+std::string keys::customer(CustomerId id) { return fmt::format("{}{}", kCustomers, raw(id)); }
+std::string keys::term(CustomerId id) { return fmt::format("{}{}", kTerms, raw(id)); }
+std::string keys::vacated(CustomerId id) { return fmt::format("{}{}", kVacated, raw(id)); }
+std::string keys::node(std::string_view name) { return fmt::format("{}{}", kNodes, name); }
+
+Result<Stored> decode_state(const Listing& listing) {
+  Stored stored;
+  for (const Entry& entry : listing.entries) {
+    if (!decode_entry(entry, stored)) return fail("{} is not in a format that this release knows", entry.key);
+  }
+  if (!stored.customers.empty() && !stored.catalog.site) return fail("there are customers but no site");
+  return stored;
+}
+
+}  // namespace perch::controller

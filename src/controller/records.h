@@ -1,0 +1,121 @@
+#pragma once
+
+// What the controllers keep in etcd. Everything else is learned again from the nodes' reports.
+
+#include <map>
+#include <set>
+
+#include "base/archive.h"
+#include "config/site.h"
+#include "controller/store.h"
+#include "ownership/term.h"
+
+namespace perch::controller {
+
+using ownership::Members;
+using ownership::Process;
+using ownership::Term;
+
+struct LeaderRecord {
+  uint64_t generation = 0;
+  Process process;
+};
+
+struct CatalogRecord {
+  Revision revision{};  // the last one given out
+  CustomerId last_id{};
+  std::optional<config::Site> site;
+  Revision site_revision{};
+};
+
+struct CustomerRecord {
+  Revision revision{};
+  config::ExtendedCommunity own_target{};  // for whenever its config names none
+  config::Customer config;
+};
+
+struct TermRecord {
+  std::optional<Term> term;
+  Epoch started{};             // the highest at which a host has been seen serving
+  Epoch proposed_over{};       // the epoch that was let out when the term was made
+  bool planned = false;        // the term is a move, not a repair
+  uint32_t outage_ms = 0;      // when the term was made
+  std::string move_to;         // the operator's request, until it is met or has failed
+  bool left_preferred = false; // for good: by a drain, a move or that host's death
+};
+
+enum class Role : uint8_t { host, io };
+enum class DrainMark : uint8_t { none, keep_protection, allow_unprotected };
+
+struct NodeRecord {
+  Process process;
+  Role role = Role::host;
+  std::string rack;
+  uint64_t memory_bytes = 0;
+  uint32_t format_version = 0;
+  DrainMark drain = DrainMark::none;
+
+  bool operator==(const NodeRecord&) const = default;
+};
+
+// What a customer has given up, but its gates may not know yet. Nobody else may have it until they do.
+struct VacatedRecord {
+  std::string customer;
+  Revision revision{};  // the first without it
+  std::set<Vni> vnis;
+  std::optional<Ipv4Address> address;
+  std::vector<Process> gates;
+};
+
+struct Totals {
+  uint64_t moves = 0;
+  uint64_t moves_failed = 0;
+  uint64_t bytes_copied = 0;
+
+  bool operator==(const Totals&) const = default;
+};
+
+namespace keys {
+
+inline constexpr char kLeader[] = "perch/leader";
+inline constexpr char kState[] = "perch/state/";  // the prefix of all the others
+inline constexpr char kCatalog[] = "perch/state/catalog";
+inline constexpr char kFenced[] = "perch/state/fenced";
+inline constexpr char kTotals[] = "perch/state/totals";
+
+std::string customer(CustomerId id);
+std::string term(CustomerId id);
+std::string vacated(CustomerId id);
+std::string node(std::string_view name);
+
+}  // namespace keys
+
+// Leads every value. It must change with any record above, the config model included.
+inline constexpr uint8_t kStoreFormat = 1;
+
+std::string encode(const auto& record) {
+  Buffer out{kStoreFormat};
+  Saver{out}(record);
+  return std::string(text_of(out));
+}
+
+template <class Record>
+std::optional<Record> decode(std::string_view value) {
+  if (value.empty() || value[0] != kStoreFormat) return std::nullopt;
+  return load<Record>(bytes_of(value.substr(1)));
+}
+
+struct Stored {
+  CatalogRecord catalog;
+  std::set<Incarnation> fenced;
+  Totals totals;
+  std::map<CustomerId, CustomerRecord> customers;
+  std::map<CustomerId, TermRecord> terms;
+  std::map<CustomerId, VacatedRecord> vacated;
+  std::map<std::string, NodeRecord> nodes;
+};
+
+// Fails on anything that it cannot read: a leader that overlooked a customer would have it deleted.
+Result<Stored> decode_state(const Listing& listing);
+
+}  // namespace perch::controller

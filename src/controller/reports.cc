@@ -1,0 +1,103 @@
+#include "controller/reports.h"
+
+#include "controller/dispatch.h"
+#include "controller/usage.h"
+
+namespace perch::controller {
+namespace {
+
+using Replica = proto::ReplicaReport;
+using Gate = proto::GateReport;
+
+class Intake {
+ public:
+  Intake(Cell& cell, Node& node, bool complete) : cell_(cell), node_(node), complete_(complete) {}
+
+  // Whatever we told this node before, or it us, may have been lost.
+  void start_afresh() {
+    for (const CustomerId id : node_.customers) cell_.customers.at(id).links.erase(node_.name());
+    cell_.replan_customers_of(node_);
+    node_.strays.clear();
+  }
+
+  void take(const Replica& report) {
+    Customer* customer = admit(report.customer(), report.state() == Replica::STATE_DROPPED);
+    if (!customer) return;
+    Link& link = link_of(*customer);
+    const Replica before = link.replica.value_or(Replica{});
+    const bool changed = !link.replica || before.state() != report.state() || before.epoch() != report.epoch();
+    if (changed || before.bytes_copied() != report.bytes_copied()) link.progress_at = cell_.now();
+    if (changed || before.recovering() != report.recovering() ||
+        before.revision_in_effect() != report.revision_in_effect()) {
+      cell_.to_plan.insert(customer->id);
+    }
+    count_bytes(before.bytes_copied(), report.bytes_copied());
+    link.replica = report;
+    if (report.state() != Replica::STATE_SERVING) return;
+    note_epoch(*customer, Epoch{report.epoch()});
+    customer->revision_in_effect = std::max(customer->revision_in_effect, Revision{report.revision_in_effect()});
+  }
+
+  void take(const Gate& report) {
+    Customer* customer = admit(report.customer(), report.state() == Gate::STATE_DROPPED);
+    if (!customer) return;
+    Link& link = link_of(*customer);
+    if (!link.gate || link.gate->state() != report.state() || link.gate->epoch() != report.epoch()) {
+      cell_.to_plan.insert(customer->id);
+    }
+    link.gate = report;
+    if (report.state() == Gate::STATE_OPEN) note_epoch(*customer, Epoch{report.epoch()});
+  }
+
+ private:
+  // The customer, if it exists and the node still holds it.
+  Customer* admit(uint32_t number, bool dropped) {
+    const CustomerId id{number};
+    Customer* customer = cell_.find(id);
+    if (!customer && dropped) node_.strays.erase(id);
+    if (!customer && !dropped && node_.strays.insert(id).second) send_deletion(cell_, node_, id);
+    if (!customer || !dropped) return customer;
+    customer->links.erase(node_.name());
+    cell_.to_plan.insert(id);
+    return nullptr;
+  }
+
+  Link& link_of(Customer& customer) {
+    Link& link = customer.links[node_.name()];
+    link.process = node_.process();
+    if (!node_.customers.contains(customer.id)) recharge(customer, cell_.fleet);
+    return link;
+  }
+
+  // A complete report repeats what was counted before. A smaller figure belongs to a new copy.
+  void count_bytes(uint64_t before, uint64_t now) {
+    if (!complete_) cell_.totals.bytes_copied += now >= before ? now - before : now;
+  }
+
+  void note_epoch(Customer& customer, Epoch epoch) {
+    const Members* members = customer.record.term ? customer.record.term->find(epoch) : nullptr;
+    if (epoch <= customer.active || !members || !members->host_at(epoch)) return;
+    customer.active = epoch;
+    if (epoch == members->epoch) return;
+    cell_.log({"promoted", customer.name(), Seat::owner,
+               fmt::format("{} takes over from {} at epoch {}", members->shadow->node, members->owner.node,
+                           raw(epoch))});
+  }
+
+  Cell& cell_;
+  Node& node_;
+  bool complete_;
+};
+
+}  // namespace
+
+void take_report(Cell& cell, Node& node, const proto::Report& report) {
+  Intake intake(cell, node, report.complete());
+  if (!node.up) cell.replan_customers_of(node);
+  cell.fleet.heard(node, report, cell.now());
+  if (report.complete()) intake.start_afresh();
+  for (const Replica& replica : report.replicas()) intake.take(replica);
+  for (const Gate& gate : report.gates()) intake.take(gate);
+}
+
+}  // namespace perch::controller

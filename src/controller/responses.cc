@@ -1,0 +1,35 @@
+#include "controller/responses.h"
+
+namespace perch::controller {
+namespace {
+
+Response error(int status, std::string_view code, std::string_view message, Json details = Json::object()) {
+  details["code"] = code;
+  details["message"] = message;
+  return {.status = status, .body = to_text({{"error", std::move(details)}})};
+}
+
+}  // namespace
+
+void parse_body(Request& request) {
+  if (request.parsed || request.method != "POST" || request.path != "/v1/apply") return;
+  request.parsed = std::make_shared<ParsedBody>(ParsedBody{config::parse_document(request.body)});
+}
+
+std::string to_text(const Json& json) { return json.dump(-1, ' ', false, Json::error_handler_t::replace); }
+
+Response ok(const Json& body) { return {.body = to_text(body)}; }
+
+Response invalid(const config::Problem& problem) {
+  Json details = Json::object();
+  if (!problem.path.empty()) details["path"] = problem.path;
+  if (problem.line != 0) details["line"] = problem.line;
+  return error(400, "invalid", to_string(problem), std::move(details));
+}
+
+Response not_found(std::string_view message) { return error(404, "not_found", message); }
+Response conflict(std::string_view message) { return error(409, "conflict", message); }
+Response refused(std::string_view message) { return error(503, "refused", message); }
+Response outcome_unknown(std::string_view message) { return error(504, "outcome_unknown", message); }
+
+}  // namespace perch::controller
