@@ -1,0 +1,137 @@
+#include <gmock/gmock.h>
+
+#include "edge.h"
+
+namespace perch::test {
+namespace {
+
+using testing::Contains;
+using testing::ElementsAre;
+using testing::StartsWith;
+
+std::vector<std::string> lines(const Edge& edge, const std::vector<Sent>& frames) {
+  std::vector<std::string> result;
+  for (const Sent& frame : frames) result.push_back(edge.describe(frame));
+  return result;
+}
+
+std::vector<std::string> eastward(Edge& edge, const char* to) {
+  const char* from = ip(to).family == Family::ipv4 ? "10.1.0.1" : "2001:db8:100::1";
+  return lines(edge, edge.send(kWest, udp({from, to})));
+}
+
+Sent solicitation(const char* from, const char* target, std::optional<MacAddress> own) {
+  const IpAddress group = wire::solicited_node(ip(target));
+  Capture out;
+  wire::add_nd_frame(out, {{kWest, kSwitch}, mac(0x99), wire::multicast_mac(group)}, ip(from), group,
+                     {wire::NdType::solicitation, 0, ip(target), own});
+  return out.take().front();
+}
+
+TEST(Neighbours, AreAnsweredOnlyForThisCircuitsAddresses) {
+  Edge edge;
+  const auto ask = [&](const char* target) {
+    return lines(edge, edge.send(arp(Edge::hop_on(kWest), wire::ArpOperation::request, ip("192.0.2.9"), ip(target))));
+  };
+  EXPECT_THAT(ask("192.0.2.1"), ElementsAre("west to sender: arp 2 192.0.2.1 > 192.0.2.9"));
+  EXPECT_THAT(ask("198.51.100.1"), ElementsAre());
+  EXPECT_THAT(ask("100.64.0.10"), ElementsAre());
+  EXPECT_THAT(lines(edge, edge.send(solicitation("fe80::9", "fe80::ff:fe00:ee", mac(0x99)))),
+              ElementsAre("west to sender: icmp 136/0 fe80::ff:fe00:ee > fe80::9"));
+  EXPECT_THAT(edge.send(solicitation("fe80::9", "2001:db8:b::1", mac(0x99))), ElementsAre());
+}
+
+TEST(Neighbours, OurAddressIsDefended) {
+  Edge edge;
+  EXPECT_THAT(lines(edge, edge.send(solicitation("::", "2001:db8:a::1", std::nullopt))),
+              ElementsAre("west to all: icmp 136/0 2001:db8:a::1 > ff02::1"));
+}
+
+TEST(Neighbours, ASolicitationThatCrossedARouterIsIgnored) {
+  Edge edge;
+  Sent routed = solicitation("fe80::9", "2001:db8:a::1", mac(0x99));
+  wire::set_ttl(MutableBytes(routed.bytes).subspan(wire::kEthernetHeaderBytes), 254);
+  EXPECT_THAT(edge.send(routed), ElementsAre());
+  EXPECT_EQ(edge.drops(), "malformed 1");
+}
+
+TEST(Neighbours, AreRefreshedWithoutAGap) {
+  Edge edge;
+  eastward(edge, "198.51.100.3");
+  Capture out;
+  const Sent frame = frame_of(Edge::hop_on(kWest), udp({"10.1.0.1", "198.51.100.3"}));
+  for (int i = 0; i < 6000; ++i, edge.run_for(100ms)) edge.forwarder.stand_in(edge.now, frame.frame(), out);
+  EXPECT_EQ(out.take().size(), 6000u);
+}
+
+TEST(Neighbours, AreFoundAgainAfterMovingWithoutAWord) {
+  Edge edge;
+  edge.stations[ip("198.51.100.2")] = {mac(0x41), kOtherSwitch};
+  edge.stations[ip("2001:db8:b::2")] = {mac(0x42), kOtherSwitch};
+  edge.run_for(65s);
+  EXPECT_THAT(eastward(edge, "10.2.0.1"), ElementsAre(StartsWith("east to 198.51.100.2:")));
+  EXPECT_THAT(eastward(edge, "2001:db8:200::1"), ElementsAre(StartsWith("east to 2001:db8:b::2:")));
+}
+
+TEST(Neighbours, AreFollowedAtOnceWhenTheyAnnounceAMove) {
+  Edge edge;
+  const IpAddress router = ip("198.51.100.2");
+  edge.stations[router] = {mac(0x41), kOtherSwitch};
+  edge.send(arp({{kEast, kOtherSwitch}, mac(0x41), MacAddress::broadcast()}, wire::ArpOperation::request, router, router));
+  EXPECT_THAT(eastward(edge, "10.2.0.1"), ElementsAre(StartsWith("east to 198.51.100.2:")));
+}
+
+TEST(Neighbours, AHostThatIsNotThereIsReportedAndForgotten) {
+  Edge edge;
+  EXPECT_THAT(eastward(edge, "198.51.100.77"), ElementsAre("east to all: arp 1 198.51.100.1 > 198.51.100.77"));
+  edge.run_for(4s);
+  EXPECT_THAT(lines(edge, edge.unanswered), Contains("west to sender: icmp 3/1 192.0.2.1 > 10.1.0.1"));
+  EXPECT_EQ(edge.links.neighbours().learned(), 0u);
+}
+
+TEST(Neighbours, FlowsLeaveAGatewayThatFallsSilent) {
+  Edge edge;
+  edge.stations.erase(ip("100.64.0.1"));
+  edge.run_for(65s);
+  for (uint16_t port = 1; port < 50; ++port) {
+    EXPECT_THAT(lines(edge, edge.send(kWest, udp({"10.1.0.1", "10.9.0.1", port}))), ElementsAre(StartsWith("core to 100.64.0.2:")));
+  }
+}
+
+TEST(Neighbours, TheTableIsBoundedAndKeepsRoomForConfiguredOnes) {
+  config::Router config = edge_config();
+  Edge edge(config);
+  for (int host = 1; host <= 5000; ++host, edge.run_for(2ms)) {
+    edge.send(solicitation(fmt::format("2001:db8:a::1:{:x}", host).c_str(), "2001:db8:a::1", mac(0x99)));
+  }
+  EXPECT_EQ(edge.links.neighbours().learned(), forwarding::Neighbours::kMaxLearned);
+  config.customer.static_routes.push_back({prefix("10.3.0.0/16"), {ip("198.51.100.3")}});
+  edge.configure(config);
+  edge.run_for(1ms);
+  EXPECT_THAT(eastward(edge, "10.3.0.1"), ElementsAre(StartsWith("east to 198.51.100.3:")));
+}
+
+TEST(Neighbours, AnnouncementsAreRepeatedOnEveryCircuit) {
+  Edge edge;
+  edge.links.announce(edge.now);
+  edge.run_for(10s);
+  for (const char* line : {"core to all: arp 1 100.64.0.10 > 100.64.0.10", "east to all: arp 1 198.51.100.1 > 198.51.100.1",
+                           "west to all: icmp 136/0 2001:db8:a::1 > ff02::1"}) {
+    EXPECT_EQ(std::ranges::count(lines(edge, edge.unanswered), line), 6) << line;
+  }
+}
+
+TEST(Neighbours, AndCountersStayWithTheirCircuitWhenAnotherIsRemoved) {
+  config::Router config = edge_config();
+  Edge edge(config);
+  eastward(edge, "10.2.0.1");
+  edge.stations.erase(ip("2001:db8:b::2"));
+  config.customer.circuits.erase(config.customer.circuits.begin());
+  config.customer.static_routes = {{prefix("2001:db8:200::/48"), {ip("2001:db8:b::2")}}};
+  edge.configure(config);
+  EXPECT_EQ(edge.send(kEast, udp({"2001:db8:b::3", "2001:db8:200::1"})).size(), 1u);
+  EXPECT_EQ(edge.forwarder.meters().circuits.at(1).sent.packets, 2u);
+}
+
+}  // namespace
+}  // namespace perch::test
