@@ -1,0 +1,2 @@
+add_executable(sandbox_bench sandbox_bench.cc)
+target_link_libraries(sandbox_bench PRIVATE sandbox_net)

@@ -1,0 +1,144 @@
+// What one sandbox costs: idle memory, journal size, replay time, copy time and time to forward a packet.
+
+#include <malloc.h>
+
+#include <ctime>
+
+#include "net/vpn.h"
+
+namespace perch::test {
+namespace {
+
+constexpr uint32_t kRoutes = 100'000;  // from each side
+
+size_t heap_bytes() { return mallinfo2().uordblks + mallinfo2().hblkhd; }
+
+double cpu_seconds(const auto& work) {
+  const std::clock_t start = std::clock();
+  work();
+  return static_cast<double>(std::clock() - start) / CLOCKS_PER_SEC;
+}
+
+std::vector<Buffer> chunks_of(sandbox::Sandbox& source, Time now) {
+  std::vector<Buffer> chunks;
+  const auto sender = source.start_copy();
+  for (bool last = false; !last;) {
+    auto chunk = sender->next(now, 64 << 10);
+    last = chunk.last;
+    chunks.push_back(std::move(chunk.bytes));
+  }
+  return chunks;
+}
+
+std::unique_ptr<sandbox::Sandbox> copy_from(const std::vector<Buffer>& chunks, Time now) {
+  sandbox::CopyReceiver receiver;
+  std::unique_ptr<sandbox::Sandbox> copy;
+  for (const Buffer& chunk : chunks) copy = *receiver.add(now, chunk);
+  return copy;
+}
+
+size_t total_size(const std::vector<Buffer>& buffers) {
+  size_t total = 0;
+  for (const Buffer& buffer : buffers) total += buffer.size();
+  return total;
+}
+
+// Of many copies that have each followed their owner for a minute, so that the allocator's caches do not count.
+void measure_idle() {
+  Vpn vpn({.routes = 10, .west_branches = 30, .every_feature = false});
+  PERCH_CHECK(vpn.run_until([&] { return vpn.converged(); }));
+  vpn.run_for(10s);
+  const std::vector<Buffer> chunks = chunks_of(vpn.west.owner(), vpn.now);
+  std::vector<Buffer> batches;
+  vpn.west.divert_journal = [&](Buffer batch) { batches.push_back(std::move(batch)); };
+  vpn.run_for(60s);
+  std::array<std::unique_ptr<sandbox::Sandbox>, 100> copies;
+  const size_t before = heap_bytes();
+  const double seconds = cpu_seconds([&] {
+    for (auto& copy : copies) {
+      copy = copy_from(chunks, vpn.now);
+      for (const Buffer& batch : batches) PERCH_CHECK(copy->replay(vpn.now, batch));
+    }
+  });
+  const sandbox::Summary summary = copies[0]->summary();
+  fmt::print("idle, {} sessions, {} routes: {:.1f} kB of heap; copy {} bytes; journal {} bytes/s, replayed in {:.0f} us/s\n",
+             summary.established, summary.routes, static_cast<double>(heap_bytes() - before) / 1e3 / copies.size(),
+             total_size(chunks), total_size(batches) / 60, seconds * 1e6 / 60 / copies.size());
+}
+
+void measure_table_transfer() {
+  Vpn vpn({.routes = kRoutes, .west_branches = 10, .every_feature = false});
+  vpn.west.start_shadow(1 << 20);
+  PERCH_CHECK(vpn.run_until([&] { return vpn.west.has_shadow(); }));
+  std::vector<Buffer> batches;
+  vpn.west.divert_journal = [&](Buffer batch) { batches.push_back(std::move(batch)); };
+  size_t received = 0;
+  size_t sent = 0;
+  vpn.tap = [&](const Sent& frame) {
+    if (vpn.west.takes(frame)) received += frame.bytes.size();
+    if (frame.ethernet().source == mac(2)) sent += frame.bytes.size();
+  };
+  PERCH_CHECK(vpn.run_until([&] { return vpn.converged(); }));
+  const double replay = cpu_seconds([&] {
+    for (const Buffer& batch : batches) PERCH_CHECK(vpn.west.shadow().replay(vpn.now, batch));
+  });
+  fmt::print("{} routes in, out to 11 peers: received {} bytes, sent {}, journal {}; replay {:.0f} ms\n", 2 * kRoutes,
+             received, sent, total_size(batches), replay * 1e3);
+  std::vector<Buffer> chunks;
+  const double send = cpu_seconds([&] { chunks = chunks_of(vpn.west.owner(), vpn.now); });
+  const double receive = cpu_seconds([&] { copy_from(chunks, vpn.now); });
+  fmt::print("its copy: {} bytes, {:.0f} ms to send, {:.0f} ms to receive and free\n", total_size(chunks), send * 1e3, receive * 1e3);
+}
+
+// Fills a megabyte over and over, as a host's batches do.
+class Ring final : public wire::FrameSink {
+ public:
+  MutableBytes add_frame(wire::Port /*port*/, size_t size) override {
+    used_ = used_ + size > memory_.size() ? size : used_ + size;
+    return MutableBytes(memory_).subspan(used_ - size, size);
+  }
+
+ private:
+  Buffer memory_ = Buffer(1 << 20);
+  size_t used_ = 0;
+};
+
+// IMIX to random routes, half of it to the backbone and half from it.
+std::vector<Sent> traffic(size_t packets) {
+  constexpr std::array<size_t, 12> kSizes{64, 64, 64, 64, 64, 64, 64, 576, 576, 576, 576, 1500};
+  Random random{1};
+  std::vector<Sent> frames;
+  while (frames.size() < packets) {
+    const auto branch = static_cast<uint8_t>(random.below(2));
+    const std::string to = to_string(Vpn::route(branch, static_cast<uint32_t>(random.below(kRoutes))).address);
+    const Buffer packet = udp({.from = "10.0.0.1", .to = to, .size = kSizes[random.below(kSizes.size())]});
+    frames.push_back(branch == 0 ? frame_of({{Vni{101}}, mac(11), mac(2)}, packet)
+                                 : frame_of({{Vni{1}}, mac(1), mac(2)}, labelled("100.64.1.1", "100.64.2.1", 102, packet)));
+  }
+  return frames;
+}
+
+void measure_forwarding() {
+  constexpr size_t kRounds = 100;
+  Vpn vpn({.routes = kRoutes, .west_branches = 2, .every_feature = false});
+  PERCH_CHECK(vpn.run_until([&] { return vpn.converged(); }));
+  const std::vector<Sent> frames = traffic(50'000);
+  sandbox::Sandbox& west = vpn.west.owner();
+  Ring out;
+  const double seconds = cpu_seconds([&] {
+    for (size_t round = 0; round < kRounds; ++round) {
+      for (const Sent& frame : frames) west.on_frame(vpn.now, frame.frame(), {out, out});
+    }
+  });
+  PERCH_CHECK(west.summary().packets == kRounds * frames.size());
+  fmt::print("forwarding IMIX over {} routes: {:.0f} ns a packet\n", 2 * kRoutes, seconds * 1e9 / kRounds / static_cast<double>(frames.size()));
+}
+
+}  // namespace
+}  // namespace perch::test
+
+int main() {
+  perch::test::measure_idle();
+  perch::test::measure_table_transfer();
+  perch::test::measure_forwarding();
+}
