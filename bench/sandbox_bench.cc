@@ -9,7 +9,7 @@
 namespace perch::test {
 namespace {
 
-constexpr uint32_t kRoutes = 100'000;  // from each side
+constexpr VpnShape kLarge{.routes = 10'000, .other_routes = 10'000, .west_branches = 19, .every_feature = false};
 
 size_t heap_bytes() { return mallinfo2().uordblks + mallinfo2().hblkhd; }
 
@@ -67,7 +67,7 @@ void measure_idle() {
 }
 
 void measure_table_transfer() {
-  Vpn vpn({.routes = kRoutes, .west_branches = 10, .every_feature = false});
+  Vpn vpn(kLarge);
   vpn.west.start_shadow(1 << 20);
   PERCH_CHECK(vpn.run_until([&] { return vpn.west.has_shadow(); }));
   std::vector<Buffer> batches;
@@ -82,7 +82,7 @@ void measure_table_transfer() {
   const double replay = cpu_seconds([&] {
     for (const Buffer& batch : batches) PERCH_CHECK(vpn.west.shadow().replay(vpn.now, batch));
   });
-  fmt::print("{} routes in, out to 11 peers: received {} bytes, sent {}, journal {}; replay {:.0f} ms\n", 2 * kRoutes,
+  fmt::print("{} routes in, out to 20 peers: received {} bytes, sent {}, journal {}; replay {:.0f} ms\n", vpn.west.owner().summary().routes,
              received, sent, total_size(batches), replay * 1e3);
   std::vector<Buffer> chunks;
   const double send = cpu_seconds([&] { chunks = chunks_of(vpn.west.owner(), vpn.now); });
@@ -109,8 +109,8 @@ std::vector<Sent> traffic(size_t packets) {
   Random random{1};
   std::vector<Sent> frames;
   while (frames.size() < packets) {
-    const auto branch = static_cast<uint8_t>(random.below(2));
-    const std::string to = to_string(Vpn::route(branch, static_cast<uint32_t>(random.below(kRoutes))).address);
+    const auto branch = static_cast<uint8_t>(random.chance(0.5) ? 0 : 1 + random.below(kLarge.west_branches));
+    const std::string to = to_string(Vpn::route(branch, static_cast<uint32_t>(random.below(kLarge.routes))).address);
     const Buffer packet = udp({.from = "10.0.0.1", .to = to, .size = kSizes[random.below(kSizes.size())]});
     frames.push_back(branch == 0 ? frame_of({{Vni{101}}, mac(11), mac(2)}, packet)
                                  : frame_of({{Vni{1}}, mac(1), mac(2)}, labelled("100.64.1.1", "100.64.2.1", 102, packet)));
@@ -120,7 +120,7 @@ std::vector<Sent> traffic(size_t packets) {
 
 void measure_forwarding() {
   constexpr size_t kRounds = 100;
-  Vpn vpn({.routes = kRoutes, .west_branches = 2, .every_feature = false});
+  Vpn vpn(kLarge);
   PERCH_CHECK(vpn.run_until([&] { return vpn.converged(); }));
   const std::vector<Sent> frames = traffic(50'000);
   sandbox::Sandbox& west = vpn.west.owner();
@@ -131,7 +131,7 @@ void measure_forwarding() {
     }
   });
   PERCH_CHECK(west.summary().packets == kRounds * frames.size());
-  fmt::print("forwarding IMIX over {} routes: {:.0f} ns a packet\n", 2 * kRoutes, seconds * 1e9 / kRounds / static_cast<double>(frames.size()));
+  fmt::print("forwarding IMIX over {} routes: {:.0f} ns a packet\n", west.summary().routes, seconds * 1e9 / kRounds / static_cast<double>(frames.size()));
 }
 
 }  // namespace

@@ -4,6 +4,7 @@ namespace perch::forwarding {
 namespace {
 
 constexpr Duration kRefresh = 60s;
+constexpr Duration kCoreRefresh = 10s;  // nothing else tells us that a gateway has died
 constexpr Duration kRetry = 1s;  // RFC 1122, 2.3.2.1; RFC 4861, 10
 constexpr Duration kSlowRetry = 4s;
 constexpr uint8_t kTries = 3;  // directly, and then as many by broadcast
@@ -94,12 +95,13 @@ void Neighbours::schedule(Neighbour& neighbour, Time at) {
   ask_at_ = std::min(ask_at_, at);
 }
 
-std::optional<IpAddress> Neighbours::heard(Time now, Neighbour* neighbour, const MacAddress& mac, Ipv4Address via) {
+std::optional<IpAddress> Neighbours::heard(Time now, const Interface& on, Neighbour* neighbour, const MacAddress& mac, Ipv4Address via) {
   if (neighbour == nullptr) return std::nullopt;
   neighbour->mac = mac;
   neighbour->via = via;
   neighbour->unanswered = 0;
-  schedule(*neighbour, round_up(now + kRefresh - Duration(random_.below(kRefresh.count() / 4))));
+  const Duration refresh = on.core ? kCoreRefresh : kRefresh;
+  schedule(*neighbour, round_up(now + refresh - Duration(random_.below(refresh.count() / 4))));
   return std::exchange(neighbour->resolved, true) ? std::nullopt : std::optional(neighbour->address);
 }
 
@@ -113,7 +115,7 @@ std::optional<IpAddress> Neighbours::on_arp(Time now, const Interface& in, Ipv4A
              {wire::ArpOperation::reply, interfaces_->mac(), arp.target, arp.sender_mac, arp.sender});
   }
   const IpAddress sender = IpAddress::from(arp.sender);
-  return heard(now, for_us ? find_or_learn(in, sender) : find_mutable(in, sender), arp.sender_mac, via);
+  return heard(now, in, for_us ? find_or_learn(in, sender) : find_mutable(in, sender), arp.sender_mac, via);
 }
 
 // RFC 4861, 7.2.3 to 7.2.5.
@@ -126,7 +128,7 @@ std::optional<IpAddress> Neighbours::on_nd(Time now, const Interface& in, const 
     if (neighbour == nullptr || (!neighbour->resolved && !message.mac)) return std::nullopt;
     const MacAddress mac = message.mac.value_or(neighbour->mac);
     if (neighbour->resolved && mac != neighbour->mac && (message.flags & wire::kNdOverride) == 0) return std::nullopt;
-    return heard(now, neighbour, mac, back.port.via);
+    return heard(now, in, neighbour, mac, back.port.via);
   }
   if (!interfaces_->owns(in, message.target)) return std::nullopt;
   wire::NdMessage answer{wire::NdType::advertisement, wire::kNdRouter | wire::kNdOverride, message.target, back.from};
@@ -137,7 +139,7 @@ std::optional<IpAddress> Neighbours::on_nd(Time now, const Interface& in, const 
   }
   answer.flags |= wire::kNdSolicited;
   wire::add_nd_frame(out, back, message.target, packet.source, answer);
-  return message.mac ? heard(now, find_or_learn(in, packet.source), *message.mac, back.port.via) : std::nullopt;
+  return message.mac ? heard(now, in, find_or_learn(in, packet.source), *message.mac, back.port.via) : std::nullopt;
 }
 
 void Neighbours::resolve(Time now, const Interface& on, const IpAddress& address) {

@@ -85,7 +85,7 @@ class Neighbours {
   void add_configured(Time now, const Interface* on, const IpAddress& address);
   void review(Time now, const Interface& interface);
   void schedule(Neighbour& neighbour, Time at);
-  std::optional<IpAddress> heard(Time now, Neighbour* neighbour, const MacAddress& mac, Ipv4Address via);
+  std::optional<IpAddress> heard(Time now, const Interface& on, Neighbour* neighbour, const MacAddress& mac, Ipv4Address via);
   void ask(const Interface& on, const Neighbour& neighbour, wire::FrameSink& out) const;
   void ask_those_due(Time now, wire::FrameSink& out);
   void announce_on(const Interface& interface, wire::FrameSink& out) const;

@@ -92,7 +92,7 @@ TEST(Neighbours, AHostThatIsNotThereIsReportedAndForgotten) {
 TEST(Neighbours, FlowsLeaveAGatewayThatFallsSilent) {
   Edge edge;
   edge.stations.erase(ip("100.64.0.1"));
-  edge.run_for(65s);
+  edge.run_for(15s);
   for (uint16_t port = 1; port < 50; ++port) {
     EXPECT_THAT(lines(edge, edge.send(kWest, udp({"10.1.0.1", "10.9.0.1", port}))), ElementsAre(StartsWith("core to 100.64.0.2:")));
   }

@@ -51,7 +51,7 @@ void attach(config::Customer& customer, uint8_t branch, End end, const VpnShape&
   customer.circuits.push_back(circuit);
 }
 
-uint32_t routes_of(uint8_t branch, const VpnShape& shape) { return branch <= 1 ? shape.routes : 1; }
+uint32_t routes_of(uint8_t branch, const VpnShape& shape) { return branch <= 1 ? shape.routes : shape.other_routes; }
 
 config::Router branch_router(uint8_t branch, const VpnShape& shape) {
   config::Router router = bare_router(kFirstBranchId + branch, 65000u + branch, Vni{1000u + branch}, 0);
