@@ -54,7 +54,7 @@ Interfaces::Interfaces(std::shared_ptr<const config::Router> config)
   add(core_circuit_);
   for (const config::Circuit& circuit : config_->customer.circuits) add(circuit);
   std::ranges::stable_sort(interfaces_, {}, &Interface::vni);
-  std::ranges::sort(local_, AddressOrder{});
+  std::ranges::sort(local_, AddressOrder{}, &Local::address);
   for (Interface& interface : interfaces_) {
     interface.index = static_cast<uint32_t>(vnis_.size());
     vnis_.push_back(interface.vni);
@@ -73,15 +73,15 @@ void Interfaces::add(const config::Circuit& circuit) {
                          .acl_out = find_acl(config_->customer, circuit.acl_out),
                          .circuit = &circuit});
   if (core) return;
-  for (const Prefix& own : circuit.addresses) local_.push_back(own.address);
+  for (const Prefix& own : circuit.addresses) local_.push_back({own.address, own.length, circuit.vni});
 }
 
+// Subnets do not overlap, so our address in the right one is the next above or the next below.
 const Interface* Interfaces::facing(const IpAddress& address) const {
-  for (const Interface& interface : interfaces_) {
-    const auto holds = [&](const Prefix& own) { return own.contains(address); };
-    if (!interface.core && std::ranges::any_of(interface.circuit->addresses, holds)) return &interface;
-  }
-  return nullptr;
+  const auto holds = [&](const Local& own) { return Prefix{own.address, own.subnet_length}.contains(address); };
+  const auto above = std::ranges::lower_bound(local_, address, AddressOrder{}, &Local::address);
+  if (above != local_.end() && holds(*above)) return find(above->vni);
+  return above != local_.begin() && holds(above[-1]) ? find(above[-1].vni) : nullptr;
 }
 
 bool Interfaces::owns(const Interface& interface, const IpAddress& address) const {
@@ -90,8 +90,8 @@ bool Interfaces::owns(const Interface& interface, const IpAddress& address) cons
 }
 
 std::optional<IpAddress> Interfaces::any_address_like(const IpAddress& other) const {
-  const auto found = std::ranges::find(local_, other.family, &IpAddress::family);
-  return found == local_.end() ? std::nullopt : std::optional(*found);
+  const auto found = std::ranges::find(local_, other.family, [](const Local& own) { return own.address.family; });
+  return found == local_.end() ? std::nullopt : std::optional(found->address);
 }
 
 }  // namespace perch::forwarding

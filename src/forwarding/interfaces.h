@@ -61,7 +61,7 @@ class Interfaces {
   // Whether it is ours on any of the customer's circuits. The core address is no part of the customer's
   // network, which may well use the same number for something else.
   [[nodiscard]] bool is_local(const IpAddress& address) const {
-    return std::binary_search(local_.begin(), local_.end(), address, AddressOrder{});
+    return std::ranges::binary_search(local_, address, AddressOrder{}, &Local::address);
   }
 
   // Whether it is ours on this very circuit, link-local included.
@@ -82,11 +82,17 @@ class Interfaces {
   }
 
  private:
+  struct Local {
+ IpAddress address;
+ uint8_t subnet_length;
+ Vni vni;
+};
+
   void add(const config::Circuit& circuit);
 
   std::vector<Vni> vnis_;  // beside interfaces_, and dense for the search
   std::vector<Interface> interfaces_;
-  std::vector<IpAddress> local_;
+  std::vector<Local> local_;  // in AddressOrder
   const Interface* core_ = nullptr;
   MacAddress mac_;
   Ipv4Address core_address_;
