@@ -1,15 +1,16 @@
 // What one sandbox costs: idle memory, journal size, replay time, copy time and time to forward a packet.
 
-#include <malloc.h>
-
 #include <ctime>
+
+#include <malloc.h>
 
 #include "net/vpn.h"
 
 namespace perch::test {
 namespace {
 
-constexpr VpnShape kLarge{.routes = 10'000, .other_routes = 10'000, .west_branches = 19, .every_feature = false};
+constexpr VpnShape kLarge{
+    .routes = 10'000, .other_routes = 10'000, .west_branches = 19, .every_feature = false};
 
 size_t heap_bytes() { return mallinfo2().uordblks + mallinfo2().hblkhd; }
 
@@ -43,7 +44,8 @@ size_t total_size(const std::vector<Buffer>& buffers) {
   return total;
 }
 
-// Of many copies that have each followed their owner for a minute, so that the allocator's caches do not count.
+// Of many copies that have each followed their owner for a minute, so that the allocator's caches do not
+// count.
 void measure_idle() {
   Vpn vpn({.routes = 10, .west_branches = 30, .every_feature = false});
   PERCH_CHECK(vpn.run_until([&] { return vpn.converged(); }));
@@ -61,9 +63,11 @@ void measure_idle() {
     }
   });
   const sandbox::Summary summary = copies[0]->summary();
-  fmt::print("idle, {} sessions, {} routes: {:.1f} kB of heap; copy {} bytes; journal {} bytes/s, replayed in {:.0f} us/s\n",
-             summary.established, summary.routes, static_cast<double>(heap_bytes() - before) / 1e3 / copies.size(),
-             total_size(chunks), total_size(batches) / 60, seconds * 1e6 / 60 / copies.size());
+  fmt::print(
+      "idle, {} sessions, {} routes: {:.1f} kB of heap; copy {} bytes; journal {} bytes/s, replayed in "
+      "{:.0f} us/s\n",
+      summary.established, summary.routes, static_cast<double>(heap_bytes() - before) / 1e3 / copies.size(),
+      total_size(chunks), total_size(batches) / 60, seconds * 1e6 / 60 / copies.size());
 }
 
 void measure_table_transfer() {
@@ -82,12 +86,13 @@ void measure_table_transfer() {
   const double replay = cpu_seconds([&] {
     for (const Buffer& batch : batches) PERCH_CHECK(vpn.west.shadow().replay(vpn.now, batch));
   });
-  fmt::print("{} routes in, out to 20 peers: received {} bytes, sent {}, journal {}; replay {:.0f} ms\n", vpn.west.owner().summary().routes,
-             received, sent, total_size(batches), replay * 1e3);
+  fmt::print("{} routes in, out to 20 peers: received {} bytes, sent {}, journal {}; replay {:.0f} ms\n",
+             vpn.west.owner().summary().routes, received, sent, total_size(batches), replay * 1e3);
   std::vector<Buffer> chunks;
   const double send = cpu_seconds([&] { chunks = chunks_of(vpn.west.owner(), vpn.now); });
   const double receive = cpu_seconds([&] { copy_from(chunks, vpn.now); });
-  fmt::print("its copy: {} bytes, {:.0f} ms to send, {:.0f} ms to receive and free\n", total_size(chunks), send * 1e3, receive * 1e3);
+  fmt::print("its copy: {} bytes, {:.0f} ms to send, {:.0f} ms to receive and free\n", total_size(chunks),
+             send * 1e3, receive * 1e3);
 }
 
 // Fills a megabyte over and over, as a host's batches do.
@@ -110,10 +115,12 @@ std::vector<Sent> traffic(size_t packets) {
   std::vector<Sent> frames;
   while (frames.size() < packets) {
     const auto branch = static_cast<uint8_t>(random.chance(0.5) ? 0 : 1 + random.below(kLarge.west_branches));
-    const std::string to = to_string(Vpn::route(branch, static_cast<uint32_t>(random.below(kLarge.routes))).address);
+    const std::string to =
+        to_string(Vpn::route(branch, static_cast<uint32_t>(random.below(kLarge.routes))).address);
     const Buffer packet = udp({.from = "10.0.0.1", .to = to, .size = kSizes[random.below(kSizes.size())]});
     frames.push_back(branch == 0 ? frame_of({{Vni{101}}, mac(11), mac(2)}, packet)
-                                 : frame_of({{Vni{1}}, mac(1), mac(2)}, labelled("100.64.1.1", "100.64.2.1", 102, packet)));
+                                 : frame_of({{Vni{1}}, mac(1), mac(2)},
+                                            labelled("100.64.1.1", "100.64.2.1", 102, packet)));
   }
   return frames;
 }
@@ -131,7 +138,8 @@ void measure_forwarding() {
     }
   });
   PERCH_CHECK(west.summary().packets == kRounds * frames.size());
-  fmt::print("forwarding IMIX over {} routes: {:.0f} ns a packet\n", west.summary().routes, seconds * 1e9 / kRounds / static_cast<double>(frames.size()));
+  fmt::print("forwarding IMIX over {} routes: {:.0f} ns a packet\n", west.summary().routes,
+             seconds * 1e9 / kRounds / static_cast<double>(frames.size()));
 }
 
 }  // namespace

@@ -36,7 +36,8 @@ Passage::Outcome Passage::answer_echo(const wire::IpPacket& packet) {
 // Tells the sender, if it should be told, and returns `reason`.
 Drop Passage::refuse(const wire::IpPacket& packet, Drop reason, const wire::IcmpMeaning& error, size_t mtu) {
   if (mode_ == Mode::stand_in || !deserves_error(packet)) return reason;
-  if (!(reason == Drop::too_big ? meters_.too_big_errors : meters_.errors).take(now_, kErrorRate)) return reason;
+  if (!(reason == Drop::too_big ? meters_.too_big_errors : meters_.errors).take(now_, kErrorRate))
+    return reason;
   const Family family = packet.family();
   const size_t room = longest_error(family) - wire::ip_header_bytes(family) - wire::kIcmpHeaderBytes;
   const Bytes quoted = packet.bytes.first(std::min(room, packet.bytes.size()));

@@ -39,7 +39,8 @@ void BfdSession::offer_timers() {
   const Timers wanted{interval_us_, interval_us_};
   if (polling_ || offered_ == wanted) return;
   offered_ = wanted;
-  in_force_ = {std::min(in_force_.desired_tx_us, interval_us_), std::max(in_force_.required_rx_us, interval_us_)};
+  in_force_ = {std::min(in_force_.desired_tx_us, interval_us_),
+               std::max(in_force_.required_rx_us, interval_us_)};
   polling_ = true;
 }
 
@@ -53,7 +54,9 @@ void BfdSession::enter(Time now, BfdState state, BfdDiagnostic diagnostic) {
 // Section 6.8.6.
 BfdSession::Change BfdSession::on_packet(Time now, const wire::BfdPacket& packet) {
   if (packet.your_discriminator != 0 && packet.your_discriminator != discriminator_) return Change::none;
-  peer_ = {packet.my_discriminator, packet.multiplier, packet.demand && packet.state == BfdState::up,
+  peer_ = {packet.my_discriminator,
+           packet.multiplier,
+           packet.demand && packet.state == BfdState::up,
            {packet.desired_tx_us, packet.required_rx_us}};
   if (packet.final && polling_) {
     polling_ = false;

@@ -36,8 +36,8 @@ class BfdSession {
 
   template <class Archive>
   void fields(Archive& a) {
-    a(state_, diagnostic_, multiplier_, farewells_, polling_, owes_final_, discriminator_, interval_us_, offered_,
-      in_force_, peer_, transmit_at_, detect_at_, random_);
+    a(state_, diagnostic_, multiplier_, farewells_, polling_, owes_final_, discriminator_, interval_us_,
+      offered_, in_force_, peer_, transmit_at_, detect_at_, random_);
   }
 
  private:

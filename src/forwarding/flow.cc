@@ -7,7 +7,8 @@ bool within(const std::optional<config::PortRange>& range, uint16_t port) {
   return !range || (range->first <= port && port <= range->last);
 }
 
-bool matches_but_for_ports(const config::AclRule& rule, const wire::IpPacket& packet, wire::Protocol protocol) {
+bool matches_but_for_ports(const config::AclRule& rule, const wire::IpPacket& packet,
+                           wire::Protocol protocol) {
   return (!rule.source || rule.source->contains(packet.source)) &&
          (!rule.destination || rule.destination->contains(packet.destination)) &&
          (!rule.protocol || wire::Protocol{*rule.protocol} == protocol);

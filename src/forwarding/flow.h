@@ -9,7 +9,8 @@
 namespace perch::forwarding {
 
 constexpr bool has_ports(wire::Protocol protocol) {
-  return protocol == wire::Protocol::tcp || protocol == wire::Protocol::udp || protocol == wire::Protocol::sctp;
+  return protocol == wire::Protocol::tcp || protocol == wire::Protocol::udp ||
+         protocol == wire::Protocol::sctp;
 }
 
 // The same for all packets of a flow. Fragments go by their addresses alone, so that they stay together.

@@ -47,7 +47,8 @@ void Forwarder::count_control_sent(Vni circuit, size_t size) {
   const Interface* on = interfaces_->find(circuit);
   if (on == nullptr) return;
   meters_.circuits[on->index].sent.count(size);
-  if (size >= kBulkFrameBytes) (on->core ? meters_.core_control : meters_.customer_control).refund(control_rate());
+  if (size >= kBulkFrameBytes)
+    (on->core ? meters_.core_control : meters_.customer_control).refund(control_rate());
 }
 
 bool Forwarder::set_meters(Meters meters) {

@@ -78,7 +78,9 @@ void Interfaces::add(const config::Circuit& circuit) {
 
 // Subnets do not overlap, so our address in the right one is the next above or the next below.
 const Interface* Interfaces::facing(const IpAddress& address) const {
-  const auto holds = [&](const Local& own) { return Prefix{own.address, own.subnet_length}.contains(address); };
+  const auto holds = [&](const Local& own) {
+    return Prefix{own.address, own.subnet_length}.contains(address);
+  };
   const auto above = std::ranges::lower_bound(local_, address, AddressOrder{}, &Local::address);
   if (above != local_.end() && holds(*above)) return find(above->vni);
   return above != local_.begin() && holds(above[-1]) ? find(above[-1].vni) : nullptr;
@@ -90,7 +92,8 @@ bool Interfaces::owns(const Interface& interface, const IpAddress& address) cons
 }
 
 std::optional<IpAddress> Interfaces::any_address_like(const IpAddress& other) const {
-  const auto found = std::ranges::find(local_, other.family, [](const Local& own) { return own.address.family; });
+  const auto found =
+      std::ranges::find(local_, other.family, [](const Local& own) { return own.address.family; });
   return found == local_.end() ? std::nullopt : std::optional(found->address);
 }
 

@@ -83,10 +83,10 @@ class Interfaces {
 
  private:
   struct Local {
- IpAddress address;
- uint8_t subnet_length;
- Vni vni;
-};
+    IpAddress address;
+    uint8_t subnet_length;
+    Vni vni;
+  };
 
   void add(const config::Circuit& circuit);
 

@@ -10,7 +10,9 @@ void report(BfdSession::Change change, const IpAddress& neighbour, LinkListener&
 }  // namespace
 
 Links::Links(std::shared_ptr<const config::Router> config, uint64_t seed)
-    : interfaces_(std::make_shared<Interfaces>(std::move(config))), neighbours_(*interfaces_, seed), random_{mix(seed)} {}
+    : interfaces_(std::make_shared<Interfaces>(std::move(config))),
+      neighbours_(*interfaces_, seed),
+      random_{mix(seed)} {}
 
 void Links::configure(Time now, std::shared_ptr<const config::Router> config) {
   const auto before = std::exchange(interfaces_, std::make_shared<Interfaces>(std::move(config)));
@@ -58,7 +60,8 @@ void Links::on_packet(Time now, const Interface& in, const wire::Hop& back, cons
   }
 }
 
-void Links::on_bfd_packet(Time now, const Interface& in, const wire::IpPacket& packet, LinkListener& listener) {
+void Links::on_bfd_packet(Time now, const Interface& in, const wire::IpPacket& packet,
+                          LinkListener& listener) {
   BfdSession* session = find_bfd(packet.source);
   const auto control = wire::parse_bfd(packet);
   if (session == nullptr || !control || in.core || !in.on_link(packet.source)) return;
@@ -102,7 +105,9 @@ void Links::send_bfd(const IpAddress& to, const wire::BfdPacket& packet, wire::F
   if (hop) wire::add_bfd_frame(out, *hop, on->address_toward(to).value(), to, packet);
 }
 
-Time Links::next_deadline() const { return started_ ? std::min(neighbours_.next_deadline(), bfd_at_) : kNever; }
+Time Links::next_deadline() const {
+  return started_ ? std::min(neighbours_.next_deadline(), bfd_at_) : kNever;
+}
 
 void Links::resume(Time now) {
   for (BfdPeer& peer : bfd_) peer.session.resume(now);

@@ -57,7 +57,8 @@ class Links {
   void on_packet(Time now, const Interface& in, const wire::Hop& back, const wire::IpPacket& packet,
                  wire::FrameSink& out, LinkListener& listener);
   void on_bfd_packet(Time now, const Interface& in, const wire::IpPacket& packet, LinkListener& listener);
-  void on_resolved(Time now, const Interface& on, const std::optional<IpAddress>& neighbour, LinkListener& listener);
+  void on_resolved(Time now, const Interface& on, const std::optional<IpAddress>& neighbour,
+                   LinkListener& listener);
   void configure_bfd(Time now);
   void poll_bfd(Time now, wire::FrameSink& out, LinkListener& listener);
   void send_bfd(const IpAddress& to, const wire::BfdPacket& packet, wire::FrameSink& out) const;

@@ -5,7 +5,7 @@ namespace {
 
 constexpr Duration kRefresh = 60s;
 constexpr Duration kCoreRefresh = 10s;  // nothing else tells us that a gateway has died
-constexpr Duration kRetry = 1s;  // RFC 1122, 2.3.2.1; RFC 4861, 10
+constexpr Duration kRetry = 1s;         // RFC 1122, 2.3.2.1; RFC 4861, 10
 constexpr Duration kSlowRetry = 4s;
 constexpr uint8_t kTries = 3;  // directly, and then as many by broadcast
 
@@ -35,7 +35,8 @@ void Neighbours::configure(Time now, const Interfaces& interfaces) {
 
   const config::Router& config = interfaces.config();
   for (const auto* addresses : {&config.site.reflectors, &config.site.core.gateways}) {
-    for (const Ipv4Address address : *addresses) add_configured(now, &interfaces.core(), IpAddress::from(address));
+    for (const Ipv4Address address : *addresses)
+      add_configured(now, &interfaces.core(), IpAddress::from(address));
   }
   for (const config::Neighbour& peer : config.customer.neighbours) {
     add_configured(now, interfaces.facing(peer.address), peer.address);
@@ -45,13 +46,15 @@ void Neighbours::configure(Time now, const Interfaces& interfaces) {
   }
 
   learned_ = 0;
-  for (const auto& table : tables_) learned_ += static_cast<size_t>(std::ranges::count(table, false, &Neighbour::configured));
+  for (const auto& table : tables_)
+    learned_ += static_cast<size_t>(std::ranges::count(table, false, &Neighbour::configured));
 }
 
 // Brings a table into line with a new config.
 void Neighbours::review(Time now, const Interface& interface) {
   std::vector<Neighbour>& table = tables_[interface.index];
-  std::erase_if(table, [&](const Neighbour& neighbour) { return !can_be_neighbour(interface, neighbour.address); });
+  std::erase_if(table,
+                [&](const Neighbour& neighbour) { return !can_be_neighbour(interface, neighbour.address); });
   for (Neighbour& neighbour : table) {
     neighbour.configured = false;
     if (!neighbour.resolved || interface.has_switch(neighbour.via)) continue;
@@ -80,7 +83,8 @@ Neighbour* Neighbours::find_mutable(const Interface& on, const IpAddress& addres
 
 Neighbour& Neighbours::add(const Interface& on, const IpAddress& address) {
   std::vector<Neighbour>& table = tables_[on.index];
-  return *table.insert(std::ranges::lower_bound(table, address, AddressOrder{}, &Neighbour::address), {address});
+  return *table.insert(std::ranges::lower_bound(table, address, AddressOrder{}, &Neighbour::address),
+                       {address});
 }
 
 Neighbour* Neighbours::find_or_learn(const Interface& on, const IpAddress& address) {
@@ -95,7 +99,8 @@ void Neighbours::schedule(Neighbour& neighbour, Time at) {
   ask_at_ = std::min(ask_at_, at);
 }
 
-std::optional<IpAddress> Neighbours::heard(Time now, const Interface& on, Neighbour* neighbour, const MacAddress& mac, Ipv4Address via) {
+std::optional<IpAddress> Neighbours::heard(Time now, const Interface& on, Neighbour* neighbour,
+                                           const MacAddress& mac, Ipv4Address via) {
   if (neighbour == nullptr) return std::nullopt;
   neighbour->mac = mac;
   neighbour->via = via;
@@ -106,8 +111,8 @@ std::optional<IpAddress> Neighbours::heard(Time now, const Interface& on, Neighb
 }
 
 // RFC 826, "Packet Reception": any message updates an entry, and one that is meant for us makes one.
-std::optional<IpAddress> Neighbours::on_arp(Time now, const Interface& in, Ipv4Address via, const wire::Arp& arp,
-                                            wire::FrameSink& out) {
+std::optional<IpAddress> Neighbours::on_arp(Time now, const Interface& in, Ipv4Address via,
+                                            const wire::Arp& arp, wire::FrameSink& out) {
   if (arp.sender_mac.is_multicast()) return std::nullopt;
   const bool for_us = interfaces_->owns(in, IpAddress::from(arp.target));
   if (for_us && arp.operation == wire::ArpOperation::request) {
@@ -127,11 +132,13 @@ std::optional<IpAddress> Neighbours::on_nd(Time now, const Interface& in, const 
     Neighbour* neighbour = find_mutable(in, message.target);
     if (neighbour == nullptr || (!neighbour->resolved && !message.mac)) return std::nullopt;
     const MacAddress mac = message.mac.value_or(neighbour->mac);
-    if (neighbour->resolved && mac != neighbour->mac && (message.flags & wire::kNdOverride) == 0) return std::nullopt;
+    if (neighbour->resolved && mac != neighbour->mac && (message.flags & wire::kNdOverride) == 0)
+      return std::nullopt;
     return heard(now, in, neighbour, mac, back.port.via);
   }
   if (!interfaces_->owns(in, message.target)) return std::nullopt;
-  wire::NdMessage answer{wire::NdType::advertisement, wire::kNdRouter | wire::kNdOverride, message.target, back.from};
+  wire::NdMessage answer{wire::NdType::advertisement, wire::kNdRouter | wire::kNdOverride, message.target,
+                         back.from};
   if (packet.source.is_unspecified()) {  // someone checks whether the address is free
     wire::add_nd_frame(out, {back.port, back.from, wire::multicast_mac(wire::kAllNodes)}, message.target,
                        wire::kAllNodes, answer);
@@ -139,7 +146,8 @@ std::optional<IpAddress> Neighbours::on_nd(Time now, const Interface& in, const 
   }
   answer.flags |= wire::kNdSolicited;
   wire::add_nd_frame(out, back, message.target, packet.source, answer);
-  return message.mac ? heard(now, in, find_or_learn(in, packet.source), *message.mac, back.port.via) : std::nullopt;
+  return message.mac ? heard(now, in, find_or_learn(in, packet.source), *message.mac, back.port.via)
+                     : std::nullopt;
 }
 
 void Neighbours::resolve(Time now, const Interface& on, const IpAddress& address) {
@@ -165,7 +173,8 @@ void Neighbours::announce(Time now) {
 void Neighbours::poll(Time now, wire::FrameSink& out) {
   if (announce_at_ <= now) {
     for (const Interface& interface : interfaces_->all()) announce_on(interface, out);
-    announce_at_ = announcements_ < kAnnouncementGaps.size() ? now + kAnnouncementGaps[announcements_++] : kNever;
+    announce_at_ =
+        announcements_ < kAnnouncementGaps.size() ? now + kAnnouncementGaps[announcements_++] : kNever;
   }
   if (ask_at_ <= now) ask_those_due(now, out);
 }
@@ -213,9 +222,11 @@ void Neighbours::announce_on(const Interface& interface, wire::FrameSink& out) c
   for (const Prefix& own : interface.circuit->addresses) {
     const IpAddress& address = own.address;
     if (address.family == Family::ipv4) {
-      send_arp(out, everywhere, MacAddress::broadcast(), {wire::ArpOperation::request, mac, address.v4(), {}, address.v4()});
+      send_arp(out, everywhere, MacAddress::broadcast(),
+               {wire::ArpOperation::request, mac, address.v4(), {}, address.v4()});
     } else {
-      wire::add_nd_frame(out, {everywhere, mac, wire::multicast_mac(wire::kAllNodes)}, address, wire::kAllNodes,
+      wire::add_nd_frame(out, {everywhere, mac, wire::multicast_mac(wire::kAllNodes)}, address,
+                         wire::kAllNodes,
                          {wire::NdType::advertisement, wire::kNdRouter | wire::kNdOverride, address, mac});
     }
   }

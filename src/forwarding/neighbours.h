@@ -40,8 +40,9 @@ class Neighbours {
   // Each returns the address of a neighbour that was unresolved until now.
   std::optional<IpAddress> on_arp(Time now, const Interface& in, Ipv4Address via, const wire::Arp& arp,
                                   wire::FrameSink& out);
-  std::optional<IpAddress> on_nd(Time now, const Interface& in, const wire::Hop& back, const wire::IpHeader& packet,
-                                 const wire::NdMessage& message, wire::FrameSink& out);
+  std::optional<IpAddress> on_nd(Time now, const Interface& in, const wire::Hop& back,
+                                 const wire::IpHeader& packet, const wire::NdMessage& message,
+                                 wire::FrameSink& out);
 
   // Starts to ask for an address, if there is room for it.
   void resolve(Time now, const Interface& on, const IpAddress& address);
@@ -68,7 +69,9 @@ class Neighbours {
     return wire::Hop{{on.vni, neighbour->via}, interfaces_->mac(), neighbour->mac};
   }
 
-  [[nodiscard]] std::span<const Neighbour> on(const Interface& interface) const { return tables_[interface.index]; }
+  [[nodiscard]] std::span<const Neighbour> on(const Interface& interface) const {
+    return tables_[interface.index];
+  }
   [[nodiscard]] size_t learned() const { return learned_; }
 
   template <class Archive>
@@ -85,7 +88,8 @@ class Neighbours {
   void add_configured(Time now, const Interface* on, const IpAddress& address);
   void review(Time now, const Interface& interface);
   void schedule(Neighbour& neighbour, Time at);
-  std::optional<IpAddress> heard(Time now, const Interface& on, Neighbour* neighbour, const MacAddress& mac, Ipv4Address via);
+  std::optional<IpAddress> heard(Time now, const Interface& on, Neighbour* neighbour, const MacAddress& mac,
+                                 Ipv4Address via);
   void ask(const Interface& on, const Neighbour& neighbour, wire::FrameSink& out) const;
   void ask_those_due(Time now, wire::FrameSink& out);
   void announce_on(const Interface& interface, wire::FrameSink& out) const;

@@ -60,7 +60,8 @@ Passage::Outcome Passage::receive_arp(Bytes payload) {
   if (!interfaces_.owns(*in_, IpAddress::from(arp->target))) {
     // Others' requests matter only if they show that a neighbour has appeared or moved.
     const Neighbour* known = forwarder_.links_.neighbours().find(*in_, sender);
-    if (known == nullptr || (known->mac == arp->sender_mac && known->via == frame_.port.via)) return Drop::not_for_us;
+    if (known == nullptr || (known->mac == arp->sender_mac && known->via == frame_.port.via))
+      return Drop::not_for_us;
   }
   return refer_to_control(sender);
 }
@@ -86,7 +87,8 @@ Passage::Outcome Passage::receive_nd(const wire::IpPacket& packet) {
 }
 
 Passage::Outcome Passage::receive_from_core(const wire::IpPacket& packet) {
-  if (packet.family() != Family::ipv4 || packet.destination.v4() != interfaces_.core_address()) return Drop::not_for_us;
+  if (packet.family() != Family::ipv4 || packet.destination.v4() != interfaces_.core_address())
+    return Drop::not_for_us;
   const auto udp = is_whole_udp(packet) ? wire::parse_udp(packet.payload) : std::nullopt;
   if (!udp || udp->destination_port != wire::kMplsInUdpPort) return deliver(packet);
   return wire::udp_checksum_ok(packet, *udp) ? receive_labelled(udp->payload) : Drop::bad_checksum;
@@ -133,7 +135,8 @@ Passage::Outcome Passage::deliver_udp(const wire::IpPacket& packet) {
   if (!udp) return Drop::malformed;
   if (udp->destination_port == wire::kMplsInUdpPort) return Drop::labelled;
   if (!wire::udp_checksum_ok(packet, *udp)) return Drop::bad_checksum;
-  if (udp->destination_port != wire::kBfdPort) return refuse(packet, Drop::closed_port, wire::kPortUnreachable);
+  if (udp->destination_port != wire::kBfdPort)
+    return refuse(packet, Drop::closed_port, wire::kPortUnreachable);
   if (in_->core || forwarder_.links_.bfd(packet.source) == nullptr) return Drop::closed_port;
   return wire::parse_bfd(packet) ? refer_to_control(packet.source) : Drop::malformed;
 }

@@ -6,9 +6,10 @@
 //   transit.cc   filters, lookup and transmission
 //   answers.cc   ICMP
 //
-// Customers are kept from the core, and from each other, by what is absent. A packet from a customer's circuit
-// is looked up in that customer's table, which has no route to the core subnet, and reaches the core circuit
-// only under a label from that table. A packet from the core circuit is forwarded only from under our label.
+// Customers are kept from the core, and from each other, by what is absent. A packet from a customer's
+// circuit is looked up in that customer's table, which has no route to the core subnet, and reaches the core
+// circuit only under a label from that table. A packet from the core circuit is forwarded only from under our
+// label.
 
 #include "base/result.h"
 #include "forwarding/forwarder.h"
@@ -25,8 +26,13 @@ class Passage {
   };
 
   Passage(Forwarder& forwarder, Time now, const wire::Frame& frame, Mode mode, wire::FrameSink& out)
-      : forwarder_(forwarder), interfaces_(*forwarder.interfaces_), meters_(forwarder.meters_), now_(now),
-        frame_(frame), mode_(mode), out_(out) {}
+      : forwarder_(forwarder),
+        interfaces_(*forwarder.interfaces_),
+        meters_(forwarder.meters_),
+        now_(now),
+        frame_(frame),
+        mode_(mode),
+        out_(out) {}
 
   Referral run();
 

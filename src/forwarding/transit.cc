@@ -35,7 +35,8 @@ void write_fragment(MutableBytes room, const wire::IpPacket& packet, size_t offs
   if (offset > 0) blank_uncopied_options(header.subspan(wire::kIpv4HeaderBytes));
   const bool more = offset + piece.size() < packet.payload.size();
   store_be(&header[2], static_cast<uint16_t>(room.size()));
-  store_be(&header[6], static_cast<uint16_t>((packet.fragmentation + offset / 8) | (more ? wire::kMoreFragments : 0)));
+  store_be(&header[6],
+           static_cast<uint16_t>((packet.fragmentation + offset / 8) | (more ? wire::kMoreFragments : 0)));
   header[8] = packet.ttl - 1;
   store_be<uint16_t>(&header[10], 0);
   store_be(&header[10], wire::checksum(header));
@@ -43,8 +44,8 @@ void write_fragment(MutableBytes room, const wire::IpPacket& packet, size_t offs
 
 bool may_fragment(const wire::IpPacket& packet, size_t mtu) {
   const size_t end = size_t{8} * (packet.fragmentation & wire::kFragmentOffsetMask) + packet.bytes.size();
-  return packet.family() == Family::ipv4 && (packet.fragmentation & wire::kDontFragment) == 0 && end <= UINT16_MAX &&
-         mtu >= 68;  // RFC 791, 3.2
+  return packet.family() == Family::ipv4 && (packet.fragmentation & wire::kDontFragment) == 0 &&
+         end <= UINT16_MAX && mtu >= 68;  // RFC 791, 3.2
 }
 
 }  // namespace
@@ -55,16 +56,19 @@ Passage::Outcome Passage::transit(const wire::IpPacket& packet) {
   if (const Outcome drop = admit(packet)) return drop;
   if (packet.ttl <= 1) return refuse(packet, Drop::ttl_expired, wire::kTimeExceeded);
   const auto exit = route(packet);
-  if (!exit) return exit.error() == Drop::no_route ? refuse(packet, Drop::no_route, wire::kNoRoute) : exit.error();
+  if (!exit)
+    return exit.error() == Drop::no_route ? refuse(packet, Drop::no_route, wire::kNoRoute) : exit.error();
 
   const config::Acl* acl = exit->interface->acl_out;
   if (acl != nullptr && !permits(*acl, packet)) return refuse(packet, Drop::acl_out, wire::kProhibited);
   const bool fits = packet.bytes.size() <= exit->mtu();
-  if (!fits && !may_fragment(packet, exit->mtu())) return refuse(packet, Drop::too_big, wire::kTooBig, exit->mtu());
+  if (!fits && !may_fragment(packet, exit->mtu()))
+    return refuse(packet, Drop::too_big, wire::kTooBig, exit->mtu());
 
   const auto hop = forwarder_.links_.neighbours().hop_to(*exit->interface, exit->neighbour);
   if (!hop) [[unlikely]] {
-    return mode_ == Mode::second_try ? refuse(packet, Drop::unresolved, wire::kHostUnreachable) : wait_for(*exit);
+    return mode_ == Mode::second_try ? refuse(packet, Drop::unresolved, wire::kHostUnreachable)
+                                     : wait_for(*exit);
   }
   ++meters_.forwarded;
   if (fits) {
@@ -81,7 +85,8 @@ Passage::Outcome Passage::transit(const wire::IpPacket& packet) {
 Passage::Outcome Passage::admit(const wire::IpPacket& packet) {
   if (is_martian(packet.source) || is_martian(packet.destination)) return Drop::martian;
   if (in_->urpf != config::Urpf::off && !passes_urpf(packet.source)) return Drop::urpf;
-  if (in_->acl_in != nullptr && !permits(*in_->acl_in, packet)) return refuse(packet, Drop::acl_in, wire::kProhibited);
+  if (in_->acl_in != nullptr && !permits(*in_->acl_in, packet))
+    return refuse(packet, Drop::acl_in, wire::kProhibited);
   if (mode_ == Mode::second_try) return std::nullopt;
   const Rate contracted{uint64_t{in_->rate_kbps} * 1000 / 8};
   if (!meters_.circuits[in_->index].policer.take(now_, contracted, frame_.bytes.size())) return Drop::policer;
@@ -120,11 +125,13 @@ Result<Passage::Exit, Drop> Passage::route(const wire::IpPacket& packet) const {
 std::optional<Ipv4Address> Passage::core_neighbour(Ipv4Address pe, uint32_t flow) const {
   const config::Site& site = interfaces_.config().site;
   const std::vector<Ipv4Address>& gateways = site.core.gateways;
-  if (gateways.empty()) return site.core.subnet.contains(IpAddress::from(pe)) ? std::optional(pe) : std::nullopt;
+  if (gateways.empty())
+    return site.core.subnet.contains(IpAddress::from(pe)) ? std::optional(pe) : std::nullopt;
   if (std::ranges::count(gateways, pe) + std::ranges::count(site.reflectors, pe) != 0) return pe;
   const size_t first = pick(flow, gateways.size());
   for (size_t step = 0, at = first; step < gateways.size(); ++step, at = (first + step) % gateways.size()) {
-    const Neighbour* gateway = forwarder_.links_.neighbours().find(interfaces_.core(), IpAddress::from(gateways[at]));
+    const Neighbour* gateway =
+        forwarder_.links_.neighbours().find(interfaces_.core(), IpAddress::from(gateways[at]));
     if (gateway != nullptr && gateway->resolved && !gateway->is_silent()) return gateways[at];
   }
   return gateways[first];
@@ -139,21 +146,25 @@ Passage::Outcome Passage::wait_for(const Exit& exit) {
     referral_ = {Referral::Kind::resolve, circuit, exit.neighbour};
   }
   std::vector<Forwarder::Waiting>& waiting = forwarder_.waiting_;
-  const auto alike = static_cast<size_t>(std::ranges::count(waiting, exit.neighbour, &Forwarder::Waiting::neighbour));
+  const auto alike =
+      static_cast<size_t>(std::ranges::count(waiting, exit.neighbour, &Forwarder::Waiting::neighbour));
   if (waiting.size() >= kMaxWaiting || alike >= kMaxWaitingForOne) return Drop::unresolved;
   waiting.push_back({now_, circuit, exit.neighbour, frame_.port, copy_of(frame_.bytes)});
   return std::nullopt;
 }
 
 // Returns the room for an IP packet, behind whatever it needs in order to leave.
-MutableBytes Passage::add_packet(const Exit& exit, const wire::Hop& hop, const wire::IpHeader& header, size_t size) {
+MutableBytes Passage::add_packet(const Exit& exit, const wire::Hop& hop, const wire::IpHeader& header,
+                                 size_t size) {
   const size_t outer = exit.tunnel != nullptr ? wire::kMplsInUdpBytes : 0;
   meters_.circuits[exit.interface->index].sent.count(wire::kEthernetHeaderBytes + outer + size);
-  if (exit.tunnel == nullptr) return wire::add_ethernet_frame(out_, hop, wire::ether_type(header.family()), size);
+  if (exit.tunnel == nullptr)
+    return wire::add_ethernet_frame(out_, hop, wire::ether_type(header.family()), size);
   Writer room(wire::add_ethernet_frame(out_, hop, wire::EtherType::ipv4, outer + size));
   // The customer's traffic class stays inside: it must not rank a packet above others' in the backbone.
   const wire::MplsEntry entry{raw(exit.tunnel->label), kLabelTtl};
-  wire::write_mpls_in_udp(room, {interfaces_.core_address(), exit.tunnel->address.v4(), exit.flow, entry}, size);
+  wire::write_mpls_in_udp(room, {interfaces_.core_address(), exit.tunnel->address.v4(), exit.flow, entry},
+                          size);
   return room.extend(size);
 }
 

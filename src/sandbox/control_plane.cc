@@ -67,7 +67,9 @@ class ControlPlane::Step final : wire::FrameSink, bgp::SegmentSink, forwarding::
     speaker_.on_segment(now_, {circuit, packet.destination, packet.source, packet.ttl}, packet.payload);
   }
 
-  void on_resolved(Vni circuit, const IpAddress& neighbour) override { speaker_.on_resolved(now_, circuit, neighbour); }
+  void on_resolved(Vni circuit, const IpAddress& neighbour) override {
+    speaker_.on_resolved(now_, circuit, neighbour);
+  }
   void on_bfd(const IpAddress& neighbour, bool up) override { speaker_.on_bfd(now_, neighbour, up); }
 
   MutableBytes add_frame(wire::Port port, size_t size) override { return add_to(out_.frames, port, size); }
@@ -82,8 +84,9 @@ class ControlPlane::Step final : wire::FrameSink, bgp::SegmentSink, forwarding::
     if (!hop) return add_to(nowhere, {envelope.circuit}, size);
     Writer frame(add_to(out_.segments, hop->port, frame_size));
     wire::write_ethernet(frame, {hop->to, hop->from, wire::ether_type(family)});
-    wire::write_ip(frame, {envelope.local, envelope.remote, wire::Protocol::tcp, envelope.ttl, wire::kNetworkControl},
-                   size);
+    wire::write_ip(
+        frame, {envelope.local, envelope.remote, wire::Protocol::tcp, envelope.ttl, wire::kNetworkControl},
+        size);
     return frame.extend(size);
   }
 
@@ -111,7 +114,10 @@ class ControlPlane::Step final : wire::FrameSink, bgp::SegmentSink, forwarding::
 };
 
 ControlPlane::ControlPlane(std::shared_ptr<const config::Router> config, routing::Table table, uint64_t seed)
-    : config_(std::move(config)), table_(std::move(table)), links_(config_, mix(seed)), speaker_(table_, config_, seed) {}
+    : config_(std::move(config)),
+      table_(std::move(table)),
+      links_(config_, mix(seed)),
+      speaker_(table_, config_, seed) {}
 
 uint32_t ControlPlane::apply(Time time, const Input& input, Output out) {
   progress_ = {progress_.inputs + 1, time};

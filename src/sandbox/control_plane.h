@@ -1,7 +1,7 @@
 #pragma once
 
-// All of a sandbox that is journalled: the links, BGP and the routing table, behind one function of the input.
-// Owner and follower run the same code, and differ only in what becomes of the frames.
+// All of a sandbox that is journalled: the links, BGP and the routing table, behind one function of the
+// input. Owner and follower run the same code, and differ only in what becomes of the frames.
 
 #include "bgp/speaker.h"
 #include "forwarding/links.h"
@@ -19,7 +19,9 @@ class ControlPlane {
   // `time` is the sandbox's, and never goes back. Returns what Sandbox::work() does.
   uint32_t apply(Time time, const Input& input, Output out);
 
-  [[nodiscard]] Time next_deadline() const { return std::min(links_.next_deadline(), speaker_.next_deadline()); }
+  [[nodiscard]] Time next_deadline() const {
+    return std::min(links_.next_deadline(), speaker_.next_deadline());
+  }
   [[nodiscard]] const Progress& progress() const { return progress_; }
 
   // Of every frame that it has ever sent, and of where it stands now.

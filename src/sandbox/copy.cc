@@ -33,8 +33,8 @@ CopySender::Chunk CopySender::next(Time now, size_t size) {
   header.u32(kFormatVersion);
   header.u32(static_cast<uint32_t>(chunk.bytes.size() - kHeaderBytes));
   if (chunk.last) {
-    Saver{chunk.bytes}(input::Configure{source.control.shared_config()}, source.clock(now), source.forwarder.meters(),
-                       source.control);
+    Saver{chunk.bytes}(input::Configure{source.control.shared_config()}, source.clock(now),
+                       source.forwarder.meters(), source.control);
   }
   return chunk;
 }

@@ -52,7 +52,7 @@ struct ShutDown {};
 
 }  // namespace input
 
-using Input = std::variant<wire::Frame, input::Poll, input::Work, input::Resolve, input::Configure, input::Restart,
-                           input::Resume, input::Announce, input::ShutDown>;
+using Input = std::variant<wire::Frame, input::Poll, input::Work, input::Resolve, input::Configure,
+                           input::Restart, input::Resume, input::Announce, input::ShutDown>;
 
 }  // namespace perch::sandbox

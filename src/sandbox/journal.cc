@@ -35,7 +35,8 @@ Result<Batch> read_batch(Bytes bytes) {
   Time time = batch.start.time;
   in.require(kBirth <= time && time < kEndOfTime);
   for (auto step = in.get<uint64_t>(); step != kEndOfInputs; step = in.get<uint64_t>()) {
-    if (step > static_cast<uint64_t>((kEndOfTime - time).count())) return fail("a journal batch runs out of time");
+    if (step > static_cast<uint64_t>((kEndOfTime - time).count()))
+      return fail("a journal batch runs out of time");
     time += Duration(step - 1);
     batch.inputs.emplace_back(time, in.get<Input>());
   }

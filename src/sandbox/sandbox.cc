@@ -9,7 +9,8 @@ namespace {
 // Counts the control plane's frames on their way out.
 class CountingSink final : public wire::FrameSink {
  public:
-  CountingSink(forwarding::Forwarder& forwarder, wire::FrameSink& next) : forwarder_(forwarder), next_(next) {}
+  CountingSink(forwarding::Forwarder& forwarder, wire::FrameSink& next)
+      : forwarder_(forwarder), next_(next) {}
 
   MutableBytes add_frame(wire::Port port, size_t size) override {
     forwarder_.count_control_sent(port.vni, size);
@@ -46,7 +47,8 @@ uint32_t Sandbox::State::journal_and_apply(Time now, const Input& input, Output 
 }
 
 Sandbox::Sandbox(Time now, const config::Router& config, uint64_t seed)
-    : state_(std::make_unique<State>(std::make_shared<const config::Router>(config), table_for(config.customer), seed)) {
+    : state_(std::make_unique<State>(std::make_shared<const config::Router>(config),
+                                     table_for(config.customer), seed)) {
   state_->set_clock(now, kBirth);
 }
 
@@ -69,7 +71,8 @@ void Sandbox::configure(Time now, const config::Router& config, Output out) {
 }
 
 void Sandbox::poll(Time now, Output out) {
-  if (state_->control.next_deadline() <= state_->clock(now)) state_->journal_and_apply(now, input::Poll{}, out);
+  if (state_->control.next_deadline() <= state_->clock(now))
+    state_->journal_and_apply(now, input::Poll{}, out);
 }
 
 Time Sandbox::next_deadline() const {
@@ -121,7 +124,8 @@ Result<> Sandbox::replay(Time now, Bytes batch) {
   state.set_clock(now, outcome.clock);
   state.diverged = outcome.digest != state.control.digest() ||
                    (outcome.meters && !state.forwarder.set_meters(std::move(*outcome.meters)));
-  if (state.diverged) return fail("the copy diverged from its owner by input {}", state.control.progress().inputs);
+  if (state.diverged)
+    return fail("the copy diverged from its owner by input {}", state.control.progress().inputs);
   return Ok{};
 }
 
@@ -138,7 +142,8 @@ Summary Sandbox::summary() const {
   const bgp::Summary bgp = control.speaker().summary();
   return {.revision = bgp.revision,
           .routes = control.table().routes(),
-          .memory_bytes = sizeof(State) + control.table().memory_bytes() + bgp.memory_bytes + control.links().memory_bytes(),
+          .memory_bytes = sizeof(State) + control.table().memory_bytes() + bgp.memory_bytes +
+                          control.links().memory_bytes(),
           .packets = state_->forwarder.meters().forwarded,
           .sessions = bgp.sessions,
           .established = bgp.established,

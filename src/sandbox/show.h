@@ -22,8 +22,8 @@ Result<nlohmann::json> show_routes(const routing::Table& table, const forwarding
                                    const Question& question);
 Result<nlohmann::json> show_fib(const routing::Table& table, const forwarding::Interfaces& interfaces,
                                 const Question& question);
-Result<nlohmann::json> show_circuits(const forwarding::Interfaces& interfaces, const forwarding::Meters& meters,
-                                     const Question& question);
+Result<nlohmann::json> show_circuits(const forwarding::Interfaces& interfaces,
+                                     const forwarding::Meters& meters, const Question& question);
 Result<nlohmann::json> show_neighbours(const forwarding::Links& links, const Question& question);
 
 }  // namespace perch::sandbox

@@ -66,7 +66,8 @@ json bfd_json(const forwarding::BfdSession& session) {
           {"detection_ms", session.detection_time() / 1ms}};
 }
 
-json neighbour_json(const forwarding::Links& links, const Interface& on, const forwarding::Neighbour& neighbour) {
+json neighbour_json(const forwarding::Links& links, const Interface& on,
+                    const forwarding::Neighbour& neighbour) {
   json row{{"address", to_string(neighbour.address)},
            {"circuit", on.circuit->name},
            {"configured", neighbour.configured},

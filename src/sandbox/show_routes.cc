@@ -60,7 +60,8 @@ Result<routing::RoutePage> read_page(const routing::Table& table, const Question
     const auto match = table.longest_match(*question.address);
     return match ? routing::RoutePage{table.read(*match, 1).routes} : routing::RoutePage{};
   }
-  const auto from = question.after.empty() ? question.within.value_or(Prefix{}) : Prefix::parse(question.after);
+  const auto from =
+      question.after.empty() ? question.within.value_or(Prefix{}) : Prefix::parse(question.after);
   if (!from) return fail("after: '{}' is not the `next` of a page", question.after);
   routing::RoutePage page = table.read(from->network(), question.limit);
   if (question.within) {
@@ -71,8 +72,8 @@ Result<routing::RoutePage> read_page(const routing::Table& table, const Question
 }
 
 // A row for each prefix of the page for which `describe` has something to list under `key`.
-Result<json> show_page(const routing::Table& table, const Question& question, const char* name, const char* key,
-                       const auto& describe) {
+Result<json> show_page(const routing::Table& table, const Question& question, const char* name,
+                       const char* key, const auto& describe) {
   const auto page = read_page(table, question);
   if (!page) return page.error();
   json rows = json::array();
@@ -92,12 +93,14 @@ Result<json> show_routes(const routing::Table& table, const forwarding::Interfac
                          const Question& question) {
   return show_page(table, question, "routes", "paths", [&](const routing::RouteReport& route, json& paths) {
     for (const routing::PathReport& path : route.paths) {
-      if (!question.peer || path.peer == question.peer) paths.push_back(path_json(interfaces, path, question.as_received));
+      if (!question.peer || path.peer == question.peer)
+        paths.push_back(path_json(interfaces, path, question.as_received));
     }
   });
 }
 
-Result<json> show_fib(const routing::Table& table, const forwarding::Interfaces& interfaces, const Question& question) {
+Result<json> show_fib(const routing::Table& table, const forwarding::Interfaces& interfaces,
+                      const Question& question) {
   return show_page(table, question, "fib", "next_hops", [&](const routing::RouteReport& route, json& hops) {
     for (const NextHop& next : route.next_hops) hops.push_back(next_hop_json(interfaces, next));
   });

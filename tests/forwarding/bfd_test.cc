@@ -109,7 +109,8 @@ TEST_F(Bfd, ResumingForgivesOurOwnDeafness) {
 }
 
 TEST(BfdOnTheWire, ComesUpInBothFamiliesButOnlyFromOneHopAway) {
-  for (const auto& [peer, own] : {std::pair{ip("192.0.2.2"), ip("192.0.2.1")}, {ip("2001:db8:a::2"), ip("2001:db8:a::1")}}) {
+  for (const auto& [peer, own] :
+       {std::pair{ip("192.0.2.2"), ip("192.0.2.1")}, {ip("2001:db8:a::2"), ip("2001:db8:a::1")}}) {
     config::Router config = edge_config();
     config.customer.neighbours = {{.address = peer, .bfd = config::Bfd{}}};
     Edge edge(config);
@@ -118,8 +119,12 @@ TEST(BfdOnTheWire, ComesUpInBothFamiliesButOnlyFromOneHopAway) {
     const auto answer = [&, peer = peer, own = own](Vni circuit, uint8_t ttl) {
       Capture out;
       wire::add_bfd_frame(out, Edge::hop_on(circuit), peer, own,
-                          {.state = BfdState::init, .multiplier = 3, .my_discriminator = 5,
-                           .your_discriminator = hello.my_discriminator, .desired_tx_us = 300'000, .required_rx_us = 300'000});
+                          {.state = BfdState::init,
+                           .multiplier = 3,
+                           .my_discriminator = 5,
+                           .your_discriminator = hello.my_discriminator,
+                           .desired_tx_us = 300'000,
+                           .required_rx_us = 300'000});
       Sent frame = out.take().front();
       wire::set_ttl(MutableBytes(frame.bytes).subspan(wire::kEthernetHeaderBytes), ttl);
       edge.send(frame);

@@ -4,25 +4,33 @@ namespace perch::test {
 namespace {
 
 config::Circuit circuit(const char* name, Vni vni, const char* v4, const char* v6) {
-  return {.name = name, .vni = vni, .switches = {{kSwitch, 4789}, {kOtherSwitch, 4789}}, .addresses = {prefix(v4), prefix(v6)}};
+  return {.name = name,
+          .vni = vni,
+          .switches = {{kSwitch, 4789}, {kOtherSwitch, 4789}},
+          .addresses = {prefix(v4), prefix(v6)}};
 }
 
 void add_backbone_routes(routing::Table& table) {
-  const auto peer = table.add_peer(ip("100.64.0.3"), routing::Protocol::ibgp, {routing::Policy::accept_all()});
-  const routing::Via via{.next_hop = {routing::NextHop::Kind::backbone, ip("203.0.113.9"), kCore, config::Label{200}}};
-  for (const Prefix& route : {prefix("10.9.0.0/16"), prefix("2001:db8:900::/48")}) table.announce(peer, via, {}, {&route, 1});
+  const auto peer =
+      table.add_peer(ip("100.64.0.3"), routing::Protocol::ibgp, {routing::Policy::accept_all()});
+  const routing::Via via{
+      .next_hop = {routing::NextHop::Kind::backbone, ip("203.0.113.9"), kCore, config::Label{200}}};
+  for (const Prefix& route : {prefix("10.9.0.0/16"), prefix("2001:db8:900::/48")})
+    table.announce(peer, via, {}, {&route, 1});
 }
 
 std::string describe_packet(const wire::IpPacket& packet) {
   if (const auto message = wire::parse_icmp(packet)) {
     const bool too_big = message->kind == wire::kTooBig.in(packet.family());
     return fmt::format("icmp {}/{}{} {} > {}", message->kind.type, message->kind.code,
-                       too_big ? fmt::format(" mtu {}", message->parameter) : "", packet.source, packet.destination);
+                       too_big ? fmt::format(" mtu {}", message->parameter) : "", packet.source,
+                       packet.destination);
   }
   const auto datagram = wire::parse_udp(packet.payload);
   if (datagram && datagram->destination_port == wire::kMplsInUdpPort && packet.source == ip("100.64.0.10")) {
     const auto mpls = wire::parse_mpls(datagram->payload).value();
-    return fmt::format("label {} at {}, {}", mpls.label, packet.destination, describe_packet(wire::parse_ip(mpls.payload).value()));
+    return fmt::format("label {} at {}, {}", mpls.label, packet.destination,
+                       describe_packet(wire::parse_ip(mpls.payload).value()));
   }
   return fmt::format("udp {} > {} ttl {}", packet.source, packet.destination, packet.ttl);
 }
@@ -37,7 +45,8 @@ config::Router edge_config() {
                       .gateways = {ip("100.64.0.1").v4(), ip("100.64.0.2").v4()},
                       .mtu = 1500};
   router.site.reflectors = {ip("100.64.0.3").v4()};
-  router.customer.identity = {ip("100.64.0.10").v4(), kOurMac, config::RouteDistinguisher{1}, config::Label{100}};
+  router.customer.identity = {ip("100.64.0.10").v4(), kOurMac, config::RouteDistinguisher{1},
+                              config::Label{100}};
   router.customer.circuits = {circuit("west", kWest, "192.0.2.1/24", "2001:db8:a::1/64"),
                               circuit("east", kEast, "198.51.100.1/24", "2001:db8:b::1/64")};
   router.customer.static_routes = {{prefix("10.1.0.0/16"), {ip("192.0.2.2")}},
@@ -48,7 +57,8 @@ config::Router edge_config() {
   return router;
 }
 
-Edge::Edge(const config::Router& config) : links(std::make_shared<config::Router>(config), 1), forwarder(links, table) {
+Edge::Edge(const config::Router& config)
+    : links(std::make_shared<config::Router>(config), 1), forwarder(links, table) {
   for (const char* address : {"192.0.2.2", "198.51.100.2", "198.51.100.3", "2001:db8:a::2", "2001:db8:b::2",
                               "2001:db8:b::3", "100.64.0.1", "100.64.0.2", "100.64.0.3"}) {
     stations[ip(address)] = {mac(static_cast<uint8_t>(stations.size() + 1))};
@@ -107,7 +117,8 @@ std::optional<Sent> Edge::answer_of_station(const Sent& frame) const {
   const wire::EthernetFrame ethernet = frame.ethernet();
   const auto request = wire::parse_arp(ethernet.payload);
   const auto nd = request ? std::nullopt : wire::parse_nd(frame.packet());
-  if (request ? request->operation != wire::ArpOperation::request : !nd || nd->type != wire::NdType::solicitation) {
+  if (request ? request->operation != wire::ArpOperation::request
+              : !nd || nd->type != wire::NdType::solicitation) {
     return std::nullopt;
   }
   const auto found = stations.find(request ? IpAddress::from(request->target) : nd->target);
@@ -118,8 +129,9 @@ std::optional<Sent> Edge::answer_of_station(const Sent& frame) const {
   const wire::Hop back{{frame.port.vni, station.via}, station.mac, kOurMac};
   if (request) return arp(back, wire::ArpOperation::reply, address, IpAddress::from(request->sender));
   Capture answer;
-  wire::add_nd_frame(answer, back, address, frame.packet().source,
-                     {wire::NdType::advertisement, wire::kNdSolicited | wire::kNdOverride, address, station.mac});
+  wire::add_nd_frame(
+      answer, back, address, frame.packet().source,
+      {wire::NdType::advertisement, wire::kNdSolicited | wire::kNdOverride, address, station.mac});
   return answer.take().front();
 }
 
@@ -132,9 +144,10 @@ std::string Edge::describe(const Sent& frame) const {
     if (station.mac == ethernet.destination && station.via == frame.port.via) to = to_string(address);
   }
   const auto message = wire::parse_arp(ethernet.payload);
-  return fmt::format("{} to {}: {}", links.interfaces()->find(frame.port.vni)->circuit->name, to,
-                     message ? fmt::format("arp {} {} > {}", raw(message->operation), message->sender, message->target)
-                             : describe_packet(frame.packet()));
+  return fmt::format(
+      "{} to {}: {}", links.interfaces()->find(frame.port.vni)->circuit->name, to,
+      message ? fmt::format("arp {} {} > {}", raw(message->operation), message->sender, message->target)
+              : describe_packet(frame.packet()));
 }
 
 std::string Edge::drops() const {

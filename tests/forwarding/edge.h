@@ -32,7 +32,9 @@ class Edge : forwarding::LinkListener {
 
   // Returns what it made the router send, but for ARP and ND that a station answered.
   std::vector<Sent> send(const Sent& frame);
-  std::vector<Sent> send(Vni circuit, const Buffer& packet) { return send(frame_of(hop_on(circuit), packet)); }
+  std::vector<Sent> send(Vni circuit, const Buffer& packet) {
+    return send(frame_of(hop_on(circuit), packet));
+  }
   static wire::Hop hop_on(Vni circuit) { return {{circuit, kSwitch}, mac(0x99), kOurMac}; }
 
   // One line for a frame, such as "east to 198.51.100.2: udp 10.1.0.1 > 10.2.0.1 ttl 63".

@@ -55,7 +55,8 @@ struct Udp {
 };
 
 inline Buffer udp(const Udp& spec) {
-  const wire::IpHeader header{ip(spec.from), ip(spec.to), wire::Protocol::udp, spec.ttl, 0, 7, spec.fragmentation};
+  const wire::IpHeader header{ip(spec.from),     ip(spec.to), wire::Protocol::udp, spec.ttl, 0, 7,
+                              spec.fragmentation};
   Buffer datagram(spec.size - wire::ip_header_bytes(header.family()));
   for (size_t i = 0; i < datagram.size(); ++i) datagram[i] = static_cast<uint8_t>(i % 251);
   Writer out(datagram);
@@ -64,7 +65,8 @@ inline Buffer udp(const Udp& spec) {
   return packet_of(header, datagram);
 }
 
-inline Buffer icmp(std::string_view from, std::string_view to, const wire::IcmpMeaning& meaning, uint8_t ttl = 64) {
+inline Buffer icmp(std::string_view from, std::string_view to, const wire::IcmpMeaning& meaning,
+                   uint8_t ttl = 64) {
   const Family family = ip(from).family;
   const wire::IpHeader header{ip(from), ip(to), wire::icmp_protocol(family), ttl};
   const wire::IcmpMessage message{meaning.in(family), 0x00010002, bytes_of("hello")};
@@ -91,7 +93,8 @@ inline Sent frame_of(const wire::Hop& hop, const Buffer& packet) {
   return frame_of(hop, packet[0] >> 4 == 6 ? wire::EtherType::ipv6 : wire::EtherType::ipv4, packet);
 }
 
-inline Sent arp(const wire::Hop& hop, wire::ArpOperation operation, const IpAddress& sender, const IpAddress& target) {
+inline Sent arp(const wire::Hop& hop, wire::ArpOperation operation, const IpAddress& sender,
+                const IpAddress& target) {
   Sent sent{hop.port, Buffer(wire::kArpFrameBytes)};
   Writer out(sent.bytes);
   wire::write_arp_frame(out, hop.to, {operation, hop.from, sender.v4(), {}, target.v4()});

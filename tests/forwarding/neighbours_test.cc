@@ -31,7 +31,8 @@ Sent solicitation(const char* from, const char* target, std::optional<MacAddress
 TEST(Neighbours, AreAnsweredOnlyForThisCircuitsAddresses) {
   Edge edge;
   const auto ask = [&](const char* target) {
-    return lines(edge, edge.send(arp(Edge::hop_on(kWest), wire::ArpOperation::request, ip("192.0.2.9"), ip(target))));
+    return lines(
+        edge, edge.send(arp(Edge::hop_on(kWest), wire::ArpOperation::request, ip("192.0.2.9"), ip(target))));
   };
   EXPECT_THAT(ask("192.0.2.1"), ElementsAre("west to sender: arp 2 192.0.2.1 > 192.0.2.9"));
   EXPECT_THAT(ask("198.51.100.1"), ElementsAre());
@@ -77,13 +78,15 @@ TEST(Neighbours, AreFollowedAtOnceWhenTheyAnnounceAMove) {
   Edge edge;
   const IpAddress router = ip("198.51.100.2");
   edge.stations[router] = {mac(0x41), kOtherSwitch};
-  edge.send(arp({{kEast, kOtherSwitch}, mac(0x41), MacAddress::broadcast()}, wire::ArpOperation::request, router, router));
+  edge.send(arp({{kEast, kOtherSwitch}, mac(0x41), MacAddress::broadcast()}, wire::ArpOperation::request,
+                router, router));
   EXPECT_THAT(eastward(edge, "10.2.0.1"), ElementsAre(StartsWith("east to 198.51.100.2:")));
 }
 
 TEST(Neighbours, AHostThatIsNotThereIsReportedAndForgotten) {
   Edge edge;
-  EXPECT_THAT(eastward(edge, "198.51.100.77"), ElementsAre("east to all: arp 1 198.51.100.1 > 198.51.100.77"));
+  EXPECT_THAT(eastward(edge, "198.51.100.77"),
+              ElementsAre("east to all: arp 1 198.51.100.1 > 198.51.100.77"));
   edge.run_for(4s);
   EXPECT_THAT(lines(edge, edge.unanswered), Contains("west to sender: icmp 3/1 192.0.2.1 > 10.1.0.1"));
   EXPECT_EQ(edge.links.neighbours().learned(), 0u);
@@ -94,7 +97,8 @@ TEST(Neighbours, FlowsLeaveAGatewayThatFallsSilent) {
   edge.stations.erase(ip("100.64.0.1"));
   edge.run_for(15s);
   for (uint16_t port = 1; port < 50; ++port) {
-    EXPECT_THAT(lines(edge, edge.send(kWest, udp({"10.1.0.1", "10.9.0.1", port}))), ElementsAre(StartsWith("core to 100.64.0.2:")));
+    EXPECT_THAT(lines(edge, edge.send(kWest, udp({"10.1.0.1", "10.9.0.1", port}))),
+                ElementsAre(StartsWith("core to 100.64.0.2:")));
   }
 }
 
@@ -115,8 +119,9 @@ TEST(Neighbours, AnnouncementsAreRepeatedOnEveryCircuit) {
   Edge edge;
   edge.links.announce(edge.now);
   edge.run_for(10s);
-  for (const char* line : {"core to all: arp 1 100.64.0.10 > 100.64.0.10", "east to all: arp 1 198.51.100.1 > 198.51.100.1",
-                           "west to all: icmp 136/0 2001:db8:a::1 > ff02::1"}) {
+  for (const char* line :
+       {"core to all: arp 1 100.64.0.10 > 100.64.0.10", "east to all: arp 1 198.51.100.1 > 198.51.100.1",
+        "west to all: icmp 136/0 2001:db8:a::1 > ff02::1"}) {
     EXPECT_EQ(std::ranges::count(lines(edge, edge.unanswered), line), 6) << line;
   }
 }

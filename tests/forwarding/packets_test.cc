@@ -25,7 +25,9 @@ void check(const config::Router& config, const std::vector<Case>& cases) {
   }
 }
 
-Buffer from_backbone(const Buffer& inner, uint32_t label = 100) { return labelled("203.0.113.9", "100.64.0.10", label, inner); }
+Buffer from_backbone(const Buffer& inner, uint32_t label = 100) {
+  return labelled("203.0.113.9", "100.64.0.10", label, inner);
+}
 
 Buffer damaged(Buffer packet, size_t at) {
   packet[at] ^= 1;
@@ -132,7 +134,8 @@ TEST(Packets, AreFragmentedIfTheyMayBe) {
     const wire::IpPacket packet = fragment.packet();
     EXPECT_LE(packet.bytes.size(), 1500u);
     EXPECT_EQ(packet.ttl, 63);
-    EXPECT_EQ(packet.fragmentation, payload.size() / 8 | (&fragment == &fragments.back() ? 0 : wire::kMoreFragments));
+    EXPECT_EQ(packet.fragmentation,
+              payload.size() / 8 | (&fragment == &fragments.back() ? 0 : wire::kMoreFragments));
     append(payload, packet.payload);
   }
   EXPECT_EQ(payload, copy_of(wire::parse_ip(whole)->payload));
@@ -147,7 +150,11 @@ TEST(Packets, OfOneFlowTakeOnePathAndFlowsTakeAll) {
     std::map<MacAddress, int> flows;
     for (uint16_t port = 1; port <= 1000; ++port) {
       const MacAddress path = edge.send(kWest, udp({"10.1.0.1", to, port})).at(0).ethernet().destination;
-      EXPECT_EQ(edge.send(kWest, udp({.from = "10.1.0.1", .to = to, .port = port, .ttl = 9, .size = 300})).at(0).ethernet().destination, path);
+      EXPECT_EQ(edge.send(kWest, udp({.from = "10.1.0.1", .to = to, .port = port, .ttl = 9, .size = 300}))
+                    .at(0)
+                    .ethernet()
+                    .destination,
+                path);
       ++flows[path];
     }
     ASSERT_EQ(flows.size(), 2u) << to;
@@ -165,7 +172,8 @@ TEST(Limits, ThePolicerPassesTheContractedRateAndCountsTheRest) {
   config::Router config = edge_config();
   config.customer.circuits[0].rate_kbps = 8000;
   Edge edge(config);
-  const size_t passed = answered_in_ten_seconds(edge, udp({.from = "10.1.0.1", .to = "10.2.0.1", .size = 986}));
+  const size_t passed =
+      answered_in_ten_seconds(edge, udp({.from = "10.1.0.1", .to = "10.2.0.1", .size = 986}));
   EXPECT_NEAR(passed, 10'000 + 100, 2);  // and one burst
   EXPECT_EQ(edge.drops(), fmt::format("policer {}", 50'000 - passed));
   EXPECT_EQ(edge.forwarder.meters().circuits[2].sent.bytes, passed * 1000);
@@ -181,7 +189,8 @@ TEST(Limits, ErrorsAreLimitedButDoNotStarvePathMtuDiscovery) {
 TEST(Limits, AFloodFromStrangersLeavesRoomForTheCustomersRouters) {
   Edge edge;
   const auto ask = [&](const char* sender) {
-    return edge.send(arp(Edge::hop_on(kWest), wire::ArpOperation::request, ip(sender), ip("192.0.2.1"))).size();
+    return edge.send(arp(Edge::hop_on(kWest), wire::ArpOperation::request, ip(sender), ip("192.0.2.1")))
+        .size();
   };
   size_t answered = 0;
   for (int i = 0; i < 100'000; ++i) answered += ask("192.0.2.77");
@@ -192,8 +201,9 @@ TEST(Limits, AFloodFromStrangersLeavesRoomForTheCustomersRouters) {
 TEST(StandIn, ForwardsAndSaysNothing) {
   Edge edge;
   Capture out;
-  for (const Buffer& packet : {udp({"10.1.0.1", "10.2.0.1"}), udp({"10.1.0.1", "10.7.0.1"}),
-                               udp({"10.1.0.1", "198.51.100.3"}), icmp("10.1.0.1", "192.0.2.1", wire::kEchoRequest)}) {
+  for (const Buffer& packet :
+       {udp({"10.1.0.1", "10.2.0.1"}), udp({"10.1.0.1", "10.7.0.1"}), udp({"10.1.0.1", "198.51.100.3"}),
+        icmp("10.1.0.1", "192.0.2.1", wire::kEchoRequest)}) {
     edge.forwarder.stand_in(edge.now, frame_of(Edge::hop_on(kWest), packet).frame(), out);
   }
   EXPECT_EQ(out.take().size(), 1u);

@@ -47,7 +47,8 @@ void play(Reader script) {
     owner->work(now, 100, {sent, sent});
     owner->poll(now, {sent, sent});
   }
-  for (const Sent& frame : sent.take()) PERCH_CHECK(frame.ethernet().source == owner->config().customer.identity.mac);
+  for (const Sent& frame : sent.take())
+    PERCH_CHECK(frame.ethernet().source == owner->config().customer.identity.mac);
   PERCH_CHECK(follower->replay(now, owner->take_journal(now, true)));
 }
 

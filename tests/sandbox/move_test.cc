@@ -13,10 +13,17 @@ void stir(Vpn& vpn, Random& events) {
   if (!events.chance(0.01)) return;
   const auto value = static_cast<uint32_t>(events.below(4));
   const std::array<std::function<void(config::Customer&)>, 6> edits{
-      [&](auto& customer) { customer.policies[0].terms[0].set.add_communities.standard = {config::Community{value + 0x10000}}; },
+      [&](auto& customer) {
+        customer.policies[0].terms[0].set.add_communities.standard = {config::Community{value + 0x10000}};
+      },
       [&](auto& customer) { customer.policies[1].terms[0].set.med = value; },
-      [&](auto& customer) { customer.policies[0].terms[0].match.prefixes = {{prefix("0.0.0.0/0"), 0, uint8_t(value == 0 ? 24 : 32)}}; },
-      [&](auto& customer) { customer.neighbours[0].bfd = value == 0 ? std::nullopt : std::optional(config::Bfd{100 * value, 5}); },
+      [&](auto& customer) {
+        customer.policies[0].terms[0].match.prefixes = {
+            {prefix("0.0.0.0/0"), 0, uint8_t(value == 0 ? 24 : 32)}};
+      },
+      [&](auto& customer) {
+        customer.neighbours[0].bfd = value == 0 ? std::nullopt : std::optional(config::Bfd{100 * value, 5});
+      },
       [&](auto& customer) { customer.neighbours[2].shutdown = value == 0; },
       [&](auto& customer) { customer.circuits[0].rate_kbps = value * 30; },
   };
@@ -52,7 +59,8 @@ History live(uint64_t seed, bool moving) {
       ++history.moves;
     }
   }
-  for (const char* what : {"peers", "routes", "fib", "circuits", "neighbours"}) history.shown[what] = vpn.west.show(vpn.now, what);
+  for (const char* what : {"peers", "routes", "fib", "circuits", "neighbours"})
+    history.shown[what] = vpn.west.show(vpn.now, what);
   return history;
 }
 

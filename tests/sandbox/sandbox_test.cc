@@ -19,7 +19,8 @@ class Sandbox : public testing::Test {
     ASSERT_TRUE(vpn.west.has_shadow());
     vpn.tap = [this](const Sent& frame) {
       const auto packet = wire::parse_ip(frame.ethernet());
-      const bool opens = packet && packet->protocol == wire::Protocol::tcp && (packet->payload[13] & 0x02) != 0;
+      const bool opens =
+          packet && packet->protocol == wire::Protocol::tcp && (packet->payload[13] & 0x02) != 0;
       if (opens && frame.ethernet().source == mac(2)) ++connections_opened;
     };
   }
@@ -53,7 +54,8 @@ class Sandbox : public testing::Test {
 
 TEST_F(Sandbox, CarriesBothFamiliesBetweenBranchesAndAcrossTheBackbone) {
   for (const Family family : kFamilies) {
-    for (const Sent& frame : {vpn.packet(0, 1, family), vpn.packet(1, 0, family), vpn.packet(1, 2, family)}) vpn.inject(frame);
+    for (const Sent& frame : {vpn.packet(0, 1, family), vpn.packet(1, 0, family), vpn.packet(1, 2, family)})
+      vpn.inject(frame);
   }
   vpn.run_for(10ms);
   for (const uint8_t branch : {0, 1, 2}) EXPECT_EQ(vpn.arrived(branch), 2u);
@@ -72,14 +74,17 @@ TEST_F(Sandbox, StandsInWithTheOwnersBytesAndThenGoesOnFollowing) {
   vpn.west.owner().on_frame(vpn.now, vpn.packet(1, 0).frame(), {by_owner, by_owner});
   vpn.west.shadow().stand_in(vpn.now, vpn.packet(1, 0).frame(), by_shadow);
   const wire::Hop hop{{Vni{101}}, mac(0x77), mac(2)};
-  vpn.west.shadow().stand_in(vpn.now, arp(hop, wire::ArpOperation::request, ip("192.168.1.7"), ip("192.168.1.1")).frame(), by_shadow);
+  vpn.west.shadow().stand_in(
+      vpn.now, arp(hop, wire::ArpOperation::request, ip("192.168.1.7"), ip("192.168.1.1")).frame(),
+      by_shadow);
   EXPECT_TRUE(by_owner.take() == by_shadow.take());
   EXPECT_NO_THROW(vpn.run_for(5s));
 }
 
 TEST_F(Sandbox, ResumesAfterACrashWithNoReset) {
   vpn.west.crash();
-  vpn.branch(1).configure(vpn.now, [](config::Customer& customer) { customer.static_routes.push_back({prefix("9.0.0.0/8")}); });
+  vpn.branch(1).configure(
+      vpn.now, [](config::Customer& customer) { customer.static_routes.push_back({prefix("9.0.0.0/8")}); });
   vpn.run_for(400ms);
   vpn.west.resume_shadow(vpn.now);
   EXPECT_EQ(fewest_routes_afar(30s), kWesternRoutes);
@@ -124,7 +129,8 @@ TEST_F(Sandbox, RefusesABatchThatIsCutOrOutOfOrderAndIsNoneTheWorse) {
   sandbox::Sandbox& shadow = vpn.west.shadow();
   EXPECT_FALSE(shadow.replay(vpn.now, batches.at(1)));
   for (const Buffer& batch : batches) {
-    for (size_t size = 0; size < batch.size(); ++size) ASSERT_FALSE(shadow.replay(vpn.now, Bytes(batch).first(size)));
+    for (size_t size = 0; size < batch.size(); ++size)
+      ASSERT_FALSE(shadow.replay(vpn.now, Bytes(batch).first(size)));
     ASSERT_TRUE(shadow.replay(vpn.now, batch));
     ASSERT_FALSE(shadow.replay(vpn.now, batch));
   }
@@ -157,7 +163,8 @@ TEST_F(Sandbox, RefusesACopyInAnotherFormat) {
 TEST_F(Sandbox, PolicesControlPacketsBeforeTheyReachTheJournal) {
   vpn.west.configure(vpn.now, [](config::Customer& customer) { customer.limits.control_pps = 1000; });
   vpn.run_for(1s);
-  const Sent request = arp({{Vni{101}}, mac(11), mac(2)}, wire::ArpOperation::request, ip("192.168.1.2"), ip("192.168.1.1"));
+  const Sent request =
+      arp({{Vni{101}}, mac(11), mac(2)}, wire::ArpOperation::request, ip("192.168.1.2"), ip("192.168.1.1"));
   Capture out;
   for (int i = 0; i < 100'000; ++i) vpn.west.owner().on_frame(vpn.now, request.frame(), {out, out});
   EXPECT_LT(vpn.west.owner().take_journal(vpn.now, false).size(), 300 * 60u);
@@ -179,7 +186,8 @@ TEST_F(Sandbox, ShowsEveryRouteOnceAcrossPages) {
 TEST_F(Sandbox, ShowsWhereAPacketWouldGo) {
   EXPECT_EQ(vpn.west.show(vpn.now, "fib", {{"prefix", "20.0.0.17"}}), R"({"fib": [{"prefix": "20.0.0.16/28",
       "next_hops": [{"kind": "backbone", "address": "100.64.1.1", "label": 101}]}]})"_json);
-  const json neighbour = vpn.west.show(vpn.now, "neighbours", {{"prefix", "192.168.1.2"}})["neighbours"].at(0);
+  const json neighbour =
+      vpn.west.show(vpn.now, "neighbours", {{"prefix", "192.168.1.2"}})["neighbours"].at(0);
   EXPECT_EQ(neighbour["mac"], "02:00:00:00:00:0b");
   EXPECT_EQ(neighbour["bfd"]["state"], "up");
 }

@@ -38,7 +38,8 @@ bool Router::takes(const Sent& frame) const {
   if (!owner_ || ethernet.source == own) return false;
   if (ethernet.destination != own && !ethernet.destination.is_multicast()) return false;
   const Vni vni = frame.port.vni;
-  return vni == config_.site.core.vni || std::ranges::count(config_.customer.circuits, vni, &config::Circuit::vni) != 0;
+  return vni == config_.site.core.vni ||
+         std::ranges::count(config_.customer.circuits, vni, &config::Circuit::vni) != 0;
 }
 
 std::vector<Sent> Router::run_round(Time now) {

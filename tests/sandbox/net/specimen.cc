@@ -20,7 +20,8 @@ Specimen record() {
     if (vpn.west.takes(frame)) specimen.frames.push_back(frame);
   };
   PERCH_CHECK(vpn.run_until([&] { return vpn.converged(); }));
-  vpn.west.configure(vpn.now, [](config::Customer& customer) { customer.policies[0].terms[0].set.local_pref = 7; });
+  vpn.west.configure(vpn.now,
+                     [](config::Customer& customer) { customer.policies[0].terms[0].set.local_pref = 7; });
   for (const Family family : kFamilies) {
     vpn.inject(vpn.packet(0, 1, family));
     vpn.tap(vpn.packet(1, 0, family));

@@ -12,7 +12,7 @@
 namespace perch::test {
 
 struct VpnShape {
-  uint32_t routes = 20;  // IPv4, from the first branch and from the east's; each also has one IPv6 route
+  uint32_t routes = 20;       // IPv4, from the first branch and from the east's; each also has one IPv6 route
   uint32_t other_routes = 1;  // from each of the other branches
   uint8_t west_branches = 2;
   bool every_feature = true;  // otherwise one plain IPv4 session a branch
