@@ -4,6 +4,10 @@
 #include "daemon/roles.h"
 #include "runtime/logging.h"
 
+// Read by jemalloc: a thread of its own hands freed pages back to the system, spread over two seconds.
+extern "C" const char* const malloc_conf =
+    "background_thread:true,narenas:1,dirty_decay_ms:2000,muzzy_decay_ms:0";
+
 namespace perch::daemon {
 namespace {
 
