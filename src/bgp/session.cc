@@ -21,7 +21,7 @@ tcp::Sequence initial_sequence(Random& random) { return {static_cast<uint32_t>(r
 bool needs_reset(const SessionSettings& before, const SessionSettings& after) {
   return before.local != after.local || before.local_asn != after.local_asn ||
          before.remote_asn != after.remote_asn || before.router_id != after.router_id ||
-         before.families != after.families || before.md5_password != after.md5_password;
+         before.families != after.families || before.md5_password.empty() != after.md5_password.empty();
 }
 
 bool keeps_routes(const Channel& channel, const Ending& ending) {
@@ -88,6 +88,7 @@ void Session::configure(const SessionContext& context, SessionSettings settings)
     failures_ = 0;
     schedule_connect(context);
   }
+  for (Channel& channel : channels_) channel.tcp().change_md5_key(settings.md5_password);
   settings_ = std::move(settings);
 }
 

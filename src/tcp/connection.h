@@ -78,6 +78,11 @@ class Connection {
   // After a failover: forgets the back-off, and the next poll() sends an ACK and what is unacknowledged.
   void retransmit_now();
 
+  // From one key to another. The two ends do not hear each other until both have changed.
+  void change_md5_key(std::string_view key) {
+    if (md5_key_ && !key.empty()) *md5_key_ = key;
+  }
+
   [[nodiscard]] const Tuple& tuple() const { return tuple_; }
   [[nodiscard]] State state() const { return state_; }
   [[nodiscard]] Failure failure() const { return failure_; }

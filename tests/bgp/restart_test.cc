@@ -1,0 +1,305 @@
+#include <gtest/gtest.h>
+
+#include "sim.h"
+
+namespace perch::bgp::testing {
+namespace {
+
+constexpr auto kKept = "20.0.0.0/24";
+constexpr auto kGone = "20.0.1.0/24";
+constexpr auto kRemote = "20.0.2.0/24";
+
+// Customer router 0 has two routes, and the backbone one.
+void start_with_routes(Sim& sim) {
+  sim.start();
+  sim.ce(0).announce(kKept);
+  sim.ce(0).announce(kGone);
+  for (const size_t n : {0, 1}) sim.reflector(n).announce(kRemote, from_backbone());
+  sim.settle();
+}
+
+void go_away(Sim& sim, FakeRouter& router) {
+  router.listens = false;
+  router.close();
+  sim.settle();
+}
+
+void come_back(Sim& sim, FakeRouter& router) {
+  router.connect();
+  sim.settle();
+  ASSERT_TRUE(router.established);
+}
+
+TEST(Helper, KeepsRoutesThroughARestartAndDropsWhatIsNotSentAgain) {
+  Sim sim;
+  start_with_routes(sim);
+  go_away(sim, sim.ce(0));
+  sim.run_for(25s);
+  EXPECT_EQ(sim.peer(sim.ce(0))["stale"], 2);
+  come_back(sim, sim.ce(0));
+  sim.ce(0).announce(kKept);
+  sim.run_for(25s);
+  EXPECT_TRUE(sim.reflector(0).has(kGone));
+  sim.ce(0).send_end_of_rib();
+  sim.settle();
+  EXPECT_FALSE(sim.reflector(0).has(kGone));
+  EXPECT_EQ(sim.reflector(0).announced + sim.reflector(0).withdrawn + sim.reflector(0).redundant, 3);
+}
+
+TEST(Helper, LetsANewConnectionReplaceOneThatStillLooksAlive) {
+  Sim sim;
+  start_with_routes(sim);
+  come_back(sim, sim.ce(0));
+  EXPECT_EQ(sim.peer(sim.ce(0))["last_error"], "the peer restarted");
+  EXPECT_EQ(sim.reflector(0).withdrawn, 0);
+}
+
+TEST(Helper, GivesUpAtTheRestartTimeOrIfEndOfRibNeverComes) {
+  for (const bool returns : {false, true}) {
+    Sim sim;
+    start_with_routes(sim);
+    go_away(sim, sim.ce(0));
+    if (returns) come_back(sim, sim.ce(0));
+    sim.run_for(returns ? 179s : 29s);
+    EXPECT_TRUE(sim.routes("20.0.0.1"));
+    sim.run_for(2s);
+    EXPECT_FALSE(sim.routes("20.0.0.1"));
+  }
+}
+
+TEST(Helper, FlushesIfForwardingDidNotSurvive) {
+  Sim sim;
+  start_with_routes(sim);
+  go_away(sim, sim.ce(0));
+  sim.ce(0).open.graceful_restart->forwarding = {AfiSafi::ipv6};
+  come_back(sim, sim.ce(0));
+  EXPECT_FALSE(sim.routes("20.0.0.1"));
+}
+
+TEST(Helper, KeepsRoutesOnlyWhereTheRfcsAllow) {
+  const auto notify = [](ErrorCode code) { return [code](Sim& sim) { sim.ce(0).notify({code}); }; };
+  const auto silence = [](Sim& sim) { sim.ce(0).silent = true; };
+  const auto twice = [](Sim& sim) {
+    come_back(sim, sim.ce(0));
+    sim.ce(0).close();
+  };
+  const struct {
+    const char* name;
+    std::function<void(Sim&)> event;
+    bool kept_without_n_bit;
+    bool kept_with_n_bit;
+  } cases[] = {
+      {"closed", [](Sim& sim) { sim.ce(0).close(); }, true, true},
+      {"notified", notify(ErrorCode::administrative_reset), false, true},
+      {"hard reset", notify(ErrorCode::hard_reset), false, false},
+      {"hold timer", silence, false, true},
+      {"second restart", twice, false, true},
+  };
+  for (const auto& c : cases) {
+    for (const bool n_bit : {false, true}) {
+      Sim sim;
+      sim.ce(0).open.graceful_restart->notification = n_bit;
+      start_with_routes(sim);
+      sim.ce(0).listens = false;
+      c.event(sim);
+      sim.run_for(10s);
+      EXPECT_EQ(sim.routes("20.0.0.1"), n_bit ? c.kept_with_n_bit : c.kept_without_n_bit) << c.name << n_bit;
+    }
+  }
+}
+
+TEST(Helper, DoesNothingWhereItIsSwitchedOff) {
+  Sim sim;
+  sim.neighbour(0).graceful_restart = false;
+  start_with_routes(sim);
+  go_away(sim, sim.ce(0));
+  EXPECT_FALSE(sim.ce(0).received_open.graceful_restart);
+  EXPECT_FALSE(sim.routes("20.0.0.1"));
+}
+
+TEST(Helper, KeepsLongLivedRoutesAsALastResort) {
+  Sim sim;
+  sim.ce(0).open.long_lived = sim.ce(1).open.long_lived = {{AfiSafi::ipv4}, {AfiSafi::ipv4}, 60};
+  start_with_routes(sim);
+  routing::Attributes opted_out = via_ases({65001});
+  opted_out.add(routing::kNoLlgr);
+  sim.ce(0).announce("20.0.3.0/24", opted_out);
+  sim.reflector(0).announce(kGone, from_backbone({1, 2, 3, 4}));
+  go_away(sim, sim.ce(0));
+  sim.run_for(31s);
+  EXPECT_TRUE(sim.ce(1).route(kKept).attributes.has(routing::kLlgrStale));
+  EXPECT_FALSE(sim.ce(2).has(kKept)) << "it would not know to prefer any other route";
+  EXPECT_EQ(sim.ce(1).route(kGone).path(), "64500 1 2 3 4");
+  EXPECT_FALSE(sim.routes("20.0.3.1"));
+  sim.run_for(60s);
+  EXPECT_FALSE(sim.routes("20.0.0.1"));
+}
+
+uint32_t total_offered_s(const Open& open) {
+  return open.hold_s + open.graceful_restart->restart_s + open.long_lived->stale_s;
+}
+
+// All that was there before the crash, but for kGone.
+void feed_again(Sim& sim, FakeRouter& router) {
+  if (&router == &sim.ce(0)) router.announce(kKept);
+  if (router.open.asn == kSiteAsn) router.announce(kRemote, from_backbone());
+  if (router.open.graceful_restart) router.send_end_of_rib();
+}
+
+void feed_again_but_for(Sim& sim, const FakeRouter* late) {
+  for (FakeRouter& router : sim.routers) {
+    if (&router != late) feed_again(sim, router);
+  }
+  sim.settle();
+}
+
+TEST(Offer, NeverLetsRoutesOutliveTheFaultBy120Seconds) {
+  for (const uint16_t hold_s : {3, 9, 90, 600}) {
+    for (const Duration outage : {0s, 5s, 50s, 79s, 81s, 200s}) {
+      Sim sim;
+      sim.config.site.hold_s = hold_s;
+      sim.start();
+      const Open& open = sim.reflector(0).received_open;
+      EXPECT_EQ(total_offered_s(open), 110);
+      EXPECT_TRUE(open.graceful_restart->notification);
+      EXPECT_FALSE(open.graceful_restart->restarted);
+
+      sim.crash(outage, false);
+      const bool keeps_old_routes = open.graceful_restart->forwarding.has(AfiSafi::vpnv4);
+      EXPECT_TRUE(open.graceful_restart->restarted);
+      EXPECT_EQ(keeps_old_routes, outage < 80s);
+      EXPECT_LE(total_offered_s(open) + (keeps_old_routes ? outage / 1s : 0), 110);
+      EXPECT_GE(total_offered_s(open), 30);
+    }
+  }
+}
+
+class Restart : public ::testing::TestWithParam<bool> {
+ protected:
+  void crash(Duration outage) { sim.crash(outage, GetParam()); }
+
+  Sim sim;
+};
+INSTANTIATE_TEST_SUITE_P(WithAndWithoutACopy, Restart, ::testing::Bool());
+
+TEST_P(Restart, WaitsForEveryTableAndWithdrawsOnlyWhatIsGone) {
+  for (FakeRouter& router : sim.routers) router.open.graceful_restart->forwarding = {};
+  start_with_routes(sim);
+  crash(2s);
+  EXPECT_EQ(sim.speaker().summary().established, 5);
+  EXPECT_EQ(sim.routes("20.0.0.1"), GetParam());
+  const size_t updates = sim.ce(1).updates.size();
+  feed_again_but_for(sim, &sim.ce(0));
+  sim.run_for(20s);
+  EXPECT_EQ(sim.ce(1).updates.size(), updates);
+  EXPECT_TRUE(sim.reflector(0).end_of_ribs.empty());
+  EXPECT_TRUE(sim.speaker().summary().recovering);
+
+  feed_again(sim, sim.ce(0));
+  sim.settle();
+  EXPECT_FALSE(sim.speaker().summary().recovering);
+  EXPECT_FALSE(sim.reflector(0).route(kKept).stale);
+  EXPECT_TRUE(sim.ce(1).has(kRemote));
+  EXPECT_EQ(sim.reflector(0).withdrawn, 1);
+  EXPECT_EQ(sim.ce(1).withdrawn, 1);
+}
+
+TEST_P(Restart, HoldsBackOnlyEndOfRibForARouterThatStaysAwayAndOnlyUntilTheDeadline) {
+  start_with_routes(sim);
+  sim.ce(0).silent = true;
+  crash(10s);
+  feed_again_but_for(sim, &sim.ce(0));
+  sim.ce(1).announce("20.0.9.0/24");
+  sim.run_for(6s);
+  EXPECT_TRUE(sim.reflector(0).has("20.0.9.0/24"));
+  sim.run_for(83s);
+  EXPECT_TRUE(sim.reflector(0).has(kKept));
+  sim.run_for(2s);
+  EXPECT_FALSE(sim.reflector(0).has(kKept));
+  EXPECT_FALSE(sim.routes("20.0.0.1"));
+  EXPECT_FALSE(sim.speaker().summary().recovering);
+}
+
+TEST_P(Restart, CountsItsDeadlineFromTheFirstFault) {
+  start_with_routes(sim);
+  sim.ce(0).silent = true;
+  crash(10s);
+  sim.run_for(40s);
+  sim.crash(1s, true);
+  EXPECT_LE(total_offered_s(sim.reflector(0).received_open), 59);
+  sim.run_for(50s);
+  EXPECT_FALSE(sim.reflector(0).has(kKept));
+}
+
+TEST_P(Restart, TakesSilenceForEndOfRibFromARouterWithoutGracefulRestart) {
+  sim.ce(0).open.graceful_restart.reset();
+  start_with_routes(sim);
+  crash(1s);
+  feed_again_but_for(sim, &sim.ce(0));
+  EXPECT_FALSE(sim.ce(0).route(kRemote).stale) << "it has dropped our routes, so it does not wait";
+  sim.run_for(4s);
+  feed_again(sim, sim.ce(0));
+  sim.run_for(4s);
+  EXPECT_TRUE(sim.reflector(0).end_of_ribs.empty());
+  sim.run_for(2s);
+  EXPECT_TRUE(sim.reflector(0).has(kKept));
+  EXPECT_FALSE(sim.reflector(0).has(kGone));
+}
+
+TEST_P(Restart, NeedsOnlyOneReflector) {
+  start_with_routes(sim);
+  sim.reflector(1).silent = true;
+  crash(1s);
+  feed_again_but_for(sim, &sim.reflector(1));
+  sim.run_for(6s);
+  EXPECT_TRUE(sim.ce(1).has_end_of_rib(AfiSafi::ipv4));
+  EXPECT_TRUE(sim.ce(1).has(kRemote));
+}
+
+TEST_P(Restart, KeepsKnockingAtAPeerThatRefuses) {
+  start_with_routes(sim);
+  sim.reflector(0).listens = false;
+  crash(1s);
+  sim.run_for(14s);
+  sim.reflector(0).listens = true;
+  sim.run_for(550ms);
+  EXPECT_EQ(sim.reflector(0).sessions, 2);
+}
+
+TEST_P(Restart, SendsTheReflectorsNoMoreThanItIsAllowed) {
+  const auto table = many_prefixes(5000, 100);
+  start_with_routes(sim);
+  sim.ce(0).announce(table, via_ases({65001}));
+  sim.run_for(1s);
+  sim.backbone_allowance = 0;
+  crash(1s);
+  sim.ce(0).announce(table, via_ases({65001}));
+  feed_again_but_for(sim, nullptr);
+  sim.run_for(1s);
+  EXPECT_TRUE(sim.ce(1).has_end_of_rib(AfiSafi::ipv4));
+  EXPECT_EQ(sim.reflector(0).announced, 5002);
+  EXPECT_FALSE(sim.speaker().has_work(false));
+
+  sim.backbone_allowance = 100;
+  sim.run_for(20ms);
+  EXPECT_NEAR(sim.paced_prefixes, 2000, 600);
+  EXPECT_TRUE(sim.reflector(0).end_of_ribs.empty());
+  sim.run_for(1s);
+  EXPECT_EQ(sim.paced_prefixes, 2 * 5001);
+  EXPECT_EQ(sim.reflector(0).withdrawn + sim.reflector(1).withdrawn, 2);
+}
+
+TEST_P(Restart, SendsEndOfRibByTheDeadlineEvenWithNoAllowance) {
+  start_with_routes(sim);
+  sim.backbone_allowance = 0;
+  crash(1s);
+  feed_again_but_for(sim, nullptr);
+  sim.run_for(108s);
+  EXPECT_TRUE(sim.reflector(0).has(kGone));
+  sim.run_for(2s);
+  EXPECT_FALSE(sim.reflector(0).has(kGone));
+  EXPECT_TRUE(sim.reflector(0).has(kKept));
+}
+
+}  // namespace
+}  // namespace perch::bgp::testing
