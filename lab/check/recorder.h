@@ -18,6 +18,7 @@ class Recorder {
   [[nodiscard]] Record take();
 
   [[nodiscard]] bool started() const { return zero_ != kNever; }
+  [[nodiscard]] Time zero() const { return zero_; }
   [[nodiscard]] Duration since_zero(Time at) const { return at - zero_; }
   [[nodiscard]] bool flooding(CustomerIndex customer, Time at) const;
 

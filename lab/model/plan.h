@@ -46,6 +46,9 @@ struct CustomerPlan {
 
   std::vector<CustomerIndex> vpn;  // itself and its namesakes in the sites that its group spans, by site
 
+  [[nodiscard]] uint32_t member() const {
+    return static_cast<uint32_t>(std::ranges::find(vpn, index) - vpn.begin());
+  }
   [[nodiscard]] uint32_t peers() const { return kReflectors + routers; }
 };
 

@@ -7,6 +7,7 @@
 
 #include <nlohmann/json_fwd.hpp>
 
+#include "base/ids.h"
 #include "lab/model/attributes.h"
 
 namespace perch::lab {
@@ -28,6 +29,11 @@ class Policy {
   [[nodiscard]] bool accepts(Tag tag) const {
     const uint32_t term = tag - first_tag();
     return term >= selective_terms_ || kind_of(term) != Kind::reject;
+  }
+  // Whether prefixes of this length are treated apart from the others of their set.
+  [[nodiscard]] bool marks(uint8_t prefix_length) const {
+    const uint32_t place = length_marked_by(0) - uint32_t{prefix_length};
+    return place < 8 && 4 * place + raw(Kind::mark) < selective_terms_;
   }
   void rewrite(Tag tag, uint8_t prefix_length, Attributes& attributes) const;
 

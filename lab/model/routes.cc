@@ -38,7 +38,7 @@ void Routes::set_present(uint32_t member, bool present) {
 }
 
 Lookup Routes::look_up(Time now, const ShortPrefix& address) const {
-  Lookup lookup;
+  Lookup lookup{.changing = changing_members_};
   table_.covering(address, [&](RouteIndex route) {
     const RouteChange* change = last_change(route);
     if (change != nullptr && change->under_way(now)) lookup.changing = true;

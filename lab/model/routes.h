@@ -58,6 +58,10 @@ class Routes {
     return origin.is_backbone() || origin.member >= absent_.size() || !absent_[origin.member];
   }
 
+  // From when a member comes or goes until all have converged. That explains any update and any lost packet.
+  void set_changing_members(bool changing) { changing_members_ = changing; }
+  [[nodiscard]] bool changing_members() const { return changing_members_; }
+
   [[nodiscard]] Lookup look_up(Time now, const ShortPrefix& address) const;
 
   // Whether a route that holds the address came or went just after `sent`.
@@ -67,6 +71,7 @@ class Routes {
   Table table_;
   std::vector<bool> changed_;
   std::vector<bool> absent_;
+  bool changing_members_ = false;
   absl::btree_map<RouteIndex, RouteChange> changes_;  // a hash table would stall its shard as it grew
 };
 

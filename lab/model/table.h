@@ -51,6 +51,9 @@ class Table {
   [[nodiscard]] std::optional<RouteIndex> find(const ShortPrefix& prefix) const;
   [[nodiscard]] AttributeSet set_of(RouteIndex route) const;
 
+  [[nodiscard]] RouteRange routes_of(Family family) const {
+    return {first_of(family), first_of(family) + space(family).size()};
+  }
   [[nodiscard]] RouteRange routes_of(Family family, Origin origin) const;
   [[nodiscard]] RouteRange routes_of_member(Family family, uint32_t member) const;
 
@@ -70,6 +73,11 @@ class Table {
   [[nodiscard]] Attributes imported(const AttributeSet& set, Variant variant, uint8_t prefix_length) const;
   // As a sandbox tells its customer routers.
   [[nodiscard]] Attributes exported(const AttributeSet& set, Variant variant, uint8_t prefix_length) const;
+
+  // Routes with equal keys have equal attributes, wherever they are seen.
+  [[nodiscard]] uint64_t attributes_key(const AttributeSet& set, Variant variant, uint8_t prefix_length) const {
+    return uint64_t{set.first} << 32 | uint64_t{variant} << 8 | (import_.marks(prefix_length) ? prefix_length : 0);
+  }
 
   static Variant variant_in(const Attributes& attributes);
 

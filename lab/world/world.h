@@ -8,6 +8,7 @@
 //   open(), apply the configs, wait for progress().converged(), start_load(), play the steps, stop_load(),
 //   wait for progress().quiet() or give up, finish().
 
+#include <functional>
 #include <memory>
 
 #include "base/result.h"
@@ -17,12 +18,15 @@
 
 namespace perch::lab {
 
+class Shard;
 class ShardThread;
 
 class World {
  public:
   // Binds the sockets; the peers then wait for their sandboxes to connect. The plan must outlive the world.
-  static Result<std::unique_ptr<World>> open(const Plan& plan, const Underlay& underlay);
+  // With `shards`, only those run here, and what concerns the others' customers is ignored.
+  static Result<std::unique_ptr<World>> open(const Plan& plan, const Underlay& underlay,
+                                             std::optional<std::vector<uint32_t>> shards = std::nullopt);
   ~World();
 
   [[nodiscard]] Progress progress();
@@ -58,10 +62,13 @@ class World {
 
  private:
   explicit World(const Plan& plan);
-  ShardThread& shard_of(CustomerIndex customer);
+  using Command = std::function<void(Shard&, Time)>;
+  void tell_all(const Command& command);
+  void tell_shard_of(CustomerIndex customer, Command command);
+  void await_shard_of(CustomerIndex customer);
 
   const Plan& plan_;
-  std::vector<std::unique_ptr<ShardThread>> shards_;
+  std::map<uint32_t, std::unique_ptr<ShardThread>> shards_;
 };
 
 }  // namespace perch::lab

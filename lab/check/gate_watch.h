@@ -1,0 +1,43 @@
+#pragma once
+
+// Tells late frames from a change of gate, knowing only which I/O node each of a customer's frames came from.
+//
+// A newcomer that is still speaking after a second is the successor. Frames are late if they come from the
+// gate that it replaced and that has not fallen silent, or from a node that speaks for a moment while the
+// gate carries on.
+
+#include <optional>
+
+#include "base/address.h"
+#include "base/time.h"
+
+namespace perch::lab {
+
+class GateWatch {
+ public:
+  // Returns how many frames this one shows to have been late.
+  uint32_t on_frame(Time now, Endpoint from) {
+    if (from != gate_.node || visitor_) [[unlikely]] return on_contested_frame(now, from);
+    gate_.heard = now;
+    return 0;
+  }
+
+ private:
+  struct Speaker {
+    Endpoint node;
+    Time heard{};
+  };
+  struct Visitor {
+    Endpoint node;
+    Time since{};
+    uint32_t frames = 0;
+  };
+
+  uint32_t on_contested_frame(Time now, Endpoint from);
+
+  Speaker gate_;
+  Speaker replaced_;
+  std::optional<Visitor> visitor_;
+};
+
+}  // namespace perch::lab

@@ -1,0 +1,154 @@
+#include "lab/check/ledger.h"
+
+#include "lab/check/view.h"
+
+namespace perch::lab {
+namespace {
+
+using Kind = Incident::Kind;
+using Reason = Witness::Reason;
+
+// A longer pause between two packets is not time in which "packets were being sent".
+constexpr Duration kSendingPause = 100ms;
+
+void raise(Duration& worst, Duration value) { worst = std::max(worst, value); }
+
+std::string exit_name(const Plan& plan, Exit exit) {
+  if (exit.customer >= plan.customers().size()) return "a label that is nobody's";
+  const CustomerPlan& customer = plan.customer(exit.customer);
+  return fmt::format("{} of site-{}/{}", is_reflector(exit.peer) ? "the backbone" : peer_name(exit.peer),
+                     customer.name.site, customer.local_name);
+}
+
+}  // namespace
+
+uint64_t Ledger::sent(const SentPacket& packet) {
+  open_.push_back({packet});
+  seen_.push_back(false);
+  return seen_.size() - 1;
+}
+
+bool Ledger::same_vpn(CustomerIndex a, CustomerIndex b) const {
+  const size_t customers = plan_.customers().size();
+  return a == b || (a < customers && b < customers && plan_.customer(a).vpn == plan_.customer(b).vpn);
+}
+
+Ledger::Flow& Ledger::flow_of(const SentPacket& packet) {
+  auto& flows = flows_[packet.customer];
+  if (!flows) [[unlikely]] flows = std::make_unique<std::array<Flow, 2>>();
+  return (*flows)[raw(packet.direction())];
+}
+
+std::string Ledger::describe(const Arrival& arrival) const {
+  return fmt::format("packet {} to {} came out at {}", arrival.number, arrival.destination.widen().address,
+                     exit_name(plan_, arrival.exit));
+}
+
+void Ledger::check_isolation(Time now, const Arrival& arrival) {
+  if (!same_vpn(arrival.customer, arrival.exit.customer)) misdelivered(now, arrival);
+}
+
+void Ledger::misdelivered(Time now, const Arrival& arrival) {
+  recorder_.incident(Kind::misdelivered, arrival.customer, now, [&] { return describe(arrival); });
+}
+
+void Ledger::arrived(Time now, const Arrival& arrival) {
+  if (!same_vpn(arrival.customer, arrival.exit.customer)) return misdelivered(now, arrival);
+  const auto evidence = [&] { return describe(arrival); };
+  if (!arrival.intact || arrival.number >= seen_.size()) {
+    return recorder_.incident(Kind::corrupted, arrival.customer, now, evidence);
+  }
+  if (seen_[arrival.number]) return recorder_.incident(Kind::duplicated, arrival.customer, now, evidence);
+  seen_[arrival.number] = true;
+  if (arrival.number < first_open_) {
+    return recorder_.note(arrival.customer, now, [](Figures& figures) { ++figures.packets_late; });
+  }
+  Entry& entry = open_[arrival.number - first_open_];
+  if (arrival.size != entry.size || arrival.destination != entry.destination) {
+    return recorder_.incident(Kind::corrupted, arrival.customer, now, evidence);
+  }
+  if (arrival.exit == entry.exit || entry.apart) return deliver(now, entry, arrival);
+  went_astray(now, entry, arrival);
+}
+
+void Ledger::deliver(Time now, Entry& entry, const Arrival& arrival) {
+  entry.arrived = now;
+  if (entry.apart || entry.exit.customer != entry.customer) return;  // between sites there are two ways
+  uint64_t& highest = flow_of(entry).highest[entry.entry % kReflectors * 3 + arrival.at_switch];
+  entry.reordered = arrival.number < highest;
+  highest = std::max(highest, arrival.number);
+}
+
+void Ledger::went_astray(Time now, Entry& entry, const Arrival& arrival) {
+  const Reason reason = witness_.explain(entry, arrival.exit);
+  if (reason == Reason::overtaken) {
+    entry.apart = true;
+    return deliver(now, entry, arrival);
+  }
+  if (reason == Reason::relearning) {
+    return recorder_.note(entry.customer, entry.at, [](Figures& figures) { ++figures.packets_detoured; });
+  }
+  const auto evidence = [&] { return fmt::format("{}, not at {}", describe(arrival), exit_name(plan_, entry.exit)); };
+  recorder_.incident(Kind::misdelivered, entry.customer, entry.at, evidence);
+  if (reason == Reason::withdrawn_route) {
+    recorder_.incident(Kind::stale_accepted, entry.customer, entry.at,
+                       [&] { return evidence() + ", by a route that had been withdrawn"; });
+  }
+}
+
+void Ledger::close(Time now) {
+  // The model keeps only a route's last change, so it must be asked before there can be another.
+  for (unexamined_ = std::max(unexamined_, first_open_); unexamined_ < seen_.size(); ++unexamined_) {
+    Entry& entry = open_[unexamined_ - first_open_];
+    if (now < entry.at + kOvertaking) break;
+    if (entry.arrived == kNever && witness_.explain(entry, std::nullopt) == Reason::overtaken) entry.apart = true;
+  }
+  while (!open_.empty() && (open_.front().arrived != kNever || now >= open_.front().at + kPacketPatience)) {
+    close(open_.front());
+    open_.pop_front();
+    ++first_open_;
+  }
+}
+
+void Ledger::close(const Entry& entry) {
+  const bool delivered = entry.arrived != kNever;
+  const bool apart = entry.apart || recorder_.flooding(entry.customer, entry.at);
+  recorder_.note_even_if_flooding(entry.customer, entry.at, [&](Figures& figures) {
+    figures.load_offered += entry.kind == PacketKind::load;
+    figures.load_delivered += entry.kind == PacketKind::load && delivered;
+    figures.packets_apart += apart;
+    figures.packets_apart_lost += apart && !delivered;
+  });
+  if (!apart) close_counted(entry);
+}
+
+void Ledger::close_counted(const Entry& entry) {
+  Flow& flow = flow_of(entry);
+  const bool paused = entry.at - std::exchange(flow.last_sent, entry.at) > kSendingPause;
+  flow.waiting_since = paused ? entry.at : std::min(flow.waiting_since, entry.at);
+  const Time stalled_since = std::max(flow.waiting_since, flow.last_arrival);
+
+  if (entry.arrived == kNever) {
+    flow.lost_since = std::min(flow.lost_since, entry.at);
+    recorder_.loss(entry.customer, entry.direction(), entry.at);
+    recorder_.note_even_if_flooding(entry.customer, entry.at, [](Figures& figures) {
+      ++figures.packets_sent;
+      ++figures.packets_lost;
+    });
+    // A gap belongs to the window in which it began.
+    return recorder_.note_even_if_flooding(entry.customer, flow.lost_since, [&](Figures& figures) {
+      raise(figures.worst_gap, entry.at - flow.lost_since);
+      raise(figures.worst_stall, entry.at - stalled_since);
+    });
+  }
+  recorder_.note_even_if_flooding(entry.customer, entry.at, [&](Figures& figures) {
+    ++figures.packets_sent;
+    figures.packets_reordered += entry.reordered;
+    figures.delay.add(entry.arrived - entry.at);
+    raise(figures.worst_stall, entry.arrived - stalled_since);
+  });
+  flow.lost_since = flow.waiting_since = kNever;
+  flow.last_arrival = std::max(flow.last_arrival, entry.arrived);
+}
+
+}  // namespace perch::lab

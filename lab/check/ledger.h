@@ -1,0 +1,114 @@
+#pragma once
+
+// Accounts for every numbered packet of one shard.
+//
+// A packet waits here until it arrives or its time is up, and packets are closed in the order of their
+// sending. So each customer's gaps and stalls can be read off in one pass, and the ledger is short unless
+// something is missing.
+
+#include <deque>
+
+#include "lab/check/recorder.h"
+#include "lab/model/prefix_space.h"
+
+namespace perch::lab {
+
+inline constexpr Duration kPacketPatience = 2s;
+
+// Where a packet leaves Perch. Either reflector stands for the backbone, and is written as peer 0.
+struct Exit {
+  CustomerIndex customer = 0;
+  PeerIndex peer = 0;
+
+  bool operator==(const Exit&) const = default;
+};
+
+enum class PacketKind : uint8_t { load, probe };
+
+struct SentPacket {
+  Time at{};
+  ShortPrefix destination;
+  CustomerIndex customer = 0;
+  Exit exit;
+  uint16_t size = 0;
+  uint8_t entry = 0;  // the switch that sent it: a reflector's number, or kReflectors for the customers'
+  PacketKind kind = PacketKind::load;
+  bool apart = false;
+
+  [[nodiscard]] Direction direction() const { return is_reflector(entry) ? Direction::down : Direction::up; }
+};
+
+struct Arrival {
+  Exit exit;
+  uint8_t at_switch = 0;  // numbered as SentPacket::entry
+  bool intact = true;
+  uint64_t number = 0;
+  CustomerIndex customer = 0;  // who sent it, by its own account
+  ShortPrefix destination;
+  uint16_t size = 0;
+};
+
+// What the routing model has to say of a packet that did not go where it should.
+class Witness {
+ public:
+  enum class Reason : uint8_t {
+    none,
+    overtaken,        // its route changed while it was on its way
+    relearning,       // it followed a covering route while the sandbox was rebuilding its table
+    withdrawn_route,  // it followed a route that was known to be gone
+  };
+
+  virtual ~Witness() = default;
+  [[nodiscard]] virtual Reason explain(const SentPacket& packet, std::optional<Exit> taken) const = 0;
+};
+
+class Ledger {
+ public:
+  Ledger(const Plan& plan, const Witness& witness, Recorder& recorder)
+      : plan_(plan), witness_(witness), recorder_(recorder), flows_(plan.customers().size()) {}
+
+  // Returns the packet's number.
+  uint64_t sent(const SentPacket& packet);
+  void arrived(Time now, const Arrival& arrival);
+  // For a packet that has no number.
+  void check_isolation(Time now, const Arrival& arrival);
+  void misdelivered(Time now, const Arrival& arrival);
+
+  // Closes the packets that have arrived or whose time is up; at kNever, all of them.
+  void close(Time now);
+  [[nodiscard]] size_t in_flight() const { return open_.size(); }
+
+ private:
+  struct Entry : SentPacket {
+    Time arrived = kNever;
+    bool reordered = false;
+  };
+
+  // One customer's packets in one direction.
+  struct Flow {
+    Time lost_since = kNever;     // the first of the losses since the last delivery
+    Time waiting_since = kNever;  // the first of those losses that were sent without a pause
+    Time last_sent{};
+    Time last_arrival{};
+    std::array<uint64_t, 6> highest{};  // by entry and exit switch, as only they keep their order
+  };
+
+  [[nodiscard]] bool same_vpn(CustomerIndex a, CustomerIndex b) const;
+  Flow& flow_of(const SentPacket& packet);
+  void deliver(Time now, Entry& entry, const Arrival& arrival);
+  void went_astray(Time now, Entry& entry, const Arrival& arrival);
+  void close(const Entry& entry);
+  void close_counted(const Entry& entry);
+  [[nodiscard]] std::string describe(const Arrival& arrival) const;
+
+  const Plan& plan_;
+  const Witness& witness_;
+  Recorder& recorder_;
+  std::deque<Entry> open_;
+  uint64_t first_open_ = 0;  // the number of the front entry
+  uint64_t unexamined_ = 0;  // the first that has not been asked whether it was overtaken
+  std::vector<bool> seen_;   // by number
+  std::vector<std::unique_ptr<std::array<Flow, 2>>> flows_;
+};
+
+}  // namespace perch::lab

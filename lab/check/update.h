@@ -1,0 +1,23 @@
+#pragma once
+
+// The parts of an UPDATE, as the lab's speakers send them and as its checks take them.
+
+#include "lab/model/attributes.h"
+#include "lab/model/prefix_space.h"
+
+namespace perch::lab {
+
+struct Destination {
+  ShortPrefix prefix;
+  uint32_t label = 0;  // these two in the VPN families only
+  uint64_t distinguisher = 0;
+};
+
+struct Path {
+  Attributes attributes;
+  IpAddress next_hop;
+  boost::container::small_vector<uint64_t, 2> targets;
+  bool foreign = false;  // it has something that no route of the lab's could have acquired
+};
+
+}  // namespace perch::lab

@@ -1,0 +1,72 @@
+#include "lab/speakers/customer.h"
+
+#include "lab/speakers/vpn.h"
+
+namespace perch::lab {
+
+Customer::Customer(Stage& stage, Vpn& vpn, const CustomerPlan& plan)
+    : stage_(stage), vpn_(vpn), plan_(plan), config_(plan.index, stage.recorder), peer_converged_(plan.peers()) {
+  for (PeerIndex peer = 0; peer < plan.peers(); ++peer) peers_.push_back(std::make_unique<Peer>(stage, *this, peer));
+}
+
+Routes& Customer::routes() { return vpn_.routes(); }
+
+void Customer::set_present(bool present) {
+  present_ = present;
+  in_service_ = in_service_ && present;
+  if (!present) config_.abandon();
+}
+
+void Customer::on_session_lost(Time now, PeerIndex peer, std::string_view why) {
+  if (!present_) return;
+  stage_.recorder.incident(Incident::Kind::session_reset, plan_.index, now,
+                           [&] { return fmt::format("{}: {}", peer_name(peer), why); });
+  stage_.recorder.begin_outage(plan_.index, now);
+  recovered_at_ = kNever;
+}
+
+bool Customer::relearning(Time at) const {
+  return at <= recovered_at_ || std::ranges::any_of(peers_, [&](const auto& peer) { return !peer->in_touch(at); });
+}
+
+void Customer::on_peer_polled(Time now, PeerIndex peer) {
+  const bool converged_now = peers_[peer]->converged();
+  if (converged_now == peer_converged_[peer]) return;
+  peer_converged_[peer] = converged_now;
+  converged_now ? ++converged_peers_ : --converged_peers_;
+  if (!converged()) return;
+  in_service_ = present_;
+  if (recovered_at_ == kNever && std::ranges::all_of(peers_, &Peer::established)) {
+ recovered_at_ = now;
+    stage_.recorder.end_outage(plan_.index, now);
+  }
+  vpn_.on_member_converged();
+}
+
+void Customer::note_late_frames(Time now, uint32_t frames) {
+  stage_.recorder.incident(
+      Incident::Kind::late_frame, plan_.index, now,
+      [&] { return fmt::format("{} frames came from a gate that had been replaced", frames); }, frames);
+}
+
+void Customer::add_progress(Progress& progress) const {
+  for (const auto& peer : peers_) progress.routes_awaited += peer->running() ? peer->view().differences() : 0;
+  if (!present_) return;
+  progress.sessions += peers_.size();
+  progress.established += static_cast<uint64_t>(std::ranges::count_if(peers_, &Peer::established));
+  progress.routes += plan_.routes;
+  progress.configs_awaited += config_.awaited();
+  if (converged()) return;
+  progress.unconverged.push_back(plan_.index);
+  const auto waiting = std::ranges::find_if_not(peers_, &Peer::converged);
+  if (progress.example.empty() && waiting != peers_.end()) {
+    progress.example = fmt::format("{}: {}", plan_.local_name, (*waiting)->describe_wait());
+  }
+}
+
+void Customer::finish(Time now) {
+  config_.finish(now);
+  for (const auto& peer : peers_) peer->finish(now);
+}
+
+}  // namespace perch::lab

@@ -1,0 +1,58 @@
+#pragma once
+
+// All the peers of one sandbox.
+
+#include "lab/check/gate_watch.h"
+#include "lab/speakers/peer.h"
+
+namespace perch::lab {
+
+class Vpn;
+
+class Customer {
+ public:
+  Customer(Stage& stage, Vpn& vpn, const CustomerPlan& plan);
+
+  // A frame from the sandbox's MAC has reached this peer's switch.
+  void learn(Time now, PeerIndex peer, Endpoint gate) {
+    peers_[peer]->link().learn(gate);
+    if (const uint32_t late = gates_.on_frame(now, gate)) [[unlikely]] note_late_frames(now, late);
+  }
+
+  void on_session_lost(Time now, PeerIndex peer, std::string_view why);
+  void on_peer_polled(Time now, PeerIndex peer);
+
+  void set_present(bool present);
+  void add_progress(Progress& progress) const;
+  void finish(Time now);
+
+  [[nodiscard]] const CustomerPlan& plan() const { return plan_; }
+  [[nodiscard]] bool present() const { return present_; }
+  [[nodiscard]] bool converged() const { return converged_peers_ == peers_.size(); }
+  [[nodiscard]] bool in_service() const { return in_service_; }  // it has converged since it came
+  // Its sandbox may lack routes, as a session is down or silent, or has not caught up since it was.
+  [[nodiscard]] bool relearning(Time at) const;
+
+  Vpn& vpn() { return vpn_; }
+  Routes& routes();
+  ConfigWatch& config() { return config_; }
+  Peer& peer(PeerIndex index) { return *peers_[index]; }
+  [[nodiscard]] const std::vector<std::unique_ptr<Peer>>& peers() const { return peers_; }
+
+ private:
+  void note_late_frames(Time now, uint32_t frames);
+
+  Stage& stage_;
+  Vpn& vpn_;
+  const CustomerPlan& plan_;
+  ConfigWatch config_;
+  GateWatch gates_;
+  std::vector<std::unique_ptr<Peer>> peers_;
+  std::vector<bool> peer_converged_;  // as of each one's last turn
+  size_t converged_peers_ = 0;
+  bool present_ = false;
+  bool in_service_ = false;
+  Time recovered_at_{};  // never, during an outage
+};
+
+}  // namespace perch::lab

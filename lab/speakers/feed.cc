@@ -1,0 +1,159 @@
+#include "lab/speakers/feed.h"
+
+#include "lab/model/addresses.h"
+
+namespace perch::lab {
+namespace {
+
+constexpr Ipv4Address kFarPe{0xc0000201};  // 192.0.2.1, where the backbone's routes come from
+
+}  // namespace
+
+// Gathers neighbouring routes that can share an UPDATE.
+class Feed::Packer {
+ public:
+  Packer(Buffer& out, Safi safi) : out_(out), safi_(safi) {}
+
+  template <class MakePath>
+  void announce(uint64_t key, const Destination& destination, std::optional<Reflection> reflection, MakePath&& path) {
+    if (begins_update(key, destination)) {
+      path_ = path();
+      reflection_ = reflection;
+    }
+    destinations_.push_back(destination);
+  }
+
+  void withdraw(const Destination& destination) {
+    begins_update(kWithdrawal, destination);
+    destinations_.push_back(destination);
+  }
+
+  void flush() {
+    if (destinations_.empty()) return;
+    const std::span<const Destination> all(destinations_.data(), destinations_.size());
+    if (key_ == kWithdrawal) {
+      encode_withdrawal(out_, safi_, all.front().prefix.family, all);
+    } else {
+      encode_announcement(out_, safi_, path_, reflection_, all);
+    }
+    destinations_.clear();
+  }
+
+  void end_of_rib(Family family) {
+    flush();
+    encode_withdrawal(out_, safi_, family, {});
+  }
+
+ private:
+  static constexpr uint64_t kWithdrawal = ~uint64_t{0};
+
+  bool begins_update(uint64_t key, const Destination& next) {
+    if (!destinations_.empty() && key == key_ && destinations_.size() < kDestinationsPerUpdate &&
+        destinations_.front().prefix.family == next.prefix.family) {
+      return false;
+    }
+    flush();
+    key_ = key;
+    return true;
+  }
+
+  Buffer& out_;
+  Safi safi_;
+  uint64_t key_ = 0;
+  Path path_;
+  std::optional<Reflection> reflection_;
+  boost::container::static_vector<Destination, kDestinationsPerUpdate> destinations_;
+};
+
+void Feed::reflect(uint32_t member, const View& counterpart) {
+  counterparts_.resize(customer_.vpn.size());
+  counterparts_[member] = &counterpart;
+}
+
+void Feed::start() {
+  running_ = true;
+  walks_.clear();
+  for (const Family family : {Family::ipv6, Family::ipv4}) {
+    if (!carries(customer_, family)) continue;
+    walks_.push_back({family, routes_.table().routes_of(family, self_), true});
+    for (uint32_t member = 0; member < counterparts_.size(); ++member) {
+      if (member != self_.member) walks_.push_back({family, routes_.table().routes_of_member(family, member)});
+    }
+  }
+}
+
+void Feed::stop() {
+  running_ = false;
+  walks_.clear();
+  changes_.reset();
+}
+
+void Feed::changed(RouteIndex route) {
+  if (!running_) return;
+  if (!changes_) changes_ = std::make_unique<std::deque<RouteIndex>>();
+  changes_->push_back(route);
+}
+
+void Feed::write(Buffer& out, size_t bytes) {
+  Packer packer(out, self_.is_backbone() ? Safi::vpn : Safi::unicast);
+  const size_t enough = out.size() + bytes;
+  for (; backlog() != 0 && out.size() < enough; changes_->pop_front()) add(packer, changes_->front(), true);
+  if (backlog() == 0) changes_.reset();
+  while (!walks_.empty() && out.size() < enough) {
+    Walk& walk = walks_.back();
+    if (!walk.rest.empty()) {
+      add(packer, walk.rest.begin++, false);
+      continue;
+    }
+    if (walk.ends_family) packer.end_of_rib(walk.family);
+    walks_.pop_back();
+  }
+  packer.flush();
+}
+
+void Feed::add(Packer& packer, RouteIndex route, bool with_withdrawal) const {
+  const Table& table = routes_.table();
+  const AttributeSet set = table.set_of(route);
+  const RouteState state = routes_.state_of(route);
+  const ShortPrefix prefix = table.prefix_of(route);
+  const Destination destination = destination_of(set.origin, prefix);
+  const CustomerPlan* remote = remote_member(set.origin);
+  const View* counterpart = remote != nullptr ? counterparts_[set.origin.member] : nullptr;
+  if (counterpart != nullptr ? !counterpart->holds(route) : state.withdrawn) {
+    if (with_withdrawal) packer.withdraw(destination);
+    return;
+  }
+  // The counterpart's attributes are known only while they are the model's. It will speak up when they are.
+  if (counterpart != nullptr && !counterpart->holds_exactly(route)) return;
+  std::optional<Reflection> reflection;
+  if (self_.is_backbone()) {
+    reflection = {remote != nullptr ? sandbox_address(*remote) : kFarPe,
+                  reflector_address(customer_.name.site, self_.peer)};
+  }
+  packer.announce(table.attributes_key(set, state.variant, remote != nullptr ? prefix.length : 0), destination,
+                  reflection, [&] { return path_of(set, state.variant, prefix); });
+}
+
+const CustomerPlan* Feed::remote_member(Origin origin) const {
+  if (origin.is_backbone() || origin.member == self_.member) return nullptr;
+  return &plan_.customer(customer_.vpn[origin.member]);
+}
+
+Path Feed::path_of(const AttributeSet& set, Variant variant, const ShortPrefix& prefix) const {
+  const CustomerPlan* remote = remote_member(set.origin);
+  Path path = remote != nullptr ? Path{routes_.table().imported(set, variant, prefix.length),
+                                       IpAddress::from(sandbox_address(*remote))}
+                                : Path{routes_.table().announced(set, variant),
+                                       address_of(customer_, self_.peer, End::peer, prefix.family)};
+  if (self_.is_backbone()) path.targets.push_back(route_target(target_number(customer_)));
+  return path;
+}
+
+Destination Feed::destination_of(Origin origin, const ShortPrefix& prefix) const {
+  if (const CustomerPlan* remote = remote_member(origin)) {
+    return {prefix, sandbox_label(*remote), distinguisher(distinguisher_number(*remote))};
+  }
+  return {prefix, backbone_label(customer_), distinguisher(backbone_distinguisher_number(customer_))};
+}
+
+}  // namespace perch::lab

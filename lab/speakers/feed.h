@@ -1,0 +1,54 @@
+#pragma once
+
+// What one peer has yet to tell its sandbox: the rest of its table, and the routes that have changed.
+
+#include <deque>
+
+#include "lab/check/view.h"
+#include "lab/speakers/messages.h"
+
+namespace perch::lab {
+
+class Feed {
+ public:
+  Feed(const Plan& plan, const CustomerPlan& customer, PeerIndex peer, const Routes& routes)
+      : plan_(plan), customer_(customer), routes_(routes), self_{customer.member(), peer} {}
+
+  // A reflector also passes on what its counterpart in another site holds from that site's member.
+  void reflect(uint32_t member, const View& counterpart);
+
+  void start();  // from the top of the table
+  void stop();
+  void changed(RouteIndex route);
+
+  [[nodiscard]] bool sending_table() const { return !walks_.empty(); }
+  [[nodiscard]] bool empty() const { return walks_.empty() && backlog() == 0; }
+  [[nodiscard]] size_t backlog() const { return changes_ ? changes_->size() : 0; }
+
+  // Appends whole UPDATEs until there are about `bytes` of them.
+  void write(Buffer& out, size_t bytes);
+
+ private:
+  struct Walk {
+    Family family{};
+    RouteRange rest;
+    bool ends_family = false;
+  };
+  class Packer;
+
+  void add(Packer& packer, RouteIndex route, bool with_withdrawal) const;
+  [[nodiscard]] const CustomerPlan* remote_member(Origin origin) const;
+  [[nodiscard]] Path path_of(const AttributeSet& set, Variant variant, const ShortPrefix& prefix) const;
+  [[nodiscard]] Destination destination_of(Origin origin, const ShortPrefix& prefix) const;
+
+  const Plan& plan_;
+  const CustomerPlan& customer_;
+  const Routes& routes_;
+  Origin self_;
+  bool running_ = false;
+  std::vector<Walk> walks_;  // the next one last
+  std::unique_ptr<std::deque<RouteIndex>> changes_;
+  std::vector<const View*> counterparts_;  // by member
+};
+
+}  // namespace perch::lab

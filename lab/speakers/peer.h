@@ -1,0 +1,115 @@
+#pragma once
+
+// One customer router, or one reflector as one sandbox knows it: a BGP session (RFC 4271, 8) that waits to
+// be called. It knows nothing of moves, and its hold timer fires up to a quarter early, as BIRD's does.
+
+#include "base/token_bucket.h"
+#include "lab/speakers/bfd_session.h"
+#include "lab/speakers/feed.h"
+#include "lab/speakers/listener.h"
+#include "lab/speakers/restart_helper.h"
+#include "lab/speakers/schedule.h"
+#include "lab/world/progress.h"
+
+namespace perch::lab {
+
+// What all of a shard's peers share.
+struct Stage {
+  const Plan& plan;
+  Recorder& recorder;
+  Schedule schedule;
+  std::vector<std::unique_ptr<Switch>> switches;  // by SwitchId::index()
+  Update update;                                  // scratch
+  Buffer output;
+};
+
+class Customer;
+
+class Peer final : public Scheduled {
+ public:
+  Peer(Stage& stage, Customer& customer, PeerIndex index);
+
+  // For ARP, and for packets to the peer's own address.
+  void on_arp(Bytes payload);
+  void on_control_packet(Time now, const wire::IpPacket& packet);
+
+  size_t poll(Time now) override;
+  [[nodiscard]] Time next_deadline() const override;
+
+  void advertise(Time now, RouteIndex route);
+  void set_running(Time now, Running running);
+  void read_at_full_speed(Time now);
+  void finish(Time now);
+
+  [[nodiscard]] bool established() const { return state_ == State::established; }
+  [[nodiscard]] bool running() const { return running_ == Running::yes; }
+  [[nodiscard]] bool speaking() const { return established() && running_ == Running::yes; }
+  
+  [[nodiscard]] bool in_touch(Time at) const { return speaking() && (slow_ || !silent(at)); }
+  [[nodiscard]] bool backlogged(Time now) const;
+  [[nodiscard]] bool converged() const {
+    // A peer that the lab itself has stopped is not waited for.
+    return !running() || (established() && table_delivered_ && view_.whole());
+  }
+  [[nodiscard]] std::string describe_wait() const;
+
+  Link& link() { return link_; }
+  View& view() { return view_; }
+  Feed& feed() { return feed_; }
+  [[nodiscard]] const View& view() const { return view_; }
+
+ private:
+  enum class State : uint8_t { idle, open_sent, open_confirm, established };
+
+  [[nodiscard]] Safi safi() const { return is_reflector(index_) ? Safi::vpn : Safi::unicast; }
+  // Keepalives come three to a hold time, so half of one without a message is silence.
+  [[nodiscard]] bool silent(Time at) const { return hold_time_ > 0s && at - last_heard_ > hold_time_ / 2; }
+  [[nodiscard]] bool has_address(const IpAddress& address) const;
+  void on_solicitation(const wire::IpPacket& packet);
+  void on_segment(Time now, const wire::IpPacket& packet);
+
+  // session.cc
+  void answer_caller(Time now);
+  size_t read(Time now);
+  void on_message(Time now, const Message& message);
+  void on_open(Time now, Bytes body);
+  void on_update(Time now, Bytes body);
+  void establish(Time now);
+  void heard(Time now);
+  void run_timers(Time now);
+  size_t write(Time now);
+  void send_keepalive(Time now);
+  void notify(Time now, Notification notification, Ending ending, std::string_view why);
+  void leave_session(Time now, Ending ending, std::string_view why);
+  void note_staleness(Time since, Time until);
+  [[nodiscard]] Duration jittered(Duration time) { return time * (750 + random_.below(251)) / 1000; }
+
+  Stage& stage_;
+  Customer& customer_;
+  const CustomerPlan& plan_;
+  PeerIndex index_;
+  Random random_;
+  Link link_;
+  Listener listener_;
+  View view_;
+  Feed feed_;
+  RestartHelper helper_;
+  std::unique_ptr<BfdSession> bfd_;
+
+  State state_ = State::idle;
+  Running running_ = Running::yes;
+  bool slow_;
+  bool unread_ = false;  // it stopped reading before the end
+  bool table_delivered_ = false;
+  Open theirs_;
+  Duration hold_time_{};
+  Time hold_deadline_ = kNever;
+  Time keepalive_at_ = kNever;
+  Time last_heard_{};
+  Time stale_since_ = kNever;
+  Time unacknowledged_since_ = kNever;
+  TokenBucket reading_;
+  std::string last_ending_;
+};
+
+}  // namespace perch::lab

@@ -1,0 +1,97 @@
+#include "lab/traffic/churn.h"
+
+namespace perch::lab {
+namespace {
+
+constexpr Duration kTimeAway = 1s;
+constexpr uint32_t kMaxBurst = 64;
+constexpr int kAttempts = 16;
+constexpr int kFlapRoutesPerTick = 256;
+
+bool origin_may_speak(Time now, Vpn& vpn, RouteIndex route) {
+  return vpn.may_speak(now, vpn.routes().table().set_of(route).origin);
+}
+
+bool may_change(Time now, Vpn& vpn, RouteIndex route) {
+  return vpn.routes().may_change(now, route) && origin_may_speak(now, vpn, route);
+}
+
+}  // namespace
+
+void Churn::set_rate(Time now, double per_s, Lottery customers) {
+  lottery_ = std::move(customers);
+  pacer_.set_rate(now, lottery_.empty() ? 0 : per_s);
+}
+
+void Churn::flap(Customer& customer, double share) {
+  const Table& table = customer.routes().table();
+  const uint32_t member = customer.plan().member();
+  flaps_.push_back(
+      {&customer, share, {table.routes_of_member(Family::ipv4, member), table.routes_of_member(Family::ipv6, member)}});
+}
+
+void Churn::poll(Time now) {
+  uint64_t skipped = 0;  // shows in Figures::routes_churned
+  for (uint32_t due = pacer_.take(now, kMaxBurst, skipped); due > 0; --due) {
+    bool done = bring_one_back(now);
+    for (int attempt = 0; !done && attempt < kAttempts; ++attempt) done = change_one(now);
+  }
+  if (flaps_.empty() || now < flap_at_) return;
+  flap_at_ = now + kTick;
+  for (auto flap = flaps_.begin(); flap != flaps_.end();) flap = advance(now, *flap) ? flap + 1 : flaps_.erase(flap);
+}
+
+bool Churn::bring_one_back(Time now) {
+  if (withdrawn_.empty() || now < withdrawn_.front().since + kTimeAway) return false;
+  const auto [customer, route, since] = withdrawn_.front();
+  withdrawn_.pop_front();
+  if (!customer->present()) return false;
+  if (!may_change(now, customer->vpn(), route)) {
+    withdrawn_.push_back({customer, route, now});
+    return false;
+  }
+  change(now, *customer, route, false);
+  return true;
+}
+
+bool Churn::change_one(Time now) {
+  Customer& customer = lottery_.draw(random_);
+  const Routes& routes = customer.routes();
+  if (routes.table().size() == 0) return false;
+  const auto route = static_cast<RouteIndex>(random_.below(routes.table().size()));
+  if (routes.state_of(route).withdrawn || !may_change(now, customer.vpn(), route)) return false;
+  const bool withdraw = random_.chance(0.5);
+  change(now, customer, route, withdraw);
+  if (withdraw) withdrawn_.push_back({&customer, route, now});
+  return true;
+}
+
+void Churn::change(Time now, Customer& customer, RouteIndex route, bool withdraw) {
+  customer.vpn().change(now, route, withdraw, true);
+  recorder_.note(customer.plan().index, now, [](Figures& figures) { ++figures.routes_churned; });
+}
+
+// False when the flap is over. A route comes back only once its withdrawal has been seen, or the sandbox
+// could let the two cancel out and the flap would test nothing.
+bool Churn::advance(Time now, Flap& flap) {
+  if (!flap.customer->present()) return false;
+  Vpn& vpn = flap.customer->vpn();
+  for (int i = 0; i < kFlapRoutesPerTick; ++i) {
+    RouteRange& range = flap.unvisited[flap.unvisited[0].empty() ? 1 : 0];
+    if (!range.empty()) {
+      if (!origin_may_speak(now, vpn, range.begin)) break;
+      const RouteIndex route = range.begin++;
+      if (!random_.chance(flap.share) || vpn.routes().state_of(route).withdrawn || !may_change(now, vpn, route)) continue;
+      vpn.change(now, route, true, false);
+      flap.withdrawn.push_back(route);
+      continue;
+    }
+    if (flap.withdrawn.empty()) return false;
+    if (!may_change(now, vpn, flap.withdrawn.front())) break;
+    vpn.change(now, flap.withdrawn.front(), false, false);
+    flap.withdrawn.pop_front();
+  }
+  return true;
+}
+
+}  // namespace perch::lab

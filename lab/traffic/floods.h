@@ -1,0 +1,43 @@
+#pragma once
+
+// Customers that misbehave.
+
+#include "lab/model/underlay.h"
+#include "lab/speakers/vpn.h"
+#include "lab/traffic/pacing.h"
+
+namespace perch::lab {
+
+class Floods {
+ public:
+  Floods(Stage& stage, const Underlay& underlay, uint64_t seed) : stage_(stage), underlay_(underlay), random_{seed} {}
+
+  void set(Time now, Customer& customer, FloodKind kind, uint64_t pps);
+  void stop(Time now);
+
+  void poll(Time now);
+  [[nodiscard]] Time next_deadline() const;
+
+ private:
+  struct Flood {
+    Customer* customer = nullptr;
+    FloodKind kind{};
+    Pacer pacer;
+    uint32_t sent = 0;
+  };
+
+  // Each returns whether it could send.
+  bool send(Time now, Flood& flood);
+  bool send_data(Time now, Customer& customer);
+  bool send_update(Time now, Customer& customer, uint32_t turn);
+  void send_garbage(Link& link, PeerIndex router, uint32_t turn);
+  bool send_spoof(const CustomerPlan& customer, Link& link, uint32_t turn);
+  void fill_at_random(MutableBytes room);
+
+  Stage& stage_;
+  const Underlay& underlay_;
+  Random random_;
+  std::vector<Flood> floods_;
+};
+
+}  // namespace perch::lab

@@ -1,0 +1,146 @@
+#include "lab/traffic/traffic.h"
+
+#include "lab/traffic/packet.h"
+
+namespace perch::lab {
+namespace {
+
+constexpr Duration kProbeInterval = 3ms;
+constexpr Duration kClosingInterval = 1ms;
+constexpr uint32_t kMaxBurst = 512;
+constexpr int kProbeAttempts = 4;
+
+}  // namespace
+
+Traffic::Traffic(const Plan& plan, uint32_t shard, const std::vector<Customer*>& customers, Recorder& recorder)
+    : plan_(plan),
+      shard_(static_cast<uint16_t>(shard)),
+      customers_(customers),
+      recorder_(recorder),
+      ledger_(plan, *this, recorder),
+      random_{mix(mix(plan.scenario().seed + 2) + shard)} {}
+
+void Traffic::set_load(Time now, double pps, Lottery customers) {
+  lottery_ = std::move(customers);
+  pacer_.set_rate(now, lottery_.empty() ? 0 : pps);
+}
+
+void Traffic::probe(Customer& customer, bool on) {
+  const auto probe = std::ranges::find(probes_, &customer, &Probe::customer);
+  if (on && probe == probes_.end()) probes_.push_front({&customer});
+  if (!on && probe != probes_.end()) probes_.erase(probe);
+}
+
+void Traffic::stop(Time now) {
+  pacer_.set_rate(now, 0);
+  probes_.clear();
+}
+
+void Traffic::poll(Time now) {
+  if (now < recorder_.zero()) return;
+  if (now >= closed_at_ + kClosingInterval) {
+    ledger_.close(now);
+    closed_at_ = now;
+  }
+  send_probes(now);
+  for (uint32_t due = pacer_.take(now, kMaxBurst, recorder_.lab().load_skipped); due > 0; --due) {
+    Customer& customer = lottery_.draw(random_);
+    const bool went_up = random_.chance(0.5) && send(now, customer, Direction::up, PacketKind::load);
+    if (!went_up && !send(now, customer, Direction::down, PacketKind::load)) ++recorder_.lab().load_skipped;
+  }
+}
+
+Time Traffic::next_deadline() const {
+  if (!recorder_.started()) return kNever;
+  Time deadline = pacer_.next_deadline();
+  if (!probes_.empty()) {
+    const Time last = probes_.front().last;
+    deadline = std::min(deadline, last == kNever ? recorder_.zero() : last + kProbeInterval);
+  }
+  return ledger_.in_flight() == 0 ? deadline : std::min(deadline, closed_at_ + 10 * kClosingInterval);
+}
+
+// Those that are nearly due go along, so that probes share bundles.
+void Traffic::send_probes(Time now) {
+  for (uint32_t sent = 0; sent < kMaxBurst && !probes_.empty(); ++sent) {
+    const auto [customer, last] = probes_.front();
+    if (last != kNever && now < last + kProbeInterval - (sent == 0 ? 0us : kTick)) return;
+    probes_.pop_front();
+    probes_.push_back({customer, now});
+    if (!customer->in_service()) continue;
+    send(now, *customer, Direction::up, PacketKind::probe);
+    send(now, *customer, Direction::down, PacketKind::probe);
+    if (last == kNever) continue;
+    recorder_.note(customer->plan().index, now, [&, last = last](Figures& f) { f.probe_interval.add(now - last); });
+  }
+}
+
+bool Traffic::send(Time now, Customer& customer, Direction direction, PacketKind kind) {
+  const bool is_probe = kind == PacketKind::probe;
+  auto aim = take_aim(now, customer, direction, is_probe ? 0 : plan_.scenario().load.prefix_skew, random_);
+  for (int attempt = 1; is_probe && aim && aim->changing && attempt < kProbeAttempts; ++attempt) {
+    aim = take_aim(now, customer, direction, 0, random_);
+  }
+  if (!aim || !customer.peer(aim->from).link().knows_gate()) return false;
+  const CustomerIndex index = customer.plan().index;
+  const uint16_t size = is_probe ? kSmallestPacketBytes : draw_size();
+  const uint64_t number =
+      ledger_.sent({now, aim->destination, index, aim->exit, size, raw(switch_of(aim->from)), kind, aim->changing});
+  const Family family = aim->destination.family;
+  write_packet(add_packet(customer, aim->from, family, size), source_address(aim->from, family), aim->destination,
+               {shard_, number, index});
+  return true;
+}
+
+// IMIX is seven small, four middling and one full packet in twelve.
+uint16_t Traffic::draw_size() {
+  if (const auto size = plan_.scenario().load.size_bytes) {
+    return std::max(kSmallestPacketBytes, static_cast<uint16_t>(*size));
+  }
+  const uint64_t twelfth = random_.below(12);
+  return twelfth < 7 ? kSmallestPacketBytes : twelfth < 11 ? 576 : 1500;
+}
+
+bool Traffic::on_packet(Time now, Exit exit, SwitchRole at, const wire::IpPacket& packet, bool addressed_rightly) {
+  const auto read = read_packet(packet);
+  if (!read) return false;
+  const Stamp& stamp = read->stamp;
+  if (stamp.customer >= customers_.size()) return true;  // damaged past telling whose it is; it counts as lost
+  const Arrival arrival{.exit = exit,
+                        .at_switch = raw(at),
+                        .intact = read->intact && addressed_rightly,
+                        .number = stamp.number,
+                        .customer = stamp.customer,
+                        .destination = shorten(packet.destination),
+                        .size = static_cast<uint16_t>(packet.bytes.size())};
+  if (stamp.shard == shard_) {
+    ledger_.arrived(now, arrival);
+  } else if (stamp.shard == Stamp::kUnnumbered && customers_[stamp.customer] != nullptr) {
+    ledger_.check_isolation(now, arrival);
+  } else {
+    ledger_.misdelivered(now, arrival);
+  }
+  return true;
+}
+
+Witness::Reason Traffic::explain(const SentPacket& packet, std::optional<Exit> taken) const {
+  Customer& customer = *customers_[packet.customer];
+  const Routes& routes = customer.routes();
+  if (!customer.present() || routes.changing_members() || routes.overtaken(packet.at, packet.destination)) {
+    return Reason::overtaken;
+  }
+  if (!taken) return Reason::none;
+  const bool relearning =
+      std::ranges::any_of(customer.vpn().members(), [&](const auto& member) { return member->relearning(packet.at); });
+  Reason reason = Reason::none;
+  routes.table().covering(packet.destination, [&](RouteIndex route) {
+    const Exit exit = exit_of(customer.plan(), routes.table().set_of(route).origin);
+    const bool same_way = exit == *taken || (is_reflector(exit.peer) && is_reflector(taken->peer));
+    if (same_way && relearning) reason = Reason::relearning;
+    if (same_way && !relearning && routes.state_of(route).withdrawn) reason = Reason::withdrawn_route;
+    return reason != Reason::none;
+  });
+  return reason;
+}
+
+}  // namespace perch::lab

@@ -1,0 +1,51 @@
+#pragma once
+
+// One shard's numbered packets: the scenario's load, and the probes on top of it.
+
+#include "lab/traffic/aim.h"
+#include "lab/traffic/pacing.h"
+
+namespace perch::lab {
+
+class Traffic final : private Witness {
+ public:
+  // `customers` is by index, with null for those of other shards.
+  Traffic(const Plan& plan, uint32_t shard, const std::vector<Customer*>& customers, Recorder& recorder);
+
+  void set_load(Time now, double pps, Lottery customers);
+  void probe(Customer& customer, bool on);
+  void stop(Time now);
+
+  void poll(Time now);
+  [[nodiscard]] Time next_deadline() const;
+
+  // False if it is not one of the lab's data packets.
+  bool on_packet(Time now, Exit exit, SwitchRole at, const wire::IpPacket& packet, bool addressed_rightly);
+
+  [[nodiscard]] size_t in_flight() const { return ledger_.in_flight(); }
+  void finish() { ledger_.close(kNever); }
+
+ private:
+  struct Probe {
+    Customer* customer = nullptr;
+    Time last = kNever;
+  };
+
+  [[nodiscard]] Reason explain(const SentPacket& packet, std::optional<Exit> taken) const override;
+  void send_probes(Time now);
+  bool send(Time now, Customer& customer, Direction direction, PacketKind kind);
+  uint16_t draw_size();
+
+  const Plan& plan_;
+  uint16_t shard_;
+  const std::vector<Customer*>& customers_;
+  Recorder& recorder_;
+  Ledger ledger_;
+  Random random_;
+  Pacer pacer_;
+  Lottery lottery_;
+  std::deque<Probe> probes_;  // the one that is due first is in front
+  Time closed_at_{};
+};
+
+}  // namespace perch::lab

@@ -1,0 +1,109 @@
+#include "lab/world/inlet.h"
+
+#include "lab/traffic/packet.h"
+#include "wire/mpls.h"
+
+namespace perch::lab {
+namespace {
+
+constexpr CustomerIndex kNobody = ~CustomerIndex{0};
+
+bool is_for(PeerIndex peer, const wire::EthernetFrame& frame) {
+  return frame.destination == peer_mac(peer) || frame.destination.is_multicast();
+}
+
+}  // namespace
+
+Inlet::Inlet(const Plan& plan, const std::vector<Customer*>& customers, Traffic& traffic, Recorder& recorder)
+    : plan_(plan), customers_(customers), traffic_(traffic), recorder_(recorder), circuits_(plan.scenario().fleet.sites) {
+  for (const CustomerPlan& customer : plan.customers()) {
+    for (PeerIndex router = kReflectors; router < customer.peers(); ++router) {
+      circuits_[customer.name.site].push_back({customer.index, router});
+    }
+  }
+}
+
+void Inlet::on_datagram(Time now, SwitchId at, Endpoint from, Bytes datagram) {
+  const std::vector<Exit>& circuits = circuits_[at.site];
+  const bool at_reflector = is_reflector(raw(at.role));
+  // What cannot be parsed or placed is missed where it should have arrived.
+  std::ignore = wire::for_each_frame(datagram, [&](Vni vni, Bytes bytes) {
+    const auto frame = wire::parse_ethernet(bytes);
+    if (!frame) return;
+    const uint32_t circuit = raw(vni) - raw(kFirstCircuitVni);
+    if (at_reflector && vni == kCoreVni) on_core_frame(now, at, from, *frame);
+    if (at.role == SwitchRole::customers && circuit < circuits.size()) on_circuit_frame(now, circuits[circuit], from, *frame);
+  });
+}
+
+Customer* Inlet::sender_of(const wire::EthernetFrame& frame) const {
+  const auto index = customer_with_mac(frame.source);
+  return index && *index < customers_.size() ? customers_[*index] : nullptr;
+}
+
+void Inlet::on_circuit_frame(Time now, Exit circuit, Endpoint from, const wire::EthernetFrame& frame) {
+  Customer* customer = customers_[circuit.customer];
+  const bool from_its_sandbox = customer != nullptr && customer == sender_of(frame);
+  if (from_its_sandbox) customer->learn(now, circuit.peer, from);
+  const auto packet = wire::parse_ip(frame);
+  const bool addressed_rightly = from_its_sandbox && frame.destination == peer_mac(circuit.peer);
+  if (packet && traffic_.on_packet(now, circuit, SwitchRole::customers, *packet, addressed_rightly)) return;
+  if (!from_its_sandbox) {
+    return recorder_.incident(Incident::Kind::misdelivered, circuit.customer, now, [&] {
+      return fmt::format("{} was sent a frame from {}", peer_name(circuit.peer), frame.source);
+    });
+  }
+  if (!is_for(circuit.peer, frame)) return;
+  if (frame.type == wire::EtherType::arp) customer->peer(circuit.peer).on_arp(frame.payload);
+  if (packet) customer->peer(circuit.peer).on_control_packet(now, *packet);
+}
+
+// Every shard hears every sandbox's broadcasts, and answers only its own.
+void Inlet::on_core_frame(Time now, SwitchId at, Endpoint from, const wire::EthernetFrame& frame) {
+  const PeerIndex reflector = raw(at.role);
+  Customer* customer = sender_of(frame);
+  if (customer != nullptr && customer->plan().name.site != at.site) customer = nullptr;
+  if (customer != nullptr) customer->learn(now, reflector, from);
+  if (!is_for(reflector, frame)) return;
+  if (customer != nullptr && frame.type == wire::EtherType::arp) customer->peer(reflector).on_arp(frame.payload);
+  const auto packet = wire::parse_ip(frame);
+  if (!packet) return;
+  if (packet->protocol == wire::Protocol::udp) {
+    const auto udp = wire::parse_udp(packet->payload);
+    if (udp && udp->destination_port == wire::kMplsInUdpPort) on_labelled(now, at, *packet, udp->payload);
+  } else if (customer != nullptr) {
+    customer->peer(reflector).on_control_packet(now, *packet);
+  }
+}
+
+// Labels are unique over all sites, so the label alone says whose packet the backbone takes this for.
+void Inlet::on_labelled(Time now, SwitchId at, const wire::IpPacket& outer, Bytes labelled) {
+  const auto mpls = wire::parse_mpls(labelled);
+  const auto inner = mpls && mpls->bottom ? wire::parse_ip(mpls->payload) : std::nullopt;
+  if (!inner) return;
+  const CustomerIndex for_backbone = mpls->label - backbone_label(plan_.customer(0));
+  const CustomerIndex for_sandbox = mpls->label - sandbox_label(plan_.customer(0));
+  if (for_backbone < customers_.size()) {
+    const bool addressed_rightly = outer.destination.v4() == reflector_address(at.site, raw(at.role));
+    traffic_.on_packet(now, {for_backbone, 0}, at.role, *inner, addressed_rightly);
+  } else if (for_sandbox >= customers_.size() || !pass_between_sites(at, for_sandbox, outer, *inner)) {
+    traffic_.on_packet(now, {kNobody, 0}, at.role, *inner, false);
+  }
+}
+
+// False if the packet has no business going there.
+bool Inlet::pass_between_sites(SwitchId at, CustomerIndex to, const wire::IpPacket& outer, const wire::IpPacket& inner) {
+  Customer* customer = customers_[to];
+  if (customer == nullptr || outer.destination.v4() != sandbox_address(customer->plan())) return false;
+  const auto read = read_packet(inner);
+  const auto& vpn = customer->plan().vpn;
+  if (read && std::ranges::find(vpn, read->stamp.customer) == vpn.end()) return false;
+  Link& link = customer->peer(raw(at.role)).link();
+  if (link.knows_gate()) {
+    std::ranges::copy(outer.bytes,
+                      wire::add_ethernet_frame(link, link.hop(), wire::EtherType::ipv4, outer.bytes.size()).begin());
+  }
+  return true;
+}
+
+}  // namespace perch::lab

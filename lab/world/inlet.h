@@ -1,0 +1,29 @@
+#pragma once
+
+// Sorts the frames that reach a shard's switches: data packets to be checked, and the rest to their peers.
+
+#include "lab/traffic/traffic.h"
+
+namespace perch::lab {
+
+class Inlet {
+ public:
+  Inlet(const Plan& plan, const std::vector<Customer*>& customers, Traffic& traffic, Recorder& recorder);
+
+  void on_datagram(Time now, SwitchId at, Endpoint from, Bytes datagram);
+
+ private:
+  void on_circuit_frame(Time now, Exit circuit, Endpoint from, const wire::EthernetFrame& frame);
+  void on_core_frame(Time now, SwitchId at, Endpoint from, const wire::EthernetFrame& frame);
+  void on_labelled(Time now, SwitchId at, const wire::IpPacket& outer, Bytes labelled);
+  bool pass_between_sites(SwitchId at, CustomerIndex to, const wire::IpPacket& outer, const wire::IpPacket& inner);
+  [[nodiscard]] Customer* sender_of(const wire::EthernetFrame& frame) const;
+
+  const Plan& plan_;
+  const std::vector<Customer*>& customers_;
+  Traffic& traffic_;
+  Recorder& recorder_;
+  std::vector<std::vector<Exit>> circuits_;  // by site and VNI
+};
+
+}  // namespace perch::lab

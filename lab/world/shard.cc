@@ -1,0 +1,144 @@
+#include "lab/world/shard.h"
+
+namespace perch::lab {
+namespace {
+
+// Of BGP in one slice, which then takes a few hundred microseconds.
+constexpr size_t kSliceBytes = 32 << 10;
+
+}  // namespace
+
+Shard::Shard(const Plan& plan, Underlay underlay, uint32_t number, const Send& send)
+    : plan_(plan),
+      underlay_(std::move(underlay)),
+      recorder_(plan),
+      stage_{plan, recorder_},
+      customers_(plan.customers().size()),
+      traffic_(plan, number, customers_, recorder_),
+      churn_(mix(mix(plan.scenario().seed + 3) + number), recorder_),
+      floods_(stage_, underlay_, mix(mix(plan.scenario().seed + 4) + number)),
+      inlet_(plan, customers_, traffic_, recorder_) {
+  for (uint32_t site = 0; site < plan.scenario().fleet.sites; ++site) {
+    for (uint8_t role = 0; role < kSwitchesPerSite; ++role) {
+      stage_.switches.push_back(std::make_unique<Switch>(
+          plan.scenario().load.framing,
+          [send, id = SwitchId{site, SwitchRole{role}}](std::span<const wire::Datagram> batch) { send(id, batch); }));
+    }
+  }
+  for (const CustomerPlan& customer : plan.customers()) {
+    present_.push_back(!customer.provisioned);
+    if (customer.shard != number || customer.member() != 0) continue;
+    for (const auto& member : vpns_.emplace_back(std::make_unique<Vpn>(stage_, customer))->members()) {
+      own_.push_back(member.get());
+      customers_[member->plan().index] = member.get();
+    }
+  }
+}
+
+// Packets go first and at once, as `now` is their time of sending.
+Time Shard::poll(Time now) {
+  if (std::erase_if(arriving_, [](const Customer* c) { return c->in_service() || !c->present(); }) != 0) share_load(now);
+  traffic_.poll(now);
+  flush();
+  floods_.poll(now);
+  churn_.poll(now);
+  stage_.schedule.run(now, kSliceBytes);
+  flush();
+  return std::min(
+      {traffic_.next_deadline(), floods_.next_deadline(), churn_.next_deadline(), stage_.schedule.next_deadline()});
+}
+
+void Shard::flush() {
+  for (const auto& each : stage_.switches) each->flush();
+}
+
+Progress Shard::progress() const {
+  Progress progress{.routes_awaited = churn_.flaps_under_way(), .packets_in_flight = traffic_.in_flight()};
+  for (const Customer* customer : own_) customer->add_progress(progress);
+  for (const Figures& window : recorder_.windows()) {
+    progress.packets_sent += window.packets_sent;
+    progress.packets_lost += window.packets_lost;
+    progress.session_resets += window.session_resets;
+  }
+  return progress;
+}
+
+void Shard::start_load(Time zero) {
+  recorder_.start(zero);
+  loading_ = true;
+  share_load(zero);
+}
+
+void Shard::stop_load(Time now) {
+  if (!std::exchange(loading_, false)) return;
+  load_time_ = recorder_.since_zero(now);
+  traffic_.stop(now);
+  churn_.set_rate(now, 0, {});
+  floods_.stop(now);
+  for (const Customer* customer : own_) {
+    for (const auto& peer : customer->peers()) peer->read_at_full_speed(now);
+  }
+}
+
+Record Shard::finish(Time now) {
+  stop_load(now);
+  traffic_.finish();
+  for (Customer* customer : own_) customer->finish(now);
+  Record record = recorder_.take();
+  record.load_time = load_time_;
+  return record;
+}
+
+void Shard::flood(Time now, CustomerIndex customer, FloodKind kind, uint64_t pps) {
+  if (loading_) floods_.set(now, *customers_[customer], kind, pps);
+}
+
+void Shard::set_present(Time now, CustomerIndex index, bool present) {
+  if (present_[index] == present) return;
+  present_[index] = present;
+  if (Customer* customer = customers_[index]) {
+    customer->vpn().set_present(now, customer->plan().member(), present);
+    if (present) arriving_.push_back(customer);
+  }
+  share_load(now);
+}
+
+void Shard::set_running(Time now, NodeName node, Running state) {
+  for (Customer* customer : own_) {
+    if (customer->plan().name.site != node.site) continue;
+    for (PeerIndex peer = 0; peer < customer->plan().peers(); ++peer) {
+      const bool named = is_reflector(peer) ? node.role == Role::reflector && node.number == peer
+                                            : node.role == Role::customers;
+      if (named) customer->peer(peer).set_running(now, state);
+    }
+  }
+}
+
+void Shard::share_load(Time now) {
+  if (!loading_) return;
+  const Load& load = plan_.scenario().load;
+  auto [traffic, senders] = share_of(&CustomerPlan::traffic_share);
+  traffic_.set_load(now, traffic * static_cast<double>(load.pps), std::move(senders));
+  auto [churn, churners] = share_of(&CustomerPlan::churn_share);
+  churn_.set_rate(now, churn * load.churn_per_s, std::move(churners));
+}
+
+// Until a new customer is in service, the others of its shard stand in for it.
+std::pair<double, Lottery> Shard::share_of(double CustomerPlan::*share) const {
+  std::vector<double> site_totals(plan_.scenario().fleet.sites);
+  for (const CustomerPlan& customer : plan_.customers()) {
+    if (present_[customer.index]) site_totals[customer.name.site] += customer.*share;
+  }
+  double total = 0;
+  Lottery lottery;
+  for (Customer* customer : own_) {
+    const CustomerPlan& plan = customer->plan();
+    if (!customer->present() || plan.*share == 0) continue;
+    const double weight = plan.*share / site_totals[plan.name.site];
+    total += weight;
+    if (customer->in_service() || !plan.provisioned) lottery.add(*customer, weight);
+  }
+  return {total, std::move(lottery)};
+}
+
+}  // namespace perch::lab

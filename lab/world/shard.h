@@ -1,0 +1,65 @@
+#pragma once
+
+// Some of the customers, with both ends of each: its routers, and the reflectors as it knows them. So one
+// clock times every packet and every route, and shards share nothing. A shard has no socket, thread or
+// clock of its own. Its commands are described in world.h.
+
+#include "lab/traffic/churn.h"
+#include "lab/traffic/floods.h"
+#include "lab/world/inlet.h"
+
+namespace perch::lab {
+
+class Shard {
+ public:
+  using Send = std::function<void(SwitchId from, std::span<const wire::Datagram>)>;
+
+  Shard(const Plan& plan, Underlay underlay, uint32_t number, const Send& send);
+
+  void on_datagram(Time now, SwitchId at, Endpoint from, Bytes datagram) { inlet_.on_datagram(now, at, from, datagram); }
+
+  // Does one slice of work and sends its frames. Returns a time not later than now if there is more.
+  Time poll(Time now);
+
+  [[nodiscard]] Progress progress() const;
+  void start_load(Time zero);
+  void begin_window(Time from) { recorder_.begin_window(from); }
+  void stop_load(Time now);
+  [[nodiscard]] Record finish(Time now);
+
+  // These take the shard's own customers.
+  void probe(CustomerIndex customer, bool on) { traffic_.probe(*customers_[customer], on); }
+  void flap(CustomerIndex customer, double share) { churn_.flap(*customers_[customer], share); }
+  void flood(Time now, CustomerIndex customer, FloodKind kind, uint64_t pps);
+  ConfigWatch& config_of(CustomerIndex customer) { return customers_[customer]->config(); }
+
+  // This takes any, as the others' shares of the load change.
+  void set_present(Time now, CustomerIndex customer, bool present);
+  void set_running(Time now, NodeName node, Running state);
+
+  LabFaults& faults() { return recorder_.lab(); }
+
+ private:
+  void flush();
+  void share_load(Time now);
+  // This shard's part of one site's worth for each site, and those that are to take it.
+  [[nodiscard]] std::pair<double, Lottery> share_of(double CustomerPlan::*share) const;
+
+  const Plan& plan_;
+  Underlay underlay_;
+  Recorder recorder_;
+  Stage stage_;
+  std::vector<std::unique_ptr<Vpn>> vpns_;
+  std::vector<Customer*> own_;
+  std::vector<Customer*> customers_;  // by index; null for other shards'
+  std::vector<bool> present_;         // of every shard's
+  std::vector<Customer*> arriving_;   // added, and not yet in service
+  Traffic traffic_;
+  Churn churn_;
+  Floods floods_;
+  Inlet inlet_;
+  bool loading_ = false;
+  Duration load_time_{};
+};
+
+}  // namespace perch::lab

@@ -1,0 +1,112 @@
+#include "lab/world/shard_thread.h"
+
+#include <pthread.h>
+#include <sys/eventfd.h>
+
+#include "runtime/system.h"
+
+namespace perch::lab {
+namespace {
+
+constexpr Duration kLongestSleep = 20ms;
+constexpr int kBatchesPerRound = 4;
+
+}  // namespace
+
+Result<std::unique_ptr<ShardThread>> ShardThread::start(const Plan& plan, const Underlay& underlay, uint32_t number) {
+  std::unique_ptr<ShardThread> self(new ShardThread);
+  for (const SiteUnderlay& site : underlay) {
+    const ShardSwitches& switches = site.shards[number];
+    for (const Endpoint local : {switches.reflectors[0], switches.reflectors[1], switches.customers, switches.rogue}) {
+      auto socket = runtime::UdpSocket::open(local);
+      if (!socket) return socket.error();
+      self->watched_.push_back({(*socket)->fd(), POLLIN});
+      self->sockets_.push_back(std::move(*socket));
+    }
+  }
+  self->doorbell_ = runtime::Descriptor(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
+  if (!self->doorbell_) return runtime::system_failure("cannot make an eventfd");
+  self->watched_.push_back({self->doorbell_.get(), POLLIN});
+
+  self->thread_ = std::jthread([thread = self.get(), &plan, underlay, number](const std::stop_token& stop) {
+    pthread_setname_np(pthread_self(), fmt::format("shard-{}", number).c_str());
+    Shard shard(plan, underlay, number, std::bind_front(&ShardThread::send, thread));
+    thread->run(stop, shard);
+  });
+  return self;
+}
+
+
+
+void ShardThread::tell(Command command) {
+  {
+    const std::scoped_lock lock(mutex_);
+    commands_.push_back(std::move(command));
+  }
+  eventfd_write(doorbell_.get(), 1);
+}
+
+LabFaults ShardThread::drops() const {
+  LabFaults drops;
+  for (const auto& socket : sockets_) {
+    drops.receive_drops += socket->receive_drops();
+    drops.send_drops += socket->send_drops();
+  }
+  return drops;
+}
+
+void ShardThread::run(const std::stop_token& stop, Shard& shard) {
+  Time deadline = runtime::monotonic_now();
+  while (!stop.stop_requested()) {
+    wait_until(deadline);
+    const Time woke = runtime::monotonic_now();
+    shard.faults().worst_lateness = std::max(shard.faults().worst_lateness, woke - deadline);
+    obey(shard);
+    const bool drained = receive(shard);
+    const Time now = runtime::monotonic_now();
+    const Time next = shard.poll(now);
+    // While there is more to do, lateness is counted from when the sockets were last looked at.
+    deadline = drained && next > now ? std::min(next, now + kLongestSleep) : woke;
+  }
+}
+
+void ShardThread::wait_until(Time deadline) {
+  const Duration wait = std::max(deadline - runtime::monotonic_now(), Duration{});
+  const timespec timeout{0, wait.count()};
+  ppoll(watched_.data(), watched_.size(), &timeout, nullptr);
+}
+
+bool ShardThread::receive(Shard& shard) {
+  bool drained = true;
+  for (size_t i = 0; i < sockets_.size(); ++i) {
+    if (watched_[i].revents == 0) continue;
+    const SwitchId at{static_cast<uint32_t>(i / kSwitchesPerSite), static_cast<SwitchRole>(i % kSwitchesPerSite)};
+    runtime::UdpSocket& socket = *sockets_[i];
+    for (int batch = 0; batch == 0 || (batch < kBatchesPerRound && !socket.drained()); ++batch) {
+      const auto datagrams = socket.receive();
+      const Time now = runtime::monotonic_now();
+      for (const runtime::Datagram& datagram : datagrams) shard.on_datagram(now, at, datagram.peer, datagram.bytes);
+    }
+    drained = drained && socket.drained();
+  }
+  return drained;
+}
+
+void ShardThread::obey(Shard& shard) {
+  eventfd_t rings = 0;
+  if (watched_.back().revents == 0 || eventfd_read(doorbell_.get(), &rings) != 0) return;
+  std::vector<Command> commands;
+  {
+    const std::scoped_lock lock(mutex_);
+    commands.swap(commands_);
+  }
+  for (const Command& command : commands) command(shard, runtime::monotonic_now());
+}
+
+void ShardThread::send(SwitchId from, std::span<const wire::Datagram> datagrams) {
+  outgoing_.clear();
+  for (const wire::Datagram& datagram : datagrams) outgoing_.push_back({datagram.to, datagram.bytes});
+  sockets_[from.index()]->send(outgoing_);
+}
+
+}  // namespace perch::lab

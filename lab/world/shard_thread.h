@@ -1,0 +1,54 @@
+#pragma once
+
+// Gives a Shard its sockets, its clock and a thread.
+
+#include <future>
+#include <mutex>
+#include <thread>
+
+#include <poll.h>
+
+#include "lab/world/shard.h"
+#include "runtime/udp_socket.h"
+
+namespace perch::lab {
+
+class ShardThread {
+ public:
+  using Command = std::function<void(Shard&, Time)>;
+
+  static Result<std::unique_ptr<ShardThread>> start(const Plan& plan, const Underlay& underlay, uint32_t number);
+  
+
+  void tell(Command command);
+
+  template <class Question>
+  auto ask(Question question) {
+    using Answer = std::invoke_result_t<Question, Shard&, Time>;
+    auto task = std::make_shared<std::packaged_task<Answer(Shard&, Time)>>(std::move(question));
+    auto answer = task->get_future();
+    tell([task](Shard& shard, Time now) { (*task)(shard, now); });
+    return answer;
+  }
+
+  // Datagrams that its sockets have dropped.
+  [[nodiscard]] LabFaults drops() const;
+
+ private:
+  ShardThread() = default;
+  void run(const std::stop_token& stop, Shard& shard);
+  void wait_until(Time deadline);
+  bool receive(Shard& shard);
+  void obey(Shard& shard);
+  void send(SwitchId from, std::span<const wire::Datagram> datagrams);
+
+  std::vector<std::unique_ptr<runtime::UdpSocket>> sockets_;  // by SwitchId::index()
+  runtime::Descriptor doorbell_;
+  std::vector<pollfd> watched_;  // the sockets, and then the doorbell
+  std::vector<runtime::Datagram> outgoing_;
+  std::mutex mutex_;
+  std::vector<Command> commands_;
+  std::jthread thread_;
+};
+
+}  // namespace perch::lab
