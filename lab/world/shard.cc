@@ -21,8 +21,8 @@ Shard::Shard(const Plan& plan, Underlay underlay, uint32_t number, const Send& s
   for (uint32_t site = 0; site < plan.scenario().fleet.sites; ++site) {
     for (uint8_t role = 0; role < kSwitchesPerSite; ++role) {
       stage_.switches.push_back(std::make_unique<Switch>(
-          plan.scenario().load.framing,
-          [send, id = SwitchId{site, SwitchRole{role}}](std::span<const wire::Datagram> batch) { send(id, batch); }));
+          plan.scenario().load.framing, [send, id = SwitchId{site, SwitchRole{role}}](
+                                            std::span<const Datagram> batch) { send(id, batch); }));
     }
   }
   for (const CustomerPlan& customer : plan.customers()) {
@@ -37,15 +37,16 @@ Shard::Shard(const Plan& plan, Underlay underlay, uint32_t number, const Send& s
 
 // Packets go first and at once, as `now` is their time of sending.
 Time Shard::poll(Time now) {
-  if (std::erase_if(arriving_, [](const Customer* c) { return c->in_service() || !c->present(); }) != 0) share_load(now);
+  if (std::erase_if(arriving_, [](const Customer* c) { return c->in_service() || !c->present(); }) != 0)
+    share_load(now);
   traffic_.poll(now);
   flush();
   floods_.poll(now);
   churn_.poll(now);
   stage_.schedule.run(now, kSliceBytes);
   flush();
-  return std::min(
-      {traffic_.next_deadline(), floods_.next_deadline(), churn_.next_deadline(), stage_.schedule.next_deadline()});
+  return std::min({traffic_.next_deadline(), floods_.next_deadline(), churn_.next_deadline(),
+                   stage_.schedule.next_deadline()});
 }
 
 void Shard::flush() {

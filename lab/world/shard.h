@@ -12,11 +12,13 @@ namespace perch::lab {
 
 class Shard {
  public:
-  using Send = std::function<void(SwitchId from, std::span<const wire::Datagram>)>;
+  using Send = std::function<void(SwitchId from, std::span<const Datagram>)>;
 
   Shard(const Plan& plan, Underlay underlay, uint32_t number, const Send& send);
 
-  void on_datagram(Time now, SwitchId at, Endpoint from, Bytes datagram) { inlet_.on_datagram(now, at, from, datagram); }
+  void on_datagram(Time now, SwitchId at, Endpoint from, Bytes datagram) {
+    inlet_.on_datagram(now, at, from, datagram);
+  }
 
   // Does one slice of work and sends its frames. Returns a time not later than now if there is more.
   Time poll(Time now);

@@ -13,11 +13,13 @@ constexpr int kBatchesPerRound = 4;
 
 }  // namespace
 
-Result<std::unique_ptr<ShardThread>> ShardThread::start(const Plan& plan, const Underlay& underlay, uint32_t number) {
+Result<std::unique_ptr<ShardThread>> ShardThread::start(const Plan& plan, const Underlay& underlay,
+                                                        uint32_t number) {
   std::unique_ptr<ShardThread> self(new ShardThread);
   for (const SiteUnderlay& site : underlay) {
     const ShardSwitches& switches = site.shards[number];
-    for (const Endpoint local : {switches.reflectors[0], switches.reflectors[1], switches.customers, switches.rogue}) {
+    for (const Endpoint local :
+         {switches.reflectors[0], switches.reflectors[1], switches.customers, switches.rogue}) {
       auto socket = runtime::UdpSocket::open(local);
       if (!socket) return socket.error();
       self->watched_.push_back({(*socket)->fd(), POLLIN});
@@ -30,13 +32,13 @@ Result<std::unique_ptr<ShardThread>> ShardThread::start(const Plan& plan, const 
 
   self->thread_ = std::jthread([thread = self.get(), &plan, underlay, number](const std::stop_token& stop) {
     pthread_setname_np(pthread_self(), fmt::format("shard-{}", number).c_str());
-    Shard shard(plan, underlay, number, std::bind_front(&ShardThread::send, thread));
+    Shard shard(plan, underlay, number, [thread](SwitchId from, std::span<const Datagram> datagrams) {
+      thread->sockets_[from.index()]->send(datagrams);
+    });
     thread->run(stop, shard);
   });
   return self;
 }
-
-
 
 void ShardThread::tell(Command command) {
   {
@@ -80,12 +82,13 @@ bool ShardThread::receive(Shard& shard) {
   bool drained = true;
   for (size_t i = 0; i < sockets_.size(); ++i) {
     if (watched_[i].revents == 0) continue;
-    const SwitchId at{static_cast<uint32_t>(i / kSwitchesPerSite), static_cast<SwitchRole>(i % kSwitchesPerSite)};
+    const SwitchId at{static_cast<uint32_t>(i / kSwitchesPerSite),
+                      static_cast<SwitchRole>(i % kSwitchesPerSite)};
     runtime::UdpSocket& socket = *sockets_[i];
     for (int batch = 0; batch == 0 || (batch < kBatchesPerRound && !socket.drained()); ++batch) {
       const auto datagrams = socket.receive();
       const Time now = runtime::monotonic_now();
-      for (const runtime::Datagram& datagram : datagrams) shard.on_datagram(now, at, datagram.peer, datagram.bytes);
+      for (const Datagram& datagram : datagrams) shard.on_datagram(now, at, datagram.peer, datagram.bytes);
     }
     drained = drained && socket.drained();
   }
@@ -101,12 +104,6 @@ void ShardThread::obey(Shard& shard) {
     commands.swap(commands_);
   }
   for (const Command& command : commands) command(shard, runtime::monotonic_now());
-}
-
-void ShardThread::send(SwitchId from, std::span<const wire::Datagram> datagrams) {
-  outgoing_.clear();
-  for (const wire::Datagram& datagram : datagrams) outgoing_.push_back({datagram.to, datagram.bytes});
-  sockets_[from.index()]->send(outgoing_);
 }
 
 }  // namespace perch::lab

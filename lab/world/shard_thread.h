@@ -17,8 +17,8 @@ class ShardThread {
  public:
   using Command = std::function<void(Shard&, Time)>;
 
-  static Result<std::unique_ptr<ShardThread>> start(const Plan& plan, const Underlay& underlay, uint32_t number);
-  
+  static Result<std::unique_ptr<ShardThread>> start(const Plan& plan, const Underlay& underlay,
+                                                    uint32_t number);
 
   void tell(Command command);
 
@@ -40,12 +40,11 @@ class ShardThread {
   void wait_until(Time deadline);
   bool receive(Shard& shard);
   void obey(Shard& shard);
-  void send(SwitchId from, std::span<const wire::Datagram> datagrams);
 
   std::vector<std::unique_ptr<runtime::UdpSocket>> sockets_;  // by SwitchId::index()
   runtime::Descriptor doorbell_;
   std::vector<pollfd> watched_;  // the sockets, and then the doorbell
-  std::vector<runtime::Datagram> outgoing_;
+
   std::mutex mutex_;
   std::vector<Command> commands_;
   std::jthread thread_;
