@@ -1,7 +1,3 @@
-if(NOT TARGET controller OR NOT TARGET host OR NOT TARGET io)
-  return()
-endif()
-
 include(etcd/protocol.cmake)
 
 perch_library(daemon USES controller host io node runtime etcd_protocol PkgConfig::httplib yaml-cpp

@@ -1,5 +1,1 @@
-if(NOT TARGET daemon)
-  return()
-endif()
-
 perch_tests(daemon USES daemon)

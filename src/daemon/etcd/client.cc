@@ -53,6 +53,12 @@ bool Client::has_quorum() {
   return static_cast<bool>(call(&pb::KV::Stub::Range, quorum_probe(), kReadTimeout));
 }
 
+bool Client::commit_nothing() {
+  pb::DeleteRangeRequest request;
+  request.set_key(quorum_probe().key());
+  return static_cast<bool>(call(&pb::KV::Stub::DeleteRange, request, kChangeTimeout));
+}
+
 Result<pb::StatusResponse> Client::status() {
   return call(&pb::Maintenance::Stub::Status, pb::StatusRequest(), kReadTimeout, /*needs_leader=*/false);
 }

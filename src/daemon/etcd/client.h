@@ -35,6 +35,7 @@ class Client {
   [[nodiscard]] Endpoint member() const { return member_; }
 
   bool has_quorum();
+  bool commit_nothing();  // an entry in the log that changes no key
   Result<pb::StatusResponse> status();
   Result<pb::MemberListResponse> members();
   Result<pb::MemberAddResponse> add_learner(const std::string& peer_url);

@@ -15,6 +15,7 @@ using runtime::monotonic_now;
 
 constexpr Duration kEagerInterval = 50ms;  // until the member votes
 constexpr Duration kRecordInterval = 500ms;
+constexpr Duration kFoundingStagger = 100ms;
 constexpr Duration kRestartPause = 500ms;
 constexpr Duration kLeaderlessPatience = 20s;
 constexpr Duration kSilentLearnerPatience = 5s;
@@ -153,6 +154,9 @@ Charter Supervisor::write_charter(const std::vector<Standing>& others) const {
 Result<Supervisor::Flags> Supervisor::found(const Charter& charter) {
   if (const auto erased = disk_.erase_log(); !erased) return erased.error();
   charter_ = charter;
+  publish(State::waiting, "founding the cluster");
+  // Members that start at the same instant each wait a second for every other's answer.
+  pause(kFoundingStagger * (std::ranges::find(charter.tickets, ticket_) - charter.tickets.begin()));
   spdlog::info("event=etcd_start how=found");
   return Flags{"--initial-cluster-state=new", fmt::format("--initial-cluster-token={}", charter.token),
                initial_cluster(config_)};
@@ -225,7 +229,9 @@ bool Supervisor::check_member(Client& member) {
   record_.cluster = status->header().cluster_id();
   record_.progress = std::max(record_.progress, status->raftindex());
   if (!status->islearner()) {
-    publish(State::voting);
+    // etcd writes down that an entry is committed only along with a later one. Without that, a loss of power
+    // would bring the members back not knowing of our promotion.
+    if (state_ == State::voting || member.commit_nothing()) publish(State::voting);
     return true;
   }
   publish(State::learning);
