@@ -1,7 +1,6 @@
-set(product_layers base wire)
-foreach(layer tcp runtime)
-  if(TARGET ${layer})
-    list(APPEND product_layers ${layer})
-  endif()
-endforeach()
-perch_library(lab USES ${product_layers} yaml-cpp nlohmann_json::nlohmann_json PkgConfig::httplib Threads::Threads)
+perch_library(lab USES base wire tcp runtime yaml-cpp nlohmann_json::nlohmann_json PkgConfig::httplib Threads::Threads)
+
+if(EXISTS ${CMAKE_CURRENT_SOURCE_DIR}/world/world.cc)
+  add_executable(perch-lab main.cc)
+  target_link_libraries(perch-lab PRIVATE lab CLI11::CLI11)
+endif()

@@ -66,6 +66,7 @@ Result<> Firewall::lose(uint32_t step, const Side& nodes, double percent) {
 Result<> Firewall::install(uint32_t step, const std::string& rules) {
   const std::filesystem::path file = workspace_.scratch() / fmt::format("step-{}.nft", step);
   std::ofstream(file) << fmt::format(
+      "add table ip perch_lab_{0}\ndelete table ip perch_lab_{0}\n"
       "table ip perch_lab_{0} {{\nchain faults {{\ntype filter hook prerouting priority 0\n"
       "tcp sport {1} accept\ntcp dport {1} accept\n{2}}}\n}}\n",
       step, kBulletinPort, rules);

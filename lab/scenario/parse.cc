@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <fstream>
+#include <functional>
 #include <sstream>
 
 #include <absl/strings/ascii.h>
@@ -125,11 +126,11 @@ Scenario parse_document(const Value& document, const std::string& file_name) {
   return scenario;
 }
 
-}  // namespace
-
-Result<Scenario> parse_scenario(const std::string& text, const std::string& file_name) {
+template <class T>
+Result<T> read_yaml(const std::string& text, const std::string& file_name,
+                    const std::function<T(const Value&)>& read) {
   try {
-    return parse_document(Value(YAML::Load(text), "", 1), file_name);
+    return read(Value(YAML::Load(text), "", 1));
   } catch (const FileError& error) {
     return fail("{}:{}: {}{}", file_name, error.line, error.key.empty() ? "" : error.key + ": ",
                 error.problem);
@@ -138,12 +139,36 @@ Result<Scenario> parse_scenario(const std::string& text, const std::string& file
   }
 }
 
-Result<Scenario> load_scenario(const std::filesystem::path& file) {
+Result<std::string> contents(const std::filesystem::path& file) {
   std::ifstream in(file);
   if (!in || std::filesystem::is_directory(file)) return fail("{}: cannot be read", file.string());
   std::ostringstream text;
   text << in.rdbuf();
-  return parse_scenario(text.str(), file.string());
+  return text.str();
+}
+
+}  // namespace
+
+Result<Scenario> parse_scenario(const std::string& text, const std::string& file_name) {
+  return read_yaml<Scenario>(text, file_name,
+                             [&](const Value& document) { return parse_document(document, file_name); });
+}
+
+Result<Scenario> load_scenario(const std::filesystem::path& file) {
+  const Result<std::string> text = contents(file);
+  if (!text) return text.error();
+  return parse_scenario(*text, file);
+}
+
+Result<std::vector<Step>> load_steps(const std::filesystem::path& file, const Scenario& scenario) {
+  const Result<std::string> text = contents(file);
+  if (!text) return text.error();
+  return read_yaml<std::vector<Step>>(*text, file, [&](const Value& steps) {
+    Scenario other = scenario;
+    other.steps.clear();
+    parse_steps(steps, other);
+    return other.steps;
+  });
 }
 
 }  // namespace perch::lab

@@ -11,4 +11,7 @@ namespace perch::lab {
 Result<Scenario> parse_scenario(const std::string& text, const std::string& file_name);
 Result<Scenario> load_scenario(const std::filesystem::path& file);
 
+// A list of steps for the fleet and the customers of `scenario`.
+Result<std::vector<Step>> load_steps(const std::filesystem::path& file, const Scenario& scenario);
+
 }  // namespace perch::lab

@@ -34,6 +34,11 @@ uint32_t rack_of(const FleetSpec& fleet, NodeName node);  // of a controller, an
 // Site by site: controllers, I/O nodes, hosts.
 std::vector<NodeName> daemons_of(const FleetSpec& fleet);
 
+// What a selector stands for if that is the same at all times: for `others`, every node. A site that is cut
+// off has its customers and reflectors with it; one that is switched off does not.
+std::optional<std::vector<NodeName>> fixed_nodes(const FleetSpec& fleet, const Selector& selector,
+                                                 bool in_partition);
+
 // A bounded Pareto of shape `skew`. A plain number has min == max.
 struct Spread {
   uint32_t min = 0;

@@ -80,6 +80,9 @@ using Action =
     std::variant<step::Drain, step::Undrain, step::Move, step::PatchAll, step::Fence, step::Provision,
                  step::Kill, step::Pause, step::Partition, step::Loss, step::Flap, step::Flood>;
 
+// One list, or one for each side of a partition; none if it names no nodes.
+std::vector<Selectors> selectors_of(const Action& action);
+
 enum class When : uint8_t { on_time, copying, handover };
 
 struct Step {
@@ -90,5 +93,10 @@ struct Step {
   Action action;
   std::string text;  // for people: "drain host-0, host-1"
 };
+
+inline bool is_network_fault(const Step& step) {
+  return std::holds_alternative<step::Partition>(step.action) ||
+         std::holds_alternative<step::Loss>(step.action);
+}
 
 }  // namespace perch::lab

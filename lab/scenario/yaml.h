@@ -29,7 +29,7 @@ class Value {
   [[nodiscard]] double number(double min, double max) const;
   [[nodiscard]] uint64_t integer(uint64_t min, uint64_t max) const;
   [[nodiscard]] double share() const { return number(0, 1); }
-  [[nodiscard]] Duration seconds() const { return from_seconds(number(0, 1e6)); }
+  [[nodiscard]] Duration seconds() const { return from_seconds(number(0, 4e9)); }
   [[nodiscard]] bool boolean() const;
 
   // The position of the text among `words`, as an enumerator.

@@ -1,0 +1,183 @@
+// `node`: one machine of a run across machines.
+
+#include <fstream>
+
+#include <netdb.h>
+
+#include "base/archive.h"
+#include "lab/commands/conclusion.h"
+#include "lab/operator/terminal.h"
+#include "lab/part/bulletin.h"
+#include "lab/steps/conductor.h"
+#include "runtime/system.h"
+
+namespace perch::lab {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr Duration kLongestWithoutOperator = 10min;
+constexpr Duration kSaveInterval = 1s;
+constexpr Duration kPulseInterval = 100ms;
+
+Result<std::vector<Ipv4Address>> look_up(const std::vector<std::string>& names) {
+  std::vector<Ipv4Address> addresses;
+  for (const std::string& name : names) {
+    const addrinfo wanted{.ai_family = AF_INET};
+    addrinfo* found = nullptr;
+    if (::getaddrinfo(name.c_str(), nullptr, &wanted, &found) != 0)
+      return fail("'{}' has no IPv4 address", name);
+    addresses.push_back(runtime::to_endpoint(*reinterpret_cast<const sockaddr_in*>(found->ai_addr)).address);
+    ::freeaddrinfo(found);
+  }
+  return addresses;
+}
+
+// One process's turn at playing one machine's part. Each turn has a record file of its own.
+class Turn {
+ public:
+  Turn(const Plan& plan, const Layout& layout, const Options& options, const Troupe& troupe,
+       Ipv4Address operator_address, const Workspace& workspace)
+      : plan_(plan),
+        layout_(layout),
+        options_(options),
+        troupe_(troupe),
+        operator_address_(operator_address),
+        machine_{workspace,
+                 options.pin ? Cores::pin(layout.daemons_on(troupe.index), layout.fleet().cores_per_node)
+                             : Cores(),
+                 troupe.out},
+        file_(troupe.out / fmt::format("machine-{}-{:08x}{}", troupe.index, runtime::random_bits() >> 32,
+                                       kRecordEnding)) {}
+
+  Result<> lead() {
+    if (Result<> opened = open(runtime::random_bits()); !opened) return opened;
+    const Result<std::unique_ptr<Bulletin>> bulletin =
+        Bulletin::open(run_, plan_, layout_, operator_address_, *part_);
+    if (!bulletin) return bulletin.error();
+    const auto announce = [] {
+      say("Time 0 is {:.3f} in Unix time.", to_seconds(std::chrono::system_clock::now().time_since_epoch()));
+    };
+    const History history =
+        conduct(plan_, layout_, **bulletin, {.sample = options_.sample, .at_zero = announce});
+    PartRecord record = part_->record();
+    record.history = history;
+    return keep(record);
+  }
+
+  Result<> follow() {
+    // The cues so far say whether its daemon should be running at all.
+    const Result<News> past = ask();
+    if (!past) return past.error();
+    if (Result<> opened = open(past->run.id); !opened) return opened;
+    if (layout_.daemons_on(troupe_.index).empty() && !past->cues.empty())
+      return fail("peers cannot rejoin a run");
+    if (Result<> taken = take(*past); !taken) return taken;
+    if (finished_) return Ok{};
+    if (Result<> on = part_->switch_on(); !on) return on;
+
+    for (Time saved{}, felt{}; !finished_;) {
+      const Time now = runtime::monotonic_now();
+      if (now - felt > kPulseInterval || std::exchange(new_phase_, false)) {
+        inquiry_.pulse = part_->pulse();
+        felt = now;
+      }
+      if (now - saved > kSaveInterval) {
+        if (Result<> kept = keep(part_->record()); !kept) return kept;
+        saved = now;
+      }
+      const Result<News> news = ask();
+      if (Result<> taken = news ? take(*news) : news.error(); !taken) return taken;
+    }
+    const Result<> kept = keep(part_->record());
+    inquire(operator_address_, inquiry_);  // confirms the last cue
+    return kept;
+  }
+
+ private:
+  Result<> open(uint64_t run) {
+    run_ = RunLabel::of(run, plan_, layout_);
+    // A controller finds its disk again after a restart, but never one of another run.
+    machine_.data =
+        fs::absolute(troupe_.data.empty() ? troupe_.out : troupe_.data) / fmt::format("run-{:016x}", run);
+    std::error_code error;
+    for (const fs::path& folder : {troupe_.out, machine_.data}) {
+      if (!fs::create_directories(folder, error) && error) return fail("cannot create {}", folder.string());
+    }
+    Result<std::unique_ptr<Part>> part = Part::open(plan_, layout_, machine_, troupe_.index);
+    if (!part) return part.error();
+    part_ = *std::move(part);
+    return Ok{};
+  }
+
+  Result<News> ask() {
+    std::optional<News> news;
+    wait_for([&] { return (news = inquire(operator_address_, inquiry_)).has_value(); },
+             kLongestWithoutOperator, 100ms);
+    if (interrupted()) return fail("interrupted");
+    if (!news) return fail("the operator's machine, {}, does not answer", operator_address_);
+    return *news;
+  }
+
+  Result<> take(const News& news) {
+    if (news.run != run_)
+      return fail("the operator is in another run, or has another scenario, seed or address list");
+    for (const auto& [cue, at] : news.cues) {
+      if (!fits(cue, plan_)) return fail("the operator speaks of what is not in the scenario");
+      part_->give(cue, at);
+      ++inquiry_.seen;
+      if (const auto* phase = std::get_if<cue::Phase>(&cue)) {
+        new_phase_ = true;
+        finished_ = *phase == cue::Phase::finished;
+      }
+    }
+    return Ok{};
+  }
+
+  Result<> keep(const PartRecord& record) const {
+    const fs::path draft = fs::path(file_).replace_extension(".draft");
+    std::error_code error;
+    const bool written =
+        static_cast<bool>(std::ofstream(draft) << text_of(save(RecordFile{run_, record})) << std::flush);
+    if (written) fs::rename(draft, file_, error);
+    if (!written || error) return fail("cannot write {}", file_.string());
+    return Ok{};
+  }
+
+  const Plan& plan_;
+  const Layout& layout_;
+  const Options& options_;
+  const Troupe& troupe_;
+  Ipv4Address operator_address_;
+  Machine machine_;
+  fs::path file_;
+  RunLabel run_;
+  std::unique_ptr<Part> part_;
+  Inquiry inquiry_{troupe_.index};
+  bool new_phase_ = false;
+  bool finished_ = false;
+};
+
+}  // namespace
+
+int node(const Scenario& scenario, const Options& options, const Troupe& troupe) {
+  const Result<std::vector<Ipv4Address>> machines = look_up(troupe.addresses);
+  if (!machines) return give_up(machines.error(), kBadInput);
+  if (troupe.index >= machines->size())
+    return give_up(fail("there is no machine {} in the list", troupe.index), kBadInput);
+  const Result<Layout> layout = Layout::on_machines(scenario.fleet, *machines, std::max(options.shards, 1u));
+  if (!layout) return give_up(layout.error(), kBadInput);
+  const Plan plan(scenario, layout->shards());
+  const Result<std::unique_ptr<Workspace>> workspace = Workspace::create();
+  if (!workspace) return give_up(workspace.error());
+  catch_interrupts();
+
+  Turn turn(plan, *layout, options, troupe, machines->back(), **workspace);
+  const Result<> played = troupe.index + 1 == machines->size() ? turn.lead() : turn.follow();
+  if (!played) return give_up(played.error());
+  say("Machine {} has played its part. Give `perch-lab report` the --out folders of all machines.",
+      troupe.index);
+  return kHeld;
+}
+
+}  // namespace perch::lab

@@ -1,0 +1,103 @@
+#include <CLI/CLI.hpp>
+
+#include "lab/commands/conclusion.h"
+#include "lab/operator/terminal.h"
+#include "lab/scenario/parse.h"
+
+namespace perch::lab {
+namespace {
+
+struct Arguments {
+  std::string file;
+  std::optional<uint64_t> seed;
+  bool check = false;
+  Options options;
+  std::string lab;
+  Troupe troupe;
+  std::vector<std::filesystem::path> folders;
+  std::filesystem::path faults;
+};
+
+CLI::App* add_command(CLI::App& app, const std::string& name, const std::string& purpose,
+                      const std::string& example, Arguments& arguments) {
+  CLI::App* command = app.add_subcommand(name, purpose)->footer("Example:\n  perch-lab " + example);
+  command->add_option("file", arguments.file, "The scenario")->required();
+  command->add_option("--seed", arguments.seed, "In place of the file's");
+  command->add_flag("--check", arguments.check, "Only validate the file");
+  return command;
+}
+
+void add_playing_options(CLI::App* command, Options& options) {
+  command->add_option("--shards", options.shards, "Threads that play the peers (default: as the load needs)");
+  command
+      ->add_option("--sample", options.sample, "Customers to probe from start to end, whatever the steps do")
+      ->capture_default_str();
+  command->add_flag("!--no-pin", options.pin, "Do not give hosts and I/O nodes cores of their own");
+}
+
+void declare(CLI::App& app, Arguments& arguments) {
+  Options& options = arguments.options;
+  for (CLI::App* command :
+       {add_command(app, "run", "Start a fleet, play a scenario on it, and check every promise",
+                    "run scenarios/first-drain.yaml --report report.json", arguments),
+        add_command(app, "up", "Start a scenario's fleet and load, without its steps, for you to explore",
+                    "up scenarios/first-drain.yaml", arguments)}) {
+    command->add_option("--report", options.report, "Write the report here, as JSON");
+    command->add_option("--logs", options.logs, "Keep the nodes' logs in this folder");
+    add_playing_options(command, options);
+  }
+  app.add_subcommand("down", "Stop a lab that is up")
+      ->add_option("lab", arguments.lab, "Its number or its file, if several are up");
+
+  CLI::App* node = add_command(
+      app, "node", "Play one machine's part in a run across machines",
+      "node drain.yaml --index 3 --addresses 10.0.0.1,10.0.0.2,... --out /var/tmp/out", arguments);
+  node->add_option("--index", arguments.troupe.index, "This machine's place in the list, from 0")->required();
+  node->add_option("--addresses", arguments.troupe.addresses, "Of all machines")->required()->delimiter(',');
+  node->add_option("--out", arguments.troupe.out, "Folder for this machine's record and logs")->required();
+  node->add_option("--data", arguments.troupe.data, "Folder for a controller's disk (default: in --out)");
+  add_playing_options(node, options);
+
+  CLI::App* report = add_command(app, "report", "Judge a run across machines from their records",
+                                 "report drain.yaml out/ --report report.json", arguments);
+  report->add_option("folders", arguments.folders, "Searched for the machines' records")
+      ->required()
+      ->check(CLI::ExistingDirectory);
+  report->add_option("--faults", arguments.faults, "Faults that were made from outside the lab");
+  report->add_option("--report", options.report, "Write the report here, as JSON");
+}
+
+int dispatch(const std::string& command, const Arguments& arguments) {
+  if (command == "down") return down(arguments.lab);
+  Result<Scenario> scenario = load_scenario(arguments.file);
+  if (!scenario) return give_up(scenario.error(), kBadInput);
+  scenario->seed = arguments.seed.value_or(scenario->seed);
+  if (arguments.check) {
+    say("{} is valid.", arguments.file);
+    return kHeld;
+  }
+  if (command == "run") return run(*scenario, arguments.options);
+  if (command == "up") return up(*scenario, arguments.options);
+  if (command == "node") return node(*scenario, arguments.options, arguments.troupe);
+  return report(*scenario, arguments.options, arguments.folders, arguments.faults);
+}
+
+}  // namespace
+}  // namespace perch::lab
+
+int main(int argc, char** argv) {
+  using namespace perch::lab;
+  CLI::App app("Runs Perch as real processes among simulated routers, and checks its promises from outside.",
+               "perch-lab");
+  app.footer(
+      "Exit 0: every promise and expectation held. 1: one did not. 2: the file is wrong.\nSee docs/lab.md.");
+  app.require_subcommand(1);
+  Arguments arguments;
+  declare(app, arguments);
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? kHeld : kBadInput;
+  }
+  return dispatch(app.get_subcommands().front()->get_name(), arguments);
+}

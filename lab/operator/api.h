@@ -1,0 +1,68 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+
+#include <nlohmann/json.hpp>
+
+#include "base/address.h"
+#include "base/time.h"
+
+namespace perch::lab {
+
+using Json = nlohmann::json;
+
+struct Answer {
+  int status = 0;  // zero if none came
+  Json body = Json::object();
+  std::string problem;
+  bool left_in_doubt = false;  // some attempt may yet take effect
+
+  [[nodiscard]] bool ok() const { return status == 200; }
+  [[nodiscard]] bool worth_repeating() const { return status == 0 || status >= 500; }
+};
+
+struct Request {
+  enum class Method : uint8_t { get, post, remove };
+
+  Method method = Method::get;
+  std::string path;
+  std::string body;
+  Duration timeout = 2s;
+};
+
+// One site's API (docs/api.md), for any number of threads. It stays with a controller until that one fails
+// it.
+class Api {
+ public:
+  explicit Api(std::vector<Ipv4Address> controllers) : controllers_(std::move(controllers)) {}
+
+  Answer ask(const Request& request);
+  Answer get(std::string path) { return ask({.path = std::move(path)}); }
+
+  // Repeats a request that met no leader or no answer, for as long as `patient` says.
+  Answer insist(const Request& request, const std::function<bool()>& patient);
+
+  // Of one controller, whatever it is worth.
+  [[nodiscard]] Answer ask_controller(uint32_t number, const Request& request) const;
+
+  void prefer(uint32_t controller) { current_ = controller; }
+  void try_another() { current_ = (current_ + 1) % controllers_.size(); }
+
+ private:
+  std::vector<Ipv4Address> controllers_;
+  std::atomic<uint32_t> current_ = 0;
+};
+
+// With time for the body's size.
+Request post(std::string path, const Json& body);
+
+// The API leaves out, or gives as null, what it does not know.
+template <class T>
+T field(const Json& object, const char* key) {
+  const auto found = object.find(key);
+  return found == object.end() || found->is_null() ? T{} : found->template get<T>();
+}
+const Json& list(const Json& object, const char* key);
+
+}  // namespace perch::lab

@@ -1,0 +1,202 @@
+#include "lab/operator/configs.h"
+
+namespace perch::lab {
+namespace {
+
+constexpr size_t kCustomersPerDocument = 500;
+constexpr Duration kPatience = 30s;
+constexpr Duration kDoubtOutlastsFaultsBy = 5s;
+constexpr uint32_t kMostChangesInFlight = 16;  // in each site
+
+}  // namespace
+
+Configs::Configs(Desk& desk) : desk_(desk), added_(desk.scenario().groups.size()) {
+  for (const CustomerPlan& customer : desk.plan.customers())
+    states_.push_back({.present = !customer.provisioned});
+  for (uint32_t site = 0; site < desk.apis.size(); ++site) {
+    streams_.push_back({Random{mix(desk.scenario().seed) ^ mix(~uint64_t{site})}});
+  }
+}
+
+Customers Configs::select(const Wanted& wanted) const {
+  const std::lock_guard lock(mutex_);
+  Customers customers;
+  for (const CustomerPlan& customer : desk_.plan.customers()) {
+    if (wanted(customer, states_[customer.index])) customers.push_back(customer.index);
+  }
+  return customers;
+}
+
+Configs::State Configs::state_of(CustomerIndex customer) const {
+  const std::lock_guard lock(mutex_);
+  return states_[customer];
+}
+
+size_t Configs::present() const {
+  return select([](const CustomerPlan&, const State& state) { return state.present; }).size();
+}
+
+std::vector<std::pair<uint32_t, Json>> Configs::documents(const Customers& customers, bool held) const {
+  std::vector<std::pair<uint32_t, Json>> documents;
+  for (const CustomerIndex customer : customers) {
+    const uint32_t site = desk_.plan.customer(customer).name.site;
+    if (documents.empty() || documents.back().first != site ||
+        documents.back().second["customers"].size() == kCustomersPerDocument) {
+      documents.emplace_back(site, Json::object());
+    }
+    const ConfigVersion version = state_of(customer).version;
+    documents.back().second["customers"].push_back(
+        customer_config(desk_.plan, desk_.layout.underlay(), customer, version, held));
+  }
+  return documents;
+}
+
+Result<> Configs::apply(const Customers& customers, bool held) {
+  for (const auto& [site, document] : documents(customers, held)) {
+    const Answer answer = desk_.apis[site].insist(post("/v1/apply", document), patience_for(kPatience));
+    if (!answer.ok()) return fail("the config was not accepted: {}", answer.problem);
+  }
+  return Ok{};
+}
+
+Result<> Configs::apply_site(uint32_t site) {
+  const Json document{{"site", site_config(desk_.plan, desk_.layout.underlay(), site)}};
+  const Answer answer = desk_.apis[site].insist(post("/v1/apply", document), patience_for(kPatience));
+  if (!answer.ok()) return fail("the site's config was not accepted: {}", answer.problem);
+  return apply(select([&](const CustomerPlan& customer, const State& state) {
+                 return state.present && customer.name.site == site;
+               }),
+               true);
+}
+
+Result<> Configs::release_holds(uint32_t site) {
+  return apply(select([&](const CustomerPlan& customer, const State& state) {
+                 return state.present && customer.name.site == site && !customer.preferred_host.empty();
+               }),
+               false);
+}
+
+void Configs::start_changes() {
+  const double rate = desk_.scenario().load.config_changes_per_s;
+  const uint32_t in_flight = rate == 0 ? 0 : std::min<uint32_t>(kMostChangesInFlight, 2 + rate / 5);
+  for (uint32_t site = 0; site < desk_.apis.size(); ++site) {
+    for (uint32_t i = 0; i < in_flight; ++i) threads_.emplace_back([this, site] { change_in_turn(site); });
+  }
+}
+
+void Configs::finish_changes() { threads_.clear(); }
+
+void Configs::change_in_turn(uint32_t site) {
+  while (!desk_.load_ended) {
+    if (const std::optional<CustomerIndex> customer = take_due_change(site)) {
+      change(*customer);
+    } else {
+      std::this_thread::sleep_for(10ms);
+    }
+  }
+}
+
+std::optional<CustomerIndex> Configs::take_due_change(uint32_t site) {
+  const std::lock_guard lock(mutex_);
+  Stream& stream = streams_[site];
+  const Duration now = desk_.clock.now();
+  if (stream.issued > to_seconds(now) * desk_.scenario().load.config_changes_per_s) return std::nullopt;
+
+  const uint32_t count = desk_.plan.customers_per_site();
+  const uint32_t first = stream.random.below(count);
+  for (uint32_t tried = 0; tried < count; ++tried) {
+    const CustomerIndex customer = site * count + (first + tried) % count;
+    State& state = states_[customer];
+    if (!state.present || state.spoken_for) continue;
+    if (state.in_doubt_since && (now < *state.in_doubt_since + kDoubtOutlastsFaultsBy ||
+                                 desk_.any_fault_in({now - kDoubtOutlastsFaultsBy, now}))) {
+      continue;
+    }
+    state = {.present = true, .spoken_for = true, .unsure = true, .version = state.version + 1};
+    ++stream.issued;
+    return customer;
+  }
+  return std::nullopt;
+}
+
+void Configs::change(CustomerIndex customer) {
+  const ConfigVersion version = state_of(customer).version;
+  desk_.give(cue::ConfigChanged{customer, version, false});
+  const auto [site, document] = documents({customer}, false).front();
+  const Answer answer =
+      desk_.apis[site].insist(post("/v1/apply", document), [&] { return !desk_.load_ended; });
+  if (answer.ok()) desk_.give(cue::ConfigChanged{customer, version, true});
+
+  const std::lock_guard lock(mutex_);
+  states_[customer].spoken_for = false;
+  states_[customer].unsure = !answer.ok();
+  if (answer.left_in_doubt) states_[customer].in_doubt_since = desk_.clock.now();
+}
+
+Customers Configs::next_to_add(uint32_t group, uint32_t count) {
+  const std::lock_guard lock(mutex_);
+  const uint32_t first = desk_.scenario().groups[group].count + added_[group];
+  added_[group] += count;
+  Customers customers;
+  for (uint32_t site = 0; site < desk_.apis.size(); ++site) {
+    for (uint32_t n = 0; n < count; ++n) customers.push_back(desk_.plan.index_of({site, group, first + n}));
+  }
+  return customers;
+}
+
+Customers Configs::next_to_remove(uint32_t group, uint32_t count) {
+  Customers customers;
+  for (uint32_t site = 0; site < desk_.apis.size(); ++site) {
+    const Customers members = select([&](const CustomerPlan& customer, const State& state) {
+      return state.present && customer.name.site == site && customer.name.group == group;
+    });
+    customers.insert(customers.end(), members.end() - std::min<size_t>(count, members.size()), members.end());
+  }
+  const std::lock_guard lock(mutex_);
+  for (const CustomerIndex customer : customers) states_[customer].present = false;
+  return customers;
+}
+
+Result<> Configs::add(const Customers& customers) {
+  desk_.give(cue::Provisioned{customers, true});
+  if (Result<> applied = apply(customers, false); !applied) {
+    desk_.give(cue::Provisioned{customers, false});
+    return applied;
+  }
+  const std::lock_guard lock(mutex_);
+  for (const CustomerIndex customer : customers) states_[customer].present = true;
+  return Ok{};
+}
+
+Result<> Configs::remove(const Customers& customers) {
+  for (const CustomerIndex index : customers) {
+    // A change that landed afterwards would bring it back.
+    const auto idle = [&] { return !state_of(index).spoken_for; };
+    if (!wait_for(idle, kPatience)) return fail("a change to it has not been acknowledged");
+    const CustomerPlan& customer = desk_.plan.customer(index);
+    desk_.give(cue::Provisioned{{index}, false});
+    const Answer answer = desk_.apis[customer.name.site].insist(
+        {Request::Method::remove, "/v1/customers/" + customer.local_name}, patience_for(kPatience));
+    if (!answer.ok()) return fail("{} was not deleted: {}", customer.local_name, answer.problem);
+  }
+  return Ok{};
+}
+
+Result<Customers> Configs::not_stored() {
+  const Customers settled =
+      select([](const CustomerPlan&, const State& state) { return state.present && !state.unsure; });
+  std::set<std::pair<uint32_t, std::string>> differing;
+  for (const auto& [site, document] : documents(settled, false)) {
+    const Answer answer =
+        desk_.apis[site].insist(post("/v1/apply?dry_run=true", document), patience_for(10s));
+    if (!answer.ok()) return fail("{}", answer.problem);
+    for (const char* key : {"created", "changed"}) {
+      for (const Json& name : list(answer.body, key)) differing.emplace(site, name.get<std::string>());
+    }
+  }
+  return select([&](const CustomerPlan& customer, const State&) {
+    return differing.contains({customer.name.site, customer.local_name});
+  });
+}
+
+}  // namespace perch::lab

@@ -1,0 +1,133 @@
+#include "lab/operator/desk.h"
+
+#include "runtime/system.h"
+
+namespace perch::lab {
+namespace {
+
+std::deque<Api> apis_of(const Layout& layout) {
+  std::deque<Api> apis;
+  for (uint32_t site = 0; site < layout.fleet().sites; ++site) apis.emplace_back(layout.controllers(site));
+  return apis;
+}
+
+}  // namespace
+
+Desk::Desk(const Plan& plan, const Layout& layout, Stage& stage)
+    : plan(plan),
+      layout(layout),
+      stage(stage),
+      apis(apis_of(layout)),
+      observer(plan, apis, clock),
+      probes_(plan.customers().size()) {}
+
+void Desk::give(const Cue& cue) { stage.give(cue, runtime::monotonic_now()); }
+
+uint32_t Desk::begin_step(uint32_t step, const std::vector<Nodes>& sides) {
+  const std::lock_guard in_order(window_mutex_);
+  const MoveTotals totals = observer.totals();
+  std::unique_lock lock(mutex_);
+  windows_.push_back(clock.now());
+  totals_.push_back(totals);
+  const uint32_t number = windows_.size();  // window 0 is the time before any step
+  lock.unlock();
+  give(cue::StepBegan{step, sides});
+  return number;
+}
+
+void Desk::probe(const Customers& customers, bool on) {
+  const std::lock_guard lock(probe_mutex_);
+  cue::Probed changed{.on = on};
+  for (const CustomerIndex customer : customers) {
+    if ((on ? probes_[customer]++ : --probes_[customer]) == 0) changed.customers.push_back(customer);
+  }
+  if (!changed.customers.empty() && !load_ended) give(changed);
+}
+
+size_t Desk::open_fault(Fault fault, std::optional<Duration> lasts) {
+  const std::lock_guard lock(mutex_);
+  fault.span = {clock.now()};
+  if (lasts) last_fault_ends_ = std::max(last_fault_ends_, fault.span.from + *lasts);
+  faults_.push_back(std::move(fault));
+  return faults_.size() - 1;
+}
+
+void Desk::close_fault(size_t number) {
+  const std::lock_guard lock(mutex_);
+  faults_[number].span.until = clock.now();
+}
+
+bool Desk::any_fault_in(Span span) const {
+  const std::lock_guard lock(mutex_);
+  return std::ranges::any_of(faults_, [&](const Fault& fault) { return fault.span.meets(span); });
+}
+
+bool Desk::awaits_end_of_fault() const {
+  const std::lock_guard lock(mutex_);
+  return clock.now() < last_fault_ends_;
+}
+
+bool Desk::is_down(NodeName node) const {
+  const std::lock_guard lock(mutex_);
+  return std::ranges::any_of(faults_, [&](const Fault& fault) {
+    return fault.kind <= Fault::Kind::pause && fault.span.holds(clock.now()) && fault.names(node);
+  });
+}
+
+bool Desk::can_protect(uint32_t site) const {
+  uint32_t usable = 0;
+  for (NodeName host{site, Role::host}; host.number < layout.fleet().hosts; ++host.number) {
+    usable += !is_down(host) && !is_drained(host);
+  }
+  return usable >= 2;
+}
+
+Customers Desk::unwell() const {
+  std::vector<bool> protectable;
+  for (uint32_t site = 0; site < apis.size(); ++site) protectable.push_back(can_protect(site));
+  return observer.find([&](uint32_t site, const Placement& placement) {
+    return !placement.serving || (protectable[site] && !placement.is_protected);
+  });
+}
+
+void Desk::set_drained(const Nodes& nodes, bool drained) {
+  const std::lock_guard lock(mutex_);
+  for (const NodeName node : nodes) {
+    drained_.erase(node);
+    if (drained) drained_.insert(node);
+  }
+}
+
+bool Desk::is_drained(NodeName node) const {
+  const std::lock_guard lock(mutex_);
+  return drained_.contains(node);
+}
+
+void Desk::write_to(History& history) const {
+  observer.write_to(history);
+  const MoveTotals last = observer.totals();
+  const std::lock_guard lock(mutex_);
+  history.faults = faults_;
+  history.windows.insert(history.windows.end(), windows_.begin(), windows_.end());
+  history.totals.insert(history.totals.end(), totals_.begin(), totals_.end());
+  history.totals.push_back(last);
+}
+
+void Probing::add(const Customers& customers) {
+  Customers added;
+  for (const CustomerIndex customer : customers) {
+    if (customers_.insert(customer).second) added.push_back(customer);
+  }
+  desk_.probe(added, true);
+}
+
+void Probing::set(const Customers& customers) {
+  add(customers);
+  std::set<CustomerIndex> kept(customers.begin(), customers.end());
+  Customers dropped;
+  std::ranges::set_difference(customers_, kept, std::back_inserter(dropped));
+  customers_ = std::move(kept);
+  desk_.probe(dropped, false);
+}
+
+}  // namespace perch::lab

@@ -1,0 +1,52 @@
+#include "lab/operator/history.h"
+
+#include <algorithm>
+
+namespace perch::lab {
+namespace {
+
+bool has(const Nodes& nodes, NodeName node) { return std::ranges::find(nodes, node) != nodes.end(); }
+
+bool strikes(const Fault& fault, const Nodes& members) {
+  const auto sides_met = std::ranges::count_if(fault.sides, [&](const Nodes& side) {
+    return std::ranges::any_of(members, [&](NodeName member) { return has(side, member); });
+  });
+  return sides_met >= (fault.kind == Fault::Kind::partition ? 2 : 1);
+}
+
+}  // namespace
+
+bool Placement::uses(NodeName node) const {
+  return gate == node || owner == node || shadow == node || has(holders, node);
+}
+
+bool Placement::uses_any(const Nodes& nodes) const {
+  return std::ranges::any_of(nodes, [&](NodeName node) { return uses(node); });
+}
+
+std::optional<Fault> fault_of(const Action& action, const std::vector<Nodes>& sides) {
+  if (std::holds_alternative<step::Kill>(action)) return Fault{Fault::Kind::kill, sides};
+  if (std::holds_alternative<step::Pause>(action)) return Fault{Fault::Kind::pause, sides};
+  if (std::holds_alternative<step::Partition>(action)) return Fault{Fault::Kind::partition, sides};
+  if (std::holds_alternative<step::Loss>(action)) return Fault{Fault::Kind::loss, sides};
+  return std::nullopt;
+}
+
+bool Fault::names(NodeName node) const {
+  return std::ranges::any_of(sides, [&](const Nodes& side) { return has(side, node); });
+}
+
+Harm Fault::harm(uint32_t site, const Placement& placement) const {
+  Nodes members = placement.holders;
+  std::erase(members, placement.shadow);
+  members.push_back({site, Role::customers});
+  for (uint32_t number = 0; number < kReflectors; ++number)
+    members.push_back({site, Role::reflector, number});
+  if (placement.gate) members.push_back(*placement.gate);
+  if (placement.owner) members.push_back(*placement.owner);
+  if (strikes(*this, members)) return Harm::service;
+  if (placement.shadow) members.push_back(*placement.shadow);
+  return strikes(*this, members) ? Harm::backup : Harm::none;
+}
+
+}  // namespace perch::lab

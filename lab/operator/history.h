@@ -1,0 +1,106 @@
+#pragma once
+
+// What the operator did and what the API told it, as plain data for base/archive.h. Moments count from time
+// 0.
+
+#include <map>
+
+#include "lab/model/plan.h"
+
+namespace perch::lab {
+
+using Nodes = std::vector<NodeName>;
+using Customers = std::vector<CustomerIndex>;
+
+struct Span {
+  Duration from{};
+  Duration until = Duration::max();
+
+  [[nodiscard]] bool holds(Duration moment) const { return from <= moment && moment <= until; }
+  [[nodiscard]] bool meets(Span other) const { return from <= other.until && other.from <= until; }
+  [[nodiscard]] Duration length() const { return until - from; }
+};
+
+// Where a customer's sandbox is.
+struct Placement {
+  std::optional<NodeName> gate;
+  std::optional<NodeName> owner;
+  std::optional<NodeName> shadow;
+  Nodes holders;  // every host but the owner that has any of its state
+  uint64_t epoch = 0;
+  bool serving = false;
+  bool is_protected = false;
+
+  [[nodiscard]] bool uses(NodeName node) const;
+  [[nodiscard]] bool uses_any(const Nodes& nodes) const;
+  bool operator==(const Placement&) const = default;
+};
+
+struct Sighting {
+  Duration at{};
+  std::optional<Placement> placement;  // nothing while the customer does not exist
+};
+
+enum class Harm : uint8_t {
+  none,
+  backup,   // only its shadow is hit
+  service,  // its gate, its owner, a host that it is moving to, or its peers
+};
+
+struct Fault {
+  enum class Kind : uint8_t { kill, pause, partition, loss };
+
+  Kind kind{};
+  std::vector<Nodes> sides;  // one, but in a partition
+  Span span;
+
+  [[nodiscard]] bool names(NodeName node) const;
+  [[nodiscard]] Harm harm(uint32_t site, const Placement& placement) const;
+};
+
+// Nothing if the action is not a fault.
+std::optional<Fault> fault_of(const Action& action, const std::vector<Nodes>& sides);
+
+struct MoveTotals {
+  uint64_t moves = 0;
+  uint64_t moves_failed = 0;
+  uint64_t bytes_copied = 0;
+};
+
+struct DrainLog {
+  Span span;
+  Customers customers;
+};
+
+struct StepLog {
+  enum class Outcome : uint8_t { not_reached, done, refused, failed };
+
+  Outcome outcome = Outcome::not_reached;
+  std::string reason;
+  Span span;
+  std::optional<uint32_t> window;  // in Record::windows, if it fired
+  std::optional<uint32_t> fault;   // in History::faults
+  std::vector<Nodes> sides;        // what its selectors stood for
+  Customers touched;
+  std::vector<DrainLog> drains;
+};
+
+struct History {
+  std::string broken_off;  // why the scenario was not played to its end
+  bool reached_zero = false;
+  Duration zero_since_1970{};
+  Duration converge{};
+  Duration load_end{};
+  Duration end{};
+  uint64_t routes_total = 0;
+
+  std::vector<StepLog> steps;
+  std::vector<Fault> faults;
+  std::vector<Duration> windows;                 // when each began
+  std::vector<MoveTotals> totals;                // at each of those moments, and at the end
+  std::vector<std::vector<Sighting>> sightings;  // by customer; one for each change
+  std::vector<std::vector<Span>> moving;         // by customer; when the API listed a move of it
+  Customers not_stored;  // whose last acknowledged config the API no longer had at the end
+};
+
+}  // namespace perch::lab

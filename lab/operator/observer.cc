@@ -1,0 +1,191 @@
+#include "lab/operator/observer.h"
+
+#include "runtime/system.h"
+
+namespace perch::lab {
+namespace {
+
+constexpr Duration kCustomersInterval = 100ms;
+constexpr Duration kLongestInterval = 1s;
+constexpr Duration kMovesInterval = 20ms;
+constexpr Duration kEagerInterval = 1ms;
+
+// Sightings of a move that are closer than this are of the same one.
+constexpr Duration kSameMove = 500ms;
+
+std::optional<NodeName> node_at(const Json& object, const char* key, uint32_t site) {
+  return parse_local_name(field<std::string>(object, key), site);
+}
+
+Placement placement_of(const Json& customer, uint32_t site) {
+  Placement placement{node_at(customer, "gate", site), node_at(customer, "owner", site),
+                      node_at(customer, "shadow", site)};
+  for (const Json& holder : list(customer, "holders")) {
+    if (const auto node = parse_local_name(holder.get<std::string>(), site))
+      placement.holders.push_back(*node);
+  }
+  placement.epoch = field<uint64_t>(customer, "epoch");
+  placement.serving = field<std::string>(customer, "state") == "serving";
+  placement.is_protected = field<bool>(customer, "protected");
+  return placement;
+}
+
+}  // namespace
+
+Observer::Observer(const Plan& plan, std::deque<Api>& apis, const Clock& clock)
+    : plan_(plan),
+      apis_(apis),
+      clock_(clock),
+      sites_(apis.size()),
+      sightings_(plan.customers().size(), {Sighting{}}),
+      moving_(plan.customers().size()) {
+  for (const CustomerPlan& customer : plan.customers()) {
+    by_name_[std::pair(customer.name.site, customer.local_name)] = customer.index;
+  }
+  for (uint32_t site = 0; site < sites_.size(); ++site) {
+    threads_.emplace_back([this, site](const std::stop_token& stop) { watch_customers(site, stop); });
+    threads_.emplace_back([this, site](const std::stop_token& stop) { watch_moves(site, stop); });
+  }
+}
+
+void Observer::watch_customers(uint32_t site, const std::stop_token& stop) {
+  while (!stop.stop_requested()) {
+    const Time began = runtime::monotonic_now();
+    find_leader(site);
+    // Watching a large site must not take more than a tenth of its leader's time.
+    const Duration rest = refresh(site) ? (runtime::monotonic_now() - began) * 9 : Duration{};
+    std::this_thread::sleep_for(std::clamp(rest, kCustomersInterval, kLongestInterval));
+  }
+}
+
+void Observer::find_leader(uint32_t site) {
+  const Answer status = apis_[site].ask({.path = "/v1/status", .timeout = 1s});
+  const bool led = status.ok() && field<std::string>(status.body, "verdict") != "no_leader";
+  const std::optional<NodeName> leader = led ? node_at(status.body, "leader", site) : std::nullopt;
+  if (leader) apis_[site].prefer(leader->number);
+  const std::lock_guard lock(mutex_);
+  sites_[site].leader = leader;
+}
+
+bool Observer::refresh(uint32_t site) {
+  const Time asked = runtime::monotonic_now();
+  const Answer answer = apis_[site].get("/v1/customers");
+  if (!answer.ok()) return false;
+  absl::flat_hash_map<CustomerIndex, Placement> seen;
+  for (const Json& customer : list(answer.body, "customers")) {
+    if (const auto index = index_of(site, field<std::string>(customer, "name"))) {
+      seen[*index] = placement_of(customer, site);
+    }
+  }
+
+  const std::lock_guard lock(mutex_);
+  if (asked < sites_[site].customers_asked) return true;  // overtaken by another thread
+  sites_[site].customers_asked = asked;
+  for (const CustomerPlan& customer : plan_.customers()) {
+    if (customer.name.site != site) continue;
+    const auto found = seen.find(customer.index);
+    note_placement(customer.index, found == seen.end() ? std::nullopt : std::optional(found->second));
+  }
+  return true;
+}
+
+void Observer::note_placement(CustomerIndex customer, const std::optional<Placement>& placement) {
+  std::vector<Sighting>& sightings = sightings_[customer];
+  if (sightings.back().placement == placement) return;
+  if (!clock_.started()) sightings.clear();
+  sightings.push_back({clock_.now(), placement});
+}
+
+void Observer::watch_moves(uint32_t site, const std::stop_token& stop) {
+  while (!stop.stop_requested()) {
+    const Duration asked = clock_.now();
+    const Answer answer = apis_[site].ask({.path = "/v1/moves", .timeout = 1s});
+    if (answer.ok()) note_moves(site, answer.body, {asked, clock_.now()});
+    std::this_thread::sleep_for(eager_ > 0 && answer.ok() ? kEagerInterval : kMovesInterval);
+  }
+}
+
+void Observer::note_moves(uint32_t site, const Json& answer, Span asked) {
+  const std::lock_guard lock(mutex_);
+  MoveTotals& totals = sites_[site].totals;
+  totals.moves = std::max(totals.moves, field<uint64_t>(answer, "moves"));
+  totals.moves_failed = std::max(totals.moves_failed, field<uint64_t>(answer, "moves_failed"));
+  totals.bytes_copied = std::max(totals.bytes_copied, field<uint64_t>(answer, "bytes_copied"));
+  if (!clock_.started()) return;
+  for (const Json& move : list(answer, "in_progress")) {
+    const auto phase = field<std::string>(move, "phase");
+    if (phase == "copying") sites_[site].phase_seen[When::copying] = asked.from;
+    if (phase == "handover") sites_[site].phase_seen[When::handover] = asked.from;
+    if (const auto index = index_of(site, field<std::string>(move, "customer"))) note_moving(*index, asked);
+  }
+}
+
+void Observer::note_moving(CustomerIndex customer, Span span) {
+  std::vector<Span>& spans = moving_[customer];
+  if (spans.empty() || spans.back().until + kSameMove < span.from) spans.push_back(span);
+  spans.back().until = span.until;
+}
+
+std::optional<CustomerIndex> Observer::index_of(uint32_t site, const std::string& name) const {
+  const auto found = by_name_.find(std::pair(site, name));
+  return found == by_name_.end() ? std::nullopt : std::optional(found->second);
+}
+
+std::optional<NodeName> Observer::leader(uint32_t site) const {
+  const std::lock_guard lock(mutex_);
+  return sites_[site].leader;
+}
+
+std::optional<Placement> Observer::placement(CustomerIndex customer) const {
+  const std::lock_guard lock(mutex_);
+  return sightings_[customer].back().placement;
+}
+
+Customers Observer::find(const std::function<bool(uint32_t, const Placement&)>& wanted) const {
+  const std::lock_guard lock(mutex_);
+  Customers found;
+  for (const CustomerPlan& customer : plan_.customers()) {
+    const std::optional<Placement>& placement = sightings_[customer.index].back().placement;
+    if (placement && wanted(customer.name.site, *placement)) found.push_back(customer.index);
+  }
+  return found;
+}
+
+Customers Observer::moving_since(Duration moment) const {
+  const std::lock_guard lock(mutex_);
+  Customers found;
+  for (CustomerIndex customer = 0; customer < moving_.size(); ++customer) {
+    if (!moving_[customer].empty() && moving_[customer].back().until >= moment) found.push_back(customer);
+  }
+  return found;
+}
+
+MoveTotals Observer::totals() const {
+  const std::lock_guard lock(mutex_);
+  MoveTotals sum;
+  for (const Site& site : sites_) {
+    sum.moves += site.totals.moves;
+    sum.moves_failed += site.totals.moves_failed;
+    sum.bytes_copied += site.totals.bytes_copied;
+  }
+  return sum;
+}
+
+std::optional<Duration> Observer::last_seen(When phase, std::optional<uint32_t> site) const {
+  const std::lock_guard lock(mutex_);
+  std::optional<Duration> last;
+  for (uint32_t number = 0; number < sites_.size(); ++number) {
+    const auto found = sites_[number].phase_seen.find(phase);
+    if (found == sites_[number].phase_seen.end() || site.value_or(number) != number) continue;
+    last = std::max(last, std::optional(found->second));
+  }
+  return last;
+}
+
+void Observer::write_to(History& history) const {
+  const std::lock_guard lock(mutex_);
+  history.sightings = sightings_;
+  history.moving = moving_;
+}
+
+}  // namespace perch::lab

@@ -1,0 +1,101 @@
+#pragma once
+
+// Keeps the machines of a run in step.
+//
+// The operator's machine posts the cues on a bulletin. Every other machine keeps asking for those that it has
+// not seen, and says with each request how it is doing. Only the operator listens, and all that it can tell a
+// machine is how far that machine's own copy of the scenario has come.
+
+#include <condition_variable>
+
+#include "lab/part/part.h"
+
+namespace httplib {
+class Server;
+}
+
+namespace perch::lab {
+
+// What all the machines of one run have in common.
+struct RunLabel {
+  uint64_t id = 0;
+  uint64_t seed = 0;
+  uint32_t machines = 0;
+  uint32_t shards = 0;
+  uint32_t customers = 0;
+  uint32_t steps = 0;
+
+  static RunLabel of(uint64_t id, const Plan& plan, const Layout& layout);
+  bool operator==(const RunLabel&) const = default;
+};
+
+// What a machine leaves for `perch-lab report`.
+struct RecordFile {
+  RunLabel run;
+  PartRecord part;
+};
+
+inline constexpr std::string_view kRecordEnding = ".record";
+
+struct TimedCue {
+  Cue cue;
+  Time at{};
+};
+
+struct Inquiry {
+  uint32_t machine = 0;
+  uint64_t seen = 0;           // of the cues for this machine
+  std::optional<Pulse> pulse;  // nothing until its part is running, and then there is no waiting for news
+};
+
+struct News {
+  RunLabel run;
+  Time now{};
+  std::vector<TimedCue> cues;
+};
+
+class Bulletin : public Stage {
+ public:
+  // `own` is the part of the operator's machine, which is the last.
+  static Result<std::unique_ptr<Bulletin>> open(const RunLabel& run, const Plan& plan, const Layout& layout,
+                                                Ipv4Address address, Part& own);
+  ~Bulletin() override;
+
+  void give(const Cue& cue, Time at) override;
+  Pulse pulse() override;
+
+ private:
+  struct Reader {
+    bool plays_peers = false;
+    std::vector<TimedCue> cues;
+    std::condition_variable posted;
+    uint64_t seen = 0;
+    Time heard{};
+    std::optional<Pulse> pulse;
+  };
+
+  Bulletin(const RunLabel& run, const Plan& plan, const Layout& layout, Part& own);
+  [[nodiscard]] bool concerns(const Cue& cue, uint32_t machine) const;
+  News answer(const Inquiry& inquiry);
+
+  RunLabel run_;
+  const Plan& plan_;
+  Part& own_;
+  Nodes daemons_;  // by machine
+  std::vector<uint32_t> machine_of_shard_;
+
+  std::mutex mutex_;
+  std::condition_variable confirmed_;
+  std::deque<Reader> readers_;
+
+  std::unique_ptr<httplib::Server> server_;
+  std::jthread listener_;
+};
+
+// Nothing if no answer came. The cues' times are by this machine's clock, and late by the answer's way here.
+std::optional<News> inquire(Ipv4Address operator_address, const Inquiry& inquiry);
+
+// Whether all that it refers to exists.
+bool fits(const Cue& cue, const Plan& plan);
+
+}  // namespace perch::lab

@@ -1,0 +1,223 @@
+#include "lab/report/story.h"
+
+#include <algorithm>
+
+namespace perch::lab {
+namespace {
+
+// The API is polled, and hears from the nodes only so often: a change may be this much older than its
+// sighting.
+constexpr Duration kSightingLag = 250ms;
+
+// Troubles that follow each other within this are one.
+constexpr Duration kSlack = 1s;
+
+// Packets that were sent this long before a fault may still have been waiting in the node that it hit.
+constexpr Duration kInFlight = 250ms;
+
+struct Stay {
+  Span span;
+  Placement placement;
+};
+
+// The end of the chain of spans that begins at `from`, each starting within kSlack of those before it.
+Duration end_of_chain(Duration from, std::vector<Span> spans) {
+  std::ranges::sort(spans, {}, &Span::from);
+  Duration end = from;
+  for (const Span span : spans) {
+    if (span.from <= end + kSlack) end = std::max(end, span.until);
+  }
+  return end;
+}
+
+class Teller {
+ public:
+  Teller(const CustomerPlan& customer, const Scenario& scenario, const History& history)
+      : customer_(customer), scenario_(scenario), history_(history) {
+    const std::vector<Sighting>& sightings = history.sightings[customer.index];
+    for (size_t i = 0; i < sightings.size(); ++i) {
+      const Duration until = i + 1 < sightings.size() ? sightings[i + 1].at : history.end;
+      if (sightings[i].placement) stays_.push_back({{sightings[i].at, until}, *sightings[i].placement});
+    }
+  }
+
+  void add(const Outage& outage) { outages_.push_back({outage.from, outage.until.value_or(history_.end)}); }
+  void add(const LossRun& run) { losses_.push_back(run); }
+
+  void find_excuses() {
+    for (uint32_t fault = 0; fault < history_.faults.size(); ++fault) find_blow(fault);
+    find_floods();
+  }
+
+  [[nodiscard]] const std::vector<Span>& excuses() const { return story_.excuses; }
+
+  Story tell(const std::vector<Span>& loss_excuses) {
+    find_moves();
+    for (const LossRun& run : losses_) place(run, loss_excuses);
+    story_.may_lose_packets = !loss_excuses.empty();
+    return story_;
+  }
+
+ private:
+  [[nodiscard]] bool was_moving(Duration moment) const {
+    return std::ranges::any_of(history_.moving[customer_.index], [&](Span move) {
+      return move.from <= moment && moment <= move.until + kSightingLag;
+    });
+  }
+
+  // While it had a part on a node that the fault had hit, at least as badly as `least`.
+  [[nodiscard]] std::vector<Span> exposure(const Fault& fault, Harm least) const {
+    std::vector<Span> spans;
+    for (const auto& [span, placement] : stays_) {
+      const Span widened{span.from - kSightingLag, span.until};
+      if (!widened.meets(fault.span) || fault.harm(customer_.name.site, placement) < least) continue;
+      spans.push_back({std::max(widened.from, fault.span.from), std::min(span.until, fault.span.until)});
+    }
+    return spans;
+  }
+
+  [[nodiscard]] std::vector<Span> unwell(bool protection_too) const {
+    std::vector<Span> spans = outages_;
+    for (const auto& [span, placement] : stays_) {
+      if (!placement.serving || (protection_too && !placement.is_protected)) spans.push_back(span);
+    }
+    return spans;
+  }
+
+  // A session may outlive what broke it by up to its hold time.
+  [[nodiscard]] Duration end_of_trouble(Duration from, std::vector<Span> spans, bool protection_too) const {
+    const std::vector<Span> more = unwell(protection_too);
+    spans.insert(spans.end(), more.begin(), more.end());
+    const Duration end = end_of_chain(from, spans);
+    for (const Span outage : outages_) {
+      if (Span{end, end + std::chrono::seconds(customer_.hold_s)}.holds(outage.from) &&
+          !other_fault_in({end, outage.from})) {
+        return end_of_chain(outage.from, spans);
+      }
+    }
+    return end;
+  }
+
+  [[nodiscard]] bool other_fault_in(Span span) const {
+    return std::ranges::any_of(history_.faults, [&](const Fault& fault) {
+      return fault.span.from > span.from && fault.span.from <= span.until;
+    });
+  }
+
+  // A lossy node still works, so a customer need not leave it to have recovered.
+  [[nodiscard]] Duration recovered_from_loss(const Fault& fault) const {
+    const std::vector<Span> spans = unwell(scenario_.fleet.hosts > 1);
+    Duration end = fault.span.from;
+    for (const Span span : spans) {
+      if (fault.span.holds(span.from)) end = std::max(end, end_of_chain(span.from, spans));
+    }
+    return end;
+  }
+
+  void find_blow(uint32_t number) {
+    const Fault& fault = history_.faults[number];
+    const std::vector<Span> exposed = exposure(fault, Harm::backup);
+    if (exposed.empty()) return;
+    const Duration recovered = fault.kind == Fault::Kind::loss
+                                   ? recovered_from_loss(fault)
+                                   : end_of_trouble(exposed.front().from, exposed, scenario_.fleet.hosts > 1);
+    story_.recoveries[number] = recovered - fault.span.from;
+
+    // In a move the shadow may be about to become the owner.
+    const std::vector<Span> hit = was_moving(fault.span.from) ? exposed : exposure(fault, Harm::service);
+    if (hit.empty()) return;
+    const Duration from = hit.front().from;
+    story_.excuses.push_back(
+        {from - kInFlight, std::max(hit.back().until, end_of_trouble(from, hit, false)) + kSlack});
+  }
+
+  void find_floods() {
+    for (size_t number = 0; number < history_.steps.size(); ++number) {
+      const Step& step = scenario_.steps[number];
+      const StepLog& log = history_.steps[number];
+      const auto* flood = std::get_if<step::Flood>(&step.action);
+      if (flood == nullptr || flood->customer != customer_.name || !log.window) continue;
+      story_.excuses.push_back(
+          {log.span.from - kInFlight, (step.lasts ? log.span.until : history_.load_end) + kSlack});
+    }
+  }
+
+  // A move may be over between two polls, so every change of term counts as one too.
+  void find_moves() {
+    std::vector<Span> spans = history_.moving[customer_.index];
+    for (size_t i = 1; i < stays_.size(); ++i) {
+      const Placement& before = stays_[i - 1].placement;
+      const auto& [span, after] = stays_[i];
+      const bool relocated =
+          before.owner && before.gate && (after.owner != before.owner || after.gate != before.gate);
+      if (relocated || after.epoch != before.epoch) spans.push_back({span.from - kSightingLag, span.from});
+      if (relocated && !story_.is_excused(span.from)) ++story_.relocations;
+    }
+    std::ranges::sort(spans, {}, &Span::from);
+    for (const Span span : spans) {
+      if (story_.moves.empty() || story_.moves.back().span.until < span.from) {
+        story_.moves.push_back({{span.from - kSightingLag, span.until}});
+      }
+      Duration& until = story_.moves.back().span.until;
+      until = std::max(until, span.until + kSightingLag);
+    }
+  }
+
+  void place(LossRun run, const std::vector<Span>& excuses) {
+    for (const Span excuse : excuses) {
+      if (excuse.holds(run.first)) run.first = excuse.until;
+      if (excuse.holds(run.last)) run.last = excuse.from;
+    }
+    if (run.first > run.last) return;
+    for (PlannedMove& move : story_.moves) {
+      if (!move.span.meets({run.first, run.last})) continue;
+      const Span before = move.lost.value_or(Span{run.first, run.last});
+      move.lost = {std::min(before.from, run.first), std::max(before.until, run.last)};
+      move.packets_lost += run.packets;
+      return;
+    }
+    story_.other_losses.push_back(run);
+  }
+
+  const CustomerPlan& customer_;
+  const Scenario& scenario_;
+  const History& history_;
+  std::vector<Stay> stays_;
+  std::vector<Span> outages_;
+  std::vector<LossRun> losses_;
+  Story story_;
+};
+
+}  // namespace
+
+bool Story::is_excused(Duration moment) const {
+  return std::ranges::any_of(excuses, [&](Span excuse) { return excuse.holds(moment); });
+}
+
+bool Story::is_moving(Duration moment) const {
+  return std::ranges::any_of(moves, [&](const PlannedMove& move) { return move.span.holds(moment); });
+}
+
+std::vector<Story> tell_stories(const Plan& plan, const Evidence& evidence) {
+  std::vector<Teller> tellers;
+  for (const CustomerPlan& customer : plan.customers())
+    tellers.emplace_back(customer, plan.scenario(), evidence.history);
+  for (const Outage& outage : evidence.peers.outages) tellers[outage.customer].add(outage);
+  for (const LossRun& run : evidence.peers.losses) tellers[run.customer].add(run);
+
+  for (Teller& teller : tellers) teller.find_excuses();
+
+  std::vector<Story> stories;
+  for (const CustomerPlan& customer : plan.customers()) {
+    // Its packets also pass through its namesakes in other sites.
+    std::vector<Span> excuses;
+    for (const CustomerIndex member : customer.vpn) {
+      std::ranges::copy(tellers[member].excuses(), std::back_inserter(excuses));
+    }
+    std::ranges::sort(excuses, {}, &Span::from);
+    stories.push_back(tellers[customer.index].tell(excuses));
+  }
+  return stories;
+}
+
+}  // namespace perch::lab

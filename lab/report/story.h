@@ -1,0 +1,36 @@
+#pragma once
+
+// What happened to one customer, read from the evidence: which faults hit it and until when, when it moved,
+// and which of its losses nothing excuses.
+//
+// A fault excuses losses and resets only for the customers whose gate, owner, peers or move it hit, and only
+// until they were served again by nodes that it had not hit. The loss of a shadow or a controller excuses
+// nothing.
+
+#include "lab/report/evidence.h"
+
+namespace perch::lab {
+
+struct PlannedMove {
+  Span span;
+  std::optional<Span> lost;  // from the first to the last packet
+  uint64_t packets_lost = 0;
+};
+
+struct Story {
+  std::map<uint32_t, Duration>
+      recoveries;             // for each fault that hit it: until sessions, routes and protection were back
+  std::vector<Span> excuses;  // by faults, and by its own floods
+  bool may_lose_packets = false;  // at some time
+  std::vector<PlannedMove> moves;
+  std::vector<LossRun> other_losses;  // with no excuse, and no move near
+  uint64_t relocations = 0;           // changes of owner or gate that no fault forced
+
+  [[nodiscard]] bool is_excused(Duration moment) const;
+  [[nodiscard]] bool is_moving(Duration moment) const;
+};
+
+// By customer.
+std::vector<Story> tell_stories(const Plan& plan, const Evidence& evidence);
+
+}  // namespace perch::lab

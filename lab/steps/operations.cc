@@ -1,0 +1,142 @@
+#include "lab/steps/operations.h"
+
+namespace perch::lab {
+namespace {
+
+constexpr Duration kElection = 10s;  // for how long a request that meets no leader is repeated
+constexpr Duration kStuck = 30s;
+constexpr Duration kBlocked = 5s;
+constexpr Duration kPollInterval = 20ms;
+
+std::map<uint32_t, std::vector<std::string>> names_by_site(const Nodes& nodes) {
+  std::map<uint32_t, std::vector<std::string>> names;
+  for (const NodeName node : nodes) names[node.site].push_back(local_name(node));
+  return names;
+}
+
+Result<> tell_sites(Desk& desk, const std::string& path, const Nodes& nodes) {
+  for (const auto& [site, names] : names_by_site(nodes)) {
+    Json body{{"nodes", names}};
+    if (path == "/v1/drain" && !desk.can_protect(site)) body["unprotected"] = true;
+    const Answer answer = desk.apis[site].insist(post(path, body), patience_for(kElection));
+    if (!answer.ok()) return Error{answer.problem};
+  }
+  return Ok{};
+}
+
+struct DrainState {
+  Nodes busy;
+  std::string summary;  // changes whenever there is progress
+  std::string blocked_by;
+};
+
+DrainState ask_drains(Desk& desk, const Nodes& nodes) {
+  std::map<NodeName, Json> drains;
+  for (const auto& [site, names] : names_by_site(nodes)) {
+    const Answer answer = desk.apis[site].get("/v1/drains");
+    for (const Json& drain : list(answer.body, "drains")) {
+      if (const auto node = parse_local_name(field<std::string>(drain, "node"), site)) drains[*node] = drain;
+    }
+  }
+  DrainState state;
+  for (const NodeName node : nodes) {
+    const Json& drain = drains[node];
+    const auto word = field<std::string>(drain, "state");
+    if (word == "done" || !desk.is_drained(node)) continue;
+    state.busy.push_back(node);
+    state.summary += drain.is_null()
+                         ? fmt::format("no word of {}; ", to_string(node))
+                         : fmt::format("{} has {} to go; ", to_string(node), field<int>(drain, "remaining"));
+    if (word == "blocked")
+      state.blocked_by = fmt::format("{}: {}", to_string(node), list(drain, "blocked").dump());
+  }
+  return state;
+}
+
+Result<> await_drained(Desk& desk, const Nodes& nodes) {
+  Patience stuck(desk, kStuck);
+  Patience blocked(desk, kBlocked);
+  for (uint64_t round = 0;; ++round) {
+    const DrainState state = ask_drains(desk, nodes);
+    if (state.busy.empty()) return Ok{};
+    if (!blocked.lasts(state.blocked_by.empty() ? std::to_string(round) : state.summary) && !interrupted()) {
+      return fail("blocked: {}", state.blocked_by.substr(0, 300));
+    }
+    if (!stuck.lasts(state.summary + std::to_string(desk.observer.totals().bytes_copied))) {
+      return fail("{}it has stopped making progress", state.summary);
+    }
+    std::this_thread::sleep_for(kPollInterval);
+  }
+}
+
+// "Done" is the controller's word; its own list of customers must bear it out.
+Result<> check_empty(Desk& desk, Nodes nodes) {
+  for (const auto& [site, names] : names_by_site(nodes)) {
+    if (!desk.observer.refresh(site)) return Ok{};
+  }
+  std::erase_if(nodes, [&](NodeName node) { return !desk.is_drained(node); });
+  const Customers left = customers_on(desk, nodes);
+  if (left.empty()) return Ok{};
+  return fail("it was called done while {} was still there", desk.plan.customer(left.front()).local_name);
+}
+
+}  // namespace
+
+bool Patience::lasts(const std::string& state) {
+  const Duration now = desk_.clock.now();
+  if (std::exchange(state_, state) != state || desk_.awaits_end_of_fault()) since_ = now;
+  return now - since_ < limit_ && !interrupted();
+}
+
+Customers customers_on(const Desk& desk, const Nodes& nodes) {
+  return desk.observer.find([&](uint32_t, const Placement& placement) { return placement.uses_any(nodes); });
+}
+
+Result<> drain(Desk& desk, const Nodes& nodes, std::vector<DrainLog>& drains) {
+  DrainLog log{{desk.clock.now()}, customers_on(desk, nodes)};
+  desk.set_drained(nodes, true);
+  if (Result<> marked = tell_sites(desk, "/v1/drain", nodes); !marked) {
+    desk.set_drained(nodes, false);
+    return marked;
+  }
+  const Result<> drained = await_drained(desk, nodes);
+  log.span.until = desk.clock.now();
+  drains.push_back(std::move(log));
+  return drained ? check_empty(desk, nodes) : drained;
+}
+
+Result<> undrain(Desk& desk, const Nodes& nodes) {
+  desk.set_drained(nodes, false);
+  return tell_sites(desk, "/v1/undrain", nodes);
+}
+
+Result<> fence(Desk& desk, const Nodes& nodes) {
+  // A node that has only just been switched off still counts as reporting.
+  Result<> fenced = Ok{};
+  wait_for([&] { return static_cast<bool>(fenced = tell_sites(desk, "/v1/fence", nodes)); }, kBlocked, 100ms);
+  return fenced;
+}
+
+Result<> move(Desk& desk, CustomerIndex index, std::optional<NodeName> to) {
+  const CustomerPlan& customer = desk.plan.customer(index);
+  Api& api = desk.apis[customer.name.site];
+  const std::string path = "/v1/customers/" + customer.local_name;
+  const Json wish = to ? Json{{"to", local_name(*to)}} : Json::object();
+  const Answer accepted = api.insist(post(path + "/move", wish), patience_for(kElection));
+  if (!accepted.ok()) return Error{accepted.problem};
+
+  const auto target = field<std::string>(accepted.body, "to");
+  for (Patience patience(desk, kStuck);; std::this_thread::sleep_for(kPollInterval)) {
+    const Answer now = api.get(path + "?config=false");
+    const auto move = field<Json>(now.body, "move");
+    if (now.worth_repeating() || !move.is_null()) {
+      if (patience.lasts(move.dump())) continue;
+      return fail("the move has stopped making progress");
+    }
+    if (field<std::string>(now.body, "owner") == target || field<std::string>(now.body, "gate") == target)
+      return Ok{};
+    return fail("it did not reach {}. {}{}", target, field<std::string>(now.body, "problem"), now.problem);
+  }
+}
+
+}  // namespace perch::lab

@@ -1,0 +1,113 @@
+#include "lab/steps/patching.h"
+
+#include <future>
+
+#include "lab/steps/operations.h"
+
+namespace perch::lab {
+namespace {
+
+constexpr Duration kLongestRestart = 60s;
+
+// Never all the hosts or I/O nodes at once, nor a majority of the controllers.
+std::vector<Nodes> batches_of(const FleetSpec& fleet, const step::PatchAll& patch, uint32_t site) {
+  std::vector<Nodes> batches;
+  for (const Role role : patch.roles) {
+    const uint32_t count = count_of(fleet, role);
+    const uint32_t spare = role == Role::controller ? (count - 1) / 2 : count - 1;
+    const uint32_t at_once = std::max(1u, std::min(patch.at_once, spare));
+    for (uint32_t number = 0; number < count; ++number) {
+      if (number % at_once == 0) batches.emplace_back();
+      batches.back().push_back({site, role, number});
+    }
+  }
+  return batches;
+}
+
+class SitePatching {
+ public:
+  SitePatching(Desk& desk, uint32_t step, uint32_t site)
+      : desk_(desk), step_(step), site_(site), probing_(desk) {}
+
+  Result<> run() {
+    const auto& patch = std::get<step::PatchAll>(desk_.scenario().steps[step_].action);
+    for (Nodes batch : batches_of(desk_.layout.fleet(), patch, site_)) {
+      std::erase_if(batch, [&](NodeName node) { return desk_.is_down(node); });
+      if (batch.empty()) continue;
+      const Result<> done = batch.front().role == Role::controller ? restart(batch) : patch_carriers(batch);
+      if (!done) return fail("{}: {}", to_string(batch.front()), done.error().message);
+    }
+    desk_.clock.sleep_until(last_drained_ + kProbeMargin);
+    return Ok{};
+  }
+
+  StepLog log;
+
+ private:
+  Result<> patch_carriers(const Nodes& nodes) {
+    const Customers customers = customers_on(desk_, nodes);
+    log.touched.insert(log.touched.end(), customers.begin(), customers.end());
+    probing_.add(customers);
+    desk_.clock.sleep_until(std::max(desk_.clock.now() + 50ms, last_drained_ + kProbeMargin));
+    probing_.set(customers);
+
+    Result<> done = drain(desk_, nodes, log.drains);
+    last_drained_ = desk_.clock.now();
+    if (done) done = restart(nodes);
+    const Result<> undrained = undrain(desk_, nodes);
+    return done ? undrained : done;
+  }
+
+  Json describe(NodeName node) {
+    return desk_.apis[site_].insist({.path = "/v1/nodes/" + local_name(node)}, patience_for(10s)).body;
+  }
+
+  bool is_back(NodeName node, const std::string& old_incarnation) {
+    if (node.role == Role::controller) {
+      const Answer member = desk_.apis[site_].ask_controller(node.number, {.path = "/v1/etcd"});
+      if (member.body.dump().find("\"voting\"") == std::string::npos) return false;
+    }
+    const Json now = describe(node);
+    return field<std::string>(now, "state") == "up" &&
+           (node.role == Role::controller || field<std::string>(now, "incarnation") != old_incarnation);
+  }
+
+  Result<> restart(const Nodes& nodes) {
+    std::map<NodeName, std::string> incarnations;
+    for (const NodeName node : nodes) incarnations[node] = field<std::string>(describe(node), "incarnation");
+    desk_.give(cue::Drained{step_, nodes});
+    for (const NodeName node : nodes) {
+      if (!wait_for([&] { return is_back(node, incarnations[node]); }, kLongestRestart)) {
+        return fail("{} did not come back", to_string(node));
+      }
+    }
+    return Ok{};
+  }
+
+  Desk& desk_;
+  uint32_t step_;
+  uint32_t site_;
+  Probing probing_;
+  Duration last_drained_ = -kProbeMargin;
+};
+
+}  // namespace
+
+Result<> patch_all(Desk& desk, uint32_t step, StepLog& log) {
+  std::deque<SitePatching> sites;
+  std::vector<std::future<Result<>>> results;
+  for (uint32_t site = 0; site < desk.apis.size(); ++site) {
+    results.push_back(
+        std::async(std::launch::async, &SitePatching::run, &sites.emplace_back(desk, step, site)));
+  }
+  Result<> outcome = Ok{};
+  for (size_t site = 0; site < sites.size(); ++site) {
+    if (Result<> result = results[site].get(); !result) outcome = result;
+    const StepLog& part = sites[site].log;
+    log.touched.insert(log.touched.end(), part.touched.begin(), part.touched.end());
+    log.drains.insert(log.drains.end(), part.drains.begin(), part.drains.end());
+  }
+  return outcome;
+}
+
+}  // namespace perch::lab
