@@ -1,6 +1,4 @@
 perch_library(lab USES base wire tcp runtime yaml-cpp nlohmann_json::nlohmann_json PkgConfig::httplib Threads::Threads)
 
-if(EXISTS ${CMAKE_CURRENT_SOURCE_DIR}/world/world.cc)
-  add_executable(perch-lab main.cc)
-  target_link_libraries(perch-lab PRIVATE lab CLI11::CLI11)
-endif()
+add_executable(perch-lab main.cc)
+target_link_libraries(perch-lab PRIVATE lab CLI11::CLI11)
