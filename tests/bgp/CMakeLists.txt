@@ -1,2 +1,5 @@
-perch_tests(bgp USES bgp absl::strings GTest::gtest)
-target_sources(speaker_fuzz PRIVATE fake_router.cc sim.cc)
+add_library(bgp_sim STATIC sim/fake_router.cc sim/sim.cc)
+target_include_directories(bgp_sim PUBLIC sim)
+target_link_libraries(bgp_sim PUBLIC bgp absl::strings GTest::gtest)
+
+perch_tests(bgp USES bgp_sim)

@@ -32,7 +32,7 @@ routing::Table copy_of(routing::Table& table) {
 
 }  // namespace
 
-config::Router default_config() {
+config::Router default_config(uint32_t customer_routers) {
   config::Router router{.revision = Revision{1}};
   router.site = {.asn = kSiteAsn,
                  .core = {.vni = Vni{100}, .subnet = prefix("100.64.0.0/16")},
@@ -44,7 +44,7 @@ config::Router default_config() {
   customer.vpn = {.import_targets = {extended("target:64500:7")},
                   .export_targets = {extended("target:64500:7")}};
   customer.policies = {{"all", {config::Term{}}}};
-  for (uint32_t n = 0; n < 3; ++n) {
+  for (uint32_t n = 0; n < customer_routers; ++n) {
     customer.circuits.push_back(
         {.vni = Vni{1000 + n},
          .addresses = {prefix(fmt::format("10.0.{}.1/24", n)), prefix(fmt::format("2001:db8:{}::1/64", n))}});
@@ -153,6 +153,7 @@ void Sim::crash(Duration outage, bool with_copy) {
 
 void Sim::run_for(Duration duration) {
   for (const Time end = now + duration; now < end;) {
+    if (before_step) before_step();
     const std::vector<Packet> sent = step(now, std::exchange(in_flight_, {}));
     if (after_step) after_step(sent);
     Time next = next_deadline();

@@ -13,8 +13,8 @@ namespace perch::bgp::testing {
 
 inline constexpr config::Asn kSiteAsn = 64500;
 
-// AS 64500 with two reflectors, and three customer routers: number N is 10.0.N.2 in AS 65001 + N.
-config::Router default_config();
+// AS 64500 with two reflectors. Customer router number N is 10.0.N.2 in AS 65001 + N.
+config::Router default_config(uint32_t customer_routers = 3);
 
 // A speaker with its table, driven as a sandbox would.
 class Edge : private SegmentSink {
@@ -53,6 +53,7 @@ class Sim : public Edge {
 
   Time now = Time{} + 1000s;
   std::vector<FakeRouter> routers;  // the customer's, then the reflectors
+  std::function<void()> before_step;
   std::function<void(const std::vector<Packet>& sent)> after_step;
 
   FakeRouter& ce(size_t index) { return routers.at(index); }

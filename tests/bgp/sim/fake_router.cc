@@ -123,10 +123,14 @@ void FakeRouter::on_message(MessageType type, Bytes body) {
 }
 
 void FakeRouter::on_update(Bytes body) {
-  updates.push_back(copy_of(body));
+  updates.push_back(remembers ? copy_of(body) : Buffer());
   Update update;
   ASSERT_FALSE(decode_update(body, {open.families, open.four_byte_as, true}, update));
   ASSERT_EQ(update.damage, Damage::none);
+  if (!remembers) {
+    announced += update.announced[0].nlri.size() + update.announced[1].nlri.size();
+    return;
+  }
   for (const NlriList& nlri : update.withdrawn) {
     nlri.for_each_run([&](VpnTag, std::span<const Prefix> prefixes) {
       for (const Prefix& prefix : prefixes) ++(routes.erase(prefix) != 0 ? withdrawn : redundant);

@@ -44,7 +44,8 @@ class FakeRouter : private tcp::SegmentSink {
   bool resets_strangers = true;  // segments that are not of its one connection
   bool sends_open = true;
   bool reads = true;
-  bool silent = false;  // neither hears nor speaks
+  bool remembers = true;  // otherwise it only counts UPDATEs and announcements
+  bool silent = false;    // neither hears nor speaks
 
   void connect();
   void close();
@@ -98,9 +99,7 @@ class FakeRouter : private tcp::SegmentSink {
   void on_message(MessageType type, Bytes body);
   void on_update(Bytes body);
   [[nodiscard]] AfiSafi kind_of(Family family) const;
-  [[nodiscard]] tcp::Settings settings() const {
-    return {.receive_buffer_bytes = 16 << 10, .md5_key = md5_password};
-  }
+  [[nodiscard]] tcp::Settings settings() const { return {.md5_key = md5_password}; }
 
   tcp::Connection tcp_;
   std::vector<Packet> outbox_;
