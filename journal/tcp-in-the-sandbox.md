@@ -52,7 +52,7 @@ An idle connection is 176 bytes, with no buffers and no timer. CPU seconds for 1
 | MSS 8,960 | 0.06 | 0.05 |
 | MSS 1,460 with MD5 | 0.75 | 0.74 |
 
-So MD5 is nine tenths of the cost when it is on. The first run without it took 0.21 and 0.37, beside several compilers.
+So MD5 is nine tenths of the cost when it is on. The first run without it took 0.21 and 0.37; we did not find out why.
 
 Against Linux over a veth pair, with the same faults, 1 MB each way arrives intact in both families, with and without
 MD5, across our sequence wrap (`tests/tcp/linux_test.cc`).

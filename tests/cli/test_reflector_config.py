@@ -1,7 +1,7 @@
 """What `perch reflector-config` prints is run by the real daemons, which must reflect only what is imported."""
 
+import json
 import os
-import pathlib
 import socket
 import struct
 import subprocess
@@ -9,8 +9,8 @@ import sys
 import time
 
 import pytest
+from perch_program import Perch
 
-PERCH = pathlib.Path(os.environ.get("PERCH_BIN", pathlib.Path(__file__).parents[2] / "build/bin")) / "perch"
 ASN = 64500
 REFLECTOR = "100.64.0.2"
 TARGETS = {
@@ -44,9 +44,9 @@ def write_config(daemon, folder):
     ]
     core = {"vni": 1, "switches": ["192.0.2.9"], "subnet": "100.64.0.0/16", "sandbox_addresses": "100.64.128.0/17"}
     site = {"name": "ams", "asn": ASN, "core": core, "reflectors": ["100.64.0.1", REFLECTOR]}
-    with open(folder / "config", "w") as config:
-        subprocess.run([PERCH, "reflector-config", daemon, "--reflector", REFLECTOR, "-f", "-"], text=True,
-                       input=str({"site": site, "customers": customers}), stdout=config, check=True)
+    printed = Perch()("reflector-config", daemon, "--reflector", REFLECTOR, "-f", "-",
+                      stdin=json.dumps({"site": site, "customers": customers}))
+    (folder / "config").write_text(printed.stdout)
 
 
 @pytest.mark.parametrize("daemon", DAEMONS)
