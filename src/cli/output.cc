@@ -51,7 +51,7 @@ std::string format_bytes(uint64_t bytes) {
 }
 
 std::string coloured(const std::string& state) {
-  static const std::set<std::string> kGood{"healthy", "up", "serving", "established", "reachable"};
+  static const std::set<std::string> kGood{"healthy", "up", "serving", "Established", "reachable"};
   static const std::set<std::string> kBad{"down", "no_leader", "gone", "fenced", "waiting", "unplaced"};
   static const bool enabled = isatty(STDOUT_FILENO) != 0 && std::getenv("NO_COLOR") == nullptr;
   if (!enabled) return state;

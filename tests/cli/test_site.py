@@ -50,7 +50,7 @@ def perch(running_site):
     running_site("delete", "customer", "bakery")
     for customer in running_site.json("get", "customers")["customers"]:
         peers = running_site.json("show", "peers", customer["name"])["peers"]
-        assert [(peer["state"], peer["resets"]) for peer in peers] == [("established", 0)] * 4
+        assert [(peer["state"], peer["resets"]) for peer in peers] == [("Established", 0)] * 4
 
 
 def rows(text):
@@ -82,7 +82,7 @@ def test_show_pages_through_a_whole_table(perch):
 
 
 def test_show_has_a_table_for_each_view(perch):
-    assert {row["STATE"] for row in rows(perch("show", "peers", "branch-0").stdout)} == {"established"}
+    assert {row["STATE"] for row in rows(perch("show", "peers", "branch-0").stdout)} == {"Established"}
     assert {row["STATE"] for row in rows(perch("show", "neighbours", "branch-0").stdout)} == {"reachable"}
     assert "core" in [row["NAME"] for row in rows(perch("show", "circuits", "branch-0").stdout)]
     assert "nobody" in perch("show", "peers", "nobody", exits=1).stderr
