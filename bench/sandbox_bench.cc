@@ -125,28 +125,48 @@ std::vector<Sent> traffic(size_t packets) {
   return frames;
 }
 
+// A host meets frames that the kernel has just copied, so each batch is copied before it is timed.
+double seconds_to_forward(sandbox::Sandbox& sandbox, Time now, std::span<const Sent> frames) {
+  constexpr size_t kBatchFrames = 500;
+  Ring received;
+  Ring out;
+  std::vector<wire::Frame> batch;
+  double seconds = 0;
+  for (const Sent& frame : frames) {
+    const MutableBytes room = received.add_frame(frame.port, frame.bytes.size());
+    std::ranges::copy(frame.bytes, room.begin());
+    batch.push_back({frame.port, room});
+    if (batch.size() < kBatchFrames) continue;
+    seconds += cpu_seconds([&] {
+      for (const wire::Frame& one : batch) sandbox.on_frame(now, one, {out, out});
+    });
+    batch.clear();
+  }
+  return seconds;
+}
+
 void measure_forwarding() {
-  constexpr size_t kRounds = 100;
+  constexpr size_t kRounds = 30;
   Vpn vpn(kLarge);
   PERCH_CHECK(vpn.run_until([&] { return vpn.converged(); }));
-  const std::vector<Sent> frames = traffic(50'000);
+  const std::vector<Sent> frames = traffic(200'000);
   sandbox::Sandbox& west = vpn.west.owner();
-  Ring out;
-  const double seconds = cpu_seconds([&] {
-    for (size_t round = 0; round < kRounds; ++round) {
-      for (const Sent& frame : frames) west.on_frame(vpn.now, frame.frame(), {out, out});
-    }
-  });
+  std::vector<double> nanoseconds;
+  for (size_t round = 0; round < kRounds; ++round) {
+    nanoseconds.push_back(seconds_to_forward(west, vpn.now, frames) * 1e9 / static_cast<double>(frames.size()));
+  }
   PERCH_CHECK(west.summary().packets == kRounds * frames.size());
-  fmt::print("forwarding IMIX over {} routes: {:.0f} ns a packet\n", west.summary().routes,
-             seconds * 1e9 / kRounds / static_cast<double>(frames.size()));
+  std::ranges::sort(nanoseconds);
+  fmt::print("forwarding IMIX over {} routes: median {:.0f} ns a packet, best {:.0f}\n", west.summary().routes,
+             nanoseconds[kRounds / 2], nanoseconds.front());
 }
 
 }  // namespace
 }  // namespace perch::test
 
-int main() {
-  perch::test::measure_idle();
-  perch::test::measure_table_transfer();
-  perch::test::measure_forwarding();
+int main(int argc, char** argv) {
+  const auto wanted = [&](std::string_view name) { return argc < 2 || argv[1] == name; };
+  if (wanted("idle")) perch::test::measure_idle();
+  if (wanted("table")) perch::test::measure_table_transfer();
+  if (wanted("forwarding")) perch::test::measure_forwarding();
 }

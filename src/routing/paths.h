@@ -216,7 +216,7 @@ class Paths {
   }
   template <class Id>
   void release(Id id) {
-    if (id != Id{}) pool<Id>().release(id, [this](const auto& value) { on_free(value); });
+    if (id != Id{}) pool<Id>().release(id, [&](const auto& value) { on_free(value); });
   }
   void retain(Entry entry) { entry.is_list() ? retain(entry.list()) : retain(entry.path()); }
   void release(Entry entry) { entry.is_list() ? release(entry.list()) : release(entry.path()); }
