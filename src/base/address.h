@@ -26,6 +26,8 @@ struct MacAddress {
 
   [[nodiscard]] constexpr bool is_multicast() const { return (octets[0] & 1) != 0; }  // broadcast too
 
+  // The default would call memcmp; this is inlined.
+  constexpr bool operator==(const MacAddress& other) const { return __builtin_memcmp(octets.data(), other.octets.data(), 6) == 0; }
   auto operator<=>(const MacAddress&) const = default;
   template <class H>
   friend H AbslHashValue(H h, const MacAddress& a) {
@@ -52,7 +54,7 @@ struct IpAddress {
 
   static IpAddress from(Ipv4Address v4) {
     IpAddress address;
-    store_be(address.octets.data(), v4.value);
+    address.set(v4);
     return address;
   }
   // From the leading bytes of an address, as prefixes carry them.
@@ -62,6 +64,13 @@ struct IpAddress {
     return address;
   }
   static std::optional<IpAddress> parse(std::string_view text);
+
+  // In whole words: a wide read that follows a narrow write stalls the processor.
+  void set(Ipv4Address v4) {
+    family = Family::ipv4;
+    store_be(&octets[0], uint64_t{v4.value} << 32);
+    store_be(&octets[8], uint64_t{0});
+  }
 
   [[nodiscard]] Ipv4Address v4() const { return {load_be<uint32_t>(octets.data())}; }
   [[nodiscard]] Bytes bytes() const { return {octets.data(), address_bytes(family)}; }
@@ -74,6 +83,7 @@ struct IpAddress {
                                   : octets[0] == 0xfe && (octets[1] & 0xc0) == 0x80;
   }
 
+  constexpr bool operator==(const IpAddress& other) const { return family == other.family && __builtin_memcmp(octets.data(), other.octets.data(), 16) == 0; }
   auto operator<=>(const IpAddress&) const = default;
   template <class H>
   friend H AbslHashValue(H h, const IpAddress& a) {

@@ -56,8 +56,8 @@ std::optional<IpAddress> Passage::error_source(const wire::IpPacket& packet) con
   std::optional<IpAddress> source;
   if (!tunnelled_) {
     source = in_->address_toward(packet.source);
-  } else if (const auto exit = route(packet); exit && !exit->interface->core) {
-    source = exit->interface->address_toward(exit->neighbour);
+  } else if (Exit exit; !route(packet, exit) && !exit.interface->core) {
+ source = exit.interface->address_toward(exit.neighbour);
   }
   return source ? source : interfaces_.any_address_like(packet.source);
 }
@@ -70,9 +70,7 @@ Passage::Outcome Passage::answer(const wire::IpHeader& header, const wire::IcmpM
   Exit exit{in_};
   std::optional<wire::Hop> hop = wire::Hop{frame_.port, interfaces_.mac(), sender_};
   if (tunnelled_) {
-    const auto routed = route({header});
-    if (!routed) return routed.error();
-    exit = *routed;
+    if (const Outcome drop = route({header}, exit)) return drop;
     hop = forwarder_.links_.neighbours().hop_to(*exit.interface, exit.neighbour);
     if (!hop) return Drop::unresolved;
   }

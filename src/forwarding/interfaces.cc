@@ -51,6 +51,7 @@ Interfaces::Interfaces(std::shared_ptr<const config::Router> config)
       config_(std::move(config)),
       core_circuit_(circuit_of(config_->site.core, core_address_)) {
   interfaces_.reserve(config_->customer.circuits.size() + 1);
+  local_.reserve(config_->customer.circuits.size());
   add(core_circuit_);
   for (const config::Circuit& circuit : config_->customer.circuits) add(circuit);
   std::ranges::stable_sort(interfaces_, {}, &Interface::vni);

@@ -65,8 +65,12 @@ class Neighbours {
   // Nothing unless it is resolved.
   [[nodiscard]] std::optional<wire::Hop> hop_to(const Interface& on, const IpAddress& address) const {
     const Neighbour* neighbour = find(on, address);
-    if (neighbour == nullptr || !neighbour->resolved) return std::nullopt;
-    return wire::Hop{{on.vni, neighbour->via}, interfaces_->mac(), neighbour->mac};
+    std::optional<wire::Hop> hop;
+    if (neighbour == nullptr || !neighbour->resolved) return hop;
+    hop.emplace().port = {on.vni, neighbour->via};
+    hop->from = interfaces_->mac();
+    hop->to = neighbour->mac;
+    return hop;
   }
 
   [[nodiscard]] std::span<const Neighbour> on(const Interface& interface) const {

@@ -11,7 +11,6 @@
 // circuit only under a label from that table. A packet from the core circuit is forwarded only from under our
 // label.
 
-#include "base/result.h"
 #include "forwarding/forwarder.h"
 #include "wire/icmp.h"
 
@@ -62,7 +61,7 @@ class Passage {
   Outcome transit(const wire::IpPacket& packet);
   Outcome admit(const wire::IpPacket& packet);
   [[nodiscard]] bool passes_urpf(const IpAddress& source) const;
-  Result<Exit, Drop> route(const wire::IpPacket& packet) const;
+  [[nodiscard]] Outcome route(const wire::IpPacket& packet, Exit& exit) const;
   [[nodiscard]] std::optional<Ipv4Address> core_neighbour(Ipv4Address pe, uint32_t flow) const;
   Outcome wait_for(const Exit& exit);
   MutableBytes add_packet(const Exit& exit, const wire::Hop& hop, const wire::IpHeader& header, size_t size);

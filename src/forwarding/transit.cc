@@ -55,28 +55,29 @@ size_t Passage::Exit::mtu() const { return interface->mtu - (tunnel != nullptr ?
 Passage::Outcome Passage::transit(const wire::IpPacket& packet) {
   if (const Outcome drop = admit(packet)) return drop;
   if (packet.ttl <= 1) return refuse(packet, Drop::ttl_expired, wire::kTimeExceeded);
-  const auto exit = route(packet);
-  if (!exit)
-    return exit.error() == Drop::no_route ? refuse(packet, Drop::no_route, wire::kNoRoute) : exit.error();
+  Exit exit;
+  if (const Outcome drop = route(packet, exit)) {
+ return drop == Drop::no_route ? refuse(packet, *drop, wire::kNoRoute) : drop;
+}
 
-  const config::Acl* acl = exit->interface->acl_out;
+  const config::Acl* acl = exit.interface->acl_out;
   if (acl != nullptr && !permits(*acl, packet)) return refuse(packet, Drop::acl_out, wire::kProhibited);
-  const bool fits = packet.bytes.size() <= exit->mtu();
-  if (!fits && !may_fragment(packet, exit->mtu()))
-    return refuse(packet, Drop::too_big, wire::kTooBig, exit->mtu());
+  const bool fits = packet.bytes.size() <= exit.mtu();
+  if (!fits && !may_fragment(packet, exit.mtu()))
+    return refuse(packet, Drop::too_big, wire::kTooBig, exit.mtu());
 
-  const auto hop = forwarder_.links_.neighbours().hop_to(*exit->interface, exit->neighbour);
+  const auto hop = forwarder_.links_.neighbours().hop_to(*exit.interface, exit.neighbour);
   if (!hop) [[unlikely]] {
     return mode_ == Mode::second_try ? refuse(packet, Drop::unresolved, wire::kHostUnreachable)
-                                     : wait_for(*exit);
+                                     : wait_for(exit);
   }
   ++meters_.forwarded;
   if (fits) {
-    const MutableBytes room = add_packet(*exit, *hop, packet, packet.bytes.size());
+    const MutableBytes room = add_packet(exit, *hop, packet, packet.bytes.size());
     std::memcpy(room.data(), packet.bytes.data(), room.size());
     wire::set_ttl(room, packet.ttl - 1);
   } else {
-    send_in_fragments(*exit, *hop, packet);
+    send_in_fragments(exit, *hop, packet);
   }
   return std::nullopt;
 }
@@ -102,7 +103,7 @@ bool Passage::passes_urpf(const IpAddress& source) const {
   });
 }
 
-Result<Passage::Exit, Drop> Passage::route(const wire::IpPacket& packet) const {
+Passage::Outcome Passage::route(const wire::IpPacket& packet, Exit& exit) const {
   const auto next_hops = forwarder_.table_.lookup(packet.destination);
   if (next_hops.empty()) return Drop::no_route;
   const bool by_flow = next_hops.size() > 1 || next_hops[0].kind == Kind::backbone;
@@ -114,12 +115,17 @@ Result<Passage::Exit, Drop> Passage::route(const wire::IpPacket& packet) const {
     const auto flow = static_cast<uint32_t>(hash);
     const auto neighbour = core_neighbour(next.address.v4(), flow);
     if (!neighbour) return Drop::no_route;
-    return Exit{&interfaces_.core(), IpAddress::from(*neighbour), &next, flow};
+    exit.interface = &interfaces_.core();
+ exit.neighbour.set(*neighbour);
+ exit.tunnel = &next;
+ exit.flow = flow;
+ return std::nullopt;
   }
   // The table may be a moment behind the config, and still name a circuit that is gone.
-  const Interface* interface = interfaces_.find(next.circuit);
-  if (interface == nullptr || interface->core) return Drop::no_route;
-  return Exit{interface, next.kind == Kind::connected ? packet.destination : next.address};
+  exit.interface = interfaces_.find(next.circuit);
+  if (exit.interface == nullptr || exit.interface->core) return Drop::no_route;
+ exit.neighbour = next.kind == Kind::connected ? packet.destination : next.address;
+ return std::nullopt;
 }
 
 std::optional<Ipv4Address> Passage::core_neighbour(Ipv4Address pe, uint32_t flow) const {

@@ -56,6 +56,12 @@ struct Ledger {
   std::optional<Upkeep> upkeep;
   bool untidy = false;  // the log or a backlog may hold what nobody will read
 
+  // Spelled out, as clang 14 cannot count the fields of an aggregate that cannot be copied.
+  template <class Archive>
+  void fields(Archive& a) {
+    a(peers, policies, local_routes, max_paths, upkeep, untidy);
+  }
+
   void for_each_policy(auto&& action) {
     for (auto& [name, policy] : policies) action(policy);
     for (Peer& peer : peers) {

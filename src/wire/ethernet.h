@@ -38,9 +38,15 @@ inline MacAddress read_mac(Reader& in) {
 }
 
 inline std::optional<EthernetFrame> parse_ethernet(Bytes frame) {
-  if (frame.size() < kEthernetHeaderBytes) return std::nullopt;
+  std::optional<EthernetFrame> parsed;  // filled in place: copying fields that were just written is slow
+  if (frame.size() < kEthernetHeaderBytes) return parsed;
   Reader in(frame);
-  return EthernetFrame{{read_mac(in), read_mac(in), EtherType{in.u16()}}, in.rest()};
+  parsed.emplace();
+  std::ranges::copy(in.take(sizeof(MacAddress)), parsed->destination.octets.begin());
+  std::ranges::copy(in.take(sizeof(MacAddress)), parsed->source.octets.begin());
+  parsed->type = EtherType{in.u16()};
+  parsed->payload = in.rest();
+  return parsed;
 }
 
 inline void write_ethernet(Writer& out, const EthernetHeader& header) {

@@ -53,12 +53,11 @@ struct IpPacket : IpHeader {
   Bytes payload;  // behind IPv4's options, or IPv6's fixed header
 };
 
-template <Family family>
-IpAddress read_address(Reader& in) {
-  IpAddress address{family};
-  const Bytes bytes = in.take(address_bytes(family));
-  if (!bytes.empty()) std::memcpy(address.octets.data(), bytes.data(), address_bytes(family));
-  return address;
+// In place, as copying an address that was just written is slow.
+inline void read_ipv6_address(Reader& in, IpAddress& address) {
+  address.family = Family::ipv6;
+  store_be(&address.octets[0], in.u64());
+  store_be(&address.octets[8], in.u64());
 }
 
 // Checks the lengths and the header checksum (RFC 1812, 5.2.2).
@@ -78,8 +77,8 @@ inline std::optional<IpPacket> parse_ipv4(Bytes bytes) {
   packet->ttl = in.u8();
   packet->protocol = Protocol{in.u8()};
   in.skip(2);
-  packet->source = read_address<Family::ipv4>(in);
-  packet->destination = read_address<Family::ipv4>(in);
+  packet->source.set({in.u32()});
+  packet->destination.set({in.u32()});
   packet->bytes = bytes.first(size);
   packet->payload = packet->bytes.subspan(header_size);
   return packet;
@@ -97,8 +96,8 @@ inline std::optional<IpPacket> parse_ipv6(Bytes bytes) {
   packet->flow_label = first_word & 0xfffff;
   packet->protocol = Protocol{in.u8()};
   packet->ttl = in.u8();
-  packet->source = read_address<Family::ipv6>(in);
-  packet->destination = read_address<Family::ipv6>(in);
+  read_ipv6_address(in, packet->source);
+  read_ipv6_address(in, packet->destination);
   packet->bytes = bytes.first(size);
   packet->payload = packet->bytes.subspan(kIpv6HeaderBytes);
   return packet;

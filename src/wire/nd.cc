@@ -44,7 +44,8 @@ std::optional<NdMessage> parse_nd(const IpPacket& packet) {
   const auto icmp = parse_icmp(packet);
   if (!icmp || icmp->kind.code != 0) return std::nullopt;
   Reader in(icmp->body);
-  NdMessage message{NdType{icmp->kind.type}, icmp->parameter, read_address<Family::ipv6>(in)};
+  NdMessage message{NdType{icmp->kind.type}, icmp->parameter};
+  read_ipv6_address(in, message.target);
   if (!read_options(in, message) || !addressed_rightly(packet, message)) return std::nullopt;
   return message;
 }
