@@ -153,12 +153,13 @@ void measure_forwarding() {
   sandbox::Sandbox& west = vpn.west.owner();
   std::vector<double> nanoseconds;
   for (size_t round = 0; round < kRounds; ++round) {
-    nanoseconds.push_back(seconds_to_forward(west, vpn.now, frames) * 1e9 / static_cast<double>(frames.size()));
+    nanoseconds.push_back(seconds_to_forward(west, vpn.now, frames) * 1e9 /
+                          static_cast<double>(frames.size()));
   }
   PERCH_CHECK(west.summary().packets == kRounds * frames.size());
   std::ranges::sort(nanoseconds);
-  fmt::print("forwarding IMIX over {} routes: median {:.0f} ns a packet, best {:.0f}\n", west.summary().routes,
-             nanoseconds[kRounds / 2], nanoseconds.front());
+  fmt::print("forwarding IMIX over {} routes: median {:.0f} ns a packet, best {:.0f}\n",
+             west.summary().routes, nanoseconds[kRounds / 2], nanoseconds.front());
 }
 
 }  // namespace

@@ -27,7 +27,9 @@ struct MacAddress {
   [[nodiscard]] constexpr bool is_multicast() const { return (octets[0] & 1) != 0; }  // broadcast too
 
   // The default would call memcmp; this is inlined.
-  constexpr bool operator==(const MacAddress& other) const { return __builtin_memcmp(octets.data(), other.octets.data(), 6) == 0; }
+  constexpr bool operator==(const MacAddress& other) const {
+    return __builtin_memcmp(octets.data(), other.octets.data(), 6) == 0;
+  }
   auto operator<=>(const MacAddress&) const = default;
   template <class H>
   friend H AbslHashValue(H h, const MacAddress& a) {
@@ -83,7 +85,9 @@ struct IpAddress {
                                   : octets[0] == 0xfe && (octets[1] & 0xc0) == 0x80;
   }
 
-  constexpr bool operator==(const IpAddress& other) const { return family == other.family && __builtin_memcmp(octets.data(), other.octets.data(), 16) == 0; }
+  constexpr bool operator==(const IpAddress& other) const {
+    return family == other.family && __builtin_memcmp(octets.data(), other.octets.data(), 16) == 0;
+  }
   auto operator<=>(const IpAddress&) const = default;
   template <class H>
   friend H AbslHashValue(H h, const IpAddress& a) {

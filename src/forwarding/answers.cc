@@ -57,7 +57,7 @@ std::optional<IpAddress> Passage::error_source(const wire::IpPacket& packet) con
   if (!tunnelled_) {
     source = in_->address_toward(packet.source);
   } else if (Exit exit; !route(packet, exit) && !exit.interface->core) {
- source = exit.interface->address_toward(exit.neighbour);
+    source = exit.interface->address_toward(exit.neighbour);
   }
   return source ? source : interfaces_.any_address_like(packet.source);
 }

@@ -57,8 +57,8 @@ Passage::Outcome Passage::transit(const wire::IpPacket& packet) {
   if (packet.ttl <= 1) return refuse(packet, Drop::ttl_expired, wire::kTimeExceeded);
   Exit exit;
   if (const Outcome drop = route(packet, exit)) {
- return drop == Drop::no_route ? refuse(packet, *drop, wire::kNoRoute) : drop;
-}
+    return drop == Drop::no_route ? refuse(packet, *drop, wire::kNoRoute) : drop;
+  }
 
   const config::Acl* acl = exit.interface->acl_out;
   if (acl != nullptr && !permits(*acl, packet)) return refuse(packet, Drop::acl_out, wire::kProhibited);
@@ -116,16 +116,16 @@ Passage::Outcome Passage::route(const wire::IpPacket& packet, Exit& exit) const 
     const auto neighbour = core_neighbour(next.address.v4(), flow);
     if (!neighbour) return Drop::no_route;
     exit.interface = &interfaces_.core();
- exit.neighbour.set(*neighbour);
- exit.tunnel = &next;
- exit.flow = flow;
- return std::nullopt;
+    exit.neighbour.set(*neighbour);
+    exit.tunnel = &next;
+    exit.flow = flow;
+    return std::nullopt;
   }
   // The table may be a moment behind the config, and still name a circuit that is gone.
   exit.interface = interfaces_.find(next.circuit);
   if (exit.interface == nullptr || exit.interface->core) return Drop::no_route;
- exit.neighbour = next.kind == Kind::connected ? packet.destination : next.address;
- return std::nullopt;
+  exit.neighbour = next.kind == Kind::connected ? packet.destination : next.address;
+  return std::nullopt;
 }
 
 std::optional<Ipv4Address> Passage::core_neighbour(Ipv4Address pe, uint32_t flow) const {

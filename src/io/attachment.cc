@@ -17,7 +17,8 @@ Plane plane_of(const Circuit& circuit, const wire::EthernetFrame& frame) {
     return v4 && wire::Protocol{in.u8()} == wire::Protocol::udp ? Plane::data : Plane::control;
   }
   in.skip(v4 ? 16 : 24);
-  const IpAddress to = v4 ? wire::read_address<Family::ipv4>(in) : wire::read_address<Family::ipv6>(in);
+  IpAddress to;
+  v4 ? to.set({in.u32()}) : wire::read_ipv6_address(in, to);
   const bool local =
       to.is_multicast() || to.is_link_local() || std::ranges::count(circuit.addresses, to) != 0;
   return local || !in.ok() ? Plane::control : Plane::data;
