@@ -30,6 +30,9 @@ Result<std::unique_ptr<Port>> open_port(std::optional<Endpoint> local) {
   if (!local) return std::unique_ptr<Port>();
   auto socket = UdpSocket::open(*local);
   if (!socket) return socket.error();
+  if (const size_t granted = (*socket)->receive_buffer_bytes(); granted < UdpSocket::kDefaultBufferBytes) {
+    spdlog::info("event=small_buffer socket={} bytes={} remedy=\"raise net.core.rmem_max\"", *local, granted);
+  }
   return std::unique_ptr<Port>(*std::move(socket));
 }
 
