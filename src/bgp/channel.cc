@@ -9,6 +9,7 @@ constexpr Duration kOpenTimeout = 15s;
 // Three is usual. BIRD gives up after 75% of the hold time; with four, a failover still has half of it.
 constexpr int kKeepalivesPerHoldTime = 4;
 
+constexpr Duration kHoldGrace = 1s;
 constexpr Duration kLeastDefaultSendHold = 8min;  // RFC 9687, 6
 
 }  // namespace
@@ -80,9 +81,11 @@ tcp::Verdict Channel::on_segment(Time now, const tcp::Segment& segment) {
 
 std::optional<ErrorCode> Channel::run_timers(Time now, Duration send_hold) {
   if (now >= hold_deadline_) {
-    // A message that we have been too busy to read shows that the peer is not at fault.
-    if (!has_input()) return ErrorCode::hold_timer_expired;
-    restart_hold_timer(now);
+    // The peer is not at fault if we have been too busy to read its message, or to fetch it.
+    if (!has_input() && !overslept(now, std::min(hold_deadline_, next_keepalive_))) {
+      return ErrorCode::hold_timer_expired;
+    }
+    hold_deadline_ = now + kHoldGrace;
   }
   if (now >= send_hold_deadline(send_hold)) return ErrorCode::send_hold_timer_expired;
   if (now >= next_keepalive_) {

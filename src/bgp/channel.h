@@ -5,6 +5,9 @@
 
 namespace perch::bgp {
 
+// Whether a timer is so late that the host must have been paused, with segments waiting in its sockets.
+constexpr bool overslept(Time now, Time deadline) { return now - deadline > 250ms; }
+
 // A message that has arrived whole. It points into the receive buffer.
 struct Message {
   MessageType type{};

@@ -85,7 +85,9 @@ void Peer::poll(PeerContext& context, tcp::SegmentSink& out) {
     stale_.on_deadline(context.now, routes(context));
     context.eventful = true;
   }
-  if (context.now >= quiet_deadline()) {
+  if (const Time quiet = quiet_deadline(); context.now >= quiet && overslept(context.now, quiet)) {
+    last_update_ = context.now;
+  } else if (context.now >= quiet) {
     for (const AfiSafi kind : kAfiSafis) on_end_of_rib(context, kind);
   }
   Listener listener(*this, context);

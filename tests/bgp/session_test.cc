@@ -64,10 +64,21 @@ TEST(Session, HasNoTimersWithAHoldTimeOfZero) {
 TEST(Session, GivesThePeerAWholeHoldTimeAfterAFailover) {
   Sim sim;
   sim.start();
-  sim.now += 20s;
+  sim.ce(0).silent = true;
+  sim.run_for(7s);
   sim.speaker().resume(sim.now);
-  sim.run_for(20s);
-  for (const FakeRouter& router : sim.routers) EXPECT_EQ(router.sessions, 1);
+  sim.run_for(8s);
+  EXPECT_EQ(sim.peer(sim.ce(0))["resets"], 0);
+}
+
+TEST(Session, LooksForKeepalivesAfterAPauseBeforeItBlamesThePeer) {
+  Sim sim;
+  sim.start();
+  sim.ce(0).silent = true;
+  sim.now += 10s;
+  sim.run_for(2s);
+  EXPECT_EQ(sim.peer(sim.ce(0))["resets"], 1);
+  EXPECT_EQ(sim.peer(sim.ce(1))["resets"], 0);
 }
 
 TEST(Session, RefusesAnOpenThatDoesNotFit) {
@@ -75,11 +86,13 @@ TEST(Session, RefusesAnOpenThatDoesNotFit) {
   sim.ce(0).open.asn = 65099;
   sim.ce(1).open.families = {AfiSafi::vpnv4};
   sim.reflector(0).open.router_id = *sim.config.customer.identity.address;
+  sim.reflector(1).open.hold_s = 0;
   sim.start();
+  EXPECT_EQ(sim.reflector(1).last_notification(), "unacceptable hold time");
   EXPECT_EQ(sim.ce(0).last_notification(), "bad peer AS");
   EXPECT_EQ(sim.ce(1).last_notification(), "unsupported capability");
   EXPECT_EQ(sim.reflector(0).last_notification(), "bad BGP identifier");
-  EXPECT_EQ(sim.speaker().summary().established, 2);
+  EXPECT_EQ(sim.speaker().summary().established, 1);
 
   sim.run_for(60s);
   EXPECT_LT(sim.ce(0).notifications.size(), 25) << "it backs off";
