@@ -31,6 +31,15 @@ std::string path_part(std::string_view name) {
   return escaped(name);
 }
 
+// A paused controller's kernel still takes requests. Finding that out with a harmless one is quick, and
+// leaves no change in doubt. One that is only slow gets its turn in the next round.
+bool is_stalled(Endpoint controller) {
+  httplib::Client http(to_string(controller.address), controller.port);
+  http.set_connection_timeout(kConnectTimeout);
+  http.set_read_timeout(kConnectTimeout);
+  return http.Get("/v1/etcd").error() == httplib::Error::Read;
+}
+
 }  // namespace
 
 struct Client::Attempt {
@@ -79,7 +88,7 @@ Json Client::status() {
 
 Json Client::call(const Request& request) {
   const auto end = std::chrono::steady_clock::now() + kElectionTime;
-  std::map<Endpoint, std::string> excuses;
+  std::map<Endpoint, Failure> excuses;
   bool in_doubt = false;  // sticks: a later refusal says nothing of an earlier try
   do {
     if (!excuses.empty()) std::this_thread::sleep_for(kPauseBetweenRounds);
@@ -92,12 +101,14 @@ Json Client::call(const Request& request) {
                 failure.message);
       }
       in_doubt |= request.changes && failure.cause == Cause::outcome_unknown;
-      excuses[controllers_[current_]] = failure.message;
+      Failure& excuse = excuses[controllers_[current_]];
+      if (excuse.cause != Cause::outcome_unknown) excuse = failure;
     }
   } while (std::chrono::steady_clock::now() < end);
 
   std::string detail;
-  for (const auto& [controller, excuse] : excuses) detail += fmt::format("\n  {}: {}", controller, excuse);
+  for (const auto& [controller, excuse] : excuses)
+    detail += fmt::format("\n  {}: {}", controller, excuse.message);
   if (in_doubt) {
     give_up(Cause::outcome_unknown,
             "the change may have been stored, or may yet be; it is safe to repeat it{}", detail);
@@ -106,8 +117,11 @@ Json Client::call(const Request& request) {
           request.changes ? ", and nothing was changed" : "", detail);
 }
 
-Client::Attempt Client::try_once(const Request& request) const {
+Client::Attempt Client::try_once(const Request& request) {
   const Endpoint controller = controllers_[current_];
+  if (greeted_.insert(controller).second && controllers_.size() > 1 && is_stalled(controller))
+    return {.failure = {Cause::refused, "no answer"}};
+
   const auto patience = kAnswerTimeout + 1s * (request.body.size() / kBytesForEachExtraSecond);
   httplib::Client http(to_string(controller.address), controller.port);
   http.set_connection_timeout(kConnectTimeout);

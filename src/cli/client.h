@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <vector>
 
 #include <nlohmann/json.hpp>
@@ -39,10 +40,11 @@ class Client {
   struct Attempt;
 
   Json call(const Request& request);
-  [[nodiscard]] Attempt try_once(const Request& request) const;
+  Attempt try_once(const Request& request);
   void next_controller() { current_ = (current_ + 1) % controllers_.size(); }
 
   std::vector<Endpoint> controllers_;
+  std::set<Endpoint> greeted_;
   size_t current_ = 0;
 };
 

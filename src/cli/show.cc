@@ -40,6 +40,7 @@ Json show(const Arguments& arguments, const char* what, std::vector<Column> colu
     page[what] = std::move(all);
     print_json(page);
   } else if (page.contains("next")) {
+    std::fflush(stdout);
     fmt::print(stderr, "there is more; go on with --after {}\n", text_at(page, "next"));
   }
   return page;

@@ -31,7 +31,10 @@ def controller():
         class Handler(http.server.BaseHTTPRequestHandler):
             def answer(self):
                 self.rfile.read(int(self.headers.get("Content-Length", 0)))
-                answer = script.pop(0) if len(script) > 1 else script[0]
+                if self.path == "/v1/etcd":
+                    answer = 200, {"state": "voting"}
+                else:
+                    answer = script.pop(0) if len(script) > 1 else script[0]
                 if answer is not HANG_UP:
                     self.send_response_only(answer[0])
                     self.end_headers()
@@ -58,6 +61,12 @@ def nobody():
 def test_passes_over_controllers_that_cannot_answer(controller, nobody):
     perch = Perch(",".join([nobody, controller(NO_QUORUM), controller(HANG_UP), controller(DELETED)]))
     assert perch("delete", "customer", "acme").stdout == "customer acme deleted\n"
+
+
+def test_sends_no_change_to_a_paused_controller_while_another_answers(controller):
+    with socket.create_server(("127.0.0.1", 0)) as paused:
+        perch = Perch(f"127.0.0.1:{paused.getsockname()[1]},{controller(CONFLICT)}")
+        assert perch("delete", "site", exits=1).stderr == "perch: failed: the site has customers\n"
 
 
 def test_outlasts_an_election(controller):
