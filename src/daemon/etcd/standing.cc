@@ -26,7 +26,12 @@ std::string print(const nlohmann::json& value) {
 template <class T>
 std::optional<T> parse(std::string_view json) {
   try {
-    return nlohmann::json::parse(json).get<T>();
+    // The library would cast any number to ours. Leaving the others out makes their keys missing.
+    const auto keep = [](int /*depth*/, nlohmann::json::parse_event_t /*event*/,
+                         const nlohmann::json& value) {
+      return !value.is_number() || value.is_number_unsigned();
+    };
+    return nlohmann::json::parse(json, keep).get<T>();
   } catch (const nlohmann::json::exception&) {
     return std::nullopt;
   }
