@@ -62,7 +62,7 @@ void FenceCheck::check(const Machine& gate, const Origin& origin) {
   if (term == history.term && gate.name() != history.gate) return complain("as did another gate");
   if (history.senders.emplace(origin.epoch, origin.host).first->second != origin.host)
     return complain("from two hosts");
-  history.term = term;
+  terms_ += std::exchange(history.term, term) != term ? 1 : 0;
   history.gate = gate.name();
   if (origin.is_segment) history.voice = origin.epoch;
 }

@@ -17,6 +17,7 @@ class FenceCheck {
   explicit FenceCheck(Complain complain) : complain_(std::move(complain)) {}
 
   void observe(const Machine& gate, runtime::Socket socket, bool sent, const Datagram& datagram);
+  [[nodiscard]] uint64_t terms() const { return terms_; }
 
  private:
   struct Origin {
@@ -44,6 +45,7 @@ class FenceCheck {
   };
 
   Complain complain_;
+  uint64_t terms_ = 0;
   std::map<Ipv4Address, Round> rounds_;
   std::map<CustomerId, History> histories_;
 };

@@ -11,6 +11,16 @@ constexpr size_t kSocketDatagrams = 500;
 
 }  // namespace
 
+void speak_as(const Timeline& timeline, std::string_view name) {
+  if (!spdlog::should_log(spdlog::level::err)) return;
+  spdlog::set_pattern(fmt::format("{:.4f} {:<13} %v", to_seconds(timeline.now().time_since_epoch()), name));
+}
+
+void narrate(const Timeline& timeline, std::string_view text) {
+  speak_as(timeline, "***");
+  spdlog::info("{}", text);
+}
+
 Machine::Machine(std::string name, Ipv4Address address, Timeline& timeline, Underlay& underlay,
                  Duration offset, double drift, Boot boot)
     : name_(std::move(name)),
@@ -103,10 +113,7 @@ void Machine::run_at(Time when) {
 }
 
 void Machine::run() {
-  if (spdlog::should_log(spdlog::level::err)) {
-    spdlog::set_pattern(
-        fmt::format("{:.4f} {:<13} %v", to_seconds(timeline_.now().time_since_epoch()), name_));
-  }
+  speak_as(timeline_, name_);
   for (const Letter& letter : std::exchange(letters_, {})) {
     const Datagram datagram{letter.from, letter.bytes};
     if (tap_) tap_(*this, letter.socket, false, datagram);

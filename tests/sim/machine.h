@@ -11,6 +11,10 @@ namespace perch::sim {
 inline constexpr uint16_t kFabricPort = 7400;
 inline constexpr uint16_t kOutsidePort = 4789;
 
+// Puts the true time and a name in front of what is logged from here on.
+void speak_as(const Timeline& timeline, std::string_view name);
+void narrate(const Timeline& timeline, std::string_view text);
+
 class Machine final : public Station, public runtime::Network {
  public:
   using Boot = std::function<std::unique_ptr<runtime::Node>(Machine&)>;

@@ -1,0 +1,12 @@
+file(GLOB sources CONFIGURE_DEPENDS *.cc)
+list(FILTER sources EXCLUDE REGEX "(_test|/main)\\.cc$")
+add_library(sim STATIC ${sources})
+target_link_libraries(sim PUBLIC controller host io lab support)
+
+add_executable(perch-sim main.cc)
+target_link_libraries(perch-sim PRIVATE sim CLI11::CLI11)
+
+add_executable(sim_test simulation_test.cc)
+target_link_libraries(sim_test PRIVATE sim GTest::gmock GTest::gtest_main)
+set_target_properties(sim_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests)
+add_test(NAME sim COMMAND sim_test --gtest_brief=1)

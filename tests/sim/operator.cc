@@ -1,0 +1,89 @@
+#include "operator.h"
+
+namespace perch::sim {
+
+void Operator::insist(std::string path, nlohmann::json body, std::function<void()> acknowledged) {
+  ++insisting_;
+  site_.call("POST", path, body, [=, this](int status, const nlohmann::json& answer) {
+    if (status != 200) status_ = answer;
+    timeline_.after(status == 200 ? 0ms : 200ms, [=, this] {
+      if (status != 200) insist(path, body, acknowledged);
+      if (status == 200 && acknowledged) acknowledged();
+      --insisting_;
+    });
+  });
+}
+
+void Operator::apply_all() {
+  nlohmann::json document{{"site", lab::site_config(plan_, outside_.addresses(), 0)}};
+  for (const lab::CustomerPlan& customer : plan_.customers()) {
+    document["customers"].push_back(
+        lab::customer_config(plan_, outside_.addresses(), customer.index, 0, false));
+  }
+  insist("/v1/apply", std::move(document));
+}
+
+void Operator::start(Duration mean_gap) {
+  timeline_.after(from_seconds(2 * to_seconds(mean_gap) * random_.unit()), [=, this] {
+    if (stopped_) return;
+    const double choice = random_.unit();
+    choice < 0.5 ? move() : choice < 0.75 ? drain_or_undrain() : change_config();
+    start(mean_gap);
+  });
+}
+
+void Operator::move() {
+  const std::string& customer = plan_.customer(random_.below(configs_.size())).local_name;
+  const Site::Machines& targets = random_.chance(0.35) ? site_.io_nodes() : site_.hosts();
+  const std::string& to = targets[random_.below(targets.size())]->name();
+  narrate(timeline_, fmt::format("move {} to {}", customer, to));
+  site_.call("POST", fmt::format("/v1/customers/{}/move", customer), {{"to", to}});
+}
+
+void Operator::drain_or_undrain() {
+  const Site::Machines& nodes = random_.chance(0.35) ? site_.io_nodes() : site_.hosts();
+  const std::string node = drained_.empty() ? nodes[random_.below(nodes.size())]->name() : *drained_.begin();
+  const bool drain = drained_.erase(node) == 0 && drained_.insert(node).second;
+  narrate(timeline_, fmt::format("{} {}", drain ? "drain" : "undrain", node));
+  site_.call("POST", drain ? "/v1/drain" : "/v1/undrain", {{"nodes", {node}}});
+}
+
+void Operator::change_config() {
+  const auto customer = static_cast<lab::CustomerIndex>(random_.below(configs_.size()));
+  if (std::exchange(configs_[customer].in_flight, true)) return;
+  const lab::ConfigVersion version = ++configs_[customer].version;
+  narrate(timeline_, fmt::format("config {} of {}", version, plan_.customer(customer).local_name));
+  outside_.shard().config_of(customer).requested(version);
+  insist("/v1/apply",
+         {{"customers", {lab::customer_config(plan_, outside_.addresses(), customer, version, false)}}},
+         [=, this] {
+           configs_[customer].in_flight = false;
+           outside_.shard().config_of(customer).acknowledged(timeline_.now(), version);
+         });
+}
+
+void Operator::stop() {
+  stopped_ = true;
+  nlohmann::json nodes;
+  for (const Site::Machines* role : {&site_.io_nodes(), &site_.hosts()}) {
+    for (const Machine* machine : *role) nodes.push_back(machine->name());
+  }
+  status_ = {};
+  insist("/v1/undrain", {{"nodes", nodes}});
+}
+
+bool Operator::is_content() {
+  if (insisting_ > 0) return false;
+  const bool content = status_.is_object() && status_.value("verdict", "") == "healthy" &&
+                       status_["moving"] == 0 && status_["customers"]["protected"] == configs_.size() &&
+                       status_["customers"]["in_effect"] == configs_.size();
+  if (!std::exchange(asking_, true)) {
+    site_.call("GET", "/v1/status", {}, [this](int /*status*/, const nlohmann::json& answer) {
+      status_ = answer;
+      asking_ = false;
+    });
+  }
+  return content;
+}
+
+}  // namespace perch::sim

@@ -1,0 +1,55 @@
+#pragma once
+
+// Someone who keeps moving customers, draining nodes and changing config, whatever else is going on.
+
+#include "outside.h"
+
+namespace perch::sim {
+
+class Operator {
+ public:
+  Operator(Timeline& timeline, Site& site, Outside& outside, const lab::Plan& plan, uint64_t seed)
+      : timeline_(timeline),
+        site_(site),
+        outside_(outside),
+        plan_(plan),
+        random_{seed},
+        configs_(plan.customers().size()) {}
+
+  void apply_all();
+  void start(Duration mean_gap);
+
+  // Makes no more changes, and takes the drain marks off.
+  void stop();
+
+  // Nothing is under way, and the controllers say that all is well. Asks them again with each call.
+  bool is_content();
+  [[nodiscard]] std::string complaint() const { return status_.dump(); }
+
+ private:
+  struct Config {
+    lab::ConfigVersion version = 0;
+    bool in_flight = false;
+  };
+
+  void move();
+  void drain_or_undrain();
+  void change_config();
+
+  // Repeats the request until it is acknowledged, which the API says is safe.
+  void insist(std::string path, nlohmann::json body, std::function<void()> acknowledged = {});
+
+  Timeline& timeline_;
+  Site& site_;
+  Outside& outside_;
+  const lab::Plan& plan_;
+  Random random_;
+  std::vector<Config> configs_;
+  std::set<std::string> drained_;
+  bool stopped_ = false;
+  int insisting_ = 0;
+  bool asking_ = false;
+  nlohmann::json status_;
+};
+
+}  // namespace perch::sim

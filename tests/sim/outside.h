@@ -1,0 +1,49 @@
+#pragma once
+
+// The lab's customer routers, reflectors and traffic, on a simulated machine that never fails.
+
+#include "lab/model/config.h"
+#include "lab/world/shard.h"
+#include "site.h"
+
+namespace perch::sim {
+
+class Outside {
+ public:
+  Outside(Timeline& timeline, Underlay& underlay, const Site& site, const lab::Plan& plan);
+
+  // For a command; the shard runs straight afterwards.
+  lab::Shard& shard() {
+    run_at(timeline_.now());
+    return shard_;
+  }
+
+  [[nodiscard]] const lab::Underlay& addresses() const { return addresses_; }
+
+ private:
+  class Switch final : public Station {
+   public:
+    Switch(Outside& outside, lab::SwitchId id) : outside_(outside), id_(id) {}
+
+   private:
+    [[nodiscard]] Presence presence() const override { return Presence::refusing; }
+    void receive(Endpoint from, uint16_t /*port*/, Buffer datagram) override {
+      outside_.shard().on_datagram(outside_.timeline_.now(), id_, from, datagram);
+    }
+    void receive(runtime::StreamId /*stream*/, Buffer /*message*/) override {}
+    void receive_close(runtime::StreamId /*stream*/, runtime::CloseReason /*reason*/) override {}
+
+    Outside& outside_;
+    lab::SwitchId id_;
+  };
+
+  void run_at(Time when);
+
+  Timeline& timeline_;
+  lab::Underlay addresses_;
+  lab::Shard shard_;
+  std::deque<Switch> switches_;
+  Time run_at_ = kNever;
+};
+
+}  // namespace perch::sim

@@ -1,0 +1,136 @@
+#include "site.h"
+
+#include "host/host.h"
+#include "io/io_node.h"
+
+namespace perch::sim {
+namespace {
+
+constexpr Duration kPatience = 3s;
+
+Ipv4Address address_of(uint32_t role, int index) {
+  return {0x7f010001 + (role << 8) + static_cast<uint32_t>(index)};
+}
+
+// A controller and its connection to etcd, which end together.
+class ControllerProcess final : public runtime::Node {
+ public:
+  ControllerProcess(controller::Options options, Machine& machine, support::MemoryEtcd& etcd,
+                    std::function<bool()> has_quorum)
+      : store_(
+            etcd, [&machine](support::Task task) { machine.post(std::move(task)); }, std::move(has_quorum)),
+        controller_(std::move(options), machine, store_) {}
+
+  controller::Controller& controller() { return controller_; }
+
+  void on_message(runtime::StreamId stream, Bytes message) override {
+    controller_.on_message(stream, message);
+  }
+  void on_closed(runtime::StreamId stream, runtime::CloseReason reason) override {
+    controller_.on_closed(stream, reason);
+  }
+  Time poll() override { return controller_.poll(); }
+
+ private:
+  support::MemoryStore store_;
+  controller::Controller controller_;
+};
+
+void answer_once(Site::Answer& answer, int status, const nlohmann::json& body) {
+  if (const Site::Answer call = std::exchange(answer, {})) call(status, body);
+}
+
+}  // namespace
+
+Site::Site(Timeline& timeline, Underlay& underlay, Shape shape, uint64_t seed)
+    : timeline_(timeline),
+      underlay_(underlay),
+      shape_(shape),
+      random_{seed},
+      etcd_([&timeline](Duration delay, support::Task task) { timeline.after(delay, std::move(task)); },
+            mix(seed)) {
+  for (int i = 0; i < shape.controllers; ++i) {
+    controllers_.push_back(&add(fmt::format("controller-{}", i), address_of(0, i),
+                                [this](Machine& m) { return boot_controller(m); }));
+  }
+  const auto member = [this](auto make) {
+    return [this, make](Machine& machine) {
+      node::Settings settings{
+          .self = {machine.name(), Incarnation{random_.next()}, {machine.address(), kFabricPort}},
+          .rack = machine.name(),
+          .copy_bytes_per_s = shape_.copy_bytes_per_s};
+      for (const Machine* controller : controllers_)
+        settings.controllers.push_back({controller->address(), kFabricPort});
+      return make(settings, machine);
+    };
+  };
+  for (int i = 0; i < shape.io_nodes; ++i) {
+    io_nodes_.push_back(&add(fmt::format("io-{}", i), address_of(1, i), member(io::make_io_node)));
+  }
+  for (int i = 0; i < shape.hosts; ++i) {
+    hosts_.push_back(&add(fmt::format("host-{}", i), address_of(2, i), member(host::make_host)));
+  }
+  for (Machine* machine : all_) machine->start();
+}
+
+Machine& Site::add(std::string name, Ipv4Address address, Machine::Boot boot) {
+  const Duration offset = from_seconds(random_.unit() * 1e6);
+  const double drift = (2 * random_.unit() - 1) * shape_.drift;
+  machines_.push_back(std::make_unique<Machine>(std::move(name), address, timeline_, underlay_, offset, drift,
+                                                std::move(boot)));
+  all_.push_back(machines_.back().get());
+  return *all_.back();
+}
+
+Machine* Site::at(Ipv4Address address) const {
+  const auto found = std::ranges::find(all_, address, &Machine::address);
+  return found == all_.end() ? nullptr : *found;
+}
+
+std::unique_ptr<runtime::Node> Site::boot_controller(Machine& machine) {
+  controller::Options options{.name = machine.name(),
+                              .rack = machine.name(),
+                              .self = {machine.address(), kFabricPort},
+                              .incarnation = Incarnation{random_.next()},
+                              .seed = random_.next()};
+  for (const Machine* peer : controllers_) options.controllers.push_back({peer->name(), peer->address()});
+  auto process = std::make_unique<ControllerProcess>(std::move(options), machine, etcd_,
+                                                     [this, &machine] { return has_quorum(machine); });
+  running_[machine.address()] = &process->controller();
+  return process;
+}
+
+bool Site::has_quorum(const Machine& controller) const {
+  const auto reached = std::ranges::count_if(controllers_, [&](const Machine* peer) {
+    return peer->is_up() && !peer->is_paused() && !underlay_.is_cut(controller.address(), peer->address()) &&
+           !underlay_.is_cut(peer->address(), controller.address());
+  });
+  return 2 * reached > shape_.controllers;
+}
+
+void Site::call(std::string method, std::string path, const nlohmann::json& body, Answer answer) {
+  const auto shared = std::make_shared<Answer>(std::move(answer));
+  timeline_.after(kPatience, [shared] { answer_once(*shared, 504, {}); });
+  ask(*controllers_[random_.below(controllers_.size())],
+      {.method = std::move(method), .path = std::move(path), .body = body.is_null() ? "" : body.dump()},
+      shared);
+}
+
+void Site::ask(Machine& controller, controller::Request request, const std::shared_ptr<Answer>& answer) {
+  if (!controller.is_up()) return timeline_.after(1ms, [answer] { answer_once(*answer, 503, {}); });
+  controller.post([=, this, &controller] {
+    running_.at(controller.address())->handle(request, [=, this](const controller::Response& response) {
+      timeline_.after(1ms, [=, this] {
+        if (!response.forward_to) {
+          return answer_once(*answer, response.status,
+                             nlohmann::json::parse(response.render ? response.render() : response.body));
+        }
+        controller::Request forwarded = request;
+        forwarded.forwarded = true;
+        ask(*at(*response.forward_to), std::move(forwarded), answer);
+      });
+    });
+  });
+}
+
+}  // namespace perch::sim

@@ -1,0 +1,56 @@
+#pragma once
+
+// A whole site in one process: the real controllers, I/O nodes and hosts, on simulated machines.
+
+#include <nlohmann/json.hpp>
+
+#include "controller/controller.h"
+#include "machine.h"
+#include "support/memory_etcd.h"
+
+namespace perch::sim {
+
+struct Shape {
+  int controllers = 3;
+  int io_nodes = 2;
+  int hosts = 3;
+  double drift = 0;  // each clock's is drawn from within this much either way
+  uint64_t copy_bytes_per_s = 1'000'000;
+};
+
+class Site {
+ public:
+  Site(Timeline& timeline, Underlay& underlay, Shape shape, uint64_t seed);
+
+  using Machines = std::vector<Machine*>;
+  [[nodiscard]] const Machines& controllers() const { return controllers_; }
+  [[nodiscard]] const Machines& io_nodes() const { return io_nodes_; }
+  [[nodiscard]] const Machines& hosts() const { return hosts_; }
+  [[nodiscard]] const Machines& all() const { return all_; }
+  [[nodiscard]] Machine* at(Ipv4Address address) const;
+  support::MemoryEtcd& etcd() { return etcd_; }
+
+  // As an operator would: asks any controller, and gives up after a while with status 504.
+  using Answer = std::function<void(int status, const nlohmann::json& body)>;
+  void call(std::string method, std::string path, const nlohmann::json& body, Answer answer = {});
+
+ private:
+  Machine& add(std::string name, Ipv4Address address, Machine::Boot boot);
+  std::unique_ptr<runtime::Node> boot_controller(Machine& machine);
+  [[nodiscard]] bool has_quorum(const Machine& controller) const;
+  void ask(Machine& controller, controller::Request request, const std::shared_ptr<Answer>& answer);
+
+  Timeline& timeline_;
+  Underlay& underlay_;
+  Shape shape_;
+  Random random_;
+  support::MemoryEtcd etcd_;
+  std::vector<std::unique_ptr<Machine>> machines_;
+  Machines controllers_;
+  Machines io_nodes_;
+  Machines hosts_;
+  Machines all_;
+  std::map<Ipv4Address, controller::Controller*> running_;
+};
+
+}  // namespace perch::sim
