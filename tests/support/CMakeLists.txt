@@ -1,0 +1,1 @@
+perch_library(support USES base controller)
