@@ -1,0 +1,183 @@
+#include "test_site.h"
+
+namespace perch::controller::test {
+namespace {
+
+Names seats(TestSite& site, const std::string& name, std::initializer_list<const char*> which) {
+  const Json customer = site.customer(name);
+  Names nodes;
+  for (const char* seat : which) nodes.push_back(customer[seat]);
+  return nodes;
+}
+
+TEST(Failure, ADeadHostsCustomersGetNewShadowsAndKeepTheirState) {
+  for (const bool with_power : {true, false}) {
+    TestSite site;
+    site.provision("branch", 40);
+    with_power ? site.machine("host-0").kill() : site.power_off("host-0");
+    site.run_for(500ms);
+    EXPECT_TRUE(site.settles(with_power ? 500ms : 2s));
+    EXPECT_EQ(site.stage.cold_starts, 0);
+    EXPECT_EQ(site.node("host-0")["state"], with_power ? "gone" : "silent");
+  }
+}
+
+TEST(Failure, AShortPauseOfAShadowCostsNoCopy) {
+  TestSite site;
+  site.provision("acme", 1);
+  sim::Machine& shadow = site.machine(site.customer("acme-0")["shadow"]);
+  shadow.pause();
+  site.run_for(1s);
+  shadow.resume();
+  site.run_for(5s);
+  EXPECT_EQ(site.stage.copies, 1);
+}
+
+// The new gate then waits 750 ms more, which scripted gates do not.
+TEST(Failure, GatesAreReplacedInTwoSecondsWhenTheirRackIsCutOffWithTheLeader) {
+  for (uint64_t seed = 1; seed <= 5; ++seed) {
+    TestSite site({.seed = seed, .io_nodes = 3, .hosts = 6, .racks = 3});
+    site.provision("branch", 60);
+    const int rack = site.leader().back() - '0';
+    const Names side{site.leader(), fmt::format("io-{}", rack), fmt::format("host-{}", rack), fmt::format("host-{}", rack + 3)};
+    const Time began = site.timeline.now();
+    site.isolate(side);
+    EXPECT_TRUE(site.within(2s, [&] { return site.served() == 60; }));
+    RecordProperty(fmt::format("served_ms_{}", seed), static_cast<int>((site.timeline.now() - began) / 1ms));
+    EXPECT_TRUE(site.settles());
+    EXPECT_EQ(site.stage.cold_starts, 0);
+
+    site.heal();
+    site.run_for(8s);
+    for (const Json& c : site.customers()) {
+      std::set<int> racks;
+      for (const char* seat : {"gate", "owner", "shadow"}) racks.insert((c[seat].get<std::string>().back() - '0') % 3);
+      EXPECT_EQ(racks.size(), 3) << c;
+    }
+  }
+}
+
+TEST(Failure, AGateThatOnlyItsHostsCannotReachIsReplacedRatherThanTheHosts) {
+  TestSite site;
+  site.provision("acme", 1);
+  site.cut(seats(site, "acme-0", {"gate"}), seats(site, "acme-0", {"owner", "shadow"}));
+  EXPECT_TRUE(site.within(1500ms, [&] { return site.served() == 1; }));
+  EXPECT_EQ(site.stage.cold_starts, 0);
+}
+
+TEST(Failure, HostsThatNoGateCanReachAreReplacedInTheEnd) {
+  TestSite site;
+  site.provision("acme", 1);
+  site.cut(site.names("io"), seats(site, "acme-0", {"owner", "shadow"}));
+  EXPECT_TRUE(site.settles(6s));
+}
+
+TEST(Failure, TwoHostsAreReplacedAtOnceIfGoneButNotIfOnlySilent) {
+  for (const bool with_power : {true, false}) {
+    TestSite site;
+    site.provision("acme", 1);
+    for (const std::string& host : seats(site, "acme-0", {"owner", "shadow"})) {
+      with_power ? site.machine(host).kill() : site.power_off(host);
+    }
+    site.run_for(with_power ? 300ms : 1400ms);
+    EXPECT_EQ(site.served(), with_power ? 1 : 0);
+    EXPECT_TRUE(site.settles(1s));
+  }
+}
+
+TEST(Failure, AGateAndAHostThatAreBothSilentWaitForAFence) {
+  TestSite site;
+  site.provision("acme", 1);
+  const Names silent = seats(site, "acme-0", {"owner", "gate"});
+  const std::string shadow = site.customer("acme-0")["shadow"];
+  EXPECT_EQ(site.post("fence", silent).status, 409);
+  for (const std::string& node : silent) site.power_off(node);
+  site.run_for(10s);
+  const Json problem = site.get("/v1/status")["problems"][0];
+  EXPECT_EQ(problem["customers"], Json{"acme-0"});
+  EXPECT_EQ(problem["command"], fmt::format("perch fence {} {}", silent[0], silent[1]));
+  EXPECT_EQ(site.customer("acme-0")["epoch"], 2);
+
+  ASSERT_EQ(site.post("fence", {silent[1]}).status, 200);
+  site.machine(site.leader()).kill();
+  ASSERT_TRUE(site.settles());
+  EXPECT_EQ(site.customer("acme-0")["owner"], shadow);
+  site.start(silent[1]);
+  EXPECT_TRUE(site.within(2s, [&] { return site.node(silent[1])["state"] == "up"; }));
+}
+
+TEST(Failure, ThePowerHookFencesWhatIsOffAndNothingElse) {
+  TestSite site({.controllers = 1});
+  site.has_power_hook = true;
+  site.machine("controller-0").kill();
+  site.start("controller-0");
+  site.provision("acme", 1);
+  const Names silent = seats(site, "acme-0", {"owner", "gate"});
+  site.isolate(silent);
+  site.run_for(10s);
+  EXPECT_EQ(site.customer("acme-0")["state"], "waiting");
+  site.power_off(silent[1]);
+  EXPECT_TRUE(site.settles());
+  EXPECT_EQ(site.node(silent[0])["state"], "silent");
+}
+
+TEST(Failure, ASiteComesBackFromLosingAllPowerWithItsCustomersSpread) {
+  TestSite site;
+  site.provision("branch", 40);
+  for (const std::string& name : site.names()) site.power_off(name);
+  site.run_for(10s);
+  for (const std::string& name : site.names()) {
+    site.start(name);
+    site.run_for(name.starts_with("controller") ? 1s : 300ms);
+  }
+  ASSERT_TRUE(site.settles());
+  for (const std::string& host : site.names("host")) EXPECT_NEAR(site.node(host)["owners"].get<int>(), 10, 3);
+}
+
+TEST(Failure, TheOutageIsCountedFromTheFirstFault) {
+  TestSite site({.hosts = 2});
+  site.stage.recovery_takes = 60s;
+  site.provision("acme", 1);
+  const Time began = site.timeline.now();
+  for (const std::string& host : site.names("host")) site.machine(host).kill();
+  site.run_for(20s);
+  site.start("host-0");
+  site.run_for(10s);
+  site.machine("host-0").kill();
+  site.run_for(10s);
+  site.start("host-1");
+  ASSERT_TRUE(site.within(2s, [&] { return site.served() == 1; }));
+  EXPECT_NEAR(to_seconds(*site.stage.running.begin()->second.outage), to_seconds(site.timeline.now() - began), 0.5);
+}
+
+TEST(Failure, ASandboxStartsEvenWithNoRoomSoThatItsRoutesAreWithdrawn) {
+  TestSite site({.hosts = 4, .host_memory_mb = 140});
+  site.provision("a", 1, {{"expected_routes", 900'000}});
+  site.provision("b", 1, {{"expected_routes", 900'000}});
+  site.provision("c", 1, {{"expected_routes", 300'000}});
+  site.provision("d", 1, {{"expected_routes", 300'000}});
+  for (const std::string& host : seats(site, "a-0", {"owner", "shadow"})) site.machine(host).kill();
+  site.run_for(5s);
+  EXPECT_EQ(site.customer("a-0")["state"], "down");
+  EXPECT_TRUE(site.within(10s, [&] { return site.served() == 4; }));
+}
+
+TEST(Failure, RecoveringHostsGetMostOfTheBudgetAndTheSumNeverExceedsIt) {
+  TestSite site({.hosts = 6});
+  site.provision("acme", 1);
+  for (const std::string& host : seats(site, "acme-0", {"owner", "shadow"})) site.machine(host).kill();
+  uint32_t largest = 0;
+  for (int i = 0; i < 1000; ++i, site.run_for(5ms)) {
+    uint32_t sum = 0;
+    for (const std::string& host : site.names("host")) {
+      const uint32_t share = site.scripted(host) ? site.scripted(host)->recovery_share() : 0;
+      sum += share;
+      largest = std::max(largest, share);
+    }
+    ASSERT_LE(sum, 400'000);
+  }
+  EXPECT_GE(largest, 320'000);
+}
+
+}  // namespace
+}  // namespace perch::controller::test

@@ -1,0 +1,99 @@
+#include <gmock/gmock.h>
+
+#include "test_site.h"
+
+namespace perch::controller::test {
+namespace {
+
+int rack_of(const Json& node) { return (node.get<std::string>().back() - '0') % 3; }
+
+std::map<std::string, int> count_by(const Json& customers, const char* seat) {
+  std::map<std::string, int> counts;
+  for (const Json& customer : customers) ++counts[customer[seat]];
+  return counts;
+}
+
+TEST(Placement, PutsTheThreeSeatsInThreeRacksAndSpreadsThem) {
+  TestSite site({.io_nodes = 3, .hosts = 6, .racks = 3});
+  site.provision("branch", 120);
+  const Json customers = site.customers();
+  for (const Json& c : customers) {
+    EXPECT_EQ(std::set({rack_of(c["gate"]), rack_of(c["owner"]), rack_of(c["shadow"])}).size(), 3) << c;
+  }
+  for (const auto& [host, count] : count_by(customers, "owner")) EXPECT_NEAR(count, 20, 4) << host;
+  for (const auto& [gate, count] : count_by(customers, "gate")) EXPECT_NEAR(count, 40, 12) << gate;
+}
+
+TEST(Placement, GivesEachHostFewGatesAndEachGateItsShare) {
+  TestSite site({.io_nodes = 6, .hosts = 20});
+  site.provision("branch", 600);
+  const Json customers = site.customers();
+  std::set<std::pair<std::string, std::string>> pairs;
+  for (const Json& customer : customers) pairs.emplace(customer["owner"], customer["gate"]);
+  EXPECT_LE(pairs.size(), 2 * 20);
+  for (const auto& [gate, count] : count_by(customers, "gate")) EXPECT_NEAR(count, 100, 30) << gate;
+}
+
+TEST(Placement, SpreadsTheShadowsOfOneHostOverAllTheOthers) {
+  TestSite site({.hosts = 8});
+  site.provision("branch", 70, {{"preferred_host", "host-0"}});
+  EXPECT_EQ(site.node("host-0")["owners"], 70);
+  for (const auto& [host, count] : count_by(site.customers(), "shadow")) EXPECT_NEAR(count, 10, 1) << host;
+}
+
+TEST(Placement, ADrainKeepsTheBusiestCustomersApart) {
+  TestSite site({.hosts = 6});
+  site.provision("quiet", 40);
+  site.provision("busy", 4, {{"preferred_host", "host-0"}});
+  for (int i = 0; i < 4; ++i) site.stage.packets_per_s[fmt::format("busy-{}", i)] = 100'000;
+  site.run_for(2s);
+  site.post("drain", {"host-0"});
+  ASSERT_TRUE(site.drain_becomes("done", {"host-0"}));
+  std::set<std::string> owners;
+  for (int i = 0; i < 4; ++i) owners.insert(site.customer(fmt::format("busy-{}", i))["owner"]);
+  EXPECT_EQ(owners.size(), 4);
+}
+
+TEST(Placement, LeavesACustomerOutRatherThanOverfillAHost) {
+  TestSite site({.hosts = 2, .host_memory_mb = 256});
+  site.provision("fits", 1, {{"expected_routes", 900'000}});
+  ASSERT_EQ(site.apply({customer_config("huge", 1, {{"expected_routes", 2'000'000}})}).status, 200);
+  site.run_for(20s);
+  EXPECT_EQ(site.customer("huge")["state"], "unplaced");
+  EXPECT_THAT(site.get("/v1/status")["problems"][0]["message"], testing::HasSubstr("no host has 191 MB free"));
+}
+
+TEST(Placement, NeverMixesFormats) {
+  TestSite site({.hosts = 5, .newer_format = {"host-4"}});
+  site.provision("branch", 20);
+  EXPECT_EQ(site.node("host-4")["holds"], 0);
+  EXPECT_THAT(site.move("branch-0", "host-4").message(), testing::HasSubstr("another format"));
+}
+
+TEST(Placement, GivesShadowsAsSoonAsThereIsASecondHost) {
+  TestSite site({.hosts = 2});
+  site.machine("host-1").kill();
+  ASSERT_EQ(site.apply({customer_config("acme", 1)}).status, 200);
+  ASSERT_TRUE(site.within(5s, [&] { return site.customer("acme")["state"] == "serving"; }));
+  site.start("host-1");
+  EXPECT_TRUE(site.settles(3s));
+}
+
+TEST(Placement, APreferredHostGetsItsCustomerBackOnlyAfterAFalseAlarm) {
+  TestSite site;
+  site.provision("acme", 1, {{"preferred_host", "host-2"}});
+  site.machine("host-2").pause();
+  site.run_for(3s);
+  EXPECT_NE(site.customer("acme-0")["owner"], "host-2");
+  site.machine("host-2").resume();
+  EXPECT_TRUE(site.within(5s, [&] { return site.customer("acme-0")["owner"] == "host-2"; }));
+
+  site.post("drain", {"host-2"});
+  ASSERT_TRUE(site.drain_becomes("done", {"host-2"}));
+  site.post("undrain", {"host-2"});
+  site.run_for(10s);
+  EXPECT_NE(site.customer("acme-0")["owner"], "host-2");
+}
+
+}  // namespace
+}  // namespace perch::controller::test

@@ -1,0 +1,265 @@
+#include "scripted_node.h"
+
+#include <gtest/gtest.h>
+
+#include "base/archive.h"
+
+namespace perch::controller::test {
+namespace {
+
+using Replica = proto::ReplicaReport;
+
+constexpr Duration kStep = 20ms;
+constexpr Duration kDown = 400ms;
+
+uint64_t size_of(const config::Router& router) {
+  return 64'000 + router.customer.expected_routes * ScriptedNode::kBytesPerRoute;
+}
+
+}  // namespace
+
+ScriptedNode::ScriptedNode(proto::Hello hello, const std::vector<Endpoint>& controllers, sim::Machine& machine,
+                           Stage& stage)
+    : self_(ownership::from_proto(hello.process())),
+      is_gate_(hello.role() == proto::ROLE_IO),
+      machine_(machine),
+      stage_(stage),
+      link_(std::move(hello), controllers, machine) {
+  stage.nodes[self_.incarnation] = this;
+}
+
+// ---- Orders
+
+void ScriptedNode::on_message(runtime::StreamId stream, Bytes message) {
+  const auto order = link_.owns(stream) ? link_.on_message(stream, message) : std::nullopt;
+  if (!order) return;
+  if (order->has_lead()) recovery_share_ = order->lead().recovery_updates_per_s();
+  for (const uint64_t fenced : order->lead().fenced()) fenced_.insert(Incarnation{fenced});
+  if (order->has_assign()) assign(order->assign());
+  if (order->has_release()) release(order->release());
+  if (order->has_query()) {
+    proto::FromNode answer;
+    answer.mutable_answer()->set_id(order->query().id());
+    answer.mutable_answer()->set_json(fmt::format(R"({{"host": "{}", "what": "{}", "arguments": {}}})", self_.node,
+                                                  order->query().what(), order->query().arguments_json()));
+    link_.send(answer);
+  }
+}
+
+void ScriptedNode::on_closed(runtime::StreamId stream, runtime::CloseReason) {
+  if (link_.owns(stream)) link_.on_closed(machine_.now(), stream);
+}
+
+void ScriptedNode::assign(const proto::Assign& order) {
+  stage_.on_assign(order);
+  const CustomerId id{order.customer()};
+  const auto config = load<config::Router>(bytes_of(order.config()));
+  if (!config && !held_.contains(id)) return void(dropped_.insert(id));
+  Holding& holding = held_[id];
+  if (config) holding.config = *config;
+  const Term term = ownership::from_proto(order.term());
+  EXPECT_GE(term.members.epoch, holding.term.members.epoch);
+  if (term.members.epoch > holding.term.members.epoch && order.has_outage_ms()) holding.outage = order.outage_ms() * 1ms;
+  holding.term = term;
+  dropped_.erase(id);
+}
+
+void ScriptedNode::release(const proto::Release& order) {
+  const CustomerId id{order.customer()};
+  if (order.deleted()) stage_.running.erase(id);
+  if (const auto found = stage_.running.find(id); found != stage_.running.end()) {
+    const Members& members = found->second.members;
+    EXPECT_FALSE(members.has_host(self_.incarnation) || members.gate == self_) << self_.node << " is still needed";
+  }
+  held_.erase(id);
+  dropped_.insert(id);
+}
+
+// ---- What this node could find out
+
+const ScriptedNode* ScriptedNode::reach(const Process& other) const {
+  const auto found = stage_.nodes.find(other.incarnation);
+  const Ipv4Address here = self_.endpoint.address;
+  const Ipv4Address there = other.endpoint.address;
+  const bool cut = stage_.underlay.is_cut(here, there) || stage_.underlay.is_cut(there, here);
+  return found == stage_.nodes.end() || found->second->machine_.is_paused() || cut ? nullptr : found->second;
+}
+
+const ScriptedNode::Holding* ScriptedNode::holding_at(const Process& other, CustomerId id) const {
+  const ScriptedNode* node = reach(other);
+  return node && node->held_.contains(id) ? &node->held_.at(id) : nullptr;
+}
+
+bool ScriptedNode::knows_gone(const Process& other) const {
+  if (fenced_.contains(other.incarnation)) return true;
+  return !stage_.nodes.contains(other.incarnation) && !stage_.unpowered.contains(other.node) &&
+         !stage_.underlay.is_cut(self_.endpoint.address, other.endpoint.address);
+}
+
+Duration ScriptedNode::silence_of(const Process& other) const {
+  const auto found = heard_at_.find(other.incarnation);
+  return found == heard_at_.end() ? 0s : machine_.now() - found->second;
+}
+
+// ---- Acting
+
+Time ScriptedNode::poll() {
+  const Time now = machine_.now();
+  if (now >= step_at_) {
+    for (auto& [incarnation, at] : heard_at_) at += now - step_at_ > kDown ? now - step_at_ : 0s;
+    step_at_ = now + kStep;
+    step();
+    if (link_.can_send()) report(link_.take_new_leader());
+  }
+  return std::min(step_at_, link_.poll(now));
+}
+
+void ScriptedNode::step() {
+  watched_.clear();
+  const auto watch = [this](const Members& members) {
+    watched_.try_emplace(members.gate.incarnation, members.gate);
+    members.for_each_host([this](const Process& host) { watched_.try_emplace(host.incarnation, host); });
+  };
+  int copying = 0;
+  for (const auto& [id, holding] : held_) {
+    watch(holding.term.members);
+    std::ranges::for_each(holding.term.earlier, watch);
+    copying += holding.bytes_to_copy ? 1 : 0;
+  }
+  std::erase_if(heard_at_, [this](const auto& entry) { return !watched_.contains(entry.first); });
+  for (const auto& [incarnation, other] : watched_) {
+    if (reach(other) || !heard_at_.contains(incarnation)) heard_at_[incarnation] = machine_.now();
+  }
+  const double copy_bytes = stage_.stuck_copies.contains(self_.node) ? 0 : kCopyBytesPerS * to_seconds(kStep) / std::max(copying, 1);
+  for (auto& [id, holding] : held_) is_gate_ ? act_as_gate(id, holding) : act_as_host(id, holding, copy_bytes);
+}
+
+void ScriptedNode::act_as_host(CustomerId id, Holding& holding, double copy_bytes) {
+  const auto found = stage_.running.find(id);
+  if (found == stage_.running.end()) return;
+  const Stage::Running& running = found->second;
+  if (running.owner() == self_) {
+    if (!holding.has_copy && running.outage) {
+      holding.recovering_until = machine_.now() + stage_.recovery_takes;
+      ++stage_.cold_starts;
+    }
+    holding.has_copy = true;
+    holding.follows.reset();
+    holding.bytes_to_copy.reset();
+  } else if (!holding_at(running.owner(), id)) {
+    holding.follows.reset();
+  } else if (holding.has_copy) {
+    holding.follows = running.epoch;
+  } else if (!holding.bytes_to_copy) {
+    holding.bytes_to_copy = static_cast<double>(size_of(holding.config));
+    ++stage_.copies;
+  } else {
+    *holding.bytes_to_copy = std::max(*holding.bytes_to_copy - copy_bytes, 0.0);
+    holding.bytes_copied = size_of(holding.config) - static_cast<uint64_t>(*holding.bytes_to_copy);
+    holding.has_copy = *holding.bytes_to_copy == 0;
+    if (holding.has_copy) holding.bytes_to_copy.reset();
+  }
+}
+
+bool ScriptedNode::may_start(CustomerId id, const Term& term) const {
+  const Holding* owner = holding_at(term.members.owner, id);
+  if (!owner || owner->term.members != term.members || stage_.hung_targets.contains(term.members.owner.node)) return false;
+  if (const auto found = stage_.running.find(id); found != stage_.running.end()) {
+    if (found->second.members.epoch >= term.members.epoch) return false;
+    if (reach(found->second.owner()) && !owner->has_copy && found->second.owner() != term.members.owner) return false;
+  }
+  const auto has_left = [&](const Process& member) { return knows_gone(member) || reach(member); };
+  return std::ranges::all_of(term.earlier, [&](const Members& members) {
+    return has_left(members.gate) || (has_left(members.owner) && (!members.shadow || has_left(*members.shadow)));
+  });
+}
+
+void ScriptedNode::act_as_gate(CustomerId id, const Holding& holding) {
+  const Members& members = holding.term.members;
+  const auto found = stage_.running.find(id);
+  const bool started = found != stage_.running.end() && found->second.members.epoch >= members.epoch;
+  if (!started && members.gate == self_ && may_start(id, holding.term)) {
+    stage_.running[id] = {members, members.epoch, holding.outage};
+    return;
+  }
+  if (found == stage_.running.end()) return;
+  Stage::Running& running = found->second;
+  if (running.members.gate != self_ || running.epoch != running.members.epoch || !running.members.shadow) return;
+  if (silence_of(running.owner()) < kDown && !knows_gone(running.owner())) return;
+  const Holding* shadow = holding_at(*running.members.shadow, id);
+  if (shadow && shadow->has_copy) running.epoch = ownership::promoted(running.epoch);
+}
+
+// ---- Reporting
+
+Replica ScriptedNode::replica_report(CustomerId id, const Holding& holding) const {
+  const auto running = stage_.running.find(id);
+  const bool serves = running != stage_.running.end() && running->second.owner() == self_ && holding.has_copy;
+  Replica report;
+  report.set_customer(raw(id));
+  report.set_state(serves                  ? Replica::STATE_SERVING
+                   : holding.follows       ? Replica::STATE_IN_STEP
+                   : holding.has_copy      ? Replica::STATE_BEHIND
+                   : holding.bytes_to_copy ? Replica::STATE_COPYING
+                                           : Replica::STATE_EMPTY);
+  report.set_epoch(raw(serves ? running->second.epoch : holding.follows.value_or(Epoch{})));
+  report.set_assigned_revision(raw(holding.config.revision));
+  report.set_bytes_copied(holding.bytes_copied);
+  if (!holding.has_copy) return report;
+  report.set_revision_in_effect(raw(holding.config.revision));
+  report.set_routes(holding.config.customer.expected_routes);
+  report.set_memory_bytes(size_of(holding.config));
+  report.set_recovering(machine_.now() < holding.recovering_until);
+  if (serves && stage_.packets_per_s.contains(holding.config.customer.name)) {
+    report.set_packets_per_s(stage_.packets_per_s.at(holding.config.customer.name));
+  }
+  return report;
+}
+
+proto::GateReport ScriptedNode::gate_report(CustomerId id, const Holding& holding) const {
+  const auto running = stage_.running.find(id);
+  proto::GateReport report;
+  report.set_customer(raw(id));
+  report.set_assigned_revision(raw(holding.config.revision));
+  if (running != stage_.running.end() && running->second.members.gate == self_) {
+    report.set_state(proto::GateReport::STATE_OPEN);
+    report.set_epoch(raw(running->second.epoch));
+  }
+  return report;
+}
+
+void ScriptedNode::report(bool complete) {
+  const Time now = machine_.now();
+  const bool all = complete || now >= figures_at_;
+  if (all) figures_at_ = now + 1s;
+  proto::FromNode message;
+  proto::Report& report = *message.mutable_report();
+  report.set_complete(complete);
+  const auto add_if_changed = [all](Holding& holding, auto entry, auto* list) {
+    std::string state = entry.SerializeAsString();
+    if (std::exchange(holding.reported, state) != state || all) list->Add(std::move(entry));
+  };
+  for (auto& [id, holding] : held_) {
+    is_gate_ ? add_if_changed(holding, gate_report(id, holding), report.mutable_gates())
+             : add_if_changed(holding, replica_report(id, holding), report.mutable_replicas());
+  }
+  for (const CustomerId id : std::exchange(dropped_, {})) {
+    const auto drop = [id](auto* entry) {
+      entry->set_customer(raw(id));
+      entry->set_state(entry->STATE_DROPPED);
+    };
+    is_gate_ ? drop(report.add_gates()) : drop(report.add_replicas());
+  }
+  for (const auto& [incarnation, other] : watched_) {
+    if (silence_of(other) < kDown && !knows_gone(other)) continue;
+    proto::Silence& silence = *report.add_silences();
+    silence.set_incarnation(raw(incarnation));
+    silence.set_for_ms(static_cast<uint32_t>(silence_of(other) / 1ms));
+    silence.set_gone(knows_gone(other));
+  }
+  if (!all && now < report_at_ && report.replicas().empty() && report.gates().empty()) return;
+  report_at_ = now + 100ms;
+  link_.send(message);
+}
+
+}  // namespace perch::controller::test

@@ -1,0 +1,103 @@
+#pragma once
+
+// Hosts and gates with no sandboxes and no fabric. They speak the control protocol for real, and act out the
+// rest of docs/ownership.md by looking at the true state of the site, so a test can say exactly how long a copy
+// takes or that a handover hangs.
+
+#include "../sim/machine.h"
+#include "config/site.h"
+#include "node/controller_link.h"
+
+namespace perch::controller::test {
+
+using ownership::Members;
+using ownership::Process;
+using ownership::Term;
+
+class ScriptedNode;
+
+// The truth, which the controllers do not see.
+struct Stage {
+  struct Running {
+    Members members;
+    Epoch epoch{};
+    std::optional<Duration> outage;  // as its gate was told
+    [[nodiscard]] const Process& owner() const { return *members.host_at(epoch); }
+  };
+
+  sim::Timeline& timeline;
+  sim::Underlay& underlay;
+  std::function<void(const proto::Assign&)> on_assign;
+
+  std::map<Incarnation, ScriptedNode*> nodes;
+  std::map<CustomerId, Running> running;
+  std::set<std::string> hung_targets;  // hosts that never take over
+  std::set<std::string> stuck_copies;  // hosts whose copies never finish
+  std::set<std::string> unpowered;
+  std::map<std::string, uint32_t> packets_per_s;  // by customer
+  Duration recovery_takes = 2s;
+  int copies = 0;
+  int cold_starts = 0;  // of customers that had been served before
+};
+
+class ScriptedNode final : public runtime::Node {
+ public:
+  static constexpr uint64_t kBytesPerRoute = 50;
+  static constexpr double kCopyBytesPerS = 40e6;
+
+  struct Holding {
+    config::Router config;
+    Term term;
+    std::optional<Duration> outage;
+    bool has_copy = false;
+    std::optional<Epoch> follows;
+    uint64_t bytes_copied = 0;
+    std::optional<double> bytes_to_copy;
+    Time recovering_until{};
+    std::string reported;
+  };
+
+  ScriptedNode(proto::Hello hello, const std::vector<Endpoint>& controllers, sim::Machine& machine, Stage& stage);
+  ~ScriptedNode() override { stage_.nodes.erase(self_.incarnation); }
+
+  void on_message(runtime::StreamId stream, Bytes message) override;
+  void on_closed(runtime::StreamId stream, runtime::CloseReason reason) override;
+  Time poll() override;
+
+  [[nodiscard]] const Process& self() const { return self_; }
+  [[nodiscard]] const std::map<CustomerId, Holding>& held() const { return held_; }
+  [[nodiscard]] uint32_t recovery_share() const { return recovery_share_; }
+
+ private:
+  void assign(const proto::Assign& order);
+  void release(const proto::Release& order);
+  void step();
+  void act_as_host(CustomerId id, Holding& holding, double copy_bytes);
+  void act_as_gate(CustomerId id, const Holding& holding);
+  [[nodiscard]] bool may_start(CustomerId id, const Term& term) const;
+  void report(bool complete);
+  [[nodiscard]] proto::ReplicaReport replica_report(CustomerId id, const Holding& holding) const;
+  [[nodiscard]] proto::GateReport gate_report(CustomerId id, const Holding& holding) const;
+
+  [[nodiscard]] const ScriptedNode* reach(const Process& other) const;
+  [[nodiscard]] const Holding* holding_at(const Process& other, CustomerId id) const;
+  [[nodiscard]] bool knows_gone(const Process& other) const;
+  [[nodiscard]] Duration silence_of(const Process& other) const;
+
+  Process self_;
+  bool is_gate_;
+  sim::Machine& machine_;
+  Stage& stage_;
+  node::ControllerLink link_;
+  std::map<CustomerId, Holding> held_;
+  std::set<CustomerId> dropped_;
+  std::map<Incarnation, Process> watched_;
+  std::map<Incarnation, Time> heard_at_;
+  std::set<Incarnation> fenced_;
+  uint32_t recovery_share_ = 0;
+  Time step_at_{};
+  Time report_at_{};
+  Time figures_at_{};
+};
+
+}  // namespace perch::controller::test
