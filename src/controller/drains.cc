@@ -20,7 +20,8 @@ std::optional<std::string> rehearse_moves(Customer& customer, Fleet& fleet, Drai
     if (!from || !fleet.draining(*from) || customer.move(seat)) continue;
     const auto target = choose(customer, vacancy, fleet);
     const Process* shadow = customer.standing_shadow();
-    const bool has_other_host = seat == Seat::shadow || (seat == Seat::owner && shadow && !fleet.draining(*shadow));
+    const bool has_other_host =
+        seat == Seat::shadow || (seat == Seat::owner && shadow && !fleet.draining(*shadow));
     if (target) {
       customer.moves[seat] = {.to = *target};
     } else if (!obstacle && (mark != DrainMark::allow_unprotected || !has_other_host)) {
@@ -51,7 +52,8 @@ bool Drains::is_through(const Node& node, CustomerId id, bool was_protected) con
   if (!customer) return true;
   if (node.customers.contains(id) || !is_served(*customer, cell_.fleet)) return false;
   return is_protected(*customer, cell_.fleet) ||
-         (!customer->move(Seat::shadow) && (!was_protected || node.record.drain == DrainMark::allow_unprotected));
+         (!customer->move(Seat::shadow) &&
+          (!was_protected || node.record.drain == DrainMark::allow_unprotected));
 }
 
 void Drains::tick() {
@@ -69,7 +71,8 @@ void Drains::tick() {
       drain.customers[id] = customer.running() && customer.running()->shadow;
       ++drain.total;
     }
-    std::erase_if(drain.customers, [&](const auto& each) { return is_through(node, each.first, each.second); });
+    std::erase_if(drain.customers,
+                  [&](const auto& each) { return is_through(node, each.first, each.second); });
     const bool done = drain.customers.empty() && progress(node).state == State::done;
     if (done && !drain.announced) cell_.log({.kind = "drained", .message = node.name()});
     drain.announced = done;
@@ -87,7 +90,8 @@ DrainProgress Drains::progress(const Node& node) const {
   }
   for (const CustomerId id : remaining) {
     const Customer& customer = cell_.customers.at(id);
-    if (customer.moves.empty() && !customer.obstacle.empty()) {
+    const Link* link = customer.link(node.process());
+    if (customer.moves.empty() && !customer.obstacle.empty() && !(link && link->released)) {
       progress.blocked.push_back({customer.name(), customer.obstacle});
     }
   }
@@ -129,7 +133,8 @@ std::vector<DrainProgress> Drains::rehearse(const std::vector<Node*>& nodes, Dra
 
   std::vector<DrainProgress> outcomes;
   for (const std::set<CustomerId>& ids : held) {
-    DrainProgress& outcome = outcomes.emplace_back(DrainProgress{.total = ids.size(), .remaining = ids.size()});
+    DrainProgress& outcome =
+        outcomes.emplace_back(DrainProgress{.total = ids.size(), .remaining = ids.size()});
     for (const CustomerId id : ids) {
       if (obstacles.contains(id)) outcome.blocked.push_back({cell_.customers.at(id).name(), obstacles[id]});
     }

@@ -30,11 +30,14 @@ std::vector<Process> Fences::silent_processes(const Node& node) const {
   return processes;
 }
 
+void Fences::forget_unnamed() {
+  std::set<Incarnation> named;
+  for (const Process& process : named_processes()) named.insert(process.incarnation);
+  cell_.fleet.forget_all_but(named);
+}
+
 void Fences::fence(const Process& process, std::string_view on_word_of) {
   if (cell_.fleet.fenced().contains(process.incarnation)) return;
-  std::set<Incarnation> named;
-  for (const Process& each : named_processes()) named.insert(each.incarnation);
-  cell_.fleet.forget_all_but(std::move(named));
   cell_.fleet.fence(process.incarnation);
   cell_.log({.kind = "fenced", .message = fmt::format("{}, on the word of {}", process.node, on_word_of)});
   cell_.ledger.put(keys::kFenced, cell_.fleet.fenced());

@@ -17,6 +17,9 @@ class Fences {
 
   void fence(const Process& process, std::string_view on_word_of);
 
+  // Bounds what is remembered of ended processes. Call it whenever a new one appears.
+  void forget_unnamed();
+
   // Asks the hook about the nodes for which customers wait.
   void tick();
 

@@ -142,8 +142,7 @@ void Fleet::excuse(Duration stall) {
   for (auto& [name, node] : nodes_) node.heard_at += stall;
 }
 
-void Fleet::forget_all_but(std::set<Incarnation> named) {
-  for (const auto& [name, node] : nodes_) named.insert(node.process().incarnation);
+void Fleet::forget_all_but(const std::set<Incarnation>& named) {
   const auto unnamed = [&](Incarnation incarnation) { return !named.contains(incarnation); };
   std::erase_if(fenced_, unnamed);
   std::erase_if(proven_gone_, unnamed);

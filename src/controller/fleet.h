@@ -87,8 +87,7 @@ class Fleet {
   void fence(Incarnation incarnation) { fenced_.insert(incarnation); }
   [[nodiscard]] const std::set<Incarnation>& fenced() const { return fenced_; }
 
-  // Drops what is known of processes that are neither some node's present one nor in `named`.
-  void forget_all_but(std::set<Incarnation> named);
+  void forget_all_but(const std::set<Incarnation>& named);
 
  private:
   void note_arrival(Time now);

@@ -72,7 +72,10 @@ Node* Leader::admit(runtime::StreamId stream, const proto::Hello& hello) {
   }
   const NodeRecord before = known ? known->record : NodeRecord{};
   Node& node = cell.fleet.admit(hello, stream, cell.now());
-  if (node.record != before) cell.save(node);
+  if (node.record != before) {
+    cell.save(node);
+    fences.forget_unnamed();
+  }
   return &node;
 }
 
@@ -146,7 +149,8 @@ void Leader::note_changes_of_state() {
 
 void Leader::sweep() {
   auto next = cell.customers.upper_bound(swept_to_);
-  for (size_t n = cell.customers.size() / kTicksPerSweep + 1; n > 0 && next != cell.customers.end(); --n, ++next) {
+  for (size_t n = cell.customers.size() / kTicksPerSweep + 1; n > 0 && next != cell.customers.end();
+       --n, ++next) {
     cell.to_plan.insert(swept_to_ = next->first);
   }
   if (next == cell.customers.end()) swept_to_ = {};

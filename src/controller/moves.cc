@@ -26,8 +26,8 @@ bool is_stalled(const Customer& customer, const Process& host, Time since, Time 
 const Process* sound_shadow(const Customer& customer, const Fleet& fleet) {
   const Process* shadow = customer.standing_shadow();
   if (!shadow || fleet.gone(*shadow)) return nullptr;
-  const Duration silence = std::max(fleet.silence(customer.running()->gate, *shadow),
-                                    fleet.silence(*customer.serving(), *shadow));
+  const Duration silence =
+      std::max(fleet.silence(customer.running()->gate, *shadow), fleet.silence(*customer.serving(), *shadow));
   return silence < kHostLost ? shadow : nullptr;
 }
 
@@ -45,7 +45,8 @@ class Review {
   void run() {
     std::erase_if(customer_.shunned, [this](const auto& entry) { return entry.second <= now_; });
     const std::string& requested = customer_.record.move_to;
-    if (requested == owner_.node || requested == gate_.node) end_request();
+    const bool is_met = requested == owner_.node || requested == gate_.node;
+    if (is_met || (!requested.empty() && !fleet_.find(requested))) end_request();
     for (const Seat seat : kSeats) review(seat);
   }
 
@@ -100,7 +101,8 @@ class Review {
   [[nodiscard]] Company present() const { return {&owner_, shadow_, &gate_}; }
 
   [[nodiscard]] bool racks_could_improve(Seat seat) const {
-    return shadow_ && customer_.moves.size() == customer_.moves.count(seat) && rack_risk(present(), fleet_) > 0;
+    return shadow_ && customer_.moves.size() == customer_.moves.count(seat) &&
+           rack_risk(present(), fleet_) > 0;
   }
 
   [[nodiscard]] const std::string* named_target(Reason reason) const {
@@ -111,8 +113,8 @@ class Review {
   // Whether moving the seat to `target` would answer the reason.
   [[nodiscard]] bool serves(Reason reason, Seat seat, const Process& target) const {
     const Move* owner_move = customer_.move(Seat::owner);
-    const bool taken = seat == Seat::shadow &&
-                       ((shadow_ && target == *shadow_) || (owner_move && owner_move->to == target));
+    const bool taken =
+        seat == Seat::shadow && ((shadow_ && target == *shadow_) || (owner_move && owner_move->to == target));
     if (target == owner_ || target == gate_ || taken || fleet_.draining(target)) return false;
     if (const std::string* name = named_target(reason)) return target.node == *name;
     Company after = present();
@@ -124,7 +126,8 @@ class Review {
     const Move& move = *customer_.move(seat);
     if (fleet_.gone(move.to)) return "it is gone";
     if (fleet_.unheard_for(move.to, now_) >= kHostLost) return "it is silent";
-    if (move.phase != Phase::copying || !is_stalled(customer_, move.to, move.since, now_)) return std::nullopt;
+    if (move.phase != Phase::copying || !is_stalled(customer_, move.to, move.since, now_))
+      return std::nullopt;
     customer_.shunned[move.to.node] = now_ + kShunFor;
     return "its copy did not catch up";
   }
@@ -135,7 +138,8 @@ class Review {
     const auto target = target_for(seat, reason);
     if (!target) return on_no_target(seat, reason, target.error().message);
     const bool optional = reason == Reason::racks || reason == Reason::crowded;
-    if (optional && (now_ - fleet_.running(*target)->up_since < kSettled || !serves(reason, seat, *target))) return;
+    if (optional && (now_ - fleet_.running(*target)->up_since < kSettled || !serves(reason, seat, *target)))
+      return;
     const Process* from = present()[seat];
     customer_.moves[seat] = {.from = from ? from->node : "", .to = *target, .since = now_};
   }
@@ -147,7 +151,8 @@ class Review {
     }
     if (const std::string* name = named_target(reason)) {
       const Node* node = fleet_.find(*name);
-      if (!node || (reason == Reason::preferred && customer_.shunned.contains(*name))) return fail("no {}", *name);
+      if (!node || (reason == Reason::preferred && customer_.shunned.contains(*name)))
+        return fail("no {}", *name);
       const auto fit = check_fit(customer_, {.seat = seat, .company = {.gate = &gate_}}, *node, fleet_);
       return fit ? Result<Process>(node->process()) : fit.error();
     }
@@ -206,7 +211,8 @@ std::optional<Members> members_after_moves(const Cell& cell, const Customer& cus
   const Process* owner = ready_target(cell, customer, Seat::owner);
   const Process* shadow = ready_target(cell, customer, Seat::shadow);
   const Process* gate = ready_target(cell, customer, Seat::gate);
-  Members next{.gate = gate ? *gate : customer.running()->gate, .owner = owner ? *owner : *customer.serving()};
+  Members next{.gate = gate ? *gate : customer.running()->gate,
+               .owner = owner ? *owner : *customer.serving()};
   if (!owner && !shadow && !gate) {
     return should_drop_second_host(cell, customer) ? std::optional(next) : std::nullopt;
   }
@@ -221,7 +227,8 @@ void fail_move(Cell& cell, Customer& customer, Seat seat, std::string_view cause
   const Move move = std::move(customer.moves.extract(seat).mapped());
   if (move.phase == Phase::queued) return;
   if (seat != Seat::shadow) ++cell.totals.moves_failed;
-  cell.log({"move_failed", customer.name(), seat, fmt::format("{} to {}: {}", to_string(seat), move.to.node, cause)});
+  cell.log({"move_failed", customer.name(), seat,
+            fmt::format("{} to {}: {}", to_string(seat), move.to.node, cause)});
 }
 
 Vacancy vacancy_for(const Customer& customer, Seat seat) {

@@ -9,7 +9,9 @@ constexpr uint32_t kStandbyDivisor = 5;
 std::map<std::string, uint32_t> fair_shares(const Cell& cell, uint32_t budget) {
   std::map<std::string, uint32_t> shares;
   for (const auto& [name, node] : cell.fleet.nodes()) {
-    if (node.record.role == Role::host && !cell.fleet.gone(node.process())) shares[name] = 0;
+    // No gate lets out what a host sends once it owns nothing, so a silent one need not keep its share.
+    const bool may_send = (node.up || node.usage.load > 0) && !cell.fleet.gone(node.process());
+    if (node.record.role == Role::host && may_send) shares[name] = 0;
   }
   std::set<std::string> recovering;
   for (const CustomerId id : cell.recovering) {

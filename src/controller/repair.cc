@@ -134,9 +134,9 @@ class Repairer {
     return fleet_.up(host) && !fleet_.cut(host, gate);
   }
 
-  // The members first, and the shadow of the running term before all.
+  // The members first, those of the running term before all.
   [[nodiscard]] std::vector<const Process*> hosts_by_claim() const {
-    std::vector<const Process*> hosts{customer_.standing_shadow(), serving_, &latest_->owner,
+    std::vector<const Process*> hosts{serving_, customer_.standing_shadow(), &latest_->owner,
                                       holder(*latest_, Seat::shadow)};
     for (const auto& [name, link] : customer_.links) {
       if (customer_.has_copy(link.process)) hosts.push_back(&link.process);
@@ -201,7 +201,8 @@ class Repairer {
 
     // The backbone holds its routes, and only a sandbox can withdraw them.
     vacancy.may_use_drained = true;
-    if (auto drained = choose(customer_, vacancy, fleet_); drained || stuck_for_ < kWaitForRoom) return drained;
+    if (auto drained = choose(customer_, vacancy, fleet_); drained || stuck_for_ < kWaitForRoom)
+      return drained;
     vacancy.may_overcommit = true;
     return choose(customer_, vacancy, fleet_);
   }
@@ -210,7 +211,8 @@ class Repairer {
   [[nodiscard]] std::vector<std::string> hosts_without_gate() const {
     std::set<uint32_t> formats;
     for (const auto& [name, node] : fleet_.nodes()) {
-      if (node.record.role == Role::io && node.up && !node.draining()) formats.insert(node.record.format_version);
+      if (node.record.role == Role::io && node.up && !node.draining())
+        formats.insert(node.record.format_version);
     }
     std::vector<std::string> hosts;
     for (const auto& [name, node] : fleet_.nodes()) {
@@ -220,7 +222,8 @@ class Repairer {
   }
 
   [[nodiscard]] std::optional<Process> fresh_shadow(const Process& owner, const Process& gate) const {
-    auto shadow = choose(customer_, {.seat = Seat::shadow, .company = {.owner = &owner, .gate = &gate}}, fleet_);
+    auto shadow =
+        choose(customer_, {.seat = Seat::shadow, .company = {.owner = &owner, .gate = &gate}}, fleet_);
     return shadow ? std::optional(*shadow) : std::nullopt;
   }
 

@@ -25,7 +25,8 @@ Json customer_config(const std::string& name, uint32_t vni, const Json& more) {
 
 TestSite::TestSite(Shape shape)
     : underlay(timeline, shape.seed),
-      etcd([this](Duration delay, support::Task task) { timeline.after(delay, std::move(task)); }, shape.seed),
+      etcd([this](Duration delay, support::Task task) { timeline.after(delay, std::move(task)); },
+           shape.seed),
       stage{timeline, underlay},
       shape_(std::move(shape)),
       random_{shape_.seed} {
@@ -36,7 +37,8 @@ TestSite::TestSite(Shape shape)
     ASSERT_TRUE(stored);
     const Members committed = decode<TermRecord>(*stored)->term->members;
     const Members told = ownership::from_proto(order.term()).members;
-    EXPECT_TRUE(told.epoch < committed.epoch || told == committed) << "a node heard of a term that is not committed";
+    EXPECT_TRUE(told.epoch < committed.epoch || told == committed)
+        << "a node heard of a term that is not committed";
   };
   for (int i = 0; i < shape_.controllers; ++i) {
     add_machine("controller", i, [this](sim::Machine& machine) { return boot_controller(machine); });
@@ -47,7 +49,8 @@ TestSite::TestSite(Shape shape)
     add_machine("io", i, [this, i](sim::Machine& machine) { return boot_node(machine, proto::ROLE_IO, i); });
   }
   for (int i = 0; i < shape_.hosts; ++i) {
-    add_machine("host", i, [this, i](sim::Machine& machine) { return boot_node(machine, proto::ROLE_HOST, i); });
+    add_machine("host", i,
+                [this, i](sim::Machine& machine) { return boot_node(machine, proto::ROLE_HOST, i); });
   }
   for (const auto& [name, machine] : machines_) machine->start();
   run_for(1s);
@@ -62,7 +65,8 @@ void TestSite::add_machine(const std::string& role, int index, sim::Machine::Boo
   const std::string name = fmt::format("{}-{}", role, index);
   const Ipv4Address address{0x0a000001 + static_cast<uint32_t>(machines_.size())};
   const Duration offset(random_.below(Duration(100h).count()));
-  machines_[name] = std::make_unique<sim::Machine>(name, address, timeline, underlay, offset, 0, std::move(boot));
+  machines_[name] =
+      std::make_unique<sim::Machine>(name, address, timeline, underlay, offset, 0, std::move(boot));
 }
 
 std::unique_ptr<runtime::Node> TestSite::boot_controller(sim::Machine& machine) {
@@ -92,19 +96,25 @@ std::unique_ptr<runtime::Node> TestSite::boot_node(sim::Machine& machine, proto:
   hello.set_role(role);
   hello.set_rack(shape_.racks == 0 ? machine.name() : fmt::format("rack-{}", index % shape_.racks));
   hello.set_memory_bytes(shape_.host_memory_mb << 20);
-  hello.set_format_version(1 + static_cast<uint32_t>(std::ranges::count(shape_.newer_format, machine.name())));
+  hello.set_format_version(1 +
+                           static_cast<uint32_t>(std::ranges::count(shape_.newer_format, machine.name())));
   std::vector<Endpoint> endpoints;
   for (const Peer& peer : peers_) endpoints.push_back({peer.address, sim::kFabricPort});
   return std::make_unique<ScriptedNode>(std::move(hello), endpoints, machine, stage);
 }
 
-bool TestSite::connected(Ipv4Address a, Ipv4Address b) const { return !underlay.is_cut(a, b) && !underlay.is_cut(b, a); }
+bool TestSite::connected(Ipv4Address a, Ipv4Address b) const {
+  return !underlay.is_cut(a, b) && !underlay.is_cut(b, a);
+}
 
 bool TestSite::has_quorum(const sim::Machine& controller) const {
-  return 2 * std::ranges::count_if(peers_, [&](const Peer& peer) {
-           const sim::Machine& other = *machines_.at(peer.name);
-           return other.is_up() && !other.is_paused() && connected(controller.address(), peer.address);
-         }) > shape_.controllers;
+  return 2 * std::ranges::count_if(peers_,
+                                   [&](const Peer& peer) {
+                                     const sim::Machine& other = *machines_.at(peer.name);
+                                     return other.is_up() && !other.is_paused() &&
+                                            connected(controller.address(), peer.address);
+                                   }) >
+         shape_.controllers;
 }
 
 std::optional<Response> TestSite::ask(sim::Machine& controller, const Request& request) {
@@ -116,7 +126,8 @@ std::optional<Response> TestSite::ask(sim::Machine& controller, const Request& r
     });
   });
   const uint32_t life = controller.life();
-  timeline.run_until(5s, [&] { return *response || !controller.is_up() || controller.is_paused(); }, 1ms);
+  timeline.run_until(
+      5s, [&] { return *response || !controller.is_up() || controller.is_paused(); }, 1ms);
   return controller.life() == life ? *response : std::nullopt;
 }
 
@@ -132,7 +143,8 @@ Answer TestSite::call_at(const std::string& controller, const std::string& metho
   if (response && response->forward_to) {
     const Peer& leader = *std::ranges::find(peers_, *response->forward_to, &Peer::address);
     request.forwarded = true;
-    const bool reachable = connected(machine(controller).address(), leader.address) && !machine(leader.name).is_paused();
+    const bool reachable =
+        connected(machine(controller).address(), leader.address) && !machine(leader.name).is_paused();
     response = reachable ? ask(machine(leader.name), request) : std::nullopt;
   }
   if (!response) return {};
@@ -146,7 +158,8 @@ Answer TestSite::call(const std::string& method, const std::string& target, cons
     for (const Peer& peer : peers_) {
       if (machine(peer.name).is_paused() || !has_quorum(machine(peer.name))) continue;
       answer = call_at(peer.name, method, target, body);
-      if (answer.status != 0 && answer.status < 500 && answer.body.value("verdict", "") != "no_leader") return answer;
+      if (answer.status != 0 && answer.status < 500 && answer.body.value("verdict", "") != "no_leader")
+        return answer;
     }
   }
   return answer;
@@ -157,8 +170,9 @@ Answer TestSite::move(const std::string& name, const std::string& to) {
 }
 
 void TestSite::provision(const std::string& group, int count, const Json& more) {
-  Json configs = Json::array();
-  for (int i = 0; i < count; ++i) configs.push_back(customer_config(fmt::format("{}-{}", group, i), next_vni_++, more));
+  std::vector<Json> configs;
+  for (int i = 0; i < count; ++i)
+    configs.push_back(customer_config(fmt::format("{}-{}", group, i), next_vni_++, more));
   ASSERT_EQ(apply(configs).status, 200);
   ASSERT_TRUE(settles(30s)) << get("/v1/status").dump(1);
 }
@@ -175,7 +189,8 @@ bool TestSite::settles(Duration limit) {
 
 bool TestSite::drain_becomes(const std::string& state, const Names& nodes, Duration limit) {
   return within(limit, [&] {
-    return std::ranges::all_of(nodes, [&](const std::string& name) { return node(name)["drain"]["state"] == state; });
+    return std::ranges::all_of(
+        nodes, [&](const std::string& name) { return node(name)["drain"]["state"] == state; });
   });
 }
 

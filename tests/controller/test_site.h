@@ -47,8 +47,12 @@ class TestSite {
   Answer call_at(const std::string& controller, const std::string& method, const std::string& target,
                  const Json& body = nullptr);
   Json get(const std::string& target) { return call("GET", target).body; }
-  Answer apply(const Json& customers) { return call("POST", "/v1/apply", {{"customers", customers}}); }
-  Answer post(const std::string& verb, const Names& nodes) { return call("POST", "/v1/" + verb, {{"nodes", nodes}}); }
+  Answer apply(const std::vector<Json>& customers) {
+    return call("POST", "/v1/apply", {{"customers", customers}});
+  }
+  Answer post(const std::string& verb, const Names& nodes) {
+    return call("POST", "/v1/" + verb, {{"nodes", nodes}});
+  }
   Answer move(const std::string& name, const std::string& to);
   Json customer(const std::string& name) { return get("/v1/customers/" + name + "?config=false"); }
   Json customers() { return get("/v1/customers")["customers"]; }
@@ -61,7 +65,9 @@ class TestSite {
   // ---- Time
 
   void run_for(Duration span) { timeline.run_for(span); }
-  [[nodiscard]] bool within(Duration limit, const std::function<bool()>& done) { return timeline.run_until(limit, done, 20ms); }
+  [[nodiscard]] bool within(Duration limit, const std::function<bool()>& done) {
+    return timeline.run_until(limit, done, 20ms);
+  }
 
   // Every customer is served and protected, with its config in effect, and nothing moves.
   [[nodiscard]] bool settles(Duration limit = 10s);

@@ -1,5 +1,7 @@
 #include "underlay.h"
 
+#include <utility>
+
 #include "base/ids.h"
 
 namespace perch::sim {
