@@ -26,7 +26,7 @@ foreach(folder
 endforeach()
 
 if(PERCH_TESTS)
-  file(GLOB suites CONFIGURE_DEPENDS tests/*/CMakeLists.txt bench/CMakeLists.txt)
+  file(GLOB suites CONFIGURE_DEPENDS tests/*/CMakeLists.txt bench/CMakeLists.txt experiments/CMakeLists.txt)
   foreach(suite ${suites})
     get_filename_component(folder ${suite} DIRECTORY)
     add_subdirectory(${folder})

@@ -3,3 +3,13 @@ target_link_libraries(sandbox_bench PRIVATE sandbox_net)
 
 add_executable(speaker_bench speaker_bench.cc)
 target_link_libraries(speaker_bench PRIVATE bgp_sim)
+
+find_package(benchmark REQUIRED)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/bench)
+
+add_library(sample_table STATIC sample_table.cc)
+target_include_directories(sample_table PUBLIC .)
+target_link_libraries(sample_table PUBLIC routing benchmark::benchmark)
+
+add_executable(routing_bench routing_bench.cc)
+target_link_libraries(routing_bench PRIVATE sample_table bgp benchmark::benchmark_main)

@@ -98,11 +98,11 @@ Choice choose(const Paths& paths, std::span<const PathId> ids, uint8_t max_paths
   contest.sort(tie_breaks);
 
   const Candidate& best = contest.left().front();
-  const NextHop& best_hop = paths[best.path->hops].front();
+  const NextHop& best_hop = paths.hops(best.path->hops()).front();
   const size_t most = most_hops(*best.source, best_hop, max_paths);
   for (const Candidate& candidate : contest.left()) {
     choice.lost_at[candidate.index] = tie_break(*best.source, *candidate.source);
-    const NextHop& hop = paths[candidate.path->hops].front();
+    const NextHop& hop = paths.hops(candidate.path->hops()).front();
     if (choice.hops.size() == most || hop.kind != best_hop.kind) continue;
     if (std::ranges::find(choice.hops, hop) != choice.hops.end()) continue;
     choice.hops.push_back(hop);

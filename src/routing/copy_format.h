@@ -33,7 +33,7 @@ enum class Record : uint8_t {
   log_begin,  // earlier changes are gone
   change,     // the next in the log
   forget,     // up to kForgetSlice more of the oldest names of each kind will not be used again
-  ledger,     // the policies' definitions, then the Ledger, and three sums to check the rest by
+  ledger,     // the Ledger, and three sums to check the rest by
 };
 
 // The receiver holds a reference for each name. Dropping them in slices keeps the last step short.

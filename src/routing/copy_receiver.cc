@@ -222,17 +222,7 @@ class TableReceiver::Stream {
   void read_ledger() {
     ended_ = true;
     forget(SIZE_MAX);
-    std::map<uint64_t, Policy> policies{{Policy().digest(), Policy()}};
-    for (auto count = in_.get<size_t>(); count > 0 && in_.ok(); --count) {
-      const Policy policy(in_.get<Policy::Definition>());
-      policies.emplace(policy.digest(), policy);
-    }
-    in_(static_cast<Ledger&>(*table_));
-    table_->peers.shrink_to_fit();
-    table_->for_each_policy([&](Policy& policy) {
-      in_.require(policies.contains(policy.digest()));
-      policy = policies[policy.digest()];
-    });
+    table_->load(in_);
 
     // What we built must add up to what the sender has.
     in_.require(in_.get<uint64_t>() == table_->log.end());

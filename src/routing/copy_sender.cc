@@ -112,15 +112,10 @@ class TableSender::Stream {
   }
 
   void send_ledger() {
-    std::map<uint64_t, const Policy*> policies;
-    table_.for_each_policy([&](const Policy& policy) {
-      if (policy != Policy()) policies.emplace(policy.digest(), &policy);
-    });
-    put(Record::ledger, policies.size());
+    put(Record::ledger);
     Saver saver(*out_);
-    for (const auto& [digest, policy] : policies) saver(policy->definition());
-    saver(static_cast<const Ledger&>(table_), table_.log.end(), table_.entries.size(),
-          table_.paths.memory_bytes());
+    table_.save(saver);
+    saver(table_.log.end(), table_.entries.size(), table_.paths.memory_bytes());
   }
 
   // Paths lie in the order in which they came, not in that of their prefixes, so each is a cache miss.

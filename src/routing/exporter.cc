@@ -24,7 +24,7 @@ Exporter::Exporter(TableState& table, PeerId peer, Renderer render, BatchSink si
 void Exporter::run(size_t limit) {
   limit = std::max<size_t>(limit, 1);
   const bool walks = out_.sweeping() || !backlog_.empty();
-  table_.renderings.expect(2 * table_.log.size() + (walks ? table_.entries.size() / 4 : 0));
+  table_.renderings.expect(table_.log.size() + (walks ? table_.entries.size() / 4 : 0));
 
   backlog_.empty() ? read_log(limit) : spill_log();
   if (out_.cursor == table_.log.end()) {
@@ -108,7 +108,7 @@ size_t Exporter::sweep(size_t limit) {
   if (held.resend[family] || held.view != due.view) {
     // The table need not have a default route for the peer to be owed one.
     if (from.length == 0) sweep_prefix(from, Entry(table_.entries.get(from)));
-    if (std::max(length_limit(held.view, family), length_limit(due.view, family)) > 1) {
+    if (std::max(length_limit(*held.view, family), length_limit(*due.view, family)) > 1) {
       work += sweep_range(from, end, limit);
     }
     batcher_.regroup();
@@ -156,7 +156,7 @@ std::optional<Bytes> Exporter::difference(const Prefix& prefix, Sight held, Sigh
 }
 
 Bytes Exporter::attributes(Sight sight, const Prefix& prefix) {
-  const ExportView& view = sight.stretch.view;
+  const ExportView& view = *sight.stretch.view;
   const Family family = prefix.family();
   if (!view.families[family]) return {};
   if (prefix.length == 0 && view.default_originate) {

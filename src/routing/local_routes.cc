@@ -6,15 +6,15 @@ namespace perch::routing {
 namespace {
 
 // Static routes are numbered apart from connected ones, so that neither kind displaces the other.
-constexpr uint64_t kFirstStatic = uint64_t{1} << 32;
+constexpr uint32_t kFirstStatic = 1u << 31;
 
 using LocalRoutes = std::map<LocalRouteName, Source>;
 
 void add(LocalRoutes& routes, const Prefix& prefix, Source source) {
-  uint64_t number = source.protocol == Protocol::connected ? 0 : kFirstStatic;
-  do {
-    source.via.rd = config::RouteDistinguisher{number++};
-  } while (!routes.try_emplace({prefix.network(), source.via.rd}, source).second);
+  uint32_t number = source.protocol == Protocol::connected ? 0 : kFirstStatic;
+  while (routes.contains({prefix.network(), number})) ++number;
+  source.via.rd = config::RouteDistinguisher{number};
+  routes.emplace(LocalRouteName{prefix.network(), number}, source);
 }
 
 void add_connected(LocalRoutes& routes, const config::Customer& customer) {
@@ -69,7 +69,8 @@ void set_local_routes(TableState& table, const config::Customer& customer) {
     names.push_back(name);
   }
   for (const LocalRouteName& name : std::exchange(table.local_routes, std::move(names))) {
-    if (!wanted.contains(name)) writer.put(name.prefix, {kNoPeer, name.number}, kNoPath);
+    if (!wanted.contains(name))
+      writer.put(name.prefix, {kNoPeer, config::RouteDistinguisher{name.number}}, kNoPath);
   }
 }
 

@@ -10,7 +10,7 @@ uint64_t cost(const Source& /*source*/) { return 96; }
 uint64_t cost(const PackedAttributes& attributes) { return 48 + attributes.bytes().size(); }
 uint64_t cost(const Edit& /*edit*/) { return 320; }
 uint64_t cost(const Hops& hops) { return 36 + 28 * hops.size(); }
-uint64_t cost(const Path& /*path*/) { return 60; }
+uint64_t cost(const Path& /*path*/) { return 56; }
 uint64_t cost(const PathList& list) { return 56 + 4 * list.paths.size(); }
 
 // A route that came LLGR_STALE stays least preferred even if a policy takes the community off.
@@ -38,10 +38,6 @@ Held<Id> Paths::add(T value, auto&& complete) {
           })};
 }
 
-HopsId Paths::add_hops(Hops hops) {
-  return hops.empty() ? HopsId{} : add<HopsId>(std::move(hops), [](Hops&) {}).leak();
-}
-
 Held<SourceId> Paths::intern(const Source& source) {
   return add<SourceId>(source, [](Source&) {});
 }
@@ -60,9 +56,6 @@ Held<PathId> Paths::intern(Path path, const Attributes& received) {
     retain(added.source);
     retain(added.received);
     retain(added.edit);
-    if (!added.verdict.accepted()) return;
-    const bool discards = added.verdict.kind == Verdict::Kind::blackholed;
-    added.hops = add_hops({discards ? NextHop{} : (*this)[added.source].via.next_hop});
     added.merit = merit_of(received, added.edit == EditId{} ? kNoEdit : (*this)[added.edit].set);
   });
 }
@@ -72,7 +65,9 @@ Held<ListId> Paths::intern(PathList list) {
     for (const PathId path : added.paths) retain(path);
     Choice choice = choose(*this, added.paths, added.max_paths);
     added.best = choice.best;
-    added.hops = add_hops(std::move(choice.hops));
+    if (choice.hops.size() == 1) added.hops = (*this)[choice.best].hops();
+    if (choice.hops.size() > 1)
+      added.hops = HopsRef(add<HopsId>(std::move(choice.hops), [](Hops&) {}).leak());
   });
 }
 
@@ -92,13 +87,12 @@ void Paths::on_free(const Path& path) {
   release(path.source);
   release(path.received);
   release(path.edit);
-  release(path.hops);
 }
 
 void Paths::on_free(const PathList& list) {
   memory_bytes_ -= cost(list);
   for (const PathId path : list.paths) release(path);
-  release(list.hops);
+  release(list.hops.several());
 }
 
 PathIds Paths::paths_of(Entry entry) const {
@@ -125,7 +119,7 @@ Attributes Paths::imported(PathId path) const {
 }
 
 PathId Paths::offer_of(Entry entry) const {
-  if (entry.hops() == HopsId{}) return kNoPath;
+  if (entry.hops().empty()) return kNoPath;
   const PathId best = entry.is_list() ? (*this)[entry.list()].best : entry.path();
   return source_of(best).forwarding_only ? kNoPath : best;
 }

@@ -3,7 +3,7 @@
 // All that a table's prefixes point to, each thing kept once.
 //
 //   Entry --> PathList --> Path --> Source, PackedAttributes, Edit
-//     `--------`------------`-----> Hops
+//     `--> HopsRef: a Source's next hop, or a list's several Hops
 //
 // An entry with one path skips the list. A path keeps the attributes as received and the edit that import
 // made to them, not the result: a policy makes few distinct edits, so routes before and after it cost one
@@ -85,15 +85,37 @@ struct Merit {
   bool long_lived_stale = false;
 };
 
+// Names next hops in four bytes. Zero is none.
+class HopsRef {
+ public:
+  HopsRef() = default;
+  explicit HopsRef(uint32_t bits) : bits_(bits) {}
+  explicit HopsRef(SourceId one) : bits_(raw(one)) {}
+  explicit HopsRef(HopsId several) : bits_(kNotASource | raw(several)) {}
+  static HopsRef discard() { return HopsRef(kNotASource); }
+
+  [[nodiscard]] uint32_t bits() const { return bits_; }
+  [[nodiscard]] bool empty() const { return bits_ == 0; }
+  [[nodiscard]] SourceId one() const { return SourceId{bits_ < kNotASource ? bits_ : 0}; }
+  [[nodiscard]] HopsId several() const { return HopsId{bits_ < kNotASource ? 0 : bits_ - kNotASource}; }
+
+ private:
+  static constexpr uint32_t kNotASource = 1u << 31;
+  uint32_t bits_ = 0;
+};
+
 struct Path {
   SourceId source{};
   AttributesId received{};
   EditId edit{};  // none if import changed nothing
   Verdict verdict;
 
-  // These follow from the above.
-  HopsId hops{};  // none if it is filtered
-  Merit merit;
+  Merit merit;  // follows from the above
+
+  [[nodiscard]] HopsRef hops() const {
+    if (!verdict.accepted()) return {};
+    return verdict.kind == Verdict::Kind::blackholed ? HopsRef::discard() : HopsRef(source);
+  }
 
   bool operator==(const Path& o) const {
     return source == o.source && received == o.received && edit == o.edit && verdict == o.verdict;
@@ -106,7 +128,7 @@ struct Path {
 };
 
 using PathIds = absl::InlinedVector<PathId, 4>;
-using Hops = absl::InlinedVector<NextHop, 1>;
+using Hops = absl::InlinedVector<NextHop, 2>;
 
 struct PathList {
   PathIds paths;  // two or more, by name
@@ -114,7 +136,7 @@ struct PathList {
 
   // These follow from the above.
   PathId best{};
-  HopsId hops{};
+  HopsRef hops;
 
   bool operator==(const PathList& o) const { return paths == o.paths && max_paths == o.max_paths; }
   template <class H>
@@ -131,15 +153,15 @@ class Entry {
 
   Entry() = default;
   explicit Entry(uint64_t bits) : bits_(bits) {}
-  Entry(PathId path, HopsId hops) : bits_(uint64_t{raw(hops)} << 32 | raw(path)) {}
-  Entry(ListId list, HopsId hops) : bits_(uint64_t{raw(hops)} << 32 | kIsList | raw(list)) {}
+  Entry(PathId path, HopsRef hops) : bits_(uint64_t{hops.bits()} << 32 | raw(path)) {}
+  Entry(ListId list, HopsRef hops) : bits_(uint64_t{hops.bits()} << 32 | kIsList | raw(list)) {}
 
   [[nodiscard]] uint64_t bits() const { return bits_; }
   [[nodiscard]] bool empty() const { return bits_ == 0; }
   [[nodiscard]] bool is_list() const { return (bits_ & kIsList) != 0; }
   [[nodiscard]] PathId path() const { return PathId{static_cast<uint32_t>(bits_)}; }
   [[nodiscard]] ListId list() const { return ListId{static_cast<uint32_t>(bits_ & (kIsList - 1))}; }
-  [[nodiscard]] HopsId hops() const { return HopsId{static_cast<uint32_t>(bits_ >> 32)}; }
+  [[nodiscard]] HopsRef hops() const { return HopsRef(static_cast<uint32_t>(bits_ >> 32)); }
 
   bool operator==(const Entry&) const = default;
 
@@ -192,7 +214,7 @@ class Paths {
 
   // For any number of paths, in the order of their names.
   Held<Entry> entry_of(PathIds paths, uint8_t max_paths);
-  [[nodiscard]] Entry entry_of(PathId path) const { return {path, (*this)[path].hops}; }
+  [[nodiscard]] Entry entry_of(PathId path) const { return {path, (*this)[path].hops()}; }
   [[nodiscard]] Entry entry_of(ListId list) const { return {list, (*this)[list].hops}; }
 
   // References last until the next intern().
@@ -216,7 +238,7 @@ class Paths {
   }
   template <class Id>
   void release(Id id) {
-    if (id != Id{}) pool<Id>().release(id, [&](const auto& value) { on_free(value); });
+    if (id != Id{}) pool<Id>().release(id, [this](const auto& value) { this->on_free(value); });
   }
   void retain(Entry entry) { entry.is_list() ? retain(entry.list()) : retain(entry.path()); }
   void release(Entry entry) { entry.is_list() ? release(entry.list()) : release(entry.path()); }
@@ -241,6 +263,13 @@ class Paths {
   [[nodiscard]] Attributes received(PathId path) const;
   [[nodiscard]] Attributes imported(PathId path) const;
 
+  [[nodiscard]] std::span<const NextHop> hops(HopsRef hops) const {
+    static constexpr NextHop kDiscard;
+    if (hops.one() != SourceId{}) return {&(*this)[hops.one()].via.next_hop, 1};
+    if (hops.several() != HopsId{}) return (*this)[hops.several()];
+    return {&kDiscard, hops.empty() ? 0u : 1u};
+  }
+
   // The path that peers are offered, if any.
   [[nodiscard]] PathId offer_of(Entry entry) const;
 
@@ -262,7 +291,6 @@ class Paths {
 
   template <class Id, class T>
   Held<Id> add(T value, auto&& complete);
-  HopsId add_hops(Hops hops);
 
   void on_free(const Source& source);
   void on_free(const PackedAttributes& attributes);

@@ -5,6 +5,7 @@
 #include "routing/export_view.h"
 #include "routing/import_rules.h"
 #include "routing/prefix_map.h"
+#include "routing/shared.h"
 
 namespace perch::routing {
 
@@ -39,9 +40,9 @@ struct Inbound {
 // A range of prefixes, up to the next one's start, over which the peer holds what one view lets it see.
 struct Stretch {
   Prefix start;
-  ExportView view;
   ByFamily<bool> resend;  // it asked for these again
-  uint64_t digest = 0;    // of what in the view affects rendering
+  Shared<ExportView> view;
+  uint64_t digest = 0;  // of what in the view affects rendering
 };
 
 // What a peer holds for a prefix is its stretch's view of one path: the one in the backlog; failing that, the
@@ -69,7 +70,7 @@ struct Peer {
   IpAddress address;
   Outbound out;
   ByFamily<Inbound> in;
-  ImportRules rules;
+  Shared<ImportRules> rules;
   PrefixMap backlog;  // to the path that it last saw, for changes that it did not read in time
 
   template <class Archive>

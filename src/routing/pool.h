@@ -13,9 +13,9 @@ namespace perch::routing {
 
 // Keeps one of each value, counts references to it, and names it by four bytes; Id{} names nothing.
 //
-// Values lie in pages, which are filled lowest first and freed when empty. A large index is cut into shards,
-// so growing never rehashes more than a sliver of it at once. Ids differ from copy to copy: compare them for
-// equality only.
+// Values lie in pages, which are filled lowest first and freed when empty. A small pool is searched from end
+// to end, as an index would cost a quarter of its memory. A large index is cut into shards, so growing never
+// rehashes more than a sliver of it at once. Ids differ from copy to copy: compare them for equality only.
 template <class Id, class T>
 class Pool {
  public:
@@ -29,16 +29,7 @@ class Pool {
 
   // Takes a reference. If the value is new, `on_new(value)` may fill in what its hash and equality leave out.
   Id intern(T value, auto&& on_new) {
-    if (shards_.size() != kShards && size_ >= kShardFrom) reshard(kShards);
-    if (shards_.empty()) reshard(1);
-    const Probe probe{hash_of(value), value, *this};
-    const Id id = shard(probe.hash)
-                      .lazy_emplace(probe,
-                                    [&](const auto& construct) {
-                                      on_new(value);
-                                      construct(Indexed{probe.hash, add(std::move(value))});
-                                    })
-                      ->id;
+    const Id id = is_indexed() ? find_or_add(value, on_new) : scan_or_add(value, on_new);
     retain(id);
     return id;
   }
@@ -64,6 +55,7 @@ class Pool {
 
  private:
   static constexpr uint32_t kPageSize = 2048;
+  static constexpr size_t kIndexFrom = 96;
   static constexpr size_t kShards = 64;
   static constexpr size_t kShardFrom = 4096;
 
@@ -111,6 +103,44 @@ class Pool {
   const Slot& slot(Id id) const { return pages_[page_of(id)].slots[place_of(id)]; }
   Shard& shard(uint32_t hash) { return shards_[uint64_t{hash} * shards_.size() >> 32]; }
 
+  [[nodiscard]] bool is_indexed() const { return !shards_.empty(); }
+
+  Id scan_or_add(T& value, auto& on_new) {
+    for (uint32_t place = 0; size_ > 0 && place < pages_[0].slots.size(); ++place) {
+      const Slot& slot = pages_[0].slots[place];
+      if (slot.references > 0 && slot.value == value) return Id{place + 1};
+    }
+    on_new(value);
+    const Id id = add(std::move(value));
+    if (size_ == kIndexFrom) build_index();
+    return id;
+  }
+
+  Id find_or_add(T& value, auto& on_new) {
+    if (size_ >= kShardFrom && shards_.size() == 1) reshard(kShards);
+    const Probe probe{hash_of(value), value, *this};
+    const auto add_new = [&](const auto& construct) {
+      on_new(value);
+      construct(Indexed{probe.hash, add(std::move(value))});
+    };
+    return shard(probe.hash).lazy_emplace(probe, add_new)->id;
+  }
+
+  // The pool has never been this large since it was empty, so its ids are 1 to size_.
+  void build_index() {
+    shards_.resize(1);
+    for (uint32_t id = 1; id <= size_; ++id) shards_[0].insert({hash_of(slot(Id{id}).value), Id{id}});
+  }
+
+  void unindex(Id id) {
+    const uint32_t hash = hash_of(slot(id).value);
+    Shard& index = shard(hash);
+    PERCH_CHECK(index.erase(Indexed{hash, id}) == 1);
+    if (index.capacity() > 15 && index.size() < index.capacity() / 8) index.rehash(0);
+    if (size_ < kShardFrom / 8 && shards_.size() > 1) reshard(1);
+    if (size_ == 0) shards_.clear();
+  }
+
   void reshard(size_t count) {
     for (const Shard& old : std::exchange(shards_, std::vector<Shard>(count))) {
       for (const Indexed indexed : old) shard(indexed.hash).insert(indexed);
@@ -136,21 +166,18 @@ class Pool {
   void extend(Page& page) {
     const size_t size = page.slots.size();
     if (size == page.slots.capacity()) {
-      page.slots.reserve(first_open_ > 0 ? kPageSize : std::min<size_t>(size + size / 4 + 2, kPageSize));
+      page.slots.reserve(first_open_ > 0 ? kPageSize : std::min<size_t>(size + size / 8 + 2, kPageSize));
     }
     page.slots.emplace_back();
     page.first_free = size + 1;
   }
 
   void remove(Id id) {
-    const uint32_t hash = hash_of(slot(id).value);
-    Shard& index = shard(hash);
-    PERCH_CHECK(index.erase(Indexed{hash, id}) == 1);
-    if (index.capacity() > 15 && index.size() < index.capacity() / 8) index.rehash(0);
-    if (--size_ < kShardFrom / 8 && shards_.size() > 1) reshard(1);
-
+    --size_;
+    if (is_indexed()) unindex(id);
     Page& page = pages_[page_of(id)];
-    slot(id) = {T{}, 0, std::exchange(page.first_free, place_of(id) + 1)};
+    std::destroy_at(&slot(id));
+    std::construct_at(&slot(id))->serial = std::exchange(page.first_free, place_of(id) + 1);
     if (--page.live == 0) page = {};
     first_open_ = std::min(first_open_, page_of(id));
   }

@@ -37,6 +37,10 @@ class PrefixMap {
     is_ipv4(prefix) ? ipv4_.erase(key<uint32_t>(prefix)) : ipv6_.erase(key<Wide>(prefix));
   }
 
+  void prefetch(const Prefix& prefix) const {
+    is_ipv4(prefix) ? ipv4_.prefetch(key<uint32_t>(prefix)) : ipv6_.prefetch(key<Wide>(prefix));
+  }
+
   // Looks only at values that have one of the `wanted` bits. Zero if there is none.
   [[nodiscard]] uint64_t longest_match(const IpAddress& address, uint64_t wanted = ~uint64_t{0}) const {
     return address.family == Family::ipv4 ? ipv4_.longest_match(bits<uint32_t>(address), wanted)

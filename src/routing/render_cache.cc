@@ -22,7 +22,7 @@ RenderCache::Rendering& RenderCache::find(const Lookup& lookup) {
   if (slot.serial == serial && slot.view == lookup.stretch.digest && slot.family == lookup.family)
     return slot;
 
-  const Policy& policy = lookup.stretch.view.policy;
+  const Policy& policy = lookup.stretch.view->policy;
   Attributes attributes = lookup.paths.imported(lookup.path);
   slot.view = lookup.stretch.digest;
   slot.serial = serial;
@@ -40,7 +40,7 @@ RenderCache::Rendering& RenderCache::find(const Lookup& lookup) {
 
 void RenderCache::render(const Lookup& lookup, Attributes& attributes, const Policy::Terms& matched,
                          Rendering& into) {
-  const ExportView& view = lookup.stretch.view;
+  const ExportView& view = *lookup.stretch.view;
   const Protocol learned_by = lookup.paths.source_of(lookup.path).protocol;
   scratch_.clear();
   lookup.render(view.rewrite, {lookup.family, learned_by, attributes, view.policy.edit(matched)}, scratch_);
@@ -49,7 +49,7 @@ void RenderCache::render(const Lookup& lookup, Attributes& attributes, const Pol
 }
 
 Bytes RenderCache::attributes(const Lookup& lookup, const Prefix& prefix) {
-  const ExportView& view = lookup.stretch.view;
+  const ExportView& view = *lookup.stretch.view;
   Rendering& slot = find(lookup);
   if (view.site_of_origin && std::ranges::count(slot.sites_of_origin, *view.site_of_origin) > 0) return {};
   if (!slot.depends_on_prefix) return slot.rendered_for.empty() ? Bytes() : Bytes(slot.bytes);

@@ -23,7 +23,7 @@ std::string_view name_of(Step step) {
 }
 
 std::string why_filtered(Verdict verdict, const Peer& peer) {
-  const auto& terms = peer.rules.policy.definition().terms;
+  const auto& terms = peer.rules->policy.definition().terms;
   switch (verdict.kind) {
     case Verdict::Kind::as_loop:
       return "our own AS is in the path";
@@ -35,8 +35,8 @@ std::string why_filtered(Verdict verdict, const Peer& peer) {
       }
       return fmt::format("rejected by term {} of the import policy", terms[verdict.term].name);
     default:
-      return peer.rules.policy == Policy() ? "there is no import policy"
-                                           : "no term of the import policy accepts it";
+      return peer.rules->policy == Policy() ? "there is no import policy"
+                                            : "no term of the import policy accepts it";
   }
 }
 

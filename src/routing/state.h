@@ -5,7 +5,7 @@
 #include <map>
 
 #include "routing/change_log.h"
-#include "routing/peer.h"
+#include "routing/ledger.h"
 #include "routing/render_cache.h"
 #include "routing/table.h"
 
@@ -31,47 +31,6 @@ class CopyProgress {
   std::map<MapName, Map> maps_;
 };
 
-// A walk that goes once round the table from wherever it stood when it was last asked for.
-struct Upkeep {
-  Prefix position;
-  Prefix end;
-  bool wraps = true;  // it has yet to pass the end of the table
-  bool thorough =
-      false;  // it has more to do than flush, so it cannot stop once the last flushed route is gone
-};
-
-struct LocalRouteName {
-  Prefix prefix;
-  config::RouteDistinguisher number;
-
-  auto operator<=>(const LocalRouteName&) const = default;
-};
-
-// The state that is small enough to be saved in one step.
-struct Ledger {
-  std::vector<Peer> peers;  // by PeerId
-  std::vector<std::pair<std::string, Policy>> policies;
-  std::vector<LocalRouteName> local_routes;  // sorted
-  uint8_t max_paths = 1;
-  std::optional<Upkeep> upkeep;
-  bool untidy = false;  // the log or a backlog may hold what nobody will read
-
-  // Spelled out, as clang 14 cannot count the fields of an aggregate that cannot be copied.
-  template <class Archive>
-  void fields(Archive& a) {
-    a(peers, policies, local_routes, max_paths, upkeep, untidy);
-  }
-
-  void for_each_policy(auto&& action) {
-    for (auto& [name, policy] : policies) action(policy);
-    for (Peer& peer : peers) {
-      action(peer.rules.policy);
-      for (Stretch& stretch : peer.out.stretches) action(stretch.view.policy);
-      if (peer.out.waiting) action(peer.out.waiting->view.policy);
-    }
-  }
-};
-
 struct TableState : Ledger {
   PrefixMap entries;
   Paths paths;
@@ -82,8 +41,6 @@ struct TableState : Ledger {
   // These do not affect behaviour.
   RenderCache renderings;
   std::vector<CopyProgress*> copies;
-
-  Peer& peer(PeerId id) { return peers[raw(id)]; }
 
   void note_change(MapName map, const Prefix& prefix, bool existed, bool exists) {
     for (CopyProgress* copy : copies) copy->note(map, prefix, existed, exists);

@@ -11,7 +11,7 @@ ByFamily<uint8_t> length_limits(const Outbound& out) {
   ByFamily<uint8_t> limits;
   for (const Stretch& stretch : out.stretches) {
     for (const Family family : kFamilies) {
-      limits[family] = std::max(limits[family], length_limit(stretch.view, family));
+      limits[family] = std::max(limits[family], length_limit(*stretch.view, family));
     }
   }
   return limits;
@@ -39,15 +39,15 @@ uint8_t length_limit(const ExportView& view, Family family) {
   return view.families[family] ? view.policy.length_limit(family) : 0;
 }
 
-void start_sweep(Outbound& out, ExportView view, ByFamily<bool> resend) {
+void start_sweep(Outbound& out, Shared<ExportView> view, ByFamily<bool> resend) {
   if (!out.active()) out.stretches.push_back({.digest = rendering_digest({})});  // the peer holds nothing
   if (out.waiting) add(resend, out.waiting->resend);
-  const uint64_t digest = rendering_digest(view);
-  out.waiting = std::make_unique<Stretch>(Stretch{{}, std::move(view), resend, digest});
+  const uint64_t digest = rendering_digest(*view);
+  out.waiting = std::make_unique<Stretch>(Stretch{{}, resend, std::move(view), digest});
   start_waiting_sweep(out);
 }
 
-const ExportView& latest_view(const Outbound& out) {
+const Shared<ExportView>& latest_view(const Outbound& out) {
   return out.waiting ? out.waiting->view : out.stretches.front().view;
 }
 
@@ -65,7 +65,7 @@ void advance_sweep(Outbound& out, const std::optional<Prefix>& end) {
 bool is_well_formed(const Outbound& out) {
   const std::vector<Stretch>& stretches = out.stretches;
   const auto is_sound = [](const Stretch& stretch) {
-    return stretch.start == stretch.start.network() && stretch.digest == rendering_digest(stretch.view);
+    return stretch.start == stretch.start.network() && stretch.digest == rendering_digest(*stretch.view);
   };
   if (out.waiting && !(out.sweeping() && is_sound(*out.waiting) && out.waiting->start == Prefix{}))
     return false;

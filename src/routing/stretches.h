@@ -11,10 +11,10 @@ namespace perch::routing {
 // The view lets no route of the table through that is of this length or longer.
 uint8_t length_limit(const ExportView& view, Family family);
 
-void start_sweep(Outbound& out, ExportView view, ByFamily<bool> resend);
+void start_sweep(Outbound& out, Shared<ExportView> view, ByFamily<bool> resend);
 
 // The view that the peer will have when all sweeps are done.
-const ExportView& latest_view(const Outbound& out);
+const Shared<ExportView>& latest_view(const Outbound& out);
 
 // The first stretch now reaches to `end`, or to the end of all prefixes.
 void advance_sweep(Outbound& out, const std::optional<Prefix>& end);

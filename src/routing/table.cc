@@ -14,7 +14,7 @@ namespace {
 // Near what each takes; see Paths for the rest.
 constexpr ByFamily<uint64_t> kPrefixBytes{16, 40};
 constexpr uint64_t kBacklogBytes = 24;
-constexpr uint64_t kPeerBytes = 512;
+constexpr uint64_t kPeerBytes = 320;
 
 Policy compile(TableState& table, Policy::Definition definition) {
   const uint64_t digest = definition.digest();
@@ -31,6 +31,12 @@ bool is_vacant(const Peer& peer) {
 bool has_updates(const TableState& table, const Peer& peer) {
   return peer.out.active() &&
          (peer.out.cursor < table.log.end() || peer.out.sweeping() || !peer.backlog.empty());
+}
+
+// The prefixes of an UPDATE lie all over the trie. This way their cache misses overlap.
+void prefetch(const TableState& table, std::span<const Prefix> prefixes) {
+  for (const Prefix& prefix : prefixes.first(std::min<size_t>(prefixes.size(), 32)))
+    table.entries.prefetch(prefix);
 }
 
 void free_what_was_read(TableState& table) {
@@ -75,7 +81,8 @@ PeerId Table::add_peer(const IpAddress& address, Protocol protocol, ImportRules 
   const size_t index = std::ranges::find_if(peers, is_vacant) - peers.begin();
   PERCH_CHECK(index < raw(kNoPeer));
   if (index == peers.size()) peers.emplace_back();
-  peers[index] = {.configured = true, .protocol = protocol, .address = address, .rules = std::move(rules)};
+  peers[index] = {
+      .configured = true, .protocol = protocol, .address = address, .rules = state_->share(std::move(rules))};
   return PeerId(index);
 }
 
@@ -98,6 +105,7 @@ PeerCounts Table::counts(PeerId id, Family family) const {
 void Table::announce(PeerId id, const Via& via, const Attributes& attributes,
                      std::span<const Prefix> prefixes) {
   if (prefixes.empty()) return;
+  prefetch(*state_, prefixes);
   const Family family = prefixes.front().family();
   const Peer& peer = state_->peer(id);
   Paths& paths = state_->paths;
@@ -107,20 +115,21 @@ void Table::announce(PeerId id, const Via& via, const Attributes& attributes,
                                                     .generation = peer.in[family].generation,
                                                     .via = via});
   const Held<AttributesId> received = paths.intern(PackedAttributes(attributes));
-  Importer importer(paths, peer.rules, family, *source, *received, attributes);
+  Importer importer(paths, *peer.rules, family, *source, *received, attributes);
   RouteWriter writer(*state_);
   for (const Prefix& prefix : prefixes) writer.put(prefix, {id, via.rd}, importer.path_for(prefix));
 }
 
 void Table::withdraw(PeerId peer, config::RouteDistinguisher rd, std::span<const Prefix> prefixes) {
+  prefetch(*state_, prefixes);
   RouteWriter writer(*state_);
   for (const Prefix& prefix : prefixes) writer.put(prefix, {peer, rd}, kNoPath);
 }
 
 void Table::set_import_rules(PeerId id, ImportRules rules) {
   Peer& peer = state_->peer(id);
-  if (peer.rules == rules) return;
-  peer.rules = std::move(rules);
+  if (*peer.rules == rules) return;
+  peer.rules = state_->share(std::move(rules));
   if (peer.in.ipv4.held() == 0 && peer.in.ipv6.held() == 0) return;
   peer.revisit = true;
   request_revisit(*state_);
@@ -156,9 +165,9 @@ void Table::retain_stale(PeerId id, Family family) {
 
 void Table::set_export_view(PeerId peer, ExportView view) {
   Outbound& out = state_->peer(peer).out;
-  if (out.active() && latest_view(out) == view) return;
+  if (out.active() && *latest_view(out) == view) return;
   if (!out.active()) out.cursor = state_->log.end();
-  start_sweep(out, std::move(view), {});
+  start_sweep(out, state_->share(std::move(view)), {});
 }
 
 void Table::refresh(PeerId peer, Family family) {
@@ -205,9 +214,7 @@ bool TableState::dismantle() {
 }
 
 std::span<const NextHop> Table::lookup(const IpAddress& destination) const {
-  const Entry entry(state_->entries.longest_match(destination, Entry::kForwards));
-  if (entry.empty()) return {};
-  return state_->paths[entry.hops()];
+  return state_->paths.hops(Entry(state_->entries.longest_match(destination, Entry::kForwards)).hops());
 }
 
 uint64_t Table::prefixes() const { return state_->entries.size(); }

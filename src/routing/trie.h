@@ -67,6 +67,15 @@ class Trie {
 
   void erase(Key key) { erase(root_, 0, key); }
 
+  // Starts to fetch the node or bucket where the key belongs. Those above it are usually in the cache.
+  void prefetch(Key key) const {
+    Link link = root_;
+    unsigned depth = 0;
+    for (; is_node(link) && !ends_at(key, depth); ++depth)
+      link = as_node(link)->child(octet(key.bits, depth));
+    prefetch_node(link, octet(key.bits, depth));
+  }
+
   // Looks only at values that have one of the `wanted` bits. Zero if there is none.
   [[nodiscard]] uint64_t longest_match(Word address, uint64_t wanted) const {
     std::array<Node*, sizeof(Word)> passed;
@@ -74,7 +83,7 @@ class Trie {
     Link link = root_;
     for (; is_node(link); ++depth) {
       passed[depth] = as_node(link);
-      passed[depth]->prefetch();
+      prefetch_node(link, octet(address, depth));
       link = passed[depth]->child(octet(address, depth));
     }
     const std::span<Leaf> bucket = as_bucket(link);
@@ -94,9 +103,13 @@ class Trie {
   bool dismantle(size_t budget) { return dismantle(root_, budget); }
 
  private:
-  // Null, a node, or a bucket with its size in the low bits, which malloc() leaves clear.
+  // Null, a node or a bucket. The low bits, which malloc() leaves clear, hold a bucket's size. The high bits,
+  // which no address has, hold a node's *spread*: over how many cells its octets are spread. From that a
+  // search guesses which cell it will need, and fetches it together with the bitmaps, not after them.
   using Link = uint64_t;
   static constexpr Link kSizeBits = 15;
+  static constexpr unsigned kSpreadShift = 48;
+  static constexpr Link kAddressBits = (Link{1} << kSpreadShift) - 1 - kSizeBits;
   static constexpr size_t kBucketSize = 8;
 
   struct Leaf {
@@ -127,19 +140,26 @@ class Trie {
       }
       return 0;
     }
-
-    // Most nodes of a full table fit four cache lines: fetch them side by side, not one after another.
-    void prefetch() const {
-      const auto start = reinterpret_cast<uintptr_t>(this);
-      for (unsigned line = 1; line < 5; ++line)
-        __builtin_prefetch(reinterpret_cast<void*>(start + 64 * line));
-    }
   };
 
   static bool is_node(Link link) { return link != 0 && (link & kSizeBits) == 0; }
-  static Node* as_node(Link link) { return reinterpret_cast<Node*>(link); }
+  static Node* as_node(Link link) { return reinterpret_cast<Node*>(link & kAddressBits); }
   static std::span<Leaf> as_bucket(Link link) {
     return {reinterpret_cast<Leaf*>(link & ~kSizeBits), link & kSizeBits};
+  }
+
+  static void prefetch_node(Link link, unsigned octet) {
+    const Link node = link & kAddressBits;
+    const Link cell = node + sizeof(Node) + (link >> kSpreadShift) * octet / 256 * sizeof(uint64_t);
+    for (const Link line : {node, node + 64, node + sizeof(Node), cell - 48, cell, cell + 48}) {
+      __builtin_prefetch(reinterpret_cast<void*>(line));
+    }
+  }
+
+  static void note_spread(Link& link) {
+    const Node& node = *as_node(link);
+    const Link spread = node.children.count() >= 16 ? node.children.count() : node.size();
+    link = (link & kAddressBits) | spread << kSpreadShift;
   }
 
   static unsigned shift(unsigned depth) { return kBits - 8 - 8 * depth; }
@@ -172,14 +192,16 @@ class Trie {
   static size_t bucket_bytes(size_t leaves) { return std::bit_ceil(leaves) * sizeof(Leaf); }
 
   static Link resize(Link link, size_t old_bytes, size_t new_bytes) {
-    link &= ~kSizeBits;
+    link &= kAddressBits;
     if (link != 0 && old_bytes == new_bytes) return link;
     link = reinterpret_cast<Link>(std::realloc(reinterpret_cast<void*>(link), new_bytes));
-    PERCH_CHECK(link != 0 && (link & kSizeBits) == 0);
+    PERCH_CHECK(link != 0 && (link & kAddressBits) == link);
     return link;
   }
 
-  static void discard(Link& link) { std::free(reinterpret_cast<void*>(std::exchange(link, 0) & ~kSizeBits)); }
+  static void discard(Link& link) {
+    std::free(reinterpret_cast<void*>(std::exchange(link, 0) & kAddressBits));
+  }
 
   // The caller sets the cell's bit afterwards.
   static uint64_t& open_cell(Link& link, size_t index) {
@@ -196,6 +218,7 @@ class Trie {
     if (size == 0) return discard(link);
     std::memmove(cell, cell + 1, (as_node(link)->cells() + size - cell) * sizeof(uint64_t));
     link = resize(link, node_bytes(size + 1), node_bytes(size));
+    note_spread(link);
   }
 
   uint64_t& insert(Link* link, unsigned depth, Key key) {
@@ -204,7 +227,7 @@ class Trie {
         if (uint64_t* value = insert_leaf(*link, key)) return *value;
         burst(*link, depth);
       }
-      as_node(*link)->prefetch();
+
       if (ends_at(key, depth)) return insert_value(*link, position(key, depth));
       link = &insert_child(*link, octet(key.bits, depth));
     }
@@ -232,6 +255,7 @@ class Trie {
     if (uint64_t* value = node->find_value(at)) return *value;
     uint64_t& value = open_cell(link, node->children.count() + node->prefixes.rank(at));
     as_node(link)->prefixes.set(at);
+    note_spread(link);
     ++size_;
     return value;
   }
@@ -241,6 +265,7 @@ class Trie {
     if (!as_node(link)->children.test(octet)) {
       open_cell(link, index);
       as_node(link)->children.set(octet);
+      note_spread(link);
     }
     return as_node(link)->cells()[index];
   }

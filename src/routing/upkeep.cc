@@ -40,7 +40,7 @@ Held<PathId> revisit(TableState& table, const Prefix& prefix, PathId id) {
     attributes.add(kLlgrStale);
     received = paths.intern(PackedAttributes(attributes));
   }
-  Importer importer(paths, peer.rules, prefix.family(), path.source, *received, attributes);
+  Importer importer(paths, *peer.rules, prefix.family(), path.source, *received, attributes);
   return paths.hold(importer.path_for(prefix));
 }
 

@@ -1,0 +1,43 @@
+#pragma once
+
+#include "base/archive.h"
+#include "routing/peer.h"
+
+namespace perch::routing {
+
+// A walk that goes once round the table from wherever it stood when it was last asked for.
+struct Upkeep {
+  Prefix position;
+  Prefix end;
+  bool wraps = true;      // it has yet to pass the end of the table
+  bool thorough = false;  // it has more to do than flush, so it goes on when the last flushed route is gone
+};
+
+struct LocalRouteName {
+  Prefix prefix;
+  uint32_t number = 0;
+
+  auto operator<=>(const LocalRouteName&) const = default;
+};
+
+// The part of a table that is small enough to be saved in one step.
+struct Ledger {
+  std::vector<Peer> peers;  // by PeerId
+  std::vector<std::pair<std::string, Policy>> policies;
+  std::vector<LocalRouteName> local_routes;
+  uint8_t max_paths = 1;
+  std::optional<Upkeep> upkeep;
+  bool untidy = false;  // the log or a backlog may hold what nobody will read
+
+  Peer& peer(PeerId id) { return peers[raw(id)]; }
+
+  // Another peer's, if one has the same.
+  [[nodiscard]] Shared<ImportRules> share(ImportRules rules) const;
+  [[nodiscard]] Shared<ExportView> share(ExportView view) const;
+
+  // Each policy's definition is saved once, however many refer to it.
+  void save(Saver& out);
+  void load(Loader& in);
+};
+
+}  // namespace perch::routing
