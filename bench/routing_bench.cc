@@ -171,7 +171,10 @@ void lookup(State& state, size_t routes, Family family, size_t count) {
   while (tables.size() < count) tables.push_back(table_of(sample(routes, family)));
   const std::vector<IpAddress> addresses = destinations(sample(routes, family), 1 << 22);
   size_t next = 0;
-  for (auto _ : state) next += tables[next % count].lookup(addresses[next % addresses.size()]).size();
+  for (auto _ : state) {
+    const routing::NextHop& hop = tables[next % count].lookup(addresses[next % addresses.size()]).front();
+    next += 1 + raw(hop.label);  // which is zero, but the processor cannot know that
+  }
   benchmark::DoNotOptimize(next);
 }
 BENCHMARK_CAPTURE(lookup, tiny, 50, Family::ipv4, 75)->Iterations(4'000'000);
