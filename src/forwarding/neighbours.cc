@@ -159,7 +159,7 @@ void Neighbours::restart(Time now) {
   for (auto& table : tables_) {
     for (Neighbour& neighbour : table) {
       neighbour.unanswered = 0;
-      if (!neighbour.resolved) schedule(neighbour, now);
+      schedule(neighbour, now);
     }
   }
   announce(now);

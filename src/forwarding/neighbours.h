@@ -47,7 +47,7 @@ class Neighbours {
   // Starts to ask for an address, if there is room for it.
   void resolve(Time now, const Interface& on, const IpAddress& address);
 
-  // Asks again for all that are unresolved, and announces our addresses.
+  // Asks for every neighbour again, as the table may be old, and announces our addresses.
   void restart(Time now);
 
   // Sends gratuitous ARP and unsolicited advertisements on every circuit, several times.
