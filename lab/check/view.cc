@@ -16,10 +16,12 @@ bool has(const auto& range, uint32_t value) { return std::ranges::find(range, va
 }  // namespace
 
 std::string peer_name(PeerIndex peer) {
-  return is_reflector(peer) ? fmt::format("reflector-{}", peer) : fmt::format("router-{}", peer - kReflectors);
+  return is_reflector(peer) ? fmt::format("reflector-{}", peer)
+                            : fmt::format("router-{}", peer - kReflectors);
 }
 
-View::View(const CustomerPlan& customer, PeerIndex peer, Routes& routes, ConfigWatch& config, Recorder& recorder)
+View::View(const CustomerPlan& customer, PeerIndex peer, Routes& routes, ConfigWatch& config,
+           Recorder& recorder)
     : customer_(customer),
       routes_(routes),
       config_(config),
@@ -41,12 +43,15 @@ bool View::wants(const AttributeSet& set) const {
 }
 
 Attributes View::expected(const AttributeSet& set, Variant variant, uint8_t prefix_length) const {
-  return audience_ == Audience::reflector ? routes_.table().imported(set, variant, prefix_length)
-                                          : routes_.table().exported(set, variant, prefix_length);
+  if (audience_ == Audience::reflector) return routes_.table().imported(set, variant, prefix_length);
+  Attributes attributes = routes_.table().exported(set, variant, prefix_length);
+  if (customer_.overrides_as()) std::ranges::replace(attributes.as_path, peer_as(self_.peer), kProviderAs);
+  return attributes;
 }
 
 bool View::addressed_rightly(const Path& path, const Destination& destination) const {
-  if (path.foreign || path.next_hop != address_of(customer_, self_.peer, End::sandbox, destination.prefix.family)) {
+  if (path.foreign ||
+      path.next_hop != address_of(customer_, self_.peer, End::sandbox, destination.prefix.family)) {
     return false;
   }
   return audience_ != Audience::reflector ||
@@ -126,7 +131,8 @@ bool View::announce(Time now, const Path& path, const Destination& destination) 
   const Attributes& attributes = path.attributes;
   if (const auto version = marker_in(destination.prefix)) {
     const bool exact = addressed_rightly(path, destination) && attributes.as_path.empty() &&
-                       attributes.communities.size() == 1 && attributes.communities[0] == marker_community(*version);
+                       attributes.communities.size() == 1 &&
+                       attributes.communities[0] == marker_community(*version);
     return config_.on_announced(now, self_.peer, *version, exact);
   }
   const auto slot = slot_of(destination.prefix);
@@ -188,7 +194,8 @@ bool View::store(Time now, RouteIndex slot, bool held, bool exact) {
   if (slow_) return change != nullptr && (was_wrong || bits_.is_wrong(slot));
   if (owed && !bits_.is_wrong(slot)) {
     if (change->timed) {
-      recorder_.note(customer_.index, change->sent, [&](Figures& f) { f.route_delay.add(now - change->sent); });
+      recorder_.note(customer_.index, change->sent,
+                     [&](Figures& f) { f.route_delay.add(now - change->sent); });
     }
     routes_.stop_awaiting(now, slot);
   }
@@ -214,7 +221,8 @@ void View::on_session_down(Time now) {
   if (audience_ == Audience::reflector) config_.mark_stale(self_.peer);
   bits_.edit({0, slots_of(Family::ipv6).end}, [&](Block& block, uint64_t, RouteIndex first) {
     block.stale = block.held;
-    RouteBits::for_each(slow_ ? 0 : block.owed, first, [&](RouteIndex route) { routes_.stop_awaiting(now, route); });
+    RouteBits::for_each(slow_ ? 0 : block.owed, first,
+                        [&](RouteIndex route) { routes_.stop_awaiting(now, route); });
     block.owed = 0;
   });
   strays_.clear();
@@ -223,7 +231,8 @@ void View::on_session_down(Time now) {
 void View::flush(Time now, Family family, Flush what) {
   const bool stale_only = what == Flush::stale;
   uint64_t flushed = 0;
-  if (audience_ == Audience::reflector && family == Family::ipv4) flushed = config_.flush(self_.peer, stale_only);
+  if (audience_ == Audience::reflector && family == Family::ipv4)
+    flushed = config_.flush(self_.peer, stale_only);
   if ((stale_only ? bits_.counts().stale : bits_.counts().held) != 0) {
     bits_.edit(slots_of(family), [&](Block& block, uint64_t mask, RouteIndex first) {
       const uint64_t gone = mask & (stale_only ? block.stale : block.held);
@@ -231,7 +240,8 @@ void View::flush(Time now, Family family, Flush what) {
       block.forget(gone);
       const uint64_t heard = gone & block.owed & ~block.wrong();
       block.owed &= ~heard;
-      RouteBits::for_each(slow_ ? 0 : heard, first, [&](RouteIndex route) { routes_.stop_awaiting(now, route); });
+      RouteBits::for_each(slow_ ? 0 : heard, first,
+                          [&](RouteIndex route) { routes_.stop_awaiting(now, route); });
       if (listener_) RouteBits::for_each(gone, first, [&](RouteIndex route) { listener_(now, route); });
     });
   }
@@ -244,15 +254,18 @@ void View::flush(Time now, Family family, Flush what) {
 // --- Answers.
 
 bool View::holds_any() const {
-  return bits_.counts().held != 0 || (audience_ == Audience::reflector && config_.held(self_.peer, false) != 0);
+  return bits_.counts().held != 0 ||
+         (audience_ == Audience::reflector && config_.held(self_.peer, false) != 0);
 }
 
 bool View::holds_stale() const {
-  return bits_.counts().stale != 0 || (audience_ == Audience::reflector && config_.held(self_.peer, true) != 0);
+  return bits_.counts().stale != 0 ||
+         (audience_ == Audience::reflector && config_.held(self_.peer, true) != 0);
 }
 
 bool View::whole() const {
-  return slow_ || (bits_.counts().missing == 0 && (audience_ != Audience::reflector || config_.whole(self_.peer)));
+  return slow_ ||
+         (bits_.counts().missing == 0 && (audience_ != Audience::reflector || config_.whole(self_.peer)));
 }
 
 uint64_t View::differences() const {
@@ -265,7 +278,8 @@ uint64_t View::differences() const {
 
 std::string View::describe_difference() const {
   const std::string peer = peer_name(self_.peer);
-  if (!strays_.empty()) return fmt::format("{} holds {}, which is in no table of its", peer, strays_.begin()->widen());
+  if (!strays_.empty())
+    return fmt::format("{} holds {}, which is in no table of its", peer, strays_.begin()->widen());
   const auto slot = bits_.first_wrong();
   if (!slot) return fmt::format("{} does not hold just the marker of the last config change", peer);
   const Prefix prefix = audience_ == Audience::default_only ? Prefix{{kFamilies[*slot]}, 0}
@@ -275,7 +289,8 @@ std::string View::describe_difference() const {
   if (bits_.test(*slot, &Block::stale)) return fmt::format("{} holds {} as stale", peer, prefix);
   std::string text = fmt::format("{} holds {} with the wrong attributes or next hop", peer, prefix);
   if (audience_ == Audience::default_only) return text;
-  const auto should_be = expected(routes_.table().set_of(*slot), routes_.state_of(*slot).variant, prefix.length);
+  const auto should_be =
+      expected(routes_.table().set_of(*slot), routes_.state_of(*slot).variant, prefix.length);
   return fmt::format("{}; it should have {}", text, to_string(should_be));
 }
 

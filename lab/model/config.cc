@@ -48,6 +48,7 @@ json neighbour(const CustomerPlan& customer, PeerIndex router) {
   if (carries(customer, Family::ipv6)) neighbour["families"] = json::array({"ipv4", "ipv6"});
   if (traits.full_feed) neighbour["export_policy"] = "export";
   if (!traits.full_feed) neighbour["default_originate"] = true;
+  if (customer.overrides_as()) neighbour["as_override"] = true;
   if (traits.md5) neighbour["md5_password"] = md5_password(customer, router);
   if (traits.bfd) neighbour["bfd"] = {{"interval_ms", kBfdInterval / 1ms}, {"multiplier", kBfdMultiplier}};
   return neighbour;
@@ -60,7 +61,8 @@ json policies(const CustomerPlan& customer, ConfigVersion version) {
   to_routers.insert(to_routers.begin(), json{{"name", "marker"}, {"match", markers}, {"action", "reject"}});
 
   const uint32_t community = marker_community(version);
-  const json tag{{"add_communities", json::array({fmt::format("{}:{}", community >> 16, community & 0xffff)})}};
+  const json tag{
+      {"add_communities", json::array({fmt::format("{}:{}", community >> 16, community & 0xffff)})}};
   const json to_backbone =
       json::array({{{"name", "marker"}, {"match", markers}, {"set", tag}, {"action", "accept"}},
                    {{"name", "rest"}, {"action", "accept"}}});
@@ -77,7 +79,8 @@ json site_config(const Plan& plan, const Underlay& underlay, uint32_t site) {
   json reflectors = json::array();
   for (PeerIndex reflector = 0; reflector < kReflectors; ++reflector) {
     reflectors.push_back(to_string(reflector_address(site, reflector)));
-    for (const ShardSwitches& shard : underlay[site].shards) switches.push_back(to_string(shard.reflectors[reflector]));
+    for (const ShardSwitches& shard : underlay[site].shards)
+      switches.push_back(to_string(shard.reflectors[reflector]));
   }
   const json core{{"vni", raw(kCoreVni)},
                   {"switches", switches},

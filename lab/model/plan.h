@@ -49,6 +49,8 @@ struct CustomerPlan {
   [[nodiscard]] uint32_t member() const {
     return static_cast<uint32_t>(std::ranges::find(vpn, index) - vpn.begin());
   }
+  // Its routers have the same AS numbers in every site, and would take each other's routes for loops.
+  [[nodiscard]] bool overrides_as() const { return vpn.size() > 1; }
   [[nodiscard]] uint32_t peers() const { return kReflectors + routers; }
 };
 

@@ -42,23 +42,46 @@ bool Peer::has_address(const IpAddress& address) const {
 
 void Peer::on_arp(Bytes payload) {
   const auto arp = wire::parse_arp(payload);
-  if (!arp || arp->operation != wire::ArpOperation::request || !has_address(IpAddress::from(arp->target))) return;
+  if (!arp || arp->operation != wire::ArpOperation::request || !has_address(IpAddress::from(arp->target)))
+    return;
   Writer out(link_.add_frame(link_.hop().port, wire::kArpFrameBytes));
-  wire::write_arp_frame(out, arp->sender_mac,
-                        {wire::ArpOperation::reply, peer_mac(index_), arp->target, arp->sender_mac, arp->sender});
+  wire::write_arp_frame(
+      out, arp->sender_mac,
+      {wire::ArpOperation::reply, peer_mac(index_), arp->target, arp->sender_mac, arp->sender});
 }
 
 void Peer::on_control_packet(Time now, const wire::IpPacket& packet) {
   if (packet.protocol == wire::Protocol::icmpv6) return on_solicitation(packet);
   if (!has_address(packet.destination)) return;
   if (packet.protocol == wire::Protocol::tcp) on_segment(now, packet);
-  if (packet.protocol == wire::Protocol::udp && running_ == Running::yes && traits_of_peer(plan_, index_).bfd) {
+  if (packet.protocol == wire::Protocol::udp && running_ == Running::yes &&
+      traits_of_peer(plan_, index_).bfd) {
     const auto control = wire::parse_bfd(packet);
     if (!control) return;
     if (!bfd_) bfd_ = std::make_unique<BfdSession>(packet.destination, packet.source, random_.next());
     bfd_->on_packet(now, *control);
   }
   stage_.schedule.wake(*this, now);
+}
+
+// As a real peer must before it sends packets, although this one knows the answer. A switch floods such
+// frames to every I/O node, and they tell the sandbox our MAC in the family that the session does not use.
+void Peer::solicit() {
+  const auto address = [&](End end, Family family) { return address_of(plan_, index_, end, family); };
+  for (const Endpoint io_node : stage_.underlay[plan_.name.site].io_nodes) {
+    Link branch = link_;
+    branch.learn(io_node);
+    Writer out(branch.add_frame(branch.hop().port, wire::kArpFrameBytes));
+    wire::write_arp_frame(out, MacAddress::broadcast(),
+                          {.sender_mac = peer_mac(index_),
+                           .sender = address(End::peer, Family::ipv4).v4(),
+                           .target = address(End::sandbox, Family::ipv4).v4()});
+    if (is_reflector(index_) || !carries(plan_, Family::ipv6)) continue;
+    const IpAddress target = address(End::sandbox, Family::ipv6);
+    const IpAddress group = wire::solicited_node(target);
+    wire::add_nd_frame(branch, {branch.hop().port, peer_mac(index_), wire::multicast_mac(group)},
+                       address(End::peer, Family::ipv6), group, {.target = target, .mac = peer_mac(index_)});
+  }
 }
 
 void Peer::on_solicitation(const wire::IpPacket& packet) {
@@ -89,7 +112,8 @@ size_t Peer::poll(Time now) {
     bytes += write(now);
   }
   listener_.poll(now);
-  if (stale_since_ != kNever && !view_.holds_stale()) note_staleness(std::exchange(stale_since_, kNever), now);
+  if (stale_since_ != kNever && !view_.holds_stale())
+    note_staleness(std::exchange(stale_since_, kNever), now);
   customer_.on_peer_polled(now, index_);
   return bytes;
 }
@@ -122,7 +146,8 @@ void Peer::finish(Time now) {
   if (differences == 0) return;
   stage_.recorder.incident(
       Incident::Kind::wrong_route, plan_.index, now,
-      [&] { return fmt::format("{} ({} differences)", view_.describe_difference(), differences); }, differences);
+      [&] { return fmt::format("{} ({} differences)", view_.describe_difference(), differences); },
+      differences);
 }
 
 std::string Peer::describe_wait() const {

@@ -16,6 +16,7 @@ namespace perch::lab {
 // What all of a shard's peers share.
 struct Stage {
   const Plan& plan;
+  const Underlay& underlay;
   Recorder& recorder;
   Schedule schedule;
   std::vector<std::unique_ptr<Switch>> switches;  // by SwitchId::index()
@@ -44,7 +45,7 @@ class Peer final : public Scheduled {
   [[nodiscard]] bool established() const { return state_ == State::established; }
   [[nodiscard]] bool running() const { return running_ == Running::yes; }
   [[nodiscard]] bool speaking() const { return established() && running_ == Running::yes; }
-  
+
   [[nodiscard]] bool in_touch(Time at) const { return speaking() && (slow_ || !silent(at)); }
   [[nodiscard]] bool backlogged(Time now) const;
   [[nodiscard]] bool converged() const {
@@ -65,6 +66,7 @@ class Peer final : public Scheduled {
   // Keepalives come three to a hold time, so half of one without a message is silence.
   [[nodiscard]] bool silent(Time at) const { return hold_time_ > 0s && at - last_heard_ > hold_time_ / 2; }
   [[nodiscard]] bool has_address(const IpAddress& address) const;
+  void solicit();
   void on_solicitation(const wire::IpPacket& packet);
   void on_segment(Time now, const wire::IpPacket& packet);
 

@@ -18,8 +18,8 @@ Time Peer::next_deadline() const {
   if (running_ != Running::yes) return tcp;
   if (established() && !feed_.empty() && listener_.connection().writable() != 0) return Time{};
   const Time reading = !unread_ ? kNever : slow_ ? reading_.ready_at(kSlowReading) : Time{};
-  return std::min(
-      {tcp, reading, hold_deadline_, keepalive_at_, helper_.next_deadline(), bfd_ ? bfd_->next_deadline() : kNever});
+  return std::min({tcp, reading, hold_deadline_, keepalive_at_, helper_.next_deadline(),
+                   bfd_ ? bfd_->next_deadline() : kNever});
 }
 
 // A new connection replaces an established session only under graceful restart (RFC 4724, 4.2).
@@ -89,7 +89,8 @@ void Peer::on_open(Time now, Bytes body) {
   const auto open = decode_open(body, safi());
   if (!open) return refuse(open.error().message);
   if (open->asn != kProviderAs) return refuse(fmt::format("the OPEN names AS {}", open->asn));
-  if (open->router_id != sandbox_address(plan_)) return refuse(fmt::format("the router ID is {}", open->router_id));
+  if (open->router_id != sandbox_address(plan_))
+    return refuse(fmt::format("the router ID is {}", open->router_id));
   for (const Family family : kFamilies) {
     if (carries(plan_, family) && !open->families[raw(family)].offered) {
       return refuse(fmt::format("the OPEN does not offer {}", family));
@@ -106,6 +107,7 @@ void Peer::establish(Time now) {
   heard(now);
   state_ = State::established;
   helper_.on_up(now, theirs_);
+  solicit();
   feed_.start();
 }
 
@@ -132,7 +134,8 @@ void Peer::run_timers(Time now) {
     notify(now, kHoldTimerExpired, Ending::silence,
            fmt::format("its hold timer expired after {:.1f} s of silence", to_seconds(now - last_heard_)));
   }
-  if (bfd_ && bfd_->poll(now, link_) && established()) notify(now, kBfdDown, Ending::hard_reset, "BFD went down");
+  if (bfd_ && bfd_->poll(now, link_) && established())
+    notify(now, kBfdDown, Ending::hard_reset, "BFD went down");
   if (now >= keepalive_at_) send_keepalive(now);
   helper_.poll(now);
 }
@@ -141,7 +144,8 @@ size_t Peer::write(Time now) {
   tcp::Connection& connection = listener_.connection();
   if (connection.unacknowledged() == 0) unacknowledged_since_ = kNever;
   if (!established()) return 0;
-  if (!feed_.sending_table() && (connection.unacknowledged() == 0 || feed_.backlog() != 0)) table_delivered_ = true;
+  if (!feed_.sending_table() && (connection.unacknowledged() == 0 || feed_.backlog() != 0))
+    table_delivered_ = true;
   if (feed_.empty() || connection.writable() == 0) return 0;
   stage_.output.clear();
   feed_.write(stage_.output, std::min(connection.writable(), kBytesPerTurn));

@@ -16,7 +16,8 @@ void write_bait(Writer& out, CustomerIndex flooder) {
 }
 
 void write_labelled_bait(Writer& out, CustomerIndex flooder, const CustomerPlan& victim) {
-  const wire::MplsInUdp tunnel{reflector_address(victim.name.site, 0), sandbox_address(victim), 0, {sandbox_label(victim)}};
+  const wire::MplsInUdp tunnel{
+      reflector_address(victim.name.site, 0), sandbox_address(victim), 0, {sandbox_label(victim)}};
   wire::write_mpls_in_udp(out, tunnel, kSmallestPacketBytes);
   write_bait(out, flooder);
 }
@@ -24,7 +25,8 @@ void write_labelled_bait(Writer& out, CustomerIndex flooder, const CustomerPlan&
 }  // namespace
 
 void Floods::set(Time now, Customer& customer, FloodKind kind, uint64_t pps) {
-  std::erase_if(floods_, [&](const Flood& flood) { return flood.customer == &customer && flood.kind == kind; });
+  std::erase_if(floods_,
+                [&](const Flood& flood) { return flood.customer == &customer && flood.kind == kind; });
   if (pps != 0) floods_.emplace_back(Flood{&customer, kind}).pacer.set_rate(now, static_cast<double>(pps));
   const bool flooding = std::ranges::find(floods_, &customer, &Flood::customer) != floods_.end();
   stage_.recorder.set_flooding(customer.plan().index, now, flooding);
@@ -70,8 +72,8 @@ bool Floods::send_data(Time now, Customer& customer) {
   if (!aim) aim = Aim{kReflectors, shorten(source_address(0, Family::ipv4))};  // which has no route
   if (!customer.peer(aim->from).link().knows_gate()) return false;
   const Family family = aim->destination.family;
-  write_packet(add_packet(customer, aim->from, family, kSmallestPacketBytes), source_address(aim->from, family),
-               aim->destination, {.customer = customer.plan().index});
+  write_packet(add_packet(customer, aim->from, family, kSmallestPacketBytes),
+               source_address(aim->from, family), aim->destination, {.customer = customer.plan().index});
   return true;
 }
 
@@ -79,11 +81,13 @@ bool Floods::send_data(Time now, Customer& customer) {
 bool Floods::send_update(Time now, Customer& customer, uint32_t turn) {
   const Routes& routes = customer.routes();
   RouteRange range = routes.table().routes_of_member(kFamilies[turn % 2], customer.plan().member());
-  if (range.empty()) range = routes.table().routes_of_member(kFamilies[(turn + 1) % 2], customer.plan().member());
+  if (range.empty())
+    range = routes.table().routes_of_member(kFamilies[(turn + 1) % 2], customer.plan().member());
   if (range.empty()) return false;
   const RouteIndex route = range.begin + static_cast<uint32_t>(random_.below(range.size()));
   const RouteChange* last = routes.last_change(route);
-  const bool churning = last != nullptr && (last->withdrawn || (last->toggled && !routes.may_change(now, route)));
+  const bool churning =
+      last != nullptr && (last->withdrawn || (last->toggled && !routes.may_change(now, route)));
   if (churning || !customer.vpn().may_speak(now, routes.table().set_of(route).origin)) return false;
   customer.vpn().change(now, route, false, false);
   return true;
@@ -95,7 +99,8 @@ void Floods::send_garbage(Link& link, PeerIndex router, uint32_t turn) {
   constexpr std::array kProtocols{wire::Protocol::tcp, wire::Protocol::udp, wire::Protocol::icmp};
   const size_t size = random_.below(200);
   if (turn % 4 == 0) return fill_at_random(link.add_frame(link.hop().port, size));
-  if (turn % 4 == 1) return fill_at_random(wire::add_ethernet_frame(link, link.hop(), kTypes[random_.below(3)], size));
+  if (turn % 4 == 1)
+    return fill_at_random(wire::add_ethernet_frame(link, link.hop(), kTypes[random_.below(3)], size));
   const wire::IpHeader header{circuit_address(Family::ipv4, router, End::peer),
                               circuit_address(Family::ipv4, router, End::sandbox),
                               turn % 4 == 2 ? kProtocols[random_.below(3)] : wire::Protocol::tcp, 255};
@@ -115,7 +120,7 @@ bool Floods::send_spoof(const CustomerPlan& customer, Link& link, uint32_t turn)
   const CustomerPlan& victim = plan.customer(customer.index - customer.in_site + place);
 
   // The first two come from a switch that is configured for nothing, the others over the flooder's circuit.
-  const auto& io_nodes = underlay_[customer.name.site].io_nodes;
+  const auto& io_nodes = stage_.underlay[customer.name.site].io_nodes;
   Link rogue(*stage_.switches[SwitchId{customer.name.site, SwitchRole::rogue}.index()], victim,
              turn % 4 == 0 ? kReflectors : 0);
   rogue.learn(io_nodes[random_.below(io_nodes.size())]);
@@ -127,11 +132,13 @@ bool Floods::send_spoof(const CustomerPlan& customer, Link& link, uint32_t turn)
     Writer out(wire::add_ethernet_frame(way, hop, wire::EtherType::ipv4, kSmallestPacketBytes));
     write_bait(out, customer.index);
   } else if (turn % 4 == 3) {
-    Writer out(wire::add_ethernet_frame(way, hop, wire::EtherType::mpls, wire::kMplsEntryBytes + kSmallestPacketBytes));
+    Writer out(wire::add_ethernet_frame(way, hop, wire::EtherType::mpls,
+                                        wire::kMplsEntryBytes + kSmallestPacketBytes));
     wire::write_mpls(out, {sandbox_label(victim)});
     write_bait(out, customer.index);
   } else {
-    Writer out(wire::add_ethernet_frame(way, hop, wire::EtherType::ipv4, wire::kMplsInUdpBytes + kSmallestPacketBytes));
+    Writer out(wire::add_ethernet_frame(way, hop, wire::EtherType::ipv4,
+                                        wire::kMplsInUdpBytes + kSmallestPacketBytes));
     write_labelled_bait(out, customer.index, victim);
   }
   return true;

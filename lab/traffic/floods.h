@@ -2,7 +2,6 @@
 
 // Customers that misbehave.
 
-#include "lab/model/underlay.h"
 #include "lab/speakers/vpn.h"
 #include "lab/traffic/pacing.h"
 
@@ -10,7 +9,7 @@ namespace perch::lab {
 
 class Floods {
  public:
-  Floods(Stage& stage, const Underlay& underlay, uint64_t seed) : stage_(stage), underlay_(underlay), random_{seed} {}
+  Floods(Stage& stage, uint64_t seed) : stage_(stage), random_{seed} {}
 
   void set(Time now, Customer& customer, FloodKind kind, uint64_t pps);
   void stop(Time now);
@@ -35,7 +34,7 @@ class Floods {
   void fill_at_random(MutableBytes room);
 
   Stage& stage_;
-  const Underlay& underlay_;
+
   Random random_;
   std::vector<Flood> floods_;
 };

@@ -12,11 +12,11 @@ Shard::Shard(const Plan& plan, Underlay underlay, uint32_t number, const Send& s
     : plan_(plan),
       underlay_(std::move(underlay)),
       recorder_(plan),
-      stage_{plan, recorder_},
+      stage_{plan, underlay_, recorder_},
       customers_(plan.customers().size()),
       traffic_(plan, number, customers_, recorder_),
       churn_(mix(mix(plan.scenario().seed + 3) + number), recorder_),
-      floods_(stage_, underlay_, mix(mix(plan.scenario().seed + 4) + number)),
+      floods_(stage_, mix(mix(plan.scenario().seed + 4) + number)),
       inlet_(plan, customers_, traffic_, recorder_) {
   for (uint32_t site = 0; site < plan.scenario().fleet.sites; ++site) {
     for (uint8_t role = 0; role < kSwitchesPerSite; ++role) {

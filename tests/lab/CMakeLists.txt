@@ -1,0 +1,1 @@
+perch_tests(lab USES lab sandbox)

@@ -1,0 +1,287 @@
+// Each test makes Perch misbehave in one way, and the checker must report exactly that.
+
+#include <gmock/gmock.h>
+
+#include "rig.h"
+
+namespace perch::lab {
+namespace {
+
+using testing::AllOf;
+using testing::Ge;
+using testing::HasSubstr;
+using testing::Le;
+using Frame = Rig::Frame;
+
+class Checker : public testing::Test {
+ protected:
+  Checker() {
+    rig.begin();
+    rig.run_for(100ms);
+  }
+
+  [[nodiscard]] Vni circuit(CustomerIndex customer, uint32_t router) const {
+    return vni_of(rig.plan().customer(customer), kReflectors + router);
+  }
+  [[nodiscard]] auto data_on(Vni vni) const {
+    return [vni](const Frame& frame) { return frame.port.vni == vni && frame.is_data(); };
+  }
+  [[nodiscard]] auto bgp_on(Vni vni) const {
+    return [vni](const Frame& frame) {
+      return frame.port.vni == vni && frame.segment() && !frame.segment()->payload.empty();
+    };
+  }
+
+  // Hands the first frame that matches to `tamper` instead of delivering it, and runs until that has
+  // happened.
+  void tamper_with_one(const std::function<bool(const Frame&)>& matches,
+                       const std::function<void(Frame)>& tamper) {
+    bool done = false;
+    rig.doctor = [&](const Frame& frame) {
+      if (done || !matches(frame)) return rig.deliver(frame);
+      done = true;
+      tamper(frame);
+    };
+    for (const Time limit = rig.now() + 10s; !done && rig.now() < limit;) rig.run_for(1ms);
+    rig.doctor = nullptr;
+    ASSERT_TRUE(done);
+  }
+
+  // The frame with another TCP segment in it.
+  static Frame forge(Frame frame, const tcp::Header& header, Bytes payload) {
+    struct Sink final : tcp::SegmentSink, wire::FrameSink {
+      MutableBytes add_frame(wire::Port, size_t size) override { return bytes = Buffer(size); }
+      MutableBytes add_segment(const tcp::Tuple& tuple, size_t size) override {
+        return wire::add_ip_frame(*this, hop, {tuple.local, tuple.remote, wire::Protocol::tcp}, size);
+      }
+      wire::Hop hop;
+      Buffer bytes;
+    } sink;
+    const auto ethernet = *wire::parse_ethernet(frame.bytes);
+    sink.hop = {frame.port, ethernet.source, ethernet.destination};
+    const tcp::Tuple theirs = frame.segment()->tuple;
+    tcp::send({theirs.remote, theirs.local, theirs.remote_port, theirs.local_port}, header, payload, "",
+              sink);
+    frame.bytes = sink.bytes;
+    return frame;
+  }
+
+  // Puts a term in front of one of customer 0's policies, behind the lab's back.
+  void add_term(const std::string& policy_name, const nlohmann::json& term) {
+    rig.configure(0, 0, [&](nlohmann::json& config) {
+      for (auto& policy : config["policies"]) {
+        if (policy["name"] == policy_name) policy["terms"].insert(policy["terms"].begin(), term);
+      }
+    });
+    rig.run_for(1s);
+  }
+
+  [[nodiscard]] std::string prefix_from(Origin origin) const {
+    const Table table(rig.plan().customer(0));
+    return to_string(table.prefix_of(table.routes_of(Family::ipv4, origin).begin).widen());
+  }
+
+  std::string faults() {
+    record = rig.finish();
+    return faults_in(record);
+  }
+
+  Rig rig{"[{group: a, count: 2, routes: 200, sessions: 4}]"};
+  Record record;
+};
+
+TEST_F(Checker, ReportsABlackholeWithItsLength) {
+  rig.shard().probe(0, true);
+  uint64_t dropped = 0;
+  rig.doctor = [&](const Frame& frame) {
+    const bool its = customer_with_mac(wire::parse_ethernet(frame.bytes)->source) == 0;
+    its&& frame.is_data() ? void(++dropped) : rig.deliver(frame);
+  };
+  rig.run_for(80ms);
+  rig.doctor = nullptr;
+  rig.run_for(100ms);
+  EXPECT_EQ(faults(), fmt::format("lost={}", dropped));
+  EXPECT_THAT(record.customers[0].worst_gap, AllOf(Ge(74ms), Le(80ms)));
+  EXPECT_THAT(record.customers[0].worst_stall, AllOf(Ge(77ms), Le(84ms)));
+  EXPECT_EQ(record.customers[1].worst_gap, 0s);
+  ASSERT_EQ(record.losses.size(), 2) << "one run each way";
+  EXPECT_THAT(record.losses[0].first, AllOf(Ge(100ms), Le(103ms)));
+}
+
+TEST_F(Checker, ReportsAStallThatLosesNothing) {
+  std::vector<Frame> held;
+  rig.shard().probe(0, true);
+  rig.doctor = [&](const Frame& frame) { held.push_back(frame); };
+  rig.run_for(40ms);
+  rig.doctor = nullptr;
+  for (const Frame& frame : held) rig.deliver(frame);
+  EXPECT_EQ(faults(), "");
+  EXPECT_EQ(record.customers[0].worst_stall, 40ms);
+}
+
+TEST_F(Checker, FilesALossUnderTheWindowInWhichItWasSent) {
+  tamper_with_one(data_on(kCoreVni), [](const Frame&) {});
+  rig.shard().begin_window(rig.now());
+  rig.run_for(3s);
+  EXPECT_EQ(faults(), "lost=1");
+  EXPECT_EQ(record.windows.at(0).packets_lost, 1);
+}
+
+TEST_F(Checker, ReportsADuplicateHoweverLate) {
+  Frame copy;
+  tamper_with_one(data_on(kCoreVni), [&](const Frame& frame) { rig.deliver(copy = frame); });
+  rig.run_for(5s);
+  rig.deliver(copy);
+  EXPECT_EQ(faults(), "duplicated=1");
+}
+
+TEST_F(Checker, ReportsAPacketThatWasOvertaken) {
+  Frame held;
+  tamper_with_one(data_on(circuit(0, 0)), [&](const Frame& frame) { held = frame; });
+  rig.run_for(500ms);
+  rig.deliver(held);
+  EXPECT_EQ(faults(), "reordered=1");
+}
+
+TEST_F(Checker, ReportsAPacketAtTheWrongCustomer) {
+  tamper_with_one(data_on(circuit(0, 0)), [&](Frame frame) {
+    frame.port.vni = circuit(1, 0);
+    rig.deliver(frame);
+  });
+  EXPECT_EQ(faults(), "lost=1 misdelivered=1");
+  EXPECT_THAT(evidence_in(record), HasSubstr("router-0 of site-0/a-1"));
+}
+
+TEST_F(Checker, ReportsAPacketWithAnotherCustomersLabel) {
+  tamper_with_one(data_on(kCoreVni), [&](Frame frame) {
+    frame.bytes[wire::kEthernetHeaderBytes + 30] ^= 0x10;
+    rig.deliver(frame);
+  });
+  EXPECT_EQ(faults(), "lost=1 misdelivered=1");
+}
+
+TEST_F(Checker, ReportsAPacketOnTheWrongCircuitOfTheRightCustomer) {
+  tamper_with_one(data_on(circuit(0, 0)), [&](Frame frame) {
+    frame.port.vni = circuit(0, 1);
+    std::ranges::copy(peer_mac(kReflectors + 1).octets, frame.bytes.begin());
+    rig.deliver(frame);
+  });
+  EXPECT_EQ(faults(), "lost=1 misdelivered=1");
+}
+
+TEST_F(Checker, ReportsADamagedPacket) {
+  tamper_with_one(data_on(circuit(0, 0)), [&](Frame frame) {
+    frame.bytes.back() ^= 1;
+    rig.deliver(frame);
+  });
+  EXPECT_EQ(faults(), "lost=1 corrupted=1");
+}
+
+TEST_F(Checker, ReportsAReset) {
+  tamper_with_one(bgp_on(circuit(1, 1)), [&](const Frame& frame) {
+    rig.deliver(forge(frame, {.sequence = frame.segment()->header.sequence, .flags = tcp::kRst}, {}));
+  });
+  rig.run_for(20s);
+  EXPECT_THAT(faults(), HasSubstr("resets=1"));
+  EXPECT_EQ(record.customers[1].session_resets, 1);
+  EXPECT_THAT(evidence_in(record), HasSubstr("router-1: the connection was closed"));
+}
+
+TEST_F(Checker, ResetsASessionThatIsSilentForItsHoldTimeOrALittleLess) {
+  tamper_with_one(bgp_on(circuit(0, 0)), [&](const Frame& frame) { rig.deliver(frame); });
+  rig.doctor = [&](const Frame& frame) {
+    if (!bgp_on(circuit(0, 0))(frame)) rig.deliver(frame);
+  };
+  rig.run_for(6700ms);
+  EXPECT_EQ(rig.shard().progress().session_resets, 0);
+  rig.run_for(2310ms);
+  EXPECT_EQ(rig.shard().progress().session_resets, 1);
+}
+
+// The forged UPDATE takes the place of a keepalive, and the run ends before the sandbox can notice.
+TEST_F(Checker, ReportsADuplicateAnnouncement) {
+  const Table table(rig.plan().customer(0));
+  const ShortPrefix prefix = table.prefix_of(0);
+  Buffer update;
+  encode_announcement(
+      update, Safi::unicast,
+      {table.exported(table.set_of(0), 0, prefix.length), circuit_address(Family::ipv4, 2, End::sandbox)},
+      std::nullopt, std::array{Destination{prefix}});
+  tamper_with_one(bgp_on(circuit(0, 0)),
+                  [&](const Frame& frame) { rig.deliver(forge(frame, frame.segment()->header, update)); });
+  EXPECT_EQ(faults(), "customer_updates=1");
+  EXPECT_THAT(evidence_in(record), HasSubstr(to_string(prefix.widen())));
+}
+
+TEST_F(Checker, ReportsARouteWithAWrongAttribute) {
+  const std::string prefix = prefix_from({0, kReflectors});
+  add_term("to-backbone", {{"name", "x"}, {"match", {{"prefixes", {prefix}}}}, {"set", {{"med", 999}}}});
+  EXPECT_EQ(faults(), "backbone_updates=2 wrong_routes=2");
+  EXPECT_THAT(evidence_in(record), HasSubstr(prefix + " with the wrong attributes"));
+}
+
+TEST_F(Checker, ReportsARouteThatIsMissing) {
+  const std::string prefix = prefix_from({});
+  add_term("export", {{"name", "x"}, {"match", {{"prefixes", {prefix}}}}, {"action", "reject"}});
+  EXPECT_EQ(faults(), "customer_updates=2 wrong_routes=2");
+  EXPECT_THAT(evidence_in(record), HasSubstr("lacks " + prefix));
+}
+
+TEST_F(Checker, ReportsARouteThatIsInNobodysTable) {
+  rig.configure(0, 0, [](nlohmann::json& config) {
+    config["static_routes"].push_back({{"prefix", "192.168.0.0/24"}});
+  });
+  rig.run_for(1s);
+  EXPECT_EQ(faults(), "backbone_updates=2 customer_updates=2 wrong_routes=4");
+}
+
+TEST_F(Checker, ReportsAConfigChangeThatNeverTookEffect) {
+  rig.shard().config_of(0).requested(1);
+  rig.shard().config_of(0).acknowledged(rig.now(), 1);
+  EXPECT_EQ(faults(), "wrong_routes=2 config_lost=1");
+}
+
+TEST_F(Checker, ReportsAConfigChangeThatWasUndoneForAWhile) {
+  rig.shard().config_of(0).requested(1);
+  rig.shard().config_of(0).acknowledged(rig.now(), 1);
+  for (const ConfigVersion version : {1u, 0u, 1u}) {
+    rig.configure(0, version);
+    rig.run_for(500ms);
+  }
+  EXPECT_THAT(faults(), HasSubstr("config_lost=1"));
+}
+
+TEST_F(Checker, ReportsOtherBytesAtAPositionThatWasSentBefore) {
+  tamper_with_one(bgp_on(circuit(0, 0)), [&](const Frame& frame) {
+    rig.deliver(frame);
+    rig.deliver(frame);
+    rig.deliver(forge(frame, frame.segment()->header, Buffer(frame.segment()->payload.size(), 7)));
+  });
+  EXPECT_EQ(faults(), "stale_accepted=1");
+}
+
+TEST_F(Checker, ReportsAConnectionOpenedAgainstALiveOwners) {
+  Frame old_owners;
+  tamper_with_one(bgp_on(circuit(0, 0)), [&](const Frame& frame) { old_owners = frame; });
+  rig.start(0, 0s);
+  rig.run_for(1s);
+  rig.deliver(old_owners);
+  EXPECT_THAT(faults(), HasSubstr("stale_accepted=1"));
+}
+
+TEST_F(Checker, TellsAChangeOfGateFromLateFrames) {
+  constexpr Endpoint kSuccessor{{0x7f000102}, 4789};
+  Endpoint replaced;
+  bool wakes = false;
+  rig.doctor = [&](Frame frame) {
+    replaced = std::exchange(frame.gate, std::exchange(wakes, false) ? replaced : kSuccessor);
+    rig.deliver(frame);
+  };
+  rig.run_for(3s);
+  wakes = true;
+  rig.run_for(2s);
+  EXPECT_EQ(faults(), "late_frames=1");
+}
+
+}  // namespace
+}  // namespace perch::lab
