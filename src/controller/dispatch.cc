@@ -23,12 +23,11 @@ class Dispatcher {
     for (const auto& [seat, move] : customer_.moves) {
       if (seat != Seat::gate && move.phase != Phase::queued) assign(move.to);
     }
+    // While a customer is in trouble, any copy may turn out to be the last.
+    if (customer_.stuck_since) return complete_;
     for (auto& [name, link] : customer_.links) {
       if (!link.released && !is_needed(link.process)) release(link);
     }
-    std::erase_if(customer_.links, [](const auto& entry) {
-      return entry.second.released && !entry.second.replica && !entry.second.gate;
-    });
     return complete_;
   }
 
@@ -74,6 +73,8 @@ class Dispatcher {
     Link& link = customer_.links[node->name()];
     const Orders orders = orders_for(*node);
     if (link.orders == orders) return;
+    // Until a host confirms a Release, we could not tell its reports of the old copy from those of a new one.
+    if (link.released && node->record.role == Role::host) return;
 
     proto::FromController message;
     proto::Assign& assign = *message.mutable_assign();
@@ -83,7 +84,7 @@ class Dispatcher {
     node->record.role == Role::io ? fill_for_gate(assign) : fill_for_host(assign, process);
     send(cell_, node->stream, message);
 
-    if (link.released) link.replica.reset();
+    
     link.process = process;
     link.orders = orders;
     link.released = false;

@@ -130,6 +130,7 @@ Answer move_customer(const Call& call) {
   const bool is_gate = cell.fleet.find(target->node)->record.role == Role::io;
   customer->record.move_to = target->node;
   customer->record.left_preferred |= !is_gate;
+ if (is_gate) customer->record.chosen_gate = target->node;
   cell.save(*customer);
   cell.to_plan.insert(customer->id);
   return ok({{"customer", customer->name()},

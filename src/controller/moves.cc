@@ -63,7 +63,7 @@ class Review {
         return;
       }
     }
-    if (reason != Reason::none && !fleet_.gathering(now_)) begin(seat, reason);
+    if (reason != Reason::none) begin(seat, reason);
   }
 
   // ---- Why
@@ -75,7 +75,9 @@ class Review {
     }
     if (seat == Seat::shadow) return reason_for_shadow();
     if (fleet_.draining(seat == Seat::gate ? gate_ : owner_)) return Reason::drain;
-    if (seat == Seat::gate) return racks_could_improve(seat) ? Reason::racks : Reason::none;
+    if (seat == Seat::gate) {
+ return gate_.node != customer_.record.chosen_gate && racks_could_improve(seat) ? Reason::racks : Reason::none;
+}
     const std::string& preferred = customer_.config().preferred_host;
     const bool away = !preferred.empty() && !customer_.record.left_preferred && owner_.node != preferred;
     return away ? Reason::preferred : Reason::none;
@@ -136,7 +138,8 @@ class Review {
 
   void begin(Seat seat, Reason reason) {
     const auto target = target_for(seat, reason);
-    if (!target) return on_no_target(seat, reason, target.error().message);
+    if (fleet_.gathering(now_) && !(target && customer_.replica(*target))) return;
+ if (!target) return on_no_target(seat, reason, target.error().message);
     const bool optional = reason == Reason::racks || reason == Reason::crowded;
     if (optional && (now_ - fleet_.running(*target)->up_since < kSettled || !serves(reason, seat, *target)))
       return;

@@ -41,7 +41,8 @@ struct TermRecord {
   bool planned = false;        // the term is a move, not a repair
   uint32_t outage_ms = 0;      // when the term was made
   std::string move_to;         // the operator's request, until it is met or has failed
-  bool left_preferred = false; // for good: by a drain, a move or that host's death
+  std::string chosen_gate;  // by the operator, so not to be changed for the sake of racks
+ bool left_preferred = false; // for good: by a drain, a move or that host's death
 };
 
 enum class Role : uint8_t { host, io };

@@ -63,14 +63,15 @@ TEST(Move, ToTheShadowSwapsTheRolesWithoutACopy) {
   EXPECT_EQ(site.stage.copies, 1);
 }
 
-TEST(Move, OfTheGateLeavesTheHostsAlone) {
-  TestSite site;
+TEST(Move, OfTheGateLeavesTheHostsAloneAndSticksEvenInTheOwnersRack) {
+  TestSite site({.racks = 2});
   site.provision("acme", 1);
   const Json before = site.customer("acme-0");
   const std::string other = before["gate"] == "io-0" ? "io-1" : "io-0";
   site.move("acme-0", other);
   ASSERT_TRUE(move_ends(site, "acme-0"));
-  EXPECT_EQ(site.customer("acme-0")["gate"], other);
+  site.run_for(10s);
+EXPECT_EQ(site.customer("acme-0")["gate"], other);
   EXPECT_EQ(site.customer("acme-0")["owner"], before["owner"]);
 }
 
