@@ -104,6 +104,8 @@ class Session {
   template <class Archive>
   void fields(Archive& archive) {
     archive(settings_, channels_, last_ending_, idle_until_, connect_at_, changed_at_, resets_, failures_);
+    archive.require(settings_.buffer_kb <= tcp::kMaxBufferBytes >> 10 &&
+                    settings_.local.family == settings_.remote.family);
   }
 
  private:

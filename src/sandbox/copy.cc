@@ -1,10 +1,11 @@
 #include "sandbox/copy.h"
 
 #include "routing/copy.h"
+#include "sandbox/seal.h"
 #include "sandbox/state.h"
 
 // A chunk is the format version and the size of a chunk of the table, four bytes each, and then that chunk.
-// The last goes on with the config, the clock, the meters and the rest of the control plane.
+// The last goes on with the config, the clock, the meters and the rest of the control plane. Each is sealed.
 
 namespace perch::sandbox {
 namespace {
@@ -36,6 +37,7 @@ CopySender::Chunk CopySender::next(Time now, size_t size) {
     Saver{chunk.bytes}(input::Configure{source.control.shared_config()}, source.clock(now),
                        source.forwarder.meters(), source.control);
   }
+  seal(chunk.bytes);
   return chunk;
 }
 
@@ -48,7 +50,9 @@ CopyReceiver::CopyReceiver() : state_(std::make_unique<State>()) {}
 CopyReceiver::~CopyReceiver() = default;
 
 Result<std::unique_ptr<Sandbox>> CopyReceiver::add(Time now, Bytes chunk) {
-  Reader header(chunk);
+  const auto content = unseal(chunk);
+  if (!content) return fail("a chunk of the copy is damaged");
+  Reader header(*content);
   const uint32_t version = header.u32();
   const Bytes table_chunk = header.take(header.u32());
   if (!header.ok()) return fail("a chunk of the copy is cut short");

@@ -2,6 +2,7 @@
 
 #include "base/archive.h"
 #include "sandbox/sandbox.h"
+#include "sandbox/seal.h"
 
 namespace perch::sandbox {
 namespace {
@@ -24,11 +25,14 @@ void JournalWriter::add(const Progress& before, Time time, const Input& input) {
 Buffer JournalWriter::close(const Progress& now, const Outcome& outcome) {
   open(now);
   Saver{batch_}(kEndOfInputs, outcome);
+  seal(batch_);
   return std::exchange(batch_, {});
 }
 
 Result<Batch> read_batch(Bytes bytes) {
-  Loader in(bytes);
+  const auto content = unseal(bytes);
+  if (!content) return fail("a journal batch is damaged");
+  Loader in(*content);
   const auto version = in.get<uint32_t>();
   if (version != kFormatVersion) return fail("the journal has format {}, not {}", version, kFormatVersion);
   Batch batch{in.get<Progress>()};

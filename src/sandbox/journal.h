@@ -1,7 +1,7 @@
 #pragma once
 
 // A journal batch: the format version and where the batch starts; each input, behind the time since the one
-// before; a zero; and the outcome.
+// before; a zero; the outcome; and a seal.
 
 #include "base/result.h"
 #include "forwarding/meters.h"

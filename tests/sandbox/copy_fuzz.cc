@@ -9,7 +9,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   const Buffer& victim = chunks[chunks.size() - 1 - script.u8() % chunks.size()];
   sandbox::CopyReceiver receiver;
   for (const Buffer& chunk : chunks) {
-    const auto copy = receiver.add({}, &chunk == &victim ? test::edited(chunk, script) : chunk);
+    const auto copy = receiver.add({}, &chunk == &victim ? test::forged(chunk, script) : chunk);
     if (!copy) break;
     if (*copy) test::exercise(**copy, {});
   }

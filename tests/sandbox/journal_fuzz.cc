@@ -10,7 +10,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   const size_t victim = script.u8() % specimen.batches.size();
   for (size_t i = 0; i < victim; ++i) PERCH_CHECK(follower->replay({}, specimen.batches[i]));
   test::Capture sent;
-  if (!follower->replay({}, test::edited(specimen.batches[victim], script)))
+  if (!follower->replay({}, test::forged(specimen.batches[victim], script)))
     follower->restart({}, 1s, {sent, sent});
   test::exercise(*follower, {});
   return 0;

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "net/vpn.h"
+#include "sandbox/seal.h"
 
 namespace perch::test {
 namespace {
@@ -154,9 +155,12 @@ TEST_F(Sandbox, NoticesAFollowerThatWouldSendOtherBytes) {
   EXPECT_THAT(replayed.error().message, HasSubstr("diverged"));
 }
 
-TEST_F(Sandbox, RefusesACopyInAnotherFormat) {
+TEST_F(Sandbox, RefusesACopyThatIsDamagedOrInAnotherFormat) {
   Buffer chunk = vpn.west.owner().start_copy()->next(vpn.now, 1 << 20).bytes;
   ++chunk[3];
+  EXPECT_THAT(sandbox::CopyReceiver().add(vpn.now, chunk).error().message, HasSubstr("damaged"));
+  chunk.resize(chunk.size() - 8);
+  sandbox::seal(chunk);
   EXPECT_THAT(sandbox::CopyReceiver().add(vpn.now, chunk).error().message, HasSubstr("format"));
 }
 

@@ -1,6 +1,7 @@
 #include "net/specimen.h"
 
 #include "net/vpn.h"
+#include "sandbox/seal.h"
 
 namespace perch::test {
 namespace {
@@ -56,6 +57,12 @@ Buffer edited(Buffer bytes, Reader& script) {
       bytes.erase(at, kind < 250 ? at + 1 : bytes.end());
     }
   }
+  return bytes;
+}
+
+Buffer forged(Bytes sealed, Reader& script) {
+  Buffer bytes = edited(copy_of(sandbox::unseal(sealed).value()), script);
+  sandbox::seal(bytes);
   return bytes;
 }
 

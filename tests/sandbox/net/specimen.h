@@ -20,6 +20,9 @@ struct Specimen {
 // Takes a count and that many edits from `script`: each replaces, inserts or removes a byte, or cuts the end.
 Buffer edited(Buffer bytes, Reader& script);
 
+// The same for a chunk or a batch, which is sealed again so that the damage reaches its decoder.
+Buffer forged(Bytes sealed, Reader& script);
+
 // Has the sandbox do a little of everything, as its owner.
 void exercise(sandbox::Sandbox& sandbox, Time now);
 
