@@ -32,7 +32,6 @@ struct Move {
 // What an Assign tells a node, so that it is sent only when that changes.
 struct Orders {
   Revision revision{};
-  Revision revision_in_effect{};
   Epoch term{};
   size_t earlier = 0;
   Epoch serving{};

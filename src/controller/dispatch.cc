@@ -61,7 +61,6 @@ class Dispatcher {
                   .term = term_.members.epoch,
                   .earlier = term_.earlier.size()};
     if (node.record.role == Role::io) return orders;
-    orders.revision_in_effect = customer_.revision_in_effect;
     if (serving_) orders.serving = customer_.active;
     if (const Process* source = source_for(node.process())) orders.copy_from = source->incarnation;
     return orders;
@@ -91,7 +90,6 @@ class Dispatcher {
   }
 
   void fill_for_host(proto::Assign& assign, const Process& host) const {
-    assign.set_revision_in_effect(raw(customer_.revision_in_effect));
     if (const Process* source = source_for(host)) to_proto(*source, *assign.mutable_copy_from());
     if (!serving_) return;
     to_proto(*serving_, *assign.mutable_serving());

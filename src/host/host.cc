@@ -161,7 +161,10 @@ void Host::query(Time now, const proto::Query& query) {
   answer(std::move(message));
 }
 
-Time Host::work(Time now, bool /*liveness_changed*/) {
+Time Host::work(Time now, bool liveness_changed) {
+  if (liveness_changed) {
+    for (const CustomerId id : held_) agenda_.wake(id);
+  }
   const Time channels_at = channels_.poll(now);
   for (const CustomerId id : agenda_.take_due(now)) {
     if (Replica* replica = find(id)) attend(now, id, *replica);

@@ -13,18 +13,23 @@ constexpr uint64_t kCloseBatches = 8;
 void Outbox::open(node::Fabric& fabric, node::Watch gate, CustomerId customer, Epoch epoch) {
   sink_ = GateSink(fabric, *gate, customer, epoch);
   gate_ = std::move(gate);
+  revision_ = {};
   alone_ = false;
 }
 
-void Outbox::on_written(Time now, Position position) {
-  if (!unwritten_.empty()) held_.push_back({position, now, std::exchange(unwritten_, {})});
+void Outbox::on_written(Time now, const wire::Provenance& provenance) {
+  // The gate must hear of new config even if no peer does.
+  if (std::exchange(revision_, provenance.revision) != provenance.revision) unwritten_.push({});
+  if (!unwritten_.empty()) held_.push_back({provenance, now, std::exchange(unwritten_, {})});
 }
 
-Time Outbox::release(Time now, Feed::Standing shadow, uint64_t head) {
+Time Outbox::release(Time now, Feed::Standing shadow, uint64_t head, bool hears_gate) {
   if (shadow.progress == Feed::Progress::following) {
     if (head - shadow.applied <= kCloseBatches) alone_ = false;
     release_through(shadow.applied);
   }
+  // An owner that hears nobody is itself the likely fault, and going on alone would spoil its shadow.
+  if (!hears_gate) return kNever;
   const bool overdue = !held_.empty() && now - held_.front().at >= ownership::kAloneAfter;
   alone_ = alone_ || overdue || shadow.progress == Feed::Progress::absent;
   if (alone_) release_all();
@@ -33,9 +38,9 @@ Time Outbox::release(Time now, Feed::Standing shadow, uint64_t head) {
 
 void Outbox::release_through(uint64_t index) {
   const auto kind = alone_ ? wire::RecordKind::lone_segment : wire::RecordKind::segment;
-  for (; !held_.empty() && held_.front().position.index <= index; held_.pop_front()) {
+  for (; !held_.empty() && held_.front().provenance.position.index <= index; held_.pop_front()) {
     Held& held = held_.front();
-    held.segments.drain([&](const wire::Frame& frame) { sink_.add_segment(kind, held.position, frame); });
+    held.segments.drain([&](const wire::Frame& frame) { sink_.add_segment(kind, held.provenance, frame); });
   }
 }
 

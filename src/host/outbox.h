@@ -23,10 +23,10 @@ class GateSink final : public wire::FrameSink {
     return fabric_->add(*gate_, {wire::RecordKind::frame, customer_, epoch_, port}, size);
   }
 
-  void add_segment(wire::RecordKind kind, Position position, const wire::Frame& frame) {
+  void add_segment(wire::RecordKind kind, const wire::Provenance& provenance, const wire::Frame& frame) {
     Writer out(fabric_->add(*gate_, {kind, customer_, epoch_, frame.port},
-                            wire::kPositionBytes + frame.bytes.size()));
-    wire::write(out, position);
+                            wire::Provenance::kBytes + frame.bytes.size()));
+    wire::write(out, provenance);
     out.bytes(frame.bytes);
   }
 
@@ -44,18 +44,18 @@ class Outbox {
 
   sandbox::Output output() { return {sink_, unwritten_}; }
 
-  // The segments since the last call came of the batch at `position`.
-  void on_written(Time now, Position position);
+  // The segments since the last call came of this batch.
+  void on_written(Time now, const wire::Provenance& provenance);
 
   // Lets go what the shadow has caught up with, or everything if it is no use waiting.
-  Time release(Time now, Feed::Standing shadow, uint64_t head);
+  Time release(Time now, Feed::Standing shadow, uint64_t head, bool hears_gate);
 
   // For a handover, which hands the journal to someone who is sure to have it.
   void release_all() { release_through(~uint64_t{0}); }
 
  private:
   struct Held {
-    Position position;
+    wire::Provenance provenance;
     Time at;
     wire::FrameQueue segments;
   };
@@ -66,6 +66,7 @@ class Outbox {
   node::Watch gate_;
   wire::FrameQueue unwritten_;
   std::deque<Held> held_;
+  Revision revision_{};
   bool alone_ = false;
 };
 

@@ -10,6 +10,7 @@ namespace {
 
 constexpr Duration kCountersInterval = 5s;
 constexpr Duration kAnnounceGap = 1s;
+constexpr Duration kLongDeafness = 200ms;
 constexpr uint32_t kNoLimit = ~uint32_t{0};
 
 }  // namespace
@@ -28,7 +29,7 @@ Replica::Replica(ownership::Seat seat, ownership::Tenure& tenure, config::Router
 bool Replica::on_frame_otherwise(Time now, node::Link& gate, Epoch epoch, const wire::Frame& frame) {
   // A stopped owner gets frames only if the word that the handover is off was lost.
   if (tenure_.serves(gate.incarnation(), epoch) || tenure_.may_stand_in(gate.incarnation(), epoch)) {
-    if (sandbox() == nullptr || sandbox()->config().revision < revision_in_effect_) return false;
+    if (sandbox() == nullptr  ) return false;
     GateSink sink(host_.fabric, gate, seat_.customer, epoch);
     holding_.sandbox()->stand_in(now, frame, sink);
     return true;
@@ -45,7 +46,7 @@ bool Replica::on_frame_otherwise(Time now, node::Link& gate, Epoch epoch, const 
 
 void Replica::on_assign(Time now, const proto::Assign& order, std::optional<config::Router> config) {
   if (config) holding_.assign(*std::move(config));
-  revision_in_effect_ = std::max(revision_in_effect_, Revision{order.revision_in_effect()});
+  
   tenure_.assign(ownership::from_proto(order.term()));
   if (order.has_serving())
     tenure_.learn_of_owner(now, Epoch{order.serving_epoch()}, ownership::from_proto(order.serving()));
@@ -82,6 +83,7 @@ void Replica::on_closed(Time now, runtime::StreamId stream) {
 
 void Replica::take_over(Time now, const ownership::Serve& serve) {
   follower_.finish(now);
+  deaf_since_.reset();
   outbox_.open(host_.fabric, host_.fabric.watch(tenure_.gate()), seat_.customer, serve.epoch);
 
   const bool resumes = holding_.journal().has_history() && holding_.journal().head() >= serve.mark;
@@ -131,7 +133,7 @@ void Replica::write_journal(Time now, bool with_counters) {
   if (with_counters) counters_at_ = now + kCountersInterval;
   const Position position{tenure_.epoch(), holding_.journal().head().index + 1};
   holding_.journal().append(now, position, holding_.sandbox()->take_journal(now, with_counters));
-  outbox_.on_written(now, position);
+  outbox_.on_written(now, {position, sandbox()->config().revision});
   tenure_.on_wrote(position);
 }
 
@@ -151,24 +153,36 @@ Time Replica::attend(Time now) {
   return std::min(deadline, tenure_.poll(now));
 }
 
+// While the gate is silent so is every peer, through no fault of theirs: their timers must not run out.
+bool Replica::mind_gate(Time now) {
+  if (seat_.liveness(tenure_.gate()) != ownership::Liveness::up) {
+    deaf_since_ = deaf_since_.value_or(now);
+    return false;
+  }
+  const Time since = std::exchange(deaf_since_, std::nullopt).value_or(now);
+  if (is_running() && now - since >= kLongDeafness) holding_.sandbox()->resume(now, outbox_.output());
+  return true;
+}
+
 Time Replica::serve(Time now) {
   sandbox::Sandbox& sandbox = *holding_.sandbox();
+  const bool hears_gate = mind_gate(now);
   if (is_running()) {
     if (const config::Router* config = holding_.unapplied_config())
       sandbox.configure(now, *config, outbox_.output());
-    if (sandbox.next_deadline() <= now) sandbox.poll(now, outbox_.output());
+    if (hears_gate && sandbox.next_deadline() <= now) sandbox.poll(now, outbox_.output());
     if (sandbox.has_journal()) write_journal(now, now >= counters_at_);
   }
   const Incarnation shadow = tenure_.shadow();
   const Time feed_at = feed_.poll(now, tenure_.epoch(), shadow);
   const Time release_at = outbox_.release(
       now, shadow == Incarnation{} ? Feed::Standing{Feed::Progress::absent} : feed_.standing_of(shadow),
-      holding_.journal().head().index);
-  return std::min({feed_at, release_at, is_running() ? sandbox.next_deadline() : kNever});
+      holding_.journal().head().index, hears_gate);
+  return std::min({feed_at, release_at, is_running() && hears_gate ? sandbox.next_deadline() : kNever});
 }
 
 bool Replica::has_own_work(Time now, bool with_allowance) const {
-  return is_running() && sandbox()->has_work(with_allowance) && !feed_.is_crowded(now);
+  return is_running() && !deaf_since_ && sandbox()->has_work(with_allowance) && !feed_.is_crowded(now);
 }
 
 bool Replica::has_work(Time now) const {
@@ -194,8 +208,11 @@ uint32_t Replica::work(Time now, uint32_t allowance) {
   return 0;
 }
 
-bool Replica::is_in_step() const {
-  return is_following() ? follower_.is_in_step() : holding_.journal().has_history();
+ownership::Fitness Replica::fitness() const {
+  return {.in_step = is_following() ? follower_.is_in_step() : holding_.journal().has_history(),
+          .recovering = is_recovering(),
+          .applied = sandbox() != nullptr ? sandbox()->config().revision : Revision{},
+          .assigned = holding_.latest_config().revision};
 }
 
 proto::ReplicaReport::State Replica::state() const {

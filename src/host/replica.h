@@ -48,12 +48,13 @@ class Replica final : public ownership::Copy {
   bool take_change();
   void report(Time now, proto::ReplicaReport& report);
 
-  [[nodiscard]] bool is_in_step() const override;
-  [[nodiscard]] bool is_recovering() const override {
+  
+  [[nodiscard]] bool is_recovering() const {
     return sandbox() != nullptr && sandbox()->summary().recovering;
   }
 
  private:
+  [[nodiscard]] ownership::Fitness fitness() const override;
   void take_over(Time now, const ownership::Serve& serve) override;
   void stop(Time now, const ownership::Marker& marker, Incarnation next_owner, bool first) override;
   void step_down(Time now) override;
@@ -64,6 +65,7 @@ class Replica final : public ownership::Copy {
   [[nodiscard]] bool has_own_work(Time now, bool with_allowance) const;
   [[nodiscard]] proto::ReplicaReport::State state() const;
   Time serve(Time now);
+  bool mind_gate(Time now);
   void write_journal(Time now, bool with_counters);
   void watch_gates();
 
@@ -77,7 +79,7 @@ class Replica final : public ownership::Copy {
 
   std::vector<node::Watch> gates_;
   Epoch watched_for_{};
-  Revision revision_in_effect_{};  // as the leader knows it
+  std::optional<Time> deaf_since_;
   Time counters_at_{};
   Time announced_at_{};
   bool uploads_first_ = false;

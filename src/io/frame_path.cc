@@ -95,9 +95,10 @@ void FramePath::outbound(Customer& customer, const node::Bundle& bundle, const w
   Reader in(record.payload);
   const bool let_out = header.kind == wire::RecordKind::frame
                            ? customer.gate.lets_out(sender, header.epoch)
-                           : customer.gate.lets_segment_out(sender, header.epoch, wire::read_position(in),
+                           : customer.gate.lets_segment_out(sender, header.epoch, wire::read_provenance(in),
                                                             header.kind == wire::RecordKind::lone_segment);
   if (!let_out) return drop(Drop::stale_epoch);
+  if (in.empty()) return;
 
   const auto circuit = customer.attachment.check_outbound({header.port, in.rest()});
   if (!circuit) return drop(circuit.error());

@@ -87,6 +87,7 @@ void IoNode::on_bundle(Time now, const node::Bundle& bundle) {
       path_.relayed(now, *found->second, {record->header.port, record->payload});
     } else {
       path_.outbound(*found->second, bundle, *record);
+      if (found->second->gate.take_stir()) agenda_.wake(found->first);
     }
   }
 }

@@ -176,10 +176,10 @@ Steering Gate::steering() const {
   return {};
 }
 
-bool Gate::lets_segment_out(Incarnation sender, Epoch epoch, Position position, bool lone) {
+bool Gate::lets_segment_out(Incarnation sender, Epoch epoch, const wire::Provenance& provenance, bool lone) {
   if (!lets_out(sender, epoch) || epoch != reign_->epoch()) return false;
-  mark_ = std::max(mark_, position);
-  reign_->on_segment(lone);
+  mark_ = std::max(mark_, provenance.position);
+  stirred_ |= reign_->on_segment(provenance.revision, lone);
   return true;
 }
 

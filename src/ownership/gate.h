@@ -7,6 +7,7 @@
 #include "ownership/handover.h"
 #include "ownership/reign.h"
 #include "ownership/succession.h"
+#include "wire/fabric.h"
 
 namespace perch::ownership {
 
@@ -49,7 +50,10 @@ class Gate {
   }
 
   // As lets_out(), for the owner alone; raises the mark (rule 5).
-  bool lets_segment_out(Incarnation sender, Epoch epoch, Position position, bool lone);
+  bool lets_segment_out(Incarnation sender, Epoch epoch, const wire::Provenance& provenance, bool lone);
+
+  // Whether a segment has given poll() something to do. Asking clears it.
+  bool take_stir() { return std::exchange(stirred_, false); }
 
   // Everyone whose liveness matters now.
   [[nodiscard]] std::vector<Process> peers() const;
@@ -93,6 +97,7 @@ class Gate {
   Attempt attempt_{};
   bool handed_over_ = false;  // how the latest reign ended
   bool ever_served_ = false;
+  bool stirred_ = false;
   std::optional<Time> fault_at_;
   Duration last_pause_{};
 };

@@ -16,10 +16,25 @@ Reign::Host* Reign::find(const Process& process) {
 
 void Reign::on_heard(const Process& from, const Heard& heard) {
   Host* host = find(from);
-  if (host == nullptr || heard.epoch != serve_.epoch || heard.settled != serve_.settled) return;
-  host->heard = true;
-  shadow_has_copy_ |= host == &shadow_;
-  if (from.incarnation == owner().incarnation && !heard.recovering) fault_at_.reset();
+  if (host == nullptr || heard.epoch != serve_.epoch) return;
+  const Fitness& fitness = heard.fitness;
+  if (from.incarnation == owner().incarnation) {
+    host->heard |= heard.settled == serve_.settled;
+    if (!fitness.recovering) fault_at_.reset();
+  } else {
+    shadow_fitness_ = {.in_step = shadow_fitness_.in_step || fitness.in_step,
+                       .applied = std::max(shadow_fitness_.applied, fitness.applied),
+                       .assigned = std::max(shadow_fitness_.assigned, fitness.assigned)};
+    host->heard = is_promoted() || is_shadow_fit();
+  }
+}
+
+bool Reign::on_segment(Revision revision, bool lone) {
+  owner_alone_ = lone;
+  if (revision <= revision_) return false;
+  revision_ = revision;
+  if (!is_promoted()) shadow_.heard = is_shadow_fit();
+  return true;
 }
 
 void Reign::on_left(const Process& from, const Left& left) {
@@ -37,8 +52,10 @@ Liveness Reign::shadow_liveness() const {
 }
 
 bool Reign::fail_over(Time now, Position mark, Attempt settled) {
-  const Liveness patience = shadow_has_copy_ && !owner_alone_ ? Liveness::down : Liveness::long_down;
+  const Liveness patience = is_shadow_fit() && !owner_alone_ ? Liveness::down : Liveness::long_down;
   if (owner_liveness() < patience || shadow_liveness() != Liveness::up) return false;
+  // Better no owner for a while than one that undoes a change of config.
+  if (shadow_fitness_.assigned < revision_) return false;
 
   fault_at_ = now - outage(now);
   serve_ = {.epoch = promoted(members_.epoch),
@@ -53,7 +70,7 @@ bool Reign::fail_over(Time now, Position mark, Attempt settled) {
 
 Time Reign::poll(Time now) {
   const bool stand_in =
-      owner_liveness() != Liveness::up && shadow_liveness() == Liveness::up && shadow_has_copy_;
+      owner_liveness() != Liveness::up && shadow_liveness() == Liveness::up && is_shadow_fit();
   if (standing_in_ && !stand_in) calm_at_ = now + kRepeat;
   standing_in_ = stand_in;
 

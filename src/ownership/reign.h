@@ -13,7 +13,8 @@ class Reign {
 
   void on_heard(const Process& from, const Heard& heard);
   void on_left(const Process& from, const Left& left);
-  void on_segment(bool lone) { owner_alone_ = lone; }
+  // Returns whether poll() now has something to do.
+  bool on_segment(Revision revision, bool lone);
 
   // Tells the hosts that the handovers up to `attempt` are off.
   void call_off(Time now, Attempt attempt);
@@ -52,6 +53,7 @@ class Reign {
     return liveness(owner(), is_promoted() ? shadow_ : owner_);
   }
   [[nodiscard]] Liveness shadow_liveness() const;
+  [[nodiscard]] bool is_shadow_fit() const { return shadow_fitness_.in_step && shadow_fitness_.applied >= revision_; }
   Host* find(const Process& process);
 
   Seat seat_;
@@ -59,7 +61,8 @@ class Reign {
   Serve serve_;
   Host owner_;
   Host shadow_;
-  bool shadow_has_copy_ = false;
+  Revision revision_{};  // the latest by which the owner has acted
+  Fitness shadow_fitness_;  // the best that it has told of
   bool owner_alone_ = false;
   bool standing_in_ = false;
   std::optional<Time> fault_at_;

@@ -62,11 +62,21 @@ struct Serve {
   std::optional<Duration> outage;  // nothing if the customer has never been served
 };
 
-// Host to gate, for a Serve. A shadow sends it only once it could take over.
+// What a host's copy is good for.
+struct Fitness {
+  bool in_step = false;  // it serves, or follows whoever does closely enough to take over
+  bool recovering = false;
+  Revision applied{};   // the config by which it would forward
+  Revision assigned{};  // the config that it would apply on taking over
+
+  bool operator==(const Fitness&) const = default;
+};
+
+// Host to gate, for a Serve and whenever its fitness changes.
 struct Heard {
   Epoch epoch{};
   Attempt settled{};
-  bool recovering = false;
+  Fitness fitness;
 };
 
 using Signal = std::variant<Ready, Yield, Marker, Stopped, CaughtUp, Left, Serve, Heard>;

@@ -27,7 +27,7 @@ bool Tenure::release(Time now, Epoch started) {
   if (current_ && keeps(*current_)) return false;
   step_down(now);
   leave_below(started);
-  unsaid_.reset();
+  
   return true;
 }
 
@@ -69,7 +69,7 @@ void Tenure::on_serve(Time now, const Process& from, const Serve& serve) {
     marker_ = {};
   }
   settled_ = std::max(settled_, serve.settled);
-  if (current_->has_host(seat_.self)) unsaid_ = Heard{serve.epoch, serve.settled};
+  owes_answer_ = true;
 
   const Process& owner = *current_->host_at(serve.epoch);
   if (!seat_.is(owner)) return learn_of_owner(now, serve.epoch, owner);
@@ -130,20 +130,16 @@ Left Tenure::testimony(Epoch term, Incarnation gate) const {
 Time Tenure::poll(Time now) {
   if (copy_ == nullptr || !latest_) return kNever;
 
-  const bool in_step = copy_->is_in_step();
-  const bool recovering = serving_ && copy_->is_recovering();
-  if (serving_ && said_recovering_ && !recovering) unsaid_ = Heard{epoch_, settled_};
-  // A deposed owner has nothing to offer, and says so at once.
-  if (unsaid_ && (in_step || unsaid_->epoch != current_->epoch)) {
-    unsaid_->recovering = said_recovering_ = recovering;
-    seat_.send(current_->gate, *std::exchange(unsaid_, std::nullopt));
+  const Fitness fitness = copy_->fitness();
+  const bool changed = std::exchange(said_, fitness) != fitness;
+  if ((std::exchange(owes_answer_, false) || changed) && current_ && is_in(*current_)) {
+    seat_.send(current_->gate, Heard{epoch_, settled_, fitness});
   }
 
   const Members& next = latest_->members;
   if (next.epoch <= epoch_ || !is_in(next)) return kNever;
-  if (now >= ready_at_ || in_step != said_in_step_) {
-    seat_.send(next.gate, Ready{next.epoch, in_step});
-    said_in_step_ = in_step;
+  if (now >= ready_at_ || changed) {
+    seat_.send(next.gate, Ready{next.epoch, fitness.in_step});
     // The first one may outrun the gate's copy of the term.
     ready_at_ = now + (ready_at_ == Time{} ? kRepeatUrgent : kRepeat);
   }

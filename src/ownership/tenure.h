@@ -14,9 +14,7 @@ class Copy {
  public:
   virtual ~Copy() = default;
 
-  // It serves, or follows whoever does closely enough to take over.
-  [[nodiscard]] virtual bool is_in_step() const = 0;
-  [[nodiscard]] virtual bool is_recovering() const = 0;
+  [[nodiscard]] virtual Fitness fitness() const = 0;
 
   virtual void take_over(Time now, const Serve& serve) = 0;
 
@@ -51,7 +49,7 @@ class Tenure {
 
   void on_wrote(Position position) { wrote_ = position; }
 
-  // Call after anything else, and when the copy has come into step or has recovered.
+  // Call after anything else, and when the copy's fitness has changed.
   Time poll(Time now);
 
   [[nodiscard]] bool is_serving() const { return serving_; }
@@ -100,14 +98,14 @@ class Tenure {
   bool stopped_ = false;
   Marker marker_;      // the latest that stopped it
   Attempt settled_{};  // by the gate of the current term
-  std::optional<Heard> unsaid_;
-  bool said_recovering_ = false;
+  bool owes_answer_ = false;
+  Fitness said_;
 
   Epoch floor_{};
   std::set<Epoch> left_;  // at or above the floor
   Position wrote_;
   Time ready_at_{};
-  bool said_in_step_ = false;
+  
 };
 
 }  // namespace perch::ownership

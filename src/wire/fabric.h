@@ -32,7 +32,7 @@ struct FabricHeader {
 
 enum class RecordKind : uint8_t {
   frame,
-  segment,       // host to gate: a journal position, then a TCP frame
+  segment,       // host to gate: a Provenance, then a TCP frame or nothing
   lone_segment,  // the same, from an owner that has not waited for its shadow
   relayed,       // a frame that reached a gate after it had left
   signal,        // see ownership/signals.h
@@ -52,8 +52,15 @@ struct Record {
   Bytes payload;
 };
 
-inline constexpr size_t kPositionBytes = 12;
-inline constexpr size_t kMaxPayloadBytes = kMaxFrameBytes + kPositionBytes;
+// What a segment has come of.
+struct Provenance {
+  static constexpr size_t kBytes = 20;
+
+  Position position;
+  Revision revision{};
+};
+
+inline constexpr size_t kMaxPayloadBytes = kMaxFrameBytes + Provenance::kBytes;
 
 inline void write(Writer& out, const FabricHeader& header) {
   out.u8(kFabricVersion);
@@ -97,11 +104,12 @@ inline std::optional<Record> read_record(Reader& in) {
   return record;
 }
 
-inline void write(Writer& out, Position position) {
-  out.u32(raw(position.epoch));
-  out.u64(position.index);
+inline void write(Writer& out, const Provenance& provenance) {
+  out.u32(raw(provenance.position.epoch));
+  out.u64(provenance.position.index);
+  out.u64(raw(provenance.revision));
 }
 
-inline Position read_position(Reader& in) { return {Epoch{in.u32()}, in.u64()}; }
+inline Provenance read_provenance(Reader& in) { return {{Epoch{in.u32()}, in.u64()}, Revision{in.u64()}}; }
 
 }  // namespace perch::wire

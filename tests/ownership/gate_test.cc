@@ -36,7 +36,7 @@ class RunningGate : public GateTest {
  protected:
   RunningGate() : GateTest(kGate) {
     propose({kFirst}, false);
-    tell(kShadow, Heard{Epoch{2}});
+    tell(kShadow, Heard{Epoch{2}, {}, {.in_step = true}});
   }
 };
 
@@ -58,7 +58,7 @@ TEST_F(RunningGate, StandsTheShadowInOnlyWhileTheOwnerIsInDoubt) {
 }
 
 TEST_F(RunningGate, PromotesForGoodAndPassesOnTheMark) {
-  ASSERT_TRUE(gate.lets_segment_out(kOwner.incarnation, Epoch{2}, {Epoch{2}, 17}, false));
+  ASSERT_TRUE(gate.lets_segment_out(kOwner.incarnation, Epoch{2}, {{Epoch{2}, 17}}, false));
   post.set(kOwner, Liveness::down);
   wait(1ms);
   EXPECT_EQ(post.take<Serve>(kShadow)->mark, (Position{Epoch{2}, 17}));
@@ -68,12 +68,22 @@ TEST_F(RunningGate, PromotesForGoodAndPassesOnTheMark) {
 }
 
 TEST_F(RunningGate, IsSlowerToPromoteAShadowThatIsBehind) {
-  ASSERT_TRUE(gate.lets_segment_out(kOwner.incarnation, Epoch{2}, {Epoch{2}, 17}, /*lone=*/true));
+  ASSERT_TRUE(gate.lets_segment_out(kOwner.incarnation, Epoch{2}, {{Epoch{2}, 17}}, /*lone=*/true));
   post.set(kOwner, Liveness::down);
   wait(1ms);
   EXPECT_EQ(gate.epoch(), Epoch{2});
   post.set(kOwner, Liveness::long_down);
   wait(1ms);
+  EXPECT_EQ(gate.epoch(), Epoch{3});
+}
+
+TEST_F(RunningGate, HasNoUseForAShadowThatWouldUndoConfig) {
+  ASSERT_TRUE(gate.lets_segment_out(kOwner.incarnation, Epoch{2}, {{Epoch{2}, 17}, Revision{5}}, true));
+  post.set(kOwner, Liveness::gone);
+  wait(1ms);
+  EXPECT_EQ(gate.steering().stand_in, nullptr);
+  EXPECT_EQ(gate.epoch(), Epoch{2});
+  tell(kShadow, Heard{Epoch{2}, {}, {.assigned = Revision{5}}});
   EXPECT_EQ(gate.epoch(), Epoch{3});
 }
 

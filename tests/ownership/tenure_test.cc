@@ -22,8 +22,7 @@ class Owner : public testing::Test, Copy {
   int takeovers = 0;
 
  private:
-  [[nodiscard]] bool is_in_step() const override { return true; }
-  [[nodiscard]] bool is_recovering() const override { return false; }
+  [[nodiscard]] Fitness fitness() const override { return {.in_step = true}; }
   void take_over(Time /*now*/, const Serve& /*serve*/) override { ++takeovers; }
   void stop(Time /*now*/, const Marker& /*marker*/, Incarnation /*next*/, bool /*first*/) override {}
   void step_down(Time /*now*/) override {}

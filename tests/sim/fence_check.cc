@@ -30,7 +30,7 @@ void FenceCheck::on_bundle(const Machine& gate, Bytes bundle) {
     if (kind == wire::RecordKind::signal || kind == wire::RecordKind::relayed) continue;
     if (std::exchange(round.at, gate.now()) != gate.now()) round.origins.clear();
     const bool is_segment = kind != wire::RecordKind::frame;
-    round.origins[digest(record.payload.subspan(is_segment ? wire::kPositionBytes : 0))].push_back(
+    round.origins[digest(record.payload.subspan(is_segment ? wire::Provenance::kBytes : 0))].push_back(
         {record.header.customer, record.header.epoch, header->from, is_segment});
   }
 }
