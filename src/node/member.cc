@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/random.h"
+#include "ownership/timing.h"
 
 namespace perch::node {
 namespace {
@@ -64,7 +65,8 @@ void Member::on_datagrams(runtime::Socket socket, std::span<const Datagram> data
     // Read for each one, so that a pause in mid-batch cannot let expired frames out.
     const Time now = network_.now();
     if (socket == runtime::Socket::outside) {
-      on_outside(now, datagram);
+      // What has waited out a long pause was given up by its sender, and may no longer have the same route.
+      if (now - polled_at_ <= ownership::kExpiry) on_outside(now, datagram);
     } else if (const auto bundle = fabric_.receive(now, datagram)) {
       on_bundle(now, *bundle);
     }
@@ -91,7 +93,7 @@ void Member::on_closed(runtime::StreamId stream, runtime::CloseReason reason) {
 }
 
 Time Member::poll() {
-  const Time now = network_.now();
+  const Time now = polled_at_ = network_.now();
   fabric_.poll(now);
   const bool liveness_changed = fabric_.take_change();
   report_wanted_ |= liveness_changed;

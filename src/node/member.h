@@ -52,6 +52,7 @@ class Member : public runtime::Node {
   ControllerLink controllers_;
   bool fenced_ = false;
   bool report_wanted_ = false;
+  Time polled_at_{};
   Time reported_at_{};
   Time figures_at_{};
 };

@@ -1,5 +1,7 @@
 #include "ownership/reign.h"
 
+#include <utility>
+
 #include "ownership/timing.h"
 
 namespace perch::ownership {
@@ -30,8 +32,8 @@ void Reign::on_heard(const Process& from, const Heard& heard) {
 }
 
 bool Reign::on_segment(Revision revision, bool lone) {
-  owner_alone_ = lone;
-  if (revision <= revision_) return false;
+  const bool was_alone = std::exchange(owner_alone_, lone);
+  if (revision <= revision_) return was_alone != lone;
   revision_ = revision;
   if (!is_promoted()) shadow_.heard = is_shadow_fit();
   return true;
@@ -52,7 +54,7 @@ Liveness Reign::shadow_liveness() const {
 }
 
 bool Reign::fail_over(Time now, Position mark, Attempt settled) {
-  const Liveness patience = is_shadow_fit() && !owner_alone_ ? Liveness::down : Liveness::long_down;
+  const Liveness patience = is_shadow_current() ? Liveness::down : Liveness::long_down;
   if (owner_liveness() < patience || shadow_liveness() != Liveness::up) return false;
   // Better no owner for a while than one that undoes a change of config.
   if (shadow_fitness_.assigned < revision_) return false;
@@ -70,7 +72,7 @@ bool Reign::fail_over(Time now, Position mark, Attempt settled) {
 
 Time Reign::poll(Time now) {
   const bool stand_in =
-      owner_liveness() != Liveness::up && shadow_liveness() == Liveness::up && is_shadow_fit();
+      owner_liveness() != Liveness::up && shadow_liveness() == Liveness::up && is_shadow_current();
   if (standing_in_ && !stand_in) calm_at_ = now + kRepeat;
   standing_in_ = stand_in;
 

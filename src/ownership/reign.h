@@ -53,7 +53,10 @@ class Reign {
     return liveness(owner(), is_promoted() ? shadow_ : owner_);
   }
   [[nodiscard]] Liveness shadow_liveness() const;
-  [[nodiscard]] bool is_shadow_fit() const { return shadow_fitness_.in_step && shadow_fitness_.applied >= revision_; }
+  [[nodiscard]] bool is_shadow_fit() const {
+    return shadow_fitness_.in_step && shadow_fitness_.applied >= revision_;
+  }
+  [[nodiscard]] bool is_shadow_current() const { return is_shadow_fit() && !owner_alone_; }
   Host* find(const Process& process);
 
   Seat seat_;
@@ -61,7 +64,7 @@ class Reign {
   Serve serve_;
   Host owner_;
   Host shadow_;
-  Revision revision_{};  // the latest by which the owner has acted
+  Revision revision_{};     // the latest by which the owner has acted
   Fitness shadow_fitness_;  // the best that it has told of
   bool owner_alone_ = false;
   bool standing_in_ = false;
