@@ -9,6 +9,13 @@ constexpr Duration kGrace = 1s;
 
 }  // namespace
 
+void GateWatch::on_announcement(Time now, Endpoint from) {
+  if (from == gate_.node) return;
+  replaced_ = std::exchange(gate_, {from, now});
+  visitor_.reset();
+  grace_ends_ = now + kGrace;
+}
+
 uint32_t GateWatch::on_contested_frame(Time now, Endpoint from) {
   if (gate_.node == Endpoint{}) {
     gate_ = {from, now};
@@ -22,8 +29,9 @@ uint32_t GateWatch::on_contested_frame(Time now, Endpoint from) {
   }
   if (from == replaced_.node && now - replaced_.heard < kGrace) {
     replaced_.heard = now;
-    return 1;
+    return now > grace_ends_ ? 1 : 0;
   }
+  if (now <= grace_ends_) return 0;
   if (!visitor_ || visitor_->node != from) visitor_ = Visitor{from, now};
   ++visitor_->frames;
   if (now - visitor_->since > kGrace) {

@@ -2,9 +2,9 @@
 
 // Tells late frames from a change of gate, knowing only which I/O node each of a customer's frames came from.
 //
-// A newcomer that is still speaking after a second is the successor. Frames are late if they come from the
-// gate that it replaced and that has not fallen silent, or from a node that speaks for a moment while the
-// gate carries on.
+// A node is the successor once the sandbox announces itself through it, or once it has spoken for a second.
+// After that second, frames are late if they come from the gate that it replaced and that has not fallen
+// silent, or from a node that speaks for a moment while the gate carries on.
 
 #include <optional>
 
@@ -15,9 +15,12 @@ namespace perch::lab {
 
 class GateWatch {
  public:
+  void on_announcement(Time now, Endpoint from);
+
   // Returns how many frames this one shows to have been late.
   uint32_t on_frame(Time now, Endpoint from) {
-    if (from != gate_.node || visitor_) [[unlikely]] return on_contested_frame(now, from);
+    if (from != gate_.node || visitor_) [[unlikely]]
+      return on_contested_frame(now, from);
     gate_.heard = now;
     return 0;
   }
@@ -37,6 +40,7 @@ class GateWatch {
 
   Speaker gate_;
   Speaker replaced_;
+  Time grace_ends_{};
   std::optional<Visitor> visitor_;
 };
 

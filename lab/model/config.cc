@@ -79,8 +79,10 @@ json site_config(const Plan& plan, const Underlay& underlay, uint32_t site) {
   json reflectors = json::array();
   for (PeerIndex reflector = 0; reflector < kReflectors; ++reflector) {
     reflectors.push_back(to_string(reflector_address(site, reflector)));
-    for (const ShardSwitches& shard : underlay[site].shards)
-      switches.push_back(to_string(shard.reflectors[reflector]));
+    for (uint32_t shard = 0; shard < plan.shards(); ++shard) {
+      if (plan.serves(shard, site))
+        switches.push_back(to_string(underlay[site].shards[shard].reflectors[reflector]));
+    }
   }
   const json core{{"vni", raw(kCoreVni)},
                   {"switches", switches},

@@ -17,9 +17,9 @@ uint32_t draw(const Spread& spread, Random& random) {
   if (spread.min >= spread.max) return spread.min;
   const double low = std::max(spread.min, 1u);
   const double high = spread.max + 1.0;
-  const double value = spread.skew <= 0
-                           ? low * std::pow(high / low, unit)
-                           : low / std::pow(1 - unit * (1 - std::pow(low / high, spread.skew)), 1 / spread.skew);
+  const double value =
+      spread.skew <= 0 ? low * std::pow(high / low, unit)
+                       : low / std::pow(1 - unit * (1 - std::pow(low / high, spread.skew)), 1 / spread.skew);
   return std::clamp(static_cast<uint32_t>(value), spread.min, spread.max);
 }
 
@@ -55,8 +55,8 @@ std::vector<CustomerName> flooders(const Scenario& scenario) {
 // The part of one thread that a customer keeps busy, by its packets and by its BGP.
 double effort(const CustomerPlan& customer, const Load& load) {
   const double pps_per_thread = load.framing == LoadFraming::bundled ? 250'000 : 60'000;
-  return customer.traffic_share * static_cast<double>(load.pps) / pps_per_thread + customer.peers() / 40'000.0 +
-         customer.routes / 10'000'000.0;
+  return customer.traffic_share * static_cast<double>(load.pps) / pps_per_thread +
+         customer.peers() / 40'000.0 + customer.routes / 10'000'000.0;
 }
 
 }  // namespace
@@ -151,8 +151,25 @@ void Plan::share_load(uint32_t site) {
   }
 }
 
+// With a shard for each site or more, each keeps to one, so that no site has to know them all.
+uint32_t Plan::idlest_for(const CustomerPlan& first_member, const std::vector<double>& busy) const {
+  const uint32_t step = busy.size() >= scenario_.fleet.sites ? scenario_.fleet.sites : 1;
+  const CustomerIndex at_home = first_member.vpn[first_member.name.number % first_member.vpn.size()];
+  uint32_t idlest = customers_[at_home].name.site % step;
+  for (uint32_t shard = idlest; shard < busy.size(); shard += step) {
+    if (busy[shard] < busy[idlest]) idlest = shard;
+  }
+  return idlest;
+}
+
+bool Plan::serves(uint32_t shard, uint32_t site) const {
+  const auto members = std::span(customers_).subspan(site * customers_per_site(), customers_per_site());
+  return std::ranges::find(members, shard, &CustomerPlan::shard) != members.end();
+}
+
 // Largest first, each to the shard with least to do. Customers that will flood get the last shard to
-// themselves, so that what comes back of a flood does not crowd their neighbours out of the lab's own sockets.
+// themselves, so that what comes back of a flood does not crowd their neighbours out of the lab's own
+// sockets.
 void Plan::assign_shards() {
   std::vector<bool> floods(customers_.size());
   const auto names = flooders(scenario_);
@@ -163,13 +180,14 @@ void Plan::assign_shards() {
   for (const CustomerPlan& customer : customers_) {
     if (customer.vpn.front() != customer.index) continue;
     vpns.emplace_back(0, customer.index);
-    for (const CustomerIndex member : customer.vpn) vpns.back().first += effort(customers_[member], scenario_.load);
+    for (const CustomerIndex member : customer.vpn)
+      vpns.back().first += effort(customers_[member], scenario_.load);
   }
   std::ranges::sort(vpns, std::greater());
   for (const auto& [cost, first] : vpns) {
     auto shard = shards_ - 1;
     if (!floods[first]) {
-      shard = static_cast<uint32_t>(std::ranges::min_element(busy) - busy.begin());
+      shard = idlest_for(customers_[first], busy);
       busy[shard] += cost;
     }
     for (const CustomerIndex member : customers_[first].vpn) customers_[member].shard = shard;

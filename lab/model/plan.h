@@ -66,7 +66,7 @@ RouterTraits traits_of(const CustomerPlan& customer, PeerIndex router);
 
 class Plan {
  public:
-  // Each shard is a thread that plays both ends for some of the customers of every site.
+  // Each shard is a thread that plays both ends for some of the customers.
   Plan(Scenario scenario, uint32_t shards);
 
   // As many as the scenario's packets, sessions and routes need.
@@ -77,12 +77,14 @@ class Plan {
   [[nodiscard]] const std::vector<CustomerPlan>& customers() const { return customers_; }
   [[nodiscard]] const CustomerPlan& customer(CustomerIndex index) const { return customers_[index]; }
   [[nodiscard]] CustomerIndex index_of(CustomerName name) const;
+  [[nodiscard]] bool serves(uint32_t shard, uint32_t site) const;
   [[nodiscard]] uint32_t customers_per_site() const { return group_starts_.back(); }
 
  private:
   void add_site(uint32_t site);
   void share_load(uint32_t site);
   void assign_shards();
+  [[nodiscard]] uint32_t idlest_for(const CustomerPlan& first_member, const std::vector<double>& busy) const;
 
   Scenario scenario_;
   uint32_t shards_;

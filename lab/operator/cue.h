@@ -5,9 +5,9 @@
 
 #include <variant>
 
+#include "lab/check/progress.h"
 #include "lab/model/config.h"
 #include "lab/operator/history.h"
-#include "lab/world/progress.h"
 
 namespace perch::lab {
 namespace cue {

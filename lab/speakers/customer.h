@@ -14,9 +14,11 @@ class Customer {
   Customer(Stage& stage, Vpn& vpn, const CustomerPlan& plan);
 
   // A frame from the sandbox's MAC has reached this peer's switch.
-  void learn(Time now, PeerIndex peer, Endpoint gate) {
+  void learn(Time now, PeerIndex peer, Endpoint gate, bool announcement) {
     peers_[peer]->link().learn(gate);
-    if (const uint32_t late = gates_.on_frame(now, gate)) [[unlikely]] note_late_frames(now, late);
+    if (announcement) gates_.on_announcement(now, gate);
+    if (const uint32_t late = gates_.on_frame(now, gate)) [[unlikely]]
+      note_late_frames(now, late);
   }
 
   void on_session_lost(Time now, PeerIndex peer, std::string_view why);

@@ -4,12 +4,12 @@
 // be called. It knows nothing of moves, and its hold timer fires up to a quarter early, as BIRD's does.
 
 #include "base/token_bucket.h"
+#include "lab/check/progress.h"
 #include "lab/speakers/bfd_session.h"
 #include "lab/speakers/feed.h"
 #include "lab/speakers/listener.h"
 #include "lab/speakers/restart_helper.h"
 #include "lab/speakers/schedule.h"
-#include "lab/world/progress.h"
 
 namespace perch::lab {
 

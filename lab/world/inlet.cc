@@ -1,12 +1,20 @@
 #include "lab/world/inlet.h"
 
 #include "lab/traffic/packet.h"
+#include "wire/arp.h"
 #include "wire/mpls.h"
 
 namespace perch::lab {
 namespace {
 
 constexpr CustomerIndex kNobody = ~CustomerIndex{0};
+
+// A gratuitous ARP (RFC 5227, 2.3).
+bool is_announcement(const wire::EthernetFrame& frame) {
+  if (frame.type != wire::EtherType::arp) return false;
+  const auto arp = wire::parse_arp(frame.payload);
+  return arp && arp->sender == arp->target;
+}
 
 bool is_for(PeerIndex peer, const wire::EthernetFrame& frame) {
   return frame.destination == peer_mac(peer) || frame.destination.is_multicast();
@@ -15,7 +23,11 @@ bool is_for(PeerIndex peer, const wire::EthernetFrame& frame) {
 }  // namespace
 
 Inlet::Inlet(const Plan& plan, const std::vector<Customer*>& customers, Traffic& traffic, Recorder& recorder)
-    : plan_(plan), customers_(customers), traffic_(traffic), recorder_(recorder), circuits_(plan.scenario().fleet.sites) {
+    : plan_(plan),
+      customers_(customers),
+      traffic_(traffic),
+      recorder_(recorder),
+      circuits_(plan.scenario().fleet.sites) {
   for (const CustomerPlan& customer : plan.customers()) {
     for (PeerIndex router = kReflectors; router < customer.peers(); ++router) {
       circuits_[customer.name.site].push_back({customer.index, router});
@@ -23,7 +35,8 @@ Inlet::Inlet(const Plan& plan, const std::vector<Customer*>& customers, Traffic&
   }
 }
 
-void Inlet::on_datagram(Time now, SwitchId at, Endpoint from, Bytes datagram) {
+void Inlet::on_datagram(const Delivery& delivery, Bytes datagram) {
+  const SwitchId at = delivery.at;
   const std::vector<Exit>& circuits = circuits_[at.site];
   const bool at_reflector = is_reflector(raw(at.role));
   // What cannot be parsed or placed is missed where it should have arrived.
@@ -31,8 +44,9 @@ void Inlet::on_datagram(Time now, SwitchId at, Endpoint from, Bytes datagram) {
     const auto frame = wire::parse_ethernet(bytes);
     if (!frame) return;
     const uint32_t circuit = raw(vni) - raw(kFirstCircuitVni);
-    if (at_reflector && vni == kCoreVni) on_core_frame(now, at, from, *frame);
-    if (at.role == SwitchRole::customers && circuit < circuits.size()) on_circuit_frame(now, circuits[circuit], from, *frame);
+    if (at_reflector && vni == kCoreVni) on_core_frame(delivery, *frame);
+    if (at.role == SwitchRole::customers && circuit < circuits.size())
+      on_circuit_frame(delivery, circuits[circuit], *frame);
   });
 }
 
@@ -41,13 +55,16 @@ Customer* Inlet::sender_of(const wire::EthernetFrame& frame) const {
   return index && *index < customers_.size() ? customers_[*index] : nullptr;
 }
 
-void Inlet::on_circuit_frame(Time now, Exit circuit, Endpoint from, const wire::EthernetFrame& frame) {
+void Inlet::on_circuit_frame(const Delivery& delivery, Exit circuit, const wire::EthernetFrame& frame) {
+  const Time now = delivery.now;
   Customer* customer = customers_[circuit.customer];
   const bool from_its_sandbox = customer != nullptr && customer == sender_of(frame);
-  if (from_its_sandbox) customer->learn(now, circuit.peer, from);
+  if (from_its_sandbox) customer->learn(now, circuit.peer, delivery.from, is_announcement(frame));
   const auto packet = wire::parse_ip(frame);
   const bool addressed_rightly = from_its_sandbox && frame.destination == peer_mac(circuit.peer);
-  if (packet && traffic_.on_packet(now, circuit, SwitchRole::customers, *packet, addressed_rightly)) return;
+  if (packet &&
+      traffic_.on_packet(delivery.arrived, circuit, SwitchRole::customers, *packet, addressed_rightly))
+    return;
   if (!from_its_sandbox) {
     return recorder_.incident(Incident::Kind::misdelivered, circuit.customer, now, [&] {
       return fmt::format("{} was sent a frame from {}", peer_name(circuit.peer), frame.source);
@@ -59,18 +76,20 @@ void Inlet::on_circuit_frame(Time now, Exit circuit, Endpoint from, const wire::
 }
 
 // Every shard hears every sandbox's broadcasts, and answers only its own.
-void Inlet::on_core_frame(Time now, SwitchId at, Endpoint from, const wire::EthernetFrame& frame) {
+void Inlet::on_core_frame(const Delivery& delivery, const wire::EthernetFrame& frame) {
+  const auto& [now, arrived, at, from] = delivery;
   const PeerIndex reflector = raw(at.role);
   Customer* customer = sender_of(frame);
   if (customer != nullptr && customer->plan().name.site != at.site) customer = nullptr;
-  if (customer != nullptr) customer->learn(now, reflector, from);
+  if (customer != nullptr) customer->learn(now, reflector, from, is_announcement(frame));
   if (!is_for(reflector, frame)) return;
-  if (customer != nullptr && frame.type == wire::EtherType::arp) customer->peer(reflector).on_arp(frame.payload);
+  if (customer != nullptr && frame.type == wire::EtherType::arp)
+    customer->peer(reflector).on_arp(frame.payload);
   const auto packet = wire::parse_ip(frame);
   if (!packet) return;
   if (packet->protocol == wire::Protocol::udp) {
     const auto udp = wire::parse_udp(packet->payload);
-    if (udp && udp->destination_port == wire::kMplsInUdpPort) on_labelled(now, at, *packet, udp->payload);
+    if (udp && udp->destination_port == wire::kMplsInUdpPort) on_labelled(arrived, at, *packet, udp->payload);
   } else if (customer != nullptr) {
     customer->peer(reflector).on_control_packet(now, *packet);
   }
@@ -92,7 +111,8 @@ void Inlet::on_labelled(Time now, SwitchId at, const wire::IpPacket& outer, Byte
 }
 
 // False if the packet has no business going there.
-bool Inlet::pass_between_sites(SwitchId at, CustomerIndex to, const wire::IpPacket& outer, const wire::IpPacket& inner) {
+bool Inlet::pass_between_sites(SwitchId at, CustomerIndex to, const wire::IpPacket& outer,
+                               const wire::IpPacket& inner) {
   Customer* customer = customers_[to];
   if (customer == nullptr || outer.destination.v4() != sandbox_address(customer->plan())) return false;
   const auto read = read_packet(inner);
@@ -100,8 +120,9 @@ bool Inlet::pass_between_sites(SwitchId at, CustomerIndex to, const wire::IpPack
   if (read && std::ranges::find(vpn, read->stamp.customer) == vpn.end()) return false;
   Link& link = customer->peer(raw(at.role)).link();
   if (link.knows_gate()) {
-    std::ranges::copy(outer.bytes,
-                      wire::add_ethernet_frame(link, link.hop(), wire::EtherType::ipv4, outer.bytes.size()).begin());
+    std::ranges::copy(
+        outer.bytes,
+        wire::add_ethernet_frame(link, link.hop(), wire::EtherType::ipv4, outer.bytes.size()).begin());
   }
   return true;
 }

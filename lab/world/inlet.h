@@ -6,17 +6,25 @@
 
 namespace perch::lab {
 
+struct Delivery {
+  Time now{};
+  Time arrived{};
+  SwitchId at;
+  Endpoint from;
+};
+
 class Inlet {
  public:
   Inlet(const Plan& plan, const std::vector<Customer*>& customers, Traffic& traffic, Recorder& recorder);
 
-  void on_datagram(Time now, SwitchId at, Endpoint from, Bytes datagram);
+  void on_datagram(const Delivery& delivery, Bytes datagram);
 
  private:
-  void on_circuit_frame(Time now, Exit circuit, Endpoint from, const wire::EthernetFrame& frame);
-  void on_core_frame(Time now, SwitchId at, Endpoint from, const wire::EthernetFrame& frame);
+  void on_circuit_frame(const Delivery& delivery, Exit circuit, const wire::EthernetFrame& frame);
+  void on_core_frame(const Delivery& delivery, const wire::EthernetFrame& frame);
   void on_labelled(Time now, SwitchId at, const wire::IpPacket& outer, Bytes labelled);
-  bool pass_between_sites(SwitchId at, CustomerIndex to, const wire::IpPacket& outer, const wire::IpPacket& inner);
+  bool pass_between_sites(SwitchId at, CustomerIndex to, const wire::IpPacket& outer,
+                          const wire::IpPacket& inner);
   [[nodiscard]] Customer* sender_of(const wire::EthernetFrame& frame) const;
 
   const Plan& plan_;

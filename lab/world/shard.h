@@ -16,8 +16,9 @@ class Shard {
 
   Shard(const Plan& plan, Underlay underlay, uint32_t number, const Send& send);
 
-  void on_datagram(Time now, SwitchId at, Endpoint from, Bytes datagram) {
-    inlet_.on_datagram(now, at, from, datagram);
+  // The time that it `waited` in the lab's own socket is not held against Perch.
+  void on_datagram(Time now, SwitchId at, Endpoint from, Bytes datagram, Duration waited = {}) {
+    inlet_.on_datagram({now, now - waited, at, from}, datagram);
   }
 
   // Does one slice of work and sends its frames. Returns a time not later than now if there is more.

@@ -22,6 +22,7 @@ Result<std::unique_ptr<ShardThread>> ShardThread::start(const Plan& plan, const 
          {switches.reflectors[0], switches.reflectors[1], switches.customers, switches.rogue}) {
       auto socket = runtime::UdpSocket::open(local);
       if (!socket) return socket.error();
+      (*socket)->time_arrivals();
       self->watched_.push_back({(*socket)->fd(), POLLIN});
       self->sockets_.push_back(std::move(*socket));
     }
@@ -88,7 +89,9 @@ bool ShardThread::receive(Shard& shard) {
     for (int batch = 0; batch == 0 || (batch < kBatchesPerRound && !socket.drained()); ++batch) {
       const auto datagrams = socket.receive();
       const Time now = runtime::monotonic_now();
-      for (const Datagram& datagram : datagrams) shard.on_datagram(now, at, datagram.peer, datagram.bytes);
+      for (size_t d = 0; d < datagrams.size(); ++d) {
+        shard.on_datagram(now, at, datagrams[d].peer, datagrams[d].bytes, socket.waited(d));
+      }
     }
     drained = drained && socket.drained();
   }

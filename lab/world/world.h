@@ -12,9 +12,9 @@
 #include <memory>
 
 #include "base/result.h"
+#include "lab/check/progress.h"
 #include "lab/check/record.h"
 #include "lab/model/config.h"
-#include "lab/world/progress.h"
 
 namespace perch::lab {
 

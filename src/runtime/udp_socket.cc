@@ -1,5 +1,7 @@
 #include "runtime/udp_socket.h"
 
+#include <cstring>
+
 #include <linux/sock_diag.h>
 
 #include "runtime/system.h"
@@ -45,12 +47,31 @@ UdpSocket::UdpSocket(Descriptor socket)
   for (size_t i = 0; i < kBatch; ++i) in_.vectors[i] = {&slots_[i * kSlotBytes], kSlotBytes};
 }
 
+void UdpSocket::time_arrivals() {
+  set_option(socket_, SOL_SOCKET, SO_TIMESTAMPNS, 1);
+  stamps_ = std::make_unique<Stamps>();
+}
+
+Duration UdpSocket::waited(size_t datagram) const {
+  const cmsghdr* control = CMSG_FIRSTHDR(&in_.messages[datagram].msg_hdr);
+  if (control == nullptr || control->cmsg_type != SCM_TIMESTAMPNS) return {};
+  timespec arrived{};
+  std::memcpy(&arrived, CMSG_DATA(control), sizeof arrived);
+  const timespec& now = stamps_->received_at;
+  return std::max(Duration{}, (now.tv_sec - arrived.tv_sec) * 1s + (now.tv_nsec - arrived.tv_nsec) * 1ns);
+}
+
 std::span<const Datagram> UdpSocket::receive() {
+  for (size_t i = 0; stamps_ && i < kBatch; ++i) {
+    in_.messages[i].msg_hdr.msg_control = &stamps_->rooms[i];
+    in_.messages[i].msg_hdr.msg_controllen = sizeof(Stamps::Room);
+  }
   const auto count =
       static_cast<size_t>(std::max(0, recvmmsg(fd(), in_.messages.data(), kBatch, 0, nullptr)));
   for (size_t i = 0; i < count; ++i) {
     received_[i] = {to_endpoint(in_.peers[i]), {&slots_[i * kSlotBytes], in_.messages[i].msg_len}};
   }
+  if (stamps_) clock_gettime(CLOCK_REALTIME, &stamps_->received_at);
   drained_ = count < kBatch;
   return std::span(received_).first(count);
 }

@@ -34,6 +34,10 @@ class UdpSocket final : public Port {
   [[nodiscard]] uint64_t receive_drops() const override;
   [[nodiscard]] uint64_t send_drops() const override { return send_drops_; }
 
+  // From now on, waited() says for how long each datagram of the last receive() lay in the socket.
+  void time_arrivals();
+  [[nodiscard]] Duration waited(size_t datagram) const;
+
   [[nodiscard]] Endpoint local() const;
   [[nodiscard]] size_t receive_buffer_bytes() const;  // what the kernel granted
 
@@ -45,6 +49,14 @@ class UdpSocket final : public Port {
     std::array<sockaddr_in, kBatch> peers{};
   };
 
+  struct Stamps {
+    struct alignas(cmsghdr) Room {
+      uint8_t bytes[CMSG_SPACE(sizeof(timespec))];
+    };
+    std::array<Room, kBatch> rooms{};
+    timespec received_at{};  // by the wall clock, as the kernel's stamps are
+  };
+
   size_t send_batch(std::span<const Datagram> datagrams);
 
   Descriptor socket_;
@@ -52,6 +64,7 @@ class UdpSocket final : public Port {
   Headers out_;
   std::unique_ptr<uint8_t[]> slots_;  // only the pages that datagrams reach become resident
   std::array<Datagram, kBatch> received_{};
+  std::unique_ptr<Stamps> stamps_;
   bool drained_ = true;
   uint64_t send_drops_ = 0;
 };

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "lab/traffic/packet.h"
 #include "rig.h"
 
 namespace perch::lab {
@@ -267,6 +268,46 @@ TEST_F(Checker, ReportsAConnectionOpenedAgainstALiveOwners) {
   rig.run_for(1s);
   rig.deliver(old_owners);
   EXPECT_THAT(faults(), HasSubstr("stale_accepted=1"));
+}
+
+TEST(StaleOwner, IsReportedWhenItForwardsByARouteThatIsGone) {
+  Rig rig("[{group: a, count: 1, routes: 200, from_backbone: 0}]", "{pps: 4000, churn_per_s: 100}");
+  const Routes at_first(rig.plan().customer(0));
+  rig.begin();
+  rig.doctor = [&](Frame frame) {
+    const auto packet = wire::parse_ip(*wire::parse_ethernet(frame.bytes));
+    if (const auto origin =
+            frame.is_data() ? at_first.look_up({}, shorten(packet->destination)).origin : std::nullopt) {
+      frame.port.vni = vni_of(rig.plan().customer(0), origin->peer);
+      std::ranges::copy(peer_mac(origin->peer).octets, frame.bytes.begin());
+    }
+    rig.deliver(frame);
+  };
+  rig.run_for(5s);
+  const Figures total = rig.finish().total();
+  EXPECT_GT(total.stale_accepted, 0);
+  EXPECT_EQ(total.stale_accepted, total.packets_misdelivered);
+}
+
+TEST(GateWatch, GivesAReplacedGateOneSecondHoweverOftenGatesChange) {
+  constexpr Endpoint kFirst{{1}, 4789};
+  constexpr Endpoint kSecond{{2}, 4789};
+  GateWatch watch;
+  Time now{1h};
+  const auto speak = [&](std::initializer_list<Endpoint> nodes, Duration time) {
+    uint32_t late = 0;
+    for (const Time end = now + time; now < end; now += 100ms) {
+      for (const Endpoint node : nodes) late += watch.on_frame(now, node);
+    }
+    return late;
+  };
+  EXPECT_EQ(speak({kFirst}, 2s), 0);
+  watch.on_announcement(now, kSecond);
+  EXPECT_EQ(speak({kSecond, kFirst}, 300ms), 0);
+  watch.on_announcement(now, kFirst);
+  EXPECT_EQ(speak({kFirst}, 3s), 0);
+  watch.on_announcement(now, kSecond);
+  EXPECT_EQ(speak({kSecond, kFirst}, 1500ms), 4);
 }
 
 TEST_F(Checker, TellsAChangeOfGateFromLateFrames) {

@@ -6,6 +6,7 @@
 
 namespace perch::lab {
 
+// Of a node that the lab plays.
 enum class Running : uint8_t { yes, paused, killed };
 
 // How far the peers are from where they should be, at one moment.
