@@ -165,22 +165,28 @@ void small_table(State& state) {
 }
 BENCHMARK(small_table)->Arg(3)->Arg(30)->Iterations(1000)->Unit(benchmark::kMicrosecond);
 
-// Each lookup waits for the one before, as it does when a packet's other work lies between them.
+// Each lookup waits for the one before, as it does when a packet's other work lies between them. With an
+// argument over 1, batches of that size are prefetched.
 void lookup(State& state, size_t routes, Family family, size_t count) {
   std::vector<Table> tables;
   while (tables.size() < count) tables.push_back(table_of(sample(routes, family)));
   const std::vector<IpAddress> addresses = destinations(sample(routes, family), 1 << 22);
   size_t next = 0;
+  const size_t batch = state.range(0);
   for (auto _ : state) {
+    for (size_t i = next; batch > 1 && (next & (batch - 1)) == 0 && i < next + batch; ++i) {
+      tables[i % count].prefetch(addresses[i % addresses.size()]);
+    }
     const routing::NextHop& hop = tables[next % count].lookup(addresses[next % addresses.size()]).front();
     next += 1 + raw(hop.label);  // which is zero, but the processor cannot know that
   }
   benchmark::DoNotOptimize(next);
 }
-BENCHMARK_CAPTURE(lookup, tiny, 50, Family::ipv4, 75)->Iterations(4'000'000);
-BENCHMARK_CAPTURE(lookup, one_full, kFullTable, Family::ipv4, 1)->Iterations(4'000'000);
-BENCHMARK_CAPTURE(lookup, ten_full, kFullTable, Family::ipv4, 10)->Iterations(4'000'000);
-BENCHMARK_CAPTURE(lookup, ten_full_ipv6, 177'000, Family::ipv6, 10)->Iterations(4'000'000);
+#define BATCHES Arg(1)->Arg(32)->Iterations(4'000'000)
+BENCHMARK_CAPTURE(lookup, tiny, 50, Family::ipv4, 75)->BATCHES;
+BENCHMARK_CAPTURE(lookup, one_full, kFullTable, Family::ipv4, 1)->BATCHES;
+BENCHMARK_CAPTURE(lookup, ten_full, kFullTable, Family::ipv4, 10)->BATCHES;
+BENCHMARK_CAPTURE(lookup, ten_full_ipv6, 177'000, Family::ipv6, 10)->BATCHES;
 
 void copy(State& state) {
   Table table = table_of(sample(kFullTable));

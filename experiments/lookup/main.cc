@@ -77,7 +77,9 @@ void compare(benchmark::State& state) {
       }
     });
     state.counters["lookup_ns"] = nanoseconds_each(addresses.size(), [&] {
-      for (size_t i = 0; i < addresses.size();) i += tables[i % tables.size()].lookup(addresses[i]) & 1;
+      size_t i = 0;
+      while (i < addresses.size()) i += tables[i % tables.size()].lookup(addresses[i]) & 1;
+      benchmark::DoNotOptimize(i);
     });
     for (const uint32_t address : addresses)
       PERCH_CHECK(tables[0].lookup(address) == reference.lookup(address));

@@ -7,7 +7,9 @@
 namespace perch::routing {
 namespace {
 
+// Counters that never get this far must not be made to wrap.
 constexpr uint64_t kMostChanges = uint64_t{1} << 62;
+constexpr uint32_t kMostGenerations = 1u << 31;
 
 // Holds a reference for each name that is not forgotten.
 template <class Id>
@@ -25,15 +27,28 @@ struct Names {
   size_t forgotten = 0;
 };
 
+// Routes wait a little while their paths are fetched into the cache, but never past the release of a name.
+struct WaitingRoute {
+  Prefix prefix;
+  PathId path;
+  ListId list;
+};
+constexpr size_t kMostWaiting = 32;
+
 bool is_well_formed(const Source& source) {
   const bool is_local = source.protocol <= Protocol::static_route;
   return source.protocol <= Protocol::ibgp && is_local == (source.peer == kNoPeer) &&
          source.via.next_hop.kind <= NextHop::Kind::backbone;
 }
 
+bool is_well_formed(const Inbound& in) {
+  return in.flush_below <= in.generation && in.tag_below <= in.generation && in.generation < kMostGenerations;
+}
+
 bool is_well_formed(const Peer& peer, const ChangeLog& log) {
   const Outbound& out = peer.out;
-  return (peer.protocol == Protocol::ebgp || peer.protocol == Protocol::ibgp) && is_well_formed(out) &&
+  return (peer.protocol == Protocol::ebgp || peer.protocol == Protocol::ibgp) &&
+         is_well_formed(peer.in.ipv4) && is_well_formed(peer.in.ipv6) && is_well_formed(out) &&
          (!out.active() || (log.begin() <= out.cursor && out.cursor <= log.end()));
 }
 
@@ -46,6 +61,7 @@ class TableReceiver::Stream {
     in_ = Loader(chunk);
     while (!in_.empty() && !ended_) read_record();
     in_.require(in_.empty());
+    add_waiting_routes();
     if (!in_.ok()) {
       ended_ = true;
       return fail("the copy of the table is malformed");
@@ -116,11 +132,13 @@ class TableReceiver::Stream {
     Id* reused = names.at(distance);
     in_.require(*value != Id{} && (reused != nullptr || distance == 0));
     if (!in_.ok()) return;
-    if (reused == nullptr) reused = &names.ids.emplace_back();
+    if (reused == nullptr) return names.ids.push_back(std::move(value).leak());
+    add_waiting_routes();
     paths().release(std::exchange(*reused, std::move(value).leak()));
   }
 
   void forget(size_t count) {
+    add_waiting_routes();
     std::apply([&](auto&... kind) { (kind.forget(paths(), count), ...); }, names_);
   }
 
@@ -165,12 +183,20 @@ class TableReceiver::Stream {
   void read_item(uint64_t name, bool flag) {
     const Prefix& prefix = codec_.read(in_.in());
     if (selected_ != kRoutes) return set_backlog(prefix, flag ? backlog_value(named<PathId>(name)) : 0);
-    set_route(prefix, flag ? entry_of(named<ListId>(name)) : entry_of(named<PathId>(name)));
+    const WaitingRoute& route = waiting_.emplace_back(
+        WaitingRoute{prefix, named<PathId>(flag ? 0 : name), named<ListId>(flag ? name : 0)});
+    paths().prefetch(route.path);
+    paths().prefetch(route.list);
+    if (waiting_.size() == kMostWaiting) add_waiting_routes();
   }
 
-  template <class Id>
-  Entry entry_of(Id id) {
-    return id == Id{} ? Entry() : paths().entry_of(id);
+  void add_waiting_routes() {
+    for (const auto& [prefix, path, list] : waiting_) {
+      set_route(prefix, list != ListId{}  ? paths().entry_of(list)
+                        : path != kNoPath ? paths().entry_of(path)
+                                          : Entry());
+    }
+    waiting_.clear();
   }
 
   static uint64_t exchange(PrefixMap& map, const Prefix& prefix, uint64_t value) {
@@ -245,8 +271,11 @@ class TableReceiver::Stream {
       if (source.peer == kNoPeer) continue;
       if (raw(source.peer) >= counted.size()) return false;
       for (const Family family : kFamilies) {
-        counted[raw(source.peer)][family].tally_of(source.generation).add(tallies_[id][family]);
-        table_->routes += tallies_[id][family].received;
+        const Tally tally = tallies_[id][family];
+        Inbound& in = counted[raw(source.peer)][family];
+        if (tally.received > 0 && source.generation > in.generation) return false;
+        in.tally_of(source.generation).add(tally);
+        table_->routes += tally.received;
       }
     }
     return std::ranges::equal(counted, table_->peers, {}, {}, &Peer::in);
@@ -265,6 +294,7 @@ class TableReceiver::Stream {
   std::map<PeerId, PrefixMap> backlogs_;  // until the ledger brings the peers
   std::vector<ByFamily<Tally>> tallies_;  // by SourceId
   NamesOfEachKind<Names> names_;
+  std::vector<WaitingRoute> waiting_;
   PrefixCodec codec_;
   MapName selected_ = kRoutes;
   Loader in_{Bytes()};

@@ -119,15 +119,22 @@ class TableSender::Stream {
   }
 
   // Paths lie in the order in which they came, not in that of their prefixes, so each is a cache miss.
-  void prefetch(const PrefixMap::Slice& slice) const {
+  void prefetch(const PrefixMap::Slice& slice) {
     for (const auto& [prefix, value] : slice.items) {
       const Entry entry(value);
-      entry.is_list() ? table_.paths.prefetch(entry.list()) : table_.paths.prefetch(entry.path());
+      entry.is_list() ? prefetch(entry.list()) : prefetch(entry.path());
     }
     for (const auto& [prefix, value] : slice.items) {
-      if (const Entry entry(value); !entry.is_list())
-        table_.paths.prefetch(table_.paths[entry.path()].received);
+      const Entry entry(value);
+      if (!entry.is_list() && names<PathId>()[entry.path()].name == 0)
+        prefetch(table_.paths[entry.path()].received);
     }
+  }
+
+  template <class Id>
+  void prefetch(Id id) {
+    table_.paths.prefetch(id);
+    prefetch_line(&names<Id>()[id]);
   }
 
   void send_item(MapName map, const Prefix& prefix, uint64_t value) {

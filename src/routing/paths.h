@@ -228,7 +228,7 @@ class Paths {
   }
   template <class Id>
   void prefetch(Id id) const {
-    pool<Id>().prefetch(id);
+    if (id != Id{}) pool<Id>().prefetch(id);
   }
 
   // Nothing may be retained and released too.

@@ -8,6 +8,7 @@
 
 #include "base/check.h"
 #include "base/ids.h"
+#include "base/prefetch.h"
 
 namespace perch::routing {
 
@@ -44,7 +45,10 @@ class Pool {
     remove(id);
   }
 
-  void prefetch(Id id) const { __builtin_prefetch(&slot(id)); }
+  void prefetch(Id id) const {
+    prefetch_line(&slot(id).value);
+    prefetch_line(&slot(id).serial);
+  }
 
   // Frees a slice; true when little is left. Only for a pool that will not be used again.
   bool dismantle() {

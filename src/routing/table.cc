@@ -34,7 +34,7 @@ bool has_updates(const TableState& table, const Peer& peer) {
 }
 
 // The prefixes of an UPDATE lie all over the trie. This way their cache misses overlap.
-void prefetch(const TableState& table, std::span<const Prefix> prefixes) {
+void prefetch_all(const TableState& table, std::span<const Prefix> prefixes) {
   for (const Prefix& prefix : prefixes.first(std::min<size_t>(prefixes.size(), 32)))
     table.entries.prefetch(prefix);
 }
@@ -105,7 +105,7 @@ PeerCounts Table::counts(PeerId id, Family family) const {
 void Table::announce(PeerId id, const Via& via, const Attributes& attributes,
                      std::span<const Prefix> prefixes) {
   if (prefixes.empty()) return;
-  prefetch(*state_, prefixes);
+  prefetch_all(*state_, prefixes);
   const Family family = prefixes.front().family();
   const Peer& peer = state_->peer(id);
   Paths& paths = state_->paths;
@@ -121,7 +121,7 @@ void Table::announce(PeerId id, const Via& via, const Attributes& attributes,
 }
 
 void Table::withdraw(PeerId peer, config::RouteDistinguisher rd, std::span<const Prefix> prefixes) {
-  prefetch(*state_, prefixes);
+  prefetch_all(*state_, prefixes);
   RouteWriter writer(*state_);
   for (const Prefix& prefix : prefixes) writer.put(prefix, {peer, rd}, kNoPath);
 }
@@ -215,6 +215,11 @@ bool TableState::dismantle() {
 
 std::span<const NextHop> Table::lookup(const IpAddress& destination) const {
   return state_->paths.hops(Entry(state_->entries.longest_match(destination, Entry::kForwards)).hops());
+}
+
+void Table::prefetch(const IpAddress& destination) const {
+  constexpr ByFamily<uint8_t> kUsualLength{24, 48};
+  state_->entries.prefetch({destination, kUsualLength[destination.family]});
 }
 
 uint64_t Table::prefixes() const { return state_->entries.size(); }

@@ -74,6 +74,10 @@ class Table {
   // The equal-cost next hops of the longest match; none if there is no route. Valid until the next change.
   [[nodiscard]] std::span<const NextHop> lookup(const IpAddress& destination) const;
 
+  // A lookup in a full table waits for memory. Calling this for a batch of packets first lets the waits
+  // overlap.
+  void prefetch(const IpAddress& destination) const;
+
   // In order, IPv4 first. Prefix{} is the start.
   [[nodiscard]] RoutePage read(const Prefix& from, size_t limit) const;
   [[nodiscard]] std::optional<Prefix> longest_match(const IpAddress& destination) const;

@@ -20,6 +20,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/prefetch.h"
 #include "routing/ranked_bits.h"
 
 namespace perch::routing {
@@ -152,7 +153,7 @@ class Trie {
     const Link node = link & kAddressBits;
     const Link cell = node + sizeof(Node) + (link >> kSpreadShift) * octet / 256 * sizeof(uint64_t);
     for (const Link line : {node, node + 64, node + sizeof(Node), cell - 48, cell, cell + 48}) {
-      __builtin_prefetch(reinterpret_cast<void*>(line));
+      prefetch_line(reinterpret_cast<void*>(line));
     }
   }
 

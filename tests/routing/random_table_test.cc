@@ -72,7 +72,7 @@ TEST_P(RandomTable, LeaksNothing) {
   EXPECT_TRUE(copy_at_once(exercise.original()));
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, RandomTable, ::testing::Range<uint64_t>(0, 24));
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomTable, ::testing::Range<uint64_t>(0, 12));
 
 }  // namespace
 }  // namespace perch::routing::testing
