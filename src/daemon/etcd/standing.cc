@@ -31,7 +31,7 @@ std::optional<T> parse(std::string_view json) {
                          const nlohmann::json& value) {
       return !value.is_number() || value.is_number_unsigned();
     };
-    return nlohmann::json::parse(json, keep).get<T>();
+    return nlohmann::json::parse(json, keep).template get<T>();
   } catch (const nlohmann::json::exception&) {
     return std::nullopt;
   }
