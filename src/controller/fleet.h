@@ -18,6 +18,7 @@ struct Usage {
   int64_t arriving = 0;  // of `memory`, still to be copied here
   int64_t leaving = 0;   // of `memory`, on its way elsewhere
   int64_t load = 0;
+ int64_t customers = 0;  // that make up `load`
   std::map<std::string, int64_t> load_with;  // a host's load, by the node that is its gate or its shadow
 };
 

@@ -23,19 +23,14 @@ Response invalid_in(std::string document, config::Problem problem) {
 
 Result<Process, Response> move_target(Cell& cell, const Customer& customer, const std::string& to) {
   if (to.empty()) {
-    const auto chosen = choose(customer, vacancy_for(customer, Seat::owner), cell.fleet);
-    const Process* shadow = customer.standing_shadow();
-    if (chosen) return *chosen;
-    if (shadow && cell.fleet.up(*shadow) && !cell.fleet.draining(*shadow)) return *shadow;
-    return conflict(chosen.error().message);
+    const auto chosen = choose_or_swap(customer, cell.fleet);
+    if (!chosen) return conflict(chosen.error().message);
+    return *chosen;
   }
   const Node* node = cell.fleet.find(to);
   if (!node) return no_such_node(to);
-  const Process& gate = customer.running()->gate;
-  if (node->process() == gate || node->process() == *customer.serving()) return node->process();
-  const Vacancy vacancy = node->record.role == Role::io ? vacancy_for(customer, Seat::gate)
-                                                        : Vacancy{.company = {.gate = &gate}};
-  if (const auto fit = check_fit(customer, vacancy, *node, cell.fleet); !fit) return conflict(fit.error().message);
+  const bool is_there = node->process() == customer.running()->gate || node->process() == *customer.serving();
+  if (const auto fit = check_named(customer, *node, cell.fleet); !fit && !is_there) return conflict(fit.error().message);
   return node->process();
 }
 

@@ -13,7 +13,7 @@ constexpr Duration kShunFor = 10s;
 // A node must have been up this long before anything moves to it merely to improve matters.
 constexpr Duration kSettled = 3s;
 
-enum class Reason : uint8_t { none, requested, drain, unprotected, crowded, preferred, racks };
+enum class Reason : uint8_t { none, requested, drain, unprotected, crowded, preferred, racks, idle_gate };
 
 bool is_stalled(const Customer& customer, const Process& host, Time since, Time now) {
   if (customer.in_step(host)) return false;
@@ -47,7 +47,8 @@ class Review {
     const std::string& requested = customer_.record.move_to;
     const bool is_met = requested == owner_.node || requested == gate_.node;
     if (is_met || (!requested.empty() && !fleet_.find(requested))) end_request();
-    for (const Seat seat : kSeats) review(seat);
+    // The gate before the shadow: where either would mend the racks, it needs no copy.
+ for (const Seat seat : {Seat::owner, Seat::gate, Seat::shadow}) review(seat);
   }
 
  private:
@@ -75,12 +76,16 @@ class Review {
     }
     if (seat == Seat::shadow) return reason_for_shadow();
     if (fleet_.draining(seat == Seat::gate ? gate_ : owner_)) return Reason::drain;
-    if (seat == Seat::gate) {
- return gate_.node != customer_.record.chosen_gate && racks_could_improve(seat) ? Reason::racks : Reason::none;
-}
+    if (seat == Seat::gate) return reason_for_gate();
     const std::string& preferred = customer_.config().preferred_host;
     const bool away = !preferred.empty() && !customer_.record.left_preferred && owner_.node != preferred;
     return away ? Reason::preferred : Reason::none;
+  }
+
+  [[nodiscard]] Reason reason_for_gate() const {
+    if (gate_.node == customer_.record.chosen_gate) return Reason::none;
+    if (racks_could_improve(Seat::gate)) return Reason::racks;
+    return is_quiet_but_for(Seat::gate) && idle_gate(gate_, fleet_) ? Reason::idle_gate : Reason::none;
   }
 
   [[nodiscard]] Reason reason_for_shadow() const {
@@ -102,14 +107,19 @@ class Review {
 
   [[nodiscard]] Company present() const { return {&owner_, shadow_, &gate_}; }
 
+  // Mere improvements wait until the customer is protected and nothing else is to move.
+  [[nodiscard]] bool is_quiet_but_for(Seat seat) const {
+    return shadow_ && !fleet_.draining(*shadow_) && customer_.moves.size() == customer_.moves.count(seat);
+  }
+
   [[nodiscard]] bool racks_could_improve(Seat seat) const {
-    return shadow_ && customer_.moves.size() == customer_.moves.count(seat) &&
-           rack_risk(present(), fleet_) > 0;
+    return is_quiet_but_for(seat) && rack_risk(present(), fleet_) > 0;
   }
 
   [[nodiscard]] const std::string* named_target(Reason reason) const {
     if (reason == Reason::requested) return &customer_.record.move_to;
-    return reason == Reason::preferred ? &customer_.config().preferred_host : nullptr;
+    if (reason == Reason::idle_gate) return &idle_gate(gate_, fleet_)->name();
+ return reason == Reason::preferred ? &customer_.config().preferred_host : nullptr;
   }
 
   // Whether moving the seat to `target` would answer the reason.
@@ -118,9 +128,10 @@ class Review {
     const bool taken =
         seat == Seat::shadow && ((shadow_ && target == *shadow_) || (owner_move && owner_move->to == target));
     if (target == owner_ || target == gate_ || taken || fleet_.draining(target)) return false;
-    if (const std::string* name = named_target(reason)) return target.node == *name;
     Company after = present();
     after[seat] = &target;
+    if (reason == Reason::idle_gate) return rack_risk(after, fleet_) <= rack_risk(present(), fleet_);
+    if (const std::string* name = named_target(reason)) return target.node == *name;
     return reason != Reason::racks || rack_risk(after, fleet_) < rack_risk(present(), fleet_);
   }
 
@@ -140,7 +151,7 @@ class Review {
     const auto target = target_for(seat, reason);
     if (fleet_.gathering(now_) && !(target && customer_.replica(*target))) return;
  if (!target) return on_no_target(seat, reason, target.error().message);
-    const bool optional = reason == Reason::racks || reason == Reason::crowded;
+    const bool optional = reason == Reason::racks || reason == Reason::crowded || reason == Reason::idle_gate;
     if (optional && (now_ - fleet_.running(*target)->up_since < kSettled || !serves(reason, seat, *target)))
       return;
     const Process* from = present()[seat];
@@ -148,20 +159,19 @@ class Review {
   }
 
   [[nodiscard]] Result<Process> target_for(Seat seat, Reason reason) const {
-    Vacancy vacancy = vacancy_for(customer_, seat);
-    if (seat == Seat::shadow && !shadow_ && customer_.standing_shadow()) {
-      std::erase(vacancy.excluded, customer_.standing_shadow()->node);  // it may have restarted
-    }
     if (const std::string* name = named_target(reason)) {
       const Node* node = fleet_.find(*name);
       if (!node || (reason == Reason::preferred && customer_.shunned.contains(*name)))
         return fail("no {}", *name);
-      const auto fit = check_fit(customer_, {.seat = seat, .company = {.gate = &gate_}}, *node, fleet_);
+      const auto fit = check_named(customer_, *node, fleet_);
       return fit ? Result<Process>(node->process()) : fit.error();
     }
-    auto target = choose(customer_, vacancy, fleet_);
-    const bool can_swap = seat == Seat::owner && shadow_ && fleet_.up(*shadow_) && !fleet_.draining(*shadow_);
-    return target || !can_swap ? target : *shadow_;
+    if (seat == Seat::owner) return choose_or_swap(customer_, fleet_);
+    Vacancy vacancy = vacancy_for(customer_, seat);
+    if (seat == Seat::shadow && !shadow_ && customer_.standing_shadow()) {
+      std::erase(vacancy.excluded, customer_.standing_shadow()->node);  // it may have restarted
+    }
+    return choose(customer_, vacancy, fleet_);
   }
 
   void on_no_target(Seat seat, Reason reason, const std::string& obstacle) {
@@ -232,6 +242,17 @@ void fail_move(Cell& cell, Customer& customer, Seat seat, std::string_view cause
   if (seat != Seat::shadow) ++cell.totals.moves_failed;
   cell.log({"move_failed", customer.name(), seat,
             fmt::format("{} to {}: {}", to_string(seat), move.to.node, cause)});
+}
+
+Result<> check_named(const Customer& customer, const Node& node, const Fleet& fleet) {
+  if (node.record.role == Role::io) return check_fit(customer, vacancy_for(customer, Seat::gate), node, fleet);
+  return check_fit(customer, {.company = {.gate = &customer.running()->gate}}, node, fleet);
+}
+
+Result<Process> choose_or_swap(const Customer& customer, const Fleet& fleet) {
+  auto owner = choose(customer, vacancy_for(customer, Seat::owner), fleet);
+  const Process* shadow = sound_shadow(customer, fleet);
+  return owner || !shadow || !fleet.up(*shadow) || fleet.draining(*shadow) ? owner : *shadow;
 }
 
 Vacancy vacancy_for(const Customer& customer, Seat seat) {

@@ -18,6 +18,12 @@ std::optional<Members> members_after_moves(const Cell& cell, const Customer& cus
 // Drops a move that did not work.
 void fail_move(Cell& cell, Customer& customer, Seat seat, std::string_view cause);
 
+// Why `node`, which someone has named, cannot become the owner or the gate, if it cannot.
+Result<> check_named(const Customer& customer, const Node& node, const Fleet& fleet);
+
+// Another owner: the shadow if no third host will do.
+Result<Process> choose_or_swap(const Customer& customer, const Fleet& fleet);
+
 // The seat as placement should see it, given the moves that are under way for the others.
 Vacancy vacancy_for(const Customer& customer, Seat seat);
 

@@ -11,6 +11,10 @@ constexpr double kFillAtMost = 0.85;
 constexpr double kGateImbalance = 1.2;
 constexpr double kGateSlack = 400;
 
+// A gate is refilled up to this share of the mean number of customers, less a few.
+constexpr double kIdleGate = 0.7;
+constexpr double kIdleGateSlack = 4;
+
 // Makes a host a little cheaper if it already has traffic with the customer's gate.
 constexpr double kSharedGateDiscount = 0.9;
 
@@ -172,6 +176,22 @@ Result<> check_fit(const Customer& customer, const Vacancy& vacancy, const Node&
   const Misfit misfit = Search(customer, vacancy, fleet).misfit(node);
   if (misfit == Misfit::none) return Ok{};
   return fail("{} {}", node.name(), kReasons[raw(misfit)]);
+}
+
+const Node* idle_gate(const Process& gate, const Fleet& fleet) {
+  const Node* emptiest = nullptr;
+  int64_t customers = 0;
+  int64_t gates = 0;
+  for (const auto& [name, node] : fleet.nodes()) {
+    if (node.record.role != Role::io || !node.up || node.draining()) continue;
+    customers += node.usage.customers;
+    ++gates;
+    if (!emptiest || node.usage.customers < emptiest->usage.customers) emptiest = &node;
+  }
+  const Node* present = fleet.running(gate);
+  if (!emptiest || !present || present->usage.customers * gates <= customers) return nullptr;
+  const double mean = static_cast<double>(customers) / static_cast<double>(gates);
+  return static_cast<double>(emptiest->usage.customers) < mean * kIdleGate - kIdleGateSlack ? emptiest : nullptr;
 }
 
 Result<Process> choose(const Customer& customer, const Vacancy& vacancy, const Fleet& fleet) {

@@ -9,6 +9,7 @@ void apply(const Charge& charge, int64_t sign) {
   if (charge.arriving) usage.arriving += sign * charge.memory;
   if (charge.leaving) usage.leaving += sign * charge.memory;
   usage.load += sign * charge.load;
+ if (charge.load != 0) usage.customers += sign;
   for (const std::string& partner : charge.partners) {
     if ((usage.load_with[partner] += sign * charge.load) == 0) usage.load_with.erase(partner);
   }

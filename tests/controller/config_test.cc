@@ -80,6 +80,16 @@ TEST(Config, OneBadCustomerKeepsTheWholeDocumentOut) {
   EXPECT_EQ(site.apply({customer_config("thief", 1)}).status, 400) << "a refused document dropped a claim";
 }
 
+TEST(Config, AWholeSiteIsStoredInOneTransaction) {
+  TestSite site({.io_nodes = 6, .hosts = 44});
+  site.provision("branch", 2500);
+  std::set<StoreRevision> revisions;
+  const Listing stored = site.etcd.list("perch/state/customer/");
+  for (const Entry& entry : stored.entries) revisions.insert(entry.modified);
+  EXPECT_EQ(stored.entries.size(), 2500);
+  EXPECT_EQ(revisions.size(), 1);
+}
+
 TEST(Config, ADryRunStoresNothingAndAMisspeltOneIsRefused) {
   TestSite site;
   const Json document{{"customers", {customer_config("acme", 1)}}};

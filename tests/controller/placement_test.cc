@@ -63,6 +63,33 @@ TEST(Placement, LeavesACustomerOutRatherThanOverfillAHost) {
   EXPECT_THAT(site.get("/v1/status")["problems"][0]["message"], testing::HasSubstr("no host has 191 MB free"));
 }
 
+TEST(Placement, RefillsAGateThatComesBackEmptyButMovesNoneForAFlood) {
+  TestSite site;
+  site.provision("branch", 200);
+  site.stage.packets_per_s["branch-0"] = 1'000'000;
+  site.run_for(10s);
+  EXPECT_EQ(site.get("/v1/moves")["moves"], 0);
+
+  site.machine("io-0").kill();
+  site.run_for(2s);
+  site.start("io-0");
+  site.run_for(10s);
+  EXPECT_GE(site.node("io-0")["gates"], 60);
+  EXPECT_EQ(site.get("/v1/moves")["moves"], site.node("io-0")["gates"]);
+}
+
+TEST(Placement, AHostThatOutgrowsItsMemoryShedsShadows) {
+  TestSite site({.hosts = 4, .host_memory_mb = 160});
+  site.provision("branch", 8, {{"preferred_host", "host-0"}});
+  const std::string shadow = site.customer("branch-0")["shadow"];
+  site.provision("grower", 1, {{"preferred_host", shadow}});
+  site.run_for(3s);
+  ASSERT_EQ(site.apply({customer_config("grower-0", 10'008, {{"preferred_host", shadow}, {"expected_routes", 2'400'000}})}).status, 200);
+  site.run_for(5s);
+  EXPECT_EQ(site.node(shadow)["shadows"], 0);
+  EXPECT_EQ(site.with_second_copy(), 9);
+}
+
 TEST(Placement, NeverMixesFormats) {
   TestSite site({.hosts = 5, .newer_format = {"host-4"}});
   site.provision("branch", 20);
