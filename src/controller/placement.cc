@@ -7,7 +7,7 @@ namespace {
 constexpr int64_t kReservedBytes = 24 << 20;
 constexpr double kFillAtMost = 0.85;
 
-// A host keeps to the gates that it has until they carry this much more than the mean.
+// A host keeps to the gates that it has until they carry this much more than the lightest.
 constexpr double kGateImbalance = 1.2;
 constexpr double kGateSlack = 400;
 
@@ -79,6 +79,7 @@ class Search {
     double fill = 0;
     double arriving = 0;
     double load = 0;
+    double lightest = std::numeric_limits<double>::max();
   };
 
   static double fill(const Node& host, int64_t bytes) {
@@ -98,6 +99,7 @@ class Search {
       means.fill += fill(*node, node->usage.memory + footprint_) / count;
       means.arriving += static_cast<double>(node->usage.arriving + footprint_) / count;
       means.load += (load_on(*node) + static_cast<double>(customer_.load())) / count;
+      means.lightest = std::min(means.lightest, load_on(*node));
     }
     return means;
   }
@@ -105,8 +107,10 @@ class Search {
   // A host that holds the customer saves a copy. A gate that the owner uses already fills its bundles.
   [[nodiscard]] bool is_familiar(const Node& node, const Means& means) const {
     if (vacancy_.seat != Seat::gate) return customer_.replica(node.process()) != nullptr;
-    const double after = load_on(node) + static_cast<double>(customer_.load());
-    return owner_ && load_with(*owner_, node.name()) > 0 && after <= means.load * kGateImbalance + kGateSlack;
+
+    return owner_ && load_with(*owner_, node.name()) > 0 &&
+           load_on(node) + static_cast<double>(customer_.load()) <=
+               means.lightest * kGateImbalance + kGateSlack;
   }
 
   // The growth of the sum of squares of each resource, measured in its mean: so a large table goes by memory
@@ -191,7 +195,8 @@ const Node* idle_gate(const Process& gate, const Fleet& fleet) {
   const Node* present = fleet.running(gate);
   if (!emptiest || !present || present->usage.customers * gates <= customers) return nullptr;
   const double mean = static_cast<double>(customers) / static_cast<double>(gates);
-  return static_cast<double>(emptiest->usage.customers) < mean * kIdleGate - kIdleGateSlack ? emptiest : nullptr;
+  return static_cast<double>(emptiest->usage.customers) < mean * kIdleGate - kIdleGateSlack ? emptiest
+                                                                                            : nullptr;
 }
 
 Result<Process> choose(const Customer& customer, const Vacancy& vacancy, const Fleet& fleet) {

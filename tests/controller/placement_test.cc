@@ -31,6 +31,7 @@ TEST(Placement, GivesEachHostFewGatesAndEachGateItsShare) {
   std::set<std::pair<std::string, std::string>> pairs;
   for (const Json& customer : customers) pairs.emplace(customer["owner"], customer["gate"]);
   EXPECT_LE(pairs.size(), 2 * 20);
+  RecordProperty("host_gate_pairs", static_cast<int>(pairs.size()));
   for (const auto& [gate, count] : count_by(customers, "gate")) EXPECT_NEAR(count, 100, 30) << gate;
 }
 
@@ -60,7 +61,8 @@ TEST(Placement, LeavesACustomerOutRatherThanOverfillAHost) {
   ASSERT_EQ(site.apply({customer_config("huge", 1, {{"expected_routes", 2'000'000}})}).status, 200);
   site.run_for(20s);
   EXPECT_EQ(site.customer("huge")["state"], "unplaced");
-  EXPECT_THAT(site.get("/v1/status")["problems"][0]["message"], testing::HasSubstr("no host has 191 MB free"));
+  EXPECT_THAT(site.get("/v1/status")["problems"][0]["message"],
+              testing::HasSubstr("no host has 191 MB free"));
 }
 
 TEST(Placement, RefillsAGateThatComesBackEmptyButMovesNoneForAFlood) {
@@ -84,7 +86,10 @@ TEST(Placement, AHostThatOutgrowsItsMemoryShedsShadows) {
   const std::string shadow = site.customer("branch-0")["shadow"];
   site.provision("grower", 1, {{"preferred_host", shadow}});
   site.run_for(3s);
-  ASSERT_EQ(site.apply({customer_config("grower-0", 10'008, {{"preferred_host", shadow}, {"expected_routes", 2'400'000}})}).status, 200);
+  ASSERT_EQ(site.apply({customer_config("grower-0", 10'008,
+                                        {{"preferred_host", shadow}, {"expected_routes", 2'400'000}})})
+                .status,
+            200);
   site.run_for(5s);
   EXPECT_EQ(site.node(shadow)["shadows"], 0);
   EXPECT_EQ(site.with_second_copy(), 9);
