@@ -1,0 +1,103 @@
+"""A site of real perchd processes and a real etcd, driven through `perch` as an operator would."""
+
+import json
+import threading
+from collections import Counter
+
+from world import eventually
+
+
+class Site:
+    def __init__(self, world, hosts=3, io_nodes=2):
+        self.world = world
+        names = ["controller-0", *(f"io-{i}" for i in range(io_nodes)), *(f"host-{i}" for i in range(hosts))]
+        self.addresses = {name: world.new_local_address() for name in names}
+        self.processes = {}
+        for name in names:
+            self.start(name)
+        eventually(lambda: sum(node["state"] == "up" for node in self.json("nodes")["nodes"]) == len(names))
+
+    def names(self, role):
+        return [name for name in self.addresses if name.startswith(role)]
+
+    @property
+    def io_addresses(self):
+        return [self.addresses[name] for name in self.names("io")]
+
+    def start(self, name):
+        role = name.split("-")[0]
+        node = {"name": name, "rack": f"rack-{name}", "address": self.addresses[name],
+                "controllers": [{"name": "controller-0", "address": self.addresses["controller-0"]}]}
+        if role == "controller":
+            node["data_dir"] = "/run/perch"
+        (self.world.folder / f"{name}.yaml").write_text(json.dumps(node))
+        self.processes[name] = self.world.start(name, f"perchd {role} --config {name}.yaml")
+
+    def kill(self, *names, silently=False):
+        """A silent loss is that of the whole machine: nothing is left to refuse a connection."""
+        if silently:
+            lost = ", ".join(self.addresses[name] for name in names)
+            self.world.run("nft -f -", stdin=f"""table ip loss {{ chain arrivals {{
+                type filter hook input priority 0; ip saddr {{ {lost} }} drop; ip daddr {{ {lost} }} drop; }}; }}""")
+        for process in [self.processes.pop(name) for name in names]:
+            process.kill()
+
+    def crashed(self):
+        return [name for name, process in self.processes.items() if not process.running()]
+
+    def perch(self, arguments, **options):
+        return self.world.run(f"perch --api {self.addresses['controller-0']} {arguments}", **options)
+
+    def json(self, arguments):
+        return json.loads(self.perch(f"{arguments} --json"))
+
+    def apply(self, document):
+        self.perch("apply --wait -f -", stdin=json.dumps(document))
+
+    def customer(self, name):
+        return self.json(f"get customer {name}")
+
+    def peers(self, customer):
+        return {peer["peer"]: peer for peer in self.json(f"show peers {customer}")["peers"]}
+
+    def move(self, customer, part="owner"):
+        """Moves the owner or the gate to the next node, and returns when it is there."""
+        nodes = self.names("host" if part == "owner" else "io")
+        target = nodes[(nodes.index(self.customer(customer)[part]) + 1) % len(nodes)]
+        self.perch(f"move {customer} --to {target}")
+        assert self.customer(customer)[part] == target
+
+
+class Mover:
+    """Moves the customers one after another until it is stopped. Every fourth move of each is of its gate."""
+
+    def __init__(self, site, customers):
+        self.moves = Counter()
+        self._site = site
+        self._customers = customers
+        self._failure = None
+        self._stop = threading.Event()
+        self._thread = threading.Thread(target=self._run)
+        self._thread.start()
+
+    def _run(self):
+        try:
+            while not self._stop.wait(0.1):
+                for name in self._customers:
+                    self._site.move(name, "gate" if self.moves[name] % 4 == 2 else "owner")
+                    self.moves[name] += 1
+        except Exception as failure:
+            self._failure = failure
+
+    def wait(self, moves):
+        """Returns when each customer has made that many more moves, not counting one that is under way."""
+        goal = max(self.moves.values(), default=0) + moves + 1
+        eventually(lambda: bool(self._failure) or all(self.moves[name] >= goal for name in self._customers))
+        if self._failure:
+            raise RuntimeError("a move failed") from self._failure
+
+    def stop(self):
+        self._stop.set()
+        self._thread.join()
+        if self._failure:
+            raise RuntimeError("a move failed") from self._failure

@@ -1,0 +1,95 @@
+import re
+
+from .router import Route, Router, kind_of
+
+EXTENDED = {"rt": "target", "ro": "origin"}
+ATTRIBUTES = {"standard": "bgp_community", "extended": "bgp_ext_community", "large": "bgp_large_community"}
+
+
+def static_route(route):
+    steps = [f"bgp_path.prepend({asn});" for asn in reversed(route.as_path)]
+    for community in sorted(route.communities):
+        value = community.replace("target", "rt").replace("origin", "ro").replace(":", ",")
+        steps.append(f"{ATTRIBUTES[kind_of(community)]}.add(({value}));")
+    if route.med is not None:
+        steps.append(f"bgp_med = {route.med};")
+    return f"route {route.prefix} blackhole {{ {' '.join(steps)} }};\n"
+
+
+def parse_path(rd, prefix, text):
+    attributes = dict(re.findall(r"\tBGP\.(\w+): ?(.*)", text))
+    communities = set()
+    for value in re.findall(r"\((.*?)\)", " ".join(v for k, v in attributes.items() if k.endswith("community"))):
+        first, *rest = value.replace(" ", "").split(",")
+        communities.add(":".join([EXTENDED.get(first, first), *rest]))
+
+    def number(name):
+        return int(attributes[name]) if name in attributes else None
+
+    return Route(prefix, tuple(map(int, attributes["as_path"].split())), frozenset(communities), number("med"),
+                 number("local_pref"), attributes["next_hop"].split()[0].removeprefix("::ffff:"), rd,
+                 number("mpls_label_stack"))
+
+
+class Bird(Router):
+    name = "bird"
+    lacks = {"rt_constraint", "n_bit"}
+
+    def customer_config(self):
+        config = f"router id {self.machine.address};\nlog stderr all;\nprotocol device {{}}\n"
+        if any(session.bfd for session in self.sessions):
+            config += 'protocol bfd { interface "*" { interval 300 ms; }; }\n'
+        for family in ("ipv4", "ipv6"):
+            routes = "".join(static_route(route) for route in self.announced.values() if route.family == family)
+            config += f"protocol static own_{family} {{\n{family};\n{routes}}}\n"
+        return config + "".join(map(self._protocol, self.sessions))
+
+    def _protocol(self, session):
+        lines = [f"local as {self.asn}", f"neighbor {session.address} as {session.asn}", f"hold time {session.hold_s}",
+                 "connect delay time 1", "error wait time 1, 4", "graceful restart on",
+                 f"graceful restart time {session.restart_s}"]
+        lines += [f'password "{session.password}"'] * bool(session.password)
+        lines += ["ttl security on"] * session.ttl_security + ["bfd on"] * session.bfd
+        if session.long_lived_s:
+            lines += ["long lived graceful restart on", f"long lived stale time {session.long_lived_s}"]
+        # A MED crosses an eBGP session only if the export filter sets it.
+        export = "filter { if source = RTS_STATIC && defined(bgp_med) then bgp_med = bgp_med; accept; }"
+        lines += [f"{family} {{ import all; export {export}; }}" for family in session.families]
+        return f"protocol bgp {self._name_for(session.address)} {{\n" + "".join(f"  {l};\n" for l in lines) + "}\n"
+
+    @staticmethod
+    def _name_for(peer):
+        """As `perch reflector-config` names them."""
+        return "perch_" + re.sub(r"\W", "_", peer)
+
+    def launch(self, restarted):
+        return [self.machine.start("bird", f"bird -f -c config -s /run/{self.machine.name}.ctl" + " -R" * restarted)]
+
+    def ask(self, command):
+        return self.run(f"birdc -s /run/{self.machine.name}.ctl {command}")
+
+    def reload(self):
+        self.ask("configure")
+
+    def routes(self):
+        routes = []
+        shown = self.ask("show route table all all where source = RTS_BGP")
+        for rd, prefix, text in re.findall(r"^(?:(\S+) )?(\S+/\d+)( .*\n(?:[ \t].*\n)*)", shown, re.M):
+            routes += [parse_path(rd or None, prefix, path) for path in re.split(r"\n +(?=\w+ \[)", text)]
+        return routes
+
+    def count(self):
+        return int(self.ask("show route table all where source = RTS_BGP count").splitlines()[-1].split()[1])
+
+    def established(self):
+        return set(re.findall(r"BGP state: +Established\n +Neighbor address: +([^\s%]+)", self.ask("show protocols all")))
+
+    def describe(self, peer):
+        return self.ask(f"show protocols all {self._name_for(peer)}")
+
+    def updates_from(self, peer):
+        """It counts prefixes, not messages."""
+        return sum(map(int, re.findall(r"Import (?:updates|withdraws): +(\d+)", self.describe(peer))))
+
+    def refresh(self, peer):
+        self.ask(f"reload in {self._name_for(peer)}")

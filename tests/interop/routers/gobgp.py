@@ -1,0 +1,94 @@
+import json
+import signal
+
+from .router import Route, Router
+
+ESTABLISHED = 6
+AS_PATH, NEXT_HOP, MED, LOCAL_PREF, COMMUNITIES, MP_REACH, EXTENDED, LARGE = 2, 3, 4, 5, 8, 14, 16, 32
+
+
+def parse_path(path):
+    attributes = {attribute["type"]: attribute for attribute in path["attrs"]}
+
+    def value(kind, key, default=None):
+        return attributes.get(kind, {}).get(key) or default
+
+    communities = [f"{number >> 16}:{number & 0xffff}" for number in value(COMMUNITIES, "communities", [])]
+    communities += [f"{('target', 'origin')[c['subtype'] - 2]}:{c['value']}" for c in value(EXTENDED, "value", [])]
+    communities += [f"{c['ASN']}:{c['LocalData1']}:{c['LocalData2']}" for c in value(LARGE, "value", [])]
+    nlri = path["nlri"]
+    return Route(nlri["prefix"], tuple(asn for segment in value(AS_PATH, "as_paths", []) for asn in segment["asns"]),
+                 frozenset(communities), value(MED, "metric"), value(LOCAL_PREF, "value"),
+                 value(NEXT_HOP, "nexthop") or value(MP_REACH, "nexthop"),
+                 "{admin}:{assigned}".format(**nlri["rd"]) if "rd" in nlri else None, nlri.get("labels", [None])[0])
+
+
+class Gobgp(Router):
+    name = "gobgp"
+    lacks = {"bfd"}
+
+    def customer_config(self):
+        config = f'[global]\nconfig = {{as = {self.asn}, router-id = "{self.machine.address}"}}\n'
+        for session in self.sessions:
+            long_lived = str(bool(session.long_lived_s)).lower()
+            config += f"""[[neighbors]]
+config = {{neighbor-address = "{session.address}", peer-as = {session.asn}, auth-password = "{session.password or ''}"}}
+timers.config = {{hold-time = {session.hold_s}, keepalive-interval = {session.hold_s // 3}, idle-hold-time-after-reset = 5}}
+ttl-security.config = {{enabled = {str(session.ttl_security).lower()}, ttl-min = 255}}
+[neighbors.graceful-restart.config]
+enabled = true
+notification-enabled = true
+restart-time = {session.restart_s}
+long-lived-enabled = {long_lived}
+"""
+            for family in session.families:
+                config += f"""[[neighbors.afi-safis]]
+config = {{afi-safi-name = "{family}-unicast"}}
+mp-graceful-restart.config = {{enabled = true}}
+long-lived-graceful-restart.config = {{enabled = {long_lived}, restart-time = {session.long_lived_s or 0}}}
+"""
+        return config
+
+    def launch(self, restarted):
+        return [self.machine.start("gobgpd", "gobgpd -p -t toml -f config --pprof-disable" + " -r" * restarted)]
+
+    def start(self, restarted=False):
+        super().start(restarted)
+        self.announce(*self.announced.values())
+
+    def reload(self):
+        self.processes[0].signal(signal.SIGHUP)
+
+    def announce(self, *routes):
+        for route in routes:
+            self.announced[route.prefix] = route
+            options = {"aspath": map(str, route.as_path), "community": route.communities_of("standard"),
+                       "large-community": route.communities_of("large"), "med": [str(route.med)] * (route.med is not None)}
+            words = [f"{name} {value}" for name, values in options.items() if (value := ",".join(values))]
+            words += [c.replace("target:", "rt ").replace("origin:", "soo ") for c in route.communities_of("extended")]
+            self.run(f"gobgp global rib add -a {route.family} {route.prefix} origin igp "
+                     f"nexthop {self.next_hops[route.family]} {' '.join(words)}")
+
+    def withdraw(self, *prefixes):
+        for route in map(self.announced.pop, prefixes):
+            self.run(f"gobgp global rib del -a {route.family} {route.prefix}")
+
+    def routes(self):
+        tables = [json.loads(self.run(f"gobgp -j global rib -a {family}")) for family in ("ipv4", "ipv6", "vpnv4", "vpnv6")]
+        return [parse_path(path) for table in tables for paths in table.values() for path in paths if "neighbor-ip" in path]
+
+    def _neighbours(self):
+        return {peer["conf"]["neighbor_address"]: peer["state"] for peer in json.loads(self.run("gobgp -j neighbor"))}
+
+    def established(self):
+        return {peer for peer, state in self._neighbours().items() if state["session_state"] == ESTABLISHED}
+
+    def describe(self, peer):
+        log = (self.machine.folder / "gobgpd.log").read_text()
+        return self.run(f"gobgp neighbor {peer}") + log
+
+    def updates_from(self, peer):
+        return self._neighbours()[peer]["messages"]["received"].get("update", 0)
+
+    def reset(self, peer):
+        self.run(f"gobgp neighbor {peer} reset")
