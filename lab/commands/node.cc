@@ -62,7 +62,8 @@ class Turn {
         conduct(plan_, layout_, **bulletin, {.sample = options_.sample, .at_zero = announce});
     PartRecord record = part_->record();
     record.history = history;
-    return keep(record);
+    if (Result<> kept = keep(record); !kept || history.broken_off.empty()) return kept;
+    return Error{history.broken_off};
   }
 
   Result<> follow() {

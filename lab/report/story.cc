@@ -70,7 +70,10 @@ class Teller {
     std::vector<Span> spans;
     for (const auto& [span, placement] : stays_) {
       const Span widened{span.from - kSightingLag, span.until};
-      if (!widened.meets(fault.span) || fault.harm(customer_.name.site, placement) < least) continue;
+      // A node that was hit may be listed as holding an old copy long after the customer has left it.
+      Placement members = placement;
+      if (widened.from > fault.span.from) members.holders.clear();
+      if (!widened.meets(fault.span) || fault.harm(customer_.name.site, members) < least) continue;
       spans.push_back({std::max(widened.from, fault.span.from), std::min(span.until, fault.span.until)});
     }
     return spans;

@@ -57,10 +57,11 @@ class Conductor {
   }
 
   Result<> prepare() {
+    Time began = runtime::monotonic_now();
     if (!wait_for([&] { return desk_.stage.pulse().all_present; }, kLongestGathering)) {
       return fail("some machines did not show up");
     }
-    const Time began = runtime::monotonic_now();
+    if (desk_.layout.machines() > 1) began = runtime::monotonic_now();
     if (Result<> up = await("starting", [&](const Progress&) { return missing_nodes(); }); !up) return up;
     desk_.give(cue::Phase::fleet_up);
     say("The fleet is up after {:.1f} s.", to_seconds(runtime::monotonic_now() - began));

@@ -24,6 +24,7 @@ class Follower {
 
   // Replays some batches or adds a chunk. Returns the marker, if it has come to one.
   [[nodiscard]] Time work_due_at() const;
+  [[nodiscard]] bool has_batches() const { return !queue_.empty(); }
   std::optional<ownership::Marker> work(Time now);
 
   // Replays all that it has received, and follows no more.

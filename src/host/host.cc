@@ -198,7 +198,10 @@ void Host::take_turn(Time start) {
     const auto id = scheduler_.next(now);
     if (!id) break;
     Replica& replica = *find(*id);
-    replica.work(now, 0);
+    // Most batches of a journal take microseconds; one to a turn would not keep up beside a few copies.
+    do {
+      replica.work(now, 0);
+    } while (replica.is_behind() && ++slices < kMaxSlicesInTurn && network().now() - now < kTurn);
     attend(now, *id, replica);
     const Time before = std::exchange(now, network().now());
     scheduler_.charge(now, *id, now - before, replica.limits().cpu_percent);

@@ -11,6 +11,7 @@ namespace {
 constexpr Duration kCountersInterval = 5s;
 constexpr Duration kAnnounceGap = 1s;
 constexpr Duration kLongDeafness = 200ms;
+constexpr uint32_t kBatchesPerChunk = 64;
 constexpr uint32_t kNoLimit = ~uint32_t{0};
 
 }  // namespace
@@ -29,7 +30,7 @@ Replica::Replica(ownership::Seat seat, ownership::Tenure& tenure, config::Router
 bool Replica::on_frame_otherwise(Time now, node::Link& gate, Epoch epoch, const wire::Frame& frame) {
   // A stopped owner gets frames only if the word that the handover is off was lost.
   if (tenure_.serves(gate.incarnation(), epoch) || tenure_.may_stand_in(gate.incarnation(), epoch)) {
-    if (sandbox() == nullptr  ) return false;
+    if (sandbox() == nullptr) return false;
     GateSink sink(host_.fabric, gate, seat_.customer, epoch);
     holding_.sandbox()->stand_in(now, frame, sink);
     return true;
@@ -46,7 +47,7 @@ bool Replica::on_frame_otherwise(Time now, node::Link& gate, Epoch epoch, const 
 
 void Replica::on_assign(Time now, const proto::Assign& order, std::optional<config::Router> config) {
   if (config) holding_.assign(*std::move(config));
-  
+
   tenure_.assign(ownership::from_proto(order.term()));
   if (order.has_serving())
     tenure_.learn_of_owner(now, Epoch{order.serving_epoch()}, ownership::from_proto(order.serving()));
@@ -193,11 +194,11 @@ bool Replica::has_work(Time now) const {
 bool Replica::wants_allowance(Time now) const { return is_recovering() && has_own_work(now, true); }
 
 uint32_t Replica::work(Time now, uint32_t allowance) {
-  // Uploads take turns with the rest, so that a busy sandbox can still be copied.
-  uploads_first_ = !uploads_first_;
+  // Uploads take turns with the rest, so that a busy sandbox can still be copied. A chunk is far more work
+  // than a batch of the journal, and a follower that falls behind holds up its owner's routing.
   const bool upload_due = allowance == 0 && holding_.upload_due_at() <= now;
   if (!is_recovering()) allowance = kNoLimit;
-  if (!(upload_due && uploads_first_)) {
+  if (!upload_due || ++slices_since_upload_ <= (is_behind() ? kBatchesPerChunk : 1)) {
     if (has_own_work(now, allowance > 0)) return holding_.sandbox()->work(now, allowance, outbox_.output());
     if (follower_.work_due_at() <= now) {
       if (const auto marker = follower_.work(now)) tenure_.on_caught_up(*marker);
@@ -205,6 +206,7 @@ uint32_t Replica::work(Time now, uint32_t allowance) {
     }
   }
   if (upload_due) holding_.upload(now);
+  slices_since_upload_ = 0;
   return 0;
 }
 

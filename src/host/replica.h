@@ -38,6 +38,7 @@ class Replica final : public ownership::Copy {
 
   // Long work, a slice at a time. A recovering sandbox needs an allowance to send routes to the backbone.
   [[nodiscard]] bool has_work(Time now) const;
+  [[nodiscard]] bool is_behind() const { return follower_.has_batches(); }
   [[nodiscard]] bool wants_allowance(Time now) const;
   uint32_t work(Time now, uint32_t allowance);
 
@@ -48,10 +49,7 @@ class Replica final : public ownership::Copy {
   bool take_change();
   void report(Time now, proto::ReplicaReport& report);
 
-  
-  [[nodiscard]] bool is_recovering() const {
-    return sandbox() != nullptr && sandbox()->summary().recovering;
-  }
+  [[nodiscard]] bool is_recovering() const { return sandbox() != nullptr && sandbox()->summary().recovering; }
 
  private:
   [[nodiscard]] ownership::Fitness fitness() const override;
@@ -82,7 +80,7 @@ class Replica final : public ownership::Copy {
   std::optional<Time> deaf_since_;
   Time counters_at_{};
   Time announced_at_{};
-  bool uploads_first_ = false;
+  uint32_t slices_since_upload_ = 0;
 
   node::RateMeter meter_;
   std::tuple<proto::ReplicaReport::State, Epoch, Epoch, Revision, Revision, bool> reported_;

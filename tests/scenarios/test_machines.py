@@ -1,0 +1,86 @@
+"""A run across machines, each of them a network namespace on one bridge."""
+
+import subprocess
+import time
+from contextlib import ExitStack
+
+import pytest
+
+from lab_program import Lab, broken
+
+pytestmark = pytest.mark.alone
+
+SITE = """
+fleet: {controllers: 1, io_nodes: 1, hosts: 3}
+customers: [{group: c, count: 6, routes: 200, sessions: 4, start_on: [host-0, host-1]}]
+load: {pps: 1000, churn_per_s: 20, config_changes_per_s: 2}
+steps:
+  - {at_s: 1, drain: [host-0]}
+  - {at_s: 3, undrain: [host-0]}
+  - {at_s: 4, partition: [[host-2], [others]], for_s: 2}
+  - {at_s: 8, kill: [host-0], for_s: 1}
+run_s: 18
+expect: {session_resets: 0, backbone_updates: 0}
+expect_at_least: {moves: 3, config_acked: 30, cpu_s.host: 0.01}
+"""
+HOST_1 = 3
+ADDRESSES = [f"10.0.0.{number}" for number in range(1, 8)]  # the last two play the peers
+
+
+class Network:
+    def __init__(self, stack):
+        self.stack = stack
+        self.switch = self.hold(["unshare", "-Urn"])
+        self.configure(self.switch, "link add switch type bridge", "link set switch up")
+        self.machines = [self.add_machine(index, address) for index, address in enumerate(ADDRESSES)]
+
+    def hold(self, command):
+        """A process that does nothing but keep its namespaces, until its input closes."""
+        holder = self.stack.enter_context(
+            subprocess.Popen([*command, "sh", "-c", "echo; exec cat"], stdin=subprocess.PIPE, stdout=subprocess.PIPE))
+        holder.stdout.readline()
+        return holder.pid
+
+    @staticmethod
+    def inside(pid):
+        return ["nsenter", "-t", str(pid), "-U", "-n", "--preserve-credentials"]
+
+    def configure(self, pid, *commands):
+        subprocess.run([*self.inside(pid), "ip", "-batch", "-"], input="\n".join(commands) + "\n", text=True, check=True)
+
+    def add_machine(self, index, address):
+        pid = self.hold([*self.inside(self.switch), "unshare", "-n"])
+        self.configure(self.switch, f"link add port{index} mtu 9000 type veth peer name eth0 mtu 9000 netns {pid}",
+                       f"link set port{index} master switch up")
+        self.configure(pid, "link set lo up", f"address add {address}/24 dev eth0", "link set eth0 up")
+        return pid
+
+
+def test_machines_play_their_parts_and_one_loses_power(tmp_path):
+    (tmp_path / "site.yaml").write_text(SITE)
+    with ExitStack() as stack:
+        network = Network(stack)
+
+        def boot(index):
+            return stack.enter_context(Lab(tmp_path, "node", "site.yaml", "--index", index, "--no-pin",
+                                           "--addresses", ",".join(ADDRESSES), "--out", f"out/{index}",
+                                           before=network.inside(network.machines[index])))
+
+        machines = [boot(index) for index in range(len(ADDRESSES))]
+        machines[-1].wait_for("step 3: over")
+        time.sleep(2)
+        cut_at = time.time()
+        machines[HOST_1].process.kill()
+        time.sleep(2)
+        machines[HOST_1] = boot(HOST_1)
+        assert [machine.finish() for machine in machines] == [0] * len(ADDRESSES)
+
+    def judge(*options):
+        with Lab(tmp_path, "report", "site.yaml", "out", "--report", "report.json", *options) as lab:
+            return lab.report()
+
+    assert "run" in broken(judge())
+    (tmp_path / "faults.yaml").write_text(f"- {{at_s: {cut_at}, kill: [host-1], for_s: 2}}")
+    report = judge("--faults", "faults.yaml")
+    assert report["violations"] == []
+    assert report["lab"]["shards"] == 2

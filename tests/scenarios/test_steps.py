@@ -1,0 +1,62 @@
+"""Small sites of real processes go through every kind of step. The limits are in the files."""
+
+import pytest
+
+from lab_program import FILES, ROOT, play
+
+pytestmark = pytest.mark.alone  # they are judged in real time
+
+
+def held(tmp_path, name):
+    report = play(tmp_path, FILES / f"{name}.yaml")
+    assert report["violations"] == []
+    return report
+
+
+def outcomes(report):
+    return [step["outcome"] for step in report["steps"]]
+
+
+def test_the_first_drain(tmp_path):
+    report = play(tmp_path, ROOT / "scenarios/first-drain.yaml")
+    assert report["violations"] == []
+    assert report["drain_s"] == report["steps"][0]["drain_s"] > 0
+    assert report["bystanders"]["customers"] == 41 - report["steps"][0]["customers_touched"] > 0
+    assert report["packets_sent"] == sum(group["packets_sent"] for group in report["groups"].values())
+
+
+def test_moves_drains_flaps_and_provisioning(tmp_path):
+    report = held(tmp_path, "operator")
+    assert outcomes(report) == ["done"] * 9 + ["refused"]
+    assert "running" in report["steps"][9]["reason"]
+
+
+def test_every_process_of_two_sites_is_patched(tmp_path):
+    report = held(tmp_path, "patch")
+    assert outcomes(report) == ["done", "done"]
+    assert all(site["moves"] > 0 for site in report["sites"])
+
+
+def test_one_crash_or_pause_resets_no_session(tmp_path):
+    assert outcomes(held(tmp_path, "crashes")) == ["done"] * 5
+
+
+def test_drains_outlive_controllers_that_return_on_bad_disks(tmp_path):
+    assert outcomes(held(tmp_path, "leaders")) == ["done"] * 4
+
+
+def test_partitions_and_loss(tmp_path):
+    report = held(tmp_path, "network")
+    assert report["steps"][3]["nodes"] == ["controller-0", "io-0", "host-0"]
+
+
+def test_a_customer_with_no_copy_left_restarts_gracefully(tmp_path):
+    assert len(held(tmp_path, "no-copy")["steps"][0]["nodes"]) == 2
+
+
+def test_a_fence_frees_customers_that_wait_for_it(tmp_path):
+    assert outcomes(held(tmp_path, "fence")) == ["done"] * 5
+
+
+def test_floods_harm_nobody_else(tmp_path):
+    assert held(tmp_path, "floods")["flood_sent"] > 40_000

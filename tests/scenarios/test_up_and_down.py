@@ -1,0 +1,74 @@
+"""However a lab ends, it leaves no process and no file."""
+
+import json
+import signal
+import subprocess
+import time
+
+import pytest
+
+from lab_program import BIN, Lab
+
+pytestmark = pytest.mark.alone
+
+SITE = """
+fleet: {controllers: 1, io_nodes: 1, hosts: 3}
+customers: [{group: c, count: 3, routes: 100, sessions: 3, start_on: [host-0]}]
+load: {pps: 500}
+run_s: 600
+"""
+
+
+def begin(folder, command):
+    folder.mkdir(exist_ok=True)
+    (folder / "site.yaml").write_text(SITE)
+    return Lab(folder, command, "site.yaml", "--no-pin", "--report", "report.json")
+
+
+def number_and_api(lab):
+    return lab.wait_for("is up and").split()[1], lab.wait_for("PERCH_API").strip().split("=")[1]
+
+
+def perch(api, *arguments):
+    return subprocess.run([BIN / "perch", "--api", api, *arguments], check=True, capture_output=True).stdout
+
+
+def nothing_is_left(lab):
+    return lab.daemons() == {} and list(lab.temporary.iterdir()) == []
+
+
+def test_two_labs_are_up_side_by_side_and_go_down_apart(tmp_path):
+    with begin(tmp_path / "a", "up") as first, begin(tmp_path / "b", "up") as second:
+        number, api = number_and_api(first)
+        _, other_api = number_and_api(second)
+        perch(api, "drain", "host-0")
+
+        subprocess.run([BIN / "perch-lab", "down", number], check=True)
+        assert nothing_is_left(first)
+        report = first.report()
+        assert report["ok"] and report["moves"] >= 3
+
+        assert json.loads(perch(other_api, "status", "--json"))["verdict"] == "healthy"
+        second.process.send_signal(signal.SIGINT)
+        assert second.report()["ok"]
+        assert nothing_is_left(second)
+
+
+def test_an_interrupted_run_fails_and_cleans_up(tmp_path):
+    with begin(tmp_path, "run") as lab:
+        lab.wait_for("converged")
+        lab.process.send_signal(signal.SIGINT)
+        assert not lab.report()["ok"]
+        assert nothing_is_left(lab)
+
+
+def test_a_lab_that_is_killed_leaves_nothing(tmp_path):
+    with begin(tmp_path, "run") as lab:
+        lab.wait_for("converged")
+        assert len(lab.daemons()) == 6  # with etcd
+        lab.process.kill()
+        lab.finish()
+        deadline = time.monotonic() + 30
+        while not nothing_is_left(lab):
+            assert time.monotonic() < deadline
+            time.sleep(0.05)
