@@ -6,10 +6,11 @@ namespace perch::lab {
 namespace {
 
 using Kind = Incident::Kind;
-using Reason = Witness::Reason;
 
 // A longer pause between two packets is not time in which "packets were being sent".
 constexpr Duration kSendingPause = 100ms;
+
+constexpr size_t kMaxSuspects = 1 << 20;
 
 void raise(Duration& worst, Duration value) { worst = std::max(worst, value); }
 
@@ -35,7 +36,8 @@ bool Ledger::same_vpn(CustomerIndex a, CustomerIndex b) const {
 
 Ledger::Flow& Ledger::flow_of(const SentPacket& packet) {
   auto& flows = flows_[packet.customer];
-  if (!flows) [[unlikely]] flows = std::make_unique<std::array<Flow, 2>>();
+  if (!flows) [[unlikely]]
+    flows = std::make_unique<std::array<Flow, 2>>();
   return (*flows)[raw(packet.direction())];
 }
 
@@ -80,20 +82,37 @@ void Ledger::deliver(Time now, Entry& entry, const Arrival& arrival) {
 }
 
 void Ledger::went_astray(Time now, Entry& entry, const Arrival& arrival) {
-  const Reason reason = witness_.explain(entry, arrival.exit);
-  if (reason == Reason::overtaken) {
+  if (witness_.overtaken(entry)) {
     entry.apart = true;
     return deliver(now, entry, arrival);
   }
-  if (reason == Reason::relearning) {
-    return recorder_.note(entry.customer, entry.at, [](Figures& figures) { ++figures.packets_detoured; });
+  const auto detour = witness_.detour_of(entry, arrival.exit);
+  if (!detour) return convict(entry, arrival, false);
+  const Suspect suspect{entry, arrival, *detour};
+  if (!judge(suspect, suspects_.size() >= kMaxSuspects)) suspects_.push_back(suspect);
+}
+
+// False if it is too early to tell.
+bool Ledger::judge(const Suspect& suspect, bool last_chance) {
+  const SentPacket& packet = suspect.packet;
+  const auto& exits = suspect.detour.unless_lapsed;
+  if (!exits.empty() &&
+      std::ranges::all_of(exits, [&](Exit exit) { return witness_.lapsed(packet, exit); })) {
+    recorder_.note(packet.customer, packet.at, [](Figures& figures) { ++figures.packets_detoured; });
+    return true;
   }
-  const auto evidence = [&] { return fmt::format("{}, not at {}", describe(arrival), exit_name(plan_, entry.exit)); };
-  recorder_.incident(Kind::misdelivered, entry.customer, entry.at, evidence);
-  if (reason == Reason::withdrawn_route) {
-    recorder_.incident(Kind::stale_accepted, entry.customer, entry.at,
-                       [&] { return evidence() + ", by a route that had been withdrawn"; });
-  }
+  if (last_chance) convict(packet, suspect.arrival, suspect.detour.by_withdrawn_route);
+  return last_chance;
+}
+
+void Ledger::convict(const SentPacket& packet, const Arrival& arrival, bool by_withdrawn_route) {
+  const auto evidence = [&] {
+    return fmt::format("{}, not at {}", describe(arrival), exit_name(plan_, packet.exit));
+  };
+  recorder_.incident(Kind::misdelivered, packet.customer, packet.at, evidence);
+  if (!by_withdrawn_route) return;
+  recorder_.incident(Kind::stale_accepted, packet.customer, packet.at,
+                     [&] { return evidence() + ", by a route that had been withdrawn"; });
 }
 
 void Ledger::close(Time now) {
@@ -101,12 +120,16 @@ void Ledger::close(Time now) {
   for (unexamined_ = std::max(unexamined_, first_open_); unexamined_ < seen_.size(); ++unexamined_) {
     Entry& entry = open_[unexamined_ - first_open_];
     if (now < entry.at + kOvertaking) break;
-    if (entry.arrived == kNever && witness_.explain(entry, std::nullopt) == Reason::overtaken) entry.apart = true;
+    if (entry.arrived == kNever && witness_.overtaken(entry)) entry.apart = true;
   }
   while (!open_.empty() && (open_.front().arrived != kNever || now >= open_.front().at + kPacketPatience)) {
     close(open_.front());
     open_.pop_front();
     ++first_open_;
+  }
+  for (; !suspects_.empty(); suspects_.pop_front()) {
+    const SentPacket& packet = suspects_.front().packet;
+    if (!judge(suspects_.front(), now > packet.at + plan_.customer(packet.customer).slowest_notice())) break;
   }
 }
 

@@ -8,6 +8,8 @@
 
 #include <deque>
 
+#include <boost/container/small_vector.hpp>
+
 #include "lab/check/recorder.h"
 #include "lab/model/prefix_space.h"
 
@@ -48,18 +50,24 @@ struct Arrival {
   uint16_t size = 0;
 };
 
-// What the routing model has to say of a packet that did not go where it should.
+// How a packet could have come to the wrong exit of the right customer.
+struct Detour {
+  // The exits whose routes the sandbox would have had to lose, or to be out of date about.
+  boost::container::small_vector<Exit, 2> unless_lapsed;
+  bool by_withdrawn_route = false;
+};
+
+// What the routing model and the sessions have to say of a packet that did not go where it should.
 class Witness {
  public:
-  enum class Reason : uint8_t {
-    none,
-    overtaken,        // its route changed while it was on its way
-    relearning,       // it followed a covering route while the sandbox was rebuilding its table
-    withdrawn_route,  // it followed a route that was known to be gone
-  };
-
   virtual ~Witness() = default;
-  [[nodiscard]] virtual Reason explain(const SentPacket& packet, std::optional<Exit> taken) const = 0;
+
+  // Its route changed while it was on its way.
+  [[nodiscard]] virtual bool overtaken(const SentPacket& packet) const = 0;
+  // Nothing if no route that holds its destination ever led there.
+  [[nodiscard]] virtual std::optional<Detour> detour_of(const SentPacket& packet, Exit taken) const = 0;
+  // The session that brings that exit's routes was lost about when the packet was sent.
+  [[nodiscard]] virtual bool lapsed(const SentPacket& packet, Exit exit) const = 0;
 };
 
 class Ledger {
@@ -76,12 +84,19 @@ class Ledger {
 
   // Closes the packets that have arrived or whose time is up; at kNever, all of them.
   void close(Time now);
-  [[nodiscard]] size_t in_flight() const { return open_.size(); }
+  [[nodiscard]] size_t in_flight() const { return open_.size() + suspects_.size(); }
 
  private:
   struct Entry : SentPacket {
     Time arrived = kNever;
     bool reordered = false;
+  };
+
+  // A sandbox may give a session up a hold time before the peer does, so a verdict on a detour has to wait.
+  struct Suspect {
+    SentPacket packet;
+    Arrival arrival;
+    Detour detour;
   };
 
   // One customer's packets in one direction.
@@ -97,6 +112,8 @@ class Ledger {
   Flow& flow_of(const SentPacket& packet);
   void deliver(Time now, Entry& entry, const Arrival& arrival);
   void went_astray(Time now, Entry& entry, const Arrival& arrival);
+  bool judge(const Suspect& suspect, bool last_chance);
+  void convict(const SentPacket& packet, const Arrival& arrival, bool by_withdrawn_route);
   void close(const Entry& entry);
   void close_counted(const Entry& entry);
   [[nodiscard]] std::string describe(const Arrival& arrival) const;
@@ -105,6 +122,7 @@ class Ledger {
   const Witness& witness_;
   Recorder& recorder_;
   std::deque<Entry> open_;
+  std::deque<Suspect> suspects_;
   uint64_t first_open_ = 0;  // the number of the front entry
   uint64_t unexamined_ = 0;  // the first that has not been asked whether it was overtaken
   std::vector<bool> seen_;   // by number

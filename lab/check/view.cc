@@ -185,7 +185,7 @@ bool View::store(Time now, RouteIndex slot, bool held, bool exact) {
     assign(block.exact, mask & block.wanted, exact);
     block.owed &= block.wrong() | ~mask;
   });
-  if (listener_) listener_(now, slot);
+  if (listener_) listener_(slot);
   // Nobody waited for a slow reader at time 0, so its first table may still be on its way.
   if (slow_ && first_session_ && was_wrong && exact) return true;
   if (audience_ == Audience::default_only) return false;
@@ -242,7 +242,7 @@ void View::flush(Time now, Family family, Flush what) {
       block.owed &= ~heard;
       RouteBits::for_each(slow_ ? 0 : heard, first,
                           [&](RouteIndex route) { routes_.stop_awaiting(now, route); });
-      if (listener_) RouteBits::for_each(gone, first, [&](RouteIndex route) { listener_(now, route); });
+      if (listener_) RouteBits::for_each(gone, first, listener_);
     });
   }
   if (flushed == 0 || audience_ != Audience::reflector || what == Flush::crash || !present_) return;

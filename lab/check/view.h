@@ -34,7 +34,8 @@ class View {
   // --- From the model.
 
   void on_route_changed(RouteIndex route, const AttributeSet& set);
-  // Forgets what the peer should hold, and works it out again. An absent customer's peers should hold nothing.
+  // Forgets what the peer should hold, and works it out again. An absent customer's peers should hold
+  // nothing.
   void expect(bool present);
 
   // --- Answers.
@@ -42,13 +43,15 @@ class View {
   [[nodiscard]] bool holds_any() const;
   [[nodiscard]] bool holds_stale() const;
   [[nodiscard]] bool holds(RouteIndex route) const { return bits_.test(route, &RouteBits::Block::held); }
-  [[nodiscard]] bool holds_exactly(RouteIndex route) const { return bits_.test(route, &RouteBits::Block::exact); }
+  [[nodiscard]] bool holds_exactly(RouteIndex route) const {
+    return bits_.test(route, &RouteBits::Block::exact);
+  }
   [[nodiscard]] bool whole() const;  // right, but for changes that are under way
   [[nodiscard]] uint64_t differences() const;
   [[nodiscard]] std::string describe_difference() const;
 
   // Told of each route that the peer gains, loses or gets anew.
-  void set_listener(std::function<void(Time, RouteIndex)> listener) { listener_ = std::move(listener); }
+  void set_listener(std::function<void(RouteIndex)> listener) { listener_ = std::move(listener); }
 
  private:
   enum class Audience : uint8_t { reflector, full_feed, default_only };
@@ -82,7 +85,7 @@ class View {
   absl::btree_set<ShortPrefix> strays_;  // held, and in nobody's table
   std::optional<uint64_t> judged_key_;   // within one UPDATE, the attributes that were last compared
   bool judged_right_ = false;
-  std::function<void(Time, RouteIndex)> listener_;
+  std::function<void(RouteIndex)> listener_;
 };
 
 std::string peer_name(PeerIndex peer);

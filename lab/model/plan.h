@@ -51,6 +51,8 @@ struct CustomerPlan {
   }
   // Its routers have the same AS numbers in every site, and would take each other's routes for loops.
   [[nodiscard]] bool overrides_as() const { return vpn.size() > 1; }
+  // The longest that a peer can take to notice that the sandbox has given their session up.
+  [[nodiscard]] Duration slowest_notice() const { return (hold_s + 1) * 1s; }
   [[nodiscard]] uint32_t peers() const { return kReflectors + routers; }
 };
 

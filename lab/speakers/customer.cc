@@ -5,8 +5,13 @@
 namespace perch::lab {
 
 Customer::Customer(Stage& stage, Vpn& vpn, const CustomerPlan& plan)
-    : stage_(stage), vpn_(vpn), plan_(plan), config_(plan.index, stage.recorder), peer_converged_(plan.peers()) {
-  for (PeerIndex peer = 0; peer < plan.peers(); ++peer) peers_.push_back(std::make_unique<Peer>(stage, *this, peer));
+    : stage_(stage),
+      vpn_(vpn),
+      plan_(plan),
+      config_(plan.index, stage.recorder),
+      peer_converged_(plan.peers()) {
+  for (PeerIndex peer = 0; peer < plan.peers(); ++peer)
+    peers_.push_back(std::make_unique<Peer>(stage, *this, peer));
 }
 
 Routes& Customer::routes() { return vpn_.routes(); }
@@ -22,11 +27,18 @@ void Customer::on_session_lost(Time now, PeerIndex peer, std::string_view why) {
   stage_.recorder.incident(Incident::Kind::session_reset, plan_.index, now,
                            [&] { return fmt::format("{}: {}", peer_name(peer), why); });
   stage_.recorder.begin_outage(plan_.index, now);
-  recovered_at_ = kNever;
+  std::erase_if(lapses_, [&](const Lapse& lapse) { return lapse.until < now - 10 * plan_.slowest_notice(); });
+  if (std::ranges::none_of(lapses_,
+                           [&](const Lapse& lapse) { return lapse.peer == peer && lapse.until == kNever; })) {
+    lapses_.push_back({peer, now - plan_.slowest_notice()});
+  }
 }
 
-bool Customer::relearning(Time at) const {
-  return at <= recovered_at_ || std::ranges::any_of(peers_, [&](const auto& peer) { return !peer->in_touch(at); });
+// A paused peer learns that its session is gone only when it wakes.
+bool Customer::lapsed(PeerIndex peer, Time at) const {
+  return !peers_[peer]->running() || std::ranges::any_of(lapses_, [&](const Lapse& lapse) {
+    return lapse.peer == peer && lapse.from <= at && at <= lapse.until;
+  });
 }
 
 void Customer::on_peer_polled(Time now, PeerIndex peer) {
@@ -36,8 +48,8 @@ void Customer::on_peer_polled(Time now, PeerIndex peer) {
   converged_now ? ++converged_peers_ : --converged_peers_;
   if (!converged()) return;
   in_service_ = present_;
-  if (recovered_at_ == kNever && std::ranges::all_of(peers_, &Peer::established)) {
- recovered_at_ = now;
+  if (in_outage() && std::ranges::all_of(peers_, &Peer::established)) {
+    for (Lapse& lapse : lapses_) lapse.until = std::min(lapse.until, now);
     stage_.recorder.end_outage(plan_.index, now);
   }
   vpn_.on_member_converged();

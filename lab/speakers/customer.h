@@ -32,8 +32,8 @@ class Customer {
   [[nodiscard]] bool present() const { return present_; }
   [[nodiscard]] bool converged() const { return converged_peers_ == peers_.size(); }
   [[nodiscard]] bool in_service() const { return in_service_; }  // it has converged since it came
-  // Its sandbox may lack routes, as a session is down or silent, or has not caught up since it was.
-  [[nodiscard]] bool relearning(Time at) const;
+  // Whether the sandbox may have been without that peer's session, or still catching up with it.
+  [[nodiscard]] bool lapsed(PeerIndex peer, Time at) const;
 
   Vpn& vpn() { return vpn_; }
   Routes& routes();
@@ -42,6 +42,13 @@ class Customer {
   [[nodiscard]] const std::vector<std::unique_ptr<Peer>>& peers() const { return peers_; }
 
  private:
+  struct Lapse {
+    PeerIndex peer = 0;
+    Time from{};
+    Time until = kNever;  // when the whole customer had converged again
+  };
+
+  [[nodiscard]] bool in_outage() const { return !lapses_.empty() && lapses_.back().until == kNever; }
   void note_late_frames(Time now, uint32_t frames);
 
   Stage& stage_;
@@ -54,7 +61,7 @@ class Customer {
   size_t converged_peers_ = 0;
   bool present_ = false;
   bool in_service_ = false;
-  Time recovered_at_{};  // never, during an outage
+  std::vector<Lapse> lapses_;  // the open ones last
 };
 
 }  // namespace perch::lab

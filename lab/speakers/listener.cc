@@ -5,6 +5,17 @@
 namespace perch::lab {
 namespace {
 
+constexpr Duration kLongestDelay = 1s;  // of a segment in the network
+
+bool has_notification(Bytes payload) {
+  for (; payload.size() >= kBgpHeaderBytes; payload = payload.subspan(1)) {
+    if (payload[kBgpHeaderBytes - 1] == raw(MessageType::notification) && payload[0] == 0xff &&
+        next_message(payload))
+      return true;
+  }
+  return false;
+}
+
 bool belongs_to(const tcp::Connection& connection, const tcp::Segment& segment) {
   return !connection.closed() && connection.tuple() == segment.tuple;
 }
@@ -19,16 +30,28 @@ std::optional<std::string> Listener::on_segment(Time now, const tcp::Segment& se
     return std::nullopt;
   }
   tcp::refuse(segment, md5_key_, link_);
-  if (!replaced_ || !belongs_to(replaced_->connection, segment) ||
-      !replaced_->audit.is_new(segment.header.sequence, segment.payload)) {
-    return std::nullopt;
-  }
+  if (!replaced_ || !belongs_to(replaced_->connection, segment)) return std::nullopt;
+  replaced_->note_end_of(segment);
+  if (now < replaced_at_ + kLongestDelay || !shows_life(*replaced_, segment)) return std::nullopt;
   replaced_.reset();
   return fmt::format("the connection from port {} went on speaking after another had replaced it",
                      segment.tuple.remote_port);
 }
 
+// One owner may close a connection and open the next while it still retransmits the old one's last bytes. But
+// those end in a NOTIFICATION or a FIN. A segment that is new and not full is the end of what its sender has
+// to say; if that is neither, the sender still believes in its session.
+bool Listener::shows_life(const Call& call, const tcp::Segment& segment) const {
+  return !call.ended && call.audit.is_new(segment.header.sequence, segment.payload) &&
+         segment.payload.size() < mss_ / 2;
+}
+
+void Listener::Call::note_end_of(const tcp::Segment& segment) {
+  ended = ended || segment.header.has(tcp::kFin) || has_notification(segment.payload);
+}
+
 std::optional<std::string> Listener::deliver(Time now, const tcp::Segment& segment, Call& call) {
+  call.ended = call.ended || segment.header.has(tcp::kFin);
   const bool consistent = call.audit.add(segment.header.sequence, segment.payload);
   call.connection.on_segment(now, segment);
   call.audit.skip_to(call.read + static_cast<uint32_t>(call.connection.readable().size()));
@@ -45,7 +68,8 @@ void Listener::accept(const tcp::Segment& syn) {
   caller_ = std::make_unique<Call>(Call{std::move(*connection), StreamAudit(first), first});
 }
 
-void Listener::answer_caller() {
+void Listener::answer_caller(Time now) {
+  replaced_at_ = now;
   replaced_ = current_.connection.connected() ? std::make_unique<Call>(std::move(current_)) : nullptr;
   current_ = std::move(*std::exchange(caller_, nullptr));
 }
@@ -73,7 +97,8 @@ void Listener::poll(Time now) {
 }
 
 Time Listener::next_deadline() const {
-  return std::min(current_.connection.next_deadline(), caller_ ? caller_->connection.next_deadline() : kNever);
+  return std::min(current_.connection.next_deadline(),
+                  caller_ ? caller_->connection.next_deadline() : kNever);
 }
 
 }  // namespace perch::lab

@@ -20,7 +20,7 @@ class Listener {
 
   // A new connection has completed its handshake. The session then takes it or turns it away.
   [[nodiscard]] bool has_caller() const { return caller_ && caller_->connection.connected(); }
-  void answer_caller();
+  void answer_caller(Time now);
   void refuse_caller();
 
   [[nodiscard]] tcp::Connection& connection() { return current_.connection; }
@@ -39,9 +39,13 @@ class Listener {
     tcp::Connection connection;
     StreamAudit audit;
     tcp::Sequence read;  // the place of the first byte that has not been consumed
+    bool ended = false;  // the sender is known to have closed it
+
+    void note_end_of(const tcp::Segment& segment);
   };
 
   static std::optional<std::string> deliver(Time now, const tcp::Segment& segment, Call& call);
+  [[nodiscard]] bool shows_life(const Call& call, const tcp::Segment& segment) const;
   void accept(const tcp::Segment& syn);
 
   Link& link_;
@@ -51,6 +55,7 @@ class Listener {
   Call current_;
   std::unique_ptr<Call> caller_;
   std::unique_ptr<Call> replaced_;  // closed without a word when a caller took its place
+  Time replaced_at_{};
 };
 
 }  // namespace perch::lab

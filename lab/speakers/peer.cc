@@ -61,7 +61,7 @@ void Peer::on_control_packet(Time now, const wire::IpPacket& packet) {
     if (!bfd_) bfd_ = std::make_unique<BfdSession>(packet.destination, packet.source, random_.next());
     bfd_->on_packet(now, *control);
   }
-  stage_.schedule.wake(*this, now);
+  stage_.schedule.wake(*this);
 }
 
 // As a real peer must before it sends packets, although this one knows the answer. A switch floods such
@@ -118,9 +118,9 @@ size_t Peer::poll(Time now) {
   return bytes;
 }
 
-void Peer::advertise(Time now, RouteIndex route) {
+void Peer::advertise(RouteIndex route) {
   feed_.changed(route);
-  stage_.schedule.wake(*this, now);
+  stage_.schedule.wake(*this);
 }
 
 void Peer::set_running(Time now, Running running) {
@@ -131,11 +131,11 @@ void Peer::set_running(Time now, Running running) {
     listener_.hang_up(now);
     bfd_.reset();
   }
-  stage_.schedule.wake(*this, now);
+  stage_.schedule.wake(*this);
 }
 
-void Peer::read_at_full_speed(Time now) {
-  if (std::exchange(slow_, false)) stage_.schedule.wake(*this, now);
+void Peer::read_at_full_speed() {
+  if (std::exchange(slow_, false)) stage_.schedule.wake(*this);
 }
 
 bool Peer::backlogged(Time now) const { return unacknowledged_since_ < now - kBacklog; }

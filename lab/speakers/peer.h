@@ -37,16 +37,15 @@ class Peer final : public Scheduled {
   size_t poll(Time now) override;
   [[nodiscard]] Time next_deadline() const override;
 
-  void advertise(Time now, RouteIndex route);
+  void advertise(RouteIndex route);
   void set_running(Time now, Running running);
-  void read_at_full_speed(Time now);
+  void read_at_full_speed();
   void finish(Time now);
 
   [[nodiscard]] bool established() const { return state_ == State::established; }
   [[nodiscard]] bool running() const { return running_ == Running::yes; }
   [[nodiscard]] bool speaking() const { return established() && running_ == Running::yes; }
 
-  [[nodiscard]] bool in_touch(Time at) const { return speaking() && (slow_ || !silent(at)); }
   [[nodiscard]] bool backlogged(Time now) const;
   [[nodiscard]] bool converged() const {
     // A peer that the lab itself has stopped is not waited for.

@@ -4,6 +4,8 @@
 // already due, so that tables take turns and keepalives wait for none of them.
 
 #include <queue>
+#include <tuple>
+#include <utility>
 
 #include "base/time.h"
 
@@ -19,37 +21,54 @@ class Scheduled {
 
  private:
   friend class Schedule;
-  Time due_ = kNever;
+  Time alarm_ = kNever;  // may be earlier than it needs
+  bool ready_ = false;
 };
 
 class Schedule {
  public:
-  void wake(Scheduled& task, Time at) {
-    if (at >= task.due_) return;
-    task.due_ = at;
-    queue_.push({at, turns_++, &task});
+  void wake(Scheduled& task) {
+    if (!std::exchange(task.ready_, true)) ready_.push_back(&task);
   }
 
   // Stops when about `bytes` have been handled.
   void run(Time now, size_t bytes) {
     constexpr size_t kBytesPerTurn = 100;  // what a turn costs by itself
-    for (size_t spent = 0; spent < bytes && next_deadline() <= now;) {
-      const auto [at, turn, task] = queue_.top();
-      queue_.pop();
-      if (at != task->due_) continue;  // it has been woken earlier since
-      task->due_ = kNever;
-      spent += kBytesPerTurn + task->poll(now);
-      wake(*task, std::max(now, task->next_deadline()));
+    ring_alarms(now);
+    for (size_t spent = 0; spent < bytes && !ready_.empty(); ready_.pop_front()) {
+      Scheduled& task = *ready_.front();
+      task.ready_ = false;
+      spent += kBytesPerTurn + task.poll(now);
+      const Time deadline = task.next_deadline();
+      deadline <= now ? wake(task) : set_alarm(task, deadline);
     }
   }
 
-  [[nodiscard]] Time next_deadline() const { return queue_.empty() ? kNever : std::get<Time>(queue_.top()); }
+  [[nodiscard]] Time next_deadline() const {
+    return !ready_.empty() ? Time{} : alarms_.empty() ? kNever : std::get<Time>(alarms_.top());
+  }
 
  private:
-  using Turn = std::tuple<Time, uint64_t, Scheduled*>;
+  using Alarm = std::tuple<Time, uint64_t, Scheduled*>;  // the number keeps addresses out of the order
 
-  std::priority_queue<Turn, std::vector<Turn>, std::greater<>> queue_;
-  uint64_t turns_ = 0;
+  void set_alarm(Scheduled& task, Time at) {
+    if (at >= task.alarm_) return;
+    task.alarm_ = at;
+    alarms_.push({at, alarms_set_++, &task});
+  }
+
+  void ring_alarms(Time now) {
+    for (; !alarms_.empty() && std::get<Time>(alarms_.top()) <= now; alarms_.pop()) {
+      const auto [at, number, task] = alarms_.top();
+      if (at != task->alarm_) continue;  // it has been set earlier since
+      task->alarm_ = kNever;
+      wake(*task);
+    }
+  }
+
+  std::deque<Scheduled*> ready_;
+  std::priority_queue<Alarm, std::vector<Alarm>, std::greater<>> alarms_;
+  uint64_t alarms_set_ = 0;
 };
 
 }  // namespace perch::lab

@@ -26,7 +26,7 @@ Time Peer::next_deadline() const {
 void Peer::answer_caller(Time now) {
   if (established() && !helper_.agreed(theirs_)) return listener_.refuse_caller();
   leave_session(now, Ending::connection_lost, "a new connection replaced it");
-  listener_.answer_caller();
+  listener_.answer_caller(now);
 
   Open ours{.asn = peer_as(index_),
             .hold_time = std::chrono::seconds(plan_.hold_s),

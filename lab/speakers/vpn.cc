@@ -26,11 +26,11 @@ void Vpn::connect_reflectors(uint32_t from, PeerIndex reflector) {
   for (uint32_t to = 0; to < members_.size(); ++to) {
     if (to != from) members_[to]->peer(reflector).feed().reflect(from, source);
   }
-  source.set_listener([this, from, reflector](Time now, RouteIndex route) {
+  source.set_listener([this, from, reflector](RouteIndex route) {
     const Origin origin = routes_.table().set_of(route).origin;
     if (origin.is_backbone() || origin.member != from) return;  // it should not have been announced
     for (uint32_t to = 0; to < members_.size(); ++to) {
-      if (to != from) members_[to]->peer(reflector).advertise(now, route);
+      if (to != from) members_[to]->peer(reflector).advertise(route);
     }
   });
 }
@@ -41,10 +41,10 @@ void Vpn::change(Time now, RouteIndex route, bool withdraw, bool timed) {
   for (const auto& member : members_) {
     for (const auto& peer : member->peers()) peer->view().on_route_changed(route, set);
     for (PeerIndex reflector = 0; set.origin.is_backbone() && reflector < kReflectors; ++reflector) {
-      member->peer(reflector).advertise(now, route);
+      member->peer(reflector).advertise(route);
     }
   }
-  if (!set.origin.is_backbone()) members_[set.origin.member]->peer(set.origin.peer).advertise(now, route);
+  if (!set.origin.is_backbone()) members_[set.origin.member]->peer(set.origin.peer).advertise(route);
 }
 
 // While only one of its reflectors reaches it, a sandbox rightly keeps what the other said last. The model
@@ -57,7 +57,8 @@ bool Vpn::may_speak(Time now, Origin origin) const {
   return std::ranges::all_of(members_, [&](const auto& member) {
     Peer& first = member->peer(0);
     Peer& second = member->peer(1);
-    return !member->present() || (ready(first) && ready(second) && first.backlogged(now) == second.backlogged(now));
+    return !member->present() ||
+           (ready(first) && ready(second) && first.backlogged(now) == second.backlogged(now));
   });
 }
 
@@ -79,7 +80,8 @@ void Vpn::update_expectations() {
 }
 
 void Vpn::on_member_converged() {
-  if (std::ranges::all_of(members_, [](const auto& member) { return !member->present() || member->converged(); })) {
+  if (std::ranges::all_of(members_,
+                          [](const auto& member) { return !member->present() || member->converged(); })) {
     routes_.set_changing_members(false);
   }
 }

@@ -12,7 +12,8 @@ constexpr int kProbeAttempts = 4;
 
 }  // namespace
 
-Traffic::Traffic(const Plan& plan, uint32_t shard, const std::vector<Customer*>& customers, Recorder& recorder)
+Traffic::Traffic(const Plan& plan, uint32_t shard, const std::vector<Customer*>& customers,
+                 Recorder& recorder)
     : plan_(plan),
       shard_(static_cast<uint16_t>(shard)),
       customers_(customers),
@@ -71,7 +72,8 @@ void Traffic::send_probes(Time now) {
     send(now, *customer, Direction::up, PacketKind::probe);
     send(now, *customer, Direction::down, PacketKind::probe);
     if (last == kNever) continue;
-    recorder_.note(customer->plan().index, now, [&, last = last](Figures& f) { f.probe_interval.add(now - last); });
+    recorder_.note(customer->plan().index, now,
+                   [&, last = last](Figures& f) { f.probe_interval.add(now - last); });
   }
 }
 
@@ -84,11 +86,11 @@ bool Traffic::send(Time now, Customer& customer, Direction direction, PacketKind
   if (!aim || !customer.peer(aim->from).link().knows_gate()) return false;
   const CustomerIndex index = customer.plan().index;
   const uint16_t size = is_probe ? kSmallestPacketBytes : draw_size();
-  const uint64_t number =
-      ledger_.sent({now, aim->destination, index, aim->exit, size, raw(switch_of(aim->from)), kind, aim->changing});
+  const uint64_t number = ledger_.sent(
+      {now, aim->destination, index, aim->exit, size, raw(switch_of(aim->from)), kind, aim->changing});
   const Family family = aim->destination.family;
-  write_packet(add_packet(customer, aim->from, family, size), source_address(aim->from, family), aim->destination,
-               {shard_, number, index});
+  write_packet(add_packet(customer, aim->from, family, size), source_address(aim->from, family),
+               aim->destination, {shard_, number, index});
   return true;
 }
 
@@ -101,11 +103,13 @@ uint16_t Traffic::draw_size() {
   return twelfth < 7 ? kSmallestPacketBytes : twelfth < 11 ? 576 : 1500;
 }
 
-bool Traffic::on_packet(Time now, Exit exit, SwitchRole at, const wire::IpPacket& packet, bool addressed_rightly) {
+bool Traffic::on_packet(Time now, Exit exit, SwitchRole at, const wire::IpPacket& packet,
+                        bool addressed_rightly) {
   const auto read = read_packet(packet);
   if (!read) return false;
   const Stamp& stamp = read->stamp;
-  if (stamp.customer >= customers_.size()) return true;  // damaged past telling whose it is; it counts as lost
+  if (stamp.customer >= customers_.size())
+    return true;  // damaged past telling whose it is; it counts as lost
   const Arrival arrival{.exit = exit,
                         .at_switch = raw(at),
                         .intact = read->intact && addressed_rightly,
@@ -123,24 +127,42 @@ bool Traffic::on_packet(Time now, Exit exit, SwitchRole at, const wire::IpPacket
   return true;
 }
 
-Witness::Reason Traffic::explain(const SentPacket& packet, std::optional<Exit> taken) const {
+bool Traffic::overtaken(const SentPacket& packet) const {
   Customer& customer = *customers_[packet.customer];
   const Routes& routes = customer.routes();
-  if (!customer.present() || routes.changing_members() || routes.overtaken(packet.at, packet.destination)) {
-    return Reason::overtaken;
-  }
-  if (!taken) return Reason::none;
-  const bool relearning =
-      std::ranges::any_of(customer.vpn().members(), [&](const auto& member) { return member->relearning(packet.at); });
-  Reason reason = Reason::none;
+  return !customer.present() || routes.changing_members() || routes.overtaken(packet.at, packet.destination);
+}
+
+std::optional<Detour> Traffic::detour_of(const SentPacket& packet, Exit taken) const {
+  Customer& customer = *customers_[packet.customer];
+  const Routes& routes = customer.routes();
+  Detour detour;
+  bool found = false;
   routes.table().covering(packet.destination, [&](RouteIndex route) {
-    const Exit exit = exit_of(customer.plan(), routes.table().set_of(route).origin);
-    const bool same_way = exit == *taken || (is_reflector(exit.peer) && is_reflector(taken->peer));
-    if (same_way && relearning) reason = Reason::relearning;
-    if (same_way && !relearning && routes.state_of(route).withdrawn) reason = Reason::withdrawn_route;
-    return reason != Reason::none;
+    const AttributeSet set = routes.table().set_of(route);
+    if (!routes.table().import_policy().accepts(set.tag)) return false;
+    const Exit exit = exit_of(customer.plan(), set.origin);
+    const RouteChange* change = routes.last_change(route);
+    const bool withdrawn = change != nullptr && change->withdrawn;
+    const bool in_doubt = change != nullptr && (change->sent >= packet.at || change->under_way(packet.at));
+    found = exit == taken || (is_reflector(exit.peer) && is_reflector(taken.peer));
+    if (!in_doubt && found == withdrawn) detour.unless_lapsed.push_back(exit);
+    detour.by_withdrawn_route = found && withdrawn;
+    return found;
   });
-  return reason;
+  return found ? std::optional(detour) : std::nullopt;
+}
+
+// Routes from elsewhere are lost only if neither reflector can bring them.
+bool Traffic::lapsed(const SentPacket& packet, Exit exit) const {
+  const Customer& sender = *customers_[packet.customer];
+  const Customer& receiver = *customers_[exit.customer];
+  if (!is_reflector(exit.peer) && receiver.lapsed(exit.peer, packet.at)) return true;
+  if (!is_reflector(exit.peer) && &sender == &receiver) return false;
+  const auto broken = [&](PeerIndex r) {
+    return sender.lapsed(r, packet.at) || receiver.lapsed(r, packet.at);
+  };
+  return broken(0) && broken(1);
 }
 
 }  // namespace perch::lab

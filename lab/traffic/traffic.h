@@ -31,7 +31,10 @@ class Traffic final : private Witness {
     Time last = kNever;
   };
 
-  [[nodiscard]] Reason explain(const SentPacket& packet, std::optional<Exit> taken) const override;
+  [[nodiscard]] bool overtaken(const SentPacket& packet) const override;
+  [[nodiscard]] std::optional<Detour> detour_of(const SentPacket& packet, Exit taken) const override;
+  [[nodiscard]] bool lapsed(const SentPacket& packet, Exit exit) const override;
+
   void send_probes(Time now);
   bool send(Time now, Customer& customer, Direction direction, PacketKind kind);
   uint16_t draw_size();

@@ -77,7 +77,7 @@ void Shard::stop_load(Time now) {
   churn_.set_rate(now, 0, {});
   floods_.stop(now);
   for (const Customer* customer : own_) {
-    for (const auto& peer : customer->peers()) peer->read_at_full_speed(now);
+    for (const auto& peer : customer->peers()) peer->read_at_full_speed();
   }
 }
 

@@ -265,9 +265,41 @@ TEST_F(Checker, ReportsAConnectionOpenedAgainstALiveOwners) {
   Frame old_owners;
   tamper_with_one(bgp_on(circuit(0, 0)), [&](const Frame& frame) { old_owners = frame; });
   rig.start(0, 0s);
-  rig.run_for(1s);
+  rig.run_for(2s);
   rig.deliver(old_owners);
   EXPECT_THAT(faults(), HasSubstr("stale_accepted=1"));
+}
+
+TEST_F(Checker, TakesTheEndOfAClosedConnectionForWhatItIs) {
+  Frame keepalive;
+  tamper_with_one(bgp_on(circuit(0, 0)), [&](const Frame& frame) { keepalive = frame; });
+  rig.start(0, 0s);
+  rig.run_for(2s);
+  Buffer last_words = copy_of(keepalive.segment()->payload);
+  encode_notification(last_words, kHoldTimerExpired);
+  rig.deliver(forge(keepalive, keepalive.segment()->header, last_words));
+  EXPECT_THAT(faults(), testing::Not(HasSubstr("stale_accepted")));
+}
+
+// Without the router's routes, some of its packets follow a shorter prefix to the backbone or the other
+// router.
+TEST_F(Checker, CallsACoveringRouteMisdeliveryWhileTheSessionStaysUp) {
+  rig.configure(0, 0, [](nlohmann::json& config) { config["neighbours"][0].erase("import_policy"); });
+  rig.run_for(12s);
+  const Figures total = rig.finish().total();
+  EXPECT_GT(total.packets_misdelivered, 100);
+  EXPECT_EQ(total.packets_detoured, 0);
+}
+
+TEST_F(Checker, CallsACoveringRouteADetourIfTheSessionTurnsOutToBeGone) {
+  rig.doctor = [&](const Frame& frame) {
+    if (frame.port.vni != circuit(0, 0) || !frame.segment()) rig.deliver(frame);
+  };
+  rig.configure(0, 0, [](nlohmann::json& config) { config["neighbours"][0]["shutdown"] = true; });
+  rig.run_for(12s);
+  const Figures total = rig.finish().total();
+  EXPECT_EQ(total.packets_misdelivered, 0);
+  EXPECT_GT(total.packets_detoured, 100);
 }
 
 TEST(StaleOwner, IsReportedWhenItForwardsByARouteThatIsGone) {

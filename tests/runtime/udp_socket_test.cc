@@ -1,5 +1,7 @@
 #include "runtime/udp_socket.h"
 
+#include <thread>
+
 #include <gmock/gmock.h>
 
 #include "../loopback.h"
@@ -29,6 +31,19 @@ TEST(UdpSocket, CarriesSeveralBatchesAndTheLargestDatagram) {
 
   EXPECT_EQ(sender->send(datagrams), texts.size());
   EXPECT_THAT(drain(*receiver), testing::UnorderedElementsAreArray(texts));
+}
+
+TEST(UdpSocket, SaysHowLongADatagramWaited) {
+  const auto socket = open_socket();
+  socket->time_arrivals();
+  // The kernel turns its stamps on in the background, and until then stamps a datagram when it is read.
+  Duration waited{};
+  for (int attempt = 0; attempt < 500 && waited < 5ms; ++attempt) {
+    socket->send(std::array{Datagram{socket->local(), bytes_of("a")}});
+    std::this_thread::sleep_for(10ms);
+    if (!socket->receive().empty()) waited = socket->waited(0);
+  }
+  EXPECT_GE(waited, 5ms);
 }
 
 TEST(UdpSocket, ADatagramThatCannotBeSentCostsTheOthersNothing) {
