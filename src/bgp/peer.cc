@@ -5,6 +5,10 @@ namespace {
 
 constexpr uint8_t kDirectTtl = 255;  // RFC 5082
 
+// The peer may hear of a BFD failure later than we do, and would then end a session that we had opened since.
+// So we wait for BFD to be up again, but not for ever: the peer may have stopped running it (RFC 5882, 4.1).
+constexpr Duration kWaitForBfd = 5s;
+
 }  // namespace
 
 void Peer::configure(PeerContext& context, const PeerConfig& config) {
@@ -66,7 +70,13 @@ void Peer::resume(Time now) {
 
 // Routes that are stale already stay: the BFD of a peer that restarts may fail with its BGP (RFC 5882, 4.3).
 void Peer::on_bfd_down(PeerContext& context) {
-  if (session_.established() != nullptr) stop(context, {ErrorCode::bfd_down}, context.now);
+  if (session_.established() == nullptr) return;
+  stop(context, {ErrorCode::bfd_down}, context.now + kWaitForBfd);
+  awaits_bfd_ = true;
+}
+
+void Peer::on_bfd_up(Time now) {
+  if (std::exchange(awaits_bfd_, false) && now < session_.idle_until()) session_.release(now);
 }
 
 bool Peer::on_segment(PeerContext& context, const tcp::Segment& segment, uint8_t ttl) {
@@ -114,6 +124,7 @@ void Peer::stop(PeerContext& context, const Notification& why, Time until) {
   session_.stop(listener.lend(), why, until);
   stale_.flush_all(routes(context));
   has_sent_table_ = true;  // all that will count of it
+  awaits_bfd_ = false;
   context.eventful = true;
 }
 

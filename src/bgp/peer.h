@@ -50,6 +50,7 @@ class Peer {
   void restart(PeerContext& context);
   void resume(Time now);
   void on_bfd_down(PeerContext& context);
+  void on_bfd_up(Time now);
   void retransmit_now() { session_.retransmit_now(); }
 
   // False if the segment belongs to no connection, and deserves a reset.
@@ -82,7 +83,7 @@ class Peer {
   template <class Archive>
   void fields(Archive& archive) {
     archive(circuit_, id_, session_, stale_, counters_, last_update_, awaited_, exporting_, owes_end_of_rib_,
-            view_changed_, has_sent_table_, told_);
+            view_changed_, awaits_bfd_, has_sent_table_, told_);
     archive.require(!exporting_ || session_.established() != nullptr);
   }
 
@@ -124,6 +125,7 @@ class Peer {
   bool exporting_ = false;
   bool owes_end_of_rib_ = false;
   bool view_changed_ = false;
+  bool awaits_bfd_ = false;
   bool has_sent_table_ = false;  // since our restart
   bool told_ = false;            // we have sent it End-of-RIB since our restart
 };

@@ -19,10 +19,7 @@ void Speaker::configure(Time now, std::shared_ptr<const config::Router> config) 
   state_->configure(now, std::move(config));
 }
 
-// A session does not wait for BFD to come up, or one that was configured at one end only would never start.
-void Speaker::on_bfd(Time now, const IpAddress& neighbour, bool up) {
-  if (!up) state_->on_bfd_down(now, neighbour);
-}
+void Speaker::on_bfd(Time now, const IpAddress& neighbour, bool up) { state_->on_bfd(now, neighbour, up); }
 
 void Speaker::on_resolved(Time /*now*/, Vni circuit, const IpAddress& remote) {
   state_->on_resolved({circuit, remote});

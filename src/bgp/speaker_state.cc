@@ -51,10 +51,11 @@ void Speaker::State::on_segment(Time now, const Envelope& envelope, Bytes bytes)
   glance_at(*index);
 }
 
-void Speaker::State::on_bfd_down(Time now, const IpAddress& neighbour) {
+void Speaker::State::on_bfd(Time now, const IpAddress& neighbour, bool up) {
   PeerContext context = context_at(now);
   for (Peer& peer : peers_) {
-    if (peer.key().address == neighbour && !peer.is_reflector()) peer.on_bfd_down(context);
+    if (peer.key().address != neighbour || peer.is_reflector()) continue;
+    up ? peer.on_bfd_up(now) : peer.on_bfd_down(context);
   }
   glance_at_all();
 }

@@ -186,6 +186,20 @@ TEST(Session, FallsWithBfdAndKeepsNoRoutes) {
   EXPECT_FALSE(sim.routes("198.51.100.1"));
 }
 
+TEST(Session, ComesBackWithBfdOrAfterAWhileWithoutIt) {
+  Sim sim;
+  sim.start();
+  for (const size_t n : {0, 1}) sim.speaker().on_bfd(sim.now, sim.neighbour(n).address, false);
+  sim.run_for(2s);
+  EXPECT_EQ(sim.speaker().summary().established, 3);
+  sim.speaker().on_bfd(sim.now, sim.neighbour(0).address, true);
+  sim.settle();
+  EXPECT_TRUE(sim.ce(0).established);
+  EXPECT_FALSE(sim.ce(1).established);
+  sim.run_for(3s);
+  EXPECT_TRUE(sim.ce(1).established);
+}
+
 TEST(Session, TakesLeaveWhenTheCustomerIsDeleted) {
   Sim sim;
   sim.start();
