@@ -4,13 +4,14 @@
 
 namespace perch::routing {
 
-std::vector<Prefix>& Batcher::batch_for(Family family, Bytes attributes) {
+void Batcher::add(std::span<const Prefix> prefixes, Bytes attributes) {
+  const Family family = prefixes.front().family();
   if (family != family_ || text_of(attributes) != text_of(attributes_)) {
     emit();
     family_ = family;
     attributes_.assign(attributes.begin(), attributes.end());
   }
-  return prefixes_;
+  prefixes_.insert(prefixes_.end(), prefixes.begin(), prefixes.end());
 }
 
 void Batcher::add_in_any_order(const Prefix& prefix, Bytes attributes) {
@@ -31,7 +32,7 @@ void Batcher::regroup() {
   std::ranges::sort(order);
   for (const uint64_t key : order) {
     const Loose& loose = loose_[static_cast<uint32_t>(key)];
-    batch_for(loose.prefix.family(), attributes_of(loose)).push_back(loose.prefix);
+    add({&loose.prefix, 1}, attributes_of(loose));
   }
   loose_.clear();
   loose_attributes_.clear();

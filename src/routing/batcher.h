@@ -9,8 +9,8 @@ class Batcher {
  public:
   explicit Batcher(BatchSink sink) : sink_(sink) {}
 
-  // The list to which the next prefixes with these attributes are to be added, in order.
-  std::vector<Prefix>& batch_for(Family family, Bytes attributes);
+  // They are of one family, and go out after all that were added before.
+  void add(std::span<const Prefix> prefixes, Bytes attributes);
 
   // For prefixes that all differ, whose order therefore does not matter, until regroup().
   void add_in_any_order(const Prefix& prefix, Bytes attributes);

@@ -49,29 +49,28 @@ void Exporter::read_log(size_t limit) {
 }
 
 void Exporter::send_change(const Change& change) {
+  prefixes_.clear();
+  change.for_each_prefix([&](const Prefix& prefix) { prefixes_.push_back(prefix); });
   if (!is_uniform(change)) {
-    change.for_each_prefix([&](const Prefix& prefix) {
+    for (const Prefix& prefix : prefixes_) {
       const Stretch& stretch = stretch_of(prefix);
       reconcile(prefix, {stretch, change.before}, {stretch, change.after}, false);
-    });
+    }
     return batcher_.regroup();
   }
   const Stretch& stretch = out_.stretches.front();
-  const Prefix any{IpAddress{change.family}, change.shortest};
-  if (const auto news =
-          difference(any, {stretch, change.before}, {stretch, change.after}, false, change.count)) {
-    std::vector<Prefix>& batch = batcher_.batch_for(change.family, *news);
-    change.for_each_prefix([&](const Prefix& prefix) { batch.push_back(prefix); });
-  }
+  const auto news =
+      difference(prefixes_.front(), {stretch, change.before}, {stretch, change.after}, false, change.count);
+  if (news) batcher_.add(prefixes_, *news);
 }
 
 // Whether what holds for one of its prefixes holds for all.
 bool Exporter::is_uniform(const Change& change) {
-  const auto varies = [&](PathId path) {
-    return path != kNoPath && table_.renderings.depends_on_prefix(
-                                  {table_.paths, out_.stretches.front(), path, change.family, render_});
+  const auto alike = [&](PathId path) {
+    const RenderCache::Lookup lookup{table_.paths, out_.stretches.front(), path, change.family, render_};
+    return path == kNoPath || table_.renderings.treats_alike(lookup, prefixes_);
   };
-  return !out_.sweeping() && change.shortest > 0 && !varies(change.before) && !varies(change.after);
+  return !out_.sweeping() && change.shortest > 0 && alike(change.before) && alike(change.after);
 }
 
 void Exporter::spill_log() {

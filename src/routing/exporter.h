@@ -47,6 +47,7 @@ class Exporter {
   Renderer render_;
   Batcher batcher_;
   Buffer held_;
+  std::vector<Prefix> prefixes_;  // of the change in hand
 };
 
 }  // namespace perch::routing

@@ -20,7 +20,7 @@ class PackedAttributes {
   bool operator==(const PackedAttributes&) const = default;
   template <class H>
   friend H AbslHashValue(H h, const PackedAttributes& a) {
-    return H::combine(std::move(h), text_of(a.bytes()));
+    return H::combine(std::move(h), a.bytes_);
   }
 
  private:

@@ -48,6 +48,16 @@ void RenderCache::render(const Lookup& lookup, Attributes& attributes, const Pol
   into.rendered_for = matched;
 }
 
+bool RenderCache::treats_alike(const Lookup& lookup, std::span<const Prefix> prefixes) {
+  const Rendering& slot = find(lookup);
+  if (!slot.depends_on_prefix || prefixes.size() < 2) return true;
+  const Policy& policy = lookup.stretch.view->policy;
+  const Policy::Terms first = policy.decide(slot.narrowed, prefixes.front());
+  return std::ranges::all_of(prefixes.subspan(1), [&](const Prefix& prefix) {
+    return policy.decide(slot.narrowed, prefix) == first;
+  });
+}
+
 Bytes RenderCache::attributes(const Lookup& lookup, const Prefix& prefix) {
   const ExportView& view = *lookup.stretch.view;
   Rendering& slot = find(lookup);

@@ -18,8 +18,8 @@ class RenderCache {
     Renderer render;
   };
 
-  // Whether prefixes with this path may be treated differently from one another.
-  bool depends_on_prefix(const Lookup& lookup) { return find(lookup).depends_on_prefix; }
+  // Whether the same terms match all these prefixes.
+  bool treats_alike(const Lookup& lookup, std::span<const Prefix> prefixes);
 
   // Empty if the route is not sent. Lasts until the next call.
   Bytes attributes(const Lookup& lookup, const Prefix& prefix);

@@ -200,6 +200,29 @@ TEST_F(TableTest, AChangeOfPolicySendsOnlyTheDifferenceAndInSlices) {
   EXPECT_EQ(sent.withdrawn, 512u);
 }
 
+TEST_F(TableTest, ARefreshSurvivesAnyNumberOfHalfDoneChangesOfView) {
+  AdjRibOut sent;
+  const PeerId reader = add_reader(sent);
+  feed(add_peer(), 1000);
+  sent.catch_up(table, reader);
+  const auto change_view = [&](uint32_t round) {
+    table.set_export_view(reader, view_of(policy_of({{.name = std::to_string(round)}})));
+  };
+  // Each gets less far than the one before.
+  for (uint32_t round = 0; round < 20; ++round) {
+    change_view(round);
+    sent.pull(table, reader, round < 7 ? 500 - 50 * round : 1);
+  }
+  table.refresh(reader, Family::ipv4);
+  change_view(20);
+  EXPECT_EQ(sent.announced, 1000u);
+
+  sent = {};
+  sent.catch_up(table, reader);
+  EXPECT_EQ(sent.announced, 1000u);
+  EXPECT_EQ(sent.routes.size(), 1000u);
+}
+
 TEST_F(TableTest, GivesBackAllMemoryWhenAPeerGoes) {
   AdjRibOut sent;
   const PeerId reader = add_reader(sent);
