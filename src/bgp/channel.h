@@ -65,6 +65,7 @@ class Channel {
   void fields(Archive& archive) {
     archive(tcp_, hold_deadline_, next_keepalive_, last_progress_, sent_, received_, phase_, outbound_);
     archive.require(phase_ <= Phase::closing && (next_keepalive_ == kNever || hold_time() != 0s));
+    archive.require(std::min(hold_deadline_, next_keepalive_) >= Time{});
   }
 
  private:

@@ -79,6 +79,9 @@ class Peer {
   [[nodiscard]] bool is_reflector() const { return config_.exists() && config_.is_reflector(); }
   [[nodiscard]] bool has_sent_table() const { return has_sent_table_; }
   [[nodiscard]] bool retired() const { return id_ == routing::kNoPeer; }
+  [[nodiscard]] bool fits(const routing::Table& table) const {
+    return retired() ? session_.established() == nullptr : table.has_peer(id_);
+  }
 
   template <class Archive>
   void fields(Archive& archive) {

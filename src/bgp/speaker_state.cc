@@ -140,6 +140,7 @@ void Speaker::State::load(Loader& archive) {
     ++bound;
   }
   archive.require(bound + std::ranges::count_if(peers_, &Peer::retired) == peers_.size());
+  for (const Peer& peer : peers_) archive.require(peer.fits(table_));
   if (!archive.ok()) peers_.clear();
   glance_at_all();
   archive(next_deadline_, has_work_, has_paced_work_);

@@ -93,6 +93,10 @@ void Table::remove_peer(PeerId peer) {
   state_->peer(peer).rules = {};
 }
 
+bool Table::has_peer(PeerId peer) const {
+  return raw(peer) < state_->peers.size() && state_->peer(peer).configured;
+}
+
 PeerCounts Table::counts(PeerId id, Family family) const {
   const Peer& peer = state_->peer(id);
   const Inbound& in = peer.in[family];

@@ -30,6 +30,7 @@ class Table {
 
   PeerId add_peer(const IpAddress& address, Protocol protocol, ImportRules rules);
   void remove_peer(PeerId peer);  // flushes its routes; the id must not be used again
+  [[nodiscard]] bool has_peer(PeerId peer) const;
   [[nodiscard]] PeerCounts counts(PeerId peer, Family family) const;
 
   // --- Routes in. The prefixes of a call are of one family, and have no host bits.

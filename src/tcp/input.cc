@@ -95,7 +95,7 @@ Verdict Connection::on_unacceptable(Time now, const Segment& segment) {
 }
 
 Verdict Connection::challenge(Time now) {
-  if (now >= last_challenge_ + kChallengeInterval) {
+  if (now - kChallengeInterval >= last_challenge_) {
     last_challenge_ = now;
     opening() ? void(syn_due_ = true) : owe_ack();
   }
@@ -112,8 +112,8 @@ void Connection::synchronise(const Header& syn) {
 
 void Connection::establish(Time now) {
   RoundTrip& round_trip = sender_.round_trip();
-  // Timed from the last SYN, against Karn's rule. The first is often lost to address resolution, and on a slow
-  // path a sample that is too short still makes a better timeout than none.
+  // Timed from the last SYN, against Karn's rule. The first is often lost to address resolution, and on a
+  // slow path a sample that is too short still makes a better timeout than none.
   if (state_deadline_ != kNever) round_trip.add(now - (state_deadline_ - round_trip.timeout()));
   state_ = State::established;
   state_deadline_ = kNever;

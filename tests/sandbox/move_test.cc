@@ -7,12 +7,12 @@ namespace {
 
 // What happens to a customer, whether or not it moves.
 void stir(Vpn& vpn, Random& events) {
-  if (events.chance(0.2) && vpn.west.owner().summary().established == vpn.west.owner().summary().sessions) {
+  if (events.chance(0.2)) {
     vpn.inject(vpn.packet(events.below(2), events.below(3), kFamilies[events.below(2)]));
   }
   if (!events.chance(0.01)) return;
   const auto value = static_cast<uint32_t>(events.below(4));
-  const std::array<std::function<void(config::Customer&)>, 6> edits{
+  const std::array<std::function<void(config::Customer&)>, 7> edits{
       [&](auto& customer) {
         customer.policies[0].terms[0].set.add_communities.standard = {config::Community{value + 0x10000}};
       },
@@ -25,6 +25,11 @@ void stir(Vpn& vpn, Random& events) {
         customer.neighbours[0].bfd = value == 0 ? std::nullopt : std::optional(config::Bfd{100 * value, 5});
       },
       [&](auto& customer) { customer.neighbours[2].shutdown = value == 0; },
+      [&](auto& customer) {
+        customer.neighbours.resize(3);
+        if (value != 0)
+          customer.neighbours.push_back(Vpn::provider_edge(1, vpn.shape).customer.neighbours[3]);
+      },
       [&](auto& customer) { customer.circuits[0].rate_kbps = value * 30; },
   };
   if (events.chance(0.1)) vpn.west.announce(vpn.now);
