@@ -197,7 +197,7 @@ bool View::store(Time now, RouteIndex slot, bool held, bool exact) {
       recorder_.note(customer_.index, change->sent,
                      [&](Figures& f) { f.route_delay.add(now - change->sent); });
     }
-    routes_.stop_awaiting(now, slot);
+    routes_.stop_awaiting(now, slot, true);
   }
   return owed;
 }

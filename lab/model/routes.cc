@@ -6,7 +6,7 @@ namespace {
 // A router may tell its peers of a change a moment before it forwards by it.
 constexpr Duration kForwardingLag = 50ms;
 
-// How long a change is given to take effect when there is no peer to see it.
+// How long a change is given to take effect when it has been delivered and no peer has heard of it.
 constexpr Duration kUnobserved = 2s;
 
 }  // namespace
@@ -18,6 +18,7 @@ void Routes::change(Time now, RouteIndex route, bool withdraw, bool timed) {
   change.withdrawn = withdraw;
   if (!withdraw) ++change.variant;
   change.timed = timed;
+  change.heard = false;
   change.sent = now;
   change.settled = now + kUnobserved;
 }
@@ -27,9 +28,10 @@ bool Routes::may_change(Time now, RouteIndex route) const {
   return change == nullptr || (!change->under_way(now) && now > change->sent + kOvertaking + kForwardingLag);
 }
 
-void Routes::stop_awaiting(Time now, RouteIndex route) {
+void Routes::stop_awaiting(Time now, RouteIndex route, bool heard) {
   RouteChange& change = changes_[route];
-  if (--change.awaited == 0) change.settled = now + kForwardingLag;
+  change.heard = change.heard || heard;
+  if (--change.awaited == 0) change.settled = now + (change.heard ? kForwardingLag : kUnobserved);
 }
 
 void Routes::set_present(uint32_t member, bool present) {
@@ -54,9 +56,10 @@ bool Routes::overtaken(Time sent, const ShortPrefix& address) const {
   bool overtaken = false;
   table_.covering(address, [&](RouteIndex route) {
     const RouteChange* change = last_change(route);
-    overtaken = change != nullptr && change->toggled && change->sent >= sent && change->sent <= sent + kOvertaking;
-    const bool decides = (change == nullptr || !change->withdrawn) &&
-                         table_.import_policy().accepts(table_.set_of(route).tag);
+    overtaken =
+        change != nullptr && change->toggled && change->sent >= sent && change->sent <= sent + kOvertaking;
+    const bool decides =
+        (change == nullptr || !change->withdrawn) && table_.import_policy().accepts(table_.set_of(route).tag);
     return overtaken || decides;
   });
   return overtaken;

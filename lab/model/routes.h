@@ -19,7 +19,8 @@ struct RouteState {
 struct RouteChange : RouteState {
   bool timed = false;    // counts toward the route delay
   bool toggled = false;  // it came or went; otherwise only its attributes changed
-  uint16_t awaited = 0;  // peers that should hear of it and have not
+  bool heard = false;    // by some peer, so the sandbox has it
+  uint16_t awaited = 0;  // peers that have yet to hear of it, or to get it across to the sandbox
   Time sent{};
   Time settled{};  // from when packets must follow it, once nobody awaits it
 
@@ -50,7 +51,7 @@ class Routes {
   void change(Time now, RouteIndex route, bool withdraw, bool timed);
   [[nodiscard]] bool may_change(Time now, RouteIndex route) const;
   void await(RouteIndex route) { ++changes_[route].awaited; }
-  void stop_awaiting(Time now, RouteIndex route);
+  void stop_awaiting(Time now, RouteIndex route, bool heard = false);
 
   // The routes of a member that is not there lead nowhere.
   void set_present(uint32_t member, bool present);

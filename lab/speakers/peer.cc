@@ -118,6 +118,18 @@ size_t Peer::poll(Time now) {
   return bytes;
 }
 
+void Peer::originate(RouteIndex route) {
+  if (established() && customer_.routes().last_change(route)->toggled) {
+    customer_.routes().await(route);
+    undelivered_.push_back(route);
+  }
+  advertise(route);
+}
+
+void Peer::stop_awaiting_delivery(Time now) {
+  for (const RouteIndex route : std::exchange(undelivered_, {})) customer_.routes().stop_awaiting(now, route);
+}
+
 void Peer::advertise(RouteIndex route) {
   feed_.changed(route);
   stage_.schedule.wake(*this);

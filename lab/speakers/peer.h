@@ -37,6 +37,8 @@ class Peer final : public Scheduled {
   size_t poll(Time now) override;
   [[nodiscard]] Time next_deadline() const override;
 
+  // The first is for the peer's own routes, the second for those that a reflector passes on.
+  void originate(RouteIndex route);
   void advertise(RouteIndex route);
   void set_running(Time now, Running running);
   void read_at_full_speed();
@@ -82,6 +84,7 @@ class Peer final : public Scheduled {
   void send_keepalive(Time now);
   void notify(Time now, Notification notification, Ending ending, std::string_view why);
   void leave_session(Time now, Ending ending, std::string_view why);
+  void stop_awaiting_delivery(Time now);
   void note_staleness(Time since, Time until);
   [[nodiscard]] Duration jittered(Duration time) { return time * (750 + random_.below(251)) / 1000; }
 
@@ -109,6 +112,7 @@ class Peer final : public Scheduled {
   Time last_heard_{};
   Time stale_since_ = kNever;
   Time unacknowledged_since_ = kNever;
+  std::vector<RouteIndex> undelivered_;  // that came or went, and that TCP may not have acknowledged
   TokenBucket reading_;
   std::string last_ending_;
 };

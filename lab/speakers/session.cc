@@ -146,6 +146,7 @@ size_t Peer::write(Time now) {
   if (!established()) return 0;
   if (!feed_.sending_table() && (connection.unacknowledged() == 0 || feed_.backlog() != 0))
     table_delivered_ = true;
+  if (feed_.backlog() == 0 && connection.unacknowledged() == 0) stop_awaiting_delivery(now);
   if (feed_.empty() || connection.writable() == 0) return 0;
   stage_.output.clear();
   feed_.write(stage_.output, std::min(connection.writable(), kBytesPerTurn));
@@ -177,6 +178,7 @@ void Peer::leave_session(Time now, Ending ending, std::string_view why) {
   if (left != State::established) return;
   if (ending != Ending::own_crash && view_.holds_any()) stale_since_ = std::min(stale_since_, last_heard_);
   feed_.stop();
+  stop_awaiting_delivery(now);
   helper_.on_down(now, theirs_, ending);
   customer_.on_session_lost(now, index_, why);
 }

@@ -7,7 +7,7 @@ constexpr size_t kMaxBacklog = 4096;  // routes
 
 }  // namespace
 
-Vpn::Vpn(Stage& stage, const CustomerPlan& first_member) : stage_(stage), routes_(first_member) {
+Vpn::Vpn(Stage& stage, const CustomerPlan& first_member) : routes_(first_member) {
   for (const CustomerIndex index : first_member.vpn) {
     const CustomerPlan& plan = stage.plan.customer(index);
     members_.push_back(std::make_unique<Customer>(stage, *this, plan));
@@ -41,10 +41,10 @@ void Vpn::change(Time now, RouteIndex route, bool withdraw, bool timed) {
   for (const auto& member : members_) {
     for (const auto& peer : member->peers()) peer->view().on_route_changed(route, set);
     for (PeerIndex reflector = 0; set.origin.is_backbone() && reflector < kReflectors; ++reflector) {
-      member->peer(reflector).advertise(route);
+      member->peer(reflector).originate(route);
     }
   }
-  if (!set.origin.is_backbone()) members_[set.origin.member]->peer(set.origin.peer).advertise(route);
+  if (!set.origin.is_backbone()) members_[set.origin.member]->peer(set.origin.peer).originate(route);
 }
 
 // While only one of its reflectors reaches it, a sandbox rightly keeps what the other said last. The model

@@ -26,7 +26,6 @@ class Vpn {
   void connect_reflectors(uint32_t from, PeerIndex reflector);
   void update_expectations();
 
-  Stage& stage_;
   Routes routes_;
   std::vector<std::unique_ptr<Customer>> members_;
 };
