@@ -28,7 +28,6 @@ CLI::App* add_command(CLI::App& app, const std::string& name, const std::string&
 }
 
 void add_playing_options(CLI::App* command, Options& options) {
-  command->add_option("--shards", options.shards, "Threads that play the peers (default: as the load needs)");
   command
       ->add_option("--sample", options.sample, "Customers to probe from start to end, whatever the steps do")
       ->capture_default_str();
@@ -44,6 +43,8 @@ void declare(CLI::App& app, Arguments& arguments) {
                     "up scenarios/first-drain.yaml", arguments)}) {
     command->add_option("--report", options.report, "Write the report here, as JSON");
     command->add_option("--logs", options.logs, "Keep the nodes' logs in this folder");
+    command->add_option("--shards", options.shards,
+                        "Threads that play the peers (default: as the load needs)");
     add_playing_options(command, options);
   }
   app.add_subcommand("down", "Stop a lab that is up")

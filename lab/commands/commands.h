@@ -15,7 +15,7 @@ inline constexpr int kBadInput = 2;
 struct Options {
   std::filesystem::path report;
   std::filesystem::path logs;  // by default a temporary folder, which is kept only if the run fails
-  uint32_t shards = 0;         // on each machine that plays peers; zero is as many as are needed
+  uint32_t shards = 0;         // zero is as many as are needed
   uint32_t sample = 16;        // customers that are probed from start to end
   bool pin = true;
 };

@@ -166,7 +166,7 @@ int node(const Scenario& scenario, const Options& options, const Troupe& troupe)
   if (!machines) return give_up(machines.error(), kBadInput);
   if (troupe.index >= machines->size())
     return give_up(fail("there is no machine {} in the list", troupe.index), kBadInput);
-  const Result<Layout> layout = Layout::on_machines(scenario.fleet, *machines, std::max(options.shards, 1u));
+  const Result<Layout> layout = Layout::on_machines(scenario.fleet, *machines);
   if (!layout) return give_up(layout.error(), kBadInput);
   const Plan plan(scenario, layout->shards());
   const Result<std::unique_ptr<Workspace>> workspace = Workspace::create();

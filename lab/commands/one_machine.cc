@@ -21,6 +21,7 @@ constexpr uint8_t kFirstSharedBlock = 100;
 constexpr uint32_t kMostLabs = 100;
 constexpr uint8_t kPrivateBlock = 1;
 
+constexpr uint32_t kMostShards = 128;  // a circuit may have 256 switches
 constexpr uint32_t kProbedWhileUp = 64;
 
 std::string lab_name(uint32_t number) { return fmt::format("lab/{}", number); }
@@ -92,7 +93,7 @@ int stage(const Plan& plan, const Layout& layout, Venue venue, const Options& op
 
 Plan plan_for(const Scenario& scenario, const Options& options) {
   return {scenario,
-          std::min(options.shards != 0 ? options.shards : Plan::shards_wanted(scenario), kMaxNodesOfRole)};
+          std::min(options.shards != 0 ? options.shards : Plan::shards_wanted(scenario), kMostShards)};
 }
 
 void print_nodes(const Layout& layout, uint32_t lab) {

@@ -73,7 +73,7 @@ Result<> add_outside_faults(const fs::path& file, const Scenario& scenario, Hist
   return Ok{};
 }
 
-// Only a fault can explain why a daemon's machine did not see the run out, and nothing can for the peers'.
+// Only a kill can explain why a daemon's machine did not see the run out, and nothing can for the peers'.
 void note_absences(const std::vector<RecordFile>& records, const FleetSpec& fleet, Evidence& evidence) {
   const Nodes daemons = daemons_of(fleet);
   std::map<uint32_t, std::vector<bool>> turns;
@@ -81,7 +81,7 @@ void note_absences(const std::vector<RecordFile>& records, const FleetSpec& flee
   for (uint32_t machine = 0; machine < records.front().run.machines; ++machine) {
     if (turns[machine] == std::vector{true}) continue;
     const auto explains = [&](const Fault& fault) {
-      return machine < daemons.size() && fault.names(daemons[machine]);
+      return fault.kind == Fault::Kind::kill && machine < daemons.size() && fault.names(daemons[machine]);
     };
     if (std::ranges::any_of(evidence.history.faults, explains)) continue;
     evidence.troubles.push_back(

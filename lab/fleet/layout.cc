@@ -1,20 +1,19 @@
 #include "lab/fleet/layout.h"
 
+#include <numeric>
+
 namespace perch::lab {
 namespace {
 
 // After the three roles of perchd, a site's eight octets go to the switches of its shards.
 constexpr uint32_t kOctetsPerSite = 8;
 constexpr uint32_t kFirstSwitchOctet = 4;
-constexpr uint32_t kSwitchesPerShard = kReflectors + 2;
 
 constexpr uint16_t kFirstSwitchPort = 14000;
 
 Ipv4Address loopback(uint8_t block, uint32_t site, uint32_t octet, uint32_t number) {
   return {127u << 24 | uint32_t{block} << 16 | (site * kOctetsPerSite + octet) << 8 | (number + 1)};
 }
-
-ShardSwitches switches_at(const auto& nth) { return {nth(0), {nth(1), nth(2)}, nth(3)}; }
 
 }  // namespace
 
@@ -25,16 +24,16 @@ Layout Layout::on_loopback(const FleetSpec& fleet, uint32_t shards, uint8_t bloc
   }
   for (uint32_t site = 0; site < fleet.sites; ++site) {
     for (uint32_t shard = 0; shard < shards; ++shard) {
-      layout.underlay_[site].shards.push_back(switches_at([&](uint32_t n) {
+      const auto nth = [&](uint32_t n) {
         return Endpoint{loopback(block, site, kFirstSwitchOctet + n, shard), kVxlanPort};
-      }));
+      };
+      layout.underlay_[site].shards.push_back({nth(0), {nth(1), nth(2)}, nth(3)});
     }
   }
   return layout;
 }
 
-Result<Layout> Layout::on_machines(const FleetSpec& fleet, const std::vector<Ipv4Address>& machines,
-                                   uint32_t shards_per_machine) {
+Result<Layout> Layout::on_machines(const FleetSpec& fleet, const std::vector<Ipv4Address>& machines) {
   const std::vector<NodeName> daemons = daemons_of(fleet);
   if (machines.size() <= daemons.size()) {
     return fail("the fleet needs {} machines and the peers at least one, but there are {}", daemons.size(),
@@ -46,11 +45,8 @@ Result<Layout> Layout::on_machines(const FleetSpec& fleet, const std::vector<Ipv
   for (size_t i = daemons.size(); i < machines.size(); ++i) {
     uint16_t port = kFirstSwitchPort;
     for (SiteUnderlay& site : layout.underlay_) {
-      for (uint32_t shard = 0; shard < shards_per_machine; ++shard, port += kSwitchesPerShard) {
-        site.shards.push_back(switches_at([&](uint32_t n) {
-          return Endpoint{machines[i], static_cast<uint16_t>(port + n)};
-        }));
-      }
+      const Endpoint core{machines[i], port++};
+      site.shards.push_back({{machines[i], port++}, {core, core}, {machines[i], port++}});
     }
   }
   return layout;
@@ -89,13 +85,12 @@ std::vector<NodeName> Layout::daemons_on(uint32_t machine) const {
 }
 
 std::vector<uint32_t> Layout::shards_on(uint32_t machine) const {
-  const uint32_t first_machine = machines_ == 1 ? 0 : daemons_.size();
-  const uint32_t each = shards() / (machines_ - first_machine);
-  std::vector<uint32_t> shards;
-  for (uint32_t n = 0; machine >= first_machine && n < each; ++n) {
-    shards.push_back((machine - first_machine) * each + n);
-  }
-  return shards;
+  if (machines_ > 1)
+    return machine < daemons_.size() ? std::vector<uint32_t>{}
+                                     : std::vector<uint32_t>(1, machine - daemons_.size());
+  std::vector<uint32_t> all(shards());
+  std::iota(all.begin(), all.end(), 0);
+  return all;
 }
 
 }  // namespace perch::lab

@@ -18,10 +18,9 @@ class Layout {
   // Everything on one machine, in 127.`block`.0.0/16. The third octet tells site and role.
   static Layout on_loopback(const FleetSpec& fleet, uint32_t shards, uint8_t block);
 
-  // One daemon to a machine, in the order of daemons_of(). The machines after those play the shards, and the
-  // last is the operator's too.
-  static Result<Layout> on_machines(const FleetSpec& fleet, const std::vector<Ipv4Address>& machines,
-                                    uint32_t shards_per_machine);
+  // One daemon to a machine, in the order of daemons_of(). The machines after those play a shard each, and
+  // the last is the operator's too.
+  static Result<Layout> on_machines(const FleetSpec& fleet, const std::vector<Ipv4Address>& machines);
 
   [[nodiscard]] const FleetSpec& fleet() const { return fleet_; }
   [[nodiscard]] const Underlay& underlay() const { return underlay_; }

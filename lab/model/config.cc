@@ -80,8 +80,9 @@ json site_config(const Plan& plan, const Underlay& underlay, uint32_t site) {
   for (PeerIndex reflector = 0; reflector < kReflectors; ++reflector) {
     reflectors.push_back(to_string(reflector_address(site, reflector)));
     for (uint32_t shard = 0; shard < plan.shards(); ++shard) {
-      if (plan.serves(shard, site))
-        switches.push_back(to_string(underlay[site].shards[shard].reflectors[reflector]));
+      const auto& own = underlay[site].shards[shard].reflectors;
+      if (plan.serves(shard, site) && (reflector == 0 || own[reflector] != own[0]))
+        switches.push_back(to_string(own[reflector]));
     }
   }
   const json core{{"vni", raw(kCoreVni)},

@@ -8,6 +8,8 @@
 namespace perch::lab {
 
 // One shard's VXLAN endpoints in one site. Each has an address of its own, so that a fault can single it out.
+// On a machine with only one address, both reflectors hang on one switch, since Perch knows a switch by its
+// address.
 struct ShardSwitches {
   Endpoint customers;
   std::array<Endpoint, kReflectors> reflectors;

@@ -74,8 +74,9 @@ class Judge {
   }
 
   [[nodiscard]] bool dead_at_end(NodeName node) const {
-    return std::ranges::any_of(history_.faults,
-                               [&](const Fault& f) { return f.span.holds(history_.end) && f.names(node); });
+    return std::ranges::any_of(history_.faults, [&](const Fault& f) {
+      return f.kind <= Fault::Kind::pause && f.span.holds(history_.end) && f.names(node);
+    });
   }
 
   [[nodiscard]] uint32_t alive_at_end(uint32_t site, Role role) const {

@@ -1,5 +1,7 @@
 #include "lab/world/shard_thread.h"
 
+#include <set>
+
 #include <pthread.h>
 #include <sys/eventfd.h>
 
@@ -18,8 +20,14 @@ Result<std::unique_ptr<ShardThread>> ShardThread::start(const Plan& plan, const 
   std::unique_ptr<ShardThread> self(new ShardThread);
   for (const SiteUnderlay& site : underlay) {
     const ShardSwitches& switches = site.shards[number];
+    Endpoint previous;
     for (const Endpoint local :
          {switches.reflectors[0], switches.reflectors[1], switches.customers, switches.rogue}) {
+      if (local == std::exchange(previous, local)) {
+        self->watched_.push_back({-1});
+        self->sockets_.push_back(self->sockets_.back());
+        continue;
+      }
       auto socket = runtime::UdpSocket::open(local);
       if (!socket) return socket.error();
       (*socket)->time_arrivals();
@@ -51,7 +59,7 @@ void ShardThread::tell(Command command) {
 
 LabFaults ShardThread::drops() const {
   LabFaults drops;
-  for (const auto& socket : sockets_) {
+  for (const auto& socket : std::set(sockets_.begin(), sockets_.end())) {
     drops.receive_drops += socket->receive_drops();
     drops.send_drops += socket->send_drops();
   }
@@ -86,11 +94,15 @@ bool ShardThread::receive(Shard& shard) {
     const SwitchId at{static_cast<uint32_t>(i / kSwitchesPerSite),
                       static_cast<SwitchRole>(i % kSwitchesPerSite)};
     runtime::UdpSocket& socket = *sockets_[i];
+    const bool both_reflectors = at.role == SwitchRole::reflector_0 && sockets_[i + 1] == sockets_[i];
     for (int batch = 0; batch == 0 || (batch < kBatchesPerRound && !socket.drained()); ++batch) {
       const auto datagrams = socket.receive();
       const Time now = runtime::monotonic_now();
       for (size_t d = 0; d < datagrams.size(); ++d) {
         shard.on_datagram(now, at, datagrams[d].peer, datagrams[d].bytes, socket.waited(d));
+        if (!both_reflectors) continue;
+        shard.on_datagram(now, {at.site, SwitchRole::reflector_1}, datagrams[d].peer, datagrams[d].bytes,
+                          socket.waited(d));
       }
     }
     drained = drained && socket.drained();

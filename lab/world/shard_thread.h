@@ -41,7 +41,7 @@ class ShardThread {
   bool receive(Shard& shard);
   void obey(Shard& shard);
 
-  std::vector<std::unique_ptr<runtime::UdpSocket>> sockets_;  // by SwitchId::index()
+  std::vector<std::shared_ptr<runtime::UdpSocket>> sockets_;  // by SwitchId::index()
   runtime::Descriptor doorbell_;
   std::vector<pollfd> watched_;  // the sockets, and then the doorbell
 
