@@ -86,31 +86,34 @@ void Ledger::went_astray(Time now, Entry& entry, const Arrival& arrival) {
     entry.apart = true;
     return deliver(now, entry, arrival);
   }
-  const auto detour = witness_.detour_of(entry, arrival.exit);
-  if (!detour) return convict(entry, arrival, false);
-  const Suspect suspect{entry, arrival, *detour};
-  if (!judge(suspect, suspects_.size() >= kMaxSuspects)) suspects_.push_back(suspect);
+  Suspect suspect{entry, arrival, witness_.detours_of(entry, arrival.exit)};
+  if (!judge(suspect, suspect.detours.empty() || suspects_.size() >= kMaxSuspects))
+    suspects_.push_back(std::move(suspect));
 }
 
 // False if it is too early to tell.
 bool Ledger::judge(const Suspect& suspect, bool last_chance) {
   const SentPacket& packet = suspect.packet;
-  const auto& exits = suspect.detour.unless_lapsed;
-  if (!exits.empty() &&
-      std::ranges::all_of(exits, [&](Exit exit) { return witness_.lapsed(packet, exit); })) {
+  const auto holds = [&](const Detour& detour) {
+    const auto& exits = detour.unless_lapsed;
+    return !exits.empty() &&
+           std::ranges::all_of(exits, [&](Exit exit) { return witness_.lapsed(packet, exit); });
+  };
+  if (std::ranges::any_of(suspect.detours, holds)) {
     recorder_.note(packet.customer, packet.at, [](Figures& figures) { ++figures.packets_detoured; });
     return true;
   }
-  if (last_chance) convict(packet, suspect.arrival, suspect.detour.by_withdrawn_route);
+  if (last_chance) convict(suspect);
   return last_chance;
 }
 
-void Ledger::convict(const SentPacket& packet, const Arrival& arrival, bool by_withdrawn_route) {
+void Ledger::convict(const Suspect& suspect) {
+  const SentPacket& packet = suspect.packet;
   const auto evidence = [&] {
-    return fmt::format("{}, not at {}", describe(arrival), exit_name(plan_, packet.exit));
+    return fmt::format("{}, not at {}", describe(suspect.arrival), exit_name(plan_, packet.exit));
   };
   recorder_.incident(Kind::misdelivered, packet.customer, packet.at, evidence);
-  if (!by_withdrawn_route) return;
+  if (suspect.detours.empty() || !suspect.detours.front().by_withdrawn_route) return;
   recorder_.incident(Kind::stale_accepted, packet.customer, packet.at,
                      [&] { return evidence() + ", by a route that had been withdrawn"; });
 }

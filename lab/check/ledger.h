@@ -50,7 +50,7 @@ struct Arrival {
   uint16_t size = 0;
 };
 
-// How a packet could have come to the wrong exit of the right customer.
+// One way in which a packet could have come to the wrong exit of the right customer.
 struct Detour {
   // The exits whose routes the sandbox would have had to lose, or to be out of date about.
   boost::container::small_vector<Exit, 2> unless_lapsed;
@@ -64,8 +64,8 @@ class Witness {
 
   // Its route changed while it was on its way.
   [[nodiscard]] virtual bool overtaken(const SentPacket& packet) const = 0;
-  // Nothing if no route that holds its destination ever led there.
-  [[nodiscard]] virtual std::optional<Detour> detour_of(const SentPacket& packet, Exit taken) const = 0;
+  // One for each route that holds its destination and leads there, or once did.
+  [[nodiscard]] virtual std::vector<Detour> detours_of(const SentPacket& packet, Exit taken) const = 0;
   // The session that brings that exit's routes was lost about when the packet was sent.
   [[nodiscard]] virtual bool lapsed(const SentPacket& packet, Exit exit) const = 0;
 };
@@ -96,7 +96,7 @@ class Ledger {
   struct Suspect {
     SentPacket packet;
     Arrival arrival;
-    Detour detour;
+    std::vector<Detour> detours;
   };
 
   // One customer's packets in one direction.
@@ -113,7 +113,7 @@ class Ledger {
   void deliver(Time now, Entry& entry, const Arrival& arrival);
   void went_astray(Time now, Entry& entry, const Arrival& arrival);
   bool judge(const Suspect& suspect, bool last_chance);
-  void convict(const SentPacket& packet, const Arrival& arrival, bool by_withdrawn_route);
+  void convict(const Suspect& suspect);
   void close(const Entry& entry);
   void close_counted(const Entry& entry);
   [[nodiscard]] std::string describe(const Arrival& arrival) const;

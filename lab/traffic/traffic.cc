@@ -133,11 +133,11 @@ bool Traffic::overtaken(const SentPacket& packet) const {
   return !customer.present() || routes.changing_members() || routes.overtaken(packet.at, packet.destination);
 }
 
-std::optional<Detour> Traffic::detour_of(const SentPacket& packet, Exit taken) const {
+std::vector<Detour> Traffic::detours_of(const SentPacket& packet, Exit taken) const {
   Customer& customer = *customers_[packet.customer];
   const Routes& routes = customer.routes();
-  Detour detour;
-  bool found = false;
+  std::vector<Detour> detours;
+  Detour so_far;  // the longer prefixes that it must have missed
   routes.table().covering(packet.destination, [&](RouteIndex route) {
     const AttributeSet set = routes.table().set_of(route);
     if (!routes.table().import_policy().accepts(set.tag)) return false;
@@ -145,12 +145,14 @@ std::optional<Detour> Traffic::detour_of(const SentPacket& packet, Exit taken) c
     const RouteChange* change = routes.last_change(route);
     const bool withdrawn = change != nullptr && change->withdrawn;
     const bool in_doubt = change != nullptr && (change->sent >= packet.at || change->under_way(packet.at));
-    found = exit == taken || (is_reflector(exit.peer) && is_reflector(taken.peer));
-    if (!in_doubt && found == withdrawn) detour.unless_lapsed.push_back(exit);
-    detour.by_withdrawn_route = found && withdrawn;
-    return found;
+    if (exit == taken || (is_reflector(exit.peer) && is_reflector(taken.peer))) {
+      detours.push_back({so_far.unless_lapsed, withdrawn});
+      if (withdrawn && !in_doubt) detours.back().unless_lapsed.push_back(exit);
+    }
+    if (!withdrawn && !in_doubt) so_far.unless_lapsed.push_back(exit);
+    return false;
   });
-  return found ? std::optional(detour) : std::nullopt;
+  return detours;
 }
 
 // Routes from elsewhere are lost only if neither reflector can bring them.

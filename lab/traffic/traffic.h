@@ -32,7 +32,7 @@ class Traffic final : private Witness {
   };
 
   [[nodiscard]] bool overtaken(const SentPacket& packet) const override;
-  [[nodiscard]] std::optional<Detour> detour_of(const SentPacket& packet, Exit taken) const override;
+  [[nodiscard]] std::vector<Detour> detours_of(const SentPacket& packet, Exit taken) const override;
   [[nodiscard]] bool lapsed(const SentPacket& packet, Exit exit) const override;
 
   void send_probes(Time now);
