@@ -8,6 +8,7 @@ constexpr Duration kCut = 300ms;
 constexpr Duration kWarmUp = 400ms;
 constexpr Duration kGatherAfterArrival = 700ms;
 constexpr Duration kGatherAtMost = 3s;
+constexpr Duration kBetweenArrivals = 10s;
 
 }  // namespace
 
@@ -93,7 +94,7 @@ Node& Fleet::admit(const proto::Hello& hello, runtime::StreamId stream, Time now
   Node& node = nodes_[process.node];
   if (node.process() != process) {
     node.up = false;
-    note_arrival(now);
+    note_arrival(node, now);
   }
   node.record = {.process = process,
                  .role = hello.role() == proto::ROLE_IO ? Role::io : Role::host,
@@ -107,7 +108,7 @@ Node& Fleet::admit(const proto::Hello& hello, runtime::StreamId stream, Time now
 
 void Fleet::heard(Node& node, const proto::Report& report, Time now) {
   if (!node.up) {
-    if (now - node.heard_at > kWarmUp) note_arrival(now);
+    if (now - node.heard_at > kWarmUp) note_arrival(node, now);
     node.up = true;
     node.up_since = now;
   }
@@ -121,10 +122,11 @@ void Fleet::heard(Node& node, const proto::Report& report, Time now) {
   if (!report.counters().empty()) node.counters = {report.counters().begin(), report.counters().end()};
 }
 
-// A node that keeps coming and going must not hold up the site, so a spell of gathering is bounded, and as
-// long again must pass before the next.
-void Fleet::note_arrival(Time now) {
-  if (now > first_arrival_ + 2 * kGatherAtMost) first_arrival_ = now;
+// A node that keeps coming and going must not hold up the site, so its arrivals count only now and then.
+void Fleet::note_arrival(Node& node, Time now) {
+  if (now < node.arrived_at + kBetweenArrivals) return;
+  node.arrived_at = now;
+  if (now >= gathering_until_) first_arrival_ = now;
   gathering_until_ = std::min(now + kGatherAfterArrival, first_arrival_ + kGatherAtMost);
 }
 

@@ -18,7 +18,7 @@ struct Usage {
   int64_t arriving = 0;  // of `memory`, still to be copied here
   int64_t leaving = 0;   // of `memory`, on its way elsewhere
   int64_t load = 0;
- int64_t customers = 0;  // that make up `load`
+  int64_t customers = 0;                     // that make up `load`
   std::map<std::string, int64_t> load_with;  // a host's load, by the node that is its gate or its shadow
 };
 
@@ -28,6 +28,7 @@ struct Node {
   bool up = false;
   Time heard_at{};  // or when we began to listen
   Time up_since{};
+  Time arrived_at = Time::min();
   std::map<Incarnation, Duration> silences;
   std::map<std::string, uint64_t> counters;
 
@@ -91,7 +92,7 @@ class Fleet {
   void forget_all_but(const std::set<Incarnation>& named);
 
  private:
-  void note_arrival(Time now);
+  void note_arrival(Node& node, Time now);
 
   Nodes nodes_;
   std::set<Incarnation> fenced_;

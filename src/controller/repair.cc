@@ -11,7 +11,9 @@ constexpr Duration kGateCutOff = 1s;
 
 // An owner is given up sooner than kHostLost when another host has a copy, but later than a gate would do it.
 constexpr Duration kOwnerLost = 700ms;
-constexpr Duration kPromotionGrace = 1s;
+
+// For the members to finish what they may be doing by themselves.
+constexpr Duration kGrace = 1s;
 
 // For a term to start. It doubles with each that did not, because every one lengthens the next.
 constexpr Duration kPatience = 3s;
@@ -125,9 +127,12 @@ class Repairer {
 
   [[nodiscard]] bool lost(const Process& host, const Process& gate, Duration limit) const {
     if (fleet_.gone(host) || fleet_.silence(gate, host) >= limit) return true;
-    // A gate that is not running the host's term cannot vouch for it.
-    const bool vouched = running_ && running_->gate == gate && running_->has_host(host.incarnation);
-    return !vouched && fleet_.unheard_for(host, now_) >= limit;
+    // A gate that shares a term with the host is the better witness, until that term is overdue.
+    const auto joins = [&](const Members* term) {
+      return term && term->gate == gate && term->has_host(host.incarnation);
+    };
+    const bool vouched = joins(running_) || (joins(latest_) && !overdue());
+    return !vouched && fleet_.unheard_for(host, now_) >= kHostLost;
   }
 
   [[nodiscard]] bool usable(const Process& host, const Process& gate) const {
@@ -152,11 +157,13 @@ class Repairer {
     return nullptr;
   }
 
-  // A term that would take the customer from a working owner stands only as a planned move that is on time,
-  // and that no promotion has overtaken.
+  // Whether to call off a term that would take the customer from a working owner. One that may be starting at
+  // this moment is let be: calling it off would only start a tug of war.
   [[nodiscard]] bool should_stay_with_serving(const Process& gate) const {
     if (opened() || !serving_ || !is_served(customer_, fleet_) || !usable(*serving_, gate)) return false;
-    return overdue() || !customer_.record.planned || customer_.active != customer_.record.proposed_over;
+    const bool promoted_since =
+        *serving_ != running_->owner && customer_.active != customer_.record.proposed_over;
+    return overdue() || promoted_since || (!customer_.has_copy(latest_->owner) && stuck_for_ > kGrace);
   }
 
   [[nodiscard]] const Process* surviving_owner(const Process& gate) const {
@@ -183,7 +190,7 @@ class Repairer {
   // The gate needs no term to replace an owner by its shadow, and is quicker.
   [[nodiscard]] bool awaits_promotion(const Process& gate) const {
     const Process* shadow = customer_.standing_shadow();
-    return shadow && opened() && gate == latest_->gate && stuck_for_ < kPromotionGrace &&
+    return shadow && opened() && gate == latest_->gate && stuck_for_ < kGrace &&
            customer_.has_copy(*shadow) && !lost(*shadow, gate, kOwnerLost);
   }
 

@@ -39,7 +39,8 @@ TEST(Failure, GatesAreReplacedInTwoSecondsWhenTheirRackIsCutOffWithTheLeader) {
     TestSite site({.seed = seed, .io_nodes = 3, .hosts = 6, .racks = 3});
     site.provision("branch", 60);
     const int rack = site.leader().back() - '0';
-    const Names side{site.leader(), fmt::format("io-{}", rack), fmt::format("host-{}", rack), fmt::format("host-{}", rack + 3)};
+    const Names side{site.leader(), fmt::format("io-{}", rack), fmt::format("host-{}", rack),
+                     fmt::format("host-{}", rack + 3)};
     const Time began = site.timeline.now();
     site.isolate(side);
     EXPECT_TRUE(site.within(2s, [&] { return site.served() == 60; }));
@@ -51,7 +52,8 @@ TEST(Failure, GatesAreReplacedInTwoSecondsWhenTheirRackIsCutOffWithTheLeader) {
     site.run_for(8s);
     for (const Json& c : site.customers()) {
       std::set<int> racks;
-      for (const char* seat : {"gate", "owner", "shadow"}) racks.insert((c[seat].get<std::string>().back() - '0') % 3);
+      for (const char* seat : {"gate", "owner", "shadow"})
+        racks.insert((c[seat].get<std::string>().back() - '0') % 3);
       EXPECT_EQ(racks.size(), 3) << c;
     }
   }
@@ -83,6 +85,38 @@ TEST(Failure, TwoHostsAreReplacedAtOnceIfGoneButNotIfOnlySilent) {
     EXPECT_EQ(site.served(), with_power ? 1 : 0);
     EXPECT_TRUE(site.settles(1s));
   }
+}
+
+TEST(Failure, AnOwnerThatComesBackAsItIsBeingReplacedStartsNoTugOfWar) {
+  for (int late_ms = 0; late_ms < 300; late_ms += 20) {
+    TestSite site({.hosts = 3});
+    site.provision("acme", 1);
+    site.stage.hung_targets = {"host-0", "host-1", "host-2"};
+    site.move("acme-0", "");
+    ASSERT_TRUE(site.within(1s, [&] { return site.customer("acme-0")["move"]["phase"] == "handover"; }));
+    site.cut(site.names("io"), seats(site, "acme-0", {"owner", "shadow"}));
+    ASSERT_TRUE(site.within(5s, [&] { return site.get("/v1/moves")["moves_failed"] == 1; }));
+    site.etcd.latency = 50ms;
+    site.heal();
+    site.run_for(late_ms * 1ms);
+    site.stage.hung_targets.clear();
+    site.run_for(5s);
+    EXPECT_TRUE(site.settles());
+    EXPECT_LE(site.customer("acme-0")["epoch"], 8) << late_ms;
+  }
+}
+
+TEST(Failure, ANewOwnerThatOnlyTheLeaderCannotHearIsLeftAlone) {
+  TestSite site;
+  site.stage.hung_targets = {"host-0"};
+  ASSERT_EQ(site.apply({customer_config("acme", 1, {{"preferred_host", "host-0"}})}).status, 200);
+  site.run_for(100ms);
+  site.cut(site.names("controller"), {"host-0"});
+  site.run_for(2s);
+  site.stage.hung_targets.clear();
+  site.heal();
+  ASSERT_TRUE(site.settles());
+  EXPECT_EQ(site.customer("acme")["epoch"], 2);
 }
 
 TEST(Failure, AGateAndAHostThatAreBothSilentWaitForAFence) {
@@ -126,9 +160,12 @@ TEST(Failure, ASiteComesBackFromLosingAllPowerWithItsCustomersSpread) {
   site.provision("branch", 40);
   for (const std::string& name : site.names()) site.power_off(name);
   site.run_for(10s);
-  for (const std::string& name : site.names()) {
-    site.start(name);
-    site.run_for(name.starts_with("controller") ? 1s : 300ms);
+  for (const char* role : {"controller", "io", "host"}) {
+    site.run_for(5s);
+    for (const std::string& name : site.names(role)) {
+      site.start(name);
+      site.run_for(300ms);
+    }
   }
   ASSERT_TRUE(site.settles());
   for (const std::string& host : site.names("host")) EXPECT_NEAR(site.node(host)["owners"].get<int>(), 10, 3);
@@ -147,7 +184,8 @@ TEST(Failure, TheOutageIsCountedFromTheFirstFault) {
   site.run_for(10s);
   site.start("host-1");
   ASSERT_TRUE(site.within(2s, [&] { return site.served() == 1; }));
-  EXPECT_NEAR(to_seconds(*site.stage.running.begin()->second.outage), to_seconds(site.timeline.now() - began), 0.5);
+  EXPECT_NEAR(to_seconds(*site.stage.running.begin()->second.outage), to_seconds(site.timeline.now() - began),
+              0.5);
 }
 
 TEST(Failure, ASandboxStartsEvenWithNoRoomSoThatItsRoutesAreWithdrawn) {

@@ -71,7 +71,7 @@ TEST(Move, OfTheGateLeavesTheHostsAloneAndSticksEvenInTheOwnersRack) {
   site.move("acme-0", other);
   ASSERT_TRUE(move_ends(site, "acme-0"));
   site.run_for(10s);
-EXPECT_EQ(site.customer("acme-0")["gate"], other);
+  EXPECT_EQ(site.customer("acme-0")["gate"], other);
   EXPECT_EQ(site.customer("acme-0")["owner"], before["owner"]);
 }
 
@@ -150,7 +150,19 @@ TEST(Drain, EmptiesTwoHostsOfTenFullTablesWithEveryoneProtectedThroughout) {
   EXPECT_EQ(site.get("/v1/moves")["moves"], owners);
 }
 
-TEST(Drain, OutlivesTheLeaderAndTheNodesRestart) {
+TEST(Drain, DoesNotQueueAllItsTablesAtTheEmptiestHost) {
+  TestSite site({.hosts = 8});
+  site.post("drain", {"host-7"});
+  site.provision("neighbour", 18, {{"expected_routes", 900'000}});
+  site.provision("full", 3, kFullTable);
+  site.post("undrain", {"host-7"});
+  const Time began = site.timeline.now();
+  site.post("drain", {"host-0"});
+  EXPECT_TRUE(site.drain_becomes("done", {"host-0"}, 4s));
+  RecordProperty("drain_ms", static_cast<int>((site.timeline.now() - began) / 1ms));
+}
+
+TEST(Drain, OutlivesTheLeader) {
   TestSite site;
   site.provision("branch", 4, kFullTable);
   insist_on_protection(site, 4);
@@ -188,7 +200,8 @@ TEST(Drain, ThatCannotFitSaysWhyAndHarmsNoOne) {
   site.provision("d", 1, {{"expected_routes", 550'000}});
   site.provision("e", 1, {{"expected_routes", 100'000}});
   insist_on_protection(site, 5);
-  const Json rehearsal = site.call("POST", "/v1/drain?dry_run=true", {{"nodes", {"host-0"}}}).body["drains"][0];
+  const Json rehearsal =
+      site.call("POST", "/v1/drain?dry_run=true", {{"nodes", {"host-0"}}}).body["drains"][0];
   EXPECT_EQ(rehearsal["state"], "blocked");
   EXPECT_FALSE(site.node("host-0").contains("drain"));
 
