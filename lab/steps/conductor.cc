@@ -117,7 +117,9 @@ class Conductor {
   Backlog unconverged(const Progress& peers) {
     const size_t known = desk_.observer.find([](uint32_t, const Placement&) { return true; }).size();
     const size_t unwell = desk_.unwell().size() + configs_.present() - std::min(known, configs_.present());
-    const uint64_t waiting = peers.routes_awaited + peers.unconverged.size() + unwell;
+    // Slow readers are waited for only at the end, when they may read at full speed.
+    const uint64_t routes = peers.converged() && !history_.reached_zero ? 0 : peers.routes_awaited;
+    const uint64_t waiting = routes + peers.unconverged.size() + unwell;
     return {waiting + peers.configs_awaited + peers.packets_in_flight,
             fmt::format("{} of {} sessions up, {} routes awaited, {} customers not ready{}{}",
                         grouped(peers.established), grouped(peers.sessions), grouped(peers.routes_awaited),

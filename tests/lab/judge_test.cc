@@ -1,0 +1,181 @@
+// The verdict on doctored records: what a fault excuses, and what it does not.
+
+#include "lab/report/judge.h"
+
+#include <gmock/gmock.h>
+
+#include "lab/scenario/parse.h"
+#include "lab/scenario/report_keys.h"
+
+namespace perch::lab {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr NodeName host(uint32_t number) { return {0, Role::host, number}; }
+constexpr NodeName io(uint32_t number) { return {0, Role::io, number}; }
+constexpr NodeName controller(uint32_t number) { return {0, Role::controller, number}; }
+constexpr NodeName kCustomers{0, Role::customers};
+
+constexpr const char* kScenario = R"(
+fleet: {controllers: 3, io_nodes: 2, hosts: 4, host_memory_mb: 100}
+customers: [{group: c, count: 2}]
+load: {pps: 100}
+steps: [{at_s: 10, drain: [host-0]}]
+)";
+
+// A clean run of 200 s. Customer 0 is on io-0 and host-0, with its shadow on host-1; customer 1 has the other
+// nodes.
+class Verdict : public testing::Test {
+ protected:
+  Verdict() {
+    history.reached_zero = true;
+    history.load_end = history.end = 200s;
+    history.steps = {{.outcome = StepLog::Outcome::done, .span = {10s, 11s}, .window = 1, .touched = {0}}};
+    history.windows = {0s, 10s};
+    history.totals.resize(3);
+    history.moving.resize(2);
+    history.sightings = {{{0s, on(io(0), host(0), host(1))}}, {{0s, on(io(1), host(2), host(3))}}};
+    seen.customers[0].load_offered = seen.customers[1].load_offered = 10'000;
+  }
+
+  static Placement on(NodeName gate, NodeName owner, std::optional<NodeName> shadow) {
+    return {gate, owner, shadow, shadow ? Nodes{*shadow} : Nodes{}, 2, true, shadow.has_value()};
+  }
+
+  void place(Duration at, const Placement& placement) { history.sightings[0].push_back({at, placement}); }
+
+  void move(Duration at) {
+    history.moving[0].push_back({at - 1s, at});
+    place(at, on(io(0), host(2), host(1)));
+  }
+
+  void kill(Duration at, const Nodes& nodes) { history.faults.push_back({Fault::Kind::kill, {nodes}, {at}}); }
+
+  void lose(Duration from, Duration length, CustomerIndex customer = 0) {
+    seen.losses.push_back({customer, Direction::up, from, from + length, 10});
+    seen.customers[customer].worst_gap = std::max(seen.customers[customer].worst_gap, length);
+  }
+
+  void reset(Duration at, CustomerIndex customer = 0) {
+    seen.incidents.push_back({Incident::Kind::session_reset, customer, at});
+    seen.outages.push_back({customer, at, at + 2s});
+  }
+
+  Report report() const { return judge(plan, evidence); }
+
+  std::vector<std::string> broken() const {
+    const Report all = report();
+    std::vector<std::string> promises;
+    for (const Report& violation : all["violations"]) promises.push_back(violation["promise"]);
+    EXPECT_EQ(all["ok"], promises.empty());
+    return promises;
+  }
+
+  Plan plan{*parse_scenario(kScenario, "test"), 1};
+  Evidence evidence;
+  History& history = evidence.history;
+  Record& seen = evidence.peers;
+};
+
+TEST_F(Verdict, HasEveryKeyThatAScenarioMayExpect) {
+  const Report all = report();
+  EXPECT_THAT(broken(), IsEmpty());
+  for (const Report& scope : {all, all["steps"][0], all["groups"]["c"], all["bystanders"]}) {
+    for (const std::string_view key : figure_keys())
+      EXPECT_TRUE(scope.at(std::string(key)).is_number()) << key;
+    EXPECT_TRUE(scope.at("cpu_s").at("io").is_number() && scope.at("peak_mb").at("host").is_number());
+  }
+}
+
+TEST_F(Verdict, AllowsAMoveFiftyMillisecondsFromItsFirstLossToItsLast) {
+  move(11s);
+  lose(10'950ms, 1ms);
+  lose(10'999ms, 1ms);
+  EXPECT_THAT(broken(), IsEmpty());
+  EXPECT_EQ(report()["steps"][0]["worst_loss_window_ms"], 50);
+  EXPECT_EQ(report()["bystanders"]["worst_loss_window_ms"], 0);
+  lose(11'001ms, 0ms);
+  EXPECT_THAT(broken(), ElementsAre("moves"));
+}
+
+TEST_F(Verdict, KnowsOfAMoveThatWasOverBetweenTwoPolls) {
+  place(11s, on(io(1), host(0), host(1)));
+  reset(10'950ms);
+  EXPECT_THAT(broken(), ElementsAre("moves"));
+}
+
+TEST_F(Verdict, ExcusesACrashOnlyForItsOwnCustomersAndOnlyUntilTheyAreBack) {
+  kill(20s, {host(0)});
+  lose(20s, 3s);
+  reset(22s);
+  place(22s, on(io(0), host(1), std::nullopt));
+  place(30s, on(io(0), host(1), host(2)));
+  EXPECT_THAT(broken(), IsEmpty());
+  EXPECT_EQ(report()["recovery_s"], 10);
+
+  lose(20s, 1s, 1);
+  EXPECT_THAT(broken(), ElementsAre("forwarding"));
+  lose(27s, 1s);
+  reset(60s);
+  EXPECT_THAT(broken(), ElementsAre("forwarding", "forwarding", "sessions"));
+}
+
+TEST_F(Verdict, ExcusesNothingForTheLossOfAShadowOrOfControllers) {
+  kill(20s, {host(1), controller(0)});
+  lose(20s, 1s);
+  reset(21s);
+  EXPECT_THAT(broken(), ElementsAre("forwarding", "sessions"));
+}
+
+TEST_F(Verdict, WantsForwardingToGoOnWhereAPartitionLeavesGateOwnerAndPeersTogether) {
+  history.faults.push_back(
+      {Fault::Kind::partition, {{io(0), host(0), io(1), kCustomers}, {host(1), host(2)}}, {20s, 40s}});
+  lose(25s, 1s, 1);
+  EXPECT_THAT(broken(), IsEmpty());
+  lose(25s, 1s, 0);
+  EXPECT_THAT(broken(), ElementsAre("partitions"));
+}
+
+TEST_F(Verdict, NeverExcusesASecondOwnerOrRoutesStaleForOverTwoMinutes) {
+  kill(20s, {host(0), host(1), host(2), host(3)});
+  seen.customers[0].wrong_routes = 5;
+  seen.customers[0].longest_stale = 120s;
+  EXPECT_THAT(broken(), IsEmpty());
+  seen.customers[0].longest_stale = 121s;
+  seen.customers[0].stale_accepted = 1;
+  seen.customers[0].packets_misdelivered = 1;
+  EXPECT_THAT(broken(), ElementsAre("one_owner", "one_owner", "crashes"));
+}
+
+TEST_F(Verdict, WantsRoutesRightInTheEndIfAHostIsLeft) {
+  kill(20s, {host(0), host(1), host(2)});
+  seen.customers[0].wrong_routes = 5;
+  seen.outages.push_back({0, 21s, std::nullopt});
+  EXPECT_THAT(broken(), ElementsAre("routes", "crashes"));
+}
+
+TEST_F(Verdict, AllowsLateFramesOnlyAsAPausedGateWakes) {
+  history.faults.push_back({Fault::Kind::pause, {{io(0)}}, {20s, 30s}});
+  seen.customers[0].late_frames = 60;
+  seen.incidents.push_back({Incident::Kind::late_frame, 0, 30s});
+  EXPECT_THAT(broken(), IsEmpty());
+  seen.incidents.push_back({Incident::Kind::late_frame, 0, 33s});
+  EXPECT_THAT(broken(), ElementsAre("one_owner"));
+}
+
+TEST_F(Verdict, CountsAChangeThatIsInEffectButNoLongerStored) {
+  history.not_stored = {1};
+  EXPECT_THAT(broken(), ElementsAre("config"));
+  EXPECT_EQ(report()["config_lost"], 1);
+}
+
+TEST_F(Verdict, FailsARunWithTooMuchMemoryOrTooLittleLoad) {
+  evidence.nodes = {{host(2), 0, {Usage{.peak_bytes = 101 << 20}}}};
+  seen.customers[0].load_offered = 9'400;
+  EXPECT_THAT(broken(), ElementsAre("memory", "load"));
+}
+
+}  // namespace
+}  // namespace perch::lab
