@@ -136,6 +136,7 @@ inline ask_next() {
     host[h].left = host[h].left | bit(self.asking); \
     host[h].serving = (term_of(host[h].serving) == self.asking -> 0 : host[h].serving) \
   }
+#define crash_host(h) d_step { self.asking != 0 && crashes < CRASHES && !is_out(h); crashes++; host[h].gone = true; host[h].serving = 0 }
 #define take_testimony(h) \
   self.found = ((h) == NONE || has_left(h, self.asking) -> higher(self.found, host[h].wrote) \
                                                         : (WEAKEN == 3 -> self.found : position(2 * self.next, 0)))
@@ -155,10 +156,9 @@ inline ask_next() {
     self.mark = higher(self.mark, heard) \
   }
 
-active [GATES] proctype gates() {
+active [GATES] proctype gates() provided (!gate[_pid - 1].gone) {
   byte me = _pid - 1;
   do
-  :: d_step { crashes < CRASHES; crashes++; self.gone = true; self.running = 0; forget_succession } break
   :: begin_succession(1) :: begin_succession(2) :: begin_succession(3) :: begin_succession(4)
 
   /* Rule 2: a term is dead when its gate has left it... */
@@ -169,6 +169,9 @@ active [GATES] proctype gates() {
        self.found = higher(self.found, gate[asked.gate_id].mark);
        ask_next()
      }
+  /* A crash is like a long pause until someone asks, so it need not be modelled before then. */
+  :: d_step { self.asking != 0 && crashes < CRASHES && !gate[asked.gate_id].gone; crashes++; gate[asked.gate_id].gone = true }
+  :: crash_host(asked.owner) :: crash_host(asked.shadow)
   /* ...or all its hosts have. */
   :: ask_host(asked.owner) :: ask_host(asked.shadow)
   :: d_step {
@@ -219,10 +222,9 @@ inline check_resume() {
 
 #define may_serve(n) ((n) < EPOCHS && epoch[(n) % EPOCHS].served && host_at((n) % EPOCHS) == me && (n) > host[me].latest && !has_left(me, term_of(n)))
 
-active [HOSTS] proctype hosts() {
+active [HOSTS] proctype hosts() provided (!host[_pid - 1 - GATES].gone) {
   byte me = _pid - 1 - GATES, e, copy;
   do
-  :: d_step { crashes < CRASHES; crashes++; host[me].gone = true; host[me].serving = 0 } break
   :: d_step { host[me].serving != 0 && writes < WRITES; writes++; write }
   :: atomic {
        if
