@@ -120,6 +120,11 @@ class Conductor {
     // Slow readers are waited for only at the end, when they may read at full speed.
     const uint64_t routes = peers.converged() && !history_.reached_zero ? 0 : peers.routes_awaited;
     const uint64_t waiting = routes + peers.unconverged.size() + unwell;
+    if (waiting == 0) {
+      return {peers.configs_awaited + peers.packets_in_flight,
+              fmt::format("{} packets and {} config changes are under way", peers.packets_in_flight,
+                          peers.configs_awaited)};
+    }
     return {waiting + peers.configs_awaited + peers.packets_in_flight,
             fmt::format("{} of {} sessions up, {} routes awaited, {} customers not ready{}{}",
                         grouped(peers.established), grouped(peers.sessions), grouped(peers.routes_awaited),
