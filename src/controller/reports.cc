@@ -25,7 +25,8 @@ class Intake {
     if (!customer) return;
     Link& link = link_of(*customer);
     const Replica before = link.replica.value_or(Replica{});
-    const bool changed = !link.replica || before.state() != report.state() || before.epoch() != report.epoch();
+    const bool changed =
+        !link.replica || before.state() != report.state() || before.epoch() != report.epoch();
     if (changed || before.bytes_copied() != report.bytes_copied()) link.progress_at = cell_.now();
     if (changed || before.recovering() != report.recovering() ||
         before.revision_in_effect() != report.revision_in_effect()) {
@@ -35,7 +36,8 @@ class Intake {
     link.replica = report;
     if (report.state() != Replica::STATE_SERVING) return;
     note_epoch(*customer, Epoch{report.epoch()});
-    customer->revision_in_effect = std::max(customer->revision_in_effect, Revision{report.revision_in_effect()});
+    customer->revision_in_effect =
+        std::max(customer->revision_in_effect, Revision{report.revision_in_effect()});
   }
 
   void take(const Gate& report) {
@@ -78,6 +80,8 @@ class Intake {
     const Members* members = customer.record.term ? customer.record.term->find(epoch) : nullptr;
     if (epoch <= customer.active || !members || !members->host_at(epoch)) return;
     customer.active = epoch;
+    // Every copy is now an epoch behind, through no fault of its own.
+    for (auto& [name, link] : customer.links) link.progress_at = cell_.now();
     if (epoch == members->epoch) return;
     cell_.log({"promoted", customer.name(), Seat::owner,
                fmt::format("{} takes over from {} at epoch {}", members->shadow->node, members->owner.node,

@@ -162,6 +162,20 @@ TEST(Drain, DoesNotQueueAllItsTablesAtTheEmptiestHost) {
   RecordProperty("drain_ms", static_cast<int>((site.timeline.now() - began) / 1ms));
 }
 
+TEST(Drain, CopiesNothingButWhatTheHostHeldHoweverLongAllWasQuiet) {
+  TestSite site({.hosts = 6});
+  site.provision("branch", 30);
+  site.run_for(100s);
+  const int held = site.node("host-0")["holds"];
+  const std::string since = site.get("/v1/events")["last"].dump();
+  site.post("drain", {"host-0"});
+  ASSERT_TRUE(site.drain_becomes("done", {"host-0"}));
+  const Json events = site.get("/v1/events?after=" + since)["events"];
+  EXPECT_EQ(std::count_if(events.begin(), events.end(),
+                          [](const Json& event) { return event["kind"] == "copying"; }),
+            held);
+}
+
 TEST(Drain, OutlivesTheLeader) {
   TestSite site;
   site.provision("branch", 4, kFullTable);
