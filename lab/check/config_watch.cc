@@ -26,7 +26,8 @@ bool ConfigWatch::on_announced(Time now, PeerIndex number, ConfigVersion version
 }
 
 bool ConfigWatch::on_withdrawn(PeerIndex number, ConfigVersion version) {
-  return std::erase_if(reflectors_[number].markers, [&](const Marker& m) { return m.version == version; }) != 0 &&
+  return std::erase_if(reflectors_[number].markers, [&](const Marker& m) { return m.version == version; }) !=
+             0 &&
          version < requested_;
 }
 
@@ -58,19 +59,25 @@ void ConfigWatch::mark_stale(PeerIndex reflector) {
 }
 
 uint32_t ConfigWatch::flush(PeerIndex reflector, bool stale_only) {
-  return static_cast<uint32_t>(
-      std::erase_if(reflectors_[reflector].markers, [&](const Marker& m) { return m.stale || !stale_only; }));
+  uint32_t current = 0;
+  std::erase_if(reflectors_[reflector].markers, [&](const Marker& marker) {
+    if (stale_only && !marker.stale) return false;
+    current += marker.version >= requested_;
+    return true;
+  });
+  return current;
 }
 
 uint32_t ConfigWatch::held(PeerIndex reflector, bool stale_only) const {
-  return static_cast<uint32_t>(
-      std::ranges::count_if(reflectors_[reflector].markers, [&](const Marker& m) { return m.stale || !stale_only; }));
+  return static_cast<uint32_t>(std::ranges::count_if(
+      reflectors_[reflector].markers, [&](const Marker& m) { return m.stale || !stale_only; }));
 }
 
 bool ConfigWatch::whole(PeerIndex number) const {
   const Reflector& reflector = reflectors_[number];
   const bool between_versions = reflector.newest && reflector.newest < requested_;
-  return held(number, true) == 0 && (between_versions || std::ranges::any_of(reflector.markers, &Marker::exact));
+  return held(number, true) == 0 &&
+         (between_versions || std::ranges::any_of(reflector.markers, &Marker::exact));
 }
 
 uint32_t ConfigWatch::differences(PeerIndex reflector) const {
@@ -84,8 +91,9 @@ uint32_t ConfigWatch::differences(PeerIndex reflector) const {
 void ConfigWatch::finish(Time now) {
   for (const Awaited& change : awaited_) {
     recorder_.incident(Incident::Kind::config_lost, customer_, change.since, [&] {
-      return fmt::format("config version {} was acknowledged, and {:.1f} s later version {} is still in effect",
-                         change.version, to_seconds(now - change.since), in_effect_);
+      return fmt::format(
+          "config version {} was acknowledged, and {:.1f} s later version {} is still in effect",
+          change.version, to_seconds(now - change.since), in_effect_);
     });
   }
   awaited_.clear();

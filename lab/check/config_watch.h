@@ -18,7 +18,7 @@ class ConfigWatch {
   bool on_announced(Time now, PeerIndex reflector, ConfigVersion version, bool exact);
   bool on_withdrawn(PeerIndex reflector, ConfigVersion version);
 
-  // The reflector's session is gone. flush() returns how many markers that took from it.
+  // The reflector's session is gone. flush() returns how many markers it lost that no change had replaced.
   void mark_stale(PeerIndex reflector);
   uint32_t flush(PeerIndex reflector, bool stale_only);
 

@@ -170,7 +170,8 @@ bool View::withdraw(Time now, const Destination& destination) {
     strays_.erase(destination.prefix);
     return false;
   }
-  if (store(now, *slot, false, false)) return true;
+  const bool due = audience_ != Audience::default_only && holds(*slot) && routes_.state_of(*slot).withdrawn;
+  if (store(now, *slot, false, false) || due) return true;
   // Routers that share their updates are each sent their own changes back.
   return audience_ == Audience::full_feed && routes_.last_change(*slot) != nullptr &&
          routes_.table().set_of(*slot).origin == self_;
@@ -237,6 +238,10 @@ void View::flush(Time now, Family family, Flush what) {
     bits_.edit(slots_of(family), [&](Block& block, uint64_t mask, RouteIndex first) {
       const uint64_t gone = mask & (stale_only ? block.stale : block.held);
       flushed += static_cast<uint64_t>(std::popcount(gone));
+      // A restarted sandbox never knew what churn withdrew meanwhile, so this is the only withdrawal there
+      // is.
+      RouteBits::for_each(audience_ == Audience::reflector ? gone & ~block.wanted : 0, first,
+                          [&](RouteIndex route) { flushed -= routes_.state_of(route).withdrawn; });
       block.forget(gone);
       const uint64_t heard = gone & block.owed & ~block.wrong();
       block.owed &= ~heard;

@@ -147,6 +147,26 @@ TEST(Peers, KeepRoutesThroughAGracefulRestart) {
   EXPECT_THAT(record.outages[0].until.value_or(0s), AllOf(Ge(21s), Le(31s)));
 }
 
+TEST(Peers, BlameNobodyForSweepingWhatChurnWithdrewDuringARestart) {
+  Rig rig("[{group: a, count: 1, routes: 1000}]", kBusy);
+  rig.begin();
+  rig.kill(0);
+  rig.run_for(900ms);
+  rig.start(0, 900ms);
+  rig.run_for(10s);
+  const Record record = rig.finish();
+  EXPECT_EQ(record.total().backbone_withdrawals + record.total().wrong_routes, 0) << evidence_in(record);
+}
+
+TEST(Peers, CountARouteThatARestartLostAsWithdrawn) {
+  Rig rig("[{group: a, count: 1, routes: 1000, policy_terms: 1}]", "{}");
+  rig.begin();
+  rig.start(0, 0s);
+  rig.configure(0, 0, [](nlohmann::json& config) { config["neighbours"][0].erase("import_policy"); });
+  rig.run_for(10s);
+  EXPECT_EQ(rig.finish().total().backbone_withdrawals, 2 * 400);
+}
+
 TEST(Peers, FlushWhenTheTimersThatWereOfferedRunOut) {
   Rig rig("[{group: a, count: 1, routes: 1000, policy_terms: 1}]", "{}");
   rig.begin();
