@@ -18,12 +18,15 @@ from that history and the peers' records. So it can be tested on doctored record
 outside is simply added to the history. The price: placements are Perch's own word, seen up to 250 ms late. A controller that
 lied about them could widen an excuse, though not change a figure.
 
-Two mistakes so far:
+Mistakes so far:
 
 - A paused host stays listed as holding a copy until it wakes. We counted its customers as hit for that long, and `recovery_s`
   came out as the length of the pause, 2.002 s. Copies on a node now count only at the moment of the fault.
 - Any fault that named a node explained why its machine's record was broken off. `others` in a partition names every node, so
   a power cut that the report had not been told of passed. The test across machines found it; only a kill explains that now.
+- With two of three controllers paused, the last placements that we had seen still said "serving", so an excuse ended while its
+  customer had no host. A random scenario found it. Time in which the controllers are silent or cut off now counts as not recovered,
+  for customers that a fault has hit.
 
 ## Changes that were given up
 

@@ -62,6 +62,11 @@ bool Desk::any_fault_in(Span span) const {
   return std::ranges::any_of(faults_, [&](const Fault& fault) { return fault.span.meets(span); });
 }
 
+std::optional<Duration> Desk::last_fault_began() const {
+  const std::lock_guard lock(mutex_);
+  return faults_.empty() ? std::nullopt : std::optional(faults_.back().span.from);
+}
+
 bool Desk::awaits_end_of_fault() const {
   const std::lock_guard lock(mutex_);
   return clock.now() < last_fault_ends_;

@@ -33,6 +33,7 @@ class Desk {
   size_t open_fault(Fault fault, std::optional<Duration> lasts);
   void close_fault(size_t number);
   [[nodiscard]] bool any_fault_in(Span span) const;
+  [[nodiscard]] std::optional<Duration> last_fault_began() const;
   [[nodiscard]] bool awaits_end_of_fault() const;
   [[nodiscard]] bool is_down(NodeName node) const;  // killed or paused
 

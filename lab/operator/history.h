@@ -18,6 +18,9 @@ struct Span {
 
   [[nodiscard]] bool holds(Duration moment) const { return from <= moment && moment <= until; }
   [[nodiscard]] bool meets(Span other) const { return from <= other.until && other.from <= until; }
+  [[nodiscard]] Span within(Span other) const {
+    return {std::max(from, other.from), std::min(until, other.until)};
+  }
   [[nodiscard]] Duration length() const { return until - from; }
 };
 
@@ -100,6 +103,7 @@ struct History {
   std::vector<MoveTotals> totals;                // at each of those moments, and at the end
   std::vector<std::vector<Sighting>> sightings;  // by customer; one for each change
   std::vector<std::vector<Span>> moving;         // by customer; when the API listed a move of it
+  std::vector<std::vector<Span>> unanswered;     // by site; when its API did not say where the customers were
   Customers not_stored;  // whose last acknowledged config the API no longer had at the end
 };
 

@@ -70,7 +70,12 @@ void Observer::find_leader(uint32_t site) {
 bool Observer::refresh(uint32_t site) {
   const Time asked = runtime::monotonic_now();
   const Answer answer = apis_[site].get("/v1/customers");
-  if (!answer.ok()) return false;
+  if (!answer.ok()) {
+    const std::lock_guard lock(mutex_);
+    std::vector<Span>& spans = sites_[site].unanswered;
+    if (spans.empty() || spans.back().until != Span{}.until) spans.push_back({sites_[site].answered});
+    return false;
+  }
   absl::flat_hash_map<CustomerIndex, Placement> seen;
   for (const Json& customer : list(answer.body, "customers")) {
     if (const auto index = index_of(site, field<std::string>(customer, "name"))) {
@@ -81,6 +86,9 @@ bool Observer::refresh(uint32_t site) {
   const std::lock_guard lock(mutex_);
   if (asked < sites_[site].customers_asked) return true;  // overtaken by another thread
   sites_[site].customers_asked = asked;
+  sites_[site].answered = clock_.now();
+  if (std::vector<Span>& spans = sites_[site].unanswered; !spans.empty())
+    spans.back().until = std::min(spans.back().until, clock_.now());
   for (const CustomerPlan& customer : plan_.customers()) {
     if (customer.name.site != site) continue;
     const auto found = seen.find(customer.index);
@@ -186,6 +194,7 @@ void Observer::write_to(History& history) const {
   const std::lock_guard lock(mutex_);
   history.sightings = sightings_;
   history.moving = moving_;
+  for (const Site& site : sites_) history.unanswered.push_back(site.unanswered);
 }
 
 }  // namespace perch::lab

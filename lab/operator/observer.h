@@ -39,6 +39,8 @@ class Observer {
     MoveTotals totals;
     std::map<When, Duration> phase_seen;
     Time customers_asked{};
+    Duration answered{};
+    std::vector<Span> unanswered;
   };
 
   void watch_customers(uint32_t site, const std::stop_token& stop);

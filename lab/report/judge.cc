@@ -219,9 +219,11 @@ class Judge {
       return fault.kind <= Fault::Kind::pause &&
              std::ranges::count(fault.sides[0], Role::customers, &NodeName::role) > 0;
     });
-    const double offered = figures_["pps_offered"];
+    // Over all sites, since each packet's site is drawn by lot.
+    const double site_seconds = to_seconds(history_.load_end) * plan_.scenario().fleet.sites;
+    const double offered = std::round(evidence_.peers.total().load_offered / site_seconds);
     const uint64_t wanted = plan_.scenario().load.pps;
-    if (offered >= kLeastLoadOffered * wanted || senders_were_down) return;
+    if (offered >= kLeastLoadOffered * wanted || senders_were_down || site_seconds < 1) return;
     add("load", {}, {}, fmt::format("the lab offered only {} of {} packets a second", offered, wanted));
   }
 

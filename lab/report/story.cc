@@ -74,13 +74,36 @@ class Teller {
       Placement members = placement;
       if (widened.from > fault.span.from) members.holders.clear();
       if (!widened.meets(fault.span) || fault.harm(customer_.name.site, members) < least) continue;
-      spans.push_back({std::max(widened.from, fault.span.from), std::min(span.until, fault.span.until)});
+      spans.push_back(widened.within(fault.span));
     }
     return spans;
   }
 
+  // The controllers had no leader, or were cut off from its gate, so what they said of it cannot be trusted.
+  [[nodiscard]] std::vector<Span> out_of_sight() const {
+    const uint32_t site = customer_.name.site;
+    std::vector<Span> spans =
+        site < history_.unanswered.size() ? history_.unanswered[site] : std::vector<Span>{};
+    const auto is_controller = [&](NodeName node) {
+      return node.site == site && node.role == Role::controller;
+    };
+    for (const Fault& fault : history_.faults) {
+      for (const Nodes& side : fault.kind == Fault::Kind::partition ? fault.sides : std::vector<Nodes>{}) {
+        if (2 * std::ranges::count_if(side, is_controller) <= scenario_.fleet.controllers) continue;
+        for (const auto& [span, placement] : stays_) {
+          if (!span.meets(fault.span) || !placement.gate || !fault.names(*placement.gate)) continue;
+          if (std::ranges::count(side, *placement.gate) == 0) spans.push_back(span.within(fault.span));
+        }
+      }
+    }
+    for (Span& span : spans) span.until = std::min(span.until, history_.end);
+    return spans;
+  }
+
+  // When it was not known to be well.
   [[nodiscard]] std::vector<Span> unwell(bool protection_too) const {
-    std::vector<Span> spans = outages_;
+    std::vector<Span> spans = out_of_sight();
+    spans.insert(spans.end(), outages_.begin(), outages_.end());
     for (const auto& [span, placement] : stays_) {
       if (!placement.serving || (protection_too && !placement.is_protected)) spans.push_back(span);
     }

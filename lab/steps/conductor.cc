@@ -16,7 +16,10 @@ constexpr Duration kLongestGathering = 10min;  // for the machines of a run to s
 // For how long nothing may get better.
 constexpr Duration kStartPatience = 60s;
 constexpr Duration kEndPatience = 15s;
-constexpr Duration kEndPatienceAfterFaults = 45s;
+constexpr Duration kEndPatienceWhileUp = 3s;
+
+// Peers may rightly hold stale routes for 120 s after a fault, with nothing to show meanwhile.
+constexpr Duration kLongestAftermath = 125s;
 
 // What a wait is still waiting for.
 struct Backlog {
@@ -205,16 +208,18 @@ class Conductor {
         grouped(desk_.observer.totals().moves - history_.totals[0].moves), grouped(desk_.unwell().size())));
   }
 
+  [[nodiscard]] Duration end_patience() const {
+    if (performance_.leave_running) return kEndPatienceWhileUp;
+    if (desk_.layout.machines() > 1) return kLongestAftermath;  // there may have been faults from outside
+    const std::optional<Duration> last = desk_.last_fault_began();
+    return last ? std::max(2 * kEndPatience, *last + kLongestAftermath - desk_.clock.now()) : kEndPatience;
+  }
+
   void settle() {
     if (!history_.broken_off.empty()) return;
     forget_interrupt();
-    // Across machines there may have been faults that the lab knows nothing of.
-    const bool faulty = desk_.any_fault_in({}) || desk_.layout.machines() > 1;
-    const Duration patience = performance_.leave_running ? 3s
-                              : faulty                   ? kEndPatienceAfterFaults
-                                                         : kEndPatience;
     const Result<> quiet = await(
-        "settling", [&](const Progress& peers) { return unconverged(peers); }, patience);
+        "settling", [&](const Progress& peers) { return unconverged(peers); }, end_patience());
     if (!quiet) say_at(desk_.clock.now(), "{}", quiet.error().message);
     if (performance_.leave_running) return;  // a person may have changed the config
 

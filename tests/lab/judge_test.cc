@@ -122,6 +122,16 @@ TEST_F(Verdict, ExcusesACrashOnlyForItsOwnCustomersAndOnlyUntilTheyAreBack) {
   EXPECT_THAT(broken(), ElementsAre("forwarding", "forwarding", "sessions"));
 }
 
+TEST_F(Verdict, DoesNotTakeACustomerForRecoveredWhileTheControllersAreSilent) {
+  history.faults.push_back({Fault::Kind::kill, {{host(0)}}, {20s, 21s}});
+  lose(20s, 10s);
+  EXPECT_THAT(broken(), ElementsAre("forwarding"));
+  history.unanswered = {{{19s, 30s}}};
+  EXPECT_THAT(broken(), IsEmpty());
+  lose(20s, 10s, 1);
+  EXPECT_THAT(broken(), ElementsAre("forwarding"));
+}
+
 TEST_F(Verdict, ExcusesNothingForTheLossOfAShadowOrOfControllers) {
   kill(20s, {host(1), controller(0)});
   lose(20s, 1s);
