@@ -1,4 +1,4 @@
-perch_library(cli USES config PkgConfig::httplib)
+perch_library(cli USES config security absl::strings PkgConfig::httplib)
 
 add_executable(perch main.cc)
 target_link_libraries(perch PRIVATE cli CLI11::CLI11)

@@ -1,6 +1,5 @@
 #include "cli/client.h"
 
-#include <sstream>
 #include <thread>
 
 #include <httplib.h>
@@ -8,7 +7,6 @@
 namespace perch::cli {
 namespace {
 
-constexpr uint16_t kApiPort = 7480;
 constexpr auto kConnectTimeout = 1s;
 constexpr auto kAnswerTimeout = 10s;
 constexpr size_t kBytesForEachExtraSecond = 1 << 20;
@@ -49,18 +47,6 @@ struct Client::Attempt {
 
 std::string customer_path(std::string_view name) { return "/v1/customers/" + path_part(name); }
 std::string node_path(std::string_view name) { return "/v1/nodes/" + path_part(name); }
-
-Client::Client(std::string_view controllers) {
-  if (controllers.empty())
-    give_up(Cause::bad_input, "no controller is named; give --api ADDRESS[,ADDRESS...] or set PERCH_API");
-  std::istringstream list{std::string(controllers)};
-  for (std::string text; std::getline(list, text, ',');) {
-    const auto endpoint = Endpoint::parse(text, kApiPort);
-    if (!endpoint)
-      give_up(Cause::bad_input, "--api: \"{}\" is not an IPv4 address with an optional :PORT", text);
-    controllers_.push_back(*endpoint);
-  }
-}
 
 Json Client::get(const std::string& path, const Query& query) {
   std::string target = path;

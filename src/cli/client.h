@@ -9,6 +9,7 @@
 #include "base/address.h"
 #include "base/time.h"
 #include "cli/failure.h"
+#include "cli/target.h"
 
 namespace perch::cli {
 
@@ -19,8 +20,10 @@ using Query = std::map<std::string, std::string>;
 // and throws a Failure if none says yes.
 class Client {
  public:
-  // "ADDRESS[:PORT],..."
-  explicit Client(std::string_view controllers);
+  explicit Client(security::SiteContext site) : site_(std::move(site)), controllers_(site_.api) {}
+  explicit Client(const Target& target) : Client(chosen_site(target)) {}
+
+  [[nodiscard]] const security::SiteContext& site() const { return site_; }
 
   Json get(const std::string& path, const Query& query = {});
   Json post(const std::string& path, std::string body, bool dry_run = false);
@@ -43,6 +46,7 @@ class Client {
   Attempt try_once(const Request& request);
   void next_controller() { current_ = (current_ + 1) % controllers_.size(); }
 
+  security::SiteContext site_;
   std::vector<Endpoint> controllers_;
   std::set<Endpoint> greeted_;
   size_t current_ = 0;

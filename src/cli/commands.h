@@ -8,7 +8,7 @@ namespace perch::cli {
 
 // The command line. Each command reads only what it has options for.
 struct Arguments {
-  std::string api;
+  Target api;
   bool json = false;
   bool dry_run = false;
   bool wait = false;

@@ -17,7 +17,14 @@ class CommandLine {
  public:
   CommandLine() {
     app_.set_version_flag("--version", PERCH_VERSION);
-    app_.add_option("--api", arguments_.api, "The site's controllers, tried in turn")
+    app_.add_option("--config", arguments_.api.config,
+                    "Your sites and tokens; by default ~/.config/perch/config.yaml")
+        ->envname("PERCH_CONFIG")
+        ->type_name("FILE");
+    app_.add_option("--site", arguments_.api.sites, "Which of those sites")
+        ->envname("PERCH_SITE")
+        ->type_name("NAME");
+    app_.add_option("--api", arguments_.api.addresses, "Ask only these of the site's controllers, in turn")
         ->envname("PERCH_API")
         ->type_name("ADDRESS[:PORT],...");
     app_.add_flag("--json", arguments_.json, "Print the result as JSON");

@@ -9,10 +9,25 @@
 #include <string>
 
 #include "base/address.h"
+#include "base/ids.h"
 
 namespace perch::controller {
 
 struct ParsedBody;
+
+// The roles of tokens. Each may do all that the one before it may.
+enum class Access : uint8_t {
+  customer,    // reads its own sandbox
+  operations,  // "operator": reads everything, drains, moves and fences
+  admin,       // changes config and tokens too
+};
+
+// Whose token came with a request.
+struct Principal {
+  std::string name;
+  Access access = Access::customer;
+  CustomerId customer{};  // for Access::customer
+};
 
 struct Request {
   std::string method;
@@ -21,6 +36,9 @@ struct Request {
   std::string body;
   bool forwarded = false;  // by another controller, so never to be forwarded again
   std::shared_ptr<const ParsedBody> parsed;
+  std::string token;  // a secret: never to be logged or answered
+  std::string from;   // the client's address
+  Principal caller;   // set by the leader before any handler runs
 };
 
 // Parses and checks a config document ahead of Controller::handle(), which would otherwise do so itself.

@@ -28,6 +28,8 @@ struct Route {
   std::string_view pattern;
   Answer (*handler)(const Call&);
   Needs needs;
+  // The least role that may ask. A customer's token passes only where the first * is its own customer.
+  Access access = method == "GET" ? Access::operations : Access::admin;
 };
 
 Answer get_status(const Call& call) { return ok(status_view(call.leader)); }
@@ -55,16 +57,16 @@ constexpr std::array kRoutes{
     Route{"GET", "/v1/site", get_site, Needs::barrier},
     Route{"DELETE", "/v1/site", delete_site, Needs::commit},
     Route{"GET", "/v1/customers", list_customers, Needs::barrier},
-    Route{"GET", "/v1/customers/*", get_customer, Needs::barrier},
+    Route{"GET", "/v1/customers/*", get_customer, Needs::barrier, Access::customer},
     Route{"DELETE", "/v1/customers/*", delete_customer, Needs::commit},
-    Route{"POST", "/v1/customers/*/move", move_customer, Needs::commit},
+    Route{"POST", "/v1/customers/*/move", move_customer, Needs::commit, Access::operations},
     Route{"GET", "/v1/nodes", list_nodes, Needs::settled},
     Route{"GET", "/v1/nodes/*", get_node, Needs::settled},
     Route{"DELETE", "/v1/nodes/*", delete_node, Needs::commit},
-    Route{"POST", "/v1/drain", drain, Needs::commit},
-    Route{"POST", "/v1/undrain", undrain, Needs::commit},
+    Route{"POST", "/v1/drain", drain, Needs::commit, Access::operations},
+    Route{"POST", "/v1/undrain", undrain, Needs::commit, Access::operations},
     Route{"GET", "/v1/drains", list_drains, Needs::settled},
-    Route{"POST", "/v1/fence", fence, Needs::commit},
+    Route{"POST", "/v1/fence", fence, Needs::commit, Access::operations},
 };
 
 // What stands in `path` for each * of `pattern`, if it matches.
@@ -137,7 +139,8 @@ Result<Json, Response> object_in(const Request& request, std::initializer_list<s
   Json body = request.body.empty() ? Json::object() : Json::parse(request.body, shallow, false);
   if (!body.is_object()) return invalid({"", "the body must be a JSON object"});
   for (const auto& item : body.items()) {
-    if (std::ranges::count(keys, item.key()) == 0) return invalid({config::abridged(item.key()), "unknown key"});
+    if (std::ranges::count(keys, item.key()) == 0)
+      return invalid({config::abridged(item.key()), "unknown key"});
   }
   return body;
 }
@@ -150,6 +153,7 @@ void FrontDesk::handle(Request request, Reply reply) {
   if (waiting_.size() >= kMaxWaiting || leader_.cell.ledger.congested()) {
     return reply(refused("the leader has too much waiting; try again"));
   }
+  request.caller = {"anonymous", Access::admin};
   parse_body(request);
   Visit visit{std::move(request), std::move(reply), leader_.cell.now()};
   if (!serve(visit)) waiting_.push_back(std::move(visit));

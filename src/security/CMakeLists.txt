@@ -1,0 +1,1 @@
+perch_library(security USES base OpenSSL::SSL PkgConfig::httplib yaml-cpp)

@@ -1,0 +1,88 @@
+#include "security/context.h"
+
+#include <algorithm>
+#include <cerrno>
+#include <cstring>
+#include <fstream>
+#include <sstream>
+
+#include <yaml-cpp/yaml.h>
+
+namespace perch::security {
+namespace {
+
+constexpr std::array<std::string_view, 5> kKeys{"name", "api", "ca", "token", "insecure"};
+
+Result<SiteContext> read_site(const YAML::Node& node) {
+  if (!node.IsMap()) return fail("a site needs name, api, ca and token");
+  for (const auto& entry : node) {
+    if (std::ranges::count(kKeys, entry.first.Scalar()) == 0)
+      return fail("a site's keys are name, api, ca, token and insecure");
+  }
+  const auto text = [&](const char* key) { return node[key].as<std::string>(""); };
+  SiteContext site{.name = text("name"), .ca = text("ca"), .token = text("token")};
+  for (const std::string& address : node["api"].as<std::vector<std::string>>(std::vector<std::string>{})) {
+    const auto endpoint = Endpoint::parse(address, kApiPort);
+    if (!endpoint) return fail("api: must list IPv4 addresses, each with an optional :PORT");
+    site.api.push_back(*endpoint);
+  }
+  if (site.name.empty() || site.api.empty())
+    return fail("a site needs a name, and a list of addresses as api");
+  if (node["insecure"].as<bool>(false)) return SiteContext{site.name, site.api};
+  if (site.ca.empty() || site.token.empty()) return fail("a site needs ca and token");
+  if (!std::ranges::all_of(site.token, [](char c) { return c > ' ' && c <= '~'; }))
+    return fail("token: must be one word");
+  return site;
+}
+
+Result<std::vector<SiteContext>> read_sites(const YAML::Node& root) {
+  if (!root.IsMap() || !root["sites"] || !root["sites"].IsSequence() || root["sites"].size() == 0)
+    return fail("1: expected a list under `sites`");
+  std::vector<SiteContext> sites;
+  for (const YAML::Node& node : root["sites"]) {
+    auto site = read_site(node);
+    if (site && std::ranges::count(sites, site->name, &SiteContext::name) != 0)
+      site = fail("name: given twice");
+    if (!site) return fail("{}: {}", node.Mark().line + 1, site.error().message);
+    sites.push_back(*std::move(site));
+  }
+  return sites;
+}
+
+}  // namespace
+
+Result<std::vector<SiteContext>> parse_context(const std::string& text) {
+  try {
+    return read_sites(YAML::Load(text));
+  } catch (const YAML::Exception& problem) {
+    return fail("{}: is not well-formed YAML", std::max(problem.mark.line, 0) + 1);
+  }
+}
+
+Result<std::vector<SiteContext>> read_context(const std::filesystem::path& file) {
+  const std::ifstream in(file);
+  if (!in) return fail("cannot read {}: {}", file.string(), std::strerror(errno));
+  auto sites = parse_context((std::ostringstream() << in.rdbuf()).str());
+  if (!sites) return fail("{}:{}", file.string(), sites.error().message);
+  return sites;
+}
+
+std::string print_context(const std::vector<SiteContext>& sites) {
+  YAML::Emitter out;
+  out << YAML::BeginMap << "sites" << YAML::BeginSeq;
+  for (const SiteContext& site : sites) {
+    out << YAML::BeginMap << "name" << site.name << "api" << YAML::Flow << YAML::BeginSeq;
+    for (const Endpoint endpoint : site.api) out << YAML::DoubleQuoted << to_string(endpoint);
+    out << YAML::EndSeq;
+    if (site.ca.empty()) {
+      out << "insecure" << true;
+    } else {
+      out << "token" << site.token << "ca" << YAML::Literal << site.ca;
+    }
+    out << YAML::EndMap;
+  }
+  out << YAML::EndSeq << YAML::EndMap;
+  return std::string(out.c_str()) + "\n";
+}
+
+}  // namespace perch::security
