@@ -40,6 +40,7 @@ struct History {
   std::vector<std::pair<Time, Sent>> frames;
   nlohmann::json shown;
   size_t moves = 0;
+  uint64_t most_routes = 0;
 };
 
 History live(uint64_t seed, bool moving) {
@@ -57,6 +58,7 @@ History live(uint64_t seed, bool moving) {
   for (int round = 0; round < 4000; ++round) {
     stir(vpn, events);
     vpn.run_round();
+    history.most_routes = std::max(history.most_routes, vpn.west.owner().summary().routes);
     for (Router* router : movers) {
       if (!router->has_shadow() || !moves.chance(round < 300 ? 0.3 : 0.02)) continue;
       router->hand_over(vpn.now);
@@ -76,6 +78,7 @@ TEST_P(Move, AtAnyMomentChangesNotOneByteThatPeersSee) {
   const History moved = live(GetParam(), true);
   ASSERT_GT(moved.moves, 30u);
   ASSERT_GT(still.frames.size(), 1000u);
+  ASSERT_GT(still.most_routes, 3000u) << "packets alone could make the frames, with no BGP to move";
   const auto differs = std::ranges::mismatch(still.frames, moved.frames).in1;
   ASSERT_TRUE(differs == still.frames.end()) << "frame " << differs - still.frames.begin();
   EXPECT_EQ(still.frames.size(), moved.frames.size());
