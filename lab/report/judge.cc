@@ -221,7 +221,9 @@ class Judge {
     });
     // Over all sites, since each packet's site is drawn by lot.
     const double site_seconds = to_seconds(history_.load_end) * plan_.scenario().fleet.sites;
-    const double offered = std::round(evidence_.peers.total().load_offered / site_seconds);
+    uint64_t packets = 0;
+    for (const auto& [customer, figures] : evidence_.peers.customers) packets += figures.load_offered;
+    const double offered = std::round(packets / site_seconds);
     const uint64_t wanted = plan_.scenario().load.pps;
     if (offered >= kLeastLoadOffered * wanted || senders_were_down || site_seconds < 1) return;
     add("load", {}, {}, fmt::format("the lab offered only {} of {} packets a second", offered, wanted));
