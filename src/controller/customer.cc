@@ -36,6 +36,12 @@ const Process* Customer::standing_shadow() const {
 
 bool Customer::pending() const { return latest() && ownership::term_of(record.started) != latest()->epoch; }
 
+bool Customer::in_any_term(const Process& process) const {
+  bool found = false;
+  if (record.term) for_each_member(*record.term, [&](const Process& member) { found |= member == process; });
+  return found;
+}
+
 const Move* Customer::move(Seat seat) const {
   const auto found = moves.find(seat);
   return found == moves.end() ? nullptr : &found->second;

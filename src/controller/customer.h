@@ -46,7 +46,8 @@ struct Link {
   std::optional<proto::ReplicaReport> replica;
   std::optional<proto::GateReport> gate;
   Time progress_at{};  // of the replica
-  std::optional<Orders> orders;
+  uint64_t bytes_counted = 0;  // of its copy, in the totals
+ std::optional<Orders> orders;
   bool released = false;  // so its reports describe something that it is throwing away
 };
 
@@ -104,7 +105,8 @@ struct Customer {
   // No host has been seen serving in the latest term.
   [[nodiscard]] bool pending() const;
 
-  [[nodiscard]] const Move* move(Seat seat) const;
+  [[nodiscard]] bool in_any_term(const Process& process) const;
+ [[nodiscard]] const Move* move(Seat seat) const;
   [[nodiscard]] const Link* link(const Process& process) const;
   [[nodiscard]] const proto::ReplicaReport* replica(const Process& host) const;
   [[nodiscard]] const proto::GateReport* gate_report(const Process& gate) const;

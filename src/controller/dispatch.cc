@@ -35,10 +35,8 @@ class Dispatcher {
   // By the term that is about to be committed, too.
   [[nodiscard]] bool is_needed(const Process& process) const {
     bool needed = std::ranges::any_of(customer_.moves, [&](auto& entry) { return entry.second.to == process; });
-    const auto check = [&](const Process& member) { needed |= member == process; };
-    for_each_member(term_, check);
-    for_each_member(*customer_.record.term, check);
-    return needed;
+    for_each_member(term_, [&](const Process& member) { needed |= member == process; });
+    return needed || customer_.in_any_term(process);
   }
 
   const Node* reachable(const Process& process) {

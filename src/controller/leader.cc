@@ -134,7 +134,7 @@ void Leader::tick(Time now) {
   fences.tick();
   catalog.vacated().tick();
   cell.to_dispatch.merge(std::exchange(backed_up_, {}));
-  if (cell.totals != stored_totals_) cell.ledger.put(keys::kTotals, stored_totals_ = cell.totals);
+  
 }
 
 void Leader::note_changes_of_state() {
@@ -171,8 +171,8 @@ void Leader::plan_some() {
     planning_.pop_back();
     if (!cell.moving.empty()) admit_at_ = admitted_at_ + kAdmitGap;
   }
-  // Finished moves are counted in the same transaction as their terms.
-  if (cell.totals.moves != stored_totals_.moves) cell.ledger.put(keys::kTotals, stored_totals_ = cell.totals);
+  // Moves are counted in the same transaction as their terms.
+ if (cell.totals != stored_totals_) cell.ledger.put(keys::kTotals, stored_totals_ = cell.totals);
 }
 
 void Leader::dispatch_some() {

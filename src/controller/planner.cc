@@ -2,6 +2,7 @@
 
 #include "controller/moves.h"
 #include "controller/repair.h"
+#include "controller/reports.h"
 #include "controller/usage.h"
 
 namespace perch::controller {
@@ -153,6 +154,9 @@ void plan(Cell& cell, Customer& customer) {
   note_health(cell, customer);
   decide(cell, customer);
   recharge(customer, cell.fleet);
+ for (auto& [name, link] : customer.links) {
+ if (customer.in_any_term(link.process)) count_bytes(cell, link);
+ }
 
   keep_in(cell.moving, customer.id, !customer.moves.empty());
   keep_in(cell.recovering, customer.id, customer.recovering());

@@ -32,7 +32,11 @@ class Intake {
         before.revision_in_effect() != report.revision_in_effect()) {
       cell_.to_plan.insert(customer->id);
     }
-    count_bytes(before.bytes_copied(), report.bytes_copied());
+    if (report.bytes_copied() < before.bytes_copied()) {  // it has begun another copy
+      count_bytes(cell_, link);
+      link.bytes_counted = 0;
+    }
+    if (complete_ && customer->in_any_term(link.process)) link.bytes_counted = report.bytes_copied();
     link.replica = report;
     if (report.state() != Replica::STATE_SERVING) return;
     note_epoch(*customer, Epoch{report.epoch()});
@@ -59,7 +63,7 @@ class Intake {
     if (!customer && dropped) node_.strays.erase(id);
     if (!customer && !dropped && node_.strays.insert(id).second) send_deletion(cell_, node_, id);
     if (!customer || !dropped) return customer;
-    customer->links.erase(node_.name());
+    if (auto link = customer->links.extract(node_.name())) count_bytes(cell_, link.mapped());
     cell_.to_plan.insert(id);
     return nullptr;
   }
@@ -69,11 +73,6 @@ class Intake {
     link.process = node_.process();
     if (!node_.customers.contains(customer.id)) recharge(customer, cell_.fleet);
     return link;
-  }
-
-  // A complete report repeats what was counted before. A smaller figure belongs to a new copy.
-  void count_bytes(uint64_t before, uint64_t now) {
-    if (!complete_) cell_.totals.bytes_copied += now >= before ? now - before : now;
   }
 
   void note_epoch(Customer& customer, Epoch epoch) {
@@ -94,6 +93,12 @@ class Intake {
 };
 
 }  // namespace
+
+void count_bytes(Cell& cell, Link& link) {
+  if (!link.replica) return;
+  cell.totals.bytes_copied += link.replica->bytes_copied() - link.bytes_counted;
+  link.bytes_counted = link.replica->bytes_copied();
+}
 
 void take_report(Cell& cell, Node& node, const proto::Report& report) {
   Intake intake(cell, node, report.complete());

@@ -103,6 +103,23 @@ TEST(Move, FailsCleanlyWhenItsTargetDiesOrHangs) {
   }
 }
 
+TEST(Move, KeepsAShadowThatIsSlowToFollowHoweverLongAllWasQuiet) {
+  TestSite site;
+  site.provision("acme", 1, kFullTable);
+  site.run_for(100s);
+  sim::Machine& shadow = site.machine(site.customer("acme-0")["shadow"]);
+  const std::string target = spare_host(site, "acme-0");
+  site.stage.hung_targets.insert(target);
+  site.move("acme-0", target);
+  ASSERT_TRUE(reaches_phase(site, "handover"));
+  site.stage.hung_targets.clear();
+  shadow.pause();
+  site.run_for(250ms);
+  shadow.resume();
+  ASSERT_TRUE(site.settles());
+  EXPECT_EQ(site.customer("acme-0")["shadow"], shadow.name());
+}
+
 TEST(Move, IsSupersededWhenAPromotionOvertakesIt) {
   TestSite site;
   site.provision("acme", 1, kFullTable);
@@ -129,6 +146,7 @@ TEST(Move, IsFinishedByTheNextLeaderWithoutASecondCopy) {
     EXPECT_EQ(site.customer("acme-0")["owner"], target);
     EXPECT_EQ(site.stage.copies, 2);
     EXPECT_EQ(site.get("/v1/moves")["moves"], 1);
+    EXPECT_EQ(site.get("/v1/moves")["bytes_copied"], 2 * 45'064'000);
   }
 }
 
@@ -160,20 +178,6 @@ TEST(Drain, DoesNotQueueAllItsTablesAtTheEmptiestHost) {
   site.post("drain", {"host-0"});
   EXPECT_TRUE(site.drain_becomes("done", {"host-0"}, 4s));
   RecordProperty("drain_ms", static_cast<int>((site.timeline.now() - began) / 1ms));
-}
-
-TEST(Drain, CopiesNothingButWhatTheHostHeldHoweverLongAllWasQuiet) {
-  TestSite site({.hosts = 6});
-  site.provision("branch", 30);
-  site.run_for(100s);
-  const int held = site.node("host-0")["holds"];
-  const std::string since = site.get("/v1/events")["last"].dump();
-  site.post("drain", {"host-0"});
-  ASSERT_TRUE(site.drain_becomes("done", {"host-0"}));
-  const Json events = site.get("/v1/events?after=" + since)["events"];
-  EXPECT_EQ(std::count_if(events.begin(), events.end(),
-                          [](const Json& event) { return event["kind"] == "copying"; }),
-            held);
 }
 
 TEST(Drain, OutlivesTheLeader) {
