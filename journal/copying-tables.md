@@ -31,7 +31,12 @@ Freezing the table needs copy-on-write, which every update would pay for, or a p
 notes each prefix that changes behind the walk, once however often it changes. When nothing is left, the last chunk adds the small state. So the
 copy is exact as of its *end*, and no journal has to be kept while it runs.
 
-A copy ends only if it is sent faster than the table changes. Nothing in the table forces that; the customer's CPU limit and the pace have to.
+**A wrong guess.** A copy ends only if it is sent faster than the table changes, and the customer's CPU limit was trusted to see to that. It
+did not: in `noisy-neighbour.yaml` the customer that floods UPDATEs stayed copying until its flood ended. The host gives a busy shadow one chunk
+for every 64 batches of journal, which is far less than they change. Now each change runs up a debt of 128 bytes, chunks pay it off, and while the
+sender is in debt its chunks go before the sandbox's other work. That slows the flooder, through TCP, and nobody else. The drain took 41.9 s before
+and 2.9 s after (one run each, on an overloaded machine). A copy that is waiting for its pace or its receiver still does not brake the sandbox,
+so a flood that outruns the pace itself could keep it from ending.
 
 ## Details that mattered
 

@@ -52,6 +52,11 @@ Time Holding::upload_due_at() const {
   return uploads_.empty() ? kNever : std::ranges::min_element(uploads_, {}, &Upload::due_at)->due_at();
 }
 
+bool Holding::has_urgent_upload(Time now) const {
+  return std::ranges::any_of(
+      uploads_, [now](const Upload& upload) { return upload.due_at() <= now && upload.is_outpaced(); });
+}
+
 void Holding::upload(Time now) {
   const auto next = std::ranges::min_element(uploads_, {}, &Upload::due_at);
   if (next == uploads_.end() || next->due_at() > now) return;

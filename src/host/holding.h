@@ -32,6 +32,7 @@ class Holding {
   void on_fetch(runtime::StreamId stream, const Fetch& fetch);
   void end_upload(runtime::StreamId stream);
   [[nodiscard]] Time upload_due_at() const;
+  [[nodiscard]] bool has_urgent_upload(Time now) const;
   void upload(Time now);
 
  private:

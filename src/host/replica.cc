@@ -195,10 +195,12 @@ bool Replica::wants_allowance(Time now) const { return is_recovering() && has_ow
 
 uint32_t Replica::work(Time now, uint32_t allowance) {
   // Uploads take turns with the rest, so that a busy sandbox can still be copied. A chunk is far more work
-  // than a batch of the journal, and a follower that falls behind holds up its owner's routing.
+  // than a batch of the journal, and a follower that falls behind holds up its owner's routing. That is the
+  // very brake that a customer needs whose routes change faster than they are copied.
   const bool upload_due = allowance == 0 && holding_.upload_due_at() <= now;
   if (!is_recovering()) allowance = kNoLimit;
-  if (!upload_due || ++slices_since_upload_ <= (is_behind() ? kBatchesPerChunk : 1)) {
+  if (!upload_due ||
+      (!holding_.has_urgent_upload(now) && ++slices_since_upload_ <= (is_behind() ? kBatchesPerChunk : 1))) {
     if (has_own_work(now, allowance > 0)) return holding_.sandbox()->work(now, allowance, outbox_.output());
     if (follower_.work_due_at() <= now) {
       if (const auto marker = follower_.work(now)) tenure_.on_caught_up(*marker);

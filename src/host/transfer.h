@@ -19,6 +19,7 @@ class Upload {
 
   void on_fetch() { ++credits_; }
   [[nodiscard]] Time due_at() const { return credits_ > 0 ? paced_until_ : kNever; }
+  [[nodiscard]] bool is_outpaced() const { return sender_->is_outpaced(); }
 
   // The source stands at `position`. True if that was the last chunk.
   bool send_chunk(Time now, CustomerId customer, Position position, Surroundings& host);

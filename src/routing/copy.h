@@ -16,6 +16,10 @@ class TableSender {
   // Appends a chunk of about `size` bytes. True if it was the last: the copy is then exact as of this call.
   bool next(size_t size, Buffer& out);
 
+  // A copy ends only if it is sent faster than the table changes. While this is true, chunks should go before
+  // the work that changes it.
+  [[nodiscard]] bool is_outpaced() const;
+
  private:
   class Stream;
   std::unique_ptr<Stream> stream_;

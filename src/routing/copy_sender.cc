@@ -12,6 +12,12 @@ constexpr uint64_t kWasPresent = 2;
 
 constexpr size_t kItemsAtOnce = 64;
 
+// A change takes about 10 bytes, or 70 with attributes of its own. The bound keeps the table's work from
+// waiting long.
+constexpr size_t kDebtOfAChange = 128;
+constexpr size_t kToleratedDebt = 16 << 10;
+constexpr size_t kMostDebt = 512 << 10;
+
 template <class Id>
 struct Names {
   struct Given {
@@ -32,7 +38,10 @@ struct Names {
 
 }  // namespace
 
+bool CopyProgress::is_in_debt() const { return debt_bytes_ > kToleratedDebt; }
+
 void CopyProgress::note(MapName name, const Prefix& prefix, bool existed, bool exists) {
+  debt_bytes_ = std::min(debt_bytes_ + kDebtOfAChange, kMostDebt);
   const auto found = maps_.find(name);
   if (found == maps_.end()) return;
   Map& map = found->second;
@@ -47,7 +56,10 @@ class TableSender::Stream {
   explicit Stream(TableState& table) : table_(table) { table_.copies.push_back(&progress_); }
   ~Stream() { std::erase(table_.copies, &progress_); }
 
+  [[nodiscard]] bool is_outpaced() const { return progress_.is_in_debt(); }
+
   bool next(size_t size, Buffer& out) {
+    progress_.pay(size);
     out_ = &out;
     full_at_ = out.size() + std::max<size_t>(size, 1);
     if (!send_map(kRoutes, table_.entries)) return false;
@@ -206,6 +218,8 @@ class TableSender::Stream {
 
 TableSender::TableSender(Table& source) : stream_(std::make_unique<Stream>(*source.state_)) {}
 TableSender::~TableSender() = default;
+
+bool TableSender::is_outpaced() const { return stream_->is_outpaced(); }
 
 bool TableSender::next(size_t size, Buffer& out) { return stream_->next(size, out); }
 

@@ -27,8 +27,13 @@ class CopyProgress {
   [[nodiscard]] bool has_begun(MapName name) const { return maps_.contains(name); }
   void note(MapName name, const Prefix& prefix, bool existed, bool exists);
 
+  // Each change runs up a debt of more bytes than it takes to send, and chunks pay it off.
+  [[nodiscard]] bool is_in_debt() const;
+  void pay(size_t bytes) { debt_bytes_ -= std::min(debt_bytes_, bytes); }
+
  private:
   std::map<MapName, Map> maps_;
+  size_t debt_bytes_ = 0;
 };
 
 struct TableState : Ledger {

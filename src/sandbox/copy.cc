@@ -41,6 +41,8 @@ CopySender::Chunk CopySender::next(Time now, size_t size) {
   return chunk;
 }
 
+bool CopySender::is_outpaced() const { return state_->table.is_outpaced(); }
+
 struct CopyReceiver::State {
   routing::TableReceiver table;
 };

@@ -23,6 +23,9 @@ class CopySender {
   // About `size` bytes, but for the last. Call it between journal batches: has_journal() must be false.
   Chunk next(Time now, size_t size);
 
+  // The routes change so fast that the copy may never end, unless chunks go before the sandbox's other work.
+  [[nodiscard]] bool is_outpaced() const;
+
  private:
   struct State;
   std::unique_ptr<State> state_;

@@ -257,6 +257,28 @@ TEST_F(TableTest, ALargeCopyIsExactAndCanBeDismantledInSlices) {
   EXPECT_GT(slices, 10u);
 }
 
+TEST_F(TableTest, ACopyEndsUnderAFloodIfChunksGoFirstWhileItIsOutpaced) {
+  AdjRibOut sent;
+  add_reader(sent);  // which never reads
+  const PeerId peer = add_peer();
+  feed(peer, 20'000);
+  uint32_t updates = 0;
+  const auto copy_ends = [&](bool chunks_go_first) {
+    TableSender sender(table);
+    for (int chunks = 0; chunks < 200; ++chunks) {
+      for (int i = 0; i < 1000 && !(chunks_go_first && sender.is_outpaced()); ++i) {
+        ++updates;
+        announce(peer, through({2, updates}), {slash24(updates * 7919 % 20'000)});
+      }
+      Buffer chunk;
+      if (sender.next(16 * 1024, chunk)) return true;
+    }
+    return false;
+  };
+  EXPECT_FALSE(copy_ends(false));
+  EXPECT_TRUE(copy_ends(true));
+}
+
 TEST_F(TableTest, ACopyWithAChunkMissingIsRefused) {
   feed(add_peer(), 1000);
   std::vector<Buffer> chunks;
