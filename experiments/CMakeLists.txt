@@ -9,3 +9,7 @@ target_link_libraries(lookup_experiment PRIVATE sample_table benchmark::benchmar
 add_executable(shipping_experiment EXCLUDE_FROM_ALL shipping/main.cc)
 target_compile_options(shipping_experiment PRIVATE -fno-access-control)
 target_link_libraries(shipping_experiment PRIVATE sample_table benchmark::benchmark_main)
+
+# Needs libgcrypt20-dev, libsodium-dev and nettle-dev.
+add_executable(mac_experiment EXCLUDE_FROM_ALL mac/main.cc)
+target_link_libraries(mac_experiment PRIVATE OpenSSL::Crypto IPSec_MB gcrypt sodium nettle benchmark::benchmark_main)

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <array>
+#include <string>
+
+#include "base/address.h"
+#include "base/bytes.h"
+#include "base/ids.h"
+#include "base/result.h"
+
+namespace perch::security {
+
+enum class NodeRole : uint8_t { host, io, controller };
+
+inline constexpr std::array<std::string_view, 3> kNodeRoleNames{"host", "io", "controller"};
+inline std::string_view name_of(NodeRole role) { return kNodeRoleNames.at(raw(role)); }
+
+// What a node's certificate says of it.
+struct Identity {
+  std::string name;
+  NodeRole role = NodeRole::host;
+  Ipv4Address address;
+
+  bool operator==(const Identity&) const = default;
+};
+
+using Secret = std::array<uint8_t, 32>;
+
+// Another node, and a secret that only it and this one can work out.
+struct Acquaintance {
+  Identity identity;
+  Secret secret{};
+};
+
+// What the fabric needs of a node's credentials. The simulator has a kind that costs no curve arithmetic.
+class Introducer {
+ public:
+  virtual ~Introducer() = default;
+
+  [[nodiscard]] virtual Bytes certificate() const = 0;
+
+  // Fails unless the site's authority has signed it and it is in date.
+  [[nodiscard]] virtual Result<Acquaintance> meet(Bytes certificate) const = 0;
+};
+
+}  // namespace perch::security
