@@ -64,7 +64,7 @@ Result<> Daemon::start() {
   if (!process) return process.error();
   process_ = *std::move(process);
   alive_ = true;
-  earlier_cpu_ = usage_.cpu;
+  earlier_ = usage_;
   if (pauses_ > 0) process_->signal(SIGSTOP);
   return Ok{};
 }
@@ -125,7 +125,8 @@ std::optional<std::string> Daemon::find_crash() {
 
 const Usage& Daemon::measure() {
   const Usage now = alive_ ? process_->usage() : Usage{};
-  usage_.cpu = std::max(usage_.cpu, earlier_cpu_ + now.cpu);
+  usage_.cpu = std::max(usage_.cpu, earlier_.cpu + now.cpu);
+  usage_.cpu_wait = std::max(usage_.cpu_wait, earlier_.cpu_wait + now.cpu_wait);
   usage_.resident_bytes = now.resident_bytes;
   usage_.peak_bytes = std::max(usage_.peak_bytes, now.peak_bytes);
   return usage_;

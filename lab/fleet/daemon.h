@@ -59,7 +59,7 @@ class Daemon {
   int kills_ = 0;
   int pauses_ = 0;
   Usage usage_;
-  Duration earlier_cpu_{};
+  Usage earlier_;
 };
 
 }  // namespace perch::lab

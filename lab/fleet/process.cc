@@ -124,6 +124,10 @@ std::optional<std::string> Process::ending(bool wait) {
 Usage Process::usage() const {
   Usage usage;
   add_usage(pid_, usage);
+  int64_t ran_ns = 0;
+  int64_t waited_ns = 0;
+  std::istringstream(read_text(fmt::format("/proc/{}/schedstat", pid_))) >> ran_ns >> waited_ns;
+  usage.cpu_wait = Duration(waited_ns);
   return usage;
 }
 

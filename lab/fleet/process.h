@@ -20,6 +20,7 @@ struct Command {
 // What the operating system says of a process and its children.
 struct Usage {
   Duration cpu{};
+  Duration cpu_wait{};  // of its first thread: ready to run, with no core to run on
   uint64_t resident_bytes = 0;
   uint64_t peak_bytes = 0;  // of the largest
 };

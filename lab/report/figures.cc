@@ -64,7 +64,14 @@ class Tabulator {
 
   [[nodiscard]] Report of_lab() const {
     const LabFaults& lab = evidence_.peers.lab;
+    Duration longest_wait{};
+    for (const NodeRecord& node : evidence_.nodes) {
+      if (node.usage.empty() || node.node.role == Role::controller) continue;
+      longest_wait = std::max(longest_wait, node.usage.back().cpu_wait - node.usage.front().cpu_wait);
+    }
     return {{"shards", plan_.shards()},
+            {"load_s", seconds(history_.load_end)},
+            {"cpu_wait_s", seconds(longest_wait)},
             {"receive_drops", lab.receive_drops},
             {"send_drops", lab.send_drops},
             {"load_skipped", lab.load_skipped},

@@ -58,6 +58,9 @@ void print_summary(const Report& report) {
     say("  lab       dropped {} datagrams itself, and was up to {:.0f} ms late", grouped(drops),
         lab["worst_lateness_ms"].get<double>());
   }
+  if (const double wait = lab["cpu_wait_s"], load = lab["load_s"]; wait > load / 10) {
+    say("  machine   too busy for good figures: a node waited for a core for {:.1f} of {:.1f} s", wait, load);
+  }
   say("");
 }
 
