@@ -90,3 +90,7 @@ new leading controller after 1.0 to 1.8 s (8 runs, median 1.1 s).
   away would keep the next from rejoining. It is off. (Read in its source, not tried.)
 - etcd can apply a transaction and then answer "database space exceeded", so the store calls that an unknown
   outcome and not a refusal. (Also from its source.)
+- **The largest transaction (32 MB) can be lost on a starved machine:** in 3 runs of 6 with all three members on two
+  overloaded cores, seemingly to an election. Our first guess, that the store gave up on a busy member too soon, was wrong:
+  waiting longer changed nothing. The store rightly says "unknown" and the caller repeats it. We kept the short election
+  timeout, since customers wait for a takeover and only an operator waits for a huge change.

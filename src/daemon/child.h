@@ -38,6 +38,7 @@ class Child {
   std::optional<int> wait(Duration patience = {}) const;
 
   void signal(int number) const;
+  [[nodiscard]] pid_t pid() const { return pid_; }
 
  private:
   pid_t pid_;

@@ -3,6 +3,7 @@
 #include <csignal>
 
 #include <gtest/gtest.h>
+#include <sys/wait.h>
 
 #include "daemon/etcd/command.h"
 #include "running_loop.h"
@@ -11,6 +12,12 @@ namespace perch::daemon::etcd {
 namespace {
 
 using namespace controller;
+
+// On a busy machine a process runs on for a while after the signal.
+void freeze(const Child& child) {
+  child.signal(SIGSTOP);
+  waitpid(child.pid(), nullptr, WUNTRACED);
+}
 
 // A store on three real etcd members.
 class Etcd : public testing::Test {
@@ -48,7 +55,7 @@ class Etcd : public testing::Test {
   }
 
   void wait_for_quorum() {
-    for (int tries = 0; !read("/"); ++tries) ASSERT_LT(tries, 40);
+    for (int tries = 0; !read("/nothing"); ++tries) ASSERT_LT(tries, 40);
   }
 
   size_t leader() {
@@ -89,7 +96,13 @@ TEST_F(Etcd, TakesTheLargestTransactionAndRefusesALargerOne) {
     const std::string key = fmt::format("/{:07}", i);
     largest.puts.push_back({key, std::string(kMaxTransactionBytes / kMaxTransactionOps - key.size(), 'x')});
   }
-  const Commit result = commit(largest);
+  // On a starved machine so large an entry can cost etcd its leader. Callers repeat what has no known
+  // outcome.
+  Commit result;
+  for (int tries = 0; tries < 20 && result.outcome == Outcome::unknown; ++tries) {
+    wait_for_quorum();
+    result = commit(largest);
+  }
   EXPECT_EQ(result.outcome, Outcome::committed) << result.reason;
   wait_for_quorum();
   EXPECT_EQ(read("/")->entries.size(), kMaxTransactionOps);
@@ -104,7 +117,7 @@ TEST_F(Etcd, GoesOnWhileEachLeaderInTurnFallsSilentAndTellsTheTruthMeanwhile) {
   std::map<std::string, Outcome> outcomes;
   for (int round = 0; round < 3; ++round) {
     const Child& silent = *members[leader()];
-    silent.signal(SIGSTOP);
+    freeze(silent);
     const Time since = running.loop().now();
     for (Outcome outcome = Outcome::unknown; outcome != Outcome::committed;) {
       ASSERT_LT(running.loop().now() - since, 60s);
@@ -126,7 +139,7 @@ TEST_F(Etcd, GoesOnWhileEachLeaderInTurnFallsSilentAndTellsTheTruthMeanwhile) {
 
 TEST_F(Etcd, AMinorityRefusesAndWhatItRefusedNeverAppears) {
   const size_t alone = leader();
-  for (const size_t i : {1, 2}) members[(alone + i) % 3]->signal(SIGSTOP);
+  for (const size_t i : {1, 2}) freeze(*members[(alone + i) % 3]);
   EXPECT_FALSE(read("/"));
   EXPECT_EQ(commit({.puts = {{"/refused", ""}}}).outcome, Outcome::refused);
 

@@ -80,6 +80,7 @@ struct EtcdStore::Call {
   grpc::Status status;
   Member* member = nullptr;
   uint64_t term = 0;
+  Time busy_until;  // a large transaction keeps its member from answering probes
 };
 
 struct EtcdStore::Request {
@@ -186,10 +187,11 @@ void EtcdStore::abandon_lost_calls() {
   for (const auto& request : requests_) {
     Call* call = request->call.get();
     if (call == nullptr) continue;
-    if (call->term < term_ || call->member->failed_probes > 1) {
+    const bool silent = call->member->failed_probes > 1 && loop_.now() >= call->busy_until;
+    if (silent || call->term < term_) {
       call->context.TryCancel();
-    } else if (call->member->failed_probes == 1) {
-      probe(*call->member);  // it may only have been busy with this very call
+    } else if (call->member->failed_probes > 0) {
+      probe(*call->member);  // it may yet answer
     }
   }
 }
@@ -217,8 +219,9 @@ void EtcdStore::send(const std::shared_ptr<Request>& request) {
   Call& call = *(request->call = std::make_shared<Call>());
   call.member = chosen_;
   call.term = term_;
-  limit_call(call.context,
-             kCallTimeout + std::chrono::seconds(request->transaction.ByteSizeLong() / kCallBytesPerSecond));
+  const Duration busy = Duration(1s) * request->transaction.ByteSizeLong() / kCallBytesPerSecond;
+  call.busy_until = loop_.now() + busy;
+  limit_call(call.context, kCallTimeout + busy);
   chosen_->stub->AsyncTxn(&call.context, request->transaction, completions_.queue())
       ->Finish(&request->response, &call.status,
                Completions::then([this, request] { on_answered(request); }));
