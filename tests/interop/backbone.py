@@ -7,11 +7,12 @@ A test adds customers and routers, calls `start`, and judges by what the routers
 """
 
 import time
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
+import pytest
 from perch_site import Mover, Site
 from routers import Session
-from world import eventually
+from world import REAL_ROOT, eventually
 
 ASN = 64500
 CORE_VNI = 100
@@ -30,6 +31,11 @@ class Link:
     neighbour: dict
     session: Session
     routes: list
+    other_sessions: list = field(default_factory=list)
+
+    def reaches(self, address):
+        """Whether a ping from the router is answered."""
+        return " 0 received" not in self.router.run(f"ping -c 3 -i 0.05 -W 1 {address}", check=False)
 
 
 class Customer:
@@ -53,13 +59,17 @@ class Customer:
         machine.run(f"ip route add default via {ours['ipv4']}; ip route add default via {ours['ipv6']}")
         neighbour = {"address": theirs[over], "asn": asn, "families": ["ipv4", "ipv6"], "hold_s": backbone.hold_s,
                      "import_policy": "all", "export_policy": "all", **neighbour}
-        session = Session(ours[over], neighbour.get("local_as", ASN), tuple(neighbour["families"]), neighbour["hold_s"],
-                          **session or {})
+        session = Session(ours[over], neighbour.get("local_as", ASN),
+                          **{"families": neighbour["families"], "hold_s": neighbour["hold_s"], **(session or {})})
         self.config["circuits"].append(
             {"name": machine.name, "vni": vni, "switches": [machine.address], "addresses": with_subnets(ours)})
         self.config["neighbours"].append(neighbour)
         self.links.append(Link((daemon or backbone.daemon)(machine), vni, ours, theirs, neighbour, session, routes))
         return self.links[-1]
+
+    def peer(self, link=None):
+        """The sandbox's own account of its session with that router, or else with the reflector."""
+        return self._backbone.site.peers(self.name)[link.neighbour["address"] if link else REFLECTOR]
 
 
 def with_subnets(addresses):
@@ -68,6 +78,8 @@ def with_subnets(addresses):
 
 class Backbone:
     def __init__(self, world, daemon, moving=False, hold_s=9, hosts=3):
+        if daemon.needs_root and not REAL_ROOT:
+            pytest.skip(f"{daemon.name} needs root")
         self.world, self.daemon, self.moving, self.hold_s = world, daemon, moving, hold_s
         self.site = Site(world, hosts=hosts)
         self.customers = []
@@ -75,7 +87,7 @@ class Backbone:
         machine = world.machine("reflector")
         machine.attach(CORE_VNI, [f"{REFLECTOR}/16"], self.site.io_addresses, mtu=9000)
         # Its kernel is the core router too.
-        machine.run(f"cd /proc/sys/net/ipv4; echo 1 > ip_forward; echo 0 | tee conf/*/send_redirects")
+        machine.run("cd /proc/sys/net/ipv4; echo 1 > ip_forward; echo 0 | tee conf/*/send_redirects")
         self.reflector = daemon(machine)
 
     @property
@@ -101,7 +113,7 @@ class Backbone:
             self.mover = Mover(self.site, [customer.name for customer in self.customers])
         self.configure_reflector()
         for link in self.links:
-            link.router.serve(link.neighbour["asn"], [link.session], link.theirs, link.routes)
+            link.router.serve(link.neighbour["asn"], [link.session, *link.other_sessions], link.theirs, link.routes)
         if wait:
             self.wait_until_established()
 
@@ -109,7 +121,7 @@ class Backbone:
         self._connections = eventually(self._established_connections)
 
     def _established_connections(self):
-        peers = {link.router: {link.session.address} for link in self.links}
+        peers = {link.router: {session.address for session in link.router.sessions} for link in self.links}
         peers[self.reflector] = {customer.address for customer in self.customers}
         connections = {}
         for router, wanted in peers.items():
@@ -127,6 +139,12 @@ class Backbone:
         eventually(check, within_s)
         self.mover.wait(2) if self.mover else time.sleep(1)
         assert check() is not False
+
+    def expect_prefixes(self, router, *prefixes):
+        def check():
+            assert router.prefixes() == set(prefixes), router.machine.name
+
+        self.expect(check)
 
     def close(self):
         if self.mover:

@@ -4,7 +4,8 @@ import random
 from dataclasses import replace
 from ipaddress import IPv4Network, IPv6Network
 
-from routers import Route
+from backbone import REFLECTOR
+from routers import Bird, Route, Session
 
 # About 7 s for 20,000 routes. The queue is short, so TCP has losses to repair as well.
 SLOW_LINK = "tbf rate 1mbit burst 20k latency 200ms"
@@ -22,6 +23,25 @@ def random_table(number, size, seed=0):
         ipv6 = IPv6Network(((0x2a00 + number << 112) + (i + 1 << 80), 48))
         routes.append(Route(str(ipv6 if i % 20 >= 18 else ipv4), path, communities))
     return routes
+
+
+def add_feeder(world, link, asn):
+    """Puts a BIRD behind a customer's router, as not every daemon can originate a large table."""
+    machine = world.machine(f"{link.router.machine.name}-feeder")
+    world.run(f"ip link add feed netns {machine.name} type veth peer feed netns {link.router.machine.name}")
+    for end, side in ((1, link.router.machine), (2, machine)):
+        side.run(f"ip address add 10.255.0.{end}/24 dev feed; ip address add fd00:ff::{end}/64 dev feed; ip link set feed up")
+    link.other_sessions.append(Session("10.255.0.2", asn, hold_s=90))
+    feeder = Bird(machine)
+    feeder.serve(asn, [Session("10.255.0.1", link.neighbour["asn"], hold_s=90)], next_hops=None)
+    return feeder
+
+
+def in_mid_transfer(site, customer, link, size):
+    """Each of the sandbox's two sessions is part of the way through a table of that size, in each direction."""
+    peers = site.peers(customer)
+    sessions = [peers[link.neighbour["address"]], peers[REFLECTOR]]
+    return all(0 < session[way] < size for session in sessions for way in ("received", "advertised"))
 
 
 def essence(routes):

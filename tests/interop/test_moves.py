@@ -2,9 +2,9 @@
 
 from contextlib import closing
 
-from backbone import ASN, REFLECTOR, Backbone
+from backbone import ASN, Backbone
 from routers import Bird
-from tables import SLOW_LINK, assert_holds, random_table, through
+from tables import SLOW_LINK, assert_holds, in_mid_transfer, random_table, through
 from world import eventually
 
 ROUTES = 20_000
@@ -21,22 +21,16 @@ def test_bird_stays_established_through_fifty_moves(world, record_property):
         assert "/3\n" in near.router.describe(near.session.address), "the hold time is not 3 s"
         assert "/3\n" in reflector.describe(backbone.customers[0].address), "the hold time is not 3 s"
 
-        def all_four_transfers_are_under_way():
-            """Each of the sandbox's two sessions is part of the way through a table, in each direction."""
-            peers = site.peers("near")
-            counts = [peers[peer][way] for peer in (near.theirs["ipv4"], REFLECTOR) for way in ("received", "advertised")]
-            return all(0 < count < ROUTES for count in counts)
-
         near_table, far_table = random_table(1, ROUTES), random_table(2, ROUTES)
         for link, table in ((near, near_table), (far, far_table)):
             link.router.machine.shape(SLOW_LINK)
             link.router.announce(*table)
-        eventually(all_four_transfers_are_under_way)
+        eventually(lambda: in_mid_transfer(site, "near", near, ROUTES))
 
         in_transfer = 0
         for move in range(MOVES):
             site.move("near")
-            in_transfer += move <= CHANGE_AT and all_four_transfers_are_under_way()
+            in_transfer += move <= CHANGE_AT and in_mid_transfer(site, "near", near, ROUTES)
             if move % 5 == 4:
                 site.move("near", "gate")
             if move == CHANGE_AT:  # a quarter goes, and the rest changes

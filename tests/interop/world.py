@@ -9,6 +9,7 @@ import shlex
 import signal
 import subprocess
 import time
+from contextlib import contextmanager
 from ipaddress import ip_network
 from pathlib import Path
 
@@ -108,6 +109,13 @@ class Machine(Namespace):
             *(f"bridge fdb append 00:00:00:00:00:00 dev {device} dst {node}" for node in io_nodes),
             *(f"ip address add {address} dev {device}" for address in addresses),
             f"ip link set {device} up"]))
+
+    @contextmanager
+    def cut_off(self):
+        """Nothing passes between it and the site, and neither is told."""
+        self._world.run(f"ip link set {self.name} nomaster")
+        yield
+        self._world.run(f"ip link set {self.name} master underlay")
 
     def shape(self, discipline):
         """Puts a queueing discipline on the uplink, both ways."""

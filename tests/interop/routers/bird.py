@@ -78,9 +78,6 @@ class Bird(Router):
             routes += [parse_path(rd or None, prefix, path) for path in re.split(r"\n +(?=\w+ \[)", text)]
         return routes
 
-    def count(self):
-        return int(self.ask("show route table all where source = RTS_BGP count").splitlines()[-1].split()[1])
-
     def established(self):
         return set(re.findall(r"BGP state: +Established\n +Neighbor address: +([^\s%]+)", self.ask("show protocols all")))
 
@@ -93,3 +90,6 @@ class Bird(Router):
 
     def refresh(self, peer):
         self.ask(f"reload in {self._name_for(peer)}")
+
+    def bfd_is_up(self):
+        return " Up " in self.ask("show bfd sessions")

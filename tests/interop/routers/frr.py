@@ -3,7 +3,7 @@ import re
 
 from world import eventually
 
-from .router import Route, Router
+from .router import Route, Router, family_of
 
 WELL_KNOWN = {"graceful-shutdown": "65535:0", "llgr-stale": "65535:6", "blackhole": "65535:666",
               "no-export": "65535:65281", "no-advertise": "65535:65282"}
@@ -45,8 +45,7 @@ class Frr(Router):
         first = self.sessions[0]  # its restart times are the router's, not a session's
         lines = [f"router bgp {self.asn}", f"bgp router-id {self.machine.address}", "no bgp ebgp-requires-policy",
                  "no bgp network import-check", "no bgp default ipv4-unicast", "bgp graceful-restart",
-                 "bgp graceful-restart preserve-fw-state", f"bgp graceful-restart restart-time {first.restart_s}",
-                 "no bgp hard-administrative-reset"]
+                 "bgp graceful-restart preserve-fw-state", f"bgp graceful-restart restart-time {first.restart_s}"]
         lines += [f"bgp long-lived-graceful-restart stale-time {first.long_lived_s}"] * bool(first.long_lived_s)
         for session in self.sessions:
             options = [f"remote-as {session.asn}", f"timers {session.hold_s // 3} {session.hold_s}", "timers connect 2"]
@@ -86,15 +85,27 @@ class Frr(Router):
             self.ask("configure", "router bgp", f"address-family {route.family} unicast", f"no network {route.prefix}")
         super().withdraw(*prefixes)
 
+    def _show(self, what):
+        return json.loads(self.ask(f"show bgp {what}") or "{}")
+
+    def _vpn_prefixes(self):
+        return {prefix for family in ("ipv4", "ipv6")
+                for table in self._show(f"{family} vpn json").get("routes", {}).get("routeDistinguishers", {}).values()
+                for prefix in table}
+
+    def _unicast_routes(self):
+        return [parse_path(None, prefix, path) for family in ("ipv4", "ipv6")
+                for prefix, paths in self._show(f"{family} unicast json detail").get("routes", {}).items()
+                for path in paths if "aspath" in path and not path.get("sourced")]
+
     def routes(self):
-        routes = []
-        for family in ("ipv4", "ipv6"):
-            tables = {None: json.loads(self.ask(f"show bgp {family} unicast json detail")).get("routes", {})}
-            vpn = json.loads(self.ask(f"show bgp {family} vpn json detail")).get("routes", {})
-            for rd, table in (tables | vpn.get("routeDistinguishers", {})).items():
-                routes += [parse_path(rd, prefix, path) for prefix, paths in table.items() for path in paths
-                           if "aspath" in path and not path.get("sourced")]
-        return routes
+        """It gives the details of VPN routes only one prefix at a time."""
+        return self._unicast_routes() + [
+            parse_path(rd, prefix, path) for prefix in self._vpn_prefixes()
+            for rd, entry in self._show(f"{family_of(prefix)} vpn {prefix} json").items() for path in entry["paths"]]
+
+    def prefixes(self):
+        return {route.prefix for route in self._unicast_routes()} | self._vpn_prefixes()
 
     def _neighbours(self):
         return json.loads(self.ask("show bgp neighbors json"))
@@ -111,5 +122,5 @@ class Frr(Router):
     def refresh(self, peer):
         self.ask(f"clear bgp {peer} soft in")
 
-    def reset(self, peer):
-        self.ask(f"clear bgp {peer}")
+    def bfd_is_up(self):
+        return [peer["status"] for peer in json.loads(self._vtysh("-c 'show bfd peers json'"))] == ["up"]

@@ -25,7 +25,7 @@ def parse_path(path):
 
 class Gobgp(Router):
     name = "gobgp"
-    lacks = {"bfd"}
+    lacks = {"bfd", "asking_for_refresh"}
 
     def customer_config(self):
         config = f'[global]\nconfig = {{as = {self.asn}, router-id = "{self.machine.address}"}}\n'
@@ -33,7 +33,7 @@ class Gobgp(Router):
             long_lived = str(bool(session.long_lived_s)).lower()
             config += f"""[[neighbors]]
 config = {{neighbor-address = "{session.address}", peer-as = {session.asn}, auth-password = "{session.password or ''}"}}
-timers.config = {{hold-time = {session.hold_s}, keepalive-interval = {session.hold_s // 3}, idle-hold-time-after-reset = 5}}
+timers.config = {{hold-time = {session.hold_s}, keepalive-interval = {session.hold_s // 3}}}
 ttl-security.config = {{enabled = {str(session.ttl_security).lower()}, ttl-min = 255}}
 [neighbors.graceful-restart.config]
 enabled = true
@@ -65,7 +65,7 @@ long-lived-graceful-restart.config = {{enabled = {long_lived}, restart-time = {s
             options = {"aspath": map(str, route.as_path), "community": route.communities_of("standard"),
                        "large-community": route.communities_of("large"), "med": [str(route.med)] * (route.med is not None)}
             words = [f"{name} {value}" for name, values in options.items() if (value := ",".join(values))]
-            words += [c.replace("target:", "rt ").replace("origin:", "soo ") for c in route.communities_of("extended")]
+            words += [c.replace("target:", "rt ") for c in route.communities_of("extended")]
             self.run(f"gobgp global rib add -a {route.family} {route.prefix} origin igp "
                      f"nexthop {self.next_hops[route.family]} {' '.join(words)}")
 
@@ -89,6 +89,3 @@ long-lived-graceful-restart.config = {{enabled = {long_lived}, restart-time = {s
 
     def updates_from(self, peer):
         return self._neighbours()[peer]["messages"]["received"].get("update", 0)
-
-    def reset(self, peer):
-        self.run(f"gobgp neighbor {peer} reset")

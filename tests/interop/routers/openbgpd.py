@@ -26,7 +26,7 @@ def parse_path(path):
 
 class Openbgpd(Router):
     name = "openbgpd"
-    lacks = {"rt_constraint", "n_bit", "llgr", "bfd"}
+    lacks = {"rt_constraint", "restart", "n_bit", "llgr", "bfd"}
     needs_root = True  # it changes user
 
     def customer_config(self):
@@ -39,7 +39,15 @@ class Openbgpd(Router):
             lines += [f'tcp md5sig password "{session.password}"'] * bool(session.password)
             lines += ["ttl-security yes"] * session.ttl_security
             config += f"neighbor {session.address} {{\n" + "".join(f"  {line}\n" for line in lines) + "}\n"
-        return config + "allow from any\nallow to any\n"
+        return config + "allow from any\nallow to any\n" + self._export_rules(self.sessions[0])
+
+    def _export_rules(self, session):
+        # Left to itself, it gives ::1 as the next hop of IPv6 routes on an IPv4 session.
+        rules = [f"inet6 set nexthop {self.next_hops['ipv6']}"] * ("ipv6" in session.families)
+        for route in self.announced.values():
+            assert set(route.as_path) <= {session.asn}, "it can add no AS but its neighbour's"
+            rules += [f"prefix {route.prefix} set prepend-neighbor {len(route.as_path)}"] * bool(route.as_path)
+        return "".join(f"match to {session.address} {rule}\n" for rule in rules)
 
     def _write(self, config):
         super()._write(config + f'socket "/run/{self.machine.name}.ctl"\n')

@@ -64,6 +64,7 @@ class Router:
       describe(peer)      all that it says of one session, as text
       updates_from(peer)  how many UPDATE messages that peer has sent
       refresh(peer)       asks that peer for its routes again
+      bfd_is_up()         whether its one BFD session is
     """
 
     needs_root = False
@@ -74,11 +75,11 @@ class Router:
         self.announced = {}
         self.processes = []
 
-    def serve(self, asn, sessions, next_hops, routes=()):
+    def serve(self, asn, sessions, next_hops, routes=(), restarted=False):
         self.asn, self.sessions, self.next_hops = asn, sessions, next_hops
         self.announced = {route.prefix: route for route in routes}
         self._write(self.customer_config())
-        self.start()
+        self.start(restarted)
 
     def reflect(self, config):
         self._write(config)
@@ -91,6 +92,10 @@ class Router:
     def kill(self):
         for process in self.processes:
             process.kill()
+
+    def signal(self, number):
+        for process in self.processes:
+            process.signal(number)
 
     def announce(self, *routes):
         self.announced |= {route.prefix: route for route in routes}

@@ -1,0 +1,153 @@
+"""Each daemon as the site's reflector, on the config that `perch reflector-config` prints for it."""
+
+from dataclasses import replace
+
+from backbone import TARGET
+from cells import as_reflector
+from routers import Bird, Route
+
+A, B, C, A6 = "10.1.0.0/16", "10.2.0.0/16", "10.3.0.0/16", "2001:db8:1::/48"
+LLGR_STALE = "65535:6"
+
+
+def add_site(backbone, name, *prefixes, imports=(TARGET,), exports=(TARGET,)):
+    """A sandbox with one router, which is a BIRD whatever the reflector is."""
+    customer = backbone.add_customer(name, vpn={"import_targets": list(imports), "export_targets": list(exports)})
+    return customer.add_router(65000 + len(backbone.customers), list(map(Route, prefixes)), daemon=Bird)
+
+
+def carries(backbone, prefix, address):
+    near, far = add_site(backbone, "near", prefix), add_site(backbone, "far")
+    sandbox = backbone.customers[0]
+    sandbox.config["identity"].update(rd="64500:77", label=1048575)
+    backbone.customers[1].config["advertise_connected"] = True
+    near.router.run(f"ip address add {address} dev lo")
+    backbone.start()
+    backbone.expect(lambda: far.router.route(prefix))
+    route = backbone.reflector.route(prefix)
+    assert route.label in (1048575, None)  # OpenBGPD does not show it
+    assert replace(route, label=None) == Route(prefix, (65001,), frozenset({f"target:{TARGET}"}), local_pref=100,
+                                               next_hop=sandbox.address, rd="64500:77")
+    backbone.expect(lambda: far.reaches(address))
+    near.router.withdraw(prefix)
+    backbone.expect(lambda: prefix not in far.router.prefixes() | backbone.reflector.prefixes())
+    backbone.assert_no_reset()
+
+
+@as_reflector("VPNv4: RD, label, next hop, ping", short=4)
+def test_vpnv4(backbone):
+    carries(backbone, A, "10.1.0.1")
+
+
+@as_reflector("VPNv6: RD, label, next hop, ping", short=4)
+def test_vpnv6(backbone):
+    carries(backbone, A6, "2001:db8:1::1")
+
+
+@as_reflector("sends a sandbox only its own targets")
+def test_two_vpns_with_the_same_prefixes_stay_apart(backbone):
+    red, blue = {"imports": ["64500:1"], "exports": ["64500:1"]}, {"imports": ["64500:2"], "exports": ["64500:2"]}
+    red_near, red_far = add_site(backbone, "red-a", A, **red), add_site(backbone, "red-b", **red)
+    add_site(backbone, "blue-a", A, **blue)
+    blue_far = add_site(backbone, "blue-b", **blue)
+    backbone.start()
+    backbone.expect(lambda: red_far.router.route(A).as_path[1:] + blue_far.router.route(A).as_path[1:] == (65001, 65003))
+    before = backbone.customers[3].peer()["counters"]["updates_received"]
+    red_near.router.announce(Route(B), Route(A6))
+    backbone.expect_prefixes(red_far.router, A, B, A6)
+    assert blue_far.router.prefixes() == {A}
+    assert backbone.customers[3].peer()["counters"]["updates_received"] == before
+
+
+def imports_another_target(backbone, tell_reflector):
+    add_site(backbone, "service", A, A6, imports=["64500:9"], exports=["64500:9"])
+    add_site(backbone, "near", B)
+    far = add_site(backbone, "far")
+    targets = backbone.customers[2].config["vpn"]["import_targets"]
+    backbone.start()
+    backbone.expect_prefixes(far.router, B)
+    for change, expected in ((targets.append, [A, A6, B]), (targets.remove, [B])):
+        change("64500:9")
+        backbone.apply()
+        tell_reflector()
+        backbone.expect_prefixes(far.router, *expected)
+    backbone.assert_no_reset()
+
+
+@as_reflector("extranet, by printing the filters again")
+def test_extranet(backbone):
+    imports_another_target(backbone, backbone.configure_reflector)
+
+
+@as_reflector("extranet, by RT constraint (RFC 4684)", needs="rt_constraint")
+def test_route_target_constraint(backbone):
+    imports_another_target(backbone, lambda: None)
+
+
+@as_reflector("route refresh, when the filters came first")
+def test_a_sandbox_asks_again_for_routes_that_it_had_no_use_for(backbone):
+    add_site(backbone, "service", A, A6, imports=["64500:9"], exports=["64500:9"])
+    far = add_site(backbone, "far", imports=[TARGET, "64500:9"])
+    targets = backbone.customers[1].config["vpn"]["import_targets"]
+    backbone.start()
+    for change, expected in ((targets.index, [A, A6]), (targets.remove, []), (targets.append, [A, A6])):
+        change("64500:9")
+        backbone.apply()
+        backbone.expect_prefixes(far.router, *expected)
+    backbone.assert_no_reset()
+
+
+@as_reflector("hub and spoke")
+def test_spokes_see_the_hub_and_not_each_other(backbone):
+    hub = add_site(backbone, "hub", A, imports=["192.0.2.1:7", "4200000000:7"], exports=["64500:70000"])
+    east = add_site(backbone, "east", B, imports=["64500:70000"], exports=["192.0.2.1:7"])
+    west = add_site(backbone, "west", C, imports=["64500:70000"], exports=["4200000000:7"])
+    backbone.start()
+    backbone.expect_prefixes(hub.router, B, C)
+    backbone.expect_prefixes(east.router, A)
+    backbone.expect_prefixes(west.router, A)
+
+
+@as_reflector("policy change: preference, MED, communities")
+def test_a_change_of_vpn_policy_reaches_the_far_side(backbone):
+    add_site(backbone, "near", A, B)
+    far = add_site(backbone, "far")
+    backbone.start()
+    backbone.expect_prefixes(far.router, A, B)
+    communities = {"64500:5", "64500:6:7", "origin:64500:8"}
+    config = backbone.customers[0].config
+    config["vpn"]["export_policy"] = "some"
+    config["policies"].append({"name": "some", "terms": [
+        {"match": {"prefixes": [A]}, "set": {"local_pref": 200, "med": 3, "add_communities": sorted(communities)}}]})
+    backbone.apply()
+    backbone.expect(lambda: far.router.prefixes() == {A} and far.router.route(A).communities == communities)
+    route = backbone.reflector.route(A)
+    assert (route.local_pref, route.med) == (200, 3)
+    backbone.assert_no_reset()
+
+
+def kill_the_reflector(backbone):
+    near, far = add_site(backbone, "near", A, B, A6), add_site(backbone, "far")
+    backbone.start()
+    backbone.expect_prefixes(far.router, A, B, A6)
+    before = far.router.updates_from(far.session.address)
+    backbone.reflector.kill()
+    backbone.expect(lambda: backbone.customers[1].peer()["stale"] == 3)
+    assert far.router.updates_from(far.session.address) == before
+    return near, far
+
+
+@as_reflector("graceful restart helper (RFC 4724)", needs="restart")
+def test_routes_outlive_the_reflector(backbone):
+    near, far = kill_the_reflector(backbone)
+    before = far.router.updates_from(far.session.address)
+    near.router.withdraw(B)
+    backbone.reflector.start(restarted=True)
+    backbone.expect(lambda: far.router.prefixes() == {A, A6} and backbone.customers[1].peer()["stale"] == 0)
+    assert far.router.updates_from(far.session.address) == before + 1
+
+
+@as_reflector("long-lived restart (RFC 9494)", needs="llgr", short=0)
+def test_routes_of_a_lost_reflector_are_tagged_stale(backbone):
+    _, far = kill_the_reflector(backbone)
+    backbone.expect(lambda: [LLGR_STALE in route.communities for route in far.router.routes()] == [True] * 3, within_s=150)
