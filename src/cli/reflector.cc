@@ -25,6 +25,9 @@ struct Reflector {
   std::vector<Sandbox> clients;
 };
 
+// These let the provider's own AS stand in a path: `allowas_in` admits such routes, and a hub site that
+// passes routes back to the backbone makes them. GoBGP can be told to accept them, but never passes them on.
+
 std::string for_bird(const Reflector& reflector) {
   std::string out = fmt::format(R"(router id {0};
 vpn4 table perch4;
@@ -36,6 +39,7 @@ template bgp perch {{
   local {0} as {1};
   rr client;
   passive;
+  allow local as;
   error wait time 1, 4;
   graceful restart on;
   long lived graceful restart on;
@@ -98,6 +102,7 @@ std::string for_frr(const Reflector& reflector) {
     out += fmt::format(R"( address-family {} vpn
   neighbor perch activate
   neighbor perch route-reflector-client
+  neighbor perch allowas-in 10
 {} exit-address-family
 )",
                        family, bindings);
@@ -113,7 +118,8 @@ std::string for_openbgpd(const Reflector& reflector) {
     for (const std::string& target : client.targets)
       filters += fmt::format("allow to {} ext-community rt {}\n", client.address, target);
   }
-  return fmt::format(R"(AS {0}
+  return fmt::format(R"(# WARNING: OpenBGPD 7.7, which Debian 12 has, ignores every withdrawal of a VPN route.
+AS {0}
 router-id {1}
 listen on {1}
 fib-update no
@@ -123,6 +129,7 @@ group perch {{
   local-address {1}
   route-reflector
   passive
+  enforce local-as no
   announce IPv4 none
   announce IPv4 vpn
   announce IPv6 vpn
@@ -145,7 +152,9 @@ long-lived-graceful-restart.config = {{enabled = true, restart-time = {}}}
 )",
                             family, kStaleS);
   }
-  std::string out = fmt::format(R"([global]
+  std::string out = fmt::format(
+      R"(# GoBGP 3.10 reflects no route with AS {0} in its path, so allowas_in ends at the sandbox.
+[global]
 config = {{as = {0}, router-id = "{1}", local-address-list = ["{1}"]}}
 
 [[peer-groups]]
@@ -154,7 +163,7 @@ transport.config = {{passive-mode = true}}
 route-reflector.config = {{route-reflector-client = true, route-reflector-cluster-id = "{1}"}}
 graceful-restart.config = {{enabled = true, notification-enabled = true, long-lived-enabled = true}}
 {2})",
-                                reflector.asn, reflector.address, families);
+      reflector.asn, reflector.address, families);
   for (const Sandbox& client : reflector.clients) {
     out += fmt::format(
         "\n[[neighbors]]\nconfig = {{neighbor-address = \"{}\", peer-group = \"perch\", description = "

@@ -77,7 +77,7 @@ def with_subnets(addresses):
 
 
 class Backbone:
-    def __init__(self, world, daemon, moving=False, hold_s=9, hosts=3):
+    def __init__(self, world, daemon, moving=False, hold_s=9, hosts=3, reflector=None):
         if daemon.needs_root and not REAL_ROOT:
             pytest.skip(f"{daemon.name} needs root")
         self.world, self.daemon, self.moving, self.hold_s = world, daemon, moving, hold_s
@@ -88,7 +88,7 @@ class Backbone:
         machine.attach(CORE_VNI, [f"{REFLECTOR}/16"], self.site.io_addresses, mtu=9000)
         # Its kernel is the core router too.
         machine.run("cd /proc/sys/net/ipv4; echo 1 > ip_forward; echo 0 | tee conf/*/send_redirects")
-        self.reflector = daemon(machine)
+        self.reflector = (reflector or daemon)(machine)
 
     @property
     def links(self):

@@ -1,5 +1,6 @@
 """What each daemon sees when hosts are killed under it."""
 
+import math
 import time
 from contextlib import closing
 
@@ -54,56 +55,98 @@ def test_killing_the_owner_in_mid_transfer_resets_no_session(world, daemon, reco
         backbone.assert_no_reset()
 
 
-def watch(routers, since, finished):
-    """Polls the routers' tables. For each, the times at which the prefixes were first missing and last held."""
-    missing, held = {router: {} for router in routers}, {router: {} for router in routers}
-    while time.monotonic() - since < PROMISE_S + 5:
-        tables = {}
-        for router in routers:
-            tables[router] = router.prefixes()
-            now = time.monotonic() - since
-            for prefix in LIVE + DEAD:
-                if prefix in tables[router]:
-                    held[router][prefix] = now
-                else:
-                    missing[router].setdefault(prefix, now)
-        if all(map(finished, tables.values())):
-            break
-        time.sleep(0.25)
-    return missing, held, tables
+class Watch:
+    """Polls routers' tables, and notes for each prefix how long after the fault it was first missing and last held."""
+
+    def __init__(self, routers):
+        self.fault = time.monotonic()
+        self.first_missing = {router: {} for router in routers}
+        self.last_held = {router: dict.fromkeys(LIVE + DEAD, 0) for router in routers}
+        self.tables = dict.fromkeys(routers)
+
+    def elapsed(self):
+        return time.monotonic() - self.fault
+
+    def until(self, finished):
+        while self.elapsed() < PROMISE_S + 5:
+            for router in self.tables:
+                self.tables[router] = self._look_at(router)
+            if finished():
+                return
+            time.sleep(0.25)
+
+    def _look_at(self, router):
+        table = router.prefixes()
+        self.last_held[router] |= dict.fromkeys(table, self.elapsed())
+        for prefix in set(LIVE + DEAD) - table:
+            self.first_missing[router].setdefault(prefix, self.elapsed())
+        return table
+
+
+def start_watched_customer(backbone):
+    """Two BIRDs supply the routes. Returns the one that supplies DEAD, and the routers that are sent them, by role."""
+    customer = backbone.add_customer("near")
+    customer.add_router(65001, list(map(Route, LIVE)), daemon=Bird)
+    supplier = customer.add_router(65002, list(map(Route, DEAD)), daemon=Bird)
+    helper = {"long_lived_s": 3600}
+    watchers = {"reflector, hold 9 s": backbone.reflector,
+                "customer, hold 9 s": customer.add_router(65003, session=helper).router,
+                "customer, hold 90 s": customer.add_router(65004, session=helper, hold_s=90).router}
+    backbone.start()
+    for router in watchers.values():
+        backbone.expect_prefixes(router, *LIVE, *DEAD)
+    return supplier.router, watchers
+
+
+def lose_both_copies(site, watchers, loss):
+    term = eventually(lambda: protected(site, "near"))
+    watch = Watch(watchers.values())
+    site.kill(term["owner"], term["shadow"], silently=loss == "silent")
+    return watch
+
+
+@each_daemon
+@pytest.mark.parametrize("loss", ["killed", "silent"] if FULL else ["silent"])
+def test_a_replacement_takes_over_before_any_route_is_dropped(world, daemon, loss, record_property):
+    with closing(Backbone(world, daemon, hosts=4)) as backbone:
+        _, watchers = start_watched_customer(backbone)
+        old = {router: router.connections() for router in watchers.values()}
+        watch = lose_both_copies(backbone.site, watchers, loss)
+        back = {}
+
+        def all_are_back():
+            for router in old.keys() - back.keys():
+                if (new := router.connections()) and not new & old[router] and router.established():
+                    back[router] = watch.elapsed()
+            return len(back) == len(old) and backbone.site.customer("near")["state"] == "serving"
+
+        watch.until(all_are_back)
+        settled = watch.elapsed() + 3  # for End-of-RIB to do its worst
+        watch.until(lambda: watch.elapsed() > settled)
+        for role, router in watchers.items():
+            result = f"{'LOST' if watch.first_missing[router] else 'kept'}, back in {back.get(router, math.inf):.0f} s"
+            record_property("cell", f"Owner and shadow lost, all routers alive|{loss}: {role}|{daemon.name}|{result}")
+        assert all_are_back() and not any(watch.first_missing.values())
 
 
 @pytest.mark.skipif(not FULL, reason="slow; scripts/interop runs it")
 @each_daemon
 @pytest.mark.parametrize("loss", ["killed", "silent"])
-@pytest.mark.parametrize("spare", ["a host is left", "no host is left"])
-def test_no_dead_route_outlives_the_promise_when_owner_and_shadow_are_lost(world, daemon, loss, spare, record_property):
-    """Two routers supply the routes. One dies with the hosts, so its routes are dead even if a replacement starts."""
-    replaced = spare == "a host is left"
-    with closing(Backbone(world, daemon, hosts=4 if replaced else 2)) as backbone:
-        customer = backbone.add_customer("near")
-        customer.add_router(65001, list(map(Route, LIVE)), daemon=Bird)
-        doomed = customer.add_router(65002, list(map(Route, DEAD)), daemon=Bird)
-        helper = {"long_lived_s": 3600}
-        watchers = {"reflector, hold 9 s": backbone.reflector,
-                    "customer, hold 9 s": customer.add_router(65003, session=helper).router,
-                    "customer, hold 90 s": customer.add_router(65004, session=helper, hold_s=90).router}
-        backbone.start()
-        for router in watchers.values():
-            backbone.expect_prefixes(router, *LIVE, *DEAD)
-        term = eventually(lambda: protected(backbone.site, "near"))
+@pytest.mark.parametrize("hosts_left", [2, 0])
+def test_no_dead_route_outlives_the_promise(world, daemon, loss, hosts_left, record_property):
+    """One supplier dies with the hosts, so its routes are dead even if a replacement starts. If none can, all are."""
+    live = set(LIVE if hosts_left else [])
+    table = "Owner, shadow and one router lost" if hosts_left else "Owner and shadow lost, no host left"
+    with closing(Backbone(world, daemon, hosts=2 + hosts_left)) as backbone:
+        supplier, watchers = start_watched_customer(backbone)
+        watch = lose_both_copies(backbone.site, watchers, loss)
+        supplier.kill()
+        watch.until(lambda: all(held == live for held in watch.tables.values()))
 
-        fault = time.monotonic()
-        backbone.site.kill(term["owner"], term["shadow"], silently=loss == "silent")
-        doomed.router.kill()
-        alive = set(LIVE if replaced else [])
-        missing, held, final = watch(watchers.values(), fault, lambda table: table == alive)
-
+        dead_s = {role: max(seconds for prefix, seconds in watch.last_held[router].items() if prefix not in live)
+                  for role, router in watchers.items()}
+        for role in watchers:
+            record_property("cell", f"{table}|{loss}: {role}|{daemon.name}|{dead_s[role]:.0f} s")
+        assert max(dead_s.values()) < PROMISE_S
         for role, router in watchers.items():
-            gaps = [missing[router][prefix] for prefix in alive if prefix in missing[router]]
-            kept = "" if not alive else f"live lost at {min(gaps):.0f} s; " if gaps else "live kept; "
-            dead_s = max(held[router].get(prefix, 0) for prefix in set(LIVE + DEAD) - alive)
-            record_property("cell", f"Owner and shadow lost|{loss}, {spare}: {role}|{daemon.name}|{kept}dead {dead_s:.0f} s")
-        for role, router in watchers.items():
-            assert final[router] == alive, role
-            assert max(held[router].get(prefix, 0) for prefix in set(LIVE + DEAD) - alive) < PROMISE_S, role
+            assert watch.tables[router] == live and not live & watch.first_missing[router].keys(), role

@@ -1,10 +1,13 @@
 """Each daemon as the site's reflector, on the config that `perch reflector-config` prints for it."""
 
+import re
 from dataclasses import replace
 
-from backbone import TARGET
+import pytest
+from backbone import ASN, TARGET
 from cells import as_reflector
-from routers import Bird, Route
+from routers import Bird, Openbgpd, Route
+from world import REAL_ROOT, eventually
 
 A, B, C, A6 = "10.1.0.0/16", "10.2.0.0/16", "10.3.0.0/16", "2001:db8:1::/48"
 LLGR_STALE = "65535:6"
@@ -29,8 +32,6 @@ def carries(backbone, prefix, address):
     assert replace(route, label=None) == Route(prefix, (65001,), frozenset({f"target:{TARGET}"}), local_pref=100,
                                                next_hop=sandbox.address, rd="64500:77")
     backbone.expect(lambda: far.reaches(address))
-    near.router.withdraw(prefix)
-    backbone.expect(lambda: prefix not in far.router.prefixes() | backbone.reflector.prefixes())
     backbone.assert_no_reset()
 
 
@@ -44,6 +45,34 @@ def test_vpnv6(backbone):
     carries(backbone, A6, "2001:db8:1::1")
 
 
+@as_reflector("withdrawals", needs="vpn_withdrawals", short=3)
+def test_withdrawals(backbone):
+    near, far = add_site(backbone, "near", A, B, A6), add_site(backbone, "far")
+    backbone.start()
+    backbone.expect_prefixes(far.router, A, B, A6)
+    near.router.withdraw(A, A6)
+    backbone.expect_prefixes(far.router, B)
+    assert backbone.reflector.prefixes() == {B}
+    backbone.assert_no_reset()
+
+
+@pytest.mark.skipif(not REAL_ROOT, reason="openbgpd needs root")
+def test_openbgpd_ignores_vpn_withdrawals_from_bird_too(world):
+    """Perch has no part in this. When it fails, OpenBGPD has been mended: take the feature out of its `lacks`."""
+    reflector, client = Openbgpd(world.machine("reflector")), Bird(world.machine("client"))
+    ours, theirs = reflector.machine.address, client.machine.address
+    reflector.reflect(f"""AS 64500\nrouter-id {ours}\nfib-update no
+        neighbor {theirs} {{\nremote-as 64500\nannounce IPv4 vpn\n}}\nallow from any\n""")
+    client.reflect(f"""router id {theirs}; vpn4 table own4; protocol device {{}}
+        protocol static own {{ vpn4; route 64500:1 {A} blackhole; }}
+        protocol bgp {{ local as 64500; neighbor {ours} as 64500; direct; connect delay time 1;
+                        vpn4 mpls {{ export all; }}; }}""")
+    eventually(lambda: reflector.prefixes() == {A})
+    client.ask("disable own")
+    eventually(lambda: bool(re.search(r"Withdraws +0 +1 ", reflector.describe(theirs))))
+    assert reflector.prefixes() == {A}
+
+
 @as_reflector("sends a sandbox only its own targets")
 def test_two_vpns_with_the_same_prefixes_stay_apart(backbone):
     red, blue = {"imports": ["64500:1"], "exports": ["64500:1"]}, {"imports": ["64500:2"], "exports": ["64500:2"]}
@@ -52,6 +81,7 @@ def test_two_vpns_with_the_same_prefixes_stay_apart(backbone):
     blue_far = add_site(backbone, "blue-b", **blue)
     backbone.start()
     backbone.expect(lambda: red_far.router.route(A).as_path[1:] + blue_far.router.route(A).as_path[1:] == (65001, 65003))
+    backbone.expect(lambda: backbone.customers[3].peer()["session"]["end_of_rib_received"])
     before = backbone.customers[3].peer()["counters"]["updates_received"]
     red_near.router.announce(Route(B), Route(A6))
     backbone.expect_prefixes(red_far.router, A, B, A6)
@@ -108,19 +138,29 @@ def test_spokes_see_the_hub_and_not_each_other(backbone):
     backbone.expect_prefixes(west.router, A)
 
 
+@as_reflector("a path through the provider's AS", needs="reflecting_own_as", short=3)
+def test_a_route_that_a_hub_site_passed_back_is_reflected(backbone):
+    hub, far = add_site(backbone, "hub"), add_site(backbone, "far")
+    hub.routes, hub.neighbour["allowas_in"] = [Route(A, (ASN, 65009)), Route(A6, (ASN, 65009))], 1
+    backbone.start()
+    backbone.expect_prefixes(backbone.reflector, A, A6)
+    backbone.expect_prefixes(far.router, A, A6)
+    assert far.router.route(A).as_path == (ASN, 65001, ASN, 65009)
+
+
 @as_reflector("policy change: preference, MED, communities")
 def test_a_change_of_vpn_policy_reaches_the_far_side(backbone):
-    add_site(backbone, "near", A, B)
+    add_site(backbone, "near", A)
     far = add_site(backbone, "far")
     backbone.start()
-    backbone.expect_prefixes(far.router, A, B)
+    backbone.expect_prefixes(far.router, A)
     communities = {"64500:5", "64500:6:7", "origin:64500:8"}
     config = backbone.customers[0].config
     config["vpn"]["export_policy"] = "some"
     config["policies"].append({"name": "some", "terms": [
         {"match": {"prefixes": [A]}, "set": {"local_pref": 200, "med": 3, "add_communities": sorted(communities)}}]})
     backbone.apply()
-    backbone.expect(lambda: far.router.prefixes() == {A} and far.router.route(A).communities == communities)
+    backbone.expect(lambda: far.router.route(A).communities == communities)
     route = backbone.reflector.route(A)
     assert (route.local_pref, route.med) == (200, 3)
     backbone.assert_no_reset()

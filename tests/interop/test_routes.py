@@ -2,7 +2,8 @@
 
 from backbone import ASN
 from cells import as_customer
-from routers import Gobgp, Route
+from routers import Bird, Gobgp, Route
+from tables import add_feeder
 
 A, B, C = "10.1.0.0/16", "10.2.3.0/24", "10.3.0.1/32"
 A6, B6 = "2001:db8:1::/48", "2001:db8:2::1/128"
@@ -124,17 +125,19 @@ def test_as_override_reaches_other_sites_but_not_the_routes_own(backbone):
 
 @as_customer("allowas-in")
 def test_allowas_in(backbone):
-    # GoBGP will not send a peer a path that holds the peer's AS, so it is shown another.
-    disguise = {"local_as": 64499} if backbone.daemon is Gobgp else {}
-    routes = [Route(A), Route(B, (ASN,)), Route(C, (ASN, ASN))]
-    near = backbone.add_customer("near").add_router(65001, routes, **disguise)
+    disguise = {}
+    if backbone.daemon is Gobgp:  # it sends no peer a path that holds the peer's AS
+        disguise = {"local_as": 64499}
+        backbone.reflector = Bird(backbone.reflector.machine)
+    near = backbone.add_customer("near").add_router(65001, **disguise)
+    add_feeder(backbone.world, near, 65101).announce(Route(A), Route(B, (ASN,)), Route(C, (ASN, ASN)))
     far = backbone.add_customer("far").add_router(65002)
     backbone.start()
     backbone.expect_prefixes(far.router, A)
     near.neighbour["allowas_in"] = 1
     backbone.apply()
     backbone.expect_prefixes(far.router, A, B)
-    assert far.router.route(B).as_path == (ASN, 65001, ASN)
+    assert far.router.route(B).as_path == (ASN, 65001, 65101, ASN)
     backbone.assert_no_reset()
 
 

@@ -85,7 +85,7 @@ def test_max_prefix(backbone):
     backbone.expect(backbone.assert_no_reset)
 
     near.router.announce(Route("10.3.0.0/16"))
-    told = r"(?i)maximum.number.of.prefixes|max-prefix exceeded"
+    told = r"(?i)maximum.number.of.prefixes|max-prefix exceeded|Code=6 Data=.\[6 1 "  # GoBGP logs the bytes
     eventually(lambda: bool(re.search(told, near.router.describe(near.session.address))))
     backbone.expect_prefixes(far.router)
     near.router.withdraw(B)
@@ -117,7 +117,7 @@ def test_ttl_security(backbone):
     admits_only(backbone, {"ttl_security": True}, {"ttl_security": True}, {}, "bad_ttls")
 
 
-@as_customer("send hold timer (RFC 9687)")
+@as_customer("send hold timer (RFC 9687)", needs="hold_time_zero")
 def test_a_router_that_stops_reading_is_dropped(backbone):
     """With no hold timer, nothing else would end the session."""
     customer = backbone.add_customer("near")

@@ -25,10 +25,18 @@ def parse_path(path):
 
 class Gobgp(Router):
     name = "gobgp"
-    lacks = {"bfd", "asking_for_refresh"}
+    lacks = {"bfd", "asking_for_refresh", "hold_time_zero", "reflecting_own_as"}
 
     def customer_config(self):
         config = f'[global]\nconfig = {{as = {self.asn}, router-id = "{self.machine.address}"}}\n'
+        # Left to itself, it gives its IPv4 address as the next hop of IPv6 routes on an IPv4 session.
+        config += f"""apply-policy.config = {{export-policy-list = ["next-hop"], default-export-policy = "accept-route"}}
+[[policy-definitions]]
+name = "next-hop"
+[[policy-definitions.statements]]
+conditions.bgp-conditions.afi-safi-in-list = ["ipv6-unicast"]
+actions.bgp-actions.set-next-hop = "{self.next_hops['ipv6']}"
+"""
         for session in self.sessions:
             long_lived = str(bool(session.long_lived_s)).lower()
             config += f"""[[neighbors]]
@@ -66,8 +74,7 @@ long-lived-graceful-restart.config = {{enabled = {long_lived}, restart-time = {s
                        "large-community": route.communities_of("large"), "med": [str(route.med)] * (route.med is not None)}
             words = [f"{name} {value}" for name, values in options.items() if (value := ",".join(values))]
             words += [c.replace("target:", "rt ") for c in route.communities_of("extended")]
-            self.run(f"gobgp global rib add -a {route.family} {route.prefix} origin igp "
-                     f"nexthop {self.next_hops[route.family]} {' '.join(words)}")
+            self.run(f"gobgp global rib add -a {route.family} {route.prefix} origin igp {' '.join(words)}")
 
     def withdraw(self, *prefixes):
         for route in map(self.announced.pop, prefixes):

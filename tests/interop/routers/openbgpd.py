@@ -8,6 +8,7 @@ WELL_KNOWN = {"GRACEFUL_SHUTDOWN": "65535:0", "BLACKHOLE": "65535:666", "NO_EXPO
 
 
 def network(route):
+    assert not route.as_path, "it cannot make up a path"
     settings = [f"community {community}" for community in route.communities_of("standard")]
     settings += [f"large-community {community}" for community in route.communities_of("large")]
     settings += ["ext-community " + community.replace("target:", "rt ").replace("origin:", "soo ")
@@ -26,7 +27,7 @@ def parse_path(path):
 
 class Openbgpd(Router):
     name = "openbgpd"
-    lacks = {"rt_constraint", "restart", "n_bit", "llgr", "bfd"}
+    lacks = {"rt_constraint", "restart", "n_bit", "llgr", "bfd", "vpn_withdrawals"}
     needs_root = True  # it changes user
 
     def customer_config(self):
@@ -39,15 +40,12 @@ class Openbgpd(Router):
             lines += [f'tcp md5sig password "{session.password}"'] * bool(session.password)
             lines += ["ttl-security yes"] * session.ttl_security
             config += f"neighbor {session.address} {{\n" + "".join(f"  {line}\n" for line in lines) + "}\n"
-        return config + "allow from any\nallow to any\n" + self._export_rules(self.sessions[0])
+        return config + "allow from any\nallow to any\n"
 
-    def _export_rules(self, session):
-        # Left to itself, it gives ::1 as the next hop of IPv6 routes on an IPv4 session.
-        rules = [f"inet6 set nexthop {self.next_hops['ipv6']}"] * ("ipv6" in session.families)
-        for route in self.announced.values():
-            assert set(route.as_path) <= {session.asn}, "it can add no AS but its neighbour's"
-            rules += [f"prefix {route.prefix} set prepend-neighbor {len(route.as_path)}"] * bool(route.as_path)
-        return "".join(f"match to {session.address} {rule}\n" for rule in rules)
+    def serve(self, asn, sessions, next_hops, *more, **options):
+        # On an IPv4 session it gives IPv6 routes the first address of `lo` as their next hop, whatever its filters set.
+        self.run(f"ip address del ::1/128 dev lo; ip address add {next_hops['ipv6']}/128 dev lo")
+        super().serve(asn, sessions, next_hops, *more, **options)
 
     def _write(self, config):
         super()._write(config + f'socket "/run/{self.machine.name}.ctl"\n')
