@@ -13,3 +13,6 @@ target_link_libraries(sample_table PUBLIC routing benchmark::benchmark)
 
 add_executable(routing_bench routing_bench.cc)
 target_link_libraries(routing_bench PRIVATE sample_table bgp benchmark::benchmark_main)
+
+# The programs that scripts/bench runs.
+add_custom_target(bench_tools)
