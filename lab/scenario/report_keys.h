@@ -1,5 +1,7 @@
 #pragma once
 
+#include <string>
+
 #include "lab/scenario/scenario.h"
 
 namespace perch::lab {
@@ -8,6 +10,6 @@ namespace perch::lab {
 bool is_report_key(const Scenario& scenario, std::string_view key);
 
 // The keys that hold one number, in the whole report and in each of its steps, groups and bystanders.
-const std::vector<std::string_view>& figure_keys();
+const std::vector<std::string>& figure_keys();
 
 }  // namespace perch::lab
