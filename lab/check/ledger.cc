@@ -95,9 +95,8 @@ void Ledger::went_astray(Time now, Entry& entry, const Arrival& arrival) {
 bool Ledger::judge(const Suspect& suspect, bool last_chance) {
   const SentPacket& packet = suspect.packet;
   const auto holds = [&](const Detour& detour) {
-    const auto& exits = detour.unless_lapsed;
-    return !exits.empty() &&
-           std::ranges::all_of(exits, [&](Exit exit) { return witness_.lapsed(packet, exit); });
+    return std::ranges::all_of(detour.unless_lapsed,
+                               [&](Exit exit) { return witness_.lapsed(packet, exit); });
   };
   if (std::ranges::any_of(suspect.detours, holds)) {
     recorder_.note(packet.customer, packet.at, [](Figures& figures) { ++figures.packets_detoured; });

@@ -52,7 +52,7 @@ struct Arrival {
 
 // One way in which a packet could have come to the wrong exit of the right customer.
 struct Detour {
-  // The exits whose routes the sandbox would have had to lose, or to be out of date about.
+  // The exits whose routes the sandbox would have had to lose, or to be out of date about. Never empty.
   boost::container::small_vector<Exit, 2> unless_lapsed;
   bool by_withdrawn_route = false;
 };

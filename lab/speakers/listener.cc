@@ -68,9 +68,9 @@ void Listener::accept(const tcp::Segment& syn) {
   caller_ = std::make_unique<Call>(Call{std::move(*connection), StreamAudit(first), first});
 }
 
-void Listener::answer_caller(Time now) {
+void Listener::answer_caller(Time now, bool ends_session) {
   replaced_at_ = now;
-  replaced_ = current_.connection.connected() ? std::make_unique<Call>(std::move(current_)) : nullptr;
+  replaced_ = ends_session ? std::make_unique<Call>(std::move(current_)) : nullptr;
   current_ = std::move(*std::exchange(caller_, nullptr));
 }
 

@@ -20,7 +20,7 @@ class Listener {
 
   // A new connection has completed its handshake. The session then takes it or turns it away.
   [[nodiscard]] bool has_caller() const { return caller_ && caller_->connection.connected(); }
-  void answer_caller(Time now);
+  void answer_caller(Time now, bool ends_session);
   void refuse_caller();
 
   [[nodiscard]] tcp::Connection& connection() { return current_.connection; }
@@ -54,7 +54,7 @@ class Listener {
   uint16_t mss_;
   Call current_;
   std::unique_ptr<Call> caller_;
-  std::unique_ptr<Call> replaced_;  // closed without a word when a caller took its place
+  std::unique_ptr<Call> replaced_;  // its session was up when a caller took its place
   Time replaced_at_{};
 };
 

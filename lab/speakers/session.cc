@@ -25,8 +25,8 @@ Time Peer::next_deadline() const {
 // A new connection replaces an established session only under graceful restart (RFC 4724, 4.2).
 void Peer::answer_caller(Time now) {
   if (established() && !helper_.agreed(theirs_)) return listener_.refuse_caller();
+  listener_.answer_caller(now, established());
   leave_session(now, Ending::connection_lost, "a new connection replaced it");
-  listener_.answer_caller(now);
 
   Open ours{.asn = peer_as(index_),
             .hold_time = std::chrono::seconds(plan_.hold_s),

@@ -1,6 +1,5 @@
 #include "lab/traffic/floods.h"
 
-#include "lab/traffic/aim.h"
 #include "lab/traffic/packet.h"
 #include "wire/mpls.h"
 
@@ -8,6 +7,7 @@ namespace perch::lab {
 namespace {
 
 constexpr uint32_t kMaxBurst = 1024;
+constexpr uint32_t kPacketsPerAim = 8;  // aiming is most of the cost of a packet
 
 // A packet that the victim's sandbox would deliver to its first router, if it were let in.
 void write_bait(Writer& out, CustomerIndex flooder) {
@@ -57,7 +57,7 @@ bool Floods::send(Time now, Flood& flood) {
   Customer& customer = *flood.customer;
   const uint32_t turn = flood.sent++;
   if (!customer.in_service()) return false;
-  if (flood.kind == FloodKind::data) return send_data(now, customer);
+  if (flood.kind == FloodKind::data) return send_data(now, flood, turn);
   if (flood.kind == FloodKind::bgp) return send_update(now, customer, turn);
   const PeerIndex router = kReflectors + static_cast<uint32_t>(random_.below(customer.plan().routers));
   Link& link = customer.peer(router).link();
@@ -67,8 +67,10 @@ bool Floods::send(Time now, Flood& flood) {
   return true;
 }
 
-bool Floods::send_data(Time now, Customer& customer) {
-  auto aim = take_aim(now, customer, Direction::up, 0, random_);
+bool Floods::send_data(Time now, Flood& flood, uint32_t turn) {
+  Customer& customer = *flood.customer;
+  std::optional<Aim>& aim = flood.aim;
+  if (!aim || turn % kPacketsPerAim == 0) aim = take_aim(now, customer, Direction::up, 0, random_);
   if (!aim) aim = Aim{kReflectors, shorten(source_address(0, Family::ipv4))};  // which has no route
   if (!customer.peer(aim->from).link().knows_gate()) return false;
   const Family family = aim->destination.family;

@@ -2,7 +2,7 @@
 
 // Customers that misbehave.
 
-#include "lab/speakers/vpn.h"
+#include "lab/traffic/aim.h"
 #include "lab/traffic/pacing.h"
 
 namespace perch::lab {
@@ -23,11 +23,12 @@ class Floods {
     FloodKind kind{};
     Pacer pacer;
     uint32_t sent = 0;
+    std::optional<Aim> aim;
   };
 
   // Each returns whether it could send.
   bool send(Time now, Flood& flood);
-  bool send_data(Time now, Customer& customer);
+  bool send_data(Time now, Flood& flood, uint32_t turn);
   bool send_update(Time now, Customer& customer, uint32_t turn);
   void send_garbage(Link& link, PeerIndex router, uint32_t turn);
   bool send_spoof(const CustomerPlan& customer, Link& link, uint32_t turn);

@@ -144,10 +144,13 @@ std::vector<Detour> Traffic::detours_of(const SentPacket& packet, Exit taken) co
     const Exit exit = exit_of(customer.plan(), set.origin);
     const RouteChange* change = routes.last_change(route);
     const bool withdrawn = change != nullptr && change->withdrawn;
-    const bool in_doubt = change != nullptr && (change->sent >= packet.at || change->under_way(packet.at));
+    const bool in_doubt =
+        change != nullptr && change->toggled && (change->sent >= packet.at || change->under_way(packet.at));
     if (exit == taken || (is_reflector(exit.peer) && is_reflector(taken.peer))) {
       detours.push_back({so_far.unless_lapsed, withdrawn});
-      if (withdrawn && !in_doubt) detours.back().unless_lapsed.push_back(exit);
+      auto& exits = detours.back().unless_lapsed;
+      if (withdrawn && !in_doubt) exits.push_back(exit);
+      if (exits.empty()) exits.push_back(packet.exit);
     }
     if (!withdrawn && !in_doubt) so_far.unless_lapsed.push_back(exit);
     return false;
