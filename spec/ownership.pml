@@ -1,7 +1,7 @@
 /*
  * One customer's ownership, as src/ownership builds it: see docs/ownership.md for the rules.
  *
- * Two gates and three hosts. Controllers commit terms with any members at any time, so the model covers every
+ * Two gates, and two or three hosts. Controllers commit terms with any members at any time, so the model covers every
  * opinion that stale or competing leaders could hold; compare-and-set is what puts the terms in one order.
  * Nodes learn of terms late or never, and may suspect anyone. A Serve or a segment may arrive late, twice or
  * never, so each stays readable once it has been sent. A follower may have any state that any owner ever wrote.
@@ -15,6 +15,9 @@
 #ifndef TERMS
 #define TERMS 3
 #endif
+#ifndef HOSTS
+#define HOSTS 3
+#endif
 #ifndef WRITES
 #define WRITES 1 /* journal batches, beyond the one that each takeover writes */
 #endif
@@ -26,7 +29,7 @@
 #endif
 
 #define GATES 2
-#define HOSTS 3
+
 #define NONE HOSTS
 #define EPOCHS (2 * TERMS + 2)
 
@@ -102,7 +105,7 @@ active proctype controllers() {
        terms < TERMS;
        select (g : 0 .. GATES - 1);
        select (o : 0 .. HOSTS - 1);
-       if :: s = (o + 1) % HOSTS :: s = (o + 2) % HOSTS :: s = NONE fi;
+       if :: s = (o + 1) % HOSTS :: HOSTS == 3 -> s = (o + 2) % HOSTS :: s = NONE fi;
        if :: hear_of(0) :: hear_of(1) :: hear_of(2) :: skip fi;
        commit_term(g, o, s);
        g = 0; o = 0; s = 0

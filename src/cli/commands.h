@@ -52,5 +52,6 @@ void move(const Arguments& arguments);
 void drain(const Arguments& arguments);
 void undrain(const Arguments& arguments);
 void fence(const Arguments& arguments);
+void pardon(const Arguments& arguments);
 
 }  // namespace perch::cli

@@ -169,6 +169,7 @@ class CommandLine {
     with_nodes(add(app_, "fence", fence,
                    "Declare silent nodes gone. Switch them off first, or a customer may get two owners",
                    "fence host-3 io-1"));
+    with_customer(add(app_, "pardon", pardon, "Let a customer that crashed hosts share them again", "pardon acme"));
   }
 
   CLI::App app_{"Configures and operates a Perch site.", "perch"};

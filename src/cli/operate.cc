@@ -108,6 +108,12 @@ void fence(const Arguments& arguments) {
   for (const std::string node : answer.at("fenced")) fmt::print("{} is fenced\n", node);
 }
 
+void pardon(const Arguments& arguments) {
+  const Json answer = Client(arguments.api).post(customer_path(arguments.customer) + "/pardon", "{}");
+  if (arguments.json) return print_json(answer);
+  fmt::print("{} may share hosts again\n", arguments.customer);
+}
+
 void move(const Arguments& arguments) {
   Client client(arguments.api);
   Progress progress(arguments.timeout_s);

@@ -34,6 +34,11 @@ const Process* Customer::standing_shadow() const {
   return members && members->epoch == active ? holder(*members, Seat::shadow) : nullptr;
 }
 
+bool Customer::belongs(const Node& host, Seat seat) const {
+  if (host.is_solo()) return host.record.solo_for == id && strikes() > 0;
+  return strikes() < (seat == Seat::owner ? kStrikesUntilQuarantine : 1);
+}
+
 bool Customer::pending() const { return latest() && ownership::term_of(record.started) != latest()->epoch; }
 
 bool Customer::in_any_term(const Process& process) const {

@@ -61,6 +61,8 @@ struct Charge {
   std::vector<std::string> partners;
 };
 
+inline constexpr size_t kStrikesUntilQuarantine = 2;
+
 struct Customer {
   CustomerId id{};
 
@@ -85,6 +87,8 @@ struct Customer {
   std::optional<Time> stuck_since;  // its latest term has not been running; each new term starts afresh
   std::optional<Time> down_since;   // the first fault from which it has not fully recovered
 
+  Time promoted_at = Time::min();
+
   std::map<Seat, Move> moves;
   std::map<std::string, Time> shunned;  // hosts to which a copy failed, and until when
   std::string obstacle;                 // to whatever should happen next
@@ -94,6 +98,10 @@ struct Customer {
   [[nodiscard]] const config::Customer& config() const { return stored->config; }
   [[nodiscard]] const std::string& name() const { return config().name; }
   [[nodiscard]] const Members* latest() const { return record.term ? &record.term->members : nullptr; }
+
+  // Host crashes that count against it, and where they leave it free to sit; see quarantine.h.
+  [[nodiscard]] size_t strikes() const { return record.crashes.size() - record.pardoned; }
+  [[nodiscard]] bool belongs(const Node& host, Seat seat) const;
 
   // The term that holds `active`, and the host that speaks in it.
   [[nodiscard]] const Members* running() const;

@@ -3,6 +3,7 @@
 #include "controller/moves.h"
 #include "controller/repair.h"
 #include "controller/usage.h"
+#include "ownership/solo.h"
 
 namespace perch::controller {
 namespace {
@@ -81,6 +82,9 @@ void Drains::tick() {
 
 DrainProgress Drains::progress(const Node& node) const {
   std::set<CustomerId> remaining = node.customers;
+  for (const auto& [name, solo] : cell_.fleet.nodes()) {
+    if (solo.is_solo() && ownership::host_of(name) == node.name()) remaining.insert(solo.customers.begin(), solo.customers.end());
+  }
   DrainProgress progress;
   if (const auto found = drains_.find(node.name()); found != drains_.end()) {
     progress.total = found->second.total;

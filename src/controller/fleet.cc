@@ -80,7 +80,7 @@ std::vector<const Node*> Fleet::in_doubt() const {
 }
 
 bool Fleet::gathering(Time now) const {
-  return now < gathering_until_ && std::ranges::any_of(nodes_, [](auto& entry) { return !entry.second.up; });
+  return now < gathering_until_ && std::ranges::any_of(nodes_, [](auto& entry) { return !entry.second.up && !entry.second.is_solo(); });
 }
 
 bool Fleet::warming(Time now) const {
@@ -101,7 +101,8 @@ Node& Fleet::admit(const proto::Hello& hello, runtime::StreamId stream, Time now
                  .rack = hello.rack(),
                  .memory_bytes = hello.memory_bytes(),
                  .format_version = hello.format_version(),
-                 .drain = node.record.drain};
+                 .drain = node.record.drain,
+ .solo_for = CustomerId{hello.solo_for()}};
   node.stream = stream;
   return node;
 }

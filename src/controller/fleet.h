@@ -38,6 +38,7 @@ struct Node {
 
   [[nodiscard]] const std::string& name() const { return record.process.node; }
   [[nodiscard]] const Process& process() const { return record.process; }
+  [[nodiscard]] bool is_solo() const { return record.solo_for != CustomerId{}; }
   [[nodiscard]] bool draining() const { return record.drain != DrainMark::none; }
 };
 

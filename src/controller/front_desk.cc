@@ -60,6 +60,7 @@ constexpr std::array kRoutes{
     Route{"GET", "/v1/customers/*", get_customer, Needs::barrier, Access::customer},
     Route{"DELETE", "/v1/customers/*", delete_customer, Needs::commit},
     Route{"POST", "/v1/customers/*/move", move_customer, Needs::commit, Access::operations},
+    Route{"POST", "/v1/customers/*/pardon", pardon_customer, Needs::commit},
     Route{"GET", "/v1/nodes", list_nodes, Needs::settled},
     Route{"GET", "/v1/nodes/*", get_node, Needs::settled},
     Route{"DELETE", "/v1/nodes/*", delete_node, Needs::commit},

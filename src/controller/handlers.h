@@ -29,6 +29,7 @@ Answer list_customers(const Call& call);
 Answer get_customer(const Call& call);
 Answer delete_customer(const Call& call);
 Answer move_customer(const Call& call);
+Answer pardon_customer(const Call& call);
 
 Answer list_nodes(const Call& call);
 Answer get_node(const Call& call);

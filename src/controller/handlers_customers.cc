@@ -104,6 +104,13 @@ Answer delete_customer(const Call& call) {
   return ok({{"deleted", customer != nullptr}});
 }
 
+Answer pardon_customer(const Call& call) {
+  Customer* customer = call.cell().find(call.names[0]);
+  if (!customer) return no_such_customer(call.names[0]);
+  call.leader.quarantine.pardon(*customer);
+  return ok({{"customer", customer->name()}});
+}
+
 Answer move_customer(const Call& call) {
   Cell& cell = call.cell();
   const auto body = object_in(call.request, {"to"});

@@ -33,6 +33,7 @@ Leader::Leader(const Options& options, uint64_t generation, runtime::Network& ne
       catalog(cell, stored),
       drains(cell),
       fences(cell, catalog.vacated(), options.power_status),
+      quarantine(cell, drains),
       queries(cell),
       callers_(callers),
       probes_(network, cell.fleet),
@@ -50,6 +51,7 @@ void Leader::greet(runtime::StreamId stream, const proto::Hello& hello) {
   lead.set_generation(generation);
   for (const Incarnation fenced : fences.committed()) lead.add_fenced(raw(fenced));
   lead.set_recovery_updates_per_s(std::max(budget_.share_of(hello.process().node()), 1u));
+  quarantine.add_orders(hello.process().node(), lead);
   send(cell, stream, message);
 }
 
@@ -72,6 +74,7 @@ Node* Leader::admit(runtime::StreamId stream, const proto::Hello& hello) {
   }
   const NodeRecord before = known ? known->record : NodeRecord{};
   Node& node = cell.fleet.admit(hello, stream, cell.now());
+  if (hello.has_crash()) quarantine.on_crash(hello.crash(), process.node);
   if (node.record != before) {
     cell.save(node);
     fences.forget_unnamed();
@@ -130,6 +133,7 @@ void Leader::tick(Time now) {
   note_changes_of_state();
   for (const Node* node : cell.fleet.in_doubt()) cell.replan_customers_of(*node);
   sweep();
+  quarantine.tick();
   drains.tick();
   fences.tick();
   catalog.vacated().tick();

@@ -6,6 +6,7 @@
 #include "controller/drains.h"
 #include "controller/fences.h"
 #include "controller/probes.h"
+#include "controller/quarantine.h"
 #include "controller/queries.h"
 #include "controller/recovery_budget.h"
 
@@ -36,6 +37,7 @@ class Leader {
   Catalog catalog;
   Drains drains;
   Fences fences;
+  Quarantine quarantine;
   Queries queries;
 
  private:

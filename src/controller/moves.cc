@@ -9,6 +9,7 @@ namespace {
 constexpr Duration kCopyStalled = 15s;
 constexpr Duration kCopyLagging = 60s;
 constexpr Duration kShunFor = 10s;
+constexpr Duration kBlameWait = 500ms;
 
 // A node must have been up this long before anything moves to it merely to improve matters.
 constexpr Duration kSettled = 3s;
@@ -75,11 +76,22 @@ class Review {
       return Reason::requested;
     }
     if (seat == Seat::shadow) return reason_for_shadow();
-    if (fleet_.draining(seat == Seat::gate ? gate_ : owner_)) return Reason::drain;
+    if (must_leave(seat == Seat::gate ? gate_ : owner_, seat)) return Reason::drain;
     if (seat == Seat::gate) return reason_for_gate();
     const std::string& preferred = customer_.config().preferred_host;
     const bool away = !preferred.empty() && !customer_.record.left_preferred && owner_.node != preferred;
     return away ? Reason::preferred : Reason::none;
+  }
+
+  [[nodiscard]] bool must_leave(const Process& process, Seat seat) const {
+    const Node* node = fleet_.find(process.node);
+    return node && (node->draining() || (seat != Seat::gate && !customer_.belongs(*node, seat)));
+  }
+
+  // A host that has crashed is back in a moment to say whose fault it was, which decides where a shadow may go.
+  [[nodiscard]] bool awaits_blame() const {
+    const Node* deposed = fleet_.find(customer_.running()->owner.node);
+    return now_ < customer_.promoted_at + kBlameWait && deposed && !deposed->up;
   }
 
   [[nodiscard]] Reason reason_for_gate() const {
@@ -92,7 +104,7 @@ class Review {
     const Move* owner_move = customer_.move(Seat::owner);
     if (shadow_ && owner_move && owner_move->to == *shadow_) return Reason::none;  // they will swap
     if (!shadow_) return Reason::unprotected;
-    if (fleet_.draining(*shadow_)) return Reason::drain;
+    if (must_leave(*shadow_, Seat::shadow)) return Reason::drain;
     const Node* node = fleet_.running(*shadow_);
     if (node && node->up) {
       if (customer_.link(*shadow_) && is_stalled(customer_, *shadow_, node->up_since, now_)) {
@@ -127,7 +139,7 @@ class Review {
     const Move* owner_move = customer_.move(Seat::owner);
     const bool taken =
         seat == Seat::shadow && ((shadow_ && target == *shadow_) || (owner_move && owner_move->to == target));
-    if (target == owner_ || target == gate_ || taken || fleet_.draining(target)) return false;
+    if (target == owner_ || target == gate_ || taken || must_leave(target, seat)) return false;
     Company after = present();
     after[seat] = &target;
     if (reason == Reason::idle_gate) return rack_risk(after, fleet_) <= rack_risk(present(), fleet_);
@@ -148,6 +160,7 @@ class Review {
   // ---- Where to
 
   void begin(Seat seat, Reason reason) {
+    if (seat == Seat::shadow && awaits_blame()) return;
     const auto target = target_for(seat, reason);
     if (fleet_.gathering(now_) && !(target && customer_.replica(*target))) return;
  if (!target) return on_no_target(seat, reason, target.error().message);

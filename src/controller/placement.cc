@@ -19,7 +19,7 @@ constexpr double kIdleGateSlack = 4;
 constexpr double kSharedGateDiscount = 0.9;
 
 // From the least to the most nearly fitting, so that the highest found explains a failure best.
-enum class Misfit : uint8_t { role, taken, down, drained, format, unreachable, memory, none };
+enum class Misfit : uint8_t { role, quarantine, taken, down, drained, format, unreachable, memory, none };
 
 int64_t load_with(const Node& host, const std::string& partner) {
   const auto found = host.usage.load_with.find(partner);
@@ -41,6 +41,7 @@ class Search {
   [[nodiscard]] Misfit misfit(const Node& node) const {
     const bool host = vacancy_.seat != Seat::gate;
     if (node.record.role != (host ? Role::host : Role::io)) return Misfit::role;
+    if (host && !customer_.belongs(node, vacancy_.seat)) return Misfit::quarantine;
     if (std::ranges::count(others_, &node) || std::ranges::count(vacancy_.excluded, node.name())) {
       return Misfit::taken;
     }
@@ -171,6 +172,7 @@ int rack_risk(const Company& company, const Fleet& fleet) {
 
 Result<> check_fit(const Customer& customer, const Vacancy& vacancy, const Node& node, const Fleet& fleet) {
   static constexpr std::array kReasons{"has the wrong role",
+"is on the other side of a quarantine",
                                        "has another seat in its term",
                                        "is not up",
                                        "is drained",

@@ -43,6 +43,8 @@ struct TermRecord {
   std::string move_to;         // the operator's request, until it is met or has failed
   std::string chosen_gate;  // by the operator, so not to be changed for the sake of racks
  bool left_preferred = false; // for good: by a drain, a move or that host's death
+  std::set<Incarnation> crashes;  // of hosts that were working for it
+  size_t pardoned = 0;  // so many of them no longer count
 };
 
 enum class Role : uint8_t { host, io };
@@ -55,6 +57,7 @@ struct NodeRecord {
   uint64_t memory_bytes = 0;
   uint32_t format_version = 0;
   DrainMark drain = DrainMark::none;
+  CustomerId solo_for{};
 
   bool operator==(const NodeRecord&) const = default;
 };

@@ -82,6 +82,7 @@ class Intake {
     // Every copy is now an epoch behind, through no fault of its own.
     for (auto& [name, link] : customer.links) link.progress_at = cell_.now();
     if (epoch == members->epoch) return;
+    customer.promoted_at = cell_.now();
     cell_.log({"promoted", customer.name(), Seat::owner,
                fmt::format("{} takes over from {} at epoch {}", members->shadow->node, members->owner.node,
                            raw(epoch))});

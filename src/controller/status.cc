@@ -70,6 +70,17 @@ Json node_problem(std::string_view kind, const std::string& node, const std::str
   return {{"kind", kind}, {"message", message}, {"nodes", Json::array({node})}, {"customers", Json::array()}, {"count", 0}};
 }
 
+Json quarantine_problem(const Customer& customer) {
+  const bool quarantined = customer.strikes() >= kStrikesUntilQuarantine;
+  return {{"kind", quarantined ? "quarantined" : "crashed_host"},
+          {"message", customer.name() + (quarantined ? " has crashed two hosts, and runs in processes of its own"
+                                                     : " has crashed a host, so its shadow runs in a process of its own")},
+          {"nodes", Json::array()},
+          {"customers", Json::array({customer.name()})},
+          {"count", 1},
+          {"command", "perch pardon " + customer.name()}};
+}
+
 void add_customers(const Cell& cell, Json& status) {
   Count served;
   size_t with_shadow = 0;
@@ -84,6 +95,7 @@ void add_customers(const Cell& cell, Json& status) {
     in_effect += customer.revision_in_effect >= cell.revision_of(customer) ? 1 : 0;
     if (const proto::ReplicaReport* report = customer.owner_report()) routes += report->routes();
     if (const auto trouble = trouble_of(customer, state, cell.fleet)) troubles[*trouble].push_back(name);
+    if (customer.strikes() > 0) status["problems"].push_back(quarantine_problem(customer));
   }
   for (auto& [trouble, names] : troubles) status["problems"].push_back(problem_view(trouble, std::move(names)));
   status["customers"] = served.view();
@@ -103,6 +115,7 @@ void add_nodes(const Leader& leader, Json& status) {
   std::map<Role, Count> counts;
   for (const auto& [name, node] : leader.cell.fleet.nodes()) {
     const std::string_view state = state_of(node, leader.cell.fleet);
+    if (node.is_solo()) continue;
     counts[node.record.role].add(state == "up");
     if (state != "up") problems.push_back(node_problem("node_down", name, fmt::format("{} is {}", name, state)));
     if (!node.draining()) continue;

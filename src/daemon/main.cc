@@ -2,6 +2,7 @@
 #include <spdlog/spdlog.h>
 
 #include "daemon/roles.h"
+#include "ownership/solo.h"
 #include "runtime/logging.h"
 
 // Read by jemalloc: a thread of its own hands freed pages back to the system, spread over two seconds.
@@ -14,8 +15,14 @@ namespace {
 constexpr int kFailed = 1;
 constexpr int kBadInput = 2;
 
-int run(Role role, const std::string& file, bool only_check) {
-  const auto config = read_node_config(file, role);
+// How a host starts a process for one quarantined customer.
+struct Solo {
+  uint32_t customer = 0;
+  uint16_t port = 0;
+};
+
+int run(Role role, const std::string& file, bool only_check, Solo solo) {
+  auto config = read_node_config(file, role);
   if (!config) {
     fmt::print(stderr, "perchd: {}\n", config.error().message);
     return kBadInput;
@@ -23,6 +30,12 @@ int run(Role role, const std::string& file, bool only_check) {
   if (only_check) {
     fmt::print("{} is valid\n", file);
     return 0;
+  }
+  config->file = file;
+  if (solo.customer != 0) {
+    config->solo_for = CustomerId{solo.customer};
+    config->name = ownership::solo_name(config->name, config->solo_for);
+    config->solo_port = solo.port;
   }
   const runtime::Logging logging(config->name, config->log_level);
   const auto ran = run_node(*config, role);
@@ -44,11 +57,14 @@ int main(int argc, char** argv) {
   std::string role;
   std::string file;
   bool only_check = false;
+  perch::daemon::Solo solo;
 
   CLI::App app("Runs one node of a Perch site.", "perchd");
   app.add_option("role", role, "What this node is")->required()->check(CLI::IsMember(roles));
   app.add_option("-c,--config", file, "This node's settings")->required()->type_name("FILE");
   app.add_flag("--check", only_check, "Check the file and start nothing");
+  app.add_option("--solo", solo.customer)->group("");
+  app.add_option("--solo-port", solo.port)->group("");
   app.set_version_flag("--version", "perchd " PERCH_VERSION);
   app.footer("Example:\n  perchd host --config /etc/perch/node.yaml");
   try {
@@ -56,5 +72,5 @@ int main(int argc, char** argv) {
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? 0 : perch::daemon::kBadInput;
   }
-  return perch::daemon::run(roles.at(role), file, only_check);
+  return perch::daemon::run(roles.at(role), file, only_check, solo);
 }

@@ -32,6 +32,12 @@ struct NodeConfig {
   uint32_t copy_mb_per_s = 40;
   std::filesystem::path data_dir = "/var/lib/perch";
   std::string power_status_command;
+
+  // Not keys: where it came from, and whom a solo is for.
+  std::filesystem::path file;
+  CustomerId solo_for{};
+  uint16_t solo_port = 0;
+
   spdlog::level::level_enum log_level = spdlog::level::info;
 };
 

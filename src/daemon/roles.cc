@@ -8,7 +8,9 @@
 #include "daemon/api_server.h"
 #include "daemon/etcd/etcd_store.h"
 #include "daemon/etcd/supervisor.h"
+#include "daemon/crash_guard.h"
 #include "daemon/power_hook.h"
+#include "daemon/solos.h"
 #include "host/host.h"
 #include "io/io_node.h"
 #include "runtime/event_loop.h"
@@ -60,8 +62,12 @@ std::vector<Endpoint> controllers_at(const NodeConfig& config, uint16_t port) {
   return endpoints;
 }
 
+Endpoint own_endpoint(const NodeConfig& config) {
+  return {config.address, config.solo_for == CustomerId{} ? config.port : config.solo_port};
+}
+
 node::Settings settings_for(const NodeConfig& config, Incarnation incarnation) {
-  return {.self = {config.name, incarnation, {config.address, config.port}},
+  return {.self = {config.name, incarnation, own_endpoint(config)},
           .rack = config.rack,
           .controllers = controllers_at(config, config.port),
           .bundle_bytes = config.bundle_bytes,
@@ -78,6 +84,19 @@ controller::Options options_for(const NodeConfig& config, Incarnation incarnatio
                               .controllers = config.controllers};
   if (!config.power_status_command.empty()) options.power_status = std::bind_front(&PowerHook::ask, &hook);
   return options;
+}
+
+void run_host(const NodeConfig& config, Incarnation incarnation, EventLoop& loop) {
+  node::Settings settings = settings_for(config, incarnation);
+  settings.solo_for = config.solo_for;
+  settings.previous_crash = take_previous_crash();
+  if (settings.previous_crash) spdlog::error("event=crashed customer={}", raw(settings.previous_crash->customer));
+
+  const bool is_solo = config.solo_for != CustomerId{};
+  Solos solos(config.file, config.port);
+  if (!is_solo) settings.run_solos = std::bind_front(&Solos::want, &solos);
+  guard_against_crashes(incarnation, is_solo ? 1s : 0s);
+  loop.run(*host::make_host(settings, loop));
 }
 
 Result<> run_controller(const NodeConfig& config, Incarnation incarnation, EventLoop& loop) {
@@ -110,7 +129,7 @@ Result<> run_node(const NodeConfig& config, Role role) {
   prepare_process();
   const auto outside =
       role == Role::io ? std::optional(Endpoint{config.address, config.vxlan_port}) : std::nullopt;
-  const auto opened = EventLoop::open({config.address, config.port}, outside);
+  const auto opened = EventLoop::open(own_endpoint(config), outside);
   if (!opened) return opened.error();
   EventLoop& loop = **opened;
   const StopOnSignal stop_on_signal(loop);
@@ -120,9 +139,11 @@ Result<> run_node(const NodeConfig& config, Role role) {
                raw(incarnation));
   if (role == Role::controller) return run_controller(config, incarnation, loop);
 
-  const node::Settings settings = settings_for(config, incarnation);
-  const auto node = role == Role::host ? host::make_host(settings, loop) : io::make_io_node(settings, loop);
-  loop.run(*node);
+  if (role == Role::host) {
+    run_host(config, incarnation, loop);
+  } else {
+    loop.run(*io::make_io_node(settings_for(config, incarnation), loop));
+  }
   return Ok{};
 }
 

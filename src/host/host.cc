@@ -8,6 +8,7 @@
 #include "base/archive.h"
 #include "host/replica.h"
 #include "host/scheduler.h"
+#include "host/suspect.h"
 #include "node/agenda.h"
 #include "node/member.h"
 
@@ -71,6 +72,7 @@ void Host::on_bundle(Time now, const node::Bundle& bundle) {
     const auto record = wire::read_record(in);
     if (!record) return void(++malformed_);
     const wire::RecordHeader& header = record->header;
+    const Suspect suspect(header.customer);
     if (header.kind != wire::RecordKind::frame) {
       on_signal(now, *bundle.from, *record);
       continue;
@@ -113,6 +115,11 @@ void Host::on_channel_closed(runtime::StreamId stream) {
 
 void Host::on_order(Time now, const proto::FromController& order) {
   if (order.has_lead()) recovery_.set_rate(order.lead().recovery_updates_per_s());
+  if (order.lead().has_solos() && settings().run_solos) {
+    std::set<CustomerId> customers;
+    for (const uint32_t customer : order.lead().solos().customers()) customers.insert(CustomerId{customer});
+    settings().run_solos(std::move(customers));
+  }
   if (order.has_assign()) assign(now, order.assign());
   if (order.has_release()) release(now, order.release());
   if (order.has_query()) query(now, order.query());
@@ -144,6 +151,7 @@ void Host::release(Time now, const proto::Release& order) {
 }
 
 void Host::query(Time now, const proto::Query& query) {
+  const Suspect suspect(CustomerId{query.customer()});
   const Replica* replica = find(CustomerId{query.customer()});
   const auto arguments = nlohmann::json::parse(query.arguments_json(), nullptr, /*allow_exceptions=*/false);
   const Result<nlohmann::json> result =
@@ -179,6 +187,7 @@ Time Host::work(Time now, bool liveness_changed) {
 }
 
 void Host::attend(Time now, CustomerId id, Replica& replica) {
+  const Suspect suspect(id);
   agenda_.set(id, replica.attend(now));
   replica.has_work(now) ? scheduler_.add(id) : scheduler_.on_idle(id);
   recovery_.set_waiting(
@@ -190,6 +199,7 @@ void Host::take_turn(Time start) {
   Time now = network().now();
   if (now >= recovery_.due_at()) {
     const CustomerId id = recovery_.first();
+    const Suspect suspect(id);
     recovery_.charge(now, find(id)->work(now, RecoveryBudget::kSlicePrefixes));
     attend(now, id, *find(id));
     now = network().now();
@@ -198,6 +208,7 @@ void Host::take_turn(Time start) {
     const auto id = scheduler_.next(now);
     if (!id) break;
     Replica& replica = *find(*id);
+    const Suspect suspect(*id);
     // Most batches of a journal take microseconds; one to a turn would not keep up beside a few copies.
     do {
       replica.work(now, 0);

@@ -19,6 +19,11 @@ proto::Hello hello_of(const Settings& settings, proto::Role role) {
   hello.set_rack(settings.rack);
   hello.set_memory_bytes(settings.memory_bytes);
   hello.set_format_version(kFormatVersion);
+  hello.set_solo_for(raw(settings.solo_for));
+  if (settings.previous_crash) {
+    hello.mutable_crash()->set_incarnation(raw(settings.previous_crash->incarnation));
+    hello.mutable_crash()->set_customer(raw(settings.previous_crash->customer));
+  }
   return hello;
 }
 

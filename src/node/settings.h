@@ -1,11 +1,18 @@
 #pragma once
 
+#include <functional>
+#include <set>
 #include <string>
 #include <vector>
 
 #include "ownership/term.h"
 
 namespace perch::node {
+
+struct Crash {
+  Incarnation incarnation{};
+  CustomerId customer{};
+};
 
 // What a host or an I/O node is told when it starts.
 struct Settings {
@@ -15,6 +22,11 @@ struct Settings {
   size_t bundle_bytes = 8900;
   uint64_t memory_bytes = uint64_t{4} << 30;  // hosts only
   uint64_t copy_bytes_per_s = 40'000'000;     // hosts only, each way
+
+  // Hosts only; see controller/quarantine.h.
+  std::optional<Crash> previous_crash;
+  CustomerId solo_for{};
+  std::function<void(std::set<CustomerId>)> run_solos;
 };
 
 }  // namespace perch::node

@@ -1,7 +1,10 @@
 """Runs the real `perch`."""
 
+import contextlib
 import json
 import os
+import re
+import signal
 import subprocess
 from pathlib import Path
 
@@ -24,3 +27,15 @@ class Perch:
 
     def json(self, *arguments, **options):
         return json.loads(self(*arguments, "--json", **options).stdout)
+
+
+@contextlib.contextmanager
+def running_lab(scenario, environment=None):
+    """Yields a Perch for the site of `perch-lab up`."""
+    with subprocess.Popen([BIN / "perch-lab", "up", scenario, "--no-pin"], stdout=subprocess.PIPE, text=True,
+                          env=environment) as lab:
+        try:
+            yield Perch(next(found[1] for line in lab.stdout if (found := re.search(r"PERCH_API=(\S+)", line))))
+        finally:
+            lab.send_signal(signal.SIGINT)
+            print(lab.communicate(timeout=120)[0])

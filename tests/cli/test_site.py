@@ -8,7 +8,7 @@ import subprocess
 import time
 
 import pytest
-from perch_program import BIN, ROOT, Perch
+from perch_program import BIN, ROOT, Perch, running_lab
 
 HOSTS = ["host-0", "host-1", "host-2"]
 BAKERY = """\
@@ -28,14 +28,8 @@ customers:
 
 @pytest.fixture(scope="module")
 def running_site():
-    with subprocess.Popen([BIN / "perch-lab", "up", ROOT / "tests/cli/site.yaml", "--no-pin"], stdout=subprocess.PIPE,
-                          text=True) as lab:
-        try:
-            api = next(found[1] for line in lab.stdout if (found := re.search(r"PERCH_API=(\S+)", line)))
-            yield Perch(api)
-        finally:
-            lab.send_signal(signal.SIGINT)
-            print(lab.communicate(timeout=120)[0])
+    with running_lab(ROOT / "tests/cli/site.yaml") as perch:
+        yield perch
 
 
 @pytest.fixture

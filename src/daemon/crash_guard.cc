@@ -1,0 +1,113 @@
+#include "daemon/crash_guard.h"
+
+#include <charconv>
+#include <csignal>
+#include <fstream>
+
+#include <execinfo.h>
+#include <unistd.h>
+
+#include "host/suspect.h"
+
+namespace perch::daemon {
+namespace {
+
+constexpr char kVariable[] = "PERCH_CRASH";
+constexpr std::array kFatalSignals{SIGSEGV, SIGBUS, SIGILL, SIGFPE, SIGABRT};
+
+// Of CPU time, so that a pause or a busy machine is no hang. A slice takes under a millisecond.
+constexpr time_t kHangS = 2;
+
+// All that the handler needs, made while it is still safe to allocate.
+struct Relaunch {
+  std::string program;
+  std::vector<std::string> words;
+  std::vector<char*> arguments;
+  std::vector<char*> environment;
+  std::array<char, 64> variable{};
+  size_t customer_at = 0;
+  timespec delay{};
+  pid_t thread = 0;
+  std::array<char, 64 << 10> stack{};
+};
+Relaunch* relaunch = nullptr;
+
+void print_backtrace() {
+  std::array<void*, 64> frames{};
+  backtrace_symbols_fd(frames.data(), backtrace(frames.data(), frames.size()), STDERR_FILENO);
+}
+
+void on_fatal_signal(int number) {
+  const CustomerId customer = host::Suspect::current().customer;
+  if (customer != CustomerId{} && gettid() == relaunch->thread) {
+    print_backtrace();
+    closefrom(STDERR_FILENO + 1);  // a closed port is how the gates learn of it
+    nanosleep(&relaunch->delay, nullptr);
+    std::to_chars(&relaunch->variable[relaunch->customer_at], &relaunch->variable.back(), raw(customer));
+    execve(relaunch->program.c_str(), relaunch->arguments.data(), relaunch->environment.data());
+  }
+  signal(number, SIG_DFL);
+  raise(number);
+}
+
+void on_watchdog(int /*number*/) {
+  static host::Suspect::Current before;
+  const host::Suspect::Current current = host::Suspect::current();
+  if (std::exchange(before, current) == current && current.customer != CustomerId{}) on_fatal_signal(SIGABRT);
+}
+
+void handle(int number, void (*handler)(int)) {
+  struct sigaction action {};
+  action.sa_handler = handler;
+  action.sa_flags = SA_ONSTACK | SA_NODEFER | SA_RESTART;  // a blocked signal would stay so across exec
+  sigaction(number, &action, nullptr);
+}
+
+void start_watchdog() {
+  handle(SIGVTALRM, on_watchdog);
+  sigevent event{};
+  event.sigev_notify = SIGEV_THREAD_ID;
+  event.sigev_signo = SIGVTALRM;
+  event._sigev_un._tid = gettid();
+  timer_t timer{};
+  const itimerspec period{{kHangS, 0}, {kHangS, 0}};
+  if (timer_create(CLOCK_THREAD_CPUTIME_ID, &event, &timer) == 0) timer_settime(timer, 0, &period, nullptr);
+}
+
+}  // namespace
+
+void guard_against_crashes(Incarnation self, Duration delay) {
+  static Relaunch plan;
+  relaunch = &plan;
+  plan.program = "/proc/self/exe";
+  std::ifstream command_line("/proc/self/cmdline");
+  for (std::string word; std::getline(command_line, word, '\0');) plan.words.push_back(word);
+  for (std::string& word : plan.words) plan.arguments.push_back(word.data());
+  plan.arguments.push_back(nullptr);
+
+  plan.customer_at = fmt::format_to_n(plan.variable.data(), plan.variable.size(), "{}={}:", kVariable, raw(self)).size;
+  plan.environment.push_back(plan.variable.data());
+  for (char** variable = environ; *variable != nullptr; ++variable) plan.environment.push_back(*variable);
+  plan.environment.push_back(nullptr);
+  plan.delay = {delay / 1s, (delay % 1s).count()};
+  plan.thread = gettid();
+
+  std::array<void*, 1> frame{};
+  backtrace(frame.data(), 1);  // its first call loads a library
+  const stack_t stack{plan.stack.data(), 0, plan.stack.size()};
+  sigaltstack(&stack, nullptr);
+  for (const int number : kFatalSignals) handle(number, on_fatal_signal);
+  start_watchdog();
+}
+
+std::optional<node::Crash> take_previous_crash() {
+  const char* text = getenv(kVariable);
+  if (text == nullptr) return std::nullopt;
+  char* colon = nullptr;
+  const Incarnation incarnation{strtoull(text, &colon, 10)};
+  const CustomerId customer{*colon == ':' ? static_cast<uint32_t>(strtoul(colon + 1, nullptr, 10)) : 0};
+  unsetenv(kVariable);
+  return node::Crash{incarnation, customer};
+}
+
+}  // namespace perch::daemon
