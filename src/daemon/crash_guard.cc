@@ -3,6 +3,7 @@
 #include <charconv>
 #include <csignal>
 #include <fstream>
+#include <utility>
 
 #include <execinfo.h>
 #include <unistd.h>

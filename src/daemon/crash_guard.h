@@ -5,6 +5,7 @@
 
 #include <optional>
 
+#include "base/time.h"
 #include "node/settings.h"
 
 namespace perch::daemon {

@@ -1,5 +1,7 @@
 #include "daemon/solos.h"
 
+#include <algorithm>
+
 #include <spdlog/spdlog.h>
 
 namespace perch::daemon {

@@ -1,0 +1,32 @@
+# Quarantine
+
+## The problem
+
+Failover carries a customer to its shadow, and the peer then retransmits whatever killed the owner. With a planted
+hang and no quarantine, one customer's config stopped all five hosts of a test site within ten seconds, and every
+session in the site was lost.
+
+## Who did it?
+
+The options were argued; only the last was built.
+
+| option | why not |
+| --- | --- |
+| Blame whoever was on both dead hosts | That is about ten innocent customers of 75, and all of them when a rack loses power. |
+| Send last words from the signal handler | They must be authenticated, and a crashed process cannot be trusted with TLS or even malloc. |
+| Write a file, and report it at the next start | Nothing may restart the process, and by then the site is gone. |
+| **Note the current customer; on a fatal signal, `exec` ourselves with that in the environment** | Two stores for each frame. `exec` is safe in a handler, and the new process reports through the ordinary Hello. |
+
+## Where does it go?
+
+A solo is an ordinary host process that accepts one customer, so terms, moves and drains needed no new cases.
+
+The first plan isolated a customer only after its second crash. That allows a third: the gate promotes the shadow
+long before any controller knows whose fault it was, and the shadow is in a shared process. So the shadow goes into a
+solo after the *first* crash. For the same reason a new shadow waits up to 500 ms after a promotion for the old
+owner's host to come back and say what happened. Every other crash pays for that with half a second more unprotected.
+
+## What is left
+
+A crash outside any sandbox call, such as heap corruption noticed later, blames nobody, or the wrong customer. An
+innocent customer that is blamed loses nothing but gets a process of its own and an alarm.
