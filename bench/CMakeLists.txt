@@ -16,3 +16,7 @@ target_link_libraries(routing_bench PRIVATE sample_table bgp benchmark::benchmar
 
 # The programs that scripts/bench runs.
 add_custom_target(bench_tools)
+
+add_executable(print_table print_table.cc)
+target_link_libraries(print_table PRIVATE sample_table)
+set_target_properties(print_table PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/bin)

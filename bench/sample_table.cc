@@ -17,8 +17,8 @@ using routing::Asn;
 // The dump takes some seconds, so it is kept beside the program.
 constexpr const char* kDump = R"sh(
   kept=$(dirname "$(readlink /proc/$PPID/exe)")/../libloc-prefixes.txt
-  test -s "$kept" || location --database /usr/share/libloc-location/location.db dump |
-    awk '/^net:/{n=$2} /^$/{n=""} /^aut-num:/&&n{print n,$2}' > "$kept"
+  test -s "$kept" || { location --database /usr/share/libloc-location/location.db dump |
+    awk '/^net:/{n=$2} /^$/{n=""} /^aut-num:/&&n{print n,$2}' > "$kept.$$" && mv "$kept.$$" "$kept"; }
   cat "$kept")sh";
 
 std::vector<std::pair<Prefix, Asn>> internet(Family family) {

@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "bgp/peer.h"
+#include "config/text.h"
 
 namespace perch::bgp {
 namespace {
@@ -57,6 +58,31 @@ json describe_max_prefix(const config::MaxPrefix& max_prefix, uint64_t routes) {
           {"state", routes > max_prefix.limit ? "exceeded" : (warning ? "warning" : "ok")}};
 }
 
+// What the sandbox is running, which may be behind what is stored. Options that are off are left out.
+json describe_options(const config::Neighbour& neighbour) {
+  json options = json::object();
+  const auto add = [&]<class T>(const char* key, const T& value) {
+    if (value != T{}) options[key] = value;
+  };
+  add("import_policy", neighbour.import_policy);
+  add("export_policy", neighbour.export_policy);
+  add("default_originate", neighbour.default_originate);
+  add("passive", neighbour.passive);
+  add("shutdown", neighbour.shutdown);
+  add("graceful_restart", neighbour.graceful_restart);
+  add("graceful_shutdown", neighbour.graceful_shutdown);
+  add("blackhole", neighbour.blackhole);
+  add("as_override", neighbour.as_override);
+  add("allowas_in", neighbour.allowas_in);
+  add("remove_private_as", neighbour.remove_private_as);
+  add("md5", !neighbour.md5_password.empty());
+  add("ttl_security", neighbour.ttl_security);
+  add("send_hold_s", neighbour.send_hold_s);
+  add("bfd", neighbour.bfd.has_value());
+  if (neighbour.site_of_origin) add("site_of_origin", config::to_string(*neighbour.site_of_origin));
+  return options;
+}
+
 }  // namespace
 
 json Peer::describe(Time now, const routing::Table& table) const {
@@ -79,6 +105,7 @@ json Peer::describe(Time now, const routing::Table& table) const {
            {"advertised", ipv4.advertised + ipv6.advertised},
            {"last_error", ending != nullptr ? to_string(*ending) : ""},
            {"counters", describe_counters(counters_)}};
+  if (!is_reflector()) row["options"] = describe_options(config_.neighbour());
   if (const Channel* channel = session_.established()) {
     row["session"] = describe_channel(*channel);
     row["session"]["end_of_rib_received"] = awaited_.empty();

@@ -72,6 +72,27 @@ bool steers_the_backbone(Type type) {
          type == Type::ipv6_extended_communities || type == Type::prefix_sid || type == Type::attribute_set;
 }
 
+// Of those, two have a form that we must check all the same (7.15 and 7.16).
+bool is_well_framed(const Attribute& attribute) {
+  constexpr size_t kIpv6CommunityBytes = 20;
+  if (attribute.type == Type::ipv6_extended_communities) {
+    return !attribute.value.empty() && attribute.value.size() % kIpv6CommunityBytes == 0;
+  }
+  if (attribute.type != Type::attribute_set) return true;
+  Reader in(attribute.value);
+  in.skip(sizeof(config::Asn));
+  while (in.ok() && !in.empty()) {
+    const Type inner = read_attribute(in).type;
+    if (inner == Type::mp_reach || inner == Type::mp_unreach) return false;  // RFC 6368, 5
+  }
+  return in.ok();
+}
+
+// Discarded from an external peer, whatever they hold (7.5, 7.9 and 7.10).
+bool is_internal(Type type) {
+  return type == Type::local_pref || type == Type::originator_id || type == Type::cluster_list;
+}
+
 class UpdateDecoder {
  public:
   UpdateDecoder(const Dialect& dialect, Update& update) : dialect_(dialect), update_(update) {}
@@ -133,24 +154,28 @@ class UpdateDecoder {
       const Reader value(attribute.value);
       const bool parsed = type == Type::mp_reach ? read_mp_reach(value) : read_mp_unreach(value);
       if (!parsed || !flags_right) return ErrorCode::optional_attribute_error;  // 5.3
+    } else if (is_internal(type) && !dialect_.internal) {
+      note(Damage::attribute_discarded, type);
     } else if (!flags_right || !read_value(type, attribute.value)) {
       note(is_dispensable(type) ? Damage::attribute_discarded : Damage::treat_as_withdraw, type);
     }
     return std::nullopt;
   }
 
-  // Ignored, whatever they hold: 7.5, 7.9 and 7.10; RFC 4760, 3; RFC 6793, 4.1.
+  // Ignored, whatever they hold: RFC 4760, 3; RFC 6793, 4.1.
   [[nodiscard]] bool is_out_of_place(Type type) const {
-    if (type == Type::local_pref || type == Type::originator_id || type == Type::cluster_list) {
-      return !dialect_.internal;
-    }
     if (type == Type::next_hop) return !next_hop_needed_;
     return (type == Type::as4_path || type == Type::as4_aggregator) && dialect_.four_byte_as;
   }
 
   std::optional<ErrorCode> read_unknown(const Attribute& attribute) {
     if ((attribute.flags & kOptional) == 0) return ErrorCode::unrecognised_well_known;
-    if ((attribute.flags & kTransitive) == 0 || steers_the_backbone(attribute.type)) return std::nullopt;
+    if (steers_the_backbone(attribute.type)) {
+      note(is_well_framed(attribute) ? Damage::attribute_discarded : Damage::treat_as_withdraw,
+           attribute.type);
+      return std::nullopt;
+    }
+    if ((attribute.flags & kTransitive) == 0) return std::nullopt;
     add_attribute(update_.attributes.unknown, kOptional | kTransitive | kPartial, attribute.type,
                   attribute.value.size())
         .bytes(attribute.value);

@@ -16,6 +16,7 @@ struct Arguments {
   double timeout_s = 900;
   std::string file;
   std::string customer;
+  std::string peer;
   std::string node;
   std::vector<std::string> nodes;
   Query filters;
@@ -42,6 +43,7 @@ void reflector_config(const Arguments& arguments);
 
 // show.cc
 void show_peers(const Arguments& arguments);
+void show_peer(const Arguments& arguments);
 void show_routes(const Arguments& arguments);
 void show_fib(const Arguments& arguments);
 void show_circuits(const Arguments& arguments);

@@ -141,6 +141,9 @@ class CommandLine {
   void add_show() {
     auto& show = add_group("show", "Look inside a customer's sandbox");
     with_customer(add(show, "peers", show_peers, "BGP sessions", "show peers acme"));
+    with_customer(add(show, "peer", show_peer, "All about one BGP session", "show peer acme 10.0.0.2"))
+        .add_option("address", arguments_.peer)
+        ->required();
     auto& routes = with_pages(
         with_customer(add(show, "routes", show_routes, "Routes, and why each won, lost or was filtered",
                           "show routes acme 10.1.0.0/16")));

@@ -1,6 +1,8 @@
 // Views of one customer's sandbox.
 
+#include "base/address.h"
 #include "cli/commands.h"
+#include "cli/failure.h"
 #include "cli/output.h"
 
 namespace perch::cli {
@@ -46,7 +48,31 @@ Json show(const Arguments& arguments, const char* what, std::vector<Column> colu
   return page;
 }
 
+void print_tree(const Json& object, size_t indent = 0) {
+  for (const auto& [key, value] : object.items()) {
+    const bool nested = value.is_object() && !value.empty();
+    fmt::print("{:{}}{}:{}\n", "", indent, key, nested ? "" : " " + text_at(object, key));
+    if (nested) print_tree(value, indent + 2);
+  }
+}
+
 }  // namespace
+
+void show_peer(const Arguments& arguments) {
+  const auto address = IpAddress::parse(arguments.peer);
+  if (!address) give_up(Cause::bad_input, "'{}' is not an address", arguments.peer);
+  const Json answer = Client(arguments.api).get(customer_path(arguments.customer) + "/show/peers");
+  // A customer's router may have the address of a reflector.
+  Json found = Json::array();
+  for (const Json& peer : answer.at("peers")) {
+    if (peer.at("peer") == to_string(*address)) found.push_back(peer);
+  }
+  if (found.empty())
+    give_up(Cause::failed, "{0} has no peer {1}; try `perch show peers {0}`", arguments.customer,
+            arguments.peer);
+  if (arguments.json) return print_json({{"peers", found}});
+  for (const Json& peer : found) print_tree(peer);
+}
 
 void show_peers(const Arguments& arguments) {
   const auto since = [](const Json& peer) { return format_duration(peer.at("since_s")); };
@@ -104,6 +130,10 @@ void show_circuits(const Arguments& arguments) {
                           {"VNI", "vni"},
                           {"ADDRESSES", "addresses"},
                           {"MTU", "mtu"},
+                          {"ACL-IN", "acl_in"},
+                          {"ACL-OUT", "acl_out"},
+                          {"URPF", "urpf"},
+                          {"RATE-KBPS", "rate_kbps"},
                           {"RX-PACKETS", "received_packets"},
                           {"RX-BYTES", "received_bytes"},
                           {"TX-PACKETS", "sent_packets"},

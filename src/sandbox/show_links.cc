@@ -46,12 +46,17 @@ json drops_json(const forwarding::DropCounts& drops) {
 }
 
 json circuit_json(const Interface& interface, const forwarding::CircuitMeters& meters) {
+  constexpr std::array kUrpfModes{"off", "loose", "strict"};
   json addresses = json::array();
   for (const Prefix& address : interface.circuit->addresses) addresses.push_back(to_string(address));
   return {{"name", interface.circuit->name},
           {"vni", raw(interface.vni)},
           {"addresses", std::move(addresses)},
           {"mtu", interface.mtu},
+          {"acl_in", interface.circuit->acl_in},
+          {"acl_out", interface.circuit->acl_out},
+          {"urpf", kUrpfModes[raw(interface.urpf) % kUrpfModes.size()]},
+          {"rate_kbps", interface.rate_kbps},
           {"received_packets", meters.received.packets},
           {"received_bytes", meters.received.bytes},
           {"sent_packets", meters.sent.packets},

@@ -88,20 +88,23 @@ TEST(Rfc7606, EachErrorGetsItsRemedy) {
       {"7.2 empty segment", withdraw, kOrigin + "400202 0200" + kNextHop},
       {"7.3 NEXT_HOP of five bytes", withdraw, kOrigin + kPath + "400305 0a00000200"},
       {"7.4 MED of three bytes", withdraw, kGood + "800403 000001"},
-      {"7.5 LOCAL_PREF from a customer", accept, kGood + "400501 00"},
+      {"7.5 LOCAL_PREF from a customer", discard, kGood + "400501 00"},
       {"7.5 LOCAL_PREF of one byte", withdraw, kGood + "400501 00", kNlri, "", kBackbone},
       {"7.6 ATOMIC_AGGREGATE with a value", discard, kGood + "400601 00"},
       {"7.7 AGGREGATOR of the other size", discard, kGood + "c00706 fde9 0a000002"},
       {"7.8 no communities", withdraw, kGood + "c00800"},
       {"7.8 part of a community", withdraw, kGood + "c00806 000000010000"},
-      {"7.9 ORIGINATOR_ID from a customer", accept, kGood + "800901 00"},
+      {"7.9 ORIGINATOR_ID from a customer", discard, kGood + "800901 00"},
       {"7.9 ORIGINATOR_ID of one byte", withdraw, kGood + "800901 00", kNlri, "", kBackbone},
-      {"7.10 CLUSTER_LIST from a customer", accept, kGood + "800a01 00"},
+      {"7.10 CLUSTER_LIST from a customer", discard, kGood + "800a01 00"},
       {"7.10 CLUSTER_LIST of one byte", withdraw, kGood + "800a01 00", kNlri, "", kBackbone},
       {"7.11 next hop of the wrong length", reset,
        "800e0e 0002 01 04 0a000002 00 20 20010db8" + kOrigin + kPath, ""},
       {"7.14 part of an extended community", withdraw, kGood + "c01004 00020001"},
       {"7.14 extended community of unknown type", accept, kGood + "c01008 3f3f000000000001"},
+      {"7.15 part of an IPv6 extended community", withdraw, kGood + "c01904 00020001"},
+      {"7.16 ATTR_SET whose attribute overruns it", withdraw, kGood + "c08007 0000fde9 400101"},
+      {"7.16 ATTR_SET that is sound", discard, kGood + "c08008 0000fde9 400101 00"},
       {"RFC 8092 part of a large community", withdraw, kGood + "c02008 0000000100000002"},
       {"RFC 7607 AS 0 in the path", withdraw, kOrigin + "400206 0201 00000000" + kNextHop},
       {"RFC 7607 AS 0 as aggregator", discard, kGood + "c00708 00000000 0a000002"},
@@ -128,8 +131,8 @@ TEST(Update, KeepsTheFirstOfARepeatAndNothingThatOnlyIbgpMaySay) {
 }
 
 TEST(Update, PassesOnUnknownTransitiveAttributesAsPartialButNoneThatSteersTheBackbone) {
-  const Update update =
-      decoded(update_body("", kGood + "d0630001 aa  806401 bb  c01701 cc  c08001 dd", kNlri), kCustomer);
+  const Update update = decoded(
+      update_body("", kGood + "d0630001 aa  806401 bb  c01701 cc  c08004 0000fde9", kNlri), kCustomer);
   EXPECT_EQ(update.attributes.unknown, hex("e06301 aa"));
 }
 

@@ -7,7 +7,9 @@ kernel ends the rest. Real root is used if we have it; otherwise a user namespac
 import os
 import shlex
 import signal
+import socket
 import subprocess
+import sys
 import time
 from contextlib import contextmanager
 from ipaddress import ip_network
@@ -78,6 +80,15 @@ class Namespace:
     def start(self, name, program):
         self._processes.append(Process(self.command(f"exec {program}"), self.folder / f"{name}.log"))
         return self._processes[-1]
+
+    def socket(self, *arguments):
+        """A socket belongs to the namespace that it was made in, so a program makes it there and hands it over."""
+        ours, theirs = socket.socketpair()
+        program = (f"from socket import *; made = socket(*{list(map(int, arguments))}); "
+                   "send_fds(socket(fileno=0), [b'.'], [made.fileno()])")
+        with ours, theirs:
+            subprocess.run([*self._enter, sys.executable, "-Sc", program], stdin=theirs, check=True)
+            return socket.socket(fileno=socket.recv_fds(ours, 1, 1)[1][0])
 
     def close(self):
         for process in self._processes:

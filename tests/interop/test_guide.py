@@ -1,0 +1,38 @@
+"""docs/attaching-a-router.md works when it is followed line by line."""
+
+import re
+from pathlib import Path
+
+from perch_site import Site
+from world import eventually
+
+PAGE = Path(__file__).parents[2] / "docs/attaching-a-router.md"
+
+
+def assert_prints(output, shown):
+    """Each line that the page shows is a line of the output, but for spacing. Three dots stand for anything."""
+    lines = [" ".join(line.split()) for line in output.splitlines()]
+    for line in shown.splitlines():
+        pattern = ".*".join(map(re.escape, " ".join(line.split()).split("...")))
+        assert any(re.fullmatch(pattern, line) for line in lines), f"{line}\nis not in\n{output}"
+
+
+def test_the_page_can_be_followed(world):
+    site, router = Site(world), world.machine("router")
+    page = PAGE.read_text()
+    for example, own in zip(("192.0.2.11", "192.0.2.12", "192.0.2.20"), (*site.io_addresses, router.address)):
+        page = page.replace(example, own)
+
+    def run(script):
+        if not script.startswith("perch "):
+            return router.run(script)
+        return "".join(site.perch(arguments) for arguments in re.split(r"^perch ", script, flags=re.M)[1:])
+
+    steps = re.findall(r"^```sh\n(.*?)^```\n(?:```text\n(.*?)^```)?", page, re.M | re.S)
+    assert len(steps) == page.count("```sh") > 0
+    for script, shown in steps:
+        if shown:
+            eventually(lambda: assert_prints(run(script), shown), within_s=30)
+        else:
+            run(script)
+    assert not site.crashed()
