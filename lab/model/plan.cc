@@ -12,6 +12,9 @@ namespace {
 
 constexpr uint32_t kFullFeedsUpToRoutes = 5000;
 
+// Probing a customer takes 667 packets a second. They fill bundles poorly, so each counts double.
+constexpr double kProbeWeight = 1334;
+
 uint32_t draw(const Spread& spread, Random& random) {
   const double unit = random.unit();
   if (spread.min >= spread.max) return spread.min;
@@ -52,10 +55,31 @@ std::vector<CustomerName> flooders(const Scenario& scenario) {
   return names;
 }
 
+double pps_per_thread(const Load& load) { return load.framing == LoadFraming::bundled ? 250'000 : 60'000; }
+
+// Roughly what share of all customers a step has probed at once. Each has two hosts and a gate.
+double share_probed(const Step& step, const FleetSpec& fleet) {
+  const auto share_on = [&](Role role) {
+    return role == Role::controller ? 0 : (role == Role::host ? 2.0 : 1.0) / count_of(fleet, role);
+  };
+  double share = 0;
+  if (const auto* patch = std::get_if<step::PatchAll>(&step.action)) {
+    for (const Role role : patch->roles) share = std::max(share, share_on(role) * patch->at_once);
+  }
+  for (const Selectors& side : selectors_of(step.action)) {
+    for (const Selector& selector : side) {
+      if (selector.kind == Selector::Kind::others) continue;
+      for (const NodeName node : fixed_nodes(fleet, selector, false).value_or(std::vector{selector.node})) {
+        share += share_on(node.role) / fleet.sites;
+      }
+    }
+  }
+  return std::min(share, 1.0);
+}
+
 // The part of one thread that a customer keeps busy, by its packets and by its BGP.
 double effort(const CustomerPlan& customer, const Load& load) {
-  const double pps_per_thread = load.framing == LoadFraming::bundled ? 250'000 : 60'000;
-  return customer.traffic_share * static_cast<double>(load.pps) / pps_per_thread +
+  return customer.traffic_share * static_cast<double>(load.pps) / pps_per_thread(load) +
          customer.peers() / 40'000.0 + customer.routes / 10'000'000.0;
 }
 
@@ -91,6 +115,9 @@ uint32_t Plan::shards_wanted(const Scenario& scenario) {
   const Plan plan(scenario, 1);
   double total = 0;
   for (const CustomerPlan& customer : plan.customers()) total += effort(customer, scenario.load);
+  double probed = 0;
+  for (const Step& step : scenario.steps) probed = std::max(probed, share_probed(step, scenario.fleet));
+  total += probed * plan.customers().size() * kProbeWeight / pps_per_thread(scenario.load);
   return std::max(1u, static_cast<uint32_t>(std::ceil(total))) + (flooders(scenario).empty() ? 0 : 1);
 }
 
