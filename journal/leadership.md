@@ -22,16 +22,17 @@ hiccup. A whole document is one transaction (etcd's limits are raised for that),
 
 ## Measured
 
-`perch-lab`, real etcd, 200 customers, 3 racks, on a shared machine at a load average near 50; one run.
+`perch-lab`, real etcd, 200 customers in 3 racks, on a shared 32-core machine at a load average of 50 to 60. Each figure is
+the worst gap in any customer's packets, in ms, in one run. No session was reset in any of them.
 
-| fault | worst gap in a customer's packets | sessions reset |
+| fault | a new leader waits 400 ms for missing nodes | only 100 ms if the others miss them too |
 | --- | --- | --- |
-| a rack cut off with the leader, a gate and two hosts | 1,908 ms | 0 |
-| a gate and the leader killed | 1,103 ms | 0 |
-| a gate paused | 892 ms | 0 |
+| a rack cut off with the leader, a gate and two hosts | 1,908; 2,434; 2,692 | 2,183; 1,691; 1,588 |
+| a gate and the leader killed | 1,103; 1,772 | 1,523; 1,102; 1,072 |
+| a gate paused | 892; 908; 939 | 914; 904; 931 |
 
-In the first, about a second is the takeover and 400 ms is the new leader waiting for reports that cannot come. That wait
-could be dropped for gates, but it was not needed to meet the deadline.
+The first column is one seed at three commits, the second three seeds at one, so they compare only loosely. In virtual
+time, where nothing else differs, the shorter wait took the first fault from 1,380-1,500 ms to 1,100-1,200 over five seeds.
 
 Taking the compare out of the chain fails three tests of `tests/controller`. Telling nodes of terms before they are
 committed fails thirty.

@@ -54,8 +54,16 @@ start. Comparing with the lightest bounds both.
 quiet neighbours at the worst moment. Refilling goes by the number of customers; only a choice that must be made anyway
 goes by measured load.
 
-**Racks were mended by the shadow first.** After a rack came back, 190 of 200 customers copied a shadow, and only 10 gates
-moved. Where a gate move mends the same fault it needs no copy, so it now comes first.
+**Mending racks, twice.** While a rack is cut off, its customers are rebuilt in the other two. When it comes back, it is
+the third rack for everyone. Measured with `perch-lab` and 200 customers, one run each:
+
+| mend by | shadows copied | gates moved | result |
+| --- | --- | --- | --- |
+| the shadow first | 190 | 10 | many copies, and the rack's gate stays nearly empty |
+| the gate first, as it needs no copy | 1 | 199 | one I/O node carries the whole site |
+| **the gate until it has its share, then the shadow** | 133 | 67 | even gates |
+
+The second passed every test, and the lab's scenario too. It showed only because killing another I/O node then hurt nobody.
 
 **The first host back got everything.** To prevent that, after a loss of power the leader waits 700 ms after each arrival, up to 3 s,
 while other nodes are still missing. The first version then rested for 3 s, to bound what a flapping node can cost.

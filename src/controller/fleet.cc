@@ -6,6 +6,7 @@ namespace {
 constexpr Duration kUpFor = 500ms;  // after a report; five are due in that time
 constexpr Duration kCut = 300ms;
 constexpr Duration kWarmUp = 400ms;
+constexpr Duration kShortWarmUp = 100ms;
 constexpr Duration kGatherAfterArrival = 700ms;
 constexpr Duration kGatherAtMost = 3s;
 constexpr Duration kBetweenArrivals = 10s;
@@ -65,16 +66,21 @@ Duration Fleet::silence_between(const Process& a, const Process& b) const {
 
 bool Fleet::cut(const Process& a, const Process& b) const { return silence_between(a, b) >= kCut; }
 
-std::vector<const Node*> Fleet::in_doubt() const {
+std::set<Incarnation> Fleet::accused() const {
   std::set<Incarnation> accused;
   for (const auto& [name, node] : nodes_) {
     for (const auto& [subject, length] : node.silences) {
       if (node.up && length >= kCut) accused.insert(subject);
     }
   }
+  return accused;
+}
+
+std::vector<const Node*> Fleet::in_doubt() const {
+  const std::set<Incarnation> silent = accused();
   std::vector<const Node*> doubted;
   for (const auto& [name, node] : nodes_) {
-    if (!up(node.process()) || accused.contains(node.process().incarnation)) doubted.push_back(&node);
+    if (!up(node.process()) || silent.contains(node.process().incarnation)) doubted.push_back(&node);
   }
   return doubted;
 }
@@ -84,9 +90,13 @@ bool Fleet::gathering(Time now) const {
 }
 
 bool Fleet::warming(Time now) const {
-  return now < listening_since_ + kWarmUp && std::ranges::any_of(nodes_, [this](auto& entry) {
-           return !entry.second.up && !gone(entry.second.process());
-         });
+  if (now >= listening_since_ + kWarmUp) return false;
+  // A node that the others cannot hear either is not waited for long: its customers are down meanwhile.
+  const auto silent = now >= listening_since_ + kShortWarmUp ? accused() : std::set<Incarnation>{};
+  return std::ranges::any_of(nodes_, [&](const auto& entry) {
+    const Process& process = entry.second.process();
+    return !entry.second.up && !gone(process) && !silent.contains(process.incarnation);
+  });
 }
 
 Node& Fleet::admit(const proto::Hello& hello, runtime::StreamId stream, Time now) {

@@ -93,6 +93,7 @@ class Fleet {
   void forget_all_but(const std::set<Incarnation>& named);
 
  private:
+  [[nodiscard]] std::set<Incarnation> accused() const;
   void note_arrival(Node& node, Time now);
 
   Nodes nodes_;

@@ -49,7 +49,7 @@ class Review {
     const bool is_met = requested == owner_.node || requested == gate_.node;
     if (is_met || (!requested.empty() && !fleet_.find(requested))) end_request();
     // The gate before the shadow: where either would mend the racks, it needs no copy.
- for (const Seat seat : {Seat::owner, Seat::gate, Seat::shadow}) review(seat);
+    for (const Seat seat : {Seat::owner, Seat::gate, Seat::shadow}) review(seat);
   }
 
  private:
@@ -131,7 +131,7 @@ class Review {
   [[nodiscard]] const std::string* named_target(Reason reason) const {
     if (reason == Reason::requested) return &customer_.record.move_to;
     if (reason == Reason::idle_gate) return &idle_gate(gate_, fleet_)->name();
- return reason == Reason::preferred ? &customer_.config().preferred_host : nullptr;
+    return reason == Reason::preferred ? &customer_.config().preferred_host : nullptr;
   }
 
   // Whether moving the seat to `target` would answer the reason.
@@ -144,7 +144,12 @@ class Review {
     after[seat] = &target;
     if (reason == Reason::idle_gate) return rack_risk(after, fleet_) <= rack_risk(present(), fleet_);
     if (const std::string* name = named_target(reason)) return target.node == *name;
-    return reason != Reason::racks || rack_risk(after, fleet_) < rack_risk(present(), fleet_);
+    if (reason != Reason::racks) return true;
+    // When a rack comes back, it is the third rack for everyone. Its gate takes its share, and shadows the
+    // rest.
+    const bool shadow_could_mend = rack_risk({.owner = &owner_, .gate = &gate_}, fleet_) == 0;
+    if (seat == Seat::gate && shadow_could_mend && has_its_share(target, fleet_)) return false;
+    return rack_risk(after, fleet_) < rack_risk(present(), fleet_);
   }
 
   [[nodiscard]] std::optional<std::string> fault_of(Seat seat) {
@@ -163,7 +168,7 @@ class Review {
     if (seat == Seat::shadow && awaits_blame()) return;
     const auto target = target_for(seat, reason);
     if (fleet_.gathering(now_) && !(target && customer_.replica(*target))) return;
- if (!target) return on_no_target(seat, reason, target.error().message);
+    if (!target) return on_no_target(seat, reason, target.error().message);
     const bool optional = reason == Reason::racks || reason == Reason::crowded || reason == Reason::idle_gate;
     if (optional && (now_ - fleet_.running(*target)->up_since < kSettled || !serves(reason, seat, *target)))
       return;
@@ -258,7 +263,8 @@ void fail_move(Cell& cell, Customer& customer, Seat seat, std::string_view cause
 }
 
 Result<> check_named(const Customer& customer, const Node& node, const Fleet& fleet) {
-  if (node.record.role == Role::io) return check_fit(customer, vacancy_for(customer, Seat::gate), node, fleet);
+  if (node.record.role == Role::io)
+    return check_fit(customer, vacancy_for(customer, Seat::gate), node, fleet);
   return check_fit(customer, {.company = {.gate = &customer.running()->gate}}, node, fleet);
 }
 

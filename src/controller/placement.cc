@@ -26,6 +26,24 @@ int64_t load_with(const Node& host, const std::string& partner) {
   return found == host.usage.load_with.end() ? 0 : found->second;
 }
 
+struct Census {
+  const Node* emptiest = nullptr;
+  double mean = 0;  // customers
+};
+
+Census census_of_gates(const Fleet& fleet) {
+  Census census;
+  int gates = 0;
+  for (const auto& [name, node] : fleet.nodes()) {
+    if (node.record.role != Role::io || !node.up || node.draining()) continue;
+    census.mean += static_cast<double>(node.usage.customers);
+    ++gates;
+    if (!census.emptiest || node.usage.customers < census.emptiest->usage.customers) census.emptiest = &node;
+  }
+  census.mean /= std::max(gates, 1);
+  return census;
+}
+
 class Search {
  public:
   Search(const Customer& customer, const Vacancy& vacancy, const Fleet& fleet)
@@ -184,21 +202,16 @@ Result<> check_fit(const Customer& customer, const Vacancy& vacancy, const Node&
   return fail("{} {}", node.name(), kReasons[raw(misfit)]);
 }
 
+bool has_its_share(const Process& gate, const Fleet& fleet) {
+  const Node* node = fleet.running(gate);
+  return node && static_cast<double>(node->usage.customers) >= census_of_gates(fleet).mean;
+}
+
 const Node* idle_gate(const Process& gate, const Fleet& fleet) {
-  const Node* emptiest = nullptr;
-  int64_t customers = 0;
-  int64_t gates = 0;
-  for (const auto& [name, node] : fleet.nodes()) {
-    if (node.record.role != Role::io || !node.up || node.draining()) continue;
-    customers += node.usage.customers;
-    ++gates;
-    if (!emptiest || node.usage.customers < emptiest->usage.customers) emptiest = &node;
-  }
-  const Node* present = fleet.running(gate);
-  if (!emptiest || !present || present->usage.customers * gates <= customers) return nullptr;
-  const double mean = static_cast<double>(customers) / static_cast<double>(gates);
-  return static_cast<double>(emptiest->usage.customers) < mean * kIdleGate - kIdleGateSlack ? emptiest
-                                                                                            : nullptr;
+  const auto [emptiest, mean] = census_of_gates(fleet);
+  const bool idle =
+      emptiest && static_cast<double>(emptiest->usage.customers) < mean * kIdleGate - kIdleGateSlack;
+  return idle && has_its_share(gate, fleet) ? emptiest : nullptr;
 }
 
 Result<Process> choose(const Customer& customer, const Vacancy& vacancy, const Fleet& fleet) {

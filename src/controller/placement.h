@@ -39,6 +39,9 @@ int rack_risk(const Company& company, const Fleet& fleet);
 // Why `node` cannot take the seat, if it cannot.
 Result<> check_fit(const Customer& customer, const Vacancy& vacancy, const Node& node, const Fleet& fleet);
 
+// The gate has at least the mean number of customers.
+bool has_its_share(const Process& gate, const Fleet& fleet);
+
 // An I/O node that has come back nearly empty, and should take a customer over from `gate`. This goes by the
 // number of customers: a burst or a flood must not set gates moving.
 const Node* idle_gate(const Process& gate, const Fleet& fleet);

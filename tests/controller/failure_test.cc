@@ -50,6 +50,7 @@ TEST(Failure, GatesAreReplacedInTwoSecondsWhenTheirRackIsCutOffWithTheLeader) {
 
     site.heal();
     site.run_for(8s);
+    for (const std::string& gate : site.names("io")) EXPECT_NEAR(site.node(gate)["gates"].get<int>(), 20, 10);
     for (const Json& c : site.customers()) {
       std::set<int> racks;
       for (const char* seat : {"gate", "owner", "shadow"})
