@@ -32,6 +32,7 @@ class Channels {
   // Nothing for a message that concerns only the stream.
   std::optional<Received> receive(runtime::StreamId stream, Bytes bytes);
 
+  void close(runtime::StreamId stream);
   void on_closed(runtime::StreamId stream);
 
   // Pings, and closes streams that have fallen silent.
@@ -42,8 +43,6 @@ class Channels {
     Incarnation peer{};
     int silent_ticks = 0;  // ticks, not time, so that a stall of our own does not count
   };
-
-  void close(runtime::StreamId stream);
 
   Incarnation self_;
   runtime::Network& network_;

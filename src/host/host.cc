@@ -68,6 +68,7 @@ class Host final : public node::Member {
 };
 
 void Host::on_bundle(Time now, const node::Bundle& bundle) {
+  if (bundle.from_host) return fabric().reject(node::Rejection::wrong_role);
   for (Reader in(bundle.records); !in.empty();) {
     const auto record = wire::read_record(in);
     if (!record) return void(++malformed_);
@@ -96,6 +97,13 @@ void Host::on_signal(Time now, const node::Link& from, const wire::Record& recor
 void Host::on_peer_message(Time now, runtime::StreamId stream, Bytes bytes) {
   const auto received = channels_.receive(stream, bytes);
   if (!received) return;
+  const security::Identity* peer = network().identity(stream);
+  if (peer != nullptr &&
+      (peer->role != security::NodeRole::host || !fabric().may_be(received->from, peer->address))) {
+    fabric().reject(peer->role == security::NodeRole::host ? node::Rejection::impostor
+                                                           : node::Rejection::wrong_role);
+    return channels_.close(stream);
+  }
   const auto& [id, body] = received->message;
   if (Replica* replica = find(id)) {
     replica->on_message(now, stream, received->from, received->message);

@@ -33,7 +33,7 @@ class IoNode final : public node::Member {
   Time work(Time now, bool liveness_changed) override;
   void report(Time now, proto::Report& report, bool all) override;
 
-  void on_signal(Time now, const node::Link& from, const wire::Record& record);
+  void on_signal(Time now, const node::Bundle& bundle, const wire::Record& record);
   void assign(Time now, const proto::Assign& order);
   void release(Time now, const proto::Release& order);
 
@@ -77,13 +77,14 @@ void IoNode::on_bundle(Time now, const node::Bundle& bundle) {
     const auto record = wire::read_record(in);
     if (!record) return path_.drop(Drop::malformed);
     if (record->header.kind == wire::RecordKind::signal) {
-      on_signal(now, *bundle.from, *record);
+      on_signal(now, bundle, *record);
       continue;
     }
     const auto found = customers_.find(record->header.customer);
     if (found == customers_.end() || found->second->standing == Standing::dropped) {
       path_.drop(Drop::stale_epoch);
     } else if (record->header.kind == wire::RecordKind::relayed) {
+      if (bundle.from_host) return fabric().reject(node::Rejection::wrong_role);
       path_.relayed(now, *found->second, {record->header.port, record->payload});
     } else {
       path_.outbound(*found->second, bundle, *record);
@@ -92,13 +93,15 @@ void IoNode::on_bundle(Time now, const node::Bundle& bundle) {
   }
 }
 
-void IoNode::on_signal(Time now, const node::Link& from, const wire::Record& record) {
+void IoNode::on_signal(Time now, const node::Bundle& bundle, const wire::Record& record) {
   const auto signal = load<ownership::Signal>(record.payload);
   if (!signal) return path_.drop(Drop::malformed);
+  if (bundle.from_host && std::holds_alternative<ownership::Yield>(*signal))
+    return fabric().reject(node::Rejection::wrong_role);
   // Frames that were let out before this must really have left before the gate can say that it has.
   path_.flush();
   Customer& customer = find_or_add(record.header.customer);
-  customer.gate.on_signal(now, from.peer(), *signal);
+  customer.gate.on_signal(now, bundle.from->peer(), *signal);
   attend(now, customer);
 }
 

@@ -36,6 +36,8 @@ bool ControllerLink::owns(runtime::StreamId stream) const {
 }
 
 std::optional<proto::FromController> ControllerLink::on_message(runtime::StreamId stream, Bytes message) {
+  const security::Identity* peer = network_.identity(stream);
+  if (peer != nullptr && peer->role != security::NodeRole::controller) return std::nullopt;
   proto::FromController parsed;
   if (!parsed.ParseFromArray(message.data(), static_cast<int>(message.size()))) return std::nullopt;
   if (parsed.has_lead() && parsed.lead().generation() >= generation_) {

@@ -29,10 +29,11 @@ constexpr std::array kThresholds{Threshold{ownership::kDoubtAfter, Liveness::up}
 
 }  // namespace
 
-Fabric::Fabric(Incarnation self, size_t bundle_bytes, runtime::Network& network)
-    : self_(self), network_(network), batcher_(bundle_bytes, [&network](std::span<const Datagram> datagrams) {
-        network.send(runtime::Socket::fabric, datagrams);
-      }) {}
+Fabric::Fabric(Incarnation self, size_t bundle_bytes, runtime::Network& network,
+               std::shared_ptr<const security::Introducer> introducer)
+    : self_(self), network_(network), batcher_(bundle_bytes, std::bind_front(&Fabric::transmit, this)) {
+  if (introducer) seals_.emplace(self, std::move(introducer));
+}
 
 Fabric::~Fabric() {
   for (const auto& [incarnation, link] : links_) end_probe(*link);
@@ -71,8 +72,13 @@ std::optional<Bundle> Fabric::receive(Time now, const Datagram& datagram) {
   Reader in(datagram.bytes);
   const auto header = wire::read_fabric_header(in);
   if (!header) return std::nullopt;
-  if (header->kind == wire::BundleKind::gone) {
-    if (header->to == self_) declare_gone(header->from);
+  const auto role = seals_ ? authenticate(now, datagram, *header) : security::NodeRole::io;
+  if (!role) return std::nullopt;
+  if (!header->has_records()) {
+    const Link* ended =
+        header->kind == wire::BundleKind::gone && header->to == self_ ? find(Incarnation{in.u64()}) : nullptr;
+    if (ended != nullptr && ended->peer_.endpoint.address == datagram.peer.address)
+      declare_gone(ended->incarnation());
     return std::nullopt;
   }
   if (header->to != self_) {
@@ -83,6 +89,10 @@ std::optional<Bundle> Fabric::receive(Time now, const Datagram& datagram) {
 
   Link& link = *link_to({.incarnation = header->from, .endpoint = datagram.peer});
   if (link.liveness_ == Liveness::gone) return std::nullopt;
+  if (seals_ && link.peer_.endpoint.address != datagram.peer.address) {
+    reject(Rejection::impostor);
+    return std::nullopt;
+  }
   link.used_at_ = now;
   link.heard_at_ = std::max(link.heard_at_, std::min(now, header->echo + kEchoSlack));
   if (header->stamp > link.stamp_) {
@@ -95,13 +105,15 @@ std::optional<Bundle> Fabric::receive(Time now, const Datagram& datagram) {
     link.heartbeat_at_ = link.sent_at_ + kQuickAnswer;
     tend_at_ = {};
   }
-  return Bundle{&link, header->echo == Time{} || now - header->echo > ownership::kExpiry, in.rest()};
+  return Bundle{&link, header->echo == Time{} || now - header->echo > ownership::kExpiry, in.rest(),
+                role == security::NodeRole::host};
 }
 
 // The asker knew of that process before it sent this, and now we have its address: so it has ended.
 void Fabric::answer_gone(const wire::FabricHeader& header, Endpoint asker) {
-  Writer out(batcher_.add_datagram(asker, wire::FabricHeader::kBytes));
-  wire::write(out, {.kind = wire::BundleKind::gone, .from = header.to, .to = header.from});
+  Writer out(batcher_.add_datagram(asker, wire::FabricHeader::kBytes + sizeof(Incarnation)));
+  wire::write(out, {.kind = wire::BundleKind::gone, .from = self_, .to = header.from});
+  out.u64(raw(header.to));
 }
 
 void Fabric::write_header(Link& to) {

@@ -11,6 +11,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "node/seals.h"
 #include "ownership/signals.h"
 #include "runtime/node.h"
 #include "wire/batcher.h"
@@ -51,16 +52,23 @@ struct Bundle {
   Link* from = nullptr;
   bool expired = false;
   Bytes records;
+  bool from_host = false;  // by its certificate; so it may not say what only a gate may
 };
 
 class Fabric final : public ownership::Peers {
  public:
-  Fabric(Incarnation self, size_t bundle_bytes, runtime::Network& network);
+  Fabric(Incarnation self, size_t bundle_bytes, runtime::Network& network,
+         std::shared_ptr<const security::Introducer> introducer);
   ~Fabric() override;
 
   Watch watch(const ownership::Process& peer);
 
-  // Nothing if the datagram is malformed or meant for another process.
+  // A certificate proves an address, and the leader's word ties a process to one. From then on no other node
+  // can speak as that process.
+  void vouch(Incarnation process, Endpoint at);
+  [[nodiscard]] bool may_be(Incarnation process, Ipv4Address at) const;
+
+  // Nothing if the datagram is malformed, forged, replayed or meant for another process.
   std::optional<Bundle> receive(Time now, const Datagram& datagram);
 
   // The room for a record's payload, to be filled before the next call.
@@ -77,6 +85,9 @@ class Fabric final : public ownership::Peers {
 
   // Whether the liveness of a watched peer has changed since the last call.
   bool take_change() { return std::exchange(changed_, false); }
+
+  void reject(Rejection why) { ++rejections_[raw(why)]; }
+  [[nodiscard]] const auto& rejections() const { return rejections_; }
 
   void declare_gone(Incarnation peer);
   void on_closed(runtime::StreamId stream, runtime::CloseReason reason);
@@ -99,6 +110,10 @@ class Fabric final : public ownership::Peers {
   }
 
   void write_header(Link& to);
+  void transmit(std::span<const Datagram> datagrams);
+  void introduce(Time now, Endpoint to, wire::BundleKind kind);
+  std::optional<security::NodeRole> authenticate(Time now, const Datagram& datagram,
+                                                 const wire::FabricHeader& header);
   void answer_gone(const wire::FabricHeader& header, Endpoint asker);
   const Watch& link_to(const ownership::Process& peer);
   [[nodiscard]] const Link* find(Incarnation peer) const;
@@ -110,6 +125,10 @@ class Fabric final : public ownership::Peers {
   Incarnation self_;
   runtime::Network& network_;
   wire::Batcher batcher_;
+  std::optional<Seals> seals_;
+  std::vector<Datagram> sealed_;
+  absl::flat_hash_map<Incarnation, Ipv4Address> vouched_;  // grows by one for each restart in the site
+  std::array<uint64_t, kRejectionNames.size()> rejections_{};
   std::map<Incarnation, Watch> links_;
   absl::flat_hash_map<Endpoint, Link*> writing_;  // this round
   uint64_t round_ = 1;

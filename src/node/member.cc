@@ -27,6 +27,21 @@ proto::Hello hello_of(const Settings& settings, proto::Role role) {
   return hello;
 }
 
+void vouch_for_all_in(const proto::Assign& order, Fabric& fabric) {
+  const auto vouch = [&](const proto::Process& message) {
+    const ownership::Process process = ownership::from_proto(message);
+    fabric.vouch(process.incarnation, process.endpoint);
+  };
+  const auto vouch_for_members = [&](const proto::Members& members) {
+    for (const proto::Process* process : {&members.gate(), &members.owner(), &members.shadow()})
+      vouch(*process);
+  };
+  vouch_for_members(order.term().members());
+  std::ranges::for_each(order.term().earlier(), vouch_for_members);
+  vouch(order.serving());
+  vouch(order.copy_from());
+}
+
 class Restarter final : public runtime::Node {
  public:
   Restarter(Settings settings, MakeMember make)
@@ -62,7 +77,7 @@ class Restarter final : public runtime::Node {
 Member::Member(const Settings& settings, proto::Role role, runtime::Network& network)
     : settings_(settings),
       network_(network),
-      fabric_(settings.self.incarnation, settings.bundle_bytes, network),
+      fabric_(settings.self.incarnation, settings.bundle_bytes, network, settings.introducer),
       controllers_(hello_of(settings, role), settings.controllers, network) {}
 
 void Member::on_datagrams(runtime::Socket socket, std::span<const Datagram> datagrams) {
@@ -88,6 +103,7 @@ void Member::on_message(runtime::StreamId stream, Bytes message) {
     fenced_ |= Incarnation{fenced} == settings_.self.incarnation;
     fabric_.declare_gone(Incarnation{fenced});
   }
+  if (order->has_assign()) vouch_for_all_in(order->assign(), fabric_);
   on_order(now, *order);
 }
 
@@ -120,6 +136,8 @@ Time Member::send_report(Time now) {
   if (all) figures_at_ = now + kFiguresInterval;
   body.set_complete(complete);
   report(now, body, all);
+  for (size_t i = 0; all && i < kRejectionNames.size(); ++i)
+    (*body.mutable_counters())[fmt::format("dropped_{}", kRejectionNames[i])] = fabric_.rejections()[i];
   fabric_.for_each_watched([&](Incarnation peer) {
     const ownership::Liveness liveness = fabric_.liveness(peer);
     if (liveness < ownership::Liveness::down) return;

@@ -2,10 +2,12 @@
 
 #include <functional>
 #include <set>
+#include <memory>
 #include <string>
 #include <vector>
 
 #include "ownership/term.h"
+#include "security/identity.h"
 
 namespace perch::node {
 
@@ -27,6 +29,9 @@ struct Settings {
   std::optional<Crash> previous_crash;
   CustomerId solo_for{};
   std::function<void(std::set<CustomerId>)> run_solos;
+  uint64_t memory_bytes = uint64_t{4} << 30;               // hosts only
+  uint64_t copy_bytes_per_s = 40'000'000;                  // hosts only, each way
+  std::shared_ptr<const security::Introducer> introducer;  // without one, bundles are not sealed
 };
 
 }  // namespace perch::node

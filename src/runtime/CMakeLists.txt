@@ -1,1 +1,1 @@
-perch_library(runtime USES base spdlog::spdlog Threads::Threads)
+perch_library(runtime USES base security spdlog::spdlog Threads::Threads)

@@ -32,6 +32,9 @@ class EventLoop final : public Network {
   // `outside` may be null.
   EventLoop(Descriptor listener, std::unique_ptr<Port> fabric, std::unique_ptr<Port> outside);
 
+  // Makes all streams mutual TLS. Before run().
+  void secure_streams(const security::Credentials& credentials) { streams_.secure(credentials); }
+
   void run(Node& node);
 
   // From any thread or a signal handler. The round under way is finished.
@@ -46,6 +49,9 @@ class EventLoop final : public Network {
   void send(StreamId stream, Bytes message) override { streams_.send(stream, message); }
   void close(StreamId stream) override { streams_.close(stream); }
   [[nodiscard]] size_t backlog(StreamId stream) const override { return streams_.backlog(stream); }
+  [[nodiscard]] const security::Identity* identity(StreamId stream) const override {
+    return streams_.identity(stream);
+  }
 
  private:
   struct Drops {

@@ -7,6 +7,7 @@
 
 #include "base/datagram.h"
 #include "base/time.h"
+#include "security/identity.h"
 
 namespace perch::runtime {
 
@@ -40,6 +41,10 @@ class Network {
 
   // Bytes accepted by send() that have not left this process. Senders bound it.
   [[nodiscard]] virtual size_t backlog(StreamId stream) const = 0;
+
+  // Who is at the other end, by its certificate, which is for the address that it speaks from. For the stream
+  // whose message is being delivered, it is null only in a site that runs without certificates.
+  [[nodiscard]] virtual const security::Identity* identity(StreamId /*stream*/) const { return nullptr; }
 };
 
 // Bytes are valid during the call only. An inbound stream shows itself by its first message.

@@ -71,11 +71,58 @@ void Stream::drop_output(size_t bytes) {
 bool Stream::read(MutableBytes scratch) {
   const ssize_t size = recv(socket_.get(), scratch.data(), scratch.size(), 0);
   if (size <= 0) return size < 0 && would_block();
-  messages_.feed(scratch.first(static_cast<size_t>(size)));
+  const Bytes bytes = scratch.first(static_cast<size_t>(size));
+  if (tls_.context == nullptr) {
+    messages_.feed(bytes);
+  } else if (const Result<> decrypted = decrypt(bytes, scratch); !decrypted) {
+    tls_failure_ = decrypted.error().message;
+    session_->take_output(ciphertext_);
+    send(socket_.get(), ciphertext_.data(), ciphertext_.size(), MSG_NOSIGNAL);  // an alert that says why
+    return false;
+  }
+  return true;
+}
+
+security::TlsSession& Stream::session() {
+  if (!session_) session_ = std::make_unique<security::TlsSession>(*tls_.context, tls_.side, tls_.peer);
+  return *session_;
+}
+
+Result<> Stream::decrypt(Bytes ciphertext, MutableBytes scratch) {
+  if (Result<> received = session().receive(ciphertext); !received) return received;
+  while (true) {
+    const Result<Bytes> plaintext = session_->decrypt(scratch);
+    if (!plaintext) return plaintext.error();
+    if (plaintext->empty()) break;
+    messages_.feed(*plaintext);
+  }
+  session_->take_output(ciphertext_);
+  return Ok{};
+}
+
+bool Stream::has_output() const {
+  const bool in_handshake = session_ && peer() == nullptr;
+  return !ciphertext_.empty() || (backlog_ > 0 && !in_handshake);
+}
+
+bool Stream::write_encrypted() {
+  if (!has_output()) return true;
+  if (ciphertext_.empty()) {
+    for (size_t n = 0; session().peer() != nullptr && n < kChunksPerWrite && !output_.empty(); ++n) {
+      session_->encrypt(output_.front());
+      drop_output(output_.front().size());
+    }
+    session_->take_output(ciphertext_);
+  }
+  const ssize_t size = send(socket_.get(), ciphertext_.data(), ciphertext_.size(), MSG_NOSIGNAL);
+  if (size < 0) return would_block();
+  ciphertext_.erase(ciphertext_.begin(), ciphertext_.begin() + size);
+  if (backlog() == 0) ciphertext_ = Buffer();
   return true;
 }
 
 bool Stream::write() {
+  if (tls_.context != nullptr) return write_encrypted();
   if (output_.empty()) return true;
   std::array<iovec, kChunksPerWrite> chunks{};
   const msghdr header{.msg_iov = chunks.data(), .msg_iovlen = std::min(chunks.size(), output_.size())};

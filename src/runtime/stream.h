@@ -5,6 +5,7 @@
 
 #include "base/bytes.h"
 #include "runtime/descriptor.h"
+#include "security/tls.h"
 
 namespace perch::runtime {
 
@@ -29,10 +30,17 @@ class MessageReader {
   bool broken_ = false;
 };
 
-// Messages over one non-blocking TCP socket. Only read() and write() touch the socket, so TLS belongs there.
+// Messages over one non-blocking TCP socket. With TLS, the handshake begins only when there is a message to
+// send, so a connection that merely asks whether a port is open costs neither end anything.
 class Stream {
  public:
-  explicit Stream(Descriptor socket) : socket_(std::move(socket)) {}
+  struct Tls {
+    SSL_CTX* context = nullptr;  // null for none
+    security::TlsSession::Side side{};
+    Ipv4Address peer;
+  };
+
+  Stream(Descriptor socket, Tls tls) : socket_(std::move(socket)), tls_(tls) {}
 
   void queue(Bytes message);
 
@@ -41,18 +49,31 @@ class Stream {
   [[nodiscard]] bool write();
 
   MessageReader& messages() { return messages_; }
-  [[nodiscard]] size_t backlog() const { return backlog_; }
+  [[nodiscard]] size_t backlog() const { return backlog_ + ciphertext_.size(); }
+  [[nodiscard]] bool has_output() const;  // that could be written now
+  [[nodiscard]] bool handshake_begun() const { return session_ != nullptr; }
+  [[nodiscard]] const security::Identity* peer() const { return session_ ? session_->peer() : nullptr; }
+  [[nodiscard]] Ipv4Address peer_address() const { return tls_.peer; }
+  [[nodiscard]] const std::string& tls_failure() const { return tls_failure_; }
   [[nodiscard]] const Descriptor& socket() const { return socket_; }
 
  private:
   void append_output(Bytes bytes);
   void drop_output(size_t bytes);
+  security::TlsSession& session();
+  Result<> decrypt(Bytes ciphertext, MutableBytes scratch);
+  bool write_encrypted();
 
   Descriptor socket_;
   MessageReader messages_;
   std::deque<Buffer> output_;  // in chunks, so that a long backlog is never moved
   size_t written_ = 0;         // of the first chunk
   size_t backlog_ = 0;
+
+  Tls tls_;
+  std::unique_ptr<security::TlsSession> session_;
+  Buffer ciphertext_;
+  std::string tls_failure_;
 };
 
 }  // namespace perch::runtime

@@ -2,6 +2,8 @@
 
 #include <cerrno>
 
+#include <spdlog/spdlog.h>
+
 #include "base/ids.h"
 #include "runtime/system.h"
 #include "runtime/tcp_socket.h"
@@ -10,6 +12,11 @@ namespace perch::runtime {
 namespace {
 
 constexpr size_t kNotableBacklogBytes = 16 << 10;
+
+constexpr size_t kMaxStrangers = 1024;
+constexpr Duration kStrangersTime = 5s;
+constexpr Rate kHandshakesFromOneAddress{100, 1s};
+constexpr Rate kComplaints{1, 10s};
 
 // A refusal is taken as proof that a process is gone, so no other error may pass for one.
 CloseReason reason_for(int connect_error) {
@@ -20,22 +27,47 @@ CloseReason reason_for(int connect_error) {
 
 StreamId StreamSet::connect(Endpoint to) {
   auto socket = connect_tcp(local_, to);
-  if (socket) return add(*std::move(socket), /*connecting=*/true);
-  const StreamId id = add(Descriptor(), /*connecting=*/true);
+  if (socket) return add(*std::move(socket), to.address, /*connecting=*/true);
+  const StreamId id = add(Descriptor(), to.address, /*connecting=*/true);
   end(id, *find(id), reason_for(socket.error()));
   return id;
 }
 
 void StreamSet::accept_from(const Descriptor& listener) {
   Descriptor socket = accept_tcp(listener);
-  if (socket && connections_.size() < kMaxStreams) add(std::move(socket), /*connecting=*/false);
+  if (!socket || connections_.size() >= kMaxStreams) return;
+  const Ipv4Address peer = remote_address(socket);
+  const StreamId id = add(std::move(socket), peer, /*connecting=*/false);
+  if (tls_) strangers_.emplace_back(id, monotonic_now() + kStrangersTime);
 }
 
-StreamId StreamSet::add(Descriptor socket, bool connecting) {
+// The oldest make room, so that idle connections cannot keep a node out.
+void StreamSet::dismiss_strangers() {
+  while (!strangers_.empty() &&
+         (strangers_.size() > kMaxStrangers || monotonic_now() >= strangers_.front().second)) {
+    if (identity(strangers_.front().first) == nullptr) close(strangers_.front().first);
+    strangers_.pop_front();
+  }
+}
+
+bool StreamSet::may_read(const Stream& stream) {
+  if (!tls_ || stream.handshake_begun() || !has_input(stream.socket())) return true;
+  if (handshakes_.size() > kMaxStreams) handshakes_.clear();
+  return handshakes_[stream.peer_address()].take(monotonic_now(), kHandshakesFromOneAddress);
+}
+
+const security::Identity* StreamSet::identity(StreamId id) const {
+  const Connection* connection = find(id);
+  return connection == nullptr ? nullptr : connection->stream.peer();
+}
+
+StreamId StreamSet::add(Descriptor socket, Ipv4Address peer, bool connecting) {
+  using Side = security::TlsSession::Side;
+  const Stream::Tls tls{tls_.get(), connecting ? Side::client : Side::server, peer};
   const StreamId id{++last_id_};
   if (socket) poller_.watch(socket.get(), raw(id), connecting ? EPOLLIN | EPOLLOUT : EPOLLIN);
-  connections_[id] = std::make_shared<Connection>(
-      Connection{.stream = Stream(std::move(socket)), .connecting = connecting, .awaits_room = connecting});
+  connections_[id] = std::make_shared<Connection>(Connection{
+      .stream = Stream(std::move(socket), tls), .connecting = connecting, .awaits_room = connecting});
   return id;
 }
 
@@ -77,6 +109,7 @@ void StreamSet::on_event(StreamId id, uint32_t events) {
 }
 
 bool StreamSet::flush() {
+  dismiss_strangers();
   bool made_room = false;
   for (const StreamId id : unflushed_) {
     Connection* connection = find(id);
@@ -91,7 +124,7 @@ bool StreamSet::flush() {
 void StreamSet::write(StreamId id, Connection& connection) {
   // A failed write is left for the reading side to notice, after the peer's last messages.
   if (!connection.stream.write()) return give_turn(id, connection);
-  const bool more = connection.stream.backlog() > 0;
+  const bool more = connection.stream.has_output();
   if (more == std::exchange(connection.awaits_room, more)) return;
   poller_.change(connection.stream.socket().get(), raw(id), more ? EPOLLIN | EPOLLOUT : EPOLLIN);
 }
@@ -142,7 +175,14 @@ void StreamSet::take_turn(StreamId id, Node& node, Time until) {
 std::optional<Bytes> StreamSet::read_message(StreamId id, Connection& connection) {
   MessageReader& messages = connection.stream.messages();
   if (auto message = messages.next(); message || connection.ended) return message;
-  if (!connection.stream.read(scratch_)) end(id, connection, CloseReason::lost);
+  Stream& stream = connection.stream;
+  if (!may_read(stream) || !stream.read(scratch_)) {
+    end(id, connection, CloseReason::lost);
+    if (!stream.tls_failure().empty() && complaints_.take(monotonic_now(), kComplaints))
+      spdlog::warn("event=tls_failed peer={} cause=\"{}\"", stream.peer_address(), stream.tls_failure());
+  } else if (tls_ && stream.has_output() && !connection.awaits_room) {
+    unflushed_.push_back(id);
+  }
   return messages.next();
 }
 

@@ -6,6 +6,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "base/token_bucket.h"
 #include "runtime/node.h"
 #include "runtime/poller.h"
 #include "runtime/stream.h"
@@ -14,6 +15,9 @@ namespace perch::runtime {
 
 // A node's streams. Those with something to deliver take turns; what is sent to one in a round leaves in one
 // write. A stream's token in the Poller is its id.
+//
+// A step of a TLS handshake is one turn, so it holds up packets no longer than a message does. Until its
+// handshake is done an inbound stream is a stranger, of which the node knows nothing.
 class StreamSet {
  public:
   static constexpr size_t kMaxStreams = 4096;
@@ -21,11 +25,16 @@ class StreamSet {
 
   StreamSet(Poller& poller, Ipv4Address local) : poller_(poller), local_(local) {}
 
+  void secure(const security::Credentials& credentials) {
+    tls_ = security::TlsSession::context_for(credentials);
+  }
+
   StreamId connect(Endpoint to);
   void accept_from(const Descriptor& listener);
   void send(StreamId id, Bytes message);
   void close(StreamId id);
   [[nodiscard]] size_t backlog(StreamId id) const;
+  [[nodiscard]] const security::Identity* identity(StreamId id) const;
 
   void on_event(StreamId id, uint32_t events);
 
@@ -46,7 +55,9 @@ class StreamSet {
     std::optional<CloseReason> ended;
   };
 
-  StreamId add(Descriptor socket, bool connecting);
+  StreamId add(Descriptor socket, Ipv4Address peer, bool connecting);
+  void dismiss_strangers();
+  [[nodiscard]] bool may_read(const Stream& stream);
   [[nodiscard]] Connection* find(StreamId id) const;
   void write(StreamId id, Connection& connection);
   void end(StreamId id, Connection& connection, CloseReason reason);
@@ -60,6 +71,10 @@ class StreamSet {
   absl::flat_hash_map<StreamId, std::shared_ptr<Connection>> connections_;
   std::deque<StreamId> turns_;
   std::vector<StreamId> unflushed_;
+  security::TlsSession::Context tls_;
+  std::deque<std::pair<StreamId, Time>> strangers_;  // and when each is to be dismissed
+  absl::flat_hash_map<Ipv4Address, TokenBucket> handshakes_;
+  TokenBucket complaints_;
   Buffer scratch_ = Buffer(64 << 10);
 };
 

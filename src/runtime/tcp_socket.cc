@@ -47,6 +47,18 @@ Descriptor accept_tcp(const Descriptor& listener) {
   return socket;
 }
 
+Ipv4Address remote_address(const Descriptor& socket) {
+  sockaddr_in address{};
+  socklen_t size = sizeof address;
+  getpeername(socket.get(), reinterpret_cast<sockaddr*>(&address), &size);
+  return to_endpoint(address).address;
+}
+
+bool has_input(const Descriptor& socket) {
+  char byte = 0;
+  return recv(socket.get(), &byte, 1, MSG_PEEK) == 1;
+}
+
 Result<Descriptor, int> connect_tcp(Ipv4Address from, Endpoint to) {
   Descriptor socket = open_socket();
   if (!socket) return errno;

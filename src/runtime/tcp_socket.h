@@ -13,6 +13,12 @@ Result<Descriptor> listen_tcp(Endpoint local);
 // Empty if no connection is waiting.
 Descriptor accept_tcp(const Descriptor& listener);
 
+// Zero if the connection is gone.
+Ipv4Address remote_address(const Descriptor& socket);
+
+// Whether a byte waits to be read.
+bool has_input(const Descriptor& socket);
+
 // Starts to connect, or gives errno. The socket turns writable when the attempt has ended.
 Result<Descriptor, int> connect_tcp(Ipv4Address from, Endpoint to);
 

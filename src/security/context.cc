@@ -8,6 +8,8 @@
 
 #include <yaml-cpp/yaml.h>
 
+#include "security/openssl.h"
+
 namespace perch::security {
 namespace {
 
@@ -30,6 +32,7 @@ Result<SiteContext> read_site(const YAML::Node& node) {
     return fail("a site needs a name, and a list of addresses as api");
   if (node["insecure"].as<bool>(false)) return SiteContext{site.name, site.api};
   if (site.ca.empty() || site.token.empty()) return fail("a site needs ca and token");
+  if (!read_certificate(site.ca)) return fail("ca: must be a certificate in PEM form");
   if (!std::ranges::all_of(site.token, [](char c) { return c > ' ' && c <= '~'; }))
     return fail("token: must be one word");
   return site;

@@ -35,6 +35,12 @@ class Batcher {
                                          size);
   }
 
+  // For Send to put the last touches to a datagram.
+  MutableBytes writable(const Datagram& datagram) {
+    return MutableBytes(memory_).subspan(static_cast<size_t>(datagram.bytes.data() - memory_.data()),
+                                         datagram.bytes.size());
+  }
+
   void flush();
   [[nodiscard]] bool empty() const { return datagrams_.empty(); }
 

@@ -1,8 +1,9 @@
 #pragma once
 
 // The datagrams that I/O nodes and hosts exchange: a header, then any number of records. An empty bundle is a
-// heartbeat.
+// heartbeat. node/seals.h fills in the header's tag and sequence number.
 
+#include <algorithm>
 #include <optional>
 
 #include "base/reader.h"
@@ -17,17 +18,25 @@ inline constexpr uint8_t kFabricVersion = 1;
 enum class BundleKind : uint8_t {
   watching,  // the sender wants heartbeats in return
   answering,
-  gone,  // from the process that now has the address of `from`
+  gone,   // in place of records, the incarnation that had the sender's address
+  hello,  // not sealed; in place of records, the sender's certificate
+  hello_back,
 };
 
 struct FabricHeader {
-  static constexpr size_t kBytes = 34;
+  static constexpr size_t kBytes = 58;
+  static constexpr size_t kTagAt = 1;
+  static constexpr size_t kTagBytes = 16;
+  static constexpr size_t kSequenceAt = kTagAt + kTagBytes;  // the tag covers all from here on
 
   BundleKind kind{};
   Incarnation from{};
   Incarnation to{};
   Time stamp;  // by the sender's clock
   Time echo;   // the latest stamp that the sender has had from the receiver
+  uint64_t sequence = 0;
+
+  [[nodiscard]] bool has_records() const { return kind < BundleKind::gone; }
 };
 
 enum class RecordKind : uint8_t {
@@ -64,6 +73,8 @@ inline constexpr size_t kMaxPayloadBytes = kMaxFrameBytes + Provenance::kBytes;
 
 inline void write(Writer& out, const FabricHeader& header) {
   out.u8(kFabricVersion);
+  std::ranges::fill(out.extend(FabricHeader::kTagBytes), 0);
+  out.u64(header.sequence);
   out.u8(raw(header.kind));
   out.u64(raw(header.from));
   out.u64(raw(header.to));
@@ -75,9 +86,11 @@ inline std::optional<FabricHeader> read_fabric_header(Reader& in) {
   // Two bits are dropped so that no arithmetic on a forged time can overflow.
   const auto time = [&in] { return Time(Duration(in.u64() & (~uint64_t{0} >> 2))); };
   if (in.u8() != kFabricVersion) return std::nullopt;
-  const FabricHeader header{BundleKind{in.u8()}, Incarnation{in.u64()}, Incarnation{in.u64()}, time(),
-                            time()};
-  if (!in.ok() || header.kind > BundleKind::gone) return std::nullopt;
+  in.take(FabricHeader::kTagBytes);
+  const uint64_t sequence = in.u64();
+  const FabricHeader header{
+      BundleKind{in.u8()}, Incarnation{in.u64()}, Incarnation{in.u64()}, time(), time(), sequence};
+  if (!in.ok() || header.kind > BundleKind::hello_back) return std::nullopt;
   return header;
 }
 

@@ -5,6 +5,7 @@
 #include <gmock/gmock.h>
 #include <poll.h>
 
+#include "../credentials.h"
 #include "../loopback.h"
 #include "runtime/system.h"
 #include "runtime/tcp_socket.h"
@@ -18,6 +19,8 @@ using testing::ElementsAre;
 // A node on a real loop that does what each test says. Connecting to `fabric` reaches the node itself.
 class Loop : public testing::Test, public Node {
  protected:
+  Loop() { loop->secure_streams(*test::credentials_for(self)); }
+
   void run_until(std::function<bool()> condition) {
     done_ = std::move(condition);
     give_up_at_ = loop->now() + 30s;
@@ -44,6 +47,7 @@ class Loop : public testing::Test, public Node {
     peer->send(std::vector(count, Datagram{to, bytes_of("x")}));
   }
 
+  const security::Identity self{"host-0", security::NodeRole::host, test::own_address()};
   const Endpoint fabric{test::own_address(), 7400};
   const Endpoint outside{test::own_address(), 4789};
   std::unique_ptr<EventLoop> loop = *EventLoop::open(fabric, outside);
@@ -98,7 +102,25 @@ TEST_F(Loop, ANodeMayCloseAStreamWhileReadingItsMessage) {
   EXPECT_THAT(closures, ElementsAre(CloseReason::lost));  // of the other end alone
 }
 
+TEST_F(Loop, TellsTheNodeWhoSpeaks) {
+  std::optional<security::Identity> speaker;
+  before_message = [&](StreamId stream) { speaker = *loop->identity(stream); };
+  loop->send(loop->connect(fabric), bytes_of("hello"));
+  run_until([&] { return !messages.empty(); });
+  EXPECT_EQ(speaker, self);
+}
+
+TEST_F(Loop, AFailedHandshakeIsLostAndNeverRefused) {
+  loop->secure_streams(*test::credentials_for({"host-1", security::NodeRole::host, test::own_address(1)}));
+  loop->send(loop->connect(fabric), bytes_of("from another's address"));
+  run_until([&] { return closures.size() == 2; });
+  EXPECT_THAT(closures, ElementsAre(CloseReason::lost, CloseReason::lost));
+  EXPECT_THAT(messages, ElementsAre());
+}
+
 TEST_F(Loop, DropsAPeerThatAnnouncesTooLongAMessage) {
+  loop.reset();
+  loop = *EventLoop::open(fabric);  // without TLS, for a peer that writes its own bytes
   const Descriptor socket = *connect_tcp(test::own_address(1), fabric);
   pollfd connected{.fd = socket.get(), .events = POLLOUT};
   ::poll(&connected, 1, -1);

@@ -127,7 +127,7 @@ void Saboteur::ambush(Duration limit, std::function<void(Machine&)> strike) {
 void Saboteur::observe(Machine& sender, const Datagram& bundle) {
   if (ambushes_.empty()) return;
   Reader in(bundle.bytes);
-  if (!wire::read_fabric_header(in)) return;
+  if (!wire::read_fabric_header(in).value().has_records()) return;
   while (const auto record = wire::read_record(in)) {
     if (record->header.kind != wire::RecordKind::signal) continue;
     const auto found =

@@ -1,5 +1,6 @@
 #include "site.h"
 
+#include "cheap_credentials.h"
 #include "host/host.h"
 #include "io/io_node.h"
 
@@ -53,22 +54,26 @@ Site::Site(Timeline& timeline, Underlay& underlay, Shape shape, uint64_t seed)
     controllers_.push_back(&add(fmt::format("controller-{}", i), address_of(0, i),
                                 [this](Machine& m) { return boot_controller(m); }));
   }
-  const auto member = [this](auto make) {
-    return [this, make](Machine& machine) {
+  const auto member = [this](auto make, security::NodeRole role) {
+    return [this, make, role](Machine& machine) {
       node::Settings settings{
           .self = {machine.name(), Incarnation{random_.next()}, {machine.address(), kFabricPort}},
           .rack = machine.name(),
-          .copy_bytes_per_s = shape_.copy_bytes_per_s};
+          .copy_bytes_per_s = shape_.copy_bytes_per_s,
+          .introducer = std::make_shared<CheapCredentials>(
+              security::Identity{machine.name(), role, machine.address()}, machine.life() / 2)};
       for (const Machine* controller : controllers_)
         settings.controllers.push_back({controller->address(), kFabricPort});
       return make(settings, machine);
     };
   };
   for (int i = 0; i < shape.io_nodes; ++i) {
-    io_nodes_.push_back(&add(fmt::format("io-{}", i), address_of(1, i), member(io::make_io_node)));
+    io_nodes_.push_back(
+        &add(fmt::format("io-{}", i), address_of(1, i), member(io::make_io_node, security::NodeRole::io)));
   }
   for (int i = 0; i < shape.hosts; ++i) {
-    hosts_.push_back(&add(fmt::format("host-{}", i), address_of(2, i), member(host::make_host)));
+    hosts_.push_back(
+        &add(fmt::format("host-{}", i), address_of(2, i), member(host::make_host, security::NodeRole::host)));
   }
   for (Machine* machine : all_) machine->start();
 }

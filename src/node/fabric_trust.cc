@@ -1,0 +1,70 @@
+// The part of the Fabric that decides whom to believe.
+
+#include "node/fabric.h"
+
+namespace perch::node {
+
+using wire::BundleKind;
+
+void Fabric::vouch(Incarnation process, Endpoint at) {
+  if (!vouched_.try_emplace(process, at.address).second) return;
+  const auto found = links_.find(process);
+  if (found == links_.end() || found->second->peer_.endpoint.address == at.address) return;
+
+  // Another node spoke as this process before we knew better. Nothing that it said may stick.
+  Link& link = *found->second;
+  end_probe(link);
+  link = {};
+  link.peer_ = {.incarnation = process, .endpoint = at};
+  link.used_at_ = network_.now();
+}
+
+bool Fabric::may_be(Incarnation process, Ipv4Address at) const {
+  const auto found = vouched_.find(process);
+  return found == vouched_.end() || found->second == at;
+}
+
+void Fabric::transmit(std::span<const Datagram> datagrams) {
+  if (!seals_) return network_.send(runtime::Socket::fabric, datagrams);
+  const Time now = network_.now();
+  sealed_.clear();
+  for (const Datagram& datagram : datagrams) {
+    if (seals_->seal(now, datagram.peer.address, batcher_.writable(datagram))) {
+      sealed_.push_back(datagram);
+    } else {
+      introduce(now, datagram.peer, BundleKind::hello);
+    }
+  }
+  if (!sealed_.empty()) network_.send(runtime::Socket::fabric, sealed_);
+}
+
+void Fabric::introduce(Time now, Endpoint to, BundleKind kind) {
+  if (!seals_->may_introduce(now, to.address)) return;
+  Buffer bytes(wire::FabricHeader::kBytes);
+  Writer out(bytes);
+  wire::write(out, wire::FabricHeader{kind});
+  append(bytes, seals_->certificate());
+  const Datagram datagram{to, bytes};
+  network_.send(runtime::Socket::fabric, {&datagram, 1});
+}
+
+std::optional<security::NodeRole> Fabric::authenticate(Time now, const Datagram& datagram,
+                                                       const wire::FabricHeader& header) {
+  const Ipv4Address from = datagram.peer.address;
+  if (header.kind == BundleKind::hello || header.kind == BundleKind::hello_back) {
+    const auto met = seals_->meet(now, from, datagram.bytes.subspan(wire::FabricHeader::kBytes));
+    if (!met) reject(met.error());
+    if (met && header.kind == BundleKind::hello) introduce(now, datagram.peer, BundleKind::hello_back);
+    return std::nullopt;
+  }
+  const auto role =
+      may_be(header.from, from) ? seals_->open(now, from, header, datagram.bytes) : Rejection::impostor;
+  if (role) return *role;
+  reject(role.error());
+  // One of us may have restarted, or have a new certificate.
+  if (role.error() == Rejection::unknown_sender || role.error() == Rejection::bad_seal)
+    introduce(now, datagram.peer, BundleKind::hello);
+  return std::nullopt;
+}
+
+}  // namespace perch::node

@@ -1,0 +1,116 @@
+#include "node/seals.h"
+
+namespace perch::node {
+namespace {
+
+using wire::FabricHeader;
+
+constexpr size_t kMaxSessionsEach = 64;
+constexpr Duration kIntroductionGap = 5ms;
+constexpr Duration kKeepKeysWhileHeard = 100ms;
+
+// Checking a certificate takes some tenths of a millisecond, and ours is ten times the size of a heartbeat.
+constexpr Rate kMeetings{500, 20ms};
+constexpr Rate kAnswersToStrangers{500, 200ms};
+
+security::Gmac::Key key_for(const security::Secret& secret, Incarnation from, Incarnation to) {
+  Buffer purpose = copy_of(bytes_of("perch fabric"));
+  Appender out(purpose);
+  out.u64(raw(from));
+  out.u64(raw(to));
+  return security::derive_key(secret, purpose);
+}
+
+}  // namespace
+
+Seals::Keys::Keys(Known known, Incarnation ours, Incarnation theirs)
+    : peer(std::move(known)),
+      out(key_for(peer->secret, ours, theirs)),
+      in(key_for(peer->secret, theirs, ours)) {}
+
+bool Seals::seal(Time now, Ipv4Address to, MutableBytes datagram) {
+  Peer& peer = peers_[to];
+  if (!peer.known) return false;
+  Reader in(datagram);
+  const Incarnation theirs = wire::read_fabric_header(in).value().to;
+  Session* session = find_session(now, peer, theirs);
+  if (session == nullptr)
+    session = &add_session(peer, theirs, std::make_unique<Keys>(peer.known, self_, theirs));
+
+  ++sealed_;
+  const MutableBytes covered = datagram.subspan(FabricHeader::kSequenceAt);
+  store_be(covered.data(), ++session->sequence);
+  std::ranges::copy(session->keys->out.tag(session->sequence, covered), &datagram[FabricHeader::kTagAt]);
+  return true;
+}
+
+Result<security::NodeRole, Rejection> Seals::open(Time now, Ipv4Address from, const FabricHeader& header,
+                                                  Bytes datagram) {
+  const auto found = peers_.find(from);
+  if (found == peers_.end() || !found->second.known) return Rejection::unknown_sender;
+  Peer& peer = found->second;
+  if (header.from == self_) return Rejection::impostor;  // our own, turned round
+
+  // Nothing is remembered of a datagram before it has proved genuine.
+  Session* session = header.to == self_ ? find_session(now, peer, header.from) : nullptr;
+  auto new_keys = session == nullptr ? std::make_unique<Keys>(peer.known, header.to, header.from) : nullptr;
+  Keys& keys = session == nullptr ? *new_keys : *session->keys;
+  if (!keys.in.verify(header.sequence, datagram.subspan(FabricHeader::kSequenceAt),
+                      datagram.subspan(FabricHeader::kTagAt, FabricHeader::kTagBytes))) {
+    return Rejection::bad_seal;
+  }
+  // What is meant for an earlier process only gets the answer that it is gone, which stays true.
+  if (header.to != self_) return keys.peer->identity.role;
+
+  if (session == nullptr) session = &add_session(peer, header.from, std::move(new_keys));
+  if (!session->window.admit(header.sequence)) return Rejection::replayed;
+  session->heard_at = now;
+  session->echo = std::max(session->echo, header.echo);
+  return keys.peer->identity.role;
+}
+
+// A node may come back with a new certificate. But anybody can replay an old one, so that is not allowed to
+// disturb a session that works.
+Seals::Session* Seals::find_session(Time now, Peer& peer, Incarnation theirs) {
+  for (auto session = peer.sessions.rbegin(); session != peer.sessions.rend(); ++session) {
+    if (session->theirs != theirs) continue;
+    if (session->keys->peer != peer.known && now - session->heard_at > kKeepKeysWhileHeard)
+      session->keys = std::make_unique<Keys>(peer.known, self_, theirs);
+    return &*session;
+  }
+  return nullptr;
+}
+
+// By echo, which is our own clock, so that replaying the dead cannot push out the living.
+Seals::Session& Seals::add_session(Peer& peer, Incarnation theirs, std::unique_ptr<Keys> keys) const {
+  if (peer.sessions.size() == kMaxSessionsEach)
+    peer.sessions.erase(std::ranges::min_element(peer.sessions, {}, &Session::echo));
+  return peer.sessions.emplace_back(Session{theirs, std::move(keys), sealed_});
+}
+
+Result<Ok, Rejection> Seals::meet(Time now, Ipv4Address from, Bytes certificate) {
+  const auto found = peers_.find(from);
+  if (found != peers_.end() && found->second.known &&
+      std::ranges::equal(found->second.certificate, certificate))
+    return Ok{};
+  if (!meetings_.take(now, kMeetings)) return Rejection::unknown_sender;
+  auto met = introducer_->meet(certificate);
+  if (!met || met->identity.address != from) return Rejection::bad_certificate;
+  if (met->identity.role == security::NodeRole::controller) return Rejection::wrong_role;
+
+  Peer& peer = peers_[from];
+  peer.known = std::make_shared<security::Acquaintance>(*std::move(met));
+  peer.certificate = copy_of(certificate);
+  peer.introduce_at = {};
+  return Ok{};
+}
+
+bool Seals::may_introduce(Time now, Ipv4Address to) {
+  const auto found = peers_.find(to);
+  if (found == peers_.end()) return strangers_.take(now, kAnswersToStrangers);
+  if (now < found->second.introduce_at) return false;
+  found->second.introduce_at = now + kIntroductionGap;
+  return true;
+}
+
+}  // namespace perch::node

@@ -1,0 +1,81 @@
+#pragma once
+
+// Proves which node a datagram of the fabric comes from, and that it has not come before.
+//
+// Two nodes that have seen each other's certificates share a secret. From it, each direction between two of
+// their processes has a key of its own, so a restart needs no memory of nonces, and nothing sent to an
+// earlier process is valid for a later one. A node that lacks the secret sends its certificate in place of
+// the datagram, which is lost like any other, and gets the peer's in return. No controller takes part.
+
+#include <vector>
+
+#include <absl/container/flat_hash_map.h>
+
+#include "base/token_bucket.h"
+#include "node/replay_window.h"
+#include "security/gmac.h"
+#include "wire/fabric.h"
+
+namespace perch::node {
+
+enum class Rejection : uint8_t { unknown_sender, bad_seal, replayed, bad_certificate, impostor, wrong_role };
+inline constexpr std::array<std::string_view, 6> kRejectionNames{"unknown_sender",  "bad_seal", "replayed",
+                                                                 "bad_certificate", "impostor", "wrong_role"};
+
+class Seals {
+ public:
+  Seals(Incarnation self, std::shared_ptr<const security::Introducer> introducer)
+      : self_(self), introducer_(std::move(introducer)) {}
+
+  // Fills in the sequence number and tag. False if the node at `to` has yet to be met.
+  [[nodiscard]] bool seal(Time now, Ipv4Address to, MutableBytes datagram);
+
+  // The role of the node at `from`, if the datagram is its own and new.
+  Result<security::NodeRole, Rejection> open(Time now, Ipv4Address from, const wire::FabricHeader& header,
+                                             Bytes datagram);
+
+  Result<Ok, Rejection> meet(Time now, Ipv4Address from, Bytes certificate);
+
+  // Whether our certificate may be sent there now. Anybody can make us want to.
+  [[nodiscard]] bool may_introduce(Time now, Ipv4Address to);
+  [[nodiscard]] Bytes certificate() const { return introducer_->certificate(); }
+
+ private:
+  using Known = std::shared_ptr<const security::Acquaintance>;
+
+  struct Keys {
+    Keys(Known known, Incarnation ours, Incarnation theirs);
+
+    Known peer;
+    security::Gmac out;
+    security::Gmac in;
+  };
+
+  struct Session {
+    Incarnation theirs{};
+    std::unique_ptr<Keys> keys;
+    uint64_t sequence = 0;
+    ReplayWindow window;
+    Time heard_at{};
+    Time echo{};
+  };
+
+  struct Peer {
+    Known known;
+    Buffer certificate;
+    std::vector<Session> sessions;
+    Time introduce_at{};
+  };
+
+  Session* find_session(Time now, Peer& peer, Incarnation theirs);
+  Session& add_session(Peer& peer, Incarnation theirs, std::unique_ptr<Keys> keys) const;
+
+  Incarnation self_;
+  std::shared_ptr<const security::Introducer> introducer_;
+  absl::flat_hash_map<Ipv4Address, Peer> peers_;
+  uint64_t sealed_ = 0;  // in all sessions, so one that is made again starts beyond its old nonces
+  TokenBucket meetings_;
+  TokenBucket strangers_;
+};
+
+}  // namespace perch::node

@@ -1,0 +1,35 @@
+#pragma once
+
+#include "base/archive.h"
+#include "security/identity.h"
+
+namespace perch::sim {
+
+// Certificates that nobody has signed, and a key exchange that is a multiplication. The fabric's
+// introductions, keys, tags and replay windows are the real ones.
+class CheapCredentials final : public security::Introducer {
+ public:
+  // Another `edition` is another key for the same node.
+  CheapCredentials(const security::Identity& identity, uint32_t edition)
+      : own_{identity, uint64_t{identity.address.value} << 16 | edition << 1 | 1}, bytes_(save(own_)) {}
+
+  [[nodiscard]] Bytes certificate() const override { return bytes_; }
+
+  [[nodiscard]] Result<security::Acquaintance> meet(Bytes certificate) const override {
+    const Certificate theirs = load<Certificate>(certificate).value();
+    security::Acquaintance met{theirs.identity};
+    store_be(met.secret.data(), own_.key * theirs.key);
+    return met;
+  }
+
+ private:
+  struct Certificate {
+    security::Identity identity;
+    uint64_t key = 0;
+  };
+
+  Certificate own_;
+  Buffer bytes_;
+};
+
+}  // namespace perch::sim
