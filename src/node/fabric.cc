@@ -29,10 +29,13 @@ constexpr std::array kThresholds{Threshold{ownership::kDoubtAfter, Liveness::up}
 
 }  // namespace
 
-Fabric::Fabric(Incarnation self, size_t bundle_bytes, runtime::Network& network,
+Fabric::Fabric(const ownership::Process& self, size_t bundle_bytes, runtime::Network& network,
                std::shared_ptr<const security::Introducer> introducer)
-    : self_(self), network_(network), batcher_(bundle_bytes, std::bind_front(&Fabric::transmit, this)) {
-  if (introducer) seals_.emplace(self, std::move(introducer));
+    : self_(self.incarnation),
+      port_(self.endpoint.port),
+      network_(network),
+      batcher_(bundle_bytes, std::bind_front(&Fabric::transmit, this)) {
+  if (introducer) seals_.emplace(self_, std::move(introducer));
 }
 
 Fabric::~Fabric() {
@@ -75,10 +78,7 @@ std::optional<Bundle> Fabric::receive(Time now, const Datagram& datagram) {
   const auto role = seals_ ? authenticate(now, datagram, *header) : security::NodeRole::io;
   if (!role) return std::nullopt;
   if (!header->has_records()) {
-    const Link* ended =
-        header->kind == wire::BundleKind::gone && header->to == self_ ? find(Incarnation{in.u64()}) : nullptr;
-    if (ended != nullptr && ended->peer_.endpoint.address == datagram.peer.address)
-      declare_gone(ended->incarnation());
+    if (header->kind == wire::BundleKind::gone && header->to == self_) on_gone(datagram.peer.address, in);
     return std::nullopt;
   }
   if (header->to != self_) {
@@ -111,9 +111,17 @@ std::optional<Bundle> Fabric::receive(Time now, const Datagram& datagram) {
 
 // The asker knew of that process before it sent this, and now we have its address: so it has ended.
 void Fabric::answer_gone(const wire::FabricHeader& header, Endpoint asker) {
-  Writer out(batcher_.add_datagram(asker, wire::FabricHeader::kBytes + sizeof(Incarnation)));
+  Writer out(batcher_.add_datagram(asker, wire::FabricHeader::kBytes + sizeof(Incarnation) + sizeof port_));
   wire::write(out, {.kind = wire::BundleKind::gone, .from = self_, .to = header.from});
   out.u64(raw(header.to));
+  out.u16(port_);
+}
+
+// Several processes may share an address, and a question can be sent to the wrong one.
+void Fabric::on_gone(Ipv4Address from, Reader in) {
+  const Link* ended = find(Incarnation{in.u64()});
+  if (ended != nullptr && ended->peer_.endpoint == Endpoint{from, in.u16()})
+    declare_gone(ended->incarnation());
 }
 
 void Fabric::write_header(Link& to) {

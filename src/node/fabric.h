@@ -57,7 +57,7 @@ struct Bundle {
 
 class Fabric final : public ownership::Peers {
  public:
-  Fabric(Incarnation self, size_t bundle_bytes, runtime::Network& network,
+  Fabric(const ownership::Process& self, size_t bundle_bytes, runtime::Network& network,
          std::shared_ptr<const security::Introducer> introducer);
   ~Fabric() override;
 
@@ -114,6 +114,7 @@ class Fabric final : public ownership::Peers {
   void introduce(Time now, Endpoint to, wire::BundleKind kind);
   std::optional<security::NodeRole> authenticate(Time now, const Datagram& datagram,
                                                  const wire::FabricHeader& header);
+  void on_gone(Ipv4Address from, Reader in);
   void answer_gone(const wire::FabricHeader& header, Endpoint asker);
   const Watch& link_to(const ownership::Process& peer);
   [[nodiscard]] const Link* find(Incarnation peer) const;
@@ -123,6 +124,7 @@ class Fabric final : public ownership::Peers {
   void end_probe(Link& link);
 
   Incarnation self_;
+  uint16_t port_;
   runtime::Network& network_;
   wire::Batcher batcher_;
   std::optional<Seals> seals_;

@@ -77,7 +77,7 @@ class Restarter final : public runtime::Node {
 Member::Member(const Settings& settings, proto::Role role, runtime::Network& network)
     : settings_(settings),
       network_(network),
-      fabric_(settings.self.incarnation, settings.bundle_bytes, network, settings.introducer),
+      fabric_(settings.self, settings.bundle_bytes, network, settings.introducer),
       controllers_(hello_of(settings, role), settings.controllers, network) {}
 
 void Member::on_datagrams(runtime::Socket socket, std::span<const Datagram> datagrams) {

@@ -1,8 +1,8 @@
 #pragma once
 
 #include <functional>
-#include <set>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -29,8 +29,7 @@ struct Settings {
   std::optional<Crash> previous_crash;
   CustomerId solo_for{};
   std::function<void(std::set<CustomerId>)> run_solos;
-  uint64_t memory_bytes = uint64_t{4} << 30;               // hosts only
-  uint64_t copy_bytes_per_s = 40'000'000;                  // hosts only, each way
+
   std::shared_ptr<const security::Introducer> introducer;  // without one, bundles are not sealed
 };
 

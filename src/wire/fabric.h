@@ -18,7 +18,7 @@ inline constexpr uint8_t kFabricVersion = 1;
 enum class BundleKind : uint8_t {
   watching,  // the sender wants heartbeats in return
   answering,
-  gone,   // in place of records, the incarnation that had the sender's address
+  gone,   // in place of records, the incarnation that was at the sender's port, and that port
   hello,  // not sealed; in place of records, the sender's certificate
   hello_back,
 };

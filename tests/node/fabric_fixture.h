@@ -14,10 +14,11 @@ using security::NodeRole;
 struct End {
   End(uint64_t incarnation, uint32_t address, NodeRole role)
       : End(incarnation, address, test::credentials_for({"node", role, {address}})) {}
-  End(uint64_t incarnation, uint32_t address, std::shared_ptr<const security::Credentials> own)
-      : self{"node", Incarnation{incarnation}, {{address}, 7400}},
+  End(uint64_t incarnation, uint32_t address, std::shared_ptr<const security::Credentials> own,
+      uint16_t port = 7400)
+      : self{"node", Incarnation{incarnation}, {{address}, port}},
         credentials(std::move(own)),
-        fabric(self.incarnation, 1400, network, credentials) {}
+        fabric(self, 1400, network, credentials) {}
 
   void poll() {
     fabric.poll(network.time);

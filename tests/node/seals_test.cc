@@ -83,16 +83,29 @@ TEST_F(SealsTest, OnlyTheNodeAtItsAddressCanSayThatAProcessIsGone) {
   introduce(other, gate);
   Seals seals(other.self.incarnation, other.credentials);
   ASSERT_TRUE(seals.meet(other.network.time, {1}, gate.credentials->certificate()));
-  Buffer gone(wire::FabricHeader::kBytes + 8);
+  Buffer gone(wire::FabricHeader::kBytes + 10);
   Writer out(gone);
   wire::write(out, {wire::BundleKind::gone, other.self.incarnation, gate.self.incarnation});
   out.u64(raw(host.self.incarnation));
+  out.u16(host.self.endpoint.port);
   ASSERT_TRUE(seals.seal(other.network.time, {1}, gone));
 
   accepts(gate, other, gone);
   EXPECT_EQ(rejected(Rejection::bad_seal), 0);
   accepts(gate, host, gone);
   EXPECT_EQ(rejected(Rejection::bad_seal), 1);
+  EXPECT_EQ(host_liveness(), Liveness::up);
+}
+
+TEST_F(SealsTest, AQuestionDivertedToAnotherProcessOfTheSameNodeProvesNothing) {
+  End solo(8, 2, host.credentials, 7401);
+  gate.network.time += 10ms;
+  introduce(solo, gate);
+  accepts(solo, gate, bundle(gate, host.self));
+  solo.fabric.flush();
+  ASSERT_EQ(solo.network.sent.size(), 1);
+  accepts(gate, host, solo.network.sent[0].bytes);
+  EXPECT_EQ(rejected(Rejection::bad_seal), 0);
   EXPECT_EQ(host_liveness(), Liveness::up);
 }
 
