@@ -11,6 +11,11 @@ from routers import DAEMONS
 FULL = os.environ.get("PERCH_INTEROP") == "full"
 
 
+def full_form_only(test):
+    test.__test__ = FULL
+    return test
+
+
 def feature(role, title, needs=None, short=1):
     """`short` is how many daemons the short form tries."""
     if FULL:
@@ -20,7 +25,7 @@ def feature(role, title, needs=None, short=1):
     cells = [pytest.param((daemon, moving, role, title, needs), id=f"{daemon.name}-{'moving' if moving else 'still'}")
              for daemon, moving in cells]
     if not cells:
-        return pytest.mark.skip(reason="slow; scripts/interop runs it")
+        return full_form_only
     return pytest.mark.parametrize("backbone", cells, indirect=True)
 
 

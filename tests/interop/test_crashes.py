@@ -6,7 +6,7 @@ from contextlib import closing
 
 import pytest
 from backbone import ASN, Backbone
-from cells import FULL
+from cells import FULL, full_form_only
 from routers import DAEMONS, Bird, Route
 from tables import SLOW_LINK, add_feeder, assert_holds, in_mid_transfer, random_table, through
 from world import eventually
@@ -27,7 +27,7 @@ def protected(site, name):
 
 @each_daemon
 def test_killing_the_owner_in_mid_transfer_resets_no_session(world, daemon, record_property):
-    record_property("cell", f"Owner killed in mid-transfer|{KILLS} kills, no reset, every route right|{daemon.name}|ok")
+    record_property("cell", f"One crash, no reset|owner, {KILLS} times in mid-transfer|{daemon.name}|ok")
     with closing(Backbone(world, daemon, hosts=4)) as backbone:
         site = backbone.site
         near = backbone.add_customer("near").add_router(65001)
@@ -52,6 +52,27 @@ def test_killing_the_owner_in_mid_transfer_resets_no_session(world, daemon, reco
         eventually(lambda: assert_holds(far.router, through([ASN], from_near) | through([65102], tables[1])), within_s=120)
         eventually(lambda: assert_holds(near.router, through([ASN], from_far) | through([65101], tables[0])))
         assert backbone.reflector.prefixes() == {route.prefix for route in from_near | from_far}
+        backbone.assert_no_reset()
+
+
+@each_daemon
+@pytest.mark.parametrize("part", ["owner", "shadow", "gate"] if FULL else ["gate"])
+def test_a_guarded_session_outlives_any_one_process(world, daemon, part, record_property):
+    record_property("cell", f"One crash, no reset|{part}, with MD5, TTL security and BFD|{daemon.name}|ok")
+    bfd = "bfd" not in daemon.lacks
+    with closing(Backbone(world, daemon)) as backbone:
+        customer = backbone.add_customer("near")
+        # Not both on one session: TTL security turns FRR's BFD into the multihop kind.
+        near = customer.add_router(65001, md5_password="sesame", session={"password": "sesame", "bfd": bfd},
+                                   **{"bfd": {"interval_ms": 1000}} if bfd else {})
+        other = customer.add_router(65002, ttl_security=True, session={"ttl_security": True})
+        backbone.start()
+        if bfd:
+            backbone.expect(near.router.bfd_is_up)
+        backbone.site.kill(eventually(lambda: protected(backbone.site, "near"))[part])
+        near.router.announce(Route(LIVE[0]))
+        backbone.expect_prefixes(other.router, LIVE[0])
+        time.sleep(backbone.hold_s)
         backbone.assert_no_reset()
 
 
@@ -129,7 +150,7 @@ def test_a_replacement_takes_over_before_any_route_is_dropped(world, daemon, los
         assert all_are_back() and not any(watch.first_missing.values())
 
 
-@pytest.mark.skipif(not FULL, reason="slow; scripts/interop runs it")
+@full_form_only
 @each_daemon
 @pytest.mark.parametrize("loss", ["killed", "silent"])
 @pytest.mark.parametrize("hosts_left", [2, 0])
