@@ -1,1 +1,1 @@
-perch_library(forwarding USES base config wire routing)
+perch_library(forwarding USES base config wire routing tcp)

@@ -1,5 +1,6 @@
 #include "forwarding/passage.h"
 
+#include "tcp/segment.h"
 #include "wire/mpls.h"
 
 namespace perch::forwarding {
@@ -116,8 +117,9 @@ Passage::Outcome Passage::deliver(const wire::IpPacket& packet) {
       if (tunnelled_ || !interfaces_.owns(*in_, packet.destination)) {
         return refuse(packet, Drop::closed_port, wire::kPortUnreachable);
       }
-      if (wire::transport_checksum(packet, packet.payload) != 0) return Drop::bad_checksum;
-      return refer_to_control(packet.source);
+      if (tcp::decode(packet.source, packet.destination, packet.payload))
+        return refer_to_control(packet.source);
+      return wire::transport_checksum(packet, packet.payload) != 0 ? Drop::bad_checksum : Drop::malformed;
     case wire::Protocol::udp:
       return deliver_udp(packet);
     case wire::Protocol::icmp:

@@ -1,9 +1,11 @@
-"""Each case of RFC 7606, as raw bytes at a running site. Section numbers are that RFC's.
+"""Each case of RFC 7606, whose section numbers these are, and damaged frames, as raw bytes at a running site.
 
 A culprit announces a route and then damages it. A witness of the same customer shows what became of the route. Its
 session, and those of another customer with the same prefix, must notice nothing else.
 """
 
+import socket
+import struct
 from contextlib import closing
 from dataclasses import dataclass
 
@@ -13,7 +15,7 @@ from speaker import *
 from world import World, eventually
 
 PREFIX, PREFIX6 = nlri("198.51.100.0/24"), nlri("2001:db8::/32")
-CULPRIT, CULPRIT6 = packed("10.0.1.2"), packed("fd00:1::2")
+EDGE, CULPRIT, CULPRIT6 = packed("10.0.1.1"), packed("10.0.1.2"), packed("fd00:1::2")
 BEFORE, AFTER = numbers(1 << 16 | 1), numbers(1 << 16 | 2)  # communities that tell the two announcements apart
 GOOD = {ORIGIN: b"\0", AS_PATH: segment([65001]), NEXT_HOP: CULPRIT, COMMUNITIES: AFTER}
 REACH = mp_reach(IPV6, CULPRIT6, PREFIX6)
@@ -68,29 +70,66 @@ DISCARDED = {
     "7.9 ORIGINATOR_ID from outside": having(ORIGINATOR_ID, b"\1"),
     "7.10 CLUSTER_LIST from outside": having(CLUSTER_LIST, b"\1"),
 }
-# With the subcode of the UPDATE Message Error that is due (RFC 4271, 6.3; RFC 4760, 7).
+# With the error code and subcode that are due (RFC 4271, 6; RFC 4760, 7).
 RESET = {
-    "3b withdrawn routes overrun": (1, message(UPDATE, b"\0\x10" + PREFIX + b"\0\0")),
-    "3b attributes overrun": (1, message(UPDATE, b"\0\0\1\0" + without(None))),
-    "3g a second MP_REACH": (1, update(attribute(MP_REACH, REACH) * 2 + without(NEXT_HOP))),
-    "3g a second MP_UNREACH": (1, update(attribute(MP_UNREACH, IPV6 + PREFIX6) * 2)),
-    "5.2 an error and nothing to withdraw": (1, update(without(MED) + attribute(MED, b"\1"))),
-    "5.3 a prefix of 33 bits": (10, update(without(None), b"\x21" + bytes(5))),
-    "5.3 the last prefix overruns": (10, update(without(None), PREFIX[:-1])),
-    "5.3 a withdrawn prefix overruns": (10, update(withdrawn=PREFIX[:-1])),
-    "5.3 a prefix of 129 bits": (9, having(MP_REACH, mp_reach(IPV6, CULPRIT6, b"\x81" + bytes(17)))),
-    "5.3 MP_REACH's flags": (9, having(MP_REACH, REACH, OPTIONAL_TRANSITIVE)),
-    "5.3 MP_REACH cut short": (9, having(MP_REACH, IPV6 + b"\0")),
-    "5.3 MP_UNREACH cut short": (9, having(MP_UNREACH, b"\0\2")),
-    "7.11 next hop's length": (9, having(MP_REACH, mp_reach(IPV6, CULPRIT6 + b"\0", PREFIX6))),
-    "7.12 MP_UNREACH's prefix overruns": (9, having(MP_UNREACH, IPV6 + PREFIX6[:-1])),
-    "RFC 4271 unknown and well-known": (2, having(UNKNOWN, b"", WELL_KNOWN)),
+    "3b withdrawn routes overrun": ((3, 1), message(UPDATE, b"\0\x10" + PREFIX + b"\0\0")),
+    "3b attributes overrun": ((3, 1), message(UPDATE, b"\0\0\1\0" + without(None))),
+    "3g a second MP_REACH": ((3, 1), update(attribute(MP_REACH, REACH) * 2 + without(NEXT_HOP))),
+    "3g a second MP_UNREACH": ((3, 1), update(attribute(MP_UNREACH, IPV6 + PREFIX6) * 2)),
+    "5.2 an error and nothing to withdraw": ((3, 1), update(without(MED) + attribute(MED, b"\1"))),
+    "5.3 a prefix of 33 bits": ((3, 10), update(without(None), b"\x21" + bytes(5))),
+    "5.3 the last prefix overruns": ((3, 10), update(without(None), PREFIX[:-1])),
+    "5.3 a withdrawn prefix overruns": ((3, 10), update(withdrawn=PREFIX[:-1])),
+    "5.3 a prefix of 129 bits": ((3, 9), having(MP_REACH, mp_reach(IPV6, CULPRIT6, b"\x81" + bytes(17)))),
+    "5.3 MP_REACH's flags": ((3, 9), having(MP_REACH, REACH, OPTIONAL_TRANSITIVE)),
+    "5.3 MP_REACH cut short": ((3, 9), having(MP_REACH, IPV6 + b"\0")),
+    "5.3 MP_UNREACH cut short": ((3, 9), having(MP_UNREACH, b"\0\2")),
+    "7.11 next hop's length": ((3, 9), having(MP_REACH, mp_reach(IPV6, CULPRIT6 + b"\0", PREFIX6))),
+    "7.12 MP_UNREACH's prefix overruns": ((3, 9), having(MP_UNREACH, IPV6 + PREFIX6[:-1])),
+    "RFC 4271 unknown and well-known": ((3, 2), having(UNKNOWN, b"", WELL_KNOWN)),
+    "RFC 4271 a wrong marker": ((1, 1), bytes(16) + update()[16:]),
+    "RFC 4271 an UPDATE too short": ((1, 2), message(UPDATE, b"\0\0")),
+    "RFC 4271 a message too long": ((1, 2), message(UPDATE, bytes(4078))),
+    "RFC 4271 an unknown message": ((1, 3), message(99)),
 }
 FROM_A_REFLECTOR = {
     "7.5 LOCAL_PREF's length": (LOCAL_PREF, b"\1"),
     "7.9 ORIGINATOR_ID's length": (ORIGINATOR_ID, bytes(5)),
     "7.10 CLUSTER_LIST's length": (CLUSTER_LIST, bytes(6)),
     "7.10 empty CLUSTER_LIST": (CLUSTER_LIST, b""),
+}
+
+
+def checksum(data):
+    return (0xffff - int.from_bytes(data + bytes(len(data) % 2)) % 0xffff).to_bytes(2)
+
+
+def tcp(words=5, options=b""):
+    """To the sandbox's port 179, with its checksum right."""
+    segment = struct.pack("!HHIIBBH", 40000, 179, 1, 0, words << 4, 2, 1000) + bytes(4) + options
+    return segment[:16] + checksum(CULPRIT + EDGE + numbers(6, len(segment)) + segment) + segment[18:]
+
+
+def ipv4(payload, protocol=6, first=0x45, claimed=0):
+    header = struct.pack("!BxH4xBB2x4s4s", first, 20 + len(payload) + claimed, 255, protocol, CULPRIT, EDGE)
+    return b"\x08\0" + header[:10] + checksum(header) + header[12:] + payload
+
+
+# From the EtherType on, with the reason that is due.
+FRAMES = {
+    "IPv4 cut short": ("malformed", ipv4(b"")[:-1]),
+    "IPv4 of version 5": ("malformed", ipv4(tcp(), first=0x55)),
+    "IPv4 longer than its frame": ("malformed", ipv4(tcp(), claimed=1)),
+    "IPv4 checksum": ("malformed", ipv4(tcp()).replace(b"\xff\6", b"\xfe\6", 1)),
+    "IPv6 cut short": ("malformed", b"\x86\xdd\x60" + bytes(30)),
+    "ARP cut short": ("malformed", b"\x08\6\0\1\x08\0\6\4\0\1"),
+    "ICMP checksum": ("malformed", ipv4(b"\x08" + bytes(7), protocol=1)),
+    "UDP longer than its packet": ("malformed", ipv4(struct.pack("!4H", 49152, 3784, 99, 0), protocol=17)),
+    "TCP checksum": ("bad_checksum", ipv4(tcp()[:-1] + b"\1")),
+    "TCP header too short": ("malformed", ipv4(tcp(words=4))),
+    "TCP header longer than its packet": ("malformed", ipv4(tcp(words=6))),
+    "TCP option of no length": ("malformed", ipv4(tcp(words=6, options=b"\2\0\0\0"))),
+    "unknown EtherType": ("unsupported", b"\x88\xb5" + bytes(46)),
 }
 
 
@@ -172,12 +211,12 @@ def test_the_attribute_is_discarded_and_the_route_stays(scene, case):
 
 @pytest.mark.parametrize("case", RESET)
 def test_only_that_session_is_reset(scene, case):
-    subcode, data = RESET[case]
+    error, data = RESET[case]
     culprit, address = scene.culprit.router, scene.culprit.theirs["ipv4"]
     before = scene.peers()[address]["resets"]
     culprit.send(data)
     culprit.wait(lambda: culprit.ended, within_s=10)
-    assert culprit.notification == (3, subcode)
+    assert culprit.notification == error
     scene.witness.wait(lambda: not scene.witness.routes)
     shown = scene.peers()[address]
     assert shown["resets"] == before + 1 and shown["last_error"].startswith("sent: ")
@@ -195,3 +234,21 @@ def test_a_reflectors_route_is_withdrawn(scene, case):
     scene.backbone.reflector.send(update(encode_attributes(good | dict([FROM_A_REFLECTOR[case]]))))
     scene.witness.wait(lambda: (IPV4, prefix) not in scene.witness.routes)
     assert scene.count("treated_as_withdrawn", REFLECTOR) == before + 1
+
+
+@pytest.mark.parametrize("case", FRAMES)
+def test_a_damaged_frame_is_counted_and_dropped(scene, case):
+    (reason, frame), site, link = FRAMES[case], scene.backbone.site, scene.culprit
+
+    def count():
+        circuits = site.json("show circuits acme")["circuits"]
+        return next(circuit for circuit in circuits if circuit["vni"] == link.vni)["drops"].get(reason, 0)
+
+    before, mac = count(), site.customer("acme")["config"]["identity"]["mac"]
+    datagram = numbers(1 << 27, link.vni << 8) + bytes.fromhex(mac.replace(":", "") + "020000000099") + frame
+    with link.router.machine.socket(socket.AF_INET, socket.SOCK_DGRAM) as vxlan:  # Linux's own would not send them all
+        for node in site.io_addresses:
+            vxlan.sendto(datagram, (node, 4789))
+    eventually(lambda: count() == before + 1, within_s=10)
+    link.router.send(having(COMMUNITIES, AFTER))
+    scene.witness_holds(AFTER)

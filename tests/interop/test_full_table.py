@@ -14,6 +14,7 @@ import pytest
 from backbone import ASN, Backbone
 from hosts import Host, Ping
 from internet import Table, assert_same, read_mrt
+from perch_site import Mover
 from routers import Bird, Frr
 from speaker import COMMUNITIES, IPV4, Speaker, numbers
 from world import eventually
@@ -130,15 +131,18 @@ def test_a_change_of_policy_sends_only_the_differences_and_loses_no_packet(world
         time.sleep(3 if FULL else 0)
         print(f"\n{way} over {table.size} routes\n  at rest: {describe(ping.round_trips_ms())}")
         ping.stop()
-        for title, first_terms, expected, announced, withdrawn in (
-                ("a term that matches nothing", [idle_term], whole, 0, 0),
-                ("reject some and tag some", terms, changed, len(tagged), gone),
-                ("and back", [], whole, len(tagged) + gone, 0)):
+        for title, first_terms, expected, announced, withdrawn, moving in (
+                ("a term that matches nothing", [idle_term], whole, 0, 0, False),
+                ("reject some and tag some", terms, changed, len(tagged), gone, False),
+                ("and back", [], whole, len(tagged) + gone, 0, False),
+                ("again, while it moves", terms, changed, len(tagged), gone, True)):
+            backbone.mover = Mover(backbone.site, ["acme"]) if moving else None
             heard.announced = heard.withdrawn = 0
             policy["terms"] = [*first_terms, {"action": "accept"}]
             ping, started = Ping(west.machine, east.address["ipv4"], interval_s=0.002), time.monotonic()
             backbone.apply()
             took = time.monotonic() - started
+            title += f" ({backbone.mover.moves['acme']} moves)" if moving else ""
             heard.wait(lambda: heard.announced >= announced and heard.withdrawn >= withdrawn, PATIENCE_S)
             ping.stop()
             print(f"  {title}: in effect in {took:.2f} s, {heard.announced} announced, {heard.withdrawn} withdrawn; "
