@@ -19,6 +19,7 @@ steps:
   - {at_s: 3, undrain: [host-0]}
   - {at_s: 4, partition: [[host-2], [others]], for_s: 2}
   - {at_s: 8, kill: [host-0], for_s: 1}
+  - {at_s: 16, patch_all: {at_once: 1}}
 run_s: 18
 expect: {session_resets: 0, backbone_updates: 0}
 expect_at_least: {moves: 3, config_acked: 30, cpu_s.host: 0.01}
@@ -84,3 +85,4 @@ def test_machines_play_their_parts_and_one_loses_power(tmp_path):
     report = judge("--faults", "faults.yaml")
     assert report["violations"] == []
     assert report["lab"]["shards"] == 2
+    assert [step["outcome"] for step in report["steps"]] == ["done"] * 5
