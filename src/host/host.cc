@@ -18,6 +18,7 @@ namespace {
 static_assert(sandbox::kFormatVersion == node::kFormatVersion);
 
 constexpr Duration kTurn = 200us;
+constexpr Duration kLongestTurn = 1ms;
 constexpr int kMaxSlicesInTurn = 64;
 
 class Host final : public node::Member {
@@ -63,6 +64,7 @@ class Host final : public node::Member {
   node::Agenda agenda_;
   Scheduler scheduler_;
   RecoveryBudget recovery_;
+  Time busy_since_ = kNever;  // the end of the last turn, if it left work undone
   uint64_t stale_frames_ = 0;
   uint64_t malformed_ = 0;
 };
@@ -205,6 +207,8 @@ void Host::attend(Time now, CustomerId id, Replica& replica) {
 
 void Host::take_turn(Time start) {
   Time now = network().now();
+  // While packets keep the host busy, routing and the journal still get a quarter of it.
+  const Duration turn = std::clamp((now - std::min(now, busy_since_)) / 3, kTurn, kLongestTurn);
   if (now >= recovery_.due_at()) {
     const CustomerId id = recovery_.first();
     const Suspect suspect(id);
@@ -212,7 +216,7 @@ void Host::take_turn(Time start) {
     attend(now, id, *find(id));
     now = network().now();
   }
-  for (int slices = 0; slices == 0 || (slices < kMaxSlicesInTurn && now - start < kTurn); ++slices) {
+  for (int slices = 0; slices == 0 || (slices < kMaxSlicesInTurn && now - start < turn); ++slices) {
     const auto id = scheduler_.next(now);
     if (!id) break;
     Replica& replica = *find(*id);
@@ -227,6 +231,7 @@ void Host::take_turn(Time start) {
   }
   auto& discarded = surroundings_.discarded;
   if (!discarded.empty() && discarded.back()->dismantle()) discarded.pop_back();
+  busy_since_ = scheduler_.empty() ? kNever : now;
 }
 
 void Host::mark_changed(CustomerId id) {

@@ -2,10 +2,11 @@
 
 #include "base/token_bucket.h"
 #include "io/attachment.h"
+#include "io/backlog.h"
 #include "node/fabric.h"
 #include "node/rate_meter.h"
 #include "ownership/gate.h"
-#include "wire/frame_queue.h"
+
 
 namespace perch::io {
 
@@ -23,14 +24,14 @@ struct Customer {
   ownership::Steering::Kind steering = ownership::Steering::Kind::closed;
   Target data;
   Target control;
+  Backlog backlog;
   uint64_t packets = 0;
   TokenBucket data_bucket;
   TokenBucket control_bucket;
   Attachment attachment;
   ownership::Gate gate;
 
-  wire::FrameQueue held;
-  Time held_since{};
+  
   std::vector<node::Watch> watches;
 
   enum class Standing : uint8_t {

@@ -10,6 +10,8 @@ namespace {
 
 constexpr size_t kMaxHeldBytes = 256 << 20;
 constexpr size_t kMaxHeldBytesEach = 32 << 20;
+constexpr size_t kModestBytes = 256 << 10;
+constexpr int kBlocksInRound = 32;
 constexpr Duration kLongestHold = 1s;
 
 // The sandbox enforces its control limit exactly. This one only keeps a flood off the fabric.
@@ -48,44 +50,71 @@ void FramePath::admit(Time now, Customer& customer, const Circuit& circuit, cons
 }
 
 void FramePath::relayed(Time now, Customer& customer, const wire::Frame& frame) {
-  // The word that the old gate has left may have been lost, and will come again.
-  if (customer.steering != Kind::open) return hold(now, customer, frame);
   const Circuit* circuit = customer.attachment.find_circuit(frame.port.vni);
   if (circuit == nullptr) return drop(Drop::wrong_circuit);
   const auto plane = customer.attachment.admit(*circuit, frame);
-  plane ? steer(now, customer, *plane, frame) : drop(plane.error());
+  if (!plane) return drop(plane.error());
+  // The word that the old gate has left may have been lost, and will come again.
+  customer.steering == Kind::closed ? hold(now, customer, frame) : steer(now, customer, *plane, frame);
 }
 
 void FramePath::steer(Time now, Customer& customer, Plane plane, const wire::Frame& frame) {
-  if (customer.steering == Kind::hold) return hold(now, customer, frame);
   if (customer.steering == Kind::closed) return drop(Drop::no_term);
+  const bool must_wait = customer.steering == Kind::hold ||
+                         (plane == Plane::data && (!customer.backlog.empty() || customer.data.link->is_congested()));
+  must_wait ? hold(now, customer, frame) : pass_on(customer, plane, frame);
+}
+
+void FramePath::pass_on(Customer& customer, Plane plane, const wire::Frame& frame) {
   const Customer::Target& target = plane == Plane::data ? customer.data : customer.control;
   const auto kind = customer.steering == Kind::open ? wire::RecordKind::frame : wire::RecordKind::relayed;
-  const MutableBytes room =
-      fabric_.add(*target.link, {kind, customer.id, target.epoch, frame.port}, frame.bytes.size());
+  const MutableBytes room = fabric_.add(*target.link, {kind, customer.id, target.epoch, frame.port}, frame.bytes.size());
   std::memcpy(room.data(), frame.bytes.data(), room.size());
 }
 
 void FramePath::hold(Time now, Customer& customer, const wire::Frame& frame) {
-  const size_t before = customer.held.bytes();
-  if (before >= kMaxHeldBytesEach || held_bytes_ >= kMaxHeldBytes) return drop(Drop::hold_overflow);
-  if (before == 0) customer.held_since = now;
-  customer.held.push(frame);
-  held_bytes_ += customer.held.bytes() - before;
+  const size_t before = customer.backlog.bytes();
+  // The second half of the room is kept for those who use little of it.
+  const size_t limit = held_bytes_ < kMaxHeldBytes / 2 ? kMaxHeldBytesEach : kModestBytes;
+  if (before >= limit || held_bytes_ >= kMaxHeldBytes) return drop(Drop::hold_overflow);
+  if (before == 0) waiting_.push_back(&customer);
+  customer.backlog.push(now, frame);
+  held_bytes_ += customer.backlog.bytes() - before;
 }
 
-void FramePath::release(Time now, Customer& customer) {
-  if (customer.held.empty() || customer.steering == Kind::hold) return;
-  const bool too_old = now - customer.held_since > kLongestHold;
-  if (customer.steering == Kind::closed && !too_old && customer.standing != Customer::Standing::dropped)
-    return;
+Time FramePath::release(Time now) {
+  for (int blocks = 0; !waiting_.empty();) {
+    const int before = blocks;
+    // Those who were served go to the back, so that the next opening goes to someone else.
+    std::vector<Customer*> served;
+    std::erase_if(waiting_, [&](Customer* customer) {
+      if (!release_block(now, *customer)) return false;
+      ++blocks;
+      if (!customer->backlog.empty()) served.push_back(customer);
+      return true;
+    });
+    waiting_.insert(waiting_.end(), served.begin(), served.end());
+    if (blocks == before) return now + kLongestHold;  // a bundle or a signal will come first
+    if (blocks >= kBlocksInRound) return now;
+  }
+  return kNever;
+}
 
-  held_bytes_ -= customer.held.bytes();
-  customer.held.drain([&](const wire::Frame& frame) {
-    if (too_old) return drop(Drop::hold_overflow);
-    customer.steering == Kind::open ? relayed(now, customer, frame)
-                                    : steer(now, customer, Plane::data, frame);
+bool FramePath::release_block(Time now, Customer& customer) {
+  const bool useless = now - customer.backlog.since() > kLongestHold || customer.standing == Customer::Standing::dropped;
+  const bool has_way = customer.steering == Kind::open || customer.steering == Kind::relay;
+  if (!useless && (!has_way || customer.data.link->is_congested())) return false;
+
+  Backlog::Block block = customer.backlog.pop();
+  held_bytes_ -= block.frames.bytes();
+  block.frames.drain([&](const wire::Frame& frame) {
+    if (useless) return drop(Drop::hold_overflow);
+    // Asked again, as the config may have changed meanwhile.
+    const Circuit* circuit = customer.attachment.find_circuit(frame.port.vni);
+    const auto plane = circuit != nullptr ? customer.attachment.admit(*circuit, frame) : Drop::wrong_circuit;
+    plane ? pass_on(customer, *plane, frame) : drop(plane.error());
   });
+  return true;
 }
 
 void FramePath::outbound(Customer& customer, const node::Bundle& bundle, const wire::Record& record) {

@@ -1,6 +1,10 @@
 #pragma once
 
 // The way of a frame through an I/O node. Inbound: classify, police, steer. Outbound: fence, check, send.
+//
+// A host is sent only what its socket can hold. The rest waits here, in a queue for each customer, and the
+// queues take turns. So a host that stalls loses nothing, and under a flood only the flooder does. Control
+// frames do not wait for data.
 
 #include "io/classifier.h"
 #include "wire/batcher.h"
@@ -17,8 +21,8 @@ class FramePath {
   void relayed(Time now, Customer& customer, const wire::Frame& frame);
   void outbound(Customer& customer, const node::Bundle& bundle, const wire::Record& record);
 
-  // Sends held frames on their way, unless they are still to be held.
-  void release(Time now, Customer& customer);
+  // Sends waiting frames on their way, as far as they may go. Returns when to call it again.
+  Time release(Time now);
 
   void flush() { outside_.flush(); }
 
@@ -28,12 +32,15 @@ class FramePath {
  private:
   void admit(Time now, Customer& customer, const Circuit& circuit, const wire::Frame& frame);
   void steer(Time now, Customer& customer, Plane plane, const wire::Frame& frame);
+  void pass_on(Customer& customer, Plane plane, const wire::Frame& frame);
+  bool release_block(Time now, Customer& customer);
   void hold(Time now, Customer& customer, const wire::Frame& frame);
   void transmit(const Circuit& circuit, Endpoint to, Bytes frame);
 
   node::Fabric& fabric_;
   wire::Batcher outside_;
   Classifier classifier_;
+  std::vector<Customer*> waiting_;  // those with a backlog, in turn
   size_t held_bytes_ = 0;
   std::array<uint64_t, kDropNames.size()> drops_{};
 };

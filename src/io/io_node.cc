@@ -155,7 +155,7 @@ Time IoNode::work(Time now, bool liveness_changed) {
     for (const CustomerId id : held_) agenda_.wake(id);
   }
   for (const CustomerId id : agenda_.take_due(now)) attend(now, *customers_.at(id));
-  return agenda_.next();
+  return std::min(path_.release(now), agenda_.next());
 }
 
 void IoNode::attend(Time now, Customer& customer) {
@@ -173,8 +173,8 @@ void IoNode::attend(Time now, Customer& customer) {
     watch_peers(customer);
   }
   follow_steering(customer);
-  path_.release(now, customer);
-  agenda_.set(customer.id, std::min({gate_at, linger_at, customer.held.empty() ? kNever : now + kQuiet}));
+  
+  agenda_.set(customer.id, std::min(gate_at, linger_at));
 
   if (std::string state = report_of(customer).SerializeAsString(); state != customer.reported) {
     customer.reported = std::move(state);

@@ -18,6 +18,7 @@ constexpr Duration kQuickAnswer = 1ms;
 constexpr Duration kProbeInterval = 100ms;
 constexpr Duration kForgetAfter = 10s;
 constexpr size_t kMaxLinks = 4096;
+constexpr size_t kDatagramOverhead = 1024;  // what the least of them takes of a socket's buffer
 
 struct Threshold {
   Duration silence;
@@ -95,6 +96,10 @@ std::optional<Bundle> Fabric::receive(Time now, const Datagram& datagram) {
   }
   link.used_at_ = now;
   link.heard_at_ = std::max(link.heard_at_, std::min(now, header->echo + kEchoSlack));
+  if (header->echo >= link.window_at_) {
+    link.unread_older_ = std::exchange(link.unread_newer_, 0);
+    link.window_at_ = now;
+  }
   if (header->stamp > link.stamp_) {
     link.stamp_ = header->stamp;
     link.stamped_at_ = now;
@@ -131,6 +136,7 @@ void Fabric::write_header(Link& to) {
     other->header_round_ = 0;
   }
   to.header_round_ = round_;
+  to.unread_newer_ += kDatagramOverhead;
   to.used_at_ = to.sent_at_ = network_.now();
   to.heartbeat_at_ = to.sent_at_ + ownership::kHeartbeat;
   Writer out(to.header_);

@@ -24,8 +24,18 @@ class Link {
   [[nodiscard]] const ownership::Process& peer() const { return peer_; }
   [[nodiscard]] Incarnation incarnation() const { return peer_.incarnation; }
 
+  // So much is still unread at the peer that more might overflow its socket.
+  [[nodiscard]] bool is_congested() const { return unread_older_ + unread_newer_ > kWindowBytes; }
+
  private:
   friend class Fabric;
+
+  static constexpr size_t kWindowBytes = 2 << 20;
+
+  // Bytes sent before and after `window_at_`. An echo of a later stamp shows that the former have been read.
+  size_t unread_older_ = 0;
+  size_t unread_newer_ = 0;
+  Time window_at_{};
 
   ownership::Process peer_;
   ownership::Liveness liveness_ = ownership::Liveness::doubted;
@@ -106,6 +116,7 @@ class Fabric final : public ownership::Peers {
   MutableBytes room(Link& to, size_t size) {
     if (to.header_round_ != round_) [[unlikely]]
       write_header(to);
+    to.unread_newer_ += size;
     return batcher_.add_to_bundle(to.peer_.endpoint, to.header_, size);
   }
 
