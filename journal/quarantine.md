@@ -23,8 +23,13 @@ A solo is an ordinary host process that accepts one customer, so terms, moves an
 
 The first plan isolated a customer only after its second crash. That allows a third: the gate promotes the shadow
 long before any controller knows whose fault it was, and the shadow is in a shared process. So the shadow goes into a
-solo after the *first* crash. For the same reason a new shadow waits up to 500 ms after a promotion for the old
-owner's host to come back and say what happened. Every other crash pays for that with half a second more unprotected.
+solo after the *first* crash. For the same reason a new shadow waits up to 200 ms after a promotion for the old
+owner's host to come back and say what happened. Every other crash pays for that with that much longer unprotected.
+
+That was still not enough. The first test lost three and four hosts, not two: owner and shadow died 20 ms apart, and
+the leader had started a replacement on a third host 2 ms later, before the second had said why. A replacement from
+config now waits in the same way. A hang also cost four hosts, as the watchdog took 2 to 4 s and the leader replaces
+silent hosts after 1.5 s. It now takes 0.5 to 0.75 s.
 
 ## What is left
 

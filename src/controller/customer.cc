@@ -117,6 +117,16 @@ bool is_served(const Customer& customer, const Fleet& fleet) {
          !fleet.gone(gate) && !fleet.cut(gate, *owner);
 }
 
+bool awaits_blame(const Customer& customer, const Fleet& fleet, Time fault_at, Time now) {
+  constexpr Duration kBlameWait = 200ms;
+  bool missing = false;
+  customer.latest()->for_each_host([&](const Process& host) {
+    const Node* node = fleet.find(host.node);
+    missing |= node != nullptr && !fleet.up(node->process());
+  });
+  return missing && now < fault_at + kBlameWait;
+}
+
 bool is_protected(const Customer& customer, const Fleet& fleet) {
   const Process* shadow = customer.standing_shadow();
   return shadow && customer.in_step(*shadow) && !fleet.gone(*shadow) &&

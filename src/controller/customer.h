@@ -141,6 +141,10 @@ void for_each_member(const Term& term, auto visit) {
 // As far as anyone has told us, frames pass through its gate and an owner answers.
 bool is_served(const Customer& customer, const Fleet& fleet);
 
+// A host that has crashed is back in a moment to say whose fault it was, which decides where the customer may
+// go next. This holds for a short while after `fault_at`, until all its hosts are heard.
+bool awaits_blame(const Customer& customer, const Fleet& fleet, Time fault_at, Time now);
+
 // It is served, and would stay so if the owner died.
 bool is_protected(const Customer& customer, const Fleet& fleet);
 

@@ -9,7 +9,7 @@ namespace {
 constexpr Duration kCopyStalled = 15s;
 constexpr Duration kCopyLagging = 60s;
 constexpr Duration kShunFor = 10s;
-constexpr Duration kBlameWait = 500ms;
+
 
 // A node must have been up this long before anything moves to it merely to improve matters.
 constexpr Duration kSettled = 3s;
@@ -88,12 +88,6 @@ class Review {
     return node && (node->draining() || (seat != Seat::gate && !customer_.belongs(*node, seat)));
   }
 
-  // A host that has crashed is back in a moment to say whose fault it was, which decides where a shadow may go.
-  [[nodiscard]] bool awaits_blame() const {
-    const Node* deposed = fleet_.find(customer_.running()->owner.node);
-    return now_ < customer_.promoted_at + kBlameWait && deposed && !deposed->up;
-  }
-
   [[nodiscard]] Reason reason_for_gate() const {
     if (gate_.node == customer_.record.chosen_gate) return Reason::none;
     if (racks_could_improve(Seat::gate)) return Reason::racks;
@@ -165,7 +159,7 @@ class Review {
   // ---- Where to
 
   void begin(Seat seat, Reason reason) {
-    if (seat == Seat::shadow && awaits_blame()) return;
+    if (seat == Seat::shadow && awaits_blame(customer_, fleet_, customer_.promoted_at, now_)) return;
     const auto target = target_for(seat, reason);
     if (fleet_.gathering(now_) && !(target && customer_.replica(*target))) return;
     if (!target) return on_no_target(seat, reason, target.error().message);

@@ -63,7 +63,7 @@ class Repairer {
     if (keeper) {
       return {.next = Members{.gate = *gate, .owner = *keeper, .shadow = surviving_shadow(*keeper, *gate)}};
     }
-    if (fleet_.gathering(now_)) return {};
+    if (fleet_.gathering(now_) || awaits_blame(customer_, fleet_, now_ - stuck_for_, now_)) return {};
     const auto owner = fresh_owner(&*gate);
     if (!owner) return blocked(owner.error());
     return {.next = Members{.gate = *gate, .owner = *owner, .shadow = fresh_shadow(*owner, *gate)}};

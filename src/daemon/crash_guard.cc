@@ -16,8 +16,10 @@ namespace {
 constexpr char kVariable[] = "PERCH_CRASH";
 constexpr std::array kFatalSignals{SIGSEGV, SIGBUS, SIGILL, SIGFPE, SIGABRT};
 
-// Of CPU time, so that a pause or a busy machine is no hang. A slice takes under a millisecond.
-constexpr time_t kHangS = 2;
+// A hang is one call that lasts so many ticks of CPU time, which a pause or a busy machine does not use up. A
+// slice takes under a millisecond; and the controllers must hear of a hang before they replace a silent host.
+constexpr timespec kTick{0, 250'000'000};
+constexpr int kTicksUntilHung = 3;
 
 // All that the handler needs, made while it is still safe to allocate.
 struct Relaunch {
@@ -42,7 +44,7 @@ void on_fatal_signal(int number) {
   const CustomerId customer = host::Suspect::current().customer;
   if (customer != CustomerId{} && gettid() == relaunch->thread) {
     print_backtrace();
-    closefrom(STDERR_FILENO + 1);  // a closed port is how the gates learn of it
+    if (relaunch->delay.tv_sec != 0) closefrom(STDERR_FILENO + 1);  // a closed port tells the gates
     nanosleep(&relaunch->delay, nullptr);
     std::to_chars(&relaunch->variable[relaunch->customer_at], &relaunch->variable.back(), raw(customer));
     execve(relaunch->program.c_str(), relaunch->arguments.data(), relaunch->environment.data());
@@ -53,8 +55,10 @@ void on_fatal_signal(int number) {
 
 void on_watchdog(int /*number*/) {
   static host::Suspect::Current before;
+  static int ticks = 0;
   const host::Suspect::Current current = host::Suspect::current();
-  if (std::exchange(before, current) == current && current.customer != CustomerId{}) on_fatal_signal(SIGABRT);
+  ticks = std::exchange(before, current) == current ? ticks + 1 : 1;
+  if (ticks >= kTicksUntilHung && current.customer != CustomerId{}) on_fatal_signal(SIGABRT);
 }
 
 void handle(int number, void (*handler)(int)) {
@@ -71,7 +75,7 @@ void start_watchdog() {
   event.sigev_signo = SIGVTALRM;
   event._sigev_un._tid = gettid();
   timer_t timer{};
-  const itimerspec period{{kHangS, 0}, {kHangS, 0}};
+  const itimerspec period{kTick, kTick};
   if (timer_create(CLOCK_THREAD_CPUTIME_ID, &event, &timer) == 0) timer_settime(timer, 0, &period, nullptr);
 }
 

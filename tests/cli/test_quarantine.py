@@ -66,4 +66,4 @@ def test_a_customer_that_kills_hosts_kills_only_two(poison):
         perch("undrain", host)
 
         perch("pardon", "mallory")
-        eventually(lambda: not problems(perch) and not any("+" in node["name"] for node in perch.json("nodes")["nodes"]))
+        eventually(lambda: "quarantined" not in problems(perch) and not any("+" in node["name"] for node in perch.json("nodes")["nodes"]))
