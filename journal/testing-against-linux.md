@@ -22,6 +22,11 @@ The routes and packets were right on the first run. What was wrong was mostly wh
 - A session's error counters, MD5 and max-prefix state were in no text that `perch` printed. Hence `perch show peer`.
 - [Flooded unicast](flooded-unicast.md) is forwarded twice after a gate moves.
 
+One lost ping looked like a fault in moving gates, and was the test's own. It ran `ip neighbour flush` after each move, to make the host
+broadcast. We tried each alone, 3 runs of 80 rounds with pings every 2 ms: flushes with no moves lost pings in all three; moves with no flush,
+or with `ip neighbour delete`, lost none. Our guess is that `flush` repeats until the table is empty, and so also removes the new entry
+with the packet that waits on it.
+
 ## Figures
 
 From `scripts/full-table`: 900,000 IPv4 and 100,000 IPv6 prefixes in 177,753 attribute sets. One run each, on 32 shared cores at a load of about 40.

@@ -83,7 +83,7 @@ class Ping:
         judged = max(int(number) for number, _ in self._answers()) + 20
         eventually(lambda: self.answered() > judged + 30)
         self._process.signal(signal.SIGINT)
-        self._process.wait()
+        eventually(lambda: "\nrtt " in self._log.read_text())  # its last words, which may outlast its parent
         numbers = [number for text, _ in self._answers() if (number := int(text)) <= judged]
         lost, repeated = sorted(set(range(1, judged + 1)) - set(numbers)), len(numbers) - len(set(numbers))
         assert (lost, repeated) == ([], 0), self._log
@@ -106,8 +106,9 @@ class Capture:
 
     def stop(self):
         self._process.signal(signal.SIGTERM)
-        self._process.wait()
-        assert re.search(r"dropped on interface 'uplink': \d+/0 ", (self._machine.folder / "dumpcap.log").read_text())
+        log = self._machine.folder / "dumpcap.log"
+        eventually(lambda: "dropped on interface" in log.read_text())
+        assert re.search(r"dropped on interface 'uplink': \d+/0 ", log.read_text())
 
     def count(self, *display_filters):
         checks = " ".join(f"-o {protocol}.check_checksum:TRUE" for protocol in ("ip", "udp", "tcp"))

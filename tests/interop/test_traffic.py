@@ -47,7 +47,7 @@ def trace(west, east, done):
     return runs
 
 
-def test_a_hundred_moves_lose_no_ping_and_leak_nothing(world, record_property):
+def test_a_hundred_moves_lose_no_ping_and_leak_nothing(world):
     with closing(Backbone(world, Bird)) as backbone:
         acme, twin = backbone.add_customer("acme", vpn={}), backbone.add_customer("twin", vpn={})
         west, east, twin_west, twin_east = (Host(backbone, owner, number) for owner in (acme, twin) for number in (1, 2))
@@ -68,7 +68,7 @@ def test_a_hundred_moves_lose_no_ping_and_leak_nothing(world, record_property):
                 done.set()
         figures = {"pings": sum(ping.stop() for ping in pings), "traceroutes": traces.result(),
                    "bytes": sum(transfer.result() for transfer in transfers)}
-        record_property("figures", figures)
+        print(figures)
         assert figures["traceroutes"] >= 2 and figures["bytes"] > 1_000_000
 
         for capture in captures:
@@ -99,8 +99,9 @@ def test_a_switch_follows_the_gate_without_loss_or_duplicates(world, learning):
             site.move("acme", "gate")
             gate = site.addresses[site.customer("acme")["gate"]]
             eventually(lambda: learned_gates(east) == [gate] and learned_gates(west) == [gate] * learning, within_s=5)
-            # A fresh ARP request and neighbour solicitation, which every I/O node hears.
-            east.run(f"ip neighbour flush dev {east.device}")
+            # A fresh ARP request and neighbour solicitation, which every I/O node hears. (`flush` loses packets itself.)
+            for gateway in east.ours.values():
+                east.run(f"ip neighbour delete {gateway} dev {east.device}")
         for ping in pings:
             ping.stop()
         backbone.assert_no_reset()
