@@ -20,3 +20,7 @@ add_custom_target(bench_tools)
 add_executable(print_table print_table.cc)
 target_link_libraries(print_table PRIVATE sample_table)
 set_target_properties(print_table PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/bin)
+
+add_executable(udp_relay udp_relay.cc)
+target_link_libraries(udp_relay PRIVATE runtime)
+add_dependencies(bench_tools udp_relay)

@@ -1,6 +1,8 @@
 """Plays scenarios in perch-lab, which checks every packet and route."""
 import json
 import subprocess
+import time
+from pathlib import Path
 
 import yaml
 
@@ -33,3 +35,48 @@ def finish(run, document, lab, must_pass=True):
 
 def play(run, document, *options, must_pass=True):
     return finish(run, document, start(run, document, *options), must_pass)
+
+
+def wait_for_time_zero(run, document, lab):
+    log = (run.folder / document["name"]).with_suffix(".log")
+    while lab.poll() is None and "have converged" not in log.read_text():
+        time.sleep(0.02)
+    return time.monotonic()
+
+
+def node_pids(lab, role):
+    """The processes of a running lab that have this role, in the order of their names."""
+    found = {}
+    for children in Path(f"/proc/{lab.pid}/task").glob("*/children"):
+        for pid in children.read_text().split():
+            words = Path(f"/proc/{pid}/cmdline").read_text().split("\0")
+            if words[1:2] == [role]:
+                found[words[3]] = int(pid)
+    return [found[name] for name in sorted(found)]
+
+
+def loss(report):
+    return report["packets_lost"] / report["packets_sent"]
+
+
+def kept_up(report, pps):
+    """Whether the lab offered the whole load, and dropped none of it itself."""
+    own = report["lab"]
+    return report["pps_offered"] >= 0.995 * pps and own["receive_drops"] + own["send_drops"] == 0
+
+
+def holds(report, pps):
+    """Under 0.001% lost, nothing wrong, and no queue left to grow."""
+    return report["ok"] and kept_up(report, pps) and loss(report) < 1e-5 and report["delay_p50_us"] < 5000
+
+
+def highest_rate(attempt, first, step):
+    """Climbs or descends from `first`, and returns the highest rate at which `attempt` held, or 0."""
+    rate = first
+    if attempt(rate):
+        while attempt(rate + step):
+            rate += step
+        return rate
+    while (rate := rate - step) > 0 and not attempt(rate):
+        pass
+    return max(rate, 0)

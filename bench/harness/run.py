@@ -1,4 +1,5 @@
 import importlib
+import os
 import pkgutil
 import sys
 import time
@@ -6,7 +7,7 @@ from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
 BUILD = ROOT / "build"
-BIN = BUILD / "bin"
+BIN = Path(os.environ.get("PERCH_BIN", BUILD / "bin")).resolve()  # to measure another commit's programs
 
 
 class Invalid(Exception):

@@ -146,7 +146,7 @@ void Part::follow(const cue::StepBegan& cue, Time at) {
           [&](const step::Partition& cut) { note(firewall_.partition(cue.step, cue.sides, cut.one_way)); },
           [&](const step::Loss& loss) { note(firewall_.lose(cue.step, cue.sides[0], loss.percent)); },
           [&](const step::Flap& flap) {
-            if (world_) world_->flap(plan_.index_of(flap.customer), flap.share);
+            if (world_) world_->flap(plan_.index_of(flap.customer), flap.share, flap.away);
           },
           [&](const step::Flood&) { flood(cue.step); },
           [](const auto&) {},

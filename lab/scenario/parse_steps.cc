@@ -227,8 +227,9 @@ class ActionParser {
   }
 
   step::Flap flap(const Value& value) {
-    const Fields fields(value, {"customer", "share"});
+    const Fields fields(value, {"customer", "share", "away_s"});
     step::Flap flap{customer(fields)};
+    if (const Value* away = fields.find("away_s")) flap.away = away->seconds();
     fields.read("share", flap.share, 0, 1);
     return flap;
   }

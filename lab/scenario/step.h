@@ -66,6 +66,7 @@ struct Loss {
 struct Flap {
   CustomerName customer;
   double share = 1;
+  Duration away{};
 };
 
 struct Flood {

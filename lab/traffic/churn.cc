@@ -23,11 +23,14 @@ void Churn::set_rate(Time now, double per_s, Lottery customers) {
   pacer_.set_rate(now, lottery_.empty() ? 0 : per_s);
 }
 
-void Churn::flap(Customer& customer, double share) {
+void Churn::flap(Customer& customer, double share, Time back_at) {
   const Table& table = customer.routes().table();
   const uint32_t member = customer.plan().member();
   flaps_.push_back(
-      {&customer, share, {table.routes_of_member(Family::ipv4, member), table.routes_of_member(Family::ipv6, member)}});
+      {&customer,
+       share,
+       back_at,
+       {table.routes_of_member(Family::ipv4, member), table.routes_of_member(Family::ipv6, member)}});
 }
 
 void Churn::poll(Time now) {
@@ -38,7 +41,8 @@ void Churn::poll(Time now) {
   }
   if (flaps_.empty() || now < flap_at_) return;
   flap_at_ = now + kTick;
-  for (auto flap = flaps_.begin(); flap != flaps_.end();) flap = advance(now, *flap) ? flap + 1 : flaps_.erase(flap);
+  for (auto flap = flaps_.begin(); flap != flaps_.end();)
+    flap = advance(now, *flap) ? flap + 1 : flaps_.erase(flap);
 }
 
 bool Churn::bring_one_back(Time now) {
@@ -81,13 +85,15 @@ bool Churn::advance(Time now, Flap& flap) {
     if (!range.empty()) {
       if (!origin_may_speak(now, vpn, range.begin)) break;
       const RouteIndex route = range.begin++;
-      if (!random_.chance(flap.share) || vpn.routes().state_of(route).withdrawn || !may_change(now, vpn, route)) continue;
+      if (!random_.chance(flap.share) || vpn.routes().state_of(route).withdrawn ||
+          !may_change(now, vpn, route))
+        continue;
       vpn.change(now, route, true, false);
       flap.withdrawn.push_back(route);
       continue;
     }
     if (flap.withdrawn.empty()) return false;
-    if (!may_change(now, vpn, flap.withdrawn.front())) break;
+    if (now < flap.back_at || !may_change(now, vpn, flap.withdrawn.front())) break;
     vpn.change(now, flap.withdrawn.front(), false, false);
     flap.withdrawn.pop_front();
   }

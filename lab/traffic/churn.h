@@ -14,11 +14,14 @@ class Churn {
   // In equal parts: new attributes, withdrawals, and withdrawn routes that come back a second or more later.
   void set_rate(Time now, double per_s, Lottery customers);
 
-  // Its routers withdraw that share of their routes as fast as TCP allows, and then announce them again.
-  void flap(Customer& customer, double share);
+  // Its routers withdraw that share of their routes as fast as TCP allows, and then, but not before
+  // `back_at`, announce them again.
+  void flap(Customer& customer, double share, Time back_at);
 
   void poll(Time now);
-  [[nodiscard]] Time next_deadline() const { return std::min(pacer_.next_deadline(), flaps_.empty() ? kNever : flap_at_); }
+  [[nodiscard]] Time next_deadline() const {
+    return std::min(pacer_.next_deadline(), flaps_.empty() ? kNever : flap_at_);
+  }
   [[nodiscard]] size_t flaps_under_way() const { return flaps_.size(); }
 
  private:
@@ -30,6 +33,7 @@ class Churn {
   struct Flap {
     Customer* customer = nullptr;
     double share = 0;
+    Time back_at{};
     std::array<RouteRange, 2> unvisited;  // by family
     std::deque<RouteIndex> withdrawn;
   };

@@ -32,7 +32,9 @@ class Shard {
 
   // These take the shard's own customers.
   void probe(CustomerIndex customer, bool on) { traffic_.probe(*customers_[customer], on); }
-  void flap(CustomerIndex customer, double share) { churn_.flap(*customers_[customer], share); }
+  void flap(CustomerIndex customer, double share, Time back_at = {}) {
+    churn_.flap(*customers_[customer], share, back_at);
+  }
   void flood(Time now, CustomerIndex customer, FloodKind kind, uint64_t pps);
   ConfigWatch& config_of(CustomerIndex customer) { return customers_[customer]->config(); }
 

@@ -77,8 +77,8 @@ void World::probe(CustomerIndex customer, bool on) {
   tell_shard_of(customer, [=](Shard& shard, Time) { shard.probe(customer, on); });
 }
 
-void World::flap(CustomerIndex customer, double share) {
-  tell_shard_of(customer, [=](Shard& shard, Time) { shard.flap(customer, share); });
+void World::flap(CustomerIndex customer, double share, Duration away) {
+  tell_shard_of(customer, [=](Shard& shard, Time now) { shard.flap(customer, share, now + away); });
 }
 
 void World::flood(CustomerIndex customer, FloodKind kind, uint64_t pps) {
@@ -105,7 +105,8 @@ void World::config_requested(CustomerIndex customer, ConfigVersion version) {
 }
 
 void World::config_acknowledged(CustomerIndex customer, ConfigVersion version) {
-  tell_shard_of(customer, [=](Shard& shard, Time now) { shard.config_of(customer).acknowledged(now, version); });
+  tell_shard_of(customer,
+                [=](Shard& shard, Time now) { shard.config_of(customer).acknowledged(now, version); });
 }
 
 void World::await_shard_of(CustomerIndex customer) {

@@ -42,7 +42,7 @@ class World {
 
   // Both ways, every 3 ms. Calls do not nest.
   void probe(CustomerIndex customer, bool on);
-  void flap(CustomerIndex customer, double share);
+  void flap(CustomerIndex customer, double share, Duration away);
   // A rate of zero ends it. Floods of several kinds add up.
   void flood(CustomerIndex customer, FloodKind kind, uint64_t pps);
 

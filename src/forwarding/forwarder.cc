@@ -1,6 +1,7 @@
 #include "forwarding/forwarder.h"
 
 #include "forwarding/passage.h"
+#include "wire/mpls.h"
 
 namespace perch::forwarding {
 namespace {
@@ -24,6 +25,14 @@ void Forwarder::configure() {
 
 Referral Forwarder::on_frame(Time now, const wire::Frame& frame, wire::FrameSink& out) {
   return Passage(*this, now, frame, Passage::Mode::owner, out).run();
+}
+
+// Reads where a plain IPv4 packet has its destination. A wrong guess only wastes the fetch.
+void Forwarder::prefetch(const wire::Frame& frame) const {
+  const size_t tunnel = frame.port.vni == interfaces_->core().vni ? wire::kMplsInUdpBytes : 0;
+  Reader in(frame.bytes);
+  in.skip(wire::kEthernetHeaderBytes + tunnel + wire::kIpv4HeaderBytes - sizeof(Ipv4Address));
+  table_.prefetch(IpAddress::from(Ipv4Address{in.u32()}));
 }
 
 void Forwarder::stand_in(Time now, const wire::Frame& frame, wire::FrameSink& out) {

@@ -30,6 +30,9 @@ class Forwarder {
 
   [[nodiscard]] Referral on_frame(Time now, const wire::Frame& frame, wire::FrameSink& out);
 
+  // Starts to fetch the route that the frame will probably need.
+  void prefetch(const wire::Frame& frame) const;
+
   // Forwards, but sends nothing of its own and refers nothing.
   void stand_in(Time now, const wire::Frame& frame, wire::FrameSink& out);
 

@@ -38,6 +38,7 @@ class Host final : public node::Member {
   Time work(Time now, bool liveness_changed) override;
   void report(Time now, proto::Report& report, bool all) override;
 
+  void prefetch_routes(Bytes records) const;
   void on_signal(Time now, const node::Link& from, const wire::Record& record);
   void on_channel_closed(runtime::StreamId stream);
   void assign(Time now, const proto::Assign& order);
@@ -69,8 +70,18 @@ class Host final : public node::Member {
   uint64_t malformed_ = 0;
 };
 
+// Lookups in large tables wait for memory. Announced together, they wait together.
+void Host::prefetch_routes(Bytes records) const {
+  for (Reader in(records); const auto record = wire::read_record(in);) {
+    const Replica* replica = find(record->header.customer);
+    if (replica != nullptr && replica->sandbox() != nullptr)
+      replica->sandbox()->prefetch({record->header.port, record->payload});
+  }
+}
+
 void Host::on_bundle(Time now, const node::Bundle& bundle) {
   if (bundle.from_host) return fabric().reject(node::Rejection::wrong_role);
+  prefetch_routes(bundle.records);
   for (Reader in(bundle.records); !in.empty();) {
     const auto record = wire::read_record(in);
     if (!record) return void(++malformed_);

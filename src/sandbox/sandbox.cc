@@ -133,6 +133,8 @@ void Sandbox::stand_in(Time now, const wire::Frame& frame, wire::FrameSink& out)
   state_->forwarder.stand_in(state_->clock(now), frame, out);
 }
 
+void Sandbox::prefetch(const wire::Frame& frame) const { state_->forwarder.prefetch(frame); }
+
 std::unique_ptr<CopySender> Sandbox::start_copy() { return std::make_unique<CopySender>(*this); }
 
 const config::Router& Sandbox::config() const { return state_->control.config(); }

@@ -91,6 +91,10 @@ class Sandbox {
 
   // --- As either.
 
+  // Changes nothing. Called for a batch of frames before they are forwarded, it lets their lookups wait for
+  // memory together.
+  void prefetch(const wire::Frame& frame) const;
+
   // Any number may be under way. Each must be destroyed before the sandbox.
   [[nodiscard]] std::unique_ptr<CopySender> start_copy();
 

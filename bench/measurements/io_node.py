@@ -1,0 +1,55 @@
+"""One I/O node beside a bare relay (bench/udp_relay.cc), for each second of CPU.
+
+A customer's packet passes the I/O node twice, to its host and back. With plain VXLAN it counts once, as the
+node then takes and sends one datagram of its own for it. With bundles both passes count, but only the frames'
+bytes and not the headers around them; the relay counts each byte once too.
+"""
+import json
+import subprocess
+
+from harness import BUILD, Invalid, at_least, lab
+
+KEYS = {"io_plain_vs_relay": at_least(0.7), "io_bundled_vs_relay": at_least(0.6)}
+
+IMIX = [64] * 7 + [576] * 4 + [1500]
+ETHERNET, VXLAN, MPLS_IN_UDP, BUNDLE = 14, 8, 32, 8900
+# Half the packets come from the backbone, and seven in eight of the others go there.
+MEAN_FRAME = sum(IMIX) / len(IMIX) + ETHERNET + MPLS_IN_UDP * (1 / 2 + 7 / 16) / 2
+
+
+def relay(sizes):
+    output = subprocess.check_output([BUILD / "bench/udp_relay", "3", *map(str, sizes)])
+    figures = json.loads(output)
+    if figures["batches_filled"] < 0.9:
+        raise Invalid("the relay was not kept busy")
+    return figures
+
+
+def packets_per_cpu_s(run, framing, pps):
+    scenario = {
+        "name": f"io-{framing}",
+        "fleet": {"controllers": 1, "io_nodes": 1, "hosts": 4},
+        "customers": [{"group": "branch", "count": 300, "routes": {"min": 50, "max": 5000, "skew": 0.7}, "sessions": 30}],
+        "load": {"pps": pps, "sizes": "imix", "framing": framing, "customer_skew": 0.8, "churn_per_s": 500},
+        "run_s": 8,
+    }
+    report = lab.play(run, scenario)
+    if not lab.holds(report, pps):
+        raise Invalid(f"{pps:,} packets/s did not hold with {framing} framing")
+    return report["pps_delivered"] * report["lab"]["load_s"] / report["cpu_s"]["io"]
+
+
+def measure(run):
+    relay_pps = relay([size + ETHERNET + VXLAN for size in IMIX])["datagrams_per_cpu_s"]
+    relay_bytes = relay([BUNDLE])["bytes_per_cpu_s"]
+    # At about three quarters of a core.
+    plain = packets_per_cpu_s(run, "plain", 200_000)
+    bundled = packets_per_cpu_s(run, "bundled", 1_200_000)
+    return {
+        "io_plain_vs_relay": plain / relay_pps,
+        "io_bundled_vs_relay": 2 * MEAN_FRAME * bundled / relay_bytes,
+        "io_plain_packets_per_cpu_s": plain,
+        "io_bundled_packets_per_cpu_s": bundled,
+        "relay_datagrams_per_cpu_s": relay_pps,
+        "relay_bundle_bytes_per_cpu_s": relay_bytes,
+    }
