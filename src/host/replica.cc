@@ -134,8 +134,9 @@ void Replica::write_journal(Time now, bool with_counters) {
   if (with_counters) counters_at_ = now + kCountersInterval;
   const Position position{tenure_.epoch(), holding_.journal().head().index + 1};
   holding_.journal().append(now, position, holding_.sandbox()->take_journal(now, with_counters));
-  outbox_.on_written(now, {position, sandbox()->config().revision});
-  tenure_.on_wrote(position);
+  const wire::Provenance batch{position, sandbox()->config().revision};
+  outbox_.on_written(now, batch);
+  tenure_.on_wrote(batch);
 }
 
 Time Replica::attend(Time now) {

@@ -42,6 +42,7 @@ void Gate::on_signal(Time now, const Process& from, const Signal& signal) {
                  [&](const Left& left) {
                    if (reign_) reign_->on_left(from, left);
                    if (pending_.succession) pending_.succession->on_left(now, from, left);
+                   revision_ = std::max(revision_, left.revision);
                  },
                  [](const auto& /*for hosts*/) {},
              },
@@ -70,8 +71,10 @@ void Gate::on_yield(Time now, const Process& from, const Yield& yield) {
     call_off(now);
     pending_ = {};
   }
-  seat_.send(from,
-             Left{.term = yield.term, .mark = mark_, .handed_over = handed_over_ && yield.term == started_});
+  seat_.send(from, Left{.term = yield.term,
+                        .mark = mark_,
+                        .handed_over = handed_over_ && yield.term == started_,
+                        .revision = revision_});
 }
 
 Time Gate::poll(Time now) {
@@ -94,6 +97,8 @@ void Gate::try_to_start(Time now) {
   if (!handover_ && seat_.liveness(latest_->members.owner) != Liveness::up) return;
   if (!pending_.succession->pursue(now, next_is_in_step())) return;
 
+  if (!handover_ && pending_.owner->assigned < revision_) return;
+
   const bool was_open = reign_ && !pending_.succession->overtaken();
   if (was_open && !try_to_leave(now, next_is_in_step())) return;
   if (!was_open) handed_over_ = pending_.succession->handed_over();
@@ -112,7 +117,7 @@ void Gate::try_to_start(Time now) {
       if (!next.has_host(host.incarnation)) seat_.send(host, serve);
     });
   }
-  reign_.emplace(now, seat_, next, serve);
+  reign_.emplace(now, seat_, next, serve, revision_);
   started_ = left_ = next.epoch;
   ever_served_ = true;
   pending_ = {};
@@ -121,7 +126,8 @@ void Gate::try_to_start(Time now) {
 void Gate::try_to_yield(Time now) {
   const Epoch term = pending_.yield->term;
   if (!try_to_leave(now, pending_.yield->in_step)) return;
-  seat_.send(latest_->members.gate, Left{.term = term, .mark = mark_, .handed_over = handed_over_});
+  seat_.send(latest_->members.gate,
+             Left{.term = term, .mark = mark_, .handed_over = handed_over_, .revision = revision_});
   pending_ = {};
 }
 
@@ -179,6 +185,7 @@ Steering Gate::steering() const {
 bool Gate::lets_segment_out(Incarnation sender, Epoch epoch, const wire::Provenance& provenance, bool lone) {
   if (!lets_out(sender, epoch) || epoch != reign_->epoch()) return false;
   mark_ = std::max(mark_, provenance.position);
+  revision_ = std::max(revision_, provenance.revision);
   stirred_ |= reign_->on_segment(provenance.revision, lone);
   return true;
 }

@@ -94,6 +94,7 @@ class Gate {
   Epoch started_{};  // the latest term that this gate has started
   Epoch left_{};     // it will start no term up to this one
   Position mark_;
+  Revision revision_{};  // the latest config by which an owner has acted; no later owner may have less
   Attempt attempt_{};
   bool handed_over_ = false;  // how the latest reign ended
   bool ever_served_ = false;

@@ -6,8 +6,8 @@
 
 namespace perch::ownership {
 
-Reign::Reign(Time now, Seat seat, Members members, const Serve& serve)
-    : seat_(seat), members_(std::move(members)), serve_(serve), repeat_at_(now) {
+Reign::Reign(Time now, Seat seat, Members members, const Serve& serve, Revision revision)
+    : seat_(seat), members_(std::move(members)), serve_(serve), revision_(revision), repeat_at_(now) {
   if (serve.outage && *serve.outage > Duration{}) fault_at_ = now - *serve.outage;
 }
 

@@ -9,7 +9,7 @@ namespace perch::ownership {
 class Reign {
  public:
   // `serve.epoch` is one of the two epochs of `members`.
-  Reign(Time now, Seat seat, Members members, const Serve& serve);
+  Reign(Time now, Seat seat, Members members, const Serve& serve, Revision revision);
 
   void on_heard(const Process& from, const Heard& heard);
   void on_left(const Process& from, const Left& left);

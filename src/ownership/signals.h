@@ -17,6 +17,7 @@ enum class Attempt : uint32_t {};
 struct Ready {
   Epoch term{};
   bool in_step = false;
+  Revision assigned{};
 };
 
 // The gate of `next` to a member of `term`: leave it.
@@ -50,6 +51,7 @@ struct Left {
   Position mark;             // a gate's mark, or the last position that a host wrote as an owner
   Duration stamp_age{};      // from a host: since it last had a stamp from the gate of `term`
   bool handed_over = false;  // from a gate: the marker came back
+  Revision revision{};       // the latest config that it knows an owner to have acted on
 };
 
 // Gate to hosts: `epoch` is the one that I let out, and attempts up to `settled` are over.

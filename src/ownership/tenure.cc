@@ -27,7 +27,7 @@ bool Tenure::release(Time now, Epoch started) {
   if (current_ && keeps(*current_)) return false;
   step_down(now);
   leave_below(started);
-  
+
   return true;
 }
 
@@ -124,7 +124,10 @@ void Tenure::correct(const Process& gate, Epoch epoch) {
 }
 
 Left Tenure::testimony(Epoch term, Incarnation gate) const {
-  return {.term = term, .mark = wrote_, .stamp_age = seat_.peers->stamp_age(gate)};
+  return {.term = term,
+          .mark = wrote_.position,
+          .stamp_age = seat_.peers->stamp_age(gate),
+          .revision = wrote_.revision};
 }
 
 Time Tenure::poll(Time now) {
@@ -139,7 +142,7 @@ Time Tenure::poll(Time now) {
   const Members& next = latest_->members;
   if (next.epoch <= epoch_ || !is_in(next)) return kNever;
   if (now >= ready_at_ || changed) {
-    seat_.send(next.gate, Ready{next.epoch, fitness.in_step});
+    seat_.send(next.gate, Ready{next.epoch, fitness.in_step, fitness.assigned});
     // The first one may outrun the gate's copy of the term.
     ready_at_ = now + (ready_at_ == Time{} ? kRepeatUrgent : kRepeat);
   }

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "ownership/signals.h"
+#include "wire/fabric.h"
 
 namespace perch::ownership {
 
@@ -47,7 +48,7 @@ class Tenure {
   // Tells a gate that sent a frame at `epoch` if this host has left that term.
   void correct(const Process& gate, Epoch epoch);
 
-  void on_wrote(Position position) { wrote_ = position; }
+  void on_wrote(const wire::Provenance& batch) { wrote_ = batch; }
 
   // Call after anything else, and when the copy's fitness has changed.
   Time poll(Time now);
@@ -103,9 +104,8 @@ class Tenure {
 
   Epoch floor_{};
   std::set<Epoch> left_;  // at or above the floor
-  Position wrote_;
+  wire::Provenance wrote_;
   Time ready_at_{};
-  
 };
 
 }  // namespace perch::ownership

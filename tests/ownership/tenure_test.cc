@@ -56,7 +56,7 @@ TEST_F(Owner, LeavesOnlyWithTheNextTermInHand) {
   tell(kOtherGate, yield);
   EXPECT_FALSE(post.take<Left>(kOtherGate));
 
-  tenure.on_wrote({Epoch{2}, 5});
+  tenure.on_wrote({{Epoch{2}, 5}});
   tenure.assign(kNewGate);
   tell(kOtherGate, yield);
   EXPECT_EQ(post.take<Left>(kOtherGate)->mark, (Position{Epoch{2}, 5}));
