@@ -48,3 +48,5 @@ A change of policy, with a ping through the same sandbox every 2 ms. None was lo
 
 The counts are exactly the differences. "Delays no packet" is not literally so: packets and the walk share a thread, and the median round
 trip, which crosses the sandbox twice, grows by 0.4 to 1 ms. How much of the longest is the walk's, and how much the machine's, was not separated.
+A later run, at a load of 76, had the same counts and much the same medians, but a 99% of 8 to 13 ms and a longest of 24 ms. It also
+changed the policy while the sandbox moved 2 to 4 times, with the same counts again. The tests judge loss and counts, and only print the delays.

@@ -8,6 +8,7 @@
 import re
 import socket
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
 import pytest
@@ -172,13 +173,13 @@ def test_policer_passes_the_contracted_rate_through_moves(net, family):
     policed, before = Drops(net.west, "policer"), net.next.icmp_count(family, "OutDestUnreachs")
     payload, sent = bytes(1000 - {"ipv4": 42, "ipv6": 62}[family]), 1000
     started = time.monotonic()
-    with net.west.udp(family) as sender:
+    with net.west.udp(family) as sender, ThreadPoolExecutor() as pool:
         for number in range(sent):
             sender.sendto(payload, (net.next.address[family], PORT))
             time.sleep(0.002)
             if number == sent // 2:
-                move = net.backbone.world.start("move", f"perch --api {net.site.addresses['controller-0']} move near")
-    assert move.wait() == 0
+                move = pool.submit(net.site.move, "near")
+    move.result()
 
     def passed():
         return net.next.icmp_count(family, "OutDestUnreachs") - before
