@@ -7,7 +7,6 @@
 #include <sstream>
 
 #include <absl/strings/ascii.h>
-#include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <sys/wait.h>
 
@@ -17,17 +16,6 @@ namespace perch::lab {
 namespace {
 
 constexpr int kCannotRun = 127;
-
-// An ordinary user's PATH lacks the folders where nft and ip live.
-std::optional<std::string> find_program(const std::string& name) {
-  const char* path = std::getenv("PATH");
-  const std::string folders = std::string(path ? path : "/usr/bin") + ":/usr/sbin:/sbin";
-  for (const auto folder : absl::StrSplit(folders, ':')) {
-    std::string file = std::filesystem::path(std::string(folder)) / name;  // an absolute name stays as it is
-    if (::access(file.c_str(), X_OK) == 0) return file;
-  }
-  return std::nullopt;
-}
 
 // Shares the parent's memory, so it makes system calls and nothing else.
 [[noreturn]] void become(const char* program, char* const* words, const Command& command, int input,
@@ -87,7 +75,7 @@ void add_usage(pid_t pid, Usage& usage) {
 }  // namespace
 
 Result<std::unique_ptr<Process>> Process::start(const Command& command, const Workspace& workspace) {
-  const std::optional<std::string> program = find_program(command.words.front());
+  const auto program = runtime::find_program(command.words.front());
   if (!program) return fail("cannot find the program {}", command.words.front());
   const runtime::Descriptor input(::open("/dev/null", O_RDONLY | O_CLOEXEC));
   const runtime::Descriptor output(

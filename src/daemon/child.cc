@@ -3,7 +3,6 @@
 #include <csignal>
 #include <thread>
 
-#include <absl/strings/str_split.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -37,15 +36,6 @@ std::vector<char*> pointers_to(std::vector<std::string>& strings) {
 }
 
 }  // namespace
-
-Result<std::filesystem::path> find_program(std::string_view name) {
-  const char* path = getenv("PATH");
-  for (const auto folder : absl::StrSplit(path != nullptr ? path : "/usr/bin", ':')) {
-    std::filesystem::path program = std::filesystem::path(std::string(folder)) / name;
-    if (access(program.c_str(), X_OK) == 0) return program;
-  }
-  return fail("{} is not on the PATH", name);
-}
 
 Result<std::unique_ptr<Child>> Child::start(const Command& command) {
   std::vector<std::string> words = command.arguments;

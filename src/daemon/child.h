@@ -21,8 +21,7 @@ struct Command {
   bool own_group = false;                               // so that what it starts is killed with it
 };
 
-// Looks through PATH.
-Result<std::filesystem::path> find_program(std::string_view name);
+
 
 // A process that is killed when this is destroyed, and when the thread that started it ends in any way.
 class Child {

@@ -5,7 +5,9 @@
 #include <system_error>
 #include <thread>
 
+#include <absl/strings/str_split.h>
 #include <sys/random.h>
+#include <unistd.h>
 #include <sys/socket.h>
 
 #include "base/check.h"
@@ -22,6 +24,18 @@ uint64_t random_bits() {
   uint64_t bits = 0;
   PERCH_CHECK(getrandom(&bits, sizeof bits, 0) == sizeof bits);
   return bits;
+}
+
+Result<std::filesystem::path> find_program(std::string_view name) {
+  const char* path = getenv("PATH");
+  const std::string folders =
+      fmt::format("{}:{}:/usr/sbin:/sbin", std::filesystem::read_symlink("/proc/self/exe").parent_path().string(),
+                  path != nullptr ? path : "/usr/bin");
+  for (const auto folder : absl::StrSplit(folders, ':')) {
+    auto program = std::filesystem::path(std::string(folder)) / name;  // an absolute name stays as it is
+    if (access(program.c_str(), X_OK) == 0) return program;
+  }
+  return fail("cannot find the program {}", name);
 }
 
 Error system_failure(std::string_view what) {

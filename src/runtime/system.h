@@ -2,6 +2,7 @@
 
 // Between our types and the system's.
 
+#include <filesystem>
 #include <string>
 
 #include <netinet/in.h>
@@ -18,6 +19,9 @@ Time monotonic_now();
 
 // From the kernel's generator.
 uint64_t random_bits();
+
+// Beside this program, as in a tarball; then on the PATH; then in the folders that only root's PATH has.
+Result<std::filesystem::path> find_program(std::string_view name);
 
 // "`what`: " and the text of errno.
 Error system_failure(std::string_view what);

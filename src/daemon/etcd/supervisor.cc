@@ -53,7 +53,7 @@ bool answers(const pb::Member& member) {
 }  // namespace
 
 Result<std::unique_ptr<Supervisor>> Supervisor::start(const NodeConfig& config) {
-  auto program = find_program("etcd");
+  auto program = runtime::find_program("etcd");
   if (!program) return fail("{}; install the package etcd-server", program.error().message);
   auto disk = Disk::open(config);
   if (!disk) return disk.error();
