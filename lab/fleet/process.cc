@@ -86,7 +86,7 @@ Result<std::unique_ptr<Process>> Process::start(const Command& command, const Wo
   for (const std::string& word : command.words) words.push_back(const_cast<char*>(word.c_str()));
   words.push_back(nullptr);
   const pid_t pid = spawn(program->c_str(), words.data(), command, input.get(), output.get(), workspace);
-  if (pid < 0) return runtime::system_failure("cannot start " + *program);
+  if (pid < 0) return runtime::system_failure("cannot start " + program->string());
   return std::unique_ptr<Process>(new Process(pid, workspace));
 }
 

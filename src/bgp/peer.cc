@@ -9,6 +9,10 @@ constexpr uint8_t kDirectTtl = 255;  // RFC 5082
 // So we wait for BFD to be up again, but not for ever: the peer may have stopped running it (RFC 5882, 4.1).
 constexpr Duration kWaitForBfd = 5s;
 
+// The reverse: a peer whose BFD is down says so only once a second. Such word, so soon after a session has
+// come up, is of the failure that ended the session before.
+constexpr Duration kLateBfdNews = 3s;
+
 }  // namespace
 
 void Peer::configure(PeerContext& context, const PeerConfig& config) {
@@ -69,8 +73,9 @@ void Peer::resume(Time now) {
 }
 
 // Routes that are stale already stay: the BFD of a peer that restarts may fail with its BGP (RFC 5882, 4.3).
-void Peer::on_bfd_down(PeerContext& context) {
+void Peer::on_bfd_down(PeerContext& context, bool by_packet) {
   if (session_.established() == nullptr) return;
+  if (by_packet && context.now - session_.changed_at() < kLateBfdNews) return;
   stop(context, {ErrorCode::bfd_down}, context.now + kWaitForBfd);
   awaits_bfd_ = true;
 }

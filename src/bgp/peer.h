@@ -49,7 +49,7 @@ class Peer {
   void retire(PeerContext& context);
   void restart(PeerContext& context);
   void resume(Time now);
-  void on_bfd_down(PeerContext& context);
+  void on_bfd_down(PeerContext& context, bool by_packet);
   void on_bfd_up(Time now);
   void retransmit_now() { session_.retransmit_now(); }
 

@@ -19,7 +19,9 @@ void Speaker::configure(Time now, std::shared_ptr<const config::Router> config) 
   state_->configure(now, std::move(config));
 }
 
-void Speaker::on_bfd(Time now, const IpAddress& neighbour, bool up) { state_->on_bfd(now, neighbour, up); }
+void Speaker::on_bfd(Time now, const IpAddress& neighbour, bool up, bool by_packet) {
+  state_->on_bfd(now, neighbour, up, by_packet);
+}
 
 void Speaker::on_resolved(Time /*now*/, Vni circuit, const IpAddress& remote) {
   state_->on_resolved({circuit, remote});

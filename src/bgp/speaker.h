@@ -58,7 +58,7 @@ class Speaker {
   void configure(Time now, std::shared_ptr<const config::Router> config);
 
   // A neighbour's BFD session came up or failed. AdminDown is not a failure (RFC 5882, 3.2).
-  void on_bfd(Time now, const IpAddress& neighbour, bool up);
+  void on_bfd(Time now, const IpAddress& neighbour, bool up, bool by_packet = false);
 
   // ARP or neighbour discovery has just found `remote`, so what was dropped for want of it is sent again.
   void on_resolved(Time now, Vni circuit, const IpAddress& remote);

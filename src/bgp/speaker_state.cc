@@ -51,11 +51,11 @@ void Speaker::State::on_segment(Time now, const Envelope& envelope, Bytes bytes)
   glance_at(*index);
 }
 
-void Speaker::State::on_bfd(Time now, const IpAddress& neighbour, bool up) {
+void Speaker::State::on_bfd(Time now, const IpAddress& neighbour, bool up, bool by_packet) {
   PeerContext context = context_at(now);
   for (Peer& peer : peers_) {
     if (peer.key().address != neighbour || peer.is_reflector()) continue;
-    up ? peer.on_bfd_up(now) : peer.on_bfd_down(context);
+    up ? peer.on_bfd_up(now) : peer.on_bfd_down(context, by_packet);
   }
   glance_at_all();
 }

@@ -16,7 +16,7 @@ class Speaker::State {
 
   // speaker_state.cc
   void on_segment(Time now, const Envelope& envelope, Bytes bytes);
-  void on_bfd(Time now, const IpAddress& neighbour, bool up);
+  void on_bfd(Time now, const IpAddress& neighbour, bool up, bool by_packet);
   void on_resolved(const PeerKey& key);
   void poll(Time now, SegmentSink& out);
   void configure(Time now, std::shared_ptr<const config::Router> config);

@@ -3,8 +3,10 @@
 namespace perch::forwarding {
 namespace {
 
-void report(BfdSession::Change change, const IpAddress& neighbour, LinkListener& listener) {
-  if (change != BfdSession::Change::none) listener.on_bfd(neighbour, change == BfdSession::Change::up);
+void report(BfdSession::Change change, const IpAddress& neighbour, LinkListener& listener,
+            bool by_packet = false) {
+  if (change != BfdSession::Change::none)
+    listener.on_bfd(neighbour, change == BfdSession::Change::up, by_packet);
 }
 
 }  // namespace
@@ -65,7 +67,7 @@ void Links::on_bfd_packet(Time now, const Interface& in, const wire::IpPacket& p
   BfdSession* session = find_bfd(packet.source);
   const auto control = wire::parse_bfd(packet);
   if (session == nullptr || !control || in.core || !in.on_link(packet.source)) return;
-  report(session->on_packet(now, *control), packet.source, listener);
+  report(session->on_packet(now, *control), packet.source, listener, /*by_packet=*/true);
   bfd_at_ = std::min(bfd_at_, session->next_deadline());
 }
 

@@ -14,7 +14,8 @@ class LinkListener {
   virtual ~LinkListener() = default;
   virtual void on_segment(Vni circuit, const wire::IpPacket& packet) = 0;
   virtual void on_resolved(Vni circuit, const IpAddress& neighbour) = 0;
-  virtual void on_bfd(const IpAddress& neighbour, bool up) = 0;
+  // `by_packet`: the neighbour said so, as opposed to falling silent.
+  virtual void on_bfd(const IpAddress& neighbour, bool up, bool by_packet) = 0;
 };
 
 class Links {

@@ -50,7 +50,7 @@ class Outbox {
   // Lets go what the shadow has caught up with, or everything if it is no use waiting.
   Time release(Time now, Feed::Standing shadow, uint64_t head, bool hears_gate);
 
-  // For a handover, which hands the journal to someone who is sure to have it.
+  [[nodiscard]] bool empty() const { return held_.empty(); }
   void release_all() { release_through(~uint64_t{0}); }
 
  private:

@@ -111,7 +111,6 @@ void Replica::take_over(Time now, const ownership::Serve& serve) {
 
 void Replica::stop(Time now, const ownership::Marker& marker, Incarnation next_owner, bool first) {
   if (first) write_journal(now, true);
-  outbox_.release_all();
   feed_.pass(marker, next_owner);
   feed_.poll(now, tenure_.epoch(), tenure_.shadow());
 }

@@ -55,6 +55,7 @@ class Replica final : public ownership::Copy {
   [[nodiscard]] ownership::Fitness fitness() const override;
   void take_over(Time now, const ownership::Serve& serve) override;
   void stop(Time now, const ownership::Marker& marker, Incarnation next_owner, bool first) override;
+  [[nodiscard]] bool has_sent_all() const override { return outbox_.empty(); }
   void step_down(Time now) override;
 
   bool on_frame_otherwise(Time now, node::Link& gate, Epoch epoch, const wire::Frame& frame);

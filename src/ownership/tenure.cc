@@ -94,7 +94,7 @@ void Tenure::on_marker(Time now, const Process& from, const Marker& marker) {
   marker_ = marker;
   const Process& next_owner = latest_->members.owner;
   copy_->stop(now, marker, next_owner.incarnation, first);
-  seat_.send(from, Stopped{marker.attempt});
+  owes_stopped_ = true;
   if (seat_.is(next_owner)) on_caught_up(marker);
 }
 
@@ -132,6 +132,11 @@ Left Tenure::testimony(Epoch term, Incarnation gate) const {
 
 Time Tenure::poll(Time now) {
   if (copy_ == nullptr || !latest_) return kNever;
+
+  // Its last segments wait for the shadow like any others, as the handover may yet be called off.
+  if (stopped_ && copy_->has_sent_all() && std::exchange(owes_stopped_, false)) {
+    seat_.send(gate(), Stopped{marker_.attempt});
+  }
 
   const Fitness fitness = copy_->fitness();
   const bool changed = std::exchange(said_, fitness) != fitness;

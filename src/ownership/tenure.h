@@ -19,9 +19,10 @@ class Copy {
 
   virtual void take_over(Time now, const Serve& serve) = 0;
 
-  // Sends its last frames, and passes the marker to `next_owner` behind its last journal batch. Repeated
+  // Passes the marker to `next_owner` behind its last journal batch. Repeated
   // whenever the gate repeats the marker.
   virtual void stop(Time now, const Marker& marker, Incarnation next_owner, bool first) = 0;
+  [[nodiscard]] virtual bool has_sent_all() const = 0;
   virtual void step_down(Time now) = 0;
 };
 
@@ -97,6 +98,7 @@ class Tenure {
   Process owner_;
   bool serving_ = false;
   bool stopped_ = false;
+  bool owes_stopped_ = false;
   Marker marker_;      // the latest that stopped it
   Attempt settled_{};  // by the gate of the current term
   bool owes_answer_ = false;

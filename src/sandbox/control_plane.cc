@@ -70,7 +70,9 @@ class ControlPlane::Step final : wire::FrameSink, bgp::SegmentSink, forwarding::
   void on_resolved(Vni circuit, const IpAddress& neighbour) override {
     speaker_.on_resolved(now_, circuit, neighbour);
   }
-  void on_bfd(const IpAddress& neighbour, bool up) override { speaker_.on_bfd(now_, neighbour, up); }
+  void on_bfd(const IpAddress& neighbour, bool up, bool by_packet) override {
+    speaker_.on_bfd(now_, neighbour, up, by_packet);
+  }
 
   MutableBytes add_frame(wire::Port port, size_t size) override { return add_to(out_.frames, port, size); }
 

@@ -7,6 +7,7 @@
 
 #include "daemon/etcd/command.h"
 #include "running_loop.h"
+#include "runtime/system.h"
 
 namespace perch::daemon::etcd {
 namespace {
@@ -31,7 +32,7 @@ class Etcd : public testing::Test {
       const NodeConfig config{.name = fmt::format("m{}", i),
                               .address = test::own_address(i),
                               .data_dir = folder / std::to_string(i)};
-      members.push_back(*Child::start(etcd_command(config, *find_program("etcd"), {cluster})));
+      members.push_back(*Child::start(etcd_command(config, *runtime::find_program("etcd"), {cluster})));
       endpoints.push_back({config.address, config.etcd_client_port});
     }
     running.await<bool>([&](auto done) {

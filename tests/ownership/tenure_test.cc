@@ -25,6 +25,7 @@ class Owner : public testing::Test, Copy {
   [[nodiscard]] Fitness fitness() const override { return {.in_step = true}; }
   void take_over(Time /*now*/, const Serve& /*serve*/) override { ++takeovers; }
   void stop(Time /*now*/, const Marker& /*marker*/, Incarnation /*next*/, bool /*first*/) override {}
+  [[nodiscard]] bool has_sent_all() const override { return true; }
   void step_down(Time /*now*/) override {}
 };
 
