@@ -18,7 +18,8 @@ def random_table(number, size, seed=0):
     for i in range(size):
         if i % 2 == 0:
             path = tuple(draw.choice((1000, 400000)) + draw.randrange(9000) for _ in range(draw.randrange(1, 6)))
-            communities = frozenset(draw.sample([f"{number}:{i}", f"{number}:7", f"{path[0]}:1:{i}"], draw.randrange(3)))
+            choices = [f"{number}:{i}", f"{number}:7", f"{path[0]}:1:{i}"]
+            communities = frozenset(draw.sample(choices, draw.randrange(3)))
         ipv4 = IPv4Network((((20 + number) << 24) + (i << 8), 24))
         ipv6 = IPv6Network(((0x2a00 + number << 112) + (i + 1 << 80), 48))
         routes.append(Route(str(ipv6 if i % 20 >= 18 else ipv4), path, communities))
@@ -30,7 +31,8 @@ def add_feeder(world, link, asn):
     machine = world.machine(f"{link.router.machine.name}-feeder")
     world.run(f"ip link add feed netns {machine.name} type veth peer feed netns {link.router.machine.name}")
     for end, side in ((1, link.router.machine), (2, machine)):
-        side.run(f"ip address add 10.255.0.{end}/24 dev feed; ip address add fd00:ff::{end}/64 dev feed; ip link set feed up")
+        side.run(f"ip address add 10.255.0.{end}/24 dev feed; ip address add fd00:ff::{end}/64 dev feed")
+        side.run("ip link set feed up")
     link.other_sessions.append(Session("10.255.0.2", asn, hold_s=90))
     feeder = Bird(machine)
     feeder.serve(asn, [Session("10.255.0.1", link.neighbour["asn"], hold_s=90)], next_hops=None)

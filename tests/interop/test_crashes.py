@@ -49,7 +49,8 @@ def test_killing_the_owner_in_mid_transfer_resets_no_session(world, daemon, reco
             site.start(owner)
 
         from_near, from_far = through([65001, 65101], tables[0]), through([65002, 65102], tables[1])
-        eventually(lambda: assert_holds(far.router, through([ASN], from_near) | through([65102], tables[1])), within_s=120)
+        eventually(lambda: assert_holds(far.router, through([ASN], from_near) | through([65102], tables[1])),
+                   within_s=120)
         eventually(lambda: assert_holds(near.router, through([ASN], from_far) | through([65101], tables[0])))
         assert backbone.reflector.prefixes() == {route.prefix for route in from_near | from_far}
         backbone.assert_no_reset()

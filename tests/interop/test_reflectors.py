@@ -80,7 +80,8 @@ def test_two_vpns_with_the_same_prefixes_stay_apart(backbone):
     add_site(backbone, "blue-a", A, **blue)
     blue_far = add_site(backbone, "blue-b", **blue)
     backbone.start()
-    backbone.expect(lambda: red_far.router.route(A).as_path[1:] + blue_far.router.route(A).as_path[1:] == (65001, 65003))
+    backbone.expect(lambda: [far.router.route(A).as_path for far in (red_far, blue_far)]
+                    == [(ASN, 65001), (ASN, 65003)])
     backbone.expect(lambda: backbone.customers[3].peer()["session"]["end_of_rib_received"])
     before = backbone.customers[3].peer()["counters"]["updates_received"]
     red_near.router.announce(Route(B), Route(A6))
@@ -190,4 +191,5 @@ def test_routes_outlive_the_reflector(backbone):
 @as_reflector("long-lived restart (RFC 9494)", needs="llgr", short=0)
 def test_routes_of_a_lost_reflector_are_tagged_stale(backbone):
     _, far = kill_the_reflector(backbone)
-    backbone.expect(lambda: [LLGR_STALE in route.communities for route in far.router.routes()] == [True] * 3, within_s=150)
+    backbone.expect(lambda: [LLGR_STALE in route.communities for route in far.router.routes()] == [True] * 3,
+                    within_s=150)

@@ -81,7 +81,8 @@ def test_equal_paths_share_flows_and_a_flow_keeps_its_path(backbone):
     for twin in twins:
         twin.router.run("ip address add 10.3.0.1/32 dev lo; nft -f -", stdin="""table ip seen {
             set ports { type inet_service; flags dynamic; }
-            chain arrivals { type filter hook input priority 0; ip daddr 10.3.0.1 add @ports { udp dport } drop; }; }""")
+            chain arrivals { type filter hook input priority 0;
+                             ip daddr 10.3.0.1 add @ports { udp dport } drop; }; }""")
     backbone.start()
     backbone.expect(lambda: all(customer.peer(twin)["accepted"] == 1 for twin in twins))
     ports = set(range(5000, 5064))

@@ -60,7 +60,8 @@ def test_routes_outlive_the_hold_timer(backbone):
     backbone.expect(lambda: "hold" in customer.peer(near)["last_error"].lower())
     assert (far.router.prefixes(), updates_seen(far)) == ({A, B, A6}, before)
     near.router.signal(signal.SIGCONT)
-    backbone.expect(lambda: [customer.peer(near)[key] for key in ("state", "stale", "accepted")] == ["Established", 0, 3])
+    backbone.expect(lambda: [customer.peer(near)[key] for key in ("state", "stale", "accepted")]
+                    == ["Established", 0, 3])
     backbone.expect_prefixes(far.router, A, B, A6)
 
 
@@ -121,7 +122,8 @@ def test_ttl_security(backbone):
 def test_a_router_that_stops_reading_is_dropped(backbone):
     """With no hold timer, nothing else would end the session."""
     customer = backbone.add_customer("near")
-    deaf = customer.add_router(65001, [Route(A)], hold_s=0, send_hold_s=5, graceful_restart=False, session={"hold_s": 90})
+    deaf = customer.add_router(65001, [Route(A)], hold_s=0, send_hold_s=5, graceful_restart=False,
+                               session={"hold_s": 90})
     talker = customer.add_router(65002, daemon=Bird)
     customer.config["policies"].append({"name": "nothing"})
     customer.config["vpn"]["export_policy"] = "nothing"
@@ -134,7 +136,8 @@ def test_a_router_that_stops_reading_is_dropped(backbone):
     backbone.expect_prefixes(talker.router)
     assert "send hold" in customer.peer(deaf)["last_error"].lower()
     deaf.router.signal(signal.SIGCONT)
-    backbone.expect(lambda: len(deaf.router.prefixes()) == 10_000 and not before & deaf.router.connections(), within_s=120)
+    backbone.expect(lambda: len(deaf.router.prefixes()) == 10_000 and not before & deaf.router.connections(),
+                    within_s=120)
 
 
 @as_customer("BFD", needs="bfd", short=2)

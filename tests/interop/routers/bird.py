@@ -79,7 +79,8 @@ class Bird(Router):
         return routes
 
     def established(self):
-        return set(re.findall(r"BGP state: +Established\n +Neighbor address: +([^\s%]+)", self.ask("show protocols all")))
+        shown = self.ask("show protocols all")
+        return set(re.findall(r"BGP state: +Established\n +Neighbor address: +([^\s%]+)", shown))
 
     def describe(self, peer):
         return self.ask(f"show protocols all {self._name_for(peer)}")

@@ -55,7 +55,8 @@ class Frr(Router):
         for family in ("ipv4", "ipv6"):
             lines.append(f"address-family {family} unicast")
             lines += [f"neighbor {s.address} activate" for s in self.sessions if family in s.families]
-            lines += [f"network {r.prefix} route-map {map_name(r)}" for r in self.announced.values() if r.family == family]
+            lines += [f"network {r.prefix} route-map {map_name(r)}"
+                      for r in self.announced.values() if r.family == family]
             lines.append("exit-address-family")
         return "".join(map(route_map, self.announced.values())) + "\n ".join(lines) + "\nexit\n"
 
@@ -64,7 +65,8 @@ class Frr(Router):
         self.run(f"mkdir -p {self._run_folder}; touch {self._run_folder}/vtysh.conf; {JOIN_GROUP}")
         zebra = self._start("zebra", "/dev/null")
         eventually(lambda: self.run(f"test -S {self._run_folder}/zebra"))
-        return [self._start("bfdd", f"/dev/null --bfdctl {self._run_folder}/bfd"), self._start("bgpd", "$PWD/config"), zebra]
+        return [self._start("bfdd", f"/dev/null --bfdctl {self._run_folder}/bfd"),
+                self._start("bgpd", "$PWD/config"), zebra]
 
     def _start(self, daemon, config):
         folder = self._run_folder

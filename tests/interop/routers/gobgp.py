@@ -30,7 +30,9 @@ class Gobgp(Router):
     def customer_config(self):
         config = f'[global]\nconfig = {{as = {self.asn}, router-id = "{self.machine.address}"}}\n'
         # Left to itself, it gives its IPv4 address as the next hop of IPv6 routes on an IPv4 session.
-        config += f"""apply-policy.config = {{export-policy-list = ["next-hop"], default-export-policy = "accept-route"}}
+        config += f"""[global.apply-policy.config]
+export-policy-list = ["next-hop"]
+default-export-policy = "accept-route"
 [[policy-definitions]]
 name = "next-hop"
 [[policy-definitions.statements]]
@@ -71,7 +73,8 @@ long-lived-graceful-restart.config = {{enabled = {long_lived}, restart-time = {s
         for route in routes:
             self.announced[route.prefix] = route
             options = {"aspath": map(str, route.as_path), "community": route.communities_of("standard"),
-                       "large-community": route.communities_of("large"), "med": [str(route.med)] * (route.med is not None)}
+                       "large-community": route.communities_of("large"),
+                       "med": [str(route.med)] * (route.med is not None)}
             words = [f"{name} {value}" for name, values in options.items() if (value := ",".join(values))]
             words += [c.replace("target:", "rt ") for c in route.communities_of("extended")]
             self.run(f"gobgp global rib add -a {route.family} {route.prefix} origin igp {' '.join(words)}")
@@ -81,8 +84,10 @@ long-lived-graceful-restart.config = {{enabled = {long_lived}, restart-time = {s
             self.run(f"gobgp global rib del -a {route.family} {route.prefix}")
 
     def routes(self):
-        tables = [json.loads(self.run(f"gobgp -j global rib -a {family}")) for family in ("ipv4", "ipv6", "vpnv4", "vpnv6")]
-        return [parse_path(path) for table in tables for paths in table.values() for path in paths if "neighbor-ip" in path]
+        tables = [json.loads(self.run(f"gobgp -j global rib -a {family}"))
+                  for family in ("ipv4", "ipv6", "vpnv4", "vpnv6")]
+        return [parse_path(path) for table in tables for paths in table.values() for path in paths
+                if "neighbor-ip" in path]
 
     def _neighbours(self):
         return {peer["conf"]["neighbor_address"]: peer["state"] for peer in json.loads(self.run("gobgp -j neighbor"))}

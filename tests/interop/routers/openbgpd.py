@@ -18,8 +18,10 @@ def network(route):
 
 
 def parse_path(path):
-    communities = [WELL_KNOWN.get(word, word) for word in path.get("communities", [])] + path.get("large_communities", [])
-    communities += [c.replace("rt ", "target:").replace("soo ", "origin:") for c in path.get("extended_communities", [])]
+    communities = [WELL_KNOWN.get(word, word) for word in path.get("communities", [])]
+    communities += path.get("large_communities", [])
+    communities += [c.replace("rt ", "target:").replace("soo ", "origin:")
+                    for c in path.get("extended_communities", [])]
     *rd, prefix = path["prefix"].removeprefix("rd ").split()
     return Route(prefix, tuple(map(int, path["aspath"].split())), frozenset(communities), path["metric"] or None,
                  path["localpref"], path["exit_nexthop"].removeprefix("::ffff:"), rd[0] if rd else None)
