@@ -32,6 +32,7 @@ void add_playing_options(CLI::App* command, Options& options) {
       ->add_option("--sample", options.sample, "Customers to probe from start to end, whatever the steps do")
       ->capture_default_str();
   command->add_flag("!--no-pin", options.pin, "Do not give hosts and I/O nodes cores of their own");
+  command->add_flag("--insecure", options.insecure, "No TLS, seals or tokens, to measure what they cost");
 }
 
 void declare(CLI::App& app, Arguments& arguments) {

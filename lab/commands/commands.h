@@ -18,6 +18,7 @@ struct Options {
   uint32_t shards = 0;         // zero is as many as are needed
   uint32_t sample = 16;        // customers that are probed from start to end
   bool pin = true;
+  bool insecure = false;
 };
 
 // For a run across machines.

@@ -51,15 +51,16 @@ class Turn {
                                        kRecordEnding)) {}
 
   Result<> lead() {
+    machine_.keys = make_keys(layout_.fleet(), options_.insecure);
     if (Result<> opened = open(runtime::random_bits()); !opened) return opened;
     const Result<std::unique_ptr<Bulletin>> bulletin =
-        Bulletin::open(run_, plan_, layout_, operator_address_, *part_);
+        Bulletin::open(run_, machine_.keys, plan_, layout_, operator_address_, *part_);
     if (!bulletin) return bulletin.error();
     const auto announce = [] {
       say("Time 0 is {:.3f} in Unix time.", to_seconds(std::chrono::system_clock::now().time_since_epoch()));
     };
-    const History history =
-        conduct(plan_, layout_, **bulletin, {.sample = options_.sample, .at_zero = announce});
+    const History history = conduct(plan_, layout_, **bulletin,
+                                    {.sample = options_.sample, .at_zero = announce, .keys = machine_.keys});
     PartRecord record = part_->record();
     record.history = history;
     if (Result<> kept = keep(record); !kept || history.broken_off.empty()) return kept;
@@ -70,6 +71,7 @@ class Turn {
     // The cues so far say whether its daemon should be running at all.
     const Result<News> past = ask();
     if (!past) return past.error();
+    machine_.keys = past->keys;
     if (Result<> opened = open(past->run.id); !opened) return opened;
     if (layout_.daemons_on(troupe_.index).empty() && !past->cues.empty())
       return fail("peers cannot rejoin a run");

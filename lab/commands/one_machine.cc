@@ -65,8 +65,31 @@ Result<Evidence> perform(const Plan& plan, const Layout& layout, const Machine& 
   return evidence;
 }
 
+fs::path write_context(const Layout& layout, const FleetKeys& keys, const fs::path& folder) {
+  std::vector<security::SiteContext> sites;
+  for (uint32_t site = 0; site < layout.fleet().sites; ++site)
+    sites.push_back(admin_context(layout, keys, site));
+  write_secret(folder / "admin.yaml", security::print_context(sites));
+  return folder / "admin.yaml";
+}
+
+void print_nodes(const Layout& layout, uint32_t lab, const fs::path& context) {
+  say("\n  {:<22} {:<11} {:<8} {:<6} ADDRESS", "NODE", "ROLE", "RACK", "STATE");
+  for (const NodeName node : daemons_of(layout.fleet())) {
+    say("  {:<22} {:<11} rack-{:<3} {:<6} {}", to_string(node), to_string(node.role),
+        rack_of(layout.fleet(), node), "up", layout.address_of(node));
+  }
+  const fs::path perch = fs::proximate(fs::read_symlink("/proc/self/exe").replace_filename("perch"));
+  say("\nLab {0} is up and under load. Ctrl-C or `perch-lab down {0}` stops it and prints the verdict. "
+      "Try:\n",
+      lab);
+  say("  export PERCH_CONFIG={}", context.string());
+  if (layout.fleet().sites > 1) say("  export PERCH_SITE=site-0");
+  say("  {0} status && {0} drain host-0", (fs::path(".") / perch).string());
+}
+
 int stage(const Plan& plan, const Layout& layout, Venue venue, const Options& options,
-          const Performance& performance) {
+          Performance performance) {
   const Result<std::unique_ptr<Workspace>> workspace = Workspace::create();
   if (!workspace) return give_up(workspace.error());
   const fs::path& scratch = (*workspace)->scratch();
@@ -81,7 +104,14 @@ int stage(const Plan& plan, const Layout& layout, Venue venue, const Options& op
       venue.cores.pinned() ? "pinned to cores" : "not pinned");
   catch_interrupts();
   venue.cores.confine_lab();
-  const Machine machine{**workspace, std::move(venue.cores), logs, scratch, venue.separate_controllers};
+  performance.keys = make_keys(fleet, options.insecure);
+  if (performance.leave_running) {
+    performance.at_zero = [&, context = write_context(layout, performance.keys, scratch)] {
+      print_nodes(layout, venue.block - kFirstSharedBlock, context);
+    };
+  }
+  const Machine machine{**workspace, std::move(venue.cores),     logs,
+                        scratch,     venue.separate_controllers, performance.keys};
   const Result<Evidence> evidence = perform(plan, layout, machine, performance);
   if (!evidence) return give_up(evidence.error());
 
@@ -94,20 +124,6 @@ int stage(const Plan& plan, const Layout& layout, Venue venue, const Options& op
 Plan plan_for(const Scenario& scenario, const Options& options) {
   return {scenario,
           std::min(options.shards != 0 ? options.shards : Plan::shards_wanted(scenario), kMostShards)};
-}
-
-void print_nodes(const Layout& layout, uint32_t lab) {
-  say("\n  {:<22} {:<11} {:<8} {:<6} ADDRESS", "NODE", "ROLE", "RACK", "STATE");
-  for (const NodeName node : daemons_of(layout.fleet())) {
-    say("  {:<22} {:<11} rack-{:<3} {:<6} {}", to_string(node), to_string(node.role),
-        rack_of(layout.fleet(), node), "up", layout.address_of(node));
-  }
-  const fs::path perch = fs::proximate(fs::read_symlink("/proc/self/exe").replace_filename("perch"));
-  say("\nLab {0} is up and under load. Ctrl-C or `perch-lab down {0}` stops it and prints the verdict. "
-      "Try:\n",
-      lab);
-  say("  export PERCH_API={}", fmt::join(layout.controllers(0), ","));
-  say("  {0} status && {0} drain host-0", (fs::path(".") / perch).string());
 }
 
 // Its command line has a zero after each word.
@@ -139,11 +155,10 @@ int up(Scenario scenario, const Options& options) {
 
   Venue venue{choose_cores(scenario.fleet, options)};
   if (const Result<> claimed = claim_block(venue); !claimed) return give_up(claimed.error());
-  const uint32_t number = venue.block - kFirstSharedBlock;
   const Plan plan = plan_for(scenario, options);
   const Layout layout = Layout::on_loopback(scenario.fleet, plan.shards(), venue.block);
   return stage(plan, layout, std::move(venue), options,
-               {std::max(options.sample, kProbedWhileUp), [&] { print_nodes(layout, number); }, true});
+               {.sample = std::max(options.sample, kProbedWhileUp), .leave_running = true});
 }
 
 int down(const std::string& which) {

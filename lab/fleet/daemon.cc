@@ -5,6 +5,8 @@
 #include <fstream>
 
 #include "lab/fleet/namespaces.h"
+#include "security/authority.h"
+#include "security/token.h"
 
 namespace perch::lab {
 
@@ -36,13 +38,33 @@ std::string Daemon::node_file() const {
   return text;
 }
 
+// Returns the lines of node.yaml that name them.
+std::string Daemon::write_keys() const {
+  if (machine_.keys.empty()) return "insecure: true\n";
+  using security::NodeRole;
+  const SiteKeys& keys = machine_.keys[name_.site];
+  const security::Authority authority = *security::Authority::from_pem(keys.authority);
+  const NodeRole role = name_.role == Role::host         ? NodeRole::host
+                        : name_.role == Role::controller ? NodeRole::controller
+                                                         : NodeRole::io;
+  const fs::path key_file = file(machine_.data, ".pem");
+  const fs::path ca_file = file(machine_.data, ".ca.pem");
+  write_secret(key_file, authority.issue({local_name(name_), role, layout_.address_of(name_)}));
+  write_secret(ca_file, authority.certificate_pem());
+  std::string lines =
+      fmt::format("key_file: {}\nca_file: {}\n", key_file.filename().string(), ca_file.filename().string());
+  if (role == NodeRole::controller)
+    lines += fmt::format("admin_token_sha256: {}\n", security::hash_token(keys.admin_token));
+  return lines;
+}
+
 Result<> Daemon::switch_on() {
   if (name_.role == Role::controller && machine_.separate_controllers) {
     Result<runtime::Descriptor> network = make_network_for(layout_.address_of(name_), machine_.workspace);
     if (!network) return network.error();
     network_ = *std::move(network);
   }
-  std::ofstream(file(machine_.data, ".yaml")) << node_file();
+  std::ofstream(file(machine_.data, ".yaml")) << node_file() << write_keys();
   on_ = true;
   return start();
 }

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "lab/fleet/cores.h"
-#include "lab/fleet/layout.h"
+#include "lab/fleet/keys.h"
 #include "lab/fleet/process.h"
 
 namespace perch::lab {
@@ -13,6 +13,7 @@ struct Machine {
   std::filesystem::path logs;
   std::filesystem::path data;         // config files and the controllers' disks
   bool separate_controllers = false;  // each in a network namespace of its own
+  FleetKeys keys;
 };
 
 // One node of the fleet, through all the processes that play it in turn. Faults may overlap: it runs when
@@ -46,6 +47,7 @@ class Daemon {
   [[nodiscard]] std::filesystem::path file(const std::filesystem::path& folder,
                                            std::string_view ending) const;
   [[nodiscard]] std::string node_file() const;
+  [[nodiscard]] std::string write_keys() const;
   Result<> start();
   Result<> replace_disk(Disk disk);
 

@@ -9,8 +9,7 @@
 
 namespace perch::lab {
 
-// perchd's defaults.
-inline constexpr uint16_t kApiPort = 7480;
+// perchd's default.
 inline constexpr uint16_t kVxlanPort = 4789;
 
 class Layout {

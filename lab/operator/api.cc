@@ -2,9 +2,7 @@
 
 #include <thread>
 
-#include <httplib.h>
-
-#include "lab/fleet/layout.h"
+#include "security/api_connections.h"
 
 namespace perch::lab {
 namespace {
@@ -14,26 +12,23 @@ constexpr Duration kTimePerByte = 5us;
 constexpr Duration kRetryPause = 50ms;
 constexpr int kOutcomeUnknown = 504;
 
-httplib::Result exchange(httplib::Client& client, const Request& request) {
-  if (request.method == Request::Method::get) return client.Get(request.path);
-  if (request.method == Request::Method::remove) return client.Delete(request.path);
-  return client.Post(request.path, request.body, "application/json");
+httplib::Request http_form(const Request& request) {
+  constexpr std::array kMethods{"GET", "POST", "DELETE"};
+  return {.method = kMethods.at(raw(request.method)), .path = request.path, .body = request.body};
 }
 
 }  // namespace
 
+Api::Api(const security::SiteContext& site)
+    : controllers_(site.api), connections_(std::make_shared<security::ApiConnections>(site)) {}
+
 Answer Api::ask_controller(uint32_t number, const Request& request) const {
-  httplib::Client client(perch::to_string(controllers_[number]), kApiPort);
-  client.set_tcp_nodelay(true);
-  client.set_connection_timeout(kConnectTimeout);
-  client.set_read_timeout(request.timeout);
-  client.set_write_timeout(request.timeout);
-  const httplib::Result result = exchange(client, request);
+  const httplib::Result result =
+      connections_->send(controllers_[number], http_form(request), {kConnectTimeout, request.timeout});
   if (!result) {
     const httplib::Error error = result.error();
-    return {
-        .problem = fmt::format("controller-{} did not answer ({})", number, httplib::to_string(error)),
-        .left_in_doubt = error != httplib::Error::Connection && error != httplib::Error::ConnectionTimeout};
+    return {.problem = fmt::format("controller-{} did not answer ({})", number, httplib::to_string(error)),
+            .left_in_doubt = !security::nothing_was_sent(error)};
   }
   Json body = Json::parse(result->body, nullptr, false);
   if (!body.is_object()) return {.problem = "the answer is not a JSON object", .left_in_doubt = true};

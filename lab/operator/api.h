@@ -7,6 +7,11 @@
 
 #include "base/address.h"
 #include "base/time.h"
+#include "security/context.h"
+
+namespace perch::security {
+class ApiConnections;
+}
 
 namespace perch::lab {
 
@@ -35,7 +40,7 @@ struct Request {
 // it.
 class Api {
  public:
-  explicit Api(std::vector<Ipv4Address> controllers) : controllers_(std::move(controllers)) {}
+  explicit Api(const security::SiteContext& site);
 
   Answer ask(const Request& request);
   Answer get(std::string path) { return ask({.path = std::move(path)}); }
@@ -50,7 +55,8 @@ class Api {
   void try_another() { current_ = (current_ + 1) % controllers_.size(); }
 
  private:
-  std::vector<Ipv4Address> controllers_;
+  std::vector<Endpoint> controllers_;
+  std::shared_ptr<security::ApiConnections> connections_;
   std::atomic<uint32_t> current_ = 0;
 };
 

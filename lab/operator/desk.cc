@@ -5,19 +5,20 @@
 namespace perch::lab {
 namespace {
 
-std::deque<Api> apis_of(const Layout& layout) {
+std::deque<Api> apis_of(const Layout& layout, const FleetKeys& keys) {
   std::deque<Api> apis;
-  for (uint32_t site = 0; site < layout.fleet().sites; ++site) apis.emplace_back(layout.controllers(site));
+  for (uint32_t site = 0; site < layout.fleet().sites; ++site)
+    apis.emplace_back(admin_context(layout, keys, site));
   return apis;
 }
 
 }  // namespace
 
-Desk::Desk(const Plan& plan, const Layout& layout, Stage& stage)
+Desk::Desk(const Plan& plan, const Layout& layout, const FleetKeys& keys, Stage& stage)
     : plan(plan),
       layout(layout),
       stage(stage),
-      apis(apis_of(layout)),
+      apis(apis_of(layout, keys)),
       observer(plan, apis, clock),
       probes_(plan.customers().size()) {}
 

@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "lab/fleet/layout.h"
+#include "lab/fleet/keys.h"
 #include "lab/operator/cue.h"
 #include "lab/operator/observer.h"
 
@@ -11,7 +11,7 @@ namespace perch::lab {
 // The operator's desk: its tools, and the books that the threads of all its steps share.
 class Desk {
  public:
-  Desk(const Plan& plan, const Layout& layout, Stage& stage);
+  Desk(const Plan& plan, const Layout& layout, const FleetKeys& keys, Stage& stage);
 
   const Plan& plan;
   const Layout& layout;

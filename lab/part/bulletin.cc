@@ -60,9 +60,10 @@ Bulletin::Bulletin(const RunLabel& run, const Plan& plan, const Layout& layout, 
   });
 }
 
-Result<std::unique_ptr<Bulletin>> Bulletin::open(const RunLabel& run, const Plan& plan, const Layout& layout,
-                                                 Ipv4Address address, Part& own) {
+Result<std::unique_ptr<Bulletin>> Bulletin::open(const RunLabel& run, const FleetKeys& keys, const Plan& plan,
+                                                 const Layout& layout, Ipv4Address address, Part& own) {
   std::unique_ptr<Bulletin> bulletin(new Bulletin(run, plan, layout, own));
+  bulletin->keys_ = keys;
   httplib::Server& server = *bulletin->server_;
   int listening = -1;
   server.set_socket_options([&listening](int socket) {
@@ -138,7 +139,10 @@ News Bulletin::answer(const Inquiry& inquiry) {
     reader.posted.wait_for(lock, reader.plays_peers ? kPeersWait : kDaemonWait,
                            [&] { return reader.cues.size() > seen; });
   }
-  return {run_, runtime::monotonic_now(), {reader.cues.begin() + seen, reader.cues.end()}};
+  return {run_,
+          runtime::monotonic_now(),
+          {reader.cues.begin() + seen, reader.cues.end()},
+          inquiry.pulse ? FleetKeys{} : keys_};
 }
 
 std::optional<News> inquire(Ipv4Address operator_address, const Inquiry& inquiry) {

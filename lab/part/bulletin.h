@@ -52,13 +52,14 @@ struct News {
   RunLabel run;
   Time now{};
   std::vector<TimedCue> cues;
+  FleetKeys keys;  // for a part that is not yet running; in the clear, as the lab trusts its network
 };
 
 class Bulletin : public Stage {
  public:
   // `own` is the part of the operator's machine, which is the last.
-  static Result<std::unique_ptr<Bulletin>> open(const RunLabel& run, const Plan& plan, const Layout& layout,
-                                                Ipv4Address address, Part& own);
+  static Result<std::unique_ptr<Bulletin>> open(const RunLabel& run, const FleetKeys& keys, const Plan& plan,
+                                                const Layout& layout, Ipv4Address address, Part& own);
   ~Bulletin() override;
 
   void give(const Cue& cue, Time at) override;
@@ -79,6 +80,7 @@ class Bulletin : public Stage {
   News answer(const Inquiry& inquiry);
 
   RunLabel run_;
+  FleetKeys keys_;
   const Plan& plan_;
   Part& own_;
   Nodes daemons_;  // by machine

@@ -30,7 +30,10 @@ struct Backlog {
 class Conductor {
  public:
   Conductor(const Plan& plan, const Layout& layout, Stage& stage, const Performance& performance)
-      : desk_(plan, layout, stage), configs_(desk_), performance_(performance), sample_(desk_) {}
+      : desk_(plan, layout, performance.keys, stage),
+        configs_(desk_),
+        performance_(performance),
+        sample_(desk_) {}
 
   History run() {
     history_.steps.resize(desk_.scenario().steps.size());

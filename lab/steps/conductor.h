@@ -2,7 +2,7 @@
 
 #include <functional>
 
-#include "lab/fleet/layout.h"
+#include "lab/fleet/keys.h"
 #include "lab/operator/cue.h"
 
 namespace perch::lab {
@@ -12,6 +12,7 @@ struct Performance {
 
   std::function<void()> at_zero = [] {};
   bool leave_running = false;  // until the lab is interrupted
+  FleetKeys keys;
 };
 
 // Plays a scenario as its operator: waits for the fleet, applies the config, waits until all tables have

@@ -2,7 +2,7 @@
 
 #include <thread>
 
-#include <httplib.h>
+#include "security/api_connections.h"
 
 namespace perch::cli {
 namespace {
@@ -29,15 +29,6 @@ std::string path_part(std::string_view name) {
   return escaped(name);
 }
 
-// A paused controller's kernel still takes requests. Finding that out with a harmless one is quick, and
-// leaves no change in doubt. One that is only slow gets its turn in the next round.
-bool is_stalled(Endpoint controller) {
-  httplib::Client http(to_string(controller.address), controller.port);
-  http.set_connection_timeout(kConnectTimeout);
-  http.set_read_timeout(kConnectTimeout);
-  return http.Get("/v1/etcd").error() == httplib::Error::Read;
-}
-
 }  // namespace
 
 struct Client::Attempt {
@@ -46,7 +37,13 @@ struct Client::Attempt {
 };
 
 std::string customer_path(std::string_view name) { return "/v1/customers/" + path_part(name); }
+std::string token_path(std::string_view name) { return "/v1/tokens/" + path_part(name); }
 std::string node_path(std::string_view name) { return "/v1/nodes/" + path_part(name); }
+
+Client::Client(security::SiteContext site)
+    : site_(std::move(site)),
+      controllers_(site_.api),
+      connections_(std::make_shared<security::ApiConnections>(site_)) {}
 
 Json Client::get(const std::string& path, const Query& query) {
   std::string target = path;
@@ -105,25 +102,17 @@ Json Client::call(const Request& request) {
 
 Client::Attempt Client::try_once(const Request& request) {
   const Endpoint controller = controllers_[current_];
-  if (greeted_.insert(controller).second && controllers_.size() > 1 && is_stalled(controller))
-    return {.failure = {Cause::refused, "no answer"}};
-
   const auto patience = kAnswerTimeout + 1s * (request.body.size() / kBytesForEachExtraSecond);
-  httplib::Client http(to_string(controller.address), controller.port);
-  http.set_connection_timeout(kConnectTimeout);
-  http.set_read_timeout(patience);
-  http.set_write_timeout(patience);
-  http.set_url_encode(false);
-
   httplib::Request sent;
   sent.method = request.method;
   sent.path = request.target;
   sent.body = request.body;
   // JSON is YAML too.
   if (!sent.body.empty()) sent.set_header("Content-Type", "application/yaml");
-  const httplib::Result response = http.send(sent);
-  if (response.error() == httplib::Error::Connection || response.error() == httplib::Error::ConnectionTimeout)
-    return {.failure = {Cause::refused, "cannot connect"}};
+  const httplib::Result response = connections_->send(controller, sent, {kConnectTimeout, patience});
+  if (response.error() == httplib::Error::SSLServerVerification)
+    return {.failure = {Cause::refused, "its certificate is not that of a controller of " + site_.name}};
+  if (security::nothing_was_sent(response.error())) return {.failure = {Cause::refused, "cannot connect"}};
   if (!response) return {.failure = {Cause::outcome_unknown, "no answer"}};
 
   const int status = response->status;

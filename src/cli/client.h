@@ -1,7 +1,7 @@
 #pragma once
 
 #include <map>
-#include <set>
+#include <memory>
 #include <vector>
 
 #include <nlohmann/json.hpp>
@@ -10,6 +10,10 @@
 #include "base/time.h"
 #include "cli/failure.h"
 #include "cli/target.h"
+
+namespace perch::security {
+class ApiConnections;
+}
 
 namespace perch::cli {
 
@@ -20,7 +24,7 @@ using Query = std::map<std::string, std::string>;
 // and throws a Failure if none says yes.
 class Client {
  public:
-  explicit Client(security::SiteContext site) : site_(std::move(site)), controllers_(site_.api) {}
+  explicit Client(security::SiteContext site);
   explicit Client(const Target& target) : Client(chosen_site(target)) {}
 
   [[nodiscard]] const security::SiteContext& site() const { return site_; }
@@ -48,12 +52,13 @@ class Client {
 
   security::SiteContext site_;
   std::vector<Endpoint> controllers_;
-  std::set<Endpoint> greeted_;
+  std::shared_ptr<security::ApiConnections> connections_;
   size_t current_ = 0;
 };
 
 // The paths of things in the API.
 std::string customer_path(std::string_view name);
 std::string node_path(std::string_view name);
+std::string token_path(std::string_view name);
 
 }  // namespace perch::cli

@@ -3,6 +3,7 @@
 // The commands of `perch`. Each prints its result, and throws a Failure if it does not succeed.
 
 #include "cli/client.h"
+#include "security/identity.h"
 
 namespace perch::cli {
 
@@ -23,6 +24,9 @@ struct Arguments {
   uint64_t limit = 0;
   std::string daemon;
   std::string reflector;
+  std::string name;
+  std::string role;
+  std::map<security::NodeRole, std::vector<std::string>> new_nodes;
 };
 
 // status.cc
@@ -48,6 +52,18 @@ void show_routes(const Arguments& arguments);
 void show_fib(const Arguments& arguments);
 void show_circuits(const Arguments& arguments);
 void show_neighbours(const Arguments& arguments);
+
+// init.cc
+void init(const Arguments& arguments);
+void add_node(const Arguments& arguments);
+void renew(const Arguments& arguments);
+
+// access.cc
+void create_token(const Arguments& arguments);
+void list_tokens(const Arguments& arguments);
+void revoke_token(const Arguments& arguments);
+void who_am_i(const Arguments& arguments);
+void audit(const Arguments& arguments);
 
 // operate.cc
 void move(const Arguments& arguments);

@@ -30,12 +30,14 @@ class CommandLine {
     app_.add_flag("--json", arguments_.json, "Print the result as JSON");
     app_.fallthrough()->require_subcommand(1);
     app_.footer(
-        "Example:\n  perch --api 192.0.2.1,192.0.2.2,192.0.2.3 status\n\n"
+        "Example:\n  perch --config ams/admin.yaml status\n\n"
         "Exits 0 on success, 1 if it failed, was refused or has an unknown outcome, and 2 on bad input.");
     add_views();
     add_config();
     add_show();
     add_operations();
+    add_keys();
+    add_access();
   }
 
   // Throws a Failure.
@@ -172,7 +174,58 @@ class CommandLine {
     with_nodes(add(app_, "fence", fence,
                    "Declare silent nodes gone. Switch them off first, or a customer may get two owners",
                    "fence host-3 io-1"));
-    with_customer(add(app_, "pardon", pardon, "Let a customer that crashed hosts share them again", "pardon acme"));
+    with_customer(
+        add(app_, "pardon", pardon, "Let a customer that crashed hosts share them again", "pardon acme"));
+  }
+
+  CLI::App& with_folder(CLI::App& command) {
+    command.add_option("folder", arguments_.file, "Where the site's keys and files are kept")->required();
+    return command;
+  }
+
+  CLI::Option* add_new_nodes(CLI::App& command, security::NodeRole role) {
+    return command
+        .add_option(fmt::format("--{}", name_of(role)), arguments_.new_nodes[role],
+                    "A node; without a rack, it is alone in one")
+        ->type_name("NAME=ADDRESS[@RACK]");
+  }
+
+  void add_keys() {
+    using enum security::NodeRole;
+    auto& first =
+        with_folder(add(app_, "init", init, "Make a new site's keys, its nodes' files and an admin token",
+                        "init ams --site ams --controller c0=192.0.2.1@r0 --io io-0=192.0.2.11@r0 --host "
+                        "host-0=192.0.2.21@r0"));
+    add_new_nodes(first, controller)->required();
+    auto& later = with_folder(add(app_, "add-node", add_node, "Make the key and file of another node",
+                                  "add-node ams --host host-9=192.0.2.30@r1"));
+    for (CLI::App* command : {&first, &later}) {
+      add_new_nodes(*command, io);
+      add_new_nodes(*command, host);
+    }
+    with_folder(add(app_, "renew", renew, "Give nodes new keys and certificates", "renew ams host-0"))
+        .add_option("node", arguments_.nodes)
+        ->required();
+  }
+
+  void add_access() {
+    auto& token = add_group("token", "Say who may use the site");
+    auto& create = add(token, "create", create_token, "Make a token, and write it to a context file",
+                       "token create acme-noc --role customer --customer acme --out acme.yaml");
+    create.add_option("name", arguments_.name, "What the audit log will call its holder")->required();
+    create
+        .add_option("--role", arguments_.role,
+                    "An operator reads, drains, moves and fences; a customer reads its own sandbox")
+        ->required()
+        ->check(CLI::IsMember({"admin", "operator", "customer"}));
+    create.add_option("--customer", arguments_.customer, "For the role customer");
+    create.add_option("-o,--out", arguments_.file, "A new file")->required()->type_name("FILE");
+    add(token, "list", list_tokens, "The tokens that work", "token list");
+    add(token, "revoke", revoke_token, "End a token at once", "token revoke acme-noc")
+        .add_option("name", arguments_.name)
+        ->required();
+    add(app_, "whoami", who_am_i, "The name and role of your token", "whoami");
+    add(app_, "audit", audit, "Who changed what, and who was turned away", "audit");
   }
 
   CLI::App app_{"Configures and operates a Perch site.", "perch"};

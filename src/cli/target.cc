@@ -59,8 +59,7 @@ std::vector<SiteContext> named_sites(const Target& target) {
 std::vector<SiteContext> chosen_sites(const Target& target) {
   if (target.addresses.empty()) return named_sites(target);
   const std::vector<Endpoint> api = parse_addresses(target.addresses);
-  if (target.addresses.starts_with(kPlain) || target.config.empty())
-    return {{.name = to_string(api.front()), .api = api}};
+  if (target.addresses.starts_with(kPlain)) return {{.name = to_string(api.front()), .api = api}};
 
   std::vector<SiteContext> sites = named_sites(target);
   if (sites.size() > 1)

@@ -27,6 +27,8 @@ struct Principal {
   std::string name;
   Access access = Access::customer;
   CustomerId customer{};  // for Access::customer
+
+  bool operator==(const Principal&) const = default;
 };
 
 struct Request {
@@ -34,11 +36,13 @@ struct Request {
   std::string path;  // percent-decoded, without the query
   std::map<std::string, std::string> query;
   std::string body;
-  bool forwarded = false;  // by another controller, so never to be forwarded again
+  bool forwarded = false;        // by another controller, so never to be forwarded again
+  bool from_controller = false;  // by its certificate
   std::shared_ptr<const ParsedBody> parsed;
-  std::string token;  // a secret: never to be logged or answered
-  std::string from;   // the client's address
-  Principal caller;   // set by the leader before any handler runs
+  std::string token;   // a secret: never to be logged or answered
+  std::string from;    // the client's address
+  int64_t unix_s = 0;  // when it came
+  Principal caller;    // set by the leader before any handler runs
 };
 
 // Parses and checks a config document ahead of Controller::handle(), which would otherwise do so itself.
@@ -54,6 +58,10 @@ struct Response {
 };
 
 using Reply = std::function<void(Response)>;
+
+// There is no such token, or its role does not allow the request.
+Response unauthenticated();
+Response forbidden(std::string_view message);
 
 // Nothing was stored, nor will be.
 Response refused(std::string_view message);

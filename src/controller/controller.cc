@@ -1,4 +1,5 @@
-// A controller follows, loads or leads. It loses the lead by dropping its Leader, and with it all that it knew.
+// A controller follows, loads or leads. It loses the lead by dropping its Leader, and with it all that it
+// knew.
 
 #include "controller/controller.h"
 
@@ -7,6 +8,7 @@
 #include "controller/election.h"
 #include "controller/front_desk.h"
 #include "controller/views.h"
+#include "ownership/solo.h"
 
 namespace perch::controller {
 namespace {
@@ -16,11 +18,21 @@ using runtime::StreamId;
 constexpr Duration kHelloInterval = 200ms;
 constexpr Duration kRestAfterBadState = 5s;
 constexpr size_t kMaxCallers = 4096;
+constexpr Rate kComplaints{1, 10s};
 
 bool is_valid(const proto::Hello& hello) {
   const bool has_role = hello.role() != proto::ROLE_UNSPECIFIED && proto::Role_IsValid(hello.role());
   const std::string& name = hello.process().node();
   return has_role && hello.process().incarnation() != 0 && !name.empty() && name.size() <= 255;
+}
+
+bool fits(const proto::Hello& hello, const security::Identity& identity) {
+  constexpr std::array kRoles{proto::ROLE_HOST, proto::ROLE_IO, proto::ROLE_CONTROLLER};  // by NodeRole
+  const CustomerId solo_for{hello.solo_for()};
+  return hello.role() == kRoles.at(raw(identity.role)) &&
+         hello.process().address() == identity.address.value &&
+         hello.process().node() ==
+             (solo_for == CustomerId{} ? identity.name : ownership::solo_name(identity.name, solo_for));
 }
 
 }  // namespace
@@ -53,7 +65,8 @@ class Controller::State {
     if (!message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) return hang_up(stream);
     if (message.has_hello()) return on_hello(stream, message.hello());
     const auto caller = callers_.find(stream);
-    if (caller == callers_.end() || caller->second.hello.role() == proto::ROLE_CONTROLLER) return hang_up(stream);
+    if (caller == callers_.end() || caller->second.hello.role() == proto::ROLE_CONTROLLER)
+      return hang_up(stream);
     if (leader_ && message.has_report()) leader_->on_report(stream, caller->second.hello, message.report());
     if (leader_ && message.has_answer()) leader_->queries.on_answer(message.answer());
   }
@@ -67,7 +80,8 @@ class Controller::State {
   Time poll() {
     if (auto victory = election_.take_victory()) take_over(*victory);
     if (ledger_ && (ledger_->broken() || election_.generation() > generation_)) {
-      spdlog::warn("event=stepping_down cause=\"{}\"", ledger_->broken().value_or("another controller leads"));
+      spdlog::warn("event=stepping_down cause=\"{}\"",
+                   ledger_->broken().value_or("another controller leads"));
       step_down();
     }
     const Time now = network_.now();
@@ -76,14 +90,23 @@ class Controller::State {
     Time deadline = kNever;
     if (leader_) deadline = leader_->poll();
     if (desk_) deadline = std::min(deadline, desk_->poll());
-    if (now > ledger_->confirmed_at() + Election::kTakeover) deadline = std::min(deadline, election_.poll(false));
+    if (now > ledger_->confirmed_at() + Election::kTakeover)
+      deadline = std::min(deadline, election_.poll(false));
     return std::min(deadline, ledger_->poll(now));
   }
 
  private:
   void on_hello(StreamId stream, const proto::Hello& hello) {
-    if (!is_valid(hello) || (!callers_.contains(stream) && callers_.size() >= kMaxCallers)) return hang_up(stream);
-    // A node has one stream to us, so an earlier one from the same place is dead, whether or not we were told.
+    if (!is_valid(hello) || (!callers_.contains(stream) && callers_.size() >= kMaxCallers))
+      return hang_up(stream);
+    if (const security::Identity* identity = network_.identity(stream); identity && !fits(hello, *identity)) {
+      if (complaints_.take(network_.now(), kComplaints))
+        spdlog::warn("event=hello_refused certificate={} cause=\"another name, role or address\"",
+                     identity->name);
+      return hang_up(stream);
+    }
+    // A node has one stream to us, so an earlier one from the same place is dead, whether or not we were
+    // told.
     const auto earlier = std::ranges::find_if(callers_, [&](const auto& entry) {
       const proto::Process& known = entry.second.hello.process();
       return entry.first != stream && known.node() == hello.process().node() &&
@@ -148,6 +171,7 @@ class Controller::State {
   Store& store_;
   Election election_;
   Callers callers_;
+  TokenBucket complaints_;
   Time rest_until_ = Time::min();
 
   // While following.
@@ -167,9 +191,13 @@ Controller::Controller(Options options, runtime::Network& network, Store& store)
 
 Controller::~Controller() = default;
 
-void Controller::handle(Request request, Reply reply) { state_->handle(std::move(request), std::move(reply)); }
+void Controller::handle(Request request, Reply reply) {
+  state_->handle(std::move(request), std::move(reply));
+}
 void Controller::on_message(StreamId stream, Bytes message) { state_->on_message(stream, message); }
-void Controller::on_closed(StreamId stream, runtime::CloseReason reason) { state_->on_closed(stream, reason); }
+void Controller::on_closed(StreamId stream, runtime::CloseReason reason) {
+  state_->on_closed(stream, reason);
+}
 Time Controller::poll() { return state_->poll(); }
 
 }  // namespace perch::controller

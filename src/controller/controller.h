@@ -29,6 +29,7 @@ struct Options {
   Incarnation incarnation{};
   uint64_t seed = 0;
   std::vector<Peer> controllers;  // this one too; all listen at the port of `self`
+  std::string admin_token_hash;   // without one, the API asks for no token
   PowerStatus power_status;       // optional
 };
 

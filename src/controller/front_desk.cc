@@ -68,6 +68,10 @@ constexpr std::array kRoutes{
     Route{"POST", "/v1/undrain", undrain, Needs::commit, Access::operations},
     Route{"GET", "/v1/drains", list_drains, Needs::settled},
     Route{"POST", "/v1/fence", fence, Needs::commit, Access::operations},
+    Route{"GET", "/v1/tokens", list_tokens, Needs::barrier, Access::admin},
+    Route{"POST", "/v1/tokens", create_token, Needs::commit},
+    Route{"DELETE", "/v1/tokens/*", revoke_token, Needs::commit},
+    Route{"GET", "/v1/audit", list_audit, Needs::barrier, Access::admin},
 };
 
 // What stands in `path` for each * of `pattern`, if it matches.
@@ -115,6 +119,33 @@ void release(const Call& call, Needs needs, Response response, Reply reply) {
   });
 }
 
+void turn_away(Leader& leader, const Request& request, Response response, const Reply& reply) {
+  leader.audit.add(leader.cell.now(), describe(request, response));
+  reply(std::move(response));
+}
+
+// Answers the request if it is not allowed. A customer learns nothing of whether another exists.
+bool is_allowed(const Call& call, Access needed, const Reply& reply) {
+  const Principal& caller = call.request.caller;
+  if (call.leader.tokens.allows(caller, needed, call.names.empty() ? "" : call.names[0])) return true;
+  turn_away(call.leader, call.request,
+            forbidden(caller.access == Access::customer
+                          ? fmt::format("token {} may only read its own customer", caller.name)
+                          : fmt::format("token {} has the role {}, and this takes {}", caller.name,
+                                        name_of(caller.access), name_of(needed))),
+            reply);
+  return false;
+}
+
+void answer_and_audit(const Call& call, Needs needs, Response response, Reply reply) {
+  if (needs != Needs::commit || call.flag("dry_run"))
+    return release(call, needs, std::move(response), std::move(reply));
+  const AuditRecord record = describe(call.request, response);
+  // In this order, the answer waits for the change's transaction even if the record does not fit into it.
+  release(call, needs, std::move(response), std::move(reply));
+  call.leader.audit.add(call.cell().now(), record);
+}
+
 // A misspelt dry_run must not be taken for a real one.
 std::optional<Response> check_query(const Route& route, const Request& request) {
   if (route.needs != Needs::commit) return std::nullopt;
@@ -154,7 +185,10 @@ void FrontDesk::handle(Request request, Reply reply) {
   if (waiting_.size() >= kMaxWaiting || leader_.cell.ledger.congested()) {
     return reply(refused("the leader has too much waiting; try again"));
   }
-  request.caller = {"anonymous", Access::admin};
+  const auto caller = leader_.tokens.authenticate(request.token);
+  if (!caller) return turn_away(leader_, request, unauthenticated(), reply);
+  request.caller = *caller;
+  if (request.method == "GET" && request.path == "/v1/whoami") return reply(who_am_i(leader_.cell, *caller));
   parse_body(request);
   Visit visit{std::move(request), std::move(reply), leader_.cell.now()};
   if (!serve(visit)) waiting_.push_back(std::move(visit));
@@ -179,16 +213,18 @@ bool FrontDesk::serve(Visit& visit) {
   if (leader_.cell.fleet.warming(now) && !request.parsed) return false;
 
   if (auto names = match("/v1/customers/*/show/*", request.path); names && request.method == "GET") {
-    show({leader_, request, std::move(*names)}, std::move(visit.reply));
+    const Call call{leader_, request, std::move(*names)};
+    if (is_allowed(call, Access::customer, visit.reply)) show(call, std::move(visit.reply));
     return true;
   }
   for (const Route& route : kRoutes) {
     auto names = route.method == request.method ? match(route.pattern, request.path) : std::nullopt;
     if (!names) continue;
     const Call call{leader_, request, std::move(*names), now - visit.arrived_at};
+    if (!is_allowed(call, route.access, visit.reply)) return true;
     Answer answer = check_query(route, request);
     if (!answer) answer = route.handler(call);
-    if (answer) release(call, route.needs, std::move(*answer), std::move(visit.reply));
+    if (answer) answer_and_audit(call, route.needs, std::move(*answer), std::move(visit.reply));
     return answer.has_value();
   }
   visit.reply(not_found(fmt::format("there is no {} {}", request.method, config::abridged(request.path))));

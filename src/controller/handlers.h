@@ -39,6 +39,12 @@ Answer undrain(const Call& call);
 Answer list_drains(const Call& call);
 Answer fence(const Call& call);
 
+Answer list_tokens(const Call& call);
+Answer create_token(const Call& call);
+Answer revoke_token(const Call& call);
+Answer list_audit(const Call& call);
+Response who_am_i(Cell& cell, const Principal& caller);
+
 // The body as a JSON object with no other keys than these. An empty body is an empty object.
 Result<Json, Response> object_in(const Request& request, std::initializer_list<std::string_view> keys);
 

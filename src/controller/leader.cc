@@ -35,6 +35,8 @@ Leader::Leader(const Options& options, uint64_t generation, runtime::Network& ne
       fences(cell, catalog.vacated(), options.power_status),
       quarantine(cell, drains),
       queries(cell),
+      tokens(cell, stored, options.admin_token_hash),
+      audit(ledger, stored),
       callers_(callers),
       probes_(network, cell.fleet),
       stored_totals_(stored.totals),
@@ -71,6 +73,10 @@ Node* Leader::admit(runtime::StreamId stream, const proto::Hello& hello) {
     cell.network.close(stream);
     callers_.erase(stream);
     return nullptr;
+  }
+  for (const auto& [name, other] : cell.fleet.nodes()) {
+    if (name != process.node && other.process().incarnation == process.incarnation)
+      return nullptr;  // an impostor
   }
   const NodeRecord before = known ? known->record : NodeRecord{};
   Node& node = cell.fleet.admit(hello, stream, cell.now());
@@ -138,7 +144,6 @@ void Leader::tick(Time now) {
   fences.tick();
   catalog.vacated().tick();
   cell.to_dispatch.merge(std::exchange(backed_up_, {}));
-  
 }
 
 void Leader::note_changes_of_state() {
@@ -176,7 +181,7 @@ void Leader::plan_some() {
     if (!cell.moving.empty()) admit_at_ = admitted_at_ + kAdmitGap;
   }
   // Moves are counted in the same transaction as their terms.
- if (cell.totals != stored_totals_) cell.ledger.put(keys::kTotals, stored_totals_ = cell.totals);
+  if (cell.totals != stored_totals_) cell.ledger.put(keys::kTotals, stored_totals_ = cell.totals);
 }
 
 void Leader::dispatch_some() {

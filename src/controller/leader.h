@@ -2,6 +2,7 @@
 
 // A controller while it leads: its parts, its streams to the nodes, and the order in which work is done.
 
+#include "controller/audit.h"
 #include "controller/catalog.h"
 #include "controller/drains.h"
 #include "controller/fences.h"
@@ -9,6 +10,7 @@
 #include "controller/quarantine.h"
 #include "controller/queries.h"
 #include "controller/recovery_budget.h"
+#include "controller/tokens.h"
 
 namespace perch::controller {
 
@@ -21,8 +23,8 @@ using Callers = std::map<runtime::StreamId, Caller>;
 
 class Leader {
  public:
-  Leader(const Options& options, uint64_t generation, runtime::Network& network, Ledger& ledger, Callers& callers,
-         const Stored& stored);
+  Leader(const Options& options, uint64_t generation, runtime::Network& network, Ledger& ledger,
+         Callers& callers, const Stored& stored);
 
   void greet(runtime::StreamId stream, const proto::Hello& hello);
   void on_report(runtime::StreamId stream, const proto::Hello& hello, const proto::Report& report);
@@ -39,6 +41,8 @@ class Leader {
   Fences fences;
   Quarantine quarantine;
   Queries queries;
+  Tokens tokens;
+  Audit audit;
 
  private:
   Node* admit(runtime::StreamId stream, const proto::Hello& hello);

@@ -9,6 +9,8 @@ constexpr std::string_view kCustomers = "perch/state/customer/";
 constexpr std::string_view kTerms = "perch/state/term/";
 constexpr std::string_view kVacated = "perch/state/vacated/";
 constexpr std::string_view kNodes = "perch/state/node/";
+constexpr std::string_view kTokens = "perch/state/token/";
+constexpr std::string_view kAudit = "perch/state/audit/";
 
 template <class Record>
 bool decode_into(std::string_view value, Record& record) {
@@ -32,6 +34,9 @@ bool decode_entry(const Entry& entry, Stored& stored) {
   if (key.starts_with(kCustomers)) return decode_by_id(entry, kCustomers, stored.customers);
   if (key.starts_with(kTerms)) return decode_by_id(entry, kTerms, stored.terms);
   if (key.starts_with(kVacated)) return decode_by_id(entry, kVacated, stored.vacated);
+  if (key.starts_with(kTokens)) return decode_into(entry.value, stored.tokens[key.substr(kTokens.size())]);
+  if (key.starts_with(kAudit))
+    return decode_into(entry.value, stored.audit[std::strtoull(key.c_str() + kAudit.size(), nullptr, 10)]);
   return key.starts_with(kNodes) && decode_into(entry.value, stored.nodes[key.substr(kNodes.size())]);
 }
 
@@ -40,6 +45,8 @@ bool decode_entry(const Entry& entry, Stored& stored) {
 std::string keys::customer(CustomerId id) { return fmt::format("{}{}", kCustomers, raw(id)); }
 std::string keys::term(CustomerId id) { return fmt::format("{}{}", kTerms, raw(id)); }
 std::string keys::vacated(CustomerId id) { return fmt::format("{}{}", kVacated, raw(id)); }
+std::string keys::token(std::string_view hash) { return fmt::format("{}{}", kTokens, hash); }
+std::string keys::audit(uint64_t sequence) { return fmt::format("{}{}", kAudit, sequence); }
 std::string keys::node(std::string_view name) { return fmt::format("{}{}", kNodes, name); }
 
 Result<Stored> decode_state(const Listing& listing) {

@@ -7,6 +7,7 @@
 
 #include "base/archive.h"
 #include "config/site.h"
+#include "controller/api.h"
 #include "controller/store.h"
 #include "ownership/term.h"
 
@@ -36,15 +37,15 @@ struct CustomerRecord {
 
 struct TermRecord {
   std::optional<Term> term;
-  Epoch started{};             // the highest at which a host has been seen serving
-  Epoch proposed_over{};       // the epoch that was let out when the term was made
-  bool planned = false;        // the term is a move, not a repair
-  uint32_t outage_ms = 0;      // when the term was made
-  std::string move_to;         // the operator's request, until it is met or has failed
-  std::string chosen_gate;  // by the operator, so not to be changed for the sake of racks
- bool left_preferred = false; // for good: by a drain, a move or that host's death
+  Epoch started{};                // the highest at which a host has been seen serving
+  Epoch proposed_over{};          // the epoch that was let out when the term was made
+  bool planned = false;           // the term is a move, not a repair
+  uint32_t outage_ms = 0;         // when the term was made
+  std::string move_to;            // the operator's request, until it is met or has failed
+  std::string chosen_gate;        // by the operator, so not to be changed for the sake of racks
+  bool left_preferred = false;    // for good: by a drain, a move or that host's death
   std::set<Incarnation> crashes;  // of hosts that were working for it
-  size_t pardoned = 0;  // so many of them no longer count
+  size_t pardoned = 0;            // so many of them no longer count
 };
 
 enum class Role : uint8_t { host, io };
@@ -79,6 +80,22 @@ struct Totals {
   bool operator==(const Totals&) const = default;
 };
 
+// Kept under the token's hash.
+struct TokenRecord {
+  Principal holder;
+  bool from_node_file = false;
+  bool revoked = false;
+};
+
+struct AuditRecord {
+  int64_t unix_s = 0;
+  std::string who;  // empty if the token was unknown
+  std::string role;
+  std::string from;
+  std::string what;
+  uint16_t status = 0;
+};
+
 namespace keys {
 
 inline constexpr char kLeader[] = "perch/leader";
@@ -91,6 +108,8 @@ std::string customer(CustomerId id);
 std::string term(CustomerId id);
 std::string vacated(CustomerId id);
 std::string node(std::string_view name);
+std::string token(std::string_view hash);
+std::string audit(uint64_t sequence);
 
 }  // namespace keys
 
@@ -117,6 +136,8 @@ struct Stored {
   std::map<CustomerId, TermRecord> terms;
   std::map<CustomerId, VacatedRecord> vacated;
   std::map<std::string, NodeRecord> nodes;
+  std::map<std::string, TokenRecord> tokens;
+  std::map<uint64_t, AuditRecord> audit;
 };
 
 // Fails on anything that it cannot read: a leader that overlooked a customer would have it deleted.

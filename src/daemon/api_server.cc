@@ -1,14 +1,13 @@
 #include "daemon/api_server.h"
 
-#include <condition_variable>
 #include <future>
 
 #include <absl/cleanup/cleanup.h>
 #include <absl/strings/numbers.h>
-#include <httplib.h>
 #include <nlohmann/json.hpp>
 
 #include "base/time.h"
+#include "config/text.h"
 #include "runtime/system.h"
 
 namespace perch::daemon {
@@ -16,47 +15,25 @@ namespace {
 
 using controller::Response;
 
-constexpr size_t kMaxConnections = 256;
+constexpr size_t kSmallBodyBytes = 4 << 10;
 constexpr size_t kMaxBodyBytesInAll = 2 * ApiServer::kMaxBodyBytes;
-constexpr time_t kKeepAliveSeconds = 2;
 constexpr Duration kStopCheck = 100ms;
 constexpr Duration kLeaderConnectTimeout = 500ms;
 constexpr Duration kLeaderAnswerTimeout = 10s;
 constexpr size_t kLeaderBytesPerSecond = 1 << 20;  // a large document gets longer
 
-constexpr const char* kForwardedHeader = "Perch-Forwarded";
+constexpr const char* kForwardedHeader = "Perch-Forwarded";  // has the client's address
+constexpr char kBearer[] = "Bearer ";
 
 // The parameter also keeps httplib from compressing, which takes it seconds for a large answer.
 constexpr const char* kJson = "application/json; charset=utf-8";
 
-// With httplib's fixed pool, a few idle connections or long polls would keep everyone else waiting.
-class ThreadPerConnection final : public httplib::TaskQueue {
- public:
-  void enqueue(std::function<void()> serve) override {
-    std::unique_lock lock(mutex_);
-    ended_.wait(lock, [this] { return running_ < kMaxConnections; });
-    ++running_;
-    std::thread([this, serve = std::move(serve)] {
-      serve();
-      const std::scoped_lock done(mutex_);
-      --running_;
-      ended_.notify_one();
-    }).detach();
-  }
-
-  void shutdown() override {
-    std::unique_lock lock(mutex_);
-    ended_.wait(lock, [this] { return running_ == 0; });
-  }
-
- private:
-  std::mutex mutex_;
-  std::condition_variable ended_;
-  size_t running_ = 0;
-};
-
 Response invalid(int status, std::string_view message) {
   return {status, nlohmann::json{{"error", {{"code", "invalid"}, {"message", message}}}}.dump()};
+}
+
+Response too_large() {
+  return invalid(413, fmt::format("the body is over {} MiB", ApiServer::kMaxBodyBytes >> 20));
 }
 
 Response unanswered(std::string_view method, std::string_view why) {
@@ -65,6 +42,31 @@ Response unanswered(std::string_view method, std::string_view why) {
 
 bool has_body(const httplib::Request& http) {
   return http.has_header("Content-Length") || http.has_header("Transfer-Encoding");
+}
+
+bool has_small_body(const httplib::Request& http) {
+  return !http.has_header("Transfer-Encoding") && !http.has_header("Content-Encoding") &&
+         http.get_header_value<uint64_t>("Content-Length") <= kSmallBodyBytes;
+}
+
+std::string token_in(const httplib::Request& http) {
+  const std::string header = http.get_header_value("Authorization");
+  // httplib has undone percent signs, and the token may be passed on in a header of ours.
+  if (!header.starts_with(kBearer) || !config::is_printable(header)) return "";
+  return header.substr(std::size(kBearer) - 1);
+}
+
+controller::Request head_of(const httplib::Request& http, const HttpConnection& connection) {
+  const bool from_controller = connection.is_controller();
+  const bool forwarded = from_controller && http.has_header(kForwardedHeader);
+  return {.method = http.method == "HEAD" ? "GET" : http.method,
+          .path = http.path,
+          .query = {http.params.begin(), http.params.end()},
+          .forwarded = forwarded,
+          .from_controller = from_controller,
+          .token = token_in(http),
+          .from = forwarded ? http.get_header_value(kForwardedHeader) : http.remote_addr,
+          .unix_s = time(nullptr)};
 }
 
 Duration answer_timeout(const httplib::Request& http, size_t body_bytes) {
@@ -78,12 +80,14 @@ void respond(httplib::Response& http, Response response) {
   http.status = response.status;
   http.body = response.render ? response.render() : std::move(response.body);
   http.set_header("Content-Type", kJson);
+  if (http.status == 401) http.set_header("WWW-Authenticate", "Bearer");
 }
 
 }  // namespace
 
-Result<std::unique_ptr<ApiServer>> ApiServer::open(Endpoint local, Handler handler) {
-  auto api = std::make_unique<ApiServer>(local, std::move(handler));
+Result<std::unique_ptr<ApiServer>> ApiServer::open(
+    Endpoint local, const std::shared_ptr<const security::Credentials>& credentials, Handler handler) {
+  auto api = std::make_unique<ApiServer>(local, credentials, std::move(handler));
   httplib::Server& server = *api->server_;
   int listener = -1;
   // Not httplib's SO_REUSEPORT, which would let two processes share the port.
@@ -102,11 +106,12 @@ Result<std::unique_ptr<ApiServer>> ApiServer::open(Endpoint local, Handler handl
   return api;
 }
 
-ApiServer::ApiServer(Endpoint local, Handler handler)
-    : local_(local), handler_(std::move(handler)), server_(std::make_unique<httplib::Server>()) {
-  server_->new_task_queue = [] { return new ThreadPerConnection; };
-  server_->set_tcp_nodelay(true).set_keep_alive_max_count(1000).set_keep_alive_timeout(kKeepAliveSeconds);
-
+ApiServer::ApiServer(Endpoint local, const std::shared_ptr<const security::Credentials>& credentials,
+                     Handler handler)
+    : local_(local),
+      handler_(std::move(handler)),
+      to_leader_(local.address, credentials),
+      server_(std::make_unique<HttpServer>(credentials.get())) {
   const auto with_body = [this](const httplib::Request& request, httplib::Response& response,
                                 const httplib::ContentReader& content) {
     respond(response, serve(request, has_body(request) ? &content : nullptr));
@@ -123,10 +128,16 @@ ApiServer::~ApiServer() {
 }
 
 Response ApiServer::serve(const httplib::Request& http, const httplib::ContentReader* content) {
-  controller::Request request{.method = http.method == "HEAD" ? "GET" : http.method,
-                              .path = http.path,
-                              .query = {http.params.begin(), http.params.end()},
-                              .forwarded = http.has_header(kForwardedHeader)};
+  HttpConnection& connection = HttpConnection::current();
+  controller::Request request = head_of(http, connection);
+  absl::Cleanup body_left_unread = [&] {
+    if (has_body(http)) connection.close_after_answer();
+  };
+  if (http.get_header_value<uint64_t>("Content-Length") > kMaxBodyBytes) return too_large();
+  if (content != nullptr && !has_small_body(http)) {
+    if (auto refusal = check_sender(request)) return *std::move(refusal);
+    connection.admit(kMaxBodyBytes + kMaxBodyBytes / 8);  // chunks have their framing
+  }
   if (http.is_multipart_form_data()) return invalid(400, "send the document itself as the body, not a form");
 
   // Counted as it arrives, since a chunked or compressed body does not say how long it is.
@@ -140,16 +151,33 @@ Response ApiServer::serve(const httplib::Request& http, const httplib::ContentRe
     return !busy && received <= kMaxBodyBytes;
   };
   if (content != nullptr && !(*content)(receive)) {
-    if (received > kMaxBodyBytes)
-      return invalid(413, fmt::format("the body is over {} MiB", kMaxBodyBytes >> 20));
+    if (received > kMaxBodyBytes) return too_large();
     return busy ? controller::refused("too many large requests at once")
                 : invalid(400, "the body is incomplete");
   }
 
+  if (content != nullptr) std::move(body_left_unread).Cancel();
+  connection.admit(0);
+  return answer(std::move(request), http);
+}
+
+// Only the leader knows the tokens. It is asked before a large body is read, inflated or parsed.
+std::optional<Response> ApiServer::check_sender(const controller::Request& request) {
+  controller::Request question = request;
+  question.method = "GET";
+  question.path = "/v1/whoami";
+  Response response = answer(question, {.target = question.path});
+  if (response.status != 200) return response;
+  if (response.body.find(R"("role":"customer")") != std::string::npos)
+    return controller::forbidden("a customer's token may only read");
+  return std::nullopt;
+}
+
+Response ApiServer::answer(controller::Request request, const httplib::Request& http) {
   Response response = ask_handler(request);
   if (!response.forward_to) return response;
   if (request.forwarded) return controller::refused("the leader is changing");
-  return forward(http, std::move(request.body), *response.forward_to);
+  return forward(http, std::move(request), *response.forward_to);
 }
 
 Response ApiServer::ask_handler(const controller::Request& request) {
@@ -162,32 +190,20 @@ Response ApiServer::ask_handler(const controller::Request& request) {
   return response.get();
 }
 
-// Each request gets a connection of its own: only failing to connect proves that nothing was sent.
-Response ApiServer::forward(const httplib::Request& http, std::string body, Ipv4Address leader) {
-  httplib::Client client(to_string(leader), local_.port);
-  client.set_interface(to_string(local_.address));
-  client.set_tcp_nodelay(true);
-  client.set_url_encode(false);
-  client.set_connection_timeout(kLeaderConnectTimeout);
-  client.set_read_timeout(answer_timeout(http, body.size()));
-  httplib::Request request{.method = http.method,
-                           .path = http.target,
-                           .headers = {{kForwardedHeader, "1"}, {"Content-Type", kJson}},
-                           .body = std::move(body)};
-
-  auto pending = std::async(std::launch::async, [&] { return client.send(request); });
-  while (pending.wait_for(kStopCheck) != std::future_status::ready) {
-    if (stopping_) client.stop();
-  }
-  httplib::Result result = pending.get();
+Response ApiServer::forward(const httplib::Request& http, controller::Request request, Ipv4Address leader) {
+  const Duration patience = answer_timeout(http, request.body.size());
+  const httplib::Request passed{.method = request.method,
+                                .path = http.target,
+                                .headers = {{kForwardedHeader, request.from},
+                                            {"Authorization", kBearer + request.token},
+                                            {"Content-Type", kJson}},
+                                .body = std::move(request.body)};
+  httplib::Result result =
+      to_leader_.send({leader, local_.port}, passed, {kLeaderConnectTimeout, patience, &stopping_});
   if (result) return {result->status, std::move(result->body)};
-
-  using enum httplib::Error;
-  if (result.error() == Connection || result.error() == ConnectionTimeout ||
-      result.error() == BindIPAddress) {
+  if (security::nothing_was_sent(result.error()))
     return controller::refused(fmt::format("the leader at {} cannot be reached", leader));
-  }
-  return unanswered(http.method, fmt::format("the leader at {} did not answer", leader));
+  return unanswered(request.method, fmt::format("the leader at {} did not answer", leader));
 }
 
 }  // namespace perch::daemon

@@ -7,16 +7,12 @@
 
 #include "base/result.h"
 #include "controller/api.h"
-
-namespace httplib {
-class ContentReader;
-class Server;
-struct Request;
-}  // namespace httplib
+#include "daemon/http_server.h"
+#include "security/api_connections.h"
 
 namespace perch::daemon {
 
-// HTTP in front of a controller, with a thread for each connection. What belongs to the leader is passed on
+// HTTPS in front of a controller. What belongs to the leader is passed on
 // to it. A change that may have reached the leader is never reported as refused.
 class ApiServer {
  public:
@@ -25,24 +21,28 @@ class ApiServer {
   // Called on the connection's thread. The reply may come on any.
   using Handler = std::function<void(controller::Request, controller::Reply)>;
 
-  // Every controller serves at the same port.
-  static Result<std::unique_ptr<ApiServer>> open(Endpoint local, Handler handler);
+  // Every controller serves at the same port. Plain HTTP without credentials.
+  static Result<std::unique_ptr<ApiServer>> open(
+      Endpoint local, const std::shared_ptr<const security::Credentials>& credentials, Handler handler);
 
-  ApiServer(Endpoint local, Handler handler);
+  ApiServer(Endpoint local, const std::shared_ptr<const security::Credentials>& credentials, Handler handler);
   ApiServer(const ApiServer&) = delete;
   ApiServer& operator=(const ApiServer&) = delete;
   ~ApiServer();
 
  private:
   controller::Response serve(const httplib::Request& http, const httplib::ContentReader* content);
+  std::optional<controller::Response> check_sender(const controller::Request& request);
+  controller::Response answer(controller::Request request, const httplib::Request& http);
   controller::Response ask_handler(const controller::Request& request);
-  controller::Response forward(const httplib::Request& http, std::string body, Ipv4Address leader);
+  controller::Response forward(const httplib::Request& http, controller::Request request, Ipv4Address leader);
 
   Endpoint local_;
   Handler handler_;
   std::atomic<bool> stopping_ = false;
   std::atomic<size_t> body_bytes_ = 0;  // of all requests in progress
-  std::unique_ptr<httplib::Server> server_;
+  security::ApiConnections to_leader_;
+  std::unique_ptr<HttpServer> server_;
   std::jthread listener_;
 };
 

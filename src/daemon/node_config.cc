@@ -9,6 +9,7 @@
 #include <yaml-cpp/yaml.h>
 
 #include "daemon/files.h"
+#include "security/token.h"
 
 namespace perch::daemon {
 namespace {
@@ -98,6 +99,20 @@ Setter address(Ipv4Address& field) {
   };
 }
 
+Setter flag(bool& field) {
+  return [&field](const Value& value) {
+    if (value.text() != "true" && value.text() != "false") value.reject("must be true or false");
+    field = value.text() == "true";
+  };
+}
+
+Setter token_hash(std::string& field) {
+  return [&field](const Value& value) {
+    field = value.text();
+    if (!security::is_token_hash(field)) value.reject("must be 64 lower-case hexadecimal digits");
+  };
+}
+
 Setter log_level(spdlog::level::level_enum& field) {
   return [&field](const Value& value) {
     field = spdlog::level::from_str(value.text());
@@ -168,11 +183,41 @@ NodeConfig read_config(const Value& root, Role role) {
             {"copy_mb_per_s", number(config.copy_mb_per_s, 1, 100'000)},
             {"data_dir", text(config.data_dir)},
             {"power_status_command", text(config.power_status_command)},
+            {"insecure", flag(config.insecure)},
+            {"key_file", text(config.key_file)},
+            {"ca_file", text(config.ca_file)},
+            {"admin_token_sha256", token_hash(config.admin_token_sha256)},
             {"log_level", log_level(config.log_level)}},
            {"name", "rack", "address", "controllers"});
   check_place_among_controllers(root, config, role);
   check_ports_differ(root, config, role);
+  if (config.insecure) config.admin_token_sha256.clear();
+  if (role == Role::controller && !config.insecure && config.admin_token_sha256.empty())
+    root.member("admin_token_sha256", {}, root.mark)
+        .reject("missing; `perch init` makes a controller's file");
   return config;
+}
+
+Result<> load_credentials(NodeConfig& config, Role role) {
+  using std::filesystem::perms;
+  const std::string file = config.key_file.string();
+  const auto key = read_file(config.key_file);
+  const auto ca = read_file(config.ca_file);
+  if (!key || !ca)
+    return fail("{}; `perch init` or `perch add-node` makes it", (key ? ca : key).error().message);
+  if (std::error_code error;
+      (status(config.key_file, error).permissions() & perms::others_read) != perms::none)
+    return fail("{0} holds a private key and anybody can read it; run: chmod o-r {0}", file);
+
+  auto credentials = security::Credentials::from_pem(*key, *ca);
+  if (!credentials) return fail("{}: {}", file, credentials.error().message);
+  const security::Identity& identity = (*credentials)->identity();
+  if (identity != security::Identity{config.name, role, config.address}) {
+    return fail("{} is for the {} {} at {}, not the {} {} at {}", file, name_of(identity.role), identity.name,
+                identity.address, name_of(role), config.name, config.address);
+  }
+  config.credentials = *std::move(credentials);
+  return Ok{};
 }
 
 }  // namespace
@@ -189,7 +234,13 @@ Result<NodeConfig> parse_node_config(const std::string& text, std::string_view f
 Result<NodeConfig> read_node_config(const std::filesystem::path& file, Role role) {
   const auto text = read_file(file);
   if (!text) return text.error();
-  return parse_node_config(*text, file.string(), role);
+  auto config = parse_node_config(*text, file.string(), role);
+  if (!config || config->insecure) return config;
+  const std::filesystem::path folder = absolute(file).parent_path();
+  config->key_file = folder / config->key_file;
+  config->ca_file = folder / config->ca_file;
+  if (const Result<> loaded = load_credentials(*config, role); !loaded) return loaded.error();
+  return config;
 }
 
 }  // namespace perch::daemon

@@ -10,10 +10,11 @@
 
 #include "base/result.h"
 #include "controller/controller.h"
+#include "security/credentials.h"
 
 namespace perch::daemon {
 
-enum class Role : uint8_t { host, io, controller };
+using Role = security::NodeRole;
 
 struct NodeConfig {
   std::string name;
@@ -33,6 +34,12 @@ struct NodeConfig {
   std::filesystem::path data_dir = "/var/lib/perch";
   std::string power_status_command;
 
+  bool insecure = false;
+  std::filesystem::path key_file = "node.pem";  // these two from the folder of node.yaml
+  std::filesystem::path ca_file = "ca.pem";
+  std::string admin_token_sha256;
+  std::shared_ptr<const security::Credentials> credentials;  // what is in the two; null if insecure
+
   // Not keys: where it came from, and whom a solo is for.
   std::filesystem::path file;
   CustomerId solo_for{};
@@ -43,6 +50,8 @@ struct NodeConfig {
 
 // An error reads "FILE:LINE: KEY: what is wrong".
 Result<NodeConfig> parse_node_config(const std::string& text, std::string_view file, Role role);
+
+// Loads the credentials too, and checks that they are this node's.
 Result<NodeConfig> read_node_config(const std::filesystem::path& file, Role role);
 
 }  // namespace perch::daemon

@@ -6,9 +6,9 @@
 #include <sys/resource.h>
 
 #include "daemon/api_server.h"
+#include "daemon/crash_guard.h"
 #include "daemon/etcd/etcd_store.h"
 #include "daemon/etcd/supervisor.h"
-#include "daemon/crash_guard.h"
 #include "daemon/power_hook.h"
 #include "daemon/solos.h"
 #include "host/host.h"
@@ -72,7 +72,8 @@ node::Settings settings_for(const NodeConfig& config, Incarnation incarnation) {
           .controllers = controllers_at(config, config.port),
           .bundle_bytes = config.bundle_bytes,
           .memory_bytes = config.memory_mb == 0 ? machine_memory_bytes() : uint64_t{config.memory_mb} << 20,
-          .copy_bytes_per_s = uint64_t{config.copy_mb_per_s} * 1'000'000};
+          .copy_bytes_per_s = uint64_t{config.copy_mb_per_s} * 1'000'000,
+          .introducer = config.credentials};
 }
 
 controller::Options options_for(const NodeConfig& config, Incarnation incarnation, PowerHook& hook) {
@@ -81,7 +82,8 @@ controller::Options options_for(const NodeConfig& config, Incarnation incarnatio
                               .self = {config.address, config.port},
                               .incarnation = incarnation,
                               .seed = runtime::random_bits(),
-                              .controllers = config.controllers};
+                              .controllers = config.controllers,
+                              .admin_token_hash = config.admin_token_sha256};
   if (!config.power_status_command.empty()) options.power_status = std::bind_front(&PowerHook::ask, &hook);
   return options;
 }
@@ -90,7 +92,8 @@ void run_host(const NodeConfig& config, Incarnation incarnation, EventLoop& loop
   node::Settings settings = settings_for(config, incarnation);
   settings.solo_for = config.solo_for;
   settings.previous_crash = take_previous_crash();
-  if (settings.previous_crash) spdlog::error("event=crashed customer={}", raw(settings.previous_crash->customer));
+  if (settings.previous_crash)
+    spdlog::error("event=crashed customer={}", raw(settings.previous_crash->customer));
 
   const bool is_solo = config.solo_for != CustomerId{};
   Solos solos(config.file, config.port);
@@ -105,19 +108,22 @@ Result<> run_controller(const NodeConfig& config, Incarnation incarnation, Event
   const etcd::Supervisor& supervisor = **started;
 
   // Nothing may be acknowledged while the controllers could still decide to found the cluster afresh.
-  etcd::EtcdStore store(controllers_at(config, config.etcd_client_port), loop,
+  etcd::EtcdStore store(controllers_at(config, config.etcd_client_port), config.credentials.get(), loop,
                         [&] { return is_established(supervisor.standing().record); });
   PowerHook hook(config.power_status_command, loop);
   controller::Controller controller(options_for(config, incarnation, hook), loop, store);
 
-  const auto api = ApiServer::open({config.address, config.api_port}, [&](auto request, auto reply) {
-    if (request.path == etcd::kStandingPath)
-      return reply(controller::Response{.body = to_json(supervisor.standing())});
-    controller::parse_body(request);
-    loop.post([&controller, request = std::move(request), reply = std::move(reply)]() mutable {
-      controller.handle(std::move(request), std::move(reply));
-    });
-  });
+  const auto api =
+      ApiServer::open({config.address, config.api_port}, config.credentials, [&](auto request, auto reply) {
+        if (request.path == etcd::kStandingPath) {
+          return reply(request.from_controller ? controller::Response{.body = to_json(supervisor.standing())}
+                                               : controller::forbidden("only controllers may ask this"));
+        }
+        controller::parse_body(request);
+        loop.post([&controller, request = std::move(request), reply = std::move(reply)]() mutable {
+          controller.handle(std::move(request), std::move(reply));
+        });
+      });
   if (!api) return api.error();
   loop.run(controller);
   return Ok{};
@@ -133,6 +139,12 @@ Result<> run_node(const NodeConfig& config, Role role) {
   if (!opened) return opened.error();
   EventLoop& loop = **opened;
   const StopOnSignal stop_on_signal(loop);
+  if (config.credentials) {
+    loop.secure_streams(*config.credentials);
+  } else {
+    spdlog::warn(
+        "event=insecure cause=\"node.yaml says so; anybody who can reach this node can command it\"");
+  }
 
   const Incarnation incarnation = draw_incarnation();
   spdlog::info("event=started address={} rack={} incarnation={}", config.address, config.rack,

@@ -13,8 +13,8 @@ BIN = Path(os.environ.get("PERCH_BIN", ROOT / "build/bin"))
 
 
 class Perch:
-    def __init__(self, api=""):
-        self.environment = {**os.environ, "PERCH_API": api}
+    def __init__(self, context="/no/such/file", api=""):
+        self.environment = {**os.environ, "PERCH_CONFIG": str(context), "PERCH_API": api}
 
     def command(self, *arguments):
         return [BIN / "perch", *map(str, arguments)]
@@ -35,7 +35,7 @@ def running_lab(scenario, environment=None):
     with subprocess.Popen([BIN / "perch-lab", "up", scenario, "--no-pin"], stdout=subprocess.PIPE, text=True,
                           env=environment) as lab:
         try:
-            yield Perch(next(found[1] for line in lab.stdout if (found := re.search(r"PERCH_API=(\S+)", line))))
+            yield Perch(next(found[1] for line in lab.stdout if (found := re.search(r"PERCH_CONFIG=(\S+)", line))))
         finally:
             lab.send_signal(signal.SIGINT)
             print(lab.communicate(timeout=120)[0])

@@ -3,6 +3,7 @@
 import http.server
 import json
 import socket
+import ssl
 import threading
 
 import pytest
@@ -21,9 +22,22 @@ def drains(*states):
 
 
 @pytest.fixture
-def controller():
+def keys(tmp_path):
+    Perch()("init", tmp_path / "site", "--site", "test", "--controller", "c=127.0.0.1")
+    return tmp_path / "site"
+
+
+@pytest.fixture
+def perch_for(keys):
+    return lambda api: Perch(keys / "admin.yaml", api)
+
+
+@pytest.fixture
+def controller(keys):
     """Starts one that gives these answers in turn, and then the last for ever. Returns its address."""
     servers = []
+    tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    tls.load_cert_chain(keys / "c/node.pem")
 
     def start(*answers):
         script = list(answers)
@@ -31,18 +45,18 @@ def controller():
         class Handler(http.server.BaseHTTPRequestHandler):
             def answer(self):
                 self.rfile.read(int(self.headers.get("Content-Length", 0)))
-                if self.path == "/v1/etcd":
-                    answer = 200, {"state": "voting"}
-                else:
-                    answer = script.pop(0) if len(script) > 1 else script[0]
+                answer = script.pop(0) if len(script) > 1 else script[0]
                 if answer is not HANG_UP:
+                    body = json.dumps(answer[1]).encode()
                     self.send_response_only(answer[0])
+                    self.send_header("Content-Length", len(body))
                     self.end_headers()
-                    self.wfile.write(json.dumps(answer[1]).encode())
+                    self.wfile.write(body)
 
             do_GET = do_POST = do_DELETE = answer
 
         servers.append(http.server.HTTPServer(("127.0.0.1", 0), Handler))
+        servers[-1].socket = tls.wrap_socket(servers[-1].socket, server_side=True)
         threading.Thread(target=servers[-1].serve_forever, args=[0.01]).start()
         return f"127.0.0.1:{servers[-1].server_port}"
 
@@ -58,47 +72,47 @@ def nobody():
         yield f"127.0.0.1:{held.getsockname()[1]}"
 
 
-def test_passes_over_controllers_that_cannot_answer(controller, nobody):
-    perch = Perch(",".join([nobody, controller(NO_QUORUM), controller(HANG_UP), controller(DELETED)]))
+def test_passes_over_controllers_that_cannot_answer(perch_for, controller, nobody):
+    perch = perch_for(",".join([nobody, controller(NO_QUORUM), controller(HANG_UP), controller(DELETED)]))
     assert perch("delete", "customer", "acme").stdout == "customer acme deleted\n"
 
 
-def test_sends_no_change_to_a_paused_controller_while_another_answers(controller):
+def test_sends_no_change_to_a_paused_controller_while_another_answers(perch_for, controller):
     with socket.create_server(("127.0.0.1", 0)) as paused:
-        perch = Perch(f"127.0.0.1:{paused.getsockname()[1]},{controller(CONFLICT)}")
+        perch = perch_for(f"127.0.0.1:{paused.getsockname()[1]},{controller(CONFLICT)}")
         assert perch("delete", "site", exits=1).stderr == "perch: failed: the site has customers\n"
 
 
-def test_outlasts_an_election(controller):
-    Perch(controller(NO_QUORUM, NO_QUORUM, DELETED))("delete", "site")
+def test_outlasts_an_election(perch_for, controller):
+    perch_for(controller(NO_QUORUM, NO_QUORUM, DELETED))("delete", "site")
 
 
-def test_refused_means_that_nothing_changed(controller, nobody):
-    said = Perch(f"{nobody},{controller(NO_QUORUM)}")("delete", "site", exits=1).stderr
+def test_refused_means_that_nothing_changed(perch_for, controller, nobody):
+    said = perch_for(f"{nobody},{controller(NO_QUORUM)}")("delete", "site", exits=1).stderr
     assert said.startswith("perch: refused:") and "nothing was changed" in said
     assert "there is no quorum" in said and f"{nobody}: cannot connect" in said
 
 
 @pytest.mark.parametrize("answers", [(UNKNOWN, NO_QUORUM), (HANG_UP, CONFLICT)])
-def test_a_later_no_does_not_settle_an_unknown_outcome(controller, answers):
-    assert Perch(controller(*answers))("delete", "site", exits=1).stderr.startswith("perch: outcome unknown:")
+def test_a_later_no_does_not_settle_an_unknown_outcome(perch_for, controller, answers):
+    assert perch_for(controller(*answers))("delete", "site", exits=1).stderr.startswith("perch: outcome unknown:")
 
 
-def test_status_prefers_a_controller_that_has_a_leader(controller):
+def test_status_prefers_a_controller_that_has_a_leader(perch_for, controller):
     cut_off = controller((200, {"verdict": "no_leader"}))
-    assert Perch(f"{cut_off},{controller((200, {'verdict': 'healthy'}))}").json("status")["verdict"] == "healthy"
-    assert "no_leader" in Perch(cut_off)("status", exits=1).stdout
+    assert perch_for(f"{cut_off},{controller((200, {'verdict': 'healthy'}))}").json("status")["verdict"] == "healthy"
+    assert "no_leader" in perch_for(cut_off)("status", exits=1).stdout
 
 
-def test_a_drain_waits_for_every_node_through_a_passing_block_and_an_election(controller):
-    perch = Perch(controller(drains("draining", "draining"), drains("done", "blocked"), NO_QUORUM,
+def test_a_drain_waits_for_every_node_through_a_passing_block_and_an_election(perch_for, controller):
+    perch = perch_for(controller(drains("draining", "draining"), drains("done", "blocked"), NO_QUORUM,
                              drains("done", "draining"), drains("done", "done")))
     assert perch.json("drain", "host-0", "host-1") == drains("done", "done")[1]
 
 
 @pytest.mark.parametrize("then, why", [(drains(), "undrained meanwhile"), (drains("draining"), "not done after")])
-def test_a_drain_that_is_not_done_never_exits_0(controller, then, why):
-    result = Perch(controller(drains("draining"), then))("drain", "host-0", "--timeout", "1s", exits=1)
+def test_a_drain_that_is_not_done_never_exits_0(perch_for, controller, then, why):
+    result = perch_for(controller(drains("draining"), then))("drain", "host-0", "--timeout", "1s", exits=1)
     assert why in result.stderr and result.stdout == ""
 
 

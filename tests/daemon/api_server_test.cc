@@ -4,8 +4,8 @@
 
 #include <gtest/gtest.h>
 #include <httplib.h>
-#include <poll.h>
 
+#include "../credentials.h"
 #include "../loopback.h"
 #include "runtime/tcp_socket.h"
 
@@ -21,18 +21,31 @@ ApiServer::Handler forward_to(Ipv4Address leader) {
   return [leader](const Request&, const Reply& reply) { reply({.forward_to = leader}); };
 }
 
+std::unique_ptr<ApiServer> open(Endpoint at, ApiServer::Handler handler) {
+  return *ApiServer::open(at, test::credentials_for({"c", security::NodeRole::controller, at.address}),
+                          std::move(handler));
+}
+
 // A client that talks to a follower, which believes that the leader is at `leader_at`.
 class Api : public testing::Test {
  protected:
-  Api() { client.set_read_timeout(30); }
+  Api() {
+    signal(SIGPIPE, SIG_IGN);
+    client.set_read_timeout(30);
+    client.enable_server_certificate_verification(false);
+  }
 
-  void start_leader(ApiServer::Handler handler) { leader = *ApiServer::open(leader_at, std::move(handler)); }
+  void start_leader(ApiServer::Handler handler) {
+    leader = open(leader_at, [handler = std::move(handler)](const Request& request, const Reply& reply) {
+      request.path == "/v1/whoami" ? reply({}) : handler(request, reply);
+    });
+  }
 
   const Endpoint leader_at{test::own_address(0), kPort};
   const Endpoint follower_at{test::own_address(1), kPort};
   std::unique_ptr<ApiServer> leader;
-  std::unique_ptr<ApiServer> follower = *ApiServer::open(follower_at, forward_to(leader_at.address));
-  httplib::Client client{to_string(follower_at.address), kPort};
+  std::unique_ptr<ApiServer> follower = open(follower_at, forward_to(leader_at.address));
+  httplib::SSLClient client{to_string(follower_at.address), kPort};
 };
 
 TEST_F(Api, ARequestAndItsAnswerPassThroughAFollowerUnchanged) {
@@ -56,16 +69,23 @@ TEST_F(Api, ARequestAndItsAnswerPassThroughAFollowerUnchanged) {
 TEST_F(Api, AChangeThatCannotReachTheLeaderIsRefused) { EXPECT_EQ(client.Post("/v1/apply")->status, 503); }
 
 TEST_F(Api, AChangeThatTheLeaderTookToItsGraveHasAnUnknownOutcome) {
+  start_leader([](const Request&, const Reply& reply) {
+    shutdown(HttpConnection::current().socket(), SHUT_RDWR);
+    reply({});
+  });
+  EXPECT_EQ(client.Post("/v1/apply")->status, 504);
+}
+
+TEST_F(Api, AChangeIsNotSentToALeaderThatIsPaused) {
   const auto listener = runtime::listen_tcp(leader_at);
-  auto result = std::async([&] { return client.Post("/v1/apply"); });
-  pollfd waiting{.fd = listener->get(), .events = POLLIN};
-  poll(&waiting, 1, -1);
-  {
-    const runtime::Descriptor connection = runtime::accept_tcp(*listener);
-    waiting.fd = connection.get();
-    poll(&waiting, 1, -1);
-  }
-  EXPECT_EQ(result.get()->status, 504);
+  EXPECT_EQ(client.Post("/v1/apply")->status, 503);
+}
+
+TEST_F(Api, ATokenIsNotPassedOnToANodeThatIsNoController) {
+  leader =
+      *ApiServer::open(leader_at, test::credentials_for({"h", security::NodeRole::host, leader_at.address}),
+                       [](const Request&, const Reply& reply) { reply({}); });
+  EXPECT_EQ(client.Get("/v1/status")->status, 503);
 }
 
 TEST_F(Api, ControllersThatPointAtEachOtherRefuse) {
@@ -84,6 +104,7 @@ TEST_F(Api, ShuttingDownEndsRequestsThatAreStillWaiting) {
 }
 
 TEST_F(Api, ASmallBodyThatInflatesPastTheLimitIsTurnedAway) {
+  start_leader({});
   client.set_compress(true);
   const auto result =
       client.Post("/v1/apply", std::string(ApiServer::kMaxBodyBytes + 1, ' '), "application/json");

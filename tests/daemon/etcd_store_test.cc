@@ -5,7 +5,9 @@
 #include <gtest/gtest.h>
 #include <sys/wait.h>
 
+#include "../credentials.h"
 #include "daemon/etcd/command.h"
+#include "daemon/files.h"
 #include "running_loop.h"
 #include "runtime/system.h"
 
@@ -31,12 +33,19 @@ class Etcd : public testing::Test {
     for (uint32_t i = 0; i < 3; ++i) {
       const NodeConfig config{.name = fmt::format("m{}", i),
                               .address = test::own_address(i),
-                              .data_dir = folder / std::to_string(i)};
+                              .data_dir = folder / std::to_string(i),
+                              .key_file = folder / fmt::format("{}.pem", i),
+                              .ca_file = folder / "ca.pem"};
+      create_directories(folder);
+      const security::Authority& authority = test::site_authority();
+      EXPECT_TRUE(
+          replace_file(config.key_file, authority.issue({config.name, Role::controller, config.address})));
+      EXPECT_TRUE(replace_file(config.ca_file, authority.certificate_pem()));
       members.push_back(*Child::start(etcd_command(config, *runtime::find_program("etcd"), {cluster})));
       endpoints.push_back({config.address, config.etcd_client_port});
     }
     running.await<bool>([&](auto done) {
-      store.emplace(endpoints, running.loop(), [] { return true; });
+      store.emplace(endpoints, credentials.get(), running.loop(), [] { return true; });
       done(true);
     });
     wait_for_quorum();
@@ -47,6 +56,9 @@ class Etcd : public testing::Test {
     members.clear();
     std::filesystem::remove_all(folder);
   }
+
+  const std::shared_ptr<const security::Credentials> credentials =
+      test::credentials_for({"m0", Role::controller, test::own_address()});
 
   Commit commit(const Transaction& transaction) {
     return running.await<Commit>([&](auto done) { store->commit(transaction, done); });
@@ -61,7 +73,7 @@ class Etcd : public testing::Test {
 
   size_t leader() {
     for (size_t i = 0;; i = (i + 1) % 3) {
-      const auto status = Client(endpoints[i]).status();
+      const auto status = Client(endpoints[i], credentials.get()).status();
       if (status && status->leader() == status->header().member_id()) return i;
     }
   }

@@ -4,6 +4,7 @@ import json
 import os
 import shutil
 import signal
+import ssl
 import subprocess
 import time
 import urllib.request
@@ -30,13 +31,9 @@ class Controller:
         self.name = f"controller-{index}"
         self.address = f"127.{128 + (os.getpid() >> 13) % 127}.{os.getpid() >> 5 & 255}.{(os.getpid() & 31) << 3 | index}"
         self.data = folder / self.name
-        self.file = folder / f"{self.name}.yaml"
+        self.keys = folder / "keys" / self.name
+        self.file = self.keys / "node.yaml"
         self.process = None
-
-    def configure(self, controllers):
-        listed = [{"name": other.name, "address": other.address} for other in controllers]
-        config = {"name": self.name, "rack": self.name, "address": self.address, "data_dir": str(self.data)}
-        self.file.write_text(json.dumps(config | {"controllers": listed}))
 
     def start(self):
         self.process = subprocess.Popen([PERCHD, "controller", "--config", self.file], process_group=0)
@@ -58,9 +55,11 @@ class Controller:
             self.data.with_suffix(".old").rename(self.data)
 
     def standing(self):
-        direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        tls = ssl.create_default_context(cafile=self.keys / "ca.pem")
+        tls.load_cert_chain(self.keys / "node.pem")
+        direct = urllib.request.build_opener(urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=tls))
         try:
-            with direct.open(f"http://{self.address}:7480/v1/etcd", timeout=5) as response:
+            with direct.open(f"https://{self.address}:7480/v1/etcd", timeout=5) as response:
                 return json.load(response)
         except OSError:
             return {"state": "down", "reason": ""}
@@ -70,7 +69,8 @@ class Controller:
         return int("".join(file.read_text() for file in tasks.glob("*/children") if file.exists()))
 
     def etcdctl(self, *arguments):
-        command = ["etcdctl", f"--endpoints={self.address}:7479", "--write-out=json", *arguments]
+        command = ["etcdctl", f"--endpoints=https://{self.address}:7479", f"--cacert={self.keys}/ca.pem",
+                   f"--cert={self.keys}/node.pem", f"--key={self.keys}/node.pem", "--write-out=json", *arguments]
         result = subprocess.run(command, capture_output=True, env={"PATH": os.environ["PATH"]})
         return result.returncode == 0 and json.loads(result.stdout)
 
@@ -128,8 +128,10 @@ def stays_out(controller, reason):
 def site(request, tmp_path):
     site = Site(Controller(index, tmp_path) for index in range(getattr(request, "param", 3)))
     try:
+        subprocess.run([PERCHD.with_name("perch"), "init", tmp_path / "keys", "--site", "test",
+                        *(f"--controller={controller.name}={controller.address}" for controller in site)], check=True)
         for controller in site:
-            controller.configure(site)
+            controller.file.write_text(f"{controller.file.read_text()}data_dir: {controller.data}\n")
         start(*site)
         site.await_whole()
         site.write(site[0])
@@ -210,7 +212,7 @@ def test_a_controller_that_dies_while_rejoining_does_not_block_the_next(site):
     kill(first, second)
     eventually(lambda: site[4].etcdctl("get", "test/1"))
     assert site[4].etcdctl("member", "remove", f"{abandoned:x}")
-    assert site[4].etcdctl("member", "add", first.name, "--learner", f"--peer-urls=http://{first.address}:7478")
+    assert site[4].etcdctl("member", "add", first.name, "--learner", f"--peer-urls=https://{first.address}:7478")
 
     start(second)
     site.await_whole(site[1:])

@@ -13,6 +13,8 @@ class Site:
         names = ["controller-0", *(f"io-{i}" for i in range(io_nodes)), *(f"host-{i}" for i in range(hosts))]
         self.addresses = {name: world.new_local_address() for name in names}
         self.processes = {}
+        nodes = " ".join(f"--{name.split('-')[0]} {name}={address}" for name, address in self.addresses.items())
+        world.run(f"perch init site --site test {nodes} && echo 'data_dir: /run/perch' >>site/controller-0/node.yaml")
         for name in names:
             self.start(name)
         eventually(lambda: sum(node["state"] == "up" for node in self.json("nodes")["nodes"]) == len(names))
@@ -26,12 +28,7 @@ class Site:
 
     def start(self, name):
         role = name.split("-")[0]
-        node = {"name": name, "rack": f"rack-{name}", "address": self.addresses[name],
-                "controllers": [{"name": "controller-0", "address": self.addresses["controller-0"]}]}
-        if role == "controller":
-            node["data_dir"] = "/run/perch"
-        (self.world.folder / f"{name}.yaml").write_text(json.dumps(node))
-        self.processes[name] = self.world.start(name, f"perchd {role} --config {name}.yaml")
+        self.processes[name] = self.world.start(name, f"perchd {role} --config site/{name}/node.yaml")
 
     def kill(self, *names, silently=False):
         """A silent loss is that of the whole machine: nothing is left to refuse a connection."""
@@ -46,7 +43,7 @@ class Site:
         return [name for name, process in self.processes.items() if not process.running()]
 
     def perch(self, arguments, **options):
-        return self.world.run(f"perch --api {self.addresses['controller-0']} {arguments}", **options)
+        return self.world.run(f"perch --config site/admin.yaml {arguments}", **options)
 
     def json(self, arguments):
         return json.loads(self.perch(f"{arguments} --json"))

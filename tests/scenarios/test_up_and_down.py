@@ -25,12 +25,12 @@ def begin(folder, command):
     return Lab(folder, command, "site.yaml", "--no-pin", "--report", "report.json")
 
 
-def number_and_api(lab):
-    return lab.wait_for("is up and").split()[1], lab.wait_for("PERCH_API").strip().split("=")[1]
+def number_and_context(lab):
+    return lab.wait_for("is up and").split()[1], lab.wait_for("PERCH_CONFIG").strip().split("=")[1]
 
 
-def perch(api, *arguments):
-    return subprocess.run([BIN / "perch", "--api", api, *arguments], check=True, capture_output=True).stdout
+def perch(context, *arguments):
+    return subprocess.run([BIN / "perch", "--config", context, *arguments], check=True, capture_output=True).stdout
 
 
 def nothing_is_left(lab):
@@ -39,16 +39,16 @@ def nothing_is_left(lab):
 
 def test_two_labs_are_up_side_by_side_and_go_down_apart(tmp_path):
     with begin(tmp_path / "a", "up") as first, begin(tmp_path / "b", "up") as second:
-        number, api = number_and_api(first)
-        _, other_api = number_and_api(second)
-        perch(api, "drain", "host-0")
+        number, context = number_and_context(first)
+        _, other_context = number_and_context(second)
+        perch(context, "drain", "host-0")
 
         subprocess.run([BIN / "perch-lab", "down", number], check=True)
         assert nothing_is_left(first)
         report = first.report()
         assert report["ok"] and report["moves"] >= 3
 
-        assert json.loads(perch(other_api, "status", "--json"))["verdict"] == "healthy"
+        assert json.loads(perch(other_context, "status", "--json"))["verdict"] == "healthy"
         second.process.send_signal(signal.SIGINT)
         assert second.report()["ok"]
         assert nothing_is_left(second)

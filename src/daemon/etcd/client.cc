@@ -8,16 +8,20 @@ namespace {
 constexpr Duration kReadTimeout = 500ms;
 constexpr Duration kChangeTimeout = 2s;
 
+std::shared_ptr<grpc::ChannelCredentials> channel_credentials(const security::Credentials* own) {
+  if (own == nullptr) return grpc::InsecureChannelCredentials();
+  return grpc::SslCredentials({own->authority_pem(), own->key_pem(), own->certificate_pem()});
+}
+
 }  // namespace
 
-std::shared_ptr<grpc::Channel> open_channel(Endpoint member) {
+std::shared_ptr<grpc::Channel> open_channel(Endpoint member, const security::Credentials* credentials) {
   grpc::ChannelArguments arguments;
   arguments.SetMaxReceiveMessageSize(-1);
   arguments.SetInt(GRPC_ARG_USE_LOCAL_SUBCHANNEL_POOL, 1);
   arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
   arguments.SetInt(GRPC_ARG_ENABLE_RETRIES, 0);
-  return grpc::CreateCustomChannel("ipv4:" + to_string(member), grpc::InsecureChannelCredentials(),
-                                   arguments);
+  return grpc::CreateCustomChannel("ipv4:" + to_string(member), channel_credentials(credentials), arguments);
 }
 
 gpr_timespec deadline_in(Duration timeout) {
@@ -38,7 +42,7 @@ pb::RangeRequest quorum_probe() {
 template <class Stub, class Request, class Response>
 Result<Response> Client::call(grpc::Status (Stub::*method)(grpc::ClientContext*, const Request&, Response*),
                               const Request& request, Duration timeout, bool needs_leader) {
-  if (!channel_) channel_ = open_channel(member_);
+  if (!channel_) channel_ = open_channel(member_, credentials_);
   Stub stub(channel_);
   grpc::ClientContext context;
   limit_call(context, timeout, needs_leader);

@@ -8,6 +8,7 @@
 #include "base/result.h"
 #include "base/time.h"
 #include "etcd/rpc.grpc.pb.h"
+#include "security/credentials.h"
 
 namespace perch::daemon::etcd {
 
@@ -17,7 +18,7 @@ namespace pb = etcdserverpb;
 inline constexpr std::string_view kNoLeader = "etcdserver: no leader";
 
 // A connection of its own, made at the first call, and so free of any backoff that an earlier one ran into.
-std::shared_ptr<grpc::Channel> open_channel(Endpoint member);
+std::shared_ptr<grpc::Channel> open_channel(Endpoint member, const security::Credentials* credentials);
 
 gpr_timespec deadline_in(Duration timeout);
 
@@ -30,7 +31,8 @@ pb::RangeRequest quorum_probe();
 // Blocking calls to one member, for looking after the membership.
 class Client {
  public:
-  explicit Client(Endpoint member) : member_(member) {}
+  Client(Endpoint member, const security::Credentials* credentials)
+      : member_(member), credentials_(credentials) {}
 
   [[nodiscard]] Endpoint member() const { return member_; }
 
@@ -48,6 +50,7 @@ class Client {
                         const Request& request, Duration timeout, bool needs_leader = true);
 
   Endpoint member_;
+  const security::Credentials* credentials_;
   std::shared_ptr<grpc::Channel> channel_;
 };
 

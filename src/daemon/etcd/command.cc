@@ -1,6 +1,7 @@
 #include "daemon/etcd/command.h"
 
 #include "controller/store.h"
+#include "security/authority.h"
 
 namespace perch::daemon::etcd {
 namespace {
@@ -11,17 +12,32 @@ constexpr int kElectionMillis = 500;
 
 constexpr size_t kEncodingBytesPerOp = 64;
 
+// Only a controller's certificate gets in, as a client or as a member.
+void add_tls_flags(const NodeConfig& config, std::vector<std::string>& flags) {
+  for (const std::string side : {"--", "--peer-"}) {
+    flags.insert(
+        flags.end(),
+        {side + "cert-file=" + config.key_file.string(), side + "key-file=" + config.key_file.string(),
+         side + "trusted-ca-file=" + config.ca_file.string(), side + "client-cert-auth"});
+  }
+  flags.push_back(fmt::format("--client-cert-allowed-hostname={}", security::kControllerHostname));
+  flags.push_back(fmt::format("--peer-cert-allowed-hostname={}", security::kControllerHostname));
+  // etcd does not bind its own connections, so on a machine with several addresses they may come from any.
+  flags.emplace_back("--experimental-peer-skip-client-san-verification");
+}
+
 }  // namespace
 
 std::string peer_url(const NodeConfig& config, Ipv4Address controller) {
-  return fmt::format("http://{}:{}", controller, config.etcd_peer_port);
+  return fmt::format("{}{}:{}", url_scheme(config), controller, config.etcd_peer_port);
 }
 
 std::filesystem::path etcd_folder(const NodeConfig& config) { return config.data_dir / "etcd"; }
 
 Command etcd_command(const NodeConfig& config, std::filesystem::path program,
                      std::vector<std::string> start) {
-  const std::string client_url = fmt::format("http://{}:{}", config.address, config.etcd_client_port);
+  const std::string client_url =
+      fmt::format("{}{}:{}", url_scheme(config), config.address, config.etcd_client_port);
   const size_t request_bytes =
       controller::kMaxTransactionBytes + controller::kMaxTransactionOps * kEncodingBytesPerOp;
   std::vector<std::string> flags{
@@ -47,6 +63,7 @@ Command etcd_command(const NodeConfig& config, std::filesystem::path program,
       "--log-outputs=stderr",
       config.log_level <= spdlog::level::debug ? "--log-level=info" : "--log-level=error",
   };
+  if (!config.insecure) add_tls_flags(config, flags);
   flags.insert(flags.end(), start.begin(), start.end());
   // None of our environment: an ETCD_ variable or a proxy there would change what it does.
   return {std::move(program), std::move(flags), std::vector<std::string>{"GOMAXPROCS=2"}};

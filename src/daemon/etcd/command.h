@@ -8,6 +8,10 @@
 
 namespace perch::daemon::etcd {
 
+inline std::string_view url_scheme(const NodeConfig& config) {
+  return config.insecure ? "http://" : "https://";
+}
+
 std::string peer_url(const NodeConfig& config, Ipv4Address controller);
 
 std::filesystem::path etcd_folder(const NodeConfig& config);

@@ -106,9 +106,9 @@ struct EtcdStore::Request {
   }
 };
 
-EtcdStore::EtcdStore(const std::vector<Endpoint>& members, runtime::EventLoop& loop,
-                     std::function<bool()> established)
-    : loop_(loop), established_(std::move(established)), completions_(loop) {
+EtcdStore::EtcdStore(const std::vector<Endpoint>& members, const security::Credentials* credentials,
+                     runtime::EventLoop& loop, std::function<bool()> established)
+    : credentials_(credentials), loop_(loop), established_(std::move(established)), completions_(loop) {
   for (const Endpoint endpoint : members) members_.push_back({endpoint});
   tick();
 }
@@ -148,7 +148,7 @@ void EtcdStore::tick() {
 
 void EtcdStore::probe(Member& member) {
   if (member.probe) return;
-  if (!member.stub) member.stub = pb::KV::NewStub(open_channel(member.endpoint));
+  if (!member.stub) member.stub = pb::KV::NewStub(open_channel(member.endpoint, credentials_));
   const auto call = member.probe = std::make_shared<Call>();
   const auto response = std::make_shared<pb::RangeResponse>();
   limit_call(call->context, kProbeTimeout);

@@ -21,8 +21,8 @@ class EtcdStore final : public controller::Store {
  public:
   // Sends nothing until `established` says yes. All calls are made on
   // the loop's thread, and the loop must have stopped before this is destroyed.
-  EtcdStore(const std::vector<Endpoint>& members, runtime::EventLoop& loop,
-            std::function<bool()> established);
+  EtcdStore(const std::vector<Endpoint>& members, const security::Credentials* credentials,
+            runtime::EventLoop& loop, std::function<bool()> established);
   ~EtcdStore() override;
 
   void read(std::string prefix, std::function<void(Result<controller::Listing>)> done) override;
@@ -51,6 +51,7 @@ class EtcdStore final : public controller::Store {
   void on_answered(const std::shared_ptr<Request>& request);
   void finish(const std::shared_ptr<Request>& request);
 
+  const security::Credentials* credentials_;
   runtime::EventLoop& loop_;
   std::function<bool()> established_;
   std::vector<Member> members_;

@@ -2,8 +2,6 @@
 
 #include <future>
 
-#include <httplib.h>
-
 namespace perch::daemon::etcd {
 namespace {
 
@@ -19,9 +17,10 @@ auto ask_all(std::vector<Other>& others, Question question) {
 
 }  // namespace
 
-Others::Others(const NodeConfig& config) : config_(config) {
+Others::Others(const NodeConfig& config) : config_(config), api_(config.address, config.credentials) {
   for (const controller::Peer& peer : config.controllers) {
-    if (peer.name != config.name) others_.push_back({peer, Client({peer.address, config.etcd_client_port})});
+    if (peer.name != config.name)
+      others_.push_back({peer, Client({peer.address, config.etcd_client_port}, config.credentials.get())});
   }
 }
 
@@ -33,12 +32,10 @@ std::vector<Standing> Others::standings() {
   return standings;
 }
 
-std::optional<Standing> Others::standing_of(const controller::Peer& peer) const {
-  httplib::Client client(to_string(peer.address), config_.api_port);
-  client.set_interface(to_string(config_.address));
-  client.set_connection_timeout(kAnswerTimeout);
-  client.set_read_timeout(kAnswerTimeout);
-  const httplib::Result result = client.Get(kStandingPath);
+std::optional<Standing> Others::standing_of(const controller::Peer& peer) {
+  const httplib::Result result =
+      api_.send({peer.address, config_.api_port}, {.method = "GET", .path = kStandingPath},
+                {kAnswerTimeout, kAnswerTimeout});
   auto standing = result ? parse_standing(result->body) : std::nullopt;
   return standing && standing->name == peer.name ? standing : std::nullopt;
 }

@@ -5,6 +5,7 @@
 #include "daemon/etcd/client.h"
 #include "daemon/etcd/standing.h"
 #include "daemon/node_config.h"
+#include "security/api_connections.h"
 
 namespace perch::daemon::etcd {
 
@@ -28,9 +29,10 @@ class Others {
     Client etcd;
   };
 
-  [[nodiscard]] std::optional<Standing> standing_of(const controller::Peer& peer) const;
+  [[nodiscard]] std::optional<Standing> standing_of(const controller::Peer& peer);
 
   const NodeConfig& config_;
+  security::ApiConnections api_;
   std::vector<Other> others_;
 };
 

@@ -43,11 +43,11 @@ std::string initial_cluster(const NodeConfig& config, const pb::MemberAddRespons
   return "--initial-cluster=" + absl::StrJoin(members, ",");
 }
 
-bool answers(const pb::Member& member) {
-  constexpr std::string_view kScheme = "http://";
-  if (member.clienturls().empty() || !member.clienturls(0).starts_with(kScheme)) return false;
-  const auto endpoint = Endpoint::parse(member.clienturls(0).substr(kScheme.size()));
-  return endpoint && Client(*endpoint).status();
+bool answers(const NodeConfig& config, const pb::Member& member) {
+  const std::string_view scheme = url_scheme(config);
+  if (member.clienturls().empty() || !member.clienturls(0).starts_with(scheme)) return false;
+  const auto endpoint = Endpoint::parse(member.clienturls(0).substr(scheme.size()));
+  return endpoint && Client(*endpoint, config.credentials.get()).status();
 }
 
 }  // namespace
@@ -187,7 +187,7 @@ Result<> Supervisor::make_room_for_learner(Client& quorum) {
     if (!member.islearner() || is_at(member, url)) continue;
     if (std::exchange(blocking_learner_, member.id()) != member.id()) blocked_since_ = monotonic_now();
     const Duration blocked = monotonic_now() - blocked_since_;
-    if (blocked < kSilentLearnerPatience || (blocked < kLearnerPatience && answers(member))) {
+    if (blocked < kSilentLearnerPatience || (blocked < kLearnerPatience && answers(config_, member))) {
       return fail("another controller is rejoining");
     }
     spdlog::warn("event=etcd_learner_evicted member={}", absl::StrJoin(member.peerurls(), ","));
@@ -207,7 +207,7 @@ Supervisor::Flags Supervisor::resume() const {
 
 // Returns why the member should stop.
 std::string Supervisor::watch(const Child& etcd) {
-  Client member({config_.address, config_.etcd_client_port});
+  Client member({config_.address, config_.etcd_client_port}, config_.credentials.get());
   Time excused_at = monotonic_now();
   while (pause(state_ == State::voting ? kRecordInterval : kEagerInterval)) {
     if (const auto status = etcd.wait()) return fmt::format("etcd ended with status {}", *status);

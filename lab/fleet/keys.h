@@ -1,0 +1,24 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "lab/fleet/layout.h"
+#include "security/context.h"
+
+namespace perch::lab {
+
+// What `perch init` would make for each site, drawn anew for each run. None if the run is insecure.
+struct SiteKeys {
+  std::string authority;  // with its private key
+  std::string admin_token;
+};
+using FleetKeys = std::vector<SiteKeys>;
+
+FleetKeys make_keys(const FleetSpec& fleet, bool insecure);
+
+security::SiteContext admin_context(const Layout& layout, const FleetKeys& keys, uint32_t site);
+
+void write_secret(const std::filesystem::path& file, const std::string& text);
+
+}  // namespace perch::lab

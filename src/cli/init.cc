@@ -1,0 +1,166 @@
+// The site's folder: its authority, the first admin's context, and a folder for each node to be copied to it.
+
+#include <fstream>
+#include <set>
+#include <sstream>
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
+
+#include "cli/commands.h"
+#include "cli/secret_file.h"
+#include "security/authority.h"
+#include "security/token.h"
+
+namespace perch::cli {
+namespace {
+
+namespace fs = std::filesystem;
+using security::Authority;
+using security::NodeRole;
+
+constexpr char kAuthorityFile[] = "authority.pem";
+constexpr char kAdminFile[] = "admin.yaml";
+constexpr char kControllersFile[] = "controllers.yaml";
+constexpr char kKeyFile[] = "node.pem";
+constexpr size_t kMaxNameLength = 63;
+constexpr size_t kMaxControllers = 7;
+
+struct NewNode {
+  security::Identity identity;
+  std::string rack;
+};
+
+void check_name(std::string_view what, const std::string& name) {
+  const auto allowed = [](char c) { return absl::ascii_isalnum(c) || c == '-' || c == '_' || c == '.'; };
+  if (name.empty() || name.size() > kMaxNameLength || !absl::ascii_isalnum(name[0]) ||
+      !std::ranges::all_of(name, allowed)) {
+    give_up(Cause::bad_input, "{} \"{}\" must be up to {} letters, digits, '-', '_' or '.'", what, name,
+            kMaxNameLength);
+  }
+}
+
+NewNode parse_node(NodeRole role, const std::string& text) {
+  const std::pair<std::string, std::string> named = absl::StrSplit(text, absl::MaxSplits('=', 1));
+  const std::pair<std::string, std::string> placed = absl::StrSplit(named.second, absl::MaxSplits('@', 1));
+  const auto address = Ipv4Address::parse(placed.first);
+  if (!address || address->value == 0 || IpAddress::from(*address).is_multicast())
+    give_up(Cause::bad_input, "--{}: \"{}\" is not NAME=ADDRESS or NAME=ADDRESS@RACK", name_of(role), text);
+  NewNode node{{named.first, role, *address}, placed.second.empty() ? named.first : placed.second};
+  check_name("the name", node.identity.name);
+  check_name("the rack", node.rack);
+  return node;
+}
+
+std::string read_text(const fs::path& file) {
+  const std::ifstream in(file);
+  if (!in) give_up(Cause::bad_input, "cannot read {}; give the folder that `perch init` made", file.string());
+  return (std::ostringstream() << in.rdbuf()).str();
+}
+
+security::Identity read_identity(const fs::path& node_folder) {
+  const auto certificate = security::read_certificate(read_text(node_folder / kKeyFile));
+  const auto identity = certificate ? security::identity_in(*certificate) : std::nullopt;
+  if (!identity) give_up(Cause::bad_input, "{} is not a node's", (node_folder / kKeyFile).string());
+  return *identity;
+}
+
+// Checked against each other and against those that the folder has.
+std::vector<NewNode> new_nodes(const Arguments& arguments) {
+  std::vector<security::Identity> taken;
+  std::error_code missing;
+  for (const fs::directory_entry& entry : fs::directory_iterator(arguments.file, missing)) {
+    if (exists(entry.path() / kKeyFile, missing)) taken.push_back(read_identity(entry));
+  }
+  std::vector<NewNode> nodes;
+  for (const auto& [role, list] : arguments.new_nodes) {
+    for (const std::string& text : list) {
+      const security::Identity& node = nodes.emplace_back(parse_node(role, text)).identity;
+      for (const security::Identity& other : taken) {
+        if (other.name == node.name || other.address == node.address)
+          give_up(Cause::bad_input, "{}: the site has {} at {} already", text, other.name, other.address);
+      }
+      taken.push_back(node);
+    }
+  }
+  return nodes;
+}
+
+Authority read_authority(const fs::path& folder) {
+  auto authority = Authority::from_pem(read_text(folder / kAuthorityFile));
+  if (!authority)
+    give_up(Cause::bad_input, "{} {}", (folder / kAuthorityFile).string(), authority.error().message);
+  return *std::move(authority);
+}
+
+void write_node(const fs::path& site_folder, const Authority& authority, const NewNode& node,
+                const std::string& more) {
+  const security::Identity& identity = node.identity;
+  const fs::path folder = site_folder / identity.name;
+  create_directory(folder);
+  create_private_file(folder / kKeyFile, authority.issue(identity));
+  create_private_file(folder / "ca.pem", authority.certificate_pem());
+  create_private_file(folder / "node.yaml",
+                      fmt::format("name: \"{}\"\nrack: \"{}\"\naddress: {}\n{}{}", identity.name, node.rack,
+                                  identity.address, read_text(site_folder / kControllersFile), more));
+  fmt::print("{}: copy it to /etc/perch on {}, and run there: perchd {} --config /etc/perch/node.yaml\n",
+             folder.string(), identity.address, name_of(identity.role));
+}
+
+}  // namespace
+
+void init(const Arguments& arguments) {
+  const fs::path folder = arguments.file;
+  if (arguments.api.sites.empty()) give_up(Cause::bad_input, "name the site with --site");
+  check_name("the site", arguments.api.sites);
+  if (exists(folder / kAuthorityFile))
+    give_up(Cause::bad_input, "{0} is a site's folder already; to add to it, run: perch add-node {0}",
+            folder.string());
+  const std::vector<NewNode> nodes = new_nodes(arguments);
+
+  const auto authority = Authority::create(arguments.api.sites);
+  security::SiteContext admin{arguments.api.sites, {}, authority.certificate_pem(), security::new_token()};
+  std::string controllers = "controllers:\n";
+  for (const auto& [node, rack] : nodes) {
+    if (node.role != NodeRole::controller) continue;
+    admin.api.push_back({node.address, security::kApiPort});
+    controllers += fmt::format("  - {{name: \"{}\", address: {}}}\n", node.name, node.address);
+  }
+  if (admin.api.size() > kMaxControllers)
+    give_up(Cause::bad_input, "a site has up to {} controllers", kMaxControllers);
+
+  if (create_directories(folder)) permissions(folder, fs::perms::owner_all);
+  create_private_file(folder / kAuthorityFile, authority.secret_pem());
+  create_private_file(folder / kAdminFile, security::print_context({admin}));
+  create_private_file(folder / kControllersFile, controllers);
+  const std::string admin_hash = fmt::format("admin_token_sha256: {}\n", security::hash_token(admin.token));
+  for (const NewNode& node : nodes)
+    write_node(folder, authority, node, node.identity.role == NodeRole::controller ? admin_hash : "");
+  fmt::print(
+      "\nKeep {} off the nodes: whoever has it can make more. Once they run:\n\n"
+      "  export PERCH_CONFIG={}\n  perch status\n",
+      (folder / kAuthorityFile).string(), absolute(folder / kAdminFile).string());
+}
+
+void add_node(const Arguments& arguments) {
+  const Authority authority = read_authority(arguments.file);
+  const std::vector<NewNode> nodes = new_nodes(arguments);
+  if (nodes.empty()) give_up(Cause::bad_input, "name a node with --host or --io");
+  for (const NewNode& node : nodes) write_node(arguments.file, authority, node, "");
+}
+
+void renew(const Arguments& arguments) {
+  const fs::path folder = arguments.file;
+  const Authority authority = read_authority(folder);
+  for (const std::string& name : arguments.nodes) {
+    const fs::path file = folder / name / kKeyFile;
+    const fs::path draft = file.string() + ".new";
+    const std::string renewed = authority.issue(read_identity(folder / name));
+    fs::remove(draft);
+    create_private_file(draft, renewed);
+    rename(draft, file);
+    fmt::print("{}: copy it to /etc/perch on {}, then drain and restart that node\n", file.string(), name);
+  }
+}
+
+}  // namespace perch::cli

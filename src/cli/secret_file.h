@@ -1,0 +1,11 @@
+#pragma once
+
+#include <filesystem>
+#include <string_view>
+
+namespace perch::cli {
+
+// Makes a file that only its owner can read. Throws a Failure, and never touches a file that exists.
+void create_private_file(const std::filesystem::path& file, std::string_view text);
+
+}  // namespace perch::cli
