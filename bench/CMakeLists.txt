@@ -24,3 +24,8 @@ set_target_properties(print_table PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BI
 add_executable(udp_relay udp_relay.cc)
 target_link_libraries(udp_relay PRIVATE runtime)
 add_dependencies(bench_tools udp_relay)
+
+add_executable(table_peers table_peers.cc)
+target_link_libraries(table_peers PRIVATE sample_table bgp runtime)
+set_target_properties(table_peers PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/bin)
+add_dependencies(bench_tools table_peers)

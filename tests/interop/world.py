@@ -44,6 +44,10 @@ class Process:
             self._child = subprocess.Popen(command, env=ENVIRONMENT, stdin=subprocess.DEVNULL, stdout=output,
                                            stderr=output, start_new_session=True)
 
+    def pid(self):
+        """The program's own, as seen from here. Entering the namespaces made it a child of what we started."""
+        return int(Path(f"/proc/{self._child.pid}/task/{self._child.pid}/children").read_text())
+
     def signal(self, number):
         os.killpg(self._child.pid, number)
 
