@@ -53,7 +53,7 @@ Buffer encode_table() {
   for (const Update& update : sample(kFullTable)) {
     Buffer attributes;
     bgp::encode_attributes(attributes, update.attributes, true);
-    writer.announce(attributes, update.prefixes);
+    writer.announce(attributes, routing::packed(update.prefixes));
   }
   bgp::encode_end_of_rib(messages, AfiSafi::ipv4);
   return messages;

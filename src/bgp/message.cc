@@ -6,7 +6,6 @@
 namespace perch::bgp {
 namespace {
 
-constexpr uint64_t kHalfMarker = ~uint64_t{0};
 constexpr size_t kLengthOffset = 16;
 
 struct Bounds {
@@ -63,10 +62,7 @@ std::optional<AfiSafi> decode_route_refresh(Bytes body) {
 
 MessageWriter::MessageWriter(Buffer& out, MessageType type) : Appender(out), out_(out), start_(out.size()) {
   Writer header(extend(kHeaderBytes));
-  header.u64(kHalfMarker);
-  header.u64(kHalfMarker);
-  header.u16(0);
-  header.u8(raw(type));
+  write_header(header, {type, 0});
 }
 
 MessageWriter::~MessageWriter() {

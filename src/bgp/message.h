@@ -27,6 +27,15 @@ struct Header {
 // `bytes` holds kHeaderBytes at least.
 Decoded<Header> decode_header(Bytes bytes);
 
+inline constexpr uint64_t kHalfMarker = ~uint64_t{0};
+
+inline void write_header(Writer& out, Header header) {
+  out.u64(kHalfMarker);
+  out.u64(kHalfMarker);
+  out.u16(header.length);
+  out.u8(static_cast<uint8_t>(header.type));
+}
+
 // The decoders take a message's body, whose length decode_header() has accepted.
 Notification decode_notification(Bytes body);
 // Nothing for a request that is to be ignored (RFC 2918, 4; RFC 7313, 5).

@@ -44,16 +44,14 @@ void NlriList::clear() {
   runs_.clear();
 }
 
-void write_nlri(Writer& out, AfiSafi kind, std::span<const Prefix> prefixes, config::RouteDistinguisher rd,
+void write_nlri(Writer& out, AfiSafi kind, Bytes prefixes, config::RouteDistinguisher rd,
                 uint32_t label_field) {
-  for (const Prefix& prefix : prefixes) {
-    if (is_vpn(kind)) {
-      out.u32(static_cast<uint32_t>(prefix.length + kVpnTagBits) << 24 | label_field);
-      out.u64(raw(rd));
-    } else {
-      out.u8(prefix.length);
-    }
-    out.bytes(Bytes(prefix.address.octets).first(leading_bytes(prefix.length)));
+  if (!is_vpn(kind)) return out.bytes(prefixes);
+  for (Reader in(prefixes); !in.empty();) {
+    const uint8_t length = in.u8();
+    out.u32(static_cast<uint32_t>(length + kVpnTagBits) << 24 | label_field);
+    out.u64(raw(rd));
+    out.bytes(in.take(leading_bytes(length)));
   }
 }
 

@@ -7,6 +7,7 @@
 #include "base/writer.h"
 #include "bgp/afi_safi.h"
 #include "config/identifiers.h"
+#include "routing/packed_prefixes.h"
 
 namespace perch::bgp {
 
@@ -51,14 +52,11 @@ class NlriList {
 
 inline constexpr size_t kVpnTagBytes = 11;
 
-constexpr size_t leading_bytes(uint8_t prefix_length) { return (prefix_length + 7) / 8; }
+using routing::leading_bytes;
 
-inline size_t nlri_bytes(AfiSafi kind, const Prefix& prefix) {
-  return 1 + (is_vpn(kind) ? kVpnTagBytes : 0) + leading_bytes(prefix.length);
-}
-
-// `label_field` is all three bytes, which a withdrawal fills with something other than a label.
-void write_nlri(Writer& out, AfiSafi kind, std::span<const Prefix> prefixes, config::RouteDistinguisher rd,
+// The prefixes are packed. `label_field` is all three bytes, which a withdrawal fills with something other
+// than a label.
+void write_nlri(Writer& out, AfiSafi kind, Bytes prefixes, config::RouteDistinguisher rd,
                 uint32_t label_field);
 
 }  // namespace perch::bgp

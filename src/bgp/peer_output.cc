@@ -11,6 +11,8 @@ namespace {
 // Of asking the table at all, in prefixes.
 constexpr size_t kPullCost = 8;
 
+constexpr size_t kUsualBytesOfAPrefix = 16;  // with its share of an UPDATE
+
 bool contains(std::span<const config::ExtendedCommunity> targets, config::ExtendedCommunity target) {
   return std::ranges::find(targets, target) != targets.end();
 }
@@ -36,13 +38,14 @@ Peer::Effort Peer::send_updates(PeerContext& context, size_t limit) {
   const routing::ByFamily<IpAddress> next_hops{config_.own_next_hop(Family::ipv4).value_or(IpAddress{}),
                                                config_.own_next_hop(Family::ipv6).value_or(IpAddress{})};
   Buffer messages;
+  messages.reserve(limit * kUsualBytesOfAPrefix);
   size_t prefixes = 0;
   context.table.pull(id_, limit, render, [&](const routing::Batch& batch) {
     UpdateWriter writer(messages, is_reflector() ? vpn(batch.family) : unicast(batch.family),
                         next_hops[batch.family], tag);
     batch.attributes.empty() ? writer.withdraw(batch.prefixes)
                              : writer.announce(batch.attributes, batch.prefixes);
-    prefixes += batch.prefixes.size();
+    prefixes += batch.count;
   });
   if (!messages.empty()) session_.established()->write(context.now, messages);
   // A walk that finds nothing to send has still been work.

@@ -8,7 +8,7 @@ namespace {
 // In prefixes or their worth.
 constexpr size_t kReadBudget = 512;
 constexpr size_t kWriteBudget = 1024;
-constexpr size_t kPullLimit = 512;
+constexpr size_t kPullLimit = 1024;
 
 // A revision is in effect without a peer that is still not reading after this long.
 constexpr Duration kPatienceWithSlowReaders = 10s;

@@ -16,7 +16,9 @@ constexpr uint32_t kWithdrawnLabel = 0x800000;  // RFC 8277, 2.4
 
 // Appends an UPDATE and returns room for what lies between its header and its end.
 Writer add_update(Buffer& out, size_t body_bytes) {
-  return Writer(MessageWriter(out, MessageType::update).extend(body_bytes));
+  Writer message(Appender(out).extend(kHeaderBytes + body_bytes));
+  write_header(message, {MessageType::update, static_cast<uint16_t>(kHeaderBytes + body_bytes)});
+  return message;
 }
 
 // The multiprotocol attribute comes first (RFC 7606, 5.1). Returns room for the rest of it, then the others.
@@ -65,7 +67,7 @@ void write_membership(Writer& out, config::Asn asn, config::ExtendedCommunity ta
 
 }  // namespace
 
-void UpdateWriter::announce(Bytes attributes, std::span<const Prefix> prefixes) {
+void UpdateWriter::announce(Bytes attributes, Bytes prefixes) {
   PERCH_CHECK(attributes.size() <= kMaxAttributeBytes);
   while (!prefixes.empty()) {
     kind_ == AfiSafi::ipv4 ? announce_plain(attributes, prefixes)
@@ -73,24 +75,28 @@ void UpdateWriter::announce(Bytes attributes, std::span<const Prefix> prefixes) 
   }
 }
 
-void UpdateWriter::withdraw(std::span<const Prefix> prefixes) {
+void UpdateWriter::withdraw(Bytes prefixes) {
   while (!prefixes.empty()) {
     kind_ == AfiSafi::ipv4 ? withdraw_plain(prefixes) : withdraw_multiprotocol(prefixes);
   }
 }
 
-UpdateWriter::Fitted UpdateWriter::take_what_fits(std::span<const Prefix>& prefixes,
-                                                  size_t other_bytes) const {
+UpdateWriter::Fitted UpdateWriter::take_what_fits(Bytes& prefixes, size_t other_bytes) const {
   const size_t room = kMaxMessageBytes - kHeaderBytes - kLengthFieldsBytes - other_bytes;
-  size_t count = 0;
+  const size_t tag_bytes = is_vpn(kind_) ? kVpnTagBytes : 0;
+  if (tag_bytes == 0 && prefixes.size() <= room) return {prefixes, std::exchange(prefixes, {}).size()};
+  size_t taken = 0;
   size_t bytes = 0;
-  for (; count < prefixes.size() && bytes + nlri_bytes(kind_, prefixes[count]) <= room; ++count) {
-    bytes += nlri_bytes(kind_, prefixes[count]);
+  while (taken < prefixes.size()) {
+    const size_t next = 1 + leading_bytes(prefixes[taken]);
+    if (bytes + tag_bytes + next > room) break;
+    taken += next;
+    bytes += tag_bytes + next;
   }
-  return {std::exchange(prefixes, prefixes.subspan(count)).first(count), bytes};
+  return {std::exchange(prefixes, prefixes.subspan(taken)).first(taken), bytes};
 }
 
-void UpdateWriter::announce_plain(Bytes attributes, std::span<const Prefix>& prefixes) {
+void UpdateWriter::announce_plain(Bytes attributes, Bytes& prefixes) {
   const size_t attribute_bytes = attributes.size() + kNextHopAttributeBytes;
   const Fitted fitted = take_what_fits(prefixes, attribute_bytes);
   const size_t offset = next_hop_offset(attributes);
@@ -106,7 +112,7 @@ void UpdateWriter::announce_plain(Bytes attributes, std::span<const Prefix>& pre
   write_nlri(body, kind_, fitted.prefixes, {}, 0);
 }
 
-void UpdateWriter::announce_multiprotocol(Bytes attributes, std::span<const Prefix>& prefixes) {
+void UpdateWriter::announce_multiprotocol(Bytes attributes, Bytes& prefixes) {
   const size_t next_hop_bytes = next_hop_field_bytes(kind_);
   const Fitted fitted =
       take_what_fits(prefixes, kMultiprotocolHeaderBytes + next_hop_bytes + attributes.size());
@@ -117,7 +123,7 @@ void UpdateWriter::announce_multiprotocol(Bytes attributes, std::span<const Pref
   body.bytes(attributes);
 }
 
-void UpdateWriter::withdraw_plain(std::span<const Prefix>& prefixes) {
+void UpdateWriter::withdraw_plain(Bytes& prefixes) {
   const Fitted fitted = take_what_fits(prefixes, 0);
   Writer body = add_update(out_, kLengthFieldsBytes + fitted.bytes);
   body.u16(static_cast<uint16_t>(fitted.bytes));
@@ -125,7 +131,7 @@ void UpdateWriter::withdraw_plain(std::span<const Prefix>& prefixes) {
   body.u16(0);
 }
 
-void UpdateWriter::withdraw_multiprotocol(std::span<const Prefix>& prefixes) {
+void UpdateWriter::withdraw_multiprotocol(Bytes& prefixes) {
   const Fitted fitted = take_what_fits(prefixes, kMultiprotocolHeaderBytes);
   Writer body = add_multiprotocol_update(out_, Type::mp_unreach, kind_, fitted.bytes, 0);
   write_nlri(body, kind_, fitted.prefixes, tag_.rd, kWithdrawnLabel);

@@ -15,21 +15,21 @@ class UpdateWriter {
   UpdateWriter(Buffer& out, AfiSafi kind, const IpAddress& next_hop, VpnTag tag = {})
       : out_(out), kind_(kind), next_hop_(next_hop), tag_(tag) {}
 
-  // `attributes` are from encode_attributes(), and no longer than kMaxAttributeBytes.
-  void announce(Bytes attributes, std::span<const Prefix> prefixes);
-  void withdraw(std::span<const Prefix> prefixes);
+  // `attributes` are from encode_attributes(), and no longer than kMaxAttributeBytes. `prefixes` are packed.
+  void announce(Bytes attributes, Bytes prefixes);
+  void withdraw(Bytes prefixes);
 
  private:
   struct Fitted {
-    std::span<const Prefix> prefixes;
+    Bytes prefixes;
     size_t bytes = 0;
   };
 
-  Fitted take_what_fits(std::span<const Prefix>& prefixes, size_t other_bytes) const;
-  void announce_plain(Bytes attributes, std::span<const Prefix>& prefixes);
-  void announce_multiprotocol(Bytes attributes, std::span<const Prefix>& prefixes);
-  void withdraw_plain(std::span<const Prefix>& prefixes);
-  void withdraw_multiprotocol(std::span<const Prefix>& prefixes);
+  Fitted take_what_fits(Bytes& prefixes, size_t other_bytes) const;
+  void announce_plain(Bytes attributes, Bytes& prefixes);
+  void announce_multiprotocol(Bytes attributes, Bytes& prefixes);
+  void withdraw_plain(Bytes& prefixes);
+  void withdraw_multiprotocol(Bytes& prefixes);
 
   Buffer& out_;
   AfiSafi kind_;

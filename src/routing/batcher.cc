@@ -4,14 +4,14 @@
 
 namespace perch::routing {
 
-void Batcher::add(std::span<const Prefix> prefixes, Bytes attributes) {
-  const Family family = prefixes.front().family();
-  if (family != family_ || text_of(attributes) != text_of(attributes_)) {
+void Batcher::add(const Batch& batch) {
+  if (batch.family != family_ || text_of(batch.attributes) != text_of(attributes_)) {
     emit();
-    family_ = family;
-    attributes_.assign(attributes.begin(), attributes.end());
+    family_ = batch.family;
+    attributes_.assign(batch.attributes.begin(), batch.attributes.end());
   }
-  prefixes_.insert(prefixes_.end(), prefixes.begin(), prefixes.end());
+  append(prefixes_, batch.prefixes);
+  count_ += batch.count;
 }
 
 void Batcher::add_in_any_order(const Prefix& prefix, Bytes attributes) {
@@ -32,7 +32,10 @@ void Batcher::regroup() {
   std::ranges::sort(order);
   for (const uint64_t key : order) {
     const Loose& loose = loose_[static_cast<uint32_t>(key)];
-    add({&loose.prefix, 1}, attributes_of(loose));
+    std::array<uint8_t, kMostPackedBytes> room;
+    Writer prefix(room);
+    pack(prefix, loose.prefix);
+    add({loose.prefix.family(), attributes_of(loose), prefix.written(), 1});
   }
   loose_.clear();
   loose_attributes_.clear();
@@ -44,7 +47,7 @@ void Batcher::finish() {
 }
 
 void Batcher::emit() {
-  if (!prefixes_.empty()) sink_({family_, attributes_, prefixes_});
+  if (count_ != 0) sink_({family_, attributes_, prefixes_, std::exchange(count_, 0)});
   prefixes_.clear();
 }
 

@@ -9,8 +9,8 @@ class Batcher {
  public:
   explicit Batcher(BatchSink sink) : sink_(sink) {}
 
-  // They are of one family, and go out after all that were added before.
-  void add(std::span<const Prefix> prefixes, Bytes attributes);
+  // It goes out after all that was added before.
+  void add(const Batch& batch);
 
   // For prefixes that all differ, whose order therefore does not matter, until regroup().
   void add_in_any_order(const Prefix& prefix, Bytes attributes);
@@ -34,7 +34,8 @@ class Batcher {
   BatchSink sink_;
   Family family_ = Family::ipv4;
   Buffer attributes_;
-  std::vector<Prefix> prefixes_;
+  Buffer prefixes_;
+  size_t count_ = 0;
   std::vector<Loose> loose_;
   Buffer loose_attributes_;
 };

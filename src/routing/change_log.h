@@ -2,8 +2,8 @@
 
 #include <deque>
 
+#include "routing/packed_prefixes.h"
 #include "routing/paths.h"
-#include "routing/prefix_codec.h"
 
 namespace perch::routing {
 
@@ -16,12 +16,9 @@ struct Change {
   Family family = Family::ipv4;
   uint8_t shortest = UINT8_MAX;
   uint16_t count = 0;
-  absl::InlinedVector<uint8_t, 32> prefixes;  // by a PrefixCodec
+  absl::InlinedVector<uint8_t, 32> prefixes;  // packed
 
-  void for_each_prefix(auto&& action) const {
-    PrefixCodec codec;
-    for (Reader in(prefixes); !in.empty();) action(codec.read(in));
-  }
+  void for_each_prefix(auto&& action) const { for_each_packed(family, prefixes, action); }
 
   [[nodiscard]] uint64_t memory_bytes() const { return 48 + prefixes.size(); }
 };

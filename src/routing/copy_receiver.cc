@@ -230,14 +230,14 @@ class TableReceiver::Stream {
 
   void read_change() {
     Change change{read_name<PathId>(), read_name<PathId>()};
-    in_(change.prefixes);
-    PrefixCodec codec;
+    in_(change.family, change.prefixes);
+    in_.require(change.family == Family::ipv4 || change.family == Family::ipv6);
     Reader prefixes(change.prefixes);
-    while (!prefixes.empty() && change.count < Change::kMostPrefixes) {
-      const Prefix& prefix = codec.read(prefixes);
-      if (change.count++ == 0) change.family = prefix.family();
-      in_.require(prefix.family() == change.family);
-      change.shortest = std::min(change.shortest, prefix.length);
+    for (; in_.ok() && !prefixes.empty() && change.count < Change::kMostPrefixes; ++change.count) {
+      const uint8_t length = prefixes.u8();
+      const Prefix prefix{IpAddress::from(change.family, prefixes.take(leading_bytes(length))), length};
+      in_.require(length <= address_bits(change.family) && prefix == prefix.network());
+      change.shortest = std::min(change.shortest, length);
     }
     in_.require(prefixes.ok() && prefixes.empty() && change.count > 0);
     if (in_.ok()) table_->log.push(paths(), std::move(change));

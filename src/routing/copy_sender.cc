@@ -107,7 +107,8 @@ class TableSender::Stream {
       const Change& change = log[log_end_];
       const uint32_t before = define(change.before);
       const uint32_t after = define(change.after);
-      put(Record::change, names<PathId>().distance(before), names<PathId>().distance(after), change.prefixes);
+      put(Record::change, names<PathId>().distance(before), names<PathId>().distance(after), change.family,
+          change.prefixes);
     }
     return true;
   }

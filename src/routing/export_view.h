@@ -4,6 +4,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include "routing/packed_prefixes.h"
 #include "routing/policy.h"
 #include "routing/route.h"
 
@@ -52,7 +53,10 @@ using Renderer = absl::FunctionRef<void(const Rewrite& rewrite, const Offer& off
 struct Batch {
   Family family;
   Bytes attributes;  // as rendered; empty for a withdrawal
-  std::span<const Prefix> prefixes;
+  Bytes prefixes;    // packed
+  size_t count;
+
+  void for_each_prefix(auto&& action) const { for_each_packed(family, prefixes, action); }
 };
 
 // Must not call the table.

@@ -49,28 +49,32 @@ void Exporter::read_log(size_t limit) {
 }
 
 void Exporter::send_change(const Change& change) {
-  prefixes_.clear();
-  change.for_each_prefix([&](const Prefix& prefix) { prefixes_.push_back(prefix); });
-  if (!is_uniform(change)) {
-    for (const Prefix& prefix : prefixes_) {
-      const Stretch& stretch = stretch_of(prefix);
-      reconcile(prefix, {stretch, change.before}, {stretch, change.after}, false);
-    }
-    return batcher_.regroup();
-  }
-  const Stretch& stretch = out_.stretches.front();
-  const auto news =
-      difference(prefixes_.front(), {stretch, change.before}, {stretch, change.after}, false, change.count);
-  if (news) batcher_.add(prefixes_, *news);
+  if (!out_.sweeping() && change.shortest > 0 && send_whole(change)) return;
+  change.for_each_prefix([&](const Prefix& prefix) {
+    const Stretch& stretch = stretch_of(prefix);
+    reconcile(prefix, {stretch, change.before}, {stretch, change.after}, false);
+  });
+  batcher_.regroup();
 }
 
-// Whether what holds for one of its prefixes holds for all.
-bool Exporter::is_uniform(const Change& change) {
-  const auto alike = [&](PathId path) {
-    const RenderCache::Lookup lookup{table_.paths, out_.stretches.front(), path, change.family, render_};
-    return path == kNoPath || table_.renderings.treats_alike(lookup, prefixes_);
-  };
-  return !out_.sweeping() && change.shortest > 0 && alike(change.before) && alike(change.after);
+// Without unpacking its prefixes. False if the policy tells them apart.
+bool Exporter::send_whole(const Change& change) {
+  const auto before = attributes_of_all(change.before, change);
+  if (!before) return false;
+  held_.assign(before->begin(), before->end());
+  const auto after = attributes_of_all(change.after, change);
+  if (!after) return false;
+  if (count_if_news(change.family, *after, false, change.count)) {
+    batcher_.add({change.family, *after, change.prefixes, change.count});
+  }
+  return true;
+}
+
+std::optional<Bytes> Exporter::attributes_of_all(PathId path, const Change& change) {
+  const Stretch& stretch = out_.stretches.front();
+  if (!stretch.view->families[change.family] || seen_by(table_, id_, path) == kNoPath) return Bytes();
+  return table_.renderings.attributes_of_all({table_.paths, stretch, path, change.family, render_},
+                                             change.prefixes);
 }
 
 void Exporter::spill_log() {
@@ -139,19 +143,18 @@ void Exporter::sweep_prefix(const Prefix& prefix, Entry entry) {
 }
 
 void Exporter::reconcile(const Prefix& prefix, Sight held, Sight due, bool resend) {
-  if (const auto news = difference(prefix, held, due, resend, 1)) batcher_.add_in_any_order(prefix, *news);
-}
-
-// The attributes to announce, empty ones to withdraw, or nothing. It counts `prefixes` as sent.
-std::optional<Bytes> Exporter::difference(const Prefix& prefix, Sight held, Sight due, bool resend,
-                                          uint32_t prefixes) {
   const Bytes before = attributes(held, prefix);
   held_.assign(before.begin(), before.end());
   const Bytes after = attributes(due, prefix);
-  if (text_of(after) == text_of(held_) && (after.empty() || !resend)) return std::nullopt;
-  if (held_.empty()) out_.advertised[prefix.family()] += prefixes;
-  if (after.empty()) out_.advertised[prefix.family()] -= prefixes;
-  return after;
+  if (count_if_news(prefix.family(), after, resend, 1)) batcher_.add_in_any_order(prefix, after);
+}
+
+// Whether the peer must be sent `due` in place of `held_`. If so, the prefixes count as sent.
+bool Exporter::count_if_news(Family family, Bytes due, bool resend, uint32_t prefixes) {
+  if (text_of(due) == text_of(held_) && (due.empty() || !resend)) return false;
+  if (held_.empty()) out_.advertised[family] += prefixes;
+  if (due.empty()) out_.advertised[family] -= prefixes;
+  return true;
 }
 
 Bytes Exporter::attributes(Sight sight, const Prefix& prefix) {

@@ -27,7 +27,7 @@ class Exporter {
 
   void read_log(size_t limit);
   void send_change(const Change& change);
-  bool is_uniform(const Change& change);
+  bool send_whole(const Change& change);
   void spill_log();
   void drain_backlog(size_t limit);
   size_t sweep(size_t limit);
@@ -35,8 +35,8 @@ class Exporter {
   void sweep_prefix(const Prefix& prefix, Entry entry);
 
   void reconcile(const Prefix& prefix, Sight held, Sight due, bool resend);
-  std::optional<Bytes> difference(const Prefix& prefix, Sight held, Sight due, bool resend,
-                                  uint32_t prefixes);
+  bool count_if_news(Family family, Bytes due, bool resend, uint32_t prefixes);
+  std::optional<Bytes> attributes_of_all(PathId path, const Change& change);
   Bytes attributes(Sight sight, const Prefix& prefix);
   [[nodiscard]] const Stretch& stretch_of(const Prefix& prefix) const;
 
@@ -46,8 +46,7 @@ class Exporter {
   const PrefixMap& backlog_;
   Renderer render_;
   Batcher batcher_;
-  Buffer held_;
-  std::vector<Prefix> prefixes_;  // of the change in hand
+  Buffer held_;  // the attributes that the peer has, of the prefixes in hand
 };
 
 }  // namespace perch::routing

@@ -1,6 +1,6 @@
 #pragma once
 
-// A series of prefixes in few bytes, for the change log and for copies. Each starts with a code:
+// A series of prefixes in few bytes, for copies. Each starts with a code:
 //
 //   0 to 32      an IPv4 length, then the octets that it needs
 //   33 to 161    the same for IPv6

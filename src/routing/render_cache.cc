@@ -48,23 +48,28 @@ void RenderCache::render(const Lookup& lookup, Attributes& attributes, const Pol
   into.rendered_for = matched;
 }
 
-bool RenderCache::treats_alike(const Lookup& lookup, std::span<const Prefix> prefixes) {
-  const Rendering& slot = find(lookup);
-  if (!slot.depends_on_prefix || prefixes.size() < 2) return true;
-  const Policy& policy = lookup.stretch.view->policy;
-  const Policy::Terms first = policy.decide(slot.narrowed, prefixes.front());
-  return std::ranges::all_of(prefixes.subspan(1), [&](const Prefix& prefix) {
-    return policy.decide(slot.narrowed, prefix) == first;
-  });
+Bytes RenderCache::attributes(const Lookup& lookup, const Prefix& prefix) {
+  Rendering& slot = find(lookup);
+  if (!slot.depends_on_prefix) return attributes(lookup, slot, slot.narrowed);
+  return attributes(lookup, slot, lookup.stretch.view->policy.decide(slot.narrowed, prefix));
 }
 
-Bytes RenderCache::attributes(const Lookup& lookup, const Prefix& prefix) {
-  const ExportView& view = *lookup.stretch.view;
+std::optional<Bytes> RenderCache::attributes_of_all(const Lookup& lookup, Bytes prefixes) {
   Rendering& slot = find(lookup);
+  if (!slot.depends_on_prefix) return attributes(lookup, slot, slot.narrowed);
+  std::optional<Policy::Terms> first;
+  bool alike = true;
+  for_each_packed(lookup.family, prefixes, [&](const Prefix& prefix) {
+    Policy::Terms matched = lookup.stretch.view->policy.decide(slot.narrowed, prefix);
+    first ? void(alike &= matched == *first) : void(first = std::move(matched));
+  });
+  return alike ? std::optional(attributes(lookup, slot, *first)) : std::nullopt;
+}
+
+Bytes RenderCache::attributes(const Lookup& lookup, Rendering& slot, const Policy::Terms& matched) {
+  const ExportView& view = *lookup.stretch.view;
   if (view.site_of_origin && std::ranges::count(slot.sites_of_origin, *view.site_of_origin) > 0) return {};
   if (!slot.depends_on_prefix) return slot.rendered_for.empty() ? Bytes() : Bytes(slot.bytes);
-
-  const Policy::Terms matched = view.policy.decide(slot.narrowed, prefix);
   if (!view.policy.accepts(matched)) return {};
   if (matched != slot.rendered_for) {
     Attributes attributes = lookup.paths.imported(lookup.path);

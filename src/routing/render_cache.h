@@ -18,11 +18,10 @@ class RenderCache {
     Renderer render;
   };
 
-  // Whether the same terms match all these prefixes.
-  bool treats_alike(const Lookup& lookup, std::span<const Prefix> prefixes);
-
   // Empty if the route is not sent. Lasts until the next call.
   Bytes attributes(const Lookup& lookup, const Prefix& prefix);
+  // The same for packed prefixes; nothing unless the same terms match them all.
+  std::optional<Bytes> attributes_of_all(const Lookup& lookup, Bytes prefixes);
   Bytes originated_default(const ExportView& view, Family family, Renderer render);
 
   // Makes room for about so many paths, within a bound; it must be called before the others.
@@ -42,6 +41,7 @@ class RenderCache {
   };
 
   Rendering& find(const Lookup& lookup);
+  Bytes attributes(const Lookup& lookup, Rendering& slot, const Policy::Terms& matched);
   void render(const Lookup& lookup, Attributes& attributes, const Policy::Terms& matched, Rendering& into);
 
   std::vector<Rendering> slots_;

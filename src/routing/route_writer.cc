@@ -77,14 +77,13 @@ void RouteWriter::log(const Prefix& prefix) {
     change_.family = prefix.family();
   }
   change_.shortest = std::min(change_.shortest, prefix.length);
-  codec_.write(prefixes_, prefix);
+  pack(prefixes_, prefix);
 }
 
 void RouteWriter::publish_change() {
   if (change_.count == 0) return;
   const Bytes written = std::exchange(prefixes_, Writer(room_)).written();
   change_.prefixes.assign(written.begin(), written.end());
-  codec_ = {};
   publish(table_, std::exchange(change_, {}));
 }
 

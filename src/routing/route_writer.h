@@ -42,8 +42,7 @@ class RouteWriter {
   Change change_;
   Held<PathId> change_before_;
   Held<PathId> change_after_;
-  PrefixCodec codec_;
-  std::array<uint8_t, Change::kMostPrefixes * PrefixCodec::kMostBytes> room_;
+  std::array<uint8_t, Change::kMostPrefixes * kMostPackedBytes> room_;
   Writer prefixes_{room_};
 };
 

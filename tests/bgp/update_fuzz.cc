@@ -25,7 +25,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
       PERCH_CHECK(prefixes.front() == prefixes.front().network());
       Buffer written;
       const IpAddress next_hop{kind == AfiSafi::ipv6 ? Family::ipv6 : Family::ipv4};
-      UpdateWriter(written, kind, next_hop, tag).announce(attributes, prefixes.first(1));
+      UpdateWriter(written, kind, next_hop, tag).announce(attributes, routing::packed(prefixes.first(1)));
       Update again;
       PERCH_CHECK(!decode_update(Bytes(written).subspan(kHeaderBytes), dialect, again));
       PERCH_CHECK(again.damage == Damage::none && again.prefixes() == 1 &&

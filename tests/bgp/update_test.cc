@@ -166,10 +166,10 @@ TEST(UpdateWriter, WritesVpnRoutesAsRfc4364And4659Say) {
   const std::string rd = "0000fbf400000007";
   Buffer out;
   UpdateWriter(out, AfiSafi::vpnv4, ip("100.64.0.9"), tag)
-      .announce(hex(attributes), std::array{prefix("10.1.0.0/16")});
+      .announce(hex(attributes), routing::packed(std::array{prefix("10.1.0.0/16")}));
   UpdateWriter(out, AfiSafi::vpnv6, ip("100.64.0.9"), tag)
-      .announce(hex(attributes), std::array{prefix("2001::/16")});
-  UpdateWriter(out, AfiSafi::vpnv4, {}, tag).withdraw(std::array{prefix("10.1.0.0/16")});
+      .announce(hex(attributes), routing::packed(std::array{prefix("2001::/16")}));
+  UpdateWriter(out, AfiSafi::vpnv4, {}, tag).withdraw(routing::packed(std::array{prefix("10.1.0.0/16")}));
 
   Buffer expected;
   for (const std::string& field :
@@ -192,12 +192,13 @@ TEST(UpdateWriter, FillsMessagesAndLosesNothingOfALongPath) {
     Buffer encoded;
     encode_attributes(encoded, attributes, dialect.four_byte_as);
     Buffer out;
-    UpdateWriter(out, kind, ip("192.0.2.1")).announce(encoded, prefixes);
+    UpdateWriter(out, kind, ip("192.0.2.1")).announce(encoded, routing::packed(prefixes));
 
     std::vector<Prefix> received;
     for (Reader in(out); !in.empty();) {
       const Bytes whole = in.take(decode_header(in.rest())->length);
-      EXPECT_TRUE(in.empty() || whole.size() > kMaxMessageBytes - nlri_bytes(kind, prefixes[0]));
+      EXPECT_TRUE(in.empty() || whole.size() > kMaxMessageBytes - (is_vpn(kind) ? kVpnTagBytes : 0) - 1 -
+                                                   leading_bytes(prefixes[0].length));
       const Update update = decoded(copy_of(whole.subspan(kHeaderBytes)), dialect);
       EXPECT_EQ(update.attributes, attributes);
       std::ranges::copy(prefixes_of(update.announced[is_vpn(kind)].nlri), std::back_inserter(received));

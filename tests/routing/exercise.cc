@@ -278,8 +278,10 @@ void Exercise::pull(PeerId peer, size_t limit) {
 }
 
 void Exercise::receive(Session& session, const Batch& batch) {
-  for (const Prefix& prefix : batch.prefixes) {
-    ASSERT_EQ(prefix.family(), batch.family);
+  std::vector<Prefix> prefixes;
+  batch.for_each_prefix([&](const Prefix& prefix) { prefixes.push_back(prefix); });
+  ASSERT_EQ(prefixes.size(), batch.count);
+  for (const Prefix& prefix : prefixes) {
     const auto held = session.sent.routes.find(prefix);
     if (held == session.sent.routes.end()) {
       ASSERT_FALSE(batch.attributes.empty()) << "needless withdrawal of " << to_string(prefix);
@@ -287,7 +289,7 @@ void Exercise::receive(Session& session, const Batch& batch) {
       ASSERT_NE(text_of(held->second), text_of(batch.attributes)) << "duplicate of " << to_string(prefix);
     }
     session.to_be_resent.erase(prefix);
-    session.sent.take({batch.family, batch.attributes, {&prefix, 1}});
+    session.sent.take({batch.family, batch.attributes, packed({&prefix, 1}), 1});
   }
 }
 

@@ -44,14 +44,14 @@ struct AdjRibOut {
 
   void take(const Batch& batch) {
     ++batches;
-    (batch.attributes.empty() ? withdrawn : announced) += batch.prefixes.size();
-    for (const Prefix& prefix : batch.prefixes) {
+    (batch.attributes.empty() ? withdrawn : announced) += batch.count;
+    batch.for_each_prefix([&](const Prefix& prefix) {
       if (batch.attributes.empty()) {
         routes.erase(prefix);
       } else {
         routes[prefix] = copy_of(batch.attributes);
       }
-    }
+    });
   }
 
   void pull(Table& table, PeerId peer, size_t limit) {

@@ -29,13 +29,14 @@ void FakeRouter::announce(std::span<const Prefix> prefixes, const routing::Attri
   Buffer encoded;
   encode_attributes(encoded, attributes, open.four_byte_as);
   Buffer bytes;
-  UpdateWriter(bytes, kind_of(family), next_hops[family], tag).announce(encoded, prefixes);
+  UpdateWriter(bytes, kind_of(family), next_hops[family], tag).announce(encoded, routing::packed(prefixes));
   send(bytes);
 }
 
 void FakeRouter::withdraw(std::string_view text) {
   Buffer bytes;
-  UpdateWriter(bytes, kind_of(prefix(text).family()), {}, tag).withdraw(std::array{prefix(text)});
+  UpdateWriter(bytes, kind_of(prefix(text).family()), {}, tag)
+      .withdraw(routing::packed(std::array{prefix(text)}));
   send(bytes);
 }
 
