@@ -1,0 +1,1 @@
+"""Runs a site among real routers under faults, and writes down what happens. It judges nothing."""
