@@ -10,7 +10,7 @@ from harness import lab
 KEYS = dict.fromkeys(["memory_left_after_withdrawal", "memory_left_after_move_away", "memory_growth_over_1000_moves"])
 
 FULL = {"group": "full", "routes": 900_000, "sessions": 30, "from_backbone": 0, "start_on": ["host-0"]}
-BRANCH = {"group": "branch", "count": 40, "routes": {"min": 50, "max": 50_000, "skew": 0.5}, "sessions": 30}
+BRANCH = {"group": "branch", "count": 40, "routes": {"min": 500, "max": 50_000, "skew": 0.5}, "sessions": 30}
 
 
 def resident_mb(pid):
@@ -45,7 +45,7 @@ def given_back(run, name, step):
 
 def over_moves(run):
     moves = [{"at_s": round(4 + n * 0.025, 3), "move": {"customer": f"branch-{n % 40}"}} for n in range(1000)]
-    load = {"pps": 50_000, "churn_per_s": 5000}
+    load = {"pps": 50_000, "churn_per_s": 2000}
     samples = watch(run, "moves", 4, customers=[BRANCH], load=load, steps=moves, run_s=34, expect_at_least={"moves": 1000})
     before, early, late, after = (mean_mb(samples, begin, begin + 1) for begin in (3, 9, 28, 32.5))
     return {
