@@ -138,6 +138,13 @@ class Doctor:
         self.record.segments = [dataclasses.replace(segment, at=segment.at - 1000) for segment in self.record.segments]
         self._announce("10.2.0.0/24")
 
+    def withdrawal__of_a_steady_route(self):
+        self._diary["episode"].clear()
+        self._say(wire.UPDATE, bytes([0, 4, 24, 10, 2, 0, 0, 0]))
+
+    def withdrawal__a_reflector_flushed(self):
+        self._diary["reflectors"][0] |= {"at": self._calm, "routes": {"frr": []}}
+
     def dead_route__a_reflector_keeps_it(self):
         last = self._diary["reflectors"][-1]
         self._diary["reflectors"].append(last | {"start": last["at"] + 130, "at": last["at"] + 130})

@@ -11,8 +11,8 @@ SHOWN_OF_EACH_CHECK = 8
 ALWAYS = [config.check_linearizable, config.check_refusals, config.check_all_or_nothing, packets.check_deliveries,
           routing.check_bytes, routing.check_one_voice, routing.check_updates, routing.check_dead_routes,
           routing.check_final_tables, operations.check_recovery, operations.check_substance]
-UNLESS_EXCUSED = [config.check_in_effect, packets.check_losses, routing.check_resets, operations.check_drains,
-                  operations.check_deaths]
+UNLESS_EXCUSED = [config.check_in_effect, packets.check_losses, routing.check_resets, routing.check_withdrawals,
+                  operations.check_drains, operations.check_deaths]
 
 
 def violations(record):

@@ -72,6 +72,12 @@ class Excuses:
         # A peer may take its hold time to find out.
         return self._beyond_one_crash(customer, at, before_s=9)
 
+    def allow_withdrawal(self, customer, at):
+        """Only if the sandbox could not hear its routers for a hold time, or nothing was left to replace it."""
+        return self.allow_reset(customer, at) and any(
+            "cut" in fault or fault["what"] == "kill_all_hosts" or set(fault.get("down", [])) & set(plan.IO_NODES)
+            for fault in self.faults_at(at, before_s=9))
+
     def allow_loss(self, customer, at):
         carriers, _ = self._seats(customer, at - FAILOVER_S, at + 0.2)
         faults = self.faults_at(at + 0.2) + self.faults_at(at)

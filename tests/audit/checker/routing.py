@@ -2,12 +2,14 @@
 
 import bisect
 import collections
+import itertools
 
 from .. import plan
 from . import wire
 from .record import Violation
 
 DEAD_ROUTE_S = 120
+RELEARNING_S = 40
 PLACE_OF_PEER = {"10.0.1.2": "bird", "10.0.2.2": "frr"}  # the reflectors stand for "far"
 
 
@@ -65,14 +67,41 @@ def check_updates(record):
         steady, churned = routes_for(customer, PLACE_OF_PEER.get(peer, "far")), f"172.{16 + customer.index}."
         for connection in connections:
             sent = set()
-            for at, announced, withdrawn in record.updates[id(connection)]:
+            for at, announced, _ in record.updates[id(connection)]:
                 if stray := [prefix for prefix in announced if prefix not in steady and not prefix.startswith((churned, "198."))]:
                     yield Violation("one_owner", "stray_route", at, f"{name(record, connection)}: {stray[:3]}")
-                needless = sent.intersection(announced) | steady.intersection(withdrawn)
-                if needless and at > record.begin["at"] and not any(-10 < at - reset < DEAD_ROUTE_S
+                needless = sent.intersection(announced)
+                if needless and at > record.begin["at"] and not any(-10 < at - reset < RELEARNING_S
                                                                     for reset in reset_times[customer]):
                     yield Violation("moves", "unexplained_update", at, f"{name(record, connection)}: {sorted(needless)[:3]}")
                 sent |= steady.intersection(announced)
+
+
+def withdrawals(record):
+    """Each time that a steady route was taken from a peer: outright, or by an End-of-RIB that came before it."""
+    for (customer, peer), connections in record.sessions.items():
+        steady = routes_for(customer, PLACE_OF_PEER.get(peer, "far"))
+        for connection in connections:
+            unsent, ends_of_rib = set(steady), 0
+            for at, announced, withdrawn in record.updates[id(connection)]:
+                unsent.difference_update(announced)
+                ends_of_rib += not announced and not withdrawn
+                if gone := steady.intersection(withdrawn):
+                    yield customer, at, f"{name(record, connection)}: withdrew {min(gone)}"
+                elif ends_of_rib == 2 and not announced and not withdrawn and unsent:  # one for each family
+                    yield customer, at, f"{name(record, connection)}: End-of-RIB before {min(unsent)}"
+    for look in record.diary["reflectors"]:
+        for (kind, routes), customer in itertools.product(look["routes"].items(), plan.CUSTOMERS):
+            if f"{record.begin['identities'][customer.name]['rd']} 10.1.0.0/24" not in routes:
+                yield customer, look["at"], f"the {kind} reflector had lost {customer.name}'s routes"
+
+
+def check_withdrawals(record, excuses):
+    told = set()
+    for customer, at, what in withdrawals(record):
+        if at > record.begin["at"] and (customer, int(at)) not in told and not excuses.allow_withdrawal(customer, at):
+            told.add((customer, int(at)))
+            yield Violation("crashes", "withdrawal", at, what)
 
 
 def last_words(record, customer, peer):

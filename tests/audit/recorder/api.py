@@ -2,7 +2,10 @@
 
 import http.client
 import json
+import ssl
 import subprocess
+
+import yaml
 
 from .. import plan
 
@@ -12,16 +15,22 @@ API_PORT = 7480
 class Api:
     def __init__(self, site):
         self._perch = site.programs / "perch"
+        self._config = site.scratch / "site" / "admin.yaml"
+        admin = yaml.safe_load(self._config.read_text())["sites"][0]
+        self._trust = ssl.create_default_context(cadata=admin["ca"])
+        self._headers = {"Authorization": f"Bearer {admin['token']}"}
 
     def ask(self, controller, method, path, body=None, patience_s=3):
         """Sends one request, once. The status is 0 if it was never sent, and None if it got no answer."""
-        connection = http.client.HTTPConnection(plan.ADDRESS[controller], API_PORT, timeout=patience_s)
+        connection = http.client.HTTPSConnection(plan.ADDRESS[controller], API_PORT, timeout=patience_s,
+                                                 context=self._trust)
         try:
             connection.connect()
         except OSError:
+            connection.close()
             return 0, None
         try:
-            connection.request(method, f"/v1/{path}", body and json.dumps(body))
+            connection.request(method, f"/v1/{path}", body and json.dumps(body), self._headers)
             response = connection.getresponse()
             return response.status, json.loads(response.read())
         except (OSError, http.client.HTTPException):
@@ -38,5 +47,4 @@ class Api:
         return None
 
     def perch(self, *arguments):
-        addresses = ",".join(plan.ADDRESS[name] for name in plan.CONTROLLERS)
-        return subprocess.run([self._perch, "--api", addresses, *arguments], capture_output=True, text=True)
+        return subprocess.run([self._perch, "--config", self._config, *arguments], capture_output=True, text=True)

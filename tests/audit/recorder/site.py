@@ -1,6 +1,5 @@
 """Perch's nodes, started as docs/perchd.md says, and what can be done to their machines."""
 
-import json
 import os
 import shutil
 import signal
@@ -20,7 +19,7 @@ class Node:
         self.role = name.split("-")[0]
         self.machine = Machine(name, site.folder / "logs")
         self.machine.plug_in(plan.ADDRESS[name])
-        self.config = site.folder / "site" / name / "node.yaml"
+        self.config = site.scratch / "site" / name / "node.yaml"
         self.disk = site.scratch / name
         self._old_disk = site.scratch / f"{name}.old"
         self._clock = site.scratch / f"{name}.clock"
@@ -94,10 +93,8 @@ class Site:
             node.switch_on()
 
     def _write_configs(self):
-        controllers = [{"name": name, "address": plan.ADDRESS[name]} for name in plan.CONTROLLERS]
-        for name, node in self.nodes.items():
-            config = {"name": name, "rack": f"rack-{name}", "address": plan.ADDRESS[name], "controllers": controllers}
-            if node.role == "controller":
-                config["data_dir"] = str(node.disk)
-            node.config.parent.mkdir(parents=True)
-            node.config.write_text(json.dumps(config))
+        places = [word for name, node in self.nodes.items() for word in (f"--{node.role}", f"{name}={plan.ADDRESS[name]}@{name}")]
+        run(self.programs / "perch", "init", self.scratch / "site", "--site", "audit", *places)
+        for name in plan.CONTROLLERS:
+            with open(self.nodes[name].config, "a") as config:
+                print(f"data_dir: {self.nodes[name].disk}", file=config)
