@@ -29,10 +29,13 @@ std::optional<std::string> Listener::on_segment(Time now, const tcp::Segment& se
     accept(segment);
     return std::nullopt;
   }
+  const bool on_replaced = replaced_ && belongs_to(replaced_->connection, segment);
+  if (on_replaced) replaced_->note_end_of(segment);
+  const bool alive = on_replaced && shows_life(*replaced_, segment);
+  // It may only have been delayed. A reset would silence a second owner unnoticed, so let it say that again.
+  if (alive && now < replaced_at_ + kLongestDelay) return std::nullopt;
   tcp::refuse(segment, md5_key_, link_);
-  if (!replaced_ || !belongs_to(replaced_->connection, segment)) return std::nullopt;
-  replaced_->note_end_of(segment);
-  if (now < replaced_at_ + kLongestDelay || !shows_life(*replaced_, segment)) return std::nullopt;
+  if (!alive) return std::nullopt;
   replaced_.reset();
   return fmt::format("the connection from port {} went on speaking after another had replaced it",
                      segment.tuple.remote_port);

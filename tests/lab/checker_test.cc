@@ -270,6 +270,22 @@ TEST_F(Checker, ReportsAConnectionOpenedAgainstALiveOwners) {
   EXPECT_THAT(faults(), HasSubstr("stale_accepted=1"));
 }
 
+TEST_F(Checker, ReportsASecondOwnerThatSpeaksAtOnceAndWouldObeyAReset) {
+  Frame old_owners;
+  tamper_with_one(bgp_on(circuit(0, 0)), [&](const Frame& frame) { old_owners = frame; });
+  bool reset = false;
+  rig.overhear = [&](const Frame& frame) {
+    const auto segment = frame.segment();
+    reset = reset || (frame.port.vni == circuit(0, 0) && segment && segment->header.has(tcp::kRst));
+  };
+  rig.start(0, 0s);
+  for (int tries = 0; tries < 8 && !reset; ++tries) {
+    rig.run_for(250ms);
+    rig.deliver(old_owners);
+  }
+  EXPECT_THAT(faults(), HasSubstr("stale_accepted=1"));
+}
+
 TEST_F(Checker, TakesTheEndOfAClosedConnectionForWhatItIs) {
   Frame keepalive;
   tamper_with_one(bgp_on(circuit(0, 0)), [&](const Frame& frame) { keepalive = frame; });

@@ -140,6 +140,7 @@ void Rig::step() {
 }
 
 void Rig::to_sandbox(uint32_t site, const wire::Frame& frame) {
+  if (overhear) overhear({site, frame.port, copy_of(frame.bytes), {}});
   const auto ethernet = wire::parse_ethernet(frame.bytes);
   for (const CustomerPlan& customer : plan_.customers()) {
     const bool on_its_circuit = raw(frame.port.vni) - raw(customer.first_vni) < customer.routers;

@@ -46,6 +46,8 @@ class Rig {
 
   // Takes the place of deliver().
   std::function<void(Frame)> doctor;
+  // Is shown each frame that a peer sends.
+  std::function<void(const Frame&)> overhear;
 
  private:
   class Sink;
