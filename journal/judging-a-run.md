@@ -27,6 +27,8 @@ Mistakes so far:
 - With two of three controllers paused, the last placements that we had seen still said "serving", so an excuse ended while its
   customer had no host. A random scenario found it. Time in which the controllers are silent or cut off now counts as not recovered,
   for customers that a fault has hit.
+- A pause of a gate showed 103,841 lost packets and a longest gap of 0. The gap had been filed under the step before, where its
+  first packet was sent. A fault's window now begins 20 ms early, and a gap shows in every window that it lasts into.
 
 ## Changes that were given up
 

@@ -160,11 +160,14 @@ void Ledger::close_counted(const Entry& entry) {
       ++figures.packets_sent;
       ++figures.packets_lost;
     });
-    // A gap belongs to the window in which it began.
-    return recorder_.note_even_if_flooding(entry.customer, flow.lost_since, [&](Figures& figures) {
-      raise(figures.worst_gap, entry.at - flow.lost_since);
-      raise(figures.worst_stall, entry.at - stalled_since);
-    });
+    // A gap shows in the window in which it began, and in each that it lasts into.
+    for (const Time at : {flow.lost_since, entry.at}) {
+      recorder_.note_even_if_flooding(entry.customer, at, [&](Figures& figures) {
+        raise(figures.worst_gap, entry.at - flow.lost_since);
+        raise(figures.worst_stall, entry.at - stalled_since);
+      });
+    }
+    return;
   }
   recorder_.note_even_if_flooding(entry.customer, entry.at, [&](Figures& figures) {
     ++figures.packets_sent;

@@ -16,6 +16,8 @@ class Clock {
   // Since time 0; zero before it.
   [[nodiscard]] Duration now() const;
 
+  [[nodiscard]] Time time_of(Duration moment) const { return zero_.load() + moment; }
+
   void sleep_until(Duration moment) const;
 
  private:

@@ -5,6 +5,10 @@
 namespace perch::lab {
 namespace {
 
+// Packets count where they were sent, and a fault also takes those that are under way. So its window begins
+// early.
+constexpr Duration kInFlight = 20ms;
+
 std::deque<Api> apis_of(const Layout& layout, const FleetKeys& keys) {
   std::deque<Api> apis;
   for (uint32_t site = 0; site < layout.fleet().sites; ++site)
@@ -28,11 +32,13 @@ uint32_t Desk::begin_step(uint32_t step, const std::vector<Nodes>& sides) {
   const std::lock_guard in_order(window_mutex_);
   const MoveTotals totals = observer.totals();
   std::unique_lock lock(mutex_);
-  windows_.push_back(clock.now());
+  const Duration lead = fault_of(scenario().steps[step].action, sides) ? kInFlight : Duration{};
+  const Duration from = std::max(clock.now() - lead, windows_.empty() ? Duration{} : windows_.back());
+  windows_.push_back(from);
   totals_.push_back(totals);
   const uint32_t number = windows_.size();  // window 0 is the time before any step
   lock.unlock();
-  give(cue::StepBegan{step, sides});
+  stage.give(cue::StepBegan{step, sides}, clock.time_of(from));
   return number;
 }
 

@@ -63,13 +63,15 @@ class SitePatching {
   }
 
   bool is_back(NodeName node, const std::string& old_incarnation) {
+    // Asked of the controller itself, the answer cannot be of its old process.
     if (node.role == Role::controller) {
-      const Answer member = desk_.apis[site_].ask_controller(node.number, {.path = "/v1/etcd"});
-      if (member.body.dump().find("\"voting\"") == std::string::npos) return false;
+      return field<bool>(
+          desk_.apis[site_].ask_controller(node.number, {.path = "/v1/nodes/" + local_name(node)}).body,
+          "voting");
     }
     const Json now = describe(node);
     return field<std::string>(now, "state") == "up" &&
-           (node.role == Role::controller || field<std::string>(now, "incarnation") != old_incarnation);
+           field<std::string>(now, "incarnation") != old_incarnation;
   }
 
   Result<> restart(const Nodes& nodes) {

@@ -28,9 +28,10 @@ struct Options {
   Endpoint self;
   Incarnation incarnation{};
   uint64_t seed = 0;
-  std::vector<Peer> controllers;  // this one too; all listen at the port of `self`
-  std::string admin_token_hash;   // without one, the API asks for no token
-  PowerStatus power_status;       // optional
+  std::vector<Peer> controllers;                          // this one too; all listen at the port of `self`
+  std::string admin_token_hash;                           // without one, the API asks for no token
+  PowerStatus power_status;                               // optional
+  std::function<bool()> is_voting = [] { return true; };  // its own etcd member
 };
 
 class Controller final : public runtime::Node {

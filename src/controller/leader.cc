@@ -96,13 +96,24 @@ void Leader::on_closed(runtime::StreamId stream, runtime::CloseReason reason) {
   tick_at_ = std::min(tick_at_, cell.now() + kAdmitGap);
 }
 
+const proto::Hello* Leader::hello_of(const Peer& controller) const {
+  const auto found = std::ranges::find_if(callers_, [&](const auto& entry) {
+    const Caller& caller = entry.second;
+    return caller.hello.role() == proto::ROLE_CONTROLLER &&
+           caller.hello.process().node() == controller.name &&
+           cell.now() - caller.hello_at < kControllerSilent;
+  });
+  return found == callers_.end() ? nullptr : &found->second.hello;
+}
+
 bool Leader::hears(const Peer& controller) const {
-  return controller.name == options.name || std::ranges::any_of(callers_, [&](const auto& entry) {
-           const Caller& caller = entry.second;
-           return caller.hello.role() == proto::ROLE_CONTROLLER &&
-                  caller.hello.process().node() == controller.name &&
-                  cell.now() - caller.hello_at < kControllerSilent;
-         });
+  return controller.name == options.name || hello_of(controller) != nullptr;
+}
+
+bool Leader::is_voting(const Peer& controller) const {
+  if (controller.name == options.name) return options.is_voting();
+  const proto::Hello* hello = hello_of(controller);
+  return hello != nullptr && hello->voting();
 }
 
 Time Leader::poll() {

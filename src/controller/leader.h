@@ -32,6 +32,7 @@ class Leader {
   Time poll();
 
   [[nodiscard]] bool hears(const Peer& controller) const;
+  [[nodiscard]] bool is_voting(const Peer& controller) const;
 
   const Options& options;
   const uint64_t generation;
@@ -45,6 +46,7 @@ class Leader {
   Audit audit;
 
  private:
+  [[nodiscard]] const proto::Hello* hello_of(const Peer& controller) const;
   Node* admit(runtime::StreamId stream, const proto::Hello& hello);
   void tick(Time now);
   void note_changes_of_state();

@@ -13,15 +13,18 @@ std::string name_of(const Process* process) { return process ? process->node : "
 
 Json move_view(const Customer& customer, Seat seat, const Move& move) {
   const proto::ReplicaReport* replica = customer.replica(move.to);
-  return {{"customer", customer.name()}, {"what", to_string(seat)},        {"from", name_or_null(move.from)},
-          {"to", move.to.node},          {"phase", to_string(move.phase)}, {"bytes_copied", replica ? replica->bytes_copied() : 0}};
+  return {{"customer", customer.name()},     {"what", to_string(seat)},
+          {"from", name_or_null(move.from)}, {"to", move.to.node},
+          {"phase", to_string(move.phase)},  {"bytes_copied", replica ? replica->bytes_copied() : 0}};
 }
 
 // The owner's before the others. A request that the planner has not taken up yet counts as queued.
 Json first_move(const Cell& cell, const Customer& customer) {
   const Node* requested = cell.fleet.find(customer.record.move_to);
   if (!requested) {
-    return customer.moves.empty() ? Json() : move_view(customer, customer.moves.begin()->first, customer.moves.begin()->second);
+    return customer.moves.empty()
+               ? Json()
+               : move_view(customer, customer.moves.begin()->first, customer.moves.begin()->second);
   }
   const Seat seat = requested->record.role == Role::io ? Seat::gate : Seat::owner;
   const Move* move = customer.move(seat);
@@ -150,20 +153,20 @@ Json controller_view(const Leader& leader, const Peer& controller) {
           {"role", "controller"},
           {"address", to_string(controller.address)},
           {"state", leader.hears(controller) ? "up" : "silent"},
+          {"voting", leader.is_voting(controller)},
           {"leader", controller.name == leader.options.name}};
 }
 
 Json drain_view(const Cell& cell, const Node& node, const DrainProgress& progress) {
   Json blocked = Json::array();
   for (const DrainProgress::Blocker& blocker : progress.blocked) {
-    if (blocked.size() < kMaxBlockersShown) blocked.push_back({{"customer", blocker.customer}, {"reason", blocker.reason}});
+    if (blocked.size() < kMaxBlockersShown)
+      blocked.push_back({{"customer", blocker.customer}, {"reason", blocker.reason}});
   }
-  return {{"node", node.name()},
-          {"state", std::array{"draining", "blocked", "done"}[raw(progress.state)]},
-          {"total", progress.total},
-          {"remaining", progress.remaining},
-          {"holds", holds(cell, node)},
-          {"blocked", std::move(blocked)}};
+  return {
+      {"node", node.name()},        {"state", std::array{"draining", "blocked", "done"}[raw(progress.state)]},
+      {"total", progress.total},    {"remaining", progress.remaining},
+      {"holds", holds(cell, node)}, {"blocked", std::move(blocked)}};
 }
 
 Json moves_view(const Cell& cell) {
@@ -193,7 +196,8 @@ Json events_view(const Leader& leader, uint64_t after) {
     if (!event.customer.empty()) view["customer"] = event.customer;
     if (event.seat) view["what"] = to_string(*event.seat);
   }
-  return {{"generation", leader.generation}, {"last", leader.cell.events.last()}, {"events", std::move(events)}};
+  return {
+      {"generation", leader.generation}, {"last", leader.cell.events.last()}, {"events", std::move(events)}};
 }
 
 }  // namespace perch::controller

@@ -111,7 +111,9 @@ Result<> run_controller(const NodeConfig& config, Incarnation incarnation, Event
   etcd::EtcdStore store(controllers_at(config, config.etcd_client_port), config.credentials.get(), loop,
                         [&] { return is_established(supervisor.standing().record); });
   PowerHook hook(config.power_status_command, loop);
-  controller::Controller controller(options_for(config, incarnation, hook), loop, store);
+  controller::Options options = options_for(config, incarnation, hook);
+  options.is_voting = [&] { return supervisor.standing().state == etcd::State::voting; };
+  controller::Controller controller(std::move(options), loop, store);
 
   const auto api =
       ApiServer::open({config.address, config.api_port}, config.credentials, [&](auto request, auto reply) {
