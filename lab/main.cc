@@ -32,6 +32,9 @@ void add_playing_options(CLI::App* command, Options& options) {
       ->add_option("--sample", options.sample, "Customers to probe from start to end, whatever the steps do")
       ->capture_default_str();
   command->add_flag("!--no-pin", options.pin, "Do not give hosts and I/O nodes cores of their own");
+  command
+      ->add_option("--linger-us", options.linger_us, "Let packets gather this long, where datagrams are dear")
+      ->check(CLI::Range(0, 5000));
   command->add_flag("--insecure", options.insecure, "No TLS, seals or tokens, to measure what they cost");
 }
 

@@ -19,6 +19,7 @@ struct Options {
   uint32_t sample = 16;        // customers that are probed from start to end
   bool pin = true;
   bool insecure = false;
+  uint32_t linger_us = 0;
 };
 
 // For a run across machines.

@@ -47,8 +47,10 @@ class Turn {
                  options.pin ? Cores::pin(layout.daemons_on(troupe.index), layout.fleet().cores_per_node)
                              : Cores(),
                  troupe.out},
-        file_(troupe.out / fmt::format("machine-{}-{:08x}{}", troupe.index, runtime::random_bits() >> 32,
-                                       kRecordEnding)) {}
+        file_(troupe.out /
+              fmt::format("machine-{}-{:08x}{}", troupe.index, runtime::random_bits() >> 32, kRecordEnding)) {
+    machine_.linger = options.linger_us * 1us;
+  }
 
   Result<> lead() {
     machine_.keys = make_keys(layout_.fleet(), options_.insecure);

@@ -110,8 +110,8 @@ int stage(const Plan& plan, const Layout& layout, Venue venue, const Options& op
       print_nodes(layout, venue.block - kFirstSharedBlock, context);
     };
   }
-  const Machine machine{**workspace, std::move(venue.cores),     logs,
-                        scratch,     venue.separate_controllers, performance.keys};
+  const Machine machine{**workspace,      std::move(venue.cores), logs, scratch, venue.separate_controllers,
+                        performance.keys, options.linger_us * 1us};
   const Result<Evidence> evidence = perform(plan, layout, machine, performance);
   if (!evidence) return give_up(evidence.error());
 

@@ -32,6 +32,8 @@ std::string Daemon::node_file() const {
     text += fmt::format("  - {{name: {}, address: {}}}\n", local_name(controller),
                         layout_.address_of(controller));
   }
+  if (machine_.linger > 0s && name_.role != Role::controller)
+    text += fmt::format("linger_us: {}\n", machine_.linger / 1us);
   if (name_.role == Role::host) text += fmt::format("memory_mb: {}\n", fleet.host_memory_mb);
   if (name_.role == Role::controller)
     text += fmt::format("data_dir: '{}'\n", file(machine_.data, "").string());

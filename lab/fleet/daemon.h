@@ -14,6 +14,7 @@ struct Machine {
   std::filesystem::path data;         // config files and the controllers' disks
   bool separate_controllers = false;  // each in a network namespace of its own
   FleetKeys keys;
+  Duration linger{};  // zero leaves the nodes their default, and the peers none
 };
 
 // One node of the fleet, through all the processes that play it in turn. Faults may overlap: it runs when

@@ -35,7 +35,7 @@ Result<std::unique_ptr<Part>> Part::open(const Plan& plan, const Layout& layout,
                                          uint32_t number) {
   std::unique_ptr<Part> part(new Part(plan, layout, machine, number));
   if (const std::vector<uint32_t> shards = layout.shards_on(number); !shards.empty()) {
-    Result<std::unique_ptr<World>> world = World::open(plan, layout.underlay(), shards);
+    Result<std::unique_ptr<World>> world = World::open(plan, layout.underlay(), shards, machine.linger);
     if (!world) return world.error();
     part->world_ = *std::move(world);
   }

@@ -16,8 +16,9 @@ constexpr int kBatchesPerRound = 4;
 }  // namespace
 
 Result<std::unique_ptr<ShardThread>> ShardThread::start(const Plan& plan, const Underlay& underlay,
-                                                        uint32_t number) {
+                                                        uint32_t number, Duration linger) {
   std::unique_ptr<ShardThread> self(new ShardThread);
+  self->linger_ = linger;
   for (const SiteUnderlay& site : underlay) {
     const ShardSwitches& switches = site.shards[number];
     Endpoint previous;
@@ -78,6 +79,10 @@ void ShardThread::run(const std::stop_token& stop, Shard& shard) {
     const Time next = shard.poll(now);
     // While there is more to do, lateness is counted from when the sockets were last looked at.
     deadline = drained && next > now ? std::min(next, now + kLongestSleep) : woke;
+    if (linger_ > 0s && deadline > now) {
+      deadline = std::max(deadline, woke + linger_);
+      std::this_thread::sleep_for(woke + linger_ - runtime::monotonic_now());
+    }
   }
 }
 

@@ -18,7 +18,7 @@ class ShardThread {
   using Command = std::function<void(Shard&, Time)>;
 
   static Result<std::unique_ptr<ShardThread>> start(const Plan& plan, const Underlay& underlay,
-                                                    uint32_t number);
+                                                    uint32_t number, Duration linger);
 
   void tell(Command command);
 
@@ -43,6 +43,7 @@ class ShardThread {
 
   std::vector<std::shared_ptr<runtime::UdpSocket>> sockets_;  // by SwitchId::index()
   runtime::Descriptor doorbell_;
+  Duration linger_{};
   std::vector<pollfd> watched_;  // the sockets, and then the doorbell
 
   std::mutex mutex_;

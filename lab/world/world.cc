@@ -23,11 +23,11 @@ World::World(const Plan& plan) : plan_(plan) {}
 World::~World() = default;
 
 Result<std::unique_ptr<World>> World::open(const Plan& plan, const Underlay& underlay,
-                                           std::optional<std::vector<uint32_t>> shards) {
+                                           std::optional<std::vector<uint32_t>> shards, Duration linger) {
   std::unique_ptr<World> world(new World(plan));
   for (uint32_t number = 0; number < plan.shards(); ++number) {
     if (shards && std::ranges::find(*shards, number) == shards->end()) continue;
-    auto thread = ShardThread::start(plan, underlay, number);
+    auto thread = ShardThread::start(plan, underlay, number, linger);
     if (!thread) return thread.error();
     world->shards_[number] = std::move(*thread);
   }

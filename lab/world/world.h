@@ -26,7 +26,8 @@ class World {
   // Binds the sockets; the peers then wait for their sandboxes to connect. The plan must outlive the world.
   // With `shards`, only those run here, and what concerns the others' customers is ignored.
   static Result<std::unique_ptr<World>> open(const Plan& plan, const Underlay& underlay,
-                                             std::optional<std::vector<uint32_t>> shards = std::nullopt);
+                                             std::optional<std::vector<uint32_t>> shards = std::nullopt,
+                                             Duration linger = {});
   ~World();
 
   [[nodiscard]] Progress progress();
