@@ -55,7 +55,7 @@ def inside(machine_name):
 class Machine:
     def __init__(self, name, logs):
         self.name = name
-        self._log = logs / f"{name}.log"
+        self.log = logs / f"{name}.log"
         self._enter = ["nsenter", f"--net=/run/netns/{name}"]
         run("ip", "netns", "add", name)
         self.ip("link set lo up")
@@ -67,7 +67,7 @@ class Machine:
         self.run("ip", "-batch", "-", text="\n".join(lines))
 
     def start(self, *command, environment=None, **options):
-        with open(self._log, "a") as log:
+        with open(self.log, "a") as log:
             return subprocess.Popen([*self._enter, *command], stdout=log, stderr=log, start_new_session=True,
                                     env=os.environ | (environment or {}), **options)
 

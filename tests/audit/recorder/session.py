@@ -112,7 +112,7 @@ class Session:
         for customer in plan.CUSTOMERS:
             self._world.add_customer(customer)
         if not wait_for(lambda: self._is_well() and self._has_all_routes(), RECOVERY_PATIENCE_S):
-            raise RuntimeError(f"the site never came up: {self._api.get('customers')}")
+            raise RuntimeError(f"the site never came up: {self._api.get('status')}")
         for name in plan.CONTROLLERS:
             self._site.nodes[name].back_up_disk()
 
@@ -128,7 +128,7 @@ class Session:
         customers = (self._api.get("customers") or {}).get("customers")
         return (customers and all(each["state"] == "serving" and each["protected"] and
                                   each["established"] == each["sessions"] for each in customers) and
-                all((self._api.ask(name, "GET", "etcd")[1] or {}).get("state") == "voting" for name in plan.CONTROLLERS))
+                all(self._site.nodes[name].votes() for name in plan.CONTROLLERS))
 
     def _start_load(self):
         load, watching = self._stop_load, self._stop_watching
