@@ -1,5 +1,8 @@
 #include "routing/policy.h"
 
+#include <map>
+#include <mutex>
+
 #include <re2/re2.h>
 
 #include "config/as_path_pattern.h"
@@ -30,7 +33,6 @@ bool matches(const config::Communities& wanted, const Attributes& attributes) {
 
 struct Policy::Compiled {
   explicit Compiled(Definition source) : definition(std::move(source)) {
-    if (definition.terms.size() > kMostTerms) definition.terms.resize(kMostTerms);
     for (const config::PrefixList& list : definition.prefix_lists) prefix_sets.emplace_back(list.prefixes);
     prefix_sets.emplace_back(std::vector<config::PrefixRange>());  // stands for any unknown list
     for (const config::Term& term : definition.terms) conditions.push_back(compile(term.match));
@@ -41,6 +43,8 @@ struct Policy::Compiled {
       }
     }
   }
+
+  static std::shared_ptr<const Compiled> shared(Definition definition, uint64_t digest);
 
   Conditions compile(const config::Match& match) {
     Conditions compiled;
@@ -86,8 +90,32 @@ Policy::Definition Policy::Definition::of(const config::Policy& policy,
 
 uint64_t Policy::Definition::digest() const { return digest_of(*this); }
 
-Policy::Policy(Definition definition)
-    : compiled_(std::make_shared<Compiled>(std::move(definition))), digest_(compiled_->definition.digest()) {}
+// The digest only finds a candidate: a customer who forges another's must not get that customer's policy.
+std::shared_ptr<const Policy::Compiled> Policy::Compiled::shared(Definition definition, uint64_t digest) {
+  struct Known {
+    std::mutex mutex;
+    std::map<uint64_t, std::weak_ptr<const Compiled>> by_digest;
+    size_t sweep_at = 0;
+  };
+  static Known known;
+  const std::scoped_lock lock(known.mutex);
+  if (known.by_digest.size() >= known.sweep_at) {
+    std::erase_if(known.by_digest, [](const auto& entry) { return entry.second.expired(); });
+    known.sweep_at = 2 * known.by_digest.size() + 16;
+  }
+  std::weak_ptr<const Compiled>& candidate = known.by_digest[digest];
+  auto compiled = candidate.lock();
+  if (!compiled || compiled->definition != definition) {
+    candidate = compiled = std::make_shared<const Compiled>(std::move(definition));
+  }
+  return compiled;
+}
+
+Policy::Policy(Definition definition) {
+  if (definition.terms.size() > kMostTerms) definition.terms.resize(kMostTerms);
+  digest_ = definition.digest();
+  compiled_ = Compiled::shared(std::move(definition), digest_);
+}
 
 Policy Policy::accept_all() {
   static const Policy policy(Definition{.terms = {config::Term{.action = Action::accept}}});

@@ -27,8 +27,11 @@ class Policy {
 
     static Definition of(const config::Policy& policy, std::span<const config::PrefixList> prefix_lists);
     [[nodiscard]] uint64_t digest() const;
+    bool operator==(const Definition&) const = default;
   };
 
+  // Customers are made from a few templates, and a compiled pattern takes kilobytes. So equal definitions
+  // share one compiled form throughout the process.
   explicit Policy(Definition definition);
 
   // The terms that may match a route with these attributes.

@@ -16,14 +16,6 @@ constexpr ByFamily<uint64_t> kPrefixBytes{16, 40};
 constexpr uint64_t kBacklogBytes = 24;
 constexpr uint64_t kPeerBytes = 320;
 
-Policy compile(TableState& table, Policy::Definition definition) {
-  const uint64_t digest = definition.digest();
-  for (const auto& [name, policy] : table.policies) {
-    if (policy.digest() == digest) return policy;
-  }
-  return Policy(std::move(definition));
-}
-
 bool is_vacant(const Peer& peer) {
   return !peer.configured && peer.in.ipv4.held() == 0 && peer.in.ipv6.held() == 0 && peer.backlog.empty();
 }
@@ -56,8 +48,7 @@ Table::~Table() = default;
 void Table::configure(const config::Customer& customer) {
   decltype(state_->policies) policies;
   for (const config::Policy& policy : customer.policies) {
-    policies.emplace_back(policy.name,
-                          compile(*state_, Policy::Definition::of(policy, customer.prefix_lists)));
+    policies.emplace_back(policy.name, Policy(Policy::Definition::of(policy, customer.prefix_lists)));
   }
   state_->policies = std::move(policies);
   state_->peers.reserve(customer.neighbours.size() + 2);  // and the reflectors

@@ -3,6 +3,7 @@
 #include <cstring>
 
 #include <linux/sock_diag.h>
+#include <netinet/udp.h>
 
 #include "runtime/system.h"
 
@@ -11,6 +12,18 @@ namespace {
 
 // Holds any datagram. The odd cache line keeps the slots from all starting in the same cache set.
 constexpr size_t kSlotBytes = 65'536 + 64;
+
+// The kernel's limits on a run of datagrams that it is handed as one.
+constexpr size_t kMostInRun = 64;
+constexpr size_t kMostRunBytes = 65'507;
+
+void ask_to_segment(msghdr& message, MutableBytes room, uint16_t size) {
+  message.msg_control = room.data();
+  message.msg_controllen = room.size();
+  cmsghdr* control = CMSG_FIRSTHDR(&message);
+  *control = {.cmsg_len = CMSG_LEN(sizeof size), .cmsg_level = SOL_UDP, .cmsg_type = UDP_SEGMENT};
+  std::memcpy(CMSG_DATA(control), &size, sizeof size);
+}
 
 void size_buffer(const Descriptor& socket, int forced, int capped, size_t bytes) {
   const int size = static_cast<int>(bytes);
@@ -86,18 +99,61 @@ size_t UdpSocket::send(std::span<const Datagram> datagrams) {
 }
 
 size_t UdpSocket::send_batch(std::span<const Datagram> datagrams) {
+  const size_t messages = address(datagrams);
+  size_t sent = 0;
+  for (size_t next = 0; next < messages;) {
+    const int count = sendmmsg(fd(), &out_.messages[next], messages - next, 0);
+    for (int i = 0; i < count; ++i) sent += out_.messages[next++].msg_hdr.msg_iovlen;
+    // The kernel stops at the first failure. An unreachable peer must not cost the others their datagrams.
+    if (count <= 0) sent += send_singly(out_.messages[next++].msg_hdr);
+  }
+  return sent;
+}
+
+// Returns the number of messages. Each is a run that passes through the kernel as one, and is cut into its
+// datagrams as late as possible (UDP_SEGMENT).
+size_t UdpSocket::address(std::span<const Datagram> datagrams) {
   for (size_t i = 0; i < datagrams.size(); ++i) {
-    out_.peers[i] = to_sockaddr(datagrams[i].peer);
     out_.vectors[i] = {const_cast<uint8_t*>(datagrams[i].bytes.data()), datagrams[i].bytes.size()};
   }
-  size_t sent = 0;
-  for (size_t next = 0; next < datagrams.size();) {
-    const auto count =
-        static_cast<size_t>(std::max(0, sendmmsg(fd(), &out_.messages[next], datagrams.size() - next, 0)));
-    sent += count;
-    // The kernel stops at the first failure. An unreachable peer must not cost the others their datagrams.
-    next += std::max<size_t>(count, 1);
+  size_t messages = 0;
+  for (size_t first = 0; first < datagrams.size(); ++messages) {
+    msghdr& message = out_.messages[messages].msg_hdr;
+    out_.peers[messages] = to_sockaddr(datagrams[first].peer);
+    message.msg_iov = &out_.vectors[first];
+    message.msg_iovlen = run_length(datagrams.subspan(first));
+    message.msg_controllen = 0;
+    if (message.msg_iovlen > 1)
+      ask_to_segment(message, segment_sizes_[messages].bytes, datagrams[first].bytes.size());
+    first += message.msg_iovlen;
   }
+  return messages;
+}
+
+// A run is for one peer, and its datagrams are of one size, but for the last, which may be shorter.
+size_t UdpSocket::run_length(std::span<const Datagram> datagrams) const {
+  const size_t size = datagrams.front().bytes.size();
+  if (size == 0 || size >= refused_run_bytes_) return 1;
+  const size_t most = std::min({datagrams.size(), kMostInRun, kMostRunBytes / size});
+  size_t length = 1;
+  while (length < most && datagrams[length].peer == datagrams.front().peer) {
+    const size_t next = datagrams[length].bytes.size();
+    if (next == 0 || next > size) break;
+    ++length;
+    if (next < size) break;
+  }
+  return length;
+}
+
+// After a failure. A run is refused if its datagrams need fragmenting, or if the device cannot checksum them.
+size_t UdpSocket::send_singly(const msghdr& run) {
+  if (run.msg_iovlen == 1 || (errno != EINVAL && errno != EMSGSIZE && errno != EIO)) return 0;
+  size_t sent = 0;
+  for (const iovec& datagram : std::span(run.msg_iov, run.msg_iovlen)) {
+    const auto* peer = static_cast<const sockaddr*>(run.msg_name);
+    sent += sendto(fd(), datagram.iov_base, datagram.iov_len, 0, peer, run.msg_namelen) >= 0 ? 1 : 0;
+  }
+  if (sent > 0) refused_run_bytes_ = std::min(refused_run_bytes_, run.msg_iov->iov_len);
   return sent;
 }
 

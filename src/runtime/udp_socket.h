@@ -57,12 +57,21 @@ class UdpSocket final : public Port {
     timespec received_at{};  // by the wall clock, as the kernel's stamps are
   };
 
+  struct alignas(cmsghdr) SegmentSize {
+    uint8_t bytes[CMSG_SPACE(sizeof(uint16_t))];
+  };
+
   size_t send_batch(std::span<const Datagram> datagrams);
+  size_t address(std::span<const Datagram> datagrams);
+  [[nodiscard]] size_t run_length(std::span<const Datagram> datagrams) const;
+  size_t send_singly(const msghdr& run);
 
   Descriptor socket_;
   Headers in_;
   Headers out_;
-  std::unique_ptr<uint8_t[]> slots_;  // only the pages that datagrams reach become resident
+  std::array<SegmentSize, kBatch> segment_sizes_{};
+  size_t refused_run_bytes_ = SIZE_MAX;  // the kernel would not cut a run into datagrams of this size
+  std::unique_ptr<uint8_t[]> slots_;     // only the pages that datagrams reach become resident
   std::array<Datagram, kBatch> received_{};
   std::unique_ptr<Stamps> stamps_;
   bool drained_ = true;

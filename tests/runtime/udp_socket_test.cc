@@ -33,6 +33,24 @@ TEST(UdpSocket, CarriesSeveralBatchesAndTheLargestDatagram) {
   EXPECT_THAT(drain(*receiver), testing::UnorderedElementsAreArray(texts));
 }
 
+// Runs of one size go to the kernel together. With checksums off it refuses them, as it does on some devices.
+TEST(UdpSocket, KeepsTheBordersAndOrderOfRunsWhetherOrNotTheKernelTakesThem) {
+  for (const int no_checksums : {0, 1}) {
+    const auto sender = open_socket();
+    const auto receiver = open_socket();
+    ASSERT_EQ(setsockopt(sender->fd(), SOL_SOCKET, SO_NO_CHECK, &no_checksums, sizeof no_checksums), 0);
+    std::vector<std::string> texts;
+    for (const size_t size : {900, 900, 900, 20, 20, 0, 20, 901, 900, 900})
+      texts.emplace_back(size, 'a' + texts.size());
+    texts.insert(texts.end(), 9, std::string(9000, 'z'));
+    std::vector<Datagram> datagrams;
+    for (const std::string& text : texts) datagrams.push_back({receiver->local(), bytes_of(text)});
+
+    EXPECT_EQ(sender->send(datagrams), texts.size());
+    EXPECT_EQ(drain(*receiver), texts);
+  }
+}
+
 TEST(UdpSocket, SaysHowLongADatagramWaited) {
   const auto socket = open_socket();
   socket->time_arrivals();
