@@ -29,3 +29,6 @@ add_executable(table_peers table_peers.cc)
 target_link_libraries(table_peers PRIVATE sample_table bgp runtime)
 set_target_properties(table_peers PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/bin)
 add_dependencies(bench_tools table_peers)
+
+add_executable(security_bench security_bench.cc)
+target_link_libraries(security_bench PRIVATE node benchmark::benchmark_main)

@@ -1,10 +1,8 @@
 // The site's folder: its authority, the first admin's context, and a folder for each node to be copied to it.
 
 #include <fstream>
-#include <set>
 #include <sstream>
 
-#include <absl/strings/ascii.h>
 #include <absl/strings/str_split.h>
 
 #include "cli/commands.h"
@@ -23,7 +21,6 @@ constexpr char kAuthorityFile[] = "authority.pem";
 constexpr char kAdminFile[] = "admin.yaml";
 constexpr char kControllersFile[] = "controllers.yaml";
 constexpr char kKeyFile[] = "node.pem";
-constexpr size_t kMaxNameLength = 63;
 constexpr size_t kMaxControllers = 7;
 
 struct NewNode {
@@ -32,12 +29,8 @@ struct NewNode {
 };
 
 void check_name(std::string_view what, const std::string& name) {
-  const auto allowed = [](char c) { return absl::ascii_isalnum(c) || c == '-' || c == '_' || c == '.'; };
-  if (name.empty() || name.size() > kMaxNameLength || !absl::ascii_isalnum(name[0]) ||
-      !std::ranges::all_of(name, allowed)) {
-    give_up(Cause::bad_input, "{} \"{}\" must be up to {} letters, digits, '-', '_' or '.'", what, name,
-            kMaxNameLength);
-  }
+  if (!security::is_name(name))
+    give_up(Cause::bad_input, "{} \"{}\" must be {}", what, name, security::kNameRule);
 }
 
 NewNode parse_node(NodeRole role, const std::string& text) {

@@ -13,7 +13,8 @@ using Outcome = std::optional<Problem>;
 
 // Each read() returns a problem with a path from its own node. The callers add theirs on the way out.
 //
-// A key without a value is refused: it is most often a slip, and must not pass for "no filter" or "no password".
+// A key without a value is refused: it is most often a slip, and must not pass for "no filter" or "no
+// password".
 class TreeReader {
  public:
   explicit TreeReader(const Tree& tree) : tree_(tree) {}
@@ -68,7 +69,7 @@ class TreeReader {
       const std::string_view name = tree_.text(entries[i]);
       if (has_key(entries.first(i), name)) return Problem{std::string(name), "given twice", entries[i].line};
       if (const Outcome problem = read_entry(entries[i], entries[i + 1], value))
-        return problem->under(abridged(name));
+        return problem->under(quotable(name, i == 0 ? "" : tree_.text(entries[i - 2]), entries[i + 1]));
     }
     Outcome missing;
     for_each_key<T>([&](const auto& key) {
@@ -76,6 +77,13 @@ class TreeReader {
       if (!has_key(entries, key.name)) missing = {std::string(key.name), "is required", node.line};
     });
     return missing;
+  }
+
+  // A missing colon or space makes a password part of its key, and a comma makes the rest of it the next key.
+  static std::string quotable(std::string_view key, std::string_view previous_key, const Node& value) {
+    if (previous_key == "md5_password" && value.kind == Kind::null) return "(after md5_password)";
+    const size_t end = key.find_first_of(" :=");
+    return end == std::string_view::npos ? abridged(key) : abridged(key.substr(0, end)) + "...";
   }
 
   template <class T>

@@ -37,7 +37,7 @@ std::string fields_of(const std::string& body, std::initializer_list<const char*
       body, [](int depth, Json::parse_event_t, Json&) { return depth <= 2; }, false);
   std::string fields;
   for (const char* key : keys) {
-    if (object.contains(key) && !object[key].empty())
+    if (object.contains(key) && !object[key].empty() && object[key] != false)
       fields += fmt::format(" {}={}", key, words_of(object[key]));
   }
   return fields;
@@ -66,8 +66,7 @@ Audit::Audit(Ledger& ledger, const Stored& stored) : ledger_(ledger), records_(s
 }
 
 void Audit::add(Time now, const AuditRecord& record) {
-  if (is_denial(record) && !(record.who.empty() ? unknown_callers_ : forbidden_callers_).take(now, kDenials))
-    return;
+  if (is_denial(record) && !denied_[record.who].take(now, kDenials)) return;
   const uint64_t sequence = records_.empty() ? 1 : records_.rbegin()->first + 1;
   spdlog::info("event=audit sequence={} who={} role={} from={} status={} request=\"{}\"", sequence,
                record.who, record.role, record.from, record.status, record.what);

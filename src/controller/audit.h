@@ -28,8 +28,7 @@ class Audit {
   // Apart, so that a flood of denials cannot push a change out.
   std::deque<uint64_t> changes_;
   std::deque<uint64_t> denials_;
-  TokenBucket unknown_callers_;
-  TokenBucket forbidden_callers_;
+  std::map<std::string, TokenBucket> denied_;  // by token, so that one cannot hide another's
 };
 
 }  // namespace perch::controller

@@ -53,6 +53,12 @@ Result<Applied, Rejection> Catalog::apply(const config::Document& document, bool
   const bool new_site = document.site && (!cell_.site || *cell_.site != *document.site);
   if (!new_site && !cell_.site) return Applied{.revision = revision_};
   const config::Site& site = new_site ? *document.site : *cell_.site;
+  if ((!cell_.site || cell_.site->core.vni != site.core.vni) && !vacated_.records().empty()) {
+    const std::string& gate = vacated_.records().begin()->second.gates.front().node;
+    return Rejection{
+        {"site.core.vni", fmt::format("cannot change until {} has confirmed letting its customers go", gate)},
+        /*temporary=*/true};
+  }
 
   auto changes = changes_in(document, site);
   if (!changes) return Rejection{changes.error()};
@@ -104,6 +110,9 @@ std::optional<Problem> Catalog::check_site(const config::Document& document) con
       return Problem{"site", fmt::format("does not suit customer {}: {}", name, to_string(*problem))};
     }
   }
+  // A gate that had not heard would put the backbone's frames on a VNI that a customer could then be given.
+  if (cell_.site->core.vni != document.site->core.vni)
+    return Problem{"site.core.vni", "cannot change while the site has customers"};
   return std::nullopt;
 }
 
@@ -113,7 +122,8 @@ Result<std::vector<Catalog::Change>, Problem> Catalog::changes_in(const config::
   CustomerId last_id = last_id_;
   for (size_t i = 0; i < document.customers.size(); ++i) {
     const Customer* before = cell_.find(document.customers[i].name);
-    if (!before && last_id == kMaxCustomerId) return Problem{path_of(i), "the site has run out of customer ids"};
+    if (!before && last_id == kMaxCustomerId)
+      return Problem{path_of(i), "the site has run out of customer ids"};
     if (!before) last_id = CustomerId{raw(last_id) + 1};
     const CustomerId id = before ? before->id : last_id;
     CustomerRecord record{.own_target = before ? before->stored->own_target : own_target(id, site),

@@ -1,4 +1,3 @@
-#include <absl/strings/ascii.h>
 #include <fmt/chrono.h>
 
 #include "config/text.h"
@@ -8,15 +7,7 @@
 namespace perch::controller {
 namespace {
 
-constexpr size_t kMaxNameLength = 63;
 constexpr uint64_t kMaxAuditRows = 1000;
-
-bool is_name(std::string_view text) {
-  const auto allowed = [](char c) {
-    return absl::ascii_isalnum(c) || c == '-' || c == '_' || c == '.' || c == '@';
-  };
-  return !text.empty() && text.size() <= kMaxNameLength && std::ranges::all_of(text, allowed);
-}
 
 Json principal_view(Cell& cell, const Principal& principal) {
   Json view{{"name", principal.name}, {"role", name_of(principal.access)}};
@@ -45,8 +36,8 @@ Answer create_token(const Call& call) {
     return body->contains(key) && body->at(key).is_string() ? body->at(key).get<std::string>() : "";
   };
   const auto access = parse_access(text("role"));
-  if (!is_name(text("name")))
-    return invalid({"name", "must be up to 63 letters, digits, '-', '_', '.' or '@'"});
+  if (!security::is_name(text("name")))
+    return invalid({"name", fmt::format("must be {}", security::kNameRule)});
   if (!access) return invalid({"role", "must be admin, operator or customer"});
   if (!security::is_token_hash(text("sha256")))
     return invalid({"sha256", "must be 64 lower-case hexadecimal digits"});

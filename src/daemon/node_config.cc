@@ -4,7 +4,6 @@
 #include <map>
 #include <set>
 
-#include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 #include <yaml-cpp/yaml.h>
 
@@ -15,7 +14,6 @@ namespace perch::daemon {
 namespace {
 
 constexpr size_t kMaxControllers = 7;
-constexpr size_t kMaxNameLength = 63;
 
 // A value and the path to it. Problems are thrown as yaml-cpp throws its own, to be caught in one place.
 struct Value {
@@ -79,13 +77,7 @@ Setter text(auto& field) {
 Setter name(std::string& field) {
   return [&field](const Value& value) {
     field = value.text();
-    const auto allowed = [](char c) { return absl::ascii_isalnum(c) || c == '-' || c == '_' || c == '.'; };
-    if (field.size() > kMaxNameLength || !absl::ascii_isalnum(field[0]) ||
-        !std::ranges::all_of(field, allowed)) {
-      value.reject(
-          fmt::format("must be up to {} letters, digits, '-', '_' or '.', starting with a letter or digit",
-                      kMaxNameLength));
-    }
+    if (!security::is_name(field)) value.reject(fmt::format("must be {}", security::kNameRule));
   };
 }
 

@@ -1,4 +1,4 @@
-perch_library(security USES base OpenSSL::SSL PkgConfig::httplib yaml-cpp)
+perch_library(security USES base absl::strings OpenSSL::SSL PkgConfig::httplib yaml-cpp)
 
 # Four times as fast as OpenSSL's GMAC, but only for x86-64. See journal/sealing-bundles.md.
 find_library(IPSEC_MB IPSec_MB)

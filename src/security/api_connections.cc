@@ -2,8 +2,6 @@
 
 #include <future>
 
-#include <openssl/err.h>
-
 #include "base/check.h"
 #include "base/time.h"
 #include "security/authority.h"
@@ -14,11 +12,18 @@ namespace {
 constexpr Duration kLongestIdle = 1s;  // well short of the server's limit
 constexpr Duration kGiveUpCheck = 100ms;
 
+// OpenSSL gives its verdict on the thread that connects, and httplib does not keep it.
+thread_local bool certificate_refused = false;
+
+int note_verdict(int trusted, X509_STORE_CTX* /*chain*/) {
+  certificate_refused |= trusted == 0;
+  return trusted;
+}
+
 httplib::Result exchange(httplib::ClientImpl& connection, const httplib::Request& request) {
-  ERR_clear_error();
+  certificate_refused = false;
   httplib::Result result = connection.send(request);
-  if (!result && ERR_GET_REASON(ERR_peek_last_error()) == SSL_R_CERTIFICATE_VERIFY_FAILED)
-    return {nullptr, httplib::Error::SSLServerVerification};
+  if (certificate_refused) return {nullptr, httplib::Error::SSLServerVerification};
   return result;
 }
 
@@ -50,6 +55,7 @@ ApiConnections::Connection ApiConnections::open(Endpoint to) const {
   X509_VERIFY_PARAM_set1_host(SSL_CTX_get0_param(&context), kControllerHostname.data(),
                               kControllerHostname.size());
   X509_VERIFY_PARAM_set_hostflags(SSL_CTX_get0_param(&context), X509_CHECK_FLAG_NEVER_CHECK_SUBJECT);
+  SSL_CTX_set_verify(&context, SSL_VERIFY_PEER, note_verdict);
   client->enable_server_certificate_verification(false);
   client->set_bearer_token_auth(token_);
   return client;

@@ -40,6 +40,12 @@ Result<Identity> Credentials::verify(X509& certificate) const {
   return *identity;
 }
 
+std::chrono::sys_seconds Credentials::expiry() const {
+  tm end{};
+  ASN1_TIME_to_tm(X509_get0_notAfter(certificate_.get()), &end);
+  return std::chrono::sys_seconds(std::chrono::seconds(timegm(&end)));
+}
+
 void Credentials::apply_to(SSL_CTX& context) const {
   trust_only(context, *authority_);
   PERCH_CHECK(SSL_CTX_use_cert_and_key(&context, certificate_.get(), key_.get(), nullptr, 1) == 1);

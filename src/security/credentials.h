@@ -1,5 +1,7 @@
 #pragma once
 
+#include <chrono>
+
 #include "security/openssl.h"
 
 namespace perch::security {
@@ -15,6 +17,8 @@ class Credentials final : public Introducer {
   [[nodiscard]] std::string key_pem() const { return to_pem(*key_); }
   [[nodiscard]] std::string certificate_pem() const { return to_pem(*certificate_); }
   [[nodiscard]] std::string authority_pem() const { return to_pem(*authority_); }
+
+  [[nodiscard]] std::chrono::sys_seconds expiry() const;
 
   // Makes a TLS context show this certificate, and check the peer's if it shows one.
   void apply_to(SSL_CTX& context) const;

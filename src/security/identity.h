@@ -15,6 +15,11 @@ enum class NodeRole : uint8_t { host, io, controller };
 inline constexpr std::array<std::string_view, 3> kNodeRoleNames{"host", "io", "controller"};
 inline std::string_view name_of(NodeRole role) { return kNodeRoleNames.at(raw(role)); }
 
+// For nodes, racks, sites and tokens: what is safe in a path, a log line and a certificate.
+inline constexpr std::string_view kNameRule =
+    "up to 63 letters, digits, '-', '_' or '.', starting with a letter or digit";
+[[nodiscard]] bool is_name(std::string_view text);
+
 // What a node's certificate says of it.
 struct Identity {
   std::string name;

@@ -7,7 +7,9 @@ namespace {
 
 using testing::HasSubstr;
 
-Json config_of(TestSite& site, const std::string& name) { return site.get("/v1/customers/" + name)["config"]; }
+Json config_of(TestSite& site, const std::string& name) {
+  return site.get("/v1/customers/" + name)["config"];
+}
 
 TEST(Config, GivesEachCustomerAnIdentityAndATargetOfItsOwn) {
   TestSite site;
@@ -76,7 +78,8 @@ TEST(Config, OneBadCustomerKeepsTheWholeDocumentOut) {
     EXPECT_GT(answer.body["error"]["line"], 1);
   }
   EXPECT_EQ(site.get("/v1/config"), before);
-  EXPECT_EQ(site.apply({customer_config("other", 2)}).status, 200) << "a refused document left a claim behind";
+  EXPECT_EQ(site.apply({customer_config("other", 2)}).status, 200)
+      << "a refused document left a claim behind";
   EXPECT_EQ(site.apply({customer_config("thief", 1)}).status, 400) << "a refused document dropped a claim";
 }
 
@@ -158,6 +161,19 @@ TEST(Config, AVniIsNotGivenAgainWhileAGateMayStillUseIt) {
   EXPECT_THAT(early.message(), HasSubstr("VNI 10000 was customer acme-0's"));
   site.heal();
   EXPECT_EQ(site.apply({customer_config("heir", 10'000)}).status, 200);
+}
+
+TEST(Config, TheCoreVniDoesNotChangeWhileAGateMayStillUseIt) {
+  TestSite site;
+  site.provision("acme", 1);
+  Json config = site_config();
+  config["core"]["vni"] = 200;
+  site.cut(site.names("controller"), {site.customer("acme-0")["gate"]});
+  EXPECT_EQ(site.call("POST", "/v1/apply", {{"site", config}}).status, 400);
+  ASSERT_EQ(site.call("DELETE", "/v1/customers/acme-0").status, 200);
+  EXPECT_EQ(site.call("POST", "/v1/apply", {{"site", config}}).status, 409);
+  site.heal();
+  EXPECT_EQ(site.call("POST", "/v1/apply", {{"site", config}}).status, 200);
 }
 
 TEST(Config, ShowIsAnsweredByTheOwner) {

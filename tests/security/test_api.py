@@ -151,6 +151,7 @@ def test_no_secret_is_in_any_output_or_log_and_no_token_on_any_disk(site):
     tokens = [site_in(perch)["token"] for perch in (site.admin, operator)]
     results = [site.admin("apply", "--wait", "-f", "-", stdin=BAKERY)]
     for bad in (BAKERY.replace(MD5_PASSWORD, MD5_PASSWORD * 9), BAKERY.replace("md5_password:", "md5_password"),
+                BAKERY.replace("md5_password: ", "md5_password:"), BAKERY.replace("md5_password: ", "md5_password: a,"),
                 BAKERY.replace(MD5_PASSWORD, f"[{MD5_PASSWORD}]"), BAKERY.replace(MD5_PASSWORD, f"*{MD5_PASSWORD}")):
         results.append(site.admin("apply", "-f", "-", stdin=bad, exits=2))
     for command in ("get config", "get customer bakery", "show peers bakery", "events", "audit", "token list", "whoami"):

@@ -82,16 +82,16 @@ def test_an_owner_cannot_use_another_customers_address_on_the_backbone(target):
 def test_a_bystander_cannot_speak_at_the_owners_epoch(target, claims, reason):
     owner = Owner(target, target.victim)
     rogue = owner.speaker(*target.rogue())
-    bundle = rogue.sealed(owner.next_header(sender=5) if claims == "itself" else owner.next_header(), owner.frame())
     with target.victim_never_sees(POISON), target.dropped(owner.gate, reason):
         source = udp_socket(target.world, owner.address)
+        bundle = rogue.sealed(owner.next_header(sender=5) if claims == "itself" else owner.next_header(), owner.frame())
         source.sendto(bundle, (owner.gate_address, FABRIC_PORT)) if claims == "its address too" else rogue.send(bundle)
 
 
 @pytest.mark.parametrize("what", ["relays a frame", "tells a gate to yield", "tells the owner what to do"])
 def test_a_host_cannot_act_as_a_gate(target, what):
     owner, (name, address) = Owner(target, target.victim), target.rogue()
-    header, listener = owner.next_header(sender=6), owner.gate
+    header, listener = owner.next_header(sender=random.getrandbits(64)), owner.gate
     records = owner.frame(kind=RELAYED) if what == "relays a frame" else record(SIGNAL, owner.id, 0, 0, bytes([1, 100, 102, 1, 1]))
     if what == "tells the owner what to do":
         header, listener = header._replace(receiver=owner.next_header().sender), owner.name

@@ -1,0 +1,1 @@
+perch_tests(security USES security node)
