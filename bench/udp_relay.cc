@@ -1,8 +1,8 @@
 // The least that a process can do with a datagram: recvmmsg, then sendmmsg of the same buffers. Prints what
 // one core relays in a CPU second, as the yardstick for an I/O node.
 //
-// The relay is given every advantage. Its queue is never empty and never overflows, and the sink spins, so it
-// wakes nobody.
+// The relay is given every advantage. Its queue is never empty and never overflows, and the sink looks in
+// only now and then, so the relay neither wakes it nor fights it for the socket.
 //
 // usage: udp_relay SECONDS SIZE...      the sizes are sent in turn
 
@@ -11,6 +11,7 @@
 #include <vector>
 
 #include <fmt/format.h>
+#include <netinet/udp.h>
 #include <sched.h>
 
 #include "base/check.h"
@@ -84,10 +85,15 @@ void relay(int socket, Endpoint to, Duration span, std::atomic<uint64_t>& relaye
 void run(Duration span, const std::vector<size_t>& sizes) {
   const auto middle = open_socket();
   const auto sink = open_socket();
+  const int off = 0;
+  setsockopt(middle->fd(), SOL_UDP, UDP_GRO, &off, sizeof off);
   std::atomic<uint64_t> relayed = 0;
   std::vector<std::jthread> others;
   others.emplace_back([&](const std::stop_token& stop) {
-    while (!stop.stop_requested()) sink->receive();
+    while (!stop.stop_requested()) {
+      sink->receive();
+      if (sink->drained()) std::this_thread::sleep_for(100us);
+    }
   });
   for (size_t i = 0; i < kSources; ++i)
     others.emplace_back(feed, std::cref(*middle), std::cref(sizes), std::cref(relayed));

@@ -171,6 +171,7 @@ NodeConfig read_config(const Value& root, Role role) {
             {"etcd_client_port", port(config.etcd_client_port)},
             {"etcd_peer_port", port(config.etcd_peer_port)},
             {"bundle_bytes", number(config.bundle_bytes, 1'200, 65'000)},
+            {"linger_us", number(config.linger_us, 0, 5'000)},
             {"memory_mb", number(config.memory_mb, 1, 64 << 20)},
             {"copy_mb_per_s", number(config.copy_mb_per_s, 1, 100'000)},
             {"data_dir", text(config.data_dir)},

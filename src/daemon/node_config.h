@@ -29,6 +29,7 @@ struct NodeConfig {
   uint16_t etcd_peer_port = 7478;
 
   uint32_t bundle_bytes = 8900;
+  uint32_t linger_us = 300;
   uint32_t memory_mb = 0;  // zero is all that the machine has
   uint32_t copy_mb_per_s = 40;
   std::filesystem::path data_dir = "/var/lib/perch";

@@ -140,6 +140,7 @@ Result<> run_node(const NodeConfig& config, Role role) {
   const auto opened = EventLoop::open(own_endpoint(config), outside);
   if (!opened) return opened.error();
   EventLoop& loop = **opened;
+  loop.set_linger(config.linger_us * 1us);
   const StopOnSignal stop_on_signal(loop);
   if (config.credentials) {
     loop.secure_streams(*config.credentials);

@@ -4,6 +4,7 @@
 // referred to the caller, who journals it.
 
 #include "forwarding/links.h"
+#include "forwarding/lookahead.h"
 #include "forwarding/meters.h"
 #include "routing/table.h"
 
@@ -30,8 +31,7 @@ class Forwarder {
 
   [[nodiscard]] Referral on_frame(Time now, const wire::Frame& frame, wire::FrameSink& out);
 
-  // Starts to fetch the route that the frame will probably need.
-  void prefetch(const wire::Frame& frame) const;
+  void foresee(const wire::Frame& frame, Lookahead& ahead) const;
 
   // Forwards, but sends nothing of its own and refers nothing.
   void stand_in(Time now, const wire::Frame& frame, wire::FrameSink& out);

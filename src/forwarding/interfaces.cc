@@ -56,6 +56,9 @@ Interfaces::Interfaces(std::shared_ptr<const config::Router> config)
   for (const config::Circuit& circuit : config_->customer.circuits) add(circuit);
   std::ranges::stable_sort(interfaces_, {}, &Interface::vni);
   std::ranges::sort(local_, AddressOrder{}, &Local::address);
+  for (const Local& own : local_) {
+    if (own.address.family == Family::ipv4) local_ipv4_.push_back(own.address.v4().value);
+  }
   for (Interface& interface : interfaces_) {
     interface.index = static_cast<uint32_t>(vnis_.size());
     vnis_.push_back(interface.vni);

@@ -4,6 +4,7 @@
 
 #include <memory>
 
+#include "base/search.h"
 #include "config/site.h"
 
 namespace perch::forwarding {
@@ -50,9 +51,8 @@ class Interfaces {
   [[nodiscard]] config::Label label() const { return label_; }
 
   [[nodiscard]] const Interface* find(Vni vni) const {
-    const auto found = std::ranges::lower_bound(vnis_, vni);
-    if (found == vnis_.end() || *found != vni) return nullptr;
-    return &interfaces_[static_cast<size_t>(found - vnis_.begin())];
+    const Vni* found = find_sorted(vnis_, vni);
+    return found == nullptr ? nullptr : &interfaces_[static_cast<size_t>(found - vnis_.data())];
   }
 
   // The customer's circuit whose subnet holds `address`.
@@ -61,6 +61,7 @@ class Interfaces {
   // Whether it is ours on any of the customer's circuits. The core address is no part of the customer's
   // network, which may well use the same number for something else.
   [[nodiscard]] bool is_local(const IpAddress& address) const {
+    if (address.family == Family::ipv4) return find_sorted(local_ipv4_, address.v4().value) != nullptr;
     return std::ranges::binary_search(local_, address, AddressOrder{}, &Local::address);
   }
 
@@ -92,7 +93,8 @@ class Interfaces {
 
   std::vector<Vni> vnis_;  // beside interfaces_, and dense for the search
   std::vector<Interface> interfaces_;
-  std::vector<Local> local_;  // in AddressOrder
+  std::vector<Local> local_;          // in AddressOrder
+  std::vector<uint32_t> local_ipv4_;  // the same, dense
   const Interface* core_ = nullptr;
   MacAddress mac_;
   Ipv4Address core_address_;

@@ -38,7 +38,7 @@ class Host final : public node::Member {
   Time work(Time now, bool liveness_changed) override;
   void report(Time now, proto::Report& report, bool all) override;
 
-  void prefetch_routes(Bytes records) const;
+  void unpack(Bytes records);
   void on_signal(Time now, const node::Link& from, const wire::Record& record);
   void on_channel_closed(runtime::StreamId stream);
   void assign(Time now, const proto::Assign& order);
@@ -56,6 +56,11 @@ class Host final : public node::Member {
     return found == replicas_.end() ? nullptr : found->second.get();
   }
 
+  struct Arrival {
+    wire::Record record;
+    Replica* replica;
+  };
+
   Channels channels_;
   Surroundings surroundings_;
   std::map<CustomerId, ownership::Tenure> tenures_;  // never forgotten
@@ -65,39 +70,46 @@ class Host final : public node::Member {
   node::Agenda agenda_;
   Scheduler scheduler_;
   RecoveryBudget recovery_;
+  std::vector<Arrival> arrivals_;  // of one bundle
+  forwarding::Lookahead lookahead_;
   Time busy_since_ = kNever;  // the end of the last turn, if it left work undone
   uint64_t stale_frames_ = 0;
   uint64_t malformed_ = 0;
 };
 
-// Lookups in large tables wait for memory. Announced together, they wait together.
-void Host::prefetch_routes(Bytes records) const {
-  for (Reader in(records); const auto record = wire::read_record(in);) {
-    const Replica* replica = find(record->header.customer);
-    if (replica != nullptr && replica->sandbox() != nullptr)
-      replica->sandbox()->prefetch({record->header.port, record->payload});
-  }
-}
-
 void Host::on_bundle(Time now, const node::Bundle& bundle) {
   if (bundle.from_host) return fabric().reject(node::Rejection::wrong_role);
-  prefetch_routes(bundle.records);
-  for (Reader in(bundle.records); !in.empty();) {
-    const auto record = wire::read_record(in);
-    if (!record) return void(++malformed_);
-    const wire::RecordHeader& header = record->header;
+  unpack(bundle.records);
+  for (const auto& [record, replica] : arrivals_) {
+    const wire::RecordHeader& header = record.header;
     const Suspect suspect(header.customer);
     if (header.kind != wire::RecordKind::frame) {
-      on_signal(now, *bundle.from, *record);
+      on_signal(now, *bundle.from, record);
       continue;
     }
-    Replica* replica = find(header.customer);
     if (replica == nullptr ||
-        !replica->on_frame(now, *bundle.from, header.epoch, {header.port, record->payload})) {
+        !replica->on_frame(now, *bundle.from, header.epoch, {header.port, record.payload})) {
       ++stale_frames_;
     }
     if (replica != nullptr && replica->is_stirred()) agenda_.wake(header.customer);
   }
+}
+
+// Fills `arrivals_`, and starts to fetch the routes that they will need.
+void Host::unpack(Bytes records) {
+  arrivals_.clear();
+  for (Reader in(records); wire::has_entries(in);) {
+    const auto record = wire::read_record(in);
+    if (!record) {
+      ++malformed_;
+      break;
+    }
+    Replica* replica = find(record->header.customer);
+    arrivals_.push_back({*record, replica});
+    if (replica != nullptr && replica->sandbox() != nullptr)
+      replica->sandbox()->foresee({record->header.port, record->payload}, lookahead_);
+  }
+  lookahead_.fetch();
 }
 
 void Host::on_signal(Time now, const node::Link& from, const wire::Record& record) {

@@ -1,5 +1,6 @@
 #include "io/attachment.h"
 
+#include "base/search.h"
 #include "wire/arp.h"
 #include "wire/ip.h"
 
@@ -58,8 +59,8 @@ Attachment::Attachment(const config::Router& config)
 
 const Circuit* Attachment::find_circuit(Vni vni) const {
   if (vni == core_.vni) return &core_;
-  const auto found = std::ranges::lower_bound(vnis_, vni);
-  return found != vnis_.end() && *found == vni ? &circuits_[found - vnis_.begin()] : nullptr;
+  const Vni* found = find_sorted(vnis_, vni);
+  return found == nullptr ? nullptr : &circuits_[found - vnis_.data()];
 }
 
 Result<Plane, Drop> Attachment::admit(const Circuit& circuit, const wire::Frame& frame) const {

@@ -73,7 +73,7 @@ Customer& IoNode::find_or_add(CustomerId id) {
 }
 
 void IoNode::on_bundle(Time now, const node::Bundle& bundle) {
-  for (Reader in(bundle.records); !in.empty();) {
+  for (Reader in(bundle.records); wire::has_entries(in);) {
     const auto record = wire::read_record(in);
     if (!record) return path_.drop(Drop::malformed);
     if (record->header.kind == wire::RecordKind::signal) {
@@ -173,7 +173,7 @@ void IoNode::attend(Time now, Customer& customer) {
     watch_peers(customer);
   }
   follow_steering(customer);
-  
+
   agenda_.set(customer.id, std::min(gate_at, linger_at));
 
   if (std::string state = report_of(customer).SerializeAsString(); state != customer.reported) {

@@ -1,5 +1,7 @@
 #include "runtime/event_loop.h"
 
+#include <thread>
+
 #include <spdlog/spdlog.h>
 #include <sys/eventfd.h>
 
@@ -20,6 +22,8 @@ constexpr uint64_t kWakeupToken = kPortToken + 3;
 constexpr std::array kSockets{Socket::fabric, Socket::outside};
 
 constexpr Duration kStreamSlice = 300us;
+constexpr int kRoundPerWork = 5;
+constexpr Duration kPortSlice = 400us;
 constexpr Duration kStall = 5ms;
 constexpr Duration kCatchUpLimit = 10ms;
 constexpr Duration kLongestBatch = 1ms;
@@ -64,10 +68,13 @@ void EventLoop::run(Node& node) {
   Time polled_at = now();
   Time deadline = polled_at;
   while (!stopping_) {
+    if (!streams_.has_deliveries()) linger(deadline);
     const Time start = now();
     const Time wake_at =
         streams_.has_deliveries() ? start : std::clamp(deadline, start, start + kLongestWait);
-    for (const epoll_event& event : poller_.wait(wake_at - start)) dispatch(event, node);
+    const auto events = poller_.wait(wake_at - start);
+    round_at_ = now();
+    for (const epoll_event& event : events) dispatch(event, node);
     streams_.deliver(node, now() + kStreamSlice);
     if (now() - polled_at > kStall) catch_up(node);
 
@@ -78,12 +85,28 @@ void EventLoop::run(Node& node) {
   }
 }
 
+// To be woken costs a process and its waker more than forwarding several packets, and a round with few
+// packets sends bundles that are nearly empty. So while datagrams come thick and fast they are left to
+// gather, the longer the more the last round cost. A lone packet waits for nothing.
+void EventLoop::linger(Time deadline) {
+  if (!std::exchange(has_read_, false)) return;
+  const bool dense = round_at_ - std::exchange(read_at_, round_at_) < 2 * linger_;
+  const bool drained = std::ranges::all_of(ports_, [](const auto& port) { return !port || port->drained(); });
+  if (!dense || !drained) return;
+  const Time start = now();
+  const Time until = round_at_ + std::min(kRoundPerWork * (start - round_at_), linger_);
+  std::this_thread::sleep_for(std::min(deadline, until) - start);
+}
+
 void EventLoop::dispatch(const epoll_event& event, Node& node) {
   const uint64_t token = event.data.u64;
   if (token == kWakeupToken) return run_posted();
   if (token == kListenerToken) return streams_.accept_from(listener_);
   if (token < kPortToken) return streams_.on_event(StreamId{token}, event.events);
-  read_port(static_cast<Socket>(token - kPortToken), node);
+  // The further behind a node is, the fuller the bundles of its rounds, and so the less each packet costs it.
+  const Time until = now() + std::max(kPortSlice, linger_);
+  while (read_port(static_cast<Socket>(token - kPortToken), node) && now() < until) {
+  }
 }
 
 // Returns whether more may be waiting.
@@ -91,6 +114,7 @@ bool EventLoop::read_port(Socket socket, Node& node) {
   Port* port = ports_[raw(socket)].get();
   if (port == nullptr) return false;
   const auto datagrams = port->receive();
+  has_read_ |= !datagrams.empty();
   if (!datagrams.empty()) node.on_datagrams(socket, datagrams);
   return !port->drained();
 }

@@ -2,8 +2,8 @@
 
 // Runs a Node on real sockets, on one thread. Each round:
 //
-//   1. waits for an event or the node's deadline;
-//   2. hands over one batch from each port that has any, so that neither starves the other;
+//   1. waits for an event or the node's deadline, and under load lets datagrams gather for a moment;
+//   2. reads each port that has any for a bounded time, so that neither starves the other;
 //   3. runs what other threads have posted;
 //   4. gives streams their turns for a bounded time, so that a copy never holds up packets;
 //   5. if the round came late, reads the ports until they are empty;
@@ -35,6 +35,9 @@ class EventLoop final : public Network {
   // Makes all streams mutual TLS. Before run().
   void secure_streams(const security::Credentials& credentials) { streams_.secure(credentials); }
 
+  // Under load, datagrams may be left to gather for this long. Before run().
+  void set_linger(Duration longest) { linger_ = longest; }
+
   void run(Node& node);
 
   // From any thread or a signal handler. The round under way is finished.
@@ -59,6 +62,7 @@ class EventLoop final : public Network {
     uint64_t sending = 0;
   };
 
+  void linger(Time deadline);
   void dispatch(const epoll_event& event, Node& node);
   bool read_port(Socket socket, Node& node);
   void catch_up(Node& node);
@@ -71,6 +75,10 @@ class EventLoop final : public Network {
   std::array<std::unique_ptr<Port>, 2> ports_;  // by Socket
   std::array<Drops, 2> logged_drops_{};
   Time log_drops_at_{};
+  Duration linger_{};
+  Time round_at_{};
+  Time read_at_{};  // when the last round began that read a datagram
+  bool has_read_ = false;
   StreamSet streams_;
 
   Descriptor wakeup_;

@@ -30,6 +30,21 @@ void size_buffer(const Descriptor& socket, int forced, int capped, size_t bytes)
   if (!set_option(socket, SOL_SOCKET, forced, size)) set_option(socket, SOL_SOCKET, capped, size);
 }
 
+// A batch should still be in the processor's own cache when its turn comes, and not take long.
+constexpr size_t kBatchBytes = 192 << 10;
+
+template <class T>
+std::optional<T> find_control(msghdr message, int level, int type) {
+  for (cmsghdr* control = CMSG_FIRSTHDR(&message); control != nullptr;
+       control = CMSG_NXTHDR(&message, control)) {
+    if (control->cmsg_level != level || control->cmsg_type != type) continue;
+    T value{};
+    std::memcpy(&value, CMSG_DATA(control), sizeof value);
+    return value;
+  }
+  return std::nullopt;
+}
+
 std::array<uint32_t, SK_MEMINFO_VARS> memory_of(const Descriptor& socket) {
   std::array<uint32_t, SK_MEMINFO_VARS> memory{};
   socklen_t size = sizeof memory;
@@ -44,6 +59,7 @@ Result<std::unique_ptr<UdpSocket>> UdpSocket::open(Endpoint local, size_t buffer
   if (!socket) return system_failure("cannot open a UDP socket");
   size_buffer(socket, SO_RCVBUFFORCE, SO_RCVBUF, buffer_bytes);
   size_buffer(socket, SO_SNDBUFFORCE, SO_SNDBUF, buffer_bytes);
+  set_option(socket, SOL_UDP, UDP_GRO, 1);
   if (!bind_to(socket, local)) return system_failure(fmt::format("cannot bind UDP {}", local));
   return std::make_unique<UdpSocket>(std::move(socket));
 }
@@ -62,31 +78,45 @@ UdpSocket::UdpSocket(Descriptor socket)
 
 void UdpSocket::time_arrivals() {
   set_option(socket_, SOL_SOCKET, SO_TIMESTAMPNS, 1);
-  stamps_ = std::make_unique<Stamps>();
+  timed_ = true;
 }
 
 Duration UdpSocket::waited(size_t datagram) const {
-  const cmsghdr* control = CMSG_FIRSTHDR(&in_.messages[datagram].msg_hdr);
-  if (control == nullptr || control->cmsg_type != SCM_TIMESTAMPNS) return {};
-  timespec arrived{};
-  std::memcpy(&arrived, CMSG_DATA(control), sizeof arrived);
-  const timespec& now = stamps_->received_at;
-  return std::max(Duration{}, (now.tv_sec - arrived.tv_sec) * 1s + (now.tv_nsec - arrived.tv_nsec) * 1ns);
+  const auto slot = static_cast<size_t>(received_[datagram].bytes.data() - slots_.get()) / kSlotBytes;
+  const auto arrived = find_control<timespec>(in_.messages[slot].msg_hdr, SOL_SOCKET, SCM_TIMESTAMPNS);
+  if (!arrived) return {};
+  const timespec& now = received_at_;
+  return std::max(Duration{}, (now.tv_sec - arrived->tv_sec) * 1s + (now.tv_nsec - arrived->tv_nsec) * 1ns);
 }
 
 std::span<const Datagram> UdpSocket::receive() {
-  for (size_t i = 0; stamps_ && i < kBatch; ++i) {
-    in_.messages[i].msg_hdr.msg_control = &stamps_->rooms[i];
-    in_.messages[i].msg_hdr.msg_controllen = sizeof(Stamps::Room);
+  for (size_t i = 0; i < wanted_; ++i) {
+    in_.messages[i].msg_hdr.msg_control = &notes_[i];
+    in_.messages[i].msg_hdr.msg_controllen = sizeof(Notes);
   }
   const auto count =
-      static_cast<size_t>(std::max(0, recvmmsg(fd(), in_.messages.data(), kBatch, 0, nullptr)));
+      static_cast<size_t>(std::max(0, recvmmsg(fd(), in_.messages.data(), wanted_, 0, nullptr)));
+  if (timed_) clock_gettime(CLOCK_REALTIME, &received_at_);
+  drained_ = count < wanted_;
+
+  received_.clear();
+  size_t bytes = 0;
   for (size_t i = 0; i < count; ++i) {
-    received_[i] = {to_endpoint(in_.peers[i]), {&slots_[i * kSlotBytes], in_.messages[i].msg_len}};
+    cut_run(i);
+    bytes += in_.messages[i].msg_len;
   }
-  if (stamps_) clock_gettime(CLOCK_REALTIME, &stamps_->received_at);
-  drained_ = count < kBatch;
-  return std::span(received_).first(count);
+  if (bytes > 0) wanted_ = std::clamp<size_t>(kBatchBytes * count / bytes, 1, kBatch);
+  return received_;
+}
+
+// A run of datagrams from one peer may come as one message (UDP_GRO).
+void UdpSocket::cut_run(size_t slot) {
+  const Endpoint peer = to_endpoint(in_.peers[slot]);
+  const int each = find_control<int>(in_.messages[slot].msg_hdr, SOL_UDP, UDP_GRO).value_or(0);
+  Bytes run(&slots_[slot * kSlotBytes], in_.messages[slot].msg_len);
+  for (; each > 0 && std::cmp_greater(run.size(), each); run = run.subspan(each))
+    received_.push_back({peer, run.first(each)});
+  received_.push_back({peer, run});
 }
 
 size_t UdpSocket::send(std::span<const Datagram> datagrams) {

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <memory>
+#include <vector>
 
 #include <netinet/in.h>
 #include <sys/socket.h>
@@ -49,18 +50,16 @@ class UdpSocket final : public Port {
     std::array<sockaddr_in, kBatch> peers{};
   };
 
-  struct Stamps {
-    struct alignas(cmsghdr) Room {
-      uint8_t bytes[CMSG_SPACE(sizeof(timespec))];
-    };
-    std::array<Room, kBatch> rooms{};
-    timespec received_at{};  // by the wall clock, as the kernel's stamps are
+  // What the kernel says of a message: when it came, and the size of its datagrams.
+  struct alignas(cmsghdr) Notes {
+    uint8_t bytes[CMSG_SPACE(sizeof(timespec)) + CMSG_SPACE(sizeof(int))];
   };
 
   struct alignas(cmsghdr) SegmentSize {
     uint8_t bytes[CMSG_SPACE(sizeof(uint16_t))];
   };
 
+  void cut_run(size_t slot);
   size_t send_batch(std::span<const Datagram> datagrams);
   size_t address(std::span<const Datagram> datagrams);
   [[nodiscard]] size_t run_length(std::span<const Datagram> datagrams) const;
@@ -72,8 +71,11 @@ class UdpSocket final : public Port {
   std::array<SegmentSize, kBatch> segment_sizes_{};
   size_t refused_run_bytes_ = SIZE_MAX;  // the kernel would not cut a run into datagrams of this size
   std::unique_ptr<uint8_t[]> slots_;     // only the pages that datagrams reach become resident
-  std::array<Datagram, kBatch> received_{};
-  std::unique_ptr<Stamps> stamps_;
+  std::array<Notes, kBatch> notes_{};
+  std::vector<Datagram> received_;
+  size_t wanted_ = kBatch;  // messages, going by the size of the last
+  bool timed_ = false;
+  timespec received_at_{};  // by the wall clock, as the kernel's stamps are
   bool drained_ = true;
   uint64_t send_drops_ = 0;
 };

@@ -15,6 +15,7 @@
 #include "base/result.h"
 #include "base/time.h"
 #include "config/site.h"
+#include "forwarding/lookahead.h"
 #include "wire/frame.h"
 
 namespace perch::sandbox {
@@ -91,9 +92,8 @@ class Sandbox {
 
   // --- As either.
 
-  // Changes nothing. Called for a batch of frames before they are forwarded, it lets their lookups wait for
-  // memory together.
-  void prefetch(const wire::Frame& frame) const;
+  // Notes the lookup that the frame will probably need. Changes nothing.
+  void foresee(const wire::Frame& frame, forwarding::Lookahead& ahead) const;
 
   // Any number may be under way. Each must be destroyed before the sandbox.
   [[nodiscard]] std::unique_ptr<CopySender> start_copy();

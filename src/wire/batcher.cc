@@ -20,6 +20,8 @@ MutableBytes Batcher::add_datagram(Endpoint to, size_t size) { return begin_data
 
 void Batcher::flush() {
   if (datagrams_.empty()) return;
+  // They lie in memory in the order in which they were begun.
+  std::ranges::sort(datagrams_, {}, [](const Datagram& d) { return std::pair(d.peer, d.bytes.data()); });
   send_(datagrams_);
   datagrams_.clear();
   open_bundles_.erase(open_bundles_.begin(), open_bundles_.end());  // unlike clear(), keeps the memory
@@ -30,10 +32,18 @@ void Batcher::flush() {
 Datagram& Batcher::bundle_with_room(Endpoint to, Bytes header, size_t size) {
   const auto open = open_bundles_.find(to);
   if (open != open_bundles_.end() && open->second->bytes.size() + size <= bundle_bytes_) return *open->second;
+  if (open != open_bundles_.end()) pad(*open->second);
   const MutableBytes room = begin_datagram(to, header.size(), std::max(bundle_bytes_, header.size() + size));
   std::ranges::copy(header, room.begin());
   open_bundles_[to] = &datagrams_.back();
   return datagrams_.back();
+}
+
+void Batcher::pad(Datagram& bundle) {
+  const size_t used = bundle.bytes.size();
+  if (used >= bundle_bytes_ || used < bundle_bytes_ / 4 * 3) return;
+  bundle.bytes = {bundle.bytes.data(), bundle_bytes_};
+  std::ranges::fill(writable(bundle).subspan(used), 0);
 }
 
 MutableBytes Batcher::begin_datagram(Endpoint to, size_t size, size_t capacity) {

@@ -11,6 +11,9 @@ namespace perch::wire {
 // Builds outgoing datagrams in place and hands them over together, as sendmmsg wants them. The memory is
 // taken once; when it runs out, the batch is sent early. Room that is handed out must be filled before the
 // next call. What is added for one destination leaves in that order, if it is all added the same way.
+//
+// The kernel takes a run of equal datagrams for one destination at little more than the cost of one. So they
+// leave grouped by destination, and a bundle that is nearly full, and has another behind it, is padded.
 class Batcher {
  public:
   using Send = std::function<void(std::span<const Datagram>)>;  // the bytes last only for the call
@@ -46,6 +49,7 @@ class Batcher {
 
  private:
   Datagram& bundle_with_room(Endpoint to, Bytes header, size_t size);
+  void pad(Datagram& bundle);
   MutableBytes begin_datagram(Endpoint to, size_t size, size_t capacity);
 
   size_t bundle_bytes_;

@@ -1,7 +1,7 @@
 #pragma once
 
-// The datagrams that I/O nodes and hosts exchange: a header, then any number of records. An empty bundle is a
-// heartbeat. node/seals.h fills in the header's tag and sequence number.
+// The datagrams that I/O nodes and hosts exchange: a header, then any number of records, then any padding. An
+// empty bundle is a heartbeat. node/seals.h fills in the header's tag and sequence number.
 
 #include <algorithm>
 #include <optional>
@@ -10,6 +10,7 @@
 #include "base/time.h"
 #include "base/writer.h"
 #include "wire/frame.h"
+#include "wire/padding.h"
 
 namespace perch::wire {
 

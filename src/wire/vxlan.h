@@ -5,6 +5,8 @@
 //   plain (RFC 7348)   0x08, 3 reserved bytes, VNI (3 bytes), 1 reserved byte, one frame
 //   bundle             0x50, version, 2 reserved bytes, then for each frame: VNI (4 bytes), size (2), frame
 //
+// Zeros may follow the last frame of a bundle.
+//
 // A bundle's first byte lacks VXLAN's I flag, so a switch that knows nothing of bundles discards it.
 
 #include "base/ids.h"
@@ -12,6 +14,7 @@
 #include "base/writer.h"
 #include "wire/batcher.h"
 #include "wire/frame.h"
+#include "wire/padding.h"
 
 namespace perch::wire {
 
@@ -38,7 +41,7 @@ template <class OnFrame>
     return in.ok();
   }
   if (flags != kBundleMark || version != kBundleVersion) return false;
-  while (!in.empty()) {
+  while (has_entries(in)) {
     const Vni vni{in.u32()};
     const Bytes frame = in.take(in.u16());
     if (in.ok()) on_frame(vni, frame);

@@ -24,7 +24,7 @@ void FenceCheck::on_bundle(const Machine& gate, Bytes bundle) {
   Reader in(bundle);
   const auto header = wire::read_fabric_header(in);
   Round& round = rounds_[gate.address()];
-  while (header && header->has_records() && !in.empty()) {
+  while (header && header->has_records() && wire::has_entries(in)) {
     const wire::Record record = wire::read_record(in).value();
     const wire::RecordKind kind = record.header.kind;
     if (kind == wire::RecordKind::signal || kind == wire::RecordKind::relayed) continue;

@@ -128,7 +128,8 @@ void Saboteur::observe(Machine& sender, const Datagram& bundle) {
   if (ambushes_.empty()) return;
   Reader in(bundle.bytes);
   if (!wire::read_fabric_header(in).value().has_records()) return;
-  while (const auto record = wire::read_record(in)) {
+  while (wire::has_entries(in)) {
+    const auto record = wire::read_record(in);
     if (record->header.kind != wire::RecordKind::signal) continue;
     const auto found =
         std::ranges::find(ambushes_, load<ownership::Signal>(record->payload)->index(), &Ambush::signal);

@@ -59,5 +59,16 @@ TEST(Batcher, DeliversEveryFrameInOrderWithinTheBundleSize) {
   EXPECT_GT(fullest, 10u);
 }
 
+TEST(Batcher, HandsOverEachPeersBundlesAsARunOfOneSize) {
+  std::vector<std::pair<uint32_t, size_t>> sent;
+  Batcher batcher(1000, [&](std::span<const Datagram> batch) {
+    for (const auto& [to, bytes] : batch) sent.emplace_back(to.address.value, bytes.size());
+  });
+  for (uint32_t i = 0; i < 14; ++i)
+    std::ranges::fill(add_bundled_frame(batcher, {{i % 2}}, Vni{1}, 294), 0xff);
+  batcher.flush();
+  EXPECT_EQ(sent, (decltype(sent){{0, 1000}, {0, 1000}, {0, 304}, {1, 1000}, {1, 1000}, {1, 304}}));
+}
+
 }  // namespace
 }  // namespace perch::wire
