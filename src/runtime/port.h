@@ -23,7 +23,7 @@ class Port {
   // Never blocks. Returns how many were sent; the others are dropped.
   virtual size_t send(std::span<const Datagram> datagrams) = 0;
 
-  // Arrivals that found no room, since the port was opened.
+  // Arrivals that found no room, since the port was opened. A run of datagrams that came as one counts once.
   [[nodiscard]] virtual uint64_t receive_drops() const = 0;
   [[nodiscard]] virtual uint64_t send_drops() const = 0;
 };

@@ -81,7 +81,10 @@ TEST(UdpSocket, ADatagramThatCannotBeSentCostsTheOthersNothing) {
 TEST(UdpSocket, CountsWhatTheKernelHadNoRoomFor) {
   const auto sender = open_socket();
   const auto receiver = open_socket(8'000);
-  const std::vector datagrams(200, Datagram{receiver->local(), bytes_of("flood")});
+  const Buffer flood(200);
+  std::vector<Datagram> datagrams;  // each longer than the last, as a run would be dropped and counted as one
+  for (size_t size = 1; size <= flood.size(); ++size)
+    datagrams.push_back({receiver->local(), Bytes(flood).first(size)});
   sender->send(datagrams);
 
   EXPECT_GT(receiver->receive_drops(), 0);
