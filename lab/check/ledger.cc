@@ -82,7 +82,7 @@ void Ledger::deliver(Time now, Entry& entry, const Arrival& arrival) {
 }
 
 void Ledger::went_astray(Time now, Entry& entry, const Arrival& arrival) {
-  if (witness_.overtaken(entry)) {
+  if (witness_.overtaken(entry, std::min(now, entry.at + kPacketPatience))) {
     entry.apart = true;
     return deliver(now, entry, arrival);
   }
@@ -122,7 +122,7 @@ void Ledger::close(Time now) {
   for (unexamined_ = std::max(unexamined_, first_open_); unexamined_ < seen_.size(); ++unexamined_) {
     Entry& entry = open_[unexamined_ - first_open_];
     if (now < entry.at + kOvertaking) break;
-    if (entry.arrived == kNever && witness_.overtaken(entry)) entry.apart = true;
+    if (entry.arrived == kNever && witness_.overtaken(entry, entry.at + kOvertaking)) entry.apart = true;
   }
   while (!open_.empty() && (open_.front().arrived != kNever || now >= open_.front().at + kPacketPatience)) {
     close(open_.front());

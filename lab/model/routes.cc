@@ -52,12 +52,11 @@ Lookup Routes::look_up(Time now, const ShortPrefix& address) const {
   return lookup;
 }
 
-bool Routes::overtaken(Time sent, const ShortPrefix& address) const {
+bool Routes::overtaken(Time sent, Time until, const ShortPrefix& address) const {
   bool overtaken = false;
   table_.covering(address, [&](RouteIndex route) {
     const RouteChange* change = last_change(route);
-    overtaken =
-        change != nullptr && change->toggled && change->sent >= sent && change->sent <= sent + kOvertaking;
+    overtaken = change != nullptr && change->toggled && change->sent >= sent && change->sent <= until;
     const bool decides =
         (change == nullptr || !change->withdrawn) && table_.import_policy().accepts(table_.set_of(route).tag);
     return overtaken || decides;

@@ -66,7 +66,7 @@ class Routes {
   [[nodiscard]] Lookup look_up(Time now, const ShortPrefix& address) const;
 
   // Whether a route that holds the address came or went just after `sent`.
-  [[nodiscard]] bool overtaken(Time sent, const ShortPrefix& address) const;
+  [[nodiscard]] bool overtaken(Time sent, Time until, const ShortPrefix& address) const;
 
  private:
   Table table_;

@@ -127,10 +127,11 @@ bool Traffic::on_packet(Time now, Exit exit, SwitchRole at, const wire::IpPacket
   return true;
 }
 
-bool Traffic::overtaken(const SentPacket& packet) const {
+bool Traffic::overtaken(const SentPacket& packet, Time until) const {
   Customer& customer = *customers_[packet.customer];
   const Routes& routes = customer.routes();
-  return !customer.present() || routes.changing_members() || routes.overtaken(packet.at, packet.destination);
+  return !customer.present() || routes.changing_members() ||
+         routes.overtaken(packet.at, until, packet.destination);
 }
 
 std::vector<Detour> Traffic::detours_of(const SentPacket& packet, Exit taken) const {

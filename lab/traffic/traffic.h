@@ -31,7 +31,7 @@ class Traffic final : private Witness {
     Time last = kNever;
   };
 
-  [[nodiscard]] bool overtaken(const SentPacket& packet) const override;
+  [[nodiscard]] bool overtaken(const SentPacket& packet, Time until) const override;
   [[nodiscard]] std::vector<Detour> detours_of(const SentPacket& packet, Exit taken) const override;
   [[nodiscard]] bool lapsed(const SentPacket& packet, Exit exit) const override;
 
