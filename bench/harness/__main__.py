@@ -12,6 +12,7 @@ def parse_options():
     parser.add_argument("--only", metavar="KEY,...", help="these keys or measurements, and what they need")
     parser.add_argument("--runs", type=int, default=3, metavar="N")
     parser.add_argument("--seed", type=int, default=1, help="of the first run; each later run takes the next")
+    parser.add_argument("--brief", action="store_true", help="play 12 s of each scenario, with its step at 3 s")
     parser.add_argument("--out", default=BUILD / "bench.json", metavar="FILE")
     parser.add_argument("--list", action="store_true", help="name the measurements and their keys")
     return parser, parser.parse_args()
@@ -33,7 +34,8 @@ def summarise(runs):
     every = {key: [run.figures[key] for run in runs if key in run.figures] for key in keys}
     failures = [{"run": run.number, "measurement": name, "why": why} for run in runs for name, why in run.failures.items()]
     medians = {key: statistics.median(figures) for key, figures in every.items()}
-    return medians | {"runs": every, "failures": failures, "seeds": [run.seed for run in runs], "cores": os.cpu_count()}
+    setting = {"seeds": [run.seed for run in runs], "brief": runs[0].brief, "cores": os.cpu_count()}
+    return medians | {"runs": every, "failures": failures} | setting
 
 
 def number(figure):
@@ -59,7 +61,7 @@ def main():
     chosen = choose(parser, options.only, measurements)
     runs = []
     for index in range(options.runs):
-        runs.append(Run(index + 1, options.seed + index, BUILD / "bench-logs" / f"run-{index + 1}"))
+        runs.append(Run(index + 1, options.seed + index, BUILD / "bench-logs" / f"run-{index + 1}", options.brief))
         for name in chosen:
             runs[-1].make(name)
             with open(options.out, "w") as out:

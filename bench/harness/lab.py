@@ -1,5 +1,6 @@
 """Plays scenarios in perch-lab, which checks every packet and route."""
 import json
+import math
 import subprocess
 import time
 from pathlib import Path
@@ -9,9 +10,13 @@ import yaml
 from .run import BIN, ROOT, Invalid
 
 
-def scenario(name):
-    """A file of scenarios/, to play or to alter first."""
-    return yaml.safe_load((ROOT / "scenarios" / f"{name}.yaml").read_text())
+def scenario(run, name):
+    """A file of scenarios/ that has one step. In a brief run there is less calm before the step and after."""
+    document = yaml.safe_load((ROOT / "scenarios" / f"{name}.yaml").read_text())
+    if run.brief:
+        document["steps"][0]["at_s"], document["run_s"] = 3, 12
+        document.get("expect_at_least", {}).pop("config_acked", None)
+    return document
 
 
 def start(run, document, *options):
@@ -70,13 +75,18 @@ def holds(report, pps):
     return report["ok"] and kept_up(report, pps) and loss(report) < 1e-5 and report["delay_p50_us"] < 5000
 
 
-def highest_rate(attempt, first, step):
-    """Climbs or descends from `first`, and returns the highest rate at which `attempt` held, or 0."""
-    rate = first
-    if attempt(rate):
-        while attempt(rate + step):
+def highest_rate(play_at, first, step):
+    """The highest multiple of `step` that holds, and its report. `play_at` makes a report of a rate."""
+    rate, best, failed = first, None, math.inf
+    while 0 < rate < failed:
+        report = play_at(rate)
+        if holds(report, rate):
+            best = rate, report
             rate += step
-        return rate
-    while (rate := rate - step) > 0 and not attempt(rate):
-        pass
-    return max(rate, 0)
+        elif best:
+            break
+        else:
+            failed, rate = rate, min(rate - step, report["pps_delivered"] // step * step)
+    if not best:
+        raise Invalid("no rate held")
+    return best

@@ -23,10 +23,11 @@ def all_measurements():
 class Run:
     """One pass over the measurements, each made at most once. `folder` is for logs, and outlives the run."""
 
-    def __init__(self, number, seed, folder):
+    def __init__(self, number, seed, folder, brief):
         self.number = number
         self.seed = seed
         self.folder = folder
+        self.brief = brief
         self.figures = {}
         self.failures = {}
         self._made = set()

@@ -10,8 +10,12 @@ KEYS = {
 }
 
 
-# Steps that do nothing but cut the report into seconds.
-SECONDS = [{"at_s": at_s, "flap": {"customer": "branch-0", "share": 0}} for at_s in range(11, 25)]
+
+def in_seconds(scenario):
+    """Adds steps that do nothing but cut the report into seconds."""
+    seconds = range(scenario["steps"][0]["at_s"] + 1, scenario["run_s"])
+    cuts = [{"at_s": at_s, "flap": {"customer": "branch-0", "share": 0}} for at_s in seconds]
+    return scenario | {"steps": scenario["steps"] + cuts}
 
 
 def route_delay_p99_ms(report):
@@ -21,8 +25,8 @@ def route_delay_p99_ms(report):
 
 
 def measure(run):
-    scenario = lab.scenario("drain-150")
-    drained = lab.play(run, scenario | {"steps": scenario["steps"] + SECONDS})
+    scenario = lab.scenario(run, "drain-150")
+    drained = lab.play(run, in_seconds(scenario))
     # A drain has its customers probed. As many are probed without it, or a short stall would pass unseen.
     calm = scenario | {"name": "no-drain", "steps": [], "expect_at_least": {}}
     undrained = lab.play(run, calm, "--sample", drained["steps"][0]["customers_touched"])
@@ -35,5 +39,6 @@ def measure(run):
         "drain_stall_ms": drained["worst_stall_ms"],
         "no_drain_stall_ms": undrained["worst_stall_ms"],
         "drain_route_delay_max_ms": drained["route_delay_max_ms"],
+        "drain_lab_lateness_ms": drained["lab"]["worst_lateness_ms"],
         "drain_delay_p99_us": drained["delay_p99_us"],
     }

@@ -5,6 +5,6 @@ KEYS = {"full_site_passes": at_least(1), "full_site_delay_p99_us": at_most(2000)
 
 
 def measure(run):
-    report = lab.play(run, lab.scenario("full-site"), must_pass=False)
+    report = lab.play(run, lab.scenario(run, "full-site"), must_pass=False)
     shown = ("delay_p50_us", "delay_p99_us", "pps_delivered", "packets_lost", "drain_s")
     return {"full_site_passes": int(report["ok"])} | {f"full_site_{key}": report[key] for key in shown}

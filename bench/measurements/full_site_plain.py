@@ -1,22 +1,20 @@
 """full-site.yaml with one frame to a datagram: the rate that its six I/O nodes hold."""
 import math
 
-from harness import Invalid, lab
+from harness import lab
 
 KEYS = {"plain_site_pps": None, "plain_site_io_nodes_for_2_mpps": None}
 OPTIONAL = True
 
 
 def measure(run):
-    scenario = lab.scenario("full-site")
+    scenario = lab.scenario(run, "full-site")
 
-    def attempt(pps):
+    def play_at(pps):
         load = scenario["load"] | {"pps": pps, "framing": "plain"}
         plain = scenario | {"name": f"plain-site-{pps}", "load": load, "expect_at_least": {}}
-        return lab.holds(lab.play(run, plain, must_pass=False), pps)
+        return lab.play(run, plain, must_pass=False)
 
-    held = lab.highest_rate(attempt, 800_000, 200_000)
-    if held == 0:
-        raise Invalid("no rate held")
+    held, _ = lab.highest_rate(play_at, 800_000, 200_000)
     needed = math.ceil(2_000_000 / held * scenario["fleet"]["io_nodes"])
     return {"plain_site_pps": held, "plain_site_io_nodes_for_2_mpps": needed}

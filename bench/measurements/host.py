@@ -3,11 +3,11 @@
 It owns 75 customers, five of them with full tables. Those get half the packets, to destinations drawn evenly
 from all their routes. Routes churn, and another host has the shadows.
 """
-from harness import Invalid, at_least, lab
+from harness import at_least, lab
 
 KEYS = {"host_pps_per_core": at_least(2_000_000)}
 
-STEP = 250_000
+STEP = 100_000
 
 
 def scenario(name, pps, owners):
@@ -20,23 +20,19 @@ def scenario(name, pps, owners):
             {"group": "full", "count": 5, "routes": 900_000, "from_backbone": 0.5, "weight": 14} | placed,
         ],
         "load": {"pps": pps, "sizes": "imix", "churn_per_s": 500},
-        "run_s": 8,
+        "run_s": 6,
     }
 
 
 def measure(run):
-    reports = {}
+    def play_at(pps, name="one-host", owners=1):
+        return lab.play(run, scenario(name, pps, owners), "--shards", 10, must_pass=False)
 
-    def attempt(pps, name="one-host", owners=1):
-        reports[name, pps] = lab.play(run, scenario(name, pps, owners), "--shards", 14, must_pass=False)
-        return lab.holds(reports[name, pps], pps)
-
-    held = lab.highest_rate(attempt, 2_000_000, STEP)
-    if held == 0:
-        raise Invalid("no rate held")
-    # If three hosts carry what one could not, the limit was neither the generator nor the I/O nodes.
+    held, report = lab.highest_rate(play_at, 2_000_000, STEP)
+    # If three hosts carry much more, the limit was neither the generator nor the I/O nodes.
+    more = held + 5 * STEP
     return {
         "host_pps_per_core": held,
-        "host_delay_p99_us": reports["one-host", held]["delay_p99_us"],
-        "host_next_rate_held_by_three": int(attempt(held + STEP, "three-hosts", owners=3)),
+        "host_delay_p99_us": report["delay_p99_us"],
+        "three_hosts_hold_500000_more": int(lab.holds(play_at(more, "three-hosts", owners=3), more)),
     }

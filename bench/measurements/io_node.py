@@ -18,33 +18,32 @@ MEAN_FRAME = sum(IMIX) / len(IMIX) + ETHERNET + MPLS_IN_UDP * (1 / 2 + 7 / 16) /
 
 
 def relay(sizes):
-    output = subprocess.check_output([BUILD / "bench/udp_relay", "3", *map(str, sizes)])
+    output = subprocess.check_output([BUILD / "bench/udp_relay", "2", *map(str, sizes)])
     figures = json.loads(output)
     if figures["batches_filled"] < 0.9:
         raise Invalid("the relay was not kept busy")
     return figures
 
 
-def packets_per_cpu_s(run, framing, pps):
-    scenario = {
-        "name": f"io-{framing}",
-        "fleet": {"controllers": 1, "io_nodes": 1, "hosts": 4},
-        "customers": [{"group": "branch", "count": 300, "routes": {"min": 50, "max": 5000, "skew": 0.7}, "sessions": 30}],
-        "load": {"pps": pps, "sizes": "imix", "framing": framing, "customer_skew": 0.8, "churn_per_s": 500},
-        "run_s": 8,
-    }
-    report = lab.play(run, scenario)
-    if not lab.holds(report, pps):
-        raise Invalid(f"{pps:,} packets/s did not hold with {framing} framing")
+def packets_per_cpu_s(run, framing, first, step):
+    """At the highest rate that holds."""
+
+    def play_at(pps):
+        branch = {"group": "branch", "count": 300, "routes": {"min": 50, "max": 5000, "skew": 0.7}, "sessions": 30}
+        load = {"pps": pps, "sizes": "imix", "framing": framing, "customer_skew": 0.8, "churn_per_s": 500}
+        fleet = {"controllers": 1, "io_nodes": 1, "hosts": 4}
+        scenario = {"name": f"io-{framing}-{pps}", "fleet": fleet, "customers": [branch], "load": load, "run_s": 4}
+        return lab.play(run, scenario, must_pass=False)
+
+    _, report = lab.highest_rate(play_at, first, step)
     return report["pps_delivered"] * report["lab"]["load_s"] / report["cpu_s"]["io"]
 
 
 def measure(run):
     relay_pps = relay([size + ETHERNET + VXLAN for size in IMIX])["datagrams_per_cpu_s"]
     relay_bytes = relay([BUNDLE])["bytes_per_cpu_s"]
-    # At about three quarters of a core.
-    plain = packets_per_cpu_s(run, "plain", 200_000)
-    bundled = packets_per_cpu_s(run, "bundled", 1_200_000)
+    plain = packets_per_cpu_s(run, "plain", 300_000, 50_000)
+    bundled = packets_per_cpu_s(run, "bundled", 1_600_000, 200_000)
     return {
         "io_plain_vs_relay": plain / relay_pps,
         "io_bundled_vs_relay": 2 * MEAN_FRAME * bundled / relay_bytes,

@@ -28,11 +28,11 @@ Referral Forwarder::on_frame(Time now, const wire::Frame& frame, wire::FrameSink
 }
 
 // Reads where a plain IPv4 packet has its destination. A wrong guess only wastes the fetch.
-void Forwarder::foresee(const wire::Frame& frame, Lookahead& ahead) const {
+void Forwarder::prefetch(const wire::Frame& frame, uint8_t length) const {
   const size_t tunnel = size_t{frame.port.vni == interfaces_->core().vni} * wire::kMplsInUdpBytes;
   Reader in(frame.bytes);
   in.skip(wire::kEthernetHeaderBytes + tunnel + wire::kIpv4HeaderBytes - sizeof(Ipv4Address));
-  ahead.add(table_, {in.u32()});
+  table_.prefetch({in.u32()}, length);
 }
 
 void Forwarder::stand_in(Time now, const wire::Frame& frame, wire::FrameSink& out) {

@@ -4,7 +4,6 @@
 // referred to the caller, who journals it.
 
 #include "forwarding/links.h"
-#include "forwarding/lookahead.h"
 #include "forwarding/meters.h"
 #include "routing/table.h"
 
@@ -31,7 +30,7 @@ class Forwarder {
 
   [[nodiscard]] Referral on_frame(Time now, const wire::Frame& frame, wire::FrameSink& out);
 
-  void foresee(const wire::Frame& frame, Lookahead& ahead) const;
+  void prefetch(const wire::Frame& frame, uint8_t length) const;
 
   // Forwards, but sends nothing of its own and refers nothing.
   void stand_in(Time now, const wire::Frame& frame, wire::FrameSink& out);

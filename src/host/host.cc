@@ -20,6 +20,7 @@ static_assert(sandbox::kFormatVersion == node::kFormatVersion);
 constexpr Duration kTurn = 200us;
 constexpr Duration kLongestTurn = 1ms;
 constexpr int kMaxSlicesInTurn = 64;
+constexpr size_t kLookahead = 2;  // packets
 
 class Host final : public node::Member {
  public:
@@ -38,7 +39,14 @@ class Host final : public node::Member {
   Time work(Time now, bool liveness_changed) override;
   void report(Time now, proto::Report& report, bool all) override;
 
+  struct Arrival {
+    wire::Record record;
+    Replica* replica;
+  };
+
   void unpack(Bytes records);
+  void prefetch(size_t arrival, uint8_t length) const;
+  void on_record(Time now, node::Link& from, const Arrival& arrival);
   void on_signal(Time now, const node::Link& from, const wire::Record& record);
   void on_channel_closed(runtime::StreamId stream);
   void assign(Time now, const proto::Assign& order);
@@ -56,11 +64,6 @@ class Host final : public node::Member {
     return found == replicas_.end() ? nullptr : found->second.get();
   }
 
-  struct Arrival {
-    wire::Record record;
-    Replica* replica;
-  };
-
   Channels channels_;
   Surroundings surroundings_;
   std::map<CustomerId, ownership::Tenure> tenures_;  // never forgotten
@@ -71,45 +74,47 @@ class Host final : public node::Member {
   Scheduler scheduler_;
   RecoveryBudget recovery_;
   std::vector<Arrival> arrivals_;  // of one bundle
-  forwarding::Lookahead lookahead_;
-  Time busy_since_ = kNever;  // the end of the last turn, if it left work undone
+  Time busy_since_ = kNever;       // the end of the last turn, if it left work undone
   uint64_t stale_frames_ = 0;
   uint64_t malformed_ = 0;
 };
 
+// A lookup in a large table waits for memory twice. So while one packet is forwarded, the routes of the next
+// few are on their way, a level of the table at a time.
 void Host::on_bundle(Time now, const node::Bundle& bundle) {
   if (bundle.from_host) return fabric().reject(node::Rejection::wrong_role);
   unpack(bundle.records);
-  for (const auto& [record, replica] : arrivals_) {
-    const wire::RecordHeader& header = record.header;
-    const Suspect suspect(header.customer);
-    if (header.kind != wire::RecordKind::frame) {
-      on_signal(now, *bundle.from, record);
-      continue;
-    }
-    if (replica == nullptr ||
-        !replica->on_frame(now, *bundle.from, header.epoch, {header.port, record.payload})) {
-      ++stale_frames_;
-    }
-    if (replica != nullptr && replica->is_stirred()) agenda_.wake(header.customer);
+  for (size_t ahead = 0; ahead < arrivals_.size() + 2 * kLookahead; ++ahead) {
+    prefetch(ahead, 16);
+    if (ahead >= kLookahead) prefetch(ahead - kLookahead, 24);
+    if (ahead >= 2 * kLookahead) on_record(now, *bundle.from, arrivals_[ahead - 2 * kLookahead]);
   }
 }
 
-// Fills `arrivals_`, and starts to fetch the routes that they will need.
 void Host::unpack(Bytes records) {
   arrivals_.clear();
   for (Reader in(records); wire::has_entries(in);) {
     const auto record = wire::read_record(in);
-    if (!record) {
-      ++malformed_;
-      break;
-    }
-    Replica* replica = find(record->header.customer);
-    arrivals_.push_back({*record, replica});
-    if (replica != nullptr && replica->sandbox() != nullptr)
-      replica->sandbox()->foresee({record->header.port, record->payload}, lookahead_);
+    if (!record) return void(++malformed_);
+    arrivals_.push_back({*record, find(record->header.customer)});
   }
-  lookahead_.fetch();
+}
+
+void Host::prefetch(size_t arrival, uint8_t length) const {
+  if (arrival >= arrivals_.size()) return;
+  const auto& [record, replica] = arrivals_[arrival];
+  if (replica != nullptr && replica->sandbox() != nullptr)
+    replica->sandbox()->prefetch({record.header.port, record.payload}, length);
+}
+
+void Host::on_record(Time now, node::Link& from, const Arrival& arrival) {
+  const auto& [record, replica] = arrival;
+  const wire::RecordHeader& header = record.header;
+  const Suspect suspect(header.customer);
+  if (header.kind != wire::RecordKind::frame) return on_signal(now, from, record);
+  if (replica == nullptr || !replica->on_frame(now, from, header.epoch, {header.port, record.payload}))
+    ++stale_frames_;
+  if (replica != nullptr && replica->is_stirred()) agenda_.wake(header.customer);
 }
 
 void Host::on_signal(Time now, const node::Link& from, const wire::Record& record) {

@@ -14,6 +14,9 @@ constexpr size_t kModestBytes = 256 << 10;
 constexpr int kBlocksInRound = 32;
 constexpr Duration kLongestHold = 1s;
 
+// Longer than machines stall by themselves. A host that is overloaded for good gains nothing from more.
+constexpr Duration kLongestQueue = 200ms;
+
 // The sandbox enforces its control limit exactly. This one only keeps a flood off the fabric.
 Rate control_rate(const config::Limits& limits) { return {uint64_t{2} * limits.control_pps, 500ms}; }
 
@@ -60,15 +63,17 @@ void FramePath::relayed(Time now, Customer& customer, const wire::Frame& frame) 
 
 void FramePath::steer(Time now, Customer& customer, Plane plane, const wire::Frame& frame) {
   if (customer.steering == Kind::closed) return drop(Drop::no_term);
-  const bool must_wait = customer.steering == Kind::hold ||
-                         (plane == Plane::data && (!customer.backlog.empty() || customer.data.link->is_congested()));
+  const bool must_wait =
+      customer.steering == Kind::hold ||
+      (plane == Plane::data && (!customer.backlog.empty() || customer.data.link->is_congested()));
   must_wait ? hold(now, customer, frame) : pass_on(customer, plane, frame);
 }
 
 void FramePath::pass_on(Customer& customer, Plane plane, const wire::Frame& frame) {
   const Customer::Target& target = plane == Plane::data ? customer.data : customer.control;
   const auto kind = customer.steering == Kind::open ? wire::RecordKind::frame : wire::RecordKind::relayed;
-  const MutableBytes room = fabric_.add(*target.link, {kind, customer.id, target.epoch, frame.port}, frame.bytes.size());
+  const MutableBytes room =
+      fabric_.add(*target.link, {kind, customer.id, target.epoch, frame.port}, frame.bytes.size());
   std::memcpy(room.data(), frame.bytes.data(), room.size());
 }
 
@@ -78,7 +83,7 @@ void FramePath::hold(Time now, Customer& customer, const wire::Frame& frame) {
   const size_t limit = held_bytes_ < kMaxHeldBytes / 2 ? kMaxHeldBytesEach : kModestBytes;
   if (before >= limit || held_bytes_ >= kMaxHeldBytes) return drop(Drop::hold_overflow);
   if (before == 0) waiting_.push_back(&customer);
-  customer.backlog.push(now, frame);
+  customer.backlog.push(frame, now + (customer.steering == Kind::open ? kLongestQueue : kLongestHold));
   held_bytes_ += customer.backlog.bytes() - before;
 }
 
@@ -101,7 +106,8 @@ Time FramePath::release(Time now) {
 }
 
 bool FramePath::release_block(Time now, Customer& customer) {
-  const bool useless = now - customer.backlog.since() > kLongestHold || customer.standing == Customer::Standing::dropped;
+  const bool useless =
+      now > customer.backlog.useful_until() || customer.standing == Customer::Standing::dropped;
   const bool has_way = customer.steering == Kind::open || customer.steering == Kind::relay;
   if (!useless && (!has_way || customer.data.link->is_congested())) return false;
 

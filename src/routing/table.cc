@@ -217,6 +217,10 @@ void Table::prefetch(const IpAddress& destination) const {
   state_->entries.prefetch({destination, kUsualLength[destination.family]});
 }
 
+void Table::prefetch(Ipv4Address destination, uint8_t length) const {
+  state_->entries.prefetch({IpAddress::from(destination), length});
+}
+
 uint64_t Table::prefixes() const { return state_->entries.size(); }
 
 uint64_t Table::routes() const { return state_->routes; }

@@ -79,6 +79,10 @@ class Table {
   // overlap.
   void prefetch(const IpAddress& destination) const;
 
+  // The same in steps: only as far as a prefix of this length, and waiting for nothing if the step before is
+  // done.
+  void prefetch(Ipv4Address destination, uint8_t length) const;
+
   // In order, IPv4 first. Prefix{} is the start.
   [[nodiscard]] RoutePage read(const Prefix& from, size_t limit) const;
   [[nodiscard]] std::optional<Prefix> longest_match(const IpAddress& destination) const;

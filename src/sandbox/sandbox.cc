@@ -133,8 +133,8 @@ void Sandbox::stand_in(Time now, const wire::Frame& frame, wire::FrameSink& out)
   state_->forwarder.stand_in(state_->clock(now), frame, out);
 }
 
-void Sandbox::foresee(const wire::Frame& frame, forwarding::Lookahead& ahead) const {
-  state_->forwarder.foresee(frame, ahead);
+void Sandbox::prefetch(const wire::Frame& frame, uint8_t length) const {
+  state_->forwarder.prefetch(frame, length);
 }
 
 std::unique_ptr<CopySender> Sandbox::start_copy() { return std::make_unique<CopySender>(*this); }

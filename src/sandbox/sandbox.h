@@ -15,7 +15,6 @@
 #include "base/result.h"
 #include "base/time.h"
 #include "config/site.h"
-#include "forwarding/lookahead.h"
 #include "wire/frame.h"
 
 namespace perch::sandbox {
@@ -92,8 +91,8 @@ class Sandbox {
 
   // --- As either.
 
-  // Notes the lookup that the frame will probably need. Changes nothing.
-  void foresee(const wire::Frame& frame, forwarding::Lookahead& ahead) const;
+  // Starts to fetch the route that the frame will probably need, as far as this length. Changes nothing.
+  void prefetch(const wire::Frame& frame, uint8_t length) const;
 
   // Any number may be under way. Each must be destroyed before the sandbox.
   [[nodiscard]] std::unique_ptr<CopySender> start_copy();
