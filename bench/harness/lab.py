@@ -86,7 +86,10 @@ def highest_rate(play_at, first, step):
         elif best:
             break
         else:
-            failed, rate = rate, min(rate - step, report["pps_delivered"] // step * step)
+            # What was delivered late is no part of the rate.
+            seconds = report["lab"]["load_s"]
+            carried = report["pps_delivered"] * seconds / (seconds + report["delay_p99_us"] / 2e6)
+            failed, rate = rate, min(rate - step, int(carried // step) * step)
     if not best:
         raise Invalid("no rate held")
     return best

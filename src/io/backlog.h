@@ -11,12 +11,12 @@ namespace perch::io {
 class Backlog {
  public:
   struct Block {
-    Time useful_until;
+    Time since;
     wire::FrameQueue frames;
   };
 
-  void push(const wire::Frame& frame, Time useful_until) {
-    if (blocks_.empty() || blocks_.back().frames.bytes() >= kBlockBytes) blocks_.push_back({useful_until});
+  void push(Time now, const wire::Frame& frame) {
+    if (blocks_.empty() || blocks_.back().frames.bytes() >= kBlockBytes) blocks_.push_back({now});
     wire::FrameQueue& frames = blocks_.back().frames;
     bytes_ -= frames.bytes();
     frames.push(frame);
@@ -32,7 +32,7 @@ class Backlog {
 
   [[nodiscard]] bool empty() const { return bytes_ == 0; }
   [[nodiscard]] size_t bytes() const { return bytes_; }
-  [[nodiscard]] Time useful_until() const { return blocks_.front().useful_until; }
+  [[nodiscard]] Time since() const { return blocks_.front().since; }
 
  private:
   static constexpr size_t kBlockBytes = 14 << 10;

@@ -14,9 +14,6 @@ constexpr size_t kModestBytes = 256 << 10;
 constexpr int kBlocksInRound = 32;
 constexpr Duration kLongestHold = 1s;
 
-// Longer than machines stall by themselves. A host that is overloaded for good gains nothing from more.
-constexpr Duration kLongestQueue = 200ms;
-
 // The sandbox enforces its control limit exactly. This one only keeps a flood off the fabric.
 Rate control_rate(const config::Limits& limits) { return {uint64_t{2} * limits.control_pps, 500ms}; }
 
@@ -83,7 +80,7 @@ void FramePath::hold(Time now, Customer& customer, const wire::Frame& frame) {
   const size_t limit = held_bytes_ < kMaxHeldBytes / 2 ? kMaxHeldBytesEach : kModestBytes;
   if (before >= limit || held_bytes_ >= kMaxHeldBytes) return drop(Drop::hold_overflow);
   if (before == 0) waiting_.push_back(&customer);
-  customer.backlog.push(frame, now + (customer.steering == Kind::open ? kLongestQueue : kLongestHold));
+  customer.backlog.push(now, frame);
   held_bytes_ += customer.backlog.bytes() - before;
 }
 
@@ -107,7 +104,7 @@ Time FramePath::release(Time now) {
 
 bool FramePath::release_block(Time now, Customer& customer) {
   const bool useless =
-      now > customer.backlog.useful_until() || customer.standing == Customer::Standing::dropped;
+      now - customer.backlog.since() > kLongestHold || customer.standing == Customer::Standing::dropped;
   const bool has_way = customer.steering == Kind::open || customer.steering == Kind::relay;
   if (!useless && (!has_way || customer.data.link->is_congested())) return false;
 
