@@ -45,6 +45,7 @@ void Speaker::restart(Time now, std::optional<Duration> outage) { state_->restar
 
 void Speaker::shut_down(Time now) { state_->shut_down(now); }
 
+uint32_t Speaker::resets() const { return state_->resets(); }
 Summary Speaker::summary() const { return state_->summary(); }
 
 Result<nlohmann::json> Speaker::query(Time now, std::string_view what,

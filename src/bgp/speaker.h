@@ -77,6 +77,7 @@ class Speaker {
   void shut_down(Time now);
 
   [[nodiscard]] Summary summary() const;  // takes constant time
+  [[nodiscard]] uint32_t resets() const;  // of all its sessions
 
   // For `perch show peers`; see docs/bgp.md.
   [[nodiscard]] Result<nlohmann::json> query(Time now, std::string_view what,

@@ -146,6 +146,12 @@ void Speaker::State::load(Loader& archive) {
   archive(next_deadline_, has_work_, has_paced_work_);
 }
 
+uint32_t Speaker::State::resets() const {
+  uint32_t resets = 0;
+  for (const Peer& peer : peers_) resets += peer.session().resets();
+  return resets;
+}
+
 Summary Speaker::State::summary() const {
   const size_t sessions = config_->customer.neighbours.size() + config_->site.reflectors.size();
   return {.revision = revision_,

@@ -34,6 +34,7 @@ class Speaker::State {
   }
   [[nodiscard]] Time next_deadline() const { return refusals_.empty() ? next_deadline_ : Time{}; }
   [[nodiscard]] Summary summary() const;
+  [[nodiscard]] uint32_t resets() const;
   [[nodiscard]] nlohmann::json describe_peers(Time now) const;
 
  private:

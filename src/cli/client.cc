@@ -23,6 +23,12 @@ std::string escaped(std::string_view text) {
   return out;
 }
 
+std::string target_of(std::string path, const Query& query) {
+  for (char separator = '?'; const auto& [key, value] : query)
+    path += fmt::format("{}{}={}", std::exchange(separator, '&'), key, escaped(value));
+  return path;
+}
+
 std::string path_part(std::string_view name) {
   if (name.empty() || name.find('/') != std::string_view::npos)
     give_up(Cause::bad_input, "\"{}\" is not a name", name);
@@ -45,15 +51,11 @@ Client::Client(security::SiteContext site)
       controllers_(site_.api),
       connections_(std::make_shared<security::ApiConnections>(site_)) {}
 
-Json Client::get(const std::string& path, const Query& query) {
-  std::string target = path;
-  for (char separator = '?'; const auto& [key, value] : query)
-    target += fmt::format("{}{}={}", std::exchange(separator, '&'), key, escaped(value));
-  return call({"GET", target});
-}
+Json Client::get(const std::string& path, const Query& query) { return call({"GET", target_of(path, query)}); }
 
-Json Client::post(const std::string& path, std::string body, bool dry_run) {
-  return call({"POST", dry_run ? path + "?dry_run=true" : path, std::move(body), !dry_run});
+Json Client::post(const std::string& path, std::string body, bool dry_run, Query query) {
+  if (dry_run) query["dry_run"] = "true";
+  return call({"POST", target_of(path, query), std::move(body), !dry_run});
 }
 
 Json Client::remove(const std::string& path) { return call({"DELETE", path, "", true}); }

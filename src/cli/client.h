@@ -30,7 +30,7 @@ class Client {
   [[nodiscard]] const security::SiteContext& site() const { return site_; }
 
   Json get(const std::string& path, const Query& query = {});
-  Json post(const std::string& path, std::string body, bool dry_run = false);
+  Json post(const std::string& path, std::string body, bool dry_run = false, Query query = {});
   Json remove(const std::string& path);
 
   // Prefers the word of a controller that has a leader.

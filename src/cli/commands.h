@@ -15,6 +15,11 @@ struct Arguments {
   bool wait = false;
   bool unprotected = false;
   double timeout_s = 900;
+  double confirm_within_s = 0;
+  bool force = false;
+  bool replace = false;
+  std::optional<uint64_t> revision;
+  std::string comment;
   std::string file;
   std::string customer;
   std::string peer;
@@ -35,8 +40,16 @@ void nodes(const Arguments& arguments);
 void events(const Arguments& arguments);
 void get_customers(const Arguments& arguments);
 
-// configure.cc
+// revise.cc
 void apply(const Arguments& arguments);
+void diff(const Arguments& arguments);
+void history(const Arguments& arguments);
+void rollback(const Arguments& arguments);
+void confirm(const Arguments& arguments);
+void backup(const Arguments& arguments);
+void restore(const Arguments& arguments);
+
+// configure.cc
 void get_customer(const Arguments& arguments);
 void get_site(const Arguments& arguments);
 void get_config(const Arguments& arguments);

@@ -33,6 +33,7 @@ class CommandLine {
         "Example:\n  perch --config ams/admin.yaml status\n\n"
         "Exits 0 on success, 1 if it failed, was refused or has an unknown outcome, and 2 on bad input.");
     add_views();
+    add_revisions();
     add_config();
     add_show();
     add_operations();
@@ -76,13 +77,33 @@ class CommandLine {
     return command;
   }
 
-  CLI::App& with_timeout(CLI::App& command) {
-    command.add_option("--timeout", arguments_.timeout_s, "Stop waiting after this long; 0 waits for ever")
+  static CLI::Option* add_duration(CLI::App& command, const char* name, double& seconds, const char* description) {
+    return command.add_option(name, seconds, description)
         ->transform(CLI::AsNumberWithUnit(std::map<std::string, double>{{"s", 1}, {"m", 60}, {"h", 3600}})
                         .description(""))
         ->check(CLI::Range(0.0, 1e9).description(""))
-        ->type_name("SECONDS")
+        ->type_name("SECONDS");
+  }
+
+  CLI::App& with_timeout(CLI::App& command) {
+    add_duration(command, "--timeout", arguments_.timeout_s, "Stop waiting after this long; 0 waits for ever")
         ->capture_default_str();
+    return command;
+  }
+
+  CLI::App& with_file(CLI::App& command) {
+    command.add_option("-f,--file", arguments_.file, "YAML or JSON; - is standard input")->required();
+    return command;
+  }
+
+  // For whatever makes a revision.
+  CLI::App& with_edit_options(CLI::App& command) {
+    auto* wait = command.add_flag("--wait", arguments_.wait, "Wait until the config is in effect");
+    with_timeout(command).add_flag("--check,--dry-run", arguments_.dry_run, "Only check it")->excludes(wait);
+    command.add_option("-m,--comment", arguments_.comment, "For the history");
+    add_duration(command, "--confirm-within", arguments_.confirm_within_s,
+                 "Roll it back unless `perch confirm` comes in this time")
+        ->check(CLI::Range(1.0, 86'400.0).description(""));
     return command;
   }
 
@@ -106,13 +127,25 @@ class CommandLine {
     add(app_, "events", events, "What the leader has lately seen and done", "events");
   }
 
-  void add_config() {
-    auto& applying = add(app_, "apply", apply, "Store a site or customers: all of the file, or nothing",
-                         "apply -f customers.yaml --wait");
-    applying.add_option("-f,--file", arguments_.file, "YAML or JSON; - is standard input")->required();
-    auto* wait = applying.add_flag("--wait", arguments_.wait, "Wait until the config is in effect");
-    with_timeout(applying).add_flag("--dry-run", arguments_.dry_run, "Only check it")->excludes(wait);
+  void add_revisions() {
+    with_edit_options(with_file(add(app_, "apply", apply, "Store a site or customers: all of the file, or nothing",
+                         "apply -f customers.yaml --confirm-within 5m --wait")))
+        .add_flag("--force", arguments_.force, "Overwrite what has changed since the file's `based_on`");
+    with_file(add(app_, "diff", diff, "Show what applying a file would change", "diff -f customers.yaml"));
+    add(app_, "confirm", confirm, "Keep a change that was made with --confirm-within", "confirm")
+        .add_option("revision", arguments_.revision, "By default the latest such");
+    add(app_, "history", history, "The latest revisions of the config, or what one of them changed", "history 12")
+        .add_option("revision", arguments_.revision);
+    with_edit_options(add(app_, "rollback", rollback, "Make the config what it was, as a new revision", "rollback 11 --check"))
+        .add_option("revision", arguments_.revision, "By default the one before the latest");
+    add(app_, "backup", backup, "Save the site's config, secrets included, in a new file that only you can read", "backup ams.backup")
+        .add_option("file", arguments_.file)->required();
+    auto& restoring = with_edit_options(add(app_, "restore", restore, "Make the site what a backup says", "restore ams.backup --wait"));
+    restoring.add_option("file", arguments_.file)->required();
+    restoring.add_flag("--replace", arguments_.replace, "Even if it has customers; those not in the backup are deleted");
+  }
 
+  void add_config() {
     auto& get = add_group("get", "Print config, in a form that can be applied again, or list customers");
     add_filter(add(get, "customers", get_customers, "List the customers and where they run",
                    "get customers --node host-3"),

@@ -10,9 +10,19 @@
 
 namespace perch::config {
 
+// What only a backup has: enough to keep a restored site from handing out any route target a second time.
+struct Backup {
+  uint32_t last_id = 0;
+  std::vector<ExtendedCommunity> own_targets;  // one for each customer
+
+  bool operator==(const Backup&) const = default;
+};
+
 struct Document {
+  std::optional<uint64_t> based_on;  // the revision that its author had before them
   std::optional<Site> site;
   std::vector<Customer> customers;
+  std::optional<Backup> backup;
 
   bool operator==(const Document&) const = default;
 };

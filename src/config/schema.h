@@ -94,7 +94,8 @@ SCHEMA(Core, REQUIRED(vni), REQUIRED(switches), KEY(framing), REQUIRED(subnet), 
        KEY(gateways), KEY(mtu));
 SCHEMA(Site, REQUIRED(name), KEY(number), REQUIRED(asn), REQUIRED(core), KEY(reflectors), KEY(hold_s),
        KEY(recovery_updates_per_s));
-SCHEMA(Document, KEY(site), KEY(customers));
+SCHEMA(Backup, SHOWN(last_id), KEY_AS(own_targets, ExtendedForm<kTarget>));
+SCHEMA(Document, KEY(based_on), KEY(site), KEY(customers), KEY(backup));
 
 #undef KEY
 #undef KEY_AS

@@ -77,15 +77,19 @@ class Controller::State {
     if (leader_) leader_->on_closed(stream, reason);
   }
 
+  void leave() { leaving_ = true; }
+  [[nodiscard]] bool has_left() const { return !ledger_; }
+
   Time poll() {
     if (auto victory = election_.take_victory()) take_over(*victory);
+    if (ledger_ && leaving_) ledger_->resign({.generation = generation_});
     if (ledger_ && (ledger_->broken() || election_.generation() > generation_)) {
       spdlog::warn("event=stepping_down cause=\"{}\"",
                    ledger_->broken().value_or("another controller leads"));
       step_down();
     }
     const Time now = network_.now();
-    if (!ledger_) return std::min(election_.poll(/*may_stand=*/now >= rest_until_), greet_leader(now));
+    if (!ledger_) return std::min(election_.poll(/*may_stand=*/now >= rest_until_ && !leaving_), greet_leader(now));
 
     Time deadline = kNever;
     if (leader_) deadline = leader_->poll();
@@ -133,6 +137,7 @@ class Controller::State {
       to_proto(self_, *message.mutable_hello()->mutable_process());
       message.mutable_hello()->set_voting(options_.is_voting());
       message.mutable_hello()->set_role(proto::ROLE_CONTROLLER);
+ 
       if (network_.backlog(to_leader_) == 0) network_.send(to_leader_, bytes_of(message.SerializeAsString()));
     }
     return hello_at_ = now + kHelloInterval;
@@ -174,6 +179,7 @@ class Controller::State {
   Callers callers_;
   TokenBucket complaints_;
   Time rest_until_ = Time::min();
+  bool leaving_ = false;
 
   // While following.
   StreamId to_leader_{};
@@ -199,6 +205,8 @@ void Controller::on_message(StreamId stream, Bytes message) { state_->on_message
 void Controller::on_closed(StreamId stream, runtime::CloseReason reason) {
   state_->on_closed(stream, reason);
 }
+void Controller::leave() { state_->leave(); }
+bool Controller::has_left() const { return state_->has_left(); }
 Time Controller::poll() { return state_->poll(); }
 
 }  // namespace perch::controller

@@ -32,6 +32,9 @@ struct Options {
   std::string admin_token_hash;                           // without one, the API asks for no token
   PowerStatus power_status;                               // optional
   std::function<bool()> is_voting = [] { return true; };  // its own etcd member
+
+  // Seconds since 1970. Only for people to read: nothing is decided by it.
+  std::function<int64_t()> wall_clock = [] { return 0; };
 };
 
 class Controller final : public runtime::Node {
@@ -46,6 +49,10 @@ class Controller final : public runtime::Node {
   void on_message(runtime::StreamId stream, Bytes message) override;
   void on_closed(runtime::StreamId stream, runtime::CloseReason reason) override;
   Time poll() override;
+
+  // A leader gives up the lead, so that another takes it at once.
+  void leave() override;
+  [[nodiscard]] bool has_left() const override;
 
  private:
   class State;

@@ -57,6 +57,7 @@ struct Charge {
   int64_t memory = 0;
   bool arriving = false;
   bool leaving = false;
+  bool shadow = false;
   int64_t load = 0;
   std::vector<std::string> partners;
 };

@@ -39,7 +39,15 @@ void Drains::mark(Node& node, DrainMark mark) {
   if (node.record.drain == mark) return;
   node.record.drain = mark;
   cell_.save(node);
-  cell_.log({.kind = node.draining() ? "drain" : "undrain", .message = node.name()});
+  on_marked(node);
+}
+
+void Drains::note_leaving(Node& node) {
+  if (!std::exchange(node.leaving, true)) on_marked(node);
+}
+
+void Drains::on_marked(const Node& node) {
+  cell_.log({.kind = node.draining() ? "drain" : "undrain", .message = node.name() + (node.leaving ? ", which is stopping" : "")});
   // Customers that were heading for it must turn back, and those that had nowhere to go may now have.
   for (const auto& [id, customer] : cell_.customers) {
     if (node.customers.contains(id) || !customer.obstacle.empty()) cell_.to_plan.insert(id);
@@ -54,7 +62,7 @@ bool Drains::is_through(const Node& node, CustomerId id, bool was_protected) con
   if (node.customers.contains(id) || !is_served(*customer, cell_.fleet)) return false;
   return is_protected(*customer, cell_.fleet) ||
          (!customer->move(Seat::shadow) &&
-          (!was_protected || node.record.drain == DrainMark::allow_unprotected));
+          (!was_protected || node.mark() == DrainMark::allow_unprotected));
 }
 
 void Drains::tick() {

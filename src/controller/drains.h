@@ -25,6 +25,7 @@ class Drains {
   explicit Drains(Cell& cell) : cell_(cell) {}
 
   void mark(Node& node, DrainMark mark);
+  void note_leaving(Node& node);
   void tick();
 
   [[nodiscard]] DrainProgress progress(const Node& node) const;
@@ -39,6 +40,7 @@ class Drains {
     bool announced = false;
   };
 
+  void on_marked(const Node& node);
   [[nodiscard]] bool is_through(const Node& node, CustomerId id, bool was_protected) const;
 
   Cell& cell_;

@@ -25,7 +25,7 @@ Time Election::poll(bool may_stand) {
 }
 
 const Process* Election::other_leader() const {
-  const bool other = leader_.generation != 0 && leader_.process.node != self_.node;
+  const bool other = !leader_.process.node.empty() && leader_.process.node != self_.node;
   return other && clock_.now() < changed_at_ + kTakeover ? &leader_.process : nullptr;
 }
 
@@ -50,8 +50,8 @@ void Election::on_read(const Listing& listing, Time asked_at) {
   }
   read_ok_at_ = clock_.now();
 
-  // There is nobody to wait for if the key is ours, from before a restart or a failed write.
-  const bool vacant = revision == kAbsent || leader_.process.node == self_.node;
+  // There is nobody to wait for if the leader has resigned, or the key is ours from before a restart or a failed write.
+  const bool vacant = leader_.process.node.empty() || leader_.process.node == self_.node;
   if (may_stand_ && (vacant || asked_at >= changed_at_ + kTakeover) && clock_.now() >= next_stand_) stand();
 }
 

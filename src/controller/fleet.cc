@@ -103,7 +103,7 @@ Node& Fleet::admit(const proto::Hello& hello, runtime::StreamId stream, Time now
   const Process process = ownership::from_proto(hello.process());
   Node& node = nodes_[process.node];
   if (node.process() != process) {
-    node.up = false;
+ node.up = node.leaving = false;
     note_arrival(node, now);
   }
   node.record = {.process = process,
@@ -112,7 +112,8 @@ Node& Fleet::admit(const proto::Hello& hello, runtime::StreamId stream, Time now
                  .memory_bytes = hello.memory_bytes(),
                  .format_version = hello.format_version(),
                  .drain = node.record.drain,
- .solo_for = CustomerId{hello.solo_for()}};
+ .solo_for = CustomerId{hello.solo_for()},
+ .refill = node.record.refill};
   node.stream = stream;
   return node;
 }

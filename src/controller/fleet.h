@@ -19,13 +19,15 @@ struct Usage {
   int64_t leaving = 0;   // of `memory`, on its way elsewhere
   int64_t load = 0;
   int64_t customers = 0;                     // that make up `load`
-  std::map<std::string, int64_t> load_with;  // a host's load, by the node that is its gate or its shadow
+  int64_t shadows = 0;
+ std::map<std::string, int64_t> load_with;  // a host's load, by the node that is its gate or its shadow
 };
 
 struct Node {
   NodeRecord record;
   runtime::StreamId stream{};  // set once it has sent a complete report on it
   bool up = false;
+  bool leaving = false;  // by its present process's own word, so never stored
   Time heard_at{};  // or when we began to listen
   Time up_since{};
   Time arrived_at = Time::min();
@@ -39,7 +41,10 @@ struct Node {
   [[nodiscard]] const std::string& name() const { return record.process.node; }
   [[nodiscard]] const Process& process() const { return record.process; }
   [[nodiscard]] bool is_solo() const { return record.solo_for != CustomerId{}; }
-  [[nodiscard]] bool draining() const { return record.drain != DrainMark::none; }
+  [[nodiscard]] bool draining() const { return mark() != DrainMark::none; }
+
+  // A node that is leaving will stop whatever we do, so its shadows are not worth waiting for.
+  [[nodiscard]] DrainMark mark() const { return leaving ? DrainMark::allow_unprotected : record.drain; }
 };
 
 class Fleet {

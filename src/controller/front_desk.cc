@@ -53,6 +53,12 @@ constexpr std::array kRoutes{
     Route{"GET", "/v1/status", get_status, Needs::leadership},
     Route{"GET", "/v1/events", list_events, Needs::leadership},
     Route{"POST", "/v1/apply", apply, Needs::commit},
+    Route{"GET", "/v1/history", list_revisions, Needs::barrier},
+    Route{"GET", "/v1/history/*", get_revision, Needs::barrier},
+    Route{"POST", "/v1/rollback", rollback, Needs::commit},
+    Route{"POST", "/v1/confirm", confirm, Needs::commit},
+    Route{"GET", "/v1/backup", get_backup, Needs::barrier, Access::admin},
+    Route{"POST", "/v1/restore", restore, Needs::commit},
     Route{"GET", "/v1/config", get_config, Needs::barrier},
     Route{"GET", "/v1/site", get_site, Needs::barrier},
     Route{"DELETE", "/v1/site", delete_site, Needs::commit},
@@ -66,7 +72,8 @@ constexpr std::array kRoutes{
     Route{"DELETE", "/v1/nodes/*", delete_node, Needs::commit},
     Route{"POST", "/v1/drain", drain, Needs::commit, Access::operations},
     Route{"POST", "/v1/undrain", undrain, Needs::commit, Access::operations},
-    Route{"GET", "/v1/drains", list_drains, Needs::settled},
+    Route{"POST", "/v1/refill", refill, Needs::commit, Access::operations},
+ Route{"GET", "/v1/drains", list_drains, Needs::settled},
     Route{"POST", "/v1/fence", fence, Needs::commit, Access::operations},
     Route{"GET", "/v1/tokens", list_tokens, Needs::barrier, Access::admin},
     Route{"POST", "/v1/tokens", create_token, Needs::commit},
@@ -148,9 +155,10 @@ void answer_and_audit(const Call& call, Needs needs, Response response, Reply re
 
 // A misspelt dry_run must not be taken for a real one.
 std::optional<Response> check_query(const Route& route, const Request& request) {
-  if (route.needs != Needs::commit) return std::nullopt;
+  const bool checks_its_own = route.handler == apply || route.handler == rollback || route.handler == restore;
+  if (route.needs != Needs::commit || checks_its_own) return std::nullopt;
   for (const auto& [key, value] : request.query) {
-    if (key != "dry_run" || (route.handler != apply && route.handler != drain)) {
+    if (key != "dry_run" || route.handler != drain) {
       return invalid({config::abridged(key), "is not an argument of this request"});
     }
     if (value != "true" && value != "false") return invalid({key, "must be true or false"});

@@ -25,9 +25,17 @@ Answer apply(const Call& call);
 Answer get_config(const Call& call);
 Answer get_site(const Call& call);
 Answer delete_site(const Call& call);
+Answer delete_customer(const Call& call);
+Answer list_revisions(const Call& call);
+Answer get_revision(const Call& call);
+Answer rollback(const Call& call);
+Answer confirm(const Call& call);
+Answer get_backup(const Call& call);
+Answer restore(const Call& call);
+
+
 Answer list_customers(const Call& call);
 Answer get_customer(const Call& call);
-Answer delete_customer(const Call& call);
 Answer move_customer(const Call& call);
 Answer pardon_customer(const Call& call);
 
@@ -36,6 +44,7 @@ Answer get_node(const Call& call);
 Answer delete_node(const Call& call);
 Answer drain(const Call& call);
 Answer undrain(const Call& call);
+Answer refill(const Call& call);
 Answer list_drains(const Call& call);
 Answer fence(const Call& call);
 

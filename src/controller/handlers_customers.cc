@@ -1,4 +1,4 @@
-#include "config/secrets.h"
+
 #include "controller/handlers.h"
 #include "controller/moves.h"
 #include "controller/usage.h"
@@ -6,20 +6,6 @@
 
 namespace perch::controller {
 namespace {
-
-// Long enough for a healthy gate to let go of a customer that was deleted just before.
-constexpr Duration kWaitUntilFree = 2s;
-
-Response deferred(Deferred view) {
-  return {.render = [view = std::move(view)] { return to_text(view()); }};
-}
-
-// Finding the line means reading the document again.
-Response invalid_in(std::string document, config::Problem problem) {
-  return {.status = 400, .render = [document = std::move(document), problem = std::move(problem)] {
-            return invalid({problem.path, problem.message, config::line_of(document, problem.path)}).body;
-          }};
-}
 
 Result<Process, Response> move_target(Cell& cell, const Customer& customer, const std::string& to) {
   if (to.empty()) {
@@ -37,45 +23,6 @@ Result<Process, Response> move_target(Cell& cell, const Customer& customer, cons
 }  // namespace
 
 Response no_such_customer(const std::string& name) { return not_found("there is no customer " + name); }
-
-Answer apply(const Call& call) {
-  const auto& document = call.request.parsed->document;
-  if (!document) return invalid(document.error());
-  const auto applied = call.leader.catalog.apply(*document, call.flag("dry_run"));
-  if (!applied && !applied.error().temporary) return invalid_in(call.request.body, applied.error().problem);
-  if (!applied) return call.waited < kWaitUntilFree ? Answer() : conflict(to_string(applied.error().problem));
-  return ok({{"revision", raw(applied->revision)},
-             {"site", applied->site},
-             {"created", applied->created},
-             {"changed", applied->changed},
-             {"unchanged", applied->unchanged}});
-}
-
-Answer get_config(const Call& call) {
-  std::vector<std::shared_ptr<const CustomerRecord>> records;
-  for (const auto& [name, id] : call.cell().ids) records.push_back(call.cell().customers.at(id).stored);
-  return deferred([site = call.cell().site, records = std::move(records)] {
-    config::Document document;
-    if (site) document.site = *site;
-    for (const auto& record : records) document.customers.push_back(config::redacted(record->config));
-    return config::to_json(document);
-  });
-}
-
-Answer get_site(const Call& call) {
-  const Cell& cell = call.cell();
-  if (!cell.site) return not_found("no site is stored yet");
-  const auto behind = std::ranges::count_if(cell.customers, [&](const auto& entry) {
-    return !entry.second.deleted && entry.second.revision_in_effect < cell.site_revision;
-  });
-  return ok({{"revision", raw(cell.site_revision)}, {"customers_behind", behind}, {"config", config::to_json(*cell.site)}});
-}
-
-Answer delete_site(const Call& call) {
-  const bool existed = call.cell().site != nullptr;
-  const auto removed = call.leader.catalog.remove_site();
-  return removed ? ok({{"deleted", existed}}) : conflict(removed.error().message);
-}
 
 Answer list_customers(const Call& call) {
   const Cell& cell = call.cell();
@@ -96,12 +43,6 @@ Answer get_customer(const Call& call) {
   const Customer* customer = call.cell().find(call.names[0]);
   if (!customer) return no_such_customer(call.names[0]);
   return deferred(customer_view(call.cell(), *customer, call.argument("config") != "false"));
-}
-
-Answer delete_customer(const Call& call) {
-  Customer* customer = call.cell().find(call.names[0]);
-  if (customer) call.leader.catalog.remove(*customer);
-  return ok({{"deleted", customer != nullptr}});
 }
 
 Answer pardon_customer(const Call& call) {

@@ -92,6 +92,22 @@ Answer undrain(const Call& call) {
   return list_drains(call);
 }
 
+Answer refill(const Call& call) {
+  const auto nodes = nodes_in(call);
+  if (!nodes) return nodes.error();
+  for (const Node* node : *nodes) {
+    if (node->record.role == Role::io) return invalid({"nodes", node->name() + " is an I/O node, and refills by itself"});
+    if (node->draining()) return conflict(fmt::format("{0} is drained; run `perch undrain {0}` first", node->name()));
+    if (!call.cell().fleet.up(node->process())) return conflict(node->name() + " is not up");
+  }
+  Json names = Json::array();
+  for (Node* node : *nodes) {
+    call.leader.refills.begin(*node);
+    names.push_back(node->name());
+  }
+  return ok({{"refilling", std::move(names)}});
+}
+
 Answer list_drains(const Call& call) {
   Json views = Json::array();
   for (const auto& [name, node] : call.cell().fleet.nodes()) {

@@ -6,6 +6,7 @@
 #include "controller/dispatch.h"
 #include "controller/planner.h"
 #include "controller/reports.h"
+#include "controller/rollback.h"
 
 namespace perch::controller {
 namespace {
@@ -32,6 +33,7 @@ Leader::Leader(const Options& options, uint64_t generation, runtime::Network& ne
       cell(network, ledger, stored),
       catalog(cell, stored),
       drains(cell),
+ refills(cell),
       fences(cell, catalog.vacated(), options.power_status),
       quarantine(cell, drains),
       queries(cell),
@@ -54,6 +56,12 @@ void Leader::greet(runtime::StreamId stream, const proto::Hello& hello) {
   for (const Incarnation fenced : fences.committed()) lead.add_fenced(raw(fenced));
   lead.set_recovery_updates_per_s(std::max(budget_.share_of(hello.process().node()), 1u));
   quarantine.add_orders(hello.process().node(), lead);
+  const Node* node = cell.fleet.find(hello.process().node());
+  if (node && node->leaving && !cell.fleet.warming(cell.now())) {
+    const DrainProgress::State state = drains.progress(*node).state;
+    if (state == DrainProgress::State::blocked) lead.set_drain(proto::Lead::DRAIN_BLOCKED);
+    if (state == DrainProgress::State::done) lead.set_drain(proto::Lead::DRAIN_DONE);
+  }
   send(cell, stream, message);
 }
 
@@ -61,7 +69,9 @@ void Leader::greet(runtime::StreamId stream, const proto::Hello& hello) {
 void Leader::on_report(runtime::StreamId stream, const proto::Hello& hello, const proto::Report& report) {
   Node* node = cell.fleet.find(hello.process().node());
   if (!node || node->stream != stream) node = report.complete() ? admit(stream, hello) : nullptr;
-  if (node) take_report(cell, *node, report);
+  if (!node) return;
+  take_report(cell, *node, report);
+  if (report.leaving()) drains.note_leaving(*node);
 }
 
 Node* Leader::admit(runtime::StreamId stream, const proto::Hello& hello) {
@@ -106,14 +116,16 @@ const proto::Hello* Leader::hello_of(const Peer& controller) const {
   return found == callers_.end() ? nullptr : &found->second.hello;
 }
 
-bool Leader::hears(const Peer& controller) const {
-  return controller.name == options.name || hello_of(controller) != nullptr;
-}
-
-bool Leader::is_voting(const Peer& controller) const {
-  if (controller.name == options.name) return options.is_voting();
-  const proto::Hello* hello = hello_of(controller);
-  return hello != nullptr && hello->voting();
+std::optional<ControllerState> Leader::heard_from(const Peer& controller) const {
+  if (controller.name == options.name) return ControllerState{options.incarnation, options.is_voting()};
+  for (const auto& [stream, caller] : callers_) {
+    const proto::Hello& hello = caller.hello;
+    if (hello.role() == proto::ROLE_CONTROLLER && hello.process().node() == controller.name &&
+        cell.now() - caller.hello_at < kControllerSilent) {
+      return ControllerState{Incarnation{hello.process().incarnation()}, hello.voting()};
+    }
+  }
+  return std::nullopt;
 }
 
 Time Leader::poll() {
@@ -152,8 +164,10 @@ void Leader::tick(Time now) {
   sweep();
   quarantine.tick();
   drains.tick();
+ refills.tick();
   fences.tick();
   catalog.vacated().tick();
+  end_lapsed_trial(catalog, options.wall_clock());
   cell.to_dispatch.merge(std::exchange(backed_up_, {}));
 }
 

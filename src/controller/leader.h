@@ -10,6 +10,7 @@
 #include "controller/quarantine.h"
 #include "controller/queries.h"
 #include "controller/recovery_budget.h"
+#include "controller/refills.h"
 #include "controller/tokens.h"
 
 namespace perch::controller {
@@ -21,6 +22,11 @@ struct Caller {
 };
 using Callers = std::map<runtime::StreamId, Caller>;
 
+struct ControllerState {
+  Incarnation incarnation{};
+  bool voting = false;
+};
+
 class Leader {
  public:
   Leader(const Options& options, uint64_t generation, runtime::Network& network, Ledger& ledger,
@@ -31,14 +37,16 @@ class Leader {
   void on_closed(runtime::StreamId stream, runtime::CloseReason reason);
   Time poll();
 
-  [[nodiscard]] bool hears(const Peer& controller) const;
-  [[nodiscard]] bool is_voting(const Peer& controller) const;
+  [[nodiscard]] std::optional<ControllerState> heard_from(const Peer& controller) const;
+  [[nodiscard]] bool hears(const Peer& controller) const { return heard_from(controller).has_value(); }
+  
 
   const Options& options;
   const uint64_t generation;
   Cell cell;
   Catalog catalog;
   Drains drains;
+  Refills refills;
   Fences fences;
   Quarantine quarantine;
   Queries queries;

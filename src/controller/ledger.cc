@@ -84,6 +84,14 @@ void Ledger::on_commit(const Commit& commit) {
   for (const auto& waiter : batch.waiters) waiter(commit.outcome);
 }
 
+void Ledger::resign(const LeaderRecord& vacancy) {
+  if (std::exchange(resigning_, true)) return;
+  leader_ = encode(vacancy);
+  then([this](Outcome outcome) {
+    if (outcome == Outcome::committed) broken_ = "this controller is stopping";
+  });
+}
+
 void Ledger::abandon() {
   if (in_flight_) on_commit({.outcome = Outcome::unknown, .reason = "abandoned"});
   for (const Batch& batch : std::exchange(queue_, {})) {

@@ -35,6 +35,9 @@ class Ledger {
 
   Time poll(Time now);
 
+  // Ends with a transaction that leaves this in the leader key, and is then broken.
+  void resign(const LeaderRecord& vacancy);
+
   // Tells everyone who waits that nothing more will be written.
   void abandon();
 
@@ -56,6 +59,7 @@ class Ledger {
 
   Store& store_;
   std::string leader_;
+  bool resigning_ = false;
   StoreRevision revision_;
   Time sent_at_;
   Time confirmed_at_;

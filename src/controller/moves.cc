@@ -1,5 +1,6 @@
 #include "controller/moves.h"
 
+#include "controller/refills.h"
 #include "controller/repair.h"
 
 namespace perch::controller {
@@ -14,7 +15,7 @@ constexpr Duration kShunFor = 10s;
 // A node must have been up this long before anything moves to it merely to improve matters.
 constexpr Duration kSettled = 3s;
 
-enum class Reason : uint8_t { none, requested, drain, unprotected, crowded, preferred, racks, idle_gate };
+enum class Reason : uint8_t { none, requested, drain, unprotected, crowded, preferred, racks, idle_gate, refill };
 
 bool is_stalled(const Customer& customer, const Process& host, Time since, Time now) {
   if (customer.in_step(host)) return false;
@@ -80,7 +81,25 @@ class Review {
     if (seat == Seat::gate) return reason_for_gate();
     const std::string& preferred = customer_.config().preferred_host;
     const bool away = !preferred.empty() && !customer_.record.left_preferred && owner_.node != preferred;
-    return away ? Reason::preferred : Reason::none;
+    if (away) return Reason::preferred;
+    return refill_target(Seat::owner) ? Reason::refill : Reason::none;
+  }
+
+  // A host that is being refilled, and should have the seat. A move that is under way keeps to its target.
+  [[nodiscard]] const Node* refill_target(Seat seat) const {
+    const bool pinned = seat == Seat::owner && owner_.node == customer_.config().preferred_host;
+    if (pinned || !is_quiet_but_for(seat) || !customer_.in_step(*shadow_)) return nullptr;
+    const Move* move = customer_.move(seat);
+    for (const Node* host : hosts_short_of(seat, *present()[seat], fleet_)) {
+      Company after = present();
+      after[seat] = &host->process();
+      if (*after.owner == *after.shadow && seat == Seat::owner) after.shadow = &owner_;  // they swap
+      const bool usable = host->process() != owner_ && !customer_.shunned.contains(host->name()) &&
+                          check_fit(customer_, {.seat = seat, .company = {.gate = &gate_}}, *host, fleet_) &&
+                          !fleet_.cut(owner_, host->process());
+      if (usable && (!move || move->to == host->process()) && rack_risk(after, fleet_) <= rack_risk(present(), fleet_)) return host;
+    }
+    return nullptr;
   }
 
   [[nodiscard]] bool must_leave(const Process& process, Seat seat) const {
@@ -108,7 +127,8 @@ class Review {
         return Reason::crowded;
       }
     }
-    return racks_could_improve(Seat::shadow) ? Reason::racks : Reason::none;
+    if (refill_target(Seat::shadow)) return Reason::refill;
+ return racks_could_improve(Seat::shadow) ? Reason::racks : Reason::none;
   }
 
   [[nodiscard]] Company present() const { return {&owner_, shadow_, &gate_}; }
@@ -171,6 +191,7 @@ class Review {
   }
 
   [[nodiscard]] Result<Process> target_for(Seat seat, Reason reason) const {
+ if (reason == Reason::refill) return refill_target(seat)->process();
     if (const std::string* name = named_target(reason)) {
       const Node* node = fleet_.find(*name);
       if (!node || (reason == Reason::preferred && customer_.shunned.contains(*name)))
@@ -223,7 +244,7 @@ bool should_drop_second_host(const Cell& cell, const Customer& customer) {
   if (!members.shadow || !customer.moves.empty() || customer.obstacle.empty()) return false;
   const Process& second = *customer.serving() == members.owner ? *members.shadow : members.owner;
   const Node* node = cell.fleet.find(second.node);
-  if (node && node->record.drain == DrainMark::allow_unprotected) return true;
+  if (node && node->mark() == DrainMark::allow_unprotected) return true;
   const bool useless = cell.fleet.gone(second) || cell.fleet.silence(members.gate, second) >= kHostLost;
   return useless || (!customer.standing_shadow() && cell.fleet.draining(second));
 }

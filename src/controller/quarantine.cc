@@ -52,7 +52,7 @@ void Quarantine::tick() {
 void Quarantine::keep(Node& solo) {
   const std::string host_name(ownership::host_of(solo.name()));
   const Node* host = cell_.fleet.find(host_name);
-  drains_.mark(solo, host != nullptr ? host->record.drain : DrainMark::keep_protection);
+  drains_.mark(solo, host != nullptr ? host->mark() : DrainMark::keep_protection);
 
   const Customer* customer = cell_.find(solo.record.solo_for);
   bool in_use = !solo.customers.empty() || !solo.strays.empty();

@@ -8,6 +8,8 @@ namespace {
 constexpr std::string_view kCustomers = "perch/state/customer/";
 constexpr std::string_view kTerms = "perch/state/term/";
 constexpr std::string_view kVacated = "perch/state/vacated/";
+constexpr std::string_view kRevisions = "perch/state/revision/";
+constexpr std::string_view kUndos = "perch/state/undo/";
 constexpr std::string_view kNodes = "perch/state/node/";
 constexpr std::string_view kTokens = "perch/state/token/";
 constexpr std::string_view kAudit = "perch/state/audit/";
@@ -19,11 +21,13 @@ bool decode_into(std::string_view value, Record& record) {
   return decoded.has_value();
 }
 
-template <class Record>
-bool decode_by_id(const Entry& entry, std::string_view prefix, std::map<CustomerId, Record>& records) {
-  uint32_t id = 0;
+bool decode_into(std::string_view value, std::string& encoded) { return encoded = value, true; }
+
+template <class Id, class Record>
+bool decode_by_id(const Entry& entry, std::string_view prefix, std::map<Id, Record>& records) {
+  std::underlying_type_t<Id> id = 0;
   std::from_chars(entry.key.data() + prefix.size(), entry.key.data() + entry.key.size(), id);
-  return id != 0 && decode_into(entry.value, records[CustomerId{id}]);
+  return id != 0 && decode_into(entry.value, records[Id{id}]);
 }
 
 bool decode_entry(const Entry& entry, Stored& stored) {
@@ -31,6 +35,9 @@ bool decode_entry(const Entry& entry, Stored& stored) {
   if (key == keys::kCatalog) return decode_into(entry.value, stored.catalog);
   if (key == keys::kFenced) return decode_into(entry.value, stored.fenced);
   if (key == keys::kTotals) return decode_into(entry.value, stored.totals);
+  if (key == keys::kTrial) return decode_into(entry.value, stored.trial_left_ms);
+  if (key.starts_with(kRevisions)) return decode_by_id(entry, kRevisions, stored.revisions);
+  if (key.starts_with(kUndos)) return decode_by_id(entry, kUndos, stored.undos);
   if (key.starts_with(kCustomers)) return decode_by_id(entry, kCustomers, stored.customers);
   if (key.starts_with(kTerms)) return decode_by_id(entry, kTerms, stored.terms);
   if (key.starts_with(kVacated)) return decode_by_id(entry, kVacated, stored.vacated);
@@ -42,6 +49,8 @@ bool decode_entry(const Entry& entry, Stored& stored) {
 
 }  // namespace
 
+std::string keys::revision(Revision revision) { return fmt::format("{}{}", kRevisions, raw(revision)); }
+std::string keys::undo(Revision revision) { return fmt::format("{}{}", kUndos, raw(revision)); }
 std::string keys::customer(CustomerId id) { return fmt::format("{}{}", kCustomers, raw(id)); }
 std::string keys::term(CustomerId id) { return fmt::format("{}{}", kTerms, raw(id)); }
 std::string keys::vacated(CustomerId id) { return fmt::format("{}{}", kVacated, raw(id)); }

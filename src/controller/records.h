@@ -19,7 +19,7 @@ using ownership::Term;
 
 struct LeaderRecord {
   uint64_t generation = 0;
-  Process process;
+  Process process;  // nobody, once it has resigned
 };
 
 struct CatalogRecord {
@@ -59,6 +59,7 @@ struct NodeRecord {
   uint32_t format_version = 0;
   DrainMark drain = DrainMark::none;
   CustomerId solo_for{};
+  bool refill = false;  // a host is to be given its share; see refills.h
 
   bool operator==(const NodeRecord&) const = default;
 };
@@ -70,6 +71,36 @@ struct VacatedRecord {
   std::set<Vni> vnis;
   std::optional<Ipv4Address> address;
   std::vector<Process> gates;
+};
+
+// Where a revision stands that is to be rolled back unless it is confirmed.
+enum class Trial : uint8_t { none, open, confirmed, rolled_back };
+
+// Who asked for a change of config.
+struct Signature {
+  std::string action;  // apply, delete, rollback or restore
+  std::string author;
+  int64_t unix_time_s = 0;
+  std::string comment;
+  std::string request_id;
+};
+
+struct RevisionRecord {
+  Revision revision{};
+  Signature signature;
+  std::string site = "unchanged";  // or created, changed, deleted
+  std::vector<std::string> created;
+  std::vector<std::string> changed;
+  std::vector<std::string> deleted;
+  uint64_t unchanged = 0;
+  Trial trial = Trial::none;
+};
+
+// What a revision replaced. Null is for what did not exist.
+struct UndoRecord {
+  bool has_site = false;
+  std::optional<config::Site> site;
+  std::map<std::string, std::optional<CustomerRecord>> customers;
 };
 
 struct Totals {
@@ -104,6 +135,10 @@ inline constexpr char kCatalog[] = "perch/state/catalog";
 inline constexpr char kFenced[] = "perch/state/fenced";
 inline constexpr char kTotals[] = "perch/state/totals";
 
+inline constexpr char kTrial[] = "perch/state/trial";
+
+std::string revision(Revision revision);
+std::string undo(Revision revision);
 std::string customer(CustomerId id);
 std::string term(CustomerId id);
 std::string vacated(CustomerId id);
@@ -138,6 +173,9 @@ struct Stored {
   std::map<std::string, NodeRecord> nodes;
   std::map<std::string, TokenRecord> tokens;
   std::map<uint64_t, AuditRecord> audit;
+  std::map<Revision, RevisionRecord> revisions;
+  std::map<Revision, std::string> undos;  // left encoded: they are large, and seldom wanted
+  uint32_t trial_left_ms = 0;
 };
 
 // Fails on anything that it cannot read: a leader that overlooked a customer would have it deleted.

@@ -12,13 +12,17 @@ Response error(int status, std::string_view code, std::string_view message, Json
 }  // namespace
 
 void parse_body(Request& request) {
-  if (request.parsed || request.method != "POST" || request.path != "/v1/apply") return;
+  if (request.parsed || request.method != "POST" || (request.path != "/v1/apply" && request.path != "/v1/restore")) return;
   request.parsed = std::make_shared<ParsedBody>(ParsedBody{config::parse_document(request.body)});
 }
 
 std::string to_text(const Json& json) { return json.dump(-1, ' ', false, Json::error_handler_t::replace); }
 
 Response ok(const Json& body) { return {.body = to_text(body)}; }
+
+Response deferred(std::function<Json()> view) {
+  return {.render = [view = std::move(view)] { return to_text(view()); }};
+}
 
 Response invalid(const config::Problem& problem) {
   Json details = Json::object();

@@ -17,6 +17,7 @@ struct ParsedBody {
 std::string to_text(const Json& json);
 
 Response ok(const Json& body);
+Response deferred(std::function<Json()> view);  // for what is slow to make, and safe on any thread
 Response invalid(const config::Problem& problem);
 Response not_found(std::string_view message);
 Response conflict(std::string_view message);

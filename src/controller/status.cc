@@ -130,6 +130,20 @@ void add_nodes(const Leader& leader, Json& status) {
   status["io_nodes"] = counts[Role::io].view();
 }
 
+void add_trial(const History& history, Json& status) {
+  const RevisionRecord* trial = history.open_trial();
+  if (!trial) return;
+  const int64_t left_s = std::chrono::ceil<std::chrono::seconds>(history.trial_left()).count();
+  const std::string when = left_s > 0 ? fmt::format("in {} s", left_s) : "as soon as its VNIs are free";
+  status["problems"].push_back(
+      {{"kind", "unconfirmed"},
+       {"message", fmt::format("revision {} is rolled back {}, unless it is confirmed", raw(trial->revision), when)},
+       {"nodes", Json::array()},
+       {"customers", Json::array()},
+       {"count", 0},
+       {"command", "perch confirm"}});
+}
+
 }  // namespace
 
 Json status_view(const Leader& leader) {
@@ -142,6 +156,7 @@ Json status_view(const Leader& leader) {
               {"problems", Json::array()}};
   add_customers(cell, status);
   add_nodes(leader, status);
+  add_trial(leader.catalog.history(), status);
   if (!status.contains("verdict")) status["verdict"] = status["problems"].empty() ? "healthy" : "degraded";
   return status;
 }

@@ -69,7 +69,8 @@ Json to_json(const CustomerFacts& facts, bool with_config) {
             {"memory_bytes", facts.figures.memory_bytes()},
             {"packets_per_s", facts.figures.packets_per_s()},
             {"sessions", facts.figures.sessions()},
-            {"established", facts.figures.established()}};
+            {"established", facts.figures.established()},
+ {"resets", facts.figures.resets()}};
   if (!facts.move.is_null()) view["move"] = facts.move;
   if (!facts.problem.empty()) view["problem"] = facts.problem;
   if (with_config) view["config"] = config::to_json(config::redacted(facts.stored->config));
@@ -144,16 +145,20 @@ Json node_view(const Leader& leader, const Node& node) {
             {"memory_bytes", node.record.memory_bytes},
             {"memory_planned_bytes", node.usage.memory},
             {"counters", node.counters}};
+  if (node.record.refill) view["refilling"] = true;
+ if (node.leaving) view["stopping"] = true;
   if (node.draining()) view["drain"] = drain_view(cell, node, leader.drains.progress(node));
   return view;
 }
 
 Json controller_view(const Leader& leader, const Peer& controller) {
+  const auto heard = leader.heard_from(controller);
   return {{"name", controller.name},
           {"role", "controller"},
           {"address", to_string(controller.address)},
-          {"state", leader.hears(controller) ? "up" : "silent"},
-          {"voting", leader.is_voting(controller)},
+          {"state", heard ? "up" : "silent"},
+          {"incarnation", heard ? Json(fmt::format("{:016x}", raw(heard->incarnation))) : Json()},
+          {"voting", heard && heard->voting},
           {"leader", controller.name == leader.options.name}};
 }
 

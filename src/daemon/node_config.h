@@ -32,6 +32,7 @@ struct NodeConfig {
   uint32_t linger_us = 300;
   uint32_t memory_mb = 0;  // zero is all that the machine has
   uint32_t copy_mb_per_s = 40;
+  uint32_t drain_timeout_s = 240;
   std::filesystem::path data_dir = "/var/lib/perch";
   std::string power_status_command;
 

@@ -21,15 +21,20 @@ namespace {
 
 using runtime::EventLoop;
 
-// Stops the loop on a first signal. A second one ends the process at once.
+constexpr Duration kResignWithin = 1s;  // after which the others would take over anyway
+
+// SIGTERM lets the node leave first, and SIGINT does not. A second SIGTERM ends the process at once.
 class StopOnSignal {
  public:
-  explicit StopOnSignal(EventLoop& loop) {
+  StopOnSignal(EventLoop& loop, Duration leave_within) {
+ leave_within_ = leave_within;
     loop_ = &loop;
     struct sigaction action {};
     action.sa_flags = static_cast<int>(SA_RESTART | SA_RESETHAND);
-    action.sa_handler = [](int) {
-      if (EventLoop* running = loop_) running->stop();
+    action.sa_handler = [](int signal) {
+      EventLoop* running = loop_;
+      if (running == nullptr) return;
+      signal == SIGTERM ? running->stop_after_leaving(leave_within_) : running->stop();
     };
     for (const int signal : {SIGTERM, SIGINT}) sigaction(signal, &action, nullptr);
   }
@@ -39,6 +44,7 @@ class StopOnSignal {
 
  private:
   static inline std::atomic<EventLoop*> loop_;
+  static inline std::atomic<Duration> leave_within_;
 };
 
 void prepare_process() {
@@ -83,7 +89,8 @@ controller::Options options_for(const NodeConfig& config, Incarnation incarnatio
                               .incarnation = incarnation,
                               .seed = runtime::random_bits(),
                               .controllers = config.controllers,
-                              .admin_token_hash = config.admin_token_sha256};
+                              .admin_token_hash = config.admin_token_sha256,
+ .wall_clock = [] { return std::time(nullptr); }};
   if (!config.power_status_command.empty()) options.power_status = std::bind_front(&PowerHook::ask, &hook);
   return options;
 }
@@ -141,7 +148,7 @@ Result<> run_node(const NodeConfig& config, Role role) {
   if (!opened) return opened.error();
   EventLoop& loop = **opened;
   loop.set_linger(config.linger_us * 1us);
-  const StopOnSignal stop_on_signal(loop);
+  const StopOnSignal stop_on_signal(loop, role == Role::controller ? kResignWithin : config.drain_timeout_s * 1s);
   if (config.credentials) {
     loop.secure_streams(*config.credentials);
   } else {

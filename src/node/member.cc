@@ -57,7 +57,8 @@ class Restarter final : public runtime::Node {
     spdlog::error("event=fenced action=starting_afresh");
     settings_.self.incarnation = Incarnation{mix(raw(settings_.self.incarnation))};
     member_.reset();
-    member_ = make_(settings_);
+ member_ = make_(settings_);
+ if (leaving_) member_->leave();
   }
 
   void on_closed(runtime::StreamId stream, runtime::CloseReason reason) override {
@@ -66,10 +67,18 @@ class Restarter final : public runtime::Node {
 
   Time poll() override { return member_->poll(); }
 
+  void leave() override {
+    leaving_ = true;
+    member_->leave();
+  }
+
+  [[nodiscard]] bool has_left() const override { return member_->has_left(); }
+
  private:
   Settings settings_;
   MakeMember make_;
   std::unique_ptr<Member> member_;
+ bool leaving_ = false;
 };
 
 }  // namespace
@@ -103,6 +112,7 @@ void Member::on_message(runtime::StreamId stream, Bytes message) {
     fenced_ |= Incarnation{fenced} == settings_.self.incarnation;
     fabric_.declare_gone(Incarnation{fenced});
   }
+  if (order->has_lead() && departure_) departure_->on_lead(now, order->lead().drain());
   if (order->has_assign()) vouch_for_all_in(order->assign(), fabric_);
   on_order(now, *order);
 }
@@ -113,8 +123,14 @@ void Member::on_closed(runtime::StreamId stream, runtime::CloseReason reason) {
   on_peer_closed(network_.now(), stream);
 }
 
+void Member::leave() {
+  departure_.emplace(network_.now());
+  report_soon();
+}
+
 Time Member::poll() {
   const Time now = polled_at_ = network_.now();
+  if (departure_) departure_->poll(now);
   fabric_.poll(now);
   const bool liveness_changed = fabric_.take_change();
   report_wanted_ |= liveness_changed;
@@ -135,6 +151,7 @@ Time Member::send_report(Time now) {
   const bool all = complete || now >= figures_at_;
   if (all) figures_at_ = now + kFiguresInterval;
   body.set_complete(complete);
+  body.set_leaving(departure_.has_value());
   report(now, body, all);
   for (size_t i = 0; all && i < kRejectionNames.size(); ++i)
     (*body.mutable_counters())[fmt::format("dropped_{}", kRejectionNames[i])] = fabric_.rejections()[i];

@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "node/controller_link.h"
+#include "node/departure.h"
 #include "node/fabric.h"
 
 namespace perch::node {
@@ -18,6 +19,8 @@ class Member : public runtime::Node {
   void on_message(runtime::StreamId stream, Bytes message) final;
   void on_closed(runtime::StreamId stream, runtime::CloseReason reason) final;
   Time poll() final;
+  void leave() final;
+  [[nodiscard]] bool has_left() const final { return departure_ && departure_->is_over(); }
 
   [[nodiscard]] bool is_fenced() const { return fenced_; }
 
@@ -50,6 +53,7 @@ class Member : public runtime::Node {
   runtime::Network& network_;
   Fabric fabric_;
   ControllerLink controllers_;
+  std::optional<Departure> departure_;
   bool fenced_ = false;
   bool report_wanted_ = false;
   Time polled_at_{};

@@ -82,6 +82,7 @@ void EventLoop::run(Node& node) {
     deadline = node.poll();
     if (streams_.flush()) deadline = std::min(deadline, polled_at);
     if (polled_at >= log_drops_at_) log_drops();
+    if (leave_within_.load() != Duration::max()) see_off(node);
   }
 }
 
@@ -130,6 +131,24 @@ void EventLoop::catch_up(Node& node) {
     more |= took > kStall;  // stalled again, so "empty" is old news
     spent += std::min(took, kLongestBatch);
   }
+}
+
+void EventLoop::see_off(Node& node) {
+  if (leave_by_ == kNever) {
+    spdlog::info("event=leaving");
+    leave_by_ = now() + leave_within_.load();
+    node.leave();
+    wake();
+  }
+  if (node.has_left()) return stop();
+  if (now() < leave_by_) return;
+  spdlog::warn("event=left cause=timeout");
+  stop();
+}
+
+void EventLoop::stop_after_leaving(Duration limit) {
+  leave_within_ = limit;
+  wake();
 }
 
 void EventLoop::stop() {

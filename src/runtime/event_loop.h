@@ -43,6 +43,9 @@ class EventLoop final : public Network {
   // From any thread or a signal handler. The round under way is finished.
   void stop();
 
+  // The same, but first gives the node this long to leave.
+  void stop_after_leaving(Duration limit);
+
   // From any thread. Tasks run in order, and poll() follows. Callers bound how many they have waiting.
   void post(std::function<void()> task);
 
@@ -69,6 +72,7 @@ class EventLoop final : public Network {
   void run_posted();
   void wake();
   void log_drops();
+  void see_off(Node& node);
 
   Poller poller_;
   Descriptor listener_;
@@ -83,6 +87,8 @@ class EventLoop final : public Network {
 
   Descriptor wakeup_;
   std::atomic<bool> stopping_ = false;
+  std::atomic<Duration> leave_within_{Duration::max()};
+  Time leave_by_ = kNever;
   std::mutex mutex_;
   std::vector<std::function<void()>> posted_;
 };

@@ -59,6 +59,10 @@ class Node {
   // Called after every round of events and at the deadline that it last returned. Runs timers and one short
   // slice of background work, and returns a time not later than now if there is more.
   virtual Time poll() = 0;
+
+  // The process is about to stop. The node hands over what it has, and is run until it has left.
+  virtual void leave() {}
+  [[nodiscard]] virtual bool has_left() const { return true; }
 };
 
 }  // namespace perch::runtime

@@ -154,6 +154,8 @@ Summary Sandbox::summary() const {
           .recovering = bgp.recovering};
 }
 
+uint32_t Sandbox::resets() const { return state_->control.speaker().resets(); }
+
 bool Sandbox::dismantle() { return state_->control.table().dismantle(); }
 
 }  // namespace perch::sandbox

@@ -99,6 +99,7 @@ class Sandbox {
 
   [[nodiscard]] const config::Router& config() const;
   [[nodiscard]] Summary summary() const;  // takes constant time
+  [[nodiscard]] uint32_t resets() const;  // of all its sessions
 
   // Answers `perch show`; see docs/api.md. Long answers come a page at a time.
   [[nodiscard]] Result<nlohmann::json> query(Time now, std::string_view what,
