@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "cli/client.h"
 
 namespace perch::cli {

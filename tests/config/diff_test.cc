@@ -1,0 +1,51 @@
+#include "config/diff.h"
+
+#include <gmock/gmock.h>
+
+#include "config/document.h"
+
+namespace perch::config {
+namespace {
+
+using testing::ElementsAre;
+
+constexpr std::string_view kAcme = R"(
+customers:
+  - name: acme
+    circuits: [{name: shop, vni: 7, switches: [192.0.2.1], addresses: [10.0.0.1/24]}]
+    neighbours: [{address: 10.0.0.2, asn: 65001, md5_password: sesame}]
+    prefix_lists: [{name: ours, prefixes: [10.1.0.0/16, 10.2.0.0/16]}]
+    policies: [{name: in, terms: [{name: a, action: reject}, {name: b}]}]
+)";
+
+std::vector<std::string> after_replacing(std::string_view from, std::string_view to) {
+  std::string text(kAcme);
+  text.replace(text.find(from), from.size(), to);
+  const Customer before = parse_document(kAcme)->customers[0];
+  const Customer after = parse_document(text)->customers[0];
+  std::vector<std::string> lines;
+  for (const Difference& each : diff(&before, &after))
+    lines.push_back(each.path + " " + each.before.dump() + " " + each.after.dump());
+  return lines;
+}
+
+TEST(Diff, AnInsertedItemLeavesTheOthersAlone) {
+  EXPECT_THAT(after_replacing("[10.1.0.0/16", "[10.0.0.0/16, 10.1.0.0/16"),
+              ElementsAre(R"(prefix_lists[ours].prefixes null "10.0.0.0/16")"));
+  EXPECT_THAT(
+      after_replacing("neighbours: [", "neighbours: [{address: 10.0.0.3, asn: 7}, "),
+      ElementsAre(R"(neighbours[10.0.0.3].address null "10.0.0.3")", "neighbours[10.0.0.3].asn null 7"));
+}
+
+TEST(Diff, ShowsThatAPasswordChangedButNotWhatItIs) {
+  EXPECT_THAT(after_replacing("sesame", "barley"),
+              ElementsAre(R"(neighbours[10.0.0.2].md5_password "<redacted>" "<redacted>")"));
+}
+
+TEST(Diff, ShowsANewOrderOfTerms) {
+  EXPECT_THAT(after_replacing("{name: a, action: reject}, {name: b}", "{name: b}, {name: a, action: reject}"),
+              ElementsAre(R"(policies[in].terms (order) ["a","b"] ["b","a"])"));
+}
+
+}  // namespace
+}  // namespace perch::config

@@ -1,0 +1,189 @@
+#include "controller/history.h"
+
+#include <gmock/gmock.h>
+
+#include "test_site.h"
+
+namespace perch::controller::test {
+namespace {
+
+using testing::HasSubstr;
+
+Json acme(int max_paths) { return customer_config("acme", 1, {{"max_paths", max_paths}}); }
+int max_paths(TestSite& site) { return site.get("/v1/customers/acme")["config"].value("max_paths", 1); }
+int latest(TestSite& site) { return site.get("/v1/history")["revision"]; }
+
+Json stored(TestSite& site) {
+  Json document = site.get("/v1/backup");
+  document.erase("based_on");
+  document["backup"].erase("last_id");
+  return document;
+}
+
+Answer apply(TestSite& site, const std::string& query, const Json& customer, const Json& based_on = nullptr) {
+  Json document{{"customers", Json::array({customer})}};
+  if (!based_on.is_null()) document["based_on"] = based_on;
+  return site.call("POST", "/v1/apply?" + query, document);
+}
+
+Answer roll_back(TestSite& site, int to) { return site.call("POST", "/v1/rollback", {{"to", to}}); }
+
+void replace_leader(TestSite& site) {
+  const std::string leader = site.leader();
+  site.power_off(leader);
+  site.run_for(2s);
+  site.start(leader);
+  EXPECT_NE(site.leader(), leader);
+}
+
+TEST(History, EveryKeptRevisionCanBeReturnedToUnderANewLeader) {
+  TestSite site;
+  Json secret = customer_config("zenith", 2);
+  secret["neighbours"][0]["md5_password"] = "sesame";
+  Json slower = site_config();
+  slower["hold_s"] = 30;
+  const std::vector<std::function<Answer()>> edits{
+      [&] {
+        return site.apply({acme(2), secret});
+      },
+      [&] {
+        return site.call("POST", "/v1/apply", {{"site", slower}, {"customers", Json::array({acme(3)})}});
+      },
+      [&] { return site.call("DELETE", "/v1/customers/zenith"); },
+      [&] { return site.apply({customer_config("late", 3)}); }};
+  std::map<int, Json> configs{{latest(site), stored(site)}};
+  for (const auto& edit : edits) {
+    ASSERT_EQ(edit().status, 200);
+    ASSERT_TRUE(site.settles());
+    configs[latest(site)] = stored(site);
+  }
+  replace_leader(site);
+  for (const int revision : {4, 2, 5, 1, 3}) {
+    ASSERT_EQ(roll_back(site, revision).status, 200);
+    EXPECT_EQ(stored(site), configs.at(revision)) << revision;
+    ASSERT_TRUE(site.settles());
+  }
+  EXPECT_EQ(latest(site), 10);
+  EXPECT_EQ(roll_back(site, 0).body["site"], "deleted");
+}
+
+TEST(History, ARollbackThatWouldHandAVniStraightToAnotherCustomerTakesTwoSteps) {
+  TestSite site;
+  site.apply({customer_config("acme", 1)});
+  ASSERT_TRUE(site.settles());
+  site.apply({customer_config("acme", 2)});
+  ASSERT_EQ(site.apply({customer_config("zenith", 1)}).status, 200);
+  EXPECT_THAT(roll_back(site, 2).message(), HasSubstr("acme.circuits[0].vni: 1 belongs to customer zenith"));
+  EXPECT_EQ(roll_back(site, 3).status, 200);
+  EXPECT_EQ(roll_back(site, 2).status, 200);
+}
+
+TEST(History, IsBoundedInRevisionsAndInBytes) {
+  TestSite site;
+  for (int i = 0; i < 130; ++i) site.apply({acme(2 + i % 2)});
+  EXPECT_EQ(site.get("/v1/history")["revisions"].size(), History::kMaxRevisions);
+  EXPECT_FALSE(site.etcd.find(keys::revision(Revision{31})) || site.etcd.find(keys::undo(Revision{31})));
+  EXPECT_THAT(roll_back(site, 30).message(), HasSubstr("no longer kept"));
+  EXPECT_EQ(roll_back(site, 31).status, 200);
+
+  Json large = acme(2);
+  large["prefix_lists"][0]["name"] = "many";
+  for (int i = 0; i < 20'000; ++i)
+    large["prefix_lists"][0]["prefixes"].push_back(fmt::format("10.{}.{}.0/24", i / 256, i % 256));
+  for (int i = 0; i < 99; ++i) {
+    large["max_paths"] = 2 + i % 2;
+    ASSERT_EQ(site.apply({large}).status, 200);
+  }
+  size_t bytes = 0;
+  for (uint64_t revision = 1; revision < 200; ++revision) {
+    if (const std::string* undo = site.etcd.find(keys::undo(Revision{revision}))) bytes += undo->size();
+  }
+  EXPECT_LE(bytes, History::kMaxUndoBytes);
+  EXPECT_FALSE(site.get("/v1/history")["revisions"][0]["can_undo"]);
+}
+
+TEST(History, AnEditOfWhatHasChangedSinceItWasReadConflicts) {
+  TestSite site;
+  const Json read = site.apply({acme(2)}).body["revision"];
+  ASSERT_EQ(apply(site, "", customer_config("zenith", 2), read).status, 200);
+  ASSERT_EQ(apply(site, "", acme(3), read).status, 200) << "only another customer has changed";
+  EXPECT_EQ(apply(site, "", acme(3), read).status, 200) << "a repeat changes nothing";
+  EXPECT_THAT(apply(site, "", acme(4), read).message(), HasSubstr("acme was changed in revision 4"));
+  EXPECT_EQ(apply(site, "", acme(4), 99).status, 409);
+  EXPECT_EQ(max_paths(site), 3);
+  EXPECT_EQ(apply(site, "force=true", acme(4), read).status, 200);
+
+  site.call("DELETE", "/v1/customers/acme");
+  EXPECT_THAT(apply(site, "", acme(4), 5).message(), HasSubstr("acme was deleted in revision 6"));
+}
+
+TEST(History, ARetryGetsTheFirstAnswerAndDoesNotUndoWhatCameBetween) {
+  TestSite site;
+  const Json first = apply(site, "request_id=a", acme(2)).body;
+  apply(site, "request_id=b", acme(3));
+  replace_leader(site);
+  EXPECT_EQ(apply(site, "request_id=a", acme(2)).body, first);
+  EXPECT_EQ(max_paths(site), 3);
+}
+
+TEST(History, AnUnconfirmedChangeIsRolledBackOnTimeWhoeverLeads) {
+  TestSite site;
+  site.apply({acme(2)});
+  ASSERT_TRUE(site.settles());
+  const Json before = stored(site);
+  const Time start = site.timeline.now();
+  site.call("POST", "/v1/apply?confirm_within_s=30",
+            {{"customers", {acme(3), customer_config("zenith", 2)}}});
+  for (int i = 0; i < 2; ++i) {
+    site.run_for(10s);
+    replace_leader(site);
+  }
+  EXPECT_THAT(site.apply({acme(4)}).message(), HasSubstr("awaits"));
+  EXPECT_EQ(site.call("DELETE", "/v1/customers/acme").status, 409);
+  EXPECT_EQ(site.get("/v1/status")["problems"].back()["kind"], "unconfirmed");
+
+  ASSERT_TRUE(site.within(20s, [&] { return max_paths(site) == 2; }));
+  EXPECT_GE(site.timeline.now() - start, 30s);
+  EXPECT_LE(site.timeline.now() - start, 30s + 2 * 2500ms)
+      << "each change of leader may add its length and a second";
+  EXPECT_EQ(stored(site), before);
+  EXPECT_THAT(site.call("POST", "/v1/confirm").message(), HasSubstr("rolled back"));
+  EXPECT_TRUE(site.settles());
+}
+
+TEST(History, AConfirmedChangeStays) {
+  TestSite site;
+  apply(site, "confirm_within_s=5", acme(3));
+  for (int i = 0; i < 2; ++i) EXPECT_EQ(site.call("POST", "/v1/confirm").status, 200);
+  replace_leader(site);
+  site.run_for(10s);
+  EXPECT_EQ(max_paths(site), 3);
+  EXPECT_EQ(site.apply({acme(4)}).status, 200);
+}
+
+TEST(Backup, ARestoredSiteNeverGivesANewCustomerAnOldOnesTarget) {
+  TestSite lost;
+  lost.provision("old", 6);
+  for (const char* name : {"old-0", "old-1", "old-2"})
+    lost.call("DELETE", std::string("/v1/customers/") + name);
+  const Json backup = lost.get("/v1/backup");
+
+  TestSite site;
+  EXPECT_EQ(site.call("POST", "/v1/apply", backup).status, 400);
+  ASSERT_EQ(site.call("POST", "/v1/restore", backup).status, 200);
+  EXPECT_EQ(stored(site), stored(lost));
+  EXPECT_EQ(site.apply({customer_config("old-3", 10'003)}).body["unchanged"], 1)
+      << "its own target is remembered";
+
+  site.apply({customer_config("new-0", 1), customer_config("new-1", 2)});
+  std::set<Json> targets;
+  const Json document = site.get("/v1/config");
+  for (const Json& config : document["customers"]) targets.insert(config["vpn"]["export_targets"]);
+  EXPECT_EQ(targets.size(), 5);
+
+  EXPECT_EQ(site.call("POST", "/v1/restore", backup).status, 409);
+  EXPECT_EQ(site.call("POST", "/v1/restore?replace=true", backup).body["deleted"], Json({"new-0", "new-1"}));
+}
+
+}  // namespace
+}  // namespace perch::controller::test
