@@ -51,7 +51,9 @@ Client::Client(security::SiteContext site)
       controllers_(site_.api),
       connections_(std::make_shared<security::ApiConnections>(site_)) {}
 
-Json Client::get(const std::string& path, const Query& query) { return call({"GET", target_of(path, query)}); }
+Json Client::get(const std::string& path, const Query& query) {
+  return call({"GET", target_of(path, query)});
+}
 
 Json Client::post(const std::string& path, std::string body, bool dry_run, Query query) {
   if (dry_run) query["dry_run"] = "true";

@@ -1,8 +1,8 @@
 // Commands that read config, and delete it.
 
 #include "cli/commands.h"
-#include "cli/output.h"
 #include "cli/config_file.h"
+#include "cli/output.h"
 #include "cli/reflector.h"
 #include "config/document.h"
 
@@ -32,14 +32,16 @@ void get_customer(const Arguments& arguments) {
   if (arguments.json) return print_json(customer);
   fmt::print("# revision {} stored, {} in effect; {} on {}\n{}", text_at(customer, "revision"),
              text_at(customer, "revision_in_effect"), text_at(customer, "state"), text_at(customer, "owner"),
-             to_yaml(document_of({{"based_on", customer.at("revision")}, {"customers", Json::array({customer.at("config")})}})));
+             to_yaml(document_of({{"based_on", customer.at("revision")},
+                                  {"customers", Json::array({customer.at("config")})}})));
 }
 
 void get_site(const Arguments& arguments) {
   const Json site = Client(arguments.api).get("/v1/site");
   if (arguments.json) return print_json(site);
   fmt::print("# revision {} stored; customers that do not run it yet: {}\n{}", text_at(site, "revision"),
-             text_at(site, "customers_behind"), to_yaml(document_of({{"based_on", site.at("revision")}, {"site", site.at("config")}})));
+             text_at(site, "customers_behind"),
+             to_yaml(document_of({{"based_on", site.at("revision")}, {"site", site.at("config")}})));
 }
 
 void get_config(const Arguments& arguments) {

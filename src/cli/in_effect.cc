@@ -42,7 +42,8 @@ void wait_until_in_effect(Client& client, const std::set<std::string>& names, bo
   });
   if (in_time) return;
   std::string detail;
-  for (const Json& customer : std::span(laggards.customers).first(std::min(laggards.customers.size(), kMaxNamed))) {
+  for (const Json& customer :
+       std::span(laggards.customers).first(std::min(laggards.customers.size(), kMaxNamed))) {
     detail += fmt::format("\n  {}: {}", text_at(customer, "name"),
                           text_at(customer, customer.contains("problem") ? "problem" : "state"));
   }

@@ -77,7 +77,8 @@ class CommandLine {
     return command;
   }
 
-  static CLI::Option* add_duration(CLI::App& command, const char* name, double& seconds, const char* description) {
+  static CLI::Option* add_duration(CLI::App& command, const char* name, double& seconds,
+                                   const char* description) {
     return command.add_option(name, seconds, description)
         ->transform(CLI::AsNumberWithUnit(std::map<std::string, double>{{"s", 1}, {"m", 60}, {"h", 3600}})
                         .description(""))
@@ -128,21 +129,28 @@ class CommandLine {
   }
 
   void add_revisions() {
-    with_edit_options(with_file(add(app_, "apply", apply, "Store a site or customers: all of the file, or nothing",
-                         "apply -f customers.yaml --confirm-within 5m --wait")))
+    with_edit_options(
+        with_file(add(app_, "apply", apply, "Store a site or customers: all of the file, or nothing",
+                      "apply -f customers.yaml --confirm-within 5m --wait")))
         .add_flag("--force", arguments_.force, "Overwrite what has changed since the file's `based_on`");
     with_file(add(app_, "diff", diff, "Show what applying a file would change", "diff -f customers.yaml"));
     add(app_, "confirm", confirm, "Keep a change that was made with --confirm-within", "confirm")
         .add_option("revision", arguments_.revision, "By default the latest such");
-    add(app_, "history", history, "The latest revisions of the config, or what one of them changed", "history 12")
+    add(app_, "history", history, "The latest revisions of the config, or what one of them changed",
+        "history 12")
         .add_option("revision", arguments_.revision);
-    with_edit_options(add(app_, "rollback", rollback, "Make the config what it was, as a new revision", "rollback 11 --check"))
+    with_edit_options(add(app_, "rollback", rollback, "Make the config what it was, as a new revision",
+                          "rollback 11 --check"))
         .add_option("revision", arguments_.revision, "By default the one before the latest");
-    add(app_, "backup", backup, "Save the site's config, secrets included, in a new file that only you can read", "backup ams.backup")
-        .add_option("file", arguments_.file)->required();
-    auto& restoring = with_edit_options(add(app_, "restore", restore, "Make the site what a backup says", "restore ams.backup --wait"));
+    add(app_, "backup", backup,
+        "Save the site's config, secrets included, in a new file that only you can read", "backup ams.backup")
+        .add_option("file", arguments_.file)
+        ->required();
+    auto& restoring = with_edit_options(
+        add(app_, "restore", restore, "Make the site what a backup says", "restore ams.backup --wait"));
     restoring.add_option("file", arguments_.file)->required();
-    restoring.add_flag("--replace", arguments_.replace, "Even if it has customers; those not in the backup are deleted");
+    restoring.add_flag("--replace", arguments_.replace,
+                       "Even if it has customers; those not in the backup are deleted");
   }
 
   void add_config() {

@@ -22,7 +22,8 @@ void print_diff(const Json& changes) {
       for (const auto& [side, sign] : {std::pair("before", '-'), std::pair("after", '+')}) {
         if (!difference.contains(side)) continue;
         const Json& value = difference.at(side);
-        fmt::print("{} {}: {}\n", sign, text_at(difference, "path"), value.is_string() ? value.get<std::string>() : value.dump());
+        fmt::print("{} {}: {}\n", sign, text_at(difference, "path"),
+                   value.is_string() ? value.get<std::string>() : value.dump());
       }
     }
     fmt::print("\n");
@@ -34,24 +35,29 @@ void print_outcome(const Json& answer, bool dry_run) {
   const char* would = dry_run ? "would be " : "";
   if (const std::string site = answer.at("site"); site != "unchanged") fmt::print("site {}{}\n", would, site);
   for (const char* outcome : kOutcomes) {
-    for (const std::string name : answer.value(outcome, Json::array())) fmt::print("customer {} {}{}\n", name, would, outcome);
+    for (const std::string name : answer.value(outcome, Json::array()))
+      fmt::print("customer {} {}{}\n", name, would, outcome);
   }
   const size_t deleted = answer.value("deleted", Json::array()).size();
-  fmt::print("{} created, {} changed, {}{} unchanged; {}\n", answer.at("created").size(), answer.at("changed").size(),
-             deleted == 0 ? "" : fmt::format("{} deleted, ", deleted), text_at(answer, "unchanged"),
+  fmt::print("{} created, {} changed, {}{} unchanged; {}\n", answer.at("created").size(),
+             answer.at("changed").size(), deleted == 0 ? "" : fmt::format("{} deleted, ", deleted),
+             text_at(answer, "unchanged"),
              dry_run ? "nothing was stored" : "stored as of revision " + text_at(answer, "revision"));
 }
 
 // The id lets the site tell a retry of this request from a new one.
-Json submit(Client& client, const Arguments& arguments, const std::string& path, std::string body, Query query) {
+Json submit(Client& client, const Arguments& arguments, const std::string& path, std::string body,
+            Query query) {
   std::random_device random;
   query["request_id"] = fmt::format("{:08x}{:08x}", random(), random());
   if (!arguments.comment.empty()) query["comment"] = arguments.comment;
-  if (arguments.confirm_within_s != 0) query["confirm_within_s"] = fmt::format("{:.0f}", arguments.confirm_within_s);
+  if (arguments.confirm_within_s != 0)
+    query["confirm_within_s"] = fmt::format("{:.0f}", arguments.confirm_within_s);
   return client.post(path, std::move(body), arguments.dry_run, std::move(query));
 }
 
-Json submit_file(Client& client, const Arguments& arguments, const std::string& path, const ConfigFile& file, Query query) {
+Json submit_file(Client& client, const Arguments& arguments, const std::string& path, const ConfigFile& file,
+                 Query query) {
   try {
     return submit(client, arguments, path, file.text, std::move(query));
   } catch (const Failure& failure) {
@@ -60,11 +66,12 @@ Json submit_file(Client& client, const Arguments& arguments, const std::string& 
   }
 }
 
-void report(Client& client, const Arguments& arguments, const Json& answer, const config::Document& document) {
+void report(Client& client, const Arguments& arguments, const Json& answer,
+            const config::Document& document) {
   arguments.json ? print_json(answer) : print_outcome(answer, arguments.dry_run);
   if (answer.value("confirmation", "") == "awaited" && !arguments.json) {
-    fmt::print("it is rolled back in {} unless you run: perch confirm {}\n", format_duration(arguments.confirm_within_s),
-               text_at(answer, "revision"));
+    fmt::print("it is rolled back in {} unless you run: perch confirm {}\n",
+               format_duration(arguments.confirm_within_s), text_at(answer, "revision"));
   }
   if (!arguments.wait) return;
   std::set<std::string> names = answer.at("changed");
@@ -73,7 +80,8 @@ void report(Client& client, const Arguments& arguments, const Json& answer, cons
   const bool all = document.site || answer.at("site") != "unchanged";
   wait_until_in_effect(client, names, all, answer.at("revision"), arguments.timeout_s);
   // A later revision counts as this one, and may be its rollback.
-  if (answer.contains("confirmation") && client.get("/v1/history/" + text_at(answer, "revision")).at("confirmation") == "rolled_back") {
+  if (answer.contains("confirmation") &&
+      client.get("/v1/history/" + text_at(answer, "revision")).at("confirmation") == "rolled_back") {
     give_up(Cause::failed, "revision {} was rolled back meanwhile", text_at(answer, "revision"));
   }
   if (!arguments.json) fmt::print("in effect\n");
@@ -101,22 +109,31 @@ void diff(const Arguments& arguments) {
   const ConfigFile file = read_config(arguments.file);
   Client client(arguments.api);
   // It is also how to see what a conflict is about, so it shows what --force would do.
-  const Json answer = submit_file(client, {.dry_run = true}, "/v1/apply", file, {{"diff", "true"}, {"force", "true"}});
+  const Json answer =
+      submit_file(client, {.dry_run = true}, "/v1/apply", file, {{"diff", "true"}, {"force", "true"}});
   if (arguments.json) return print_json(answer);
   print_diff(answer.at("diff"));
-  fmt::print(stderr, "{} from revision {}\n", answer.at("diff").empty() ? "no difference" : "differs", text_at(answer, "revision"));
+  fmt::print(stderr, "{} from revision {}\n", answer.at("diff").empty() ? "no difference" : "differs",
+             text_at(answer, "revision"));
 }
 
 void history(const Arguments& arguments) {
-  const Json answer = Client(arguments.api).get(arguments.revision ? fmt::format("/v1/history/{}", *arguments.revision) : "/v1/history");
+  const Json answer =
+      Client(arguments.api)
+          .get(arguments.revision ? fmt::format("/v1/history/{}", *arguments.revision) : "/v1/history");
   if (arguments.json) return print_json(answer);
   if (!arguments.revision) {
-    return Table({{"REVISION", "revision"}, {"TIME", "time"}, {"AUTHOR", "author"}, {"ACTION", "action"}, {"CHANGES", summary_of},
-                  {"CONFIRMATION", "confirmation"}, {"COMMENT", "comment"}})
+    return Table({{"REVISION", "revision"},
+                  {"TIME", "time"},
+                  {"AUTHOR", "author"},
+                  {"ACTION", "action"},
+                  {"CHANGES", summary_of},
+                  {"CONFIRMATION", "confirmation"},
+                  {"COMMENT", "comment"}})
         .print(answer.at("revisions"));
   }
-  fmt::print("# revision {}: {} by {} at {}\n", text_at(answer, "revision"), text_at(answer, "action"), text_at(answer, "author"),
-             text_at(answer, "time"));
+  fmt::print("# revision {}: {} by {} at {}\n", text_at(answer, "revision"), text_at(answer, "action"),
+             text_at(answer, "author"), text_at(answer, "time"));
   if (answer.at("comment") != "") fmt::print("# {}\n", text_at(answer, "comment"));
   if (!answer.contains("diff")) fmt::print("# what it replaced is no longer kept\n");
   answer.contains("diff") ? print_diff(answer.at("diff")) : print_outcome(answer, false);
@@ -130,7 +147,8 @@ void rollback(const Arguments& arguments) {
   Arguments noted = arguments;
   if (noted.comment.empty()) noted.comment = fmt::format("to revision {}", to);
   const Query query = arguments.dry_run ? Query{{"diff", "true"}} : Query{};
-  report(client, arguments, submit(client, noted, "/v1/rollback", Json{{"to", to}, {"based_on", latest}}.dump(), query), {});
+  report(client, arguments,
+         submit(client, noted, "/v1/rollback", Json{{"to", to}, {"based_on", latest}}.dump(), query), {});
 }
 
 void confirm(const Arguments& arguments) {
@@ -144,7 +162,9 @@ void backup(const Arguments& arguments) {
   const Json document = Client(arguments.api).get("/v1/backup");
   create_private_file(arguments.file, document.dump() + "\n");
   const size_t customers = document.value("customers", Json::array()).size();
-  if (arguments.json) return print_json({{"file", arguments.file}, {"revision", document.at("based_on")}, {"customers", customers}});
+  if (arguments.json)
+    return print_json(
+        {{"file", arguments.file}, {"revision", document.at("based_on")}, {"customers", customers}});
   fmt::print("site {} and {} customers, as of revision {}, are in {}; it holds their passwords\n",
              text_at(document, "site/name"), customers, text_at(document, "based_on"), arguments.file);
 }

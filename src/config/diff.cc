@@ -76,14 +76,17 @@ class Differ {
   void compare_lists(const std::string& path, const Json& before, const Json& after) {
     const List old_list(before, false);
     const List new_list(after, false);
-    if (!old_list.is_labelled() || !new_list.is_labelled()) return compare_items(path, {before, true}, {after, true});
+    if (!old_list.is_labelled() || !new_list.is_labelled())
+      return compare_items(path, {before, true}, {after, true});
     compare_items(path, old_list, new_list);
     // The first term that matches decides, so where a new one goes matters too.
     const bool reordered = old_list.shared_with(new_list) != new_list.shared_with(old_list);
-    const bool new_term = path.ends_with("terms") && !before.empty() && new_list.shared_with(old_list) != new_list.labels;
+    const bool new_term =
+        path.ends_with("terms") && !before.empty() && new_list.shared_with(old_list) != new_list.labels;
     if (!reordered && !new_term) return;
     const bool plain = !after.front().is_object();
-    found.push_back({path + " (order)", plain ? before : Json(old_list.labels), plain ? after : Json(new_list.labels)});
+    found.push_back(
+        {path + " (order)", plain ? before : Json(old_list.labels), plain ? after : Json(new_list.labels)});
   }
 
   void compare_items(const std::string& path, const List& before, const List& after) {
@@ -106,7 +109,9 @@ std::vector<Difference> differences(const auto* before, const auto* after) {
 
 }  // namespace
 
-std::vector<Difference> diff(const Customer* before, const Customer* after) { return differences(before, after); }
+std::vector<Difference> diff(const Customer* before, const Customer* after) {
+  return differences(before, after);
+}
 std::vector<Difference> diff(const Site* before, const Site* after) { return differences(before, after); }
 
 }  // namespace perch::config

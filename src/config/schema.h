@@ -36,7 +36,9 @@ template <class T>
 struct Schema;
 
 template <class T>
-concept HasSchema = requires { Schema<T>::kKeys; };
+concept HasSchema = requires {
+  Schema<T>::kKeys;
+};
 
 template <class T>
 inline constexpr bool kIsOptional = false;
@@ -54,19 +56,19 @@ using FormOf = std::conditional_t<std::is_void_v<Special>, Form<T>, Special>;
 #define KEY_AS(name, form) key<form>(#name, &T::name, Presence::optional)
 #define REQUIRED(name) key(#name, &T::name, Presence::required)
 #define SHOWN(name) key(#name, &T::name, Presence::shown)
-#define SCHEMA(Struct, ...)                                                                         \
-  template <>                                                                                       \
-  struct Schema<Struct> {                                                                           \
-    using T = Struct;                                                                               \
-    static constexpr auto kKeys = std::make_tuple(__VA_ARGS__);                                     \
+#define SCHEMA(Struct, ...)                                                                                 \
+  template <>                                                                                               \
+  struct Schema<Struct> {                                                                                   \
+    using T = Struct;                                                                                       \
+    static constexpr auto kKeys = std::make_tuple(__VA_ARGS__);                                             \
     static_assert(std::tuple_size_v<decltype(kKeys)> == boost::pfr::tuple_size_v<T>, "a field has no key"); \
   }
 
-SCHEMA(AclRule, SHOWN(action), KEY(source), KEY(destination), KEY_AS(protocol, ProtocolForm), KEY(source_port),
-       KEY(destination_port));
+SCHEMA(AclRule, SHOWN(action), KEY(source), KEY(destination), KEY_AS(protocol, ProtocolForm),
+       KEY(source_port), KEY(destination_port));
 SCHEMA(Acl, REQUIRED(name), KEY(rules));
-SCHEMA(Circuit, REQUIRED(name), REQUIRED(vni), REQUIRED(switches), KEY(framing), REQUIRED(addresses), KEY(mtu),
-       KEY(acl_in), KEY(acl_out), KEY(urpf), KEY(rate_kbps));
+SCHEMA(Circuit, REQUIRED(name), REQUIRED(vni), REQUIRED(switches), KEY(framing), REQUIRED(addresses),
+       KEY(mtu), KEY(acl_in), KEY(acl_out), KEY(urpf), KEY(rate_kbps));
 
 SCHEMA(PrefixList, REQUIRED(name), KEY(prefixes));
 SCHEMA(Match, KEY(family), KEY(prefix_list), KEY(prefixes), KEY(as_path), KEY(communities));
@@ -78,9 +80,9 @@ SCHEMA(MaxPrefix, REQUIRED(limit), KEY(warn_percent), KEY(tear_down), KEY(retry_
 SCHEMA(Bfd, KEY(interval_ms), KEY(multiplier));
 SCHEMA(Neighbour, REQUIRED(address), REQUIRED(asn), KEY(families), KEY(hold_s), KEY(import_policy),
        KEY(export_policy), KEY(default_originate), KEY(passive), KEY(shutdown), KEY(graceful_restart),
-       KEY(graceful_shutdown), KEY(blackhole), KEY(as_override), KEY_AS(site_of_origin, ExtendedForm<kOrigin>),
-       KEY(allowas_in), KEY(local_as), KEY(remove_private_as), KEY(max_prefix), KEY(md5_password),
-       KEY(ttl_security), KEY(send_hold_s), KEY(bfd));
+       KEY(graceful_shutdown), KEY(blackhole), KEY(as_override),
+       KEY_AS(site_of_origin, ExtendedForm<kOrigin>), KEY(allowas_in), KEY(local_as), KEY(remove_private_as),
+       KEY(max_prefix), KEY(md5_password), KEY(ttl_security), KEY(send_hold_s), KEY(bfd));
 SCHEMA(StaticRoute, REQUIRED(prefix), KEY(via));
 SCHEMA(Identity, KEY(address), KEY(mac), KEY(rd), KEY(label));
 SCHEMA(Vpn, KEY_AS(import_targets, ExtendedForm<kTarget>), KEY_AS(export_targets, ExtendedForm<kTarget>),

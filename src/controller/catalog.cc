@@ -45,7 +45,7 @@ Catalog::Catalog(Cell& cell, const Stored& stored)
       revision_(stored.catalog.revision),
       last_id_(stored.catalog.last_id),
       vacated_(cell, stored.vacated),
- history_(cell, stored) {
+      history_(cell, stored) {
   for (const auto& [id, record] : stored.customers) claims_.add(record.config);
 }
 
@@ -94,15 +94,16 @@ std::optional<Problem> Catalog::find_changes(const Edit& edit, Plan& plan) const
   CustomerId last_id = std::max(last_id_, CustomerId{backup ? backup->last_id : 0});
   for (size_t i = 0; i < document.customers.size(); ++i) {
     const Customer* before = cell_.find(document.customers[i].name);
-    if (!before && last_id >= kMaxCustomerId) return Problem{path_of(i), "the site has run out of customer ids"};
+    if (!before && last_id >= kMaxCustomerId)
+      return Problem{path_of(i), "the site has run out of customer ids"};
     if (!before) last_id = CustomerId{raw(last_id) + 1};
     const CustomerId id = before ? before->id : last_id;
-    const auto record = std::make_shared<CustomerRecord>(CustomerRecord{
-        .revision = Revision{raw(revision_) + 1},
-        .own_target = backup   ? backup->own_targets.at(i)
-                      : before ? before->stored->own_target
-                               : own_target(id, *plan.site),
-        .config = document.customers[i]});
+    const auto record =
+        std::make_shared<CustomerRecord>(CustomerRecord{.revision = Revision{raw(revision_) + 1},
+                                                        .own_target = backup   ? backup->own_targets.at(i)
+                                                                      : before ? before->stored->own_target
+                                                                               : own_target(id, *plan.site),
+                                                        .config = document.customers[i]});
     if (const auto problem = inherit(*record, before)) return problem->under(path_of(i));
     if (!before || record->config != before->config()) plan.changes.push_back({id, i, before, record});
   }
@@ -111,12 +112,13 @@ std::optional<Problem> Catalog::find_changes(const Edit& edit, Plan& plan) const
 
 std::optional<Problem> Catalog::check_site(const Edit& edit, const Plan& plan) const {
   if (!plan.changes_site || !cell_.site) return std::nullopt;
-  // With a new core VNI, a gate that had not heard would put the backbone's frames on one that a customer could
-  // then be given.
+  // With a new core VNI, a gate that had not heard would put the backbone's frames on one that a customer
+  // could then be given.
   const char* fixed = cell_.site->number != plan.site->number       ? "site.number"
                       : cell_.site->core.vni != plan.site->core.vni ? "site.core.vni"
                                                                     : nullptr;
-  if (fixed && edit.confirm_within) return Problem{fixed, "cannot be rolled back, so it cannot await confirmation"};
+  if (fixed && edit.confirm_within)
+    return Problem{fixed, "cannot be rolled back, so it cannot await confirmation"};
   // The way back must always be open, so there a customer that is changed too need suit only as it will be.
   std::set<const Customer*> exempt(plan.deletions.begin(), plan.deletions.end());
   for (const Change& change : plan.changes) {
@@ -124,7 +126,8 @@ std::optional<Problem> Catalog::check_site(const Edit& edit, const Plan& plan) c
   }
   for (const auto& [name, id] : cell_.ids) {
     const Customer& customer = cell_.customers.at(id);
-    if (const auto problem = claims_.check(customer.config(), *plan.site); problem && !exempt.contains(&customer)) {
+    if (const auto problem = claims_.check(customer.config(), *plan.site);
+        problem && !exempt.contains(&customer)) {
       return Problem{"site", fmt::format("does not suit customer {}: {}", name, to_string(*problem))};
     }
   }
@@ -155,10 +158,13 @@ Applied Catalog::describe(const Edit& edit, const Plan& plan) const {
 // ---- Whether it may
 
 std::optional<Rejection> Catalog::check_turn(const Edit& edit, const Plan& plan) const {
-  const auto conflict = [](std::string message) { return Rejection{{"", std::move(message)}, Rejection::Kind::conflict}; };
+  const auto conflict = [](std::string message) {
+    return Rejection{{"", std::move(message)}, Rejection::Kind::conflict};
+  };
   if (const RevisionRecord* trial = history_.open_trial(); trial && !edit.is_rollback && !edit.dry_run) {
-    return conflict(fmt::format("revision {} by {} awaits `perch confirm` or `perch rollback`; nothing else can change until then",
-                                raw(trial->revision), trial->signature.author));
+    return conflict(fmt::format(
+        "revision {} by {} awaits `perch confirm` or `perch rollback`; nothing else can change until then",
+        raw(trial->revision), trial->signature.author));
   }
   if (!plan.site && cell_.ids.size() != plan.deletions.size()) {
     return conflict(fmt::format("the site still has {} customers", cell_.ids.size()));
@@ -167,8 +173,9 @@ std::optional<Rejection> Catalog::check_turn(const Edit& edit, const Plan& plan)
   const Revision base = *edit.based_on;
   const auto overtaken = [&](const std::string& what, Revision by) {
     const RevisionRecord* record = history_.find(by);
-    return conflict(fmt::format("{} in revision {}{}, and this is based on revision {}; get it again and redo the edit",
-                                what, raw(by), record ? " by " + record->signature.author : "", raw(base)));
+    return conflict(
+        fmt::format("{} in revision {}{}, and this is based on revision {}; get it again and redo the edit",
+                    what, raw(by), record ? " by " + record->signature.author : "", raw(base)));
   };
   // A revision that we have not reached is another site's, and vouches for nothing here.
   const auto is_later = [&](Revision revision) { return revision > base || base > revision_; };
@@ -181,17 +188,20 @@ std::optional<Rejection> Catalog::check_turn(const Edit& edit, const Plan& plan)
     if (change.before && is_later(change.before->stored->revision)) {
       return overtaken(fmt::format("customer {} was changed", name), change.before->stored->revision);
     }
-    if (!change.before && deleted.contains(name)) return overtaken(fmt::format("customer {} was deleted", name), deleted.at(name));
+    if (!change.before && deleted.contains(name))
+      return overtaken(fmt::format("customer {} was deleted", name), deleted.at(name));
   }
   return std::nullopt;
 }
 
 // Encodes what is to be written, and makes room for it in one transaction.
 std::optional<Rejection> Catalog::prepare(Plan& plan) {
-  if (plan.site && (!cell_.site || cell_.site->core.vni != plan.site->core.vni) && !vacated_.records().empty()) {
+  if (plan.site && (!cell_.site || cell_.site->core.vni != plan.site->core.vni) &&
+      !vacated_.records().empty()) {
     const std::string& gate = vacated_.records().begin()->second.gates.front().node;
-    return Rejection{{"site.core.vni", fmt::format("cannot change until {} has confirmed letting its customers go", gate)},
-                     Rejection::Kind::not_free_yet};
+    return Rejection{
+        {"site.core.vni", fmt::format("cannot change until {} has confirmed letting its customers go", gate)},
+        Rejection::Kind::not_free_yet};
   }
   size_t bytes = (plan.site ? encode(*plan.site).size() : 0) + History::kMaxWrites * kSlackBytes;
   size_t writes = 1 + History::kMaxWrites + plan.deletions.size() * kWritesPerChange;
@@ -203,7 +213,8 @@ std::optional<Rejection> Catalog::prepare(Plan& plan) {
     if (const auto free = vacated_.check(change.record->config, change.id); !free) {
       return Rejection{{path_of(change.index), free.error().message}, Rejection::Kind::not_free_yet};
     }
-    undo.customers[change.record->config.name] = change.before ? std::optional(*change.before->stored) : std::nullopt;
+    undo.customers[change.record->config.name] =
+        change.before ? std::optional(*change.before->stored) : std::nullopt;
     change.encoded = encode(*change.record);
     bytes += change.encoded.size() + kSlackBytes;
     writes += change.before ? kWritesPerChange : 1;
@@ -281,7 +292,7 @@ void Catalog::remove(Customer& customer) {
   customer.deleted = true;
   cell_.ledger.erase(keys::customer(customer.id));
   cell_.ledger.erase(keys::term(customer.id));
-  
+
   cell_.moving.erase(customer.id);
   cell_.recovering.erase(customer.id);
   cell_.ledger.then([this, id = customer.id](Outcome outcome) {

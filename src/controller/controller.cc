@@ -89,7 +89,8 @@ class Controller::State {
       step_down();
     }
     const Time now = network_.now();
-    if (!ledger_) return std::min(election_.poll(/*may_stand=*/now >= rest_until_ && !leaving_), greet_leader(now));
+    if (!ledger_)
+      return std::min(election_.poll(/*may_stand=*/now >= rest_until_ && !leaving_), greet_leader(now));
 
     Time deadline = kNever;
     if (leader_) deadline = leader_->poll();
@@ -137,7 +138,7 @@ class Controller::State {
       to_proto(self_, *message.mutable_hello()->mutable_process());
       message.mutable_hello()->set_voting(options_.is_voting());
       message.mutable_hello()->set_role(proto::ROLE_CONTROLLER);
- 
+
       if (network_.backlog(to_leader_) == 0) network_.send(to_leader_, bytes_of(message.SerializeAsString()));
     }
     return hello_at_ = now + kHelloInterval;

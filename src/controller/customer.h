@@ -45,9 +45,9 @@ struct Link {
   Process process;
   std::optional<proto::ReplicaReport> replica;
   std::optional<proto::GateReport> gate;
-  Time progress_at{};  // of the replica
+  Time progress_at{};          // of the replica
   uint64_t bytes_counted = 0;  // of its copy, in the totals
- std::optional<Orders> orders;
+  std::optional<Orders> orders;
   bool released = false;  // so its reports describe something that it is throwing away
 };
 
@@ -115,7 +115,7 @@ struct Customer {
   [[nodiscard]] bool pending() const;
 
   [[nodiscard]] bool in_any_term(const Process& process) const;
- [[nodiscard]] const Move* move(Seat seat) const;
+  [[nodiscard]] const Move* move(Seat seat) const;
   [[nodiscard]] const Link* link(const Process& process) const;
   [[nodiscard]] const proto::ReplicaReport* replica(const Process& host) const;
   [[nodiscard]] const proto::GateReport* gate_report(const Process& gate) const;

@@ -47,7 +47,8 @@ void Drains::note_leaving(Node& node) {
 }
 
 void Drains::on_marked(const Node& node) {
-  cell_.log({.kind = node.draining() ? "drain" : "undrain", .message = node.name() + (node.leaving ? ", which is stopping" : "")});
+  cell_.log({.kind = node.draining() ? "drain" : "undrain",
+             .message = node.name() + (node.leaving ? ", which is stopping" : "")});
   // Customers that were heading for it must turn back, and those that had nowhere to go may now have.
   for (const auto& [id, customer] : cell_.customers) {
     if (node.customers.contains(id) || !customer.obstacle.empty()) cell_.to_plan.insert(id);
@@ -61,8 +62,7 @@ bool Drains::is_through(const Node& node, CustomerId id, bool was_protected) con
   if (!customer) return true;
   if (node.customers.contains(id) || !is_served(*customer, cell_.fleet)) return false;
   return is_protected(*customer, cell_.fleet) ||
-         (!customer->move(Seat::shadow) &&
-          (!was_protected || node.mark() == DrainMark::allow_unprotected));
+         (!customer->move(Seat::shadow) && (!was_protected || node.mark() == DrainMark::allow_unprotected));
 }
 
 void Drains::tick() {
@@ -91,7 +91,8 @@ void Drains::tick() {
 DrainProgress Drains::progress(const Node& node) const {
   std::set<CustomerId> remaining = node.customers;
   for (const auto& [name, solo] : cell_.fleet.nodes()) {
-    if (solo.is_solo() && ownership::host_of(name) == node.name()) remaining.insert(solo.customers.begin(), solo.customers.end());
+    if (solo.is_solo() && ownership::host_of(name) == node.name())
+      remaining.insert(solo.customers.begin(), solo.customers.end());
   }
   DrainProgress progress;
   if (const auto found = drains_.find(node.name()); found != drains_.end()) {

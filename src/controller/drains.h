@@ -35,7 +35,8 @@ class Drains {
 
  private:
   struct Drain {
-    std::map<CustomerId, bool> customers;  // that are still to be seen through, and whether each was protected
+    std::map<CustomerId, bool>
+        customers;  // that are still to be seen through, and whether each was protected
     size_t total = 0;
     bool announced = false;
   };

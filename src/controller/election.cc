@@ -50,7 +50,8 @@ void Election::on_read(const Listing& listing, Time asked_at) {
   }
   read_ok_at_ = clock_.now();
 
-  // There is nobody to wait for if the leader has resigned, or the key is ours from before a restart or a failed write.
+  // There is nobody to wait for if the leader has resigned, or the key is ours from before a restart or a
+  // failed write.
   const bool vacant = leader_.process.node.empty() || leader_.process.node == self_.node;
   if (may_stand_ && (vacant || asked_at >= changed_at_ + kTakeover) && clock_.now() >= next_stand_) stand();
 }
@@ -64,7 +65,7 @@ void Election::stand() {
                   leader_ = leader;
                   revision_ = commit.revision;
                   may_stand_ = false;
- victory_ = {leader, commit.revision};
+                  victory_ = {leader, commit.revision};
                 });
 }
 

@@ -86,7 +86,8 @@ std::vector<const Node*> Fleet::in_doubt() const {
 }
 
 bool Fleet::gathering(Time now) const {
-  return now < gathering_until_ && std::ranges::any_of(nodes_, [](auto& entry) { return !entry.second.up && !entry.second.is_solo(); });
+  return now < gathering_until_ &&
+         std::ranges::any_of(nodes_, [](auto& entry) { return !entry.second.up && !entry.second.is_solo(); });
 }
 
 bool Fleet::warming(Time now) const {
@@ -103,7 +104,7 @@ Node& Fleet::admit(const proto::Hello& hello, runtime::StreamId stream, Time now
   const Process process = ownership::from_proto(hello.process());
   Node& node = nodes_[process.node];
   if (node.process() != process) {
- node.up = node.leaving = false;
+    node.up = node.leaving = false;
     note_arrival(node, now);
   }
   node.record = {.process = process,
@@ -112,8 +113,8 @@ Node& Fleet::admit(const proto::Hello& hello, runtime::StreamId stream, Time now
                  .memory_bytes = hello.memory_bytes(),
                  .format_version = hello.format_version(),
                  .drain = node.record.drain,
- .solo_for = CustomerId{hello.solo_for()},
- .refill = node.record.refill};
+                 .solo_for = CustomerId{hello.solo_for()},
+                 .refill = node.record.refill};
   node.stream = stream;
   return node;
 }

@@ -18,9 +18,9 @@ struct Usage {
   int64_t arriving = 0;  // of `memory`, still to be copied here
   int64_t leaving = 0;   // of `memory`, on its way elsewhere
   int64_t load = 0;
-  int64_t customers = 0;                     // that make up `load`
+  int64_t customers = 0;  // that make up `load`
   int64_t shadows = 0;
- std::map<std::string, int64_t> load_with;  // a host's load, by the node that is its gate or its shadow
+  std::map<std::string, int64_t> load_with;  // a host's load, by the node that is its gate or its shadow
 };
 
 struct Node {
@@ -28,7 +28,7 @@ struct Node {
   runtime::StreamId stream{};  // set once it has sent a complete report on it
   bool up = false;
   bool leaving = false;  // by its present process's own word, so never stored
-  Time heard_at{};  // or when we began to listen
+  Time heard_at{};       // or when we began to listen
   Time up_since{};
   Time arrived_at = Time::min();
   std::map<Incarnation, Duration> silences;

@@ -73,7 +73,7 @@ constexpr std::array kRoutes{
     Route{"POST", "/v1/drain", drain, Needs::commit, Access::operations},
     Route{"POST", "/v1/undrain", undrain, Needs::commit, Access::operations},
     Route{"POST", "/v1/refill", refill, Needs::commit, Access::operations},
- Route{"GET", "/v1/drains", list_drains, Needs::settled},
+    Route{"GET", "/v1/drains", list_drains, Needs::settled},
     Route{"POST", "/v1/fence", fence, Needs::commit, Access::operations},
     Route{"GET", "/v1/tokens", list_tokens, Needs::barrier, Access::admin},
     Route{"POST", "/v1/tokens", create_token, Needs::commit},

@@ -33,7 +33,6 @@ Answer confirm(const Call& call);
 Answer get_backup(const Call& call);
 Answer restore(const Call& call);
 
-
 Answer list_customers(const Call& call);
 Answer get_customer(const Call& call);
 Answer move_customer(const Call& call);

@@ -129,7 +129,9 @@ Answer get_site(const Call& call) {
   const auto behind = std::ranges::count_if(cell.customers, [&](const auto& entry) {
     return !entry.second.deleted && entry.second.revision_in_effect < cell.site_revision;
   });
-  return ok({{"revision", raw(cell.site_revision)}, {"customers_behind", behind}, {"config", config::to_json(*cell.site)}});
+  return ok({{"revision", raw(cell.site_revision)},
+             {"customers_behind", behind},
+             {"config", config::to_json(*cell.site)}});
 }
 
 Answer delete_site(const Call& call) { return submit_deletion(call, {.deletes_site = true}); }
@@ -149,8 +151,10 @@ Answer list_revisions(const Call& call) {
 
 Answer get_revision(const Call& call) {
   const History& history = call.leader.catalog.history();
-  const RevisionRecord* record = history.find(Revision{config::parse_number(call.names[0], UINT64_MAX).value_or(0)});
-  if (!record) return not_found(fmt::format("revision {} is not in the history", config::abridged(call.names[0])));
+  const RevisionRecord* record =
+      history.find(Revision{config::parse_number(call.names[0], UINT64_MAX).value_or(0)});
+  if (!record)
+    return not_found(fmt::format("revision {} is not in the history", config::abridged(call.names[0])));
   return deferred([head = revision_view(history, *record), changes = history.changes_in(record->revision)] {
     Json view = head;
     if (changes) view["diff"] = diff_view(*changes);
@@ -171,7 +175,8 @@ Answer rollback(const Call& call) {
   const Signature signature = signature_of(call, "rollback");
   if (const RevisionRecord* done = catalog.history().made_by(signature)) return ok(outcome_view(*done));
   if (*based_on && **based_on != catalog.revision()) {
-    return conflict(fmt::format("the latest revision is now {}, not {}; see `perch history`", raw(catalog.revision()), raw(**based_on)));
+    return conflict(fmt::format("the latest revision is now {}, not {}; see `perch history`",
+                                raw(catalog.revision()), raw(**based_on)));
   }
   auto edit = rollback_to(catalog.history(), **to);
   return edit ? submit(call, std::move(*edit), "rollback") : conflict(edit.error().message);
@@ -203,17 +208,21 @@ Answer restore(const Call& call) {
   auto edit = edit_in(call, "replace");
   if (!edit) return edit.error();
   const config::Document& document = *edit->document;
-  if (!document.site || !document.backup || document.backup->own_targets.size() != document.customers.size() ||
+  if (!document.site || !document.backup ||
+      document.backup->own_targets.size() != document.customers.size() ||
       document.backup->last_id > raw(kMaxCustomerId)) {
     return invalid({"backup", "this is not what `perch backup` wrote"});
   }
   const Cell& cell = call.cell();
   if (cell.site && cell.site->name != document.site->name) {
-    return conflict(fmt::format("this is a backup of site {}, not of {}", document.site->name, cell.site->name));
+    return conflict(
+        fmt::format("this is a backup of site {}, not of {}", document.site->name, cell.site->name));
   }
   const bool is_repeat = call.leader.catalog.history().made_by(signature_of(call, "restore")) != nullptr;
   if (!cell.ids.empty() && !call.flag("replace") && !call.flag("dry_run") && !is_repeat) {
-    return conflict(fmt::format("the site has {} customers; with --replace, those that the backup lacks are deleted", cell.ids.size()));
+    return conflict(
+        fmt::format("the site has {} customers; with --replace, those that the backup lacks are deleted",
+                    cell.ids.size()));
   }
   std::map<std::string, CustomerId> others = cell.ids;
   for (const config::Customer& customer : document.customers) others.erase(customer.name);

@@ -16,7 +16,8 @@ Result<Process, Response> move_target(Cell& cell, const Customer& customer, cons
   const Node* node = cell.fleet.find(to);
   if (!node) return no_such_node(to);
   const bool is_there = node->process() == customer.running()->gate || node->process() == *customer.serving();
-  if (const auto fit = check_named(customer, *node, cell.fleet); !fit && !is_there) return conflict(fit.error().message);
+  if (const auto fit = check_named(customer, *node, cell.fleet); !fit && !is_there)
+    return conflict(fit.error().message);
   return node->process();
 }
 
@@ -30,7 +31,8 @@ Answer list_customers(const Call& call) {
   if (!node && !call.argument("node").empty()) return no_such_node(call.argument("node"));
   std::vector<Deferred> views;
   for (const auto& [name, id] : cell.ids) {
-    if (!node || node->customers.contains(id)) views.push_back(customer_view(cell, cell.customers.at(id), false));
+    if (!node || node->customers.contains(id))
+      views.push_back(customer_view(cell, cell.customers.at(id), false));
   }
   return deferred([views = std::move(views)] {
     Json customers = Json::array();
@@ -61,19 +63,21 @@ Answer move_customer(const Call& call) {
   Customer* customer = cell.find(call.names[0]);
   if (!customer) return no_such_customer(call.names[0]);
   if (!customer->serving() || !is_served(*customer, cell.fleet)) {
-    return call.waited < 1s ? Answer() : conflict(customer->name() + " is not being served, so it cannot move");
+    return call.waited < 1s ? Answer()
+                            : conflict(customer->name() + " is not being served, so it cannot move");
   }
 
   // Without a name, a repeat is the same request, not another.
   discharge(*customer);
-  const auto target = move_target(cell, *customer, to.is_string() ? to.get<std::string>() : customer->record.move_to);
+  const auto target =
+      move_target(cell, *customer, to.is_string() ? to.get<std::string>() : customer->record.move_to);
   recharge(*customer, cell.fleet);
   if (!target) return target.error();
 
   const bool is_gate = cell.fleet.find(target->node)->record.role == Role::io;
   customer->record.move_to = target->node;
   customer->record.left_preferred |= !is_gate;
- if (is_gate) customer->record.chosen_gate = target->node;
+  if (is_gate) customer->record.chosen_gate = target->node;
   cell.save(*customer);
   cell.to_plan.insert(customer->id);
   return ok({{"customer", customer->name()},

@@ -7,7 +7,8 @@ namespace {
 // The hosts and I/O nodes under "nodes".
 Result<std::vector<Node*>, Response> nodes_in(const Call& call, const Json& body) {
   const Json names = body.value("nodes", Json());
-  if (!names.is_array() || names.empty() || !std::all_of(names.begin(), names.end(), std::mem_fn(&Json::is_string))) {
+  if (!names.is_array() || names.empty() ||
+      !std::all_of(names.begin(), names.end(), std::mem_fn(&Json::is_string))) {
     return invalid({"nodes", "must be a list of names"});
   }
   std::vector<Node*> nodes;
@@ -34,7 +35,8 @@ Response no_such_node(const std::string& name) { return not_found("there is no h
 
 Answer list_nodes(const Call& call) {
   Json nodes = Json::array();
-  for (const Peer& peer : call.leader.options.controllers) nodes.push_back(controller_view(call.leader, peer));
+  for (const Peer& peer : call.leader.options.controllers)
+    nodes.push_back(controller_view(call.leader, peer));
   for (const auto& [name, node] : call.cell().fleet.nodes()) nodes.push_back(node_view(call.leader, node));
   return ok({{"nodes", std::move(nodes)}});
 }
@@ -51,10 +53,12 @@ Answer delete_node(const Call& call) {
   const Node* node = cell.fleet.find(call.names[0]);
   if (!node) return ok({{"deleted", false}});
   if (!cell.fleet.gone(node->process())) {
-    return conflict(fmt::format("{0} may still be running; stop it, or switch it off and run: perch fence {0}", node->name()));
+    return conflict(fmt::format(
+        "{0} may still be running; stop it, or switch it off and run: perch fence {0}", node->name()));
   }
   if (!node->customers.empty()) {
-    return conflict(fmt::format("{} is still in the terms of {} customers", node->name(), node->customers.size()));
+    return conflict(
+        fmt::format("{} is still in the terms of {} customers", node->name(), node->customers.size()));
   }
   // Once its record is gone, this is all that says so to a later leader.
   call.leader.fences.fence(node->process(), "the operator");
@@ -81,7 +85,8 @@ Answer drain(const Call& call) {
     for (const Node* node : *nodes) progress.push_back(drains.progress(*node));
   }
   Json views = Json::array();
-  for (size_t i = 0; i < nodes->size(); ++i) views.push_back(drain_view(call.cell(), *(*nodes)[i], progress[i]));
+  for (size_t i = 0; i < nodes->size(); ++i)
+    views.push_back(drain_view(call.cell(), *(*nodes)[i], progress[i]));
   return ok({{"drains", std::move(views)}});
 }
 
@@ -96,8 +101,10 @@ Answer refill(const Call& call) {
   const auto nodes = nodes_in(call);
   if (!nodes) return nodes.error();
   for (const Node* node : *nodes) {
-    if (node->record.role == Role::io) return invalid({"nodes", node->name() + " is an I/O node, and refills by itself"});
-    if (node->draining()) return conflict(fmt::format("{0} is drained; run `perch undrain {0}` first", node->name()));
+    if (node->record.role == Role::io)
+      return invalid({"nodes", node->name() + " is an I/O node, and refills by itself"});
+    if (node->draining())
+      return conflict(fmt::format("{0} is drained; run `perch undrain {0}` first", node->name()));
     if (!call.cell().fleet.up(node->process())) return conflict(node->name() + " is not up");
   }
   Json names = Json::array();
@@ -127,7 +134,8 @@ Answer fence(const Call& call) {
   for (const Node* node : *nodes) {
     const std::vector<Process> silent = call.leader.fences.silent_processes(*node);
     if (silent.empty() && call.waited < kWaitForSilence) return std::nullopt;
-    if (silent.empty()) return conflict(node->name() + " is running and reporting; drain it, or switch it off first");
+    if (silent.empty())
+      return conflict(node->name() + " is running and reporting; drain it, or switch it off first");
     processes.insert(processes.end(), silent.begin(), silent.end());
     names.push_back(node->name());
   }

@@ -28,7 +28,8 @@ void History::add(const RevisionRecord& record, std::string undo, Duration confi
   trim();
   const Signature& signature = record.signature;
   cell_.log({.kind = "config",
-             .message = fmt::format("revision {}: {} by {}", raw(record.revision), signature.action, signature.author)});
+             .message = fmt::format("revision {}: {} by {}", raw(record.revision), signature.action,
+                                    signature.author)});
 }
 
 void History::trim() {
@@ -52,7 +53,8 @@ const RevisionRecord* History::find(Revision revision) const {
 const RevisionRecord* History::made_by(const Signature& signature) const {
   if (signature.request_id.empty()) return nullptr;
   for (const auto& [revision, record] : revisions_) {
-    if (record.signature.request_id == signature.request_id && record.signature.author == signature.author) return &record;
+    if (record.signature.request_id == signature.request_id && record.signature.author == signature.author)
+      return &record;
   }
   return nullptr;
 }
@@ -86,11 +88,13 @@ Result<Changes> History::changes_in(Revision revision) const {
   if (!before || !after) return before ? after.error() : before.error();
   const RevisionRecord& record = revisions_.at(revision);
   Changes changes;
-  if (record.site != "unchanged") changes.site = {shared(before->site), after->has_site ? shared(after->site) : cell_.site};
+  if (record.site != "unchanged")
+    changes.site = {shared(before->site), after->has_site ? shared(after->site) : cell_.site};
   for (const auto* names : {&record.created, &record.changed, &record.deleted}) {
     for (const std::string& name : *names) {
       const Customer* present = after->customers.contains(name) ? nullptr : cell_.find(name);
-      changes.customers.push_back({shared(before->customers[name]), present ? present->stored : shared(after->customers[name])});
+      changes.customers.push_back(
+          {shared(before->customers[name]), present ? present->stored : shared(after->customers[name])});
     }
   }
   return changes;

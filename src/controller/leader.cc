@@ -33,7 +33,7 @@ Leader::Leader(const Options& options, uint64_t generation, runtime::Network& ne
       cell(network, ledger, stored),
       catalog(cell, stored),
       drains(cell),
- refills(cell),
+      refills(cell),
       fences(cell, catalog.vacated(), options.power_status),
       quarantine(cell, drains),
       queries(cell),
@@ -106,16 +106,6 @@ void Leader::on_closed(runtime::StreamId stream, runtime::CloseReason reason) {
   tick_at_ = std::min(tick_at_, cell.now() + kAdmitGap);
 }
 
-const proto::Hello* Leader::hello_of(const Peer& controller) const {
-  const auto found = std::ranges::find_if(callers_, [&](const auto& entry) {
-    const Caller& caller = entry.second;
-    return caller.hello.role() == proto::ROLE_CONTROLLER &&
-           caller.hello.process().node() == controller.name &&
-           cell.now() - caller.hello_at < kControllerSilent;
-  });
-  return found == callers_.end() ? nullptr : &found->second.hello;
-}
-
 std::optional<ControllerState> Leader::heard_from(const Peer& controller) const {
   if (controller.name == options.name) return ControllerState{options.incarnation, options.is_voting()};
   for (const auto& [stream, caller] : callers_) {
@@ -164,7 +154,7 @@ void Leader::tick(Time now) {
   sweep();
   quarantine.tick();
   drains.tick();
- refills.tick();
+  refills.tick();
   fences.tick();
   catalog.vacated().tick();
   end_lapsed_trial(catalog, options.wall_clock());

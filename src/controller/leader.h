@@ -39,7 +39,6 @@ class Leader {
 
   [[nodiscard]] std::optional<ControllerState> heard_from(const Peer& controller) const;
   [[nodiscard]] bool hears(const Peer& controller) const { return heard_from(controller).has_value(); }
-  
 
   const Options& options;
   const uint64_t generation;
@@ -54,7 +53,6 @@ class Leader {
   Audit audit;
 
  private:
-  [[nodiscard]] const proto::Hello* hello_of(const Peer& controller) const;
   Node* admit(runtime::StreamId stream, const proto::Hello& hello);
   void tick(Time now);
   void note_changes_of_state();

@@ -3,9 +3,9 @@
 // The leader's writes to etcd, in order.
 //
 // One transaction is in flight at a time, and whatever is written meanwhile goes into the next. Each rewrites
-// the leader key, and holds only if that key is as the one before left it. So every write is also a heartbeat,
-// a deposed leader can write nothing, and a transaction of unknown outcome can no longer take effect once
-// anybody has taken over. The first that does not commit breaks the ledger for good.
+// the leader key, and holds only if that key is as the one before left it. So every write is also a
+// heartbeat, a deposed leader can write nothing, and a transaction of unknown outcome can no longer take
+// effect once anybody has taken over. The first that does not commit breaks the ledger for good.
 
 #include <deque>
 #include <memory>

@@ -11,11 +11,20 @@ constexpr Duration kCopyStalled = 15s;
 constexpr Duration kCopyLagging = 60s;
 constexpr Duration kShunFor = 10s;
 
-
 // A node must have been up this long before anything moves to it merely to improve matters.
 constexpr Duration kSettled = 3s;
 
-enum class Reason : uint8_t { none, requested, drain, unprotected, crowded, preferred, racks, idle_gate, refill };
+enum class Reason : uint8_t {
+  none,
+  requested,
+  drain,
+  unprotected,
+  crowded,
+  preferred,
+  racks,
+  idle_gate,
+  refill
+};
 
 bool is_stalled(const Customer& customer, const Process& host, Time since, Time now) {
   if (customer.in_step(host)) return false;
@@ -97,7 +106,9 @@ class Review {
       const bool usable = host->process() != owner_ && !customer_.shunned.contains(host->name()) &&
                           check_fit(customer_, {.seat = seat, .company = {.gate = &gate_}}, *host, fleet_) &&
                           !fleet_.cut(owner_, host->process());
-      if (usable && (!move || move->to == host->process()) && rack_risk(after, fleet_) <= rack_risk(present(), fleet_)) return host;
+      if (usable && (!move || move->to == host->process()) &&
+          rack_risk(after, fleet_) <= rack_risk(present(), fleet_))
+        return host;
     }
     return nullptr;
   }
@@ -128,7 +139,7 @@ class Review {
       }
     }
     if (refill_target(Seat::shadow)) return Reason::refill;
- return racks_could_improve(Seat::shadow) ? Reason::racks : Reason::none;
+    return racks_could_improve(Seat::shadow) ? Reason::racks : Reason::none;
   }
 
   [[nodiscard]] Company present() const { return {&owner_, shadow_, &gate_}; }
@@ -191,7 +202,7 @@ class Review {
   }
 
   [[nodiscard]] Result<Process> target_for(Seat seat, Reason reason) const {
- if (reason == Reason::refill) return refill_target(seat)->process();
+    if (reason == Reason::refill) return refill_target(seat)->process();
     if (const std::string* name = named_target(reason)) {
       const Node* node = fleet_.find(*name);
       if (!node || (reason == Reason::preferred && customer_.shunned.contains(*name)))

@@ -18,8 +18,8 @@ void Quarantine::on_crash(const proto::Crash& crash, const std::string& host) {
   Customer* customer = cell_.find(CustomerId{crash.customer()});
   if (customer == nullptr || customer->strikes() >= kStrikesUntilQuarantine) return;
   if (!customer->record.crashes.insert(Incarnation{crash.incarnation()}).second) return;
-  cell_.log({customer->strikes() >= kStrikesUntilQuarantine ? "quarantined" : "crashed_host", customer->name(),
-             std::nullopt, host + " crashed while it worked for this customer"});
+  cell_.log({customer->strikes() >= kStrikesUntilQuarantine ? "quarantined" : "crashed_host",
+             customer->name(), std::nullopt, host + " crashed while it worked for this customer"});
   cell_.save(*customer);
   cell_.to_plan.insert(customer->id);
 }
@@ -57,7 +57,8 @@ void Quarantine::keep(Node& solo) {
   const Customer* customer = cell_.find(solo.record.solo_for);
   bool in_use = !solo.customers.empty() || !solo.strays.empty();
   if (customer != nullptr && customer->record.term) {
-    for_each_member(*customer->record.term, [&](const Process& member) { in_use |= member == solo.process(); });
+    for_each_member(*customer->record.term,
+                    [&](const Process& member) { in_use |= member == solo.process(); });
   }
   const bool useful = customer != nullptr && customer->strikes() > 0 && is_available(host, cell_.fleet);
   if (in_use || useful) (*wanted_)[host_name].insert(solo.record.solo_for);
@@ -66,7 +67,8 @@ void Quarantine::keep(Node& solo) {
 void Quarantine::add_solos(const Customer& customer) {
   std::vector<const Node*> hosts;
   for (const auto& [name, node] : cell_.fleet.nodes()) {
-    if (node.record.role == Role::host && !node.is_solo() && is_available(&node, cell_.fleet)) hosts.push_back(&node);
+    if (node.record.role == Role::host && !node.is_solo() && is_available(&node, cell_.fleet))
+      hosts.push_back(&node);
   }
   // Those that have one already; then an order that does not change while a solo is starting.
   std::ranges::sort(hosts, {}, [&](const Node* host) {

@@ -21,14 +21,16 @@ void Refills::begin(Node& host) {
 
 bool Refills::is_receiving(const Node& host) const {
   return std::ranges::any_of(cell_.moving, [&](CustomerId id) {
-    return std::ranges::any_of(cell_.customers.at(id).moves, [&](auto& entry) { return entry.second.to == host.process(); });
+    return std::ranges::any_of(cell_.customers.at(id).moves,
+                               [&](auto& entry) { return entry.second.to == host.process(); });
   });
 }
 
 void Refills::tick() {
   for (auto& [name, node] : cell_.fleet.nodes()) {
     if (!node.record.refill) continue;
-    if (!busy_at_.contains(name) || is_receiving(node) || cell_.fleet.gathering(cell_.now())) busy_at_[name] = cell_.now();
+    if (!busy_at_.contains(name) || is_receiving(node) || cell_.fleet.gathering(cell_.now()))
+      busy_at_[name] = cell_.now();
     if (!node.draining() && cell_.now() - busy_at_[name] < kNoMoreWillCome) continue;
     busy_at_.erase(name);
     node.record.refill = false;
@@ -39,7 +41,9 @@ void Refills::tick() {
 
 // No move leaves its source below the share or takes its target above it, so none is ever undone by another.
 std::vector<const Node*> hosts_short_of(Seat seat, const Process& holder, const Fleet& fleet) {
-  const auto seats = [seat](const Node* host) { return seat == Seat::owner ? host->usage.customers : host->usage.shadows; };
+  const auto seats = [seat](const Node* host) {
+    return seat == Seat::owner ? host->usage.customers : host->usage.shadows;
+  };
   std::vector<const Node*> marked;
   int64_t total = 1;
   int64_t hosts = 0;

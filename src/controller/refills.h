@@ -1,7 +1,8 @@
 #pragma once
 
-// A refill is a mark on a host, as a drain is: the planner sees it as a reason to move owners and shadows there
-// from hosts that have more than their share. It goes by their number, and the mark goes when no more will come.
+// A refill is a mark on a host, as a drain is: the planner sees it as a reason to move owners and shadows
+// there from hosts that have more than their share. It goes by their number, and the mark goes when no more
+// will come.
 
 #include "controller/cell.h"
 

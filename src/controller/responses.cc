@@ -12,7 +12,9 @@ Response error(int status, std::string_view code, std::string_view message, Json
 }  // namespace
 
 void parse_body(Request& request) {
-  if (request.parsed || request.method != "POST" || (request.path != "/v1/apply" && request.path != "/v1/restore")) return;
+  if (request.parsed || request.method != "POST" ||
+      (request.path != "/v1/apply" && request.path != "/v1/restore"))
+    return;
   request.parsed = std::make_shared<ParsedBody>(ParsedBody{config::parse_document(request.body)});
 }
 

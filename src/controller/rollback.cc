@@ -23,14 +23,15 @@ void end_lapsed_trial(Catalog& catalog, int64_t unix_time_s) {
   History& history = catalog.history();
   if (!history.tick()) return;
   const RevisionRecord* trial = history.open_trial();
-  
+
   auto edit = rollback_to(history, Revision{raw(trial->revision) - 1});
   if (!edit) return;
   edit->signature = {.action = "rollback",
                      .author = "perch",
                      .unix_time_s = unix_time_s,
                      .comment = fmt::format("revision {} was not confirmed", raw(trial->revision))};
-  // Nothing else has changed since, so it can fail only for a gate that has yet to let go; then it is tried again.
+  // Nothing else has changed since, so it can fail only for a gate that has yet to let go; then it is tried
+  // again.
   static_cast<void>(catalog.apply(*edit));
 }
 

@@ -37,7 +37,8 @@ std::optional<Trouble> trouble_of(const Customer& customer, std::string_view sta
   if (state == "unplaced") return Trouble{.kind = Kind::unplaced, .cause = customer.obstacle};
   if (state == "recovering") return Trouble{Kind::recovering};
   if (state == "serving") {
-    if (is_protected(customer, fleet) || (customer.pending() && customer.standing_shadow())) return std::nullopt;
+    if (is_protected(customer, fleet) || (customer.pending() && customer.standing_shadow()))
+      return std::nullopt;
     return Trouble{.kind = Kind::unprotected, .cause = customer.obstacle};
   }
   Trouble trouble{.kind = Kind::not_serving, .cause = customer.obstacle};
@@ -51,13 +52,18 @@ std::optional<Trouble> trouble_of(const Customer& customer, std::string_view sta
 }
 
 Json problem_view(const Trouble& trouble, std::vector<std::string> customers) {
-  static constexpr std::array kKinds{"waiting_for_fence", "not_serving", "unplaced", "recovering", "unprotected"};
+  static constexpr std::array kKinds{"waiting_for_fence", "not_serving", "unplaced", "recovering",
+                                     "unprotected"};
   static constexpr std::array kPhrases{"waiting for word of", "not being served", "not placed",
                                        "recovering from a restart", "without a shadow in step"};
   const size_t count = customers.size();
   customers.resize(std::min(count, kMaxCustomersShown));
-  std::string message = fmt::format("{} {} {}", count, count == 1 ? "customer is" : "customers are", kPhrases[raw(trouble.kind)]);
-  Json view{{"kind", kKinds[raw(trouble.kind)]}, {"nodes", trouble.nodes}, {"customers", customers}, {"count", count}};
+  std::string message = fmt::format("{} {} {}", count, count == 1 ? "customer is" : "customers are",
+                                    kPhrases[raw(trouble.kind)]);
+  Json view{{"kind", kKinds[raw(trouble.kind)]},
+            {"nodes", trouble.nodes},
+            {"customers", customers},
+            {"count", count}};
   if (trouble.kind == Trouble::Kind::waiting_for_fence) {
     message += fmt::format(" {}; if they are switched off, fence them", fmt::join(trouble.nodes, " and "));
     view["command"] = fmt::format("perch fence {}", fmt::join(trouble.nodes, " "));
@@ -67,14 +73,19 @@ Json problem_view(const Trouble& trouble, std::vector<std::string> customers) {
 }
 
 Json node_problem(std::string_view kind, const std::string& node, const std::string& message) {
-  return {{"kind", kind}, {"message", message}, {"nodes", Json::array({node})}, {"customers", Json::array()}, {"count", 0}};
+  return {{"kind", kind},
+          {"message", message},
+          {"nodes", Json::array({node})},
+          {"customers", Json::array()},
+          {"count", 0}};
 }
 
 Json quarantine_problem(const Customer& customer) {
   const bool quarantined = customer.strikes() >= kStrikesUntilQuarantine;
   return {{"kind", quarantined ? "quarantined" : "crashed_host"},
-          {"message", customer.name() + (quarantined ? " has crashed two hosts, and runs in processes of its own"
-                                                     : " has crashed a host, so its shadow runs in a process of its own")},
+          {"message", customer.name() +
+                          (quarantined ? " has crashed two hosts, and runs in processes of its own"
+                                       : " has crashed a host, so its shadow runs in a process of its own")},
           {"nodes", Json::array()},
           {"customers", Json::array({customer.name()})},
           {"count", 1},
@@ -97,7 +108,8 @@ void add_customers(const Cell& cell, Json& status) {
     if (const auto trouble = trouble_of(customer, state, cell.fleet)) troubles[*trouble].push_back(name);
     if (customer.strikes() > 0) status["problems"].push_back(quarantine_problem(customer));
   }
-  for (auto& [trouble, names] : troubles) status["problems"].push_back(problem_view(trouble, std::move(names)));
+  for (auto& [trouble, names] : troubles)
+    status["problems"].push_back(problem_view(trouble, std::move(names)));
   status["customers"] = served.view();
   status["customers"]["protected"] = with_shadow;
   status["customers"]["in_effect"] = in_effect;
@@ -110,18 +122,22 @@ void add_nodes(const Leader& leader, Json& status) {
   Count controllers;
   for (const Peer& peer : leader.options.controllers) {
     controllers.add(leader.hears(peer));
-    if (!leader.hears(peer)) problems.push_back(node_problem("node_down", peer.name, peer.name + " is silent"));
+    if (!leader.hears(peer))
+      problems.push_back(node_problem("node_down", peer.name, peer.name + " is silent"));
   }
   std::map<Role, Count> counts;
   for (const auto& [name, node] : leader.cell.fleet.nodes()) {
     const std::string_view state = state_of(node, leader.cell.fleet);
     if (node.is_solo()) continue;
     counts[node.record.role].add(state == "up");
-    if (state != "up") problems.push_back(node_problem("node_down", name, fmt::format("{} is {}", name, state)));
+    if (state != "up")
+      problems.push_back(node_problem("node_down", name, fmt::format("{} is {}", name, state)));
     if (!node.draining()) continue;
-    if (const DrainProgress drain = leader.drains.progress(node); drain.state == DrainProgress::State::blocked) {
-      problems.push_back(node_problem("drain_blocked", name,
-                                      fmt::format("the drain of {} is blocked: {}", name, drain.blocked.front().reason)));
+    if (const DrainProgress drain = leader.drains.progress(node);
+        drain.state == DrainProgress::State::blocked) {
+      problems.push_back(
+          node_problem("drain_blocked", name,
+                       fmt::format("the drain of {} is blocked: {}", name, drain.blocked.front().reason)));
       problems.back()["command"] = "perch undrain " + name;
     }
   }
@@ -137,7 +153,8 @@ void add_trial(const History& history, Json& status) {
   const std::string when = left_s > 0 ? fmt::format("in {} s", left_s) : "as soon as its VNIs are free";
   status["problems"].push_back(
       {{"kind", "unconfirmed"},
-       {"message", fmt::format("revision {} is rolled back {}, unless it is confirmed", raw(trial->revision), when)},
+       {"message",
+        fmt::format("revision {} is rolled back {}, unless it is confirmed", raw(trial->revision), when)},
        {"nodes", Json::array()},
        {"customers", Json::array()},
        {"count", 0},
@@ -163,8 +180,9 @@ Json status_view(const Leader& leader) {
 
 Json leaderless_status_view(const Options& options, bool has_quorum) {
   const std::string message = has_quorum ? "a leader is being elected"
-                                         : options.name + " cannot reach a majority of the controllers; "
-                                                          "forwarding goes on, but nothing can be changed here";
+                                         : options.name +
+                                               " cannot reach a majority of the controllers; "
+                                               "forwarding goes on, but nothing can be changed here";
   return {{"verdict", "no_leader"},
           {"leader", nullptr},
           {"problems", Json::array({node_problem("no_leader", options.name, message)})}};

@@ -9,8 +9,8 @@ void apply(const Charge& charge, int64_t sign) {
   if (charge.arriving) usage.arriving += sign * charge.memory;
   if (charge.leaving) usage.leaving += sign * charge.memory;
   usage.load += sign * charge.load;
- if (charge.load != 0) usage.customers += sign;
- if (charge.shadow) usage.shadows += sign;
+  if (charge.load != 0) usage.customers += sign;
+  if (charge.shadow) usage.shadows += sign;
   for (const std::string& partner : charge.partners) {
     if ((usage.load_with[partner] += sign * charge.load) == 0) usage.load_with.erase(partner);
   }
@@ -43,7 +43,7 @@ std::vector<Charge> charges_of(const Customer& customer, Fleet& fleet) {
       charge.leaving = !stays;
     }
     charge.shadow = is(shadow, *node) && !is(owner, *node);
- if (is(owner, *node) || is(gate, *node)) charge.load = customer.load();
+    if (is(owner, *node) || is(gate, *node)) charge.load = customer.load();
     if (is(owner, *node) && gate) charge.partners.push_back(gate->node);
     if (is(owner, *node) && shadow) charge.partners.push_back(shadow->node);
   };

@@ -70,7 +70,7 @@ Json to_json(const CustomerFacts& facts, bool with_config) {
             {"packets_per_s", facts.figures.packets_per_s()},
             {"sessions", facts.figures.sessions()},
             {"established", facts.figures.established()},
- {"resets", facts.figures.resets()}};
+            {"resets", facts.figures.resets()}};
   if (!facts.move.is_null()) view["move"] = facts.move;
   if (!facts.problem.empty()) view["problem"] = facts.problem;
   if (with_config) view["config"] = config::to_json(config::redacted(facts.stored->config));
@@ -146,7 +146,7 @@ Json node_view(const Leader& leader, const Node& node) {
             {"memory_planned_bytes", node.usage.memory},
             {"counters", node.counters}};
   if (node.record.refill) view["refilling"] = true;
- if (node.leaving) view["stopping"] = true;
+  if (node.leaving) view["stopping"] = true;
   if (node.draining()) view["drain"] = drain_view(cell, node, leader.drains.progress(node));
   return view;
 }

@@ -175,7 +175,7 @@ NodeConfig read_config(const Value& root, Role role) {
             {"memory_mb", number(config.memory_mb, 1, 64 << 20)},
             {"copy_mb_per_s", number(config.copy_mb_per_s, 1, 100'000)},
             {"drain_timeout_s", number(config.drain_timeout_s, 0, 86'400)},
-{"data_dir", text(config.data_dir)},
+            {"data_dir", text(config.data_dir)},
             {"power_status_command", text(config.power_status_command)},
             {"insecure", flag(config.insecure)},
             {"key_file", text(config.key_file)},

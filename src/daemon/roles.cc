@@ -27,7 +27,7 @@ constexpr Duration kResignWithin = 1s;  // after which the others would take ove
 class StopOnSignal {
  public:
   StopOnSignal(EventLoop& loop, Duration leave_within) {
- leave_within_ = leave_within;
+    leave_within_ = leave_within;
     loop_ = &loop;
     struct sigaction action {};
     action.sa_flags = static_cast<int>(SA_RESTART | SA_RESETHAND);
@@ -90,7 +90,7 @@ controller::Options options_for(const NodeConfig& config, Incarnation incarnatio
                               .seed = runtime::random_bits(),
                               .controllers = config.controllers,
                               .admin_token_hash = config.admin_token_sha256,
- .wall_clock = [] { return std::time(nullptr); }};
+                              .wall_clock = [] { return std::time(nullptr); }};
   if (!config.power_status_command.empty()) options.power_status = std::bind_front(&PowerHook::ask, &hook);
   return options;
 }
@@ -148,7 +148,8 @@ Result<> run_node(const NodeConfig& config, Role role) {
   if (!opened) return opened.error();
   EventLoop& loop = **opened;
   loop.set_linger(config.linger_us * 1us);
-  const StopOnSignal stop_on_signal(loop, role == Role::controller ? kResignWithin : config.drain_timeout_s * 1s);
+  const StopOnSignal stop_on_signal(loop,
+                                    role == Role::controller ? kResignWithin : config.drain_timeout_s * 1s);
   if (config.credentials) {
     loop.secure_streams(*config.credentials);
   } else {

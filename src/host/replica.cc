@@ -248,7 +248,7 @@ void Replica::report(Time now, proto::ReplicaReport& report) {
   report.set_memory_bytes(summary.memory_bytes);
   report.set_sessions(summary.sessions);
   report.set_established(summary.established);
- report.set_resets(sandbox()->resets());
+  report.set_resets(sandbox()->resets());
   report.set_recovering(summary.recovering);
   // A follower's count jumps with each batch of counters.
   if (!tenure_.is_serving()) meter_ = {};

@@ -57,8 +57,8 @@ class Restarter final : public runtime::Node {
     spdlog::error("event=fenced action=starting_afresh");
     settings_.self.incarnation = Incarnation{mix(raw(settings_.self.incarnation))};
     member_.reset();
- member_ = make_(settings_);
- if (leaving_) member_->leave();
+    member_ = make_(settings_);
+    if (leaving_) member_->leave();
   }
 
   void on_closed(runtime::StreamId stream, runtime::CloseReason reason) override {
@@ -78,7 +78,7 @@ class Restarter final : public runtime::Node {
   Settings settings_;
   MakeMember make_;
   std::unique_ptr<Member> member_;
- bool leaving_ = false;
+  bool leaving_ = false;
 };
 
 }  // namespace
