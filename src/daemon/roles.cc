@@ -2,6 +2,7 @@
 
 #include <csignal>
 
+#include <fmt/chrono.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
@@ -152,6 +153,7 @@ Result<> run_node(const NodeConfig& config, Role role) {
                                     role == Role::controller ? kResignWithin : config.drain_timeout_s * 1s);
   if (config.credentials) {
     loop.secure_streams(*config.credentials);
+    spdlog::info("event=certificate expires={:%F}", fmt::gmtime(config.credentials->expiry().time_since_epoch().count()));
   } else {
     spdlog::warn(
         "event=insecure cause=\"node.yaml says so; anybody who can reach this node can command it\"");

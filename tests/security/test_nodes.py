@@ -1,7 +1,9 @@
 """Attacks from the site's own network: with no key, with a bystander's, and with that of a customer's owner."""
 
+import hashlib
 import os
 import random
+import re
 import socket
 import ssl
 import time
@@ -202,3 +204,33 @@ def test_noise_and_slow_connections_cost_no_packet(target):
 
 def random_header(kind, noise):
     return 1, noise.randbytes(16), noise.getrandbits(64), kind, *(noise.getrandbits(64) for _ in range(4))
+
+
+# ---- Renewal
+
+
+def test_nodes_take_up_new_keys_one_at_a_time_without_a_reset(target):
+    site = target.site
+    for name in ("host-0", "io-0", "host-1"):
+        target.world.run(f"perch renew site {name}")
+        site.perch(f"drain {name}")
+        site.kill(name)
+        site.start(name)
+        eventually(lambda: (target.world.folder / f"{name}.log").read_text().count("event=certificate") == 2)
+        eventually(lambda: target.node(name)["state"] == "up")
+        site.perch(f"undrain {name}")
+        site.perch(f"move victim --to {name}")
+        target.await_service()
+
+
+def test_a_lost_admin_token_is_replaced_through_the_node_file(target):
+    site, folder = target.site, target.world.folder / "site"
+    old, new = re.search(r"perch_\w+", (folder / "admin.yaml").read_text())[0], "perch_" + os.urandom(32).hex()
+    old_hash, new_hash = (hashlib.sha256(token.encode()).hexdigest() for token in (old, new))
+    target.world.run(f"cp site/admin.yaml old.yaml; sed -i s/{old}/{new}/ site/admin.yaml")
+    for before, after in [(old_hash, new_hash), (new_hash, old_hash)]:  # then as if another controller, not yet edited, led
+        target.world.run(f"sed -i s/{before}/{after}/ site/controller-0/node.yaml")
+        site.kill("controller-0")
+        site.start("controller-0")
+        assert eventually(lambda: site.json("whoami")) == {"name": "admin", "role": "admin"}
+        assert "no such token" in target.world.run("perch --config old.yaml whoami 2>&1", check=False)
