@@ -104,6 +104,7 @@ class Peer final : public Scheduled {
   Running running_ = Running::yes;
   bool slow_;
   bool unread_ = false;  // it stopped reading before the end
+  size_t bytes_after_table_ = 0;
   bool table_delivered_ = false;
   Open theirs_;
   Duration hold_time_{};

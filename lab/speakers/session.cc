@@ -144,12 +144,14 @@ size_t Peer::write(Time now) {
   tcp::Connection& connection = listener_.connection();
   if (connection.unacknowledged() == 0) unacknowledged_since_ = kNever;
   if (!established()) return 0;
-  if (!feed_.sending_table() && (connection.unacknowledged() == 0 || feed_.backlog() != 0))
-    table_delivered_ = true;
+  const bool table_written = !feed_.sending_table();
+  if (!table_written) bytes_after_table_ = 0;
+  if (table_written && connection.unacknowledged() <= bytes_after_table_) table_delivered_ = true;
   if (feed_.backlog() == 0 && connection.unacknowledged() == 0) stop_awaiting_delivery(now);
   if (feed_.empty() || connection.writable() == 0) return 0;
   stage_.output.clear();
   feed_.write(stage_.output, std::min(connection.writable(), kBytesPerTurn));
+  if (table_written) bytes_after_table_ += stage_.output.size();
   connection.write(stage_.output);
   unacknowledged_since_ = std::min(unacknowledged_since_, now);
   return stage_.output.size();

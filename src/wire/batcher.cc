@@ -20,8 +20,16 @@ MutableBytes Batcher::add_datagram(Endpoint to, size_t size) { return begin_data
 
 void Batcher::flush() {
   if (datagrams_.empty()) return;
-  // They lie in memory in the order in which they were begun.
-  std::ranges::sort(datagrams_, {}, [](const Datagram& d) { return std::pair(d.peer, d.bytes.data()); });
+  // Each peer's go together, the peers in the order of their first. They lie in memory as they were begun.
+  for (auto run = datagrams_.begin(); run != datagrams_.end();) {
+    const auto rest = std::partition(run, datagrams_.end(),
+                                     [peer = run->peer](const Datagram& d) { return d.peer == peer; });
+    const auto by_age = [](const Datagram& d) { return d.bytes.data(); };
+    std::ranges::sort(run, rest, {}, by_age);
+    if (rest != datagrams_.end())
+      std::iter_swap(rest, std::ranges::min_element(rest, datagrams_.end(), {}, by_age));
+    run = rest;
+  }
   send_(datagrams_);
   datagrams_.clear();
   open_bundles_.erase(open_bundles_.begin(), open_bundles_.end());  // unlike clear(), keeps the memory
