@@ -37,8 +37,8 @@ def mean_mb(samples, begin, end, of=sum):
 
 
 def given_back(run, name, step):
-    """Of host-0, which has three full tables until the step."""
-    samples = watch(run, name, 4, customers=[FULL | {"count": 3}], load={"pps": 20_000}, steps=step, run_s=16)
+    """Of host-0, which has a full table until the step."""
+    samples = watch(run, name, 4, customers=[FULL], load={"pps": 20_000}, steps=step, run_s=16)
     before, after = (mean_mb(samples, begin, begin + 1, lambda hosts: hosts[0]) for begin in (3, 13))
     return {f"memory_left_after_{name}": after / before, f"memory_mb_before_{name}": before, f"memory_mb_after_{name}": after}
 
@@ -58,6 +58,6 @@ def over_moves(run):
 
 
 def measure(run):
-    withdrawals = [{"at_s": 4, "flap": {"customer": f"full-{n}", "away_s": 11}} for n in range(3)]
+    withdrawals = [{"at_s": 4, "flap": {"customer": "full-0", "away_s": 11}}]
     drain = [{"at_s": 4, "drain": ["host-0"]}]
     return given_back(run, "withdrawal", withdrawals) | given_back(run, "move_away", drain) | over_moves(run)

@@ -11,6 +11,7 @@ constexpr uint64_t kWasAbsent = 1;
 constexpr uint64_t kWasPresent = 2;
 
 constexpr size_t kItemsAtOnce = 64;
+constexpr size_t kNamesAtOnce = 16 << 10;
 
 // A change takes about 10 bytes, or 70 with attributes of its own. The bound keeps the table's work from
 // waiting long.
@@ -29,6 +30,17 @@ struct Names {
     if (raw(id) >= given.size()) given.resize(raw(id) + 1);
     return given[raw(id)];
   }
+
+  // True when there is room for nearly all ids. For a full table that is megabytes, too much to clear at
+  // once.
+  bool make_room(const Paths& paths) {
+    const size_t needed = paths.highest_id<Id>() + 1;
+    if (needed <= given.size() + kNamesAtOnce) return true;
+    if (needed > given.capacity()) given.reserve(needed + needed / 4);
+    given.resize(given.size() + kNamesAtOnce);
+    return false;
+  }
+
   [[nodiscard]] uint32_t distance(uint32_t name) const { return name == 0 ? 0 : newest - name + 1; }
 
   std::vector<Given> given;
@@ -62,6 +74,8 @@ class TableSender::Stream {
     progress_.pay(size);
     out_ = &out;
     full_at_ = out.size() + std::max<size_t>(size, 1);
+    if (!std::apply([&](auto&... kind) { return (kind.make_room(table_.paths) && ...); }, names_))
+      return false;
     if (!send_map(kRoutes, table_.entries)) return false;
     const bool forgot_enough = forget();
     for (size_t peer = 0; peer < table_.peers.size(); ++peer) {

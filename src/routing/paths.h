@@ -227,6 +227,10 @@ class Paths {
     return pool<Id>().serial(id);
   }
   template <class Id>
+  [[nodiscard]] size_t highest_id() const {
+    return pool<Id>().highest_id();
+  }
+  template <class Id>
   void prefetch(Id id) const {
     if (id != Id{}) pool<Id>().prefetch(id);
   }

@@ -22,6 +22,11 @@ class Pool {
  public:
   [[nodiscard]] size_t size() const { return size_; }
 
+  // No id is higher.
+  [[nodiscard]] size_t highest_id() const {
+    return pages_.empty() ? 0 : (pages_.size() - 1) * kPageSize + pages_.back().slots.size();
+  }
+
   // Lasts until the next intern().
   const T& operator[](Id id) const { return slot(id).value; }
 
