@@ -9,6 +9,9 @@ constexpr Duration kOpenTimeout = 15s;
 // Three is usual. BIRD gives up after 75% of the hold time; with four, a failover still has half of it.
 constexpr int kKeepalivesPerHoldTime = 4;
 
+// A reflector sees a crash as beginning at our last message, and the 120 s leave only 10 to spare.
+constexpr Duration kLongestInternalSilence = 5s;
+
 constexpr Duration kHoldGrace = 1s;
 constexpr Duration kLeastDefaultSendHold = 8min;  // RFC 9687, 6
 
@@ -124,7 +127,10 @@ void Channel::send_keepalive(Time now) {
   write(now, message);
 }
 
-Duration Channel::keepalive_interval() const { return Duration(hold_time()) / kKeepalivesPerHoldTime; }
+Duration Channel::keepalive_interval() const {
+  const Duration interval = Duration(hold_time()) / kKeepalivesPerHoldTime;
+  return sent_.asn == received_.asn ? std::min(interval, kLongestInternalSilence) : interval;
+}
 
 Time Channel::send_hold_deadline(Duration send_hold) const {
   if (phase_ != Phase::established || tcp_.unacknowledged() == 0) return kNever;

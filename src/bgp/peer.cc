@@ -13,6 +13,11 @@ constexpr Duration kWaitForBfd = 5s;
 // come up, is of the failure that ended the session before.
 constexpr Duration kLateBfdNews = 3s;
 
+// A reflector that is back keeps our old routes until End-of-RIB, some of them for ever.
+constexpr Duration kLongestRefresh = 100s;
+// By this long after any such deadline, a peer that stayed away has dropped them by its own timers.
+constexpr Duration kPeersMargin = 20s;
+
 }  // namespace
 
 void Peer::configure(PeerContext& context, const PeerConfig& config) {
@@ -46,6 +51,7 @@ void Peer::enrol(PeerContext& context, const PeerConfig& config) {
   counters_ = {};
   has_sent_table_ = true;  // it had none before the restart
   told_ = false;
+  stale_there_until_ = kNever;
 }
 
 void Peer::retire(PeerContext& context) {
@@ -60,6 +66,8 @@ void Peer::restart(PeerContext& context) {
   stop_export(context.table);
   awaited_ = {};
   has_sent_table_ = told_ = false;
+  if (context.now >= stale_there_until_) stale_there_until_ = kNever;
+  stale_there_until_ = std::min(stale_there_until_, context.recovery.end_of_rib_deadline());
   if (context.recovery.stale_deadline() > context.now) {
     stale_.inherit(routes(context), context.recovery.stale_deadline());
   } else {
@@ -92,6 +100,11 @@ bool Peer::on_segment(PeerContext& context, const tcp::Segment& segment, uint8_t
   Listener listener(*this, context);
   const Session::Reception reception = session_.on_segment(listener.lend(), segment);
   if (reception == Session::Reception::bad_signature) ++counters_.bad_signatures;
+  // An End-of-RIB counts once it has arrived: the connection may yet be lost with it.
+  if (const Channel* channel = session_.established();
+      channel != nullptr && !owes_end_of_rib_ && channel->tcp().unacknowledged() == 0) {
+    stale_there_until_ = kNever;
+  }
   return reception != Session::Reception::unwanted;
 }
 
@@ -105,19 +118,25 @@ void Peer::poll(PeerContext& context, tcp::SegmentSink& out) {
   } else if (context.now >= quiet) {
     for (const AfiSafi kind : kAfiSafis) on_end_of_rib(context, kind);
   }
+  // From a timer, as long work waits its turn, for an allowance, and for a shadow that is behind.
+  if (context.now >= end_of_rib_deadline()) {
+    send_end_of_rib(context);
+    context.eventful = true;
+  }
   Listener listener(*this, context);
   session_.poll(listener.lend(), out);
 }
 
 Time Peer::next_deadline() const {
-  return std::min({session_.next_deadline(), stale_.deadline(), quiet_deadline()});
+  return std::min({session_.next_deadline(), stale_.deadline(), quiet_deadline(), end_of_rib_deadline()});
 }
 
-void Peer::report_to(Recovery::Progress& progress) const {
+void Peer::report_to(Recovery::Progress& progress, const routing::Table& table) const {
   if (retired() || session_.settings().shutdown) return;
   const bool connected = session_.established() != nullptr;
   if (!told_) progress.told = false;
   if (!told_ && connected) progress.owing = true;
+  if (is_reflector() && exporting_ && table.has_updates(id_)) progress.sending = true;
   if (has_sent_table_) return;
   (connected ? progress.feeding : progress.missing) = true;
   if (!is_reflector()) progress.customers = false;
@@ -138,6 +157,7 @@ void Peer::on_established(PeerContext& context, const Channel& channel) {
   awaited_ = channel.families() - AfiSafiSet{AfiSafi::rt_constraint};
   last_update_ = context.now;
   owes_end_of_rib_ = true;
+  if (context.now - kPeersMargin >= stale_there_until_) stale_there_until_ = kNever;
   if (channel.families().has(AfiSafi::rt_constraint)) send_memberships(context.now);
   start_export_if_allowed(context);
   context.eventful = true;
@@ -146,6 +166,8 @@ void Peer::on_established(PeerContext& context, const Channel& channel) {
 void Peer::on_down(PeerContext& context, const Channel& channel, bool graceful) {
   stop_export(context.table);
   awaited_ = {};
+  if (graceful && is_reflector())
+    stale_there_until_ = std::min(stale_there_until_, context.now + kLongestRefresh);
   graceful ? stale_.keep(context.now, routes(context), channel) : stale_.flush_all(routes(context));
   context.eventful = true;
 }

@@ -18,6 +18,7 @@ struct PeerContext {
   const Recovery& recovery;
   Random& random;
   Duration beat_offset;
+  bool host_is_full = false;
   bool eventful = false;  // set by a peer when something has happened that may concern the others
 };
 
@@ -71,7 +72,7 @@ class Peer {
   // Whether the last change of config has yet to be worked through the routes that it is sent.
   bool is_catching_up(const routing::Table& table, bool wait_for_slow_reader);
 
-  void report_to(Recovery::Progress& progress) const;
+  void report_to(Recovery::Progress& progress, const routing::Table& table) const;
   [[nodiscard]] nlohmann::json describe(Time now, const routing::Table& table) const;  // peer_report.cc
 
   [[nodiscard]] PeerKey key() const { return {circuit_, session_.settings().remote}; }
@@ -85,8 +86,8 @@ class Peer {
 
   template <class Archive>
   void fields(Archive& archive) {
-    archive(circuit_, id_, session_, stale_, counters_, last_update_, awaited_, exporting_, owes_end_of_rib_,
-            view_changed_, awaits_bfd_, has_sent_table_, told_);
+    archive(circuit_, id_, session_, stale_, counters_, last_update_, stale_there_until_, awaited_,
+            exporting_, owes_end_of_rib_, view_changed_, awaits_bfd_, has_sent_table_, told_);
     archive.require(!exporting_ || session_.established() != nullptr);
   }
 
@@ -111,6 +112,9 @@ class Peer {
   [[nodiscard]] uint32_t fresh_routes(const routing::Table& table) const;
 
   // peer_output.cc
+  [[nodiscard]] Time end_of_rib_deadline() const {
+    return owes_end_of_rib_ && exporting_ ? stale_there_until_ : kNever;
+  }
   void update_export(PeerContext& context, const PeerConfig& before);
   void send_memberships(Time now);
   void update_memberships(Time now, std::span<const config::ExtendedCommunity> before);
@@ -124,7 +128,8 @@ class Peer {
   StaleRoutes stale_;
   PeerCounters counters_;
   Time last_update_{};
-  AfiSafiSet awaited_;  // the End-of-RIBs that have yet to come in this session
+  Time stale_there_until_ = kNever;  // while the peer may hold routes from an earlier session of ours
+  AfiSafiSet awaited_;               // the End-of-RIBs that have yet to come in this session
   bool exporting_ = false;
   bool owes_end_of_rib_ = false;
   bool view_changed_ = false;

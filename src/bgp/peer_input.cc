@@ -13,6 +13,8 @@ constexpr Duration kQuiet = 5s;
 
 constexpr Duration kRetryAfterLimit = 60s;
 
+constexpr uint64_t kMemoryOnAFullHost = 256 << 10;
+
 struct Usage {
   uint64_t routes = 0;
   uint64_t memory_bytes = 0;
@@ -44,7 +46,9 @@ Notification prefix_limit(AfiSafiSet families, uint32_t limit) {
 }  // namespace
 
 Peer::Effort Peer::read(PeerContext& context, size_t budget) {
-  const Usage allowed = Usage::allowed(config_.router().customer.limits);
+  Usage allowed = Usage::allowed(config_.router().customer.limits);
+  // A host that is out of memory takes in no new table but a tiny one. Sessions that have sent theirs go on.
+  if (context.host_is_full && !awaited_.empty()) allowed.memory_bytes = kMemoryOnAFullHost;
   Listener listener(*this, context);
   const SessionContext lent = listener.lend();
   Effort effort;

@@ -56,8 +56,7 @@ bool Peer::can_send_end_of_rib(const routing::Table& table, const Recovery& reco
   if (!owes_end_of_rib_ || !exporting_) return false;
   if (!recovery.active() || told_) return !table.is_sweeping(id_);
   // It removes whatever the peer still has from before the restart, so all that we know must go first.
-  return recovery.overdue() ||
-         (recovery.whole_for(is_reflector()) && !table.has_work() && !table.has_updates(id_));
+  return recovery.whole_for(is_reflector()) && !table.has_work() && !table.has_updates(id_);
 }
 
 void Peer::send_end_of_rib(PeerContext& context) {

@@ -3,7 +3,8 @@
 namespace perch::bgp {
 namespace {
 
-// The promise is 120 s. The rest is for peers' timers to be late and for withdrawals to spread.
+constexpr Duration kPromise = 120s;
+// The rest is for peers' timers to be late and for withdrawals to spread.
 constexpr Duration kBudget = 110s;
 // Leaves time to send our own withdrawals before End-of-RIB is forced.
 constexpr Duration kGiveUpAfter = 100s;
@@ -48,14 +49,16 @@ void Recovery::advance(Time now, const Progress& progress) {
   backbone_ = progress.backbone || given_up;
   const bool waiting = progress.feeding || (progress.missing && now < began_ + kWaitForMissingPeers);
   if (deferring() && (!waiting || now >= deferral_deadline())) stage_ = Stage::advertising;
-  if (now >= origin_ + kBudget) stage_ = Stage::overdue;
-  if (progress.told || (given_up && !progress.owing)) stage_ = Stage::over;
+  if (now >= end_of_rib_deadline()) stage_ = Stage::overdue;
+  // An End-of-RIB that was forced soon after a late start must not end the pacing.
+  const bool pacing = overdue() && !given_up && (progress.feeding || progress.sending);
+  if ((progress.told && !pacing) || (given_up && !progress.owing)) stage_ = Stage::over;
 }
 
 Time Recovery::next_deadline(Time now) const {
   Time next = kNever;
   for (const Time time :
-       {began_ + kWaitForMissingPeers, deferral_deadline(), origin_ + kGiveUpAfter, origin_ + kBudget}) {
+       {began_ + kWaitForMissingPeers, deferral_deadline(), origin_ + kGiveUpAfter, end_of_rib_deadline()}) {
     if (active() && time > now) next = std::min(next, time);
   }
   return next;
@@ -74,6 +77,12 @@ Open Recovery::offer(Time now, const SessionSettings& settings, bool told) const
   offer_restart(open, continues_predecessor ? left : kBudget, settings.internal(), active() && !told,
                 told || continues_predecessor);
   return open;
+}
+
+// GoBGP keeps old routes even when the F bits are clear, so a late start does not put this off.
+Time Recovery::end_of_rib_deadline() const {
+  if (!fault_) return kNever;
+  return (began_ < *fault_ + kPromise ? *fault_ : origin_) + kBudget;
 }
 
 Time Recovery::stale_deadline() const { return origin_ == fault_ ? origin_ + kGiveUpAfter : began_; }

@@ -22,6 +22,7 @@ class Recovery {
     bool backbone = true;   // a reflector has, and no other is in the middle of it
     bool told = true;       // every peer has been sent End-of-RIB
     bool owing = false;     // one that is connected has not
+    bool sending = false;   // a reflector has yet to be sent some routes
   };
 
   // With no outage there is nothing to recover.
@@ -39,6 +40,8 @@ class Recovery {
   [[nodiscard]] bool whole_for(bool reflector) const { return customers_ && (reflector || backbone_); }
   // When routes from before the restart must go.
   [[nodiscard]] Time stale_deadline() const;
+  // When the peers must be told to drop theirs, however little they have been sent.
+  [[nodiscard]] Time end_of_rib_deadline() const;
 
   template <class Archive>
   void fields(Archive& archive) {

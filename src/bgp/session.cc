@@ -153,6 +153,12 @@ SessionState Session::state(Time now) const {
   return settings_.shutdown || now < idle_until_ ? SessionState::idle : SessionState::active;
 }
 
+bool Session::has_said_all() const {
+  return std::ranges::all_of(channels_, [](const Channel& channel) {
+    return channel.tcp().closed() || channel.tcp().unacknowledged() == 0;
+  });
+}
+
 size_t Session::buffered_bytes() const {
   size_t bytes = 0;
   for (const Channel& channel : channels_) bytes += channel.tcp().buffered_bytes();

@@ -95,6 +95,7 @@ class Session {
   [[nodiscard]] SessionState state(Time now) const;
   [[nodiscard]] Time idle_until() const { return idle_until_; }
   [[nodiscard]] bool has_connections() const { return !channels_.empty(); }
+  [[nodiscard]] bool has_said_all() const;
   [[nodiscard]] size_t buffered_bytes() const;
   [[nodiscard]] const SessionSettings& settings() const { return settings_; }
   [[nodiscard]] const Ending* last_ending() const { return last_ending_.get(); }

@@ -46,6 +46,13 @@ void Speaker::restart(Time now, std::optional<Duration> outage) { state_->restar
 void Speaker::shut_down(Time now) { state_->shut_down(now); }
 
 uint32_t Speaker::resets() const { return state_->resets(); }
+
+bool Speaker::has_taken_leave() const { return state_->has_taken_leave(); }
+
+void Speaker::set_host_full(bool full) { state_->set_host_full(full); }
+
+bool Speaker::is_host_full() const { return state_->is_host_full(); }
+
 Summary Speaker::summary() const { return state_->summary(); }
 
 Result<nlohmann::json> Speaker::query(Time now, std::string_view what,

@@ -76,6 +76,13 @@ class Speaker {
   void restart(Time now, std::optional<Duration> outage);
   void shut_down(Time now);
 
+  // It has been shut down, and every peer has acknowledged its NOTIFICATION.
+  [[nodiscard]] bool has_taken_leave() const;
+
+  // While it is, a session that is still sending its table is closed as if over the customer's own limit.
+  void set_host_full(bool full);
+  [[nodiscard]] bool is_host_full() const;
+
   [[nodiscard]] Summary summary() const;  // takes constant time
   [[nodiscard]] uint32_t resets() const;  // of all its sessions
 

@@ -124,6 +124,11 @@ void Speaker::State::shut_down(Time now) {
   glance_at_all();
 }
 
+bool Speaker::State::has_taken_leave() const {
+  return !running_ &&
+         std::ranges::all_of(peers_, [](const Peer& peer) { return peer.session().has_said_all(); });
+}
+
 void Speaker::State::save(Saver& archive) {
   fields(archive);
   archive(next_deadline_, has_work_, has_paced_work_);

@@ -33,6 +33,9 @@ class Speaker::State {
     return has_work_ || table_.has_work() || (with_backbone_allowance && has_paced_work_);
   }
   [[nodiscard]] Time next_deadline() const { return refusals_.empty() ? next_deadline_ : Time{}; }
+  void set_host_full(bool full) { host_is_full_ = full; }
+  [[nodiscard]] bool is_host_full() const { return host_is_full_; }
+  [[nodiscard]] bool has_taken_leave() const;
   [[nodiscard]] Summary summary() const;
   [[nodiscard]] uint32_t resets() const;
   [[nodiscard]] nlohmann::json describe_peers(Time now) const;
@@ -54,10 +57,10 @@ class Speaker::State {
   template <class Archive>
   void fields(Archive& archive) {
     archive(peers_, refusals_, recovery_, random_, beat_offset_, revision_, configured_at_, review_at_,
-            next_reader_, next_writer_, running_);
+            next_reader_, next_writer_, running_, host_is_full_);
   }
 
-  PeerContext context_at(Time now) { return {now, table_, recovery_, random_, beat_offset_}; }
+  PeerContext context_at(Time now) { return {now, table_, recovery_, random_, beat_offset_, host_is_full_}; }
   [[nodiscard]] std::optional<size_t> find(const PeerKey& key) const;
   void refuse(const Envelope& envelope, const tcp::Segment& segment, std::string_view md5_key);
   void apply_config(PeerContext& context);
@@ -90,6 +93,7 @@ class Speaker::State {
   uint32_t next_reader_ = 0;
   uint32_t next_writer_ = 0;
   bool running_ = false;
+  bool host_is_full_ = false;
 
   // Derived from the above.
   std::vector<Glance> glances_;

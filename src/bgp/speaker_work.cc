@@ -79,7 +79,7 @@ void Speaker::State::review(PeerContext& context) {
 
 Recovery::Progress Speaker::State::recovery_progress() const {
   Recovery::Progress progress{.feeding = table_.has_work()};
-  for (const Peer& peer : peers_) peer.report_to(progress);
+  for (const Peer& peer : peers_) peer.report_to(progress, table_);
   const auto has_sent_backbone = [](const Peer& peer) {
     return peer.is_reflector() && peer.has_sent_table();
   };

@@ -28,8 +28,8 @@ class Host final : public node::Member {
       : Member(settings, proto::ROLE_HOST, network),
         channels_(settings.self.incarnation, network,
                   [this](runtime::StreamId stream) { on_channel_closed(stream); }),
-        surroundings_{fabric(), channels_, Pacer(settings.copy_bytes_per_s),
-                      Pacer(settings.copy_bytes_per_s)} {}
+        surroundings_{fabric(), channels_, Pacer(settings.copy_bytes_per_s), Pacer(settings.copy_bytes_per_s),
+                      Room(settings.memory_bytes)} {}
 
  private:
   void on_bundle(Time now, const node::Bundle& bundle) override;
@@ -51,6 +51,7 @@ class Host final : public node::Member {
   void on_channel_closed(runtime::StreamId stream);
   void assign(Time now, const proto::Assign& order);
   void release(Time now, const proto::Release& order);
+  void forget(CustomerId id);
   void query(Time now, const proto::Query& query);
 
   void attend(Time now, CustomerId id, Replica& replica);
@@ -180,8 +181,18 @@ void Host::assign(Time now, const proto::Assign& order) {
 void Host::release(Time now, const proto::Release& order) {
   const CustomerId id{order.customer()};
   mark_changed(id);
-  if (Replica* replica = find(id); replica != nullptr && order.deleted()) replica->shut_down(now);
-  if (!tenure(id).release(now, order.deleted() ? Epoch{~0u} : Epoch{order.started_epoch()})) return;
+  if (Replica* replica = find(id); replica != nullptr && order.deleted()) {
+    replica->dismiss(now);
+    agenda_.wake(id);
+  } else if (order.deleted()) {
+    tenure(id).resign(now);
+  } else if (tenure(id).release(now, Epoch{order.started_epoch()})) {
+    forget(id);
+  }
+}
+
+void Host::forget(CustomerId id) {
+  mark_changed(id);
   replicas_.erase(id);
   held_.erase(id);
   scheduler_.forget(id);
@@ -213,7 +224,12 @@ Time Host::work(Time now, bool liveness_changed) {
   }
   const Time channels_at = channels_.poll(now);
   for (const CustomerId id : agenda_.take_due(now)) {
-    if (Replica* replica = find(id)) attend(now, id, *replica);
+    Replica* replica = find(id);
+    if (replica == nullptr) continue;
+    attend(now, id, *replica);
+    if (!replica->may_go(now)) continue;
+    tenure(id).resign(now);
+    forget(id);
   }
   if (scheduler_.empty() && surroundings_.discarded.empty() && now < recovery_.due_at()) {
     return std::min({channels_at, agenda_.next(), recovery_.due_at()});
@@ -227,6 +243,7 @@ Time Host::work(Time now, bool liveness_changed) {
 void Host::attend(Time now, CustomerId id, Replica& replica) {
   const Suspect suspect(id);
   agenda_.set(id, replica.attend(now));
+  if (replica.may_go(now)) agenda_.wake(id);
   replica.has_work(now) ? scheduler_.add(id) : scheduler_.on_idle(id);
   recovery_.set_waiting(
       id, replica.wants_allowance(now) ? std::optional(replica.sandbox()->summary().routes) : std::nullopt);

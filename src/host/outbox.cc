@@ -32,7 +32,7 @@ Time Outbox::release(Time now, Feed::Standing shadow, uint64_t head, bool hears_
   if (!hears_gate) return kNever;
   const bool overdue = !held_.empty() && now - held_.front().at >= ownership::kAloneAfter;
   alone_ = alone_ || overdue || shadow.progress == Feed::Progress::absent;
-  if (alone_) release_all();
+  if (alone_) release_through(head);
   return held_.empty() ? kNever : held_.front().at + ownership::kAloneAfter;
 }
 

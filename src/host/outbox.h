@@ -51,7 +51,6 @@ class Outbox {
   Time release(Time now, Feed::Standing shadow, uint64_t head, bool hears_gate);
 
   [[nodiscard]] bool empty() const { return held_.empty(); }
-  void release_all() { release_through(~uint64_t{0}); }
 
  private:
   struct Held {

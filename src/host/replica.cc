@@ -4,6 +4,7 @@
 
 #include "base/overloaded.h"
 #include "base/random.h"
+#include "ownership/timing.h"
 
 namespace perch::host {
 namespace {
@@ -25,6 +26,11 @@ Replica::Replica(ownership::Seat seat, ownership::Tenure& tenure, config::Router
       follower_(seat.customer, holding_, host) {
   holding_.assign(std::move(config));
   tenure_.attach(this);
+}
+
+Replica::~Replica() {
+  tenure_.attach(nullptr);
+  host_.room.recount(memory_bytes_, 0);
 }
 
 bool Replica::on_frame_otherwise(Time now, node::Link& gate, Epoch epoch, const wire::Frame& frame) {
@@ -85,6 +91,7 @@ void Replica::on_closed(Time now, runtime::StreamId stream) {
 void Replica::take_over(Time now, const ownership::Serve& serve) {
   follower_.finish(now);
   deaf_since_.reset();
+  shut_down_ = false;
   outbox_.open(host_.fabric, host_.fabric.watch(tenure_.gate()), seat_.customer, serve.epoch);
 
   const bool resumes = holding_.journal().has_history() && holding_.journal().head() >= serve.mark;
@@ -122,11 +129,10 @@ void Replica::step_down(Time now) {
   feed_.end(tenure_.epoch());
 }
 
-void Replica::shut_down(Time now) {
-  if (!tenure_.is_serving()) return;
-  holding_.sandbox()->shut_down(now, outbox_.output());
-  write_journal(now, false);
-  outbox_.release_all();
+void Replica::dismiss(Time now) { go_by_ = std::min(go_by_, now + ownership::kLeaveTaking); }
+
+bool Replica::may_go(Time now) const {
+  return go_by_ != kNever && (now >= go_by_ || sandbox() == nullptr || sandbox()->has_taken_leave());
 }
 
 void Replica::write_journal(Time now, bool with_counters) {
@@ -151,7 +157,10 @@ Time Replica::attend(Time now) {
   for (const Time due : {holding_.upload_due_at(), follower_.work_due_at()}) {
     if (due > now) deadline = std::min(deadline, due);
   }
-  return std::min(deadline, tenure_.poll(now));
+  const uint64_t before =
+      std::exchange(memory_bytes_, sandbox() != nullptr ? sandbox()->summary().memory_bytes : 0);
+  host_.room.recount(before, memory_bytes_);
+  return std::min({deadline, go_by_, tenure_.poll(now)});
 }
 
 // While the gate is silent so is every peer, through no fault of theirs: their timers must not run out.
@@ -171,6 +180,7 @@ Time Replica::serve(Time now) {
   if (is_running()) {
     if (const config::Router* config = holding_.unapplied_config())
       sandbox.configure(now, *config, outbox_.output());
+    if (go_by_ != kNever && !std::exchange(shut_down_, true)) sandbox.shut_down(now, outbox_.output());
     if (hears_gate && sandbox.next_deadline() <= now) sandbox.poll(now, outbox_.output());
     if (sandbox.has_journal()) write_journal(now, now >= counters_at_);
   }
@@ -201,7 +211,10 @@ uint32_t Replica::work(Time now, uint32_t allowance) {
   if (!is_recovering()) allowance = kNoLimit;
   if (!upload_due ||
       (!holding_.has_urgent_upload(now) && ++slices_since_upload_ <= (is_behind() ? kBatchesPerChunk : 1))) {
-    if (has_own_work(now, allowance > 0)) return holding_.sandbox()->work(now, allowance, outbox_.output());
+    if (has_own_work(now, allowance > 0)) {
+      holding_.sandbox()->set_host_full(now, host_.room.is_full(), outbox_.output());
+      return holding_.sandbox()->work(now, allowance, outbox_.output());
+    }
     if (follower_.work_due_at() <= now) {
       if (const auto marker = follower_.work(now)) tenure_.on_caught_up(*marker);
       return 0;

@@ -13,7 +13,7 @@ namespace perch::host {
 class Replica final : public ownership::Copy {
  public:
   Replica(ownership::Seat seat, ownership::Tenure& tenure, config::Router config, Surroundings& host);
-  ~Replica() override { tenure_.attach(nullptr); }
+  ~Replica() override;
   Replica(const Replica&) = delete;
 
   // False if the gate and this host disagree on the epoch.
@@ -31,7 +31,10 @@ class Replica final : public ownership::Copy {
   void on_assign(Time now, const proto::Assign& order, std::optional<config::Router> config);
   void on_message(Time now, runtime::StreamId stream, Incarnation from, const Message& message);
   void on_closed(Time now, runtime::StreamId stream);
-  void shut_down(Time now);
+
+  // The customer is deleted. Whoever serves tells the peers, and the shadow stays in case that falls to it.
+  void dismiss(Time now);
+  [[nodiscard]] bool may_go(Time now) const;
 
   // Timers, config, the journal and held segments: all that is quick. Returns when to call it again.
   Time attend(Time now);
@@ -81,7 +84,10 @@ class Replica final : public ownership::Copy {
   std::optional<Time> deaf_since_;
   Time counters_at_{};
   Time announced_at_{};
+  Time go_by_ = kNever;
+  bool shut_down_ = false;
   uint32_t slices_since_upload_ = 0;
+  uint64_t memory_bytes_ = 0;  // as the host has counted it
 
   node::RateMeter meter_;
   std::tuple<proto::ReplicaReport::State, Epoch, Epoch, Revision, Revision, bool> reported_;

@@ -57,7 +57,7 @@ class RecoveryBudget {
   // Recovery goes on without a controller.
   static constexpr uint32_t kLeastPerS = 10'000;
 
-  Rate rate_{kLeastPerS, 20ms};
+  Rate rate_{kLeastPerS, 100ms};  // what a short stall has cost is made up
   TokenBucket bucket_;
   std::map<CustomerId, uint64_t> waiting_;
 };

@@ -24,12 +24,30 @@ class Pacer {
   TokenBucket bucket_;
 };
 
+// The memory of all sandboxes, by their own count.
+class Room {
+ public:
+  explicit Room(uint64_t host_bytes) : host_bytes_(host_bytes) {}
+
+  void recount(uint64_t before, uint64_t after) { used_ += after - before; }
+
+  // The controller fills a host to 85%, and beyond that only with sandboxes that have nowhere else to go.
+  [[nodiscard]] bool is_full() const { return used_ + kProcessBytes > host_bytes_ / 100 * 88; }
+
+ private:
+  static constexpr uint64_t kProcessBytes = 24 << 20;
+
+  uint64_t host_bytes_;
+  uint64_t used_ = 0;
+};
+
 // What the replicas of one host share.
 struct Surroundings {
   node::Fabric& fabric;
   Channels& channels;
   Pacer uploads;
   Pacer downloads;
+  Room room;
   std::vector<std::unique_ptr<sandbox::Sandbox>> discarded;  // freed a slice at a time
   Request last_request{};
 

@@ -7,7 +7,6 @@
 #include "node/rate_meter.h"
 #include "ownership/gate.h"
 
-
 namespace perch::io {
 
 // A customer at an I/O node. What every frame needs comes first.
@@ -31,7 +30,6 @@ struct Customer {
   Attachment attachment;
   ownership::Gate gate;
 
-  
   std::vector<node::Watch> watches;
 
   enum class Standing : uint8_t {
@@ -41,6 +39,7 @@ struct Customer {
     deleted,   // lets the sandbox's last words out
   };
   Standing standing = Standing::dropped;
+  bool has_stand_in = false;
   Time drop_at{};
   Time drop_by{};
 

@@ -6,6 +6,7 @@
 #include "io/frame_path.h"
 #include "node/agenda.h"
 #include "node/member.h"
+#include "ownership/timing.h"
 
 namespace perch::io {
 namespace {
@@ -16,7 +17,7 @@ using Standing = Customer::Standing;
 // A gate that has left relays until no frame has come for a while, or a switch has had ample time to learn.
 constexpr Duration kQuiet = 1s;
 constexpr Duration kLongestRelay = 10s;
-constexpr Duration kLastWords = 500ms;
+constexpr Duration kStandInLogGap = 1s;
 
 class IoNode final : public node::Member {
  public:
@@ -40,6 +41,7 @@ class IoNode final : public node::Member {
   Customer& find_or_add(CustomerId id);
   void attend(Time now, Customer& customer);
   void watch_peers(Customer& customer);
+  void note_stand_in(Time now, Customer& customer);
   void follow_steering(Customer& customer);
   Time linger(Time now, Customer& customer);
 
@@ -48,6 +50,8 @@ class IoNode final : public node::Member {
   std::set<CustomerId> held_;                                             // those that are not dropped
   std::set<CustomerId> changed_;
   node::Agenda agenda_;
+  uint64_t stand_ins_ = 0;
+  Time next_stand_in_log_{};
 };
 
 proto::GateReport report_of(const Customer& customer) {
@@ -140,7 +144,7 @@ void IoNode::release(Time now, const proto::Release& order) {
   if (customer.standing == Standing::dropped || customer.standing == Standing::deleted) return;
   if (order.deleted()) {
     customer.standing = Standing::deleted;
-    customer.drop_by = now + kLastWords;
+    customer.drop_by = now + ownership::kLeaveTaking;
   } else if (customer.standing == Standing::assigned && customer.gate.release(Epoch{order.started_epoch()})) {
     customer.standing = Standing::released;
     customer.drop_by = now + kLongestRelay;
@@ -172,6 +176,7 @@ void IoNode::attend(Time now, Customer& customer) {
                 raw(customer.id), raw(next), customer.gate.last_pause() / 1us);
     watch_peers(customer);
   }
+  note_stand_in(now, customer);
   follow_steering(customer);
 
   agenda_.set(customer.id, std::min(gate_at, linger_at));
@@ -187,6 +192,17 @@ void IoNode::watch_peers(Customer& customer) {
   std::vector<node::Watch> watches;
   for (const ownership::Process& peer : customer.gate.peers()) watches.push_back(fabric().watch(peer));
   customer.watches = std::move(watches);
+}
+
+// One stall of a host starts one for each of its customers, and a busy host stalls often.
+void IoNode::note_stand_in(Time now, Customer& customer) {
+  const ownership::Steering steering = customer.gate.steering();
+  if (std::exchange(customer.has_stand_in, steering.stand_in != nullptr) || !customer.has_stand_in) return;
+  ++stand_ins_;
+  if (now < next_stand_in_log_) return;
+  next_stand_in_log_ = now + kStandInLogGap;
+  spdlog::info("event=standing_in customer={} epoch={} owner={} shadow={} total={}", raw(customer.id),
+               raw(steering.epoch), steering.owner->node, steering.stand_in->node, stand_ins_);
 }
 
 void IoNode::follow_steering(Customer& customer) {
@@ -208,7 +224,7 @@ void IoNode::follow_steering(Customer& customer) {
 Time IoNode::linger(Time now, Customer& customer) {
   if (customer.standing == Standing::assigned || customer.standing == Standing::dropped) return kNever;
   if (customer.standing == Standing::deleted) {
-    customer.drop_at = customer.drop_by;
+    customer.drop_at = customer.gate.has_speaker() ? customer.drop_by : now;
   } else if (now >= customer.drop_at && customer.steering == Kind::relay) {
     const bool quiet = customer.drop_at != Time{} && customer.packets == 0;
     if (!quiet) customer.drop_at = std::min(now + kQuiet, customer.drop_by);
@@ -228,6 +244,7 @@ Time IoNode::linger(Time now, Customer& customer) {
 void IoNode::report(Time now, proto::Report& report, bool all) {
   if (all) {
     changed_.insert(held_.begin(), held_.end());
+    (*report.mutable_counters())["stand_ins"] = stand_ins_;
     for (size_t i = 0; i < kDropNames.size(); ++i) {
       (*report.mutable_counters())[fmt::format("dropped_{}", kDropNames[i])] = path_.drops()[i];
     }

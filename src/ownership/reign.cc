@@ -98,6 +98,11 @@ bool Reign::is_deserted() const {
   return owner_liveness() >= Liveness::down && shadow_liveness() >= Liveness::down;
 }
 
+bool Reign::is_over() const {
+  return (is_promoted() ? shadow_ : owner_).left ||
+         (owner_liveness() == Liveness::gone && shadow_liveness() == Liveness::gone);
+}
+
 Duration Reign::outage(Time now) const {
   if (fault_at_) return now - *fault_at_;
   return seat_.liveness(owner()) == Liveness::up ? Duration{} : seat_.peers->silence(owner().incarnation);

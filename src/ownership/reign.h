@@ -36,6 +36,9 @@ class Reign {
   // No host of this term is left to serve.
   [[nodiscard]] bool is_deserted() const;
 
+  // Its owner has said that it is done, or no host will ever speak again.
+  [[nodiscard]] bool is_over() const;
+
   // Since the first fault from which the customer has not recovered.
   [[nodiscard]] Duration outage(Time now) const;
 

@@ -31,6 +31,12 @@ bool Tenure::release(Time now, Epoch started) {
   return true;
 }
 
+void Tenure::resign(Time now) {
+  step_down(now);
+  leave_below(Epoch{~0u});
+  if (current_) correct(current_->gate, current_->epoch);
+}
+
 void Tenure::leave_below(Epoch term) {
   floor_ = std::max(floor_, term);
   left_.erase(left_.begin(), left_.lower_bound(floor_));

@@ -41,6 +41,9 @@ class Tenure {
   // Leaves every term below `started`. False, with nothing changed, if this host is in a later one.
   bool release(Time now, Epoch started);
 
+  // Leaves every term for good, and tells the gate.
+  void resign(Time now);
+
   void on_signal(Time now, const Process& from, const Signal& signal);
 
   // The marker has come through the journal.

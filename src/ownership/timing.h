@@ -24,6 +24,9 @@ inline constexpr Duration kExpiryWait = kExpiry + kExpiry / 10;
 
 inline constexpr Duration kAloneAfter = 250ms;
 
+// The members of a deleted customer's term stay at most this long, for its peers to be told.
+inline constexpr Duration kLeaveTaking = 10s;
+
 // Signals are repeated until they have had their effect.
 inline constexpr Duration kRepeatUrgent = 5ms;
 inline constexpr Duration kRepeat = 50ms;

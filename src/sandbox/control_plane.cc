@@ -58,6 +58,8 @@ class ControlPlane::Step final : wire::FrameSink, bgp::SegmentSink, forwarding::
     poll();
   }
 
+  void on(input::HostMemory memory) { speaker_.set_host_full(memory.full); }
+
   void poll() {
     links_.poll(now_, *this, *this);
     speaker_.poll(now_, *this);

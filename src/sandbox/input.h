@@ -50,9 +50,14 @@ struct Resume {};
 struct Announce {};
 struct ShutDown {};
 
+struct HostMemory {
+  bool full = false;
+};
+
 }  // namespace input
 
-using Input = std::variant<wire::Frame, input::Poll, input::Work, input::Resolve, input::Configure,
-                           input::Restart, input::Resume, input::Announce, input::ShutDown>;
+using Input =
+    std::variant<wire::Frame, input::Poll, input::Work, input::Resolve, input::Configure, input::Restart,
+                 input::Resume, input::Announce, input::ShutDown, input::HostMemory>;
 
 }  // namespace perch::sandbox

@@ -101,6 +101,13 @@ void Sandbox::announce(Time now, Output out) { state_->journal_and_apply(now, in
 
 void Sandbox::shut_down(Time now, Output out) { state_->journal_and_apply(now, input::ShutDown{}, out); }
 
+bool Sandbox::has_taken_leave() const { return state_->control.speaker().has_taken_leave(); }
+
+void Sandbox::set_host_full(Time now, bool full, Output out) {
+  if (full != state_->control.speaker().is_host_full())
+    state_->journal_and_apply(now, input::HostMemory{full}, out);
+}
+
 bool Sandbox::has_journal() const { return !state_->journal.empty(); }
 
 Buffer Sandbox::take_journal(Time now, bool with_counters) {

@@ -74,6 +74,10 @@ class Sandbox {
 
   // Takes leave of every peer, as the customer is being deleted.
   void shut_down(Time now, Output out);
+  [[nodiscard]] bool has_taken_leave() const;
+
+  // A full host takes in no new tables.
+  void set_host_full(Time now, bool full, Output out);
 
   // The inputs since the last batch, with a digest of their outcome. `with_counters` adds the data plane's
   // counters and policers, which followers cannot derive; that makes a batch even if there were no inputs.

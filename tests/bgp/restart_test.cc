@@ -301,5 +301,38 @@ TEST_P(Restart, SendsEndOfRibByTheDeadlineEvenWithNoAllowance) {
   EXPECT_TRUE(sim.reflector(0).has(kKept));
 }
 
+TEST_P(Restart, SendsEndOfRibByTheDeadlineEvenWithNoTurnAtLongWork) {
+  start_with_routes(sim);
+  sim.works = false;
+  crash(1s);
+  sim.run_for(108s);
+  EXPECT_TRUE(sim.reflector(0).has(kGone));
+  sim.run_for(2s);
+  EXPECT_FALSE(sim.reflector(0).has(kGone));
+}
+
+TEST_P(Restart, KeepsTheDeadlineWhenItStartsTooLateToSetTheFBits) {
+  start_with_routes(sim);
+  sim.ce(0).silent = true;
+  crash(95s);
+  feed_again_but_for(sim, &sim.ce(0));
+  sim.run_for(14s);
+  EXPECT_TRUE(sim.reflector(0).end_of_ribs.empty());
+  sim.run_for(2s);
+  EXPECT_TRUE(sim.reflector(0).has_end_of_rib(AfiSafi::vpnv4));
+}
+
+TEST(Reset, EndsAReflectorsWaitForEndOfRibInTimeEvenWithNoCrash) {
+  Sim sim;
+  start_with_routes(sim);
+  go_away(sim, sim.reflector(0));
+  sim.works = false;
+  come_back(sim, sim.reflector(0));
+  sim.run_for(99s);
+  EXPECT_TRUE(sim.reflector(0).end_of_ribs.empty());
+  sim.run_for(2s);
+  EXPECT_TRUE(sim.reflector(0).has_end_of_rib(AfiSafi::vpnv4));
+}
+
 }  // namespace
 }  // namespace perch::bgp::testing

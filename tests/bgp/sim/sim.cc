@@ -96,13 +96,13 @@ void Edge::lose_state() {
 std::vector<Packet> Edge::step(Time now, const std::vector<Packet>& packets) {
   for (const Packet& packet : packets) speaker_->on_segment(now, packet.envelope, packet.bytes);
   if (speaker_->next_deadline() <= now) speaker_->poll(now, *this);
-  if (speaker_->has_work(backbone_allowance != 0))
+  if (works && speaker_->has_work(backbone_allowance != 0))
     paced_prefixes += speaker_->work(now, backbone_allowance, *this);
   return std::exchange(outbox_, {});
 }
 
 Time Edge::next_deadline() const {
-  return speaker_->has_work(backbone_allowance != 0) ? Time{} : speaker_->next_deadline();
+  return works && speaker_->has_work(backbone_allowance != 0) ? Time{} : speaker_->next_deadline();
 }
 
 MutableBytes Edge::add_segment(const Envelope& envelope, size_t size) {

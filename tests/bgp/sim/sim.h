@@ -23,6 +23,7 @@ class Edge : private SegmentSink {
 
   config::Router config;                    // edit it, then configure()
   uint32_t backbone_allowance = 1'000'000;  // for each step
+  bool works = true;                        // otherwise its host has no time for long work
   uint64_t paced_prefixes = 0;
 
   void configure(Time now);
