@@ -105,7 +105,7 @@ void Feed::end(Epoch epoch) {
 Feed::Standing Feed::standing_of(Incarnation host) const {
   const auto found = std::ranges::find(subscribers_, host, &Subscriber::host);
   if (found == subscribers_.end()) return {host == lost_ ? Progress::absent : Progress::expected};
-  if (found->state == State::following) return {Progress::following, found->applied};
+  if (found->state == State::following) return {Progress::following, found->applied, found->progress_at};
   return {found->state == State::asked ? Progress::expected : Progress::absent};
 }
 

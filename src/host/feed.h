@@ -29,6 +29,7 @@ class Feed {
   struct Standing {
     Progress progress = Progress::expected;
     uint64_t applied = 0;
+    Time progress_at{};
   };
   [[nodiscard]] Standing standing_of(Incarnation host) const;
 

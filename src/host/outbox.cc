@@ -30,10 +30,14 @@ Time Outbox::release(Time now, Feed::Standing shadow, uint64_t head, bool hears_
   }
   // An owner that hears nobody is itself the likely fault, and going on alone would spoil its shadow.
   if (!hears_gate) return kNever;
-  const bool overdue = !held_.empty() && now - held_.front().at >= ownership::kAloneAfter;
-  alone_ = alone_ || overdue || shadow.progress == Feed::Progress::absent;
+  const auto overdue_at = [&] {
+    if (held_.empty()) return kNever;
+    const bool slow = shadow.progress_at > held_.front().at + ownership::kAloneAfter / 2;
+    return held_.front().at + (slow ? ownership::kAloneAfter : ownership::kAloneAfterSilence);
+  };
+  alone_ = alone_ || now >= overdue_at() || shadow.progress == Feed::Progress::absent;
   if (alone_) release_through(head);
-  return held_.empty() ? kNever : held_.front().at + ownership::kAloneAfter;
+  return overdue_at();
 }
 
 void Outbox::release_through(uint64_t index) {

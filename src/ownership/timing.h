@@ -22,7 +22,11 @@ inline constexpr Duration kExpiry = 750ms;
 // kExpiry by a clock that may run a tenth faster than the old gate's.
 inline constexpr Duration kExpiryWait = kExpiry + kExpiry / 10;
 
+// An owner goes on without a shadow that is slow after the first of these, and without one that is silent
+// after the second. Silence may be the start of a partition that is about to cut off the owner too, and then
+// the shadow must not have been left behind.
 inline constexpr Duration kAloneAfter = 250ms;
+inline constexpr Duration kAloneAfterSilence = 700ms;
 
 // The members of a deleted customer's term stay at most this long, for its peers to be told.
 inline constexpr Duration kLeaveTaking = 10s;
