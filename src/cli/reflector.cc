@@ -72,6 +72,8 @@ protocol bgp perch_{0} from perch {{
   return out;
 }
 
+// Without long-lived restart. The N bit is enough for FRR, and version 8.4 takes time quadratic in the table
+// to tag routes as long-lived: it froze for 50 s over 20,000, and so kept them past the 120 s.
 std::string for_frr(const Reflector& reflector) {
   std::string filters;
   std::string neighbours;
@@ -91,13 +93,12 @@ std::string for_frr(const Reflector& reflector) {
  bgp router-id {2}
  no bgp default ipv4-unicast
  bgp graceful-restart
- bgp long-lived-graceful-restart stale-time {3}
  neighbor perch peer-group
  neighbor perch remote-as {1}
  neighbor perch update-source {2}
  neighbor perch passive
-{4})",
-                                filters, reflector.asn, reflector.address, kStaleS, neighbours);
+{3})",
+                                filters, reflector.asn, reflector.address, neighbours);
   for (const Family family : kFamilies) {
     out += fmt::format(R"( address-family {} vpn
   neighbor perch activate

@@ -143,11 +143,11 @@ class Doctor:
         self._say(wire.UPDATE, bytes([0, 4, 24, 10, 2, 0, 0, 0]))
 
     def withdrawal__a_reflector_flushed(self):
-        self._diary["reflectors"][0] |= {"at": self._calm, "routes": {"frr": []}}
+        self._diary["reflector"][0] |= {"at": self._calm, "routes": []}
 
     def dead_route__a_reflector_keeps_it(self):
-        last = self._diary["reflectors"][-1]
-        self._diary["reflectors"].append(last | {"start": last["at"] + 130, "at": last["at"] + 130})
+        last = self._diary["reflector"][-1]
+        self._diary["reflector"].append(last | {"start": last["at"] + 130, "at": last["at"] + 130})
 
     def final_tables__a_route_is_missing(self):
         self.record.end["tables"][self._customer.name]["reflector-frr"].pop()

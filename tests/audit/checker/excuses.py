@@ -6,7 +6,9 @@ that fails while the controllers have no quorum. Drains, kills after a drain, an
 excuse nothing. A node that this machine left without a core for long enough to be given up counts as paused.
 """
 
-import bisect
+import collections
+import itertools
+import math
 
 from .. import plan
 
@@ -29,10 +31,26 @@ def starvations(record):
     return found
 
 
+Spell = collections.namedtuple("Spell", "start end carriers members")
+
+
+def spells(samples, customer):
+    """Where the API said that it was. Each spell runs from the last look before it to the first one after."""
+    def seats(number):
+        seen = samples[number]["customers"][customer.name]
+        carriers = {seen["gate"], seen["owner"]}
+        if seen["move"] and seen["move"]["what"] != "shadow":
+            carriers.add(seen["move"].get("to"))
+        return carriers, carriers | {seen["shadow"], *seen["holders"]}
+
+    times = [-math.inf, *(sample["at"] for sample in samples), math.inf]
+    runs = [(list(numbers), nodes) for nodes, numbers in itertools.groupby(range(len(samples)), seats)]
+    return [Spell(times[numbers[0]], times[numbers[-1] + 2], *nodes) for numbers, nodes in runs]
+
+
 class Excuses:
     def __init__(self, record):
-        self._samples = record.diary["placement"]
-        self._times = [sample["at"] for sample in self._samples]
+        self._spells = {customer: spells(record.diary["placement"], customer) for customer in plan.CUSTOMERS}
         self.starvations = starvations(record)
         self._faults = self.starvations + [fault | {"end": episode["at"] + SETTLING_S}
                                            for episode in record.diary["episode"] for fault in episode["faults"]]
@@ -42,12 +60,8 @@ class Excuses:
 
     def _seats(self, customer, start, end):
         """The nodes that may have carried its packets meanwhile, and those that had any part in it."""
-        first = max(0, bisect.bisect_left(self._times, start) - 1)
-        seen = [sample["customers"][customer.name] for sample in self._samples[first:bisect.bisect(self._times, end) + 2]]
-        carriers = {each[seat] for each in seen for seat in ("gate", "owner")}
-        carriers |= {each["move"].get("to") for each in seen if each["move"] and each["move"]["what"] != "shadow"}
-        copies = {host for each in seen for host in [each["shadow"], *each["holders"]]}
-        return carriers, carriers | copies
+        spells = [spell for spell in self._spells[customer] if spell.start <= end and start <= spell.end]
+        return set().union(*(spell.carriers for spell in spells)), set().union(*(spell.members for spell in spells))
 
     @staticmethod
     def _hits(fault, nodes):

@@ -1,6 +1,7 @@
 """What became of the numbered packets."""
 
 import collections
+import functools
 
 from .. import plan
 from .record import Violation
@@ -38,7 +39,8 @@ def windows(packets):
 
 
 def unexcused_windows(record, excuses):
-    return windows(packet for packet in lost(record) if not excuses.allow_loss(plan.CUSTOMERS[packet.customer], packet.at))
+    allowed = functools.cache(excuses.allow_loss)
+    return windows(packet for packet in lost(record) if not allowed(plan.CUSTOMERS[packet.customer], round(packet.at, 2)))
 
 
 def describe(window):

@@ -10,6 +10,7 @@ from .record import Violation
 
 DEAD_ROUTE_S = 120
 RELEARNING_S = 40
+LOOK_S = 2  # between two looks at the reflectors, at most
 PLACE_OF_PEER = {"10.0.1.2": "bird", "10.0.2.2": "frr"}  # the reflectors stand for "far"
 
 
@@ -90,10 +91,9 @@ def withdrawals(record):
                     yield customer, at, f"{name(record, connection)}: withdrew {min(gone)}"
                 elif ends_of_rib == 2 and not announced and not withdrawn and unsent:  # one for each family
                     yield customer, at, f"{name(record, connection)}: End-of-RIB before {min(unsent)}"
-    for look in record.diary["reflectors"]:
-        for (kind, routes), customer in itertools.product(look["routes"].items(), plan.CUSTOMERS):
-            if f"{record.begin['identities'][customer.name]['rd']} 10.1.0.0/24" not in routes:
-                yield customer, look["at"], f"the {kind} reflector had lost {customer.name}'s routes"
+    for look, customer in itertools.product(record.diary["reflector"], plan.CUSTOMERS):
+        if f"{record.begin['identities'][customer.name]['rd']} 10.1.0.0/24" not in look["routes"]:
+            yield customer, look["at"], f"the {look['name']} reflector had lost {customer.name}'s routes"
 
 
 def check_withdrawals(record, excuses):
@@ -112,15 +112,16 @@ def dead_route_ages(record):
     """For each time that a reflector was seen to hold a route: how long it had been dead, when, and what it was."""
     withdrawn = {entry["prefix"]: entry["at"] for entry in record.diary["withdrawn"]}
     by_rd = {record.begin["identities"][each.name]["rd"]: each for each in plan.CUSTOMERS}
-    spoke = {(each, kind): last_words(record, each, address) for each in plan.CUSTOMERS
-             for kind, address in plan.REFLECTORS.items()}
-    for look in record.diary["reflectors"]:
-        for kind, routes in look["routes"].items():
-            for rd, prefix in map(str.split, routes):
+    for kind, address in plan.REFLECTORS.items():
+        spoke = {rd: last_words(record, customer, address) for rd, customer in by_rd.items()}
+        looks = [look for look in record.diary["reflector"] if look["name"] == kind]
+        for look, following in zip(looks, looks[1:] + looks[-1:]):
+            # A reflector that is too busy to answer has withdrawn nothing meanwhile.
+            held_until = max(look["start"], following["at"] - LOOK_S)
+            for rd, prefix in map(str.split, look["routes"]):
                 if rd in by_rd:
-                    times = spoke[by_rd[rd], kind]
-                    died = min(times[bisect.bisect(times, look["at"]) - 1], withdrawn.get(prefix, look["at"]))
-                    yield look["start"] - died, look["at"], f"the {kind} reflector held {by_rd[rd].name}'s {prefix}"
+                    died = min(spoke[rd][bisect.bisect(spoke[rd], held_until) - 1], withdrawn.get(prefix, held_until))
+                    yield held_until - died, held_until, f"the {kind} reflector held {by_rd[rd].name}'s {prefix}"
 
 
 def check_dead_routes(record):

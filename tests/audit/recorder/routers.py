@@ -161,6 +161,13 @@ class World:
                    f"route add default via 10.0.{number}.1", f"route add default via 2001:db8:{number}::1")
         return machine
 
+    def glance_at_reflector(self, kind):
+        """One steady route of each customer, if it has it; and at BIRD, those that come and go."""
+        if kind == "bird":
+            return self.bird_reflector.routes(["perch4"], "&& (net.len = 32 || net.ip = 10.1.0.0)")
+        found = self.frr_reflector.show("ipv4 vpn 10.1.0.0/24")
+        return [f"{rd} 10.1.0.0/24" for rd, route in found.items() if isinstance(route, dict)]
+
     def tables(self, rds):
         """What each daemon holds, by customer."""
         backbone = {"reflector-bird": self.bird_reflector.routes(["perch4", "perch6"]),

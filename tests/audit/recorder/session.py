@@ -23,6 +23,7 @@ from .site import Site
 RECOVERY_PATIENCE_S = 120
 BLACKOUT_S = 130  # long enough to see whether routes outlive the 120 s
 MINUTES_FOR_A_BLACKOUT = 10
+FAULTS_LAST_S = [0.1, 0.3, 0.5, 0.8, 1, 2, 4, 6, 12, 20]
 # TCP over IPv4, inside VXLAN.
 BGP_FILTER = "udp dst port 4789 and udp[28:2] = 0x0800 and udp[39] = 6"
 
@@ -133,7 +134,8 @@ class Session:
     def _start_load(self):
         load, watching = self._stop_load, self._stop_watching
         self._repeat(watching, 0.05, self._note_placement)
-        self._repeat(watching, 1, self._note_reflectors)
+        for kind in plan.REFLECTORS:
+            self._repeat(watching, 1, self._note_reflector, kind)
         self._repeat(watching, 0.2, lambda: [node.restart_if_dead() for node in self._site.nodes.values()])
         self._repeat(load, 0.1, self._churn, itertools.count())
         self._repeat(load, 0.3, self._patch, self._random("drains"))
@@ -150,13 +152,9 @@ class Session:
                 each["name"]: {fact: each.get(fact) for fact in facts} for each in answer["customers"]
                 if each["name"] not in clients.PAPER})
 
-    def _note_reflectors(self):
-        """Which customers' routes they hold: one steady route of each, and at BIRD those that come and go."""
+    def _note_reflector(self, kind):
         start = time.time()
-        bird = self._world.bird_reflector.routes(["perch4"], "&& (net.len = 32 || net.ip = 10.1.0.0)")
-        frr = [f"{rd} 10.1.0.0/24" for rd, route in self._world.frr_reflector.show("ipv4 vpn 10.1.0.0/24").items()
-               if isinstance(route, dict)]
-        self._diary.write("reflectors", start=start, routes={"bird": bird, "frr": frr})
+        self._diary.write("reflector", name=kind, routes=self._world.glance_at_reflector(kind), start=start)
 
     def _churn(self, numbers):
         number = next(numbers) % 65536
@@ -186,12 +184,12 @@ class Session:
         blackout_at = end - 30 * minutes if minutes >= MINUTES_FOR_A_BLACKOUT else end + 60
         while time.monotonic() < end:
             time.sleep(chance.uniform(2, 5))
-            if time.monotonic() > blackout_at:
-                blackout_at, chosen, for_s = end + 60, [faults.kill_all_hosts], BLACKOUT_S
-            else:
-                chosen, for_s = faults.draw(chance.choice([1, 1, 2])), chance.choice([0.1, 0.3, 0.5, 0.8, 1, 2, 4, 6, 12, 20])
+            chosen = faults.draw(chance.choice([1, 1, 2]))
             if only:
                 chosen = [getattr(faults, name) for name in only]
+            elif time.monotonic() > blackout_at:
+                blackout_at, chosen = end + 60, [faults.kill_all_hosts]
+            for_s = BLACKOUT_S if faults.kill_all_hosts in chosen else chance.choice(FAULTS_LAST_S)
             if not self._play_episode(chosen, for_s, chance.choice([0, 0.05, 0.3, 1])):
                 return
 
