@@ -7,6 +7,16 @@
 
 namespace perch::cli {
 
+struct PatchArguments {
+  std::string command;
+  size_t at_once = 1;
+  std::vector<std::string> roles;
+  std::vector<std::string> skipped;
+  uint64_t allowed_resets = 0;
+  std::string log = "perch-patch.log";
+  bool resume = false;
+};
+
 // The command line. Each command reads only what it has options for.
 struct Arguments {
   Target api;
@@ -20,6 +30,7 @@ struct Arguments {
   bool replace = false;
   std::optional<uint64_t> revision;
   std::string comment;
+  PatchArguments patch;
   std::string file;
   std::string customer;
   std::string peer;
@@ -78,10 +89,14 @@ void revoke_token(const Arguments& arguments);
 void who_am_i(const Arguments& arguments);
 void audit(const Arguments& arguments);
 
+// patch.cc
+void patch(const Arguments& arguments);
+
 // operate.cc
 void move(const Arguments& arguments);
 void drain(const Arguments& arguments);
 void undrain(const Arguments& arguments);
+void refill(const Arguments& arguments);
 void fence(const Arguments& arguments);
 void pardon(const Arguments& arguments);
 

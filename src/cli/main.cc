@@ -37,6 +37,7 @@ class CommandLine {
     add_config();
     add_show();
     add_operations();
+    add_patching();
     add_keys();
     add_access();
   }
@@ -198,6 +199,37 @@ class CommandLine {
     with_customer(
         add(show, "neighbours", show_neighbours, "ARP, neighbour discovery and BFD", "show neighbours acme"))
         .alias("neighbors");
+  }
+
+  void add_patching() {
+    with_timeout(with_nodes(
+        add(app_, "refill", refill, "Give hosts their share of owners and shadows", "refill host-3")));
+
+    PatchArguments& options = arguments_.patch;
+    auto& patching = with_timeout(add(app_, "patch", patch,
+                                      "Take every node through drain, your command, return and refill",
+                                      "patch --at-once 2 --run 'ssh {node} sudo upgrade-and-reboot'"));
+    patching
+        .add_option("--run", options.command,
+                    "For /bin/sh; it must restart {node}. Also {address}, {role} and {site}")
+        ->required()
+        ->type_name("COMMAND");
+    patching
+        .add_option("--at-once", options.at_once,
+                    "Hosts or I/O nodes at a time, at most; controllers go one by one")
+        ->check(CLI::PositiveNumber.description(""))
+        ->capture_default_str();
+    patching.add_option("--only", options.roles, "Only nodes of these roles")
+        ->delimiter(',')
+        ->check(CLI::IsMember({"host", "io", "controller"}));
+    patching.add_option("--skip", options.skipped, "Nodes to leave out")->delimiter(',')->type_name("NODE");
+    patching.add_option("--allow-resets", options.allowed_resets,
+                        "Session resets to put down to the customers, in each site");
+    patching.add_option("--log", options.log, "Where it keeps its place")
+        ->type_name("FILE")
+        ->capture_default_str();
+    patching.add_flag("--resume", options.resume, "Go on from where it stopped");
+    patching.add_flag("--dry-run", arguments_.dry_run, "Only list the steps");
   }
 
   void add_operations() {

@@ -3,44 +3,12 @@
 #include <fmt/ranges.h>
 
 #include "cli/commands.h"
+#include "cli/draining.h"
 #include "cli/output.h"
 #include "cli/progress.h"
 
 namespace perch::cli {
 namespace {
-
-// A drain can look blocked for a moment, as while a new leader waits for the hosts' reports.
-constexpr Duration kBlockedForGood = 5s;
-
-// Those of `nodes`, in that order.
-Json drains_of(const Json& answer, const std::vector<std::string>& nodes) {
-  const Json& all = answer.at("drains");
-  Json drains = Json::array();
-  for (const std::string& node : nodes) {
-    const auto found =
-        std::find_if(all.begin(), all.end(), [&](const Json& drain) { return drain.at("node") == node; });
-    if (found == all.end()) give_up(Cause::failed, "{} was undrained meanwhile; do not switch it off", node);
-    drains.push_back(*found);
-  }
-  return drains;
-}
-
-size_t count_in(const Json& drains, std::string_view state) {
-  return std::count_if(drains.begin(), drains.end(),
-                       [&](const Json& drain) { return drain.at("state") == state; });
-}
-
-std::string blockers(const Json& drains) {
-  std::string text;
-  for (const Json& drain : drains) {
-    for (const Json& blocked : drain.value("blocked", Json::array())) {
-      const std::string customer = text_at(blocked, "customer");
-      text += fmt::format("\n  {}: {}{}", text_at(drain, "node"), customer == "-" ? "" : customer + ": ",
-                          text_at(blocked, "reason"));
-    }
-  }
-  return text;
-}
 
 void show_drains(Progress& progress, const Json& drains, std::string_view nodes) {
   uint64_t total = 0;
@@ -70,18 +38,11 @@ std::string names(const Arguments& arguments) { return fmt::to_string(fmt::join(
 void drain(const Arguments& arguments) {
   Client client(arguments.api);
   Progress progress(arguments.timeout_s);
-  const Json request{{"nodes", arguments.nodes}, {"unprotected", arguments.unprotected}};
-  Json drains = drains_of(client.post("/v1/drain", request.dump(), arguments.dry_run), arguments.nodes);
+  Json drains = begin_drains(client, arguments.nodes, arguments.unprotected, arguments.dry_run);
   if (arguments.dry_run) return report_dry_run(arguments, drains);
 
-  Duration last_hope = progress.elapsed();
-  const bool in_time = progress.wait([&] {
-    drains = drains_of(client.get("/v1/drains"), arguments.nodes);
-    show_drains(progress, drains, names(arguments));
-    if (count_in(drains, "draining") != 0) last_hope = progress.elapsed();
-    return count_in(drains, "done") == drains.size() || progress.elapsed() >= last_hope + kBlockedForGood;
-  });
-
+  const bool in_time = wait_for_drains(client, progress, arguments.nodes, drains,
+                                       [&] { show_drains(progress, drains, names(arguments)); });
   if (arguments.json) print_json({{"drains", drains}});
   if (!in_time || count_in(drains, "done") != drains.size()) {
     give_up(Cause::failed,
@@ -100,6 +61,20 @@ void undrain(const Arguments& arguments) {
   const Json answer = Client(arguments.api).post("/v1/undrain", Json{{"nodes", arguments.nodes}}.dump());
   if (arguments.json) return print_json(answer);
   for (const std::string& node : arguments.nodes) fmt::print("{} may take customers again\n", node);
+}
+
+void refill(const Arguments& arguments) {
+  Client client(arguments.api);
+  Progress progress(arguments.timeout_s);
+  refill_hosts(client, progress, arguments.nodes,
+               [&] { progress.show(0, 0, "refilling " + names(arguments)); });
+  Json hosts = Json::array();
+  for (const std::string& name : arguments.nodes) hosts.push_back(client.get(node_path(name)));
+  if (arguments.json) return print_json({{"nodes", hosts}});
+  for (const Json& host : hosts) {
+    fmt::print("{} has {} owners and {} shadows\n", text_at(host, "name"), text_at(host, "owners"),
+               text_at(host, "shadows"));
+  }
 }
 
 void fence(const Arguments& arguments) {

@@ -18,8 +18,8 @@ uint64_t size_of(const config::Router& router) {
 
 }  // namespace
 
-ScriptedNode::ScriptedNode(proto::Hello hello, const std::vector<Endpoint>& controllers, sim::Machine& machine,
-                           Stage& stage)
+ScriptedNode::ScriptedNode(proto::Hello hello, const std::vector<Endpoint>& controllers,
+                           sim::Machine& machine, Stage& stage)
     : self_(ownership::from_proto(hello.process())),
       is_gate_(hello.role() == proto::ROLE_IO),
       machine_(machine),
@@ -35,13 +35,15 @@ void ScriptedNode::on_message(runtime::StreamId stream, Bytes message) {
   if (!order) return;
   if (order->has_lead()) recovery_share_ = order->lead().recovery_updates_per_s();
   for (const uint64_t fenced : order->lead().fenced()) fenced_.insert(Incarnation{fenced});
+  if (order->has_lead() && departure_) departure_->on_lead(machine_.now(), order->lead().drain());
   if (order->has_assign()) assign(order->assign());
   if (order->has_release()) release(order->release());
   if (order->has_query()) {
     proto::FromNode answer;
     answer.mutable_answer()->set_id(order->query().id());
-    answer.mutable_answer()->set_json(fmt::format(R"({{"host": "{}", "what": "{}", "arguments": {}}})", self_.node,
-                                                  order->query().what(), order->query().arguments_json()));
+    answer.mutable_answer()->set_json(fmt::format(R"({{"host": "{}", "what": "{}", "arguments": {}}})",
+                                                  self_.node, order->query().what(),
+                                                  order->query().arguments_json()));
     link_.send(answer);
   }
 }
@@ -59,7 +61,8 @@ void ScriptedNode::assign(const proto::Assign& order) {
   if (config) holding.config = *config;
   const Term term = ownership::from_proto(order.term());
   EXPECT_GE(term.members.epoch, holding.term.members.epoch);
-  if (term.members.epoch > holding.term.members.epoch && order.has_outage_ms()) holding.outage = order.outage_ms() * 1ms;
+  if (term.members.epoch > holding.term.members.epoch && order.has_outage_ms())
+    holding.outage = order.outage_ms() * 1ms;
   holding.term = term;
   dropped_.erase(id);
 }
@@ -69,7 +72,8 @@ void ScriptedNode::release(const proto::Release& order) {
   if (order.deleted()) stage_.running.erase(id);
   if (const auto found = stage_.running.find(id); found != stage_.running.end()) {
     const Members& members = found->second.members;
-    EXPECT_FALSE(members.has_host(self_.incarnation) || members.gate == self_) << self_.node << " is still needed";
+    EXPECT_FALSE(members.has_host(self_.incarnation) || members.gate == self_)
+        << self_.node << " is still needed";
   }
   held_.erase(id);
   dropped_.insert(id);
@@ -130,8 +134,11 @@ void ScriptedNode::step() {
   for (const auto& [incarnation, other] : watched_) {
     if (reach(other) || !heard_at_.contains(incarnation)) heard_at_[incarnation] = machine_.now();
   }
-  const double copy_bytes = stage_.stuck_copies.contains(self_.node) ? 0 : kCopyBytesPerS * to_seconds(kStep) / std::max(copying, 1);
-  for (auto& [id, holding] : held_) is_gate_ ? act_as_gate(id, holding) : act_as_host(id, holding, copy_bytes);
+  const double copy_bytes = stage_.stuck_copies.contains(self_.node)
+                                ? 0
+                                : kCopyBytesPerS * to_seconds(kStep) / std::max(copying, 1);
+  for (auto& [id, holding] : held_)
+    is_gate_ ? act_as_gate(id, holding) : act_as_host(id, holding, copy_bytes);
 }
 
 void ScriptedNode::act_as_host(CustomerId id, Holding& holding, double copy_bytes) {
@@ -163,14 +170,17 @@ void ScriptedNode::act_as_host(CustomerId id, Holding& holding, double copy_byte
 
 bool ScriptedNode::may_start(CustomerId id, const Term& term) const {
   const Holding* owner = holding_at(term.members.owner, id);
-  if (!owner || owner->term.members != term.members || stage_.hung_targets.contains(term.members.owner.node)) return false;
+  if (!owner || owner->term.members != term.members || stage_.hung_targets.contains(term.members.owner.node))
+    return false;
   if (const auto found = stage_.running.find(id); found != stage_.running.end()) {
     if (found->second.members.epoch >= term.members.epoch) return false;
-    if (reach(found->second.owner()) && !owner->has_copy && found->second.owner() != term.members.owner) return false;
+    if (reach(found->second.owner()) && !owner->has_copy && found->second.owner() != term.members.owner)
+      return false;
   }
   const auto has_left = [&](const Process& member) { return knows_gone(member) || reach(member); };
   return std::ranges::all_of(term.earlier, [&](const Members& members) {
-    return has_left(members.gate) || (has_left(members.owner) && (!members.shadow || has_left(*members.shadow)));
+    return has_left(members.gate) ||
+           (has_left(members.owner) && (!members.shadow || has_left(*members.shadow)));
   });
 }
 
@@ -184,7 +194,8 @@ void ScriptedNode::act_as_gate(CustomerId id, const Holding& holding) {
   }
   if (found == stage_.running.end()) return;
   Stage::Running& running = found->second;
-  if (running.members.gate != self_ || running.epoch != running.members.epoch || !running.members.shadow) return;
+  if (running.members.gate != self_ || running.epoch != running.members.epoch || !running.members.shadow)
+    return;
   if (silence_of(running.owner()) < kDown && !knows_gone(running.owner())) return;
   const Holding* shadow = holding_at(*running.members.shadow, id);
   if (shadow && shadow->has_copy) running.epoch = ownership::promoted(running.epoch);
@@ -235,6 +246,7 @@ void ScriptedNode::report(bool complete) {
   proto::FromNode message;
   proto::Report& report = *message.mutable_report();
   report.set_complete(complete);
+  report.set_leaving(departure_.has_value());
   const auto add_if_changed = [all](Holding& holding, auto entry, auto* list) {
     std::string state = entry.SerializeAsString();
     if (std::exchange(holding.reported, state) != state || all) list->Add(std::move(entry));

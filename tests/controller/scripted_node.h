@@ -1,12 +1,13 @@
 #pragma once
 
 // Hosts and gates with no sandboxes and no fabric. They speak the control protocol for real, and act out the
-// rest of docs/ownership.md by looking at the true state of the site, so a test can say exactly how long a copy
-// takes or that a handover hangs.
+// rest of docs/ownership.md by looking at the true state of the site, so a test can say exactly how long a
+// copy takes or that a handover hangs.
 
 #include "../sim/machine.h"
 #include "config/site.h"
 #include "node/controller_link.h"
+#include "node/departure.h"
 
 namespace perch::controller::test {
 
@@ -57,12 +58,15 @@ class ScriptedNode final : public runtime::Node {
     std::string reported;
   };
 
-  ScriptedNode(proto::Hello hello, const std::vector<Endpoint>& controllers, sim::Machine& machine, Stage& stage);
+  ScriptedNode(proto::Hello hello, const std::vector<Endpoint>& controllers, sim::Machine& machine,
+               Stage& stage);
   ~ScriptedNode() override { stage_.nodes.erase(self_.incarnation); }
 
   void on_message(runtime::StreamId stream, Bytes message) override;
   void on_closed(runtime::StreamId stream, runtime::CloseReason reason) override;
   Time poll() override;
+  void leave() override { departure_.emplace(machine_.now()); }
+  [[nodiscard]] bool has_left() const override { return departure_ && departure_->is_over(); }
 
   [[nodiscard]] const Process& self() const { return self_; }
   [[nodiscard]] const std::map<CustomerId, Holding>& held() const { return held_; }
@@ -89,6 +93,7 @@ class ScriptedNode final : public runtime::Node {
   sim::Machine& machine_;
   Stage& stage_;
   node::ControllerLink link_;
+  std::optional<node::Departure> departure_;
   std::map<CustomerId, Holding> held_;
   std::set<CustomerId> dropped_;
   std::map<Incarnation, Process> watched_;

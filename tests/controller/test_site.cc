@@ -133,8 +133,13 @@ std::optional<Response> TestSite::ask(sim::Machine& controller, const Request& r
 
 Answer TestSite::call_at(const std::string& controller, const std::string& method, const std::string& target,
                          const Json& body) {
+  return call_with_text(controller, method, target, body.is_null() ? "" : body.dump(1));
+}
+
+Answer TestSite::call_with_text(const std::string& controller, const std::string& method,
+                                const std::string& target, const std::string& body) {
   const std::pair<std::string, std::string> parts = absl::StrSplit(target, '?');
-  Request request{.method = method, .path = parts.first, .body = body.is_null() ? "" : body.dump(1)};
+  Request request{.method = method, .path = parts.first, .body = body};
   for (const auto argument : absl::StrSplit(parts.second, '&', absl::SkipEmpty())) {
     const std::pair<std::string, std::string> pair = absl::StrSplit(argument, '=');
     request.query.insert(pair);
@@ -192,6 +197,11 @@ bool TestSite::drain_becomes(const std::string& state, const Names& nodes, Durat
     return std::ranges::all_of(
         nodes, [&](const std::string& name) { return node(name)["drain"]["state"] == state; });
   });
+}
+
+runtime::Node& TestSite::process(const std::string& name) {
+  if (controllers_.contains(name)) return *controllers_.at(name);
+  return *stage.nodes.at(scripted(name)->self().incarnation);
 }
 
 void TestSite::power_off(const std::string& name) {

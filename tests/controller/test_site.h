@@ -46,6 +46,8 @@ class TestSite {
   Answer call(const std::string& method, const std::string& target, const Json& body = nullptr);
   Answer call_at(const std::string& controller, const std::string& method, const std::string& target,
                  const Json& body = nullptr);
+  Answer call_with_text(const std::string& controller, const std::string& method, const std::string& target,
+                        const std::string& body);
   Json get(const std::string& target) { return call("GET", target).body; }
   Answer apply(const std::vector<Json>& customers) {
     return call("POST", "/v1/apply", {{"customers", customers}});
@@ -76,6 +78,7 @@ class TestSite {
   // ---- Faults
 
   sim::Machine& machine(const std::string& name) { return *machines_.at(name); }
+  runtime::Node& process(const std::string& name);
   void power_off(const std::string& name);
   void start(const std::string& name);
   void isolate(const Names& side);  // from all the others

@@ -77,11 +77,11 @@ def with_subnets(addresses):
 
 
 class Backbone:
-    def __init__(self, world, daemon, moving=False, hold_s=9, hosts=3, reflector=None):
+    def __init__(self, world, daemon, moving=False, hold_s=9, hosts=3, reflector=None, controllers=1):
         if daemon.needs_root and not REAL_ROOT:
             pytest.skip(f"{daemon.name} needs root")
         self.world, self.daemon, self.moving, self.hold_s = world, daemon, moving, hold_s
-        self.site = Site(world, hosts=hosts)
+        self.site = Site(world, hosts=hosts, controllers=controllers)
         self.customers = []
         self.mover = None
         machine = world.machine("reflector")

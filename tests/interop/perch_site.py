@@ -8,13 +8,16 @@ from world import eventually
 
 
 class Site:
-    def __init__(self, world, hosts=3, io_nodes=2):
+    def __init__(self, world, hosts=3, io_nodes=2, controllers=1):
         self.world = world
-        names = ["controller-0", *(f"io-{i}" for i in range(io_nodes)), *(f"host-{i}" for i in range(hosts))]
+        counts = {"controller": controllers, "io": io_nodes, "host": hosts}
+        names = [f"{role}-{i}" for role, count in counts.items() for i in range(count)]
         self.addresses = {name: world.new_local_address() for name in names}
         self.processes = {}
         nodes = " ".join(f"--{name.split('-')[0]} {name}={address}" for name, address in self.addresses.items())
-        world.run(f"perch init site --site test {nodes} && echo 'data_dir: /run/perch' >>site/controller-0/node.yaml")
+        world.run(f"perch init site --site test {nodes}")
+        for name in self.names("controller"):
+            world.run(f"echo 'data_dir: /run/{name}' >>site/{name}/node.yaml")
         for name in names:
             self.start(name)
         eventually(lambda: sum(node["state"] == "up" for node in self.json("nodes")["nodes"]) == len(names))
