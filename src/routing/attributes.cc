@@ -81,12 +81,16 @@ bool carries(const Attributes& attributes, const config::Set& edit, Community co
 std::string to_string(const AsPath& path) {
   std::string text;
   for (const AsSegment& segment : path.segments) {
+    const bool is_set = segment.type == AsSegment::Type::set;
+    text.reserve(text.size() + 11 * segment.asns.size() + 2);
     if (!text.empty()) text += ' ';
-    if (segment.type == AsSegment::Type::set) {
-      fmt::format_to(std::back_inserter(text), "{{{}}}", fmt::join(segment.asns, ","));
-    } else {
-      fmt::format_to(std::back_inserter(text), "{}", fmt::join(segment.asns, " "));
+    if (is_set) text += '{';
+    for (const Asn& asn : segment.asns) {
+      if (&asn != segment.asns.data()) text += is_set ? ',' : ' ';
+      const fmt::format_int digits(asn);
+      text.append(digits.data(), digits.size());
     }
+    if (is_set) text += '}';
   }
   return text;
 }

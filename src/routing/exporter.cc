@@ -11,6 +11,8 @@ constexpr size_t kLogSlice = 2048;  // prefixes, with each change counting as kC
 constexpr size_t kChangeCost = 4;
 constexpr size_t kWalkSlice = 512;  // prefixes that are each rendered on their own
 
+constexpr size_t kLead = 6;  // prefixes between the steps of prefetching
+
 }  // namespace
 
 Exporter::Exporter(TableState& table, PeerId peer, Renderer render, BatchSink sink)
@@ -125,7 +127,10 @@ size_t Exporter::sweep_range(Prefix from, std::optional<Prefix>& end, size_t lim
   const PrefixMap::Slice behind = backlog_.read(from, end, limit);
   const PrefixMap::Slice slice = table_.entries.read(from, behind.end, limit);
   end = slice.end;
-  for (const auto& [prefix, value] : slice.items) {
+  for (size_t index = 0; index < slice.items.size() + 2 * kLead; ++index) {
+    prefetch(slice, index);
+    if (index < 2 * kLead) continue;
+    const auto& [prefix, value] = slice.items[index - 2 * kLead];
     if (prefix.length > 0) sweep_prefix(prefix, Entry(value));
   }
   // What is still in the backlog is not in the table any more.
@@ -133,6 +138,23 @@ size_t Exporter::sweep_range(Prefix from, std::optional<Prefix>& end, size_t lim
     if ((!end || prefix < *end) && backlog_.get(prefix) != 0) sweep_prefix(prefix, Entry());
   }
   return slice.items.size() + behind.items.size();
+}
+
+// Paths lie in the order in which they came, not in that of their prefixes. So a sweep would wait for memory
+// three times a route: for its path, its rendering and its attributes. The last two are found by the first.
+void Exporter::prefetch(const PrefixMap::Slice& slice, size_t index) const {
+  const Paths& paths = table_.paths;
+  if (index < slice.items.size()) {
+    const Entry entry(slice.items[index].second);
+    entry.is_list() ? paths.prefetch(entry.list()) : paths.prefetch(entry.path());
+  }
+  if (index < kLead || index - kLead >= slice.items.size()) return;
+  const Entry entry(slice.items[index - kLead].second);
+  const PathId path = entry.is_list() ? paths[entry.list()].best : entry.path();
+  if (path == kNoPath) return;
+  if (entry.is_list()) return paths.prefetch(path);
+  paths.prefetch(paths[path].received);
+  table_.renderings.prefetch(paths, out_.stretches.front(), path);
 }
 
 void Exporter::sweep_prefix(const Prefix& prefix, Entry entry) {

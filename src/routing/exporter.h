@@ -32,6 +32,7 @@ class Exporter {
   void drain_backlog(size_t limit);
   size_t sweep(size_t limit);
   size_t sweep_range(Prefix from, std::optional<Prefix>& end, size_t limit);
+  void prefetch(const PrefixMap::Slice& slice, size_t index) const;
   void sweep_prefix(const Prefix& prefix, Entry entry);
 
   void reconcile(const Prefix& prefix, Sight held, Sight due, bool resend);

@@ -15,10 +15,14 @@ void RenderCache::expect(size_t paths) {
   if (slots > slots_.size()) slots_ = std::vector<Rendering>(slots);
 }
 
+void RenderCache::prefetch(const Paths& paths, const Stretch& stretch, PathId path) const {
+  const auto* slot = reinterpret_cast<const char*>(&slots_[place_of(paths.serial(path), stretch)]);
+  for (size_t offset = 0; offset < sizeof(Rendering); offset += 64) prefetch_line(slot + offset);
+}
+
 RenderCache::Rendering& RenderCache::find(const Lookup& lookup) {
-  // Paths that arrive together have consecutive serials, so they never evict one another.
   const uint32_t serial = lookup.paths.serial(lookup.path);
-  Rendering& slot = slots_[(serial + lookup.stretch.digest) & (slots_.size() - 1)];
+  Rendering& slot = slots_[place_of(serial, lookup.stretch)];
   if (slot.serial == serial && slot.view == lookup.stretch.digest && slot.family == lookup.family)
     return slot;
 

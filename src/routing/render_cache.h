@@ -24,6 +24,8 @@ class RenderCache {
   std::optional<Bytes> attributes_of_all(const Lookup& lookup, Bytes prefixes);
   Bytes originated_default(const ExportView& view, Family family, Renderer render);
 
+  void prefetch(const Paths& paths, const Stretch& stretch, PathId path) const;
+
   // Makes room for about so many paths, within a bound; it must be called before the others.
   void expect(size_t paths);
   void clear() { *this = {}; }
@@ -40,6 +42,10 @@ class RenderCache {
     absl::InlinedVector<uint8_t, 96> bytes;
   };
 
+  // Paths that arrive together have consecutive serials, so they never evict one another.
+  [[nodiscard]] size_t place_of(uint32_t serial, const Stretch& stretch) const {
+    return (serial + stretch.digest) & (slots_.size() - 1);
+  }
   Rendering& find(const Lookup& lookup);
   Bytes attributes(const Lookup& lookup, Rendering& slot, const Policy::Terms& matched);
   void render(const Lookup& lookup, Attributes& attributes, const Policy::Terms& matched, Rendering& into);
