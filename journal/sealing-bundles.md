@@ -31,7 +31,16 @@ Encrypting would cost 7 points more. The same packets cross the same network in 
 `security_bench` has the whole path, one seal and one open with look-ups and the replay window: 93 ns for a heartbeat,
 154 ns at 1,400 bytes and 633 ns at 8,900. That is 26 ns a packet in full bundles. The header grew by 24 bytes.
 
-The cost in a running site has not been measured apart from noise.
+In a running site the cost did not stand out from the noise of a busy machine. `perch-lab run`, with and without
+`--insecure` in turn, 400,000 IMIX packets a second through one host for 6 s, CPU seconds:
+
+| | hosts | I/O node |
+| --- | --- | --- |
+| secure | 2.1, 2.3, 2.5 | 2.4, 2.7, 2.6 |
+| insecure | 2.1, 2.4, 1.8 | 2.5, 2.5, 2.5 |
+
+A fourth pair failed both ways, as the lab could not offer the load. The largest host took 5 to 8 MB more when secure.
+The highest rate that a host can carry was not compared.
 
 ## Which keys
 

@@ -23,6 +23,13 @@ security::Gmac::Key key_for(const security::Secret& secret, Incarnation from, In
 
 }  // namespace
 
+Seals::Seals(Incarnation self, std::shared_ptr<const security::Introducer> introducer)
+    : self_(self), introducer_(std::move(introducer)) {
+  // The libraries set themselves up at their first use, which can take milliseconds. No packet is waiting
+  // yet.
+  security::Gmac(key_for({}, self, self)).tag(0, {});
+}
+
 Seals::Keys::Keys(Known known, Incarnation ours, Incarnation theirs)
     : peer(std::move(known)),
       out(key_for(peer->secret, ours, theirs)),

@@ -24,8 +24,7 @@ inline constexpr std::array<std::string_view, 6> kRejectionNames{"unknown_sender
 
 class Seals {
  public:
-  Seals(Incarnation self, std::shared_ptr<const security::Introducer> introducer)
-      : self_(self), introducer_(std::move(introducer)) {}
+  Seals(Incarnation self, std::shared_ptr<const security::Introducer> introducer);
 
   // Fills in the sequence number and tag. False if the node at `to` has yet to be met.
   [[nodiscard]] bool seal(Time now, Ipv4Address to, MutableBytes datagram);
