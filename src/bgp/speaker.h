@@ -41,8 +41,9 @@ struct Summary {
   Revision revision{};  // every route has been through this revision's policies
   uint32_t sessions = 0;
   uint32_t established = 0;
-  uint64_t memory_bytes = 0;  // without the routing table's
-  bool recovering = false;    // from a restart after an outage until every peer has been sent End-of-RIB
+  uint32_t sessions_lost = 0;  // by this copy; not part of its state
+  uint64_t memory_bytes = 0;   // without the routing table's
+  bool recovering = false;     // from a restart after an outage until every peer has been sent End-of-RIB
 };
 
 class Speaker {

@@ -162,6 +162,7 @@ Summary Speaker::State::summary() const {
   return {.revision = revision_,
           .sessions = static_cast<uint32_t>(sessions),
           .established = established_,
+          .sessions_lost = sessions_lost_,
           .memory_bytes = buffered_bytes_ + peers_.size() * (sizeof(Peer) + sizeof(Channel) + sizeof(Glance)),
           .recovering = recovery_.active()};
 }
@@ -220,14 +221,17 @@ void Speaker::State::glance_at(size_t index) {
   const Glance before = std::exchange(glances_[index], now);
   buffered_bytes_ = buffered_bytes_ + now.buffered_bytes - before.buffered_bytes;
   established_ = established_ + now.established - before.established;
+  if (before.established && !now.established) ++sessions_lost_;
   next_deadline_ = std::min(next_deadline_, now.deadline);
   note_work_of(peer);
 }
 
 void Speaker::State::glance_at_all() {
   glances_.assign(peers_.size(), {});
-  buffered_bytes_ = established_ = 0;
+  buffered_bytes_ = 0;
+  const uint32_t established_before = std::exchange(established_, 0);
   for (size_t index = 0; index < peers_.size(); ++index) glance_at(index);
+  if (established_ < established_before) sessions_lost_ += established_before - established_;
   has_work_ = running_;
   find_next_deadline();
 }

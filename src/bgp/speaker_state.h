@@ -100,6 +100,8 @@ class Speaker::State {
   uint64_t buffered_bytes_ = 0;
   uint32_t established_ = 0;
 
+  uint32_t sessions_lost_ = 0;  // only for metrics, and not saved
+
   // These may call for a poll() or work() that finds nothing to do, so a copy cannot derive them.
   Time next_deadline_ = kNever;
   bool has_work_ = false;

@@ -2,10 +2,10 @@
 
 // The leader's picture of its site, which the parts of the leader share.
 //
-// A decision is made in memory and written to the ledger in the same step, so the next decision can build on it
-// at once. Nothing is ever rolled back: if a write fails, the whole picture is thrown away with the leadership.
-// What makes that safe is that nodes are told only `Customer::committed`, and API clients are answered only
-// behind the ledger.
+// A decision is made in memory and written to the ledger in the same step, so the next decision can build on
+// it at once. Nothing is ever rolled back: if a write fails, the whole picture is thrown away with the
+// leadership. What makes that safe is that nodes are told only `Customer::committed`, and API clients are
+// answered only behind the ledger.
 
 #include "controller/events.h"
 #include "controller/ledger.h"
@@ -37,6 +37,7 @@ struct Cell {
   Fleet fleet;
   Events events;
   Totals totals;
+  Histogram outages;
 
   std::shared_ptr<const config::Site> site;
   Revision site_revision{};

@@ -7,6 +7,7 @@
 
 #include "controller/election.h"
 #include "controller/front_desk.h"
+#include "controller/metrics.h"
 #include "controller/views.h"
 #include "ownership/solo.h"
 
@@ -98,6 +99,16 @@ class Controller::State {
     if (now > ledger_->confirmed_at() + Election::kTakeover)
       deadline = std::min(deadline, election_.poll(false));
     return std::min(deadline, ledger_->poll(now));
+  }
+
+  void measure(Metrics& metrics) const {
+    const bool leads = leader_ && network_.now() < ledger_->confirmed_at() + Election::kTakeover;
+    metrics.add({"leading", "Whether this controller leads its site."}, leads);
+    metrics.add({"has_quorum", "Whether this controller can reach a majority of etcd."},
+                leads || election_.has_quorum());
+    metrics.add({"leader_generation", "Grows with each election."},
+                std::max(generation_, election_.generation()));
+    if (leads) measure_site(*leader_, metrics);
   }
 
  private:
@@ -209,5 +220,6 @@ void Controller::on_closed(StreamId stream, runtime::CloseReason reason) {
 void Controller::leave() { state_->leave(); }
 bool Controller::has_left() const { return state_->has_left(); }
 Time Controller::poll() { return state_->poll(); }
+void Controller::measure(Metrics& metrics) { state_->measure(metrics); }
 
 }  // namespace perch::controller

@@ -49,6 +49,7 @@ class Controller final : public runtime::Node {
   void on_message(runtime::StreamId stream, Bytes message) override;
   void on_closed(runtime::StreamId stream, runtime::CloseReason reason) override;
   Time poll() override;
+  void measure(Metrics& metrics) override;
 
   // A leader gives up the lead, so that another takes it at once.
   void leave() override;

@@ -20,6 +20,10 @@ struct DrainProgress {
   std::vector<Blocker> blocked;
 };
 
+inline std::string_view to_string(DrainProgress::State state) {
+  return std::array{"draining", "blocked", "done"}[raw(state)];
+}
+
 class Drains {
  public:
   explicit Drains(Cell& cell) : cell_(cell) {}

@@ -1,11 +1,18 @@
-
+#include "config/text.h"
 #include "controller/handlers.h"
 #include "controller/moves.h"
+#include "controller/search.h"
 #include "controller/usage.h"
 #include "controller/views.h"
 
 namespace perch::controller {
 namespace {
+
+bool is_troubled(const Customer& customer, const Fleet& fleet) {
+  const proto::ReplicaReport* report = customer.owner_report();
+  return !is_protected(customer, fleet) || !report || report->recovering() ||
+         report->established() < report->sessions();
+}
 
 Result<Process, Response> move_target(Cell& cell, const Customer& customer, const std::string& to) {
   if (to.empty()) {
@@ -29,15 +36,30 @@ Answer list_customers(const Call& call) {
   const Cell& cell = call.cell();
   const Node* node = cell.fleet.find(call.argument("node"));
   if (!node && !call.argument("node").empty()) return no_such_node(call.argument("node"));
+  const auto limit =
+      call.argument("limit").empty() ? UINT32_MAX : config::parse_number(call.argument("limit"), UINT32_MAX);
+  if (!limit || *limit == 0) return invalid({"limit", "must be a number above zero"});
+  const Search search(call.argument("search"));
+  const std::string after = call.argument("after");
+  const bool only_troubled = call.flag("troubled");
+
   std::vector<Deferred> views;
+  size_t total = 0;
+  bool more = false;
   for (const auto& [name, id] : cell.ids) {
-    if (!node || node->customers.contains(id))
-      views.push_back(customer_view(cell, cell.customers.at(id), false));
+    const Customer& customer = cell.customers.at(id);
+    if ((node && !node->customers.contains(id)) || !search.matches(customer.config())) continue;
+    if (only_troubled && !is_troubled(customer, cell.fleet)) continue;
+    ++total;
+    if (name <= after) continue;
+    more = views.size() == *limit;
+    if (!more) views.push_back(customer_view(cell, customer, false));
   }
-  return deferred([views = std::move(views)] {
-    Json customers = Json::array();
-    for (const Deferred& view : views) customers.push_back(view());
-    return Json{{"customers", std::move(customers)}};
+  return deferred([views = std::move(views), total, more] {
+    Json page{{"customers", Json::array()}, {"total", total}};
+    for (const Deferred& view : views) page["customers"].push_back(view());
+    if (more) page["next"] = page["customers"].back()["name"];
+    return page;
   });
 }
 

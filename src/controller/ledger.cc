@@ -47,6 +47,7 @@ bool Ledger::congested() const {
 }
 
 Time Ledger::poll(Time now) {
+  if (!in_flight_ && std::exchange(timing_, false)) commit_times_.observe(now - sent_at_);
   if (in_flight_ || broken_) return kNever;
   if (queue_.empty() && now < sent_at_ + kHeartbeat) return sent_at_ + kHeartbeat;
   send(now);
@@ -54,6 +55,7 @@ Time Ledger::poll(Time now) {
 }
 
 void Ledger::send(Time now) {
+  timing_ = true;
   if (queue_.empty()) queue_.emplace_back();
   in_flight_ = std::move(queue_.front());
   queue_.pop_front();

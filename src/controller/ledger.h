@@ -10,6 +10,7 @@
 #include <deque>
 #include <memory>
 
+#include "base/metrics.h"
 #include "base/time.h"
 #include "controller/records.h"
 
@@ -44,6 +45,7 @@ class Ledger {
   [[nodiscard]] const std::optional<std::string>& broken() const { return broken_; }
   [[nodiscard]] bool idle() const { return queue_.empty() && !in_flight_; }
   [[nodiscard]] bool congested() const;
+  [[nodiscard]] const Histogram& commit_times() const { return commit_times_; }
   [[nodiscard]] Time confirmed_at() const { return confirmed_at_; }  // we are known to have led since
 
  private:
@@ -63,6 +65,8 @@ class Ledger {
   StoreRevision revision_;
   Time sent_at_;
   Time confirmed_at_;
+  bool timing_ = false;  // the latest transaction has yet to be counted
+  Histogram commit_times_;
   std::deque<Batch> queue_;
   std::optional<Batch> in_flight_;
   std::optional<std::string> broken_;

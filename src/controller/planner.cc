@@ -14,7 +14,8 @@ std::string describe(const Members& members) {
 }
 
 std::string describe(Seat seat, const Move& move) {
-  return fmt::format("{} from {} to {}", to_string(seat), move.from.empty() ? "nowhere" : move.from, move.to.node);
+  return fmt::format("{} from {} to {}", to_string(seat), move.from.empty() ? "nowhere" : move.from,
+                     move.to.node);
 }
 
 bool is_handing_over(const Customer& customer, Seat seat) {
@@ -63,6 +64,7 @@ void note_health(Cell& cell, Customer& customer) {
   }
 
   if (served && !customer.recovering() && customer.down_since) {
+    cell.outages.observe(cell.now() - *customer.down_since);
     customer.down_since.reset();
     if (customer.record.outage_ms != 0) cell.save(customer);
   } else if (!served && customer.serving()) {
@@ -70,7 +72,8 @@ void note_health(Cell& cell, Customer& customer) {
     const Process& gate = customer.running()->gate;
     const Process& owner = *customer.serving();
     if (cell.fleet.gone(gate) || cell.fleet.gone(owner) || cell.fleet.cut(gate, owner)) {
-      customer.down_since = std::min(customer.down_since.value_or(kNever), cell.now() - fault_age(cell, customer));
+      customer.down_since =
+          std::min(customer.down_since.value_or(kNever), cell.now() - fault_age(cell, customer));
     }
   }
 }
@@ -78,7 +81,8 @@ void note_health(Cell& cell, Customer& customer) {
 // Once its preferred host has been drained or has died under it, a customer stays wherever it went.
 void note_departure(Cell& cell, Customer& customer) {
   const Members* members = customer.running();
-  if (!members || customer.record.left_preferred || members->owner.node != customer.config().preferred_host) return;
+  if (!members || customer.record.left_preferred || members->owner.node != customer.config().preferred_host)
+    return;
   const bool drained = cell.fleet.draining(members->owner) && customer.move(Seat::owner);
   if (!drained && !cell.fleet.gone(members->owner)) return;
   customer.record.left_preferred = true;
@@ -132,7 +136,8 @@ void decide(Cell& cell, Customer& customer) {
   if (needed.next) return repair(cell, customer, *needed.next);
 
   // Moves need a customer that is well, and an owner and a gate that take our orders.
-  if (customer.stuck_since || !cell.fleet.up(*customer.serving()) || !cell.fleet.up(customer.running()->gate)) return;
+  if (customer.stuck_since || !cell.fleet.up(*customer.serving()) || !cell.fleet.up(customer.running()->gate))
+    return;
   review_moves(cell, customer);
   if (const auto members = members_after_moves(cell, customer)) hand_over(cell, customer, *members);
 }
@@ -154,9 +159,9 @@ void plan(Cell& cell, Customer& customer) {
   note_health(cell, customer);
   decide(cell, customer);
   recharge(customer, cell.fleet);
- for (auto& [name, link] : customer.links) {
- if (customer.in_any_term(link.process)) count_bytes(cell, link);
- }
+  for (auto& [name, link] : customer.links) {
+    if (customer.in_any_term(link.process)) count_bytes(cell, link);
+  }
 
   keep_in(cell.moving, customer.id, !customer.moves.empty());
   keep_in(cell.recovering, customer.id, customer.recovering());

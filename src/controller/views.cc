@@ -168,10 +168,9 @@ Json drain_view(const Cell& cell, const Node& node, const DrainProgress& progres
     if (blocked.size() < kMaxBlockersShown)
       blocked.push_back({{"customer", blocker.customer}, {"reason", blocker.reason}});
   }
-  return {
-      {"node", node.name()},        {"state", std::array{"draining", "blocked", "done"}[raw(progress.state)]},
-      {"total", progress.total},    {"remaining", progress.remaining},
-      {"holds", holds(cell, node)}, {"blocked", std::move(blocked)}};
+  return {{"node", node.name()},        {"state", to_string(progress.state)},
+          {"total", progress.total},    {"remaining", progress.remaining},
+          {"holds", holds(cell, node)}, {"blocked", std::move(blocked)}};
 }
 
 Json moves_view(const Cell& cell) {

@@ -88,21 +88,9 @@ void respond(httplib::Response& http, Response response) {
 Result<std::unique_ptr<ApiServer>> ApiServer::open(
     Endpoint local, const std::shared_ptr<const security::Credentials>& credentials, Handler handler) {
   auto api = std::make_unique<ApiServer>(local, credentials, std::move(handler));
-  httplib::Server& server = *api->server_;
-  int listener = -1;
-  // Not httplib's SO_REUSEPORT, which would let two processes share the port.
-  server.set_socket_options([&listener](int socket) {
-    const int on = 1;
-    setsockopt(listener = socket, SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
-  });
-  if (!server.bind_to_port(to_string(local.address), local.port)) {
-    return runtime::system_failure(fmt::format("cannot listen on TCP {}", local));
-  }
-  server.set_socket_options(nullptr);
-  listen(listener, SOMAXCONN);  // httplib was compiled with a backlog of 5
-
-  api->listener_ = std::jthread([&server] { server.listen_after_bind(); });
-  while (!server.is_running()) std::this_thread::sleep_for(1ms);  // or stop() would be missed
+  auto listener = api->server_->start(local);
+  if (!listener) return listener.error();
+  api->listener_ = *std::move(listener);
   return api;
 }
 

@@ -172,6 +172,21 @@ HttpServer::HttpServer(const security::Credentials* credentials) {
   credentials->apply_to(*tls_);
 }
 
+Result<std::jthread> HttpServer::start(Endpoint local) {
+  // Not httplib's SO_REUSEPORT, which would let two processes share the port.
+  set_socket_options([](int socket) {
+    const int on = 1;
+    setsockopt(socket, SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
+  });
+  if (!bind_to_port(to_string(local.address), local.port))
+    return runtime::system_failure(fmt::format("cannot listen on TCP {}", local));
+  ::listen(svr_sock_, SOMAXCONN);  // httplib was compiled with a backlog of 5
+
+  std::jthread listener([this] { listen_after_bind(); });
+  while (!is_running()) std::this_thread::sleep_for(1ms);  // or stop() would be missed
+  return listener;
+}
+
 void HttpServer::dismiss_a_stranger() {
   const auto oldest = std::ranges::find_if_not(connections_, &HttpConnection::admitted);
   if (oldest == connections_.end()) return;

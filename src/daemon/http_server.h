@@ -5,6 +5,7 @@
 
 #include <condition_variable>
 #include <list>
+#include <thread>
 
 #include <httplib.h>
 
@@ -61,6 +62,9 @@ class HttpServer final : public httplib::Server {
  public:
   // Plain HTTP without credentials.
   explicit HttpServer(const security::Credentials* credentials);
+
+  // Returns the thread that listens, which ends after stop().
+  Result<std::jthread> start(Endpoint local);
 
  private:
   class Threads;

@@ -143,7 +143,7 @@ void check_place_among_controllers(const Value& root, const NodeConfig& config, 
 }
 
 void check_ports_differ(const Value& root, const NodeConfig& config, Role role) {
-  std::map<std::string, uint16_t> ports{{"port", config.port}};
+  std::map<std::string, uint16_t> ports{{"port", config.port}, {"metrics_port", config.metrics_port}};
   if (role == Role::io) ports["vxlan_port"] = config.vxlan_port;
   if (role == Role::controller) {
     ports.insert({{"api_port", config.api_port},
@@ -168,6 +168,7 @@ NodeConfig read_config(const Value& root, Role role) {
             {"port", port(config.port)},
             {"vxlan_port", port(config.vxlan_port)},
             {"api_port", port(config.api_port)},
+            {"metrics_port", port(config.metrics_port)},
             {"etcd_client_port", port(config.etcd_client_port)},
             {"etcd_peer_port", port(config.etcd_peer_port)},
             {"bundle_bytes", number(config.bundle_bytes, 1'200, 65'000)},

@@ -25,6 +25,7 @@ struct NodeConfig {
   uint16_t port = 7400;
   uint16_t vxlan_port = 4789;
   uint16_t api_port = 7480;
+  uint16_t metrics_port = 7481;
   uint16_t etcd_client_port = 7479;
   uint16_t etcd_peer_port = 7478;
 

@@ -10,6 +10,7 @@
 #include "daemon/crash_guard.h"
 #include "daemon/etcd/etcd_store.h"
 #include "daemon/etcd/supervisor.h"
+#include "daemon/metrics_server.h"
 #include "daemon/power_hook.h"
 #include "daemon/solos.h"
 #include "host/host.h"
@@ -96,7 +97,7 @@ controller::Options options_for(const NodeConfig& config, Incarnation incarnatio
   return options;
 }
 
-void run_host(const NodeConfig& config, Incarnation incarnation, EventLoop& loop) {
+Result<> run_host(const NodeConfig& config, Incarnation incarnation, EventLoop& loop) {
   node::Settings settings = settings_for(config, incarnation);
   settings.solo_for = config.solo_for;
   settings.previous_crash = take_previous_crash();
@@ -107,7 +108,10 @@ void run_host(const NodeConfig& config, Incarnation incarnation, EventLoop& loop
   Solos solos(config.file, config.port);
   if (!is_solo) settings.run_solos = std::bind_front(&Solos::want, &solos);
   guard_against_crashes(incarnation, is_solo ? 1s : 0s);
-  loop.run(*host::make_host(settings, loop));
+  const auto host = host::make_host(settings, loop);
+  if (!is_solo) return MetricsServer::run(config, loop, *host);
+  loop.run(*host);  // the port is its parent's
+  return Ok{};
 }
 
 Result<> run_controller(const NodeConfig& config, Incarnation incarnation, EventLoop& loop) {
@@ -135,8 +139,10 @@ Result<> run_controller(const NodeConfig& config, Incarnation incarnation, Event
         });
       });
   if (!api) return api.error();
-  loop.run(controller);
-  return Ok{};
+  return MetricsServer::run(config, loop, controller, [&](Metrics& metrics) {
+    metrics.add({"etcd_voting", "Whether this controller's etcd member votes."},
+                supervisor.standing().state == etcd::State::voting);
+  });
 }
 
 }  // namespace
@@ -164,12 +170,8 @@ Result<> run_node(const NodeConfig& config, Role role) {
                raw(incarnation));
   if (role == Role::controller) return run_controller(config, incarnation, loop);
 
-  if (role == Role::host) {
-    run_host(config, incarnation, loop);
-  } else {
-    loop.run(*io::make_io_node(settings_for(config, incarnation), loop));
-  }
-  return Ok{};
+  if (role == Role::host) return run_host(config, incarnation, loop);
+  return MetricsServer::run(config, loop, *io::make_io_node(settings_for(config, incarnation), loop));
 }
 
 }  // namespace perch::daemon

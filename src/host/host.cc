@@ -38,6 +38,7 @@ class Host final : public node::Member {
   void on_peer_closed(Time /*now*/, runtime::StreamId stream) override { channels_.on_closed(stream); }
   Time work(Time now, bool liveness_changed) override;
   void report(Time now, proto::Report& report, bool all) override;
+  void measure(Metrics& metrics) override;
 
   struct Arrival {
     wire::Record record;
@@ -282,6 +283,34 @@ void Host::take_turn(Time start) {
 void Host::mark_changed(CustomerId id) {
   changed_.insert(id);
   report_soon();
+}
+
+void Host::measure(Metrics& metrics) {
+  std::array<size_t, proto::ReplicaReport::State_ARRAYSIZE> states{};
+  sandbox::Summary owned;
+  uint64_t memory_bytes = 0;
+  for (const auto& [id, replica] : replicas_) {
+    ++states.at(replica->state());
+    if (replica->sandbox() == nullptr) continue;
+    const sandbox::Summary summary = replica->sandbox()->summary();
+    memory_bytes += summary.memory_bytes;
+    if (replica->state() != proto::ReplicaReport::STATE_SERVING) continue;
+    replica->tally();
+    owned.routes += summary.routes;
+    owned.sessions += summary.sessions;
+    owned.established += summary.established;
+  }
+  Member::measure(metrics);
+  surroundings_.tally.measure(metrics);
+  metrics.add(node::kPacketsDropped, stale_frames_, "reason", "stale_epoch");
+  metrics.add(node::kPacketsDropped, malformed_, "reason", "malformed_bundle");
+  metrics.add_each({"sandboxes", "Sandboxes on this host, by state."}, states, "state",
+                   std::array{"empty", "copying", "behind", "in_step", "serving"});
+  metrics.add({"sandbox_memory_bytes", "What all sandboxes on this host hold."}, memory_bytes);
+  metrics.add({"memory_limit_bytes", "What the controller may fill."}, settings().memory_bytes);
+  metrics.add({"routes", "Routes of the sandboxes that this host owns."}, owned.routes);
+  metrics.add({"bgp_sessions", "Configured sessions of the sandboxes that this host owns."}, owned.sessions);
+  metrics.add({"bgp_sessions_established", "Those of them that are up."}, owned.established);
 }
 
 void Host::report(Time now, proto::Report& report, bool all) {

@@ -38,7 +38,9 @@ bool Replica::on_frame_otherwise(Time now, node::Link& gate, Epoch epoch, const 
   if (tenure_.serves(gate.incarnation(), epoch) || tenure_.may_stand_in(gate.incarnation(), epoch)) {
     if (sandbox() == nullptr) return false;
     GateSink sink(host_.fabric, gate, seat_.customer, epoch);
+    const sandbox::Counts before = sandbox()->counts();
     holding_.sandbox()->stand_in(now, frame, sink);
+    if (!tallied_) host_.tally.add(before, sandbox()->counts());
     return true;
   }
   if (now - announced_at_ < kAnnounceGap) return false;
@@ -100,6 +102,11 @@ void Replica::take_over(Time now, const ownership::Serve& serve) {
     holding_.replace(std::make_unique<sandbox::Sandbox>(now, holding_.latest_config(), seed), {});
   }
   sandbox::Sandbox& sandbox = *holding_.sandbox();
+  using enum Tally::Takeover;
+  ++host_.tally.takeovers[raw(resumes ? (serve.handed_over ? handed_over : resumed)
+                                      : (serve.outage ? restarted : started))];
+  tally();
+  tallied_ = std::make_unique<sandbox::Counts>(sandbox.counts());
   if (!resumes) {
     sandbox.restart(now, serve.outage, outbox_.output());
   } else if (!serve.handed_over) {
@@ -123,6 +130,8 @@ void Replica::stop(Time now, const ownership::Marker& marker, Incarnation next_o
 }
 
 void Replica::step_down(Time now) {
+  tally();
+  tallied_.reset();
   // Inputs of this round have changed the sandbox, so its position must show them.
   if (holding_.sandbox()->has_journal()) write_journal(now, false);
   outbox_.close();
@@ -237,6 +246,12 @@ proto::ReplicaReport::State Replica::state() const {
   if (follower_.is_in_step()) return proto::ReplicaReport::STATE_IN_STEP;
   if (follower_.is_copying()) return proto::ReplicaReport::STATE_COPYING;
   return sandbox() != nullptr ? proto::ReplicaReport::STATE_BEHIND : proto::ReplicaReport::STATE_EMPTY;
+}
+
+void Replica::tally() {
+  if (!tallied_) return;
+  const sandbox::Counts before = std::exchange(*tallied_, sandbox()->counts());
+  host_.tally.add(before, *tallied_);
 }
 
 bool Replica::take_change() {

@@ -51,6 +51,10 @@ class Replica final : public ownership::Copy {
   // Whether the leader should hear of it at once.
   bool take_change();
   void report(Time now, proto::ReplicaReport& report);
+  [[nodiscard]] proto::ReplicaReport::State state() const;
+
+  // Adds to the host's tally what the sandbox has done as the owner since the last call.
+  void tally();
 
   [[nodiscard]] bool is_recovering() const { return sandbox() != nullptr && sandbox()->summary().recovering; }
 
@@ -65,7 +69,6 @@ class Replica final : public ownership::Copy {
   [[nodiscard]] bool is_running() const { return tenure_.is_serving() && !tenure_.is_stopped(); }
   [[nodiscard]] bool is_following() const { return tenure_.epoch() != Epoch{} && !seat_.is(tenure_.owner()); }
   [[nodiscard]] bool has_own_work(Time now, bool with_allowance) const;
-  [[nodiscard]] proto::ReplicaReport::State state() const;
   Time serve(Time now);
   bool mind_gate(Time now);
   void write_journal(Time now, bool with_counters);
@@ -89,6 +92,7 @@ class Replica final : public ownership::Copy {
   uint32_t slices_since_upload_ = 0;
   uint64_t memory_bytes_ = 0;  // as the host has counted it
 
+  std::unique_ptr<sandbox::Counts> tallied_;  // while it is the owner
   node::RateMeter meter_;
   std::tuple<proto::ReplicaReport::State, Epoch, Epoch, Revision, Revision, bool> reported_;
 };

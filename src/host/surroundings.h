@@ -2,6 +2,7 @@
 
 #include "base/token_bucket.h"
 #include "host/channels.h"
+#include "host/tally.h"
 #include "node/fabric.h"
 #include "sandbox/sandbox.h"
 
@@ -50,6 +51,7 @@ struct Surroundings {
   Room room;
   std::vector<std::unique_ptr<sandbox::Sandbox>> discarded;  // freed a slice at a time
   Request last_request{};
+  Tally tally;
 
   Request next_request() { return last_request = Request{raw(last_request) + 1}; }
 };

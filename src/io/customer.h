@@ -3,6 +3,7 @@
 #include "base/token_bucket.h"
 #include "io/attachment.h"
 #include "io/backlog.h"
+#include "io/interruptions.h"
 #include "node/fabric.h"
 #include "node/rate_meter.h"
 #include "ownership/gate.h"
@@ -43,6 +44,7 @@ struct Customer {
   Time drop_at{};
   Time drop_by{};
 
+  Interruptions::Seen seen;
   node::RateMeter meter;
   std::string reported;  // the last report's bytes, less the figures
 };

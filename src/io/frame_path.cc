@@ -44,6 +44,7 @@ void FramePath::admit(Time now, Customer& customer, const Circuit& circuit, cons
     return drop(Drop::data_limit);
   }
   ++customer.packets;
+  ++admitted_;
   // A flooded copy reaches the next gate by itself.
   if (customer.steering == Kind::relay && (frame.bytes[0] & 1) != 0) return drop(Drop::not_our_customer);
   steer(now, customer, *plane, frame);

@@ -28,6 +28,8 @@ class FramePath {
 
   void drop(Drop reason) { ++drops_[raw(reason)]; }
   [[nodiscard]] const auto& drops() const { return drops_; }
+  [[nodiscard]] uint64_t admitted() const { return admitted_; }
+  [[nodiscard]] size_t held_bytes() const { return held_bytes_; }
 
  private:
   void admit(Time now, Customer& customer, const Circuit& circuit, const wire::Frame& frame);
@@ -42,6 +44,7 @@ class FramePath {
   Classifier classifier_;
   std::vector<Customer*> waiting_;  // those with a backlog, in turn
   size_t held_bytes_ = 0;
+  uint64_t admitted_ = 0;
   std::array<uint64_t, kDropNames.size()> drops_{};
 };
 

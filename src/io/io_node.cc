@@ -33,6 +33,7 @@ class IoNode final : public node::Member {
   }
   Time work(Time now, bool liveness_changed) override;
   void report(Time now, proto::Report& report, bool all) override;
+  void measure(Metrics& metrics) override;
 
   void on_signal(Time now, const node::Bundle& bundle, const wire::Record& record);
   void assign(Time now, const proto::Assign& order);
@@ -46,6 +47,7 @@ class IoNode final : public node::Member {
   Time linger(Time now, Customer& customer);
 
   FramePath path_;
+  Interruptions interruptions_;
   absl::flat_hash_map<CustomerId, std::unique_ptr<Customer>> customers_;  // never forgotten
   std::set<CustomerId> held_;                                             // those that are not dropped
   std::set<CustomerId> changed_;
@@ -166,6 +168,7 @@ void IoNode::attend(Time now, Customer& customer) {
   const Epoch epoch = customer.gate.epoch();
   const Time linger_at = linger(now, customer);
   const Time gate_at = customer.gate.poll(now);
+  interruptions_.note(now, customer.gate.steering(), fabric(), customer.seen);
   if (const Epoch next = customer.gate.epoch(); next != epoch) {
     const bool promoted = next != ownership::term_of(next);
     spdlog::log(promoted ? spdlog::level::warn : spdlog::level::info,
@@ -239,6 +242,15 @@ Time IoNode::linger(Time now, Customer& customer) {
   customer.watches.clear();
   held_.erase(customer.id);
   return kNever;
+}
+
+void IoNode::measure(Metrics& metrics) {
+  Member::measure(metrics);
+  interruptions_.measure(metrics);
+  metrics.add_each(node::kPacketsDropped, path_.drops(), "reason", kDropNames);
+  metrics.add({"frames_admitted_total", "Frames that came from outside for a customer."}, path_.admitted());
+  metrics.add({"held_bytes", "Of frames that wait for a handover or a busy host."}, path_.held_bytes());
+  metrics.add({"gates", "Customers that this I/O node holds."}, held_.size());
 }
 
 void IoNode::report(Time now, proto::Report& report, bool all) {

@@ -23,6 +23,7 @@ class ControllerLink {
   // Whether the leader knows nothing of this node yet. Asking clears it.
   bool take_new_leader() { return std::exchange(new_leader_, false); }
 
+  [[nodiscard]] bool has_leader() const { return leader_ != runtime::StreamId{}; }
   [[nodiscard]] bool can_send() const;
   void send(const proto::FromNode& message);
 

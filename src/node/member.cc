@@ -66,6 +66,7 @@ class Restarter final : public runtime::Node {
   }
 
   Time poll() override { return member_->poll(); }
+  void measure(Metrics& metrics) override { member_->measure(metrics); }
 
   void leave() override {
     leaving_ = true;
@@ -167,6 +168,18 @@ Time Member::send_report(Time now) {
   report_wanted_ = false;
   reported_at_ = now;
   return now + kReportInterval;
+}
+
+void Member::measure(Metrics& metrics) {
+  size_t unheard = 0;
+  fabric_.for_each_watched(
+      [&](Incarnation peer) { unheard += fabric_.liveness(peer) >= ownership::Liveness::down ? 1 : 0; });
+  metrics.add({"peers_unheard", "Processes that share a customer with this one, and are silent or gone."},
+              unheard);
+  metrics.add({"hears_leader", "Whether this node is in touch with a leading controller."},
+              controllers_.has_leader());
+  metrics.add_each({"bundles_rejected_total", "Datagrams and streams of other nodes that were turned away."},
+                   fabric_.rejections(), "reason", kRejectionNames);
 }
 
 void Member::answer(proto::Answer answer) {

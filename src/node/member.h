@@ -13,6 +13,9 @@ namespace perch::node {
 // Of everything that nodes exchange: bundles, signals, copies and journals.
 inline constexpr uint32_t kFormatVersion = 1;
 
+inline constexpr Metrics::Family kPacketsDropped{"packets_dropped_total",
+                                                 "Frames that were dropped, by reason."};
+
 class Member : public runtime::Node {
  public:
   void on_datagrams(runtime::Socket socket, std::span<const Datagram> datagrams) final;
@@ -21,6 +24,7 @@ class Member : public runtime::Node {
   Time poll() final;
   void leave() final;
   [[nodiscard]] bool has_left() const final { return departure_ && departure_->is_over(); }
+  void measure(Metrics& metrics) override;
 
   [[nodiscard]] bool is_fenced() const { return fenced_; }
 

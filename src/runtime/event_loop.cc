@@ -182,6 +182,18 @@ void EventLoop::send(Socket socket, std::span<const Datagram> datagrams) {
   ports_[raw(socket)]->send(datagrams);
 }
 
+void EventLoop::measure(Metrics& metrics) const {
+  for (const Socket socket : kSockets) {
+    const auto& port = ports_[raw(socket)];
+    if (!port) continue;
+    const char* name = socket == Socket::fabric ? "fabric" : "outside";
+    metrics.add({"socket_overflows_total", "Datagrams that arrived at a full socket."}, port->receive_drops(),
+                "socket", name);
+    metrics.add({"socket_send_failures_total", "Datagrams that the kernel would not take."},
+                port->send_drops(), "socket", name);
+  }
+}
+
 void EventLoop::log_drops() {
   log_drops_at_ = now() + kDropLogInterval;
   for (const Socket socket : kSockets) {

@@ -49,6 +49,8 @@ class EventLoop final : public Network {
   // From any thread. Tasks run in order, and poll() follows. Callers bound how many they have waiting.
   void post(std::function<void()> task);
 
+  void measure(Metrics& metrics) const;
+
   [[nodiscard]] Time now() const override;
   void send(Socket socket, std::span<const Datagram> datagrams) override;
   StreamId connect(Endpoint to) override { return streams_.connect(to); }

@@ -6,6 +6,7 @@
 #include <span>
 
 #include "base/datagram.h"
+#include "base/metrics.h"
 #include "base/time.h"
 #include "security/identity.h"
 
@@ -63,6 +64,9 @@ class Node {
   // The process is about to stop. The node hands over what it has, and is run until it has left.
   virtual void leave() {}
   [[nodiscard]] virtual bool has_left() const { return true; }
+
+  // Changes nothing that the node acts on.
+  virtual void measure(Metrics& /*metrics*/) {}
 };
 
 }  // namespace perch::runtime

@@ -163,6 +163,15 @@ Summary Sandbox::summary() const {
 
 uint32_t Sandbox::resets() const { return state_->control.speaker().resets(); }
 
+Counts Sandbox::counts() const {
+  const forwarding::Meters& meters = state_->forwarder.meters();
+  Counts counts{meters.forwarded, state_->control.speaker().summary().sessions_lost};
+  for (const auto& [reason, count] : meters.drops) {
+    if (raw(reason) < counts.drops.size()) counts.drops[raw(reason)] = count;
+  }
+  return counts;
+}
+
 bool Sandbox::dismantle() { return state_->control.table().dismantle(); }
 
 }  // namespace perch::sandbox

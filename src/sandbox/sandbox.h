@@ -15,6 +15,7 @@
 #include "base/result.h"
 #include "base/time.h"
 #include "config/site.h"
+#include "forwarding/drop.h"
 #include "wire/frame.h"
 
 namespace perch::sandbox {
@@ -36,6 +37,13 @@ struct Summary {
   uint32_t sessions = 0;
   uint32_t established = 0;
   bool recovering = false;  // from restart() until every peer has been sent End-of-RIB
+};
+
+// They only grow while a copy is not following another.
+struct Counts {
+  uint64_t forwarded = 0;
+  uint64_t sessions_lost = 0;
+  std::array<uint64_t, forwarding::kDropReasons> drops{};
 };
 
 class CopySender;
@@ -104,6 +112,7 @@ class Sandbox {
   [[nodiscard]] const config::Router& config() const;
   [[nodiscard]] Summary summary() const;  // takes constant time
   [[nodiscard]] uint32_t resets() const;  // of all its sessions
+  [[nodiscard]] Counts counts() const;
 
   // Answers `perch show`; see docs/api.md. Long answers come a page at a time.
   [[nodiscard]] Result<nlohmann::json> query(Time now, std::string_view what,

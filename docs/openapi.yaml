@@ -1,0 +1,609 @@
+openapi: 3.1.0
+info:
+  title: Perch
+  version: "1"
+  description: >
+    The API of one site. Any controller takes any request and passes it to the leader. Every change is
+    declarative, so repeating a request is always safe. api.md gives the meaning of each field, and config.md the
+    keys of a site and a customer. `x-role` is the least role that may ask.
+servers:
+  - url: https://{controller}:7480
+    variables: {controller: {default: 192.0.2.1}}
+security: [{token: []}]
+
+paths:
+  /v1/status:
+    get:
+      summary: The verdict, the counts and each problem. Answered even without a leader
+      x-role: operator
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}}
+        default: &error {$ref: "#/components/responses/Error"}
+  /v1/events:
+    get:
+      summary: What the leader has done lately
+      x-role: operator
+      parameters:
+        - {name: after, in: query, schema: &count {type: integer, minimum: 0}}
+        - {name: wait_s, in: query, schema: {type: integer, minimum: 0, maximum: 10}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Events"}}}}
+        default: *error
+  /v1/moves:
+    get:
+      summary: Moves under way, and totals
+      x-role: operator
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Moves"}}}}
+        default: *error
+
+  /v1/apply:
+    post:
+      summary: Stores all of a document or nothing
+      x-role: admin
+      parameters: [&dry_run {name: dry_run, in: query, schema: &flag {type: boolean}}]
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: {$ref: "#/components/schemas/Document"}}
+          application/yaml: {schema: {$ref: "#/components/schemas/Document"}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Applied"}}}}
+        default: *error
+  /v1/config:
+    get:
+      summary: The whole site as one document
+      x-role: operator
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Document"}}}}
+        default: *error
+  /v1/site:
+    get:
+      summary: The site's own config
+      x-role: operator
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Site"}}}}
+        default: *error
+    delete:
+      summary: Deletes the site's config, once no customer is left
+      x-role: admin
+      responses: &deleted
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Deleted"}}}}
+        default: *error
+
+  /v1/customers:
+    get:
+      summary: Customers by name, without their config
+      x-role: operator
+      parameters:
+        - {name: node, in: query, schema: &text {type: string}, description: With any part on this node}
+        - {name: search, in: query, schema: *text, description: "Part of a name, a VNI, or an address or prefix on a circuit"}
+        - {name: troubled, in: query, schema: *flag, description: "Only those that lack an owner, a shadow or a session"}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1}, description: All unless given}
+        - &after {name: after, in: query, schema: *text, description: The `next` of the page before}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Customers"}}}}
+        default: *error
+  /v1/customers/{name}:
+    parameters: [&name {name: name, in: path, required: true, schema: *text}]
+    get:
+      summary: One customer
+      x-role: customer
+      parameters: [{name: config, in: query, schema: {type: boolean, default: true}}]
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Customer"}}}}
+        default: *error
+    delete:
+      summary: Deletes a customer
+      x-role: admin
+      responses: *deleted
+  /v1/customers/{name}/move:
+    parameters: [*name]
+    post:
+      summary: Moves the owner to a host, or the gate to an I/O node
+      x-role: operator
+      requestBody:
+        content: {application/json: {schema: {type: object, properties: {to: &node {type: [string, "null"]}}}}}
+      responses:
+        "200":
+          description: The request is stored
+          content:
+            application/json:
+              schema: {type: object, required: [customer, from, to], properties: {customer: *text, from: *text, to: *text}}
+        default: *error
+  /v1/customers/{name}/pardon:
+    parameters: [*name]
+    post:
+      summary: Ends a quarantine
+      x-role: admin
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {type: object, required: [customer], properties: {customer: *text}}}}
+        default: *error
+
+  /v1/customers/{name}/show/peers:
+    parameters: [*name]
+    get:
+      summary: BGP sessions
+      x-role: customer
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Peers"}}}}
+        default: *error
+  /v1/customers/{name}/show/routes:
+    parameters: [*name]
+    get:
+      summary: Every path of each prefix, and why it won, lost or was filtered
+      x-role: customer
+      parameters:
+        - &prefix {name: prefix, in: query, schema: *text, description: "A prefix, for all within it, or an address"}
+        - {name: peer, in: query, schema: *text}
+        - {name: view, in: query, schema: {enum: [table, received], default: table}}
+        - &limit {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 500, default: 100}}
+        - *after
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Routes"}}}}
+        default: *error
+  /v1/customers/{name}/show/fib:
+    parameters: [*name]
+    get:
+      summary: The forwarding table
+      x-role: customer
+      parameters: [*prefix, *limit, *after]
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Fib"}}}}
+        default: *error
+  /v1/customers/{name}/show/circuits:
+    parameters: [*name]
+    get:
+      summary: Circuits, with their traffic and drops
+      x-role: customer
+      parameters: [*limit, *after]
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Circuits"}}}}
+        default: *error
+  /v1/customers/{name}/show/neighbours:
+    parameters: [*name]
+    get:
+      summary: ARP and IPv6 neighbours, with BFD
+      x-role: customer
+      parameters: [*prefix, *limit, *after]
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Neighbours"}}}}
+        default: *error
+
+  /v1/nodes:
+    get:
+      summary: Controllers, hosts and I/O nodes
+      x-role: operator
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Nodes"}}}}
+        default: *error
+  /v1/nodes/{name}:
+    parameters: [*name]
+    get:
+      summary: One node
+      x-role: operator
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Node"}}}}
+        default: *error
+    delete:
+      summary: Forgets a node that is gone or fenced, and in no term
+      x-role: admin
+      responses: *deleted
+  /v1/drain:
+    post:
+      summary: Marks hosts or I/O nodes to be emptied
+      x-role: operator
+      parameters: [*dry_run]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [nodes]
+              properties: {nodes: &names {type: array, items: *text}, unprotected: *flag}
+      responses: &drains
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Drains"}}}}
+        default: *error
+  /v1/undrain:
+    post:
+      summary: Returns nodes to service
+      x-role: operator
+      requestBody: &nodes
+        required: true
+        content: {application/json: {schema: {type: object, required: [nodes], properties: {nodes: *names}}}}
+      responses: *drains
+  /v1/drains:
+    get:
+      summary: The progress of every marked node
+      x-role: operator
+      responses: *drains
+  /v1/fence:
+    post:
+      summary: Declares the present processes of nodes gone. Switch them off first
+      x-role: operator
+      requestBody: *nodes
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {type: object, required: [fenced], properties: {fenced: *names}}}}
+        default: *error
+
+  /v1/whoami:
+    get:
+      summary: Whose token this is
+      x-role: customer
+      responses: &principal
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Principal"}}}}
+        default: *error
+  /v1/tokens:
+    get:
+      summary: The holders of tokens
+      x-role: admin
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Tokens"}}}}
+        default: *error
+    post:
+      summary: Admits a token, which the client has drawn, by its hash
+      x-role: admin
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [name, role, sha256]
+              properties:
+                name: *text
+                role: &role {enum: [admin, operator, customer]}
+                customer: *text
+                sha256: {type: string, pattern: "^[0-9a-f]{64}$"}
+      responses: *principal
+  /v1/tokens/{name}:
+    parameters: [*name]
+    delete:
+      summary: Revokes a token
+      x-role: admin
+      responses: *deleted
+  /v1/audit:
+    get:
+      summary: Changes and refusals, oldest first
+      x-role: admin
+      parameters: [{name: after, in: query, schema: *count}]
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Audit"}}}}
+        default: *error
+
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer}
+  responses:
+    Error:
+      description: Only after `outcome_unknown` (504), or no answer, may the request have changed anything
+      content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+
+  schemas:
+    Error:
+      type: object
+      required: [error]
+      properties:
+        error:
+          type: object
+          required: [code, message]
+          properties:
+            code: {enum: [invalid, unauthenticated, forbidden, not_found, conflict, refused, outcome_unknown]}
+            message: *text
+            path: *text
+            line: *count
+    Deleted: {type: object, required: [deleted], properties: {deleted: *flag}}
+
+    Config: {type: object, description: A site or a customer, externalDocs: {url: config.md}}
+    Document:
+      type: object
+      properties:
+        site: &config {$ref: "#/components/schemas/Config"}
+        customers: {type: array, items: *config}
+    Applied:
+      type: object
+      required: [revision, site, created, changed, unchanged]
+      properties:
+        revision: *count
+        site: {enum: [created, changed, unchanged]}
+        created: *names
+        changed: *names
+        unchanged: *count
+    Site:
+      type: object
+      required: [revision, customers_behind, config]
+      properties: {revision: *count, customers_behind: *count, config: *config}
+
+    Status:
+      type: object
+      required: [verdict, leader, problems]
+      properties:
+        site: {type: [string, "null"]}
+        verdict: {enum: [healthy, degraded, down, no_leader]}
+        leader: *node
+        generation: *count
+        revision: *count
+        controllers: &ready {type: object, required: [ready, desired], properties: {ready: *count, desired: *count}}
+        hosts: *ready
+        io_nodes: *ready
+        customers:
+          type: object
+          required: [ready, desired, protected, in_effect]
+          properties: {ready: *count, desired: *count, protected: *count, in_effect: *count}
+        routes: *count
+        moving: *count
+        problems: {type: array, items: {$ref: "#/components/schemas/Problem"}}
+    Problem:
+      type: object
+      required: [kind, message, nodes, customers, count]
+      properties: {kind: *text, message: *text, nodes: *names, customers: *names, count: *count, command: *text}
+    Events:
+      type: object
+      required: [generation, last, events]
+      properties:
+        generation: *count
+        last: *count
+        events: {type: array, items: {$ref: "#/components/schemas/Event"}}
+    Event:
+      type: object
+      required: [sequence, age_s, kind, message]
+      properties:
+        sequence: *count
+        age_s: &number {type: number}
+        kind: *text
+        message: *text
+        customer: *text
+        what: &seat {enum: [owner, shadow, gate]}
+    Moves:
+      type: object
+      required: [moves, moves_failed, bytes_copied, queued, in_progress]
+      properties:
+        moves: *count
+        moves_failed: *count
+        bytes_copied: *count
+        queued: *count
+        in_progress: {type: array, items: {$ref: "#/components/schemas/Move"}}
+    Move:
+      type: object
+      required: [customer, what, from, to, phase, bytes_copied]
+      properties:
+        customer: *text
+        what: *seat
+        from: *node
+        to: *text
+        phase: {enum: [queued, copying, handover]}
+        bytes_copied: *count
+
+    Customers:
+      type: object
+      required: [customers]
+      properties:
+        customers: {type: array, items: {$ref: "#/components/schemas/Customer"}}
+        total: *count
+        next: *text
+    Customer:
+      type: object
+      required: [name, id, revision, revision_in_effect, state, protected, epoch, gate, owner, shadow, holders, routes,
+                 memory_bytes, packets_per_s, sessions, established]
+      properties:
+        name: *text
+        id: *count
+        revision: *count
+        revision_in_effect: *count
+        state: {enum: [unplaced, starting, serving, recovering, down, waiting]}
+        protected: *flag
+        epoch: *count
+        gate: *node
+        owner: *node
+        shadow: *node
+        holders: *names
+        routes: *count
+        memory_bytes: *count
+        packets_per_s: *count
+        sessions: *count
+        established: *count
+        move: {$ref: "#/components/schemas/Move"}
+        problem: *text
+        config: *config
+
+    Nodes:
+      type: object
+      required: [nodes]
+      properties: {nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}}
+    Node:
+      type: object
+      required: [name, role, address, state]
+      properties:
+        name: *text
+        role: {enum: [host, io, controller]}
+        address: *text
+        state: {enum: [up, silent, gone, fenced]}
+        leader: *flag
+        rack: *text
+        incarnation: *text
+        format_version: *count
+        owners: *count
+        shadows: *count
+        gates: *count
+        holds: *count
+        routes: *count
+        packets_per_s: *count
+        memory_bytes: *count
+        memory_planned_bytes: *count
+        counters: &counts {type: object, additionalProperties: *count}
+        drain: {$ref: "#/components/schemas/Drain"}
+    Drains:
+      type: object
+      required: [drains]
+      properties: {drains: {type: array, items: {$ref: "#/components/schemas/Drain"}}}
+    Drain:
+      type: object
+      required: [node, state, total, remaining, holds, blocked]
+      properties:
+        node: *text
+        state: {enum: [draining, blocked, done]}
+        total: *count
+        remaining: *count
+        holds: *count
+        blocked:
+          type: array
+          items: {type: object, required: [customer, reason], properties: {customer: *text, reason: *text}}
+
+    Peers:
+      type: object
+      required: [peers]
+      properties: {peers: {type: array, items: {$ref: "#/components/schemas/Peer"}}}
+    Peer:
+      type: object
+      required: [peer, role, vni, asn, local_address, local_asn, state, since_s, resets, received, accepted, stale,
+                 advertised, last_error, counters]
+      properties:
+        peer: *text
+        role: {enum: [customer, reflector]}
+        vni: *count
+        asn: *count
+        local_address: *text
+        local_asn: *count
+        state: {enum: [Idle, Connect, Active, OpenSent, OpenConfirm, Established]}
+        since_s: *number
+        resets: *count
+        received: *count
+        accepted: *count
+        stale: *count
+        advertised: *count
+        last_error: *text
+        counters: *counts
+        options: {type: object, description: "Those in effect, by their config keys"}
+        session: {$ref: "#/components/schemas/Session"}
+        max_prefix: {type: object, properties: {limit: *count, state: {enum: [ok, warning, exceeded]}}}
+        stale_timer_s: *number
+        retry_in_s: *number
+    Session:
+      type: object
+      properties:
+        router_id: *text
+        hold_s: *count
+        families: *names
+        four_byte_as: *flag
+        route_refresh: *flag
+        restart_sent: &restart
+          type: [object, "null"]
+          properties: {restart_s: *count, notification: *flag, families: *names, long_lived_s: *count}
+        restart_received: *restart
+        end_of_rib_sent: *flag
+        end_of_rib_received: *flag
+        local_port: *count
+        remote_port: *count
+        round_trip_ms: *number
+        retransmissions: *count
+        unread_bytes: *count
+        unacknowledged_bytes: *count
+
+    Routes:
+      type: object
+      required: [routes]
+      properties:
+        routes:
+          type: array
+          items:
+            type: object
+            required: [prefix, paths]
+            properties: {prefix: *text, paths: {type: array, items: {$ref: "#/components/schemas/Path"}}}
+        next: *text
+    Path:
+      type: object
+      required: [status, reason, protocol, next_hop, stale, as_path, origin, communities]
+      properties:
+        status: {enum: [best, multipath, candidate, filtered]}
+        reason: *text
+        protocol: {enum: [connected, static, ebgp, ibgp]}
+        peer: *text
+        rd: *text
+        stale: *flag
+        next_hop: &hop {$ref: "#/components/schemas/Hop"}
+        as_path: *text
+        origin: {enum: [igp, egp, incomplete]}
+        local_pref: *count
+        med: *count
+        communities: *names
+    Hop:
+      type: object
+      required: [kind]
+      properties: {kind: {enum: [discard, connected, neighbour, backbone]}, address: *text, circuit: *text, label: *count}
+    Fib:
+      type: object
+      required: [fib]
+      properties:
+        fib:
+          type: array
+          items:
+            type: object
+            required: [prefix, next_hops]
+            properties: {prefix: *text, next_hops: {type: array, items: *hop}}
+        next: *text
+    Circuits:
+      type: object
+      required: [circuits, forwarded_packets, drops]
+      properties:
+        circuits: {type: array, items: {$ref: "#/components/schemas/Circuit"}}
+        forwarded_packets: *count
+        drops: *counts
+        next: *text
+    Circuit:
+      type: object
+      required: [name, vni, addresses, mtu, received_packets, received_bytes, sent_packets, sent_bytes, drops]
+      properties:
+        name: *text
+        vni: *count
+        addresses: *names
+        mtu: *count
+        acl_in: *text
+        acl_out: *text
+        urpf: {enum: ["off", loose, strict]}
+        rate_kbps: *count
+        received_packets: *count
+        received_bytes: *count
+        sent_packets: *count
+        sent_bytes: *count
+        drops: *counts
+    Neighbours:
+      type: object
+      required: [neighbours]
+      properties:
+        neighbours: {type: array, items: {$ref: "#/components/schemas/Neighbour"}}
+        next: *text
+    Neighbour:
+      type: object
+      required: [address, circuit, state, configured]
+      properties:
+        address: *text
+        circuit: *text
+        state: {enum: [incomplete, reachable, silent]}
+        configured: *flag
+        mac: *text
+        switch: *text
+        bfd:
+          type: object
+          properties: {state: {enum: [admin_down, down, init, up]}, interval_ms: *count, detection_ms: *count}
+
+    Principal: {type: object, required: [name, role], properties: {name: *text, role: *role, customer: *text}}
+    Tokens:
+      type: object
+      required: [tokens]
+      properties: {tokens: {type: array, items: {$ref: "#/components/schemas/Principal"}}}
+    Audit:
+      type: object
+      required: [entries, more]
+      properties:
+        entries:
+          type: array
+          items:
+            type: object
+            required: [sequence, time, who, role, from, request, status]
+            properties: {sequence: *count, time: *text, who: *text, role: *text, from: *text, request: *text, status: *count}
+        more: *flag

@@ -1,0 +1,87 @@
+#include "controller/metrics.h"
+
+#include "controller/views.h"
+
+namespace perch::controller {
+namespace {
+
+// The usual labels are there even at zero, so that their first rise shows.
+class Census {
+ public:
+  Census(std::initializer_list<std::string_view> labels) {
+    for (const std::string_view label : labels) counts_[label] = 0;
+  }
+
+  void count(std::string_view label, uint64_t amount = 1) { counts_[label] += amount; }
+
+  void add_to(Metrics& metrics, Metrics::Family family, std::string_view key) const {
+    for (const auto& [label, count] : counts_) metrics.add(family, count, key, label);
+  }
+
+ private:
+  std::map<std::string_view, uint64_t> counts_;
+};
+
+void measure_customers(const Cell& cell, Metrics& metrics) {
+  Census states{"unplaced", "starting", "serving", "recovering", "down", "waiting"};
+  size_t unprotected = 0;
+  size_t behind = 0;
+  size_t quarantined = 0;
+  Time down_since = cell.now();
+  for (const auto& [id, customer] : cell.customers) {
+    if (customer.deleted) continue;
+    const std::string_view state = state_of(customer, cell.fleet);
+    states.count(state);
+    unprotected += state == "serving" && !is_protected(customer, cell.fleet) ? 1 : 0;
+    behind += customer.revision_in_effect < cell.revision_of(customer) ? 1 : 0;
+    quarantined += customer.strikes() >= kStrikesUntilQuarantine ? 1 : 0;
+    down_since = std::min(down_since, customer.down_since.value_or(kNever));
+  }
+  states.add_to(metrics, {"customers", "Customers, by state."}, "state");
+  metrics.add({"customers_unprotected", "Customers that are served without a shadow in step."}, unprotected);
+  metrics.add({"customers_behind_config", "Customers whose stored config is not yet in effect."}, behind);
+  metrics.add({"customers_quarantined", "Customers that have crashed two hosts."}, quarantined);
+  metrics.add({"longest_outage_seconds", "Since the oldest fault from which a customer has not recovered."},
+              to_seconds(cell.now() - down_since));
+}
+
+void measure_nodes(const Leader& leader, Metrics& metrics) {
+  Census states{"up", "silent", "gone", "fenced"};
+  Census drains{"draining", "blocked", "done"};
+  size_t down_in_service = 0;
+  for (const Peer& peer : leader.options.controllers) states.count(leader.hears(peer) ? "up" : "silent");
+  for (const auto& [name, node] : leader.cell.fleet.nodes()) {
+    if (node.is_solo()) continue;
+    states.count(state_of(node, leader.cell.fleet));
+    down_in_service += !node.up && !node.draining() ? 1 : 0;
+    if (node.draining()) drains.count(to_string(leader.drains.progress(node).state));
+  }
+  states.add_to(metrics, {"nodes", "Nodes of all roles, as the leader sees them."}, "state");
+  metrics.add({"nodes_down_in_service", "Hosts and I/O nodes that are neither up nor marked as drained."},
+              down_in_service);
+  drains.add_to(metrics, {"drains", "Nodes that are marked to be drained."}, "state");
+}
+
+}  // namespace
+
+void measure_site(const Leader& leader, Metrics& metrics) {
+  const Cell& cell = leader.cell;
+  if (cell.fleet.warming(cell.now())) return;
+  measure_customers(cell, metrics);
+  measure_nodes(leader, metrics);
+  metrics.add({"config_revision", "The latest that is stored."}, raw(leader.catalog.revision()));
+  metrics.add({"customers_moving", "Customers with a move that is queued or under way."}, cell.moving.size());
+  metrics.add({"moves_total", "Planned changes of owner or gate, in the life of the site."},
+              cell.totals.moves);
+  metrics.add({"moves_failed_total", "Moves that were given up, in the life of the site."},
+              cell.totals.moves_failed);
+  metrics.add({"copied_bytes_total", "Bytes of sandboxes copied, in the life of the site."},
+              cell.totals.bytes_copied);
+  metrics.add(
+      {"outage_seconds", "From a fault until a customer was wholly served again, as the leader saw it."},
+      cell.outages);
+  metrics.add({"etcd_commit_seconds", "The time that the leader's transactions took."},
+              cell.ledger.commit_times());
+}
+
+}  // namespace perch::controller

@@ -1,0 +1,92 @@
+#include "daemon/metrics_server.h"
+
+#include <fstream>
+
+#include <absl/cleanup/cleanup.h>
+#include <sys/resource.h>
+
+#include "runtime/system.h"
+
+namespace perch::daemon {
+namespace {
+
+constexpr Duration kInterval = 1s;
+constexpr Duration kStaleAfter = 5s;
+
+void measure_process(Metrics& metrics) {
+  timespec cpu{};
+  clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &cpu);
+  int64_t pages = 0;
+  std::ifstream("/proc/self/statm") >> pages >> pages;  // the second is what is resident
+  metrics.add({"cpu_seconds_total", "Processor time of this process."},
+              to_seconds(cpu.tv_sec * 1s + cpu.tv_nsec * 1ns));
+  metrics.add({"resident_memory_bytes", "Memory of this process."}, pages * sysconf(_SC_PAGESIZE));
+  metrics.add({"build_info", "The release that runs."}, 1, "version", PERCH_VERSION);
+}
+
+}  // namespace
+
+Result<> MetricsServer::run(const NodeConfig& config, runtime::EventLoop& loop, runtime::Node& node,
+                            std::function<void(Metrics&)> more) {
+  MetricsServer metrics(config, loop, node, std::move(more));
+  const auto listener = metrics.server_.start({config.address, config.metrics_port});
+  if (!listener) return listener.error();
+  const absl::Cleanup stop = [&] { metrics.server_.stop(); };
+  loop.run(metrics);
+  return Ok{};
+}
+
+MetricsServer::MetricsServer(const NodeConfig& config, runtime::EventLoop& loop, runtime::Node& node,
+                             std::function<void(Metrics&)> more)
+    : name_(config.name),
+      loop_(loop),
+      node_(node),
+      more_(std::move(more)),
+      server_(config.credentials.get()) {
+  // Before routing, so that no request's body is ever read.
+  server_.set_pre_routing_handler([this](const httplib::Request& request, httplib::Response& response) {
+    if (request.method == "GET" && request.path == "/metrics") {
+      answer(response);
+    } else {
+      response.status = 404;
+      HttpConnection::current().close_after_answer();
+    }
+    return httplib::Server::HandlerResponse::Handled;
+  });
+}
+
+Time MetricsServer::poll() {
+  const Time now = loop_.now();
+  if (now >= due_at_) lateness_.observe(now - due_at_);
+  const Time deadline = node_.poll();
+  if (now >= take_at_) take_figures(now);
+  return due_at_ = std::clamp(deadline, now, take_at_);
+}
+
+void MetricsServer::take_figures(Time now) {
+  take_at_ = now + kInterval;
+  const std::unique_lock lock(shelf_mutex_, std::try_to_lock);
+  if (!lock) return;
+  shelf_ = {};
+  shelved_at_ = now;
+  node_.measure(shelf_);
+  loop_.measure(shelf_);
+  if (more_) more_(shelf_);
+  shelf_.add({"loop_lateness_seconds", "How late the node's one thread came to work that was due."},
+             lateness_);
+}
+
+void MetricsServer::answer(httplib::Response& response) {
+  std::unique_lock lock(shelf_mutex_);
+  Metrics metrics = shelf_;
+  const bool is_fresh = shelved_at_ && runtime::monotonic_now() - *shelved_at_ < kStaleAfter;
+  lock.unlock();
+  if (!is_fresh) {
+    response.status = 503;
+    return response.set_content("the node's thread is not running\n", "text/plain");
+  }
+  measure_process(metrics);
+  response.set_content(metrics.print(name_), "text/plain; version=0.0.4");
+}
+
+}  // namespace perch::daemon

@@ -1,0 +1,31 @@
+#pragma once
+
+// How long customers' packets waited at this gate, or went to a host that was not there.
+
+#include "base/metrics.h"
+#include "node/fabric.h"
+#include "ownership/gate.h"
+
+namespace perch::io {
+
+class Interruptions {
+ public:
+  // What was last seen of one customer's steering.
+  struct Seen {
+    std::optional<Time> held_since;
+    Incarnation owner{};
+    Incarnation forwarder{};  // the owner, or its stand-in
+  };
+
+  // Call while the fabric still watches the hosts in `seen`.
+  void note(Time now, const ownership::Steering& steering, const node::Fabric& fabric, Seen& seen);
+
+  void measure(Metrics& metrics) const;
+
+ private:
+  Histogram pauses_;
+  Histogram until_forwarding_;
+  Histogram until_routing_;
+};
+
+}  // namespace perch::io
