@@ -424,6 +424,7 @@ components:
         address: *text
         state: {enum: [up, silent, gone, fenced]}
         leader: *flag
+        voting: *flag
         rack: *text
         incarnation: *text
         format_version: *count
