@@ -41,14 +41,20 @@ paths:
     post:
       summary: Stores all of a document or nothing
       x-role: admin
-      parameters: [&dry_run {name: dry_run, in: query, schema: &flag {type: boolean}}]
+      parameters:
+        - &dry_run {name: dry_run, in: query, schema: &flag {type: boolean}}
+        - &diff {name: diff, in: query, schema: *flag}
+        - &comment {name: comment, in: query, schema: &text {type: string}}
+        - &request_id {name: request_id, in: query, schema: *text, description: A repeat gets the first answer}
+        - &confirm_within {name: confirm_within_s, in: query, schema: {type: integer, minimum: 1, maximum: 86400}}
+        - {name: force, in: query, schema: *flag, description: Ignore `based_on`}
       requestBody:
         required: true
         content:
           application/json: {schema: {$ref: "#/components/schemas/Document"}}
           application/yaml: {schema: {$ref: "#/components/schemas/Document"}}
       responses:
-        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Applied"}}}}
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Revision"}}}}
         default: *error
   /v1/config:
     get:
@@ -71,12 +77,66 @@ paths:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Deleted"}}}}
         default: *error
 
+  /v1/history:
+    get:
+      summary: Revisions, oldest first
+      x-role: operator
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/History"}}}}
+        default: *error
+  /v1/history/{revision}:
+    parameters: [{name: revision, in: path, required: true, schema: *count}]
+    get:
+      summary: One revision, with its differences
+      x-role: operator
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Revision"}}}}
+        default: *error
+  /v1/rollback:
+    post:
+      summary: Makes the config what it was at a revision
+      x-role: admin
+      parameters: [*dry_run, *diff, *comment, *request_id, *confirm_within]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: object, required: [to], properties: {to: *count, based_on: *count}}}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Revision"}}}}
+        default: *error
+  /v1/confirm:
+    post:
+      summary: Keeps a revision that awaits confirmation
+      x-role: admin
+      requestBody:
+        content: &revision {application/json: {schema: {type: object, properties: {revision: *count}}}}
+      responses:
+        "200": {description: OK, content: *revision}
+        default: *error
+  /v1/backup:
+    get:
+      summary: The whole site, with its passwords
+      x-role: admin
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Document"}}}}
+        default: *error
+  /v1/restore:
+    post:
+      summary: Puts a backup in place
+      x-role: admin
+      parameters: [*dry_run, *diff, *comment, *request_id, *confirm_within, {name: replace, in: query, schema: *flag}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Document"}}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Revision"}}}}
+        default: *error
+
   /v1/customers:
     get:
       summary: Customers by name, without their config
       x-role: operator
       parameters:
-        - {name: node, in: query, schema: &text {type: string}, description: With any part on this node}
+        - {name: node, in: query, schema: *text, description: With any part on this node}
         - {name: search, in: query, schema: *text, description: "Part of a name, a VNI, or an address or prefix on a circuit"}
         - {name: troubled, in: query, schema: *flag, description: "Only those that lack an owner, a shadow or a session"}
         - {name: limit, in: query, schema: {type: integer, minimum: 1}, description: All unless given}
@@ -220,6 +280,16 @@ paths:
       summary: The progress of every marked node
       x-role: operator
       responses: *drains
+  /v1/refill:
+    post:
+      summary: Gives hosts that have come back their share of customers
+      x-role: operator
+      requestBody: *nodes
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {type: object, required: [refilling], properties: {refilling: *names}}}}
+        default: *error
   /v1/fence:
     post:
       summary: Declares the present processes of nodes gone. Switch them off first
@@ -305,15 +375,36 @@ components:
       properties:
         site: &config {$ref: "#/components/schemas/Config"}
         customers: {type: array, items: *config}
-    Applied:
+        based_on: *count
+        backup: {type: object}
+    Revision:
       type: object
-      required: [revision, site, created, changed, unchanged]
+      required: [revision, site, created, changed, deleted, unchanged]
       properties:
         revision: *count
-        site: {enum: [created, changed, unchanged]}
-        created: *names
-        changed: *names
+        action: {enum: [apply, delete, rollback, restore]}
+        author: *text
+        time: *text
+        comment: *text
+        can_undo: *flag
+        site: {enum: [created, changed, deleted, unchanged]}
+        created: &customers {oneOf: [*names, *count], description: "Names, but in a list of revisions only how many"}
+        changed: *customers
+        deleted: *customers
         unchanged: *count
+        confirmation: {enum: [awaited, confirmed, rolled_back]}
+        confirm_within_s: {type: number}
+        diff: {type: array, items: {$ref: "#/components/schemas/Change"}}
+    Change:
+      type: object
+      properties:
+        kind: {enum: [site, customer]}
+        name: *text
+        differences: {type: array, items: {type: object, properties: {path: *text, before: {}, after: {}}}}
+    History:
+      type: object
+      required: [revision, revisions]
+      properties: {revision: *count, revisions: {type: array, items: {$ref: "#/components/schemas/Revision"}}}
     Site:
       type: object
       required: [revision, customers_behind, config]
@@ -407,6 +498,7 @@ components:
         packets_per_s: *count
         sessions: *count
         established: *count
+        resets: *count
         move: {$ref: "#/components/schemas/Move"}
         problem: *text
         config: *config
@@ -426,7 +518,9 @@ components:
         leader: *flag
         voting: *flag
         rack: *text
-        incarnation: *text
+        incarnation: {type: [string, "null"]}
+        refilling: *flag
+        stopping: *flag
         format_version: *count
         owners: *count
         shadows: *count

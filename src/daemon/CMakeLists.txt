@@ -2,10 +2,11 @@ include(etcd/protocol.cmake)
 
 perch_library(daemon USES controller host io node runtime security etcd_protocol PkgConfig::httplib yaml-cpp
                           nlohmann_json::nlohmann_json)
+target_compile_definitions(daemon PUBLIC PERCH_VERSION="${PROJECT_VERSION}")
+include(web_files.cmake)
 
 add_executable(perchd main.cc)
 target_link_libraries(perchd PRIVATE daemon CLI11::CLI11)
-target_compile_definitions(daemon PUBLIC PERCH_VERSION="${PROJECT_VERSION}")
 
 # glibc keeps what a departed sandbox freed. See journal/giving-memory-back.md.
 if(NOT PERCH_SANITIZE AND NOT PERCH_FUZZ)

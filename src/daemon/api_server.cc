@@ -8,7 +8,7 @@
 
 #include "base/time.h"
 #include "config/text.h"
-#include "runtime/system.h"
+#include "daemon/web_page.h"
 
 namespace perch::daemon {
 namespace {
@@ -100,6 +100,7 @@ ApiServer::ApiServer(Endpoint local, const std::shared_ptr<const security::Crede
       handler_(std::move(handler)),
       to_leader_(local.address, credentials),
       server_(std::make_unique<HttpServer>(credentials.get())) {
+  serve_web_page(*server_, credentials != nullptr);
   const auto with_body = [this](const httplib::Request& request, httplib::Response& response,
                                 const httplib::ContentReader& content) {
     respond(response, serve(request, has_body(request) ? &content : nullptr));

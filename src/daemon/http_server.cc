@@ -187,6 +187,25 @@ Result<std::jthread> HttpServer::start(Endpoint local) {
   return listener;
 }
 
+void HttpServer::answer_without_body(
+    std::function<bool(const httplib::Request&, httplib::Response&)> answer) {
+  set_pre_routing_handler(
+      [answer = std::move(answer)](const httplib::Request& request, httplib::Response& response) {
+        if (!answer(request, response)) return HandlerResponse::Unhandled;
+        if (request.has_header("Content-Length") || request.has_header("Transfer-Encoding"))
+          HttpConnection::current().close_after_answer();
+        return HandlerResponse::Handled;
+      });
+}
+
+void set_uncompressed(httplib::Response& response, std::string text, const char* type) {
+  const size_t size = text.size();
+  response.set_content_provider(
+      size, type, [text = std::move(text)](size_t offset, size_t length, httplib::DataSink& sink) {
+        return sink.write(text.data() + offset, length);
+      });
+}
+
 void HttpServer::dismiss_a_stranger() {
   const auto oldest = std::ranges::find_if_not(connections_, &HttpConnection::admitted);
   if (oldest == connections_.end()) return;

@@ -66,6 +66,9 @@ class HttpServer final : public httplib::Server {
   // Returns the thread that listens, which ends after stop().
   Result<std::jthread> start(Endpoint local);
 
+  // Gives `answer` every request before its body is read. It returns whether it has answered.
+  void answer_without_body(std::function<bool(const httplib::Request&, httplib::Response&)> answer);
+
  private:
   class Threads;
 
@@ -78,5 +81,8 @@ class HttpServer final : public httplib::Server {
   size_t threads_ = 0;
   std::list<HttpConnection*> connections_;  // the oldest first
 };
+
+// httplib would compress any text for whoever asks, which is costly.
+void set_uncompressed(httplib::Response& response, std::string text, const char* type);
 
 }  // namespace perch::daemon

@@ -43,15 +43,13 @@ MetricsServer::MetricsServer(const NodeConfig& config, runtime::EventLoop& loop,
       node_(node),
       more_(std::move(more)),
       server_(config.credentials.get()) {
-  // Before routing, so that no request's body is ever read.
-  server_.set_pre_routing_handler([this](const httplib::Request& request, httplib::Response& response) {
+  server_.answer_without_body([this](const httplib::Request& request, httplib::Response& response) {
     if (request.method == "GET" && request.path == "/metrics") {
       answer(response);
     } else {
       response.status = 404;
-      HttpConnection::current().close_after_answer();
     }
-    return httplib::Server::HandlerResponse::Handled;
+    return true;
   });
 }
 
@@ -83,10 +81,10 @@ void MetricsServer::answer(httplib::Response& response) {
   lock.unlock();
   if (!is_fresh) {
     response.status = 503;
-    return response.set_content("the node's thread is not running\n", "text/plain");
+    return;
   }
   measure_process(metrics);
-  response.set_content(metrics.print(name_), "text/plain; version=0.0.4");
+  set_uncompressed(response, metrics.print(name_), "text/plain; version=0.0.4");
 }
 
 }  // namespace perch::daemon

@@ -16,7 +16,11 @@ BAKERY = {"name": "bakery", "circuits": [{"name": "shop", "vni": 999999, "switch
 
 # The method, the path, the body, and the status that is expected. They are made in this order.
 REQUESTS = [
-    ("POST", "/v1/apply", {"customers": [BAKERY]}, 200),
+    ("POST", "/v1/apply?diff=true&confirm_within_s=600", {"customers": [BAKERY]}, 200),
+    ("POST", "/v1/confirm", {}, 200),
+    ("GET", "/v1/history/1", None, 200),
+    ("POST", "/v1/rollback?dry_run=true", {"to": 1}, 200),
+    ("POST", "/v1/restore", {"customers": []}, 400),
     ("POST", "/v1/apply?dry_run=true", {"customers": [{"name": "no circuits", "colour": 1}]}, 400),
     ("POST", "/v1/customers/bakery/pardon", None, 200),
     ("DELETE", "/v1/customers/bakery", None, 200),
@@ -28,6 +32,7 @@ REQUESTS = [
     ("GET", "/v1/nodes/host-0", None, 200),
     ("GET", "/v1/moves", None, 200),
     ("POST", "/v1/undrain", {"nodes": ["host-0"]}, 200),
+    ("POST", "/v1/refill", {"nodes": ["host-0"]}, 200),
     ("POST", "/v1/fence", {"nodes": ["host-0"]}, 409),
     ("DELETE", "/v1/nodes/nobody", None, 200),
     ("DELETE", "/v1/site", None, 409),

@@ -1,0 +1,115 @@
+# docs/runbook.md has an entry for each alert, under its name.
+groups:
+  - name: perch-config
+    rules:
+      - alert: PerchConfigNotInEffect
+        expr: max by (site) (perch_customers_behind_config) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.site }}: {{ $value }} customers do not run their stored config"}
+      - alert: PerchEtcdMemberNotVoting
+        expr: perch_etcd_voting == 0 or perch_has_quorum == 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.site }}: {{ $labels.node }} is no part of etcd's quorum"}
+      - alert: PerchEtcdSlow
+        expr: histogram_quantile(0.99, sum by (site, le) (rate(perch_etcd_commit_seconds_bucket[5m]))) > 0.25
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.site }}: commits are slow enough to put the leader at risk"}
+
+  - name: perch-one-owner
+    rules:
+      - alert: PerchStaleOwner
+        expr: sum by (site, node) (rate(perch_packets_dropped_total{reason="stale_epoch"}[1m])) > 0
+        for: 3m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.site }}: {{ $labels.node }} keeps rejecting frames of an old epoch"}
+      - alert: PerchForgeryRejected
+        expr: >
+          sum by (site, node) (increase(perch_packets_dropped_total{reason=~"wrong_source|wrong_circuit"}[5m])) > 100
+          or sum by (site, node) (increase(perch_bundles_rejected_total{reason=~"bad_certificate|impostor|wrong_role"}[5m])) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.site }}: {{ $labels.node }} rejected what its sender had no right to send"}
+      - alert: PerchWaitingForFence
+        expr: max by (site) (perch_customers{state="waiting"}) > 0
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.site }}: {{ $value }} customers are down until a node is fenced"}
+
+  - name: perch-moves
+    rules:
+      - alert: PerchHandoverTooLong
+        expr: >
+          sum by (site) (increase(perch_handover_pause_seconds_count[10m]))
+          - sum by (site) (increase(perch_handover_pause_seconds_bucket{le="0.05"}[10m])) > 0.5
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.site }}: a handover held frames for over 50 ms"}
+      - alert: PerchSessionsResetDuringMoves
+        expr: >
+          sum by (site) (increase(perch_bgp_session_resets_total[5m]))
+          > 5 + 3 * sum by (site) (increase(perch_bgp_session_resets_total[5m] offset 30m) or 0 * perch_bgp_session_resets_total)
+          and max by (site) (increase(perch_moves_total[5m])) > 0
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.site }}: unusually many BGP sessions reset while customers moved"}
+      - alert: PerchDrainBlocked
+        expr: max by (site) (perch_drains{state="blocked"}) > 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.site }}: a drain cannot go on"}
+
+  - name: perch-crashes
+    rules:
+      - alert: PerchCustomersDown
+        expr: max by (site) (sum by (site, node) (perch_customers{state=~"down|unplaced"})) > 0
+        for: 30s
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.site }}: {{ $value }} customers are not served"}
+      - alert: PerchOutageNearDeadline
+        expr: max by (site) (perch_longest_outage_seconds) > 90
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.site }}: a customer has not recovered, and its routes are withdrawn by 120 s"}
+      - alert: PerchFailoverSlow
+        expr: >
+          sum by (site) (increase(perch_failover_seconds_count{until="forwarding"}[10m]))
+          - sum by (site) (increase(perch_failover_seconds_bucket{until="forwarding", le="0.25"}[10m])) > 0.5
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.site }}: packets went to a lost host for over 250 ms"}
+      - alert: PerchCustomersUnprotected
+        expr: max by (site) (perch_customers_unprotected) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.site }}: {{ $value }} customers have no shadow in step"}
+      - alert: PerchCustomerQuarantined
+        expr: max by (site) (perch_customers_quarantined) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.site }}: {{ $value }} customers have crashed hosts and run in quarantine"}
+      - alert: PerchNodeDown
+        expr: max by (site) (perch_nodes_down_in_service) > 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.site }}: {{ $value }} nodes are down that were not drained"}
+      - alert: PerchNodeOverloaded
+        expr: >
+          sum by (site, node) (rate(perch_socket_overflows_total[1m])) > 0
+          or sum by (site, node) (rate(perch_packets_dropped_total{reason="hold_overflow"}[1m])) > 0
+        for: 2m
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.site }}: {{ $labels.node }} drops packets for lack of room"}
+
+  - name: perch-partitions
+    rules:
+      - alert: PerchNoLeader
+        expr: count by (site) (up{job=~"perch.*"}) unless sum by (site) (perch_leading) > 0
+        for: 30s
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.site }}: no controller is seen to lead, so nothing can be changed or repaired"}
+      - alert: PerchNodeCutOff
+        expr: perch_hears_leader == 0 and on (site) sum by (site) (perch_leading) > 0
+        for: 1m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.site }}: {{ $labels.node }} runs, but cannot hear the leader"}
+      - alert: PerchNotScraped
+        expr: up{job=~"perch.*"} == 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.site }}: {{ $labels.instance }} gives no metrics"}

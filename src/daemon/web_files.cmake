@@ -1,0 +1,12 @@
+# Writes web/ and the API's description into web_files.inc as {"/path", "text"} pairs, for web_page.cc.
+file(GLOB_RECURSE web_files CONFIGURE_DEPENDS ${CMAKE_SOURCE_DIR}/web/*)
+set(entries "")
+foreach(file ${web_files} ${CMAKE_SOURCE_DIR}/docs/openapi.yaml)
+  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${file})
+  file(RELATIVE_PATH path ${CMAKE_SOURCE_DIR} ${file})
+  string(REGEX REPLACE "^(web|docs)/" "/" path ${path})
+  file(READ ${file} text)
+  string(APPEND entries "{\"${path}\", R\"embedded(${text})embedded\"},\n")
+endforeach()
+file(CONFIGURE OUTPUT ${CMAKE_CURRENT_BINARY_DIR}/embedded/web_files.inc CONTENT "@entries@" @ONLY)
+target_include_directories(daemon PRIVATE ${CMAKE_CURRENT_BINARY_DIR}/embedded)

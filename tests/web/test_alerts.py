@@ -1,0 +1,77 @@
+"""Each alert is silent on a healthy site and fires on its fault, by `promtool test rules`."""
+
+import re
+import subprocess
+
+import pytest
+import yaml
+from running_site import ROOT
+
+ALERTS = ROOT / "packaging/monitoring/alerts.yaml"
+NAMES = [rule["alert"] for group in yaml.safe_load(ALERTS.read_text())["groups"] for rule in group["rules"]]
+
+# Twenty minutes, a value for each. The site is moving customers, loses a host, and its peers reset now and then.
+HEALTHY = {
+    "up{}": "1x20", "perch_leading{}": "1x20", "perch_hears_leader{}": "1 0 1x18", "perch_etcd_voting{}": "1x20",
+    "perch_has_quorum{}": "1x20", "perch_customers_behind_config{}": "0 9 9 0x17", "perch_customers_unprotected{}": "0 9 9 0x17",
+    'perch_customers{state="serving"}': "99x20", 'perch_customers{state="waiting"}': "0x20",
+    'perch_drains{state="draining"}': "1x20", "perch_nodes_down_in_service{}": "0 1 0x18",
+    "perch_longest_outage_seconds{}": "0 20 0x18", "perch_moves_total{}": "0+9x20", "perch_bgp_session_resets_total{}": "0+1x20",
+    'perch_packets_dropped_total{reason="stale_epoch"}': "0 50x19", 'perch_packets_dropped_total{reason="no_route"}': "0+900x20",
+    "perch_handover_pause_seconds_count{}": "0+9x20", 'perch_handover_pause_seconds_bucket{le="0.05"}': "0+9x20",
+    'perch_failover_seconds_count{until="forwarding"}': "0 9x19", 'perch_failover_seconds_bucket{until="forwarding",le="0.25"}': "0 9x19",
+    'perch_etcd_commit_seconds_bucket{le="0.1"}': "0+300x20", 'perch_etcd_commit_seconds_bucket{le="0.5"}': "0+300x20",
+    'perch_etcd_commit_seconds_bucket{le="+Inf"}': "0+300x20",
+}
+
+FAULTS = [
+    ("PerchConfigNotInEffect", "perch_customers_behind_config{}", "3x20"),
+    ("PerchEtcdMemberNotVoting", "perch_etcd_voting{}", "0x20"),
+    ("PerchEtcdMemberNotVoting", "perch_has_quorum{}", "0x20"),
+    ("PerchEtcdSlow", 'perch_etcd_commit_seconds_bucket{le="0.1"}', "0+200x20"),
+    ("PerchStaleOwner", 'perch_packets_dropped_total{reason="stale_epoch"}', "0+5x20"),
+    ("PerchForgeryRejected", 'perch_bundles_rejected_total{reason="impostor"}', "0x18 1 1"),
+    ("PerchForgeryRejected", 'perch_packets_dropped_total{reason="wrong_source"}', "0+90x20"),
+    ("PerchWaitingForFence", 'perch_customers{state="waiting"}', "0x19 2"),
+    ("PerchHandoverTooLong", "perch_handover_pause_seconds_count{}", "0+9x18 172 181"),
+    ("PerchSessionsResetDuringMoves", "perch_bgp_session_resets_total{}", "0+1x18 50 51"),
+    ("PerchDrainBlocked", 'perch_drains{state="blocked"}', "1x20"),
+    ("PerchCustomersDown", 'perch_customers{state="down"}', "0x18 4 4"),
+    ("PerchOutageNearDeadline", "perch_longest_outage_seconds{}", "0x18 40 100"),
+    ("PerchFailoverSlow", 'perch_failover_seconds_count{until="forwarding"}', "0 9x17 10 10"),
+    ("PerchCustomersUnprotected", "perch_customers_unprotected{}", "3x20"),
+    ("PerchCustomerQuarantined", "perch_customers_quarantined{}", "0x19 1"),
+    ("PerchNodeDown", "perch_nodes_down_in_service{}", "1x20"),
+    ("PerchNodeOverloaded", 'perch_socket_overflows_total{socket="outside"}', "0+70x20"),
+    ("PerchNodeOverloaded", 'perch_packets_dropped_total{reason="hold_overflow"}', "0+70x20"),
+    ("PerchNoLeader", "perch_leading{}", "0x20"),
+    ("PerchNoLeader", "perch_leading{}", "1x10 stale"),
+    ("PerchNodeCutOff", "perch_hears_leader{}", "0x20"),
+    ("PerchNotScraped", "up{}", "0x20"),
+]
+
+
+def expect_firing(folder, series, alerts, minutes):
+    samples = [{"labels": f'{{alertname="{alert}",site="ams"}}', "value": 1} for alert in alerts]
+    test = {"interval": "1m",
+            "input_series": [{"series": name.replace("{", '{job="perch-ams",site="ams",node="n",'), "values": values}
+                             for name, values in series.items()],
+            "promql_expr_test": [{"expr": 'count by (alertname, site) (ALERTS{alertstate="firing"})', "eval_time": f"{minute}m",
+                                  "exp_samples": samples} for minute in minutes]}
+    (folder / "test.yaml").write_text(yaml.dump({"rule_files": [str(ALERTS)], "evaluation_interval": "1m", "tests": [test]}))
+    subprocess.run(["promtool", "test", "rules", folder / "test.yaml"], check=True)
+
+
+def test_the_rules_are_sound_and_each_has_a_test_and_a_runbook_entry():
+    subprocess.run(["promtool", "check", "rules", "--lint-fatal", ALERTS], check=True)
+    assert {alert for alert, _, _ in FAULTS} == set(NAMES)
+    assert re.findall(r"^### (\w+)", (ROOT / "docs/runbook.md").read_text(), re.M) == NAMES
+
+
+def test_nothing_fires_through_a_night_of_patching(tmp_path):
+    expect_firing(tmp_path, HEALTHY, [], range(21))
+
+
+@pytest.mark.parametrize("alert, name, values", FAULTS)
+def test_a_fault_fires_its_alert_and_no_other(tmp_path, alert, name, values):
+    expect_firing(tmp_path, HEALTHY | {name: values}, [alert], [20])

@@ -1,0 +1,130 @@
+"""The web page in Chromium, against two running sites."""
+
+import re
+
+import pytest
+from browser import open_page
+from running_site import eventually, running_fleet
+
+NAMES = "#customers td:first-child"
+
+
+@pytest.fixture(scope="module")
+def fleet():
+    with running_fleet("tests/web/two-sites.yaml") as fleet:
+        yield fleet
+
+
+@pytest.fixture(scope="module")
+def browser(fleet):
+    with open_page(fleet.sites[0].urls[0]) as page:
+        yield page
+
+
+@pytest.fixture
+def page(browser):
+    browser.sign_out()
+    yield browser
+    assert browser.faults() == []
+
+
+def customers_of(site):
+    return [customer["name"] for customer in site("GET", "/v1/customers")["customers"]]
+
+
+def test_a_wrong_token_shows_nothing(page):
+    page.type("token", "perch_guess")
+    page.sees("refused", "[role=alert]")
+    page.picture("sign-in")
+    assert "site-0" not in page.texts("body")[0]
+
+
+def test_an_operator_drains_a_host_of_another_site_and_undrains_it(page, fleet):
+    page.sign_in(fleet.file)
+    page.sees("All 2 sites are healthy")
+    page.find("#site-site-1 h2 a").click()
+    page.find("#node-host-0 button").click()
+    page.sees("Drain host-0 of site-1?", "dialog")
+    assert "drain" not in fleet.sites[1].nodes()["host-0"]
+    page.find("dialog .primary").click()
+    page.sees("Safe to switch off", ".drain")
+    page.sees("0 owners · 0 shadows", "#node-host-0")
+    page.picture("site")
+    assert fleet.sites[1].nodes()["host-0"]["drain"]["state"] == "done" and "drain" not in fleet.sites[0].nodes()["host-0"]
+
+    moved = next(event for event in fleet.sites[1]("GET", "/v1/events")["events"] if event["kind"] == "moved")
+    page.go(f"/site/site-1/customer/{moved['customer']}/history")
+    page.sees(moved["message"], "table")
+
+    page.go("/site/site-1/node/host-0")
+    page.sees("It holds nothing")
+    page.find("[data-action=undrain]").click()
+    page.find("dialog[open] .primary").click()
+    eventually(lambda: "drain" not in fleet.sites[1].nodes()["host-0"])
+
+
+def test_pages_list_every_customer_of_the_fleet_once(page, fleet):
+    expected = sorted(name for site in fleet.sites for name in customers_of(site))
+    page.sign_in(fleet.file)
+    page.go("/customers")
+    for first in range(0, len(expected), 50):
+        if first > 0:
+            page.find("a[rel=next]").click()
+        eventually(lambda: page.texts(NAMES) == expected[first:first + 50])
+    assert first > 0 and page.texts("a[rel=next]") == []
+
+
+def test_one_box_finds_a_node_a_customer_and_a_route(page, fleet):
+    site = fleet.sites[1]
+    name = customers_of(site)[-1]
+    circuit = site("GET", f"/v1/customers/{name}")["config"]["circuits"][0]
+    route = site("GET", f"/v1/customers/{name}/show/routes")["routes"][-1]
+    page.sign_in(fleet.file)
+    page.type("search", "host-2")
+    page.sees("Nodes: 2")
+    for text in circuit["vni"], circuit["addresses"][0]:
+        page.type("search", f"{text}")
+        page.sees("2 of 2 sites")
+        assert name in page.texts(NAMES)
+    page.picture("search")
+    page.type("search", f"{name} {route['prefix']}")
+    page.find(f"#customers a[href^='#/site/site-1/customer/{name}/routes']").click()
+    page.sees(route["paths"][0]["reason"], "td")
+    page.driver.refresh()
+    page.sees(route["prefix"], "td")
+    page.picture("routes")
+
+
+def test_a_customer_sees_its_sessions_and_traffic_and_nothing_else(page, fleet):
+    site = fleet.sites[0]
+    own, other = customers_of(site)[:2]
+    page.type("token", site.new_token("theirs", "customer", customer=own))
+    page.sees("Established", "td")
+    eventually(lambda: any(re.match(r"Forwarded [1-9]", text) for text in page.texts(".plot span")))
+    page.picture("customer")
+    page.go(f"/site/{site.name}/customer/{other}")
+    page.sees(own, "big")
+    assert page.texts("[data-node], .sites") == []
+
+
+def test_what_a_site_or_a_link_says_is_never_markup(page, fleet):
+    page.sign_in(fleet.file)
+    page.go("/site/site-0/customer/%3Cimg%20src=x%20id=planted%3E")
+    page.sees("there is no customer <img src=x id=planted>")
+    assert page.texts("#planted") == []
+
+
+def test_a_silent_site_is_shown_as_such_and_holds_nothing_up(page, fleet):
+    near, far = fleet.sites
+    page.sign_in(fleet.file)
+    page.sees("All 2 sites are healthy")
+    with fleet.paused(far.nodes()["controller-0"]):
+        page.sees("unreachable", "#site-site-1.stale")
+        page.sees("last heard", "#site-site-1")
+        assert "healthy" not in page.texts("#site-site-1")[0]
+        page.picture("fleet")
+        page.go("/customers")
+        page.sees("Left out: site-1")
+        eventually(lambda: page.texts(NAMES) == customers_of(near)[:50])
+    page.go("/")
+    page.sees("All 2 sites are healthy")

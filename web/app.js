@@ -1,0 +1,101 @@
+// Chooses the view by the URL, and takes clicks and forms to where they belong.
+
+import { operate } from "./drain.js";
+import { keepDrawing, query } from "./feeds.js";
+import { signInWithFleetFile, signInWithToken, signOut, sites } from "./fleet.js";
+import { html, show } from "./html.js";
+import { absence, badge, note, url, userOf, verdictOf } from "./parts.js";
+import { customerView } from "./views/customer.js";
+import { customersView } from "./views/customers.js";
+import { fleetView } from "./views/fleet.js";
+import { nodeView } from "./views/node.js";
+import { siteView } from "./views/site.js";
+
+const siteNamed = (name) => sites.find((site) => site.name === name);
+const brand = html`<a class="brand" href="#/"><img src="icon.svg" alt="">Perch</a>`;
+
+function currentView() {
+  const [path, search] = location.hash.split("?");
+  return { path: path.split("/").slice(1).filter(Boolean).map(decodeURIComponent), arguments: Object.fromEntries(new URLSearchParams(search)) };
+}
+
+function content(view) {
+  const [first, siteName, kind, name] = view.path;
+  const site = siteNamed(siteName);
+  if (!first) return sites.length > 1 ? fleetView() : siteView(sites[0]);
+  if (first === "customers") return customersView(view);
+  if (site && !kind) return siteView(site);
+  if (site && kind === "node") return nodeView(view, site, name);
+  if (site && kind === "customer") return customerView(view, site, name);
+  return note("There is no such page among the sites that you have signed in to.");
+}
+
+const signInPage = (problem) => html`<main class="sign-in panel">${brand}
+  <form data-action="token">
+    <label>A token, for this site<input name="token" type="password" autocomplete="off" placeholder="perch_…" required></label>
+    <button class="primary">Sign in</button>
+  </form>
+  <label>Or your fleet file, for all of its sites<input id="fleet-file" type="file"></label>
+  ${problem && html`<p role="alert">${badge("refused")} ${problem}</p>`}
+  ${note(html`The fleet file is the one that <code>PERCH_CONFIG</code> names. It is read in this tab, and each token goes only to its own site.`)}
+</main>`;
+
+const account = (user) => html`<div class="account">${user && html`${user.name} <small>${user.role}</small>`}
+  <button data-action="sign-out">Sign out</button></div>`;
+
+const operatorsPage = (view, user) => html`
+  <header class="top">${brand}
+    <form data-action="search" role="search"><input name="search" type="search" aria-label="Search"
+      placeholder="Customer, node, VNI or circuit address; or a customer and a prefix" value="${view.arguments.search}"></form>
+    <a href="#/customers">Customers</a>${account(user)}
+  </header>
+  <nav class="sites">${sites.map((site) => html`<a href="${url("site", site.name)}" class="${view.path[1] === site.name && "current"}">
+    ${site.name} ${badge(verdictOf(site))}</a>`)}</nav>
+  <main>${content(view)}</main>`;
+
+function page(view) {
+  const site = siteNamed(view.path[1]) ?? sites[0];
+  const user = userOf(site);
+  if (user.data?.role !== "customer" && (user.data || sites.length > 1)) return operatorsPage(view, user.data);
+  const own = user.data?.customer;
+  const path = ["site", site.name, "customer", own, ...view.path.slice(4)];
+  return html`<header class="top">${brand}${account(user.data)}</header>
+    <main>${own ? customerView({ ...view, path }, site, own) : absence(user)}</main>`;
+}
+
+// "acme 10.1.0.0/16" looks for a route. Anything else looks for customers and nodes.
+function search(text) {
+  const [name, prefix] = text.trim().split(/\s+/);
+  location.hash = url("customers") + query({ search: name, prefix });
+}
+
+const root = document.getElementById("page");
+const signIn = (attempt) => attempt.catch((error) => show(root, signInPage(error.message)));
+
+root.addEventListener("click", ({ target: { dataset } }) => {
+  if (dataset.action === "sign-out") signOut();
+  if (dataset.node) operate(dataset.action, siteNamed(dataset.site), dataset.node);
+});
+
+root.addEventListener("change", ({ target }) => {
+  if (target.id === "fleet-file") signIn(target.files[0].text().then(signInWithFleetFile));
+});
+
+root.addEventListener("submit", (event) => {
+  event.preventDefault();
+  const { action, url: target } = event.target.dataset;
+  const values = Object.fromEntries(new FormData(event.target));
+  if (action === "token") signIn(signInWithToken(values.token.trim()));
+  else if (action === "search") search(values.search);
+  else location.hash = target + query(values);
+});
+
+if (sites.length === 0) {
+  show(root, signInPage());
+} else {
+  keepDrawing(() => {
+    const view = currentView();
+    document.title = [view.path[3] ?? view.path[1], "Perch"].filter(Boolean).join(" · ");
+    show(root, page(view));
+  });
+}

@@ -1,0 +1,45 @@
+// A drain's progress, and the buttons that start and end one.
+
+import { number } from "./format.js";
+import { html, show } from "./html.js";
+import { badge, customerLink, mayOperate, nodeLink } from "./parts.js";
+
+const blockers = (site, drain) => html`<ul>${
+  drain.blocked.map(({ customer, reason }) => html`<li>${customerLink(site, customer)}: ${reason}</li>`)}</ul>`;
+
+export const drainProgress = (site, drain) => html`<div class="drain">
+  <b>${nodeLink(site, drain.node)}</b>${badge(drain.state)}
+  <progress max="${drain.total || 1}" value="${drain.state === "done" ? drain.total || 1 : drain.total - drain.remaining}"></progress>
+  <span>${drain.state === "done" ? "Safe to switch off" : `${number(drain.remaining)} of ${number(drain.total)} customers left`}</span>
+  ${drain.blocked.length > 0 && blockers(site, drain)}</div>`;
+
+export function drainButton(site, node) {
+  if (node.role === "controller" || !mayOperate(site)) return "";
+  return html`<button data-action="${node.drain ? "undrain" : "drain"}" data-site="${site.name}" data-node="${node.name}">${
+    node.drain ? "Undrain" : "Drain"}</button>`;
+}
+
+// Whether the user agreed. Without `verb` there is nothing to agree to.
+function ask(title, body, verb) {
+  const dialog = document.getElementById("dialog");
+  show(dialog, html`<form method="dialog"><h2>${title}</h2>${body}
+    <footer><button value="">${verb ? "Cancel" : "Close"}</button>${verb && html`<button class="primary" value="yes">${verb}</button>`}</footer></form>`);
+  dialog.returnValue = "";
+  dialog.showModal();
+  return new Promise((resolve) => { dialog.onclose = () => resolve(dialog.returnValue === "yes"); });
+}
+
+async function drain(site, node) {
+  const [plan] = (await site.post("/v1/drain?dry_run=true", { nodes: [node] })).drains;
+  const body = html`<p>${number(plan.total)} customers have a part on it, and will move with their sessions up.</p>
+    ${plan.blocked.length > 0 && html`<p>${badge("blocked")} As things stand it could not finish:</p>${blockers(site, plan)}`}`;
+  if (await ask(`Drain ${node} of ${site.name}?`, body, "Drain")) await site.post("/v1/drain", { nodes: [node] });
+}
+
+async function undrain(site, node) {
+  const body = html`<p>It will take customers again, so it must not be switched off afterwards.</p>`;
+  if (await ask(`Undrain ${node} of ${site.name}?`, body, "Undrain")) await site.post("/v1/undrain", { nodes: [node] });
+}
+
+export const operate = (action, site, node) => ({ drain, undrain })[action](site, node)
+  .catch((error) => ask(error.code === "outcome_unknown" ? "Outcome unknown" : "Refused", html`<p>${error.message}</p>`));

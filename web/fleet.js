@@ -1,0 +1,79 @@
+// The sites that the user has signed in to. The browser asks each one itself, so no site depends on another.
+
+const PATIENCE_MS = 2500;
+const CHANGE_PATIENCE_MS = 15000;
+
+export class ApiError extends Error {
+  constructor(code, message) {
+    super(message);
+    this.code = code;
+  }
+}
+
+class Site {
+  constructor({ name, origins, token }) {
+    Object.assign(this, { name, origins, token });
+    this.origin = origins.includes(location.origin) ? location.origin : origins[0];
+  }
+
+  async #send(origin, path, patience, options = {}) {
+    const headers = { Authorization: `Bearer ${this.token}` };
+    const response = await fetch(origin + path, { ...options, headers, signal: AbortSignal.timeout(patience) });
+    return response.json();
+  }
+
+  // Tries each controller, starting with the one that last answered well. One that is cut off has no leader.
+  async get(path) {
+    let answer = { error: { code: "unreachable", message: "no controller answers" } };
+    for (const origin of new Set([this.origin, ...this.origins])) {
+      answer = await this.#send(origin, path, PATIENCE_MS).catch(() => null) ?? answer;
+      if (["unreachable", "refused"].includes(answer.error?.code) || answer.verdict === "no_leader") continue;
+      this.origin = origin;
+      break;
+    }
+    return checked(answer);
+  }
+
+  async post(path, body) {
+    const lost = { error: { code: "outcome_unknown", message: "there was no answer; it is safe to try again" } };
+    const options = { method: "POST", body: JSON.stringify(body) };
+    return checked(await this.#send(this.origin, path, CHANGE_PATIENCE_MS, options).catch(() => lost));
+  }
+}
+
+function checked(answer) {
+  if (answer.error) throw new ApiError(answer.error.code, answer.error.message);
+  return answer;
+}
+
+// Tokens stay in this tab, and end with it.
+export const sites = JSON.parse(sessionStorage.sites ?? "[]").map((site) => new Site(site));
+
+function remember(list) {
+  sessionStorage.sites = JSON.stringify(list);
+  location.reload();
+}
+
+export const signOut = () => remember([]);
+
+export async function signInWithToken(token) {
+  const site = new Site({ origins: [location.origin], token });
+  const { role } = await site.get("/v1/whoami");
+  site.name = (role !== "customer" && (await site.get("/v1/status")).site) || location.hostname;
+  remember([site]);
+}
+
+// Reads the fleet file as `perch` prints it: a list of sites with one key to a line.
+export function signInWithFleetFile(text) {
+  const list = text.replace(/#.*/g, "").split(/^\s*-\s+(?=[a-z]+:\s)/m).slice(1).map((entry) => {
+    const value = (key) => entry.match(new RegExp(`^\\s*${key}:[ \\t]*["']?([^"'\\s]+)`, "m"))?.[1];
+    const scheme = value("insecure") === "true" ? "http" : "https";
+    const origins = [...entry.matchAll(/(\d+\.\d+\.\d+\.\d+)(?::(\d+))?/g)]
+      .map(([, address, port]) => `${scheme}://${address}:${port ?? 7480}`);
+    return { name: value("name"), origins, token: value("token") };
+  });
+  if (list.length === 0 || list.some((site) => !site.name || site.origins.length === 0)) {
+    throw new ApiError("invalid", "this is not a fleet file: each site needs a name and an api, on lines of their own");
+  }
+  remember(list);
+}

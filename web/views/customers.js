@@ -1,0 +1,69 @@
+// Each site searches its own customers and gives a page of them in the order of their names. Merged, the start of
+// those pages is a page of the fleet.
+
+import { feed, query } from "../feeds.js";
+import { sites } from "../fleet.js";
+import { number, scaled, sum } from "../format.js";
+import { html } from "../html.js";
+import { badge, customerLink, nodeLink, note, pager, share, siteLink, table, url, withArguments } from "../parts.js";
+import { nodesOf } from "./site.js";
+
+export const PAGE = 50;
+
+export const stateOf = (customer) => (customer.state === "serving" && !customer.protected ? "unprotected" : customer.state);
+
+export const customerColumns = {
+  Customer: (row) => customerLink(row.site, row.name),
+  State: (row) => [badge(stateOf(row)), row.move && badge(row.move.phase)],
+  "#Sessions": (row) => share(row.established, row.sessions),
+  "#Routes": (row) => number(row.routes),
+  "#Packets/s": (row) => number(row.packets_per_s),
+  "#Memory": (row) => scaled(row.memory_bytes, "B"),
+  Owner: (row) => nodeLink(row.site, row.owner),
+  Shadow: (row) => nodeLink(row.site, row.shadow),
+  Gate: (row) => nodeLink(row.site, row.gate),
+};
+
+function merge(answers) {
+  const all = answers.flatMap(({ site, page }) => page.data.customers.map((customer) => ({ ...customer, site })))
+    .sort((a, b) => (a.name > b.name) - (a.name < b.name));
+  // A customer that spans sites is never split between pages.
+  const rows = all.filter((row) => all.length <= PAGE || row.name <= all[PAGE - 1].name);
+  const more = rows.length < all.length || answers.some(({ page }) => page.data.next);
+  return { rows, next: more && rows.at(-1).name };
+}
+
+function matchingNodes(chosen, text) {
+  const found = chosen.flatMap((site) => (nodesOf(site).fresh ? nodesOf(site).data.nodes : [])
+    .filter((node) => node.name.includes(text) || node.address === text).map((node) => ({ ...node, site })));
+  return found.length > 0 && html`<section class="panel"><header><h2>Nodes: ${number(found.length)}</h2></header><div class="body">${
+    table(found.slice(0, PAGE), {
+      Node: (node) => nodeLink(node.site, node.name),
+      Site: (node) => siteLink(node.site),
+      State: (node) => badge(node.state),
+      Address: (node) => html`<code>${node.address}</code>`,
+    })}</div></section>`;
+}
+
+export function customersView(view) {
+  const { search, troubled, after, prefix, site: only } = view.arguments;
+  const chosen = sites.filter((site) => !only || site.name === only);
+  const path = "/v1/customers" + query({ search, troubled, after, limit: PAGE, config: "false" });
+  const asked = chosen.map((site) => ({ site, page: feed(site, path, { interval: 2000 }) }));
+  const answers = asked.filter(({ page }) => page.fresh);
+  const missing = asked.filter(({ page }) => !page.fresh);
+  const { rows, next } = merge(answers);
+  const { Customer, ...others } = customerColumns;
+  const routes = (row) => html`<a href="${url("site", row.site.name, "customer", row.name, "routes")}${query({ prefix })}">${row.name}: ${prefix}</a>`;
+  const choice = (text, value) => html`<a class="${troubled === value && "current"}" href="${withArguments(view, { troubled: value, after: "" })}">${text}</a>`;
+  return html`${search && matchingNodes(chosen, search)}
+    <section id="customers" class="panel">
+      <header><h2>Customers: ${number(sum(answers, ({ page }) => page.data.total))}</h2>
+        <nav class="tabs">${choice("All")}${choice("In trouble", "true")}</nav>
+        <span class="age">${answers.length} of ${asked.length} sites, live</span></header>
+      <div class="body">
+        ${missing.length > 0 && note(html`Left out: ${missing.map(({ site, page }) => html`${siteLink(site)} ${badge(page.overdue ? page.error?.code ?? "unreachable" : "connecting")} `)}`)}
+        ${table(rows, { Customer: prefix ? routes : Customer, Site: (row) => siteLink(row.site), ...others }, "No customer matches.")}
+        ${pager(view, next)}
+      </div></section>`;
+}

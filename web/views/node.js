@@ -1,0 +1,40 @@
+import { drainButton, drainProgress } from "../drain.js";
+import { feed, query } from "../feeds.js";
+import { number, scaled } from "../format.js";
+import { html } from "../html.js";
+import { badge, crumbs, dropTable, figures, pager, panel, table } from "../parts.js";
+import { plot } from "../plot.js";
+import { customerColumns, PAGE } from "./customers.js";
+
+const facts = (node) => figures({
+  Address: node.address,
+  ...(node.role !== "controller" && { Rack: node.rack }),
+  ...(node.role === "io" && { Gates: number(node.gates) }),
+  ...(node.role === "host" && {
+    Owners: number(node.owners),
+    Shadows: number(node.shadows),
+    Routes: scaled(node.routes),
+    "Memory planned": html`${scaled(node.memory_planned_bytes, "B")}<small> / ${scaled(node.memory_bytes, "B")}</small>`,
+  }),
+});
+
+function sandboxes(view, site, name) {
+  const page = feed(site, "/v1/customers" + query({ node: name, limit: PAGE, after: view.arguments.after, config: "false" }));
+  const partOf = (customer) => ["owner", "shadow", "gate"].find((seat) => customer[seat] === name) ?? "copy";
+  const { Customer, ...others } = customerColumns;
+  return panel(`Customers${page.data ? `: ${number(page.data.total)}` : ""}`, page, (data) => [
+    table(data.customers.map((customer) => ({ ...customer, site })), { Customer, Here: partOf, ...others }, "It holds nothing."),
+    pager(view, data.next),
+  ]);
+}
+
+export function nodeView(view, site, name) {
+  const node = feed(site, `/v1/nodes/${encodeURIComponent(name)}`, { sample: (data) => data.packets_per_s ?? 0 });
+  return html`${crumbs(site, name)}
+    ${panel(html`<big>${name}</big> ${node.fresh && [badge(node.data.state), drainButton(site, node.data)]}`, node,
+            (data) => [facts(data), data.drain && drainProgress(site, data.drain)])}
+    ${node.data?.counters && html`<div class="columns">
+      ${panel("Traffic", node, () => plot("pps", { Packets: node.samples }))}
+      ${panel("Drops since it started", node, (data) => dropTable(data.counters))}
+    </div>${sandboxes(view, site, name)}`}`;
+}

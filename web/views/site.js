@@ -1,0 +1,85 @@
+import { drainButton, drainProgress } from "../drain.js";
+import { feed, query } from "../feeds.js";
+import { byName, number, scaled, sum } from "../format.js";
+import { html } from "../html.js";
+import { absence, age, badge, customerLink, eventTable, figures, moveTable, nodeLink, note, panel, share, statusOf,
+         toneOf, verdictOf } from "../parts.js";
+import { plot } from "../plot.js";
+
+const MOVES_SHOWN = 8;
+const EVENTS_SHOWN = 10;
+const MOST_SQUARES = 160;
+
+const forwarded = ({ nodes }) => sum(nodes, (node) => (node.role === "host" ? node.packets_per_s : 0));
+export const nodesOf = (site) => feed(site, "/v1/nodes", { sample: forwarded });
+
+export const problemList = (site, problems) => problems.length > 0 && html`<ul class="problems">${problems.map((problem) => html`
+  <li>${badge(problem.kind)} ${problem.message}
+    ${problem.customers.slice(0, 5).map((name) => html` ${customerLink(site, name)}`)}
+    ${problem.count > 5 && html` <a href="#/customers${query({ site: site.name, troubled: true })}">and more</a>`}
+    ${problem.command && html` <code>${problem.command}</code>`}</li>`)}</ul>`;
+
+const counts = (status) => status.customers && figures({
+  "Customers served": share(status.customers.ready, status.customers.desired),
+  Protected: share(status.customers.protected, status.customers.desired),
+  "Config in effect": share(status.customers.in_effect, status.customers.desired),
+  Hosts: share(status.hosts.ready, status.hosts.desired),
+  "I/O nodes": share(status.io_nodes.ready, status.io_nodes.desired),
+  Controllers: share(status.controllers.ready, status.controllers.desired),
+  Routes: scaled(status.routes),
+});
+
+function health(site) {
+  const status = statusOf(site);
+  return html`<section id="health" class="panel edge ${toneOf(verdictOf(site))} ${status.data && !status.fresh && "stale"}">
+    <header><h1>${site.name}</h1>${badge(verdictOf(site))}
+      ${status.data?.leader && html`<small>led by ${status.data.leader}, at revision ${status.data.revision}</small>`}${age(status)}</header>
+    <div class="body">${status.data ? [counts(status.data), problemList(site, status.data.problems)] : absence(status)}</div>
+  </section>`;
+}
+
+function activity(site, moves) {
+  const drains = nodesOf(site).data?.nodes.map((node) => node.drain).filter(Boolean) ?? [];
+  const unseen = moves.queued + Math.max(moves.in_progress.length - MOVES_SHOWN, 0);
+  return html`${drains.map((drain) => drainProgress(site, drain))}${moveTable(site, moves.in_progress.slice(0, MOVES_SHOWN))}
+    ${note(`${unseen > 0 ? `${number(unseen)} more to come. ` : ""}${number(moves.moves)} moves so far, ${number(moves.moves_failed)} failed, ${scaled(moves.bytes_copied, "B")} copied.`)}`;
+}
+
+const squares = (kind, count, each) => Array(Math.ceil(count / each)).fill(html`<i class="${kind}"></i>`);
+
+function tile(site, node, each) {
+  const state = node.state === "up" && node.drain ? { done: "drained" }[node.drain.state] ?? node.drain.state : node.state;
+  const isHost = node.role === "host";
+  return html`<article id="node-${node.name}" class="tile ${toneOf(state)}">
+    <header><b>${nodeLink(site, node.name)}</b><small>${node.rack}</small>${badge(state)}</header>
+    <div class="squares" aria-hidden="true">${squares("owner", node.owners, each)}${squares("shadow", node.shadows, each)}${squares("gate", node.gates, each)}</div>
+    <p>${isHost ? `${number(node.owners)} owners · ${number(node.shadows)} shadows` : `${number(node.gates)} gates`}</p>
+    <footer><small>${scaled(node.packets_per_s, "pps")}${isHost && ` · ${Math.round(100 * node.memory_planned_bytes / node.memory_bytes)}% of memory`}</small>
+      ${drainButton(site, node)}</footer>
+  </article>`;
+}
+
+function tiles(site, nodes, role, kinds) {
+  const chosen = nodes.filter((node) => node.role === role).sort(byName);
+  const each = Math.ceil(Math.max(1, ...chosen.map((node) => node.owners + node.shadows + node.gates)) / MOST_SQUARES);
+  return html`<div class="tiles">${chosen.map((node) => tile(site, node, each))}</div>
+    <p class="note legend">${kinds.map((kind) => html`<i class="${kind}"></i>${each === 1 ? kind : `${each} ${kind}s`}`)}</p>`;
+}
+
+const controllers = (nodes) => html`<ul class="plain-list">${nodes.filter((node) => node.role === "controller").map((node) => html`
+  <li><b>${node.name}</b><code>${node.address}</code><small>${node.leader && "leader"}</small>${badge(node.state)}</li>`)}</ul>`;
+
+export function siteView(site) {
+  const nodes = nodesOf(site);
+  return html`${health(site)}
+    <div class="columns">
+      ${panel("Drains and moves", feed(site, "/v1/moves", { interval: 500 }), (moves) => activity(site, moves))}
+      ${panel("Traffic", nodes, () => plot("pps", { Forwarded: nodes.samples }))}
+    </div>
+    ${panel("Hosts", nodes, (data) => tiles(site, data.nodes, "host", ["owner", "shadow"]))}
+    <div class="columns">
+      ${panel("I/O nodes", nodes, (data) => tiles(site, data.nodes, "io", ["gate"]))}
+      ${panel("Controllers", nodes, (data) => controllers(data.nodes))}
+    </div>
+    ${panel("Events", feed(site, "/v1/events", { interval: 2000 }), (data) => eventTable(site, data.events, EVENTS_SHOWN))}`;
+}
