@@ -167,6 +167,10 @@ class Doctor:
     def died__a_host(self):
         self._diary["died"].append({"at": self._calm, "node": "host-0", "status": -6})
 
+    def substance__the_capture_missed_segments(self):
+        sent = [segment for segment in self.record.segments if segment.gate and segment.data and segment.at < self._calm]
+        self.record.segments = [each for each in self.record.segments if each != sent[-1]]
+
     def substance__no_drain_finished(self):
         self._diary["drain"].clear()
 

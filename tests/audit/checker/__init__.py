@@ -10,12 +10,14 @@ SHOWN_OF_EACH_CHECK = 8
 
 ALWAYS = [config.check_linearizable, config.check_refusals, config.check_all_or_nothing, packets.check_deliveries,
           routing.check_bytes, routing.check_one_voice, routing.check_updates, routing.check_dead_routes,
-          routing.check_final_tables, operations.check_recovery, operations.check_substance]
+          routing.check_final_tables, operations.check_recovery]
 UNLESS_EXCUSED = [config.check_in_effect, packets.check_losses, routing.check_resets, routing.check_withdrawals,
                   operations.check_drains, operations.check_deaths]
 
 
 def violations(record):
+    if lacking := list(operations.check_substance(record)):
+        return lacking
     excuses = Excuses(record)
     found = [each for check in ALWAYS for each in check(record)]
     found += [each for check in UNLESS_EXCUSED for each in check(record, excuses)]
@@ -57,7 +59,8 @@ def print_summary(record, excuses):
 def report(record):
     """Prints the verdict, and returns whether it is clean."""
     excuses, found, shown = Excuses(record), violations(record), collections.Counter()
-    print_summary(record, excuses)
+    if not found or found[0].check != "substance":
+        print_summary(record, excuses)
     for each in found:
         shown[each.check] += 1
         if shown[each.check] <= SHOWN_OF_EACH_CHECK:

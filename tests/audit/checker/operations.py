@@ -38,6 +38,7 @@ def check_substance(record):
              "an acknowledged change": any(write["outcome"] == "ok" for write in record.diary["write"][1:]),
              "a read": record.diary["read"], "a fault": record.diary["episode"],
              "a packet": any(packet.event == plan.RECEIVED for packet in record.packets),
-             "every session": len(record.sessions) == 4 * len(plan.CUSTOMERS)}
+             "every session": len(record.sessions) == 4 * len(plan.CUSTOMERS),
+             "bytes that a peer acknowledged": not any(each.missed_bytes for each in record.connections)}
     for what in (what for what, there in found.items() if not there):
         yield Violation("audit", "substance", record.end["at"], f"the record lacks {what}")

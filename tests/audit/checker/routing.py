@@ -105,7 +105,8 @@ def check_withdrawals(record, excuses):
 
 
 def last_words(record, customer, peer):
-    return sorted(message.at for connection in record.sessions[customer, peer] for message in connection.streams[True].messages)
+    return sorted(message.at for connection in record.sessions[customer, peer]
+                  for message in connection.streams[True].messages)
 
 
 def dead_route_ages(record):

@@ -82,6 +82,10 @@ class Stream:
                 self.messages.append(Message(now, kind, bytes(self._bytes[self._parsed + 19:self._parsed + length])))
                 self._parsed += length
 
+    def lacks(self, acknowledged):
+        end = (acknowledged - self.first_sequence - 1) % 2**32 - 1  # the last may be a FIN
+        return end < 1 << 31 and (end > len(self._seen) or self._seen.find(0, self._parsed, max(end, 0)) >= 0)
+
     def first(self, kind):
         return next((message for message in self.messages if message.type == kind), None)
 
@@ -93,6 +97,7 @@ class Connection:
     peer: tuple
     streams: dict = field(default_factory=dict)  # by whether Perch is the sender
     closings: list = field(default_factory=list)
+    missed_bytes: bool = False  # by the capture
 
     @property
     def established(self):
@@ -124,6 +129,8 @@ def connections(segments):
                 connection.closings.append((segment.at, how))
             if not segment.flags & RST:
                 stream.add(segment)
+                if not ours and True in connection.streams and segment.flags & ACK:
+                    connection.missed_bytes |= connection.streams[True].lacks(segment.acknowledged)
     return found
 
 

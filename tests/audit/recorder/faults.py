@@ -15,7 +15,7 @@ class Faults:
     def __init__(self, site, switch, api, random):
         self._nodes, self._api, self._random = site.nodes, api, random
         self._machines = {name: node.machine for name, node in site.nodes.items()} | {plan.SWITCH: switch}
-        self._spared, self._seats = set(), []
+        self._spared, self._seats, self._aimed_at = set(), [], None
 
     def draw(self, count):
         """So many faults, yet to be entered. At most one harms a disk: a majority of lost disks needs an operator."""
@@ -28,18 +28,26 @@ class Faults:
                                               self.kill_controllers, self.kill_everything, self.power_off_and_fence])
         return [first] + [self._random.choice(common) for _ in range(count - 1)]
 
+    def strike(self, fault, undo):
+        """Says what was done, and when it began. Closing the ExitStack `undo` ends it."""
+        self._aimed_at = time.time()
+        facts = undo.enter_context(fault())
+        return facts | {"what": fault.__name__, "start": self._aimed_at}
+
     def _victim(self, *roles):
         names = self._random.choice(roles or [plan.HOSTS, plan.HOSTS, plan.IO_NODES, plan.CONTROLLERS])
         choices = [name for name in names if name not in self._spared] or names
         busy = [name for name in self._busy_nodes() if name in choices]
         victim = self._random.choice(busy if self._random.random() < 0.7 and busy else choices)
         self._spared.add(victim)
+        self._aimed_at = time.time()
         return victim
 
     def _busy_nodes(self):
         """The leader, and both ends of the moves under way; or, if none begins soon, one customer's nodes."""
         leader = (self._api.get("status") or {}).get("leader")
-        for _ in range(0 if self._spared or not leader else 100):
+        patience = time.monotonic() + (0 if self._spared or not leader else 1)
+        while time.monotonic() < patience:
             if moves := (self._api.get("moves") or {"in_progress": [{}]})["in_progress"]:
                 return [leader, *(move.get(end) for move in moves for end in ("from", "to")), *self._seats[:1]]
             time.sleep(0.005)
@@ -163,6 +171,16 @@ class Faults:
 
     def old_disk(self):
         return self._other_disk(old=True)
+
+    @contextlib.contextmanager
+    def lose_most_disks(self):
+        """With the operator's remedy. It may lose the last changes, so it is played only on request."""
+        survivor = self._victim(plan.CONTROLLERS)
+        with self._off(plan.CONTROLLERS) as facts:
+            yield facts
+            for name in set(plan.CONTROLLERS) - {survivor}:
+                self._nodes[name].replace_disk(old=False)
+            (self._nodes[survivor].disk / "sole-survivor").touch()
 
     @contextlib.contextmanager
     def full_disk(self):

@@ -55,7 +55,7 @@ def inside(machine_name):
 class Machine:
     def __init__(self, name, logs):
         self.name = name
-        self.log = logs / f"{name}.log"
+        self._log = logs / f"{name}.log"
         self._enter = ["nsenter", f"--net=/run/netns/{name}"]
         run("ip", "netns", "add", name)
         self.ip("link set lo up")
@@ -67,7 +67,7 @@ class Machine:
         self.run("ip", "-batch", "-", text="\n".join(lines))
 
     def start(self, *command, environment=None, **options):
-        with open(self.log, "a") as log:
+        with open(self._log, "a") as log:
             return subprocess.Popen([*self._enter, *command], stdout=log, stderr=log, start_new_session=True,
                                     env=os.environ | (environment or {}), **options)
 
@@ -75,3 +75,5 @@ class Machine:
         run("ip", "link", "add", self.name, "up", "mtu", str(UNDERLAY_MTU), "master", "underlay", "type", "veth", "peer",
             "eth0", "mtu", str(UNDERLAY_MTU), "netns", self.name)
         self.ip(f"address add {address}/24 dev eth0", "link set eth0 up")
+        # A veth would pass on a batch of datagrams as one, and the capture would see only the first.
+        self.run("ethtool", "-K", "eth0", "tx-udp-segmentation", "off")

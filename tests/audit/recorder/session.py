@@ -127,9 +127,10 @@ class Session:
 
     def _is_well(self):
         customers = (self._api.get("customers") or {}).get("customers")
+        nodes = (self._api.get("nodes") or {}).get("nodes", [])
         return (customers and all(each["state"] == "serving" and each["protected"] and
                                   each["established"] == each["sessions"] for each in customers) and
-                all(self._site.nodes[name].votes() for name in plan.CONTROLLERS))
+                sum(node.get("voting", 0) for node in nodes) == len(plan.CONTROLLERS))
 
     def _start_load(self):
         load, watching = self._stop_load, self._stop_watching
@@ -190,20 +191,20 @@ class Session:
             elif time.monotonic() > blackout_at:
                 blackout_at, chosen = end + 60, [faults.kill_all_hosts]
             for_s = BLACKOUT_S if faults.kill_all_hosts in chosen else chance.choice(FAULTS_LAST_S)
-            if not self._play_episode(chosen, for_s, chance.choice([0, 0.05, 0.3, 1])):
+            if not self._play_episode(faults, chosen, for_s, chance.choice([0, 0.05, 0.3, 1])):
                 return
 
-    def _play_episode(self, chosen, for_s, apart_s):
-        start, played = time.time(), []
+    def _play_episode(self, faults, chosen, for_s, apart_s):
+        played = []
         with contextlib.ExitStack() as stack:
             for fault in chosen:
-                played.append({"what": fault.__name__, "start": time.time()} | stack.enter_context(fault()))
+                played.append(faults.strike(fault, stack))
                 time.sleep(apart_s)
             time.sleep(for_s)
         healed = time.time()
         time.sleep(1)  # the leader's view is a little behind
         recovered = wait_for(self._is_well, RECOVERY_PATIENCE_S)
-        self._diary.write("episode", start=start, healed=healed, recovered=recovered, faults=played,
+        self._diary.write("episode", start=played[0]["start"], healed=healed, recovered=recovered, faults=played,
                           state=None if recovered else [self._api.get("status"), self._api.get("customers")])
         return recovered
 

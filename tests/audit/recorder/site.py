@@ -58,9 +58,6 @@ class Node:
                 self._site.diary.write("died", node=self.name, status=self._process.returncode)
                 self._start()
 
-    def votes(self):
-        return self.machine.log.read_text().rpartition("event=etcd_member ")[2].startswith("state=voting")
-
     def set_clock(self, offset_s):
         with open(self._clock, "r+b") as file:
             file.write(struct.pack("q", offset_s))
