@@ -39,10 +39,9 @@ struct Request {
   bool forwarded = false;        // by another controller, so never to be forwarded again
   bool from_controller = false;  // by its certificate
   std::shared_ptr<const ParsedBody> parsed;
-  std::string token;   // a secret: never to be logged or answered
-  std::string from;    // the client's address
-  int64_t unix_s = 0;  // when it came
-  Principal caller;    // set by the leader before any handler runs
+  std::string token;  // a secret: never to be logged or answered
+  std::string from;   // the client's address
+  Principal caller;   // set by the leader before any handler runs
 };
 
 // Parses and checks a config document ahead of Controller::handle(), which would otherwise do so itself.
@@ -55,6 +54,8 @@ struct Response {
   std::string body;
   std::function<std::string()> render;    // if set, makes the body: slow, and safe on any thread
   std::optional<Ipv4Address> forward_to;  // if set, the leader's address; send it the request instead
+  std::string
+      summary;  // for the audit log, in place of what it takes from `body`; a read that has one is recorded
 };
 
 using Reply = std::function<void(Response)>;

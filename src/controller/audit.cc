@@ -45,19 +45,33 @@ std::string fields_of(const std::string& body, std::initializer_list<const char*
 
 }  // namespace
 
-AuditRecord describe(const Request& request, const Response& response) {
+AuditRecord describe(const Request& request, const Response& response, int64_t unix_s) {
   std::string what = fmt::format("{} {}", request.method, request.path);
   if (response.status == 200) {
     if (!request.parsed)
       what += fields_of(request.body, {"name", "role", "customer", "to", "unprotected", "nodes"});
-    what += fields_of(response.body, {"revision", "site", "deleted", "created", "changed"});
+    what +=
+        response.summary.empty() ? fields_of(response.body, {"revision", "deleted"}) : " " + response.summary;
   }
-  return {.unix_s = request.unix_s,
+  return {.unix_s = unix_s,
           .who = request.caller.name,
           .role = request.caller.name.empty() ? "" : std::string(name_of(request.caller.access)),
           .from = tamed(request.from),
           .what = tamed(std::move(what)),
           .status = static_cast<uint16_t>(response.status)};
+}
+
+std::string summary_of(const RevisionRecord& revision) {
+  std::string summary = fmt::format("revision={} site={}", raw(revision.revision), revision.site);
+  const auto add = [&](std::string_view verb, std::span<const std::string> names) {
+    if (!names.empty())
+      summary +=
+          fmt::format(" {}={}", verb, fmt::join(names.first(std::min(names.size(), kMaxTextBytes)), ","));
+  };
+  add("deleted", revision.deleted);
+  add("created", revision.created);
+  add("changed", revision.changed);
+  return summary;
 }
 
 Audit::Audit(Ledger& ledger, const Stored& stored) : ledger_(ledger), records_(stored.audit) {

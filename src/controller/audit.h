@@ -10,7 +10,10 @@
 namespace perch::controller {
 
 // Takes only named fields from the bodies, none of which can hold a secret.
-AuditRecord describe(const Request& request, const Response& response);
+AuditRecord describe(const Request& request, const Response& response, int64_t unix_s);
+
+// What a change of config did.
+std::string summary_of(const RevisionRecord& revision);
 
 class Audit {
  public:

@@ -127,7 +127,7 @@ void release(const Call& call, Needs needs, Response response, Reply reply) {
 }
 
 void turn_away(Leader& leader, const Request& request, Response response, const Reply& reply) {
-  leader.audit.add(leader.cell.now(), describe(request, response));
+  leader.audit.add(leader.cell.now(), describe(request, response, leader.options.wall_clock()));
   reply(std::move(response));
 }
 
@@ -145,9 +145,9 @@ bool is_allowed(const Call& call, Access needed, const Reply& reply) {
 }
 
 void answer_and_audit(const Call& call, Needs needs, Response response, Reply reply) {
-  if (needs != Needs::commit || call.flag("dry_run"))
+  if (needs == Needs::commit ? call.flag("dry_run") : response.summary.empty())
     return release(call, needs, std::move(response), std::move(reply));
-  const AuditRecord record = describe(call.request, response);
+  const AuditRecord record = describe(call.request, response, call.leader.options.wall_clock());
   // In this order, the answer waits for the change's transaction even if the record does not fit into it.
   release(call, needs, std::move(response), std::move(reply));
   call.leader.audit.add(call.cell().now(), record);

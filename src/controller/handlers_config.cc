@@ -62,11 +62,14 @@ Answer submit(const Call& call, Edit edit, const char* action) {
   }
   auto applied = call.leader.catalog.apply(edit);
   if (applied) {
-    return deferred([applied = std::move(*applied), with_diff = call.flag("diff")] {
+    std::string summary = summary_of(applied->record);
+    Response response = deferred([applied = std::move(*applied), with_diff = call.flag("diff")] {
       Json view = outcome_view(applied.record);
       if (with_diff) view["diff"] = diff_view(applied.changes);
       return view;
     });
+    response.summary = std::move(summary);
+    return response;
   }
   const auto& [problem, kind] = applied.error();
   if (kind == Rejection::Kind::not_free_yet && call.waited < kWaitUntilFree) return std::nullopt;
@@ -201,7 +204,9 @@ Answer confirm(const Call& call) {
 
 Answer get_backup(const Call& call) {
   if (!call.cell().site) return not_found("no site is stored yet");
-  return whole_config(call, {.backup = config::Backup{raw(call.leader.catalog.last_id())}});
+  Response response = whole_config(call, {.backup = config::Backup{raw(call.leader.catalog.last_id())}});
+  response.summary = "with passwords";
+  return response;
 }
 
 Answer restore(const Call& call) {

@@ -65,8 +65,7 @@ controller::Request head_of(const httplib::Request& http, const HttpConnection& 
           .forwarded = forwarded,
           .from_controller = from_controller,
           .token = token_in(http),
-          .from = forwarded ? http.get_header_value(kForwardedHeader) : http.remote_addr,
-          .unix_s = time(nullptr)};
+          .from = forwarded ? http.get_header_value(kForwardedHeader) : http.remote_addr};
 }
 
 Duration answer_timeout(const httplib::Request& http, size_t body_bytes) {

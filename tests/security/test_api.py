@@ -77,7 +77,8 @@ def site(running_site):
 
 READS = ["/v1/status", "/v1/nodes", "/v1/config", "/v1/site", "/v1/customers", "/v1/events", "/v1/moves", "/v1/drains"]
 ADMINS_ONLY = [("POST", "/v1/apply"), ("DELETE", "/v1/site"), ("DELETE", "/v1/customers/branch-0"), ("DELETE", "/v1/nodes/host-0"),
-               ("GET", "/v1/tokens"), ("POST", "/v1/tokens"), ("DELETE", "/v1/tokens/admin"), ("GET", "/v1/audit")]
+               ("GET", "/v1/tokens"), ("POST", "/v1/tokens"), ("DELETE", "/v1/tokens/admin"), ("GET", "/v1/audit"),
+               ("GET", "/v1/backup"), ("POST", "/v1/restore"), ("POST", "/v1/rollback"), ("POST", "/v1/confirm")]
 
 
 def test_without_a_token_there_is_nothing_to_be_had(site):
@@ -140,6 +141,13 @@ def test_tokens_revocations_and_the_audit_log_outlive_the_leader(site):
         os.kill(pid, signal.SIGCONT)
 
 
+def test_taking_a_backup_is_recorded(site):
+    name, admin = site.holder("admin")
+    assert site.statuses(admin, "GET", "/v1/backup") == {200}
+    assert (name, 200, "GET /v1/backup with passwords") in site.audit()
+    site.admin("token", "revoke", name)
+
+
 def test_the_audit_log_cannot_be_told_where_a_request_came_from(site):
     name, operator = site.holder("operator")
     site.statuses(operator, "POST", "/v1/undrain", '{"nodes": ["host-0"]}', **{"Perch-Forwarded": "192.0.2.66"})
@@ -149,12 +157,13 @@ def test_the_audit_log_cannot_be_told_where_a_request_came_from(site):
 def test_no_secret_is_in_any_output_or_log_and_no_token_on_any_disk(site):
     name, operator = site.holder("operator")
     tokens = [site_in(perch)["token"] for perch in (site.admin, operator)]
-    results = [site.admin("apply", "--wait", "-f", "-", stdin=BAKERY)]
+    results = [site.admin("diff", "-f", "-", stdin=BAKERY, exits=None), site.admin("apply", "--wait", "-f", "-", stdin=BAKERY)]
+    assert "bakery" in results[0].stdout
     for bad in (BAKERY.replace(MD5_PASSWORD, MD5_PASSWORD * 9), BAKERY.replace("md5_password:", "md5_password"),
                 BAKERY.replace("md5_password: ", "md5_password:"), BAKERY.replace("md5_password: ", "md5_password: a,"),
                 BAKERY.replace(MD5_PASSWORD, f"[{MD5_PASSWORD}]"), BAKERY.replace(MD5_PASSWORD, f"*{MD5_PASSWORD}")):
         results.append(site.admin("apply", "-f", "-", stdin=bad, exits=2))
-    for command in ("get config", "get customer bakery", "show peers bakery", "events", "audit", "token list", "whoami"):
+    for command in ("get config", "get customer bakery", "show peers bakery", "events", "history", "audit", "token list", "whoami"):
         results += [site.admin(*command.split()), site.admin(*command.split(), "--json")]
     said = "".join(result.stdout + result.stderr for result in results)
     logs = "".join(log.read_text() for log in site.lab_folder.glob("logs/*.log"))
