@@ -1,10 +1,11 @@
 // The least that a process can do with a datagram: recvmmsg, then sendmmsg of the same buffers. Prints what
 // one core relays in a CPU second, as the yardstick for an I/O node.
 //
-// The relay is given every advantage. Its queue is never empty and never overflows, and the sink looks in
-// only now and then, so the relay neither wakes it nor fights it for the socket.
+// The relay is given every advantage. Its queue is never empty and never overflows, and the sink never
+// blocks, so the relay wakes nobody. Whether a sink that spins or one that naps suits it best depends on the
+// machine and the size.
 //
-// usage: udp_relay SECONDS SIZE...      the sizes are sent in turn
+// usage: udp_relay SECONDS SINK_NAP_US SIZE...      the sizes are sent in turn
 
 #include <atomic>
 #include <thread>
@@ -82,7 +83,7 @@ void relay(int socket, Endpoint to, Duration span, std::atomic<uint64_t>& relaye
              relayed / cpu_s, bytes / cpu_s, static_cast<double>(relayed) / rounds / kBatch);
 }
 
-void run(Duration span, const std::vector<size_t>& sizes) {
+void run(Duration span, Duration nap, const std::vector<size_t>& sizes) {
   const auto middle = open_socket();
   const auto sink = open_socket();
   const int off = 0;
@@ -92,7 +93,7 @@ void run(Duration span, const std::vector<size_t>& sizes) {
   others.emplace_back([&](const std::stop_token& stop) {
     while (!stop.stop_requested()) {
       sink->receive();
-      if (sink->drained()) std::this_thread::sleep_for(100us);
+      if (sink->drained()) std::this_thread::sleep_for(nap);
     }
   });
   for (size_t i = 0; i < kSources; ++i)
@@ -106,7 +107,7 @@ void run(Duration span, const std::vector<size_t>& sizes) {
 
 int main(int argc, char** argv) {
   std::vector<size_t> sizes;
-  for (int i = 2; i < argc; ++i) sizes.push_back(std::min<size_t>(std::atoi(argv[i]), perch::kSlotBytes));
-  if (sizes.empty()) return fmt::print(stderr, "usage: udp_relay SECONDS SIZE...\n"), 2;
-  perch::run(perch::from_seconds(std::atof(argv[1])), sizes);
+  for (int i = 3; i < argc; ++i) sizes.push_back(std::min<size_t>(std::atoi(argv[i]), perch::kSlotBytes));
+  if (sizes.empty()) return fmt::print(stderr, "usage: udp_relay SECONDS SINK_NAP_US SIZE...\n"), 2;
+  perch::run(perch::from_seconds(std::atof(argv[1])), std::chrono::microseconds(std::atoi(argv[2])), sizes);
 }

@@ -12,7 +12,7 @@ def parse_options():
     parser.add_argument("--only", metavar="KEY,...", help="these keys or measurements, and what they need")
     parser.add_argument("--runs", type=int, default=3, metavar="N")
     parser.add_argument("--seed", type=int, default=1, help="of the first run; each later run takes the next")
-    parser.add_argument("--brief", action="store_true", help="play 12 s of each scenario, with its step at 3 s")
+    parser.add_argument("--brief", action="store_true", help="play 10 s of each scenario, with its step at 2 s")
     parser.add_argument("--out", default=BUILD / "bench.json", metavar="FILE")
     parser.add_argument("--list", action="store_true", help="name the measurements and their keys")
     return parser, parser.parse_args()

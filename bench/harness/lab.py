@@ -14,7 +14,7 @@ def scenario(run, name):
     """A file of scenarios/ that has one step. In a brief run there is less calm before the step and after."""
     document = yaml.safe_load((ROOT / "scenarios" / f"{name}.yaml").read_text())
     if run.brief:
-        document["steps"][0]["at_s"], document["run_s"] = 3, 12
+        document["steps"][0]["at_s"], document["run_s"] = 2, 10
         document.get("expect_at_least", {}).pop("config_acked", None)
     return document
 
@@ -75,9 +75,12 @@ def holds(report, pps):
     return report["ok"] and kept_up(report, pps) and loss(report) < 1e-5 and report["delay_p50_us"] < 5000
 
 
-def highest_rate(play_at, first, step):
+_held_before = {}  # by name; where the next run's search begins
+
+
+def highest_rate(name, play_at, first, step):
     """The highest multiple of `step` that holds, and its report. `play_at` makes a report of a rate."""
-    rate, best, failed = first, None, math.inf
+    rate, best, failed = _held_before.get(name, first), None, math.inf
     while 0 < rate < failed:
         report = play_at(rate)
         if holds(report, rate):
@@ -92,4 +95,5 @@ def highest_rate(play_at, first, step):
             failed, rate = rate, min(rate - step, int(carried // step) * step)
     if not best:
         raise Invalid("no rate held")
+    _held_before[name] = best[0]
     return best

@@ -20,7 +20,7 @@ def scenario(name, pps, owners):
             {"group": "full", "count": 5, "routes": 900_000, "from_backbone": 0.5, "weight": 14} | placed,
         ],
         "load": {"pps": pps, "sizes": "imix", "churn_per_s": 500},
-        "run_s": 6,
+        "run_s": 5,
     }
 
 
@@ -28,11 +28,10 @@ def measure(run):
     def play_at(pps, name="one-host", owners=1):
         return lab.play(run, scenario(name, pps, owners), "--shards", 10, must_pass=False)
 
-    held, report = lab.highest_rate(play_at, 2_000_000, STEP)
-    # If three hosts carry much more, the limit was neither the generator nor the I/O nodes.
-    more = held + 5 * STEP
-    return {
-        "host_pps_per_core": held,
-        "host_delay_p99_us": report["delay_p99_us"],
-        "three_hosts_hold_500000_more": int(lab.holds(play_at(more, "three-hosts", owners=3), more)),
-    }
+    held, report = lab.highest_rate("host", play_at, 2_000_000, STEP)
+    figures = {"host_pps_per_core": held, "host_delay_p99_us": report["delay_p99_us"]}
+    if run.number == 1:
+        # If three hosts carry much more, the limit was neither the generator nor the I/O nodes.
+        more = max(held + 5 * STEP, 2_000_000)
+        figures["three_hosts_pps"] = more if lab.holds(play_at(more, "three-hosts", owners=3), more) else 0
+    return figures

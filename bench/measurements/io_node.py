@@ -18,11 +18,12 @@ MEAN_FRAME = sum(IMIX) / len(IMIX) + ETHERNET + MPLS_IN_UDP * (1 / 2 + 7 / 16) /
 
 
 def relay(sizes):
-    output = subprocess.check_output([BUILD / "bench/udp_relay", "2", *map(str, sizes)])
-    figures = json.loads(output)
-    if figures["batches_filled"] < 0.9:
+    """The better of its figures with a sink that spins and with one that naps."""
+    commands = ([BUILD / "bench/udp_relay", "1", nap_us, *map(str, sizes)] for nap_us in ("0", "100"))
+    busy = [one for one in map(json.loads, map(subprocess.check_output, commands)) if one["batches_filled"] >= 0.9]
+    if not busy:
         raise Invalid("the relay was not kept busy")
-    return figures
+    return max(busy, key=lambda one: one["bytes_per_cpu_s"])
 
 
 def packets_per_cpu_s(run, framing, first, step):
@@ -35,15 +36,15 @@ def packets_per_cpu_s(run, framing, first, step):
         scenario = {"name": f"io-{framing}-{pps}", "fleet": fleet, "customers": [branch], "load": load, "run_s": 4}
         return lab.play(run, scenario, must_pass=False)
 
-    _, report = lab.highest_rate(play_at, first, step)
+    _, report = lab.highest_rate(f"io-{framing}", play_at, first, step)
     return report["pps_delivered"] * report["lab"]["load_s"] / report["cpu_s"]["io"]
 
 
 def measure(run):
     relay_pps = relay([size + ETHERNET + VXLAN for size in IMIX])["datagrams_per_cpu_s"]
     relay_bytes = relay([BUNDLE])["bytes_per_cpu_s"]
-    plain = packets_per_cpu_s(run, "plain", 300_000, 50_000)
-    bundled = packets_per_cpu_s(run, "bundled", 1_600_000, 200_000)
+    plain = packets_per_cpu_s(run, "plain", 250_000, 50_000)
+    bundled = packets_per_cpu_s(run, "bundled", 1_200_000, 200_000)
     return {
         "io_plain_vs_relay": plain / relay_pps,
         "io_bundled_vs_relay": 2 * MEAN_FRAME * bundled / relay_bytes,
