@@ -11,7 +11,7 @@ enable_testing()
 foreach(folder
     proto
     src/base
-    src/config src/wire src/security
+    src/config src/wire src/security src/manual
     src/routing src/tcp
     src/bgp src/forwarding
     src/sandbox src/ownership

@@ -1,4 +1,4 @@
 perch_library(lab USES base wire tcp runtime security yaml-cpp nlohmann_json::nlohmann_json PkgConfig::httplib Threads::Threads)
 
 add_executable(perch-lab main.cc)
-target_link_libraries(perch-lab PRIVATE lab CLI11::CLI11)
+target_link_libraries(perch-lab PRIVATE lab manual)

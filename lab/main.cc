@@ -3,6 +3,7 @@
 #include "lab/commands/conclusion.h"
 #include "lab/operator/terminal.h"
 #include "lab/scenario/parse.h"
+#include "manual/manual.h"
 
 namespace perch::lab {
 namespace {
@@ -99,6 +100,7 @@ int main(int argc, char** argv) {
   app.require_subcommand(1);
   Arguments arguments;
   declare(app, arguments);
+  perch::manual::add_options(app);
   try {
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {

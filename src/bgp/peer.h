@@ -4,12 +4,15 @@
 
 #include <nlohmann/json_fwd.hpp>
 
+#include "bgp/advertisement.h"
 #include "bgp/peer_config.h"
 #include "bgp/recovery.h"
 #include "bgp/stale_routes.h"
 #include "bgp/update.h"
 
 namespace perch::bgp {
+
+class Monitor;
 
 // What the peers of a speaker share, lent to one for the length of a call.
 struct PeerContext {
@@ -19,7 +22,8 @@ struct PeerContext {
   Random& random;
   Duration beat_offset;
   bool host_is_full = false;
-  bool eventful = false;  // set by a peer when something has happened that may concern the others
+  Monitor* monitor = nullptr;  // if there is a collector
+  bool eventful = false;       // set by a peer when something has happened that may concern the others
 };
 
 struct PeerCounters {
@@ -74,11 +78,14 @@ class Peer {
 
   void report_to(Recovery::Progress& progress, const routing::Table& table) const;
   [[nodiscard]] nlohmann::json describe(Time now, const routing::Table& table) const;  // peer_report.cc
+  [[nodiscard]] Advertisement explain(const Prefix& prefix, const routing::Table& table) const;
 
   [[nodiscard]] PeerKey key() const { return {circuit_, session_.settings().remote}; }
   [[nodiscard]] const Session& session() const { return session_; }
   [[nodiscard]] bool is_reflector() const { return config_.exists() && config_.is_reflector(); }
   [[nodiscard]] bool has_sent_table() const { return has_sent_table_; }
+  [[nodiscard]] bool awaits_end_of_rib() const { return !awaited_.empty(); }
+  [[nodiscard]] uint32_t fresh_routes(const routing::Table& table) const;  // those that are not stale
   [[nodiscard]] bool retired() const { return id_ == routing::kNoPeer; }
   [[nodiscard]] bool fits(const routing::Table& table) const {
     return retired() ? session_.established() == nullptr : table.has_peer(id_);
@@ -109,7 +116,6 @@ class Peer {
   void on_end_of_rib(PeerContext& context, AfiSafi kind);
   [[nodiscard]] Time quiet_deadline() const;
   void enforce_max_prefix(PeerContext& context);
-  [[nodiscard]] uint32_t fresh_routes(const routing::Table& table) const;
 
   // peer_output.cc
   [[nodiscard]] Time end_of_rib_deadline() const {

@@ -1,6 +1,6 @@
 // From a peer's UPDATEs to the table.
 
-#include "bgp/peer.h"
+#include "bgp/monitor.h"
 
 namespace perch::bgp {
 namespace {
@@ -116,12 +116,15 @@ void Peer::announce(PeerContext& context, const Channel& channel, const Update& 
     via.rd = tag.rd;
     via.next_hop.label = tag.label;
     context.table.announce(id_, via, update.attributes, prefixes);
+    if (context.monitor != nullptr) context.monitor->on_routes(*this, via, &update.attributes, prefixes);
   });
 }
 
 void Peer::withdraw(PeerContext& context, const NlriList& nlri) {
-  nlri.for_each_run(
-      [&](VpnTag tag, std::span<const Prefix> prefixes) { context.table.withdraw(id_, tag.rd, prefixes); });
+  nlri.for_each_run([&](VpnTag tag, std::span<const Prefix> prefixes) {
+    context.table.withdraw(id_, tag.rd, prefixes);
+    if (context.monitor != nullptr) context.monitor->on_routes(*this, {.rd = tag.rd}, nullptr, prefixes);
+  });
 }
 
 std::optional<IpAddress> Peer::usable_next_hop(const Announcement& routes) const {

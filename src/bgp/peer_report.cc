@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "bgp/peer.h"
+#include "bgp/render.h"
 #include "config/text.h"
 
 namespace perch::bgp {
@@ -118,6 +119,27 @@ json Peer::describe(Time now, const routing::Table& table) const {
   if (const auto& max_prefix = config_.neighbour().max_prefix) {
     row["max_prefix"] = describe_max_prefix(*max_prefix, fresh_routes(table));
   }
+  return row;
+}
+
+Advertisement Peer::explain(const Prefix& prefix, const routing::Table& table) const {
+  Advertisement row{key().address, is_reflector()};
+  if (!exporting_) {
+    row.reason = session_.established() == nullptr ? "the session is down" : "a graceful restart defers it";
+    return row;
+  }
+  routing::ExportReport report = table.explain_export(id_, prefix);
+  row.reason = std::move(report.reason);
+  row.terms = std::move(report.terms);
+  row.in_step = !table.has_updates(id_);
+  if (!report.offer) return row;
+  const routing::Offer offer{prefix.family(), report.offer->learned_by, report.offer->attributes,
+                             report.offer->edit};
+  const char* obstacle = why_withheld(report.offer->rewrite, offer);
+  Buffer rendered;
+  render(report.offer->rewrite, offer, rendered);
+  if (rendered.empty()) row.reason = obstacle != nullptr ? obstacle : "its attributes do not fit an UPDATE";
+  if (!rendered.empty()) row.attributes = offer.attributes;
   return row;
 }
 

@@ -16,16 +16,6 @@ bool is_private(config::Asn asn) {
   return (asn >= 64512 && asn <= 65534) || (asn >= 4'200'000'000 && asn <= 4'294'967'294);
 }
 
-// Judged before the export policy's edits, so that a policy can add NO_EXPORT for the peer to obey.
-bool may_send(const Rewrite& rewrite, const routing::Offer& offer) {
-  const Attributes& attributes = offer.attributes;
-  if (rewrite.internal && offer.learned_by == routing::Protocol::ibgp) return false;
-  if (attributes.has(routing::kNoAdvertise)) return false;
-  if (attributes.has(routing::kLlgrStale) && !rewrite.long_lived_stale) return false;  // RFC 9494, 4.3
-  return rewrite.internal ||
-         !(attributes.has(routing::kNoExport) || attributes.has(routing::kNoExportSubconfed));
-}
-
 void erase_if(auto& list, const auto& unwanted) {
   list.erase(std::remove_if(list.begin(), list.end(), unwanted), list.end());
 }
@@ -86,8 +76,21 @@ void encode_for_old_speaker(Buffer& out, const Attributes& attributes) {
 
 }  // namespace
 
+// Judged before the export policy's edits, so that a policy can add NO_EXPORT for the peer to obey.
+const char* why_withheld(const Rewrite& rewrite, const routing::Offer& offer) {
+  const Attributes& attributes = offer.attributes;
+  if (rewrite.internal && offer.learned_by == routing::Protocol::ibgp) return "it came from a reflector";
+  if (attributes.has(routing::kNoAdvertise)) return "it carries NO_ADVERTISE";
+  if (attributes.has(routing::kLlgrStale) && !rewrite.long_lived_stale) {  // RFC 9494, 4.3
+    return "it is LLGR_STALE, which this peer does not know";
+  }
+  if (rewrite.internal) return nullptr;
+  if (attributes.has(routing::kNoExport)) return "it carries NO_EXPORT";
+  return attributes.has(routing::kNoExportSubconfed) ? "it carries NO_EXPORT_SUBCONFED" : nullptr;
+}
+
 void render(const Rewrite& rewrite, const routing::Offer& offer, Buffer& out) {
-  if (!may_send(rewrite, offer)) return;
+  if (why_withheld(rewrite, offer) != nullptr) return;
   if (rewrite.internal) {
     prepare_for_backbone(rewrite, offer.edit, offer.attributes);
   } else {

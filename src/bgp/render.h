@@ -7,7 +7,10 @@
 
 namespace perch::bgp {
 
-// A routing::Renderer.
+// Null if BGP's rules let the route be sent.
+const char* why_withheld(const routing::Rewrite& rewrite, const routing::Offer& offer);
+
+// A routing::Renderer. It leaves the offer's attributes as they are sent.
 void render(const routing::Rewrite& rewrite, const routing::Offer& offer, Buffer& out);
 
 // In order of type, but for those that we only pass on.

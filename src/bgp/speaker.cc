@@ -57,9 +57,12 @@ Summary Speaker::summary() const { return state_->summary(); }
 
 Result<nlohmann::json> Speaker::query(Time now, std::string_view what,
                                       const nlohmann::json& /*arguments*/) const {
+  if (what == "bmp") return state_->describe_monitor();
   if (what != "peers") return fail("BGP cannot show '{}'", what);
   return state_->describe_peers(now);
 }
+
+std::vector<Advertisement> Speaker::explain(const Prefix& prefix) const { return state_->explain(prefix); }
 
 void Speaker::fields(Saver& archive) { state_->save(archive); }
 

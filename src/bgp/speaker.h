@@ -12,6 +12,7 @@
 #include "base/archive.h"
 #include "base/result.h"
 #include "base/time.h"
+#include "bgp/advertisement.h"
 #include "config/site.h"
 
 namespace perch::routing {
@@ -90,6 +91,9 @@ class Speaker {
   // For `perch show peers`; see docs/bgp.md.
   [[nodiscard]] Result<nlohmann::json> query(Time now, std::string_view what,
                                              const nlohmann::json& arguments) const;
+
+  // For `perch explain`: one for each peer.
+  [[nodiscard]] std::vector<Advertisement> explain(const Prefix& prefix) const;
 
   // Everything but the config and the routing table. To load, construct a speaker with the config that the
   // saved one had and a complete copy of its table.

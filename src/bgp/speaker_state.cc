@@ -39,6 +39,7 @@ Speaker::State::State(routing::Table& table, std::shared_ptr<const config::Route
 void Speaker::State::on_segment(Time now, const Envelope& envelope, Bytes bytes) {
   const auto segment = tcp::decode(envelope.remote, envelope.local, bytes);
   if (!segment) return;
+  if (monitor_ && envelope.circuit == config_->site.core.vni && monitor_->on_segment(now, *segment)) return;
   const auto index = find({envelope.circuit, envelope.remote});
   if (!index) return refuse(envelope, *segment, {});
 
@@ -61,6 +62,7 @@ void Speaker::State::on_bfd(Time now, const IpAddress& neighbour, bool up, bool 
 }
 
 void Speaker::State::on_resolved(const PeerKey& key) {
+  if (monitor_ && key.circuit == config_->site.core.vni) monitor_->retransmit_now();
   const auto index = find(key);
   if (!index) return;
   peers_[*index].retransmit_now();
@@ -80,6 +82,7 @@ void Speaker::State::poll(Time now, SegmentSink& out) {
     retired |= peers_[index].retired();
   }
   if (retired) forget_retired_peers();
+  if (monitor_) poll_monitor(now, out);
   if (now >= review_at_) {
     review(context);
     context.eventful = true;
@@ -93,12 +96,14 @@ void Speaker::State::configure(Time now, std::shared_ptr<const config::Router> c
   PeerContext context = context_at(now);
   configured_at_ = now;
   if (running_) apply_config(context);
+  configure_monitor(now);
   review(context);
   glance_at_all();
 }
 
 void Speaker::State::resume(Time now) {
   for (Peer& peer : peers_) peer.resume(now);
+  if (monitor_) monitor_->retransmit_now();
   glance_at_all();
 }
 
@@ -111,12 +116,15 @@ void Speaker::State::restart(Time now, std::optional<Duration> outage) {
   PeerContext context = context_at(now);
   if (!std::exchange(running_, true)) apply_config(context);
   for (Peer& peer : peers_) peer.restart(context);
+  if (monitor_) monitor_->restart(now);
+  configure_monitor(now);
   review(context);
   glance_at_all();
 }
 
 void Speaker::State::shut_down(Time now) {
   running_ = false;
+  configure_monitor(now);
   PeerContext context = context_at(now);
   for (Peer& peer : peers_) peer.retire(context);
   forget_retired_peers();
@@ -163,7 +171,10 @@ Summary Speaker::State::summary() const {
           .sessions = static_cast<uint32_t>(sessions),
           .established = established_,
           .sessions_lost = sessions_lost_,
-          .memory_bytes = buffered_bytes_ + peers_.size() * (sizeof(Peer) + sizeof(Channel) + sizeof(Glance)),
+
+          .memory_bytes = buffered_bytes_ +
+                          peers_.size() * (sizeof(Peer) + sizeof(Channel) + sizeof(Glance)) +
+                          (monitor_ ? monitor_->memory_bytes() : 0),
           .recovering = recovery_.active()};
 }
 
@@ -173,6 +184,22 @@ nlohmann::json Speaker::State::describe_peers(Time now) const {
     if (!peer.retired()) rows.push_back(peer.describe(now, table_));
   }
   return {{"peers", std::move(rows)}};
+}
+
+nlohmann::json Speaker::State::describe_monitor() const {
+  const auto& collector = config_->site.bmp;
+  if (!collector || !monitor_) return {{"state", "off"}};
+  nlohmann::json view = monitor_->describe();
+  view["collector"] = to_string(Endpoint{collector->address, collector->port});
+  return view;
+}
+
+std::vector<Advertisement> Speaker::State::explain(const Prefix& prefix) const {
+  std::vector<Advertisement> rows;
+  for (const Peer& peer : peers_) {
+    if (!peer.retired()) rows.push_back(peer.explain(prefix, table_));
+  }
+  return rows;
 }
 
 std::optional<size_t> Speaker::State::find(const PeerKey& key) const {
@@ -207,6 +234,17 @@ void Speaker::State::poll_peer(PeerContext& context, size_t index, SegmentSink& 
   CircuitSink sink(peers_[index].key().circuit, out);
   peers_[index].poll(context, sink);
   glance_at(index);
+}
+
+void Speaker::State::configure_monitor(Time now) {
+  if (!monitor_ && running_ && config_->site.bmp) monitor_ = std::make_unique<Monitor>();
+  if (monitor_) monitor_->configure(now, running_ ? config_.get() : nullptr);
+}
+
+void Speaker::State::poll_monitor(Time now, SegmentSink& out) {
+  CircuitSink sink(config_->site.core.vni, out);
+  monitor_->poll(now, random_, sink);
+  if (monitor_->is_finished()) monitor_.reset();
 }
 
 void Speaker::State::forget_retired_peers() {

@@ -5,7 +5,7 @@
 // A segment or a timer touches one peer. Whatever concerns them all waits for work(), so a sandbox that only
 // exchanges keepalives never walks its peers.
 
-#include "bgp/peer.h"
+#include "bgp/monitor.h"
 #include "bgp/speaker.h"
 
 namespace perch::bgp {
@@ -30,15 +30,22 @@ class Speaker::State {
   uint32_t work(Time now, uint32_t backbone_allowance, SegmentSink& out);
 
   [[nodiscard]] bool has_work(bool with_backbone_allowance) const {
-    return has_work_ || table_.has_work() || (with_backbone_allowance && has_paced_work_);
+    return has_work_ || table_.has_work() || (with_backbone_allowance && has_paced_work_) ||
+           (monitor_ && monitor_->has_work());
   }
-  [[nodiscard]] Time next_deadline() const { return refusals_.empty() ? next_deadline_ : Time{}; }
+
   void set_host_full(bool full) { host_is_full_ = full; }
   [[nodiscard]] bool is_host_full() const { return host_is_full_; }
   [[nodiscard]] bool has_taken_leave() const;
+  [[nodiscard]] Time next_deadline() const {
+    if (!refusals_.empty()) return Time{};
+    return monitor_ ? std::min(next_deadline_, monitor_->next_deadline()) : next_deadline_;
+  }
   [[nodiscard]] Summary summary() const;
   [[nodiscard]] uint32_t resets() const;
   [[nodiscard]] nlohmann::json describe_peers(Time now) const;
+  [[nodiscard]] nlohmann::json describe_monitor() const;
+  [[nodiscard]] std::vector<Advertisement> explain(const Prefix& prefix) const;
 
  private:
   // A reset for a segment that belongs to no connection, waiting for poll().
@@ -57,15 +64,19 @@ class Speaker::State {
   template <class Archive>
   void fields(Archive& archive) {
     archive(peers_, refusals_, recovery_, random_, beat_offset_, revision_, configured_at_, review_at_,
-            next_reader_, next_writer_, running_, host_is_full_);
+            next_reader_, next_writer_, running_, host_is_full_, monitor_);
   }
 
-  PeerContext context_at(Time now) { return {now, table_, recovery_, random_, beat_offset_, host_is_full_}; }
+  PeerContext context_at(Time now) {
+    return {now, table_, recovery_, random_, beat_offset_, host_is_full_, monitor_.get()};
+  }
   [[nodiscard]] std::optional<size_t> find(const PeerKey& key) const;
   void refuse(const Envelope& envelope, const tcp::Segment& segment, std::string_view md5_key);
   void apply_config(PeerContext& context);
   void poll_peer(PeerContext& context, size_t index, SegmentSink& out);
   void forget_retired_peers();
+  void configure_monitor(Time now);
+  void poll_monitor(Time now, SegmentSink& out);
 
   void glance_at(size_t index);
   void glance_at_all();
@@ -94,6 +105,7 @@ class Speaker::State {
   uint32_t next_writer_ = 0;
   bool running_ = false;
   bool host_is_full_ = false;
+  std::unique_ptr<Monitor> monitor_;  // only while the site has a collector
 
   // Derived from the above.
   std::vector<Glance> glances_;

@@ -23,6 +23,8 @@ uint32_t Speaker::State::work(Time now, uint32_t backbone_allowance, SegmentSink
   const uint32_t paced = write(context, backbone_allowance);
   review(context);
 
+  if (monitor_) monitor_->work(now, *config_, peers_, table_);
+
   has_work_ = has_paced_work_ = false;
   for (size_t index = 0; index < peers_.size(); ++index) glance_at(index);
   poll(now, out);

@@ -60,6 +60,8 @@ Json Client::post(const std::string& path, std::string body, bool dry_run, Query
   return call({"POST", target_of(path, query), std::move(body), !dry_run});
 }
 
+Json Client::ask(const std::string& path, const Json& body) { return call({"POST", path, body.dump()}); }
+
 Json Client::remove(const std::string& path) { return call({"DELETE", path, "", true}); }
 
 Json Client::status() {

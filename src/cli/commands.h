@@ -38,6 +38,8 @@ struct Arguments {
   std::vector<std::string> nodes;
   Query filters;
   uint64_t limit = 0;
+  uint64_t count = 5;
+  double interval_s = 1;
   std::string daemon;
   std::string reflector;
   std::string name;
@@ -48,7 +50,7 @@ struct Arguments {
 // status.cc
 void status(const Arguments& arguments);
 void nodes(const Arguments& arguments);
-void events(const Arguments& arguments);
+
 void get_customers(const Arguments& arguments);
 
 // revise.cc
@@ -76,6 +78,14 @@ void show_routes(const Arguments& arguments);
 void show_fib(const Arguments& arguments);
 void show_circuits(const Arguments& arguments);
 void show_neighbours(const Arguments& arguments);
+
+// diagnose.cc, capture.cc, events.cc
+void explain(const Arguments& arguments);
+void trace(const Arguments& arguments);
+void ping(const Arguments& arguments);
+void show_bmp(const Arguments& arguments);
+void capture(const Arguments& arguments);
+void events(const Arguments& arguments);
 
 // init.cc
 void init(const Arguments& arguments);

@@ -6,6 +6,7 @@
 
 #include "cli/commands.h"
 #include "cli/reflector.h"
+#include "manual/manual.h"
 
 namespace perch::cli {
 namespace {
@@ -36,10 +37,12 @@ class CommandLine {
     add_revisions();
     add_config();
     add_show();
+    add_diagnosis();
     add_operations();
     add_patching();
     add_keys();
     add_access();
+    manual::add_options(app_);
   }
 
   // Throws a Failure.
@@ -110,7 +113,8 @@ class CommandLine {
   }
 
   CLI::Option* add_filter(CLI::App& command, const std::string& name, const char* description) {
-    const std::string key = name.substr(name.find_first_not_of('-'));
+    std::string key = name.substr(name.find_first_not_of('-'));
+    std::ranges::replace(key, '-', '_');
     return command.add_option_function<std::string>(
         name, [this, key](const std::string& value) { arguments_.filters[key] = value; }, description);
   }
@@ -126,7 +130,11 @@ class CommandLine {
     add(app_, "status", status, "The site's health and its problems; exits 1 if it is down or has no leader",
         "status");
     add(app_, "nodes", nodes, "The controllers, hosts and I/O nodes", "nodes");
-    add(app_, "events", events, "What the leader has lately seen and done", "events");
+    auto& happenings =
+        add(app_, "events", events, "Moves, failovers and all else that the leader has lately seen and done",
+            "events --customer acme --follow");
+    add_filter(happenings, "--customer", "Only this customer's");
+    happenings.add_flag("-f,--follow", arguments_.wait, "Go on printing them as they happen");
   }
 
   void add_revisions() {
@@ -199,6 +207,51 @@ class CommandLine {
     with_customer(
         add(show, "neighbours", show_neighbours, "ARP, neighbour discovery and BFD", "show neighbours acme"))
         .alias("neighbors");
+    with_customer(add(show, "bmp", show_bmp, "The connection to the BMP collector", "show bmp acme"));
+  }
+
+  void add_diagnosis() {
+    auto& explaining = with_customer(add(
+        app_, "explain", explain, "Why each path of a prefix won, lost or was filtered, and who is sent it",
+        "explain acme 10.1.0.0/16"));
+    add_filter(explaining, "prefix", "A prefix; or an address, for its longest match")->required();
+
+    auto& tracing =
+        with_customer(add(app_, "trace", trace, "What would happen to a packet; none is sent or counted",
+                          "trace acme 10.1.0.5 10.2.0.7 --protocol tcp --port 22"));
+    add_filter(tracing, "source", "The packet's source address")->required();
+    add_filter(tracing, "destination", "And its destination")->required();
+    add_filter(tracing, "--circuit", "Where it arrives, or core; by default where its source is routed");
+    add_filter(tracing, "--protocol", "icmp (the default), tcp, udp or a number");
+    add_filter(tracing, "--port", "The destination port; 443 unless given");
+    add_filter(tracing, "--source-port", "49152 unless given");
+    add_filter(tracing, "--ttl", "64 unless given");
+    add_filter(tracing, "--size", "In bytes, with the IP header; 100 unless given");
+    tracing.add_flag_callback(
+        "--may-fragment", [this] { arguments_.filters["may_fragment"] = "true"; }, "IPv4 without DF");
+
+    auto& pinging =
+        with_customer(add(app_, "ping", ping, "Ping from a customer's sandbox; exits 1 if nothing replies",
+                          "ping acme 10.2.0.7"));
+    pinging
+        .add_option_function<std::string>("address",
+                                          [this](const std::string& to) { arguments_.filters["to"] = to; })
+        ->required();
+    add_filter(pinging, "--source", "One of the sandbox's addresses on the customer's circuits");
+    add_filter(pinging, "--size", "Bytes of data; 56 unless given");
+    add_filter(pinging, "--ttl", "64 unless given");
+    add_filter(pinging, "--timeout-ms", "To wait for each answer; 1000 unless given, 2000 at most");
+    pinging.add_option("-c,--count", arguments_.count, "0 goes on until Ctrl-C")->capture_default_str();
+    pinging.add_option("-i,--interval", arguments_.interval_s, "In seconds")
+        ->check(CLI::Range(0.0, 3600.0).description(""))
+        ->capture_default_str();
+
+    auto& capturing = with_timeout(
+        with_customer(add(app_, "capture", capture, "Write a customer's frames as pcapng, until Ctrl-C",
+                          "capture acme --circuit london | tshark -r -")));
+    capturing.add_option("-w,--write", arguments_.file, "In place of standard output")->type_name("FILE");
+    capturing.add_option("--circuit", arguments_.name, "Only this circuit's, or core");
+    capturing.add_option("-c,--count", arguments_.limit, "Stop after this many frames");
   }
 
   void add_patching() {

@@ -92,12 +92,6 @@ void nodes(const Arguments& arguments) {
               {"DRAIN", "drain/state"}});
 }
 
-void events(const Arguments& arguments) {
-  const auto age = [](const Json& event) { return format_duration(event.at("age_s")); };
-  print_list(arguments, "events", {},
-             {{"AGE", age}, {"KIND", "kind"}, {"CUSTOMER", "customer"}, {"MESSAGE", "message"}});
-}
-
 void get_customers(const Arguments& arguments) {
   const auto sessions = [](const Json& row) {
     return text_at(row, "established") + "/" + text_at(row, "sessions");

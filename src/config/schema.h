@@ -94,8 +94,9 @@ SCHEMA(Customer, REQUIRED(name), KEY(identity), KEY(vpn), KEY(circuits), KEY(nei
 
 SCHEMA(Core, REQUIRED(vni), REQUIRED(switches), KEY(framing), REQUIRED(subnet), REQUIRED(sandbox_addresses),
        KEY(gateways), KEY(mtu));
+SCHEMA(Collector, REQUIRED(address), KEY(port));
 SCHEMA(Site, REQUIRED(name), KEY(number), REQUIRED(asn), REQUIRED(core), KEY(reflectors), KEY(hold_s),
-       KEY(recovery_updates_per_s));
+       KEY(recovery_updates_per_s), KEY(bmp));
 SCHEMA(Backup, SHOWN(last_id), KEY_AS(own_targets, ExtendedForm<kTarget>));
 SCHEMA(Document, KEY(based_on), KEY(site), KEY(customers), KEY(backup));
 

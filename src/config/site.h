@@ -17,6 +17,14 @@ struct Core {
   bool operator==(const Core&) const = default;
 };
 
+// Takes BMP (RFC 7854) from every sandbox.
+struct Collector {
+  Ipv4Address address;  // on the core circuit
+  uint16_t port = 1790;
+
+  bool operator==(const Collector&) const = default;
+};
+
 struct Site {
   std::string name;
   uint8_t number = 0;  // keeps what the controller hands out apart from other sites'
@@ -25,6 +33,8 @@ struct Site {
   std::vector<Ipv4Address> reflectors;
   uint16_t hold_s = 9;
   uint32_t recovery_updates_per_s = 400'000;  // prefixes that restarted sandboxes may send the reflectors
+
+  std::optional<Collector> bmp;
 
   bool operator==(const Site&) const = default;
 };

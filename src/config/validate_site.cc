@@ -7,13 +7,17 @@ namespace {
 constexpr size_t kMaxGateways = 256;
 constexpr size_t kMaxReflectors = 8;
 
+void check_core_address(Checker& check, std::string_view key, Ipv4Address address, const Core& core) {
+  check.host_of(key, IpAddress::from(address), core.subnet);
+  check.require(!core.sandbox_addresses.contains(IpAddress::from(address)), key,
+                "{} is inside sandbox_addresses, {}", address, core.sandbox_addresses);
+}
+
 void check_core_routers(Checker& check, std::string_view key, const std::vector<Ipv4Address>& routers,
                         size_t most, const Core& core) {
   std::set<Ipv4Address> seen;
   check.each(key, routers, most, [&](Ipv4Address router) {
-    check.host_of("", IpAddress::from(router), core.subnet);
-    check.require(!core.sandbox_addresses.contains(IpAddress::from(router)), "",
-                  "{} is inside sandbox_addresses, {}", router, core.sandbox_addresses);
+    check_core_address(check, "", router, core);
     check.unique("", seen, router);
   });
 }
@@ -40,6 +44,12 @@ std::optional<Problem> validate(const Site& site) {
   check_core_routers(check, "reflectors", site.reflectors, kMaxReflectors, site.core);
   check.range("hold_s", site.hold_s, 3, UINT16_MAX);
   check.range("recovery_updates_per_s", site.recovery_updates_per_s, 1, UINT32_MAX);
+  if (site.bmp) {
+    check.within("bmp", [&] {
+      check_core_address(check, "address", site.bmp->address, site.core);
+      check.range("port", site.bmp->port, 1, UINT16_MAX);
+    });
+  }
   return check.problem();
 }
 

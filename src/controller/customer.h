@@ -27,6 +27,8 @@ struct Move {
   Phase phase = Phase::queued;
   std::optional<Process> source;  // of the copy
   Time since{};                   // in this phase
+  Time began_at{};
+  std::string_view cause;
 };
 
 // What an Assign tells a node, so that it is sent only when that changes.
@@ -89,6 +91,9 @@ struct Customer {
   std::optional<Time> down_since;   // the first fault from which it has not fully recovered
 
   Time promoted_at = Time::min();
+  Epoch promotion_told{};  // in an event
+  std::string down_cause;
+  Time captured_until = Time::min();
 
   std::map<Seat, Move> moves;
   std::map<std::string, Time> shunned;  // hosts to which a copy failed, and until when

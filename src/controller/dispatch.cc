@@ -14,7 +14,8 @@ Revision reported_revision(const Link& link) {
 
 class Dispatcher {
  public:
-  Dispatcher(Cell& cell, Customer& customer) : cell_(cell), customer_(customer), term_(*customer.committed.term) {
+  Dispatcher(Cell& cell, Customer& customer)
+      : cell_(cell), customer_(customer), term_(*customer.committed.term) {
     if (const Members* members = term_.find(customer.active)) serving_ = members->host_at(customer.active);
   }
 
@@ -34,7 +35,8 @@ class Dispatcher {
  private:
   // By the term that is about to be committed, too.
   [[nodiscard]] bool is_needed(const Process& process) const {
-    bool needed = std::ranges::any_of(customer_.moves, [&](auto& entry) { return entry.second.to == process; });
+    bool needed =
+        std::ranges::any_of(customer_.moves, [&](auto& entry) { return entry.second.to == process; });
     for_each_member(term_, [&](const Process& member) { needed |= member == process; });
     return needed || customer_.in_any_term(process);
   }
@@ -81,7 +83,6 @@ class Dispatcher {
     node->record.role == Role::io ? fill_for_gate(assign) : fill_for_host(assign, process);
     send(cell_, node->stream, message);
 
-    
     link.process = process;
     link.orders = orders;
     link.released = false;
@@ -94,8 +95,9 @@ class Dispatcher {
     assign.set_serving_epoch(raw(customer_.active));
   }
 
-  // Any term but the first may follow one that served unseen.
   void fill_for_gate(proto::Assign& assign) const {
+    assign.set_captured(cell_.now() < customer_.captured_until);
+    // Any term but the first may follow one that served unseen.
     if (term_.members.epoch == ownership::kFirstEpoch && customer_.committed.started == Epoch{}) return;
     const Duration outage = customer_.down_since ? cell_.now() - *customer_.down_since : 0s;
     assign.set_outage_ms(static_cast<uint32_t>(std::min<Duration>(outage, 24h) / 1ms));

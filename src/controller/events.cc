@@ -5,13 +5,15 @@
 namespace perch::controller {
 namespace {
 
-constexpr size_t kKept = 1000;
+constexpr size_t kKept = 20'000;
 
 }  // namespace
 
 void Events::add(Time now, Event event) {
-  spdlog::info("event={}{}{} detail=\"{}\"", event.kind, event.customer.empty() ? "" : " customer=",
-               event.customer, event.message);
+  std::string figures = event.cause.empty() ? "" : fmt::format(" cause=\"{}\"", event.cause);
+  if (event.duration) figures += fmt::format(" duration_ms={:.1f}", to_millis(*event.duration));
+  spdlog::info("event={}{}{} detail=\"{}\"{}", event.kind,
+               event.customer.empty() ? "" : " customer=", event.customer, event.message, figures);
   event.sequence = ++last_;
   event.at = now;
   if (recent_.size() == kKept) recent_.pop_front();

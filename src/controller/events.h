@@ -14,6 +14,11 @@ struct Event {
   std::string customer;  // or empty
   std::optional<Seat> seat;
   std::string message;
+  std::string from;  // nodes
+  std::string to;
+  std::string cause;
+  std::optional<Duration> duration;
+  std::optional<Duration> pause;  // for which the gate held the customer's frames
   uint64_t sequence = 0;
   Time at{};
 };

@@ -45,7 +45,8 @@ Answer list_events(const Call& call) {
   if (!wait_s) return invalid({"wait_s", fmt::format("must be a whole number up to {}", kMaxWaitS)});
   const uint64_t last = call.cell().events.last();
   if (*after == last && call.waited < static_cast<int>(*wait_s) * 1s) return std::nullopt;
-  return ok(events_view(call.leader, *after > last ? 0 : *after));  // a larger number is an earlier leader's
+  return ok(events_view(call.leader, *after > last ? 0 : *after,
+                        call.argument("customer")));  // a larger number is an earlier leader's
 }
 
 constexpr std::array kRoutes{
@@ -100,7 +101,8 @@ std::optional<std::vector<std::string>> match(std::string_view pattern, const st
 void show(const Call& call, Reply reply) {
   const Customer* customer = call.cell().find(call.names[0]);
   if (!customer) return reply(no_such_customer(call.names[0]));
-  if (!config::is_printable(call.names[1])) return reply(not_found("there is nothing of that name to show"));
+  if (!config::is_printable(call.names[1]) || call.names[1] == "ping")
+    return reply(not_found("there is nothing of that name to show"));
   Json arguments(call.request.query);
   if (arguments.contains("limit")) {
     const auto limit = config::parse_number(call.argument("limit"), UINT32_MAX);
@@ -108,6 +110,13 @@ void show(const Call& call, Reply reply) {
     arguments["limit"] = *limit;
   }
   call.leader.queries.ask(*customer, call.names[1], to_text(arguments), std::move(reply));
+}
+
+void probe(const Call& call, Reply reply) {
+  Customer* customer = call.cell().find(call.names[0]);
+  if (!customer) return reply(no_such_customer(call.names[0]));
+  call.names[1] == "ping" ? ping(call, *customer, std::move(reply))
+                          : capture(call, *customer, std::move(reply));
 }
 
 void release(const Call& call, Needs needs, Response response, Reply reply) {
@@ -223,6 +232,12 @@ bool FrontDesk::serve(Visit& visit) {
   if (auto names = match("/v1/customers/*/show/*", request.path); names && request.method == "GET") {
     const Call call{leader_, request, std::move(*names)};
     if (is_allowed(call, Access::customer, visit.reply)) show(call, std::move(visit.reply));
+    return true;
+  }
+  if (auto names = match("/v1/customers/*/*", request.path);
+      names && request.method == "POST" && (names->back() == "ping" || names->back() == "capture")) {
+    const Call call{leader_, request, std::move(*names)};
+    if (is_allowed(call, Access::operations, visit.reply)) probe(call, std::move(visit.reply));
     return true;
   }
   for (const Route& route : kRoutes) {

@@ -38,6 +38,10 @@ Answer get_customer(const Call& call);
 Answer move_customer(const Call& call);
 Answer pardon_customer(const Call& call);
 
+// These reply when a node has answered.
+void ping(const Call& call, const Customer& customer, Reply reply);
+void capture(const Call& call, Customer& customer, Reply reply);
+
 Answer list_nodes(const Call& call);
 Answer get_node(const Call& call);
 Answer delete_node(const Call& call);

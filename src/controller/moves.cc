@@ -1,5 +1,8 @@
 #include "controller/moves.h"
 
+#include <boost/describe/enum.hpp>
+#include <boost/describe/enum_to_string.hpp>
+
 #include "controller/refills.h"
 #include "controller/repair.h"
 
@@ -14,17 +17,8 @@ constexpr Duration kShunFor = 10s;
 // A node must have been up this long before anything moves to it merely to improve matters.
 constexpr Duration kSettled = 3s;
 
-enum class Reason : uint8_t {
-  none,
-  requested,
-  drain,
-  unprotected,
-  crowded,
-  preferred,
-  racks,
-  idle_gate,
-  refill
-};
+BOOST_DEFINE_FIXED_ENUM_CLASS(Reason, uint8_t, none, requested, drain, unprotected, crowded, preferred, racks,
+                              idle_gate, refill)
 
 bool is_stalled(const Customer& customer, const Process& host, Time since, Time now) {
   if (customer.in_step(host)) return false;
@@ -198,7 +192,11 @@ class Review {
     if (optional && (now_ - fleet_.running(*target)->up_since < kSettled || !serves(reason, seat, *target)))
       return;
     const Process* from = present()[seat];
-    customer_.moves[seat] = {.from = from ? from->node : "", .to = *target, .since = now_};
+    customer_.moves[seat] = {.from = from ? from->node : "",
+                             .to = *target,
+                             .since = now_,
+                             .began_at = now_,
+                             .cause = boost::describe::enum_to_string(reason, "")};
   }
 
   [[nodiscard]] Result<Process> target_for(Seat seat, Reason reason) const {
@@ -285,7 +283,8 @@ void fail_move(Cell& cell, Customer& customer, Seat seat, std::string_view cause
   if (move.phase == Phase::queued) return;
   if (seat != Seat::shadow) ++cell.totals.moves_failed;
   cell.log({"move_failed", customer.name(), seat,
-            fmt::format("{} to {}: {}", to_string(seat), move.to.node, cause)});
+            fmt::format("{} to {}: {}", to_string(seat), move.to.node, cause), move.from, move.to.node,
+            std::string(move.cause), cell.now() - move.began_at});
 }
 
 Result<> check_named(const Customer& customer, const Node& node, const Fleet& fleet) {

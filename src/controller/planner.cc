@@ -22,11 +22,26 @@ bool is_handing_over(const Customer& customer, Seat seat) {
   return customer.move(seat) && customer.move(seat)->phase == Phase::handover;
 }
 
+// Nothing if the owner's report has overtaken the gate's.
+std::optional<Duration> last_pause(const Customer& customer) {
+  const proto::GateReport* report = customer.gate_report(customer.running()->gate);
+  if (!report || Epoch{report->epoch()} != customer.active || report->pause_us() == 0) return std::nullopt;
+  return report->pause_us() * 1us;
+}
+
+std::string describe_fault(const Fleet& fleet, const Process& gate, const Process& owner) {
+  if (fleet.gone(gate) || fleet.gone(owner)) return (fleet.gone(gate) ? gate : owner).node + " is gone";
+  return fmt::format("{} and {} do not hear each other", gate.node, owner.node);
+}
+
 void finish_moves(Cell& cell, Customer& customer) {
   for (const Seat seat : kSeats) {
     if (!is_handing_over(customer, seat)) continue;
     if (seat != Seat::shadow) ++cell.totals.moves;
-    cell.log({"moved", customer.name(), seat, describe(seat, *customer.move(seat))});
+    const Move& move = *customer.move(seat);
+    cell.log({"moved", customer.name(), seat, describe(seat, move), move.from, move.to.node,
+              std::string(move.cause), cell.now() - move.began_at,
+              seat == Seat::owner ? last_pause(customer) : std::nullopt});
     if (customer.record.move_to == customer.move(seat)->to.node) customer.record.move_to.clear();
     customer.moves.erase(seat);
   }
@@ -65,6 +80,11 @@ void note_health(Cell& cell, Customer& customer) {
 
   if (served && !customer.recovering() && customer.down_since) {
     cell.outages.observe(cell.now() - *customer.down_since);
+    cell.log({.kind = "recovered",
+              .customer = customer.name(),
+              .message = describe(*customer.running()),
+              .cause = std::exchange(customer.down_cause, {}),
+              .duration = cell.now() - *customer.down_since});
     customer.down_since.reset();
     if (customer.record.outage_ms != 0) cell.save(customer);
   } else if (!served && customer.serving()) {
@@ -72,6 +92,7 @@ void note_health(Cell& cell, Customer& customer) {
     const Process& gate = customer.running()->gate;
     const Process& owner = *customer.serving();
     if (cell.fleet.gone(gate) || cell.fleet.gone(owner) || cell.fleet.cut(gate, owner)) {
+      if (!customer.down_since) customer.down_cause = describe_fault(cell.fleet, gate, owner);
       customer.down_since =
           std::min(customer.down_since.value_or(kNever), cell.now() - fault_age(cell, customer));
     }

@@ -1,6 +1,6 @@
 #pragma once
 
-// Passes `perch show` to a customer's owner, and its answer back.
+// Passes `perch show` to a customer's owner, or a capture to its gate, and its answer back.
 
 #include "controller/api.h"
 #include "controller/cell.h"
@@ -13,12 +13,14 @@ class Queries {
   ~Queries();
 
   void ask(const Customer& customer, const std::string& what, std::string arguments_json, Reply reply);
+  void ask(const Node& node, const Customer& customer, const std::string& what, std::string arguments_json,
+           Reply reply);
   void on_answer(const proto::Answer& answer);
   void tick();
 
  private:
   struct Open {
-    std::string owner;
+    std::string node;
     Time deadline{};
     Reply reply;
   };

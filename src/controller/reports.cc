@@ -52,7 +52,9 @@ class Intake {
       cell_.to_plan.insert(customer->id);
     }
     link.gate = report;
-    if (report.state() == Gate::STATE_OPEN) note_epoch(*customer, Epoch{report.epoch()});
+    if (report.state() != Gate::STATE_OPEN) return;
+    note_epoch(*customer, Epoch{report.epoch()});
+    tell_of_promotion(*customer, report);
   }
 
  private:
@@ -83,9 +85,20 @@ class Intake {
     for (auto& [name, link] : customer.links) link.progress_at = cell_.now();
     if (epoch == members->epoch) return;
     customer.promoted_at = cell_.now();
+  }
+
+  // The gate has promoted, so it alone knows how long that took.
+  void tell_of_promotion(Customer& customer, const Gate& report) {
+    const Epoch epoch{report.epoch()};
+    const Members* members = customer.record.term ? customer.record.term->find(epoch) : nullptr;
+    if (!members || !members->shadow || epoch == members->epoch || epoch <= customer.promotion_told) return;
+    customer.promotion_told = epoch;
+    const std::string& from = members->owner.node;
+    const std::string& to = members->shadow->node;
     cell_.log({"promoted", customer.name(), Seat::owner,
-               fmt::format("{} takes over from {} at epoch {}", members->shadow->node, members->owner.node,
-                           raw(epoch))});
+               fmt::format("{} takes over from {} at epoch {}", to, from, raw(epoch)), from, to,
+               from + (cell_.fleet.gone(members->owner) ? " is gone" : " fell silent"),
+               report.failover_us() * 1us});
   }
 
   Cell& cell_;

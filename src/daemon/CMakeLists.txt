@@ -6,7 +6,7 @@ target_compile_definitions(daemon PUBLIC PERCH_VERSION="${PROJECT_VERSION}")
 include(web_files.cmake)
 
 add_executable(perchd main.cc)
-target_link_libraries(perchd PRIVATE daemon CLI11::CLI11)
+target_link_libraries(perchd PRIVATE daemon manual)
 
 # glibc keeps what a departed sandbox freed. See journal/giving-memory-back.md.
 if(NOT PERCH_SANITIZE AND NOT PERCH_FUZZ)

@@ -2,6 +2,7 @@
 #include <spdlog/spdlog.h>
 
 #include "daemon/roles.h"
+#include "manual/manual.h"
 #include "ownership/solo.h"
 #include "runtime/logging.h"
 
@@ -67,6 +68,7 @@ int main(int argc, char** argv) {
   app.add_option("--solo-port", solo.port)->group("");
   app.set_version_flag("--version", "perchd " PERCH_VERSION);
   app.footer("Example:\n  perchd host --config /etc/perch/node.yaml");
+  perch::manual::add_options(app);
   try {
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {

@@ -23,7 +23,7 @@ bool deserves_error(const wire::IpPacket& packet) {
 Passage::Outcome Passage::answer_echo(const wire::IpPacket& packet) {
   auto message = wire::parse_icmp(packet);
   if (!message) return Drop::malformed;
-  if (message->kind != wire::kEchoRequest.in(packet.family())) return Drop::unsupported;
+  if (message->kind != wire::kEchoRequest.in(packet.family())) return take_answer(packet, *message);
   if (!meters_.echoes.take(now_, kEchoRate)) return Drop::echo_limit;
   message->kind = wire::kEchoReply.in(packet.family());
   return answer({.source = packet.destination,

@@ -16,27 +16,27 @@ bool matches_but_for_ports(const config::AclRule& rule, const wire::IpPacket& pa
 
 }  // namespace
 
-bool permits(const config::Acl& acl, const wire::IpPacket& packet) {
+const config::AclRule* deciding_rule(const config::Acl& acl, const wire::IpPacket& packet) {
   const auto transport = wire::find_transport(packet);
-  if (!transport) return false;
+  if (!transport) return nullptr;
   Reader header(transport->bytes);
   const uint16_t source_port = header.u16();
   const uint16_t destination_port = header.u16();
   for (const config::AclRule& rule : acl.rules) {
     if (!matches_but_for_ports(rule, packet, transport->protocol)) continue;
     const bool permit = rule.action == config::AclAction::permit;
-    if (!rule.source_port && !rule.destination_port) return permit;
+    if (!rule.source_port && !rule.destination_port) return &rule;
     if (!has_ports(transport->protocol)) continue;
     if (!transport->has_header) {
       // A later fragment shows no ports. It may pass if its first could, and is useless without it.
-      if (permit) return true;
+      if (permit) return &rule;
     } else if (!header.ok()) {
-      return false;  // cut so as to hide the ports (RFC 1858, 3)
+      return nullptr;  // cut so as to hide the ports (RFC 1858, 3)
     } else if (within(rule.source_port, source_port) && within(rule.destination_port, destination_port)) {
-      return permit;
+      return &rule;
     }
   }
-  return false;
+  return nullptr;
 }
 
 }  // namespace perch::forwarding

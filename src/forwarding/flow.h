@@ -24,6 +24,12 @@ inline uint64_t flow_hash(const wire::IpPacket& packet, uint64_t salt) {
   return mix(hash + (ports ? Reader(transport->bytes).u32() : 0));
 }
 
-bool permits(const config::Acl& acl, const wire::IpPacket& packet);
+// Null if none does, and the packet is denied.
+const config::AclRule* deciding_rule(const config::Acl& acl, const wire::IpPacket& packet);
+
+inline bool permits(const config::Acl& acl, const wire::IpPacket& packet) {
+  const config::AclRule* rule = deciding_rule(acl, packet);
+  return rule != nullptr && rule->action == config::AclAction::permit;
+}
 
 }  // namespace perch::forwarding

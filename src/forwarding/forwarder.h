@@ -3,8 +3,10 @@
 // The data plane. It reads the routing table and the links, and changes neither: what needs them changed is
 // referred to the caller, who journals it.
 
+#include "base/result.h"
 #include "forwarding/links.h"
 #include "forwarding/meters.h"
+#include "forwarding/trace.h"
 #include "routing/table.h"
 
 namespace perch::forwarding {
@@ -41,6 +43,15 @@ class Forwarder {
   // The control plane has sent a frame. One that carries much earns the peer the right to acknowledge it.
   void count_control_sent(Vni circuit, size_t size);
 
+  // What on_frame() would do. Changes nothing.
+  [[nodiscard]] Trace trace(Time now, const wire::Frame& frame) const;
+
+  // Sends it and listens for the answer until forget_echo(), unless it refers a next hop to be resolved
+  // first.
+  Result<Referral> send_echo(Time now, const Echo& echo, wire::FrameSink& out);
+  [[nodiscard]] std::optional<EchoAnswer> answer_to(uint32_t token) const;
+  void forget_echo(uint32_t token);
+
   [[nodiscard]] const Meters& meters() const { return meters_; }
   [[nodiscard]] bool set_meters(Meters meters);  // false unless they are for as many circuits
 
@@ -55,6 +66,12 @@ class Forwarder {
     Buffer frame;
   };
 
+  struct Awaited {
+    uint32_t token;
+    IpAddress to;
+    std::optional<EchoAnswer> answer;
+  };
+
   [[nodiscard]] Rate control_rate() const;
 
   const Links& links_;
@@ -63,6 +80,7 @@ class Forwarder {
   uint32_t data_pps_ = 0;
   Meters meters_;
   std::vector<Waiting> waiting_;
+  std::vector<Awaited> echoes_;
 };
 
 }  // namespace perch::forwarding

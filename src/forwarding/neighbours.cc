@@ -38,6 +38,7 @@ void Neighbours::configure(Time now, const Interfaces& interfaces) {
     for (const Ipv4Address address : *addresses)
       add_configured(now, &interfaces.core(), IpAddress::from(address));
   }
+  if (config.site.bmp) add_configured(now, &interfaces.core(), IpAddress::from(config.site.bmp->address));
   for (const config::Neighbour& peer : config.customer.neighbours) {
     add_configured(now, interfaces.facing(peer.address), peer.address);
   }

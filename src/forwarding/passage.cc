@@ -26,11 +26,13 @@ Referral Passage::run() {
   if (const Outcome drop = receive()) [[unlikely]] {
     ++circuit.drops[*drop];
     ++meters_.drops[*drop];
+    if (trace_ != nullptr) trace_->drop = drop;
   }
   return referral_;
 }
 
 Passage::Outcome Passage::receive() {
+  enter(Stage::receive);
   const auto ethernet = wire::parse_ethernet(frame_.bytes);
   if (!ethernet || ethernet->source.is_multicast()) return Drop::malformed;
   if (frame_.bytes.size() > wire::kMaxFrameBytes) return Drop::too_big;
@@ -97,6 +99,7 @@ Passage::Outcome Passage::receive_from_core(const wire::IpPacket& packet) {
 
 // The backbone is one hop to the customer, so the label's TTL is ignored (RFC 3443's pipe model).
 Passage::Outcome Passage::receive_labelled(Bytes labelled) {
+  enter(Stage::label);
   const auto mpls = wire::parse_mpls(labelled);
   if (!mpls) return Drop::malformed;
   if (config::Label{mpls->label} != interfaces_.label() || !mpls->bottom) return Drop::wrong_label;
@@ -108,6 +111,7 @@ Passage::Outcome Passage::receive_labelled(Bytes labelled) {
 
 // ARP, ND, BFD and BGP are spoken only with those who share a circuit with the address they use.
 Passage::Outcome Passage::deliver(const wire::IpPacket& packet) {
+  enter(Stage::local);
   if (mode_ != Mode::owner) return Drop::standing_in;
   const auto transport = wire::find_transport(packet);
   if (!transport) return Drop::malformed;

@@ -5,6 +5,7 @@
 //   passage.cc   what kind of frame it is, and the packets that are for us
 //   transit.cc   filters, lookup and transmission
 //   answers.cc   ICMP
+//   probes.cc    traces and pings
 //
 // Customers are kept from the core, and from each other, by what is absent. A packet from a customer's
 // circuit is looked up in that customer's table, which has no route to the core subnet, and reaches the core
@@ -24,16 +25,21 @@ class Passage {
     second_try,  // it has waited for a neighbour, and was counted and policed when it came
   };
 
-  Passage(Forwarder& forwarder, Time now, const wire::Frame& frame, Mode mode, wire::FrameSink& out)
+  Passage(Forwarder& forwarder, Time now, const wire::Frame& frame, Mode mode, wire::FrameSink& out,
+          Trace* trace = nullptr)
       : forwarder_(forwarder),
         interfaces_(*forwarder.interfaces_),
         meters_(forwarder.meters_),
         now_(now),
         frame_(frame),
         mode_(mode),
-        out_(out) {}
+        out_(out),
+        trace_(trace) {}
 
   Referral run();
+
+  // In place of run(): there is no frame.
+  Result<Referral> originate(const Echo& echo);
 
  private:
   using Outcome = std::optional<Drop>;
@@ -44,9 +50,16 @@ class Passage {
     IpAddress neighbour;
     const routing::NextHop* tunnel = nullptr;  // if to the backbone
     uint32_t flow = 0;
+    const routing::NextHop* next_hop = nullptr;
 
     [[nodiscard]] size_t mtu() const;
   };
+
+  void enter(Stage stage) const {
+    if (trace_ != nullptr) [[unlikely]]
+      trace_->stages.push_back(stage);
+  }
+  void note(const Exit& exit) const;
 
   Outcome receive();
   Outcome receive_arp(Bytes payload);
@@ -68,6 +81,7 @@ class Passage {
   void send_in_fragments(const Exit& exit, const wire::Hop& hop, const wire::IpPacket& packet);
 
   Outcome answer_echo(const wire::IpPacket& packet);
+  Outcome take_answer(const wire::IpPacket& packet, const wire::IcmpMessage& message);
   Drop refuse(const wire::IpPacket& packet, Drop reason, const wire::IcmpMeaning& error, size_t mtu = 0);
   [[nodiscard]] std::optional<IpAddress> error_source(const wire::IpPacket& packet) const;
   Outcome answer(const wire::IpHeader& header, const wire::IcmpMessage& message);
@@ -79,6 +93,7 @@ class Passage {
   const wire::Frame& frame_;
   Mode mode_;
   wire::FrameSink& out_;
+  Trace* trace_;
 
   const Interface* in_ = nullptr;
   MacAddress sender_;

@@ -54,18 +54,26 @@ size_t Passage::Exit::mtu() const { return interface->mtu - (tunnel != nullptr ?
 
 Passage::Outcome Passage::transit(const wire::IpPacket& packet) {
   if (const Outcome drop = admit(packet)) return drop;
+  enter(Stage::ttl);
   if (packet.ttl <= 1) return refuse(packet, Drop::ttl_expired, wire::kTimeExceeded);
+  enter(Stage::route);
   Exit exit;
-  if (const Outcome drop = route(packet, exit)) {
-    return drop == Drop::no_route ? refuse(packet, *drop, wire::kNoRoute) : drop;
-  }
+  const Outcome no_way = route(packet, exit);
+  if (trace_ != nullptr) [[unlikely]]
+    note(exit);
+  if (no_way) return no_way == Drop::no_route ? refuse(packet, *no_way, wire::kNoRoute) : no_way;
 
   const config::Acl* acl = exit.interface->acl_out;
-  if (acl != nullptr && !permits(*acl, packet)) return refuse(packet, Drop::acl_out, wire::kProhibited);
+  if (acl != nullptr) {
+    enter(Stage::acl_out);
+    if (!permits(*acl, packet)) return refuse(packet, Drop::acl_out, wire::kProhibited);
+  }
+  enter(Stage::mtu);
   const bool fits = packet.bytes.size() <= exit.mtu();
   if (!fits && !may_fragment(packet, exit.mtu()))
     return refuse(packet, Drop::too_big, wire::kTooBig, exit.mtu());
 
+  enter(Stage::neighbour);
   const auto hop = forwarder_.links_.neighbours().hop_to(*exit.interface, exit.neighbour);
   if (!hop) [[unlikely]] {
     return mode_ == Mode::second_try ? refuse(packet, Drop::unresolved, wire::kHostUnreachable)
@@ -84,11 +92,18 @@ Passage::Outcome Passage::transit(const wire::IpPacket& packet) {
 
 // Filters come before policers, so that what is refused anyway does not use up the customer's rate.
 Passage::Outcome Passage::admit(const wire::IpPacket& packet) {
+  enter(Stage::martian);
   if (is_martian(packet.source) || is_martian(packet.destination)) return Drop::martian;
-  if (in_->urpf != config::Urpf::off && !passes_urpf(packet.source)) return Drop::urpf;
-  if (in_->acl_in != nullptr && !permits(*in_->acl_in, packet))
-    return refuse(packet, Drop::acl_in, wire::kProhibited);
+  if (in_->urpf != config::Urpf::off) {
+    enter(Stage::urpf);
+    if (!passes_urpf(packet.source)) return Drop::urpf;
+  }
+  if (in_->acl_in != nullptr) {
+    enter(Stage::acl_in);
+    if (!permits(*in_->acl_in, packet)) return refuse(packet, Drop::acl_in, wire::kProhibited);
+  }
   if (mode_ == Mode::second_try) return std::nullopt;
+  enter(Stage::policer);
   const Rate contracted{uint64_t{in_->rate_kbps} * 1000 / 8};
   if (!meters_.circuits[in_->index].policer.take(now_, contracted, frame_.bytes.size())) return Drop::policer;
   if (!meters_.data.take(now_, {forwarder_.data_pps_})) return Drop::data_limit;
@@ -110,6 +125,7 @@ Passage::Outcome Passage::route(const wire::IpPacket& packet, Exit& exit) const 
   // Salted, or the routers before and after us would split the same flows the same way.
   const uint64_t hash = by_flow ? flow_hash(packet, interfaces_.core_address().value) : 0;
   const routing::NextHop& next = next_hops[pick(static_cast<uint32_t>(hash >> 32), next_hops.size())];
+  exit.next_hop = &next;
   if (next.kind == Kind::discard) return Drop::blackhole;
   if (next.kind == Kind::backbone) {
     const auto flow = static_cast<uint32_t>(hash);

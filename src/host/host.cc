@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/archive.h"
+#include "host/pings.h"
 #include "host/replica.h"
 #include "host/scheduler.h"
 #include "host/suspect.h"
@@ -73,6 +74,8 @@ class Host final : public node::Member {
   std::set<CustomerId> held_;  // the keys of replicas_, in order
   std::set<CustomerId> changed_;
   node::Agenda agenda_;
+  Pings pings_{agenda_, [this](CustomerId id) { return find(id); },
+               [this](uint64_t query, const Result<nlohmann::json>& result) { answer(query, result); }};
   Scheduler scheduler_;
   RecoveryBudget recovery_;
   std::vector<Arrival> arrivals_;  // of one bundle
@@ -201,6 +204,7 @@ void Host::forget(CustomerId id) {
 }
 
 void Host::query(Time now, const proto::Query& query) {
+  if (query.what() == "ping") return pings_.start(now, query);
   const Suspect suspect(CustomerId{query.customer()});
   const Replica* replica = find(CustomerId{query.customer()});
   const auto arguments = nlohmann::json::parse(query.arguments_json(), nullptr, /*allow_exceptions=*/false);
@@ -209,21 +213,14 @@ void Host::query(Time now, const proto::Query& query) {
           ? fail("{} holds no copy of this customer", settings().self.node)
           : replica->sandbox()->query(now, query.what(),
                                       arguments.is_object() ? arguments : nlohmann::json::object());
-  proto::Answer message;
-  message.set_id(query.id());
-  if (result) {
-    message.set_json(result->dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
-  } else {
-    message.set_error(result.error().message);
-  }
-  answer(std::move(message));
+  answer(query.id(), result);
 }
 
 Time Host::work(Time now, bool liveness_changed) {
   if (liveness_changed) {
     for (const CustomerId id : held_) agenda_.wake(id);
   }
-  const Time channels_at = channels_.poll(now);
+  const Time due_at = std::min(channels_.poll(now), pings_.poll(now));
   for (const CustomerId id : agenda_.take_due(now)) {
     Replica* replica = find(id);
     if (replica == nullptr) continue;
@@ -233,12 +230,12 @@ Time Host::work(Time now, bool liveness_changed) {
     forget(id);
   }
   if (scheduler_.empty() && surroundings_.discarded.empty() && now < recovery_.due_at()) {
-    return std::min({channels_at, agenda_.next(), recovery_.due_at()});
+    return std::min({due_at, agenda_.next(), recovery_.due_at()});
   }
   fabric().flush();  // packets do not wait for long work
   take_turn(now);
   const bool more = !scheduler_.empty() || !surroundings_.discarded.empty();
-  return more ? now : std::min({channels_at, agenda_.next(), recovery_.due_at()});
+  return more ? now : std::min({due_at, agenda_.next(), recovery_.due_at()});
 }
 
 void Host::attend(Time now, CustomerId id, Replica& replica) {

@@ -48,6 +48,16 @@ class Replica final : public ownership::Copy {
   [[nodiscard]] const sandbox::Sandbox* sandbox() const { return holding_.sandbox(); }
   [[nodiscard]] const config::Limits& limits() const { return holding_.latest_config().customer.limits; }
 
+  [[nodiscard]] bool is_running() const { return tenure_.is_serving() && !tenure_.is_stopped(); }
+
+  // As in sandbox::Sandbox; the first only while it is running.
+  Result<bool> send_echo(Time now, const forwarding::Echo& echo) {
+    return holding_.sandbox()->send_echo(now, echo, outbox_.output());
+  }
+  void forget_echo(uint32_t token) {
+    if (sandbox() != nullptr) holding_.sandbox()->forget_echo(token);
+  }
+
   // Whether the leader should hear of it at once.
   bool take_change();
   void report(Time now, proto::ReplicaReport& report);
@@ -66,7 +76,7 @@ class Replica final : public ownership::Copy {
   void step_down(Time now) override;
 
   bool on_frame_otherwise(Time now, node::Link& gate, Epoch epoch, const wire::Frame& frame);
-  [[nodiscard]] bool is_running() const { return tenure_.is_serving() && !tenure_.is_stopped(); }
+
   [[nodiscard]] bool is_following() const { return tenure_.epoch() != Epoch{} && !seat_.is(tenure_.owner()); }
   [[nodiscard]] bool has_own_work(Time now, bool with_allowance) const;
   Time serve(Time now);

@@ -1,1 +1,1 @@
-perch_library(io USES base config wire ownership node)
+perch_library(io USES base config wire ownership node absl::strings)

@@ -3,6 +3,7 @@
 #include "base/token_bucket.h"
 #include "io/attachment.h"
 #include "io/backlog.h"
+#include "io/capture.h"
 #include "io/interruptions.h"
 #include "node/fabric.h"
 #include "node/rate_meter.h"
@@ -26,6 +27,7 @@ struct Customer {
   Target control;
   Backlog backlog;
   uint64_t packets = 0;
+  std::unique_ptr<Capture> capture;
   TokenBucket data_bucket;
   TokenBucket control_bucket;
   Attachment attachment;

@@ -35,6 +35,8 @@ void FramePath::inbound(Time now, const Datagram& datagram) {
 }
 
 void FramePath::admit(Time now, Customer& customer, const Circuit& circuit, const wire::Frame& frame) {
+  if (customer.capture) [[unlikely]]
+    customer.capture->add(now, Capture::Direction::in, frame);
   const auto plane = customer.attachment.admit(circuit, frame);
   if (!plane) return drop(plane.error());
   const config::Limits& limits = customer.attachment.limits();
@@ -121,7 +123,8 @@ bool FramePath::release_block(Time now, Customer& customer) {
   return true;
 }
 
-void FramePath::outbound(Customer& customer, const node::Bundle& bundle, const wire::Record& record) {
+void FramePath::outbound(Time now, Customer& customer, const node::Bundle& bundle,
+                         const wire::Record& record) {
   if (bundle.expired) return drop(Drop::expired);
   const wire::RecordHeader& header = record.header;
   const Incarnation sender = bundle.from->incarnation();
@@ -135,6 +138,8 @@ void FramePath::outbound(Customer& customer, const node::Bundle& bundle, const w
 
   const auto circuit = customer.attachment.check_outbound({header.port, in.rest()});
   if (!circuit) return drop(circuit.error());
+  if (customer.capture) [[unlikely]]
+    customer.capture->add(now, Capture::Direction::out, {header.port, in.rest()});
   if (const Endpoint* to = (*circuit)->find_switch(header.port.via))
     return transmit(**circuit, *to, in.rest());
   // Unknown, or a switch that the circuit no longer has.

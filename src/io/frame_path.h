@@ -19,7 +19,7 @@ class FramePath {
 
   void inbound(Time now, const Datagram& datagram);
   void relayed(Time now, Customer& customer, const wire::Frame& frame);
-  void outbound(Customer& customer, const node::Bundle& bundle, const wire::Record& record);
+  void outbound(Time now, Customer& customer, const node::Bundle& bundle, const wire::Record& record);
 
   // Sends waiting frames on their way, as far as they may go. Returns when to call it again.
   Time release(Time now);

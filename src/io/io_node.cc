@@ -1,5 +1,6 @@
 #include "io/io_node.h"
 
+#include <nlohmann/json.hpp>
 #include <spdlog/spdlog.h>
 
 #include "base/archive.h"
@@ -18,6 +19,8 @@ using Standing = Customer::Standing;
 constexpr Duration kQuiet = 1s;
 constexpr Duration kLongestRelay = 10s;
 constexpr Duration kStandInLogGap = 1s;
+
+constexpr size_t kMaxCaptures = 16;
 
 class IoNode final : public node::Member {
  public:
@@ -39,6 +42,10 @@ class IoNode final : public node::Member {
   void assign(Time now, const proto::Assign& order);
   void release(Time now, const proto::Release& order);
 
+  Result<nlohmann::json> read_capture(Time now, const proto::Query& query);
+  bool keep_capturing(Time now, Customer& customer);
+  Time end_captures(Time now);
+
   Customer& find_or_add(CustomerId id);
   void attend(Time now, Customer& customer);
   void watch_peers(Customer& customer);
@@ -54,6 +61,7 @@ class IoNode final : public node::Member {
   node::Agenda agenda_;
   uint64_t stand_ins_ = 0;
   Time next_stand_in_log_{};
+  std::vector<Customer*> captured_;
 };
 
 proto::GateReport report_of(const Customer& customer) {
@@ -66,6 +74,7 @@ proto::GateReport report_of(const Customer& customer) {
   report.set_epoch(raw(customer.gate.epoch()));
   report.set_term_epoch(raw(customer.gate.latest_term()));
   report.set_assigned_revision(raw(customer.attachment.revision()));
+  report.set_failover_us(static_cast<uint32_t>(std::min<Duration>(customer.gate.last_failover(), 1h) / 1us));
   report.set_pause_us(static_cast<uint32_t>(customer.gate.last_pause() / 1us));
   for (std::string& node : customer.gate.waiting_for()) report.add_waiting_for(std::move(node));
   return report;
@@ -93,7 +102,7 @@ void IoNode::on_bundle(Time now, const node::Bundle& bundle) {
       if (bundle.from_host) return fabric().reject(node::Rejection::wrong_role);
       path_.relayed(now, *found->second, {record->header.port, record->payload});
     } else {
-      path_.outbound(*found->second, bundle, *record);
+      path_.outbound(now, *found->second, bundle, *record);
       if (found->second->gate.take_stir()) agenda_.wake(found->first);
     }
   }
@@ -114,6 +123,7 @@ void IoNode::on_signal(Time now, const node::Bundle& bundle, const wire::Record&
 void IoNode::on_order(Time now, const proto::FromController& order) {
   if (order.has_assign()) assign(now, order.assign());
   if (order.has_release()) release(now, order.release());
+  if (order.has_query()) answer(order.query().id(), read_capture(now, order.query()));
 }
 
 void IoNode::assign(Time now, const proto::Assign& order) {
@@ -133,6 +143,7 @@ void IoNode::assign(Time now, const proto::Assign& order) {
   }
   customer.standing = Standing::assigned;
   held_.insert(customer.id);
+  if (order.captured()) keep_capturing(now, customer);
   customer.gate.assign(
       now, term, order.has_outage_ms() ? std::optional<Duration>(order.outage_ms() * 1ms) : std::nullopt);
   watch_peers(customer);
@@ -155,13 +166,43 @@ void IoNode::release(Time now, const proto::Release& order) {
   attend(now, customer);
 }
 
+Result<nlohmann::json> IoNode::read_capture(Time now, const proto::Query& query) {
+  Customer& customer = find_or_add(CustomerId{query.customer()});
+  if (!keep_capturing(now, customer))
+    return fail("{} runs {} captures already", settings().self.node, kMaxCaptures);
+  auto arguments = nlohmann::json::parse(query.arguments_json(), nullptr, /*allow_exceptions=*/false);
+  const bool has_start = arguments.is_object() && arguments["from"].is_number_unsigned();
+  return customer.capture->read(now,
+                                has_start ? std::optional(arguments["from"].get<uint64_t>()) : std::nullopt);
+}
+
+bool IoNode::keep_capturing(Time now, Customer& customer) {
+  if (!customer.capture) {
+    if (captured_.size() == kMaxCaptures) return false;
+    customer.capture = std::make_unique<Capture>(now);
+    captured_.push_back(&customer);
+  }
+  customer.capture->renew(now);
+  return true;
+}
+
+Time IoNode::end_captures(Time now) {
+  Time next = kNever;
+  std::erase_if(captured_, [&](Customer* customer) {
+    if (now >= customer->capture->ends_at()) customer->capture.reset();
+    if (customer->capture) next = std::min(next, customer->capture->ends_at());
+    return !customer->capture;
+  });
+  return next;
+}
+
 Time IoNode::work(Time now, bool liveness_changed) {
   path_.flush();
   if (liveness_changed) {
     for (const CustomerId id : held_) agenda_.wake(id);
   }
   for (const CustomerId id : agenda_.take_due(now)) attend(now, *customers_.at(id));
-  return std::min(path_.release(now), agenda_.next());
+  return std::min({path_.release(now), agenda_.next(), end_captures(now)});
 }
 
 void IoNode::attend(Time now, Customer& customer) {

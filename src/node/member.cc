@@ -1,5 +1,6 @@
 #include "node/member.h"
 
+#include <nlohmann/json.hpp>
 #include <spdlog/spdlog.h>
 
 #include "base/random.h"
@@ -182,9 +183,15 @@ void Member::measure(Metrics& metrics) {
                    fabric_.rejections(), "reason", kRejectionNames);
 }
 
-void Member::answer(proto::Answer answer) {
+void Member::answer(uint64_t query, const Result<nlohmann::json>& result) {
   proto::FromNode message;
-  *message.mutable_answer() = std::move(answer);
+  proto::Answer& answer = *message.mutable_answer();
+  answer.set_id(query);
+  if (result) {
+    answer.set_json(result->dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
+  } else {
+    answer.set_error(result.error().message);
+  }
   controllers_.send(message);
 }
 

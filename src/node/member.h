@@ -4,6 +4,9 @@
 
 #include <functional>
 
+#include <nlohmann/json_fwd.hpp>
+
+#include "base/result.h"
 #include "node/controller_link.h"
 #include "node/departure.h"
 #include "node/fabric.h"
@@ -44,7 +47,7 @@ class Member : public runtime::Node {
   virtual void report(Time now, proto::Report& report, bool all) = 0;
 
   void report_soon() { report_wanted_ = true; }
-  void answer(proto::Answer answer);
+  void answer(uint64_t query, const Result<nlohmann::json>& result);
 
   [[nodiscard]] const Settings& settings() const { return settings_; }
   [[nodiscard]] runtime::Network& network() const { return network_; }

@@ -78,7 +78,10 @@ void Gate::on_yield(Time now, const Process& from, const Yield& yield) {
 }
 
 Time Gate::poll(Time now) {
-  if (reign_ && reign_->fail_over(now, mark_, attempt_)) handover_.reset();
+  if (reign_ && reign_->fail_over(now, mark_, attempt_)) {
+    handover_.reset();
+    last_failover_ = reign_->outage(now);
+  }
   if (handover_ || now < pending_.wanted_until) {
     if (pending_.succession) try_to_start(now);
     if (pending_.yield) try_to_yield(now);

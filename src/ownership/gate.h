@@ -62,6 +62,7 @@ class Gate {
   [[nodiscard]] Epoch latest_term() const { return latest_ ? latest_->members.epoch : Epoch{}; }
   [[nodiscard]] bool has_speaker() const { return reign_ && !reign_->is_over(); }
   [[nodiscard]] Duration last_pause() const { return last_pause_; }
+  [[nodiscard]] Duration last_failover() const { return last_failover_; }
   [[nodiscard]] std::vector<std::string> waiting_for() const;
 
  private:
@@ -102,6 +103,7 @@ class Gate {
   bool stirred_ = false;
   std::optional<Time> fault_at_;
   Duration last_pause_{};
+  Duration last_failover_{};
 };
 
 }  // namespace perch::ownership

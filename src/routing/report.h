@@ -2,8 +2,7 @@
 
 // What `perch show routes` and `perch show fib` are made from.
 
-#include "routing/attributes.h"
-#include "routing/route.h"
+#include "routing/export_view.h"
 
 namespace perch::routing {
 
@@ -33,6 +32,20 @@ struct RouteReport {
 struct RoutePage {
   std::vector<RouteReport> routes;
   std::optional<Prefix> next;  // where the next page starts
+};
+
+// Whether a peer is due a prefix, as far as the table decides that.
+struct ExportReport {
+  struct Accepted {
+    Rewrite rewrite;
+    Protocol learned_by;
+    Attributes attributes;
+    config::Set edit;
+  };
+
+  std::string reason;
+  std::vector<std::string> terms;  // of the export policy that match, by name or else by number
+  std::optional<Accepted> offer;   // BGP has the last word on it
 };
 
 }  // namespace perch::routing

@@ -87,6 +87,11 @@ class Table {
   [[nodiscard]] RoutePage read(const Prefix& from, size_t limit) const;
   [[nodiscard]] std::optional<Prefix> longest_match(const IpAddress& destination) const;
 
+  // The terms that match the path, by name or else by number.
+  [[nodiscard]] std::vector<std::string> import_terms(const Prefix& prefix, const PathReport& path) const;
+  // For a peer that has an export view.
+  [[nodiscard]] ExportReport explain_export(PeerId peer, const Prefix& prefix) const;
+
   [[nodiscard]] uint64_t prefixes() const;
   [[nodiscard]] uint64_t routes() const;  // paths from peers, filtered ones included
 

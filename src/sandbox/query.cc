@@ -49,15 +49,20 @@ Result<Question> read_question(const json& arguments) {
 
 Result<json> Sandbox::query(Time now, std::string_view what, const json& arguments) const {
   const ControlPlane& control = state_->control;
-  if (what == "peers") return control.speaker().query(state_->clock(now), what, arguments);
+  if (what == "peers" || what == "bmp") return control.speaker().query(state_->clock(now), what, arguments);
+  const forwarding::Interfaces& interfaces = *control.links().interfaces();
+  if (what == "trace")
+    return show_trace(state_->clock(now), control.table(), interfaces, state_->forwarder, arguments);
   const auto question = read_question(arguments);
   if (!question) return question.error();
-  const forwarding::Interfaces& interfaces = *control.links().interfaces();
+
   if (what == "routes") return show_routes(control.table(), interfaces, *question);
+  if (what == "explain") return show_explanation(control.table(), interfaces, control.speaker(), *question);
   if (what == "fib") return show_fib(control.table(), interfaces, *question);
   if (what == "circuits") return show_circuits(interfaces, state_->forwarder.meters(), *question);
   if (what == "neighbours") return show_neighbours(control.links(), *question);
-  return fail("cannot show '{}'; there are peers, routes, fib, circuits and neighbours", what);
+  return fail("cannot show '{}'; there are peers, routes, fib, circuits, neighbours, bmp, explain and trace",
+              what);
 }
 
 }  // namespace perch::sandbox

@@ -108,6 +108,22 @@ void Sandbox::set_host_full(Time now, bool full, Output out) {
     state_->journal_and_apply(now, input::HostMemory{full}, out);
 }
 
+Result<bool> Sandbox::send_echo(Time now, const forwarding::Echo& echo, Output out) {
+  const auto referral = state_->forwarder.send_echo(state_->clock(now), echo, out.frames);
+  if (!referral) return referral.error();
+  if (referral->kind != forwarding::Referral::Kind::resolve) return true;
+  state_->journal_and_apply(now, input::Resolve{referral->circuit, referral->address}, out);
+  return false;
+}
+
+std::optional<forwarding::EchoAnswer> Sandbox::answer_to(uint32_t token) const {
+  auto answer = state_->forwarder.answer_to(token);
+  if (answer) answer->at -= state_->clock_offset;
+  return answer;
+}
+
+void Sandbox::forget_echo(uint32_t token) { state_->forwarder.forget_echo(token); }
+
 bool Sandbox::has_journal() const { return !state_->journal.empty(); }
 
 Buffer Sandbox::take_journal(Time now, bool with_counters) {

@@ -16,6 +16,7 @@
 #include "base/time.h"
 #include "config/site.h"
 #include "forwarding/drop.h"
+#include "forwarding/trace.h"
 #include "wire/frame.h"
 
 namespace perch::sandbox {
@@ -86,6 +87,12 @@ class Sandbox {
 
   // A full host takes in no new tables.
   void set_host_full(Time now, bool full, Output out);
+
+  // For `perch ping`. False if the next hop is being asked for, so try again. An echo that was sent is
+  // listened for until it is forgotten.
+  Result<bool> send_echo(Time now, const forwarding::Echo& echo, Output out);
+  [[nodiscard]] std::optional<forwarding::EchoAnswer> answer_to(uint32_t token) const;
+  void forget_echo(uint32_t token);
 
   // The inputs since the last batch, with a digest of their outcome. `with_counters` adds the data plane's
   // counters and policers, which followers cannot derive; that makes a batch even if there were no inputs.

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/result.h"
+#include "bgp/speaker.h"
 #include "forwarding/forwarder.h"
 
 namespace perch::sandbox {
@@ -25,5 +26,13 @@ Result<nlohmann::json> show_fib(const routing::Table& table, const forwarding::I
 Result<nlohmann::json> show_circuits(const forwarding::Interfaces& interfaces,
                                      const forwarding::Meters& meters, const Question& question);
 Result<nlohmann::json> show_neighbours(const forwarding::Links& links, const Question& question);
+
+Result<nlohmann::json> show_explanation(const routing::Table& table, const forwarding::Interfaces& interfaces,
+                                        const bgp::Speaker& speaker, const Question& question);
+Result<nlohmann::json> show_trace(Time now, const routing::Table& table,
+                                  const forwarding::Interfaces& interfaces,
+                                  const forwarding::Forwarder& forwarder, const nlohmann::json& arguments);
+
+nlohmann::json next_hop_json(const forwarding::Interfaces& interfaces, const routing::NextHop& next);
 
 }  // namespace perch::sandbox

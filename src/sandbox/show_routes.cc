@@ -14,18 +14,6 @@ constexpr std::array kOrigins{"igp", "egp", "incomplete"};
 
 const char* name_of(const auto& names, auto value) { return names[raw(value) % names.size()]; }
 
-json next_hop_json(const forwarding::Interfaces& interfaces, const NextHop& next) {
-  json hop{{"kind", name_of(kKinds, next.kind)}};
-  if (next.kind == NextHop::Kind::discard) return hop;
-  if (next.kind != NextHop::Kind::connected) hop["address"] = to_string(next.address);
-  if (next.kind == NextHop::Kind::backbone) {
-    hop["label"] = raw(next.label);
-  } else if (const forwarding::Interface* interface = interfaces.find(next.circuit)) {
-    hop["circuit"] = interface->circuit->name;
-  }
-  return hop;
-}
-
 json attributes_json(const routing::Attributes& attributes) {
   json communities = json::array();
   const auto add = [&](const auto& list) {
@@ -39,6 +27,17 @@ json attributes_json(const routing::Attributes& attributes) {
            {"communities", std::move(communities)}};
   if (attributes.local_pref) row["local_pref"] = *attributes.local_pref;
   if (attributes.med) row["med"] = *attributes.med;
+  return row;
+}
+
+json advertisement_json(const bgp::Advertisement& advertisement) {
+  json row = advertisement.attributes ? attributes_json(*advertisement.attributes) : json::object();
+  row.update({{"peer", to_string(advertisement.peer)},
+              {"role", advertisement.reflector ? "reflector" : "customer"},
+              {"advertised", advertisement.attributes.has_value()},
+              {"reason", advertisement.reason},
+              {"terms", advertisement.terms},
+              {"in_step", advertisement.in_step}});
   return row;
 }
 
@@ -89,6 +88,18 @@ Result<json> show_page(const routing::Table& table, const Question& question, co
 
 }  // namespace
 
+json next_hop_json(const forwarding::Interfaces& interfaces, const NextHop& next) {
+  json hop{{"kind", name_of(kKinds, next.kind)}};
+  if (next.kind == NextHop::Kind::discard) return hop;
+  if (next.kind != NextHop::Kind::connected) hop["address"] = to_string(next.address);
+  if (next.kind == NextHop::Kind::backbone) {
+    hop["label"] = raw(next.label);
+  } else if (const forwarding::Interface* interface = interfaces.find(next.circuit)) {
+    hop["circuit"] = interface->circuit->name;
+  }
+  return hop;
+}
+
 Result<json> show_routes(const routing::Table& table, const forwarding::Interfaces& interfaces,
                          const Question& question) {
   return show_page(table, question, "routes", "paths", [&](const routing::RouteReport& route, json& paths) {
@@ -104,6 +115,26 @@ Result<json> show_fib(const routing::Table& table, const forwarding::Interfaces&
   return show_page(table, question, "fib", "next_hops", [&](const routing::RouteReport& route, json& hops) {
     for (const NextHop& next : route.next_hops) hops.push_back(next_hop_json(interfaces, next));
   });
+}
+
+Result<json> show_explanation(const routing::Table& table, const forwarding::Interfaces& interfaces,
+                              const bgp::Speaker& speaker, const Question& question) {
+  if (!question.within && !question.address) return fail("prefix: is missing");
+  const IpAddress address = question.within ? question.within->address : *question.address;
+  const Prefix host{address, static_cast<uint8_t>(address_bits(address.family))};
+  const Prefix prefix = question.within ? *question.within : table.longest_match(address).value_or(host);
+  json answer{{"prefix", to_string(prefix)}, {"paths", json::array()}, {"peers", json::array()}};
+  for (const routing::RouteReport& route : table.read(prefix, 1).routes) {
+    if (route.prefix != prefix) continue;
+    for (const routing::PathReport& path : route.paths) {
+      json& row = answer["paths"].emplace_back(path_json(interfaces, path, false));
+      row["terms"] = table.import_terms(prefix, path);
+      row["received"] = attributes_json(path.received);
+    }
+  }
+  for (const bgp::Advertisement& each : speaker.explain(prefix))
+    answer["peers"].push_back(advertisement_json(each));
+  return answer;
 }
 
 }  // namespace perch::sandbox

@@ -34,4 +34,17 @@ bool is_icmp_error(Family family, uint8_t type) {
   return type == 3 || type == 4 || type == 5 || type == 11 || type == 12;
 }
 
+std::string describe(Family family, IcmpKind kind) {
+  for (const auto& [meaning, name] : {std::pair{kEchoReply, "echo reply"},
+                                      {kNoRoute, "no route"},
+                                      {kHostUnreachable, "host unreachable"},
+                                      {kPortUnreachable, "port unreachable"},
+                                      {kProhibited, "prohibited"},
+                                      {kTooBig, "too big"},
+                                      {kTimeExceeded, "time exceeded"}}) {
+    if (meaning.in(family) == kind) return name;
+  }
+  return fmt::format("type {} code {}", kind.type, kind.code);
+}
+
 }  // namespace perch::wire

@@ -53,4 +53,6 @@ void write_icmp(MutableBytes room, const IpHeader& header, const IcmpMessage& me
 // An error must never be answered with another (RFC 1812, 4.3.2.7; RFC 4443, 2.4).
 bool is_icmp_error(Family family, uint8_t type);
 
+std::string describe(Family family, IcmpKind kind);
+
 }  // namespace perch::wire

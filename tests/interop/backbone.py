@@ -89,6 +89,8 @@ class Backbone:
         # Its kernel is the core router too.
         machine.run("cd /proc/sys/net/ipv4; echo 1 > ip_forward; echo 0 | tee conf/*/send_redirects")
         self.reflector = (reflector or daemon)(machine)
+        self.core_switches = [machine.address]
+        self.site_config = {}
 
     @property
     def links(self):
@@ -99,10 +101,10 @@ class Backbone:
         return self.customers[-1]
 
     def apply(self):
-        core = {"vni": CORE_VNI, "switches": [self.reflector.machine.address], "subnet": "100.64.0.0/16",
+        core = {"vni": CORE_VNI, "switches": self.core_switches, "subnet": "100.64.0.0/16",
                 "sandbox_addresses": "100.64.128.0/17", "gateways": [REFLECTOR]}
         site = {"name": "interop", "asn": ASN, "core": core, "reflectors": [REFLECTOR], "hold_s": self.hold_s}
-        self.site.apply({"site": site, "customers": [customer.config for customer in self.customers]})
+        self.site.apply({"site": site | self.site_config, "customers": [customer.config for customer in self.customers]})
 
     def configure_reflector(self):
         self.reflector.reflect(self.site.perch(f"reflector-config {self.reflector.name}"))

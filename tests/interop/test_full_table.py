@@ -150,3 +150,25 @@ def test_a_change_of_policy_sends_only_the_differences_and_loses_no_packet(world
             assert_same(heard.routes, expected)
             assert (heard.announced, heard.withdrawn) == (announced, withdrawn)
         assert source.router.established and heard.established
+
+
+def test_paging_through_it_loses_no_packet(world, table):
+    with closing(Backbone(world, Speaker, hold_s=90)) as backbone:
+        acme = backbone.add_customer("acme")
+        source = acme.add_router(65001, passive=True)
+        west, east = Host(backbone, acme, 1), Host(backbone, acme, 2)
+        backbone.apply()
+        assert source.router.join(source)
+        source.router.send(table.updates([65001], source.theirs))
+        eventually(lambda: acme.peer(source)["accepted"] == table.size, PATIENCE_S)
+
+        ping = Ping(west.machine, east.address["ipv4"], interval_s=0.002)
+        time.sleep(10 if FULL else 0)
+        ping.stop()
+        print(f"\nat rest: {describe(ping.round_trips_ms())}")
+        ping, started = Ping(west.machine, east.address["ipv4"], interval_s=0.002), time.monotonic()
+        prefixes = backbone.site.perch(f"show routes acme --peer {source.theirs['ipv4']} | cut -d' ' -f1").split()[1:]
+        took = time.monotonic() - started
+        ping.stop()
+        print(f"paging through {table.size} routes in {took:.1f} s: {describe(ping.round_trips_ms())}")
+        assert len(prefixes) == len(set(prefixes)) == table.size

@@ -1,0 +1,17 @@
+#pragma once
+
+#include "routing/attributes.h"
+
+namespace perch::bgp {
+
+// Whether one peer is due one prefix, and why.
+struct Advertisement {
+  IpAddress peer;
+  bool reflector = false;
+  std::string reason;
+  std::vector<std::string> terms;                 // of the export policy that match
+  std::optional<routing::Attributes> attributes;  // as sent, if it is
+  bool in_step = true;                            // nothing is waiting to be sent to this peer
+};
+
+}  // namespace perch::bgp

@@ -1,0 +1,150 @@
+// What a monitor tells its collector.
+
+#include "bgp/monitor.h"
+#include "bgp/render.h"
+#include "bgp/update_writer.h"
+
+namespace perch::bgp {
+namespace {
+
+constexpr size_t kMaxQueuedBytes = 512 << 10;
+constexpr size_t kWalkSlice = 64;  // prefixes
+
+// Statistics are also how we find out that a collector has lost the connection without a word.
+constexpr Duration kReportEvery = 30s;
+
+const Peer* find(std::span<const Peer> peers, const PeerKey& key) {
+  const auto found = std::ranges::lower_bound(peers, key, {}, &Peer::key);
+  return found == peers.end() || found->key() != key ? nullptr : &*found;
+}
+
+void encode_routes(Buffer& out, const bmp::PeerHeader& peer, const routing::Via& via,
+                   const routing::Attributes* attributes, Family family, Bytes prefixes) {
+  Buffer encoded;
+  if (attributes != nullptr) encode_attributes(encoded, *attributes, /*four_byte_as=*/true);
+  Buffer updates;
+  UpdateWriter writer(updates, peer.instance ? unicast(family) : vpn(family), via.next_hop.address,
+                      {via.rd, via.next_hop.label});
+  encoded.empty() || encoded.size() > kMaxAttributeBytes ? writer.withdraw(prefixes)
+                                                         : writer.announce(encoded, prefixes);
+  bmp::encode_route_monitoring(out, peer, updates);
+}
+
+void encode_ends_of_rib(Buffer& out, const bmp::PeerHeader& peer, AfiSafiSet families) {
+  Buffer updates;
+  for (const AfiSafi kind : kAfiSafis) {
+    if (families.has(kind) && kind != AfiSafi::rt_constraint) encode_end_of_rib(updates, kind);
+  }
+  bmp::encode_route_monitoring(out, peer, updates);
+}
+
+}  // namespace
+
+bool Monitor::Watch::is_of(const Peer& peer) const {
+  const Session& session = peer.session();
+  return session.established() != nullptr && session.changed_at() == since && session.resets() == resets;
+}
+
+void Monitor::on_routes(const Peer& peer, const routing::Via& via, const routing::Attributes* attributes,
+                        std::span<const Prefix> prefixes) {
+  const auto watch = std::ranges::lower_bound(watches_, peer.key(), {}, &Watch::key);
+  if (watch == watches_.end() || watch->key != peer.key() || !watch->is_of(peer)) return;
+  Buffer packed;
+  Appender packer(packed);
+  for (const Prefix& prefix : prefixes) {
+    if (!watch->walking || prefix < walk_) routing::pack(packer, prefix);
+  }
+  if (packed.empty()) return;
+  Buffer messages;
+  if (tcp_.unacknowledged() < kMaxQueuedBytes) {
+    encode_routes(messages, watch->header, via, attributes, prefixes.front().family(), packed);
+  } else {
+    bmp::encode_peer_down(messages, watch->header, nullptr);
+    watches_.erase(watch);
+    ++overruns_;
+    unfinished_ = true;
+  }
+  tcp_.write(messages);
+}
+
+void Monitor::work(Time now, const config::Router& config, std::span<const Peer> peers,
+                   const routing::Table& table) {
+  unfinished_ = !has_room();
+  if (unfinished_) return;
+  Buffer messages;
+  if (!std::exchange(greeted_, true)) {
+    bmp::encode_initiation(messages, config.customer.name, "Perch sandbox at site " + config.site.name);
+    ++connections_;
+    report_at_ = now + kReportEvery;
+  }
+  report_endings(messages, peers);
+  if (walk_) walk(messages, table);
+  report_beginnings(messages, config, peers, table);
+  report_figures(messages, now, peers, table);
+  tcp_.write(messages);
+}
+
+void Monitor::report_endings(Buffer& out, std::span<const Peer> peers) {
+  std::erase_if(watches_, [&](const Watch& watch) {
+    const Peer* peer = find(peers, watch.key);
+    if (peer != nullptr && watch.is_of(*peer)) return false;
+    bmp::encode_peer_down(out, watch.header, peer != nullptr ? peer->session().last_ending() : nullptr);
+    return true;
+  });
+  if (std::ranges::none_of(watches_, &Watch::walking)) walk_.reset();
+}
+
+// All that have routes already share one walk, so one that comes in the middle of a walk waits for the next.
+void Monitor::report_beginnings(Buffer& out, const config::Router& config, std::span<const Peer> peers,
+                                const routing::Table& table) {
+  const bool mid_walk = walk_.has_value();
+  for (const Peer& peer : peers) {
+    const Session& session = peer.session();
+    const Channel* channel = session.established();
+    const auto place = std::ranges::lower_bound(watches_, peer.key(), {}, &Watch::key);
+    if (channel == nullptr || (place != watches_.end() && place->key == peer.key())) continue;
+    const bool has_routes = peer.fresh_routes(table) != 0;
+    if (has_routes && mid_walk) continue;
+    const bmp::PeerHeader header{peer.is_reflector() ? std::nullopt : config.customer.identity.rd,
+                                 peer.key().address, channel->received().asn, channel->received().router_id};
+    bmp::encode_peer_up(out, header, *channel);
+    watches_.insert(place, {peer.key(), session.changed_at(), session.resets(), header, has_routes});
+    if (has_routes) walk_ = Prefix{};
+  }
+}
+
+// Stale routes are of an earlier session, for which the collector has had a Peer Down.
+void Monitor::walk(Buffer& out, const routing::Table& table) {
+  const routing::RoutePage page = table.read(*walk_, kWalkSlice);
+  for (const routing::RouteReport& route : page.routes) {
+    for (const routing::PathReport& path : route.paths) {
+      const auto watch = std::ranges::find_if(watches_, [&](const Watch& each) {
+        return each.walking && each.key.address == path.peer &&
+               each.header.instance.has_value() == (path.protocol == routing::Protocol::ebgp);
+      });
+      if (watch == watches_.end() || path.stale) continue;
+      encode_routes(out, watch->header, path.via, &path.received, route.prefix.family(),
+                    routing::packed({&route.prefix, 1}));
+    }
+  }
+  walk_ = page.next;
+  for (Watch& watch : watches_) watch.walking &= walk_.has_value();
+}
+
+void Monitor::report_figures(Buffer& out, Time now, std::span<const Peer> peers,
+                             const routing::Table& table) {
+  const bool due = now >= report_at_;
+  for (Watch& watch : watches_) {
+    const Peer& peer = *find(peers, watch.key);
+    if (watch.owes_end_of_rib && !watch.walking && !peer.awaits_end_of_rib()) {
+      encode_ends_of_rib(out, watch.header, peer.session().established()->families());
+      watch.owes_end_of_rib = false;
+    }
+    if (due) bmp::encode_statistics(out, watch.header, peer.fresh_routes(table));
+  }
+  if (!due) return;
+  report_at_ = now + kReportEvery;
+  failures_ = 0;  // the connection has lasted
+}
+
+}  // namespace perch::bgp

@@ -1,0 +1,1 @@
+perch_library(manual USES base absl::strings CLI11::CLI11)

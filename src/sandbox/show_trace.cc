@@ -1,0 +1,237 @@
+// `perch trace`: makes the frame that was described, and puts the forwarder's account of it into words.
+
+#include "forwarding/flow.h"
+#include "sandbox/arguments.h"
+#include "sandbox/show.h"
+#include "wire/mpls.h"
+
+namespace perch::sandbox {
+namespace {
+
+using forwarding::Interface;
+using forwarding::Interfaces;
+using forwarding::Stage;
+using nlohmann::json;
+using wire::Protocol;
+
+constexpr size_t kTcpHeaderBytes = 20;
+
+struct Specimen {
+  const Interface* in = nullptr;
+  wire::IpHeader header;
+  uint16_t source_port = 0;
+  uint16_t destination_port = 0;
+  uint16_t size = 0;  // with the IP header
+};
+
+Protocol read_protocol(Arguments& arguments, Family family) {
+  const std::string name = arguments.text("protocol");
+  if (name.empty() || name == "icmp" || name == "icmpv6") return wire::icmp_protocol(family);
+  if (name == "tcp" || name == "udp") return name == "tcp" ? Protocol::tcp : Protocol::udp;
+  Arguments numbered(json{{"protocol", name}});
+  const auto number = numbered.number<uint8_t>("protocol", 0, 0, 255);
+  arguments.require(!numbered.problem(), fail("protocol: '{}' is not icmp, tcp, udp or a number", name));
+  return Protocol{number};
+}
+
+// Unless it is named, the circuit is the one by which the source is reached.
+const Interface* find_circuit(const routing::Table& table, const Interfaces& interfaces,
+                              const std::string& name, const IpAddress& source) {
+  for (const Interface& interface : interfaces.all()) {
+    if (interface.circuit->name == name) return &interface;
+  }
+  const auto back = table.lookup(source);
+  if (!name.empty() || back.empty()) return nullptr;
+  return back[0].kind == routing::NextHop::Kind::backbone ? &interfaces.core()
+                                                          : interfaces.find(back[0].circuit);
+}
+
+Result<Specimen> read_specimen(const routing::Table& table, const Interfaces& interfaces, const json& given) {
+  Arguments arguments(given);
+  const auto source = arguments.address("source");
+  const auto destination = arguments.address("destination");
+  arguments.require(source && destination && source->family == destination->family,
+                    fail("it takes a source and a destination of one family"));
+  Specimen specimen{.header = {source.value_or(IpAddress{}), destination.value_or(IpAddress{})}};
+  specimen.header.protocol = read_protocol(arguments, specimen.header.family());
+  specimen.header.ttl = arguments.number<uint8_t>("ttl", 64, 0, 255);
+  if (arguments.text("may_fragment") == "true") specimen.header.fragmentation = 0;
+  specimen.source_port = arguments.number<uint16_t>("source_port", 49152, 0, UINT16_MAX);
+  specimen.destination_port = arguments.number<uint16_t>("port", 443, 0, UINT16_MAX);
+  specimen.size = arguments.number<uint16_t>("size", 100, 60, 9000);
+  const std::string circuit = arguments.text("circuit");
+  specimen.in = find_circuit(table, interfaces, circuit, specimen.header.source);
+  arguments.require(specimen.in != nullptr,
+                    circuit.empty()
+                        ? fail("circuit: name it, as no route leads back to {}", specimen.header.source)
+                        : fail("circuit: there is none called '{}'", circuit));
+  if (const auto problem = arguments.problem()) return *problem;
+  return specimen;
+}
+
+void write_transport(MutableBytes room, const Specimen& specimen) {
+  const wire::IpHeader& header = specimen.header;
+  if (header.protocol == wire::icmp_protocol(header.family())) {
+    const Buffer data(room.size() - wire::kIcmpHeaderBytes);
+    return wire::write_icmp(room, header, {wire::kEchoRequest.in(header.family()), 0, data});
+  }
+  Writer out(room);
+  wire::write_udp(out, specimen.source_port, specimen.destination_port, room.size() - wire::kUdpHeaderBytes);
+  if (header.protocol == Protocol::udp) wire::seal_udp(header, room);
+  if (header.protocol != Protocol::tcp) return;
+  constexpr uint16_t kSyn = 0x02;
+  store_be<uint16_t>(&room[12], kTcpHeaderBytes / 4 << 12 | kSyn);
+  store_be(&room[16], wire::transport_checksum(header, room));
+}
+
+Buffer make_frame(const Interfaces& interfaces, const Specimen& specimen) {
+  const bool labelled = specimen.in->core;
+  const Family family = specimen.header.family();
+  Buffer frame(wire::kEthernetHeaderBytes + (labelled ? wire::kMplsInUdpBytes : 0) + specimen.size);
+  Writer out(frame);
+  MacAddress sender = interfaces.mac();
+  sender.octets.back() ^= 1;  // any but ours
+  wire::write_ethernet(out, {interfaces.mac(), sender, wire::ether_type(labelled ? Family::ipv4 : family)});
+  if (labelled) {
+    wire::write_mpls_in_udp(
+        out, {.destination = interfaces.core_address(), .entry = {raw(interfaces.label())}}, specimen.size);
+  }
+  const size_t payload_bytes = specimen.size - wire::ip_header_bytes(family);
+  wire::write_ip(out, specimen.header, payload_bytes);
+  write_transport(out.extend(payload_bytes), specimen);
+  return frame;
+}
+
+std::string describe_acl(const config::Acl& acl, const wire::IpPacket& packet) {
+  const config::AclRule* rule = forwarding::deciding_rule(acl, packet);
+  if (rule == nullptr) return fmt::format("no rule of {} permits it", acl.name);
+  return fmt::format("rule {} of {} {} it", rule - acl.rules.data() + 1, acl.name,
+                     rule->action == config::AclAction::permit ? "permits" : "denies");
+}
+
+class Narrator {
+ public:
+  Narrator(const routing::Table& table, const Interfaces& interfaces, const Interface& in,
+           const wire::IpPacket& packet, const forwarding::Trace& trace)
+      : table_(table),
+        interfaces_(interfaces),
+        in_(in),
+        out_(interfaces.find(trace.exit)),
+        packet_(packet),
+        trace_(trace) {}
+
+  [[nodiscard]] json tell() const {
+    json steps = json::array();
+    for (const Stage stage : trace_.stages) {
+      const bool fails = trace_.drop && stage == trace_.stages.back();
+      steps.push_back({{"step", boost::describe::enum_to_string(stage, "")},
+                       {"passed", !fails},
+                       {"detail", describe(stage)}});
+    }
+    json answer{{"steps", std::move(steps)}, {"verdict", verdict()}, {"sent", json::array()}};
+    if (trace_.drop) answer["reason"] = to_string(*trace_.drop);
+    if (trace_.next_hop) answer["next_hop"] = next_hop_json(interfaces_, *trace_.next_hop);
+    for (const auto& [port, frame] : trace_.sent) answer["sent"].push_back(describe(port, frame));
+    return answer;
+  }
+
+ private:
+  [[nodiscard]] const char* verdict() const {
+    if (trace_.drop) return "dropped";
+    if (trace_.stages.back() == Stage::local) return trace_.for_control ? "delivered" : "answered";
+    return trace_.sent.empty() ? "held" : "forwarded";
+  }
+
+  [[nodiscard]] std::string describe(Stage stage) const {
+    switch (stage) {
+      case Stage::receive:
+        return fmt::format("{} bytes on {}, VNI {}", packet_.bytes.size(), in_.circuit->name, raw(in_.vni));
+      case Stage::label:
+        return fmt::format("under the sandbox's label, {}", raw(interfaces_.label()));
+      case Stage::local:
+        return fmt::format("{} is the sandbox's own", packet_.destination);
+      case Stage::martian:
+        return "neither address may be a martian";
+      case Stage::urpf:
+        return fmt::format("{}: {}", in_.urpf == config::Urpf::strict ? "strict" : "loose",
+                           describe_match(packet_.source));
+      case Stage::acl_in:
+        return describe_acl(*in_.acl_in, packet_);
+      case Stage::policer:
+        return in_.rate_kbps == 0 ? "the customer's data_pps"
+                                  : fmt::format("{} kbit/s, and the customer's data_pps", in_.rate_kbps);
+      case Stage::ttl:
+        return fmt::format("it arrives with {}", packet_.ttl);
+      case Stage::route:
+        return describe_match(packet_.destination) + describe_next_hop();
+      case Stage::acl_out:
+        return describe_acl(*out_->acl_out, packet_);
+      case Stage::mtu:
+        return fmt::format("{} bytes of {} on {}", packet_.bytes.size(), trace_.mtu, out_->circuit->name);
+      case Stage::neighbour:
+        return fmt::format("{} {}", trace_.neighbour,
+                           trace_.sent.empty() ? "would have to be asked for" : "is known");
+    }
+    return {};
+  }
+
+  [[nodiscard]] std::string describe_match(const IpAddress& address) const {
+    const auto match = table_.longest_match(address);
+    return match ? fmt::format("{} matches {}", address, *match)
+                 : fmt::format("{} matches no route", address);
+  }
+
+  [[nodiscard]] std::string describe_next_hop() const {
+    using Kind = routing::NextHop::Kind;
+    if (!trace_.next_hop) return {};
+    const routing::NextHop& next = *trace_.next_hop;
+    std::string text = next.kind == Kind::discard     ? ", which discards"
+                       : next.kind == Kind::connected ? ", connected"
+                       : next.kind == Kind::backbone
+                           ? fmt::format(", to PE {} under label {}", next.address, raw(next.label))
+                           : fmt::format(", via {}", next.address);
+    const size_t choices = table_.lookup(packet_.destination).size();
+    return choices > 1 ? fmt::format("{} (this flow's, of {} next hops)", text, choices) : text;
+  }
+
+  // Read from the frame that would leave.
+  [[nodiscard]] json describe(wire::Port port, Bytes frame) const {
+    const Interface& on = *interfaces_.find(port.vni);
+    const wire::EthernetFrame ethernet = wire::parse_ethernet(frame).value();
+    const wire::IpPacket packet =
+        wire::parse_ip(on.core ? ethernet.payload.subspan(wire::kMplsInUdpBytes) : ethernet.payload).value();
+    json row{{"circuit", on.circuit->name},
+             {"source", to_string(packet.source)},
+             {"destination", to_string(packet.destination)},
+             {"ttl", packet.ttl},
+             {"size", packet.bytes.size()}};
+    if (trace_.drop || trace_.stages.back() == Stage::local) {
+      row["icmp"] = wire::describe(packet.family(), wire::parse_icmp(packet).value().kind);
+    } else {
+      row["mac"] = to_string(ethernet.destination);
+      row["switch"] = to_string(port.via);
+    }
+    return row;
+  }
+
+  const routing::Table& table_;
+  const Interfaces& interfaces_;
+  const Interface& in_;
+  const Interface* out_;
+  const wire::IpPacket& packet_;
+  const forwarding::Trace& trace_;
+};
+
+}  // namespace
+
+Result<json> show_trace(Time now, const routing::Table& table, const Interfaces& interfaces,
+                        const forwarding::Forwarder& forwarder, const json& arguments) {
+  const auto specimen = read_specimen(table, interfaces, arguments);
+  if (!specimen) return specimen.error();
+  const Buffer frame = make_frame(interfaces, *specimen);
+  const wire::IpPacket packet = wire::parse_ip(Bytes(frame).last(specimen->size)).value();
+  const forwarding::Trace trace = forwarder.trace(now, {{specimen->in->vni}, frame});
+  return Narrator(table, interfaces, *specimen->in, packet, trace).tell();
+}
+
+}  // namespace perch::sandbox
