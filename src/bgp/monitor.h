@@ -5,7 +5,7 @@
 // The TCP connection is the sandbox's own, so it moves and fails over with the BGP sessions. A peer's routes
 // are sent once by a walk over the table, which goes on only as the window opens, and from then on as they
 // arrive. BGP never waits: when too much is queued, the collector is told to forget the peer, and a later
-// walk starts it afresh. docs/bmp.md has more.
+// walk starts it afresh. docs/seeing.md has more.
 
 #include "bgp/bmp.h"
 #include "bgp/peer.h"
