@@ -26,6 +26,7 @@ paths:
       parameters:
         - {name: after, in: query, schema: &count {type: integer, minimum: 0}}
         - {name: wait_s, in: query, schema: {type: integer, minimum: 0, maximum: 10}}
+        - {name: customer, in: query, schema: {type: string}}
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Events"}}}}
         default: *error
@@ -230,6 +231,68 @@ paths:
       parameters: [*prefix, *limit, *after]
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Neighbours"}}}}
+        default: *error
+  /v1/customers/{name}/show/bmp:
+    parameters: [*name]
+    get:
+      summary: The connection to the BMP collector
+      x-role: customer
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Bmp"}}}}
+        default: *error
+  /v1/customers/{name}/show/explain:
+    parameters: [*name]
+    get:
+      summary: Why each path of a prefix won, lost or was filtered, and which peers are due it
+      x-role: customer
+      parameters:
+        - {name: prefix, in: query, required: true, schema: *text}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Explanation"}}}}
+        default: *error
+  /v1/customers/{name}/show/trace:
+    parameters: [*name]
+    get:
+      summary: What would happen to a packet
+      x-role: customer
+      parameters:
+        - {name: source, in: query, required: true, schema: *text}
+        - {name: destination, in: query, required: true, schema: *text}
+        - {name: circuit, in: query, schema: *text}
+        - {name: protocol, in: query, schema: *text}
+        - {name: port, in: query, schema: *count}
+        - {name: source_port, in: query, schema: *count}
+        - {name: ttl, in: query, schema: *count}
+        - {name: size, in: query, schema: *count}
+        - {name: may_fragment, in: query, schema: *flag}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Trace"}}}}
+        default: *error
+  /v1/customers/{name}/ping:
+    parameters: [*name]
+    post:
+      summary: Sends one echo request from the sandbox, and waits for the answer
+      x-role: operator
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [to]
+              properties: {to: *text, source: *text, size: *count, ttl: *count, timeout_ms: *count}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Echo"}}}}
+        default: *error
+  /v1/customers/{name}/capture:
+    parameters: [*name]
+    post:
+      summary: Starts or prolongs a capture, and reads a page of it from one gate
+      x-role: operator
+      requestBody:
+        content: {application/json: {schema: {type: object, properties: {gate: *text, from: *count}}}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Capture"}}}}
         default: *error
 
   /v1/nodes:
@@ -450,6 +513,11 @@ components:
         message: *text
         customer: *text
         what: &seat {enum: [owner, shadow, gate]}
+        from: *text
+        to: *text
+        cause: *text
+        duration_s: *number
+        pause_s: *number
     Moves:
       type: object
       required: [moves, moves_failed, bytes_copied, queued, in_progress]
@@ -626,6 +694,58 @@ components:
         local_pref: *count
         med: *count
         communities: *names
+        terms: *names
+        received: {type: object, description: Only in an explanation. The attributes before import}
+    Explanation:
+      type: object
+      required: [prefix, paths, peers]
+      properties:
+        prefix: *text
+        paths: {type: array, items: {$ref: "#/components/schemas/Path"}}
+        peers:
+          type: array
+          items:
+            type: object
+            required: [peer, role, advertised, reason, terms, in_step]
+            properties: {peer: *text, role: {enum: [customer, reflector]}, advertised: *flag, reason: *text, terms: *names,
+                         in_step: *flag, as_path: *text, origin: *text, local_pref: *count, med: *count, communities: *names}
+    Trace:
+      type: object
+      required: [steps, verdict, sent]
+      properties:
+        steps: {type: array, items: {type: object, properties: {step: *text, passed: *flag, detail: *text}}}
+        verdict: {enum: [forwarded, dropped, held, answered, delivered]}
+        reason: *text
+        next_hop: *hop
+        sent:
+          type: array
+          items:
+            type: object
+            properties: {circuit: *text, source: *text, destination: *text, ttl: *count, size: *count, icmp: *text,
+                         mac: *text, switch: *text}
+    Echo:
+      type: object
+      required: [outcome]
+      properties: {outcome: {enum: [reply, error, timeout, unresolved, moved]}, icmp: *text, from: *text, ttl: *count,
+                   time_ms: *number, mtu: *count}
+    Capture:
+      type: object
+      required: [gates]
+      properties:
+        gates: *names
+        frames:
+          type: array
+          items: {type: object, properties: {at_us: *count, direction: {enum: [in, out]}, vni: *count, data: *text}}
+        next: *count
+        more: *flag
+        missed: *count
+        now_us: *count
+        lost: *flag
+    Bmp:
+      type: object
+      required: [state]
+      properties: {state: {enum: ["off", connecting, catching_up, in_step]}, collector: *text, peers: *count,
+                   queued_bytes: *count, connections: *count, overruns: *count}
     Hop:
       type: object
       required: [kind]

@@ -30,6 +30,8 @@ struct Route {
   Needs needs;
   // The least role that may ask. A customer's token passes only where the first * is its own customer.
   Access access = method == "GET" ? Access::operations : Access::admin;
+  // In place of a handler, for a request that a node answers.
+  void (*relay)(const Call&, Reply) = nullptr;
 };
 
 Answer get_status(const Call& call) { return ok(status_view(call.leader)); }
@@ -68,6 +70,8 @@ constexpr std::array kRoutes{
     Route{"DELETE", "/v1/customers/*", delete_customer, Needs::commit},
     Route{"POST", "/v1/customers/*/move", move_customer, Needs::commit, Access::operations},
     Route{"POST", "/v1/customers/*/pardon", pardon_customer, Needs::commit},
+    Route{"POST", "/v1/customers/*/ping", nullptr, Needs::leadership, Access::operations, ping},
+    Route{"POST", "/v1/customers/*/capture", nullptr, Needs::leadership, Access::operations, capture},
     Route{"GET", "/v1/nodes", list_nodes, Needs::settled},
     Route{"GET", "/v1/nodes/*", get_node, Needs::settled},
     Route{"DELETE", "/v1/nodes/*", delete_node, Needs::commit},
@@ -110,13 +114,6 @@ void show(const Call& call, Reply reply) {
     arguments["limit"] = *limit;
   }
   call.leader.queries.ask(*customer, call.names[1], to_text(arguments), std::move(reply));
-}
-
-void probe(const Call& call, Reply reply) {
-  Customer* customer = call.cell().find(call.names[0]);
-  if (!customer) return reply(no_such_customer(call.names[0]));
-  call.names[1] == "ping" ? ping(call, *customer, std::move(reply))
-                          : capture(call, *customer, std::move(reply));
 }
 
 void release(const Call& call, Needs needs, Response response, Reply reply) {
@@ -234,17 +231,15 @@ bool FrontDesk::serve(Visit& visit) {
     if (is_allowed(call, Access::customer, visit.reply)) show(call, std::move(visit.reply));
     return true;
   }
-  if (auto names = match("/v1/customers/*/*", request.path);
-      names && request.method == "POST" && (names->back() == "ping" || names->back() == "capture")) {
-    const Call call{leader_, request, std::move(*names)};
-    if (is_allowed(call, Access::operations, visit.reply)) probe(call, std::move(visit.reply));
-    return true;
-  }
   for (const Route& route : kRoutes) {
     auto names = route.method == request.method ? match(route.pattern, request.path) : std::nullopt;
     if (!names) continue;
     const Call call{leader_, request, std::move(*names), now - visit.arrived_at};
     if (!is_allowed(call, route.access, visit.reply)) return true;
+    if (route.relay) {
+      route.relay(call, std::move(visit.reply));
+      return true;
+    }
     Answer answer = check_query(route, request);
     if (!answer) answer = route.handler(call);
     if (answer) answer_and_audit(call, route.needs, std::move(*answer), std::move(visit.reply));

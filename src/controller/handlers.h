@@ -39,8 +39,8 @@ Answer move_customer(const Call& call);
 Answer pardon_customer(const Call& call);
 
 // These reply when a node has answered.
-void ping(const Call& call, const Customer& customer, Reply reply);
-void capture(const Call& call, Customer& customer, Reply reply);
+void ping(const Call& call, Reply reply);
+void capture(const Call& call, Reply reply);
 
 Answer list_nodes(const Call& call);
 Answer get_node(const Call& call);

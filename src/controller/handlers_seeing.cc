@@ -18,13 +18,17 @@ std::vector<std::string> gates_of(const Customer& customer, const Fleet& fleet) 
 
 }  // namespace
 
-void ping(const Call& call, const Customer& customer, Reply reply) {
+void ping(const Call& call, Reply reply) {
+  Customer* customer = call.cell().find(call.names[0]);
+  if (!customer) return reply(no_such_customer(call.names[0]));
   const auto body = object_in(call.request, {"to", "source", "size", "ttl", "timeout_ms"});
   if (!body) return reply(body.error());
-  call.leader.queries.ask(customer, "ping", to_text(*body), std::move(reply));
+  call.leader.queries.ask(*customer, "ping", to_text(*body), std::move(reply));
 }
 
-void capture(const Call& call, Customer& customer, Reply reply) {
+void capture(const Call& call, Reply reply) {
+  Customer* customer = call.cell().find(call.names[0]);
+  if (!customer) return reply(no_such_customer(call.names[0]));
   const auto body = object_in(call.request, {"gate", "from"});
   if (!body) return reply(body.error());
   const Json gate = body->value("gate", Json());
@@ -35,16 +39,16 @@ void capture(const Call& call, Customer& customer, Reply reply) {
   // A gate that takes the customer on meanwhile is told to capture from its first frame.
   const Time now = call.cell().now();
   Audit& audit = call.leader.audit;
-  const bool is_new = std::exchange(customer.captured_until, now + kCaptureLease) <= now;
+  const bool is_new = std::exchange(customer->captured_until, now + kCaptureLease) <= now;
   if (is_new || gate.is_null()) audit.add(now, describe(call.request, ok(Json::object())));
 
-  const Json gates = gates_of(customer, call.cell().fleet);
+  const Json gates = gates_of(*customer, call.cell().fleet);
   if (gate.is_null()) return reply(ok({{"gates", gates}}));
   const Node* node = call.cell().fleet.find(gate.get<std::string>());
   if (!node || !node->up || node->record.role != Role::io) {
     return reply(ok({{"gates", gates}, {"frames", Json::array()}, {"lost", true}}));
   }
-  call.leader.queries.ask(*node, customer, "capture", to_text(*body),
+  call.leader.queries.ask(*node, *customer, "capture", to_text(*body),
                           [gates = to_text(gates), reply = std::move(reply)](Response page) {
                             // Spliced in, as a page is too long to parse on the leader's thread.
                             if (page.status == 200 && page.body.starts_with('{'))
