@@ -40,7 +40,8 @@ void capture(const Call& call, Reply reply) {
   const Time now = call.cell().now();
   Audit& audit = call.leader.audit;
   const bool is_new = std::exchange(customer->captured_until, now + kCaptureLease) <= now;
-  if (is_new || gate.is_null()) audit.add(now, describe(call.request, ok(Json::object())));
+  if (is_new || gate.is_null())
+    audit.add(now, describe(call.request, ok(Json::object()), call.leader.options.wall_clock()));
 
   const Json gates = gates_of(*customer, call.cell().fleet);
   if (gate.is_null()) return reply(ok({{"gates", gates}}));
