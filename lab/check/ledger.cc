@@ -117,7 +117,7 @@ void Ledger::convict(const Suspect& suspect) {
                      [&] { return evidence() + ", by a route that had been withdrawn"; });
 }
 
-void Ledger::close(Time now) {
+bool Ledger::close(Time now, size_t most) {
   // The model keeps only a route's last change, so it must be asked before there can be another.
   for (unexamined_ = std::max(unexamined_, first_open_); unexamined_ < seen_.size(); ++unexamined_) {
     Entry& entry = open_[unexamined_ - first_open_];
@@ -125,6 +125,7 @@ void Ledger::close(Time now) {
     if (entry.arrived == kNever && witness_.overtaken(entry, entry.at + kOvertaking)) entry.apart = true;
   }
   while (!open_.empty() && (open_.front().arrived != kNever || now >= open_.front().at + kPacketPatience)) {
+    if (most-- == 0) return false;
     close(open_.front());
     open_.pop_front();
     ++first_open_;
@@ -133,6 +134,7 @@ void Ledger::close(Time now) {
     const SentPacket& packet = suspects_.front().packet;
     if (!judge(suspects_.front(), now > packet.at + plan_.customer(packet.customer).slowest_notice())) break;
   }
+  return true;
 }
 
 void Ledger::close(const Entry& entry) {

@@ -82,8 +82,9 @@ class Ledger {
   void check_isolation(Time now, const Arrival& arrival);
   void misdelivered(Time now, const Arrival& arrival);
 
-  // Closes the packets that have arrived or whose time is up; at kNever, all of them.
-  void close(Time now);
+  // Closes the packets that have arrived or whose time is up; at kNever, all of them. False if there
+  // were more than `most`.
+  bool close(Time now, size_t most = SIZE_MAX);
   [[nodiscard]] size_t in_flight() const { return open_.size() + suspects_.size(); }
 
  private:

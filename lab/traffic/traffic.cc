@@ -10,6 +10,10 @@ constexpr Duration kClosingInterval = 1ms;
 constexpr uint32_t kMaxBurst = 512;
 constexpr int kProbeAttempts = 4;
 
+// Two seconds of packets pile up behind one that is lost. To close them at once would make those that are
+// sent next, and stamped already, look stalled.
+constexpr size_t kMostClosed = 2 * kMaxBurst;
+
 }  // namespace
 
 Traffic::Traffic(const Plan& plan, uint32_t shard, const std::vector<Customer*>& customers,
@@ -39,10 +43,7 @@ void Traffic::stop(Time now) {
 
 void Traffic::poll(Time now) {
   if (now < recorder_.zero()) return;
-  if (now >= closed_at_ + kClosingInterval) {
-    ledger_.close(now);
-    closed_at_ = now;
-  }
+  if (now >= closed_at_ + kClosingInterval && ledger_.close(now, kMostClosed)) closed_at_ = now;
   send_probes(now);
   for (uint32_t due = pacer_.take(now, kMaxBurst, recorder_.lab().load_skipped); due > 0; --due) {
     Customer& customer = lottery_.draw(random_);
