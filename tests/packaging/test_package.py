@@ -1,0 +1,40 @@
+import os
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+
+ROOT = Path(__file__).parents[2]
+
+
+def run(*command, **options):
+    done = subprocess.run(command, cwd=ROOT, capture_output=True, text=True, **options)
+    assert done.returncode == 0, done.stdout + done.stderr
+    return done.stdout + done.stderr
+
+
+@pytest.fixture
+def package(tmp_path):
+    environment = {"PERCH_BIN": "build/bin", **os.environ, "PERCH_DIST": str(tmp_path)}
+    return lambda form: Path(run("scripts/package", form, env=environment).splitlines()[-1])
+
+
+def test_the_unit_is_sound_and_unprivileged(package, tmp_path):
+    root = tmp_path / "root"
+    run("dpkg-deb", "--extract", package("deb"), root)
+    shutil.copytree("/lib/systemd/system", root / "usr/lib/systemd/system", symlinks=True, dirs_exist_ok=True,
+                    ignore=shutil.ignore_patterns("*.service", "*.wants", "*.d"))
+    for role in ("host", "io", "controller"):
+        assert run("systemd-analyze", "verify", f"--root={root}", "--man=no", f"perchd@{role}.service") == ""
+    unit = (root / "usr/lib/systemd/system/perchd@.service").read_text().splitlines()
+    assert {"User=perch", "CapabilityBoundingSet=", "NoNewPrivileges=yes"} <= set(unit)
+
+
+def test_the_tarball_needs_only_the_c_library(package, tmp_path):
+    run("tar", "-C", tmp_path, "-xf", package("tarball"))
+    [root] = (path for path in tmp_path.iterdir() if path.is_dir())
+    for program in ("perch", "perchd", "perch-lab", "etcd"):
+        for line in run("ldd", root / "bin" / program).splitlines():
+            assert "=>" not in line or str(root) in line or line.split(".")[0].strip() in ("libc", "libm"), line
+    assert run(root / "bin/perchd", "--version").startswith("perchd ")
