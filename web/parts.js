@@ -8,7 +8,7 @@ const TONES = {
   good: ["healthy", "up", "serving", "Established", "best", "multipath", "done", "moved", "protected", "drained"],
   busy: ["draining", "copying", "handover", "queued", "starting", "drain"],
   warning: ["degraded", "recovering", "unprotected", "silent", "blocked", "stale", "promoted", "repaired", "filtered",
-            "node_down", "drain_blocked", "crashed_host", "move_failed"],
+            "node_down", "drain_blocked", "unconfirmed", "crashed_host", "move_failed"],
   bad: ["down", "no_leader", "unreachable", "gone", "fenced", "waiting", "unplaced", "not_serving", "waiting_for_fence",
         "quarantined", "unauthenticated", "forbidden", "refused", "Idle", "Connect", "Active", "OpenSent", "OpenConfirm"],
 };

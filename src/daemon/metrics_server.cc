@@ -65,11 +65,14 @@ void MetricsServer::take_figures(Time now) {
   take_at_ = now + kInterval;
   const std::unique_lock lock(shelf_mutex_, std::try_to_lock);
   if (!lock) return;
+  const Time start = loop_.now();
   shelf_ = {};
   shelved_at_ = now;
   node_.measure(shelf_);
   loop_.measure(shelf_);
   if (more_) more_(shelf_);
+  shelf_.add({"measuring_seconds", "For how long taking these figures kept the node's thread."},
+             to_seconds(loop_.now() - start));
   shelf_.add({"loop_lateness_seconds", "How late the node's one thread came to work that was due."},
              lateness_);
 }

@@ -43,10 +43,12 @@ class Site:
             return error.code, error.read().decode()
 
     def ask(self, method, path, body=None, token=None):
-        """The status and the JSON."""
-        status, text = self.fetch(self.urls[0] + path, method=method, data=None if body is None else json.dumps(body).encode(),
-                                  headers={"Authorization": f"Bearer {token or self.token}"})
-        return status, json.loads(text)
+        """The status and the JSON. Like any client, it tries again while it is refused for lack of a leader."""
+        def attempt():
+            status, text = self.fetch(self.urls[0] + path, method=method, data=None if body is None else json.dumps(body).encode(),
+                                      headers={"Authorization": f"Bearer {token or self.token}"})
+            return status != 503 and (status, json.loads(text))
+        return eventually(attempt)
 
     def __call__(self, method, path, body=None):
         status, answer = self.ask(method, path, body)

@@ -82,10 +82,8 @@ def test_one_box_finds_a_node_a_customer_and_a_route(page, fleet):
     page.sign_in(fleet.file)
     page.type("search", "host-2")
     page.sees("Nodes: 2")
-    for text in circuit["vni"], circuit["addresses"][0]:
-        page.type("search", f"{text}")
-        page.sees("2 of 2 sites")
-        assert name in page.texts(NAMES)
+    page.type("search", str(circuit["vni"]))
+    eventually(lambda: set(page.texts(NAMES)) == {name})
     page.picture("search")
     page.type("search", f"{name} {route['prefix']}")
     page.find(f"#customers a[href^='#/site/site-1/customer/{name}/routes']").click()
@@ -93,6 +91,20 @@ def test_one_box_finds_a_node_a_customer_and_a_route(page, fleet):
     page.driver.refresh()
     page.sees(route["prefix"], "td")
     page.picture("routes")
+
+
+def test_a_customer_is_found_by_an_address_on_its_circuit_and_as_one_in_trouble(page, fleet):
+    fleet.sites[0]("POST", "/v1/apply", {"customers": [{
+        "name": "bakery", "neighbours": [{"address": "198.18.0.2", "asn": 65001}],
+        "circuits": [{"name": "shop", "vni": 999999, "switches": ["127.0.0.1"], "addresses": ["198.18.0.1/30"]}]}]})
+    page.sign_in(fleet.file)
+    for arguments, found in [("search=198.18.0.2", ["bakery"]), ("search=198.18.0.4", []), ("search=198.18.0.0/16", ["bakery"]),
+                             ("search=BAKE", ["bakery"]), ("troubled=true", ["bakery"])]:
+        page.go(f"/customers?{arguments}")
+        page.driver.refresh()
+        page.sees("2 of 2 sites")
+        eventually(lambda: page.texts(NAMES) == found)
+    fleet.sites[0]("DELETE", "/v1/customers/bakery")
 
 
 def test_a_customer_sees_its_sessions_and_traffic_and_nothing_else(page, fleet):

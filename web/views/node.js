@@ -32,7 +32,7 @@ export function nodeView(view, site, name) {
   const node = feed(site, `/v1/nodes/${encodeURIComponent(name)}`, { sample: (data) => data.packets_per_s ?? 0 });
   return html`${crumbs(site, name)}
     ${panel(html`<big>${name}</big> ${node.fresh && [badge(node.data.state), drainButton(site, node.data)]}`, node,
-            (data) => [facts(data), data.drain && drainProgress(site, data.drain)])}
+            (data) => [facts(data), node.fresh && data.drain && drainProgress(site, data.drain)])}
     ${node.data?.counters && html`<div class="columns">
       ${panel("Traffic", node, () => plot("pps", { Packets: node.samples }))}
       ${panel("Drops since it started", node, (data) => dropTable(data.counters))}

@@ -39,7 +39,7 @@ function health(site) {
 }
 
 function activity(site, moves) {
-  const drains = nodesOf(site).data?.nodes.map((node) => node.drain).filter(Boolean) ?? [];
+  const drains = nodesOf(site).fresh ? nodesOf(site).data.nodes.map((node) => node.drain).filter(Boolean) : [];
   const unseen = moves.queued + Math.max(moves.in_progress.length - MOVES_SHOWN, 0);
   return html`${drains.map((drain) => drainProgress(site, drain))}${moveTable(site, moves.in_progress.slice(0, MOVES_SHOWN))}
     ${note(`${unseen > 0 ? `${number(unseen)} more to come. ` : ""}${number(moves.moves)} moves so far, ${number(moves.moves_failed)} failed, ${scaled(moves.bytes_copied, "B")} copied.`)}`;
