@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/archive.h"
+#include "host/pages.h"
 #include "host/pings.h"
 #include "host/replica.h"
 #include "host/scheduler.h"
@@ -55,6 +56,7 @@ class Host final : public node::Member {
   void release(Time now, const proto::Release& order);
   void forget(CustomerId id);
   void query(Time now, const proto::Query& query);
+  Result<nlohmann::json> ask(CustomerId id, const std::string& what, const nlohmann::json& arguments) const;
 
   void attend(Time now, CustomerId id, Replica& replica);
   void take_turn(Time start);
@@ -76,6 +78,7 @@ class Host final : public node::Member {
   node::Agenda agenda_;
   Pings pings_{agenda_, [this](CustomerId id) { return find(id); },
                [this](uint64_t query, const Result<nlohmann::json>& result) { answer(query, result); }};
+  Pages pages_{std::bind_front(&Host::ask, this), std::bind_front(&Host::answer_with_text, this)};
   Scheduler scheduler_;
   RecoveryBudget recovery_;
   std::vector<Arrival> arrivals_;  // of one bundle
@@ -205,22 +208,26 @@ void Host::forget(CustomerId id) {
 
 void Host::query(Time now, const proto::Query& query) {
   if (query.what() == "ping") return pings_.start(now, query);
-  const Suspect suspect(CustomerId{query.customer()});
-  const Replica* replica = find(CustomerId{query.customer()});
-  const auto arguments = nlohmann::json::parse(query.arguments_json(), nullptr, /*allow_exceptions=*/false);
-  const Result<nlohmann::json> result =
-      replica == nullptr || replica->sandbox() == nullptr
-          ? fail("{} holds no copy of this customer", settings().self.node)
-          : replica->sandbox()->query(now, query.what(),
-                                      arguments.is_object() ? arguments : nlohmann::json::object());
-  answer(query.id(), result);
+  auto arguments = nlohmann::json::parse(query.arguments_json(), nullptr, /*allow_exceptions=*/false);
+  if (!arguments.is_object()) arguments = nlohmann::json::object();
+  if (!pages_.start(query, arguments))
+    answer(query.id(), ask(CustomerId{query.customer()}, query.what(), arguments));
+}
+
+Result<nlohmann::json> Host::ask(CustomerId id, const std::string& what,
+                                 const nlohmann::json& arguments) const {
+  const Suspect suspect(id);
+  const Replica* replica = find(id);
+  if (replica == nullptr || replica->sandbox() == nullptr)
+    return fail("{} holds no copy of this customer", settings().self.node);
+  return replica->sandbox()->query(network().now(), what, arguments);
 }
 
 Time Host::work(Time now, bool liveness_changed) {
   if (liveness_changed) {
     for (const CustomerId id : held_) agenda_.wake(id);
   }
-  const Time due_at = std::min(channels_.poll(now), pings_.poll(now));
+  const Time due_at = std::min({channels_.poll(now), pings_.poll(now), pages_.poll(now)});
   for (const CustomerId id : agenda_.take_due(now)) {
     Replica* replica = find(id);
     if (replica == nullptr) continue;

@@ -184,14 +184,15 @@ void Member::measure(Metrics& metrics) {
 }
 
 void Member::answer(uint64_t query, const Result<nlohmann::json>& result) {
+  if (!result) return answer_with_text(query, result.error());
+  answer_with_text(query, result->dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
+}
+
+void Member::answer_with_text(uint64_t query, Result<std::string> json) {
   proto::FromNode message;
   proto::Answer& answer = *message.mutable_answer();
   answer.set_id(query);
-  if (result) {
-    answer.set_json(result->dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
-  } else {
-    answer.set_error(result.error().message);
-  }
+  json ? answer.set_json(*std::move(json)) : answer.set_error(json.error().message);
   controllers_.send(message);
 }
 

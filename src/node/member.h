@@ -48,6 +48,7 @@ class Member : public runtime::Node {
 
   void report_soon() { report_wanted_ = true; }
   void answer(uint64_t query, const Result<nlohmann::json>& result);
+  void answer_with_text(uint64_t query, Result<std::string> json);
 
   [[nodiscard]] const Settings& settings() const { return settings_; }
   [[nodiscard]] runtime::Network& network() const { return network_; }

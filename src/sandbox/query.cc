@@ -6,8 +6,6 @@ namespace {
 
 using nlohmann::json;
 
-constexpr size_t kMaxLimit = 500;  // a page is made between two packets
-
 Result<> read_argument(Question& question, const std::string& key, const std::string& text) {
   if (key == "prefix") {
     question.address = IpAddress::parse(text);
@@ -35,7 +33,7 @@ Result<Question> read_question(const json& arguments) {
   for (const auto& [key, value] : arguments.items()) {
     if (key == "limit") {
       if (!value.is_number_integer() || value < 1) return fail("limit: must be a number above zero");
-      question.limit = std::min(value.get<size_t>(), kMaxLimit);
+      question.limit = std::min(value.get<size_t>(), Question::kMaxLimit);
     } else if (!value.is_string()) {
       return fail("{}: must be a string", key);
     } else if (const auto read = read_argument(question, key, value.get<std::string>()); !read) {

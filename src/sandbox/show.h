@@ -11,6 +11,8 @@
 namespace perch::sandbox {
 
 struct Question {
+  static constexpr size_t kMaxLimit = 500;
+
   std::optional<Prefix> within;      // "prefix", if it has a length
   std::optional<IpAddress> address;  // "prefix", if it has none
   std::optional<IpAddress> peer;
