@@ -4,6 +4,7 @@
 
 #include <malloc.h>
 
+#include "base/archive.h"
 #include "net/vpn.h"
 
 namespace perch::test {
@@ -68,6 +69,49 @@ void measure_idle() {
       "{:.0f} us/s\n",
       summary.established, summary.routes, static_cast<double>(heap_bytes() - before) / 1e3 / copies.size(),
       total_size(chunks), total_size(batches) / 60, seconds * 1e6 / 60 / copies.size());
+}
+
+// The calls in which a host's thread handles a whole config, each in CPU time.
+void measure_prefix_list() {
+  Vpn vpn({.routes = 10'000, .west_branches = 2, .every_feature = false});
+  vpn.west.start_shadow(1 << 20);
+  PERCH_CHECK(vpn.run_until([&] { return vpn.converged() && vpn.west.has_shadow(); }));
+  config::PrefixList list{"many"};
+  for (uint32_t i = 0; i < 10'000; ++i) {
+    const Prefix prefix = Vpn::route(1, 2 * i);
+    list.prefixes.push_back({prefix, prefix.length, prefix.length});
+  }
+  const uint64_t routes_before = vpn.branch(2).owner().summary().routes;
+  const double configure = cpu_seconds([&] {
+    vpn.west.configure(vpn.now, [&](config::Customer& customer) {
+      customer.prefix_lists.push_back(list);
+      customer.policies.push_back({"listed", {{.match = {.prefix_list = "many"}}}});
+      customer.neighbours.front().import_policy = "listed";
+    });
+  });
+  double replay = 0;
+  vpn.west.divert_journal = [&](Buffer batch) {
+    replay = std::max(replay, cpu_seconds([&] { PERCH_CHECK(vpn.west.shadow().replay(vpn.now, batch)); }));
+  };
+  double round = 0;
+  for (int i = 0; i < 5'000; ++i) round = std::max(round, cpu_seconds([&] { vpn.run_round(); }));
+  PERCH_CHECK(vpn.branch(2).owner().summary().routes == routes_before - 5'000);
+
+  const Buffer archived = save(vpn.west.config());
+  const double load_it = cpu_seconds([&] { PERCH_CHECK(load<config::Router>(archived).has_value()); });
+  const auto sender = vpn.west.owner().start_copy();
+  sandbox::CopyReceiver receiver;
+  double chunk = 0;
+  for (bool last = false; !last;) {
+    chunk = std::max(chunk, cpu_seconds([&] {
+      const auto next = sender->next(vpn.now, 16 << 10);
+      last = next.last;
+      PERCH_CHECK(receiver.add(vpn.now, next.bytes));
+    }));
+  }
+  fmt::print("a list of 10,000 prefixes, {} kB, the longest in ms: decode {:.1f}, configure {:.1f}, replay {:.1f}, "
+             "a round of all five routers {:.1f}, a chunk sent and received {:.1f}\n",
+             archived.size() / 1000, load_it * 1e3, configure * 1e3, replay * 1e3, round * 1e3, chunk * 1e3);
 }
 
 void measure_table_transfer() {
@@ -168,6 +212,7 @@ void measure_forwarding() {
 int main(int argc, char** argv) {
   const auto wanted = [&](std::string_view name) { return argc < 2 || argv[1] == name; };
   if (wanted("idle")) perch::test::measure_idle();
-  if (wanted("table")) perch::test::measure_table_transfer();
+  if (wanted("prefix-list")) perch::test::measure_prefix_list();
+ if (wanted("table")) perch::test::measure_table_transfer();
   if (wanted("forwarding")) perch::test::measure_forwarding();
 }

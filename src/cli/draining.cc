@@ -40,9 +40,8 @@ std::string blockers(const Json& drains) {
   return text;
 }
 
-Json begin_drains(Client& client, const std::vector<std::string>& nodes, bool unprotected, bool dry_run) {
-  const Json request{{"nodes", nodes}, {"unprotected", unprotected}};
-  return drains_of(client.post("/v1/drain", request.dump(), dry_run), nodes);
+Json begin_drains(Client& client, const Json& request, bool dry_run) {
+  return drains_of(client.post("/v1/drain", request.dump(), dry_run), request.at("nodes"));
 }
 
 bool wait_for_drains(Client& client, Progress& progress, const std::vector<std::string>& nodes, Json& drains,

@@ -7,8 +7,8 @@
 
 namespace perch::cli {
 
-// The DRAIN of each node, in their order.
-Json begin_drains(Client& client, const std::vector<std::string>& nodes, bool unprotected, bool dry_run);
+// The DRAIN of each node in the request, in their order.
+Json begin_drains(Client& client, const Json& request, bool dry_run);
 
 // Keeps `drains` fresh until all are done or blocked for good. False at the timeout.
 bool wait_for_drains(Client& client, Progress& progress, const std::vector<std::string>& nodes, Json& drains,

@@ -34,8 +34,8 @@ struct Site {
   [[nodiscard]] const std::string& name() const { return client.site().name; }
 };
 
-// A rack at a time, so that the others can take its customers and stay in different racks. The leader goes
-// last, so that the lead changes once.
+// The racks take turns: a customer mostly moves within its rack, and would otherwise go to a host that is next.
+// The leader goes last, so that the lead changes once.
 Site survey(const security::SiteContext& context, const PatchArguments& options) {
   Site site{Client(context)};
   const Json nodes = site.client.get("/v1/nodes").at("nodes");
@@ -53,9 +53,10 @@ Site survey(const security::SiteContext& context, const PatchArguments& options)
     give_up(Cause::failed, "site {} cannot keep a quorum without one of its controllers; give --only host,io",
             site.name());
   }
+  std::map<std::pair<std::string, std::string>, int> turns;
+  for (Json& node : site.nodes) node["turn"] = turns[{node.at("role"), node.value("rack", "")}]++;
   std::ranges::stable_sort(site.nodes, {}, [&](const Json& node) {
-    return std::tuple(is_controller(node), text_at(node, "role"), node.value("leader", false),
-                      text_at(node, "rack"));
+    return std::tuple(is_controller(node), text_at(node, "role"), node.value("leader", false), node.at("turn").get<int>(), text_at(node, "rack"));
   });
   return site;
 }
@@ -124,7 +125,7 @@ class SitePatch {
     wait_until_all_is_well();
     names.resize(std::min(names.size(), role == "controller" ? 1 : options_.at_once));
     while (role != "controller") {
-      const Json drains = begin_drains(client_, names, /*unprotected=*/false, /*dry_run=*/true);
+      const Json drains = begin_drains(client_, {{"nodes", names}}, /*dry_run=*/true);
       if (count_in(drains, "blocked") == 0) break;
       if (names.size() == 1) give_up(Cause::failed, "{} cannot be drained{}", names[0], blockers(drains));
       names.pop_back();
@@ -157,7 +158,11 @@ class SitePatch {
   // ---- The steps
 
   void drain(const Names& nodes) {
-    Json drains = begin_drains(client_, nodes, /*unprotected=*/false, /*dry_run=*/false);
+    Json request{{"nodes", nodes}};
+    for (const Json& node : site_.nodes) {
+      if (node.at("role") == "host" && entry(node.at("name")).stage == Stage::done) request["toward"].push_back(node.at("name"));
+    }
+    Json drains = begin_drains(client_, request, /*dry_run=*/false);
     wait_until_drained(nodes, drains);
     wait_until_all_is_well();
     wait_until_drained(nodes, drains);  // a drained host is used again by a customer that has no other

@@ -86,6 +86,9 @@ void Drains::tick() {
     if (done && !drain.announced) cell_.log({.kind = "drained", .message = node.name()});
     drain.announced = done;
   }
+  if (std::ranges::all_of(drains_, [](const auto& entry) { return entry.second.announced; })) {
+    for (auto& [name, node] : cell_.fleet.nodes()) node.favoured = false;
+  }
 }
 
 DrainProgress Drains::progress(const Node& node) const {

@@ -4,19 +4,19 @@
 namespace perch::controller {
 namespace {
 
-// The hosts and I/O nodes under "nodes".
-Result<std::vector<Node*>, Response> nodes_in(const Call& call, const Json& body) {
-  const Json names = body.value("nodes", Json());
+// The hosts and I/O nodes under `key`.
+Result<std::vector<Node*>, Response> nodes_in(const Call& call, const Json& body, const char* key = "nodes") {
+ const Json names = body.value(key, Json());
   if (!names.is_array() || names.empty() ||
       !std::all_of(names.begin(), names.end(), std::mem_fn(&Json::is_string))) {
-    return invalid({"nodes", "must be a list of names"});
+    return invalid({key, "must be a list of names"});
   }
   std::vector<Node*> nodes;
   for (const Json& each : names) {
     const auto name = each.get<std::string>();
     Node* node = call.cell().fleet.find(name);
     if (!node && std::ranges::count(call.leader.options.controllers, name, &Peer::name) != 0) {
-      return invalid({"nodes", name + " is a controller, and holds no customers"});
+      return invalid({key, name + " is a controller, and holds no customers"});
     }
     if (!node) return no_such_node(name);
     if (std::ranges::count(nodes, node) == 0) nodes.push_back(node);
@@ -68,12 +68,15 @@ Answer delete_node(const Call& call) {
 }
 
 Answer drain(const Call& call) {
-  const auto body = object_in(call.request, {"nodes", "unprotected"});
+  const auto body = object_in(call.request, {"nodes", "unprotected", "toward"});
   if (!body) return body.error();
   const Json unprotected = body->value("unprotected", Json(false));
   if (!unprotected.is_boolean()) return invalid({"unprotected", "must be true or false"});
   const auto nodes = nodes_in(call, *body);
   if (!nodes) return nodes.error();
+
+  const auto toward = body->contains("toward") ? nodes_in(call, *body, "toward") : std::vector<Node*>();
+  if (!toward) return toward.error();
 
   const DrainMark mark = unprotected.get<bool>() ? DrainMark::allow_unprotected : DrainMark::keep_protection;
   Drains& drains = call.leader.drains;
@@ -82,6 +85,7 @@ Answer drain(const Call& call) {
     progress = drains.rehearse(*nodes, mark);
   } else {
     for (Node* node : *nodes) drains.mark(*node, mark);
+ for (Node* node : *toward) node->favoured = true;
     for (const Node* node : *nodes) progress.push_back(drains.progress(*node));
   }
   Json views = Json::array();

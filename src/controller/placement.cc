@@ -18,6 +18,9 @@ constexpr double kIdleGateSlack = 4;
 // Makes a host a little cheaper if it already has traffic with the customer's gate.
 constexpr double kSharedGateDiscount = 0.9;
 
+// A favoured node is filled up to this much of the mean number of seats.
+constexpr double kFavouredShare = 1.2;
+
 // From the least to the most nearly fitting, so that the highest found explains a failure best.
 enum class Misfit : uint8_t { role, quarantine, taken, down, drained, format, unreachable, memory, none };
 
@@ -87,7 +90,7 @@ class Search {
     const auto rank = [&](const Node* node) {
       Company company = vacancy_.company;
       company[vacancy_.seat] = &node->process();
-      return std::tuple(rack_risk(company, fleet_), !is_familiar(*node, means), cost(*node, means));
+      return std::tuple(rack_risk(company, fleet_), !is_familiar(*node, means), !is_favoured(*node, means), cost(*node, means));
     };
     return std::ranges::min(fitting, {}, rank)->process();
   }
@@ -98,7 +101,8 @@ class Search {
     double fill = 0;
     double arriving = 0;
     double load = 0;
-    double lightest = std::numeric_limits<double>::max();
+ double seats = 0;
+ double lightest = std::numeric_limits<double>::max();
   };
 
   static double fill(const Node& host, int64_t bytes) {
@@ -111,6 +115,15 @@ class Search {
     return static_cast<double>(shadow ? load_with(*owner_, node.name()) : node.usage.load);
   }
 
+  [[nodiscard]] double seats_on(const Node& node) const {
+    return static_cast<double>(vacancy_.seat == Seat::shadow ? node.usage.shadows : node.usage.customers);
+  }
+
+  // Whatever goes to a node that has been patched need not move again.
+  [[nodiscard]] bool is_favoured(const Node& node, const Means& means) const {
+    return node.favoured && seats_on(node) <= means.seats * kFavouredShare;
+  }
+
   [[nodiscard]] Means means_of(const std::vector<const Node*>& nodes) const {
     Means means;
     const auto count = static_cast<double>(nodes.size());
@@ -118,7 +131,8 @@ class Search {
       means.fill += fill(*node, node->usage.memory + footprint_) / count;
       means.arriving += static_cast<double>(node->usage.arriving + footprint_) / count;
       means.load += (load_on(*node) + static_cast<double>(customer_.load())) / count;
-      means.lightest = std::min(means.lightest, load_on(*node));
+      means.seats += seats_on(*node) / count;
+ means.lightest = std::min(means.lightest, load_on(*node));
     }
     return means;
   }

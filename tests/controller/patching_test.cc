@@ -7,8 +7,10 @@ namespace {
 
 int moves(TestSite& site) { return site.get("/v1/moves")["moves"]; }
 
-void restart_drained(TestSite& site, const Names& hosts) {
-  site.post("drain", hosts);
+void restart_drained(TestSite& site, const Names& hosts, const Names& toward = {}) {
+  Json request{{"nodes", hosts}};
+  if (!toward.empty()) request["toward"] = toward;
+  site.call("POST", "/v1/drain", request);
   ASSERT_TRUE(site.drain_becomes("done", hosts));
   for (const std::string& host : hosts) site.machine(host).kill();
   for (const std::string& host : hosts) site.start(host);
@@ -62,29 +64,20 @@ TEST(Refill, LeavesCustomersOnTheirPreferredHost) {
   EXPECT_EQ(site.node("host-1")["owners"], 9);
 }
 
-TEST(Refill, OnceAtTheEndEvensOutARollingPatch) {
-  for (const int racks : {0, 3})
-    for (const bool each : {false, true}) {
-      TestSite site({.io_nodes = 3, .hosts = 12, .racks = racks});
-      site.provision("branch", 360);
-      Names hosts = site.names("host");
-      std::ranges::stable_sort(hosts, {}, [&](const std::string& host) { return site.node(host)["rack"]; });
-      const int copies = site.stage.copies;
-      for (size_t i = 0; i < hosts.size(); i += 2) {
-        restart_drained(site, {hosts[i], hosts[i + 1]});
-        if (each) {
-          site.post("refill", {hosts[i], hosts[i + 1]});
-          ASSERT_TRUE(refills_end(site));
-        }
-      }  // TRIAL
-      site.post("refill", hosts);
-      ASSERT_TRUE(refills_end(site));
-      std::cout << racks << " each=" << each << " moves " << moves(site) << " copies "
-                << site.stage.copies - copies << Json(each_hosts(site, "owners"))
-                << Json(each_hosts(site, "shadows")) << "\n";  // TRIAL
-      EXPECT_THAT(each_hosts(site, "owners"),
-                  testing::Each(testing::AllOf(testing::Ge(25), testing::Le(35))));
-    }
+TEST(Refill, OnceAtTheEndEvensOutARollingPatchThatMovesMostCustomersOnce) {
+  TestSite site({.hosts = 12});
+  site.provision("branch", 120);
+  Names patched;
+  for (int i = 0; i < 12; i += 2) {
+    const Names pair{fmt::format("host-{}", i), fmt::format("host-{}", i + 1)};
+    restart_drained(site, pair, patched);
+    patched.insert(patched.end(), pair.begin(), pair.end());
+  }
+  site.post("refill", patched);
+  ASSERT_TRUE(refills_end(site));
+  EXPECT_THAT(each_hosts(site, "owners"), testing::Each(10));
+  EXPECT_THAT(each_hosts(site, "shadows"), testing::Each(10));
+  EXPECT_LT(moves(site), 120 * 1.6) << "the first pair's move twice, and the last pair is refilled: 160 at the least";
 }
 
 TEST(Leaving, AHostIsDrainedThroughAChangeOfLeaderAndItsSuccessorIsNot) {
