@@ -104,14 +104,15 @@ void measure_prefix_list() {
   double chunk = 0;
   for (bool last = false; !last;) {
     chunk = std::max(chunk, cpu_seconds([&] {
-      const auto next = sender->next(vpn.now, 16 << 10);
-      last = next.last;
-      PERCH_CHECK(receiver.add(vpn.now, next.bytes));
-    }));
+                       const auto next = sender->next(vpn.now, 16 << 10);
+                       last = next.last;
+                       PERCH_CHECK(receiver.add(vpn.now, next.bytes));
+                     }));
   }
-  fmt::print("a list of 10,000 prefixes, {} kB, the longest in ms: decode {:.1f}, configure {:.1f}, replay {:.1f}, "
-             "a round of all five routers {:.1f}, a chunk sent and received {:.1f}\n",
-             archived.size() / 1000, load_it * 1e3, configure * 1e3, replay * 1e3, round * 1e3, chunk * 1e3);
+  fmt::print(
+      "a list of 10,000 prefixes, {} kB, the longest in ms: decode {:.1f}, configure {:.1f}, replay {:.1f}, "
+      "a round of all five routers {:.1f}, a chunk sent and received {:.1f}\n",
+      archived.size() / 1000, load_it * 1e3, configure * 1e3, replay * 1e3, round * 1e3, chunk * 1e3);
 }
 
 void measure_table_transfer() {
@@ -213,6 +214,6 @@ int main(int argc, char** argv) {
   const auto wanted = [&](std::string_view name) { return argc < 2 || argv[1] == name; };
   if (wanted("idle")) perch::test::measure_idle();
   if (wanted("prefix-list")) perch::test::measure_prefix_list();
- if (wanted("table")) perch::test::measure_table_transfer();
+  if (wanted("table")) perch::test::measure_table_transfer();
   if (wanted("forwarding")) perch::test::measure_forwarding();
 }

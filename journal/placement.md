@@ -72,5 +72,5 @@ only once in 10 s.
 
 ## Not done
 
-Owners are never moved for balance, so two busy customers that were placed before their traffic was known share a host
+Owners are never moved for the balance of load ([patching.md](patching.md) evens out their number), so two busy customers that were placed before their traffic was known share a host
 until a drain parts them.

@@ -38,7 +38,8 @@ std::string names(const Arguments& arguments) { return fmt::to_string(fmt::join(
 void drain(const Arguments& arguments) {
   Client client(arguments.api);
   Progress progress(arguments.timeout_s);
-  Json drains = begin_drains(client, {{"nodes", arguments.nodes}, {"unprotected", arguments.unprotected}}, arguments.dry_run);
+  Json drains = begin_drains(client, {{"nodes", arguments.nodes}, {"unprotected", arguments.unprotected}},
+                             arguments.dry_run);
   if (arguments.dry_run) return report_dry_run(arguments, drains);
 
   const bool in_time = wait_for_drains(client, progress, arguments.nodes, drains,

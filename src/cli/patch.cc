@@ -34,8 +34,8 @@ struct Site {
   [[nodiscard]] const std::string& name() const { return client.site().name; }
 };
 
-// The racks take turns: a customer mostly moves within its rack, and would otherwise go to a host that is next.
-// The leader goes last, so that the lead changes once.
+// The racks take turns: a customer mostly moves within its rack, and would otherwise go to a host that is
+// next. The leader goes last, so that the lead changes once.
 Site survey(const security::SiteContext& context, const PatchArguments& options) {
   Site site{Client(context)};
   const Json nodes = site.client.get("/v1/nodes").at("nodes");
@@ -56,7 +56,8 @@ Site survey(const security::SiteContext& context, const PatchArguments& options)
   std::map<std::pair<std::string, std::string>, int> turns;
   for (Json& node : site.nodes) node["turn"] = turns[{node.at("role"), node.value("rack", "")}]++;
   std::ranges::stable_sort(site.nodes, {}, [&](const Json& node) {
-    return std::tuple(is_controller(node), text_at(node, "role"), node.value("leader", false), node.at("turn").get<int>(), text_at(node, "rack"));
+    return std::tuple(is_controller(node), text_at(node, "role"), node.value("leader", false),
+                      node.at("turn").get<int>(), text_at(node, "rack"));
   });
   return site;
 }
@@ -160,7 +161,8 @@ class SitePatch {
   void drain(const Names& nodes) {
     Json request{{"nodes", nodes}};
     for (const Json& node : site_.nodes) {
-      if (node.at("role") == "host" && entry(node.at("name")).stage == Stage::done) request["toward"].push_back(node.at("name"));
+      if (node.at("role") == "host" && entry(node.at("name")).stage == Stage::done)
+        request["toward"].push_back(node.at("name"));
     }
     Json drains = begin_drains(client_, request, /*dry_run=*/false);
     wait_until_drained(nodes, drains);

@@ -28,8 +28,8 @@ struct Node {
   runtime::StreamId stream{};  // set once it has sent a complete report on it
   bool up = false;
   bool favoured = false;  // by the drains that are under way; a hint that a new leader does without
-  bool leaving = false;  // by its present process's own word, so never stored
-  Time heard_at{};       // or when we began to listen
+  bool leaving = false;   // by its present process's own word, so never stored
+  Time heard_at{};        // or when we began to listen
   Time up_since{};
   Time arrived_at = Time::min();
   std::map<Incarnation, Duration> silences;

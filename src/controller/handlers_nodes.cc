@@ -6,7 +6,7 @@ namespace {
 
 // The hosts and I/O nodes under `key`.
 Result<std::vector<Node*>, Response> nodes_in(const Call& call, const Json& body, const char* key = "nodes") {
- const Json names = body.value(key, Json());
+  const Json names = body.value(key, Json());
   if (!names.is_array() || names.empty() ||
       !std::all_of(names.begin(), names.end(), std::mem_fn(&Json::is_string))) {
     return invalid({key, "must be a list of names"});
@@ -85,7 +85,7 @@ Answer drain(const Call& call) {
     progress = drains.rehearse(*nodes, mark);
   } else {
     for (Node* node : *nodes) drains.mark(*node, mark);
- for (Node* node : *toward) node->favoured = true;
+    for (Node* node : *toward) node->favoured = true;
     for (const Node* node : *nodes) progress.push_back(drains.progress(*node));
   }
   Json views = Json::array();

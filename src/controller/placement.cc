@@ -90,7 +90,8 @@ class Search {
     const auto rank = [&](const Node* node) {
       Company company = vacancy_.company;
       company[vacancy_.seat] = &node->process();
-      return std::tuple(rack_risk(company, fleet_), !is_familiar(*node, means), !is_favoured(*node, means), cost(*node, means));
+      return std::tuple(rack_risk(company, fleet_), !is_familiar(*node, means), !is_favoured(*node, means),
+                        cost(*node, means));
     };
     return std::ranges::min(fitting, {}, rank)->process();
   }
@@ -101,8 +102,8 @@ class Search {
     double fill = 0;
     double arriving = 0;
     double load = 0;
- double seats = 0;
- double lightest = std::numeric_limits<double>::max();
+    double seats = 0;
+    double lightest = std::numeric_limits<double>::max();
   };
 
   static double fill(const Node& host, int64_t bytes) {
@@ -132,7 +133,7 @@ class Search {
       means.arriving += static_cast<double>(node->usage.arriving + footprint_) / count;
       means.load += (load_on(*node) + static_cast<double>(customer_.load())) / count;
       means.seats += seats_on(*node) / count;
- means.lightest = std::min(means.lightest, load_on(*node));
+      means.lightest = std::min(means.lightest, load_on(*node));
     }
     return means;
   }
@@ -204,7 +205,7 @@ int rack_risk(const Company& company, const Fleet& fleet) {
 
 Result<> check_fit(const Customer& customer, const Vacancy& vacancy, const Node& node, const Fleet& fleet) {
   static constexpr std::array kReasons{"has the wrong role",
-"is on the other side of a quarantine",
+                                       "is on the other side of a quarantine",
                                        "has another seat in its term",
                                        "is not up",
                                        "is drained",

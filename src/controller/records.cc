@@ -1,6 +1,11 @@
 #include "controller/records.h"
 
 #include <charconv>
+#include <memory>
+
+#include <zstd.h>
+
+#include "base/check.h"
 
 namespace perch::controller {
 namespace {
@@ -13,6 +18,10 @@ constexpr std::string_view kUndos = "perch/state/undo/";
 constexpr std::string_view kNodes = "perch/state/node/";
 constexpr std::string_view kTokens = "perch/state/token/";
 constexpr std::string_view kAudit = "perch/state/audit/";
+
+constexpr uint8_t kCompressed = 0x80;  // in the format byte
+constexpr size_t kMinCompressedBytes = 512;
+constexpr size_t kMaxCompressedBytes = kMaxTransactionBytes;  // both before compression
 
 template <class Record>
 bool decode_into(std::string_view value, Record& record) {
@@ -48,6 +57,29 @@ bool decode_entry(const Entry& entry, Stored& stored) {
 }
 
 }  // namespace
+
+std::string pack(Bytes archive) {
+  if (archive.size() < kMinCompressedBytes || archive.size() > kMaxCompressedBytes) {
+    return static_cast<char>(kStoreFormat) + std::string(text_of(archive));
+  }
+  thread_local const std::unique_ptr<ZSTD_CCtx, size_t (*)(ZSTD_CCtx*)> context(ZSTD_createCCtx(), ZSTD_freeCCtx);
+  std::string value(1 + ZSTD_compressBound(archive.size()), static_cast<char>(kStoreFormat | kCompressed));
+  const size_t size = ZSTD_compressCCtx(context.get(), &value[1], value.size() - 1, archive.data(), archive.size(), 1);
+  PERCH_CHECK(ZSTD_isError(size) == 0);
+  return value.substr(0, 1 + size);
+}
+
+std::optional<Buffer> unpack(std::string_view value) {
+  if (value.empty()) return std::nullopt;
+  const auto format = static_cast<uint8_t>(value[0]);
+  const Bytes rest = bytes_of(value.substr(1));
+  if (format == kStoreFormat) return Buffer(rest.begin(), rest.end());
+  const auto size = ZSTD_getFrameContentSize(rest.data(), rest.size());  // its errors are huge
+  if (format != (kStoreFormat | kCompressed) || size > kMaxCompressedBytes) return std::nullopt;
+  Buffer archive(size);
+  if (ZSTD_decompress(archive.data(), archive.size(), rest.data(), rest.size()) != size) return std::nullopt;
+  return archive;
+}
 
 std::string keys::revision(Revision revision) { return fmt::format("{}{}", kRevisions, raw(revision)); }
 std::string keys::undo(Revision revision) { return fmt::format("{}{}", kUndos, raw(revision)); }

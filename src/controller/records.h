@@ -151,16 +151,17 @@ std::string audit(uint64_t sequence);
 // Leads every value. It must change with any record above, the config model included.
 inline constexpr uint8_t kStoreFormat = 1;
 
-std::string encode(const auto& record) {
-  Buffer out{kStoreFormat};
-  Saver{out}(record);
-  return std::string(text_of(out));
-}
+// Between an archive and a value. A large one is compressed, as a transaction of megabytes can cost etcd its
+// leader; see journal/revisions.md.
+std::string pack(Bytes archive);
+std::optional<Buffer> unpack(std::string_view value);
+
+std::string encode(const auto& record) { return pack(save(record)); }
 
 template <class Record>
 std::optional<Record> decode(std::string_view value) {
-  if (value.empty() || value[0] != kStoreFormat) return std::nullopt;
-  return load<Record>(bytes_of(value.substr(1)));
+  const auto archive = unpack(value);
+  return archive ? load<Record>(*archive) : std::nullopt;
 }
 
 struct Stored {

@@ -4,7 +4,7 @@
 
 namespace perch::daemon {
 
-// Runs a node until SIGTERM or SIGINT. Fails only if it cannot start.
+// Runs a node until SIGINT, or until it has left after SIGTERM. Fails only if it cannot start.
 Result<> run_node(const NodeConfig& config, Role role);
 
 }  // namespace perch::daemon

@@ -88,8 +88,11 @@ TEST(History, IsBoundedInRevisionsAndInBytes) {
 
   Json large = acme(2);
   large["prefix_lists"][0]["name"] = "many";
-  for (int i = 0; i < 20'000; ++i)
-    large["prefix_lists"][0]["prefixes"].push_back(fmt::format("10.{}.{}.0/24", i / 256, i % 256));
+  for (Random random{1}; large["prefix_lists"][0]["prefixes"].size() < 10'000;) {  // so as not to compress
+    std::string prefix = "2001";
+    for (int group = 1; group < 8; ++group) prefix += fmt::format(":{:x}", random.below(1 << 16));
+    large["prefix_lists"][0]["prefixes"].push_back(prefix + "/128");
+  }
   for (int i = 0; i < 99; ++i) {
     large["max_paths"] = 2 + i % 2;
     ASSERT_EQ(site.apply({large}).status, 200);

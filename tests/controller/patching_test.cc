@@ -77,7 +77,8 @@ TEST(Refill, OnceAtTheEndEvensOutARollingPatchThatMovesMostCustomersOnce) {
   ASSERT_TRUE(refills_end(site));
   EXPECT_THAT(each_hosts(site, "owners"), testing::Each(10));
   EXPECT_THAT(each_hosts(site, "shadows"), testing::Each(10));
-  EXPECT_LT(moves(site), 120 * 1.6) << "the first pair's move twice, and the last pair is refilled: 160 at the least";
+  EXPECT_LT(moves(site), 120 * 1.6)
+      << "the first pair's move twice, and the last pair is refilled: 160 at the least";
 }
 
 TEST(Leaving, AHostIsDrainedThroughAChangeOfLeaderAndItsSuccessorIsNot) {
