@@ -326,7 +326,7 @@ paths:
             schema:
               type: object
               required: [nodes]
-              properties: {nodes: &names {type: array, items: *text}, unprotected: *flag}
+              properties: {nodes: &names {type: array, items: *text}, unprotected: *flag, toward: *names}
       responses: &drains
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Drains"}}}}
         default: *error
