@@ -36,6 +36,25 @@ in our trial, and any that follows RFC 8538) keeps the first owner's routes unti
 time to End-of-RIB to fit in 120 s, which leaves too little for either. If there is another replacement, it keeps the first
 deadline: from its copy, or from the outage that it is told.
 
+We looked again for a way round. Reopening the session every so often with a shorter offer makes the peer wait for the whole
+table once more. A short offer for life (20 s) is less than GoBGP took to let a replacement in. It stays open.
+
+## Holes in the deadline
+
+A run on a starved machine held stale routes for 134 s. Its logs were gone, so these were found by reading, and we do not know
+which it was. The first three have a test in `tests/bgp/restart_test.cc`.
+
+| hole | now |
+| --- | --- |
+| The forced End-of-RIB was long work, which waits its turn and for a crowded shadow | it is a timer |
+| A replacement that started after 80 s cleared the F bits and began a new 110 s, but GoBGP ignores the F bits | the first deadline holds, and pacing goes on after it |
+| A session that was reset with no crash had no deadline at all, and BIRD waits for ever | 100 s, for reflectors |
+| An End-of-RIB counted as told when written, though the connection could be lost with it | the deadline stands until it is acknowledged |
+| With a hold time of 90 s, a reflector's last message could be 22 s older than the crash | reflectors get a keepalive every 5 s at least |
+
+End-of-RIB still queues behind TCP's send buffer, 64 kB at most. Nothing in BGP overtakes that, and a reset would start the
+peer's timers again.
+
 ## When to speak
 
 RFC 4724 has one gate: wait for every peer's End-of-RIB, then advertise and send your own. One dead customer router would then

@@ -1,6 +1,7 @@
 #include "lab/report/judge.h"
 
 #include <cmath>
+#include <numeric>
 #include <set>
 
 #include <absl/strings/str_replace.h>
@@ -12,6 +13,7 @@ namespace {
 constexpr Duration kLongestLossInMove = 50ms;  // promise 3
 constexpr Duration kLongestStale = 120s;       // promise 4
 constexpr double kLeastLoadOffered = 0.98;
+constexpr double kSigmas = 5;
 
 // What a gate may have checked but not yet sent when it was paused, and how soon after waking that must be
 // out.
@@ -219,14 +221,20 @@ class Judge {
       return fault.kind <= Fault::Kind::pause &&
              std::ranges::count(fault.sides[0], Role::customers, &NodeName::role) > 0;
     });
-    // Over all sites, since each packet's site is drawn by lot.
-    const double site_seconds = to_seconds(history_.load_end) * plan_.scenario().fleet.sites;
-    uint64_t packets = 0;
-    for (const auto& [customer, figures] : evidence_.peers.customers) packets += figures.load_offered;
-    const double offered = std::round(packets / site_seconds);
+    const double seconds = to_seconds(history_.load_end);
+    std::vector<double> packets(plan_.scenario().fleet.sites);
+    if (senders_were_down || seconds * packets.size() < 1) return;
+    for (const auto& [customer, figures] : evidence_.peers.customers)
+      packets[plan_.customer(customer).name.site] += figures.load_offered;
+
+    // Each packet's site is drawn by lot, so one site may also fall short by chance; their mean may not.
     const uint64_t wanted = plan_.scenario().load.pps;
-    if (offered >= kLeastLoadOffered * wanted || senders_were_down || site_seconds < 1) return;
-    add("load", {}, {}, fmt::format("the lab offered only {} of {} packets a second", offered, wanted));
+    const double due = wanted * seconds;
+    const double least = std::ranges::min(packets);
+    const double mean = std::reduce(packets.begin(), packets.end()) / packets.size();
+    if (mean >= kLeastLoadOffered * due && least >= std::min(kLeastLoadOffered * due, due - kSigmas * std::sqrt(due))) return;
+    add("load", {}, {},
+        fmt::format("the lab offered only {} of {} packets a second", std::round(least / seconds), wanted));
   }
 
   void check_expectations() {

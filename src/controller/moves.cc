@@ -85,6 +85,10 @@ class Review {
     const std::string& preferred = customer_.config().preferred_host;
     const bool away = !preferred.empty() && !customer_.record.left_preferred && owner_.node != preferred;
     if (away) return Reason::preferred;
+    // A sandbox that was started with no room has been refusing its tables.
+    const proto::ReplicaReport* report = customer_.owner_report();
+    const bool pinched = report && (report->established() < report->sessions() || customer_.move(seat));
+    if (pinched && owner_.node != preferred && !has_room(owner_)) return Reason::crowded;
     return refill_target(Seat::owner) ? Reason::refill : Reason::none;
   }
 
@@ -128,12 +132,15 @@ class Review {
       if (customer_.link(*shadow_) && is_stalled(customer_, *shadow_, node->up_since, now_)) {
         return Reason::unprotected;
       }
-      if (node->usage.memory - node->usage.leaving + customer_.footprint() > capacity(*node)) {
-        return Reason::crowded;
-      }
+      if (!has_room(*shadow_)) return Reason::crowded;
     }
     if (refill_target(Seat::shadow)) return Reason::refill;
     return racks_could_improve(Seat::shadow) ? Reason::racks : Reason::none;
+  }
+
+  [[nodiscard]] bool has_room(const Process& host) const {
+    const Node* node = fleet_.running(host);
+    return !node || node->usage.memory - node->usage.leaving + customer_.footprint() <= capacity(*node);
   }
 
   [[nodiscard]] Company present() const { return {&owner_, shadow_, &gate_}; }
@@ -163,6 +170,7 @@ class Review {
     after[seat] = &target;
     if (reason == Reason::idle_gate) return rack_risk(after, fleet_) <= rack_risk(present(), fleet_);
     if (const std::string* name = named_target(reason)) return target.node == *name;
+    if (reason == Reason::crowded && seat == Seat::owner) return has_room(target);
     if (reason != Reason::racks) return true;
     // When a rack comes back, it is the third rack for everyone. Its gate takes its share, and shadows the
     // rest.

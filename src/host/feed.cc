@@ -10,6 +10,9 @@ constexpr uint64_t kWindowBatches = 256;
 constexpr uint64_t kCrowdedBatches = 48;
 constexpr size_t kMaxBacklogBytes = 1 << 20;
 
+// A follower that crawls may not set its owner's pace.
+constexpr Duration kLongestLag = 2s;
+
 // For a host that is copying, or a shadow that may come back.
 constexpr Duration kSpareTail = 3s;
 
@@ -111,9 +114,10 @@ Feed::Standing Feed::standing_of(Incarnation host) const {
 
 bool Feed::is_crowded(Time now) const {
   return std::ranges::any_of(subscribers_, [&](const Subscriber& subscriber) {
-    return subscriber.state == State::following &&
+    const Journal::Entry* next = journal_.find(subscriber.applied + 1);
+    return subscriber.state == State::following && next != nullptr &&
            journal_.head().index - subscriber.applied > kCrowdedBatches &&
-           now - subscriber.progress_at < ownership::kAloneAfter;
+           now - subscriber.progress_at < ownership::kAloneAfter && now - next->at < kLongestLag;
   });
 }
 

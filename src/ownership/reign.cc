@@ -53,7 +53,24 @@ Liveness Reign::shadow_liveness() const {
   return members_.shadow && !is_promoted() ? liveness(*members_.shadow, shadow_) : Liveness::gone;
 }
 
+// Hosts that stall together, as under overload, wake in any order. Promoting whichever is first would cost a
+// copy for every other customer, and so bring on the next stall.
+void Reign::mind_common_silence(Time now) {
+  if (owner_liveness() == Liveness::up) {
+    common_silence_ = {};
+  } else if (shadow_liveness() != Liveness::up) {
+    common_silence_.since = std::min(common_silence_.since, now);
+  } else if (common_silence_.since != kNever) {
+    auto& [since, granted, grace_until] = common_silence_;
+    const Duration grace = std::min(now - std::exchange(since, kNever), kDownAfter - granted);
+    granted += grace;
+    grace_until = std::max(grace_until, now) + grace;
+  }
+}
+
 bool Reign::fail_over(Time now, Position mark, Attempt settled) {
+  mind_common_silence(now);
+  if (now < common_silence_.grace_until && owner_liveness() != Liveness::gone) return false;
   const Liveness patience = is_shadow_current() ? Liveness::down : Liveness::long_down;
   if (owner_liveness() < patience || shadow_liveness() != Liveness::up) return false;
   // Better no owner for a while than one that undoes a change of config.
@@ -85,9 +102,10 @@ Time Reign::poll(Time now) {
     if (due) seat_.send(process, serve_);
     interval = std::min(interval, &process == &owner() ? kRepeatUrgent : kRepeat);
   });
-  if (interval == Duration::max()) return kNever;
+  const Time grace_ends = common_silence_.grace_until > now ? common_silence_.grace_until : kNever;
+  if (interval == Duration::max()) return grace_ends;
   if (due) repeat_at_ = now + interval;
-  return repeat_at_;
+  return std::min(repeat_at_, grace_ends);
 }
 
 bool Reign::is_calm(Time now) const {

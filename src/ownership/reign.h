@@ -48,6 +48,13 @@ class Reign {
     bool left = false;
   };
 
+  // Within one silence of the owner's.
+  struct CommonSilence {
+    Time since = kNever;  // the shadow has been silent too
+    Duration granted{};
+    Time grace_until{};
+  };
+
   [[nodiscard]] bool is_promoted() const { return serve_.epoch != members_.epoch; }
   [[nodiscard]] Liveness liveness(const Process& process, Host host) const {
     return host.left ? Liveness::gone : seat_.liveness(process);
@@ -61,6 +68,7 @@ class Reign {
   }
   [[nodiscard]] bool is_shadow_current() const { return is_shadow_fit() && !owner_alone_; }
   Host* find(const Process& process);
+  void mind_common_silence(Time now);
 
   Seat seat_;
   Members members_;
@@ -72,6 +80,7 @@ class Reign {
   bool owner_alone_ = false;
   bool standing_in_ = false;
   std::optional<Time> fault_at_;
+  CommonSilence common_silence_;
   Time calm_at_{};
   Time repeat_at_;
 };

@@ -67,6 +67,19 @@ TEST_F(RunningGate, PromotesForGoodAndPassesOnTheMark) {
   EXPECT_FALSE(gate.lets_out(kOwner.incarnation, Epoch{2}));
 }
 
+TEST_F(RunningGate, GivesAnOwnerThatStalledWithItsShadowAMomentToWakeToo) {
+  for (const Process& host : {kOwner, kShadow}) post.set(host, Liveness::down);
+  wait(1ms);
+  wait(1s);
+  post.set(kShadow, Liveness::up);
+  wait(1ms);
+  EXPECT_EQ(*gate.steering().stand_in, kShadow);
+  wait(kDownAfter - 1ms);
+  EXPECT_EQ(gate.epoch(), Epoch{2});
+  wait(1ms);
+  EXPECT_EQ(gate.epoch(), Epoch{3});
+}
+
 TEST_F(RunningGate, IsSlowerToPromoteAShadowThatIsBehind) {
   ASSERT_TRUE(gate.lets_segment_out(kOwner.incarnation, Epoch{2}, {{Epoch{2}, 17}}, /*lone=*/true));
   post.set(kOwner, Liveness::down);

@@ -58,5 +58,25 @@ def test_a_fence_frees_customers_that_wait_for_it(tmp_path):
     assert outcomes(held(tmp_path, "fence")) == ["done"] * 5
 
 
+def test_a_host_with_no_room_withdraws_what_it_cannot_hold(tmp_path):
+    assert outcomes(held(tmp_path, "no-room")) == ["done"]
+
+
+def test_hosts_that_stall_together_set_off_no_failovers(tmp_path):
+    report = play(tmp_path, FILES / "stalls.yaml", "--logs", tmp_path / "logs")
+    assert report["violations"] == []
+    assert [step["bytes_copied"] for step in report["steps"][1:]] == [0] * 6
+    promotions = sum(log.read_text().count("event=promoted") for log in tmp_path.glob("logs/io-*.log"))
+    assert 0 < promotions <= report["steps"][0]["customers_touched"]
+
+
+def test_a_deleted_customers_peers_are_told_through_a_fault(tmp_path):
+    assert outcomes(held(tmp_path, "deletion")) == ["done"] * 4
+
+
+def test_a_site_may_have_no_customers(tmp_path):
+    assert play(tmp_path, "fleet: {controllers: 1, hosts: 2}\ncustomers: []\nrun_s: 1\n")["ok"]
+
+
 def test_floods_harm_nobody_else(tmp_path):
     assert held(tmp_path, "floods")["flood_sent"] > 40_000

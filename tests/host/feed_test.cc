@@ -1,0 +1,41 @@
+#include "host/feed.h"
+
+#include <gtest/gtest.h>
+
+#include "../node/wiretap.h"
+
+namespace perch::host {
+namespace {
+
+constexpr Epoch kEpoch{2};
+constexpr Incarnation kShadow{2};
+constexpr runtime::StreamId kStream{1};
+
+// The batches that an owner with endless work writes in ten seconds, at one a millisecond unless it must
+// wait, when its shadow applies one every `interval`.
+uint64_t batches_written(Duration interval) {
+  node::Wiretap network;
+  Channels channels(Incarnation{1}, network, [](runtime::StreamId) {});
+  Journal journal;
+  journal.reset({kEpoch, 1});
+  Feed feed(CustomerId{1}, journal, channels);
+  feed.on_follow(kStream, kShadow, {.epoch = kEpoch, .have = journal.head()});
+
+  uint64_t applied = 1;
+  for (Duration since{}; since < 10s; since += 1ms) {
+    const Time now = Time{1h} + since;
+    if (!feed.is_crowded(now)) journal.append(now, {kEpoch, journal.head().index + 1}, {});
+    feed.poll(now, kEpoch, kShadow);
+    if (since % interval == 0s) feed.on_applied(now, kStream, {kEpoch, ++applied});
+  }
+  return journal.head().index;
+}
+
+TEST(Feed, WaitsForAShadowThatIsBusyButNotForOneThatCrawlsOrHasStopped) {
+  EXPECT_NEAR(batches_written(2ms), 5000, 100);
+  EXPECT_GT(batches_written(200ms), 7900);
+  EXPECT_GT(batches_written(1h), 9700);
+}
+
+}  // namespace
+}  // namespace perch::host
