@@ -34,7 +34,10 @@ whole table, and nothing but the kernel would have stopped it, along with every 
 | A full host closes any session that grows | A resident's churn would reset it for a newcomer's sake. |
 | A full host closes only sessions that are still sending their first table | Chosen. The host's state is an input in the journal, so the shadow replays the same decision. |
 
-`tests/scenarios/files/no-room.yaml` leaves 4 million routes to one host of 160 MB. NOROOM
+`tests/scenarios/files/no-room.yaml` leaves 4 million routes to one host of 160 MB. Our first version went by the
+sandboxes' own count of their memory, and stopped at 88%. The process then peaked at 179 MB: the count leaves out logs, caches and
+the allocator. It now asks the kernel, and peaked at 145 MB. The controller had moved only shadows off a crowded host, so it now
+also moves owners whose sessions are down.
 
 Not covered: sessions that have sent their tables can still grow to their customers' own limits, and a shadow grows with
 its owner. Only the controller's moves relieve a host of those.

@@ -1,7 +1,5 @@
 #include "daemon/metrics_server.h"
 
-#include <fstream>
-
 #include <absl/cleanup/cleanup.h>
 #include <sys/resource.h>
 
@@ -16,11 +14,9 @@ constexpr Duration kStaleAfter = 5s;
 void measure_process(Metrics& metrics) {
   timespec cpu{};
   clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &cpu);
-  int64_t pages = 0;
-  std::ifstream("/proc/self/statm") >> pages >> pages;  // the second is what is resident
   metrics.add({"cpu_seconds_total", "Processor time of this process."},
               to_seconds(cpu.tv_sec * 1s + cpu.tv_nsec * 1ns));
-  metrics.add({"resident_memory_bytes", "Memory of this process."}, pages * sysconf(_SC_PAGESIZE));
+  metrics.add({"resident_memory_bytes", "Memory of this process."}, runtime::resident_bytes());
   metrics.add({"build_info", "The release that runs."}, 1, "version", PERCH_VERSION);
 }
 

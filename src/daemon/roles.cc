@@ -99,6 +99,7 @@ controller::Options options_for(const NodeConfig& config, Incarnation incarnatio
 
 Result<> run_host(const NodeConfig& config, Incarnation incarnation, EventLoop& loop) {
   node::Settings settings = settings_for(config, incarnation);
+  settings.resident_bytes = runtime::resident_bytes;
   settings.solo_for = config.solo_for;
   settings.previous_crash = take_previous_crash();
   if (settings.previous_crash)

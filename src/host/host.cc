@@ -31,7 +31,7 @@ class Host final : public node::Member {
         channels_(settings.self.incarnation, network,
                   [this](runtime::StreamId stream) { on_channel_closed(stream); }),
         surroundings_{fabric(), channels_, Pacer(settings.copy_bytes_per_s), Pacer(settings.copy_bytes_per_s),
-                      Room(settings.memory_bytes)} {}
+                      Room(settings)} {}
 
  private:
   void on_bundle(Time now, const node::Bundle& bundle) override;

@@ -28,11 +28,6 @@ Replica::Replica(ownership::Seat seat, ownership::Tenure& tenure, config::Router
   tenure_.attach(this);
 }
 
-Replica::~Replica() {
-  tenure_.attach(nullptr);
-  host_.room.recount(memory_bytes_, 0);
-}
-
 bool Replica::on_frame_otherwise(Time now, node::Link& gate, Epoch epoch, const wire::Frame& frame) {
   // A stopped owner gets frames only if the word that the handover is off was lost.
   if (tenure_.serves(gate.incarnation(), epoch) || tenure_.may_stand_in(gate.incarnation(), epoch)) {
@@ -166,9 +161,6 @@ Time Replica::attend(Time now) {
   for (const Time due : {holding_.upload_due_at(), follower_.work_due_at()}) {
     if (due > now) deadline = std::min(deadline, due);
   }
-  const uint64_t before =
-      std::exchange(memory_bytes_, sandbox() != nullptr ? sandbox()->summary().memory_bytes : 0);
-  host_.room.recount(before, memory_bytes_);
   return std::min({deadline, go_by_, tenure_.poll(now)});
 }
 
@@ -221,7 +213,7 @@ uint32_t Replica::work(Time now, uint32_t allowance) {
   if (!upload_due ||
       (!holding_.has_urgent_upload(now) && ++slices_since_upload_ <= (is_behind() ? kBatchesPerChunk : 1))) {
     if (has_own_work(now, allowance > 0)) {
-      holding_.sandbox()->set_host_full(now, host_.room.is_full(), outbox_.output());
+      holding_.sandbox()->set_host_full(now, host_.room.is_full(now), outbox_.output());
       return holding_.sandbox()->work(now, allowance, outbox_.output());
     }
     if (follower_.work_due_at() <= now) {

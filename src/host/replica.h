@@ -13,7 +13,7 @@ namespace perch::host {
 class Replica final : public ownership::Copy {
  public:
   Replica(ownership::Seat seat, ownership::Tenure& tenure, config::Router config, Surroundings& host);
-  ~Replica() override;
+  ~Replica() override { tenure_.attach(nullptr); }
   Replica(const Replica&) = delete;
 
   // False if the gate and this host disagree on the epoch.
@@ -100,7 +100,6 @@ class Replica final : public ownership::Copy {
   Time go_by_ = kNever;
   bool shut_down_ = false;
   uint32_t slices_since_upload_ = 0;
-  uint64_t memory_bytes_ = 0;  // as the host has counted it
 
   std::unique_ptr<sandbox::Counts> tallied_;  // while it is the owner
   node::RateMeter meter_;

@@ -4,6 +4,7 @@
 #include "host/channels.h"
 #include "host/tally.h"
 #include "node/fabric.h"
+#include "node/settings.h"
 #include "sandbox/sandbox.h"
 
 namespace perch::host {
@@ -25,21 +26,29 @@ class Pacer {
   TokenBucket bucket_;
 };
 
-// The memory of all sandboxes, by their own count.
+// Whether the process is about to run out of memory. The controller leaves room, except for sandboxes that
+// have nowhere else to go.
 class Room {
  public:
-  explicit Room(uint64_t host_bytes) : host_bytes_(host_bytes) {}
+  explicit Room(const node::Settings& settings)
+      : limit_bytes_(settings.memory_bytes / 100 * kFullPercent), resident_bytes_(settings.resident_bytes) {}
 
-  void recount(uint64_t before, uint64_t after) { used_ += after - before; }
-
-  // The controller fills a host to 85%, and beyond that only with sandboxes that have nowhere else to go.
-  [[nodiscard]] bool is_full() const { return used_ + kProcessBytes > host_bytes_ / 100 * 88; }
+  bool is_full(Time now) {
+    if (resident_bytes_ && now >= look_at_) {
+      full_ = resident_bytes_() > limit_bytes_;
+      look_at_ = now + kLookEvery;
+    }
+    return full_;
+  }
 
  private:
-  static constexpr uint64_t kProcessBytes = 24 << 20;
+  static constexpr uint64_t kFullPercent = 90;
+  static constexpr Duration kLookEvery = 10ms;
 
-  uint64_t host_bytes_;
-  uint64_t used_ = 0;
+  uint64_t limit_bytes_;
+  std::function<uint64_t()> resident_bytes_;
+  Time look_at_{};
+  bool full_ = false;
 };
 
 // What the replicas of one host share.

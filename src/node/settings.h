@@ -24,6 +24,7 @@ struct Settings {
   size_t bundle_bytes = 8900;
   uint64_t memory_bytes = uint64_t{4} << 30;  // hosts only
   uint64_t copy_bytes_per_s = 40'000'000;     // hosts only, each way
+  std::function<uint64_t()> resident_bytes;   // without it, a host is never full
 
   // Hosts only; see controller/quarantine.h.
   std::optional<Crash> previous_crash;

@@ -2,6 +2,7 @@
 
 #include <cerrno>
 #include <ctime>
+#include <fstream>
 #include <system_error>
 #include <thread>
 
@@ -18,6 +19,12 @@ Time monotonic_now() {
   timespec now{};
   clock_gettime(CLOCK_BOOTTIME, &now);
   return Time(std::chrono::seconds(now.tv_sec) + Duration(now.tv_nsec));
+}
+
+uint64_t resident_bytes() {
+  uint64_t pages = 0;
+  std::ifstream("/proc/self/statm") >> pages >> pages;  // the second is what is resident
+  return pages * sysconf(_SC_PAGESIZE);
 }
 
 uint64_t random_bits() {

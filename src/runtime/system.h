@@ -20,6 +20,8 @@ Time monotonic_now();
 // From the kernel's generator.
 uint64_t random_bits();
 
+uint64_t resident_bytes();
+
 // Beside this program, as in a tarball; then on the PATH; then in the folders that only root's PATH has.
 Result<std::filesystem::path> find_program(std::string_view name);
 
