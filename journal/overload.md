@@ -37,7 +37,8 @@ whole table, and nothing but the kernel would have stopped it, along with every 
 `tests/scenarios/files/no-room.yaml` leaves 4 million routes to one host of 160 MB. Our first version went by the
 sandboxes' own count of their memory, and stopped at 88%. The process then peaked at 179 MB: the count leaves out logs, caches and
 the allocator. It now asks the kernel, and peaked at 145 MB. The controller had moved only shadows off a crowded host, so it now
-also moves owners whose sessions are down.
+also moves owners whose sessions are down. That too went by the count at first, and left one customer for good on a host that the
+controller thought roomy and that thought itself full. A host now says so in its reports.
 
 Not covered: sessions that have sent their tables can still grow to their customers' own limits, and a shadow grows with
 its owner. Only the controller's moves relieve a host of those.

@@ -132,6 +132,7 @@ void Fleet::heard(Node& node, const proto::Report& report, Time now) {
     node.silences[Incarnation{silence.incarnation()}] = std::chrono::milliseconds(silence.for_ms());
     if (silence.gone()) prove_gone(Incarnation{silence.incarnation()});
   }
+  node.full = report.full();
   if (!report.counters().empty()) node.counters = {report.counters().begin(), report.counters().end()};
 }
 

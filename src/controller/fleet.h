@@ -36,6 +36,7 @@ struct Node {
   std::map<std::string, uint64_t> counters;
 
   std::set<CustomerId> customers;  // whose terms or moves name it, or which it holds
+  bool full = false;               // by its own word
   std::set<CustomerId> strays;     // deleted, but it still holds them
   Usage usage;
 

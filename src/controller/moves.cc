@@ -88,7 +88,7 @@ class Review {
     // A sandbox that was started with no room has been refusing its tables.
     const proto::ReplicaReport* report = customer_.owner_report();
     const bool pinched = report && (report->established() < report->sessions() || customer_.move(seat));
-    if (pinched && owner_.node != preferred && !has_room(owner_)) return Reason::crowded;
+    if (pinched && owner_.node != preferred && !can_take_tables(owner_)) return Reason::crowded;
     return refill_target(Seat::owner) ? Reason::refill : Reason::none;
   }
 
@@ -143,6 +143,11 @@ class Review {
     return !node || node->usage.memory - node->usage.leaving + customer_.footprint() <= capacity(*node);
   }
 
+  [[nodiscard]] bool can_take_tables(const Process& host) const {
+    const Node* node = fleet_.running(host);
+    return has_room(host) && !(node && node->full);
+  }
+
   [[nodiscard]] Company present() const { return {&owner_, shadow_, &gate_}; }
 
   // Mere improvements wait until the customer is protected and nothing else is to move.
@@ -170,7 +175,7 @@ class Review {
     after[seat] = &target;
     if (reason == Reason::idle_gate) return rack_risk(after, fleet_) <= rack_risk(present(), fleet_);
     if (const std::string* name = named_target(reason)) return target.node == *name;
-    if (reason == Reason::crowded && seat == Seat::owner) return has_room(target);
+    if (reason == Reason::crowded && seat == Seat::owner) return can_take_tables(target);
     if (reason != Reason::racks) return true;
     // When a rack comes back, it is the third rack for everyone. Its gate takes its share, and shadows the
     // rest.

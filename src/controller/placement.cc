@@ -73,7 +73,8 @@ class Search {
       if (fleet_.cut(other->process(), node.process())) return Misfit::unreachable;
     }
     const bool needs_room = host && !vacancy_.may_overcommit && !customer_.has_copy(node.process());
-    return needs_room && node.usage.memory + footprint_ > capacity(node) ? Misfit::memory : Misfit::none;
+    return needs_room && (node.full || node.usage.memory + footprint_ > capacity(node)) ? Misfit::memory
+                                                                                        : Misfit::none;
   }
 
   [[nodiscard]] Result<Process> best() const {

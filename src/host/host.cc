@@ -318,6 +318,7 @@ void Host::measure(Metrics& metrics) {
 }
 
 void Host::report(Time now, proto::Report& report, bool all) {
+  report.set_full(surroundings_.room.is_full(now));
   if (all) {
     changed_.insert(held_.begin(), held_.end());
     (*report.mutable_counters())["dropped_stale_epoch"] = stale_frames_;
