@@ -19,6 +19,13 @@ std::string attributes_of(const Json& route) {
   return text;
 }
 
+std::string describe_hop(const Json& hop) {
+  std::string text = text_at(hop, hop.contains("address") ? "address" : "kind");
+  if (hop.contains("circuit")) text += " on " + text_at(hop, "circuit");
+  if (hop.contains("label")) text += " over the backbone, label " + text_at(hop, "label");
+  return text;
+}
+
 void print_path(const Json& path) {
   fmt::print("\n{}{}: {}{}{}\n", text_at(path, "status"), path.at("stale") ? ", stale" : "",
              text_at(path, "protocol"), path.contains("peer") ? " from " + text_at(path, "peer") : "",
@@ -27,7 +34,7 @@ void print_path(const Json& path) {
     fmt::print("  {:<14}{}\n", title, text);
   };
   line("why", text_at(path, "reason"));
-  line("next hop", text_at(path, "next_hop"));
+  line("next hop", describe_hop(path.at("next_hop")));
   if (!path.contains("peer")) return;
   line("received", attributes_of(path.at("received")));
   line("import terms", text_at(path, "terms"));
@@ -67,7 +74,7 @@ Json look(const Arguments& arguments, const char* what) {
 void explain(const Arguments& arguments) {
   const Json answer = look(arguments, "explain");
   if (arguments.json) return print_json(answer);
-  fmt::print("{}: {} paths\n", text_at(answer, "prefix"), answer.at("paths").size());
+  fmt::print("{}{}\n", text_at(answer, "prefix"), answer.at("paths").empty() ? " is not in the table" : "");
   for (const Json& path : answer.at("paths")) print_path(path);
   fmt::print("\n");
   const auto advertised = [](const Json& peer) {

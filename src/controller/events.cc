@@ -6,6 +6,7 @@ namespace perch::controller {
 namespace {
 
 constexpr size_t kKept = 20'000;
+constexpr size_t kLookBack = 500;
 
 }  // namespace
 
@@ -18,6 +19,15 @@ void Events::add(Time now, Event event) {
   event.at = now;
   if (recent_.size() == kKept) recent_.pop_front();
   recent_.push_back(std::move(event));
+}
+
+void Events::add_pause(const std::string& customer, Duration pause) {
+  const auto oldest = recent_.rbegin() + static_cast<ptrdiff_t>(std::min(recent_.size(), kLookBack));
+  for (auto event = recent_.rbegin(); event != oldest; ++event) {
+    if (event->customer != customer || (event->seat == Seat::shadow && event->kind != "handover")) continue;
+    if (event->kind == "moved" && event->seat == Seat::owner) event->pause = pause;
+    return;
+  }
 }
 
 }  // namespace perch::controller

@@ -27,6 +27,9 @@ class Events {
  public:
   void add(Time now, Event event);
 
+  // For a move whose end the owner reported before the gate did.
+  void add_pause(const std::string& customer, Duration pause);
+
   [[nodiscard]] const std::deque<Event>& recent() const { return recent_; }
   [[nodiscard]] uint64_t last() const { return last_; }
 

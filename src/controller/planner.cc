@@ -22,10 +22,10 @@ bool is_handing_over(const Customer& customer, Seat seat) {
   return customer.move(seat) && customer.move(seat)->phase == Phase::handover;
 }
 
-// Nothing if the owner's report has overtaken the gate's.
+// Nothing if the owner's report has overtaken the gate's, or if it was another gate that held the frames.
 std::optional<Duration> last_pause(const Customer& customer) {
   const proto::GateReport* report = customer.gate_report(customer.running()->gate);
-  if (!report || Epoch{report->epoch()} != customer.active || report->pause_us() == 0) return std::nullopt;
+  if (!report || Epoch{report->epoch()} != customer.active || customer.move(Seat::gate)) return std::nullopt;
   return report->pause_us() * 1us;
 }
 

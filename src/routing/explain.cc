@@ -25,7 +25,9 @@ ExportReport through_policy(const ExportView& view, const Prefix& prefix, Protoc
   const Policy::Terms matched = match(policy, prefix, attributes);
   ExportReport report{.terms = names_of(policy, matched)};
   if (policy.accepts(matched)) {
-    report.reason = fmt::format("accepted by term {} of the export policy", report.terms.back());
+    report.reason = policy == Policy::accept_all()
+                        ? "nothing filters it"
+                        : fmt::format("accepted by term {} of the export policy", report.terms.back());
     report.offer = {view.rewrite, learned_by, std::move(attributes), policy.edit(matched)};
   } else if (policy.rejecting_term(matched)) {
     report.reason = fmt::format("rejected by term {} of the export policy", report.terms.back());

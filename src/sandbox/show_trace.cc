@@ -167,7 +167,10 @@ class Narrator {
       case Stage::acl_out:
         return describe_acl(*out_->acl_out, packet_);
       case Stage::mtu:
-        return fmt::format("{} bytes of {} on {}", packet_.bytes.size(), trace_.mtu, out_->circuit->name);
+        return fmt::format(
+            "{} bytes, and {} takes {}{}", packet_.bytes.size(), out_->circuit->name, trace_.mtu,
+            packet_.bytes.size() > trace_.mtu && trace_.stages.back() != Stage::mtu ? ", so it is fragmented"
+                                                                                    : "");
       case Stage::neighbour:
         return fmt::format("{} {}", trace_.neighbour,
                            trace_.sent.empty() ? "would have to be asked for" : "is known");

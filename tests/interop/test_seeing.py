@@ -164,6 +164,8 @@ def test_events_give_the_cause_and_duration_of_moves_and_failovers(network):
     second = site.customer("far")["owner"]
     moved = eventually(lambda: told(kind="moved", what="owner", to=second))
     assert (moved["from"], moved["cause"]) == (first, "requested") and 0 < moved["duration_s"] < 60
+    eventually(lambda: any(event["sequence"] == moved["sequence"] and event.get("pause_s", 0) > 0
+                           for event in site.json("events --customer far")["events"]))
 
     eventually(lambda: (far := site.customer("far"))["protected"] and "move" not in far)
     site.kill(second)
