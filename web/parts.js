@@ -5,7 +5,7 @@ import { ago, duration, number, scaled, words } from "./format.js";
 import { html } from "./html.js";
 
 const TONES = {
-  good: ["healthy", "up", "serving", "Established", "best", "multipath", "done", "moved", "protected", "drained"],
+  good: ["healthy", "up", "serving", "Established", "best", "multipath", "done", "moved", "recovered", "drained"],
   busy: ["draining", "copying", "handover", "queued", "starting", "drain"],
   warning: ["degraded", "recovering", "unprotected", "silent", "blocked", "stale", "promoted", "repaired", "filtered",
             "node_down", "drain_blocked", "unconfirmed", "crashed_host", "move_failed"],
@@ -84,6 +84,7 @@ export const eventTable = (site, events, limit) => table(events.slice(-limit).re
   Event: (event) => badge(event.kind),
   Customer: (event) => customerLink(site, event.customer),
   Detail: (event) => event.message,
+  Cause: (event) => event.cause,
   "#Took": (event) => event.duration_s !== undefined && duration(event.duration_s),
   "#Paused": (event) => event.pause_s !== undefined && duration(event.pause_s),
 }, "Nothing has happened under this leader.");

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Times the page over 12 sites of 2,500 customers, from a change of URL until the whole answer is drawn.
+"""Times the page over 12 sites of 2,500 customers, from opening a URL until the whole answer is drawn.
 
 The customers are real sandboxes, placed and shadowed, but all except two a site have no routers and no traffic."""
 
@@ -18,7 +18,7 @@ VIEWS = [
     ("/customers?search=customer-1234-site-7", "12 of 12 sites"),
     ("/customers?search=198.18.4.5", "Customers: 12\n"),
     ("/site/site-7", "owners"),
-    ("/site/site-7/node/host-1", "First page|Next page"),
+    ("/site/site-7/node/host-1", "Next page"),
     ("/site/site-7/customer/branch-0/routes", "best"),
 ]
 
@@ -29,13 +29,10 @@ def customer(site, i):
 
 
 def time_view(page, path, pattern):
-    page.go("/nowhere")
-    page.sees("no such page")
-    page.driver.refresh()  # so that nothing is remembered
-    page.sees("no such page")
+    page.driver.get(page.origin + "/icon.svg")  # so that the page is loaded afresh
     start = time.monotonic()
     page.go(path)
-    eventually(lambda: re.search(pattern, page.texts("main")[0]))
+    eventually(lambda: re.search(pattern, "".join(page.texts("main"))))
     return time.monotonic() - start
 
 

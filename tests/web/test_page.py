@@ -52,6 +52,10 @@ def test_an_operator_drains_a_host_of_another_site_and_undrains_it(page, fleet):
     page.picture("site")
     assert fleet.sites[1].nodes()["host-0"]["drain"]["state"] == "done" and "drain" not in fleet.sites[0].nodes()["host-0"]
 
+    page.find("#node-host-1 button").click()
+    page.sees("it could not finish", "dialog[open]")  # one host cannot hold owners and their shadows
+    page.find("dialog[open] button:not(.primary)").click()
+
     moved = next(event for event in fleet.sites[1]("GET", "/v1/events")["events"] if event["kind"] == "moved")
     page.go(f"/site/site-1/customer/{moved['customer']}/history")
     page.sees(moved["message"], "table")
@@ -60,7 +64,7 @@ def test_an_operator_drains_a_host_of_another_site_and_undrains_it(page, fleet):
     page.sees("It holds nothing")
     page.find("[data-action=undrain]").click()
     page.find("dialog[open] .primary").click()
-    eventually(lambda: "drain" not in fleet.sites[1].nodes()["host-0"])
+    eventually(lambda: fleet.sites[1]("GET", "/v1/drains")["drains"] == [])
 
 
 def test_pages_list_every_customer_of_the_fleet_once(page, fleet):
@@ -124,6 +128,12 @@ def test_what_a_site_or_a_link_says_is_never_markup(page, fleet):
     page.go("/site/site-0/customer/%3Cimg%20src=x%20id=planted%3E")
     page.sees("there is no customer <img src=x id=planted>")
     assert page.texts("#planted") == []
+
+
+def test_a_controller_that_is_down_is_passed_over(page, fleet, tmp_path):
+    (tmp_path / "fleet.yaml").write_text(fleet.file.read_text().replace("api: [", 'api: ["127.0.0.1:1", '))
+    page.sign_in(tmp_path / "fleet.yaml")
+    page.sees("All 2 sites are healthy")
 
 
 def test_a_silent_site_is_shown_as_such_and_holds_nothing_up(page, fleet):

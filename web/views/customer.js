@@ -57,8 +57,8 @@ const circuits = (subject) => html`${panel("Circuits", circuitsOf(subject), (dat
 }))}${panel("Drops", circuitsOf(subject), (data) => dropTable(data.drops))}`;
 
 function nextHop(hop) {
-  if (hop.kind === "backbone") return html`${code(hop.address)} <small>label ${hop.label}</small>`;
-  return html`${code(hop.address ?? hop.kind)} <small>${hop.circuit}</small>`;
+  if (hop.kind === "backbone") return html`${code(hop.address)}&nbsp;<small>label&nbsp;${hop.label}</small>`;
+  return html`${code(hop.address ?? hop.kind)}&nbsp;<small>${hop.circuit}</small>`;
 }
 
 const routeTable = (routes) => table(routes.flatMap(({ prefix, paths }) => paths.map((path, i) => ({ ...path, prefix: i === 0 && prefix }))), {
@@ -83,7 +83,7 @@ function routes({ site, api, view }) {
 }
 
 const history = ({ site, name }) => panel("Moves and failovers under this leader", feed(site, "/v1/events" + query({ customer: name }), { interval: 2000 }),
-  (data) => eventTable(site, data.events.filter((event) => event.customer === name), EVENTS_SHOWN));
+  (data) => eventTable(site, data.events, EVENTS_SHOWN));
 
 function summary(site, customer) {
   const node = (name) => (mayOperate(site) ? nodeLink(site, name) : name ?? "–");

@@ -6,7 +6,8 @@ import { absence, age, badge, customerLink, eventTable, figures, moveTable, node
          toneOf, verdictOf } from "../parts.js";
 import { plot } from "../plot.js";
 
-const MOVES_SHOWN = 8;
+const BRISKLY = { interval: 400 };
+const MOVES_SHOWN = 4;
 const EVENTS_SHOWN = 10;
 const MOST_SQUARES = 160;
 
@@ -39,9 +40,9 @@ function health(site) {
 }
 
 function activity(site, moves) {
-  const drains = nodesOf(site).fresh ? nodesOf(site).data.nodes.map((node) => node.drain).filter(Boolean) : [];
+  const drains = feed(site, "/v1/drains", BRISKLY);
   const unseen = moves.queued + Math.max(moves.in_progress.length - MOVES_SHOWN, 0);
-  return html`${drains.map((drain) => drainProgress(site, drain))}${moveTable(site, moves.in_progress.slice(0, MOVES_SHOWN))}
+  return html`${drains.fresh && drains.data.drains.map((drain) => drainProgress(site, drain))}${moveTable(site, moves.in_progress.slice(0, MOVES_SHOWN))}
     ${note(`${unseen > 0 ? `${number(unseen)} more to come. ` : ""}${number(moves.moves)} moves so far, ${number(moves.moves_failed)} failed, ${scaled(moves.bytes_copied, "B")} copied.`)}`;
 }
 
@@ -54,7 +55,7 @@ function tile(site, node, each) {
     <header><b>${nodeLink(site, node.name)}</b><small>${node.rack}</small>${badge(state)}</header>
     <div class="squares" aria-hidden="true">${squares("owner", node.owners, each)}${squares("shadow", node.shadows, each)}${squares("gate", node.gates, each)}</div>
     <p>${isHost ? `${number(node.owners)} owners · ${number(node.shadows)} shadows` : `${number(node.gates)} gates`}</p>
-    <footer><small>${scaled(node.packets_per_s, "pps")}${isHost && ` · ${Math.round(100 * node.memory_planned_bytes / node.memory_bytes)}% of memory`}</small>
+    <footer><small>${scaled(node.packets_per_s, "pps")}${isHost && ` · ${Math.round(100 * node.memory_planned_bytes / node.memory_bytes)}% full`}</small>
       ${drainButton(site, node)}</footer>
   </article>`;
 }
@@ -73,7 +74,7 @@ export function siteView(site) {
   const nodes = nodesOf(site);
   return html`${health(site)}
     <div class="columns">
-      ${panel("Drains and moves", feed(site, "/v1/moves", { interval: 500 }), (moves) => activity(site, moves))}
+      ${panel("Drains and moves", feed(site, "/v1/moves", BRISKLY), (moves) => activity(site, moves))}
       ${panel("Traffic", nodes, () => plot("pps", { Forwarded: nodes.samples }))}
     </div>
     ${panel("Hosts", nodes, (data) => tiles(site, data.nodes, "host", ["owner", "shadow"]))}
