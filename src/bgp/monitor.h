@@ -12,6 +12,11 @@
 
 namespace perch::bgp {
 
+struct CollectorPath {
+  tcp::Tuple tuple;
+  uint16_t mss = 0;
+};
+
 class Monitor {
  public:
   // Each leaves something to send. `config` is null when the sandbox takes its leave.
@@ -44,11 +49,6 @@ class Monitor {
   }
 
  private:
-  struct Target {
-    tcp::Tuple tuple;
-    uint16_t mss = 0;
-  };
-
   // A session that the collector has been told is up.
   struct Watch {
     PeerKey key;
@@ -71,7 +71,7 @@ class Monitor {
   void walk(Buffer& out, const routing::Table& table);
   void report_figures(Buffer& out, Time now, std::span<const Peer> peers, const routing::Table& table);
 
-  std::optional<Target> wanted_;
+  std::optional<CollectorPath> wanted_;
   tcp::Connection tcp_;
   std::vector<Watch> watches_;  // in order of key
   std::optional<Prefix> walk_;
