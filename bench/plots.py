@@ -1,0 +1,59 @@
+#!/usr/bin/python3
+"""Draws the plots of docs/performance.md from the results beside them. Needs python3-matplotlib."""
+import json
+from pathlib import Path
+from statistics import median
+
+import matplotlib
+from matplotlib.figure import Figure
+
+FOLDER = Path(__file__).resolve().parents[1] / "docs/performance"
+BLUE, GREY, RED = "#1f6fb2", "#9a9a9a", "#c0392b"
+matplotlib.rcParams.update({"svg.fonttype": "none", "svg.hashsalt": "perch", "font.family": "sans-serif",
+                            "axes.spines.top": False, "axes.spines.right": False})
+
+
+def load(name):
+    return json.loads((FOLDER / f"{name}.json").read_text())
+
+
+def plot(name, draw, columns=1):
+    figure = Figure(figsize=(8, 2.8), layout="constrained")
+    draw(figure.subplots(1, columns))
+    figure.savefig(FOLDER / f"{name}.svg", metadata={"Date": None})
+
+
+def rates(all_axes):
+    now, baseline = load("results"), load("baseline")
+    titles = {"host_pps_per_core": "host, bundles", "io_bundled_packets_per_cpu_s": "I/O node, bundles",
+              "io_plain_packets_per_cpu_s": "I/O node, plain VXLAN"}
+    for axes, (key, title) in zip(all_axes, titles.items()):
+        shown = {name: results[key] for name, results in (("baseline", baseline), ("now", now)) if key in results}
+        axes.bar_label(axes.bar(list(shown), [median(runs) / 1e6 for runs in shown.values()],
+                                color=[BLUE if name == "now" else GREY for name in shown]), fmt="%.2f")
+        axes.set_title(title)
+    all_axes[0].axhline(2, color=RED, linestyle="--", label="goal")
+    all_axes[0].legend(frameon=False, loc="upper left", bbox_to_anchor=(0, 0.93))
+    all_axes[0].set_ylabel("million packets/s a core")
+
+
+def handover(axes):
+    prefix = "handover_pause_us_"
+    runs = {int(key[len(prefix):]): each for key, each in load("results").items() if key.removeprefix(prefix).isdigit()}
+    for pauses in zip(*runs.values()):
+        axes.plot(list(runs), pauses, "o-", color=BLUE, alpha=0.7)
+    axes.set(xscale="log", xlabel="routes", ylabel="pause, µs", ylim=(0, None), title="Handover: median of five moves, three runs")
+
+
+def memory(all_axes):
+    titles = {"withdrawal": "table withdrawn at 4 s", "move_away": "table moved away at 4 s", "moves": "1,000 moves, all four hosts"}
+    for axes, (name, title) in zip(all_axes, titles.items()):
+        seconds, hosts = zip(*load(f"{name}-mb"))
+        axes.plot(seconds, [sum(each) if name == "moves" else each[0] for each in hosts], color=BLUE)
+        axes.set(title=title, xlabel="s", ylim=(0, axes.get_ylim()[1] * 1.1))
+    all_axes[0].set_ylabel("resident MB")
+
+
+plot("rates", rates, columns=3)
+plot("handover", handover)
+plot("memory", memory, columns=3)
