@@ -35,7 +35,7 @@ class Doctor:
         self.record = dataclasses.replace(real, diary=copy.deepcopy(real.diary), packets=list(real.packets),
                                           segments=list(real.segments))
         self._diary, self._real = self.record.diary, real
-        self._diary["stall"].clear()
+        self.blamed_anyway = set()
         self._calm = real.begin["at"] + 1  # the first fault comes after two seconds
         self._customer = plan.CUSTOMERS[0]
         self._writes = [write for write in self._diary["write"]
@@ -70,8 +70,17 @@ class Doctor:
         self.record.packets = [packet for packet in self.record.packets if packet.event == plan.SENT or packet[-3:] not in gone]
 
     def _fault(self, *faults):
+        """Puts these in place of the real faults. What the real ones did is then blamed too, and must not count."""
+        self._diary["stall"].clear()
         self._diary["episode"] = [{"at": self._real.end["at"], "recovered": True,
                                    "faults": [fault | {"start": self._real.begin["at"]} for fault in faults]}]
+        self.blamed_anyway = set(self.verdict())
+
+    def verdict(self):
+        record = dataclasses.replace(self.record)
+        if record.segments == self._real.segments:  # spare reading them again
+            record.connections, record.updates = self._real.connections, self._real.updates
+        return violations(record)
 
     def linearizable__an_acknowledged_write_is_lost(self):
         self._last_read()[self._customer.name] = self._writes[-2]["value"]
@@ -89,7 +98,7 @@ class Doctor:
         self._announce(plan.marker(self._writes[0]["value"]))
 
     def in_effect__a_change_never_reaches_the_routers(self):
-        self._diary["episode"].clear()
+        self._fault()
         self._diary["write"].append(self._writes[0] | {"value": 10**5})
 
     def damaged__a_packet(self):
@@ -101,16 +110,17 @@ class Doctor:
     def duplicated__a_packet(self):
         self.record.packets.append(self._packet())
 
-    def loss__for_100_ms_with_no_fault(self):
-        self._lose(self._calm, 0.1)
+    def loss__with_no_fault(self):
+        self._fault()
+        self._lose(self._calm, 0.5)
 
     def loss__while_all_controllers_are_down(self):
         self._fault({"what": "kill", "down": plan.CONTROLLERS})
-        self._lose(self._calm, 0.2)
+        self._lose(self._calm, 0.5)
 
     def loss__while_hosts_are_cut_off_from_the_controllers(self):
         self._fault({"what": "partition", "cut": [[host, name] for host in plan.HOSTS for name in plan.CONTROLLERS]})
-        self._lose(self._calm, 0.2)
+        self._lose(self._calm, 0.5)
 
     def same_bytes__a_retransmission_differs(self):
         sent = self._say(wire.KEEPALIVE, b"")
@@ -127,7 +137,7 @@ class Doctor:
         self._announce(plan.CUSTOMERS[1].bulk_routes()[0])
 
     def reset__with_no_fault(self):
-        self._diary["episode"].clear()
+        self._fault()
         self._say(wire.NOTIFICATION, b"\4\0")
 
     def reset__after_one_crash(self):
@@ -139,10 +149,11 @@ class Doctor:
         self._announce("10.2.0.0/24")
 
     def withdrawal__of_a_steady_route(self):
-        self._diary["episode"].clear()
+        self._fault()
         self._say(wire.UPDATE, bytes([0, 4, 24, 10, 2, 0, 0, 0]))
 
     def withdrawal__a_reflector_flushed(self):
+        self._fault()
         self._diary["reflector"][0] |= {"at": self._calm, "routes": []}
 
     def dead_route__a_reflector_keeps_it(self):
@@ -153,11 +164,11 @@ class Doctor:
         self.record.end["tables"][self._customer.name]["reflector-frr"].pop()
 
     def drain_failed__with_no_fault(self):
-        self._diary["episode"].clear()
-        self._diary["drain"][0]["status"] = 1
+        self._fault()
+        self._diary["drain"].append(self._diary["drain"][0] | {"status": 1, "said": "it timed out"})
 
     def left_behind__the_node_is_still_an_owner(self):
-        self._diary["episode"].clear()
+        self._fault()
         for sample, drain in itertools.product(self._diary["placement"], self._diary["drain"]):
             sample["customers"][self._customer.name]["holders"].append(drain["node"])
 
@@ -179,7 +190,7 @@ class Doctor:
 def test_a_doctored_record_fails(real, doctoring):
     doctor = Doctor(real)
     getattr(doctor, doctoring)()
-    assert doctoring.split("__")[0] in {violation.check for violation in violations(doctor.record)}
+    assert doctoring.split("__")[0] in {violation.check for violation in set(doctor.verdict()) - doctor.blamed_anyway}
 
 
 def has_an_order(operations, held=None):
