@@ -48,6 +48,15 @@ class Api : public testing::Test {
   httplib::SSLClient client{to_string(follower_at.address), kPort};
 };
 
+TEST_F(Api, PagesFromElsewhereMayReadOnlyASiteThatDemandsTokens) {
+  EXPECT_EQ(client.Options("/v1/status")->get_header_value("Access-Control-Allow-Origin"), "*");
+
+  leader = *ApiServer::open(leader_at, nullptr, [](const Request&, const Reply& reply) { reply({}); });
+  httplib::Client plain(to_string(leader_at.address), kPort);
+  EXPECT_FALSE(plain.Options("/v1/status")->has_header("Access-Control-Allow-Origin"));
+  EXPECT_FALSE(plain.Get("/v1/status")->has_header("Access-Control-Allow-Origin"));
+}
+
 TEST_F(Api, ARequestAndItsAnswerPassThroughAFollowerUnchanged) {
   start_leader([](const Request& request, const Reply& reply) {
     reply({.status = 409, .render = [request] {
