@@ -40,5 +40,8 @@ the allocator. It now asks the kernel, and peaked at 145 MB. The controller had 
 also moves owners whose sessions are down. That too went by the count at first, and left one customer for good on a host that the
 controller thought roomy and that thought itself full. A host now says so in its reports.
 
+A refused session is tried again after a minute, even if its sandbox has moved meanwhile. In the last run one customer needed two
+tries, so all was back only 131 s after the crash; stale routes were gone in 12 s.
+
 Not covered: sessions that have sent their tables can still grow to their customers' own limits, and a shadow grows with
 its owner. Only the controller's moves relieve a host of those.

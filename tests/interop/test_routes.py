@@ -242,6 +242,8 @@ def test_no_policy_means_no_routes(backbone):
     del near.neighbour["import_policy"], near.neighbour["export_policy"]
     backbone.start()
     backbone.expect(lambda: customer.peer(near)["received"] == customer.peer(other)["accepted"] == 1)
+    backbone.expect_prefixes(backbone.reflector, B)  # so a leak has had its time
+    assert customer.peer(near)["accepted"] == customer.peer(near)["advertised"] == 0
     assert near.router.prefixes() == other.router.prefixes() == set()
     near.neighbour.update(import_policy="all", export_policy="all")
     backbone.apply()
