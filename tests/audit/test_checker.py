@@ -19,12 +19,20 @@ from .checker.record import load
 pytestmark = pytest.mark.alone
 
 
+def audit(*arguments):
+    done = subprocess.run([sys.executable, "-B", "-m", "audit", *arguments], capture_output=True, text=True,
+                          env=os.environ | {"PYTHONPATH": str(Path(__file__).parents[1])})
+    assert done.returncode == 0, done.stdout + done.stderr
+
+
+def test_controllers_go_on_after_their_clocks_are_set_back():
+    audit("--minutes", "0.02", "--only", "controllers_clocks_step_back")
+
+
 @pytest.fixture(scope="module")
 def real(tmp_path_factory):
     folder = tmp_path_factory.mktemp("audit")
-    done = subprocess.run([sys.executable, "-B", "-m", "audit", "--minutes", "1", "--seed", "1", "--keep", folder],
-                          env=os.environ | {"PYTHONPATH": str(Path(__file__).parents[1])}, capture_output=True, text=True)
-    assert done.returncode == 0, done.stdout + done.stderr
+    audit("--minutes", "1", "--keep", folder)
     return load(folder)
 
 

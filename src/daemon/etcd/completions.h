@@ -6,6 +6,7 @@
 #include <grpcpp/alarm.h>
 #include <grpcpp/completion_queue.h>
 
+#include "daemon/etcd/timer_guard.h"
 #include "runtime/event_loop.h"
 
 namespace perch::daemon::etcd {
@@ -34,6 +35,7 @@ class Completions {
   }
 
   grpc::CompletionQueue queue_;
+  TimerGuard timer_guard_;
   std::jthread thread_;
 };
 

@@ -25,7 +25,8 @@ class Faults:
         common = [self.kill, self.kill, self.power_off, self.pause, self.pause, self.isolate, self.partition,
                   self.partition, self.cut_link, self.loss, self.clock_jump]
         first = self._random.choice(common + [self.empty_disk, self.old_disk, self.full_disk, self.kill_customers_hosts,
-                                              self.kill_controllers, self.kill_everything, self.power_off_and_fence])
+                                              self.kill_controllers, self.kill_everything, self.power_off_and_fence,
+                                              self.controllers_clocks_step_back])
         return [first] + [self._random.choice(common) for _ in range(count - 1)]
 
     def strike(self, fault, undo):
@@ -158,6 +159,16 @@ class Faults:
         node.set_clock(offset_s)
         yield {"node": node.name, "offset_s": offset_s}
         node.set_clock(0)
+
+    @contextlib.contextmanager
+    def controllers_clocks_step_back(self):
+        """As when their time server was wrong. Then one of them restarts, so that the others need their timeouts."""
+        for offset_s in 3 * 3600, 0:
+            for name in plan.CONTROLLERS:
+                self._nodes[name].set_clock(offset_s)
+            time.sleep(1)
+        with self._off([self._victim(plan.CONTROLLERS)]) as facts:
+            yield facts
 
     @contextlib.contextmanager
     def _other_disk(self, old):
