@@ -126,6 +126,20 @@ def test_it_stops_when_a_session_is_reset(backbone, machines):
     assert eventually(lambda: machines.names() == ["host-0"])
 
 
+@pytest.mark.parametrize("lost, skipped, complaint", [
+    ("host-2", "host-2", "is not protected"),
+    ("io-0 io-1", "io-0,io-1", "is not being served"),
+    ("host-2", "io-0", "host-2 is down"),
+])
+def test_it_stops_when_other_nodes_fail(backbone, machines, lost, skipped, complaint):
+    site = backbone.site
+    site.perch("drain host-3 host-4")
+    machines.stays_down = set(lost.split())
+    command = f"for each in {lost}; do echo $each >restart; done; {Machines.COMMAND}; sleep 12"
+    status, output = patch(site, f"--skip {skipped}", command)
+    assert status == 1 and complaint in output and "Stopped with 0 of" in output, output
+
+
 def test_it_takes_no_controller_while_another_is_missing_and_no_host_that_is_needed(backbone, machines):
     site = backbone.site
     stop(site, "controller-2")
