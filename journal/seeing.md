@@ -1,6 +1,6 @@
 # Looking inside a sandbox
 
-Measurements are from a shared machine at a load of 100 to 200 on 32 cores, one run each. All else was argued.
+Measurements are from a shared machine at a load of 40 to 200 on 32 cores, one run each unless said. All else was argued.
 
 ## Pages of routes
 
@@ -16,13 +16,16 @@ Smaller pages would have cost 25 times the round trips. So `host::Pages` keeps t
 
 Pings every 2 ms could not show the gain on that machine. While a million routes were paged through (25 s before, 27 s after), none
 of about 10,000 was lost; the median went from 0.40 ms at rest to 0.53 before, and from 0.51 to 0.57 after; the 99th percentile went from
-3.2 ms to 6.8, and to 6.6. Why that tail remains was not found out; the CLI and the controller were competing for cores.
+3.2 ms to 6.8, and to 6.6. A further run gave 1.9 and 10.2 ms. With the CLI and the controller held to other cores than the host and the gate
+(`taskset`, by hand), the median went from 0.63 to 0.64 ms and the 99th percentile from 1.1 to 3.2. So much of the tail seems to be their
+competing for cores; the rest was not explained.
 `PERCH_INTEROP=full pytest -s tests/interop/test_full_table.py -k paging` repeats it.
 
 ## Trace
 
 A second description of forwarding would drift from the first. So the real `Passage` runs, on a twin of the forwarder with a copy of its
-meters, and notes each stage that it enters. Every packet pays a test of a null pointer at each stage; that was not measured. The first
+meters, and notes each stage that it enters. Every packet pays a test of a null pointer at each stage: the best time of `sandbox_bench forwarding` was 198 to 209 ns
+with the tests and 200 to 214 without, in four runs each. The first
 version dropped every traced packet as `not_for_us`: the sender's MAC that it made up was the one that a site's first customer gets.
 
 ## Explain
