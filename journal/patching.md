@@ -24,6 +24,13 @@ customer can only move within its own, so it went straight to the hosts that wer
 The favour is only a hint, in the leader's memory, up to 1.2 times the mean. What it costs in the length of one drain,
 which now has fewer targets, was not measured.
 
+## Under traffic
+
+Twice by hand, on `perch-lab up` with two sites of ten nodes, 60 customers and 2,000 packets a second, restarting each node by
+SIGTERM. Both runs had no reset and no failed move. The first took 22 s, with nothing reordered; the lab counted 409 packets
+lost, as many as were under way when the nodes were stopped before the lab. The second, stopped in the right order, took 44 s
+and lost none of 1.2 million, but reordered 1,430. A node waited for a core for half of that run, and the cause was not examined.
+
 ## Refill is asked for
 
 Balancing owners all the time was rejected on paper: a host that crashes and returns would at once be given customers
