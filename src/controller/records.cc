@@ -62,9 +62,11 @@ std::string pack(Bytes archive) {
   if (archive.size() < kMinCompressedBytes || archive.size() > kMaxCompressedBytes) {
     return static_cast<char>(kStoreFormat) + std::string(text_of(archive));
   }
-  thread_local const std::unique_ptr<ZSTD_CCtx, size_t (*)(ZSTD_CCtx*)> context(ZSTD_createCCtx(), ZSTD_freeCCtx);
+  thread_local const std::unique_ptr<ZSTD_CCtx, size_t (*)(ZSTD_CCtx*)> context(ZSTD_createCCtx(),
+                                                                                ZSTD_freeCCtx);
   std::string value(1 + ZSTD_compressBound(archive.size()), static_cast<char>(kStoreFormat | kCompressed));
-  const size_t size = ZSTD_compressCCtx(context.get(), &value[1], value.size() - 1, archive.data(), archive.size(), 1);
+  const size_t size =
+      ZSTD_compressCCtx(context.get(), &value[1], value.size() - 1, archive.data(), archive.size(), 1);
   PERCH_CHECK(ZSTD_isError(size) == 0);
   return value.substr(0, 1 + size);
 }
