@@ -481,6 +481,7 @@ components:
         verdict: {enum: [healthy, degraded, down, no_leader]}
         leader: *node
         generation: *count
+        format: *count
         revision: *count
         controllers: &ready {type: object, required: [ready, desired], properties: {ready: *count, desired: *count}}
         hosts: *ready
@@ -589,7 +590,8 @@ components:
         incarnation: {type: [string, "null"]}
         refilling: *flag
         stopping: *flag
-        format_version: *count
+        oldest_format: *count
+        newest_format: *count
         owners: *count
         shadows: *count
         gates: *count

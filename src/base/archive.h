@@ -9,6 +9,9 @@
 //
 // and may ask `Archive::kLoading`, and call `a.require(condition)` to refuse what it cannot work with. Only
 // ordered containers are supported, so equal states give equal bytes. Loading trusts nothing it reads.
+//
+// A field that came with a later format is left out of earlier ones, and is then loaded empty. A class says
+// `a.since(kSomeFormat, field_)`. An aggregate has `Format since(const void* field) const`.
 
 #include <array>
 #include <chrono>
@@ -23,6 +26,7 @@
 #include <boost/pfr/core.hpp>
 
 #include "base/address.h"
+#include "base/format.h"
 #include "base/reader.h"
 #include "base/writer.h"
 
@@ -54,17 +58,39 @@ struct Element<T> {
   using Type = std::pair<typename T::key_type, typename T::mapped_type>;
 };
 
+template <class Archive, class T>
+void each_field(Archive& archive, T& aggregate) {
+  boost::pfr::for_each_field(aggregate, [&](auto& field) {
+    if constexpr (requires { aggregate.since(&field); }) {
+      archive.since(aggregate.since(&field), field);
+    } else {
+      archive(field);
+    }
+  });
+}
+
 }  // namespace archive_detail
 
 class Saver {
  public:
   static constexpr bool kLoading = false;
 
-  explicit Saver(Buffer& out) : out_(out) {}
+  explicit Saver(Buffer& out, Format format = kFormats.newest) : out_(out), format_(format) {}
 
   void operator()(const auto&... values) { (save(values), ...); }
   void require(bool /*condition*/) {}
   Appender& out() { return out_; }
+
+  template <class T>
+  void since(Format first, const T& value) {
+    if (format_ >= first) return save(value);
+    if (value != T{}) needed_ = std::max(needed_, first);
+  }
+
+  [[nodiscard]] Format format() const { return format_; }
+
+  // Later than format() if something had to be left out that was not empty.
+  [[nodiscard]] Format needed() const { return needed_; }
 
  private:
   template <class T>
@@ -96,7 +122,7 @@ class Saver {
     } else if constexpr (std::ranges::range<T>) {
       save_range(value);
     } else {
-      boost::pfr::for_each_field(value, [&](const auto& field) { save(field); });
+      each_field(*this, value);
     }
   }
 
@@ -113,18 +139,28 @@ class Saver {
   }
 
   Appender out_;
+  Format format_;
+  Format needed_ = format_;
 };
 
 class Loader {
  public:
   static constexpr bool kLoading = true;
 
-  explicit Loader(Bytes in) : in_(in) {}
+  explicit Loader(Bytes in, Format format = kFormats.newest) : in_(in), format_(format) {}
 
   void operator()(auto&... values) { (load(values), ...); }
   void require(bool condition) {
     if (!condition) in_.fail();
   }
+
+  template <class T>
+  void since(Format first, T& value) {
+    if (format_ >= first) return load(value);
+    value = T{};
+  }
+
+  [[nodiscard]] Format format() const { return format_; }
   Reader& in() { return in_; }
   [[nodiscard]] bool ok() const { return in_.ok(); }
   [[nodiscard]] bool empty() const { return in_.empty(); }
@@ -176,7 +212,7 @@ class Loader {
     } else if constexpr (std::ranges::range<T>) {
       load_range(value);
     } else {
-      boost::pfr::for_each_field(value, [&](auto& field) { load(field); });
+      each_field(*this, value);
     }
   }
 
@@ -226,6 +262,7 @@ class Loader {
   }
 
   Reader in_;
+  Format format_;
 };
 
 Buffer save(const auto& value) {
@@ -234,10 +271,26 @@ Buffer save(const auto& value) {
   return out;
 }
 
+// Appends what `write(Saver&)` saves, in `wanted` or, if that would lose something, in the first later format
+// that does not. An older reader then refuses it, which is better than being told a part of the truth.
+Format save_whole(Buffer& out, Format wanted, const auto& write) {
+  const size_t start = out.size();
+  Saver saver(out, wanted);
+  write(saver);
+  if (saver.needed() == wanted) return wanted;
+  out.resize(start);
+  return save_whole(out, saver.needed(), write);
+}
+
+Format format_needed(const auto& value) {
+  Buffer scratch;
+  return save_whole(scratch, kFormats.oldest, [&](Saver& saver) { saver(value); });
+}
+
 // Nothing unless `bytes` are exactly one T.
 template <class T>
-std::optional<T> load(Bytes bytes) {
-  Loader loader(bytes);
+std::optional<T> load(Bytes bytes, Format format = kFormats.newest) {
+  Loader loader(bytes, format);
   T value = loader.get<T>();
   if (!loader.ok() || !loader.empty()) return std::nullopt;
   return value;

@@ -64,7 +64,8 @@ class Speaker::State {
   template <class Archive>
   void fields(Archive& archive) {
     archive(peers_, refusals_, recovery_, random_, beat_offset_, revision_, configured_at_, review_at_,
-            next_reader_, next_writer_, running_, host_is_full_, monitor_);
+            next_reader_, next_writer_, running_, host_is_full_);
+    archive.since(kMonitoringFormat, monitor_);
   }
 
   PeerContext context_at(Time now) {

@@ -76,6 +76,10 @@ void nodes(const Arguments& arguments) {
   const auto role = [](const Json& node) {
     return node.value("leader", false) ? "leader" : text_at(node, "role");
   };
+  const auto formats = [](const Json& node) {
+    const std::string oldest = text_at(node, "oldest_format");
+    return node.contains("newest_format") ? oldest + "-" + text_at(node, "newest_format") : oldest;
+  };
   print_list(arguments, "nodes", {},
              {{"NAME", "name"},
               {"ROLE", role},
@@ -89,6 +93,7 @@ void nodes(const Arguments& arguments) {
               {"PPS", "packets_per_s"},
               bytes_column("PLANNED", "memory_planned_bytes"),
               bytes_column("MEMORY", "memory_bytes"),
+              {"FORMATS", formats},
               {"DRAIN", "drain/state"}});
 }
 

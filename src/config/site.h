@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/format.h"
 #include "config/customer.h"
 
 namespace perch::config {
@@ -36,6 +37,7 @@ struct Site {
 
   std::optional<Collector> bmp;
 
+  Format since(const void* field) const { return field == &bmp ? kMonitoringFormat : kFirstFormat; }
   bool operator==(const Site&) const = default;
 };
 

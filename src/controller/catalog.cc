@@ -2,6 +2,7 @@
 
 #include "config/secrets.h"
 #include "controller/dispatch.h"
+#include "controller/site_format.h"
 #include "controller/usage.h"
 
 namespace perch::controller {
@@ -111,6 +112,8 @@ std::optional<Problem> Catalog::find_changes(const Edit& edit, Plan& plan) const
 }
 
 std::optional<Problem> Catalog::check_site(const Edit& edit, const Plan& plan) const {
+  if (const auto usable = check_format(cell_.fleet, kMonitoringFormat); plan.site->bmp && !usable)
+    return Problem{"site.bmp", usable.error().message};
   if (!plan.changes_site || !cell_.site) return std::nullopt;
   // With a new core VNI, a gate that had not heard would put the backbone's frames on one that a customer
   // could then be given.

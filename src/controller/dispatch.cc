@@ -78,7 +78,7 @@ class Dispatcher {
     proto::FromController message;
     proto::Assign& assign = *message.mutable_assign();
     assign.set_customer(raw(customer_.id));
-    if (reported_revision(link) != orders.revision) assign.set_config(archived_config());
+    if (reported_revision(link) != orders.revision) add_config(assign);
     to_proto(term_, *assign.mutable_term());
     node->record.role == Role::io ? fill_for_gate(assign) : fill_for_host(assign, process);
     send(cell_, node->stream, message);
@@ -103,13 +103,16 @@ class Dispatcher {
     assign.set_outage_ms(static_cast<uint32_t>(std::min<Duration>(outage, 24h) / 1ms));
   }
 
-  const std::string& archived_config() {
+  void add_config(proto::Assign& assign) {
     if (config_.empty()) {
       const Customer::Committed& committed = customer_.committed;
-      config_ = text_of(
-          save(config::Router{customer_.id, committed.revision, *committed.site, committed.stored->config}));
+      const config::Router router{customer_.id, committed.revision, *committed.site,
+                                  committed.stored->config};
+      config_format_ =
+          save_whole(config_, cell_.fleet.site_format().format, [&](Saver& out) { out(router); });
     }
-    return config_;
+    assign.set_config(config_.data(), config_.size());
+    assign.set_config_format(raw(config_format_));
   }
 
   void release(Link& link) {
@@ -127,7 +130,8 @@ class Dispatcher {
   Customer& customer_;
   const Term& term_;
   const Process* serving_ = nullptr;
-  std::string config_;
+  Buffer config_;
+  Format config_format_{};
   bool complete_ = true;
 };
 

@@ -111,10 +111,11 @@ Node& Fleet::admit(const proto::Hello& hello, runtime::StreamId stream, Time now
                  .role = hello.role() == proto::ROLE_IO ? Role::io : Role::host,
                  .rack = hello.rack(),
                  .memory_bytes = hello.memory_bytes(),
-                 .format_version = hello.format_version(),
+                 .oldest_format = format_or(hello.oldest_format(), kFirstFormat),
                  .drain = node.record.drain,
                  .solo_for = CustomerId{hello.solo_for()},
-                 .refill = node.record.refill};
+                 .refill = node.record.refill,
+                 .newest_format = format_or(hello.newest_format(), Format{})};
   node.stream = stream;
   return node;
 }
@@ -127,6 +128,7 @@ void Fleet::heard(Node& node, const proto::Report& report, Time now) {
   }
   node.heard_at = now;
   proven_gone_.erase(node.process().incarnation);  // a firewall can refuse a connection too
+  node.writes = report.format() == 0 ? std::nullopt : std::optional(format_or(report.format(), kFirstFormat));
   node.silences.clear();
   for (const auto& silence : report.silences()) {
     node.silences[Incarnation{silence.incarnation()}] = std::chrono::milliseconds(silence.for_ms());

@@ -23,13 +23,19 @@ struct Usage {
   std::map<std::string, int64_t> load_with;  // a host's load, by the node that is its gate or its shadow
 };
 
+struct SiteFormat {
+  Format format = kFormats.newest;
+  Formats possible = kFormats;  // for the config, and for the nodes that have customers
+};
+
 struct Node {
   NodeRecord record;
   runtime::StreamId stream{};  // set once it has sent a complete report on it
   bool up = false;
-  bool favoured = false;  // by the drains that are under way; a hint that a new leader does without
-  bool leaving = false;   // by its present process's own word, so never stored
-  Time heard_at{};        // or when we began to listen
+  bool favoured = false;         // by the drains that are under way; a hint that a new leader does without
+  bool leaving = false;          // by its present process's own word, so never stored
+  std::optional<Format> writes;  // by its latest report
+  Time heard_at{};               // or when we began to listen
   Time up_since{};
   Time arrived_at = Time::min();
   std::map<Incarnation, Duration> silences;
@@ -42,6 +48,9 @@ struct Node {
 
   [[nodiscard]] const std::string& name() const { return record.process.node; }
   [[nodiscard]] const Process& process() const { return record.process; }
+  [[nodiscard]] Formats formats() const {
+    return {record.oldest_format, std::max(record.oldest_format, record.newest_format)};
+  }
   [[nodiscard]] bool is_solo() const { return record.solo_for != CustomerId{}; }
   [[nodiscard]] bool draining() const { return mark() != DrainMark::none; }
 
@@ -97,6 +106,9 @@ class Fleet {
   void fence(Incarnation incarnation) { fenced_.insert(incarnation); }
   [[nodiscard]] const std::set<Incarnation>& fenced() const { return fenced_; }
 
+  [[nodiscard]] const SiteFormat& site_format() const { return site_format_; }
+  void set_site_format(SiteFormat format) { site_format_ = format; }
+
   void forget_all_but(const std::set<Incarnation>& named);
 
  private:
@@ -104,6 +116,7 @@ class Fleet {
   void note_arrival(Node& node, Time now);
 
   Nodes nodes_;
+  SiteFormat site_format_;
   std::set<Incarnation> fenced_;
   std::set<Incarnation> proven_gone_;
   Time listening_since_;

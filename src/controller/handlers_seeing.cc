@@ -1,6 +1,7 @@
 // The requests that a node answers: pings by the owner, and captures by the gates.
 
 #include "controller/handlers.h"
+#include "controller/site_format.h"
 
 namespace perch::controller {
 namespace {
@@ -21,6 +22,8 @@ std::vector<std::string> gates_of(const Customer& customer, const Fleet& fleet) 
 void ping(const Call& call, Reply reply) {
   Customer* customer = call.cell().find(call.names[0]);
   if (!customer) return reply(no_such_customer(call.names[0]));
+  if (const auto usable = check_format(call.cell().fleet, kMonitoringFormat); !usable)
+    return reply(conflict("ping " + usable.error().message));
   const auto body = object_in(call.request, {"to", "source", "size", "ttl", "timeout_ms"});
   if (!body) return reply(body.error());
   call.leader.queries.ask(*customer, "ping", to_text(*body), std::move(reply));
@@ -29,6 +32,8 @@ void ping(const Call& call, Reply reply) {
 void capture(const Call& call, Reply reply) {
   Customer* customer = call.cell().find(call.names[0]);
   if (!customer) return reply(no_such_customer(call.names[0]));
+  if (const auto usable = check_format(call.cell().fleet, kMonitoringFormat); !usable)
+    return reply(conflict("capture " + usable.error().message));
   const auto body = object_in(call.request, {"gate", "from"});
   if (!body) return reply(body.error());
   const Json gate = body->value("gate", Json());

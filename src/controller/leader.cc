@@ -7,6 +7,7 @@
 #include "controller/planner.h"
 #include "controller/reports.h"
 #include "controller/rollback.h"
+#include "controller/site_format.h"
 
 namespace perch::controller {
 namespace {
@@ -45,6 +46,7 @@ Leader::Leader(const Options& options, uint64_t generation, runtime::Network& ne
       polled_at_(network.now()),
       tick_at_(polled_at_),
       lead_at_(polled_at_) {
+  cell.fleet.set_site_format(choose_format(cell));
   cell.log({.kind = "leading", .message = fmt::format("{}, generation {}", options.name, generation)});
 }
 
@@ -53,6 +55,7 @@ void Leader::greet(runtime::StreamId stream, const proto::Hello& hello) {
   proto::FromController message;
   proto::Lead& lead = *message.mutable_lead();
   lead.set_generation(generation);
+  lead.set_format(raw(cell.fleet.site_format().format));
   for (const Incarnation fenced : fences.committed()) lead.add_fenced(raw(fenced));
   lead.set_recovery_updates_per_s(std::max(budget_.share_of(hello.process().node()), 1u));
   quarantine.add_orders(hello.process().node(), lead);
@@ -94,6 +97,7 @@ Node* Leader::admit(runtime::StreamId stream, const proto::Hello& hello) {
   if (node.record != before) {
     cell.save(node);
     fences.forget_unnamed();
+    review_format();
   }
   return &node;
 }
@@ -143,6 +147,7 @@ void Leader::tick(Time now) {
   probes_.tick();
   budget_.tick(cell);
   queries.tick();
+  review_format();
   if (now >= lead_at_) {
     lead_at_ = now + kLeadInterval - kTick / 2;
     for (const auto& [stream, caller] : callers_) greet(stream, caller.hello);
@@ -159,6 +164,16 @@ void Leader::tick(Time now) {
   catalog.vacated().tick();
   end_lapsed_trial(catalog, options.wall_clock());
   cell.to_dispatch.merge(std::exchange(backed_up_, {}));
+}
+
+void Leader::review_format() {
+  const SiteFormat chosen = choose_format(cell);
+  const Format before = cell.fleet.site_format().format;
+  cell.fleet.set_site_format(chosen);
+  if (chosen.format == before) return;
+  cell.log({.kind = "format",
+            .message = fmt::format("the site goes from format {} to {}", raw(before), raw(chosen.format))});
+  lead_at_ = tick_at_ = cell.now();
 }
 
 void Leader::note_changes_of_state() {

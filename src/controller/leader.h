@@ -55,6 +55,7 @@ class Leader {
  private:
   Node* admit(runtime::StreamId stream, const proto::Hello& hello);
   void tick(Time now);
+  void review_format();
   void note_changes_of_state();
   void sweep();
   void plan_some();

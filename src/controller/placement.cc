@@ -22,11 +22,28 @@ constexpr double kSharedGateDiscount = 0.9;
 constexpr double kFavouredShare = 1.2;
 
 // From the least to the most nearly fitting, so that the highest found explains a failure best.
-enum class Misfit : uint8_t { role, quarantine, taken, down, drained, format, unreachable, memory, none };
+enum class Misfit : uint8_t {
+  role,
+  quarantine,
+  taken,
+  down,
+  drained,
+  format,
+  switching,
+  unreachable,
+  memory,
+  none
+};
 
 int64_t load_with(const Node& host, const std::string& partner) {
   const auto found = host.usage.load_with.find(partner);
   return found == host.usage.load_with.end() ? 0 : found->second;
+}
+
+std::string format_mismatch(const Node& node, const Fleet& fleet) {
+  const auto [format, possible] = fleet.site_format();
+  return fmt::format("{} speaks formats {}, but the site is at {}, and its config and busy nodes allow {}",
+                     node.name(), to_string(node.formats()), raw(format), to_string(possible));
 }
 
 struct Census {
@@ -68,8 +85,9 @@ class Search {
     }
     if (!fleet_.up(node.process())) return Misfit::down;
     if (node.draining() && !vacancy_.may_use_drained) return Misfit::drained;
+    if (!node.formats().has(fleet_.site_format().format)) return Misfit::format;
     for (const Node* other : others_) {
-      if (other->record.format_version != node.record.format_version) return Misfit::format;
+      if (other->up && other->writes && !node.formats().has(*other->writes)) return Misfit::switching;
       if (fleet_.cut(other->process(), node.process())) return Misfit::unreachable;
     }
     const bool needs_room = host && !vacancy_.may_overcommit && !customer_.has_copy(node.process());
@@ -80,12 +98,14 @@ class Search {
   [[nodiscard]] Result<Process> best() const {
     std::vector<const Node*> fitting;
     Misfit nearest = Misfit::role;
+    const Node* nearest_node = nullptr;
     for (const auto& [name, node] : fleet_.nodes()) {
       const Misfit found = misfit(node);
+      if (found > nearest) nearest_node = &node;
       nearest = std::max(nearest, found);
       if (found == Misfit::none) fitting.push_back(&node);
     }
-    if (fitting.empty()) return explain(nearest);
+    if (fitting.empty()) return explain(nearest, nearest_node);
 
     const Means means = means_of(fitting);
     const auto rank = [&](const Node* node) {
@@ -163,7 +183,7 @@ class Search {
     return shares_gate ? cost * kSharedGateDiscount : cost;
   }
 
-  [[nodiscard]] Error explain(Misfit nearest) const {
+  [[nodiscard]] Error explain(Misfit nearest, const Node* node) const {
     const char* kind = vacancy_.seat == Seat::gate ? "I/O node" : "host";
     switch (nearest) {
       case Misfit::memory:
@@ -171,7 +191,9 @@ class Search {
       case Misfit::unreachable:
         return fail("no other {} can reach the rest of its term", kind);
       case Misfit::format:
-        return fail("no other {} has its format version", kind);
+        return fail("no other {} will do: {}", kind, format_mismatch(*node, fleet_));
+      case Misfit::switching:
+        return fail("its term has yet to change to the site's format");
       default:
         return fail("no {} is left to be its {}", kind, to_string(vacancy_.seat));
     }
@@ -210,11 +232,13 @@ Result<> check_fit(const Customer& customer, const Vacancy& vacancy, const Node&
                                        "has another seat in its term",
                                        "is not up",
                                        "is drained",
-                                       "has another format version",
+                                       "does not speak the site's format",
+                                       "must wait for the rest of its term to change format",
                                        "cannot reach the rest of its term",
                                        "has too little memory free"};
   const Misfit misfit = Search(customer, vacancy, fleet).misfit(node);
   if (misfit == Misfit::none) return Ok{};
+  if (misfit == Misfit::format) return Error{format_mismatch(node, fleet)};
   return fail("{} {}", node.name(), kReasons[raw(misfit)]);
 }
 

@@ -2,7 +2,7 @@
 
 // Chooses a node for one seat of one customer. journal/placement.md gives the reasons.
 //
-// A node must be up, undrained, of the customer's format and have room. Of those, racks decide first; then a
+// A node must be up, undrained, speak the site's format and have room. Of those, racks decide first; then a
 // copy that is there already; then the cost, which is how much the customer would add to the unevenness of
 // memory and load. The customer must be discharged, so that it is not counted against itself.
 

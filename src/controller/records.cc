@@ -60,27 +60,29 @@ bool decode_entry(const Entry& entry, Stored& stored) {
 
 std::string pack(Bytes archive) {
   if (archive.size() < kMinCompressedBytes || archive.size() > kMaxCompressedBytes) {
-    return static_cast<char>(kStoreFormat) + std::string(text_of(archive));
+    return static_cast<char>(kFormats.newest) + std::string(text_of(archive));
   }
   thread_local const std::unique_ptr<ZSTD_CCtx, size_t (*)(ZSTD_CCtx*)> context(ZSTD_createCCtx(),
                                                                                 ZSTD_freeCCtx);
-  std::string value(1 + ZSTD_compressBound(archive.size()), static_cast<char>(kStoreFormat | kCompressed));
+  std::string value(1 + ZSTD_compressBound(archive.size()),
+                    static_cast<char>(raw(kFormats.newest) | kCompressed));
   const size_t size =
       ZSTD_compressCCtx(context.get(), &value[1], value.size() - 1, archive.data(), archive.size(), 1);
   PERCH_CHECK(ZSTD_isError(size) == 0);
   return value.substr(0, 1 + size);
 }
 
-std::optional<Buffer> unpack(std::string_view value) {
+std::optional<Unpacked> unpack(std::string_view value) {
   if (value.empty()) return std::nullopt;
-  const auto format = static_cast<uint8_t>(value[0]);
+  const auto format = Format(value[0] & ~kCompressed);
+  if (!kFormats.has(format)) return std::nullopt;
   const Bytes rest = bytes_of(value.substr(1));
-  if (format == kStoreFormat) return Buffer(rest.begin(), rest.end());
+  if ((value[0] & kCompressed) == 0) return Unpacked{format, copy_of(rest)};
   const auto size = ZSTD_getFrameContentSize(rest.data(), rest.size());  // its errors are huge
-  if (format != (kStoreFormat | kCompressed) || size > kMaxCompressedBytes) return std::nullopt;
+  if (size > kMaxCompressedBytes) return std::nullopt;
   Buffer archive(size);
   if (ZSTD_decompress(archive.data(), archive.size(), rest.data(), rest.size()) != size) return std::nullopt;
-  return archive;
+  return Unpacked{format, std::move(archive)};
 }
 
 std::string keys::revision(Revision revision) { return fmt::format("{}{}", kRevisions, raw(revision)); }

@@ -56,11 +56,13 @@ struct NodeRecord {
   Role role = Role::host;
   std::string rack;
   uint64_t memory_bytes = 0;
-  uint32_t format_version = 0;
+  Format oldest_format{};
   DrainMark drain = DrainMark::none;
   CustomerId solo_for{};
-  bool refill = false;  // a host is to be given its share; see refills.h
+  bool refill = false;     // a host is to be given its share; see refills.h
+  Format newest_format{};  // unset by a release that spoke only one
 
+  Format since(const void* field) const { return field == &newest_format ? kMonitoringFormat : kFirstFormat; }
   bool operator==(const NodeRecord&) const = default;
 };
 
@@ -148,20 +150,23 @@ std::string audit(uint64_t sequence);
 
 }  // namespace keys
 
-// Leads every value. It must change with any record above, the config model included.
-inline constexpr uint8_t kStoreFormat = 1;
-
+// The format leads every value, and must rise with any record above, the config model included.
+//
 // Between an archive and a value. A large one is compressed, as a transaction of megabytes can cost etcd its
 // leader; see journal/revisions.md.
 std::string pack(Bytes archive);
-std::optional<Buffer> unpack(std::string_view value);
+struct Unpacked {
+  Format format{};
+  Buffer archive;
+};
+std::optional<Unpacked> unpack(std::string_view value);
 
 std::string encode(const auto& record) { return pack(save(record)); }
 
 template <class Record>
 std::optional<Record> decode(std::string_view value) {
-  const auto archive = unpack(value);
-  return archive ? load<Record>(*archive) : std::nullopt;
+  const auto unpacked = unpack(value);
+  return unpacked ? load<Record>(unpacked->archive, unpacked->format) : std::nullopt;
 }
 
 struct Stored {

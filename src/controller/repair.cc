@@ -202,7 +202,6 @@ class Repairer {
     if (preferred && !customer_.record.left_preferred && check_fit(customer_, vacancy, *preferred, fleet_)) {
       return preferred->process();
     }
-    if (!gate) vacancy.excluded = hosts_without_gate();
     auto owner = choose(customer_, vacancy, fleet_);
     if (owner || customer_.record.started == Epoch{}) return owner;
 
@@ -212,20 +211,6 @@ class Repairer {
       return drained;
     vacancy.may_overcommit = true;
     return choose(customer_, vacancy, fleet_);
-  }
-
-  // Those whose format no I/O node has, if any I/O node is up at all.
-  [[nodiscard]] std::vector<std::string> hosts_without_gate() const {
-    std::set<uint32_t> formats;
-    for (const auto& [name, node] : fleet_.nodes()) {
-      if (node.record.role == Role::io && node.up && !node.draining())
-        formats.insert(node.record.format_version);
-    }
-    std::vector<std::string> hosts;
-    for (const auto& [name, node] : fleet_.nodes()) {
-      if (!formats.empty() && !formats.contains(node.record.format_version)) hosts.push_back(name);
-    }
-    return hosts;
   }
 
   [[nodiscard]] std::optional<Process> fresh_shadow(const Process& owner, const Process& gate) const {

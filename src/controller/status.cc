@@ -168,6 +168,7 @@ Json status_view(const Leader& leader) {
   Json status{{"site", cell.site ? Json(cell.site->name) : Json()},
               {"leader", leader.options.name},
               {"generation", leader.generation},
+              {"format", raw(cell.fleet.site_format().format)},
               {"revision", raw(leader.catalog.revision())},
               {"moving", cell.moving.size()},
               {"problems", Json::array()}};

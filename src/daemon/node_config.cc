@@ -171,6 +171,8 @@ NodeConfig read_config(const Value& root, Role role) {
             {"metrics_port", port(config.metrics_port)},
             {"etcd_client_port", port(config.etcd_client_port)},
             {"etcd_peer_port", port(config.etcd_peer_port)},
+            {"oldest_format", number(config.oldest_format, raw(kFormats.oldest), raw(kFormats.newest))},
+            {"newest_format", number(config.newest_format, raw(kFormats.oldest), raw(kFormats.newest))},
             {"bundle_bytes", number(config.bundle_bytes, 1'200, 65'000)},
             {"linger_us", number(config.linger_us, 0, 5'000)},
             {"memory_mb", number(config.memory_mb, 1, 64 << 20)},
@@ -186,6 +188,8 @@ NodeConfig read_config(const Value& root, Role role) {
            {"name", "rack", "address", "controllers"});
   check_place_among_controllers(root, config, role);
   check_ports_differ(root, config, role);
+  if (config.oldest_format > config.newest_format)
+    root.member("oldest_format").reject("is above newest_format");
   if (config.insecure) config.admin_token_sha256.clear();
   if (role == Role::controller && !config.insecure && config.admin_token_sha256.empty())
     root.member("admin_token_sha256", {}, root.mark)

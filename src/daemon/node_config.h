@@ -8,6 +8,7 @@
 
 #include <spdlog/common.h>
 
+#include "base/format.h"
 #include "base/result.h"
 #include "controller/controller.h"
 #include "security/credentials.h"
@@ -29,6 +30,8 @@ struct NodeConfig {
   uint16_t etcd_client_port = 7479;
   uint16_t etcd_peer_port = 7478;
 
+  uint32_t oldest_format = raw(kFormats.oldest);
+  uint32_t newest_format = raw(kFormats.newest);
   uint32_t bundle_bytes = 8900;
   uint32_t linger_us = 300;
   uint32_t memory_mb = 0;  // zero is all that the machine has

@@ -78,6 +78,7 @@ node::Settings settings_for(const NodeConfig& config, Incarnation incarnation) {
   return {.self = {config.name, incarnation, own_endpoint(config)},
           .rack = config.rack,
           .controllers = controllers_at(config, config.port),
+          .formats = {Format(config.oldest_format), Format(config.newest_format)},
           .bundle_bytes = config.bundle_bytes,
           .memory_bytes = config.memory_mb == 0 ? machine_memory_bytes() : uint64_t{config.memory_mb} << 20,
           .copy_bytes_per_s = uint64_t{config.copy_mb_per_s} * 1'000'000,
@@ -160,7 +161,8 @@ Result<> run_node(const NodeConfig& config, Role role) {
                                     role == Role::controller ? kResignWithin : config.drain_timeout_s * 1s);
   if (config.credentials) {
     loop.secure_streams(*config.credentials);
-    spdlog::info("event=certificate expires={:%F}", fmt::gmtime(config.credentials->expiry().time_since_epoch().count()));
+    spdlog::info("event=certificate expires={:%F}",
+                 fmt::gmtime(config.credentials->expiry().time_since_epoch().count()));
   } else {
     spdlog::warn(
         "event=insecure cause=\"node.yaml says so; anybody who can reach this node can command it\"");

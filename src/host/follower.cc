@@ -97,7 +97,7 @@ std::optional<ownership::Marker> Follower::work(Time now) {
 bool Follower::replay_one(Time now) {
   Queued batch = std::move(queue_.front());
   queue_.pop_front();
-  if (const auto replayed = holding_.sandbox()->replay(now, batch.bytes); !replayed) {
+  if (const auto replayed = holding_.sandbox()->replay(now, batch.bytes, host_.spoken); !replayed) {
     spdlog::error("event=replay_failed customer={} epoch={} index={} cause=\"{}\"", raw(customer_),
                   raw(batch.position.epoch), batch.position.index, replayed.error().message);
     holding_.mark_astray();

@@ -17,8 +17,6 @@
 namespace perch::host {
 namespace {
 
-static_assert(sandbox::kFormatVersion == node::kFormatVersion);
-
 constexpr Duration kTurn = 200us;
 constexpr Duration kLongestTurn = 1ms;
 constexpr int kMaxSlicesInTurn = 64;
@@ -30,7 +28,12 @@ class Host final : public node::Member {
       : Member(settings, proto::ROLE_HOST, network),
         channels_(settings.self.incarnation, network,
                   [this](runtime::StreamId stream) { on_channel_closed(stream); }),
-        surroundings_{fabric(), channels_, Pacer(settings.copy_bytes_per_s), Pacer(settings.copy_bytes_per_s),
+        surroundings_{fabric(),
+                      channels_,
+                      format(),
+                      settings.formats,
+                      Pacer(settings.copy_bytes_per_s),
+                      Pacer(settings.copy_bytes_per_s),
                       Room(settings)} {}
 
  private:
@@ -173,7 +176,7 @@ void Host::on_order(Time now, const proto::FromController& order) {
 
 void Host::assign(Time now, const proto::Assign& order) {
   const CustomerId id{order.customer()};
-  auto config = load<config::Router>(bytes_of(order.config()));
+  auto config = config_in(order);
   if (find(id) == nullptr) {
     // The leader takes a report of nothing for a sign that it must send the config.
     if (!config) return mark_changed(id);

@@ -142,7 +142,8 @@ bool Replica::may_go(Time now) const {
 void Replica::write_journal(Time now, bool with_counters) {
   if (with_counters) counters_at_ = now + kCountersInterval;
   const Position position{tenure_.epoch(), holding_.journal().head().index + 1};
-  holding_.journal().append(now, position, holding_.sandbox()->take_journal(now, with_counters));
+  holding_.journal().append(now, position,
+                            holding_.sandbox()->take_journal(now, with_counters, host_.format));
   const wire::Provenance batch{position, sandbox()->config().revision};
   outbox_.on_written(now, batch);
   tenure_.on_wrote(batch);

@@ -55,6 +55,8 @@ class Room {
 struct Surroundings {
   node::Fabric& fabric;
   Channels& channels;
+  const Format& format;  // to write
+  Formats spoken;
   Pacer uploads;
   Pacer downloads;
   Room room;

@@ -9,7 +9,7 @@ constexpr int kWindowChunks = 8;
 }  // namespace
 
 bool Upload::send_chunk(Time now, CustomerId customer, Position position, Surroundings& host) {
-  const auto [bytes, last] = sender_->next(now, kChunkBytes);
+  const auto [bytes, last] = sender_->next(now, kChunkBytes, host.format);
   host.channels.send(stream_,
                      {customer, Chunk{request_, last ? std::optional(position) : std::nullopt, bytes}});
   --credits_;
@@ -30,7 +30,7 @@ Download::~Download() { host_.channels.send(stream_, {customer_, EndCopy{}}); }
 Result<Download::Built> Download::add_chunk(Time now) {
   const Queued chunk = std::move(chunks_.front());
   chunks_.pop_front();
-  auto sandbox = receiver_.add(now, chunk.bytes);
+  auto sandbox = receiver_.add(now, chunk.bytes, host_.spoken);
   if (!sandbox) return sandbox.error();
   if ((*sandbox != nullptr) != chunk.last.has_value()) return fail("the copy ended in the wrong place");
 

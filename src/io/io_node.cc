@@ -131,7 +131,7 @@ void IoNode::assign(Time now, const proto::Assign& order) {
   const ownership::Term term = ownership::from_proto(order.term());
   if (customer.standing == Standing::deleted || term.members.epoch < customer.gate.latest_term()) return;
 
-  const auto config = load<config::Router>(bytes_of(order.config()));
+  const auto config = config_in(order);
   if (config && config->revision > customer.attachment.revision()) {
     if (customer.standing != Standing::dropped) path_.classifier().remove(customer);
     customer.attachment = Attachment(*config);

@@ -19,7 +19,8 @@ proto::Hello hello_of(const Settings& settings, proto::Role role) {
   hello.set_role(role);
   hello.set_rack(settings.rack);
   hello.set_memory_bytes(settings.memory_bytes);
-  hello.set_format_version(kFormatVersion);
+  hello.set_oldest_format(raw(settings.formats.oldest));
+  hello.set_newest_format(raw(settings.formats.newest));
   hello.set_solo_for(raw(settings.solo_for));
   if (settings.previous_crash) {
     hello.mutable_crash()->set_incarnation(raw(settings.previous_crash->incarnation));
@@ -115,8 +116,20 @@ void Member::on_message(runtime::StreamId stream, Bytes message) {
     fabric_.declare_gone(Incarnation{fenced});
   }
   if (order->has_lead() && departure_) departure_->on_lead(now, order->lead().drain());
+  if (order->has_lead()) adopt(format_or(order->lead().format(), kFirstFormat));
   if (order->has_assign()) vouch_for_all_in(order->assign(), fabric_);
   on_order(now, *order);
+}
+
+void Member::adopt(Format site_format) {
+  const Format format = std::clamp(site_format, settings_.formats.oldest, settings_.formats.newest);
+  if (std::exchange(format_, format) != format) report_soon();
+}
+
+std::optional<config::Router> Member::config_in(const proto::Assign& order) const {
+  const Format format = format_or(order.config_format(), kFirstFormat);
+  if (!settings_.formats.has(format)) return std::nullopt;
+  return load<config::Router>(bytes_of(order.config()), format);
 }
 
 void Member::on_closed(runtime::StreamId stream, runtime::CloseReason reason) {
@@ -153,6 +166,7 @@ Time Member::send_report(Time now) {
   const bool all = complete || now >= figures_at_;
   if (all) figures_at_ = now + kFiguresInterval;
   body.set_complete(complete);
+  body.set_format(raw(format_));
   body.set_leaving(departure_.has_value());
   report(now, body, all);
   for (size_t i = 0; all && i < kRejectionNames.size(); ++i)

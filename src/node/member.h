@@ -6,15 +6,14 @@
 
 #include <nlohmann/json_fwd.hpp>
 
+#include "base/archive.h"
 #include "base/result.h"
+#include "config/site.h"
 #include "node/controller_link.h"
 #include "node/departure.h"
 #include "node/fabric.h"
 
 namespace perch::node {
-
-// Of everything that nodes exchange: bundles, signals, copies and journals.
-inline constexpr uint32_t kFormatVersion = 1;
 
 inline constexpr Metrics::Family kPacketsDropped{"packets_dropped_total",
                                                  "Frames that were dropped, by reason."};
@@ -54,7 +53,14 @@ class Member : public runtime::Node {
   [[nodiscard]] runtime::Network& network() const { return network_; }
   Fabric& fabric() { return fabric_; }
 
+  // The site's, or the nearest to it that we speak.
+  [[nodiscard]] const Format& format() const { return format_; }
+
+  // Nothing if it was left out, or cannot be read.
+  [[nodiscard]] std::optional<config::Router> config_in(const proto::Assign& order) const;
+
  private:
+  void adopt(Format site_format);
   Time send_report(Time now);
 
   Settings settings_;
@@ -62,6 +68,7 @@ class Member : public runtime::Node {
   Fabric fabric_;
   ControllerLink controllers_;
   std::optional<Departure> departure_;
+  Format format_ = settings_.formats.oldest;
   bool fenced_ = false;
   bool report_wanted_ = false;
   Time polled_at_{};

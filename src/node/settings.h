@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/format.h"
 #include "ownership/term.h"
 #include "security/identity.h"
 
@@ -21,6 +22,7 @@ struct Settings {
   ownership::Process self;
   std::string rack;
   std::vector<Endpoint> controllers;
+  Formats formats = kFormats;
   size_t bundle_bytes = 8900;
   uint64_t memory_bytes = uint64_t{4} << 30;  // hosts only
   uint64_t copy_bytes_per_s = 40'000'000;     // hosts only, each way

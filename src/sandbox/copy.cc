@@ -25,18 +25,21 @@ CopySender::CopySender(Sandbox& source) : state_(std::make_unique<State>(*source
 
 CopySender::~CopySender() = default;
 
-CopySender::Chunk CopySender::next(Time now, size_t size) {
+CopySender::Chunk CopySender::next(Time now, size_t size, Format format) {
   const Sandbox::State& source = state_->source;
   PERCH_CHECK(source.journal.empty());
   Chunk chunk{Buffer(kHeaderBytes)};
   chunk.last = state_->table.next(size, chunk.bytes);
-  Writer header(chunk.bytes);
-  header.u32(kFormatVersion);
-  header.u32(static_cast<uint32_t>(chunk.bytes.size() - kHeaderBytes));
+  const auto table_bytes = static_cast<uint32_t>(chunk.bytes.size() - kHeaderBytes);
   if (chunk.last) {
-    Saver{chunk.bytes}(input::Configure{source.control.shared_config()}, source.clock(now),
-                       source.forwarder.meters(), source.control);
+    format = save_whole(chunk.bytes, format, [&](Saver& out) {
+      out(input::Configure{source.control.shared_config()}, source.clock(now), source.forwarder.meters(),
+          source.control);
+    });
   }
+  Writer header(chunk.bytes);
+  header.u32(raw(format));
+  header.u32(table_bytes);
   seal(chunk.bytes);
   return chunk;
 }
@@ -51,19 +54,19 @@ CopyReceiver::CopyReceiver() : state_(std::make_unique<State>()) {}
 
 CopyReceiver::~CopyReceiver() = default;
 
-Result<std::unique_ptr<Sandbox>> CopyReceiver::add(Time now, Bytes chunk) {
+Result<std::unique_ptr<Sandbox>> CopyReceiver::add(Time now, Bytes chunk, Formats spoken) {
   const auto content = unseal(chunk);
   if (!content) return fail("a chunk of the copy is damaged");
   Reader header(*content);
-  const uint32_t version = header.u32();
+  const uint32_t format = header.u32();
   const Bytes table_chunk = header.take(header.u32());
   if (!header.ok()) return fail("a chunk of the copy is cut short");
-  if (version != kFormatVersion) return fail("the copy has format {}, not {}", version, kFormatVersion);
+  if (!spoken.has(format)) return fail("the copy has format {}, and we speak {}", format, to_string(spoken));
   auto table = state_->table.add(table_chunk);
   if (!table) return table.error();
   if (!*table) return std::unique_ptr<Sandbox>();
 
-  Loader in(header.rest());
+  Loader in(header.rest(), Format(format));
   const auto config = in.get<input::Configure>().config;
   const auto clock = in.get<Time>();
   auto meters = in.get<forwarding::Meters>();

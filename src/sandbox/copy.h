@@ -21,7 +21,7 @@ class CopySender {
   };
 
   // About `size` bytes, but for the last. Call it between journal batches: has_journal() must be false.
-  Chunk next(Time now, size_t size);
+  Chunk next(Time now, size_t size, Format format = kFormats.newest);
 
   // The routes change so fast that the copy may never end, unless chunks go before the sandbox's other work.
   [[nodiscard]] bool is_outpaced() const;
@@ -37,7 +37,7 @@ class CopyReceiver {
   ~CopyReceiver();
 
   // Null until the last chunk, which yields the sandbox with its forwarding table built.
-  Result<std::unique_ptr<Sandbox>> add(Time now, Bytes chunk);
+  Result<std::unique_ptr<Sandbox>> add(Time now, Bytes chunk, Formats spoken = kFormats);
 
   // As Sandbox::dismantle(), for a copy that is given up.
   bool dismantle();

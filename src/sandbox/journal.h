@@ -3,6 +3,7 @@
 // A journal batch: the format version and where the batch starts; each input, behind the time since the one
 // before; a zero; the outcome; and a seal.
 
+#include "base/format.h"
 #include "base/result.h"
 #include "forwarding/meters.h"
 #include "sandbox/input.h"
@@ -30,7 +31,7 @@ struct Outcome {
 class JournalWriter {
  public:
   void add(const Progress& before, Time time, const Input& input);
-  [[nodiscard]] Buffer close(const Progress& now, const Outcome& outcome);
+  [[nodiscard]] Buffer close(const Progress& now, const Outcome& outcome, Format format);
   [[nodiscard]] bool empty() const { return batch_.empty(); }
 
  private:
@@ -46,6 +47,9 @@ struct Batch {
   Outcome outcome;
 };
 
-Result<Batch> read_batch(Bytes bytes);
+Result<Batch> read_batch(Bytes bytes, Formats spoken = kFormats);
+
+// In a later format, if `format` cannot hold it all.
+Buffer write_batch(const Batch& batch, Format format);
 
 }  // namespace perch::sandbox

@@ -12,6 +12,7 @@
 
 #include <nlohmann/json_fwd.hpp>
 
+#include "base/format.h"
 #include "base/result.h"
 #include "base/time.h"
 #include "config/site.h"
@@ -20,9 +21,6 @@
 #include "wire/frame.h"
 
 namespace perch::sandbox {
-
-// Copies and journals are exchanged only between releases that agree on this.
-inline constexpr uint32_t kFormatVersion = 1;
 
 // Where an owner's frames go.
 struct Output {
@@ -97,13 +95,13 @@ class Sandbox {
   // The inputs since the last batch, with a digest of their outcome. `with_counters` adds the data plane's
   // counters and policers, which followers cannot derive; that makes a batch even if there were no inputs.
   [[nodiscard]] bool has_journal() const;
-  [[nodiscard]] Buffer take_journal(Time now, bool with_counters);
+  [[nodiscard]] Buffer take_journal(Time now, bool with_counters, Format format = kFormats.newest);
 
   // --- As a follower.
 
   // Fails if the batch is malformed or its outcome differs from the owner's. The copy then still forwards,
   // and can restart(), but must not resume.
-  Result<> replay(Time now, Bytes batch);
+  Result<> replay(Time now, Bytes batch, Formats spoken = kFormats);
 
   // Forwards a data packet and changes no journalled state; anything else is dropped.
   void stand_in(Time now, const wire::Frame& frame, wire::FrameSink& out);

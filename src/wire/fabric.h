@@ -14,6 +14,8 @@
 
 namespace perch::wire {
 
+// The format in which bundles last changed, whatever the site is at: a process must be able to say that its
+// predecessor is gone before it has heard from any leader.
 inline constexpr uint8_t kFabricVersion = 1;
 
 enum class BundleKind : uint8_t {

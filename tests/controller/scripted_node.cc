@@ -55,7 +55,7 @@ void ScriptedNode::on_closed(runtime::StreamId stream, runtime::CloseReason) {
 void ScriptedNode::assign(const proto::Assign& order) {
   stage_.on_assign(order);
   const CustomerId id{order.customer()};
-  const auto config = load<config::Router>(bytes_of(order.config()));
+  const auto config = load<config::Router>(bytes_of(order.config()), Format(order.config_format()));
   if (!config && !held_.contains(id)) return void(dropped_.insert(id));
   Holding& holding = held_[id];
   if (config) holding.config = *config;

@@ -96,8 +96,9 @@ std::unique_ptr<runtime::Node> TestSite::boot_node(sim::Machine& machine, proto:
   hello.set_role(role);
   hello.set_rack(shape_.racks == 0 ? machine.name() : fmt::format("rack-{}", index % shape_.racks));
   hello.set_memory_bytes(shape_.host_memory_mb << 20);
-  hello.set_format_version(1 +
-                           static_cast<uint32_t>(std::ranges::count(shape_.newer_format, machine.name())));
+  const bool is_newer = std::ranges::count(shape_.newer_format, machine.name()) != 0;
+  hello.set_oldest_format(raw(is_newer ? after(kFormats.newest) : kFormats.oldest));
+  hello.set_newest_format(raw(is_newer ? after(kFormats.newest) : kFormats.newest));
   std::vector<Endpoint> endpoints;
   for (const Peer& peer : peers_) endpoints.push_back({peer.address, sim::kFabricPort});
   return std::make_unique<ScriptedNode>(std::move(hello), endpoints, machine, stage);

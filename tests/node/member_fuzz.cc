@@ -31,6 +31,7 @@ void assign(runtime::Node& node, bool host_owns) {
   order.mutable_lead();
   node.on_message(kLeader, bytes_of(order.SerializeAsString()));
   order.mutable_assign()->set_customer(1);
+  order.mutable_assign()->set_config_format(raw(kFormats.newest));
   order.mutable_assign()->set_config(std::string(text_of(save(router))));
   ownership::to_proto({{Epoch{2}, kGate, host_owns ? kHost : kOther, host_owns ? kOther : kHost}},
                       *order.mutable_assign()->mutable_term());

@@ -59,6 +59,7 @@ Site::Site(Timeline& timeline, Underlay& underlay, Shape shape, uint64_t seed)
       node::Settings settings{
           .self = {machine.name(), Incarnation{random_.next()}, {machine.address(), kFabricPort}},
           .rack = machine.name(),
+          .formats = shape_.formats.try_emplace(machine.name(), kFormats).first->second,
           .copy_bytes_per_s = shape_.copy_bytes_per_s,
           .introducer = std::make_shared<CheapCredentials>(
               security::Identity{machine.name(), role, machine.address()}, machine.life() / 2)};

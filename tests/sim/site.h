@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/format.h"
 #include "controller/controller.h"
 #include "machine.h"
 #include "support/memory_etcd.h"
@@ -16,6 +17,7 @@ struct Shape {
   int hosts = 3;
   double drift = 0;  // each clock's is drawn from within this much either way
   uint64_t copy_bytes_per_s = 1'000'000;
+  std::map<std::string, Formats> formats;  // of the nodes that do not speak all
 };
 
 class Site {
@@ -29,6 +31,9 @@ class Site {
   [[nodiscard]] const Machines& all() const { return all_; }
   [[nodiscard]] Machine* at(Ipv4Address address) const;
   support::MemoryEtcd& etcd() { return etcd_; }
+
+  // From the node's next start on.
+  void set_formats(const std::string& node, Formats formats) { shape_.formats[node] = formats; }
 
   // As an operator would: asks any controller, and gives up after a while with status 504.
   using Answer = std::function<void(int status, const nlohmann::json& body)>;
