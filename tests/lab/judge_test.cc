@@ -187,5 +187,21 @@ TEST_F(Verdict, FailsARunWithTooMuchMemoryOrTooLittleLoad) {
   EXPECT_THAT(broken(), ElementsAre("memory", "load"));
 }
 
+TEST_F(Verdict, FailsARunInWhichOneSiteGotTooLittleLoad) {
+  const Plan sites{*parse_scenario(R"(
+fleet: {sites: 2}
+customers: [{group: c}]
+load: {pps: 1000}
+steps: [{at_s: 10, drain: [host-0]}]
+)",
+                                   "test"),
+                   1};
+  seen.customers[0].load_offered = 206'000;
+  seen.customers[1].load_offered = 197'000;
+  EXPECT_TRUE(judge(sites, evidence)["ok"]);
+  seen.customers[1].load_offered = 194'000;
+  EXPECT_EQ(judge(sites, evidence)["violations"][0]["promise"], "load");
+}
+
 }  // namespace
 }  // namespace perch::lab
