@@ -25,8 +25,8 @@ def audit(*arguments):
     assert done.returncode == 0, done.stdout + done.stderr
 
 
-def test_controllers_go_on_after_their_clocks_are_set_back():
-    audit("--minutes", "0.02", "--only", "controllers_clocks_step_back")
+def test_a_controller_goes_on_after_its_clock_is_set_back():
+    audit("--minutes", "0.02", "--only", "clock_set_back")
 
 
 @pytest.fixture(scope="module")

@@ -45,7 +45,8 @@ def spells(samples, customer):
 
     times = [-math.inf, *(sample["at"] for sample in samples), math.inf]
     runs = [(list(numbers), nodes) for nodes, numbers in itertools.groupby(range(len(samples)), seats)]
-    found = [Spell(times[numbers[0]], times[numbers[-1] + 2], *nodes) for numbers, nodes in runs]
+    asked = [-math.inf, *(sample["start"] for sample in samples)]
+    found = [Spell(asked[numbers[0]], times[numbers[-1] + 2], *nodes) for numbers, nodes in runs]
     # An owner's epoch is even. If one came and went between two looks, we cannot say where it was.
     epochs = [sample["customers"][customer.name]["epoch"] for sample in samples]
     return found + [Spell(times[n + 1], times[n + 2], FORWARDERS, FORWARDERS)

@@ -5,8 +5,10 @@ import functools
 
 from .. import plan
 from .record import Violation
+from .routing import resets
 
 MOVE_LOSS_S = 0.05
+RECONNECTING_S = 5  # the routers wait up to 4 s after an error
 ONE_GAP_S = 1  # losses closer than this count as one window
 
 
@@ -39,7 +41,14 @@ def windows(packets):
 
 
 def unexcused_windows(record, excuses):
-    allowed = functools.cache(excuses.allow_loss)
+    # A session may time out well after the fault that excuses it, and then takes its routes with it.
+    reset_at = [(customer, at) for customer, _, at, _ in resets(record) if excuses.allow_reset(customer, at)]
+
+    @functools.cache
+    def allowed(customer, at):
+        return excuses.allow_loss(customer, at) or any(
+            whose == customer and -0.05 < at - reset < RECONNECTING_S for whose, reset in reset_at)
+
     return windows(packet for packet in lost(record) if not allowed(plan.CUSTOMERS[packet.customer], round(packet.at, 2)))
 
 

@@ -26,7 +26,7 @@ class Faults:
                   self.partition, self.cut_link, self.loss, self.clock_jump]
         first = self._random.choice(common + [self.empty_disk, self.old_disk, self.full_disk, self.kill_customers_hosts,
                                               self.kill_controllers, self.kill_everything, self.power_off_and_fence,
-                                              self.controllers_clocks_step_back])
+                                              self.clock_set_back])
         return [first] + [self._random.choice(common) for _ in range(count - 1)]
 
     def strike(self, fault, undo):
@@ -161,13 +161,13 @@ class Faults:
         node.set_clock(0)
 
     @contextlib.contextmanager
-    def controllers_clocks_step_back(self):
-        """As when their time server was wrong. Then one of them restarts, so that the others need their timeouts."""
+    def clock_set_back(self):
+        """A controller's, by hours. Then the others restart, so that it needs its timers to find them again."""
+        victim = self._victim(plan.CONTROLLERS)
         for offset_s in 3 * 3600, 0:
-            for name in plan.CONTROLLERS:
-                self._nodes[name].set_clock(offset_s)
+            self._nodes[victim].set_clock(offset_s)
             time.sleep(1)
-        with self._off([self._victim(plan.CONTROLLERS)]) as facts:
+        with self._off([name for name in plan.CONTROLLERS if name != victim]) as facts:
             yield facts
 
     @contextlib.contextmanager
