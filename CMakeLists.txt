@@ -20,9 +20,7 @@ foreach(folder
     src/controller src/host src/io
     src/cli src/daemon
     lab)
-  if(EXISTS ${CMAKE_SOURCE_DIR}/${folder}/CMakeLists.txt)
-    add_subdirectory(${folder})
-  endif()
+  add_subdirectory(${folder})
 endforeach()
 
 if(PERCH_TESTS)

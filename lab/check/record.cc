@@ -10,12 +10,12 @@ namespace {
 // Counters add up and durations are maxima, field by field, so that no new figure can be left out.
 template <class T>
 void merge_fields(T& into, const T& from) {
-  constexpr Overloaded merge{
-      [](uint64_t& a, uint64_t b) { a += b; }, [](Duration& a, Duration b) { a = std::max(a, b); },
-      [](Histogram& a, const Histogram& b) { a.merge(b); },
-      [](std::map<uint32_t, uint64_t>& a, const std::map<uint32_t, uint64_t>& b) {
-        for (const auto& [second, count] : b) a[second] += count;
-      }};
+  constexpr Overloaded merge{[](uint64_t& a, uint64_t b) { a += b; },
+                             [](Duration& a, Duration b) { a = std::max(a, b); },
+                             [](Histogram& a, const Histogram& b) { a.merge(b); },
+                             [](std::map<uint32_t, uint64_t>& a, const std::map<uint32_t, uint64_t>& b) {
+                               for (const auto& [second, count] : b) a[second] += count;
+                             }};
   [&]<size_t... I>(std::index_sequence<I...>) {
     (merge(boost::pfr::get<I>(into), boost::pfr::get<I>(from)), ...);
   }
@@ -38,8 +38,9 @@ uint64_t Figures::backbone_peak_per_s() const {
 }
 
 std::string_view to_string(Incident::Kind kind) {
-  constexpr std::array kNames{"misdelivered", "duplicated",     "corrupted",  "session_reset", "unexplained_update",
-                              "wrong_route",  "stale_accepted", "late_frame", "config_lost"};
+  constexpr std::array kNames{"misdelivered",   "duplicated",         "corrupted",
+                              "session_reset",  "unexplained_update", "wrong_route",
+                              "stale_accepted", "late_frame",         "config_lost"};
   return kNames.at(raw(kind));
 }
 

@@ -38,7 +38,8 @@ class Recorder {
 
   // Counts it, and calls `evidence()` for its text if that is still worth keeping.
   template <class Evidence>
-  void incident(Incident::Kind kind, CustomerIndex customer, Time at, Evidence&& evidence, uint64_t count = 1) {
+  void incident(Incident::Kind kind, CustomerIndex customer, Time at, Evidence&& evidence,
+                uint64_t count = 1) {
     if (count_incident(kind, customer, at, count)) {
       record_.incidents.push_back({kind, customer, since_zero(at), evidence()});
     }
@@ -62,7 +63,8 @@ class Recorder {
   };
 
   Entry& entry(CustomerIndex customer) {
-    if (!customers_[customer]) [[unlikely]] customers_[customer] = std::make_unique<Entry>();
+    if (!customers_[customer]) [[unlikely]]
+      customers_[customer] = std::make_unique<Entry>();
     return *customers_[customer];
   }
   Figures& window_at(Time at) {

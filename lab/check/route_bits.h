@@ -35,7 +35,9 @@ class RouteBits {
   [[nodiscard]] bool test(RouteIndex route, uint64_t Block::*bit) const {
     return (blocks_[route / 64].*bit >> route % 64 & 1) != 0;
   }
-  [[nodiscard]] bool is_wrong(RouteIndex route) const { return (blocks_[route / 64].wrong() >> route % 64 & 1) != 0; }
+  [[nodiscard]] bool is_wrong(RouteIndex route) const {
+    return (blocks_[route / 64].wrong() >> route % 64 & 1) != 0;
+  }
 
   // Calls `change(block, mask)`, where the mask selects the route.
   template <class Change>
@@ -59,7 +61,8 @@ class RouteBits {
 
   [[nodiscard]] std::optional<RouteIndex> first_wrong() const {
     for (size_t i = 0; i < blocks_.size(); ++i) {
-      if (const uint64_t wrong = blocks_[i].wrong()) return i * 64 + static_cast<size_t>(std::countr_zero(wrong));
+      if (const uint64_t wrong = blocks_[i].wrong())
+        return i * 64 + static_cast<size_t>(std::countr_zero(wrong));
     }
     return std::nullopt;
   }

@@ -16,7 +16,8 @@ bool StreamAudit::add(tcp::Sequence sequence, Bytes payload) {
   const size_t forgotten = std::min(payload.size(), behind - std::min(behind, history_.size()));
   const size_t repeated = std::min(payload.size(), behind);
   const Bytes again = payload.subspan(forgotten, repeated - forgotten);
-  if (!again.empty() && !std::ranges::equal(again, Bytes(history_).last(behind - forgotten).first(again.size()))) {
+  if (!again.empty() &&
+      !std::ranges::equal(again, Bytes(history_).last(behind - forgotten).first(again.size()))) {
     return false;
   }
   append(history_, payload.subspan(repeated));

@@ -12,7 +12,9 @@ inline constexpr Vni kFirstCircuitVni{1000};
 
 // --- The core circuit: 100.(64 + site).0.0/16, with the sandboxes in its upper half.
 
-constexpr Ipv4Address core_address(uint32_t site, uint32_t host) { return {0x64400000 + (site << 16) + host}; }
+constexpr Ipv4Address core_address(uint32_t site, uint32_t host) {
+  return {0x64400000 + (site << 16) + host};
+}
 inline constexpr uint32_t kFirstSandboxHost = 0x8001;
 
 constexpr Ipv4Address reflector_address(uint32_t site, PeerIndex reflector) {

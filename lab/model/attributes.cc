@@ -12,7 +12,8 @@ void Attributes::add_community(uint32_t community) {
 }
 
 std::string to_string(const Attributes& attributes) {
-  std::string text = fmt::format("path [{}] origin {}", fmt::join(attributes.as_path, " "), attributes.origin);
+  std::string text =
+      fmt::format("path [{}] origin {}", fmt::join(attributes.as_path, " "), attributes.origin);
   if (attributes.med) text += fmt::format(" med {}", *attributes.med);
   if (attributes.local_pref) text += fmt::format(" local_pref {}", *attributes.local_pref);
   for (const uint32_t community : attributes.communities) {

@@ -85,7 +85,8 @@ json site_config(const Plan& plan, const Underlay& underlay, uint32_t site) {
         switches.push_back(to_string(own[reflector]));
     }
   }
-  if (switches.empty()) switches.push_back(to_string(underlay[site].shards[0].reflectors[0]));  // no customers
+  if (switches.empty())
+    switches.push_back(to_string(underlay[site].shards[0].reflectors[0]));  // no customers
   const json core{{"vni", raw(kCoreVni)},
                   {"switches", switches},
                   {"framing", framing_of(plan)},

@@ -17,11 +17,12 @@ struct Share {
 };
 
 // As in IPFire's location database of October 2022. The last takes what a huge table has no room for.
-constexpr Share kIpv4Lengths[] = {{8, 16},     {9, 13},     {10, 38},     {11, 103},    {12, 301},    {13, 602},
-                                  {14, 1251},  {15, 2196},  {16, 14061},  {17, 8642},   {18, 14268},  {19, 25568},
-                                  {20, 44098}, {21, 53136}, {22, 113728}, {23, 103358}, {24, 587046}, {28, 0}};
-constexpr Share kIpv6Lengths[] = {{28, 307},   {29, 4423}, {30, 1109},  {32, 23046}, {34, 8727},  {36, 6670},
-                                  {38, 4031},  {40, 13572}, {42, 4636}, {44, 16836}, {46, 8780}, {48, 85709}};
+constexpr Share kIpv4Lengths[] = {{8, 16},      {9, 13},      {10, 38},    {11, 103},   {12, 301},
+                                  {13, 602},    {14, 1251},   {15, 2196},  {16, 14061}, {17, 8642},
+                                  {18, 14268},  {19, 25568},  {20, 44098}, {21, 53136}, {22, 113728},
+                                  {23, 103358}, {24, 587046}, {28, 0}};
+constexpr Share kIpv6Lengths[] = {{28, 307},  {29, 4423},  {30, 1109}, {32, 23046}, {34, 8727}, {36, 6670},
+                                  {38, 4031}, {40, 13572}, {42, 4636}, {44, 16836}, {46, 8780}, {48, 85709}};
 
 constexpr uint64_t kIpv6Region = 0x2400ull << 48;  // a /6
 constexpr uint64_t kOctet = 1ull << 56;
@@ -96,7 +97,8 @@ PrefixSpace::PrefixSpace(Family family, uint32_t count, uint64_t seed)
 
 ShortPrefix PrefixSpace::at(uint32_t number) const {
   const auto slot = static_cast<uint32_t>(uint64_t{number} * stride_ % count_);
-  const Length& length = *std::ranges::find_if(lengths_, [&](const Length& l) { return l.first_slot <= slot; });
+  const Length& length =
+      *std::ranges::find_if(lengths_, [&](const Length& l) { return l.first_slot <= slot; });
   const uint64_t value = scramble(slot - length.first_slot, length.length - region_length_, length.key);
   return {address_of(value << (64 - length.length)), length.length, family_};
 }
@@ -109,7 +111,8 @@ std::optional<uint32_t> PrefixSpace::find(const ShortPrefix& prefix) const {
 }
 
 std::optional<uint32_t> PrefixSpace::find(const Length& length, uint64_t offset) const {
-  const uint64_t place = unscramble(offset >> (64 - length.length), length.length - region_length_, length.key);
+  const uint64_t place =
+      unscramble(offset >> (64 - length.length), length.length - region_length_, length.key);
   if (place >= length.count) return std::nullopt;
   return static_cast<uint32_t>((length.first_slot + place) * inverse_stride_ % count_);
 }

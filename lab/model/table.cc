@@ -26,7 +26,8 @@ uint32_t share_of(uint32_t count, double share) { return static_cast<uint32_t>(s
 
 // Never one of ours, a router's or a tag's.
 uint32_t transit_as(Random& random) {
-  return static_cast<uint32_t>(random.chance(0.75) ? 1 + random.below(23'000) : 262'144 + random.below(140'000));
+  return static_cast<uint32_t>(random.chance(0.75) ? 1 + random.below(23'000)
+                                                   : 262'144 + random.below(140'000));
 }
 
 }  // namespace
@@ -56,7 +57,8 @@ std::optional<RouteIndex> Table::find(const ShortPrefix& prefix) const {
 RouteIndex Table::first_of_router(Family family, uint32_t router) const {
   const uint32_t backbone = from_backbone_[raw(family)];
   const uint64_t shared = space(family).size() - backbone;
-  return first_of(family) + backbone + static_cast<uint32_t>((router * shared + all_routers_ - 1) / all_routers_);
+  return first_of(family) + backbone +
+         static_cast<uint32_t>((router * shared + all_routers_ - 1) / all_routers_);
 }
 
 RouteRange Table::routes_of(Family family, Origin origin) const {
@@ -98,7 +100,8 @@ Attributes Table::announced(const AttributeSet& set, Variant variant) const {
     attributes.as_path.push_back(peer_as(set.origin.peer));
   }
   attributes.as_path.push_back(tag_as(set.tag));
-  for (uint64_t hops = 1 + random.below(4); hops > 0; --hops) attributes.as_path.push_back(transit_as(random));
+  for (uint64_t hops = 1 + random.below(4); hops > 0; --hops)
+    attributes.as_path.push_back(transit_as(random));
   attributes.as_path.insert(attributes.as_path.end(), variant % 3, uint32_t{attributes.as_path.back()});
 
   for (uint64_t extra = random.chance(0.5) ? 0 : 1 + random.below(3); extra > 0; --extra) {

@@ -75,14 +75,18 @@ class Table {
   [[nodiscard]] Attributes exported(const AttributeSet& set, Variant variant, uint8_t prefix_length) const;
 
   // Routes with equal keys have equal attributes, wherever they are seen.
-  [[nodiscard]] uint64_t attributes_key(const AttributeSet& set, Variant variant, uint8_t prefix_length) const {
-    return uint64_t{set.first} << 32 | uint64_t{variant} << 8 | (import_.marks(prefix_length) ? prefix_length : 0);
+  [[nodiscard]] uint64_t attributes_key(const AttributeSet& set, Variant variant,
+                                        uint8_t prefix_length) const {
+    return uint64_t{set.first} << 32 | uint64_t{variant} << 8 |
+           (import_.marks(prefix_length) ? prefix_length : 0);
   }
 
   static Variant variant_in(const Attributes& attributes);
 
  private:
-  [[nodiscard]] const PrefixSpace& space(Family family) const { return family == Family::ipv4 ? ipv4_ : ipv6_; }
+  [[nodiscard]] const PrefixSpace& space(Family family) const {
+    return family == Family::ipv4 ? ipv4_ : ipv6_;
+  }
   [[nodiscard]] RouteIndex first_of(Family family) const { return family == Family::ipv4 ? 0 : ipv4_.size(); }
   [[nodiscard]] RouteIndex first_of_router(Family family, uint32_t router) const;
 

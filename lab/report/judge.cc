@@ -232,7 +232,9 @@ class Judge {
     const double due = wanted * seconds;
     const double least = std::ranges::min(packets);
     const double mean = std::reduce(packets.begin(), packets.end()) / packets.size();
-    if (mean >= kLeastLoadOffered * due && least >= std::min(kLeastLoadOffered * due, due - kSigmas * std::sqrt(due))) return;
+    if (mean >= kLeastLoadOffered * due &&
+        least >= std::min(kLeastLoadOffered * due, due - kSigmas * std::sqrt(due)))
+      return;
     add("load", {}, {},
         fmt::format("the lab offered only {} of {} packets a second", std::round(least / seconds), wanted));
   }

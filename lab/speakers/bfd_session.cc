@@ -10,7 +10,8 @@ void BfdSession::on_packet(Time now, const wire::BfdPacket& packet) {
   if (packet.your_discriminator != 0 && packet.your_discriminator != discriminator_) return;
   their_discriminator_ = packet.my_discriminator;
   their_required_interval_ = std::chrono::microseconds(packet.required_rx_us);
-  detect_at_ = now + packet.multiplier * std::max<Duration>(kBfdInterval, std::chrono::microseconds(packet.desired_tx_us));
+  detect_at_ = now + packet.multiplier *
+                         std::max<Duration>(kBfdInterval, std::chrono::microseconds(packet.desired_tx_us));
   if (packet.final) polling_ = false;
   if (packet.poll) final_due_ = true;
   if (send_at_ == kNever) send_at_ = now;
@@ -51,7 +52,9 @@ bool BfdSession::poll(Time now, Link& link) {
   return std::exchange(failed_, false);
 }
 
-Time BfdSession::next_deadline() const { return final_due_ || failed_ ? Time{} : std::min(send_at_, detect_at_); }
+Time BfdSession::next_deadline() const {
+  return final_due_ || failed_ ? Time{} : std::min(send_at_, detect_at_);
+}
 
 Duration BfdSession::desired_interval() const { return state_ == BfdState::up ? kBfdInterval : 1s; }
 

@@ -15,7 +15,8 @@ class Feed::Packer {
   Packer(Buffer& out, Safi safi) : out_(out), safi_(safi) {}
 
   template <class MakePath>
-  void announce(uint64_t key, const Destination& destination, std::optional<Reflection> reflection, MakePath&& path) {
+  void announce(uint64_t key, const Destination& destination, std::optional<Reflection> reflection,
+                MakePath&& path) {
     if (begins_update(key, destination)) {
       path_ = path();
       reflection_ = reflection;
@@ -77,7 +78,8 @@ void Feed::start() {
     if (!carries(customer_, family)) continue;
     walks_.push_back({family, routes_.table().routes_of(family, self_), true});
     for (uint32_t member = 0; member < counterparts_.size(); ++member) {
-      if (member != self_.member) walks_.push_back({family, routes_.table().routes_of_member(family, member)});
+      if (member != self_.member)
+        walks_.push_back({family, routes_.table().routes_of_member(family, member)});
     }
   }
 }
@@ -130,8 +132,8 @@ void Feed::add(Packer& packer, RouteIndex route, bool with_withdrawal) const {
     reflection = {remote != nullptr ? sandbox_address(*remote) : kFarPe,
                   reflector_address(customer_.name.site, self_.peer)};
   }
-  packer.announce(table.attributes_key(set, state.variant, remote != nullptr ? prefix.length : 0), destination,
-                  reflection, [&] { return path_of(set, state.variant, prefix); });
+  packer.announce(table.attributes_key(set, state.variant, remote != nullptr ? prefix.length : 0),
+                  destination, reflection, [&] { return path_of(set, state.variant, prefix); });
 }
 
 const CustomerPlan* Feed::remote_member(Origin origin) const {

@@ -77,7 +77,8 @@ void write_capabilities(Buffer& buffer, const Open& open, Safi safi) {
   };
   if (!open.graceful_restart) return;
   capability(Capability::graceful_restart, [&] {
-    out.u16(static_cast<uint16_t>((open.graceful_notification ? kNotificationBit : 0) | open.restart_time / 1s));
+    out.u16(
+        static_cast<uint16_t>((open.graceful_notification ? kNotificationBit : 0) | open.restart_time / 1s));
     each_family([](const OpenFamily& f) { return f.restartable; },
                 [&](const OpenFamily&, uint8_t flags) { out.u8(flags); });
   });
@@ -99,7 +100,8 @@ Result<std::optional<Message>> next_message(Bytes stream) {
   const size_t size = in.u16();
   const MessageType type{in.u8()};
   if (size < kBgpHeaderBytes || size > kMaxBgpMessageBytes) return fail("a message has {} bytes", size);
-  if (type < MessageType::open || type > MessageType::route_refresh) return fail("a message has type {}", raw(type));
+  if (type < MessageType::open || type > MessageType::route_refresh)
+    return fail("a message has type {}", raw(type));
   if (size > stream.size()) return std::optional<Message>();
   return std::optional(Message{type, in.take(size - kBgpHeaderBytes)});
 }
@@ -140,7 +142,9 @@ void encode_open(Buffer& buffer, const Open& open, Safi safi) {
 }
 
 void encode_notification(Buffer& out, Notification notification) {
-  with_header(out, MessageType::notification, [&] { out.insert(out.end(), {notification.code, notification.subcode}); });
+  with_header(out, MessageType::notification, [&] {
+    out.insert(out.end(), {notification.code, notification.subcode});
+  });
 }
 
 void encode_keepalive(Buffer& out) {

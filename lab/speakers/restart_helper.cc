@@ -29,7 +29,9 @@ void RestartHelper::on_down(Time now, const Open& theirs, Ending ending) {
     const OpenFamily& offer = theirs.families[raw(family)];
     const bool kept = keeps(theirs, ending) && offer.restartable;
     view_.flush(now, family,
-                kept ? View::Flush::stale : ending == Ending::own_crash ? View::Flush::crash : View::Flush::all);
+                kept                          ? View::Flush::stale
+                : ending == Ending::own_crash ? View::Flush::crash
+                                              : View::Flush::all);
     deadlines_[raw(family)] = kept ? now + theirs.restart_time + offer.long_lived : kNever;
   }
   view_.on_session_down(now);

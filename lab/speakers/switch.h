@@ -28,7 +28,8 @@ class Switch {
  public:
   static constexpr size_t kBundleBytes = 8900;
 
-  Switch(LoadFraming framing, wire::Batcher::Send send) : framing_(framing), batcher_(kBundleBytes, std::move(send)) {}
+  Switch(LoadFraming framing, wire::Batcher::Send send)
+      : framing_(framing), batcher_(kBundleBytes, std::move(send)) {}
 
   MutableBytes add_frame(Endpoint to, Vni vni, size_t size) {
     return framing_ == LoadFraming::bundled ? wire::add_bundled_frame(batcher_, to, vni, size)
@@ -53,11 +54,13 @@ class Link final : public wire::FrameSink, public tcp::SegmentSink {
   [[nodiscard]] Endpoint gate() const { return gate_; }
   [[nodiscard]] const wire::Hop& hop() const { return hop_; }
 
-  MutableBytes add_frame(wire::Port port, size_t size) override { return switch_.add_frame(gate_, port.vni, size); }
+  MutableBytes add_frame(wire::Port port, size_t size) override {
+    return switch_.add_frame(gate_, port.vni, size);
+  }
 
   MutableBytes add_segment(const tcp::Tuple& tuple, size_t size) override {
-    return wire::add_ip_frame(*this, hop_, {tuple.local, tuple.remote, wire::Protocol::tcp, 255, wire::kNetworkControl},
-                              size);
+    return wire::add_ip_frame(
+        *this, hop_, {tuple.local, tuple.remote, wire::Protocol::tcp, 255, wire::kNetworkControl}, size);
   }
 
  private:

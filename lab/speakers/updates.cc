@@ -1,4 +1,5 @@
-// UPDATE messages. The decoder forgives nothing: a router that sends what RFC 7606 would have to mend has a bug.
+// UPDATE messages. The decoder forgives nothing: a router that sends what RFC 7606 would have to mend has a
+// bug.
 
 #include <bitset>
 
@@ -47,7 +48,9 @@ constexpr uint8_t flags_of(Code code) {
   }
 }
 
-constexpr bool in_own_fields(Safi safi, Family family) { return safi == Safi::unicast && family == Family::ipv4; }
+constexpr bool in_own_fields(Safi safi, Family family) {
+  return safi == Safi::unicast && family == Family::ipv4;
+}
 
 // --- Decoding.
 
@@ -86,8 +89,10 @@ void read_mp_reach(Reader& in, Safi safi, Update& update) {
   const Bytes address = next_hop.take(address_bytes(*family));
   const bool link_local_follows = *family == Family::ipv6 && next_hop.remaining() == address.size();
   if (!next_hop.ok() || (!next_hop.empty() && !link_local_follows)) return in.fail();
-  const bool mapped = *family == Family::ipv6 && std::ranges::equal(address.first(kIpv4Mapped.size()), kIpv4Mapped);
-  update.extended_next_hop = mapped ? IpAddress::from(Family::ipv4, address.last(4)) : IpAddress::from(*family, address);
+  const bool mapped =
+      *family == Family::ipv6 && std::ranges::equal(address.first(kIpv4Mapped.size()), kIpv4Mapped);
+  update.extended_next_hop =
+      mapped ? IpAddress::from(Family::ipv4, address.last(4)) : IpAddress::from(*family, address);
   in.skip(1);
   read_destinations(in, safi, *family, update.announced_extended);
 }
@@ -177,7 +182,8 @@ Result<std::bitset<256>> read_attributes(Reader in, Safi safi, Update& update) {
 template <class Fill>
 void write_attribute(Buffer& out, Code code, Fill&& fill) {
   const bool may_be_long = code == Code::mp_reach || code == Code::mp_unreach;
-  out.insert(out.end(), {static_cast<uint8_t>(flags_of(code) | (may_be_long ? kExtendedLength : 0)), raw(code)});
+  out.insert(out.end(),
+             {static_cast<uint8_t>(flags_of(code) | (may_be_long ? kExtendedLength : 0)), raw(code)});
   may_be_long ? with_length<uint16_t>(out, fill) : with_length<uint8_t>(out, fill);
 }
 
@@ -185,7 +191,8 @@ void write_number(Buffer& out, Code code, uint32_t value) {
   write_attribute(out, code, [&] { Appender(out).u32(value); });
 }
 
-void write_destinations(Buffer& buffer, Safi safi, std::span<const Destination> destinations, bool withdrawn) {
+void write_destinations(Buffer& buffer, Safi safi, std::span<const Destination> destinations,
+                        bool withdrawn) {
   Appender out(buffer);
   for (const auto& [prefix, label, distinguisher] : destinations) {
     if (safi == Safi::vpn) {
@@ -195,11 +202,13 @@ void write_destinations(Buffer& buffer, Safi safi, std::span<const Destination> 
     } else {
       out.u8(prefix.length);
     }
-    for (int bit = 0; bit < prefix.length; bit += 8) buffer.push_back(static_cast<uint8_t>(prefix.bits >> (56 - bit)));
+    for (int bit = 0; bit < prefix.length; bit += 8)
+      buffer.push_back(static_cast<uint8_t>(prefix.bits >> (56 - bit)));
   }
 }
 
-void write_mp_reach(Buffer& buffer, Safi safi, const IpAddress& next_hop, std::span<const Destination> destinations) {
+void write_mp_reach(Buffer& buffer, Safi safi, const IpAddress& next_hop,
+                    std::span<const Destination> destinations) {
   Appender out(buffer);
   const Family family = destinations.front().prefix.family;
   out.u16(afi_of(family));
@@ -244,7 +253,8 @@ Result<> decode_update(Bytes body, Safi safi, Update& update) {
   Reader in(body);
   Reader withdrawn(in.take(in.u16()));
   const Reader attributes(in.take(in.u16()));
-  if (safi != Safi::unicast && (!withdrawn.empty() || !in.empty())) return fail("plain routes in a VPN session");
+  if (safi != Safi::unicast && (!withdrawn.empty() || !in.empty()))
+    return fail("plain routes in a VPN session");
   if (safi == Safi::unicast && body.size() == 4) update.end_of_rib = Family::ipv4;  // RFC 4724, 2
   read_destinations(withdrawn, safi, Family::ipv4, update.withdrawn);
   read_destinations(in, safi, Family::ipv4, update.announced);
@@ -254,7 +264,8 @@ Result<> decode_update(Bytes body, Safi safi, Update& update) {
   if (!seen) return seen.error();
   const bool announces = !update.announced.empty() || !update.announced_extended.empty();
   const auto has = [&](Code code) { return (*seen)[raw(code)]; };
-  if ((announces && (!has(Code::origin) || !has(Code::as_path))) || (!update.announced.empty() && !has(Code::next_hop))) {
+  if ((announces && (!has(Code::origin) || !has(Code::as_path))) ||
+      (!update.announced.empty() && !has(Code::next_hop))) {
     return fail("an UPDATE lacks a mandatory attribute");
   }
   return Ok{};
@@ -272,7 +283,9 @@ void encode_announcement(Buffer& buffer, Safi safi, const Path& path, std::optio
         write_number(buffer, Code::originator_id, reflection->originator.value);
         write_number(buffer, Code::cluster_list, reflection->cluster.value);
       }
-      if (!plain) write_attribute(buffer, Code::mp_reach, [&] { write_mp_reach(buffer, safi, path.next_hop, destinations); });
+      if (!plain)
+        write_attribute(buffer, Code::mp_reach,
+                        [&] { write_mp_reach(buffer, safi, path.next_hop, destinations); });
       if (path.targets.empty()) return;
       write_attribute(buffer, Code::extended_communities, [&] {
         for (const uint64_t target : path.targets) out.u64(target);

@@ -28,7 +28,8 @@ RouteRange targets_of(const Table& table, const CustomerPlan& customer, Family f
   if (direction == Direction::down) return own;
   const uint64_t eighth = random.below(8);
   if (eighth >= 4 && customer.vpn.size() > 1) {
-    const uint64_t other = (customer.member() + 1 + random.below(customer.vpn.size() - 1)) % customer.vpn.size();
+    const uint64_t other =
+        (customer.member() + 1 + random.below(customer.vpn.size() - 1)) % customer.vpn.size();
     return table.routes_of_member(family, static_cast<uint32_t>(other));
   }
   const RouteRange backbone = table.routes_of(family, Origin{});
@@ -38,7 +39,8 @@ RouteRange targets_of(const Table& table, const CustomerPlan& customer, Family f
 ShortPrefix address_within(const Table& table, const CustomerPlan& customer, RouteRange range, double skew,
                            Random& random) {
   constexpr uint64_t kPrime = 2'654'435'761;  // spreads the ranks over the range, and so over its routers
-  const uint64_t place = (zipf_rank(range.size(), skew, random) * kPrime + (customer.seed >> 32)) % range.size();
+  const uint64_t place =
+      (zipf_rank(range.size(), skew, random) * kPrime + (customer.seed >> 32)) % range.size();
   const ShortPrefix prefix = table.prefix_of(range.begin + static_cast<uint32_t>(place));
   const uint64_t mask = prefix.family == Family::ipv4 ? ~uint64_t{0} << 32 : ~uint64_t{0};
   return {(prefix.bits | random.next() >> prefix.length) & mask, 0, prefix.family};
@@ -90,7 +92,8 @@ MutableBytes add_packet(Customer& customer, PeerIndex from, Family family, size_
   const CustomerPlan& plan = customer.plan();
   Writer out(wire::add_ethernet_frame(link, link.hop(), wire::EtherType::ipv4, wire::kMplsInUdpBytes + size));
   wire::write_mpls_in_udp(
-      out, {reflector_address(plan.name.site, from), sandbox_address(plan), 0, {sandbox_label(plan), 255}}, size);
+      out, {reflector_address(plan.name.site, from), sandbox_address(plan), 0, {sandbox_label(plan), 255}},
+      size);
   return out.extend(size);
 }
 

@@ -14,16 +14,20 @@ constexpr uint8_t kTtl = 64;
 }  // namespace
 
 IpAddress address_in(const ShortPrefix& destination) {
-  if (destination.family == Family::ipv4) return IpAddress::from({static_cast<uint32_t>(destination.bits >> 32)});
+  if (destination.family == Family::ipv4)
+    return IpAddress::from({static_cast<uint32_t>(destination.bits >> 32)});
   IpAddress address{Family::ipv6};
   store_be(address.octets.data(), destination.bits);
   address.octets.back() = 2;
   return address;
 }
 
-ShortPrefix shorten(const IpAddress& address) { return {load_be<uint64_t>(address.octets.data()), 0, address.family}; }
+ShortPrefix shorten(const IpAddress& address) {
+  return {load_be<uint64_t>(address.octets.data()), 0, address.family};
+}
 
-void write_packet(MutableBytes room, const IpAddress& source, const ShortPrefix& destination, const Stamp& stamp) {
+void write_packet(MutableBytes room, const IpAddress& source, const ShortPrefix& destination,
+                  const Stamp& stamp) {
   const wire::IpHeader header{source, address_in(destination), wire::Protocol::udp, kTtl};
   const size_t udp_size = room.size() - wire::ip_header_bytes(destination.family);
   Writer out(room);
@@ -37,7 +41,8 @@ void write_packet(MutableBytes room, const IpAddress& source, const ShortPrefix&
 
   // The padding adds nothing to the sum.
   const MutableBytes udp = room.last(udp_size).first(wire::kUdpHeaderBytes + kStampBytes);
-  const uint16_t sum = wire::pseudo_header(source, header.destination, header.protocol, udp_size).add(udp).finish();
+  const uint16_t sum =
+      wire::pseudo_header(source, header.destination, header.protocol, udp_size).add(udp).finish();
   store_be<uint16_t>(&udp[6], sum == 0 ? 0xffff : sum);
 }
 

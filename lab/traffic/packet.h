@@ -24,7 +24,8 @@ IpAddress address_in(const ShortPrefix& destination);
 ShortPrefix shorten(const IpAddress& address);
 
 // Fills the room, which is the size of the IP packet.
-void write_packet(MutableBytes room, const IpAddress& source, const ShortPrefix& destination, const Stamp& stamp);
+void write_packet(MutableBytes room, const IpAddress& source, const ShortPrefix& destination,
+                  const Stamp& stamp);
 
 struct StampedPacket {
   Stamp stamp;

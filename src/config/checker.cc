@@ -7,7 +7,9 @@ constexpr size_t kMaxNameLength = 63;
 constexpr size_t kMaxSwitches = 256;
 constexpr Asn kAsTrans = 23456;  // RFC 6793
 
-bool is_alphanumeric(char c) { return (c >= '0' && c <= '9') || (c >= 'a' && c <= 'z') || (c >= 'A' && c <= 'Z'); }
+bool is_alphanumeric(char c) {
+  return (c >= '0' && c <= '9') || (c >= 'a' && c <= 'z') || (c >= 'A' && c <= 'Z');
+}
 
 }  // namespace
 
@@ -39,9 +41,10 @@ void Checker::hold_time(std::string_view key, uint16_t hold_s) {
 }
 
 void Checker::unicast(std::string_view key, const IpAddress& address) {
-  const bool reserved = address.family == Family::ipv4 && (address.octets[0] == 0 || address.octets[0] >= 240);
-  require(!address.is_unspecified() && !address.is_multicast() && !reserved, key, "{} is not a unicast address",
-          address);
+  const bool reserved =
+      address.family == Family::ipv4 && (address.octets[0] == 0 || address.octets[0] >= 240);
+  require(!address.is_unspecified() && !address.is_multicast() && !reserved, key,
+          "{} is not a unicast address", address);
 }
 
 void Checker::host_of(std::string_view key, const IpAddress& address, const Prefix& subnet) {
@@ -55,7 +58,8 @@ void Checker::host_of(std::string_view key, const IpAddress& address, const Pref
 }
 
 void Checker::network(std::string_view key, const Prefix& prefix) {
-  require(prefix == prefix.network(), key, "{} has host bits set; its network is {}", prefix, prefix.network());
+  require(prefix == prefix.network(), key, "{} has host bits set; its network is {}", prefix,
+          prefix.network());
 }
 
 void Checker::switches(const std::vector<Endpoint>& switches) {

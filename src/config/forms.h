@@ -72,12 +72,12 @@ struct Form<T> {
   static std::string expected() { return fmt::format("one of {}", fmt::join(kWords<T>, ", ")); }
 };
 
-#define PERCH_TEXT_FORM(Type, parser, description)                              \
-  template <>                                                                   \
-  struct Form<Type> {                                                           \
+#define PERCH_TEXT_FORM(Type, parser, description)                                   \
+  template <>                                                                        \
+  struct Form<Type> {                                                                \
     static std::optional<Type> parse(std::string_view text) { return parser(text); } \
-    static std::string print(const Type& value) { return to_string(value); }    \
-    static std::string expected() { return description; }                       \
+    static std::string print(const Type& value) { return to_string(value); }         \
+    static std::string expected() { return description; }                            \
   }
 PERCH_TEXT_FORM(Ipv4Address, Ipv4Address::parse, "an IPv4 address");
 PERCH_TEXT_FORM(IpAddress, IpAddress::parse, "an IP address");

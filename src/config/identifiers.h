@@ -28,7 +28,6 @@ struct LargeCommunity {
 // RFC 4364, 4.2. Written "64500:7" or "192.0.2.1:7".
 enum class RouteDistinguisher : uint64_t {};
 
-
 enum class Label : uint32_t {};
 inline constexpr uint32_t kMaxLabel = (1 << 20) - 1;
 

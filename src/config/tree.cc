@@ -2,10 +2,10 @@
 
 #include "config/tree.h"
 
-#include <yaml.h>
-
 #include <algorithm>
 #include <map>
+
+#include <yaml.h>
 
 #include "base/bytes.h"
 #include "base/check.h"
@@ -46,7 +46,8 @@ class Events {
   [[nodiscard]] Problem problem() const {
     Problem problem{"", parser_.problem ? parser_.problem : "out of memory", line_at(parser_.problem_mark)};
     if (parser_.error == YAML_READER_ERROR)
-      problem.line = 1 + static_cast<uint32_t>(std::ranges::count(text_.substr(0, parser_.problem_offset), '\n'));
+      problem.line =
+          1 + static_cast<uint32_t>(std::ranges::count(text_.substr(0, parser_.problem_offset), '\n'));
     if (parser_.context)
       problem.message += fmt::format(" {} from line {}", parser_.context, line_at(parser_.context_mark));
     return problem;

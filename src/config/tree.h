@@ -9,7 +9,8 @@
 
 namespace perch::config {
 
-// A YAML or JSON document, with the line of each part. Scalars stay text, as only the schema knows their type.
+// A YAML or JSON document, with the line of each part. Scalars stay text, as only the schema knows their
+// type.
 class Tree {
  public:
   enum class Kind : uint8_t { null, scalar, list, map };

@@ -27,7 +27,8 @@ class CustomerChecker {
     check_.within("vpn", [&] { check_vpn(c.vpn); });
     check_.each("circuits", c.circuits, kMaxCircuits, [&](const auto& item) { check_circuit(item); });
     check_.each("neighbours", c.neighbours, kMaxNeighbours, [&](const auto& item) { check_neighbour(item); });
-    check_.each("static_routes", c.static_routes, kMaxStaticRoutes, [&](const auto& item) { check_route(item); });
+    check_.each("static_routes", c.static_routes, kMaxStaticRoutes,
+                [&](const auto& item) { check_route(item); });
     check_.range("max_paths", c.max_paths, 1, kMaxPaths);
     check_.within("limits", [&] { check_limits(c.limits); });
     if (!c.preferred_host.empty()) check_.name("preferred_host", c.preferred_host);
@@ -73,7 +74,9 @@ class CustomerChecker {
     check_.unique("vni", vnis_, raw(circuit.vni));
     check_.switches(circuit.switches);
     check_.require(!circuit.addresses.empty(), "addresses", "needs at least one address");
-    check_.each("addresses", circuit.addresses, kMaxAddresses, [&](const Prefix& ours) { add_subnet({ours, &circuit}); });
+    check_.each("addresses", circuit.addresses, kMaxAddresses, [&](const Prefix& ours) {
+      add_subnet({ours, &circuit});
+    });
     check_.range("mtu", circuit.mtu, has_family(circuit, Family::ipv6) ? 1280 : 576, 9000);
     check_.reference("acl_in", circuit.acl_in, filters_.acls, "acls");
     check_.reference("acl_out", circuit.acl_out, filters_.acls, "acls");
@@ -87,7 +90,9 @@ class CustomerChecker {
     if (const auto after = subnets_.lower_bound(network.address);
         after != subnets_.end() && network.contains(after->first))
       other = &after->second;
-    if (other) check_.require(false, "", "{} overlaps {} on circuit {}", subnet.ours, other->ours, other->circuit->name);
+    if (other)
+      check_.require(false, "", "{} overlaps {} on circuit {}", subnet.ours, other->ours,
+                     other->circuit->name);
     subnets_.emplace(network.address, subnet);
   }
 
@@ -115,7 +120,8 @@ class CustomerChecker {
     check_.unique("address", neighbours_, neighbour.address);
     check_.asn("asn", neighbour.asn);
     if (neighbour.local_as) check_.asn("local_as", *neighbour.local_as);
-    check_.require(neighbour.local_as != neighbour.asn, "local_as", "is the neighbour's AS, but sessions are eBGP");
+    check_.require(neighbour.local_as != neighbour.asn, "local_as",
+                   "is the neighbour's AS, but sessions are eBGP");
     std::set<Family> families;
     check_.each("families", neighbour.families, kFamilies.size(), [&](Family family) {
       check_.unique("", families, family);
@@ -131,8 +137,9 @@ class CustomerChecker {
     check_.hold_time("hold_s", neighbour.hold_s);
     check_.require(neighbour.send_hold_s == 0 || neighbour.send_hold_s > neighbour.hold_s, "send_hold_s",
                    "must be more than hold_s, which is {}", neighbour.hold_s);  // RFC 9687
-    check_.require(neighbour.md5_password.size() <= kMaxPasswordLength && is_printable(neighbour.md5_password),
-                   "md5_password", "must be at most {} printable ASCII characters", kMaxPasswordLength);
+    check_.require(
+        neighbour.md5_password.size() <= kMaxPasswordLength && is_printable(neighbour.md5_password),
+        "md5_password", "must be at most {} printable ASCII characters", kMaxPasswordLength);
     if (neighbour.max_prefix) {
       check_.range("max_prefix.limit", neighbour.max_prefix->limit, 1, UINT32_MAX);
       check_.range("max_prefix.warn_percent", neighbour.max_prefix->warn_percent, 1, 100);

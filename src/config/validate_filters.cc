@@ -18,22 +18,23 @@ void check_ranges(Checker& check, const std::vector<PrefixRange>& ranges) {
   check.each("prefixes", ranges, kMaxPrefixes, [&](const PrefixRange& range) {
     const uint8_t bits = address_bits(range.prefix.family());
     check.network("", range.prefix);
-    check.require(
-        range.prefix.length <= range.min_length && range.min_length <= range.max_length && range.max_length <= bits,
-        "", "the lengths must keep the order {} <= ge <= le <= {}", range.prefix.length, bits);
+    check.require(range.prefix.length <= range.min_length && range.min_length <= range.max_length &&
+                      range.max_length <= bits,
+                  "", "the lengths must keep the order {} <= ge <= le <= {}", range.prefix.length, bits);
   });
 }
 
 void check_communities(Checker& check, std::string_view key, const Communities& communities) {
-  check.require(std::max({communities.standard.size(), communities.extended.size(), communities.large.size()}) <=
-                    kMaxCommunities,
+  check.require(std::max({communities.standard.size(), communities.extended.size(),
+                          communities.large.size()}) <= kMaxCommunities,
                 key, "may have at most {} communities of each kind", kMaxCommunities);
 }
 
 void check_pattern(Checker& check, const std::string& pattern) {
   if (pattern.empty()) return;
   if (pattern.size() > kMaxPatternLength || !is_printable(pattern))
-    return check.require(false, "as_path", "must be at most {} printable ASCII characters", kMaxPatternLength);
+    return check.require(false, "as_path", "must be at most {} printable ASCII characters",
+                         kMaxPatternLength);
   const auto compiled = compile_as_path_pattern(pattern);
   check.require(compiled->ok(), "as_path", "is not a valid RE2 expression: {}", abridged(compiled->error()));
 }

@@ -6,7 +6,8 @@ namespace perch::controller {
 namespace {
 
 Customer::Committed snapshot(const Cell& cell, const Customer& customer) {
-  return {cell.revision_of(customer), cell.site, customer.stored, customer.record.term, customer.record.started};
+  return {cell.revision_of(customer), cell.site, customer.stored, customer.record.term,
+          customer.record.started};
 }
 
 // Takes up the handover that an earlier leader committed.
@@ -16,7 +17,8 @@ void resume_moves(Customer& customer, Time now) {
     const Process* from = seat == Seat::owner ? customer.serving() : holder(*customer.running(), seat);
     const Process* to = holder(*customer.latest(), seat);
     if (!to || (from && *from == *to)) continue;
-    customer.moves[seat] = {.from = from ? from->node : "", .to = *to, .phase = Phase::handover, .since = now};
+    customer.moves[seat] = {
+        .from = from ? from->node : "", .to = *to, .phase = Phase::handover, .since = now};
   }
 }
 
@@ -31,7 +33,8 @@ Cell::Cell(runtime::Network& network, Ledger& ledger, const Stored& stored)
       site_revision(stored.catalog.site_revision) {
   for (const auto& [id, record] : stored.customers) {
     Customer& customer = customers[id] = {.id = id, .stored = std::make_shared<CustomerRecord>(record)};
-    if (const auto found = stored.terms.find(id); found != stored.terms.end()) customer.record = found->second;
+    if (const auto found = stored.terms.find(id); found != stored.terms.end())
+      customer.record = found->second;
     customer.active = std::max(customer.record.started, customer.record.proposed_over);
     if (customer.record.outage_ms != 0) customer.down_since = now() - customer.record.outage_ms * 1ms;
     customer.committed = snapshot(*this, customer);

@@ -5,9 +5,9 @@
 namespace perch::controller {
 namespace {
 
-constexpr uint32_t kAsTrans = 23456;          // RFC 6793
-constexpr uint64_t kRouteTarget = 0x0002;     // RFC 4360, 4: type and subtype
-constexpr uint32_t kFirstLabel = 16;          // RFC 3032, 2.1
+constexpr uint32_t kAsTrans = 23456;       // RFC 6793
+constexpr uint64_t kRouteTarget = 0x0002;  // RFC 4360, 4: type and subtype
+constexpr uint32_t kFirstLabel = 16;       // RFC 3032, 2.1
 constexpr uint32_t kLabels = (1 << 20) - kFirstLabel;
 constexpr uint32_t kLabelsPerSite = kLabels / 256;
 
@@ -50,16 +50,24 @@ void Claims::for_each_claim(const config::Customer& customer, auto visit) {
   using config::Problem;
   for (size_t i = 0; i < customer.circuits.size(); ++i) {
     const uint32_t vni = raw(customer.circuits[i].vni);
-    visit(Claim{Kind::vni, vni}, [&] { return Problem{fmt::format("circuits[{}].vni", i), std::to_string(vni)}; });
+    visit(Claim{Kind::vni, vni}, [&] {
+      return Problem{fmt::format("circuits[{}].vni", i), std::to_string(vni)};
+    });
   }
   const config::Identity& id = customer.identity;
   if (id.address) {
-    visit(Claim{Kind::address, id.address->value}, [&] { return Problem{"identity.address", to_string(*id.address)}; });
+    visit(Claim{Kind::address, id.address->value}, [&] {
+      return Problem{"identity.address", to_string(*id.address)};
+    });
   }
-  if (id.mac) visit(Claim{Kind::mac, number_of(*id.mac)}, [&] { return Problem{"identity.mac", to_string(*id.mac)}; });
-  if (id.rd) visit(Claim{Kind::rd, raw(*id.rd)}, [&] { return Problem{"identity.rd", config::to_string(*id.rd)}; });
+  if (id.mac)
+    visit(Claim{Kind::mac, number_of(*id.mac)}, [&] { return Problem{"identity.mac", to_string(*id.mac)}; });
+  if (id.rd)
+    visit(Claim{Kind::rd, raw(*id.rd)}, [&] { return Problem{"identity.rd", config::to_string(*id.rd)}; });
   if (id.label) {
-    visit(Claim{Kind::label, raw(*id.label)}, [&] { return Problem{"identity.label", std::to_string(raw(*id.label))}; });
+    visit(Claim{Kind::label, raw(*id.label)}, [&] {
+      return Problem{"identity.label", std::to_string(raw(*id.label))};
+    });
   }
 }
 
@@ -71,12 +79,15 @@ void Claims::remove(const config::Customer& customer) {
   for_each_claim(customer, [&](Claim claim, auto) { holders_.erase(claim); });
 }
 
-std::optional<config::Problem> Claims::check(const config::Customer& customer, const config::Site& site) const {
+std::optional<config::Problem> Claims::check(const config::Customer& customer,
+                                             const config::Site& site) const {
   const auto objection = [&](Claim claim) -> std::optional<std::string> {
     const auto found = holders_.find(claim);
-    if (found != holders_.end() && found->second != customer.name) return "belongs to customer " + found->second;
+    if (found != holders_.end() && found->second != customer.name)
+      return "belongs to customer " + found->second;
     if (claim == Claim{Kind::vni, raw(site.core.vni)}) return "is the core circuit's";
-    return claim.first == Kind::address ? unusable({static_cast<uint32_t>(claim.second)}, site) : std::nullopt;
+    return claim.first == Kind::address ? unusable({static_cast<uint32_t>(claim.second)}, site)
+                                        : std::nullopt;
   };
   std::optional<config::Problem> problem;
   for_each_claim(customer, [&](Claim claim, auto describe) {
@@ -93,12 +104,15 @@ std::optional<config::Problem> Claims::complete(config::Identity& identity, Cust
   const auto is_free = [this](Kind kind, uint64_t value) { return !holders_.contains({kind, value}); };
   const Prefix pool = site.core.sandbox_addresses.network();
   for (uint64_t tried = 0; !identity.address; ++tried) {
-    if (tried == size_of(pool)) return config::Problem{"identity.address", fmt::format("none is left in {}", pool)};
-    const Ipv4Address address{pool.address.v4().value + static_cast<uint32_t>((raw(id) + tried) % size_of(pool))};
+    if (tried == size_of(pool))
+      return config::Problem{"identity.address", fmt::format("none is left in {}", pool)};
+    const Ipv4Address address{pool.address.v4().value +
+                              static_cast<uint32_t>((raw(id) + tried) % size_of(pool))};
     if (is_free(Kind::address, address.value) && !unusable(address, site)) identity.address = address;
   }
   for (uint32_t serial = raw(id); !identity.mac; ++serial) {
-    if (is_free(Kind::mac, number_of(mac_for(site.number, serial)))) identity.mac = mac_for(site.number, serial);
+    if (is_free(Kind::mac, number_of(mac_for(site.number, serial))))
+      identity.mac = mac_for(site.number, serial);
   }
   for (uint32_t serial = raw(id); !identity.rd; ++serial) {
     const uint64_t rd = as_and_number(site, serial);

@@ -20,8 +20,8 @@ class Claims {
   [[nodiscard]] std::optional<config::Problem> check(const config::Customer& customer,
                                                      const config::Site& site) const;
 
-  // Fills in what the identity lacks with what is free. Each follows from the id where it can, so what a deleted
-  // customer had is the last to be used again.
+  // Fills in what the identity lacks with what is free. Each follows from the id where it can, so what a
+  // deleted customer had is the last to be used again.
   [[nodiscard]] std::optional<config::Problem> complete(config::Identity& identity, CustomerId id,
                                                         const config::Site& site) const;
 

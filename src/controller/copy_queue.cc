@@ -82,8 +82,7 @@ void admit_moves(Cell& cell) {
     const Customer& customer = cell.customers.at(id);
     const Process* shadow = customer.standing_shadow();
     for (const auto& [seat, move] : customer.moves) {
-      const Waiting waiting{shadow && customer.in_step(*shadow),
-                            customer.footprint(), id, seat};
+      const Waiting waiting{shadow && customer.in_step(*shadow), customer.footprint(), id, seat};
       if (move.phase == Phase::queued) {
         if (!customer.stuck_since) queue.push_back(waiting);
       } else if (seat == Seat::gate || (move.phase == Phase::copying && !customer.in_step(move.to))) {

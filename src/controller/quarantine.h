@@ -2,9 +2,10 @@
 
 // Keeps a customer whose input kills hosts from killing the site.
 //
-// A host that crashes while working for a customer starts again and says so. After one such crash the customer's
-// shadow runs in a solo: a process that a host starts for that customer alone, and which joins as a host of its
-// own. So the second crash promotes it into a solo, and from then on it has no seat anywhere else.
+// A host that crashes while working for a customer starts again and says so. After one such crash the
+// customer's shadow runs in a solo: a process that a host starts for that customer alone, and which joins as
+// a host of its own. So the second crash promotes it into a solo, and from then on it has no seat anywhere
+// else.
 
 #include "controller/drains.h"
 

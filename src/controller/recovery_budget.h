@@ -3,8 +3,9 @@
 // Shares site.recovery_updates_per_s among the hosts.
 //
 // A fifth is spread over all hosts, so that one can recover while no controller is there to give it more. The
-// rest goes to those with recovering sandboxes. A share is lowered at once, but counts at its old size until the
-// host has had time to hear; others are raised only into what is free. So the sum stays within the budget.
+// rest goes to those with recovering sandboxes. A share is lowered at once, but counts at its old size until
+// the host has had time to hear; others are raised only into what is free. So the sum stays within the
+// budget.
 
 #include "controller/cell.h"
 

@@ -1,7 +1,8 @@
 #pragma once
 
-// The next term for a customer that has none, or whose latest cannot run: the last table of docs/ownership.md,
-// less the rows that need a copy first, which are moves. A pure function of what has been reported.
+// The next term for a customer that has none, or whose latest cannot run: the last table of
+// docs/ownership.md, less the rows that need a copy first, which are moves. A pure function of what has been
+// reported.
 
 #include "controller/customer.h"
 

@@ -6,7 +6,8 @@ void Vacated::note(const Customer& customer, const config::Customer* next, Revis
   if (!customer.record.term) return;
   std::set<Vni> vnis;
   for (const config::Circuit& circuit : customer.config().circuits) {
-    if (!next || std::ranges::count(next->circuits, circuit.vni, &config::Circuit::vni) == 0) vnis.insert(circuit.vni);
+    if (!next || std::ranges::count(next->circuits, circuit.vni, &config::Circuit::vni) == 0)
+      vnis.insert(circuit.vni);
   }
   if (next && vnis.empty()) return;
 

@@ -9,7 +9,8 @@ namespace perch::controller {
 
 class Vacated {
  public:
-  Vacated(Cell& cell, std::map<CustomerId, VacatedRecord> records) : cell_(cell), records_(std::move(records)) {}
+  Vacated(Cell& cell, std::map<CustomerId, VacatedRecord> records)
+      : cell_(cell), records_(std::move(records)) {}
 
   // Call before the customer changes to `next`, which is null if it is being deleted.
   void note(const Customer& customer, const config::Customer* next, Revision revision);

@@ -21,8 +21,6 @@ struct Command {
   bool own_group = false;                               // so that what it starts is killed with it
 };
 
-
-
 // A process that is killed when this is destroyed, and when the thread that started it ends in any way.
 class Child {
  public:

@@ -90,7 +90,8 @@ void guard_against_crashes(Incarnation self, Duration delay) {
   for (std::string& word : plan.words) plan.arguments.push_back(word.data());
   plan.arguments.push_back(nullptr);
 
-  plan.customer_at = fmt::format_to_n(plan.variable.data(), plan.variable.size(), "{}={}:", kVariable, raw(self)).size;
+  plan.customer_at =
+      fmt::format_to_n(plan.variable.data(), plan.variable.size(), "{}={}:", kVariable, raw(self)).size;
   plan.environment.push_back(plan.variable.data());
   for (char** variable = environ; *variable != nullptr; ++variable) plan.environment.push_back(*variable);
   plan.environment.push_back(nullptr);

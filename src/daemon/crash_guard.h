@@ -1,7 +1,8 @@
 #pragma once
 
-// When a host crashes or hangs while it works for a customer, it starts again in place and tells the controllers
-// whose fault that was. Nothing in a crashed process can be trusted to reach them, but exec can be.
+// When a host crashes or hangs while it works for a customer, it starts again in place and tells the
+// controllers whose fault that was. Nothing in a crashed process can be trusted to reach them, but exec can
+// be.
 
 #include <optional>
 

@@ -8,8 +8,8 @@
 
 #include <absl/strings/str_split.h>
 #include <sys/random.h>
-#include <unistd.h>
 #include <sys/socket.h>
+#include <unistd.h>
 
 #include "base/check.h"
 
@@ -35,9 +35,9 @@ uint64_t random_bits() {
 
 Result<std::filesystem::path> find_program(std::string_view name) {
   const char* path = getenv("PATH");
-  const std::string folders =
-      fmt::format("{}:{}:/usr/sbin:/sbin", std::filesystem::read_symlink("/proc/self/exe").parent_path().string(),
-                  path != nullptr ? path : "/usr/bin");
+  const std::string folders = fmt::format(
+      "{}:{}:/usr/sbin:/sbin", std::filesystem::read_symlink("/proc/self/exe").parent_path().string(),
+      path != nullptr ? path : "/usr/bin");
   for (const auto folder : absl::StrSplit(folders, ':')) {
     auto program = std::filesystem::path(std::string(folder)) / name;  // an absolute name stays as it is
     if (access(program.c_str(), X_OK) == 0) return program;

@@ -1,5 +1,5 @@
-// A bug, planted from outside with LD_PRELOAD: a host that compiles one particular AS-path pattern crashes, and
-// with another it hangs. Controllers, which compile them too, are spared.
+// A bug, planted from outside with LD_PRELOAD: a host that compiles one particular AS-path pattern crashes,
+// and with another it hangs. Controllers, which compile them too, are spared.
 
 #include <csignal>
 #include <fstream>
@@ -20,7 +20,8 @@ bool is_host() {
 
 #define RE2_CONSTRUCTOR "_ZN3re23RE2C1ERKNS_11StringPieceERKNS0_7OptionsE"
 
-void construct(re2::RE2* self, const re2::StringPiece& pattern, const re2::RE2::Options& options) asm(RE2_CONSTRUCTOR);
+void construct(re2::RE2* self, const re2::StringPiece& pattern,
+               const re2::RE2::Options& options) asm(RE2_CONSTRUCTOR);
 
 void construct(re2::RE2* self, const re2::StringPiece& pattern, const re2::RE2::Options& options) {
   if (pattern.find("666001") != re2::StringPiece::npos && is_host()) raise(SIGSEGV);

@@ -32,11 +32,21 @@ void misbehave(TestSite& site, Random& random) {
       [&] { site.machine(victim).kill(), later(restart); },
       [&] { site.power_off(victim), later(restart); },
       [&] { site.machine(victim).pause(), later([&site, victim] { site.machine(victim).resume(); }); },
-      [&] { site.isolate({victim, any("")}), later([&site] { site.heal(); }); },
-      [&] { site.cut({victim}, {any(""), any("")}), later([&site] { site.heal(); }); },
-      [&] { request("POST", "/v1/drain", {{"nodes", {node}}}); },
-      [&] { request("POST", "/v1/undrain", {{"nodes", {node}}}); },
-      [&] { request("POST", "/v1/customers/" + customer + "/move", {{"to", node}}); },
+      [&] {
+        site.isolate({victim, any("")}), later([&site] { site.heal(); });
+      },
+      [&] {
+        site.cut({victim}, {any(""), any("")}), later([&site] { site.heal(); });
+      },
+      [&] {
+        request("POST", "/v1/drain", {{"nodes", {node}}});
+      },
+      [&] {
+        request("POST", "/v1/undrain", {{"nodes", {node}}});
+      },
+      [&] {
+        request("POST", "/v1/customers/" + customer + "/move", {{"to", node}});
+      },
       [&] { request("DELETE", "/v1/customers/" + customer, nullptr); },
       [&] {
         const Json more{{"expected_routes", random.below(300'000)}};

@@ -60,7 +60,8 @@ TEST(Leadership, APausedLeaderWakesAndAnswersNothingStale) {
   ASSERT_EQ(site.apply({customer_config("acme", 1)}).status, 200);
   site.machine(sleeper).resume();
   EXPECT_NE(site.call_at(sleeper, "GET", "/v1/customers/acme").status, 404);
-  EXPECT_NE(site.call_at(sleeper, "POST", "/v1/apply", {{"customers", {customer_config("rival", 1)}}}).status, 200);
+  EXPECT_NE(site.call_at(sleeper, "POST", "/v1/apply", {{"customers", {customer_config("rival", 1)}}}).status,
+            200);
   EXPECT_TRUE(site.settles());
 }
 
@@ -71,8 +72,10 @@ TEST(Leadership, AnswersAreTrueWhenEtcdLosesSomeOfItsOwn) {
   std::map<int, Names> by_status;
   for (uint32_t i = 0; i < 600; ++i) {
     const std::string name = fmt::format("c{}", i);
-    const Json document{{"customers", {customer_config(name + "a", 1000 + i), customer_config(name + "b", 2000 + i)}}};
-    by_status[site.call_at(fmt::format("controller-{}", i % 3), "POST", "/v1/apply", document).status].push_back(name);
+    const Json document{
+        {"customers", {customer_config(name + "a", 1000 + i), customer_config(name + "b", 2000 + i)}}};
+    by_status[site.call_at(fmt::format("controller-{}", i % 3), "POST", "/v1/apply", document).status]
+        .push_back(name);
     site.run_for(10ms);
   }
   site.etcd.unknown_chance = 0;
@@ -83,7 +86,8 @@ TEST(Leadership, AnswersAreTrueWhenEtcdLosesSomeOfItsOwn) {
   for (const int status : {200, 503, 504}) EXPECT_FALSE(by_status[status].empty()) << status;
   for (const std::string& name : by_status[200]) EXPECT_TRUE(stored.contains(name + "a"));
   for (const std::string& name : by_status[503]) EXPECT_FALSE(stored.contains(name + "a"));
-  for (const std::string& name : by_status[504]) EXPECT_EQ(stored.contains(name + "a"), stored.contains(name + "b"));
+  for (const std::string& name : by_status[504])
+    EXPECT_EQ(stored.contains(name + "a"), stored.contains(name + "b"));
 }
 
 TEST(Leadership, NobodyLeadsOverStateThatItCannotRead) {

@@ -1,15 +1,14 @@
 // Perch's TCP against the kernel's, over a veth pair in a network namespace of the test's own.
 
+#include <fstream>
+
+#include <gtest/gtest.h>
 #include <linux/if_packet.h>
 #include <net/ethernet.h>
 #include <net/if.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <poll.h>
-
-#include <fstream>
-
-#include <gtest/gtest.h>
 
 #include "link.h"
 #include "wire/ip.h"
@@ -87,7 +86,8 @@ class WithLinux : public ::testing::TestWithParam<Case> {
     perch_.work();
     Packets out;
     perch_.tcp.poll(now(), out);
-    for (const Packet& sent : out) impair(sent.bytes, held_out_, [&](const Buffer& bytes) { transmit(bytes); });
+    for (const Packet& sent : out)
+      impair(sent.bytes, held_out_, [&](const Buffer& bytes) { transmit(bytes); });
   }
 
   void run_kernel() {
@@ -109,7 +109,8 @@ class WithLinux : public ::testing::TestWithParam<Case> {
     return done();
   }
 
-  End perch_{.settings = {.mss = mss_for(GetParam().family, 1500), .md5_key = GetParam().md5_key}, .to_write = kBytes};
+  End perch_{.settings = {.mss = mss_for(GetParam().family, 1500), .md5_key = GetParam().md5_key},
+             .to_write = kBytes};
   End kernel_;  // only its counts are used
 
  private:
@@ -142,7 +143,9 @@ class WithLinux : public ::testing::TestWithParam<Case> {
     Writer out(bytes);
     wire::write_ip(out, {tuple_.local, tuple_.remote, wire::Protocol::tcp}, segment.size());
     out.bytes(segment);
-    ASSERT_GT(sendto(packets_.fd, bytes.data(), bytes.size(), 0, reinterpret_cast<sockaddr*>(&link_), sizeof link_), 0);
+    ASSERT_GT(
+        sendto(packets_.fd, bytes.data(), bytes.size(), 0, reinterpret_cast<sockaddr*>(&link_), sizeof link_),
+        0);
   }
 
   // Sockets belong to the namespace that they were made in.
@@ -177,7 +180,8 @@ INSTANTIATE_TEST_SUITE_P(, WithLinux,
                          ::testing::Values(Case{Family::ipv4, "", true}, Case{Family::ipv4, "secret", false},
                                            Case{Family::ipv6, "", false}, Case{Family::ipv6, "secret", true}),
                          [](const auto& info) {
-                           return fmt::format("{}_{}_{}", info.param.family, info.param.md5_key.empty() ? "plain" : "md5",
+                           return fmt::format("{}_{}_{}", info.param.family,
+                                              info.param.md5_key.empty() ? "plain" : "md5",
                                               info.param.we_connect ? "active" : "passive");
                          });
 
