@@ -13,8 +13,8 @@ One 32-core machine, shared with compilers, with the lab given priority over the
 | --- | --- | --- | --- |
 | resets, unexplained updates; packets lost, duplicated, misdelivered, reordered | 0 | 0 | 0 |
 | packets sent | 20,401,367 | 20,304,729 | 20,333,739 |
-| `drain_s` (first mark: 30) | 4.36 | 2.98 | 3.37 |
-| `bytes_per_route`, both copies (first mark: 200) | 145 | 149 | 144 |
+| `drain_s` (first goal: 30) | 4.36 | 2.98 | 3.37 |
+| `bytes_per_route`, both copies (first goal: 200) | 145 | 149 | 144 |
 | `worst_stall_ms` | 51.8 | 32.8 | 27.5 |
 | `route_delay_p99_ms`, `route_delay_max_ms` | 23.6, 95.4 | 12.8, 46.5 | 14.3, 62.7 |
 | `delay_p50_us`, `delay_p99_us` | 736, 7,424 | 512, 5,120 | 544, 5,120 |

@@ -96,4 +96,4 @@ We answer that old connection's next keepalive with a reset, which should cut th
 Both ends often connect together. RFC 4271 requires a collision to be settled only when both connections have had an OPEN. By then
 the peer may hold the loser Established, and count a reset. We settle it at the first OPEN. Two speakers were started 0 to 10 ms apart on
 300 seeds, half of them with 10% loss. With the RFC's minimum, 1 run (a lossy one) did not end with one session that had never been
-reset; with ours, none. That is a smaller gain than I had expected.
+reset; with ours, none. That is a smaller gain than we had expected.

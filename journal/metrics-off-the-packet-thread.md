@@ -9,7 +9,7 @@ The options were argued; only the chosen one was built.
 2. **Post a task to the loop for each scrape.** This was the first plan. But posting takes the loop's mutex, so a scrape
    thread that is descheduled while it holds it stops the packets. And anybody who can reach the port decides how often the
    loop walks its sandboxes.
-3. **The loop copies its figures once a second, under `try_lock`.** Chosen. It never waits, and scrapes cost it nothing. The
+3. **The loop copies its figures once a second, if the lock is free.** Chosen. It never waits, and scrapes cost it nothing. The
    figures are up to a second old, and are taken even if nobody scrapes. A shelf that is 5 s old gives a 503, so a hung
    loop cannot look healthy.
 

@@ -32,7 +32,7 @@ class Network:
         near.config["policies"] += POLICIES
         self.a = near.add_router(65001, import_policy="in", routes=[
             Route("10.50.0.0/16"), Route("10.66.0.0/16"), Route("192.168.1.0/24"),
-            Route("10.77.0.0/16", communities=frozenset({"65535:65281"}))])
+            Route("10.55.0.0/16", communities=frozenset({"65535:65281"}))])
         self.b = near.add_router(65002, export_policy="out", routes=[Route("10.50.0.0/16", (65100,))])
         self.west, self.next, self.east = Host(backbone, near, 1), Host(backbone, near, 2, 1400), Host(backbone, far, 3)
         self.west.circuit.update(acl_in="no-ssh", urpf="strict")
@@ -69,7 +69,7 @@ def test_explain_names_the_term_and_the_step_and_agrees_with_the_routers(network
 
     assert network.explain("192.168.1.0/24")[0][a]["reason"] == "rejected by term bogons of the import policy"
     assert network.explain("10.66.0.0/16")[1][b]["reason"] == "rejected by term secret of the export policy"
-    assert network.explain("10.77.0.0/16")[1][b]["reason"] == "it carries NO_EXPORT"
+    assert network.explain("10.55.0.0/16")[1][b]["reason"] == "it carries NO_EXPORT"
     assert network.explain("10.1.3.0/24")[1][REFLECTOR]["reason"] == "the best path came from this peer"
     assert network.explain("10.99.0.0/16")[0] == {}
     assert "import terms  tag" in network.site.perch("explain near 10.50.0.0/16")

@@ -1,0 +1,79 @@
+# The journal
+
+One entry for each decision: the problem, the options, what was measured and what was only argued, and the wrong guesses.
+An entry tells how things stood when it was written. [docs/](../docs/architecture.md) tells how they are.
+
+To read only three, take [terms and gates](terms-and-gates.md), [the journal of inputs](input-journal.md) and
+[graceful restart](graceful-restart.md).
+
+## Who owns a customer
+
+| entry | decided |
+| --- | --- |
+| [terms-and-gates](terms-and-gates.md) | One I/O node is each customer's arbiter, in place of leases or consensus. Controllers only propose. |
+| [input-journal](input-journal.md) | A shadow replays the owner's inputs, not its changes of state. |
+| [tcp-in-the-sandbox](tcp-in-the-sandbox.md) | TCP is our own and plain data; the kernel's `TCP_REPAIR` was the runner-up. |
+| [copying-tables](copying-tables.md) | A copy sends routes while they change, and the target rebuilds the table. There is no snapshot. |
+| [flooded-unicast](flooded-unicast.md) | Duplicates behind a switch that never learns are left as a known fault. |
+
+## When things fail
+
+| entry | decided |
+| --- | --- |
+| [graceful-restart](graceful-restart.md) | We keep the deadline for stale routes ourselves, as peers will not. One case stays open. |
+| [overload](overload.md) | Hosts that stall together set off no failover, and a full host takes in no new table. |
+| [quarantine](quarantine.md) | A crashed host names the customer at fault, which then gets processes of its own. |
+
+## Routes
+
+| entry | decided |
+| --- | --- |
+| [table-layout](table-layout.md) | One burst trie is both route index and forwarding table, chosen from four that were built. |
+| [adj-rib-out](adj-rib-out.md) | What each peer was sent is derived from a log of changes, not stored. |
+
+## Packets and the machine
+
+| entry | decided |
+| --- | --- |
+| [baseline](baseline.md) | The commit against which later speed is measured, and its figures. |
+| [packet-path](packet-path.md) | Addresses are filled in place, as copying them stalled the processor. |
+| [event-loop](event-loop.md) | Our own loop on epoll, to control the order and size of the work in a round. |
+| [giving-memory-back](giving-memory-back.md) | jemalloc, so that a drained host shrinks without a stall. |
+
+## Controllers
+
+| entry | decided |
+| --- | --- |
+| [site-cells](site-cells.md) | Each site has its own leader and etcd, and needs no other. |
+| [leadership](leadership.md) | Every write rewrites the leader key. On any doubt the leader forgets all and stands again. |
+| [etcd-membership](etcd-membership.md) | A member rejoins afresh when it can. Otherwise its disk needs witnesses. |
+| [placement](placement.md) | Greedy, the largest first, by a cost with no weights to tune. |
+
+## Operating
+
+| entry | decided |
+| --- | --- |
+| [config-as-text](config-as-text.md) | libyaml's events go into a tree of our own, for speed and for a line with each mistake. |
+| [revisions](revisions.md) | A revision keeps what it replaced, and conflicts are judged customer by customer. |
+| [patching](patching.md) | Racks take turns, drains favour patched hosts, and refilling comes last. |
+| [seeing](seeing.md) | Traces run the real forwarder, captures are taken at the gate, and pages are made in slices. |
+| [bmp](bmp.md) | Each sandbox has its own connection to the collector, with a bounded queue. |
+| [metrics-off-the-packet-thread](metrics-off-the-packet-thread.md) | The loop copies its figures out, and never waits for a scrape. |
+| [one-page-for-all-sites](one-page-for-all-sites.md) | The browser asks each site itself; no controller relays. |
+
+## Security
+
+| entry | decided |
+| --- | --- |
+| [mutual-tls](mutual-tls.md) | Streams use mutual TLS, a step of the handshake at a time. Clients make their own tokens. |
+| [sealing-bundles](sealing-bundles.md) | Bundles get a GMAC tag under a key for each pair of processes, and are not encrypted. |
+
+## Testing
+
+| entry | decided |
+| --- | --- |
+| [lab-model](lab-model.md) | The lab computes every table from a seed, and keeps only a few bits a route. |
+| [judging-a-run](judging-a-run.md) | A fault excuses only the customers that it hit, until they are served again. |
+| [simulation](simulation.md) | A whole site runs in virtual time, with faults that lie in wait for the protocol's signals. |
+| [real-daemons](real-daemons.md) | Four BGP daemons stand on both sides of Perch. OpenBGPD proved unfit as a reflector. |
+| [testing-against-linux](testing-against-linux.md) | Bad links, sequence wrap and full tables are reached from outside, with no switch in the product. |
