@@ -20,6 +20,31 @@ These were measured before building, one run each unless a count is given.
 A namespace alone is over four times what an idle sandbox may take in all. What decided it, though, was the journal: a
 TCP that is a pure function of its inputs is kept equal on the shadow by replaying them, with no code for replication.
 
+## The runner-up, built
+
+`experiments/tcp_repair/run` grafts a session from one network namespace to another with `TCP_REPAIR`. BIRD is the peer, with a
+hold time of 3 s, and 100,000 routes pass each way over 2 Mbit/s. Three runs on a busy machine; the prototype is Python.
+
+| | run 1 | run 2 | run 3 |
+| --- | --- | --- | --- |
+| both tables whole, no reset, with no move | 12.0 s | 12.1 s | 12.0 s |
+| the same with four moves | 14.2 s | 14.1 s | 14.1 s |
+| lifting and setting down the socket, median | 332 us | 305 us | 342 us |
+| unplugged for, median | 9 ms | 3 ms | 3 ms |
+| taking over from a checkpoint, with nothing sent since | survived | survived | survived |
+| from a checkpoint 400 ms old | lost | lost | lost |
+
+The transfer is timed in steps of 2 s, so the first two rows say only that the moves cost between nothing and 4 s.
+
+It works for a planned move. Two things count against it.
+
+- **The kernel does not hand over what it has learned of the path.** Our first version moved every 0.5 s. Its sending stopped
+  for good, and BIRD's hold timer ran out. We take the cause to be that a restored socket has no round-trip sample, and waits 1 s to
+  repeat what was lost in the move; with a move every 2 s it passes. Perch's own TCP keeps its timers, and passes 50 moves with the
+  same peer and hold time (`tests/interop/test_moves.py`).
+- **It is no help in a crash.** The kernel acknowledges bytes that no checkpoint has, and the peer never sends them again. To mend
+  that, every ACK would have to wait in netfilter for a checkpoint. That was not built.
+
 ## How much TCP
 
 It must stay quick under 5% loss, as a table that crawls holds up keepalives behind it. Each row changes one thing.
