@@ -47,7 +47,7 @@ class Client:
         value, start, tries = next(_values), time.time(), []
         while not tries or "unknown" in tries and tries[-1] != "ok" and len(tries) < 50:
             time.sleep(0.1 * bool(tries))
-            tries.append(outcome_of(self._ask("POST", "apply", document(keys, value))[0]["status"]))
+            tries.append(outcome_of(self._ask("POST", f"apply?request_id={value}", document(keys, value))[0]["status"]))
         outcome = next(each for each in ("ok", "unknown", "refused") if each in tries)
         self._diary.write("write", keys=keys, value=value, outcome=outcome, start=start, tries=tries)
 
