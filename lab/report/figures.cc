@@ -26,6 +26,7 @@ class Tabulator {
 
   Report whole() const {
     Report report = of({});
+    report["median_stall_ms"] = millis(median_stall());
     report["steps"] = Report::array();
     for (uint32_t step = 0; step < history_.steps.size(); ++step) report["steps"].push_back(of_step(step));
 
@@ -132,6 +133,16 @@ class Tabulator {
       figures.config_lost += scope.has(plan_.customer(customer)) && !counted;
     }
     return figures;
+  }
+
+  // The longest stall of the median customer, of those that were probed.
+  [[nodiscard]] Duration median_stall() const {
+    std::vector<Duration> stalls;
+    for (const auto& [index, figures] : evidence_.peers.customers) {
+      if (figures.probe_interval.max > Duration{}) stalls.push_back(figures.worst_stall);
+    }
+    std::ranges::sort(stalls);
+    return stalls.empty() ? Duration{} : stalls[stalls.size() / 2];
   }
 
   [[nodiscard]] Report of(const Scope& scope) const {

@@ -1,6 +1,7 @@
 #include "scripted_node.h"
 
 #include <gtest/gtest.h>
+#include <nlohmann/json.hpp>
 
 #include "base/archive.h"
 
@@ -41,9 +42,10 @@ void ScriptedNode::on_message(runtime::StreamId stream, Bytes message) {
   if (order->has_query()) {
     proto::FromNode answer;
     answer.mutable_answer()->set_id(order->query().id());
-    answer.mutable_answer()->set_json(fmt::format(R"({{"host": "{}", "what": "{}", "arguments": {}}})",
-                                                  self_.node, order->query().what(),
-                                                  order->query().arguments_json()));
+    const nlohmann::json echo{{"host", self_.node},
+                              {"what", order->query().what()},
+                              {"arguments", nlohmann::json::parse(order->query().arguments_json())}};
+    answer.mutable_answer()->set_json(echo.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
     link_.send(answer);
   }
 }
