@@ -2,13 +2,12 @@
 """Draws the plots of docs/performance.md from the results beside them. Needs python3-matplotlib."""
 import json
 from pathlib import Path
-from statistics import median
 
 import matplotlib
 from matplotlib.figure import Figure
 
 FOLDER = Path(__file__).resolve().parents[1] / "docs/performance"
-BLUE, GREY, RED = "#1f6fb2", "#9a9a9a", "#c0392b"
+BLUE, GREY = "#1f6fb2", "#9a9a9a"
 matplotlib.rcParams.update({"svg.fonttype": "none", "svg.hashsalt": "perch", "font.family": "sans-serif",
                             "axes.spines.top": False, "axes.spines.right": False})
 
@@ -24,17 +23,10 @@ def plot(name, draw, columns=1):
 
 
 def rates(all_axes):
-    now, baseline = load("results"), load("baseline")
-    titles = {"host_pps_per_core": "host, bundles", "io_bundled_packets_per_cpu_s": "I/O node, bundles",
-              "io_plain_packets_per_cpu_s": "I/O node, plain VXLAN"}
-    for axes, (key, title) in zip(all_axes, titles.items()):
-        shown = {name: results[key] for name, results in (("baseline", baseline), ("now", now)) if key in results}
-        axes.bar_label(axes.bar(list(shown), [median(runs) / 1e6 for runs in shown.values()],
-                                color=[BLUE if name == "now" else GREY for name in shown]), fmt="%.2f")
-        axes.set_title(title)
-    all_axes[0].axhline(2, color=RED, linestyle="--", label="goal")
-    all_axes[0].legend(frameon=False, loc="upper left", bbox_to_anchor=(0, 0.93))
-    all_axes[0].set_ylabel("million packets/s a core")
+    for axes, (title, delivered) in zip(all_axes, load("overload").items()):
+        axes.bar_label(axes.bar(list(delivered), [pps / 1e6 for pps in delivered.values()], color=[GREY, BLUE]), fmt="%.2f")
+        axes.set(title=title, ylim=(0, 1.5))
+    all_axes[0].set_ylabel("million packets/s")
 
 
 def handover(axes):

@@ -23,7 +23,7 @@ One 32-core machine, shared with compilers, with the lab given priority over the
 
 The same commit had been run once before without that priority, on a machine with a load of 60 to 70. It lost nothing
 and reset nothing then either, but the drains took 6.75, 3.46 and 24.64 s, and seed 3 missed the scenario's limit on
-`route_delay_max_ms` with 1,548. [docs/performance.md](../docs/performance.md) has this commit's figures on an idle machine.
+`route_delay_max_ms` with 1,548. [docs/performance.md](../docs/performance.md) has the present figures beside these. This commit was not measured on an idle machine.
 
 ## What stood in the way
 
