@@ -80,7 +80,7 @@ node::Settings settings_for(const NodeConfig& config, Incarnation incarnation) {
           .controllers = controllers_at(config, config.port),
           .formats = {Format(config.oldest_format), Format(config.newest_format)},
           .bundle_bytes = config.bundle_bytes,
-.linger = config.linger_us * 1us,
+          .linger = config.linger_us * 1us,
           .memory_bytes = config.memory_mb == 0 ? machine_memory_bytes() : uint64_t{config.memory_mb} << 20,
           .copy_bytes_per_s = uint64_t{config.copy_mb_per_s} * 1'000'000,
           .introducer = config.credentials};

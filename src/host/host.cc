@@ -262,7 +262,8 @@ void Host::take_turn(Time start) {
   Time now = network().now();
   // While packets keep the host busy, routing and the journal still get a quarter of it.
   // Short turns make short rounds, and so the small bundles that lingering is there to prevent.
-  const Duration turn = std::max(std::clamp((now - std::min(now, busy_since_)) / 3, kTurn, kLongestTurn), settings().linger / 2);
+  const Duration turn = std::max(std::clamp((now - std::min(now, busy_since_)) / 3, kTurn, kLongestTurn),
+                                 settings().linger / 2);
   if (now >= recovery_.due_at()) {
     const CustomerId id = recovery_.first();
     const Suspect suspect(id);

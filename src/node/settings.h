@@ -25,7 +25,7 @@ struct Settings {
   std::vector<Endpoint> controllers;
   Formats formats = kFormats;
   size_t bundle_bytes = 8900;
-  Duration linger{};  // for which packets are left to gather
+  Duration linger{};                          // for which packets are left to gather
   uint64_t memory_bytes = uint64_t{4} << 30;  // hosts only
   uint64_t copy_bytes_per_s = 40'000'000;     // hosts only, each way
   std::function<uint64_t()> resident_bytes;   // without it, a host is never full
