@@ -38,7 +38,7 @@ def handover(axes):
 
 
 def memory(all_axes):
-    titles = {"withdrawal": "table withdrawn at 4 s", "move_away": "table moved away at 4 s", "moves": "1,000 moves, all four hosts"}
+    titles = {"withdrawal": "table withdrawn at 4 s", "move_away": "table moved away at 4 s", "moves": "1,000 moves, 4 hosts"}
     for axes, (name, title) in zip(all_axes, titles.items()):
         seconds, hosts = zip(*load(f"{name}-mb"))
         axes.plot(seconds, [sum(each) if name == "moves" else each[0] for each in hosts], color=BLUE)
