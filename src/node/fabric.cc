@@ -96,6 +96,7 @@ std::optional<Bundle> Fabric::receive(Time now, const Datagram& datagram) {
   }
   link.used_at_ = now;
   link.heard_at_ = std::max(link.heard_at_, std::min(now, header->echo + kEchoSlack));
+  link.echo_ = std::max(link.echo_, header->echo);
   if (header->echo >= link.window_at_) {
     link.unread_older_ = std::exchange(link.unread_newer_, 0);
     link.window_at_ = now;
@@ -244,6 +245,11 @@ Liveness Fabric::liveness(Incarnation peer) const {
 Duration Fabric::silence(Incarnation peer) const {
   const Link* link = find(peer);
   return link == nullptr ? Duration{} : network_.now() - link->heard_at_;
+}
+
+bool Fabric::has_answered(Incarnation peer, Time until) const {
+  const Link* link = find(peer);
+  return link != nullptr && link->echo_ > until;
 }
 
 Duration Fabric::stamp_age(Incarnation peer) const {

@@ -45,6 +45,7 @@ class Link {
 
   Time heard_at_{};  // moved forward by our own stalls
   Time stamp_{};     // the peer's latest, by its clock
+  Time echo_{};      // our latest that it has echoed
   std::optional<Time> stamped_at_;
   Time sent_at_{};
   Time heartbeat_at_{};
@@ -105,6 +106,7 @@ class Fabric final : public ownership::Peers {
   [[nodiscard]] ownership::Liveness liveness(Incarnation peer) const override;
   [[nodiscard]] Duration silence(Incarnation peer) const override;
   [[nodiscard]] Duration stamp_age(Incarnation peer) const override;
+  [[nodiscard]] bool has_answered(Incarnation peer, Time until) const override;
 
   void for_each_watched(auto visit) const {
     for (const auto& [incarnation, link] : links_) {

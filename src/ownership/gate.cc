@@ -141,7 +141,7 @@ bool Gate::try_to_leave(Time now, bool in_step) {
     return true;
   }
   if (!handover_) {
-    if (!in_step || now < pending_.retry_at || !reign_->is_calm(now)) return false;
+    if (!in_step || now < pending_.retry_at || !reign_->is_calm()) return false;
     attempt_ = Attempt{raw(attempt_) + 1};
     const Duration limit = std::min(kHandoverLimit * (1 << std::min(pending_.failures, 8)), kLongestHandover);
     handover_.emplace(now, limit, Marker{reign_->epoch(), latest_term(), attempt_}, reign_->owner(),

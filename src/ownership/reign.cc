@@ -90,7 +90,7 @@ bool Reign::fail_over(Time now, Position mark, Attempt settled) {
 Time Reign::poll(Time now) {
   const bool stand_in =
       owner_liveness() != Liveness::up && shadow_liveness() == Liveness::up && is_shadow_current();
-  if (standing_in_ && !stand_in) calm_at_ = now + kRepeat;
+  if (standing_in_ && !stand_in) stood_in_until_ = now;
   standing_in_ = stand_in;
 
   const bool due = now >= repeat_at_;
@@ -108,8 +108,10 @@ Time Reign::poll(Time now) {
   return std::min(repeat_at_, grace_ends);
 }
 
-bool Reign::is_calm(Time now) const {
-  return owner_liveness() == Liveness::up && !standing_in_ && now >= calm_at_;
+bool Reign::is_calm() const {
+  if (owner_liveness() != Liveness::up || standing_in_) return false;
+  return !stood_in_until_ || shadow_liveness() >= Liveness::down ||
+         seat_.peers->has_answered(members_.shadow->incarnation, *stood_in_until_);
 }
 
 bool Reign::is_deserted() const {

@@ -30,8 +30,8 @@ class Reign {
   [[nodiscard]] const Process& owner() const { return *members_.host_at(serve_.epoch); }
   [[nodiscard]] bool standing_in() const { return standing_in_; }
 
-  // Nothing that was sent to a stand-in is likely to be still on its way.
-  [[nodiscard]] bool is_calm(Time now) const;
+  // Nothing that was sent to a stand-in is still on its way, to be refused after a change of term.
+  [[nodiscard]] bool is_calm() const;
 
   // No host of this term is left to serve.
   [[nodiscard]] bool is_deserted() const;
@@ -81,7 +81,7 @@ class Reign {
   bool standing_in_ = false;
   std::optional<Time> fault_at_;
   CommonSilence common_silence_;
-  Time calm_at_{};
+  std::optional<Time> stood_in_until_;
   Time repeat_at_;
 };
 

@@ -99,6 +99,9 @@ class Peers {
   [[nodiscard]] virtual Liveness liveness(Incarnation peer) const = 0;
   [[nodiscard]] virtual Duration silence(Incarnation peer) const = 0;
   [[nodiscard]] virtual Duration stamp_age(Incarnation peer) const = 0;
+
+  // The peer has read, and answered, all that we sent it up to then.
+  [[nodiscard]] virtual bool has_answered(Incarnation peer, Time until) const = 0;
 };
 
 // One process's place in the dealings over one customer.

@@ -23,6 +23,8 @@ class Postbox final : public Peers {
   Seat seat(const Process& self) { return {self.incarnation, CustomerId{1}, this}; }
   void set(const Process& peer, Liveness liveness) { liveness_[peer.incarnation] = liveness; }
 
+  Time answered_until = kNever;
+
   // The latest signal of this kind that was sent to `to`, once.
   template <class T>
   std::optional<T> take(const Process& to) {
@@ -43,6 +45,10 @@ class Postbox final : public Peers {
   }
   [[nodiscard]] Duration silence(Incarnation /*peer*/) const override { return 1s; }
   [[nodiscard]] Duration stamp_age(Incarnation /*peer*/) const override { return 10ms; }
+
+  [[nodiscard]] bool has_answered(Incarnation /*peer*/, Time until) const override {
+    return until < answered_until;
+  }
 
   std::map<Incarnation, Liveness> liveness_;
   std::map<Incarnation, std::vector<Signal>> sent_;

@@ -111,6 +111,20 @@ TEST_F(RunningGate, HoldsFramesUntilTheOwnersLastFrameAndTheMarkerAreBothIn) {
   EXPECT_FALSE(gate.lets_out(kOwner.incarnation, Epoch{2}));
 }
 
+TEST_F(RunningGate, ChangesNoTermWhileAStandInMayStillHaveFrames) {
+  post.answered_until = now;
+  post.set(kOwner, Liveness::doubted);
+  wait(1ms);
+  post.set(kOwner, Liveness::up);
+  wait(300ms);
+  wait(300ms);
+  propose(kMove);
+  EXPECT_FALSE(post.take<Marker>(kOwner));
+  post.answered_until = now;
+  wait(1ms);
+  EXPECT_TRUE(post.take<Marker>(kOwner));
+}
+
 TEST_F(RunningGate, CallsOffAHandoverWhoseMarkerIsLate) {
   propose(kMove);
   const Attempt attempt = post.take<Marker>(kOwner)->attempt;
