@@ -21,6 +21,7 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 | entry | decided |
 | --- | --- |
 | [graceful-restart](graceful-restart.md) | We keep the deadline for stale routes ourselves, as peers will not. One case stays open. |
+| [standing-shadows](standing-shadows.md) | Every customer has a shadow. Graceful restart alone was built too: it is cheaper, but resets every session. |
 | [overload](overload.md) | Hosts that stall together set off no failover, and a full host takes in no new table. |
 | [quarantine](quarantine.md) | A crashed host names the customer at fault, which then gets processes of its own. |
 
@@ -30,6 +31,7 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 | --- | --- |
 | [table-layout](table-layout.md) | One burst trie is both route index and forwarding table, chosen from four that were built. |
 | [adj-rib-out](adj-rib-out.md) | What each peer was sent is derived from a log of changes, not stored. |
+| [passing-a-table](passing-a-table.md) | Logged prefixes stay in the form that BGP sends. Late peers are still slow, and an idle sandbox misses its goal. |
 
 ## Packets and the machine
 
@@ -38,6 +40,7 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 | [baseline](baseline.md) | The commit against which later speed is measured, and its figures. |
 | [packet-path](packet-path.md) | Addresses are filled in place, as copying them stalled the processor. |
 | [packet-rates](packet-rates.md) | A datagram costs the same whatever is in it, so nodes linger and send runs. |
+| [packet-rates](packet-rates.md) | Datagrams gather and cross the kernel in runs, and routes are fetched ahead. A host still misses its goal. |
 | [event-loop](event-loop.md) | Our own loop on epoll, to control the order and size of the work in a round. |
 | [giving-memory-back](giving-memory-back.md) | jemalloc, so that a drained host shrinks without a stall. |
 
@@ -57,6 +60,7 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 | [config-as-text](config-as-text.md) | libyaml's events go into a tree of our own, for speed and for a line with each mistake. |
 | [revisions](revisions.md) | A revision keeps what it replaced, and conflicts are judged customer by customer. |
 | [patching](patching.md) | Racks take turns, drains favour patched hosts, and refilling comes last. |
+| [releases](releases.md) | A site has one format, which the leader chooses from what its nodes speak. |
 | [seeing](seeing.md) | Traces run the real forwarder, captures are taken at the gate, and pages are made in slices. |
 | [bmp](bmp.md) | Each sandbox has its own connection to the collector, with a bounded queue. |
 | [metrics-off-the-packet-thread](metrics-off-the-packet-thread.md) | The loop copies its figures out, and never waits for a scrape. |

@@ -14,4 +14,4 @@ backbone and half from it, no sockets. The machine was shared and overloaded, an
 - **Prefetching the routes of 25 packets ahead did not help here:** 266, 419 and 419 ns, against 242, 395 and 242 without. It was left out. This table is
   small; the routing table's own benchmark shows a gain over ten full tables, so try it again with that load.
 
-Prefetching was added later, a few packets ahead (`Host::on_bundle`).
+Prefetching was added later, a few packets ahead: see [packet-rates.md](packet-rates.md).
