@@ -45,6 +45,7 @@ class BadLink:
         machine, device = link.router.machine, f"vx{link.vni}"
         machine.run(f"""ip link add router type veth peer wire
             ethtool -K router tx off
+            ethtool -K {device} gro off
             ip address flush dev {device}
             ip address add {link.theirs['ipv4']}/24 dev router
             ip link set {device} arp off; ip link set wire arp off up; ip link set router up""")

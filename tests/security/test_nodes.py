@@ -29,11 +29,24 @@ class Owner:
         self.address, self.gate_address = (target.site.addresses[name] for name in (self.name, self.gate))
         self.id, self.epoch, self.mac = tenant["id"], tenant["epoch"], tenant.identity["mac"]
 
+    def last_header(self):
+        tap = Tap(self.target.world)
+        return header_of(eventually(lambda: tap.bundles(self.address, self.gate_address)[-1:] or False)[0])
+
     def next_header(self, **changes):
         """Far enough ahead that the real process will not use the number first, and not so far as to silence it."""
-        tap = Tap(self.target.world)
-        header = header_of(eventually(lambda: tap.bundles(self.address, self.gate_address)[-1:] or False)[0])
+        header = self.last_header()
         return header._replace(sequence=header.sequence + 1000, **changes)
+
+    def outrun_forgeries(self):
+        """A number that was forged with the owner's key is spent: the gate takes the owner's own use of it for a replay."""
+        beyond = self.next_header().sequence
+
+        def has_passed():
+            self.tenant.west.machine.run(f"ping -n -q -i 0.002 -c 200 {self.tenant.east.address['ipv4']} || true")
+            return self.last_header().sequence > beyond
+
+        eventually(has_passed, within_s=120)
 
     def frame(self, vni=None, epoch=None, source="10.1.2.2", kind=FRAME):
         frame = ethernet("ff:ff:ff:ff:ff:ff", self.mac, udp_packet(source, "10.1.1.2", 9, POISON))
@@ -186,6 +199,7 @@ def test_only_controllers_reach_etcd(target, port):
 
 def test_noise_and_slow_connections_cost_no_packet(target):
     owner, (_, address) = Owner(target, target.victim), target.rogue()
+    owner.outrun_forgeries()
     ping, noise = Ping(target.victim.west.machine, target.victim.east.address["ipv4"]), random.Random(1)
     nodes = [owner.name, owner.gate, "controller-0"]
     with ThreadPoolExecutor() as pool:
