@@ -39,8 +39,8 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 | --- | --- |
 | [baseline](baseline.md) | The commit against which later speed is measured, and its figures. |
 | [packet-path](packet-path.md) | Addresses are filled in place, as copying them stalled the processor. |
-| [packet-rates](packet-rates.md) | A datagram costs the same whatever is in it, so nodes linger and send runs. |
 | [packet-rates](packet-rates.md) | Datagrams gather and cross the kernel in runs, and routes are fetched ahead. A host still misses its goal. |
+| [small-machines](small-machines.md) | On one-core VMs nodes linger longer and copy in longer turns. The goals there are missed. |
 | [event-loop](event-loop.md) | Our own loop on epoll, to control the order and size of the work in a round. |
 | [giving-memory-back](giving-memory-back.md) | jemalloc, so that a drained host shrinks without a stall. |
 

@@ -45,3 +45,12 @@ tries, so all was back only 131 s after the crash; stale routes were gone in 12 
 
 Not covered: sessions that have sent their tables can still grow to their customers' own limits, and a shadow grows with
 its owner. Only the controller's moves relieve a host of those.
+
+## A handover on the heels of a stand-in
+
+`drain-150.yaml`, on a machine that gave it 40% of the CPU it asked for, lost 26,447 packets with one seed of three. A gate had let a
+shadow stand in for a stalled owner, the owner came back, and the gate began a handover a fixed time later. The shadow was starved too, and
+had yet to forward what it had been sent. By the time it did the term had changed, and the gate refused its frames.
+
+A longer wait would only have moved the line. The gate now changes no term until the stand-in has echoed a timestamp from after
+the last frame that it was sent, or is down (`tests/ownership/gate_test.cc`). The simulator could not have found this: it has no CPU time.
