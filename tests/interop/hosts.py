@@ -112,9 +112,9 @@ class Capture:
 
     def count(self, *display_filters):
         checks = " ".join(f"-o {protocol}.check_checksum:TRUE" for protocol in ("ip", "udp", "tcp"))
-        # What a test sends to port 5001 is noise, which must not be taken for some protocol.
-        table = self._machine.run(f"tshark -n -q -r capture.pcap {checks} -d tcp.port==5001,data "
-                                  f"-z 'io,stat,0,{','.join(display_filters)}'")
+        # Transfers and traceroute's probes carry noise, which their random source ports would pass off as some protocol.
+        noise = "-d tcp.port==5001,data -d udp.port==33434-33689,data"
+        table = self._machine.run(f"tshark -n -q -r capture.pcap {checks} {noise} -z 'io,stat,0,{','.join(display_filters)}'")
         row = next(line for line in table.splitlines() if "<>" in line)
         return [int(cell) for cell in row.split("|")[2:2 + 2 * len(display_filters):2]]
 
