@@ -94,7 +94,7 @@ class Capture:
     """All VXLAN on a machine's uplink, as tshark decodes it."""
 
     CHECKED = ("ip", "udp", "tcp", "icmp", "icmpv6")
-    FAULTY = " || ".join(["_ws.malformed", "_ws.expert.severity == error", *(f"{p}.checksum.status == 0" for p in CHECKED)])
+    FAULTY = " || ".join(["!vxlan", "_ws.malformed", "_ws.expert.severity == error", *(f"{p}.checksum.status == 0" for p in CHECKED)])
 
     def __init__(self, world, machine):
         # Outer checksums are otherwise left for a network card to fill in.

@@ -119,7 +119,7 @@ class Machine(Namespace):
         """Joins a circuit, as device vxVNI. It floods to every I/O node and learns the gate from the answers."""
         device = f"vx{vni}"
         self.run("\n".join([
-            f"ip link add {device} mtu {mtu} type vxlan id {vni} local {self.address} dstport 4789",
+            f"ip link add {device} mtu {mtu} type vxlan id {vni} local {self.address} dstport 4789 srcport 49152 65535",
             f"ethtool -K {device} tx off",  # or inner checksums arrive unfilled, and segments unsplit
             *(f"bridge fdb append 00:00:00:00:00:00 dev {device} dst {node}" for node in io_nodes),
             *(f"ip address add {address} dev {device}" for address in addresses),
