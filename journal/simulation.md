@@ -51,3 +51,17 @@ the rules as they are now.
 
 Two of them are caught by a single seed, so the few hundred seeds in `scripts/test` would not notice their loss. Unit
 tests in `tests/ownership` and [the Spin model](../spec/README.md) guard those.
+
+## The first 100,000 seeds
+
+Two failed, 53742 and 91414, and both lost packets after the site had recovered. Our guess was an unresolved gateway on the core, and
+asking for it sooner changed not one byte of the run. It was the IPv6 next hop of a customer's router. A sandbox that starts afresh learns
+that by neighbour discovery, which nothing waits for, and the bad weather had taken its first requests.
+
+| seed | what happened | what changed |
+| --- | --- | --- |
+| 53742 | the third request was answered, but only 32 packets could wait, however small | the bound is in bytes, as Linux's is: 128 kB, a packet counting for 1 kB at least |
+| 91414 | after three requests all waiting packets were refused, even one that had come 70 ms before | a packet that comes after the last request earns one more |
+
+Asking more often than once a second would go against RFC 4861's default, so we did not. At real rates a lost request therefore
+still costs that next hop most of a second's packets.

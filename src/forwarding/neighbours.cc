@@ -26,6 +26,8 @@ void send_arp(wire::FrameSink& out, wire::Port port, const MacAddress& to, const
 
 bool Neighbour::is_silent() const { return unanswered > kTries; }
 
+bool Neighbour::is_past_asking() const { return !configured && !resolved && unanswered >= kTries; }
+
 Neighbours::Neighbours(const Interfaces& interfaces, uint64_t seed)
     : interfaces_(&interfaces), tables_(interfaces.all().size()), random_{seed} {}
 
@@ -152,8 +154,11 @@ std::optional<IpAddress> Neighbours::on_nd(Time now, const Interface& in, const 
 }
 
 void Neighbours::resolve(Time now, const Interface& on, const IpAddress& address) {
-  if (find(on, address) != nullptr) return;
-  if (Neighbour* added = find_or_learn(on, address)) schedule(*added, now);
+  if (Neighbour* known = find_mutable(on, address)) {
+    if (known->is_past_asking()) known->unanswered = kTries - 1;
+  } else if (Neighbour* added = find_or_learn(on, address)) {
+    schedule(*added, now);
+  }
 }
 
 void Neighbours::restart(Time now) {

@@ -24,7 +24,8 @@ struct Neighbour {
   Ipv4Address via;         // the switch that it was heard on
   Time ask_at{};
 
-  [[nodiscard]] bool is_silent() const;  // it has missed enough requests to be thought gone
+  [[nodiscard]] bool is_silent() const;       // it has missed enough requests to be thought gone
+  [[nodiscard]] bool is_past_asking() const;  // it never answered, and the last request has gone out
 };
 
 class Neighbours {
@@ -44,7 +45,7 @@ class Neighbours {
                                  const wire::IpHeader& packet, const wire::NdMessage& message,
                                  wire::FrameSink& out);
 
-  // Starts to ask for an address, if there is room for it.
+  // Starts to ask for an address, if there is room for it. One that is past asking gets one more request.
   void resolve(Time now, const Interface& on, const IpAddress& address);
 
   // Asks for every neighbour again, as the table may be old, and announces our addresses.

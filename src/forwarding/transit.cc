@@ -8,8 +8,9 @@ namespace {
 using Kind = routing::NextHop::Kind;
 
 constexpr Rate kResolutionRate{200, 1s};
-constexpr size_t kMaxWaiting = 64;
-constexpr size_t kMaxWaitingForOne = 32;
+constexpr size_t kMaxWaitingBytes = 256 << 10;
+constexpr size_t kMaxWaitingBytesForOne = 128 << 10;
+constexpr size_t kLeastWaitingBytes = 1024;  // what a small frame counts for, so that the list stays short
 constexpr uint8_t kLabelTtl = 255;
 
 // Maps 32 bits of a hash onto [0, n).
@@ -163,14 +164,20 @@ std::optional<Ipv4Address> Passage::core_neighbour(Ipv4Address pe, uint32_t flow
 Passage::Outcome Passage::wait_for(const Exit& exit) {
   if (mode_ != Mode::owner) return Drop::unresolved;
   const Vni circuit = exit.interface->vni;
-  if (forwarder_.links_.neighbours().find(*exit.interface, exit.neighbour) == nullptr) {
+  const Neighbour* known = forwarder_.links_.neighbours().find(*exit.interface, exit.neighbour);
+  if (known == nullptr || known->is_past_asking()) {
     if (!meters_.resolutions.take(now_, kResolutionRate)) return Drop::unresolved;
     referral_ = {Referral::Kind::resolve, circuit, exit.neighbour};
   }
   std::vector<Forwarder::Waiting>& waiting = forwarder_.waiting_;
-  const auto alike =
-      static_cast<size_t>(std::ranges::count(waiting, exit.neighbour, &Forwarder::Waiting::neighbour));
-  if (waiting.size() >= kMaxWaiting || alike >= kMaxWaitingForOne) return Drop::unresolved;
+  size_t all = 0;
+  size_t alike = 0;
+  for (const Forwarder::Waiting& each : waiting) {
+    const size_t bytes = std::max(each.frame.size(), kLeastWaitingBytes);
+    all += bytes;
+    if (each.neighbour == exit.neighbour) alike += bytes;
+  }
+  if (all >= kMaxWaitingBytes || alike >= kMaxWaitingBytesForOne) return Drop::unresolved;
   waiting.push_back({now_, circuit, exit.neighbour, frame_.port, copy_of(frame_.bytes)});
   return std::nullopt;
 }

@@ -92,6 +92,31 @@ TEST(Neighbours, AHostThatIsNotThereIsReportedAndForgotten) {
   EXPECT_EQ(edge.links.neighbours().learned(), 0u);
 }
 
+TEST(Neighbours, PacketsOutwaitTwoLostRequestsWithinABoundInBytes) {
+  for (const auto& [size, kept] : {std::pair<size_t, size_t>{100, 128}, {1400, 93}}) {
+    Edge edge;
+    for (int i = 0; i < 200; ++i)
+      edge.send(kWest, udp({.from = "10.1.0.1", .to = "198.51.100.77", .size = size}));
+    edge.run_for(1500ms);
+    edge.unanswered.clear();
+    edge.stations[ip("198.51.100.77")] = {mac(0x77)};
+    edge.run_for(1s);
+    EXPECT_THAT(lines(edge, edge.unanswered), Contains(StartsWith("east to 198.51.100.77:")).Times(kept));
+    EXPECT_EQ(edge.drops(), fmt::format("unresolved {}", 200 - kept));
+  }
+}
+
+TEST(Neighbours, APacketThatComesAfterTheLastRequestGetsOneOfItsOwn) {
+  Edge edge;
+  eastward(edge, "198.51.100.77");
+  edge.run_for(2500ms);
+  edge.unanswered.clear();
+  edge.stations[ip("198.51.100.77")] = {mac(0x77)};
+  EXPECT_THAT(eastward(edge, "198.51.100.77"), ElementsAre());
+  edge.run_for(1s);
+  EXPECT_THAT(lines(edge, edge.unanswered), Contains(StartsWith("east to 198.51.100.77:")));
+}
+
 TEST(Neighbours, FlowsLeaveAGatewayThatFallsSilent) {
   Edge edge;
   edge.stations.erase(ip("100.64.0.1"));
