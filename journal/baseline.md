@@ -23,7 +23,10 @@ One 32-core machine, shared with compilers, with the lab given priority over the
 
 The same commit had been run once before without that priority, on a machine with a load of 60 to 70. It lost nothing
 and reset nothing then either, but the drains took 6.75, 3.46 and 24.64 s, and seed 3 missed the scenario's limit on
-`route_delay_max_ms` with 1,548. [docs/performance.md](../docs/performance.md) has the present figures beside these. This commit was not measured on an idle machine.
+`route_delay_max_ms` with 1,548.
+
+Compare with neither set. [docs/performance.md](../docs/performance.md#against-the-baseline) has this commit and a later one in
+alternating runs on an idle 32-core machine. There this commit's longest stall was 14 to 27 ms, about half of that above.
 
 ## What stood in the way
 
