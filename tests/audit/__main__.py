@@ -34,6 +34,7 @@ def record(folder):
 
 
 def main():
+    os.environ["PATH"] += ":/usr/sbin:/sbin"  # an ordinary user's lacks ethtool, nft and bird
     arguments = parse_arguments()
     if INSIDE in os.environ:
         programs = Path(os.environ.get("PERCH_BIN", "build/bin")).resolve()
