@@ -6,7 +6,7 @@ import subprocess
 import time
 
 import pytest
-from perch_program import ROOT, Perch, running_lab
+from perch_program import Perch
 
 
 def bakery(route="10.9.0.0/16", password="sesame", **more):
@@ -22,12 +22,6 @@ def document(*customers):
 
 def route_in_effect(perch):
     return perch.json("show", "fib", "bakery", "10.9.1.1")["fib"][0]["prefix"]
-
-
-@pytest.fixture(scope="module")
-def running_site():
-    with running_lab(ROOT / "tests/cli/site.yaml") as perch:
-        yield perch
 
 
 @pytest.fixture

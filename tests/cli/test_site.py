@@ -8,7 +8,7 @@ import subprocess
 import time
 
 import pytest
-from perch_program import BIN, ROOT, Perch, running_lab
+from perch_program import BIN, Perch
 
 HOSTS = ["host-0", "host-1", "host-2"]
 BAKERY = """\
@@ -24,12 +24,6 @@ customers:
     static_routes:
       - {prefix: 10.9.0.0/16, via: [10.0.0.2]}
 """
-
-
-@pytest.fixture(scope="module")
-def running_site():
-    with running_lab(ROOT / "tests/cli/site.yaml") as perch:
-        yield perch
 
 
 @pytest.fixture
