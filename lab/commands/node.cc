@@ -95,7 +95,7 @@ class Turn {
       if (Result<> taken = news ? take(*news) : news.error(); !taken) return taken;
     }
     const Result<> kept = keep(part_->record());
-    inquire(operator_address_, inquiry_);  // confirms the last cue
+    subscription_.inquire(inquiry_);  // confirms the last cue
     return kept;
   }
 
@@ -117,8 +117,8 @@ class Turn {
 
   Result<News> ask() {
     std::optional<News> news;
-    wait_for([&] { return (news = inquire(operator_address_, inquiry_)).has_value(); },
-             kLongestWithoutOperator, 100ms);
+    wait_for([&] { return (news = subscription_.inquire(inquiry_)).has_value(); }, kLongestWithoutOperator,
+             500ms);
     if (interrupted()) return fail("interrupted");
     if (!news) return fail("the operator's machine, {}, does not answer", operator_address_);
     return *news;
@@ -158,6 +158,7 @@ class Turn {
   fs::path file_;
   RunLabel run_;
   std::unique_ptr<Part> part_;
+  Subscription subscription_{operator_address_};
   Inquiry inquiry_{troupe_.index};
   bool new_phase_ = false;
   bool finished_ = false;

@@ -100,7 +100,8 @@ int report(Scenario scenario, const Options& options, const std::vector<fs::path
   const RunLabel& run = records->front().run;
   scenario.seed = run.seed;
   const Plan plan(scenario, run.shards);
-  if (run.customers != plan.customers().size() || run.steps != scenario.steps.size()) {
+  if (run.customers != plan.customers().size() || run.steps != scenario.steps.size() ||
+      run.machines != daemons_of(scenario.fleet).size() + run.shards + 1) {
     return give_up(fail("the records are of another scenario"), kBadInput);
   }
 

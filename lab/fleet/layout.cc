@@ -35,14 +35,14 @@ Layout Layout::on_loopback(const FleetSpec& fleet, uint32_t shards, uint8_t bloc
 
 Result<Layout> Layout::on_machines(const FleetSpec& fleet, const std::vector<Ipv4Address>& machines) {
   const std::vector<NodeName> daemons = daemons_of(fleet);
-  if (machines.size() <= daemons.size()) {
-    return fail("the fleet needs {} machines and the peers at least one, but there are {}", daemons.size(),
-                machines.size());
+  if (machines.size() < daemons.size() + 2) {
+    return fail("the fleet needs {} machines, the peers at least one and the operator one, but there are {}",
+                daemons.size(), machines.size());
   }
   Layout layout(fleet);
   layout.machines_ = machines.size();
   for (size_t i = 0; i < daemons.size(); ++i) layout.add_daemon(daemons[i], machines[i]);
-  for (size_t i = daemons.size(); i < machines.size(); ++i) {
+  for (size_t i = daemons.size(); i + 1 < machines.size(); ++i) {
     uint16_t port = kFirstSwitchPort;
     for (SiteUnderlay& site : layout.underlay_) {
       const Endpoint core{machines[i], port++};
@@ -85,9 +85,10 @@ std::vector<NodeName> Layout::daemons_on(uint32_t machine) const {
 }
 
 std::vector<uint32_t> Layout::shards_on(uint32_t machine) const {
-  if (machines_ > 1)
-    return machine < daemons_.size() ? std::vector<uint32_t>{}
-                                     : std::vector<uint32_t>(1, machine - daemons_.size());
+  if (machines_ > 1) {
+    const bool plays_peers = machine >= daemons_.size() && machine + 1 < machines_;
+    return plays_peers ? std::vector<uint32_t>(1, machine - daemons_.size()) : std::vector<uint32_t>{};
+  }
   std::vector<uint32_t> all(shards());
   std::iota(all.begin(), all.end(), 0);
   return all;

@@ -17,8 +17,8 @@ class Layout {
   // Everything on one machine, in 127.`block`.0.0/16. The third octet tells site and role.
   static Layout on_loopback(const FleetSpec& fleet, uint32_t shards, uint8_t block);
 
-  // One daemon to a machine, in the order of daemons_of(). The machines after those play a shard each, and
-  // the last is the operator's too.
+  // One daemon to a machine, in the order of daemons_of(). The machines after those play a shard each,
+  // for one site after another in turn. The last is the operator's, and plays none.
   static Result<Layout> on_machines(const FleetSpec& fleet, const std::vector<Ipv4Address>& machines);
 
   [[nodiscard]] const FleetSpec& fleet() const { return fleet_; }

@@ -14,6 +14,7 @@ constexpr const char* kContentType = "application/octet-stream";
 // For how long a request waits for news. The peers' progress is no fresher than that.
 constexpr Duration kPeersWait = 200ms;
 constexpr Duration kDaemonWait = 1s;
+constexpr size_t kManyMachines = 200;  // beyond which the peers wait as long as the daemons
 
 // A machine that has not asked for this long is not waited for.
 constexpr Duration kAbsent = 3s;
@@ -52,6 +53,7 @@ Bulletin::Bulletin(const RunLabel& run, const Plan& plan, const Layout& layout, 
   }
   server_->new_task_queue = [threads = 2 * readers_.size()] { return new httplib::ThreadPool(threads); };
   server_->set_tcp_nodelay(true);
+  server_->set_keep_alive_max_count(SIZE_MAX);
   server_->Post(kPath, [this](const httplib::Request& request, httplib::Response& response) {
     const std::optional<Inquiry> inquiry = load<Inquiry>(bytes_of(request.body));
     response.status = inquiry && inquiry->machine < readers_.size() ? 200 : 400;
@@ -136,7 +138,8 @@ News Bulletin::answer(const Inquiry& inquiry) {
     reader.pulse = inquiry.pulse;
     reader.heard = runtime::monotonic_now();
     confirmed_.notify_all();
-    reader.posted.wait_for(lock, reader.plays_peers ? kPeersWait : kDaemonWait,
+    reader.posted.wait_for(lock,
+                           reader.plays_peers && readers_.size() < kManyMachines ? kPeersWait : kDaemonWait,
                            [&] { return reader.cues.size() > seen; });
   }
   return {run_,
@@ -145,12 +148,18 @@ News Bulletin::answer(const Inquiry& inquiry) {
           inquiry.pulse ? FleetKeys{} : keys_};
 }
 
-std::optional<News> inquire(Ipv4Address operator_address, const Inquiry& inquiry) {
-  httplib::Client client(perch::to_string(operator_address), kBulletinPort);
-  client.set_tcp_nodelay(true);
-  client.set_connection_timeout(1s);
-  client.set_read_timeout(kAbsent);
-  const httplib::Result result = client.Post(kPath, std::string(text_of(save(inquiry))), kContentType);
+Subscription::Subscription(Ipv4Address operator_address)
+    : client_(std::make_unique<httplib::Client>(perch::to_string(operator_address), kBulletinPort)) {
+  client_->set_keep_alive(true);
+  client_->set_tcp_nodelay(true);
+  client_->set_connection_timeout(kAbsent);
+  client_->set_read_timeout(kAbsent);
+}
+
+Subscription::~Subscription() = default;
+
+std::optional<News> Subscription::inquire(const Inquiry& inquiry) {
+  const httplib::Result result = client_->Post(kPath, std::string(text_of(save(inquiry))), kContentType);
   const Time now = runtime::monotonic_now();
   std::optional<News> news =
       result && result->status == 200 ? load<News>(bytes_of(result->body)) : std::nullopt;

@@ -11,8 +11,9 @@
 #include "lab/part/part.h"
 
 namespace httplib {
+class Client;
 class Server;
-}
+}  // namespace httplib
 
 namespace perch::lab {
 
@@ -94,8 +95,19 @@ class Bulletin : public Stage {
   std::jthread listener_;
 };
 
-// Nothing if no answer came. The cues' times are by this machine's clock, and late by the answer's way here.
-std::optional<News> inquire(Ipv4Address operator_address, const Inquiry& inquiry);
+// A machine's connection to the bulletin.
+class Subscription {
+ public:
+  explicit Subscription(Ipv4Address operator_address);
+  ~Subscription();
+
+  // Nothing if no answer came. The cues' times are by this machine's clock, and late by the answer's way
+  // here.
+  std::optional<News> inquire(const Inquiry& inquiry);
+
+ private:
+  std::unique_ptr<httplib::Client> client_;
+};
 
 // Whether all that it refers to exists.
 bool fits(const Cue& cue, const Plan& plan);

@@ -99,9 +99,12 @@ int64_t Customer::footprint() const {
   return bytes + std::max<int64_t>(config().expected_routes - routes, 0) * kBytesPerRoute;
 }
 
+// A new owner or gate has measured nothing for its first second, so the higher of the two counts.
 int64_t Customer::load() const {
-  const Replica* report = owner_report();
-  return kBaseLoad + (report ? report->packets_per_s() : 0);
+  const Replica* at_owner = owner_report();
+  const proto::GateReport* at_gate = running() ? gate_report(running()->gate) : nullptr;
+  return kBaseLoad +
+         std::max(at_owner ? at_owner->packets_per_s() : 0, at_gate ? at_gate->packets_per_s() : 0);
 }
 
 bool is_served(const Customer& customer, const Fleet& fleet) {

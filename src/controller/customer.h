@@ -14,6 +14,8 @@ inline constexpr std::array kSeats{Seat::owner, Seat::shadow, Seat::gate};
 
 enum class Phase : uint8_t { queued, copying, handover };
 
+constexpr Role role_for(Seat seat) { return seat == Seat::gate ? Role::io : Role::host; }
+
 std::string_view to_string(Seat seat);
 std::string_view to_string(Phase phase);
 
@@ -97,6 +99,7 @@ struct Customer {
 
   std::map<Seat, Move> moves;
   std::map<std::string, Time> shunned;  // hosts to which a copy failed, and until when
+  std::string relieves;                 // a node that is too busy, and which it has been asked to leave
   std::string obstacle;                 // to whatever should happen next
   std::vector<Process> waiting_for;     // one of them must speak, or be proven gone
   std::vector<Charge> charges;

@@ -53,6 +53,7 @@ struct Node {
   }
   [[nodiscard]] bool is_solo() const { return record.solo_for != CustomerId{}; }
   [[nodiscard]] bool draining() const { return mark() != DrainMark::none; }
+  [[nodiscard]] bool in_service() const { return up && !draining() && !is_solo(); }
 
   // A node that is leaving will stop whatever we do, so its shadows are not worth waiting for.
   [[nodiscard]] DrainMark mark() const { return leaving ? DrainMark::allow_unprotected : record.drain; }

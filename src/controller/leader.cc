@@ -160,6 +160,7 @@ void Leader::tick(Time now) {
   quarantine.tick();
   drains.tick();
   refills.tick();
+  balance_.tick();
   fences.tick();
   catalog.vacated().tick();
   end_lapsed_trial(catalog, options.wall_clock());

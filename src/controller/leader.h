@@ -3,6 +3,7 @@
 // A controller while it leads: its parts, its streams to the nodes, and the order in which work is done.
 
 #include "controller/audit.h"
+#include "controller/balance.h"
 #include "controller/catalog.h"
 #include "controller/drains.h"
 #include "controller/fences.h"
@@ -63,6 +64,7 @@ class Leader {
 
   Callers& callers_;
   Probes probes_;
+  Balance balance_{cell};
   RecoveryBudget budget_;
   Totals stored_totals_;
   std::map<std::string, std::string_view> states_;  // as last logged

@@ -3,6 +3,7 @@
 #include <boost/describe/enum.hpp>
 #include <boost/describe/enum_to_string.hpp>
 
+#include "controller/balance.h"
 #include "controller/refills.h"
 #include "controller/repair.h"
 
@@ -18,7 +19,7 @@ constexpr Duration kShunFor = 10s;
 constexpr Duration kSettled = 3s;
 
 BOOST_DEFINE_FIXED_ENUM_CLASS(Reason, uint8_t, none, requested, drain, unprotected, crowded, preferred, racks,
-                              idle_gate, refill)
+                              idle_gate, refill, load)
 
 bool is_stalled(const Customer& customer, const Process& host, Time since, Time now) {
   if (customer.in_step(host)) return false;
@@ -89,7 +90,12 @@ class Review {
     const proto::ReplicaReport* report = customer_.owner_report();
     const bool pinched = report && (report->established() < report->sessions() || customer_.move(seat));
     if (pinched && owner_.node != preferred && !can_take_tables(owner_)) return Reason::crowded;
+    if (is_asked_to_relieve(Seat::owner)) return Reason::load;
     return refill_target(Seat::owner) ? Reason::refill : Reason::none;
+  }
+
+  [[nodiscard]] bool is_asked_to_relieve(Seat seat) const {
+    return customer_.relieves == present()[seat]->node && is_quiet_but_for(seat);
   }
 
   // A host that is being refilled, and should have the seat. A move that is under way keeps to its target.
@@ -104,11 +110,15 @@ class Review {
       const bool usable = host->process() != owner_ && !customer_.shunned.contains(host->name()) &&
                           check_fit(customer_, {.seat = seat, .company = {.gate = &gate_}}, *host, fleet_) &&
                           !fleet_.cut(owner_, host->process());
-      if (usable && (!move || move->to == host->process()) &&
-          rack_risk(after, fleet_) <= rack_risk(present(), fleet_))
-        return host;
+      const bool wanted = move ? move->to == host->process() : seat == Seat::shadow || !would_overload(*host);
+      if (usable && wanted && rack_risk(after, fleet_) <= rack_risk(present(), fleet_)) return host;
     }
     return nullptr;
+  }
+
+  [[nodiscard]] bool would_overload(const Node& node) const {
+    const Seat seat = node.record.role == Role::io ? Seat::gate : Seat::owner;
+    return LoadSpread::of(seat, fleet_).is_excessive(node.usage.load + customer_.load());
   }
 
   [[nodiscard]] bool must_leave(const Process& process, Seat seat) const {
@@ -119,7 +129,9 @@ class Review {
   [[nodiscard]] Reason reason_for_gate() const {
     if (gate_.node == customer_.record.chosen_gate) return Reason::none;
     if (racks_could_improve(Seat::gate)) return Reason::racks;
-    return is_quiet_but_for(Seat::gate) && idle_gate(gate_, fleet_) ? Reason::idle_gate : Reason::none;
+    if (is_asked_to_relieve(Seat::gate)) return Reason::load;
+    const Node* idle = is_quiet_but_for(Seat::gate) ? idle_gate(gate_, fleet_) : nullptr;
+    return idle && !would_overload(*idle) ? Reason::idle_gate : Reason::none;
   }
 
   [[nodiscard]] Reason reason_for_shadow() const {
@@ -173,7 +185,8 @@ class Review {
     if (target == owner_ || target == gate_ || taken || must_leave(target, seat)) return false;
     Company after = present();
     after[seat] = &target;
-    if (reason == Reason::idle_gate) return rack_risk(after, fleet_) <= rack_risk(present(), fleet_);
+    if (reason == Reason::idle_gate || reason == Reason::load)
+      return rack_risk(after, fleet_) <= rack_risk(present(), fleet_);
     if (const std::string* name = named_target(reason)) return target.node == *name;
     if (reason == Reason::crowded && seat == Seat::owner) return can_take_tables(target);
     if (reason != Reason::racks) return true;
@@ -201,10 +214,14 @@ class Review {
     const auto target = target_for(seat, reason);
     if (fleet_.gathering(now_) && !(target && customer_.replica(*target))) return;
     if (!target) return on_no_target(seat, reason, target.error().message);
-    const bool optional = reason == Reason::racks || reason == Reason::crowded || reason == Reason::idle_gate;
+    const bool optional = reason == Reason::racks || reason == Reason::crowded ||
+                          reason == Reason::idle_gate || reason == Reason::load;
     if (optional && (now_ - fleet_.running(*target)->up_since < kSettled || !serves(reason, seat, *target)))
       return;
     const Process* from = present()[seat];
+    if (reason == Reason::load &&
+        !evens_load(customer_, *fleet_.find(from->node), *fleet_.find(target->node)))
+      return;
     customer_.moves[seat] = {.from = from ? from->node : "",
                              .to = *target,
                              .since = now_,
@@ -221,7 +238,7 @@ class Review {
       const auto fit = check_named(customer_, *node, fleet_);
       return fit ? Result<Process>(node->process()) : fit.error();
     }
-    if (seat == Seat::owner) return choose_or_swap(customer_, fleet_);
+    if (seat == Seat::owner && reason != Reason::load) return choose_or_swap(customer_, fleet_);
     Vacancy vacancy = vacancy_for(customer_, seat);
     if (seat == Seat::shadow && !shadow_ && customer_.standing_shadow()) {
       std::erase(vacancy.excluded, customer_.standing_shadow()->node);  // it may have restarted

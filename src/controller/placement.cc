@@ -21,6 +21,9 @@ constexpr double kSharedGateDiscount = 0.9;
 // A favoured node is filled up to this much of the mean number of seats.
 constexpr double kFavouredShare = 1.2;
 
+constexpr double kExcessiveShare = 1.15;
+constexpr int64_t kHarmlessLoad = 50'000;
+
 // From the least to the most nearly fitting, so that the highest found explains a failure best.
 enum class Misfit : uint8_t {
   role,
@@ -53,11 +56,13 @@ struct Census {
 
 Census census_of_gates(const Fleet& fleet) {
   Census census;
+  const int64_t mean_load = LoadSpread::of(Seat::gate, fleet).mean;
   int gates = 0;
   for (const auto& [name, node] : fleet.nodes()) {
-    if (node.record.role != Role::io || !node.up || node.draining()) continue;
+    if (node.record.role != Role::io || !node.in_service()) continue;
     census.mean += static_cast<double>(node.usage.customers);
     ++gates;
+    if (node.usage.load > mean_load) continue;
     if (!census.emptiest || node.usage.customers < census.emptiest->usage.customers) census.emptiest = &node;
   }
   census.mean /= std::max(gates, 1);
@@ -78,7 +83,7 @@ class Search {
 
   [[nodiscard]] Misfit misfit(const Node& node) const {
     const bool host = vacancy_.seat != Seat::gate;
-    if (node.record.role != (host ? Role::host : Role::io)) return Misfit::role;
+    if (node.record.role != role_for(vacancy_.seat)) return Misfit::role;
     if (host && !customer_.belongs(node, vacancy_.seat)) return Misfit::quarantine;
     if (std::ranges::count(others_, &node) || std::ranges::count(vacancy_.excluded, node.name())) {
       return Misfit::taken;
@@ -143,7 +148,9 @@ class Search {
 
   // Whatever goes to a node that has been patched need not move again.
   [[nodiscard]] bool is_favoured(const Node& node, const Means& means) const {
-    return node.favoured && seats_on(node) <= means.seats * kFavouredShare;
+    return node.favoured && seats_on(node) <= means.seats * kFavouredShare &&
+           (vacancy_.seat == Seat::shadow ||
+            !LoadSpread::of(vacancy_.seat, fleet_).is_excessive(node.usage.load + customer_.load()));
   }
 
   [[nodiscard]] Means means_of(const std::vector<const Node*>& nodes) const {
@@ -208,6 +215,22 @@ class Search {
 };
 
 }  // namespace
+
+LoadSpread LoadSpread::of(Seat seat, const Fleet& fleet) {
+  int64_t total = 0;
+  int64_t count = 0;
+  int64_t lightest = 0;
+  for (const auto& [name, node] : fleet.nodes()) {
+    if (node.record.role != role_for(seat) || !node.in_service()) continue;
+    total += node.usage.load;
+    lightest = count++ == 0 ? node.usage.load : std::min(lightest, node.usage.load);
+  }
+  return {total / std::max<int64_t>(count, 1), lightest};
+}
+
+bool LoadSpread::is_excessive(int64_t load) const {
+  return load > kHarmlessLoad && static_cast<double>(load) > static_cast<double>(mean) * kExcessiveShare;
+}
 
 int64_t capacity(const Node& host) {
   return static_cast<int64_t>(static_cast<double>(host.record.memory_bytes) * kFillAtMost) - kReservedBytes;

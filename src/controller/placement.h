@@ -30,6 +30,17 @@ struct Vacancy {
   bool may_overcommit = false;
 };
 
+// The load of the nodes in service that could have a seat of one kind.
+struct LoadSpread {
+  int64_t mean = 0;
+  int64_t lightest = 0;
+
+  static LoadSpread of(Seat seat, const Fleet& fleet);
+
+  // Well above the mean, and enough to matter to any machine.
+  [[nodiscard]] bool is_excessive(int64_t load) const;
+};
+
 // The memory that placement may fill.
 int64_t capacity(const Node& host);
 
@@ -43,7 +54,7 @@ Result<> check_fit(const Customer& customer, const Vacancy& vacancy, const Node&
 bool has_its_share(const Process& gate, const Fleet& fleet);
 
 // An I/O node that has come back nearly empty, and should take a customer over from `gate`. This goes by the
-// number of customers: a burst or a flood must not set gates moving.
+// number of customers; one that has few because they are busy is not idle.
 const Node* idle_gate(const Process& gate, const Fleet& fleet);
 
 // The best node, or what is lacking.

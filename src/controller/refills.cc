@@ -6,10 +6,6 @@ namespace {
 // The planner looks at every customer once a second.
 constexpr Duration kNoMoreWillCome = 1500ms;
 
-bool takes_customers(const Node& node) {
-  return node.record.role == Role::host && node.up && !node.draining() && !node.is_solo();
-}
-
 }  // namespace
 
 void Refills::begin(Node& host) {
@@ -48,7 +44,7 @@ std::vector<const Node*> hosts_short_of(Seat seat, const Process& holder, const 
   int64_t total = 1;
   int64_t hosts = 0;
   for (const auto& [name, node] : fleet.nodes()) {
-    if (!takes_customers(node)) continue;
+    if (node.record.role != Role::host || !node.in_service()) continue;
     total += seats(&node);
     ++hosts;
     if (node.record.refill) marked.push_back(&node);

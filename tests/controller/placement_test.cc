@@ -1,3 +1,5 @@
+#include <cmath>
+
 #include <gmock/gmock.h>
 
 #include "test_site.h"
@@ -53,6 +55,67 @@ TEST(Placement, ADrainKeepsTheBusiestCustomersApart) {
   std::set<std::string> owners;
   for (int i = 0; i < 4; ++i) owners.insert(site.customer(fmt::format("busy-{}", i))["owner"]);
   EXPECT_EQ(owners.size(), 4);
+}
+
+// The first two customers that have the same node in that seat.
+Names sharing(const Json& customers, const char* seat) {
+  std::map<std::string, std::string> first;
+  for (const Json& customer : customers) {
+    const auto [earlier, fresh] = first.emplace(customer[seat], customer["name"]);
+    if (!fresh) return {earlier->second, customer["name"]};
+  }
+  return {};
+}
+
+TEST(Placement, PartsBusyCustomersThatWerePlacedBeforeTheirTrafficWasKnown) {
+  for (const char* seat : {"gate", "owner"}) {
+    TestSite site({.io_nodes = 4, .hosts = 6});
+    site.provision("branch", 60);
+    const Names pair = sharing(site.customers(), seat);
+    const Json before = site.customer(pair[0])[seat];
+    site.stage.packets_per_s[pair[0]] = 200'000;
+    site.stage.packets_per_s[pair[1]] = 150'000;
+    site.run_for(25s);
+    EXPECT_EQ(site.customer(pair[0])[seat], before) << "the busiest stays";
+    EXPECT_NE(site.customer(pair[1])[seat], before);
+    EXPECT_TRUE(site.settles());
+  }
+}
+
+TEST(Placement, MovesNobodyForABurstOrForALoadThatAnyMachineCarries) {
+  TestSite site({.io_nodes = 4, .hosts = 6});
+  site.provision("branch", 60);
+  const Names pair = sharing(site.customers(), "gate");
+  for (const std::string& name : pair) site.stage.packets_per_s[name] = 200'000;
+  site.run_for(1500ms);
+  for (const std::string& name : pair) site.stage.packets_per_s[name] = 20'000;
+  site.run_for(60s);
+  EXPECT_EQ(site.get("/v1/moves")["moves"], 0);
+}
+
+TEST(Placement, EvensOutSkewedTrafficAndThenRests) {
+  TestSite site({.io_nodes = 8, .hosts = 10});
+  site.provision("branch", 400);
+  uint32_t total = 0;
+  for (uint32_t rank = 1; rank <= 400; ++rank) {
+    total += site.stage.packets_per_s[fmt::format("branch-{}", rank * 7 % 400)] =
+        100'000 / std::pow(rank, 0.8);
+  }
+  const auto busiest = [&](const char* seat) {
+    std::map<std::string, uint32_t> loads;
+    for (const Json& customer : site.customers())
+      loads[customer[seat]] += site.stage.packets_per_s[customer["name"]];
+    return std::ranges::max_element(loads, {}, [](const auto& entry) { return entry.second; })->second;
+  };
+  ASSERT_GT(busiest("gate"), total / 8 * 1.3);
+  site.run_for(40s);
+  EXPECT_LT(busiest("gate"), total / 8 * 1.2);
+  EXPECT_LT(busiest("owner"), total / 10 * 1.2);
+
+  const Json moves = site.get("/v1/moves")["moves"];
+  RecordProperty("moves", moves.get<int>());
+  site.run_for(60s);
+  EXPECT_EQ(site.get("/v1/moves")["moves"], moves);
 }
 
 TEST(Placement, LeavesACustomerOutRatherThanOverfillAHost) {

@@ -25,7 +25,7 @@ expect: {session_resets: 0, backbone_updates: 0}
 expect_at_least: {moves: 3, config_acked: 30, cpu_s.host: 0.01}
 """
 HOST_1 = 3
-ADDRESSES = [f"10.0.0.{number}" for number in range(1, 8)]  # the last two play the peers
+ADDRESSES = [f"10.0.0.{number}" for number in range(1, 9)]  # five nodes, two for the peers, and the operator
 
 
 class Network:
