@@ -14,7 +14,8 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 | [input-journal](input-journal.md) | A shadow replays the owner's inputs, not its changes of state. |
 | [tcp-in-the-sandbox](tcp-in-the-sandbox.md) | TCP is our own and plain data; the kernel's `TCP_REPAIR` was the runner-up. |
 | [copying-tables](copying-tables.md) | A copy sends routes while they change, and the target rebuilds the table. There is no snapshot. |
-| [flooded-unicast](flooded-unicast.md) | Duplicates behind a switch that never learns are left as a known fault. |
+| [flooded-unicast](flooded-unicast.md) | A new gate drops the second copy of a flooded frame, and lets through whatever it is unsure of. |
+| [forged-refusals](forged-refusals.md) | A refused connection is proof only until someone hears the process, and only after 400 ms. |
 
 ## When things fail
 

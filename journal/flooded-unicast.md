@@ -12,12 +12,29 @@ switch and 20 gate moves in 4 s (one run):
 | `nolearning` | 0 | 187 of 219 |
 
 A switch that learns floods unicast only once it has forgotten the sandbox, and learns again from the next frame back. So the second row
-is a switch set up against our instructions. It is **not fixed**; its test is marked as an expected failure, and the
-[page on attaching a router](../docs/attaching-a-router.md) warns of it. These remedies were argued, and none was built:
+is a switch set up against our instructions, and for a time we left it as a known fault.
 
-- **The new gate drops a frame whose twin came the other way.** Traffic generators and BFD send identical frames. From a switch that
-  learns, the last relayed one and the first direct one would be taken for twins. That turns duplicates from a wrong setup into loss from a right one.
-- **The same, but keep the twin, and let it go late unless the relayed stream goes on.** Exact, at the price of a hash for every frame after
-  every gate move, and one more queue at the gate.
-- **The new gate tells the old one which switches it hears directly.** No loss, and duplicates for one round trip instead of 10 s. It needs a
-  new signal between gates. This is the one to build if such switches turn out to exist.
+## Options
+
+Only the last was built.
+
+- **The new gate tells the old one which switches it hears directly.** We had meant to build this. But it leaves duplicates for a round trip,
+  and for all that was held during the handover, and it is a new signal, so a new format. It also loses frames from a switch that learns:
+  "heard directly" is true of that too, while its last frames still wait in the old gate's socket.
+- **Tell a flooder by the frames that reach the new gate before it has spoken.** Sound, but a switch with one packet a second sends
+  none in those milliseconds.
+- **Drop a frame whose twin came the other way.** We had rejected this, since BFD and traffic generators send identical frames: the last
+  relayed one and the first direct one would pass for twins.
+- **The same, with two tests that a real twin passes and a repeat does not** (`io/twins.h`). A frame that comes twice by one way is a repeat.
+  And a switch sends its copies together, so a relayed frame whose direct twin is not read by the end of the next round has none. Learning
+  takes longer than that: the sandbox must first announce itself through the new gate.
+
+With it the same test has no packet lost or answered twice behind either switch, in 20 moves each. It costs a hash of each of the customer's
+frames for 3 s after a gate starts or last hears a relay, and 1 MB an I/O node. That cost was not timed.
+
+## What is left
+
+A flooder's repeated frames still pass twice. From a switch that learns, one frame can be lost: the first of its kind to be relayed, if an
+identical one overtakes it. That needs an old gate that stalls for longer than the gap between them. It was argued, not seen.
+
+**A trap.** A frame that a gate relays comes back if the gate does, and would be its own twin. So each opening salts the hash.

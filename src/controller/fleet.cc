@@ -104,7 +104,8 @@ Node& Fleet::admit(const proto::Hello& hello, runtime::StreamId stream, Time now
   const Process process = ownership::from_proto(hello.process());
   Node& node = nodes_[process.node];
   if (node.process() != process) {
-    node.up = node.leaving = false;
+    lose(node);
+    node.leaving = false;
     note_arrival(node, now);
   }
   node.record = {.process = process,
@@ -127,7 +128,8 @@ void Fleet::heard(Node& node, const proto::Report& report, Time now) {
     node.up_since = now;
   }
   node.heard_at = now;
-  proven_gone_.erase(node.process().incarnation);  // a firewall can refuse a connection too
+  if (proven_gone_.erase(node.process().incarnation) != 0)
+    wrongly_refused_.insert(node.process().incarnation);
   node.writes = report.format() == 0 ? std::nullopt : std::optional(format_or(report.format(), kFirstFormat));
   node.silences.clear();
   for (const auto& silence : report.silences()) {
@@ -148,11 +150,22 @@ void Fleet::note_arrival(Node& node, Time now) {
 
 void Fleet::disconnect(Node& node) {
   node.stream = {};
-  node.up = false;
+  lose(node);
 }
 
 void Fleet::expire(Time now) {
-  for (auto& [name, node] : nodes_) node.up = node.up && now - node.heard_at <= kUpFor;
+  for (auto& [name, node] : nodes_) {
+    if (node.up && now - node.heard_at > kUpFor) lose(node);
+  }
+}
+
+void Fleet::lose(Node& node) {
+  node.up = false;
+  wrongly_refused_.erase(node.process().incarnation);
+}
+
+void Fleet::prove_gone(Incarnation incarnation) {
+  if (!wrongly_refused_.contains(incarnation)) proven_gone_.insert(incarnation);
 }
 
 void Fleet::excuse(Duration stall) {

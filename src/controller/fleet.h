@@ -103,7 +103,12 @@ class Fleet {
   // We did not run for this long, which is no node's fault.
   void excuse(Duration stall);
 
-  void prove_gone(Incarnation incarnation) { proven_gone_.insert(incarnation); }
+  void prove_gone(Incarnation incarnation);
+
+  // Were said to be gone, have reported since, and are still up: a firewall or a forger refused the
+  // connection.
+  [[nodiscard]] const std::set<Incarnation>& wrongly_refused() const { return wrongly_refused_; }
+
   void fence(Incarnation incarnation) { fenced_.insert(incarnation); }
   [[nodiscard]] const std::set<Incarnation>& fenced() const { return fenced_; }
 
@@ -114,12 +119,14 @@ class Fleet {
 
  private:
   [[nodiscard]] std::set<Incarnation> accused() const;
+  void lose(Node& node);
   void note_arrival(Node& node, Time now);
 
   Nodes nodes_;
   SiteFormat site_format_;
   std::set<Incarnation> fenced_;
   std::set<Incarnation> proven_gone_;
+  std::set<Incarnation> wrongly_refused_;
   Time listening_since_;
   Time first_arrival_ = Time::min();
   Time gathering_until_ = Time::min();

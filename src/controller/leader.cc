@@ -57,6 +57,7 @@ void Leader::greet(runtime::StreamId stream, const proto::Hello& hello) {
   lead.set_generation(generation);
   lead.set_format(raw(cell.fleet.site_format().format));
   for (const Incarnation fenced : fences.committed()) lead.add_fenced(raw(fenced));
+  for (const Incarnation alive : cell.fleet.wrongly_refused()) lead.add_alive(raw(alive));
   lead.set_recovery_updates_per_s(std::max(budget_.share_of(hello.process().node()), 1u));
   quarantine.add_orders(hello.process().node(), lead);
   const Node* node = cell.fleet.find(hello.process().node());

@@ -27,6 +27,7 @@ struct Customer {
   Target control;
   Backlog backlog;
   uint64_t packets = 0;
+  Time twins_until{};  // an earlier gate may be relaying
   std::unique_ptr<Capture> capture;
   TokenBucket data_bucket;
   TokenBucket control_bucket;
@@ -43,6 +44,7 @@ struct Customer {
   };
   Standing standing = Standing::dropped;
   bool has_stand_in = false;
+  uint32_t openings = 0;  // how often this has become its gate
   Time drop_at{};
   Time drop_by{};
 

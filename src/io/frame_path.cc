@@ -13,6 +13,7 @@ constexpr size_t kMaxHeldBytesEach = 32 << 20;
 constexpr size_t kModestBytes = 256 << 10;
 constexpr int kBlocksInRound = 32;
 constexpr Duration kLongestHold = 1s;
+constexpr Duration kRelayMayResume = 3s;  // outlasts the quiet after which an old gate stops
 
 // The sandbox enforces its control limit exactly. This one only keeps a flood off the fabric.
 Rate control_rate(const config::Limits& limits) { return {uint64_t{2} * limits.control_pps, 500ms}; }
@@ -49,14 +50,30 @@ void FramePath::admit(Time now, Customer& customer, const Circuit& circuit, cons
   ++admitted_;
   // A flooded copy reaches the next gate by itself.
   if (customer.steering == Kind::relay && (frame.bytes[0] & 1) != 0) return drop(Drop::not_our_customer);
+  if (now < customer.twins_until && is_twin(now, customer, frame, std::nullopt))
+    return drop(Drop::not_our_customer);
   steer(now, customer, *plane, frame);
 }
 
-void FramePath::relayed(Time now, Customer& customer, const wire::Frame& frame) {
+void FramePath::open(Time now, Customer& customer) {
+  ++customer.openings;
+  customer.twins_until = now + kRelayMayResume;
+}
+
+// A frame that we relayed may come back if the gate does, and is then no twin of itself.
+bool FramePath::is_twin(Time now, const Customer& customer, const wire::Frame& frame,
+                        std::optional<Ipv4Address> relay) {
+  return customer.steering != Kind::closed &&
+         twins_.is_second(now, uint64_t{raw(customer.id)} << 32 | customer.openings, frame, relay);
+}
+
+void FramePath::relayed(Time now, Customer& customer, const wire::Frame& frame, Ipv4Address by) {
   const Circuit* circuit = customer.attachment.find_circuit(frame.port.vni);
   if (circuit == nullptr) return drop(Drop::wrong_circuit);
   const auto plane = customer.attachment.admit(*circuit, frame);
   if (!plane) return drop(plane.error());
+  customer.twins_until = now + kRelayMayResume;
+  if (is_twin(now, customer, frame, by)) return drop(Drop::not_our_customer);
   // The word that the old gate has left may have been lost, and will come again.
   customer.steering == Kind::closed ? hold(now, customer, frame) : steer(now, customer, *plane, frame);
 }
@@ -85,6 +102,11 @@ void FramePath::hold(Time now, Customer& customer, const wire::Frame& frame) {
   if (before == 0) waiting_.push_back(&customer);
   customer.backlog.push(now, frame);
   held_bytes_ += customer.backlog.bytes() - before;
+}
+
+Time FramePath::poll(Time now) {
+  const Time release_at = release(now);
+  return twins_.end_round() ? now : release_at;
 }
 
 Time FramePath::release(Time now) {

@@ -7,6 +7,7 @@
 // frames do not wait for data.
 
 #include "io/classifier.h"
+#include "io/twins.h"
 #include "wire/batcher.h"
 
 namespace perch::io {
@@ -18,11 +19,14 @@ class FramePath {
   Classifier& classifier() { return classifier_; }
 
   void inbound(Time now, const Datagram& datagram);
-  void relayed(Time now, Customer& customer, const wire::Frame& frame);
+  void relayed(Time now, Customer& customer, const wire::Frame& frame, Ipv4Address by);
   void outbound(Time now, Customer& customer, const node::Bundle& bundle, const wire::Record& record);
 
-  // Sends waiting frames on their way, as far as they may go. Returns when to call it again.
-  Time release(Time now);
+  // This has just become the customer's gate.
+  static void open(Time now, Customer& customer);
+
+  // Ends a round: sends waiting frames on their way, as far as they may go. Returns when to call it again.
+  Time poll(Time now);
 
   void flush() { outside_.flush(); }
 
@@ -35,6 +39,9 @@ class FramePath {
   void admit(Time now, Customer& customer, const Circuit& circuit, const wire::Frame& frame);
   void steer(Time now, Customer& customer, Plane plane, const wire::Frame& frame);
   void pass_on(Customer& customer, Plane plane, const wire::Frame& frame);
+  bool is_twin(Time now, const Customer& customer, const wire::Frame& frame,
+               std::optional<Ipv4Address> relay);
+  Time release(Time now);
   bool release_block(Time now, Customer& customer);
   void hold(Time now, Customer& customer, const wire::Frame& frame);
   void transmit(const Circuit& circuit, Endpoint to, Bytes frame);
@@ -42,6 +49,7 @@ class FramePath {
   node::Fabric& fabric_;
   wire::Batcher outside_;
   Classifier classifier_;
+  Twins twins_;
   std::vector<Customer*> waiting_;  // those with a backlog, in turn
   size_t held_bytes_ = 0;
   uint64_t admitted_ = 0;

@@ -50,7 +50,7 @@ class IoNode final : public node::Member {
   void attend(Time now, Customer& customer);
   void watch_peers(Customer& customer);
   void note_stand_in(Time now, Customer& customer);
-  void follow_steering(Customer& customer);
+  void follow_steering(Time now, Customer& customer);
   Time linger(Time now, Customer& customer);
 
   FramePath path_;
@@ -100,7 +100,8 @@ void IoNode::on_bundle(Time now, const node::Bundle& bundle) {
       path_.drop(Drop::stale_epoch);
     } else if (record->header.kind == wire::RecordKind::relayed) {
       if (bundle.from_host) return fabric().reject(node::Rejection::wrong_role);
-      path_.relayed(now, *found->second, {record->header.port, record->payload});
+      path_.relayed(now, *found->second, {record->header.port, record->payload},
+                    bundle.from->peer().endpoint.address);
     } else {
       path_.outbound(now, *found->second, bundle, *record);
       if (found->second->gate.take_stir()) agenda_.wake(found->first);
@@ -202,7 +203,7 @@ Time IoNode::work(Time now, bool liveness_changed) {
     for (const CustomerId id : held_) agenda_.wake(id);
   }
   for (const CustomerId id : agenda_.take_due(now)) attend(now, *customers_.at(id));
-  return std::min({path_.release(now), agenda_.next(), end_captures(now)});
+  return std::min({path_.poll(now), agenda_.next(), end_captures(now)});
 }
 
 void IoNode::attend(Time now, Customer& customer) {
@@ -221,7 +222,7 @@ void IoNode::attend(Time now, Customer& customer) {
     watch_peers(customer);
   }
   note_stand_in(now, customer);
-  follow_steering(customer);
+  follow_steering(now, customer);
 
   agenda_.set(customer.id, std::min(gate_at, linger_at));
 
@@ -249,8 +250,9 @@ void IoNode::note_stand_in(Time now, Customer& customer) {
                raw(steering.epoch), steering.owner->node, steering.stand_in->node, stand_ins_);
 }
 
-void IoNode::follow_steering(Customer& customer) {
+void IoNode::follow_steering(Time now, Customer& customer) {
   const ownership::Steering steering = customer.gate.steering();
+  if (customer.steering == Kind::closed && steering.kind == Kind::open) FramePath::open(now, customer);
   customer.steering = customer.standing == Standing::dropped ? Kind::closed : steering.kind;
   if (customer.steering == Kind::closed || customer.steering == Kind::hold) return;
 

@@ -15,7 +15,6 @@ namespace {
 constexpr Duration kEchoSlack = 100ms;
 
 constexpr Duration kQuickAnswer = 1ms;
-constexpr Duration kProbeInterval = 100ms;
 constexpr Duration kForgetAfter = 10s;
 constexpr size_t kMaxLinks = 4096;
 constexpr size_t kDatagramOverhead = 1024;  // what the least of them takes of a socket's buffer
@@ -89,10 +88,13 @@ std::optional<Bundle> Fabric::receive(Time now, const Datagram& datagram) {
   if (links_.size() >= kMaxLinks && !links_.contains(header->from)) return std::nullopt;
 
   Link& link = *link_to({.incarnation = header->from, .endpoint = datagram.peer});
-  if (link.liveness_ == Liveness::gone) return std::nullopt;
   if (seals_ && link.peer_.endpoint.address != datagram.peer.address) {
     reject(Rejection::impostor);
     return std::nullopt;
+  }
+  if (link.liveness_ == Liveness::gone) [[unlikely]] {
+    if (header->echo <= link.refused_at_) return std::nullopt;
+    disbelieve_refusal(link);
   }
   link.used_at_ = now;
   link.heard_at_ = std::max(link.heard_at_, std::min(now, header->echo + kEchoSlack));
@@ -173,20 +175,26 @@ Time Fabric::poll(Time now) {
       entry = links_.erase(entry);
       continue;
     }
-    if (stall > kQuickAnswer) link.heard_at_ = std::min(now, link.heard_at_ + stall);
+    if (stall > kQuickAnswer) {
+      link.heard_at_ = std::min(now, link.heard_at_ + stall);
+      if (tended_at_ < link.refusal_stands_at_) link.refusal_stands_at_ += stall;
+    }
     tend_at_ = std::min({tend_at_, tend(now, link), now + kForgetAfter});
     ++entry;
   }
+  tended_at_ = now;
   return promised_at_ = tend_at_;
 }
 
 Time Fabric::tend(Time now, Link& link) {
-  if (link.liveness_ == Liveness::gone) return kNever;
+  if (link.is_gone_for_good()) return kNever;
 
   const auto* const threshold =
       std::ranges::find_if(kThresholds, [&](Threshold t) { return now - link.heard_at_ < t.silence; });
-  judge(link, threshold == kThresholds.end() ? Liveness::long_down : threshold->liveness);
-  probe(now, link);
+  if (link.liveness_ != Liveness::gone) {
+    judge(link, threshold == kThresholds.end() ? Liveness::long_down : threshold->liveness);
+    probe(now, link);
+  }
 
   if (!link.watched_ && now >= link.wanted_until_) return kNever;
   // Heartbeats that are nearly due go now, so that they leave together.
@@ -204,36 +212,6 @@ void Fabric::judge(Link& link, Liveness liveness) {
     spdlog::warn("event=peer_gone peer={}", link.peer_.node);
   } else if ((before >= Liveness::down) != (liveness >= Liveness::down)) {
     spdlog::warn("event=peer_{} peer={}", liveness >= Liveness::down ? "silent" : "heard", link.peer_.node);
-  }
-}
-
-// A refused connection turns silence into proof.
-void Fabric::probe(Time now, Link& link) {
-  if (link.liveness_ == Liveness::up || !link.watched_) return end_probe(link);
-  if (now < link.probe_at_) return;
-  end_probe(link);
-  link.probe_ = network_.connect(link.peer_.endpoint);
-  link.probe_at_ = now + kProbeInterval;
-}
-
-void Fabric::end_probe(Link& link) {
-  if (link.probe_ != runtime::StreamId{}) network_.close(std::exchange(link.probe_, {}));
-}
-
-void Fabric::on_closed(runtime::StreamId stream, runtime::CloseReason reason) {
-  for (const auto& [incarnation, link] : links_) {
-    if (link->probe_ != stream) continue;
-    link->probe_ = {};
-    if (reason == runtime::CloseReason::refused) return judge(*link, Liveness::gone);
-    // A process that is dying accepts the connection and then resets it.
-    link->probe_at_ = std::min(link->probe_at_, network_.now() + ownership::kHeartbeat);
-  }
-}
-
-void Fabric::declare_gone(Incarnation peer) {
-  if (const auto found = links_.find(peer); found != links_.end()) {
-    end_probe(*found->second);
-    judge(*found->second, Liveness::gone);
   }
 }
 

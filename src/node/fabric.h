@@ -32,6 +32,10 @@ class Link {
 
   static constexpr size_t kWindowBytes = 2 << 20;
 
+  [[nodiscard]] bool is_gone_for_good() const {
+    return liveness_ == ownership::Liveness::gone && refused_at_ == kNever;
+  }
+
   // Bytes sent before and after `window_at_`. An echo of a later stamp shows that the former have been read.
   size_t unread_older_ = 0;
   size_t unread_newer_ = 0;
@@ -54,6 +58,9 @@ class Link {
 
   runtime::StreamId probe_{};
   Time probe_at_{};
+  Time refused_at_ = kNever;  // if that is all the proof that it is gone
+  Time refusal_stands_at_{};  // moved forward by our own stalls
+  Time attested_until_{};     // by the leader; refusals are false meanwhile
 };
 
 // Heartbeats flow to a peer for as long as someone holds one of these.
@@ -101,11 +108,13 @@ class Fabric final : public ownership::Peers {
   [[nodiscard]] const auto& rejections() const { return rejections_; }
 
   void declare_gone(Incarnation peer);
+  void declare_alive(Time now, Incarnation peer);
   void on_closed(runtime::StreamId stream, runtime::CloseReason reason);
 
   [[nodiscard]] ownership::Liveness liveness(Incarnation peer) const override;
   [[nodiscard]] Duration silence(Incarnation peer) const override;
   [[nodiscard]] Duration stamp_age(Incarnation peer) const override;
+  [[nodiscard]] bool is_hearsay(Incarnation peer) const override;
   [[nodiscard]] bool has_answered(Incarnation peer, Time until) const override;
 
   void for_each_watched(auto visit) const {
@@ -134,6 +143,8 @@ class Fabric final : public ownership::Peers {
   Time tend(Time now, Link& link);
   void judge(Link& link, ownership::Liveness liveness);
   void probe(Time now, Link& link);
+  void on_refused(Link& link);
+  void disbelieve_refusal(Link& link);
   void end_probe(Link& link);
 
   Incarnation self_;
@@ -147,6 +158,7 @@ class Fabric final : public ownership::Peers {
   std::map<Incarnation, Watch> links_;
   absl::flat_hash_map<Endpoint, Link*> writing_;  // this round
   uint64_t round_ = 1;
+  Time tended_at_{};
   Time tend_at_{};
   Time promised_at_ = kNever;
   bool changed_ = false;

@@ -115,6 +115,7 @@ void Member::on_message(runtime::StreamId stream, Bytes message) {
     fenced_ |= Incarnation{fenced} == settings_.self.incarnation;
     fabric_.declare_gone(Incarnation{fenced});
   }
+  for (const uint64_t alive : order->lead().alive()) fabric_.declare_alive(now, Incarnation{alive});
   if (order->has_lead() && departure_) departure_->on_lead(now, order->lead().drain());
   if (order->has_lead()) adopt(format_or(order->lead().format(), kFirstFormat));
   if (order->has_assign()) vouch_for_all_in(order->assign(), fabric_);

@@ -88,7 +88,7 @@ enum class Liveness : uint8_t {
   doubted,
   down,
   long_down,
-  gone,  // proven, and for good
+  gone,  // fenced, succeeded at its address, or its port refuses connections
 };
 
 // All that the rules need of the network.
@@ -99,6 +99,9 @@ class Peers {
   [[nodiscard]] virtual Liveness liveness(Incarnation peer) const = 0;
   [[nodiscard]] virtual Duration silence(Incarnation peer) const = 0;
   [[nodiscard]] virtual Duration stamp_age(Incarnation peer) const = 0;
+
+  // It is gone only by a refusal, which anyone can forge, and others have not had the time to contradict it.
+  [[nodiscard]] virtual bool is_hearsay(Incarnation peer) const = 0;
 
   // The peer has read, and answered, all that we sent it up to then.
   [[nodiscard]] virtual bool has_answered(Incarnation peer, Time until) const = 0;

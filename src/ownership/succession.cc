@@ -56,7 +56,7 @@ bool Succession::is_dead(Time now, const Members& term) {
   term.for_each_host([&](const Process& host) {
     dead = dead && (is_out(host) || (gate_gone && seat_.liveness(host) >= Liveness::long_down));
   });
-  if (!dead) return false;
+  if (!dead || rests_on_hearsay(term)) return false;
 
   term.for_each_host([&](const Process& host) {
     const auto testimony = left_.find(host.incarnation);
@@ -65,6 +65,16 @@ bool Succession::is_dead(Time now, const Members& term) {
     if (!gate_gone) expired_at_ = std::max(expired_at_, testified ? testimony->second : now + kExpiryWait);
   });
   return true;
+}
+
+// If all hosts have said that they left, the term is dead whatever became of its gate.
+bool Succession::rests_on_hearsay(const Members& term) const {
+  bool hearsay = false;
+  term.for_each_host([&](const Process& host) {
+    hearsay = hearsay || (!has_left(host) && (seat_.peers->is_hearsay(host.incarnation) ||
+                                              seat_.peers->is_hearsay(term.gate.incarnation)));
+  });
+  return hearsay;
 }
 
 void Succession::ask(const Members& term, bool in_step) {

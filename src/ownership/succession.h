@@ -37,6 +37,7 @@ class Succession {
 
  private:
   bool is_dead(Time now, const Members& term);
+  [[nodiscard]] bool rests_on_hearsay(const Members& term) const;
   void ask(const Members& term, bool in_step);
   [[nodiscard]] bool has_left(const Process& process) const { return left_.contains(process.incarnation); }
   [[nodiscard]] bool is_out(const Process& process) const;

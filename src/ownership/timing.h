@@ -1,6 +1,7 @@
 #pragma once
 
-// Only kExpiry bears on safety. The rest trade the length of an outage against false alarms.
+// Only kExpiry and kRefusalStands bear on safety. The rest trade the length of an outage against false
+// alarms.
 
 #include "base/time.h"
 
@@ -21,6 +22,9 @@ inline constexpr Duration kExpiry = 750ms;
 
 // kExpiry by a clock that may run a tenth faster than the old gate's.
 inline constexpr Duration kExpiryWait = kExpiry + kExpiry / 10;
+
+// A refused connection is proof once it has stood for this long. The leader needs 200 ms to contradict it.
+inline constexpr Duration kRefusalStands = 400ms;
 
 // An owner goes on without a shadow that is slow after the first of these, and without one that is silent
 // after the second. Silence may be the start of a partition that is about to cut off the owner too, and then

@@ -85,8 +85,7 @@ def learned_gates(host):
     return [entry[2] for entry in entries if entry[0] != "00:00:00:00:00:00"]
 
 
-@pytest.mark.parametrize("learning", [True, pytest.param(False, marks=pytest.mark.xfail(
-    strict=True, reason="the old gate relays flooded unicast too, for up to 10 s"))], ids=["learns", "always_floods"])
+@pytest.mark.parametrize("learning", [True, False], ids=["learns", "always_floods"])
 def test_a_switch_follows_the_gate_without_loss_or_duplicates(world, learning):
     with closing(Backbone(world, Bird)) as backbone:
         site, acme = backbone.site, backbone.add_customer("acme")

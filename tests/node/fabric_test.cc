@@ -53,5 +53,24 @@ TEST_F(FabricTest, OnlyARefusedProbeProvesAProcessGone) {
   EXPECT_EQ(host_liveness(), Liveness::gone);
 }
 
+TEST_F(FabricTest, AProcessThatAnswersAfterARefusalIsNotGone) {
+  run_for(100ms, true, false);
+  gate.fabric.on_closed(runtime::StreamId{gate.network.streams}, runtime::CloseReason::refused);
+  EXPECT_TRUE(gate.fabric.is_hearsay(host.self.incarnation));
+  run_for(50ms);
+  EXPECT_EQ(host_liveness(), Liveness::up);
+}
+
+TEST_F(FabricTest, ARefusalBecomesProofOnlyWhileWeListen) {
+  run_for(100ms, true, false);
+  gate.fabric.on_closed(runtime::StreamId{gate.network.streams}, runtime::CloseReason::refused);
+  gate.network.time += 5s;
+  gate.poll();
+  EXPECT_TRUE(gate.fabric.is_hearsay(host.self.incarnation));
+  run_for(ownership::kRefusalStands + ownership::kHeartbeat, true, false);
+  EXPECT_FALSE(gate.fabric.is_hearsay(host.self.incarnation));
+  EXPECT_EQ(host_liveness(), Liveness::gone);
+}
+
 }  // namespace
 }  // namespace perch::node

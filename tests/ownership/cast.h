@@ -43,6 +43,7 @@ class Postbox final : public Peers {
   [[nodiscard]] Liveness liveness(Incarnation peer) const override {
     return liveness_.contains(peer) ? liveness_.at(peer) : Liveness::up;
   }
+  [[nodiscard]] bool is_hearsay(Incarnation /*peer*/) const override { return false; }
   [[nodiscard]] Duration silence(Incarnation /*peer*/) const override { return 1s; }
   [[nodiscard]] Duration stamp_age(Incarnation /*peer*/) const override { return 10ms; }
 

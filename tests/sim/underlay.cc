@@ -87,6 +87,8 @@ void Underlay::pump(StreamId stream) {
   if (found == ends_.end()) return;
   End& end = found->second;
   end.pumping = false;
+  if (!end.established && forgeries_.contains({end.local, end.remote}))
+    return fail(stream, CloseReason::refused);
   Station& remote = *stations_.at(end.remote).station;
   if (remote.presence() == Station::Presence::absent || is_lost(end.local, end.remote) ||
       is_cut(end.remote, end.local)) {

@@ -46,6 +46,9 @@ class Underlay {
   void mend(Ipv4Address from, Ipv4Address to) { cuts_.erase(cuts_.find({from, to})); }
   [[nodiscard]] bool is_cut(Ipv4Address from, Ipv4Address to) const { return cuts_.contains({from, to}); }
 
+  // From now on someone answers with a reset whenever `from` connects to `to`.
+  void forge_refusals(Ipv4Address from, Ipv4Address to) { forgeries_.emplace(from, to); }
+
   void send(Endpoint from, const Datagram& datagram);
 
   runtime::StreamId connect(Ipv4Address from, Ipv4Address to);
@@ -84,6 +87,7 @@ class Underlay {
   Random random_;
   std::map<Ipv4Address, Socket> stations_;
   std::multiset<std::pair<Ipv4Address, Ipv4Address>> cuts_;
+  std::set<std::pair<Ipv4Address, Ipv4Address>> forgeries_;
   std::map<runtime::StreamId, End> ends_;
   uint64_t next_stream_ = 2;
 };
