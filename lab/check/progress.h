@@ -22,6 +22,10 @@ struct Progress {
   std::vector<CustomerIndex> unconverged;
   std::string example;  // what one of those is waiting for
 
+  // Ever. A hold timer may be either end's, and that of a session which was still opening.
+  uint64_t sessions_lost = 0;
+  uint64_t hold_expiries = 0;
+
   // Since time 0, for a display. A loss is known two seconds after the packet was sent.
   uint64_t packets_sent = 0;
   uint64_t packets_lost = 0;

@@ -22,6 +22,7 @@ constexpr uint32_t kMostLabs = 100;
 constexpr uint8_t kPrivateBlock = 1;
 
 constexpr uint32_t kMostShards = 128;  // a circuit may have 256 switches
+constexpr uint32_t kFewShards = 6;  // with more, the gates would be busy with the lab's nearly empty bundles
 constexpr uint32_t kProbedWhileUp = 64;
 
 std::string lab_name(uint32_t number) { return fmt::format("lab/{}", number); }
@@ -143,7 +144,8 @@ int run(const Scenario& scenario, const Options& options) {
     if (const Result<> claimed = claim_block(venue); !claimed) return give_up(claimed.error());
   }
   const Plan plan = plan_for(scenario, options);
-  const Layout layout = Layout::on_loopback(scenario.fleet, plan.shards(), venue.block);
+  Layout layout = Layout::on_loopback(scenario.fleet, plan.shards(), venue.block);
+  if (plan.shards() > kFewShards && !venue.separate_controllers) layout.join_switches();
   return stage(plan, layout, std::move(venue), options, {options.sample});
 }
 

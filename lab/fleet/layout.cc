@@ -52,6 +52,12 @@ Result<Layout> Layout::on_machines(const FleetSpec& fleet, const std::vector<Ipv
   return layout;
 }
 
+void Layout::join_switches() {
+  for (SiteUnderlay& site : underlay_) {
+    for (ShardSwitches& shard : site.shards) shard.reflectors.fill(shard.customers);
+  }
+}
+
 void Layout::add_daemon(NodeName node, Ipv4Address address) {
   daemons_[node] = address;
   if (node.role == Role::io) underlay_[node.site].io_nodes.push_back({address, kVxlanPort});

@@ -21,6 +21,10 @@ class Layout {
   // for one site after another in turn. The last is the operator's, and plays none.
   static Result<Layout> on_machines(const FleetSpec& fleet, const std::vector<Ipv4Address>& machines);
 
+  // Hangs each shard's reflectors on its customers' switch, so that a gate has a third as many to talk to. No
+  // firewall rule can then tell them apart.
+  void join_switches();
+
   [[nodiscard]] const FleetSpec& fleet() const { return fleet_; }
   [[nodiscard]] const Underlay& underlay() const { return underlay_; }
   [[nodiscard]] uint32_t shards() const { return underlay_.front().shards.size(); }

@@ -14,6 +14,11 @@ struct ShardSwitches {
   Endpoint customers;
   std::array<Endpoint, kReflectors> reflectors;
   Endpoint rogue;  // configured for no circuit
+
+  // In the order of SwitchRole. Those that are one switch are next to each other.
+  [[nodiscard]] std::array<Endpoint, 4> by_role() const {
+    return {reflectors[0], reflectors[1], customers, rogue};
+  }
 };
 
 struct SiteUnderlay {

@@ -88,11 +88,19 @@ struct StepLog {
   std::vector<DrainLog> drains;
 };
 
+// Before time 0.
+struct ColdStart {
+  Duration sessions_up{};  // from the first config being sent until all sessions were up at once
+  uint64_t resets = 0;
+  uint64_t hold_expiries = 0;
+};
+
 struct History {
   std::string broken_off;  // why the scenario was not played to its end
   bool reached_zero = false;
   Duration zero_since_1970{};
   Duration converge{};
+  ColdStart cold_start;
   Duration load_end{};
   Duration end{};
   uint64_t routes_total = 0;

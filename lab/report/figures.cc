@@ -265,6 +265,9 @@ class Tabulator {
     }
     report["customers"] = customers.size();
     report["converge_s"] = seconds(history_.converge);
+    report["start_sessions_s"] = seconds(history_.cold_start.sessions_up);
+    report["start_resets"] = history_.cold_start.resets;
+    report["start_hold_expiries"] = history_.cold_start.hold_expiries;
     report["routes_total"] = customers.size() == plan_.customers().size() ? history_.routes_total : planned;
     report["bytes_per_route"] = history_.routes_total == 0 ? 0 : rounded(growth / history_.routes_total);
   }

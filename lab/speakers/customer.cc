@@ -24,6 +24,7 @@ void Customer::set_present(bool present) {
 
 void Customer::on_session_lost(Time now, PeerIndex peer, std::string_view why) {
   if (!present_) return;
+  ++sessions_lost_;
   stage_.recorder.incident(Incident::Kind::session_reset, plan_.index, now,
                            [&] { return fmt::format("{}: {}", peer_name(peer), why); });
   stage_.recorder.begin_outage(plan_.index, now);
@@ -66,6 +67,8 @@ void Customer::add_progress(Progress& progress) const {
   if (!present_) return;
   progress.sessions += peers_.size();
   progress.established += static_cast<uint64_t>(std::ranges::count_if(peers_, &Peer::established));
+  progress.sessions_lost += sessions_lost_;
+  progress.hold_expiries += hold_expiries_;
   progress.routes += plan_.routes;
   progress.configs_awaited += config_.awaited();
   if (converged()) return;

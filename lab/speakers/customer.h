@@ -22,6 +22,7 @@ class Customer {
   }
 
   void on_session_lost(Time now, PeerIndex peer, std::string_view why);
+  void on_hold_expired() { ++hold_expiries_; }
   void on_peer_polled(Time now, PeerIndex peer);
 
   void set_present(bool present);
@@ -61,6 +62,8 @@ class Customer {
   size_t converged_peers_ = 0;
   bool present_ = false;
   bool in_service_ = false;
+  uint32_t sessions_lost_ = 0;
+  uint32_t hold_expiries_ = 0;
   std::vector<Lapse> lapses_;  // the open ones last
 };
 

@@ -19,7 +19,7 @@ struct Stage {
   const Underlay& underlay;
   Recorder& recorder;
   Schedule schedule;
-  std::vector<std::unique_ptr<Switch>> switches;  // by SwitchId::index()
+  std::vector<std::shared_ptr<Switch>> switches;  // by SwitchId::index(); neighbours may be one
   Update update;                                  // scratch
   Buffer output;
 };

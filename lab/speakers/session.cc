@@ -68,6 +68,7 @@ void Peer::on_message(Time now, const Message& message) {
   if (message.type == MessageType::notification) {
     Reader in(message.body);
     const Notification notification{in.u8(), in.u8()};
+    if (notification.code == kHoldTimerExpired.code) customer_.on_hold_expired();
     leave_session(now, notification == kHardReset ? Ending::hard_reset : Ending::notification,
                   fmt::format("it was sent NOTIFICATION {}/{}", notification.code, notification.subcode));
     return listener_.hang_up(now);
@@ -131,6 +132,7 @@ void Peer::heard(Time now) {
 
 void Peer::run_timers(Time now) {
   if (now >= hold_deadline_ && !unread_) {
+    customer_.on_hold_expired();
     notify(now, kHoldTimerExpired, Ending::silence,
            fmt::format("its hold timer expired after {:.1f} s of silence", to_seconds(now - last_heard_)));
   }

@@ -72,7 +72,10 @@ class Conductor {
     desk_.give(cue::Phase::fleet_up);
     say("The fleet is up after {:.1f} s.", to_seconds(runtime::monotonic_now() - began));
 
-    const auto converging = [&](const Progress& peers) { return unconverged(peers); };
+    const auto converging = [&, since = runtime::monotonic_now()](const Progress& peers) {
+      note_cold_start(peers, runtime::monotonic_now() - since);
+      return unconverged(peers);
+    };
     if (Result<> applied = in_every_site(&Configs::apply_site); !applied) return applied;
     desk_.give(cue::Phase::configured);
     if (Result<> done = await("converging", converging); !done) return done;
@@ -85,7 +88,17 @@ class Conductor {
     say("{} customers with {} sessions and {} routes have converged after {:.1f} s.",
         grouped(configs_.present()), grouped(peers.sessions), grouped(peers.routes),
         to_seconds(history_.converge));
+    const ColdStart& start = history_.cold_start;
+    say("The sessions were up after {:.1f} s, with {} resets and {} expired hold timers.",
+        to_seconds(start.sessions_up), grouped(start.resets), grouped(start.hold_expiries));
     return Ok{};
+  }
+
+  void note_cold_start(const Progress& peers, Duration elapsed) {
+    ColdStart& start = history_.cold_start;
+    if (start.sessions_up == 0s && peers.established == peers.sessions) start.sessions_up = elapsed;
+    start.resets = peers.sessions_lost;
+    start.hold_expiries = peers.hold_expiries;
   }
 
   // Until nothing is left, or it has been too long since the backlog reached a new low.

@@ -41,10 +41,11 @@ void Inlet::on_datagram(const Delivery& delivery, Bytes datagram) {
   const bool at_reflector = is_reflector(raw(at.role));
   // What cannot be parsed or placed is missed where it should have arrived.
   std::ignore = wire::for_each_frame(datagram, [&](Vni vni, Bytes bytes) {
+    if (at_reflector != (vni == kCoreVni)) return;
     const auto frame = wire::parse_ethernet(bytes);
     if (!frame) return;
     const uint32_t circuit = raw(vni) - raw(kFirstCircuitVni);
-    if (at_reflector && vni == kCoreVni) on_core_frame(delivery, *frame);
+    if (at_reflector) on_core_frame(delivery, *frame);
     if (at.role == SwitchRole::customers && circuit < circuits.size())
       on_circuit_frame(delivery, circuits[circuit], *frame);
   });

@@ -19,8 +19,13 @@ Shard::Shard(const Plan& plan, Underlay underlay, uint32_t number, const Send& s
       floods_(stage_, mix(mix(plan.scenario().seed + 4) + number)),
       inlet_(plan, customers_, traffic_, recorder_) {
   for (uint32_t site = 0; site < plan.scenario().fleet.sites; ++site) {
+    const auto endpoints = underlay_[site].shards[number].by_role();
     for (uint8_t role = 0; role < kSwitchesPerSite; ++role) {
-      stage_.switches.push_back(std::make_unique<Switch>(
+      if (role > 0 && endpoints[role] == endpoints[role - 1]) {
+        stage_.switches.push_back(stage_.switches.back());
+        continue;
+      }
+      stage_.switches.push_back(std::make_shared<Switch>(
           plan.scenario().load.framing, [send, id = SwitchId{site, SwitchRole{role}}](
                                             std::span<const Datagram> batch) { send(id, batch); }));
     }

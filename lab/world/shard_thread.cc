@@ -20,10 +20,8 @@ Result<std::unique_ptr<ShardThread>> ShardThread::start(const Plan& plan, const 
   std::unique_ptr<ShardThread> self(new ShardThread);
   self->linger_ = linger;
   for (const SiteUnderlay& site : underlay) {
-    const ShardSwitches& switches = site.shards[number];
     Endpoint previous;
-    for (const Endpoint local :
-         {switches.reflectors[0], switches.reflectors[1], switches.customers, switches.rogue}) {
+    for (const Endpoint local : site.shards[number].by_role()) {
       if (local == std::exchange(previous, local)) {
         self->watched_.push_back({-1});
         self->sockets_.push_back(self->sockets_.back());
@@ -42,6 +40,7 @@ Result<std::unique_ptr<ShardThread>> ShardThread::start(const Plan& plan, const 
 
   self->thread_ = std::jthread([thread = self.get(), &plan, underlay, number](const std::stop_token& stop) {
     pthread_setname_np(pthread_self(), fmt::format("shard-{}", number).c_str());
+    runtime::ask_for_short_turns();
     Shard shard(plan, underlay, number, [thread](SwitchId from, std::span<const Datagram> datagrams) {
       thread->sockets_[from.index()]->send(datagrams);
     });
@@ -96,18 +95,17 @@ bool ShardThread::receive(Shard& shard) {
   bool drained = true;
   for (size_t i = 0; i < sockets_.size(); ++i) {
     if (watched_[i].revents == 0) continue;
-    const SwitchId at{static_cast<uint32_t>(i / kSwitchesPerSite),
-                      static_cast<SwitchRole>(i % kSwitchesPerSite)};
     runtime::UdpSocket& socket = *sockets_[i];
-    const bool both_reflectors = at.role == SwitchRole::reflector_0 && sockets_[i + 1] == sockets_[i];
     for (int batch = 0; batch == 0 || (batch < kBatchesPerRound && !socket.drained()); ++batch) {
       const auto datagrams = socket.receive();
       const Time now = runtime::monotonic_now();
       for (size_t d = 0; d < datagrams.size(); ++d) {
-        shard.on_datagram(now, at, datagrams[d].peer, datagrams[d].bytes, socket.waited(d));
-        if (!both_reflectors) continue;
-        shard.on_datagram(now, {at.site, SwitchRole::reflector_1}, datagrams[d].peer, datagrams[d].bytes,
-                          socket.waited(d));
+        const Duration waited = socket.waited(d);
+        for (size_t same = i; same < sockets_.size() && sockets_[same] == sockets_[i]; ++same) {
+          const SwitchId at{static_cast<uint32_t>(same / kSwitchesPerSite),
+                            static_cast<SwitchRole>(same % kSwitchesPerSite)};
+          shard.on_datagram(now, at, datagrams[d].peer, datagrams[d].bytes, waited);
+        }
       }
     }
     drained = drained && socket.drained();

@@ -174,6 +174,7 @@ Result<> run_node(const NodeConfig& config, Role role) {
                raw(incarnation));
   if (role == Role::controller) return run_controller(config, incarnation, loop);
 
+  runtime::ask_for_short_turns();
   if (role == Role::host) return run_host(config, incarnation, loop);
   return MetricsServer::run(config, loop, *io::make_io_node(settings_for(config, incarnation), loop));
 }

@@ -7,6 +7,8 @@ namespace {
 
 constexpr Duration kTick = 250ms;
 constexpr int kMaxSilentTicks = 8;
+constexpr int kTicksBetweenPings = 3;
+constexpr size_t kMostWaiting = 24;  // too few for an owner to think its follower is falling behind
 constexpr size_t kMaxScratchBytes = 1 << 20;
 
 }  // namespace
@@ -26,11 +28,33 @@ runtime::StreamId Channels::open(const ownership::Process& peer, Lane lane) {
 }
 
 void Channels::send(runtime::StreamId stream, const Message& message) {
-  if (!channels_.contains(stream)) return;
+  const auto channel = channels_.find(stream);
+  if (channel == channels_.end()) return;
+  send_waiting(stream, channel->second);
   Saver{scratch_}(message);
   network_.send(stream, scratch_);
   scratch_.clear();
   if (scratch_.capacity() > kMaxScratchBytes) scratch_.shrink_to_fit();
+}
+
+void Channels::send_in_company(runtime::StreamId stream, const Message& message) {
+  const auto found = channels_.find(stream);
+  if (found == channels_.end()) return;
+  Channel& channel = found->second;
+  if (channel.waiting.size() == kMostWaiting) return send(stream, message);
+  if (channel.waiting.empty()) waits_.emplace_back(channel.waiting_since = network_.now(), stream);
+  channel.waiting.push_back(save(message));
+}
+
+void Channels::hurry(runtime::StreamId stream) {
+  if (const auto found = channels_.find(stream); found != channels_.end() && !found->second.waiting.empty())
+    send_waiting(stream, found->second);
+}
+
+void Channels::send_waiting(runtime::StreamId stream, Channel& channel) {
+  for (const Buffer& message : channel.waiting) network_.send(stream, message);
+  channel.waiting.clear();
+  channel.idle_ticks = 0;
 }
 
 std::optional<Channels::Received> Channels::receive(runtime::StreamId stream, Bytes bytes) {
@@ -62,14 +86,28 @@ void Channels::on_closed(runtime::StreamId stream) {
 }
 
 Time Channels::poll(Time now) {
-  if (now < tick_at_) return tick_at_;
+  if (now >= tick_at_) {
+    tick();
+    tick_at_ = now + kTick;
+  }
+  for (; !waits_.empty(); waits_.pop_front()) {
+    const auto [since, stream] = waits_.front();
+    const auto found = channels_.find(stream);
+    if (found == channels_.end() || found->second.waiting.empty() || found->second.waiting_since != since)
+      continue;
+    if (now < since + kLongestWait) return std::min(tick_at_, since + kLongestWait);
+    send_waiting(stream, found->second);
+  }
+  return tick_at_;
+}
+
+void Channels::tick() {
   std::vector<runtime::StreamId> silent;
   for (auto& [stream, channel] : channels_) {
-    send(stream, {.body = Ping{}});
+    if (++channel.idle_ticks >= kTicksBetweenPings) send(stream, {.body = Ping{}});
     if (++channel.silent_ticks > kMaxSilentTicks) silent.push_back(stream);
   }
   for (const runtime::StreamId stream : silent) close(stream);
-  return tick_at_ = now + kTick;
 }
 
 }  // namespace perch::host

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <map>
 
@@ -12,8 +13,14 @@ namespace perch::host {
 enum class Lane : uint8_t { journal, copy };
 
 // The streams between this host and others. All customers share them.
+//
+// A write costs both hosts many times what a small batch does, and most batches tell only of a keepalive or
+// an ACK. Those may wait for the next message that is in a hurry, so messages still leave in order.
 class Channels {
  public:
+  // Well below any peer's retransmission timeout, and below Linux's own delay of an ACK.
+  static constexpr Duration kLongestWait = 25ms;
+
   using OnClosed = std::function<void(runtime::StreamId)>;
 
   Channels(Incarnation self, runtime::Network& network, OnClosed on_closed)
@@ -23,6 +30,8 @@ class Channels {
 
   runtime::StreamId open(const ownership::Process& peer, Lane lane);
   void send(runtime::StreamId stream, const Message& message);
+  void send_in_company(runtime::StreamId stream, const Message& message);
+  void hurry(runtime::StreamId stream);
   [[nodiscard]] size_t backlog(runtime::StreamId stream) const { return network_.backlog(stream); }
 
   struct Received {
@@ -35,14 +44,20 @@ class Channels {
   void close(runtime::StreamId stream);
   void on_closed(runtime::StreamId stream);
 
-  // Pings, and closes streams that have fallen silent.
+  // Sends what has waited long enough, pings, and closes streams that have fallen silent.
   Time poll(Time now);
 
  private:
   struct Channel {
     Incarnation peer{};
     int silent_ticks = 0;  // ticks, not time, so that a stall of our own does not count
+    int idle_ticks = 0;    // since we last sent
+    std::vector<Buffer> waiting;
+    Time waiting_since{};
   };
+
+  void send_waiting(runtime::StreamId stream, Channel& channel);
+  void tick();
 
   Incarnation self_;
   runtime::Network& network_;
@@ -51,6 +66,7 @@ class Channels {
   std::map<std::pair<Incarnation, Lane>, runtime::StreamId> opened_;
   Buffer scratch_;
   Time tick_at_{};
+  std::deque<std::pair<Time, runtime::StreamId>> waits_;  // when each began; some have ended
 };
 
 }  // namespace perch::host

@@ -40,6 +40,8 @@ void Feed::remove(runtime::StreamId stream) {
 void Feed::pass(const ownership::Marker& marker, Incarnation host) {
   const auto found = std::ranges::find(subscribers_, host, &Subscriber::host);
   if (found != subscribers_.end()) found->marker = marker;
+  unhurried_ = {};
+  for (const Subscriber& subscriber : subscribers_) channels_.hurry(subscriber.stream);
 }
 
 Time Feed::poll(Time now, Epoch epoch, Incarnation shadow) {
@@ -69,6 +71,7 @@ void Feed::answer(Time now, Subscriber& subscriber) {
 // False if the stream is full.
 bool Feed::send_batches(Subscriber& subscriber) {
   const uint64_t last = std::min(journal_.head().index, subscriber.applied + kWindowBatches);
+  const bool behind = subscriber.sent + 1 < journal_.head().index;
   for (; subscriber.sent < last; ++subscriber.sent) {
     if (channels_.backlog(subscriber.stream) > kMaxBacklogBytes) return false;
     const Journal::Entry* entry = journal_.find(subscriber.sent + 1);
@@ -77,8 +80,10 @@ bool Feed::send_batches(Subscriber& subscriber) {
       channels_.send(subscriber.stream, {customer_, CopyFirst{subscriber.request.request}});
       return true;
     }
-    channels_.send(subscriber.stream, {customer_, Batch{entry->previous, entry->position,
-                                                        journal_.first_index(), entry->bytes}});
+    const Message batch{customer_,
+                        Batch{entry->previous, entry->position, journal_.first_index(), entry->bytes}};
+    entry->position == unhurried_ && !behind ? channels_.send_in_company(subscriber.stream, batch)
+                                             : channels_.send(subscriber.stream, batch);
   }
   if (subscriber.marker && subscriber.sent == journal_.head().index) {
     channels_.send(subscriber.stream, {customer_, *std::exchange(subscriber.marker, std::nullopt)});

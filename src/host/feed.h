@@ -16,7 +16,10 @@ class Feed {
   void on_applied(Time now, runtime::StreamId stream, Position position);
   void remove(runtime::StreamId stream);
 
-  // Sends the marker to `host` behind all that has been written.
+  // Nobody waits for the batch that was just written, so it need not travel alone.
+  void let_head_wait() { unhurried_ = journal_.head(); }
+
+  // Sends the marker to `host` behind all that has been written, and lets nothing wait for anyone.
   void pass(const ownership::Marker& marker, Incarnation host);
 
   // Answers and sends, and trims the journal. Only while serving at `epoch`.
@@ -57,6 +60,7 @@ class Feed {
   Journal& journal_;
   Channels& channels_;
   std::vector<Subscriber> subscribers_;
+  Position unhurried_;
   Incarnation lost_{};  // the latest whose stream closed
 };
 

@@ -62,6 +62,7 @@ class Host final : public node::Member {
   Result<nlohmann::json> ask(CustomerId id, const std::string& what, const nlohmann::json& arguments) const;
 
   void attend(Time now, CustomerId id, Replica& replica);
+  [[nodiscard]] bool has_long_work() const { return !scheduler_.empty() || !surroundings_.discarded.empty(); }
   void take_turn(Time start);
   void mark_changed(CustomerId id);
 
@@ -230,7 +231,7 @@ Time Host::work(Time now, bool liveness_changed) {
   if (liveness_changed) {
     for (const CustomerId id : held_) agenda_.wake(id);
   }
-  const Time due_at = std::min({channels_.poll(now), pings_.poll(now), pages_.poll(now)});
+  const Time due_at = std::min(pings_.poll(now), pages_.poll(now));
   for (const CustomerId id : agenda_.take_due(now)) {
     Replica* replica = find(id);
     if (replica == nullptr) continue;
@@ -239,13 +240,12 @@ Time Host::work(Time now, bool liveness_changed) {
     tenure(id).resign(now);
     forget(id);
   }
-  if (scheduler_.empty() && surroundings_.discarded.empty() && now < recovery_.due_at()) {
-    return std::min({due_at, agenda_.next(), recovery_.due_at()});
+  if (has_long_work() || now >= recovery_.due_at()) {
+    fabric().flush();  // packets do not wait for long work
+    take_turn(now);
   }
-  fabric().flush();  // packets do not wait for long work
-  take_turn(now);
-  const bool more = !scheduler_.empty() || !surroundings_.discarded.empty();
-  return more ? now : std::min({due_at, agenda_.next(), recovery_.due_at()});
+  const Time channels_at = channels_.poll(now);
+  return has_long_work() ? now : std::min({due_at, channels_at, agenda_.next(), recovery_.due_at()});
 }
 
 void Host::attend(Time now, CustomerId id, Replica& replica) {

@@ -1,12 +1,20 @@
 #include "host/outbox.h"
 
 #include "ownership/timing.h"
+#include "tcp/segment.h"
+#include "wire/ip_frame.h"
 
 namespace perch::host {
 namespace {
 
 // A shadow that is this close is waited for again.
 constexpr uint64_t kCloseBatches = 8;
+
+bool is_bare_ack(const wire::Frame& frame) {
+  const auto ethernet = wire::parse_ethernet(frame.bytes);
+  const auto packet = ethernet ? wire::parse_ip(*ethernet) : std::nullopt;
+  return packet && tcp::is_bare_ack(packet->payload);
+}
 
 }  // namespace
 
@@ -17,10 +25,12 @@ void Outbox::open(node::Fabric& fabric, node::Watch gate, CustomerId customer, E
   alone_ = false;
 }
 
-void Outbox::on_written(Time now, const wire::Provenance& provenance) {
+bool Outbox::on_written(Time now, const wire::Provenance& provenance) {
   // The gate must hear of new config even if no peer does.
   if (std::exchange(revision_, provenance.revision) != provenance.revision) unwritten_.push({});
+  const bool awaited = !unwritten_.all_of(is_bare_ack);
   if (!unwritten_.empty()) held_.push_back({provenance, now, std::exchange(unwritten_, {})});
+  return awaited;
 }
 
 Time Outbox::release(Time now, Feed::Standing shadow, uint64_t head, bool hears_gate) {

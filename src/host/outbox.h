@@ -44,8 +44,8 @@ class Outbox {
 
   sandbox::Output output() { return {sink_, unwritten_}; }
 
-  // The segments since the last call came of this batch.
-  void on_written(Time now, const wire::Provenance& provenance);
+  // The segments since the last call came of this batch. False if they say nothing that a peer waits for.
+  bool on_written(Time now, const wire::Provenance& provenance);
 
   // Lets go what the shadow has caught up with, or everything if it is no use waiting.
   Time release(Time now, Feed::Standing shadow, uint64_t head, bool hears_gate);

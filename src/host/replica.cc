@@ -13,6 +13,9 @@ constexpr Duration kCountersInterval = 5s;
 constexpr Duration kAnnounceGap = 1s;
 constexpr Duration kLongDeafness = 200ms;
 constexpr uint32_t kBatchesPerChunk = 64;
+// A peer that sends this much at once may be waiting for the ACK to send more.
+constexpr size_t kBulkBytes = 2800;
+
 constexpr uint32_t kNoLimit = ~uint32_t{0};
 
 }  // namespace
@@ -142,10 +145,11 @@ bool Replica::may_go(Time now) const {
 void Replica::write_journal(Time now, bool with_counters) {
   if (with_counters) counters_at_ = now + kCountersInterval;
   const Position position{tenure_.epoch(), holding_.journal().head().index + 1};
-  holding_.journal().append(now, position,
-                            holding_.sandbox()->take_journal(now, with_counters, host_.format));
+  Buffer inputs = holding_.sandbox()->take_journal(now, with_counters, host_.format);
+  const bool bulk = inputs.size() >= kBulkBytes;
+  holding_.journal().append(now, position, std::move(inputs));
   const wire::Provenance batch{position, sandbox()->config().revision};
-  outbox_.on_written(now, batch);
+  if (!outbox_.on_written(now, batch) && !bulk) feed_.let_head_wait();
   tenure_.on_wrote(batch);
 }
 

@@ -7,8 +7,10 @@
 #include <thread>
 
 #include <absl/strings/str_split.h>
+#include <sched.h>
 #include <sys/random.h>
 #include <sys/socket.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include "base/check.h"
@@ -25,6 +27,22 @@ uint64_t resident_bytes() {
   uint64_t pages = 0;
   std::ifstream("/proc/self/statm") >> pages >> pages;  // the second is what is resident
   return pages * sysconf(_SC_PAGESIZE);
+}
+
+void ask_for_short_turns() {
+  // sched_setattr(2); the C library has neither the call nor this struct.
+  struct {
+    uint32_t size, policy;
+    uint64_t flags;
+    int32_t nice;
+    uint32_t priority;
+    uint64_t runtime_ns, deadline_ns, period_ns;
+  } attributes{};
+  if (syscall(SYS_sched_getattr, 0, &attributes, sizeof attributes, 0) != 0 ||
+      attributes.policy != SCHED_OTHER)
+    return;
+  attributes.runtime_ns = Duration(300us).count();
+  syscall(SYS_sched_setattr, 0, &attributes, 0);
 }
 
 uint64_t random_bits() {

@@ -24,16 +24,25 @@ class FrameQueue final : public FrameSink {
   // Empties the queue first, so `visit` may push to it.
   void drain(auto visit) {
     const Buffer buffer = std::exchange(buffer_, {});
-    for (Reader in(buffer); !in.empty();) {
-      const Port port{Vni{in.u32()}, {in.u32()}};
-      visit(Frame{port, in.take(in.u16())});
+    for (Reader in(buffer); !in.empty();) visit(next(in));
+  }
+
+  [[nodiscard]] bool all_of(auto holds) const {
+    for (Reader in(buffer_); !in.empty();) {
+      if (!holds(next(in))) return false;
     }
+    return true;
   }
 
   [[nodiscard]] bool empty() const { return buffer_.empty(); }
   [[nodiscard]] size_t bytes() const { return buffer_.size(); }
 
  private:
+  static Frame next(Reader& in) {
+    const Port port{Vni{in.u32()}, {in.u32()}};
+    return {port, in.take(in.u16())};
+  }
+
   Buffer buffer_;
 };
 

@@ -18,13 +18,14 @@ struct Wiretap final : runtime::Network {
       sent.push_back({socket, datagram.peer, copy_of(datagram.bytes)});
   }
   runtime::StreamId connect(Endpoint /*to*/) override { return runtime::StreamId{++streams}; }
-  void send(runtime::StreamId /*stream*/, Bytes /*message*/) override {}
+  void send(runtime::StreamId /*stream*/, Bytes message) override { messages.push_back(copy_of(message)); }
   void close(runtime::StreamId /*stream*/) override {}
   [[nodiscard]] size_t backlog(runtime::StreamId /*stream*/) const override { return 0; }
 
   Time time{100s};
   uint64_t streams = 0;
   std::vector<Sent> sent;
+  std::vector<Buffer> messages;  // on any stream
 };
 
 }  // namespace perch::node
