@@ -84,3 +84,4 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 | [auditing-from-outside](auditing-from-outside.md) | A checker that shares no code judges a capture and the clients' records. |
 | [real-daemons](real-daemons.md) | Four BGP daemons stand on both sides of Perch. OpenBGPD proved unfit as a reflector. |
 | [testing-against-linux](testing-against-linux.md) | Bad links, sequence wrap and full tables are reached from outside, with no switch in the product. |
+| [backbone](backbone.md) | Each member of a VPN is checked against what its own site knows, so a partition really cuts the mesh. Records are pooled to stay small. |

@@ -75,7 +75,7 @@ void Ledger::arrived(Time now, const Arrival& arrival) {
 
 void Ledger::deliver(Time now, Entry& entry, const Arrival& arrival) {
   entry.arrived = now;
-  if (entry.apart || entry.exit.customer != entry.customer) return;  // between sites there are two ways
+  if (entry.apart) return;
   uint64_t& highest = flow_of(entry).highest[entry.entry % kReflectors * 3 + arrival.at_switch];
   entry.reordered = arrival.number < highest;
   highest = std::max(highest, arrival.number);

@@ -17,7 +17,8 @@ namespace perch::lab {
 
 inline constexpr Duration kPacketPatience = 2s;
 
-// Where a packet leaves Perch. Either reflector stands for the backbone, and is written as peer 0.
+// Where a packet leaves Perch. Either reflector stands for the backbone, and is written as peer 0; the
+// customer is then the one whose label the packet has, which may be a namesake in another site.
 struct Exit {
   CustomerIndex customer = 0;
   PeerIndex peer = 0;
@@ -25,7 +26,7 @@ struct Exit {
   bool operator==(const Exit&) const = default;
 };
 
-enum class PacketKind : uint8_t { load, probe };
+enum class PacketKind : uint8_t { load, probe, crossing };  // the last on its way on from the backbone
 
 struct SentPacket {
   Time at{};

@@ -29,6 +29,8 @@ struct Figures {
   uint64_t load_offered = 0;  // without probes and floods, with those counted apart
   uint64_t load_delivered = 0;
   uint64_t flood_sent = 0;
+  uint64_t crossing_sent = 0;  // over the backbone to this customer; counted when its site learns of them
+  uint64_t crossing_arrived = 0;
   Duration worst_gap{};
   Duration worst_stall{};
   Histogram delay;
@@ -41,6 +43,8 @@ struct Figures {
   uint64_t backbone_withdrawals = 0;
   uint64_t customer_updates = 0;
   std::map<uint32_t, uint64_t> backbone_updates_by_second;
+  uint64_t mesh_expiries = 0;
+  uint64_t mesh_withdrawals = 0;
   uint64_t wrong_routes = 0;
   uint64_t stale_accepted = 0;
   uint64_t late_frames = 0;
@@ -54,6 +58,8 @@ struct Figures {
   [[nodiscard]] uint64_t backbone_peak_per_s() const;
 };
 
+inline constexpr std::array kHistograms{&Figures::delay, &Figures::probe_interval, &Figures::route_delay};
+
 // Lost packets of one customer, by the times they were sent. Losses under 5 ms apart share a run.
 struct LossRun {
   CustomerIndex customer = 0;
@@ -61,6 +67,9 @@ struct LossRun {
   Duration first{};
   Duration last{};
   uint64_t packets = 0;
+  Duration longest_part = Duration::max();  // if abridge() has made it of several
+
+  [[nodiscard]] Duration longest() const { return std::min(last - first, longest_part); }
 };
 
 // From a customer's first session reset until all its sessions were up and their tables whole again.
@@ -97,8 +106,10 @@ std::string_view to_string(Incident::Kind kind);
 struct LabFaults {
   uint64_t receive_drops = 0;  // datagrams that found no room in its sockets
   uint64_t send_drops = 0;
-  uint64_t load_skipped = 0;  // packets that it fell too far behind to send
-  Duration worst_lateness{};  // the longest that a shard was away from its sockets
+  uint64_t load_skipped = 0;    // packets that it fell too far behind to send
+  Duration worst_lateness{};    // the longest that a shard was away from its sockets
+  uint64_t records_pooled = 0;  // see abridge.h
+  Duration abridged_to{};       // the resolution of the evidence, if a record had to be shortened
 
   void merge(const LabFaults& other);
 };

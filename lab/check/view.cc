@@ -38,8 +38,8 @@ View::View(const CustomerPlan& customer, PeerIndex peer, Routes& routes, ConfigW
 bool View::wants(const AttributeSet& set) const {
   const Table& table = routes_.table();
   if (!present_ || !table.import_policy().accepts(set.tag)) return false;
-  if (audience_ == Audience::reflector) return !set.origin.is_backbone() && set.origin.member == self_.member;
-  return set.origin != self_ && routes_.present(set.origin) && table.export_policy().accepts(set.tag);
+  if (audience_ == Audience::reflector) return routes_.is_own(set.origin);
+  return set.origin != self_ && table.export_policy().accepts(set.tag);
 }
 
 Attributes View::expected(const AttributeSet& set, Variant variant, uint8_t prefix_length) const {
@@ -204,7 +204,7 @@ bool View::store(Time now, RouteIndex slot, bool held, bool exact) {
 }
 
 void View::unexplained(Time now, const Destination& destination, const Path* path) {
-  if (!recorder_.started() || !present_ || routes_.changing_members()) return;
+  if (!recorder_.started() || !present_ || routes_.arriving()) return;
   recorder_.unexplained_updates(customer_.index, self_.peer, now, 1, path == nullptr);
   recorder_.incident(Incident::Kind::unexplained_update, customer_.index, now, [&] {
     const Prefix prefix = destination.prefix.widen();

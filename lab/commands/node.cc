@@ -4,10 +4,9 @@
 
 #include <netdb.h>
 
-#include "base/archive.h"
 #include "lab/commands/conclusion.h"
 #include "lab/operator/terminal.h"
-#include "lab/part/bulletin.h"
+#include "lab/part/record_file.h"
 #include "lab/steps/conductor.h"
 #include "runtime/system.h"
 
@@ -143,7 +142,7 @@ class Turn {
     const fs::path draft = fs::path(file_).replace_extension(".draft");
     std::error_code error;
     const bool written =
-        static_cast<bool>(std::ofstream(draft) << text_of(save(RecordFile{run_, record})) << std::flush);
+        static_cast<bool>(std::ofstream(draft) << text_of(pack({run_, record}, plan_)) << std::flush);
     if (written) fs::rename(draft, file_, error);
     if (!written || error) return fail("cannot write {}", file_.string());
     return Ok{};

@@ -2,10 +2,9 @@
 
 #include <set>
 
-#include "base/archive.h"
 #include "lab/commands/conclusion.h"
 #include "lab/operator/terminal.h"
-#include "lab/part/bulletin.h"
+#include "lab/part/record_file.h"
 #include "lab/report/judge.h"
 #include "lab/scenario/parse.h"
 
@@ -23,7 +22,7 @@ Result<std::vector<RecordFile>> find_records(const std::vector<fs::path>& folder
     for (const fs::path& file :
          fs::recursive_directory_iterator(folder, fs::directory_options::skip_permission_denied)) {
       if (file.extension() != kRecordEnding) continue;
-      const std::optional<RecordFile> record = load<RecordFile>(bytes_of(read_text(file)));
+      const std::optional<RecordFile> record = unpack(bytes_of(read_text(file)));
       if (!record) say("Skipping {}, which is not a whole record.", file.string());
       if (record) records.push_back(*record);
       if (record && record->run != records.front().run) return fail("{} is of another run", file.string());

@@ -7,6 +7,7 @@
 namespace perch::lab {
 
 inline constexpr uint32_t kProviderAs = 64500;
+inline constexpr Vni kBackboneVni{1};  // between the sites' reflector switches
 inline constexpr Vni kCoreVni{100};
 inline constexpr Vni kFirstCircuitVni{1000};
 

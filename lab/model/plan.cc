@@ -179,10 +179,9 @@ void Plan::share_load(uint32_t site) {
 }
 
 // With a shard for each site or more, each keeps to one, so that no site has to know them all.
-uint32_t Plan::idlest_for(const CustomerPlan& first_member, const std::vector<double>& busy) const {
+uint32_t Plan::idlest_for(const CustomerPlan& customer, const std::vector<double>& busy) const {
   const uint32_t step = busy.size() >= scenario_.fleet.sites ? scenario_.fleet.sites : 1;
-  const CustomerIndex at_home = first_member.vpn[first_member.name.number % first_member.vpn.size()];
-  uint32_t idlest = customers_[at_home].name.site % step;
+  uint32_t idlest = customer.name.site % step;
   for (uint32_t shard = idlest; shard < busy.size(); shard += step) {
     if (busy[shard] < busy[idlest]) idlest = shard;
   }
@@ -198,26 +197,17 @@ bool Plan::serves(uint32_t shard, uint32_t site) const {
 // themselves, so that what comes back of a flood does not crowd their neighbours out of the lab's own
 // sockets.
 void Plan::assign_shards() {
-  std::vector<bool> floods(customers_.size());
   const auto names = flooders(scenario_);
-  for (const CustomerName& name : names) floods[customers_[index_of(name)].vpn.front()] = true;
   std::vector<double> busy(shards_ > 1 && !names.empty() ? shards_ - 1 : shards_);
-
-  std::vector<std::pair<double, CustomerIndex>> vpns;
-  for (const CustomerPlan& customer : customers_) {
-    if (customer.vpn.front() != customer.index) continue;
-    vpns.emplace_back(0, customer.index);
-    for (const CustomerIndex member : customer.vpn)
-      vpns.back().first += effort(customers_[member], scenario_.load);
-  }
-  std::ranges::sort(vpns, std::greater());
-  for (const auto& [cost, first] : vpns) {
-    auto shard = shards_ - 1;
-    if (!floods[first]) {
-      shard = idlest_for(customers_[first], busy);
-      busy[shard] += cost;
-    }
-    for (const CustomerIndex member : customers_[first].vpn) customers_[member].shard = shard;
+  std::vector<std::pair<double, CustomerIndex>> efforts;
+  for (const CustomerPlan& customer : customers_)
+    efforts.emplace_back(effort(customer, scenario_.load), customer.index);
+  std::ranges::sort(efforts, std::greater());
+  for (const auto& [cost, index] : efforts) {
+    CustomerPlan& customer = customers_[index];
+    const bool floods = std::ranges::count(names, customer.name) > 0;
+    customer.shard = floods ? shards_ - 1 : idlest_for(customer, busy);
+    if (!floods) busy[customer.shard] += cost;
   }
 }
 

@@ -86,7 +86,7 @@ class Plan {
   void add_site(uint32_t site);
   void share_load(uint32_t site);
   void assign_shards();
-  [[nodiscard]] uint32_t idlest_for(const CustomerPlan& first_member, const std::vector<double>& busy) const;
+  [[nodiscard]] uint32_t idlest_for(const CustomerPlan& customer, const std::vector<double>& busy) const;
 
   Scenario scenario_;
   uint32_t shards_;

@@ -11,12 +11,17 @@ constexpr Duration kUnobserved = 2s;
 
 }  // namespace
 
-void Routes::change(Time now, RouteIndex route, bool withdraw, bool timed) {
+Routes::Routes(const CustomerPlan& customer)
+    : table_(customer),
+      changed_(table_.size()),
+      learned_(customer.vpn.size() > 1 ? table_.size() : 0),
+      member_(customer.member()) {}
+
+void Routes::change(Time now, RouteIndex route, RouteState state, bool timed) {
   changed_[route] = true;
   RouteChange& change = changes_[route];
-  change.toggled = withdraw != change.withdrawn;
-  change.withdrawn = withdraw;
-  if (!withdraw) ++change.variant;
+  change.toggled = state.withdrawn != change.withdrawn;
+  static_cast<RouteState&>(change) = state;
   change.timed = timed;
   change.heard = false;
   change.sent = now;
@@ -34,19 +39,14 @@ void Routes::stop_awaiting(Time now, RouteIndex route, bool heard) {
   if (--change.awaited == 0) change.settled = now + (change.heard ? kForwardingLag : kUnobserved);
 }
 
-void Routes::set_present(uint32_t member, bool present) {
-  if (member >= absent_.size()) absent_.resize(member + 1);
-  absent_[member] = !present;
-}
-
 Lookup Routes::look_up(Time now, const ShortPrefix& address) const {
-  Lookup lookup{.changing = changing_members_};
+  Lookup lookup{.changing = arriving_};
   table_.covering(address, [&](RouteIndex route) {
     const RouteChange* change = last_change(route);
     if (change != nullptr && change->under_way(now)) lookup.changing = true;
     if (change != nullptr && change->withdrawn) return false;
     const AttributeSet set = table_.set_of(route);
-    if (table_.import_policy().accepts(set.tag) && present(set.origin)) lookup.origin = set.origin;
+    if (table_.import_policy().accepts(set.tag)) lookup.origin = set.origin;
     return lookup.origin.has_value();
   });
   return lookup;

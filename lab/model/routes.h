@@ -1,6 +1,7 @@
 #pragma once
 
-// A VPN's routes as they are now: its Table, and a record for each route that has been changed since.
+// A VPN's routes as one member's site knows them now: its Table, and a record for each route that has been
+// changed since.
 
 #include <absl/container/btree_map.h>
 
@@ -14,6 +15,10 @@ inline constexpr Duration kOvertaking = 250ms;
 struct RouteState {
   Variant variant = 0;
   bool withdrawn = false;
+
+  [[nodiscard]] RouteState announced_anew() const { return {static_cast<Variant>(variant + 1), false}; }
+  [[nodiscard]] RouteState gone() const { return {variant, true}; }
+  bool operator==(const RouteState&) const = default;
 };
 
 struct RouteChange : RouteState {
@@ -35,7 +40,7 @@ struct Lookup {
 
 class Routes {
  public:
-  explicit Routes(const CustomerPlan& customer) : table_(customer), changed_(table_.size()) {}
+  explicit Routes(const CustomerPlan& customer);
 
   [[nodiscard]] const Table& table() const { return table_; }
 
@@ -47,21 +52,22 @@ class Routes {
     return change != nullptr ? RouteState(*change) : RouteState{};
   }
 
-  // Announces the route with new attributes, or withdraws it.
-  void change(Time now, RouteIndex route, bool withdraw, bool timed);
+  void change(Time now, RouteIndex route, RouteState state, bool timed);
   [[nodiscard]] bool may_change(Time now, RouteIndex route) const;
   void await(RouteIndex route) { ++changes_[route].awaited; }
   void stop_awaiting(Time now, RouteIndex route, bool heard = false);
 
-  // The routes of a member that is not there lead nowhere.
-  void set_present(uint32_t member, bool present);
-  [[nodiscard]] bool present(Origin origin) const {
-    return origin.is_backbone() || origin.member >= absent_.size() || !absent_[origin.member];
-  }
+  // One of this member's routers, or one of a namesake's in another site.
+  [[nodiscard]] bool is_own(Origin origin) const { return !origin.is_backbone() && origin.member == member_; }
+  [[nodiscard]] bool is_far(Origin origin) const { return !origin.is_backbone() && origin.member != member_; }
 
-  // From when a member comes or goes until all have converged. That explains any update and any lost packet.
-  void set_changing_members(bool changing) { changing_members_ = changing; }
-  [[nodiscard]] bool changing_members() const { return changing_members_; }
+  // Whether the reflectors have ever heard of a far route.
+  [[nodiscard]] bool learned(RouteIndex route) const { return learned_[route]; }
+  void learn(RouteIndex route) { learned_[route] = true; }
+
+  // From when the customer is added until it has converged. That explains any update and any lost packet.
+  void set_arriving(bool arriving) { arriving_ = arriving; }
+  [[nodiscard]] bool arriving() const { return arriving_; }
 
   [[nodiscard]] Lookup look_up(Time now, const ShortPrefix& address) const;
 
@@ -71,8 +77,9 @@ class Routes {
  private:
   Table table_;
   std::vector<bool> changed_;
-  std::vector<bool> absent_;
-  bool changing_members_ = false;
+  std::vector<bool> learned_;
+  uint32_t member_;
+  bool arriving_ = false;
   absl::btree_map<RouteIndex, RouteChange> changes_;  // a hash table would stall its shard as it grew
 };
 

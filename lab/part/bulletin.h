@@ -30,14 +30,6 @@ struct RunLabel {
   bool operator==(const RunLabel&) const = default;
 };
 
-// What a machine leaves for `perch-lab report`.
-struct RecordFile {
-  RunLabel run;
-  PartRecord part;
-};
-
-inline constexpr std::string_view kRecordEnding = ".record";
-
 struct TimedCue {
   Cue cue;
   Time at{};

@@ -17,6 +17,7 @@ double micros(Duration span) { return std::round(to_millis(span) * 1000); }
 struct Scope {
   std::function<bool(const CustomerPlan&)> has = [](const CustomerPlan&) { return true; };
   std::optional<uint32_t> step;
+  bool splits_groups = false;
 };
 
 class Tabulator {
@@ -40,8 +41,9 @@ class Tabulator {
     std::set<CustomerIndex> touched;
     for (const StepLog& step : history_.steps) touched.insert(step.touched.begin(), step.touched.end());
     report["bystanders"] = of({[&](const CustomerPlan& c) {
-      return !touched.contains(c.index) && stories_[c.index].recoveries.empty();
-    }});
+                                 return !touched.contains(c.index) && stories_[c.index].recoveries.empty();
+                               },
+                               std::nullopt, true});
 
     for (uint32_t site = 0; site < sites() && sites() > 1; ++site) {
       report["sites"].push_back(of({[=](const CustomerPlan& c) { return c.name.site == site; }}));
@@ -76,6 +78,7 @@ class Tabulator {
             {"receive_drops", lab.receive_drops},
             {"send_drops", lab.send_drops},
             {"load_skipped", lab.load_skipped},
+            {"abridged_to_ms", millis(lab.abridged_to)},
             {"worst_lateness_ms", millis(lab.worst_lateness)}};
   }
 
@@ -126,6 +129,10 @@ class Tabulator {
     }
     for (const auto& [customer, its] : evidence_.peers.customers) {
       if (scope.has(plan_.customer(customer))) figures.merge(its);
+    }
+    if (scope.splits_groups && evidence_.peers.lab.records_pooled > 0) {
+      const Figures all = evidence_.peers.total();
+      for (const auto histogram : kHistograms) (figures.*histogram).buckets = (all.*histogram).buckets;
     }
     for (const CustomerIndex customer : history_.not_stored) {
       const auto seen = evidence_.peers.customers.find(customer);
@@ -203,6 +210,9 @@ class Tabulator {
     report["packets_apart"] = figures.packets_apart;
     report["packets_apart_lost"] = figures.packets_apart_lost;
     report["flood_sent"] = figures.flood_sent;
+    report["crossing_sent"] = figures.crossing_sent;
+    report["crossing_lost"] =
+        figures.crossing_sent - std::min(figures.crossing_sent, figures.crossing_arrived);
   }
 
   void add_rates(const Scope& scope, const Figures& figures, Report& report) const {
@@ -229,6 +239,8 @@ class Tabulator {
     report["customer_updates"] = figures.customer_updates;
     report["backbone_withdrawals"] = figures.backbone_withdrawals;
     report["backbone_peak_per_s"] = figures.backbone_peak_per_s();
+    report["mesh_expiries"] = figures.mesh_expiries;
+    report["mesh_withdrawals"] = figures.mesh_withdrawals;
     report["wrong_routes"] = figures.wrong_routes;
     report["stale_accepted"] = figures.stale_accepted;
     report["late_frames"] = figures.late_frames;

@@ -147,10 +147,9 @@ class Judge {
     }
 
     // Outside moves and faults, forwarding is held to what a move may cost.
-    const auto length = [](const LossRun& run) { return run.last - run.first; };
-    const auto worst = std::ranges::max_element(story.other_losses, {}, length);
+    const auto worst = std::ranges::max_element(story.other_losses, {}, &LossRun::longest);
     if (worst == story.other_losses.end()) return;
-    const Duration gap = std::max(length(*worst), story.may_lose_packets ? Duration{} : figures.worst_gap);
+    const Duration gap = std::max(worst->longest(), story.excuses.empty() ? figures.worst_gap : Duration{});
     if (gap <= kLongestLossInMove) return;
     add(fault_holds(Fault::Kind::partition, worst->first) ? "partitions" : "forwarding", customer,
         worst->first,

@@ -44,17 +44,12 @@ class Teller {
   void add(const Outage& outage) { outages_.push_back({outage.from, outage.until.value_or(history_.end)}); }
   void add(const LossRun& run) { losses_.push_back(run); }
 
-  void find_excuses() {
+  Story tell() {
     for (uint32_t fault = 0; fault < history_.faults.size(); ++fault) find_blow(fault);
     find_floods();
-  }
-
-  [[nodiscard]] const std::vector<Span>& excuses() const { return story_.excuses; }
-
-  Story tell(const std::vector<Span>& loss_excuses) {
+    std::ranges::sort(story_.excuses, {}, &Span::from);
     find_moves();
-    for (const LossRun& run : losses_) place(run, loss_excuses);
-    story_.may_lose_packets = !loss_excuses.empty();
+    for (const LossRun& run : losses_) place(run);
     return story_;
   }
 
@@ -189,8 +184,8 @@ class Teller {
     }
   }
 
-  void place(LossRun run, const std::vector<Span>& excuses) {
-    for (const Span excuse : excuses) {
+  void place(LossRun run) {
+    for (const Span excuse : story_.excuses) {
       if (excuse.holds(run.first)) run.first = excuse.until;
       if (excuse.holds(run.last)) run.last = excuse.from;
     }
@@ -231,18 +226,8 @@ std::vector<Story> tell_stories(const Plan& plan, const Evidence& evidence) {
   for (const Outage& outage : evidence.peers.outages) tellers[outage.customer].add(outage);
   for (const LossRun& run : evidence.peers.losses) tellers[run.customer].add(run);
 
-  for (Teller& teller : tellers) teller.find_excuses();
-
   std::vector<Story> stories;
-  for (const CustomerPlan& customer : plan.customers()) {
-    // Its packets also pass through its namesakes in other sites.
-    std::vector<Span> excuses;
-    for (const CustomerIndex member : customer.vpn) {
-      std::ranges::copy(tellers[member].excuses(), std::back_inserter(excuses));
-    }
-    std::ranges::sort(excuses, {}, &Span::from);
-    stories.push_back(tellers[customer.index].tell(excuses));
-  }
+  for (Teller& teller : tellers) stories.push_back(teller.tell());
   return stories;
 }
 

@@ -21,7 +21,6 @@ struct Story {
   std::map<uint32_t, Duration>
       recoveries;             // for each fault that hit it: until sessions, routes and protection were back
   std::vector<Span> excuses;  // by faults, and by its own floods
-  bool may_lose_packets = false;  // at some time
   std::vector<PlannedMove> moves;
   std::vector<LossRun> other_losses;  // with no excuse, and no move near
   uint64_t relocations = 0;           // changes of owner or gate that no fault forced

@@ -28,7 +28,8 @@ const std::vector<std::string>& figure_keys() {
       "route_delay_p99_ms route_delay_max_ms session_resets backbone_updates customer_updates "
       "backbone_withdrawals backbone_peak_per_s wrong_routes stale_accepted late_frames longest_stale_s "
       "config_acked config_lost config_delay_max_ms moves moves_failed bytes_copied customers converge_s "
-      "start_sessions_s start_resets start_hold_expiries routes_total bytes_per_route",
+      "start_sessions_s start_resets start_hold_expiries routes_total bytes_per_route crossing_sent "
+      "crossing_lost mesh_expiries mesh_withdrawals",
       ' ');
   return keys;
 }

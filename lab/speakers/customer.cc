@@ -1,25 +1,49 @@
 #include "lab/speakers/customer.h"
 
-#include "lab/speakers/vpn.h"
-
 namespace perch::lab {
+namespace {
 
-Customer::Customer(Stage& stage, Vpn& vpn, const CustomerPlan& plan)
+constexpr size_t kMaxBacklog = 4096;  // routes
+
+}  // namespace
+
+Customer::Customer(Stage& stage, const CustomerPlan& plan)
     : stage_(stage),
-      vpn_(vpn),
       plan_(plan),
+      routes_(plan),
       config_(plan.index, stage.recorder),
-      peer_converged_(plan.peers()) {
+      peer_converged_(plan.peers()),
+      present_(!plan.provisioned) {
   for (PeerIndex peer = 0; peer < plan.peers(); ++peer)
-    peers_.push_back(std::make_unique<Peer>(stage, *this, peer));
+    peers_.emplace_back(std::make_unique<Peer>(stage, *this, peer))->view().expect(present_);
+  if (plan.vpn.size() > 1) mesh_ = std::make_unique<Mesh>(stage, *this);
 }
 
-Routes& Customer::routes() { return vpn_.routes(); }
+void Customer::change(Time now, RouteIndex route, RouteState state, bool timed) {
+  const AttributeSet set = routes_.table().set_of(route);
+  routes_.change(now, route, state, timed);
+  for (const auto& peer : peers_) peer->view().on_route_changed(route, set);
+  if (routes_.is_own(set.origin)) return peers_[set.origin.peer]->originate(route);
+  for (PeerIndex reflector = 0; reflector < kReflectors; ++reflector) peers_[reflector]->originate(route);
+}
 
-void Customer::set_present(bool present) {
+// While only one of its reflectors reaches it, a sandbox rightly keeps what the other said last. The model
+// cannot know which it prefers, so routes that come through the reflectors are left alone meanwhile.
+bool Customer::may_speak(Time now, Origin origin) const {
+  const auto ready = [](Peer& peer) { return peer.speaking() && peer.feed().backlog() < kMaxBacklog; };
+  if (!present_ || routes_.arriving()) return false;
+  if (routes_.is_own(origin)) return ready(*peers_[origin.peer]);
+  return ready(*peers_[0]) && ready(*peers_[1]) && peers_[0]->backlogged(now) == peers_[1]->backlogged(now);
+}
+
+void Customer::set_present(Time now, bool present) {
   present_ = present;
-  in_service_ = in_service_ && present;
+  in_service_ = false;
+  routes_.set_arriving(present);
   if (!present) config_.abandon();
+  for (const auto& peer : peers_) peer->view().expect(present);
+  for (PeerIndex peer = 0; peer < peers_.size(); ++peer) on_peer_polled(now, peer);
+  if (mesh_) stage_.schedule.wake(*mesh_);
 }
 
 void Customer::on_session_lost(Time now, PeerIndex peer, std::string_view why) {
@@ -53,7 +77,7 @@ void Customer::on_peer_polled(Time now, PeerIndex peer) {
     for (Lapse& lapse : lapses_) lapse.until = std::min(lapse.until, now);
     stage_.recorder.end_outage(plan_.index, now);
   }
-  vpn_.on_member_converged();
+  routes_.set_arriving(false);
 }
 
 void Customer::note_late_frames(Time now, uint32_t frames) {
@@ -64,6 +88,7 @@ void Customer::note_late_frames(Time now, uint32_t frames) {
 
 void Customer::add_progress(Progress& progress) const {
   for (const auto& peer : peers_) progress.routes_awaited += peer->running() ? peer->view().differences() : 0;
+  if (mesh_) progress.routes_awaited += mesh_->backlog();
   if (!present_) return;
   progress.sessions += peers_.size();
   progress.established += static_cast<uint64_t>(std::ranges::count_if(peers_, &Peer::established));

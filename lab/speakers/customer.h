@@ -1,17 +1,16 @@
 #pragma once
 
-// All the peers of one sandbox.
+// All the peers of one sandbox, and the routes that they have.
 
 #include "lab/check/gate_watch.h"
+#include "lab/speakers/mesh.h"
 #include "lab/speakers/peer.h"
 
 namespace perch::lab {
 
-class Vpn;
-
 class Customer {
  public:
-  Customer(Stage& stage, Vpn& vpn, const CustomerPlan& plan);
+  Customer(Stage& stage, const CustomerPlan& plan);
 
   // A frame from the sandbox's MAC has reached this peer's switch.
   void learn(Time now, PeerIndex peer, Endpoint gate, bool announcement) {
@@ -25,7 +24,13 @@ class Customer {
   void on_hold_expired() { ++hold_expiries_; }
   void on_peer_polled(Time now, PeerIndex peer);
 
-  void set_present(bool present);
+  // Has the route's origin announce or withdraw it, and tells every peer's view to expect that. The
+  // reflectors speak for origins outside the site.
+  void change(Time now, RouteIndex route, RouteState state, bool timed);
+  // Whether the origin is in a state to tell the sandbox.
+  [[nodiscard]] bool may_speak(Time now, Origin origin) const;
+
+  void set_present(Time now, bool present);
   void add_progress(Progress& progress) const;
   void finish(Time now);
 
@@ -36,8 +41,8 @@ class Customer {
   // Whether the sandbox may have been without that peer's session, or still catching up with it.
   [[nodiscard]] bool lapsed(PeerIndex peer, Time at) const;
 
-  Vpn& vpn() { return vpn_; }
-  Routes& routes();
+  Mesh* mesh() { return mesh_.get(); }  // null unless its VPN spans sites
+  Routes& routes() { return routes_; }
   ConfigWatch& config() { return config_; }
   Peer& peer(PeerIndex index) { return *peers_[index]; }
   [[nodiscard]] const std::vector<std::unique_ptr<Peer>>& peers() const { return peers_; }
@@ -53,14 +58,15 @@ class Customer {
   void note_late_frames(Time now, uint32_t frames);
 
   Stage& stage_;
-  Vpn& vpn_;
   const CustomerPlan& plan_;
+  Routes routes_;
   ConfigWatch config_;
   GateWatch gates_;
   std::vector<std::unique_ptr<Peer>> peers_;
+  std::unique_ptr<Mesh> mesh_;
   std::vector<bool> peer_converged_;  // as of each one's last turn
   size_t converged_peers_ = 0;
-  bool present_ = false;
+  bool present_;
   bool in_service_ = false;
   uint32_t sessions_lost_ = 0;
   uint32_t hold_expiries_ = 0;

@@ -66,18 +66,13 @@ class Feed::Packer {
   boost::container::static_vector<Destination, kDestinationsPerUpdate> destinations_;
 };
 
-void Feed::reflect(uint32_t member, const View& counterpart) {
-  counterparts_.resize(customer_.vpn.size());
-  counterparts_[member] = &counterpart;
-}
-
 void Feed::start() {
   running_ = true;
   walks_.clear();
   for (const Family family : {Family::ipv6, Family::ipv4}) {
     if (!carries(customer_, family)) continue;
     walks_.push_back({family, routes_.table().routes_of(family, self_), true});
-    for (uint32_t member = 0; member < counterparts_.size(); ++member) {
+    for (uint32_t member = 0; self_.is_backbone() && member < customer_.vpn.size(); ++member) {
       if (member != self_.member)
         walks_.push_back({family, routes_.table().routes_of_member(family, member)});
     }
@@ -120,13 +115,11 @@ void Feed::add(Packer& packer, RouteIndex route, bool with_withdrawal) const {
   const ShortPrefix prefix = table.prefix_of(route);
   const Destination destination = destination_of(set.origin, prefix);
   const CustomerPlan* remote = remote_member(set.origin);
-  const View* counterpart = remote != nullptr ? counterparts_[set.origin.member] : nullptr;
-  if (counterpart != nullptr ? !counterpart->holds(route) : state.withdrawn) {
+  if (remote != nullptr && !routes_.learned(route)) return;
+  if (state.withdrawn) {
     if (with_withdrawal) packer.withdraw(destination);
     return;
   }
-  // The counterpart's attributes are known only while they are the model's. It will speak up when they are.
-  if (counterpart != nullptr && !counterpart->holds_exactly(route)) return;
   std::optional<Reflection> reflection;
   if (self_.is_backbone()) {
     reflection = {remote != nullptr ? sandbox_address(*remote) : kFarPe,
@@ -137,8 +130,7 @@ void Feed::add(Packer& packer, RouteIndex route, bool with_withdrawal) const {
 }
 
 const CustomerPlan* Feed::remote_member(Origin origin) const {
-  if (origin.is_backbone() || origin.member == self_.member) return nullptr;
-  return &plan_.customer(customer_.vpn[origin.member]);
+  return routes_.is_far(origin) ? &plan_.customer(customer_.vpn[origin.member]) : nullptr;
 }
 
 Path Feed::path_of(const AttributeSet& set, Variant variant, const ShortPrefix& prefix) const {

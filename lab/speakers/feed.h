@@ -1,10 +1,11 @@
 #pragma once
 
-// What one peer has yet to tell its sandbox: the rest of its table, and the routes that have changed.
+// What one peer has yet to tell its sandbox: the rest of its table, and the routes that have changed. A
+// reflector's table has the routes that it has learned from other sites too.
 
 #include <deque>
 
-#include "lab/check/view.h"
+#include "lab/model/routes.h"
 #include "lab/speakers/messages.h"
 
 namespace perch::lab {
@@ -13,9 +14,6 @@ class Feed {
  public:
   Feed(const Plan& plan, const CustomerPlan& customer, PeerIndex peer, const Routes& routes)
       : plan_(plan), customer_(customer), routes_(routes), self_{customer.member(), peer} {}
-
-  // A reflector also passes on what its counterpart in another site holds from that site's member.
-  void reflect(uint32_t member, const View& counterpart);
 
   void start();  // from the top of the table
   void stop();
@@ -48,7 +46,6 @@ class Feed {
   bool running_ = false;
   std::vector<Walk> walks_;  // the next one last
   std::unique_ptr<std::deque<RouteIndex>> changes_;
-  std::vector<const View*> counterparts_;  // by member
 };
 
 }  // namespace perch::lab

@@ -37,7 +37,7 @@ class Peer final : public Scheduled {
   size_t poll(Time now) override;
   [[nodiscard]] Time next_deadline() const override;
 
-  // The first is for the peer's own routes, the second for those that a reflector passes on.
+  // The first is for a route that has changed, the second for one that a reflector has only now learned.
   void originate(RouteIndex route);
   void advertise(RouteIndex route);
   void set_running(Time now, Running running);

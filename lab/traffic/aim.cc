@@ -61,7 +61,9 @@ std::optional<PeerIndex> sender_for(const CustomerPlan& customer, Direction dire
 }  // namespace
 
 Exit exit_of(const CustomerPlan& sender, Origin origin) {
-  return origin.is_backbone() ? Exit{sender.index, 0} : Exit{sender.vpn[origin.member], origin.peer};
+  if (origin.is_backbone()) return {sender.index, 0};
+  const CustomerIndex member = sender.vpn[origin.member];
+  return {member, member == sender.index ? origin.peer : 0};
 }
 
 std::optional<Aim> take_aim(Time now, Customer& customer, Direction direction, double skew, Random& random) {

@@ -3,7 +3,7 @@
 // Chooses where a packet goes, and knows from the model where it must come out.
 
 #include "lab/check/ledger.h"
-#include "lab/speakers/vpn.h"
+#include "lab/speakers/customer.h"
 
 namespace perch::lab {
 

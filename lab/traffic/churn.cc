@@ -8,12 +8,14 @@ constexpr uint32_t kMaxBurst = 64;
 constexpr int kAttempts = 16;
 constexpr int kFlapRoutesPerTick = 256;
 
-bool origin_may_speak(Time now, Vpn& vpn, RouteIndex route) {
-  return vpn.may_speak(now, vpn.routes().table().set_of(route).origin);
+// Another site's routes are churned there.
+bool origin_may_speak(Time now, Customer& customer, RouteIndex route) {
+  const Origin origin = customer.routes().table().set_of(route).origin;
+  return !customer.routes().is_far(origin) && customer.may_speak(now, origin);
 }
 
-bool may_change(Time now, Vpn& vpn, RouteIndex route) {
-  return vpn.routes().may_change(now, route) && origin_may_speak(now, vpn, route);
+bool may_change(Time now, Customer& customer, RouteIndex route) {
+  return customer.routes().may_change(now, route) && origin_may_speak(now, customer, route);
 }
 
 }  // namespace
@@ -50,7 +52,7 @@ bool Churn::bring_one_back(Time now) {
   const auto [customer, route, since] = withdrawn_.front();
   withdrawn_.pop_front();
   if (!customer->present()) return false;
-  if (!may_change(now, customer->vpn(), route)) {
+  if (!may_change(now, *customer, route)) {
     withdrawn_.push_back({customer, route, now});
     return false;
   }
@@ -63,7 +65,7 @@ bool Churn::change_one(Time now) {
   const Routes& routes = customer.routes();
   if (routes.table().size() == 0) return false;
   const auto route = static_cast<RouteIndex>(random_.below(routes.table().size()));
-  if (routes.state_of(route).withdrawn || !may_change(now, customer.vpn(), route)) return false;
+  if (routes.state_of(route).withdrawn || !may_change(now, customer, route)) return false;
   const bool withdraw = random_.chance(0.5);
   change(now, customer, route, withdraw);
   if (withdraw) withdrawn_.push_back({&customer, route, now});
@@ -71,7 +73,8 @@ bool Churn::change_one(Time now) {
 }
 
 void Churn::change(Time now, Customer& customer, RouteIndex route, bool withdraw) {
-  customer.vpn().change(now, route, withdraw, true);
+  const RouteState state = customer.routes().state_of(route);
+  customer.change(now, route, withdraw ? state.gone() : state.announced_anew(), true);
   recorder_.note(customer.plan().index, now, [](Figures& figures) { ++figures.routes_churned; });
 }
 
@@ -79,22 +82,24 @@ void Churn::change(Time now, Customer& customer, RouteIndex route, bool withdraw
 // could let the two cancel out and the flap would test nothing.
 bool Churn::advance(Time now, Flap& flap) {
   if (!flap.customer->present()) return false;
-  Vpn& vpn = flap.customer->vpn();
+  Customer& customer = *flap.customer;
+  const Routes& routes = customer.routes();
   for (int i = 0; i < kFlapRoutesPerTick; ++i) {
     RouteRange& range = flap.unvisited[flap.unvisited[0].empty() ? 1 : 0];
     if (!range.empty()) {
-      if (!origin_may_speak(now, vpn, range.begin)) break;
+      if (!origin_may_speak(now, customer, range.begin)) break;
       const RouteIndex route = range.begin++;
-      if (!random_.chance(flap.share) || vpn.routes().state_of(route).withdrawn ||
-          !may_change(now, vpn, route))
+      if (!random_.chance(flap.share) || routes.state_of(route).withdrawn ||
+          !may_change(now, customer, route))
         continue;
-      vpn.change(now, route, true, false);
+      customer.change(now, route, routes.state_of(route).gone(), false);
       flap.withdrawn.push_back(route);
       continue;
     }
     if (flap.withdrawn.empty()) return false;
-    if (now < flap.back_at || !may_change(now, vpn, flap.withdrawn.front())) break;
-    vpn.change(now, flap.withdrawn.front(), false, false);
+    if (now < flap.back_at || !may_change(now, customer, flap.withdrawn.front())) break;
+    customer.change(now, flap.withdrawn.front(), routes.state_of(flap.withdrawn.front()).announced_anew(),
+                    false);
     flap.withdrawn.pop_front();
   }
   return true;

@@ -2,7 +2,7 @@
 
 // Route changes: the scenario's steady churn, and flaps.
 
-#include "lab/speakers/vpn.h"
+#include "lab/speakers/customer.h"
 #include "lab/traffic/pacing.h"
 
 namespace perch::lab {

@@ -90,8 +90,8 @@ bool Floods::send_update(Time now, Customer& customer, uint32_t turn) {
   const RouteChange* last = routes.last_change(route);
   const bool churning =
       last != nullptr && (last->withdrawn || (last->toggled && !routes.may_change(now, route)));
-  if (churning || !customer.vpn().may_speak(now, routes.table().set_of(route).origin)) return false;
-  customer.vpn().change(now, route, false, false);
+  if (churning || !customer.may_speak(now, routes.table().set_of(route).origin)) return false;
+  customer.change(now, route, routes.state_of(route).announced_anew(), false);
   return true;
 }
 

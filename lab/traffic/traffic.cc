@@ -95,6 +95,30 @@ bool Traffic::send(Time now, Customer& customer, Direction direction, PacketKind
   return true;
 }
 
+void Traffic::pass_on(Time now, Customer& customer, PeerIndex reflector, const wire::IpPacket& packet) {
+  if (!recorder_.started() || !customer.in_service()) return;
+  const CustomerIndex index = customer.plan().index;
+  const ShortPrefix destination = shorten(packet.destination);
+  const Lookup lookup = customer.routes().look_up(now, destination);
+  if (!lookup.origin || !customer.routes().is_own(*lookup.origin)) {  // the far site has yet to hear that
+    return recorder_.note_even_if_flooding(index, now, [](Figures& figures) {
+      ++figures.packets_apart;
+      ++figures.packets_apart_lost;
+    });
+  }
+  const auto size = static_cast<uint16_t>(packet.bytes.size());
+  const uint64_t number = ledger_.sent({now,
+                                        destination,
+                                        index,
+                                        {index, lookup.origin->peer},
+                                        size,
+                                        raw(switch_of(reflector)),
+                                        PacketKind::crossing,
+                                        lookup.changing});
+  write_packet(add_packet(customer, reflector, destination.family, size), packet.source, destination,
+               {shard_, number, index});
+}
+
 // IMIX is seven small, four middling and one full packet in twelve.
 uint16_t Traffic::draw_size() {
   if (const auto size = plan_.scenario().load.size_bytes) {
@@ -131,8 +155,7 @@ bool Traffic::on_packet(Time now, Exit exit, SwitchRole at, const wire::IpPacket
 bool Traffic::overtaken(const SentPacket& packet, Time until) const {
   Customer& customer = *customers_[packet.customer];
   const Routes& routes = customer.routes();
-  return !customer.present() || routes.changing_members() ||
-         routes.overtaken(packet.at, until, packet.destination);
+  return !customer.present() || routes.arriving() || routes.overtaken(packet.at, until, packet.destination);
 }
 
 std::vector<Detour> Traffic::detours_of(const SentPacket& packet, Exit taken) const {
@@ -148,7 +171,7 @@ std::vector<Detour> Traffic::detours_of(const SentPacket& packet, Exit taken) co
     const bool withdrawn = change != nullptr && change->withdrawn;
     const bool in_doubt =
         change != nullptr && change->toggled && (change->sent >= packet.at || change->under_way(packet.at));
-    if (exit == taken || (is_reflector(exit.peer) && is_reflector(taken.peer))) {
+    if (exit == taken) {
       detours.push_back({so_far.unless_lapsed, withdrawn});
       auto& exits = detours.back().unless_lapsed;
       if (withdrawn && !in_doubt) exits.push_back(exit);
@@ -163,13 +186,8 @@ std::vector<Detour> Traffic::detours_of(const SentPacket& packet, Exit taken) co
 // Routes from elsewhere are lost only if neither reflector can bring them.
 bool Traffic::lapsed(const SentPacket& packet, Exit exit) const {
   const Customer& sender = *customers_[packet.customer];
-  const Customer& receiver = *customers_[exit.customer];
-  if (!is_reflector(exit.peer) && receiver.lapsed(exit.peer, packet.at)) return true;
-  if (!is_reflector(exit.peer) && &sender == &receiver) return false;
-  const auto broken = [&](PeerIndex r) {
-    return sender.lapsed(r, packet.at) || receiver.lapsed(r, packet.at);
-  };
-  return broken(0) && broken(1);
+  if (!is_reflector(exit.peer)) return sender.lapsed(exit.peer, packet.at);
+  return sender.lapsed(0, packet.at) && sender.lapsed(1, packet.at);
 }
 
 }  // namespace perch::lab

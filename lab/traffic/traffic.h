@@ -22,6 +22,9 @@ class Traffic final : private Witness {
   // False if it is not one of the lab's data packets.
   bool on_packet(Time now, Exit exit, SwitchRole at, const wire::IpPacket& packet, bool addressed_rightly);
 
+  // A packet has come over the backbone. It is numbered anew, to be checked through the second sandbox.
+  void pass_on(Time now, Customer& customer, PeerIndex reflector, const wire::IpPacket& packet);
+
   [[nodiscard]] size_t in_flight() const { return ledger_.in_flight(); }
   void finish() { ledger_.close(kNever); }
 

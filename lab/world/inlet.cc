@@ -41,6 +41,7 @@ void Inlet::on_datagram(const Delivery& delivery, Bytes datagram) {
   const bool at_reflector = is_reflector(raw(at.role));
   // What cannot be parsed or placed is missed where it should have arrived.
   std::ignore = wire::for_each_frame(datagram, [&](Vni vni, Bytes bytes) {
+    if (vni == kBackboneVni) return on_backbone_frame(delivery, bytes);
     if (at_reflector != (vni == kCoreVni)) return;
     const auto frame = wire::parse_ethernet(bytes);
     if (!frame) return;
@@ -106,26 +107,32 @@ void Inlet::on_labelled(Time now, SwitchId at, const wire::IpPacket& outer, Byte
   if (for_backbone < customers_.size()) {
     const bool addressed_rightly = outer.destination.v4() == reflector_address(at.site, raw(at.role));
     traffic_.on_packet(now, {for_backbone, 0}, at.role, *inner, addressed_rightly);
-  } else if (for_sandbox >= customers_.size() || !pass_between_sites(at, for_sandbox, outer, *inner)) {
+  } else if (for_sandbox < customers_.size() && plan_.customer(for_sandbox).name.site != at.site) {
+    const bool addressed_rightly = outer.destination.v4() == sandbox_address(plan_.customer(for_sandbox));
+    traffic_.on_packet(now, {for_sandbox, 0}, at.role, *inner, addressed_rightly);
+    if (addressed_rightly) send_over_backbone(raw(at.role), for_sandbox, *inner);
+  } else {
     traffic_.on_packet(now, {kNobody, 0}, at.role, *inner, false);
   }
 }
 
-// False if the packet has no business going there.
-bool Inlet::pass_between_sites(SwitchId at, CustomerIndex to, const wire::IpPacket& outer,
-                               const wire::IpPacket& inner) {
-  Customer* customer = customers_[to];
-  if (customer == nullptr || outer.destination.v4() != sandbox_address(customer->plan())) return false;
-  const auto read = read_packet(inner);
-  const auto& vpn = customer->plan().vpn;
-  if (read && std::ranges::find(vpn, read->stamp.customer) == vpn.end()) return false;
-  Link& link = customer->peer(raw(at.role)).link();
-  if (link.knows_gate()) {
-    std::ranges::copy(
-        outer.bytes,
-        wire::add_ethernet_frame(link, link.hop(), wire::EtherType::ipv4, outer.bytes.size()).begin());
-  }
-  return true;
+// A flood ends here: it would cost a namesake packets that nothing in its own site explains.
+void Inlet::send_over_backbone(PeerIndex reflector, CustomerIndex to, const wire::IpPacket& packet) {
+  const auto read = read_packet(packet);
+  if (!read || read->stamp.shard == Stamp::kUnnumbered || read->stamp.customer >= customers_.size()) return;
+  Customer* sender = customers_[read->stamp.customer];
+  if (sender != nullptr && sender->mesh() != nullptr)
+    sender->mesh()->send_packet(to, reflector, packet.bytes);
+}
+
+void Inlet::on_backbone_frame(const Delivery& delivery, Bytes bytes) {
+  const auto frame = parse_trunk_frame(bytes);
+  if (!frame || frame->reflector != raw(delivery.at.role) || frame->to >= customers_.size()) return;
+  Customer* customer = customers_[frame->to];
+  if (customer == nullptr || customer->mesh() == nullptr) return;
+  customer->mesh()->on_frame(delivery.now, *frame);
+  const auto packet = frame->kind == TrunkFrame::Kind::packet ? wire::parse_ip(frame->body) : std::nullopt;
+  if (packet) traffic_.pass_on(delivery.now, *customer, frame->reflector, *packet);
 }
 
 }  // namespace perch::lab

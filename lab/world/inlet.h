@@ -23,8 +23,8 @@ class Inlet {
   void on_circuit_frame(const Delivery& delivery, Exit circuit, const wire::EthernetFrame& frame);
   void on_core_frame(const Delivery& delivery, const wire::EthernetFrame& frame);
   void on_labelled(Time now, SwitchId at, const wire::IpPacket& outer, Bytes labelled);
-  bool pass_between_sites(SwitchId at, CustomerIndex to, const wire::IpPacket& outer,
-                          const wire::IpPacket& inner);
+  void send_over_backbone(PeerIndex reflector, CustomerIndex to, const wire::IpPacket& packet);
+  void on_backbone_frame(const Delivery& delivery, Bytes bytes);
   [[nodiscard]] Customer* sender_of(const wire::EthernetFrame& frame) const;
 
   const Plan& plan_;

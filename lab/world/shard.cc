@@ -32,11 +32,8 @@ Shard::Shard(const Plan& plan, Underlay underlay, uint32_t number, const Send& s
   }
   for (const CustomerPlan& customer : plan.customers()) {
     present_.push_back(!customer.provisioned);
-    if (customer.shard != number || customer.member() != 0) continue;
-    for (const auto& member : vpns_.emplace_back(std::make_unique<Vpn>(stage_, customer))->members()) {
-      own_.push_back(member.get());
-      customers_[member->plan().index] = member.get();
-    }
+    if (customer.shard == number)
+      customers_[customer.index] = own_.emplace_back(std::make_unique<Customer>(stage_, customer)).get();
   }
 }
 
@@ -60,7 +57,7 @@ void Shard::flush() {
 
 Progress Shard::progress() const {
   Progress progress{.routes_awaited = churn_.flaps_under_way(), .packets_in_flight = traffic_.in_flight()};
-  for (const Customer* customer : own_) customer->add_progress(progress);
+  for (const auto& customer : own_) customer->add_progress(progress);
   for (const Figures& window : recorder_.windows()) {
     progress.packets_sent += window.packets_sent;
     progress.packets_lost += window.packets_lost;
@@ -81,7 +78,7 @@ void Shard::stop_load(Time now) {
   traffic_.stop(now);
   churn_.set_rate(now, 0, {});
   floods_.stop(now);
-  for (const Customer* customer : own_) {
+  for (const auto& customer : own_) {
     for (const auto& peer : customer->peers()) peer->read_at_full_speed();
   }
 }
@@ -89,7 +86,7 @@ void Shard::stop_load(Time now) {
 Record Shard::finish(Time now) {
   stop_load(now);
   traffic_.finish();
-  for (Customer* customer : own_) customer->finish(now);
+  for (const auto& customer : own_) customer->finish(now);
   Record record = recorder_.take();
   record.load_time = load_time_;
   return record;
@@ -103,14 +100,14 @@ void Shard::set_present(Time now, CustomerIndex index, bool present) {
   if (present_[index] == present) return;
   present_[index] = present;
   if (Customer* customer = customers_[index]) {
-    customer->vpn().set_present(now, customer->plan().member(), present);
+    customer->set_present(now, present);
     if (present) arriving_.push_back(customer);
   }
   share_load(now);
 }
 
 void Shard::set_running(Time now, NodeName node, Running state) {
-  for (Customer* customer : own_) {
+  for (const auto& customer : own_) {
     if (customer->plan().name.site != node.site) continue;
     for (PeerIndex peer = 0; peer < customer->plan().peers(); ++peer) {
       const bool named = is_reflector(peer) ? node.role == Role::reflector && node.number == peer
@@ -137,7 +134,7 @@ std::pair<double, Lottery> Shard::share_of(double CustomerPlan::*share) const {
   }
   double total = 0;
   Lottery lottery;
-  for (Customer* customer : own_) {
+  for (const auto& customer : own_) {
     const CustomerPlan& plan = customer->plan();
     if (!customer->present() || plan.*share == 0) continue;
     const double weight = plan.*share / site_totals[plan.name.site];

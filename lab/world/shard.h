@@ -1,8 +1,8 @@
 #pragma once
 
 // Some of the customers, with both ends of each: its routers, and the reflectors as it knows them. So one
-// clock times every packet and every route, and shards share nothing. A shard has no socket, thread or
-// clock of its own. Its commands are described in world.h.
+// clock times every packet and every route, and shards share nothing but the backbone. A shard has no socket,
+// thread or clock of its own. Its commands are described in world.h.
 
 #include "lab/traffic/churn.h"
 #include "lab/traffic/floods.h"
@@ -54,8 +54,7 @@ class Shard {
   Underlay underlay_;
   Recorder recorder_;
   Stage stage_;
-  std::vector<std::unique_ptr<Vpn>> vpns_;
-  std::vector<Customer*> own_;
+  std::vector<std::unique_ptr<Customer>> own_;
   std::vector<Customer*> customers_;  // by index; null for other shards'
   std::vector<bool> present_;         // of every shard's
   std::vector<Customer*> arriving_;   // added, and not yet in service

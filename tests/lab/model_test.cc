@@ -85,7 +85,7 @@ TEST(Routes, AgreeWithASearchOfEveryPrefix) {
   const Table& table = routes.table();
   Random random{1};
   for (int i = 0; i < 500; ++i)
-    routes.change({}, static_cast<RouteIndex>(random.below(table.size())), true, false);
+    routes.change({}, static_cast<RouteIndex>(random.below(table.size())), {.withdrawn = true}, false);
   const auto prefixes = listed(table);
   int nested = 0;
   for (int i = 0; i < 2000; ++i) {
@@ -117,6 +117,11 @@ TEST(Plan, SpreadsASiteEvenlyOverItsShards) {
   }
   EXPECT_NEAR(traffic[0] + traffic[1] + traffic[2], 1, 1e-9);
   EXPECT_THAT(traffic, testing::Each(testing::DoubleNear(0.33, 0.15)));
+}
+
+TEST(Plan, KeepsEachShardToOneSiteThoughVpnsSpanThem) {
+  const Plan plan(*load_scenario("scenarios/two-sites-cut-off.yaml"), 5);
+  for (const CustomerPlan& customer : plan.customers()) EXPECT_EQ(customer.shard % 2, customer.name.site);
 }
 
 TEST(Histogram, NeverUnderstatesAQuantileNorOverstatesItByMuch) {

@@ -71,7 +71,8 @@ Rig::Rig(const std::string& groups, const std::string& load, uint32_t sites)
     : plan_(scenario_of(groups, load, sites), 1),
       underlay_(underlay_for(sites)),
       shard_(plan_, underlay_, 0, [this](SwitchId from, std::span<const Datagram> datagrams) {
-        for (const Datagram& datagram : datagrams) inbound_.emplace_back(from, copy_of(datagram.bytes));
+        for (const Datagram& datagram : datagrams)
+          inbound_.push_back({from, datagram.peer, copy_of(datagram.bytes)});
       }) {
   for (const CustomerPlan& customer : plan_.customers()) start(customer.index);
 }
@@ -122,8 +123,9 @@ void Rig::run_for(Duration time) {
 
 void Rig::step() {
   shard_.poll(now_);
-  for (const auto& [from, datagram] : std::exchange(inbound_, {})) {
+  for (const auto& [from, to, datagram] : std::exchange(inbound_, {})) {
     if (from.role == SwitchRole::rogue) continue;
+    if (cross_backbone(from, to, datagram)) continue;
     const SwitchId id = from;
     std::ignore = wire::for_each_frame(datagram, [&](Vni vni, Bytes bytes) {
       to_sandbox(id.site, {{vni, switch_address(id).address}, bytes});
@@ -137,6 +139,16 @@ void Rig::step() {
     });
   }
   for (Frame& frame : std::exchange(outbound_, {})) doctor ? doctor(std::move(frame)) : deliver(frame);
+}
+
+bool Rig::cross_backbone(SwitchId from, Endpoint to, Bytes datagram) {
+  for (SwitchId id{0, from.role}; id.site < underlay_.size(); ++id.site) {
+    if (switch_address(id) != to) continue;
+    if (!backbone_drops || !backbone_drops(from, id))
+      shard_.on_datagram(now_, id, switch_address(from), datagram);
+    return true;
+  }
+  return false;
 }
 
 void Rig::to_sandbox(uint32_t site, const wire::Frame& frame) {

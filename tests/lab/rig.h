@@ -48,11 +48,18 @@ class Rig {
   std::function<void(Frame)> doctor;
   // Is shown each frame that a peer sends.
   std::function<void(const Frame&)> overhear;
+  std::function<bool(SwitchId from, SwitchId to)> backbone_drops;
 
  private:
   class Sink;
+  struct Sent {
+    SwitchId from;
+    Endpoint to;
+    Buffer datagram;
+  };
 
   void step();
+  bool cross_backbone(SwitchId from, Endpoint to, Bytes datagram);  // false if it is for a gate
   void to_sandbox(uint32_t site, const wire::Frame& frame);
   [[nodiscard]] config::Router router_config(CustomerIndex customer, const nlohmann::json& document);
   template <class Call>
@@ -60,7 +67,7 @@ class Rig {
 
   Plan plan_;
   Underlay underlay_;
-  std::vector<std::pair<SwitchId, Buffer>> inbound_;
+  std::vector<Sent> inbound_;
   std::vector<Frame> outbound_;
   Shard shard_;
   std::map<CustomerIndex, std::unique_ptr<sandbox::Sandbox>> sandboxes_;
