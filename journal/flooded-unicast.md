@@ -38,3 +38,11 @@ A flooder's repeated frames still pass twice. From a switch that learns, one fra
 identical one overtakes it. That needs an old gate that stalls for longer than the gap between them. It was argued, not seen.
 
 **A trap.** A frame that a gate relays comes back if the gate does, and would be its own twin. So each opening salts the hash.
+
+## Order
+
+The two ways also differ in length, so a direct frame can overtake a relayed one. On one machine it did not happen (0 of 405,000 packets
+in 8 moves), but with 3 ms between the gates, in virtual time, 49 packets of two moves were out of order. Waiting for the relayed stream to
+fall quiet for a fixed time would be too long on a fast network and too short behind a stalled gate. So the new gate asks: a `Yield` for no
+term, which every release answers at once. Direct packets wait until two answers in a row have come with nothing relayed between them, or
+for 25 ms. That gave 0 (`tests/sim/gate_move_test.cc`), and costs each moved customer two or three round trips of delay, once.

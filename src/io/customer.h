@@ -5,6 +5,7 @@
 #include "io/backlog.h"
 #include "io/capture.h"
 #include "io/interruptions.h"
+#include "io/merge.h"
 #include "node/fabric.h"
 #include "node/rate_meter.h"
 #include "ownership/gate.h"
@@ -43,6 +44,7 @@ struct Customer {
     deleted,   // lets the sandbox's last words out
   };
   Standing standing = Standing::dropped;
+  std::unique_ptr<Merge> merge;
   bool has_stand_in = false;
   uint32_t openings = 0;  // how often this has become its gate
   Time drop_at{};

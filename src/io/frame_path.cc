@@ -50,9 +50,42 @@ void FramePath::admit(Time now, Customer& customer, const Circuit& circuit, cons
   ++admitted_;
   // A flooded copy reaches the next gate by itself.
   if (customer.steering == Kind::relay && (frame.bytes[0] & 1) != 0) return drop(Drop::not_our_customer);
-  if (now < customer.twins_until && is_twin(now, customer, frame, std::nullopt))
-    return drop(Drop::not_our_customer);
+  if (now < customer.twins_until) [[unlikely]]
+    return admit_after_move(now, customer, *plane, frame);
   steer(now, customer, *plane, frame);
+}
+
+void FramePath::admit_after_move(Time now, Customer& customer, Plane plane, const wire::Frame& frame) {
+  if (is_twin(now, customer, frame, std::nullopt)) return drop(Drop::not_our_customer);
+  const bool may_overtake = customer.merge && plane == Plane::data && customer.steering != Kind::closed;
+  may_overtake ? customer.merge->hold(now, frame) : steer(now, customer, plane, frame);
+}
+
+void FramePath::on_left(Time now, Customer& customer, const ownership::Process& gate,
+                        const ownership::Left& left) {
+  if (customer.merge) {
+    if (left.term == Epoch{}) customer.merge->on_answer();
+  } else if (left.handed_over && left.term != Epoch{} && customer.steering == Kind::closed) {
+    customer.merge = std::make_unique<Merge>(now, fabric_.watch(gate));
+    merging_.push_back(&customer);
+  }
+}
+
+Time FramePath::merge(Time now) {
+  Time next = kNever;
+  std::erase_if(merging_, [&](Customer* customer) {
+    Merge& merge = *customer->merge;
+    if (merge.is_over(now)) {
+      merge.direct().drain([&](const wire::Frame& frame) { steer(now, *customer, Plane::data, frame); });
+      customer->merge.reset();
+      return true;
+    }
+    // A gate answers at once for a term that it does not run, and this one is no term at all.
+    if (merge.take_question()) fabric_.send(merge.old_gate(), customer->id, ownership::Yield{});
+    next = std::min(next, merge.ends_at());
+    return false;
+  });
+  return next;
 }
 
 void FramePath::open(Time now, Customer& customer) {
@@ -74,6 +107,7 @@ void FramePath::relayed(Time now, Customer& customer, const wire::Frame& frame, 
   if (!plane) return drop(plane.error());
   customer.twins_until = now + kRelayMayResume;
   if (is_twin(now, customer, frame, by)) return drop(Drop::not_our_customer);
+  if (customer.merge && *plane == Plane::data) customer.merge->on_relayed();
   // The word that the old gate has left may have been lost, and will come again.
   customer.steering == Kind::closed ? hold(now, customer, frame) : steer(now, customer, *plane, frame);
 }
@@ -105,8 +139,9 @@ void FramePath::hold(Time now, Customer& customer, const wire::Frame& frame) {
 }
 
 Time FramePath::poll(Time now) {
+  const Time merge_at = merge(now);
   const Time release_at = release(now);
-  return twins_.end_round() ? now : release_at;
+  return twins_.end_round() ? now : std::min(merge_at, release_at);
 }
 
 Time FramePath::release(Time now) {

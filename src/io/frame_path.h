@@ -25,6 +25,9 @@ class FramePath {
   // This has just become the customer's gate.
   static void open(Time now, Customer& customer);
 
+  // Another gate has left a term, or answered a Merge's question.
+  void on_left(Time now, Customer& customer, const ownership::Process& gate, const ownership::Left& left);
+
   // Ends a round: sends waiting frames on their way, as far as they may go. Returns when to call it again.
   Time poll(Time now);
 
@@ -41,6 +44,8 @@ class FramePath {
   void pass_on(Customer& customer, Plane plane, const wire::Frame& frame);
   bool is_twin(Time now, const Customer& customer, const wire::Frame& frame,
                std::optional<Ipv4Address> relay);
+  void admit_after_move(Time now, Customer& customer, Plane plane, const wire::Frame& frame);
+  Time merge(Time now);
   Time release(Time now);
   bool release_block(Time now, Customer& customer);
   void hold(Time now, Customer& customer, const wire::Frame& frame);
@@ -51,6 +56,7 @@ class FramePath {
   Classifier classifier_;
   Twins twins_;
   std::vector<Customer*> waiting_;  // those with a backlog, in turn
+  std::vector<Customer*> merging_;
   size_t held_bytes_ = 0;
   uint64_t admitted_ = 0;
   std::array<uint64_t, kDropNames.size()> drops_{};

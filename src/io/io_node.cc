@@ -117,6 +117,8 @@ void IoNode::on_signal(Time now, const node::Bundle& bundle, const wire::Record&
   // Frames that were let out before this must really have left before the gate can say that it has.
   path_.flush();
   Customer& customer = find_or_add(record.header.customer);
+  if (const auto* left = std::get_if<ownership::Left>(&*signal); left != nullptr && !bundle.from_host)
+    path_.on_left(now, customer, bundle.from->peer(), *left);
   customer.gate.on_signal(now, bundle.from->peer(), *signal);
   attend(now, customer);
 }

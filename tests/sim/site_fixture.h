@@ -13,9 +13,9 @@ using Json = nlohmann::json;
 
 class SiteTest : public testing::Test {
  protected:
-  SiteTest() { spdlog::set_level(spdlog::level::off); }
+  explicit SiteTest(uint64_t pps = 300) : plan(scenario(pps), 1) { spdlog::set_level(spdlog::level::off); }
 
-  static lab::Scenario scenario() {
+  static lab::Scenario scenario(uint64_t pps) {
     lab::Scenario scenario{.name = "releases", .seed = 1};
     scenario.groups.push_back({.name = "c",
                                .count = 3,
@@ -24,7 +24,7 @@ class SiteTest : public testing::Test {
                                .ipv6 = 0.2,
                                .md5 = 0.3,
                                .bfd = 0.3});
-    scenario.load = {.pps = 300, .size_bytes = 128, .churn_per_s = 30};
+    scenario.load = {.pps = pps, .size_bytes = 128, .churn_per_s = 30};
     return scenario;
   }
 
@@ -57,7 +57,7 @@ class SiteTest : public testing::Test {
         20s, [&] { return admin.is_content() && outside.shard().progress().converged(); }, 100ms);
   }
 
-  void expect_that_nobody_noticed() {
+  lab::Figures expect_that_nobody_noticed() {
     outside.shard().stop_load(timeline.now());
     timeline.run_until(1min, [&] { return outside.shard().progress().quiet(); });
     const lab::Figures total = outside.shard().finish(timeline.now()).total();
@@ -65,12 +65,13 @@ class SiteTest : public testing::Test {
     EXPECT_EQ(total.packets_lost + total.packets_duplicated + total.packets_misdelivered, 0u);
     EXPECT_EQ(total.session_resets, 0u);
     EXPECT_EQ(total.backbone_updates + total.customer_updates + total.wrong_routes, 0u);
+    return total;
   }
 
   Timeline timeline;
   Underlay underlay{timeline, 1};
   Site site{timeline, underlay, {}, 2};
-  lab::Plan plan{scenario(), 1};
+  lab::Plan plan;
   Outside outside{timeline, underlay, site, plan};
   Operator admin{timeline, site, outside, plan, 3};
   const std::string customer = "customers/" + plan.customer(0).local_name;

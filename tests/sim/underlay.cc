@@ -19,7 +19,8 @@ StreamId Underlay::other_end(StreamId stream) { return StreamId{raw(stream) ^ 1}
 
 Duration Underlay::latency(Ipv4Address from, Ipv4Address to) {
   const Duration jitter = stations_[from].weather.jitter + stations_[to].weather.jitter;
-  return kLatency + Duration(random_.below(jitter.count() + 1));
+  const auto delay = delays_.find({from, to});
+  return (delay == delays_.end() ? kLatency : delay->second) + Duration(random_.below(jitter.count() + 1));
 }
 
 bool Underlay::is_lost(Ipv4Address from, Ipv4Address to) {

@@ -41,6 +41,8 @@ class Underlay {
   void plug(Ipv4Address address, Station& station) { stations_[address].station = &station; }
   void set_weather(Ipv4Address address, Weather weather) { stations_[address].weather = weather; }
 
+  void set_delay(Ipv4Address from, Ipv4Address to, Duration delay) { delays_[{from, to}] = delay; }
+
   // Cuts nest.
   void cut(Ipv4Address from, Ipv4Address to) { cuts_.emplace(from, to); }
   void mend(Ipv4Address from, Ipv4Address to) { cuts_.erase(cuts_.find({from, to})); }
@@ -88,6 +90,7 @@ class Underlay {
   std::map<Ipv4Address, Socket> stations_;
   std::multiset<std::pair<Ipv4Address, Ipv4Address>> cuts_;
   std::set<std::pair<Ipv4Address, Ipv4Address>> forgeries_;
+  std::map<std::pair<Ipv4Address, Ipv4Address>, Duration> delays_;
   std::map<runtime::StreamId, End> ends_;
   uint64_t next_stream_ = 2;
 };
