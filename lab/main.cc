@@ -65,6 +65,9 @@ void declare(CLI::App& app, Arguments& arguments) {
   node->add_option("--addresses", arguments.troupe.addresses, "Of all machines")->required()->delimiter(',');
   node->add_option("--out", arguments.troupe.out, "Folder for this machine's record and logs")->required();
   node->add_option("--data", arguments.troupe.data, "Folder for a controller's disk (default: in --out)");
+  node->add_option(
+      "--context", arguments.troupe.context,
+      "For the operator's machine: load a fleet that is already running, with these credentials");
   add_playing_options(node, options);
 
   CLI::App* report = add_command(app, "report", "Judge a run across machines from their records",

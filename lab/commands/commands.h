@@ -26,8 +26,9 @@ struct Options {
 struct Troupe {
   std::vector<std::string> addresses;  // of all machines, in order; names are looked up
   uint32_t index = 0;
-  std::filesystem::path out;   // for this machine's record and logs
-  std::filesystem::path data;  // for a controller's disk
+  std::filesystem::path out;      // for this machine's record and logs
+  std::filesystem::path data;     // for a controller's disk
+  std::filesystem::path context;  // of a fleet that somebody else runs
 };
 
 int run(const Scenario& scenario, const Options& options);

@@ -53,15 +53,23 @@ class Turn {
 
   Result<> lead() {
     machine_.keys = make_keys(layout_.fleet(), options_.insecure);
+    const bool borrowed = !troupe_.context.empty();
+    const Result<Contexts> sites =
+        borrowed ? security::read_context(troupe_.context) : admin_contexts(layout_, machine_.keys);
+    if (!sites) return sites.error();
+    if (sites->size() != layout_.fleet().sites)
+      return fail("{} does not have the scenario's {} sites", troupe_.context.string(),
+                  layout_.fleet().sites);
     if (Result<> opened = open(runtime::random_bits()); !opened) return opened;
     const Result<std::unique_ptr<Bulletin>> bulletin =
         Bulletin::open(run_, machine_.keys, plan_, layout_, operator_address_, *part_);
     if (!bulletin) return bulletin.error();
+    if (borrowed) (*bulletin)->expect_only_peers();
     const auto announce = [] {
       say("Time 0 is {:.3f} in Unix time.", to_seconds(std::chrono::system_clock::now().time_since_epoch()));
     };
     const History history = conduct(plan_, layout_, **bulletin,
-                                    {.sample = options_.sample, .at_zero = announce, .keys = machine_.keys});
+                                    {.sample = options_.sample, .at_zero = announce, .sites = *sites});
     PartRecord record = part_->record();
     record.history = history;
     if (Result<> kept = keep(record); !kept || history.broken_off.empty()) return kept;

@@ -66,10 +66,7 @@ Result<Evidence> perform(const Plan& plan, const Layout& layout, const Machine& 
   return evidence;
 }
 
-fs::path write_context(const Layout& layout, const FleetKeys& keys, const fs::path& folder) {
-  std::vector<security::SiteContext> sites;
-  for (uint32_t site = 0; site < layout.fleet().sites; ++site)
-    sites.push_back(admin_context(layout, keys, site));
+fs::path write_context(const Contexts& sites, const fs::path& folder) {
   write_secret(folder / "admin.yaml", security::print_context(sites));
   return folder / "admin.yaml";
 }
@@ -105,14 +102,15 @@ int stage(const Plan& plan, const Layout& layout, Venue venue, const Options& op
       venue.cores.pinned() ? "pinned to cores" : "not pinned");
   catch_interrupts();
   venue.cores.confine_lab();
-  performance.keys = make_keys(fleet, options.insecure);
+  const FleetKeys keys = make_keys(fleet, options.insecure);
+  performance.sites = admin_contexts(layout, keys);
   if (performance.leave_running) {
-    performance.at_zero = [&, context = write_context(layout, performance.keys, scratch)] {
+    performance.at_zero = [&, context = write_context(performance.sites, scratch)] {
       print_nodes(layout, venue.block - kFirstSharedBlock, context);
     };
   }
-  const Machine machine{**workspace,      std::move(venue.cores), logs, scratch, venue.separate_controllers,
-                        performance.keys, options.linger_us * 1us};
+  const Machine machine{**workspace, std::move(venue.cores), logs, scratch, venue.separate_controllers,
+                        keys,        options.linger_us * 1us};
   const Result<Evidence> evidence = perform(plan, layout, machine, performance);
   if (!evidence) return give_up(evidence.error());
 

@@ -10,6 +10,16 @@ namespace {
 
 std::string site_name(uint32_t site) { return fmt::format("site-{}", site); }
 
+security::SiteContext admin_context(const Layout& layout, const FleetKeys& keys, uint32_t site) {
+  security::SiteContext context{site_name(site)};
+  for (const Ipv4Address address : layout.controllers(site))
+    context.api.push_back({address, security::kApiPort});
+  if (keys.empty()) return context;
+  context.ca = security::Authority::from_pem(keys[site].authority)->certificate_pem();
+  context.token = keys[site].admin_token;
+  return context;
+}
+
 }  // namespace
 
 FleetKeys make_keys(const FleetSpec& fleet, bool insecure) {
@@ -19,14 +29,11 @@ FleetKeys make_keys(const FleetSpec& fleet, bool insecure) {
   return keys;
 }
 
-security::SiteContext admin_context(const Layout& layout, const FleetKeys& keys, uint32_t site) {
-  security::SiteContext context{site_name(site)};
-  for (const Ipv4Address address : layout.controllers(site))
-    context.api.push_back({address, security::kApiPort});
-  if (keys.empty()) return context;
-  context.ca = security::Authority::from_pem(keys[site].authority)->certificate_pem();
-  context.token = keys[site].admin_token;
-  return context;
+Contexts admin_contexts(const Layout& layout, const FleetKeys& keys) {
+  Contexts contexts;
+  for (uint32_t site = 0; site < layout.fleet().sites; ++site)
+    contexts.push_back(admin_context(layout, keys, site));
+  return contexts;
 }
 
 void write_secret(const std::filesystem::path& file, const std::string& text) {

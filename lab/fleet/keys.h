@@ -17,7 +17,8 @@ using FleetKeys = std::vector<SiteKeys>;
 
 FleetKeys make_keys(const FleetSpec& fleet, bool insecure);
 
-security::SiteContext admin_context(const Layout& layout, const FleetKeys& keys, uint32_t site);
+using Contexts = std::vector<security::SiteContext>;  // by site
+Contexts admin_contexts(const Layout& layout, const FleetKeys& keys);
 
 void write_secret(const std::filesystem::path& file, const std::string& text);
 

@@ -9,20 +9,13 @@ namespace {
 // early.
 constexpr Duration kInFlight = 20ms;
 
-std::deque<Api> apis_of(const Layout& layout, const FleetKeys& keys) {
-  std::deque<Api> apis;
-  for (uint32_t site = 0; site < layout.fleet().sites; ++site)
-    apis.emplace_back(admin_context(layout, keys, site));
-  return apis;
-}
-
 }  // namespace
 
-Desk::Desk(const Plan& plan, const Layout& layout, const FleetKeys& keys, Stage& stage)
+Desk::Desk(const Plan& plan, const Layout& layout, const Contexts& sites, Stage& stage)
     : plan(plan),
       layout(layout),
       stage(stage),
-      apis(apis_of(layout, keys)),
+      apis(sites.begin(), sites.end()),
       observer(plan, apis, clock),
       probes_(plan.customers().size()) {}
 

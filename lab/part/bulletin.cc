@@ -83,6 +83,13 @@ Result<std::unique_ptr<Bulletin>> Bulletin::open(const RunLabel& run, const Flee
 
 Bulletin::~Bulletin() { server_->stop(); }
 
+void Bulletin::expect_only_peers() {
+  const std::lock_guard lock(mutex_);
+  for (Reader& reader : readers_) {
+    if (!reader.plays_peers) reader.pulse.emplace();
+  }
+}
+
 bool Bulletin::concerns(const Cue& cue, uint32_t machine) const {
   if (const auto* change = std::get_if<cue::ConfigChanged>(&cue)) {
     return machine_of_shard_[plan_.customer(change->customer).shard] == machine;

@@ -55,6 +55,9 @@ class Bulletin : public Stage {
                                                 const Layout& layout, Ipv4Address address, Part& own);
   ~Bulletin() override;
 
+  // The nodes' machines will not ask, as somebody else runs the fleet.
+  void expect_only_peers();
+
   void give(const Cue& cue, Time at) override;
   Pulse pulse() override;
 

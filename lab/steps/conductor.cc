@@ -30,7 +30,7 @@ struct Backlog {
 class Conductor {
  public:
   Conductor(const Plan& plan, const Layout& layout, Stage& stage, const Performance& performance)
-      : desk_(plan, layout, performance.keys, stage),
+      : desk_(plan, layout, performance.sites, stage),
         configs_(desk_),
         performance_(performance),
         sample_(desk_) {}

@@ -12,7 +12,7 @@ struct Performance {
 
   std::function<void()> at_zero = [] {};
   bool leave_running = false;  // until the lab is interrupted
-  FleetKeys keys;
+  Contexts sites;
 };
 
 // Plays a scenario as its operator: waits for the fleet, applies the config, waits until all tables have

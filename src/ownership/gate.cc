@@ -127,6 +127,8 @@ void Gate::try_to_start(Time now) {
 }
 
 void Gate::try_to_yield(Time now) {
+  // Its frames would wait for a gate that we cannot reach.
+  if (!handover_ && !reign_->is_deserted() && seat_.liveness(latest_->members.gate) != Liveness::up) return;
   const Epoch term = pending_.yield->term;
   if (!try_to_leave(now, pending_.yield->in_step)) return;
   seat_.send(latest_->members.gate,

@@ -9,7 +9,10 @@ namespace perch::ownership {
 
 void Tenure::assign(const Term& term) {
   if (term.members.epoch < latest_term()) return;
-  if (term.members.epoch > latest_term()) ready_at_ = {};
+  if (term.members.epoch > latest_term()) {
+    ready_at_ = {};
+    first_asked_at_.reset();
+  }
   latest_ = term;
 }
 
@@ -111,7 +114,16 @@ void Tenure::on_caught_up(const Marker& marker) {
   }
 }
 
+// Leaving a gate without a handover costs the customer the expiry of rule 4.
+bool Tenure::stands_by_gate(Time now, const Yield& yield) {
+  if (!current_ || current_->epoch != yield.term || has_left(yield.term)) return false;
+  if (seat_.liveness(gate()) >= Liveness::down) return false;
+  if (!first_asked_at_) first_asked_at_ = now;
+  return now < *first_asked_at_ + kStandByGate;
+}
+
 void Tenure::on_yield(Time now, const Process& from, const Yield& yield) {
+  if (stands_by_gate(now, yield)) return;
   if (serving_ && term_of(epoch_) == yield.term) {
     if (latest_term() != yield.next) return;
     // The asker cannot hear our gate but we can, and it would put another host in our place.

@@ -82,6 +82,7 @@ class Tenure {
   void on_serve(Time now, const Process& from, const Serve& serve);
   void on_marker(Time now, const Process& from, const Marker& marker);
   void on_yield(Time now, const Process& from, const Yield& yield);
+  bool stands_by_gate(Time now, const Yield& yield);
 
   [[nodiscard]] const Members* find(Epoch epoch) const;
   [[nodiscard]] bool has_left(Epoch term) const { return term < floor_ || left_.contains(term); }
@@ -111,6 +112,7 @@ class Tenure {
   std::set<Epoch> left_;  // at or above the floor
   wire::Provenance wrote_;
   Time ready_at_{};
+  std::optional<Time> first_asked_at_;  // to yield to the latest term
 };
 
 }  // namespace perch::ownership

@@ -32,6 +32,10 @@ inline constexpr Duration kRefusalStands = 400ms;
 inline constexpr Duration kAloneAfter = 250ms;
 inline constexpr Duration kAloneAfterSilence = 700ms;
 
+// For this long a host does not leave a gate that it hears, though the next gate cannot hear it. By then the
+// path between the two has come up, or the controller has called the move off.
+inline constexpr Duration kStandByGate = 5s;
+
 // The members of a deleted customer's term stay at most this long, for its peers to be told.
 inline constexpr Duration kLeaveTaking = 10s;
 

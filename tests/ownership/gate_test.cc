@@ -141,6 +141,16 @@ TEST_F(RunningGate, KeepsAWorkingOwnerRatherThanStartOneWithNoCopy) {
   EXPECT_EQ(gate.epoch(), Epoch{2});
 }
 
+TEST_F(RunningGate, YieldsOnlyToAGateThatItCanReach) {
+  post.set(kOtherGate, Liveness::doubted);
+  gate.assign(now, kNewGate, Duration{});
+  tell(kOtherGate, Yield{Epoch{2}, Epoch{4}, kGate.incarnation, true});
+  EXPECT_EQ(gate.steering().kind, Kind::open);
+  post.set(kOtherGate, Liveness::up);
+  wait(1ms);
+  EXPECT_EQ(gate.steering().kind, Kind::hold);
+}
+
 TEST_F(RunningGate, NeverStartsATermThatItHasLeft) {
   tell(kOtherGate, Yield{.term = Epoch{4}, .next = Epoch{6}});
   propose(kMove);

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "cast.h"
+#include "ownership/timing.h"
 
 namespace perch::ownership {
 namespace {
@@ -53,6 +54,7 @@ TEST_F(Owner, IsNotStoppedAgainByAMarkerThatWasCalledOff) {
 }
 
 TEST_F(Owner, LeavesOnlyWithTheNextTermInHand) {
+  post.set(kGate, Liveness::down);
   const Yield yield{Epoch{2}, Epoch{4}, kGate.incarnation};
   tell(kOtherGate, yield);
   EXPECT_FALSE(post.take<Left>(kOtherGate));
@@ -63,6 +65,16 @@ TEST_F(Owner, LeavesOnlyWithTheNextTermInHand) {
   EXPECT_EQ(post.take<Left>(kOtherGate)->mark, (Position{Epoch{2}, 5}));
   tell(kGate, Serve{Epoch{2}});
   EXPECT_FALSE(tenure.is_serving());
+}
+
+TEST_F(Owner, StandsByAGateThatItHearsButNotForEver) {
+  tenure.assign(kNewGate);
+  const Yield yield{Epoch{2}, Epoch{4}, kGate.incarnation};
+  tell(kOtherGate, yield);
+  tenure.on_signal(Time{kStandByGate - 1ms}, kOtherGate, yield);
+  EXPECT_TRUE(tenure.is_serving());
+  tenure.on_signal(Time{kStandByGate}, kOtherGate, yield);
+  EXPECT_TRUE(post.take<Left>(kOtherGate));
 }
 
 TEST_F(Owner, IgnoresAReleaseFromBeforeItsTerm) {
