@@ -3,8 +3,9 @@ info:
   title: Perch
   version: "1"
   description: >
-    The API of one site. Any controller takes any request and passes it to the leader. Every change is
-    declarative, so repeating a request is always safe. api.md gives the meaning of each field, and config.md the
+    The API of one site. Any controller takes any request and passes it to the leader. A change is safe to
+    repeat if each try has the same `ticket`.
+    api.md gives the meaning of each field, and config.md the
     keys of a site and a customer. `x-role` is the least role that may ask.
 servers:
   - url: https://{controller}:7480
@@ -38,12 +39,20 @@ paths:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Moves"}}}}
         default: *error
 
+  /v1/ticket:
+    get:
+      summary: A ticket for one change and all its tries
+      x-role: operator
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {type: object, required: [ticket], properties: {ticket: {type: string}}}}}}
+        default: *error
   /v1/apply:
     post:
       summary: Stores all of a document or nothing
       x-role: admin
       parameters:
         - &dry_run {name: dry_run, in: query, schema: &flag {type: boolean}}
+        - &ticket {name: ticket, in: query, schema: {type: string}, description: From /v1/ticket. No try with it can undo a later change}
         - &diff {name: diff, in: query, schema: *flag}
         - &comment {name: comment, in: query, schema: &text {type: string}}
         - &request_id {name: request_id, in: query, schema: *text, description: A repeat gets the first answer}
@@ -64,6 +73,13 @@ paths:
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Document"}}}}
         default: *error
+  /v1/identities:
+    get:
+      summary: What must differ from other sites'
+      x-role: operator
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Identities"}}}}
+        default: *error
   /v1/site:
     get:
       summary: The site's own config
@@ -74,6 +90,7 @@ paths:
     delete:
       summary: Deletes the site's config, once no customer is left
       x-role: admin
+      parameters: [*ticket]
       responses: &deleted
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Deleted"}}}}
         default: *error
@@ -97,7 +114,7 @@ paths:
     post:
       summary: Makes the config what it was at a revision
       x-role: admin
-      parameters: [*dry_run, *diff, *comment, *request_id, *confirm_within]
+      parameters: [*ticket, *dry_run, *diff, *comment, *request_id, *confirm_within]
       requestBody:
         required: true
         content: {application/json: {schema: {type: object, required: [to], properties: {to: *count, based_on: *count}}}}
@@ -108,6 +125,7 @@ paths:
     post:
       summary: Keeps a revision that awaits confirmation
       x-role: admin
+      parameters: [*ticket]
       requestBody:
         content: &revision {application/json: {schema: {type: object, properties: {revision: *count}}}}
       responses:
@@ -124,7 +142,7 @@ paths:
     post:
       summary: Puts a backup in place
       x-role: admin
-      parameters: [*dry_run, *diff, *comment, *request_id, *confirm_within, {name: replace, in: query, schema: *flag}]
+      parameters: [*ticket, *dry_run, *diff, *comment, *request_id, *confirm_within, {name: replace, in: query, schema: *flag}]
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/Document"}}}
@@ -157,12 +175,14 @@ paths:
     delete:
       summary: Deletes a customer
       x-role: admin
+      parameters: [*ticket]
       responses: *deleted
   /v1/customers/{name}/move:
     parameters: [*name]
     post:
       summary: Moves the owner to a host, or the gate to an I/O node
       x-role: operator
+      parameters: [*ticket]
       requestBody:
         content: {application/json: {schema: {type: object, properties: {to: &node {type: [string, "null"]}}}}}
       responses:
@@ -177,6 +197,7 @@ paths:
     post:
       summary: Ends a quarantine
       x-role: admin
+      parameters: [*ticket]
       responses:
         "200":
           description: OK
@@ -313,12 +334,13 @@ paths:
     delete:
       summary: Forgets a node that is gone or fenced, and in no term
       x-role: admin
+      parameters: [*ticket]
       responses: *deleted
   /v1/drain:
     post:
       summary: Marks hosts or I/O nodes to be emptied
       x-role: operator
-      parameters: [*dry_run]
+      parameters: [*ticket, *dry_run]
       requestBody:
         required: true
         content:
@@ -334,6 +356,7 @@ paths:
     post:
       summary: Returns nodes to service
       x-role: operator
+      parameters: [*ticket]
       requestBody: &nodes
         required: true
         content: {application/json: {schema: {type: object, required: [nodes], properties: {nodes: *names}}}}
@@ -347,6 +370,7 @@ paths:
     post:
       summary: Gives hosts that have come back their share of customers
       x-role: operator
+      parameters: [*ticket]
       requestBody: *nodes
       responses:
         "200":
@@ -357,12 +381,35 @@ paths:
     post:
       summary: Declares the present processes of nodes gone. Switch them off first
       x-role: operator
+      parameters: [*ticket]
       requestBody: *nodes
       responses:
         "200":
           description: OK
           content: {application/json: {schema: {type: object, required: [fenced], properties: {fenced: *names}}}}
         default: *error
+
+  /v1/patch/{name}:
+    parameters: [*name]
+    post:
+      summary: Claims the site for the patch of this name, unless another has it
+      x-role: operator
+      parameters: [*ticket]
+      requestBody: {content: {application/json: {schema: {type: object, properties: {note: *text}}}}}
+      responses: &claim
+        "200": {description: OK, content: {application/json: {schema: {type: object, required: [lapses_in_s], properties: {lapses_in_s: *count}}}}}
+        default: *error
+    delete:
+      summary: Gives the claim back
+      x-role: operator
+      parameters: [*ticket]
+      responses: *deleted
+  /v1/patch/{name}/renew:
+    parameters: [*name]
+    post:
+      summary: Keeps the claim from lapsing
+      x-role: operator
+      responses: *claim
 
   /v1/whoami:
     get:
@@ -381,6 +428,7 @@ paths:
     post:
       summary: Admits a token, which the client has drawn, by its hash
       x-role: admin
+      parameters: [*ticket]
       requestBody:
         required: true
         content:
@@ -399,6 +447,7 @@ paths:
     delete:
       summary: Revokes a token
       x-role: admin
+      parameters: [*ticket]
       responses: *deleted
   /v1/audit:
     get:
@@ -426,7 +475,7 @@ components:
           type: object
           required: [code, message]
           properties:
-            code: {enum: [invalid, unauthenticated, forbidden, not_found, conflict, refused, outcome_unknown]}
+            code: {enum: [invalid, unauthenticated, forbidden, not_found, conflict, overtaken, refused, outcome_unknown]}
             message: *text
             path: *text
             line: *count
@@ -492,7 +541,17 @@ components:
           properties: {ready: *count, desired: *count, protected: *count, in_effect: *count}
         routes: *count
         moving: *count
+        numbering: &numbering {type: object, required: [number, asn, sandbox_addresses], properties: {number: *count, asn: *count, sandbox_addresses: *text}}
+        patch: {type: object, required: [by, note], properties: {by: *text, note: *text}}
         problems: {type: array, items: {$ref: "#/components/schemas/Problem"}}
+    Identities:
+      type: object
+      required: [customers]
+      properties:
+        numbering: *numbering
+        customers:
+          type: array
+          items: {type: object, required: [name, address, mac, rd, targets], properties: {name: *text, address: *text, mac: *text, rd: *text, targets: *names}}
     Problem:
       type: object
       required: [kind, message, nodes, customers, count]

@@ -33,12 +33,12 @@ async function drain(site, node) {
   const [plan] = (await site.post("/v1/drain?dry_run=true", { nodes: [node] })).drains;
   const body = html`<p>${number(plan.total)} customers have a part on it, and will move with their sessions up.</p>
     ${plan.blocked.length > 0 && html`<p>${badge("blocked")} As things stand it could not finish:</p>${blockers(site, plan)}`}`;
-  if (await ask(`Drain ${node} of ${site.name}?`, body, "Drain")) await site.post("/v1/drain", { nodes: [node] });
+  if (await ask(`Drain ${node} of ${site.name}?`, body, "Drain")) await site.change("/v1/drain", { nodes: [node] });
 }
 
 async function undrain(site, node) {
   const body = html`<p>It will take customers again, so it must not be switched off afterwards.</p>`;
-  if (await ask(`Undrain ${node} of ${site.name}?`, body, "Undrain")) await site.post("/v1/undrain", { nodes: [node] });
+  if (await ask(`Undrain ${node} of ${site.name}?`, body, "Undrain")) await site.change("/v1/undrain", { nodes: [node] });
 }
 
 export const operate = (action, site, node) => ({ drain, undrain })[action](site, node)

@@ -34,6 +34,11 @@ class Site {
     return checked(answer);
   }
 
+  // The ticket keeps a change that arrives late from undoing a later one.
+  async change(path, body) {
+    return this.post(`${path}?ticket=${(await this.get("/v1/ticket")).ticket}`, body);
+  }
+
   async post(path, body) {
     const lost = { error: { code: "outcome_unknown", message: "there was no answer; it is safe to try again" } };
     const options = { method: "POST", body: JSON.stringify(body) };

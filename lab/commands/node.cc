@@ -61,6 +61,7 @@ class Turn {
       return fail("{} does not have the scenario's {} sites", troupe_.context.string(),
                   layout_.fleet().sites);
     if (Result<> opened = open(runtime::random_bits()); !opened) return opened;
+    say("To look on from here: export PERCH_CONFIG={}", write_fleet_file(*sites, troupe_.out).string());
     const Result<std::unique_ptr<Bulletin>> bulletin =
         Bulletin::open(run_, machine_.keys, plan_, layout_, operator_address_, *part_);
     if (!bulletin) return bulletin.error();

@@ -66,11 +66,6 @@ Result<Evidence> perform(const Plan& plan, const Layout& layout, const Machine& 
   return evidence;
 }
 
-fs::path write_context(const Contexts& sites, const fs::path& folder) {
-  write_secret(folder / "admin.yaml", security::print_context(sites));
-  return folder / "admin.yaml";
-}
-
 void print_nodes(const Layout& layout, uint32_t lab, const fs::path& context) {
   say("\n  {:<22} {:<11} {:<8} {:<6} ADDRESS", "NODE", "ROLE", "RACK", "STATE");
   for (const NodeName node : daemons_of(layout.fleet())) {
@@ -82,8 +77,8 @@ void print_nodes(const Layout& layout, uint32_t lab, const fs::path& context) {
       "Try:\n",
       lab);
   say("  export PERCH_CONFIG={}", context.string());
-  if (layout.fleet().sites > 1) say("  export PERCH_SITE=site-0");
-  say("  {0} status && {0} drain host-0", (fs::path(".") / perch).string());
+  say("  {0} status && {0} drain {1}host-0", (fs::path(".") / perch).string(),
+      layout.fleet().sites > 1 ? "site-0/" : "");
 }
 
 int stage(const Plan& plan, const Layout& layout, Venue venue, const Options& options,
@@ -105,7 +100,7 @@ int stage(const Plan& plan, const Layout& layout, Venue venue, const Options& op
   const FleetKeys keys = make_keys(fleet, options.insecure);
   performance.sites = admin_contexts(layout, keys);
   if (performance.leave_running) {
-    performance.at_zero = [&, context = write_context(performance.sites, scratch)] {
+    performance.at_zero = [&, context = write_fleet_file(performance.sites, scratch)] {
       print_nodes(layout, venue.block - kFirstSharedBlock, context);
     };
   }

@@ -36,6 +36,12 @@ Contexts admin_contexts(const Layout& layout, const FleetKeys& keys) {
   return contexts;
 }
 
+std::filesystem::path write_fleet_file(const Contexts& sites, const std::filesystem::path& folder) {
+  const std::filesystem::path file = std::filesystem::absolute(folder / "fleet.yaml");
+  write_secret(file, security::print_context(sites));
+  return file;
+}
+
 void write_secret(const std::filesystem::path& file, const std::string& text) {
   using std::filesystem::perms;
   std::ofstream out(file);

@@ -20,6 +20,9 @@ FleetKeys make_keys(const FleetSpec& fleet, bool insecure);
 using Contexts = std::vector<security::SiteContext>;  // by site
 Contexts admin_contexts(const Layout& layout, const FleetKeys& keys);
 
+// Writes fleet.yaml, with every site and its admin's token, for `perch` and the web page.
+std::filesystem::path write_fleet_file(const Contexts& sites, const std::filesystem::path& folder);
+
 void write_secret(const std::filesystem::path& file, const std::string& text);
 
 }  // namespace perch::lab

@@ -44,7 +44,7 @@ Answer Api::ask(const Request& request) {
   return answer;
 }
 
-Answer Api::insist(const Request& request, const std::function<bool()>& patient) {
+Answer Api::repeat(const Request& request, const std::function<bool()>& patient) {
   Answer answer = ask(request);
   while (answer.worth_repeating() && patient()) {
     std::this_thread::sleep_for(kRetryPause);
@@ -53,6 +53,21 @@ Answer Api::insist(const Request& request, const std::function<bool()>& patient)
     answer.left_in_doubt |= in_doubt;
   }
   return answer;
+}
+
+Answer Api::insist(const Request& request, const std::function<bool()>& patient) {
+  if (request.method == Request::Method::get || request.path.ends_with("dry_run=true"))
+    return repeat(request, patient);
+  for (Request ticketed = request;;) {
+    const Answer ticket = repeat({.path = "/v1/ticket"}, patient);
+    if (!ticket.ok()) return {.status = ticket.status, .problem = ticket.problem};
+    const char separator = request.path.find('?') == std::string::npos ? '?' : '&';
+    ticketed.path =
+        fmt::format("{}{}ticket={}", request.path, separator, field<std::string>(ticket.body, "ticket"));
+    Answer answer = repeat(ticketed, patient);
+    const bool overtaken = field<std::string>(field<Json>(answer.body, "error"), "code") == "overtaken";
+    if (!overtaken || answer.left_in_doubt || !patient()) return answer;
+  }
 }
 
 Request post(std::string path, const Json& body) {

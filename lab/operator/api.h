@@ -45,7 +45,8 @@ class Api {
   Answer ask(const Request& request);
   Answer get(std::string path) { return ask({.path = std::move(path)}); }
 
-  // Repeats a request that met no leader or no answer, for as long as `patient` says.
+  // Repeats a request that met no leader or no answer, for as long as `patient` says. A change gets a
+  // ticket, so that no try can undo a later change.
   Answer insist(const Request& request, const std::function<bool()>& patient);
 
   // Of one controller, whatever it is worth.
@@ -55,6 +56,8 @@ class Api {
   void try_another() { current_ = (current_ + 1) % controllers_.size(); }
 
  private:
+  Answer repeat(const Request& request, const std::function<bool()>& patient);
+
   std::vector<Endpoint> controllers_;
   std::shared_ptr<security::ApiConnections> connections_;
   std::atomic<uint32_t> current_ = 0;

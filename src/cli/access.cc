@@ -1,6 +1,7 @@
 // Tokens and the audit log.
 
 #include "cli/commands.h"
+#include "cli/fleet.h"
 #include "cli/output.h"
 #include "cli/secret_file.h"
 #include "security/token.h"
@@ -30,12 +31,6 @@ void create_token(const Arguments& arguments) {
       arguments.name, arguments.file);
 }
 
-void list_tokens(const Arguments& arguments) {
-  const Json answer = Client(arguments.api).get("/v1/tokens");
-  if (arguments.json) return print_json(answer);
-  Table({{"NAME", "name"}, {"ROLE", "role"}, {"CUSTOMER", "customer"}}).print(answer.at("tokens"));
-}
-
 void revoke_token(const Arguments& arguments) {
   const Json answer = Client(arguments.api).remove(token_path(arguments.name));
   if (arguments.json) return print_json(answer);
@@ -43,9 +38,19 @@ void revoke_token(const Arguments& arguments) {
 }
 
 void who_am_i(const Arguments& arguments) {
-  const Json answer = Client(arguments.api).get("/v1/whoami");
-  if (arguments.json) return print_json(answer);
-  Table({{"NAME", "name"}, {"ROLE", "role"}, {"CUSTOMER", "customer"}}).print(Json::array({answer}));
+  std::vector<Column> columns{{"NAME", "name"}, {"ROLE", "role"}, {"CUSTOMER", "customer"}};
+  if (!is_fleet(arguments.api)) {
+    const Json answer = Client(arguments.api).get("/v1/whoami");
+    return arguments.json ? print_json(answer) : Table(columns).print(Json::array({answer}));
+  }
+  Answers answers = ask_each(arguments.api, [](Client& client) {
+    return Json{{"you", Json::array({client.get("/v1/whoami")})}};
+  });
+  const Json sites = answers.join("you");
+  columns.insert(columns.begin(), {"SITE", "site"});
+  arguments.json ? print_json({{"sites", sites}, {"unreachable", answers.unreachable()}})
+                 : Table(columns).print(sites);
+  answers.insist_on_all();
 }
 
 void audit(const Arguments& arguments) {

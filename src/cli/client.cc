@@ -1,5 +1,6 @@
 #include "cli/client.h"
 
+#include <condition_variable>
 #include <thread>
 
 #include "security/api_connections.h"
@@ -12,6 +13,8 @@ constexpr auto kAnswerTimeout = 10s;
 constexpr size_t kBytesForEachExtraSecond = 1 << 20;
 constexpr auto kElectionTime = 5s;
 constexpr auto kPauseBetweenRounds = 250ms;
+constexpr auto kHeadStart = 100ms;  // of each controller over the next, in a hurry
+constexpr int kMostTickets = 10;
 
 // Percent-encodes.
 std::string escaped(std::string_view text) {
@@ -42,6 +45,32 @@ struct Client::Attempt {
   Failure failure;
 };
 
+// What each controller has said to a question that was put to all. It outlives the wait for them.
+struct Client::Race {
+  std::mutex mutex;
+  std::condition_variable news;
+  std::optional<size_t> winner;
+  std::map<size_t, Failure> losers;
+
+  void finish(size_t controller, const Attempt& attempt) {
+    const std::scoped_lock lock(mutex);
+    // Only a leader finds fault with a token.
+    const bool is_led = attempt.answer || attempt.failure.cause == Cause::failed;
+    if (is_led && !winner) winner = controller;
+    if (!is_led) losers[controller] = attempt.failure;
+    news.notify_one();
+  }
+
+  // The word of a controller says more than silence does.
+  [[nodiscard]] std::string excuse(size_t controllers, Duration patience) const {
+    for (const auto& [controller, failure] : losers) {
+      if (!failure.code.empty()) return "no leader: " + failure.message.substr(0, failure.message.find(';'));
+    }
+    if (losers.size() == controllers) return losers.begin()->second.message;
+    return fmt::format("no answer in {:.3g} s", to_seconds(patience));
+  }
+};
+
 std::string customer_path(std::string_view name) { return "/v1/customers/" + path_part(name); }
 std::string token_path(std::string_view name) { return "/v1/tokens/" + path_part(name); }
 std::string node_path(std::string_view name) { return "/v1/nodes/" + path_part(name); }
@@ -51,18 +80,66 @@ Client::Client(security::SiteContext site)
       controllers_(site_.api),
       connections_(std::make_shared<security::ApiConnections>(site_)) {}
 
+// A thread that waits for a silent controller is left behind, to end by itself.
+void Client::hurry(Duration patience) {
+  const auto end = std::chrono::steady_clock::now() + patience;
+  const auto race = std::make_shared<Race>();
+  std::unique_lock lock(race->mutex);
+  for (size_t started = 0; started < controllers_.size() && !race->winner;) {
+    Client runner = *this;
+    runner.current_ = started++;
+    std::thread([race, runner, patience] {
+      race->finish(runner.current_, runner.try_once({"GET", "/v1/whoami", "", false, 2 * patience}));
+    }).detach();
+    const bool is_last = started == controllers_.size();
+    race->news.wait_until(lock, is_last ? end : std::min(end, std::chrono::steady_clock::now() + kHeadStart),
+                          [&] { return race->winner || race->losers.size() == started; });
+  }
+  if (!race->winner) give_up(Cause::refused, "{}", race->excuse(controllers_.size(), patience));
+  current_ = *race->winner;
+  hurried_ = true;
+}
+
 Json Client::get(const std::string& path, const Query& query) {
   return call({"GET", target_of(path, query)});
 }
 
 Json Client::post(const std::string& path, std::string body, bool dry_run, Query query) {
-  if (dry_run) query["dry_run"] = "true";
-  return call({"POST", target_of(path, query), std::move(body), !dry_run});
+  if (!dry_run) return change("POST", path, std::move(query), std::move(body));
+  query["dry_run"] = "true";
+  return call({"POST", target_of(path, query), std::move(body)});
 }
 
 Json Client::ask(const std::string& path, const Json& body) { return call({"POST", path, body.dump()}); }
 
-Json Client::remove(const std::string& path) { return call({"DELETE", path, "", true}); }
+Json Client::remove(const std::string& path) { return change("DELETE", path, {}, ""); }
+
+// All tries show one ticket, so none can undo a later change. A ticket that is overtaken before any try is in
+// doubt has changed nothing: the two changes merely crossed, and ours takes a new place in line.
+Json Client::change(const char* method, const std::string& path, Query query, std::string body) {
+  Request request{method, "", std::move(body), true};
+  for (int tickets = 1;; ++tickets) {
+    if (const auto ticket = take_ticket()) query["ticket"] = *ticket;
+    request.target = target_of(path, query);
+    try {
+      return call(request);
+    } catch (const Failure& failure) {
+      if (failure.code != "overtaken" || tickets == kMostTickets) throw;
+    }
+  }
+}
+
+// None from a release that has none, which must still be patched.
+std::optional<std::string> Client::take_ticket() {
+  try {
+    return get("/v1/ticket").at("ticket").get<std::string>();
+  } catch (const Failure& failure) {
+    // For a customer's token, the change itself is what should be refused and recorded.
+    if (failure.code == "not_found" || failure.code == "forbidden") return std::nullopt;
+    if (failure.cause == Cause::refused) give_up(Cause::refused, "nothing was changed: {}", failure.message);
+    throw;
+  }
+}
 
 Json Client::status() {
   std::optional<Json> leaderless;
@@ -89,6 +166,7 @@ Json Client::call(const Request& request) {
         give_up(Cause::outcome_unknown, "one try went unanswered, and the next was rejected: {}",
                 failure.message);
       }
+      if (hurried_ && !request.changes) give_up(Cause::refused, "{}", failure.message);
       in_doubt |= request.changes && failure.cause == Cause::outcome_unknown;
       Failure& excuse = excuses[controllers_[current_]];
       if (excuse.cause != Cause::outcome_unknown) excuse = failure;
@@ -106,7 +184,7 @@ Json Client::call(const Request& request) {
           request.changes ? ", and nothing was changed" : "", detail);
 }
 
-Client::Attempt Client::try_once(const Request& request) {
+Client::Attempt Client::try_once(const Request& request) const {
   const Endpoint controller = controllers_[current_];
   const auto patience = kAnswerTimeout + 1s * (request.body.size() / kBytesForEachExtraSecond);
   httplib::Request sent;
@@ -115,7 +193,8 @@ Client::Attempt Client::try_once(const Request& request) {
   sent.body = request.body;
   // JSON is YAML too.
   if (!sent.body.empty()) sent.set_header("Content-Type", "application/yaml");
-  const httplib::Result response = connections_->send(controller, sent, {kConnectTimeout, patience});
+  const httplib::Result response = connections_->send(
+      controller, sent, {std::max<Duration>(kConnectTimeout, request.least_patience), patience});
   if (response.error() == httplib::Error::SSLServerVerification)
     return {.failure = {Cause::refused, "its certificate is not that of a controller of " + site_.name}};
   if (security::nothing_was_sent(response.error())) return {.failure = {Cause::refused, "cannot connect"}};
@@ -130,7 +209,7 @@ Client::Attempt Client::try_once(const Request& request) {
                       : status == 503                ? Cause::refused
                                                      : Cause::outcome_unknown;
   return {.failure = {cause, error.value("message", fmt::format("unexpected answer, HTTP {}", status)),
-                      error.value("path", "")}};
+                      error.value("path", ""), error.value("code", "")}};
 }
 
 }  // namespace perch::cli

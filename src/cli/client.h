@@ -29,6 +29,10 @@ class Client {
 
   [[nodiscard]] const security::SiteContext& site() const { return site_; }
 
+  // Finds a controller that has a leader, or throws a Failure within `patience`. From then on each request
+  // gets one try: with other sites to show, an election is not worth waiting for.
+  void hurry(Duration patience);
+
   Json get(const std::string& path, const Query& query = {});
   Json post(const std::string& path, std::string body, bool dry_run = false, Query query = {});
   Json ask(const std::string& path, const Json& body);  // a POST that changes nothing
@@ -43,18 +47,24 @@ class Client {
     std::string target;
     std::string body;
     bool changes = false;
+    Duration least_patience{};
   };
 
   struct Attempt;
 
+  struct Race;
+
+  Json change(const char* method, const std::string& path, Query query, std::string body);
+  std::optional<std::string> take_ticket();
   Json call(const Request& request);
-  Attempt try_once(const Request& request);
+  [[nodiscard]] Attempt try_once(const Request& request) const;
   void next_controller() { current_ = (current_ + 1) % controllers_.size(); }
 
   security::SiteContext site_;
   std::vector<Endpoint> controllers_;
   std::shared_ptr<security::ApiConnections> connections_;
   size_t current_ = 0;
+  bool hurried_ = false;
 };
 
 // The paths of things in the API.

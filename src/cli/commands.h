@@ -10,6 +10,7 @@ namespace perch::cli {
 struct PatchArguments {
   std::string command;
   size_t at_once = 1;
+  size_t sites_at_once = 1;
   std::vector<std::string> roles;
   std::vector<std::string> skipped;
   uint64_t allowed_resets = 0;
@@ -28,10 +29,13 @@ struct Arguments {
   double confirm_within_s = 0;
   bool force = false;
   bool replace = false;
+  bool unchecked = false;
+  bool share_targets = false;
   std::optional<uint64_t> revision;
   std::string comment;
   PatchArguments patch;
   std::string file;
+  std::vector<std::string> files;
   std::string customer;
   std::string peer;
   std::string node;
@@ -49,9 +53,13 @@ struct Arguments {
 
 // status.cc
 void status(const Arguments& arguments);
-void nodes(const Arguments& arguments);
 
+// listings.cc
+void nodes(const Arguments& arguments);
 void get_customers(const Arguments& arguments);
+void find(const Arguments& arguments);
+void list_tokens(const Arguments& arguments);
+void check(const Arguments& arguments);
 
 // revise.cc
 void apply(const Arguments& arguments);
@@ -94,7 +102,6 @@ void renew(const Arguments& arguments);
 
 // access.cc
 void create_token(const Arguments& arguments);
-void list_tokens(const Arguments& arguments);
 void revoke_token(const Arguments& arguments);
 void who_am_i(const Arguments& arguments);
 void audit(const Arguments& arguments);

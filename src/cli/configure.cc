@@ -2,6 +2,7 @@
 
 #include "cli/commands.h"
 #include "cli/config_file.h"
+#include "cli/locate.h"
 #include "cli/output.h"
 #include "cli/reflector.h"
 #include "config/document.h"
@@ -56,7 +57,9 @@ void delete_customer(const Arguments& arguments) {
 void delete_site(const Arguments& arguments) { print_deleted(arguments, "/v1/site", "site"); }
 
 void delete_node(const Arguments& arguments) {
-  print_deleted(arguments, node_path(arguments.node), "node " + arguments.node);
+  Arguments located = arguments;
+  locate_node(located.api, located.node, Intent::remove);
+  print_deleted(located, node_path(located.node), "node " + arguments.node);
 }
 
 void reflector_config(const Arguments& arguments) {

@@ -18,6 +18,7 @@ struct Failure {
   Cause cause = Cause::failed;
   std::string message;
   std::string path;  // of the config key at fault, if there is one
+  std::string code;  // the API's, if it gave one
 };
 
 template <class... Args>

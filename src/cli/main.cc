@@ -5,6 +5,7 @@
 #include <CLI/CLI.hpp>
 
 #include "cli/commands.h"
+#include "cli/locate.h"
 #include "cli/reflector.h"
 #include "manual/manual.h"
 
@@ -22,9 +23,14 @@ class CommandLine {
                     "Your sites and tokens; by default ~/.config/perch/config.yaml")
         ->envname("PERCH_CONFIG")
         ->type_name("FILE");
-    app_.add_option("--site", arguments_.api.sites, "Which of those sites")
+    app_.add_option("--site", arguments_.api.sites,
+                    "Which of those sites; by default all. A name can say so too: ams/host-3")
         ->envname("PERCH_SITE")
-        ->type_name("NAME");
+        ->type_name("NAME,...");
+    add_duration(app_, "--patience", arguments_.api.patience_s,
+                 "How long each of several sites has to answer, or is unreachable")
+        ->envname("PERCH_PATIENCE")
+        ->capture_default_str();
     app_.add_option("--api", arguments_.api.addresses, "Ask only these of the site's controllers, in turn")
         ->envname("PERCH_API")
         ->type_name("ADDRESS[:PORT],...");
@@ -52,6 +58,7 @@ class CommandLine {
     } catch (const CLI::ParseError& error) {
       return app_.exit(error) == 0 ? 0 : kExitBadInput;
     }
+    if (!arguments_.customer.empty()) locate_customer(arguments_.api, arguments_.customer, intent_);
     chosen_(arguments_);
     return 0;
   }
@@ -71,13 +78,13 @@ class CommandLine {
     return *app_.add_subcommand(name, description)->require_subcommand(1);
   }
 
-  CLI::App& with_customer(CLI::App& command) {
-    command.add_option("customer", arguments_.customer)->required();
-    return command;
+  CLI::App& with_customer(CLI::App& command, Intent intent = Intent::look) {
+    command.add_option("customer", arguments_.customer, "NAME or SITE/NAME")->required();
+    return *command.preparse_callback([this, intent](size_t) { intent_ = intent; });
   }
 
   CLI::App& with_nodes(CLI::App& command) {
-    command.add_option("node", arguments_.nodes, "Hosts or I/O nodes")->required();
+    command.add_option("node", arguments_.nodes, "Hosts or I/O nodes, each as NAME or SITE/NAME")->required();
     return command;
   }
 
@@ -96,8 +103,10 @@ class CommandLine {
     return command;
   }
 
-  CLI::App& with_file(CLI::App& command) {
-    command.add_option("-f,--file", arguments_.file, "YAML or JSON; - is standard input")->required();
+  CLI::App& with_fleet_checks(CLI::App& command) {
+    command.add_flag("--share-targets", arguments_.share_targets,
+                     "Allow route targets that other sites' customers have under other names");
+    command.add_flag("--unchecked", arguments_.unchecked, "Do not compare its numbers with the other sites'");
     return command;
   }
 
@@ -127,9 +136,15 @@ class CommandLine {
   }
 
   void add_views() {
-    add(app_, "status", status, "The site's health and its problems; exits 1 if it is down or has no leader",
-        "status");
+    add(app_, "status", status,
+        "Each site's health and problems; exits 1 if one is down, leaderless or unreachable", "status");
     add(app_, "nodes", nodes, "The controllers, hosts and I/O nodes", "nodes");
+    add_filter(add(app_, "find", find,
+                   "List the customers that match, in whatever site; exits 1 if none does", "find acme"),
+               "search", "Part of a name, a VNI, or an address or prefix on a circuit")
+        ->required();
+    add(app_, "check", check, "List the VPNs that span sites; exits 1 if sites' numbers or addresses collide",
+        "check");
     auto& happenings =
         add(app_, "events", events, "Moves, failovers and all else that the leader has lately seen and done",
             "events --customer acme --follow");
@@ -138,11 +153,17 @@ class CommandLine {
   }
 
   void add_revisions() {
-    with_edit_options(
-        with_file(add(app_, "apply", apply, "Store a site or customers: all of the file, or nothing",
-                      "apply -f customers.yaml --confirm-within 5m --wait")))
-        .add_flag("--force", arguments_.force, "Overwrite what has changed since the file's `based_on`");
-    with_file(add(app_, "diff", diff, "Show what applying a file would change", "diff -f customers.yaml"));
+    auto& applying = with_fleet_checks(
+        with_edit_options(add(app_, "apply", apply, "Store a site or customers: all of the file, or nothing",
+                              "apply -f customers.yaml --confirm-within 5m --wait")));
+    applying
+        .add_option("-f,--file", arguments_.files, "YAML or JSON, one for each site; - is standard input")
+        ->type_name("FILE")
+        ->required();
+    applying.add_flag("--force", arguments_.force, "Overwrite what has changed since the file's `based_on`");
+    add(app_, "diff", diff, "Show what applying a file would change", "diff -f customers.yaml")
+        .add_option("-f,--file", arguments_.file, "YAML or JSON; - is standard input")
+        ->required();
     add(app_, "confirm", confirm, "Keep a change that was made with --confirm-within", "confirm")
         .add_option("revision", arguments_.revision, "By default the latest such");
     add(app_, "history", history, "The latest revisions of the config, or what one of them changed",
@@ -157,16 +178,19 @@ class CommandLine {
         ->required();
     auto& restoring = with_edit_options(
         add(app_, "restore", restore, "Make the site what a backup says", "restore ams.backup --wait"));
-    restoring.add_option("file", arguments_.file)->required();
+    with_fleet_checks(restoring).add_option("file", arguments_.file)->required();
     restoring.add_flag("--replace", arguments_.replace,
                        "Even if it has customers; those not in the backup are deleted");
   }
 
   void add_config() {
     auto& get = add_group("get", "Print config, in a form that can be applied again, or list customers");
-    add_filter(add(get, "customers", get_customers, "List the customers and where they run",
-                   "get customers --node host-3"),
-               "--node", "Only those with a part on this node");
+    auto& listing = add(get, "customers", get_customers, "List the customers and where they run",
+                        "get customers --node host-3");
+    add_filter(listing, "--node", "Only those with a part on this node");
+    listing.add_flag_callback(
+        "--troubled", [this] { arguments_.filters["troubled"] = "true"; },
+        "Only those that lack an owner, a shadow or a session");
     with_customer(
         add(get, "customer", get_customer, "One customer's config", "get customer acme > acme.yaml"));
     add(get, "site", get_site, "The site's config", "get site");
@@ -174,7 +198,8 @@ class CommandLine {
 
     auto& remove = add_group("delete", "Delete a customer, the site, or the record of a node");
     with_customer(
-        add(remove, "customer", delete_customer, "End a customer's service", "delete customer acme"));
+        add(remove, "customer", delete_customer, "End a customer's service", "delete customer acme"),
+        Intent::remove);
     add(remove, "site", delete_site, "Delete the site, once it has no customers", "delete site");
     add(remove, "node", delete_node, "Forget a node that is down and holds nothing", "delete node host-3")
         .add_option("node", arguments_.node)
@@ -272,6 +297,11 @@ class CommandLine {
                     "Hosts or I/O nodes at a time, at most; controllers go one by one")
         ->check(CLI::PositiveNumber.description(""))
         ->capture_default_str();
+    patching
+        .add_option("--sites-at-once", options.sites_at_once,
+                    "Sites at a time; trouble in one stops them all")
+        ->check(CLI::PositiveNumber.description(""))
+        ->capture_default_str();
     patching.add_option("--only", options.roles, "Only nodes of these roles")
         ->delimiter(',')
         ->check(CLI::IsMember({"host", "io", "controller"}));
@@ -287,7 +317,8 @@ class CommandLine {
 
   void add_operations() {
     with_timeout(with_customer(add(app_, "move", move, "Move a customer without a reset, and wait for it",
-                                   "move acme --to host-2")))
+                                   "move acme --to host-2"),
+                               Intent::change))
         .add_option("--to,to", arguments_.node,
                     "A host, or an I/O node to move its gate; by default the best host");
     auto& draining = with_timeout(
@@ -301,7 +332,8 @@ class CommandLine {
                    "Declare silent nodes gone. Switch them off first, or a customer may get two owners",
                    "fence host-3 io-1"));
     with_customer(
-        add(app_, "pardon", pardon, "Let a customer that crashed hosts share them again", "pardon acme"));
+        add(app_, "pardon", pardon, "Let a customer that crashed hosts share them again", "pardon acme"),
+        Intent::change);
   }
 
   CLI::App& with_folder(CLI::App& command) {
@@ -354,9 +386,10 @@ class CommandLine {
     add(app_, "audit", audit, "Who changed what, and who was turned away", "audit");
   }
 
-  CLI::App app_{"Configures and operates a Perch site.", "perch"};
+  CLI::App app_{"Configures and operates a Perch site, or a fleet of them.", "perch"};
   Arguments arguments_;
   Command chosen_ = nullptr;
+  Intent intent_ = Intent::change;
 };
 
 int report(const Failure& failure) {
@@ -366,12 +399,7 @@ int report(const Failure& failure) {
   return failure.cause == Cause::bad_input ? kExitBadInput : kExitFailed;
 }
 
-}  // namespace
-}  // namespace perch::cli
-
-int main(int argc, char** argv) {
-  using namespace perch::cli;
-  std::signal(SIGPIPE, SIG_IGN);  // a controller that hangs up is one to pass over
+int run(int argc, char** argv) {
   try {
     const int status = CommandLine().run(argc, argv);
     if (std::fflush(stdout) != 0) throw std::system_error(errno, std::generic_category(), "cannot write");
@@ -384,4 +412,14 @@ int main(int argc, char** argv) {
   } catch (const std::system_error& error) {
     return error.code() == std::errc::broken_pipe ? kExitFailed : report({Cause::failed, error.what()});
   }
+}
+
+}  // namespace
+}  // namespace perch::cli
+
+int main(int argc, char** argv) {
+  std::signal(SIGPIPE, SIG_IGN);  // a controller that hangs up is one to pass over
+  const int status = perch::cli::run(argc, argv);
+  std::fflush(nullptr);
+  std::quick_exit(status);  // a thread may still be inside OpenSSL, waiting for a silent controller
 }

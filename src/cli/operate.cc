@@ -4,6 +4,8 @@
 
 #include "cli/commands.h"
 #include "cli/draining.h"
+#include "cli/fleet.h"
+#include "cli/locate.h"
 #include "cli/output.h"
 #include "cli/progress.h"
 
@@ -21,67 +23,130 @@ void show_drains(Progress& progress, const Json& drains, std::string_view nodes)
                 fmt::format("draining {}{}", nodes, count_in(drains, "blocked") != 0 ? " (blocked)" : ""));
 }
 
-void report_dry_run(const Arguments& arguments, const Json& drains) {
-  if (arguments.json) print_json({{"drains", drains}});
+// The nodes on the command line that are in one site.
+struct Nodes {
+  std::vector<std::string> names;
+  std::string prefix;  // "site-3/", unless the site goes without saying
+
+  [[nodiscard]] std::string listed() const {
+    return fmt::format("{}{}", prefix, fmt::join(names, " " + prefix));
+  }
+  [[nodiscard]] std::string request() const { return Json{{"nodes", names}}.dump(); }
+};
+
+// Leaves what --json is to print in `result`, even if it then fails.
+using Operation = std::function<void(Client&, const Nodes&, Json& result)>;
+
+// Appends each of a site's lists to the list of that name.
+void gather(Json& all, Json& result, const std::string& site) {
+  for (const auto& [key, list] : result.items()) {
+    if (!all.contains(key)) all[key] = Json::array();
+    for (Json& item : list) {
+      item.is_object() ? void(item["site"] = site) : void(item = site + "/" + item.get<std::string>());
+      all[key].push_back(std::move(item));
+    }
+  }
+}
+
+// In all their sites at once.
+void operate(const Arguments& arguments, const Operation& operation) {
+  std::vector<security::SiteContext> sites;
+  std::map<std::string, Nodes> nodes;
+  std::map<std::string, Json> results;
+  for (const std::string& given : arguments.nodes) {
+    Target target = arguments.api;
+    std::string name = given;
+    locate_node(target, name, Intent::change);
+    const security::SiteContext site = chosen_site(target);
+    if (results.try_emplace(site.name).second) sites.push_back(site);
+    nodes[site.name].names.push_back(name);
+    if (name != given || is_fleet(arguments.api)) nodes[site.name].prefix = site.name + "/";
+  }
+  const Answers answers = in_each(sites, [&](Client& client) {
+    operation(client, nodes.at(client.site().name), results.at(client.site().name));
+    return Json();
+  });
+  Json all;
+  for (auto& [site, result] : results) {
+    if (result.is_null()) continue;
+    sites.size() == 1 && nodes.at(site).prefix.empty() ? all.swap(result) : gather(all, result, site);
+  }
+  if (arguments.json && !all.is_null()) print_json(all);
+  if (answers.missing.empty()) return;
+  if (sites.size() == 1) throw answers.missing.front().second;
+  const bool in_doubt = std::ranges::any_of(
+      answers.missing, [](const auto& entry) { return entry.second.cause == Cause::outcome_unknown; });
+  give_up(in_doubt ? Cause::outcome_unknown : Cause::failed, "in {} of {} sites{}", answers.missing.size(),
+          sites.size(), answers.excuses());
+}
+
+void report_dry_run(const Arguments& arguments, const Nodes& nodes, const Json& drains) {
   if (const std::string blocked = blockers(drains); !blocked.empty() || count_in(drains, "blocked") != 0)
     give_up(Cause::failed, "the drain would be blocked; nothing was changed{}", blocked);
   if (arguments.json) return;
   for (const Json& drain : drains)
-    fmt::print("{} can be drained; {} customers would move\n", text_at(drain, "node"),
+    fmt::print("{}{} can be drained; {} customers would move\n", nodes.prefix, text_at(drain, "node"),
                text_at(drain, "remaining"));
 }
 
-std::string names(const Arguments& arguments) { return fmt::to_string(fmt::join(arguments.nodes, " ")); }
-
-}  // namespace
-
-void drain(const Arguments& arguments) {
-  Client client(arguments.api);
+void drain_site(const Arguments& arguments, Client& client, const Nodes& nodes, Json& result) {
   Progress progress(arguments.timeout_s);
-  Json drains = begin_drains(client, {{"nodes", arguments.nodes}, {"unprotected", arguments.unprotected}},
-                             arguments.dry_run);
-  if (arguments.dry_run) return report_dry_run(arguments, drains);
+  result = {{"drains", begin_drains(client, {{"nodes", nodes.names}, {"unprotected", arguments.unprotected}},
+                                    arguments.dry_run)}};
+  Json& drains = result["drains"];
+  if (arguments.dry_run) return report_dry_run(arguments, nodes, drains);
 
-  const bool in_time = wait_for_drains(client, progress, arguments.nodes, drains,
-                                       [&] { show_drains(progress, drains, names(arguments)); });
-  if (arguments.json) print_json({{"drains", drains}});
+  const bool in_time = wait_for_drains(client, progress, nodes.names, drains,
+                                       [&] { show_drains(progress, drains, nodes.listed()); });
   if (!in_time || count_in(drains, "done") != drains.size()) {
     give_up(Cause::failed,
             "{0} is NOT safe to switch off: the drain {1}{2}\n"
             "It goes on as far as it can. `perch drain {0}` waits again; `perch undrain {0}` calls it off.",
-            names(arguments),
+            nodes.listed(),
             in_time ? "is blocked" : fmt::format("is not done after {} s", arguments.timeout_s),
             blockers(drains));
   }
   if (arguments.json) return;
-  for (const std::string& node : arguments.nodes)
-    fmt::print("{} is drained and safe to switch off ({:.1f} s)\n", node, to_seconds(progress.elapsed()));
+  for (const std::string& node : nodes.names)
+    fmt::print("{}{} is drained and safe to switch off ({:.1f} s)\n", nodes.prefix, node,
+               to_seconds(progress.elapsed()));
+}
+
+}  // namespace
+
+void drain(const Arguments& arguments) {
+  operate(arguments, std::bind_front(drain_site, std::cref(arguments)));
 }
 
 void undrain(const Arguments& arguments) {
-  const Json answer = Client(arguments.api).post("/v1/undrain", Json{{"nodes", arguments.nodes}}.dump());
-  if (arguments.json) return print_json(answer);
-  for (const std::string& node : arguments.nodes) fmt::print("{} may take customers again\n", node);
+  operate(arguments, [&](Client& client, const Nodes& nodes, Json& result) {
+    result = client.post("/v1/undrain", nodes.request());
+    if (arguments.json) return;
+    for (const std::string& node : nodes.names)
+      fmt::print("{}{} may take customers again\n", nodes.prefix, node);
+  });
 }
 
 void refill(const Arguments& arguments) {
-  Client client(arguments.api);
-  Progress progress(arguments.timeout_s);
-  refill_hosts(client, progress, arguments.nodes,
-               [&] { progress.show(0, 0, "refilling " + names(arguments)); });
-  Json hosts = Json::array();
-  for (const std::string& name : arguments.nodes) hosts.push_back(client.get(node_path(name)));
-  if (arguments.json) return print_json({{"nodes", hosts}});
-  for (const Json& host : hosts) {
-    fmt::print("{} has {} owners and {} shadows\n", text_at(host, "name"), text_at(host, "owners"),
-               text_at(host, "shadows"));
-  }
+  operate(arguments, [&](Client& client, const Nodes& nodes, Json& result) {
+    Progress progress(arguments.timeout_s);
+    refill_hosts(client, progress, nodes.names, [&] { progress.show(0, 0, "refilling " + nodes.listed()); });
+    for (const std::string& name : nodes.names) {
+      const Json host = client.get(node_path(name));
+      result["nodes"].push_back(host);
+      if (arguments.json) continue;
+      fmt::print("{}{} has {} owners and {} shadows\n", nodes.prefix, name, text_at(host, "owners"),
+                 text_at(host, "shadows"));
+    }
+  });
 }
 
 void fence(const Arguments& arguments) {
-  const Json answer = Client(arguments.api).post("/v1/fence", Json{{"nodes", arguments.nodes}}.dump());
-  if (arguments.json) return print_json(answer);
-  for (const std::string node : answer.at("fenced")) fmt::print("{} is fenced\n", node);
+  operate(arguments, [&](Client& client, const Nodes& nodes, Json& result) {
+    result = client.post("/v1/fence", nodes.request());
+    if (arguments.json) return;
+    for (const std::string node : result.at("fenced")) fmt::print("{}{} is fenced\n", nodes.prefix, node);
+  });
 }
 
 void pardon(const Arguments& arguments) {
@@ -94,7 +159,11 @@ void move(const Arguments& arguments) {
   Client client(arguments.api);
   Progress progress(arguments.timeout_s);
   const std::string path = customer_path(arguments.customer);
-  const Json request = arguments.node.empty() ? Json::object() : Json{{"to", arguments.node}};
+  std::string node = arguments.node;
+  if (Target there = arguments.api; take_site(there, node) && chosen_site(there).name != client.site().name)
+    give_up(Cause::bad_input, "{} cannot leave {}, where its circuits end", arguments.customer,
+            client.site().name);
+  const Json request = node.empty() ? Json::object() : Json{{"to", node}};
   const Json answer = client.post(path + "/move", request.dump());
   const std::string to = answer.at("to");
 

@@ -31,8 +31,11 @@ std::string text_of(const Json& value) {
 void print_json(const Json& value) { fmt::print("{}\n", value.dump(2)); }
 
 std::string text_at(const Json& row, std::string_view pointer) {
-  const Json::json_pointer place(fmt::format("/{}", pointer));
-  const std::string text = row.contains(place) ? text_of(row[place]) : "";
+  const size_t slash = pointer.find('/');
+  const auto found = row.find(pointer.substr(0, slash));
+  if (found == row.end()) return "-";
+  if (slash != std::string_view::npos) return text_at(*found, pointer.substr(slash + 1));
+  const std::string text = text_of(*found);
   return text.empty() ? "-" : text;
 }
 
@@ -52,7 +55,8 @@ std::string format_bytes(uint64_t bytes) {
 
 std::string coloured(const std::string& state) {
   static const std::set<std::string> kGood{"healthy", "up", "serving", "Established", "reachable"};
-  static const std::set<std::string> kBad{"down", "no_leader", "gone", "fenced", "waiting", "unplaced"};
+  static const std::set<std::string> kBad{"down",    "no_leader", "gone",       "fenced",
+                                          "waiting", "unplaced",  "unreachable"};
   static const bool enabled = isatty(STDOUT_FILENO) != 0 && std::getenv("NO_COLOR") == nullptr;
   if (!enabled) return state;
   const auto colour = kGood.contains(state)  ? fmt::terminal_color::green

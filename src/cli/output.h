@@ -10,7 +10,7 @@ namespace perch::cli {
 
 void print_json(const Json& value);
 
-// A field as a table shows it, found by a JSON pointer without its first slash; "-" if it is absent or empty.
+// A field as a table shows it, found by its keys with slashes between them; "-" if it is absent or empty.
 std::string text_at(const Json& row, std::string_view pointer);
 
 std::string format_duration(double seconds);

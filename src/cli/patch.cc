@@ -1,19 +1,23 @@
-// perch patch. One site after another; in each, the hosts, the I/O nodes and then the controllers, a few at a
-// time.
+// perch patch. In each site, the hosts, the I/O nodes and then the controllers, a few at a time.
 //
 // All that keeps it safe is asked of the site just before it is relied on: that a drain is done, and that
 // every other controller votes. The log only saves it from doing a node twice. docs/patching.md has the rest.
 
+#include <atomic>
 #include <deque>
+#include <future>
 
 #include <fmt/ranges.h>
+#include <unistd.h>
 
 #include "cli/commands.h"
 #include "cli/draining.h"
+#include "cli/fleet.h"
 #include "cli/output.h"
 #include "cli/patch_log.h"
 #include "cli/promises.h"
 #include "cli/shell.h"
+#include "cli/site_claim.h"
 
 namespace perch::cli {
 namespace {
@@ -29,20 +33,24 @@ std::string listed(const Names& names) { return fmt::to_string(fmt::join(names, 
 struct Site {
   Client client;
   std::vector<Json> nodes;  // to be patched, in that order
-  Names skipped;
+  Names skipped;            // as they were given
+  Names excused;
 
   [[nodiscard]] const std::string& name() const { return client.site().name; }
 };
 
 // The racks take turns: a customer mostly moves within its rack, and would otherwise go to a host that is
 // next. The leader goes last, so that the lead changes once.
-Site survey(const security::SiteContext& context, const PatchArguments& options) {
+Site survey(const security::SiteContext& context, const Json& nodes, const PatchArguments& options) {
   Site site{Client(context)};
-  const Json nodes = site.client.get("/v1/nodes").at("nodes");
   for (const Json& node : nodes) {
     const std::string name = node.at("name");
-    if (has(options.skipped, name)) site.skipped.push_back(name);
-    if (is_solo(name) || has(options.skipped, name) ||
+    for (const std::string& spelling : {name, site.name() + "/" + name}) {
+      if (!has(options.skipped, spelling)) continue;
+      site.skipped.push_back(spelling);
+      site.excused.push_back(name);
+    }
+    if (is_solo(name) || has(site.excused, name) ||
         (!options.roles.empty() && !has(options.roles, node.at("role"))))
       continue;
     site.nodes.push_back(node);
@@ -62,22 +70,47 @@ Site survey(const security::SiteContext& context, const PatchArguments& options)
   return site;
 }
 
-// Over all the sites.
+std::vector<Site> survey(const Arguments& arguments) {
+  const auto contexts = chosen_sites(arguments.api);
+  const Answers answers =
+      in_each(contexts, [](Client& client) { return client.get("/v1/nodes").at("nodes"); });
+  if (!answers.missing.empty() && contexts.size() == 1) throw answers.missing.front().second;
+  if (!answers.missing.empty())
+    give_up(Cause::refused, "nothing was touched; to leave sites out, name the others with --site{}",
+            answers.excuses());
+  std::vector<Site> sites;
+  for (size_t i = 0; i < contexts.size(); ++i)
+    sites.push_back(survey(contexts[i], answers.given[i].second, arguments.patch));
+  for (const std::string& name : arguments.patch.skipped) {
+    if (std::ranges::none_of(sites, [&](const Site& site) { return has(site.skipped, name); }))
+      give_up(Cause::bad_input, "--skip: there is no node {}", name);
+  }
+  return sites;
+}
+
+// Over all the sites, and shared by their threads.
 struct Tally {
   size_t total = 0;
-  size_t done = 0;
+  std::atomic<size_t> done = 0;
   size_t done_before = 0;
   Progress stopwatch{0};
-  Duration spent{};  // on those done in this run
+  std::atomic<Duration> spent{};      // on those done in this run
+  std::atomic<bool> stopped = false;  // what has stopped one site may be wrong with the patch itself
 
   [[nodiscard]] std::string time_left() const {
     if (done == done_before) return "";
-    const double left_s =
-        to_seconds(spent) / static_cast<double>(done - done_before) * static_cast<double>(total - done);
-    return fmt::format("; about {} left",
-                       format_duration(std::max(left_s - to_seconds(stopwatch.elapsed() - spent), 1.0)));
+    const double left_s = to_seconds(spent.load()) / static_cast<double>(done - done_before) *
+                          static_cast<double>(total - done);
+    return fmt::format("; about {} left", format_duration(std::max(
+                                              left_s - to_seconds(stopwatch.elapsed() - spent.load()), 1.0)));
   }
 };
+
+std::string where_we_run() {
+  std::array<char, 65> name{};
+  gethostname(name.data(), name.size() - 1);
+  return fmt::format("process {} on {}", getpid(), name.data());
+}
 
 class SitePatch {
  public:
@@ -88,10 +121,11 @@ class SitePatch {
         client_(site.client),
         log_(log),
         tally_(tally),
+        claim_(client_, log.id(), where_we_run()),
         promises_(client_, options_.allowed_resets) {}
 
   void run() {
-    for (const std::string& name : options_.skipped) promises_.excuse(name);
+    for (const std::string& name : site_.excused) promises_.excuse(name);
     // What an earlier run took away comes back before anything else is taken.
     for (const Json& node : site_.nodes) {
       if (is_away(node.at("name"))) promises_.excuse(node.at("name"));
@@ -100,7 +134,10 @@ class SitePatch {
       if (const Names away = waiting(role, true); !away.empty()) patch(role, away);
     }
     for (const char* role : {"host", "io", "controller"}) {
-      for (Names left; !(left = waiting(role, false)).empty();) patch(role, next_batch(role, left));
+      for (Names left; !(left = waiting(role, false)).empty();) {
+        if (tally_.stopped) return;
+        patch(role, next_batch(role, left));
+      }
     }
     refill();
   }
@@ -135,6 +172,7 @@ class SitePatch {
   }
 
   void patch(const std::string& role, const Names& nodes) {
+    claim_.renew();
     Names to_run;
     for (const std::string& node : nodes) {
       if (entry(node).stage == Stage::untouched)
@@ -146,6 +184,7 @@ class SitePatch {
       run_commands(to_run);
     }
     for (const std::string& node : nodes) wait_for_return(node);
+    claim_.renew();
     for (const std::string& node : nodes) {
       if (role != "controller" && !entry(node).was_drained)
         client_.post("/v1/undrain", Json{{"nodes", Names{node}}}.dump());
@@ -188,6 +227,7 @@ class SitePatch {
   void run_commands(const Names& nodes) {
     std::vector<Json> before;
     for (const std::string& node : nodes) before.push_back(client_.get(node_path(node)));
+    claim_.renew();
     std::deque<ShellCommand> commands;
     for (const Json& node : before) {
       promises_.excuse(node.at("name"));
@@ -218,9 +258,9 @@ class SitePatch {
     Progress progress(arguments_.timeout_s);
     progress.wait([&] {
       try {
-        if (!broken) watch(progress, "running the command for " + listed(nodes));
+        broken ? claim_.renew_now_and_then() : watch(progress, "running the command for " + listed(nodes));
       } catch (const Failure& failure) {
-        if (failure.cause != Cause::refused) broken = failure;
+        if (failure.cause != Cause::refused && !broken) broken = failure;
       }
       return std::ranges::all_of(commands,
                                  [](ShellCommand& command) { return command.exit_status().has_value(); });
@@ -270,6 +310,7 @@ class SitePatch {
 
   void watch(Progress& progress, const std::string& step) {
     progress.show(tally_.done, tally_.total, fmt::format("{}: {}{}", site_.name(), step, tally_.time_left()));
+    claim_.renew_now_and_then();
     promises_.check_now_and_then();
   }
 
@@ -283,6 +324,7 @@ class SitePatch {
   Client& client_;
   PatchLog& log_;
   Tally& tally_;
+  SiteClaim claim_;
   Promises promises_;
 };
 
@@ -302,15 +344,35 @@ void list_steps(const Arguments& arguments, const std::vector<Site>& sites) {
       .print(steps);
 }
 
+// A line for each site that has stopped.
+std::string patch_sites(const Arguments& arguments, std::vector<Site>& sites, PatchLog& log, Tally& tally) {
+  std::atomic<size_t> next = 0;
+  const auto work = [&]() -> std::string {
+    for (size_t i = 0; !tally.stopped && (i = next++) < sites.size();) {
+      try {
+        SitePatch(arguments, sites[i], log, tally).run();
+      } catch (const Failure& failure) {
+        tally.stopped = true;
+        return fmt::format("{}: {}\n", sites[i].name(), failure.message);
+      } catch (...) {
+        tally.stopped = true;
+        throw;
+      }
+    }
+    return "";
+  };
+  std::vector<std::future<std::string>> workers;
+  while (workers.size() < std::min(arguments.patch.sites_at_once, sites.size()))
+    workers.push_back(std::async(std::launch::async, work));
+  std::string troubles;
+  for (auto& worker : workers) troubles += worker.get();
+  return troubles;
+}
+
 }  // namespace
 
 void patch(const Arguments& arguments) {
-  std::vector<Site> sites;
-  for (const auto& context : chosen_sites(arguments.api)) sites.push_back(survey(context, arguments.patch));
-  for (const std::string& name : arguments.patch.skipped) {
-    if (std::ranges::none_of(sites, [&](const Site& site) { return has(site.skipped, name); }))
-      give_up(Cause::bad_input, "--skip: there is no node {}", name);
-  }
+  std::vector<Site> sites = survey(arguments);
   if (arguments.dry_run) return list_steps(arguments, sites);
 
   PatchLog log(arguments.patch.log, arguments.patch.resume);
@@ -321,21 +383,17 @@ void patch(const Arguments& arguments) {
       tally.done += log.find(site.name(), node.at("name")).stage == Stage::done ? 1 : 0;
   }
   tally.done_before = tally.done;
-  for (Site& site : sites) {
-    try {
-      SitePatch(arguments, site, log, tally).run();
-    } catch (const Failure& failure) {
-      if (log.empty()) log.remove();
-      give_up(Cause::failed, "{}: {}\nStopped with {} of {} nodes patched. {}", site.name(), failure.message,
-              tally.done, tally.total,
-              log.empty() ? "Nothing was touched."
-                          : "What is drained stays so. To go on, repeat the command with --resume.");
-    }
+  if (const std::string troubles = patch_sites(arguments, sites, log, tally); !troubles.empty()) {
+    if (log.empty()) log.remove();
+    give_up(Cause::failed, "{}Stopped with {} of {} nodes patched. {}", troubles, tally.done.load(),
+            tally.total,
+            log.empty() ? "Nothing was touched."
+                        : "What is drained stays so. To go on, repeat the command with --resume.");
   }
   log.remove();
   if (arguments.json)
-    return print_json({{"patched", tally.done}, {"took_s", to_seconds(tally.stopwatch.elapsed())}});
-  fmt::print("all {} nodes are patched ({})\n", tally.done,
+    return print_json({{"patched", tally.done.load()}, {"took_s", to_seconds(tally.stopwatch.elapsed())}});
+  fmt::print("all {} nodes are patched ({})\n", tally.done.load(),
              format_duration(to_seconds(tally.stopwatch.elapsed())));
 }
 

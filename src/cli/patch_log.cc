@@ -6,6 +6,7 @@
 
 #include <nlohmann/json.hpp>
 #include <sys/file.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include "cli/failure.h"
@@ -41,17 +42,27 @@ PatchLog::PatchLog(std::string file, bool resume) : file_(std::move(file)), stre
 }
 
 PatchLog::Entry PatchLog::find(const std::string& site, const std::string& node) const {
+  const std::scoped_lock lock(mutex_);
   const auto found = entries_.find({site, node});
   return found == entries_.end() ? Entry{} : found->second;
 }
 
 void PatchLog::record(const std::string& site, const std::string& node, const Entry& entry) {
+  const std::scoped_lock lock(mutex_);
   nlohmann::json json = entries_[{site, node}] = entry;
   json.update({{"site", site}, {"node", node}});
   fmt::print(stream_.get(), "{}\n", json.dump());
   if (std::fflush(stream_.get()) != 0 || fsync(fileno(stream_.get())) != 0) {
     give_up(Cause::failed, "cannot write {}: {}", file_, std::strerror(errno));
   }
+}
+
+std::string PatchLog::id() const {
+  std::string boot;
+  struct stat file {};
+  if (!(std::ifstream("/proc/sys/kernel/random/boot_id") >> boot) || fstat(fileno(stream_.get()), &file) != 0)
+    give_up(Cause::failed, "cannot tell {} from other machines' files: {}", file_, std::strerror(errno));
+  return fmt::format("{:.18}-{:x}-{:x}", boot, file.st_dev, file.st_ino);
 }
 
 void PatchLog::remove() const { std::filesystem::remove(file_); }

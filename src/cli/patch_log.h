@@ -3,11 +3,13 @@
 #include <cstdio>
 #include <map>
 #include <memory>
+#include <mutex>
 #include <string>
 
 namespace perch::cli {
 
 // How far `perch patch` has taken each node. A line is appended for each step, so it can stop anywhere.
+// For any number of threads.
 class PatchLog {
  public:
   enum class Stage : uint8_t { untouched, taken, command_succeeded, done };
@@ -24,12 +26,16 @@ class PatchLog {
   [[nodiscard]] Entry find(const std::string& site, const std::string& node) const;
   void record(const std::string& site, const std::string& node, const Entry& entry);
 
+  // The same only for patches that the log's lock keeps apart, so --resume can take over a dead one's claims.
+  [[nodiscard]] std::string id() const;
+
   [[nodiscard]] bool empty() const { return entries_.empty(); }
   void remove() const;
 
  private:
   std::string file_;
   std::unique_ptr<FILE, int (*)(FILE*)> stream_;
+  mutable std::mutex mutex_;
   std::map<std::pair<std::string, std::string>, Entry> entries_;
 };
 

@@ -5,7 +5,7 @@
 #include <fmt/ranges.h>
 
 #include "cli/commands.h"
-#include "cli/config_file.h"
+#include "cli/delivery.h"
 #include "cli/in_effect.h"
 #include "cli/output.h"
 #include "cli/secret_file.h"
@@ -66,13 +66,15 @@ Json submit_file(Client& client, const Arguments& arguments, const std::string& 
   }
 }
 
-void report(Client& client, const Arguments& arguments, const Json& answer,
-            const config::Document& document) {
-  arguments.json ? print_json(answer) : print_outcome(answer, arguments.dry_run);
-  if (answer.value("confirmation", "") == "awaited" && !arguments.json) {
-    fmt::print("it is rolled back in {} unless you run: perch confirm {}\n",
-               format_duration(arguments.confirm_within_s), text_at(answer, "revision"));
-  }
+void print_answer(const Arguments& arguments, const Json& answer, const std::string& site_option) {
+  print_outcome(answer, arguments.dry_run);
+  if (answer.value("confirmation", "") != "awaited") return;
+  fmt::print("it is rolled back in {} unless you run: perch {}confirm {}\n",
+             format_duration(arguments.confirm_within_s), site_option, text_at(answer, "revision"));
+}
+
+void wait_if_asked(Client& client, const Arguments& arguments, const Json& answer,
+                   const config::Document& document) {
   if (!arguments.wait) return;
   std::set<std::string> names = answer.at("changed");
   names.merge(answer.at("created").get<std::set<std::string>>());
@@ -87,6 +89,55 @@ void report(Client& client, const Arguments& arguments, const Json& answer,
   if (!arguments.json) fmt::print("in effect\n");
 }
 
+void report(Client& client, const Arguments& arguments, const Json& answer,
+            const config::Document& document) {
+  arguments.json ? print_json(answer) : print_answer(arguments, answer, "");
+  wait_if_asked(client, arguments, answer, document);
+}
+
+// Sites share no transaction, so each file is checked before any is stored.
+void deliver_to_fleet(const Arguments& arguments, std::vector<Delivery>& deliveries, const char* path,
+                      const Query& query) {
+  Arguments rehearsal = arguments;
+  rehearsal.dry_run = true;
+  for (auto& [file, client] : deliveries) {
+    if (deliveries.size() > 1 && !arguments.dry_run) submit_file(client, rehearsal, path, file, query);
+  }
+  Json answers = Json::object();
+  for (auto& [file, client] : deliveries) {
+    const std::string& site = client.site().name;
+    if (!arguments.json) fmt::print("{} to {}\n", file.name, site);
+    try {
+      answers[site] = submit_file(client, arguments, path, file, query);
+    } catch (const Failure& failure) {
+      if (answers.empty() || arguments.dry_run) throw;
+      if (arguments.json) print_json({{"sites", answers}});
+      give_up(failure.cause == Cause::outcome_unknown ? failure.cause : Cause::failed,
+              "{}: {}\nThe files before {} are stored, and those after it are not.", site, failure.message,
+              file.name);
+    }
+    if (!arguments.json) print_answer(arguments, answers[site], fmt::format("--site {} ", site));
+  }
+  if (arguments.json) print_json({{"sites", answers}});
+  for (auto& [file, client] : deliveries)
+    wait_if_asked(client, arguments, answers[client.site().name], file.document);
+}
+
+void deliver(const Arguments& arguments, const std::vector<std::string>& files, const char* path,
+             const Query& query) {
+  std::vector<Delivery> deliveries;
+  for (std::set<std::string> sites; const std::string& name : files) {
+    const auto& [file, client] = deliveries.emplace_back(address(arguments.api, name));
+    if (!sites.insert(client.site().name).second)
+      file.refuse(0, fmt::format("is a second file for {}; join them, or apply one after the other",
+                                 client.site().name));
+  }
+  check_against_fleet(arguments, deliveries);
+  if (is_fleet(arguments.api)) return deliver_to_fleet(arguments, deliveries, path, query);
+  auto& [file, client] = deliveries.front();
+  report(client, arguments, submit_file(client, arguments, path, file, query), file.document);
+}
+
 std::string summary_of(const Json& revision) {
   std::vector<std::string> parts;
   if (revision.at("site") != "unchanged") parts.push_back("site " + text_at(revision, "site"));
@@ -99,15 +150,11 @@ std::string summary_of(const Json& revision) {
 }  // namespace
 
 void apply(const Arguments& arguments) {
-  const ConfigFile file = read_config(arguments.file);
-  Client client(arguments.api);
-  const Query query = arguments.force ? Query{{"force", "true"}} : Query{};
-  report(client, arguments, submit_file(client, arguments, "/v1/apply", file, query), file.document);
+  deliver(arguments, arguments.files, "/v1/apply", arguments.force ? Query{{"force", "true"}} : Query{});
 }
 
 void diff(const Arguments& arguments) {
-  const ConfigFile file = read_config(arguments.file);
-  Client client(arguments.api);
+  auto [file, client] = address(arguments.api, arguments.file);
   // It is also how to see what a conflict is about, so it shows what --force would do.
   const Json answer =
       submit_file(client, {.dry_run = true}, "/v1/apply", file, {{"diff", "true"}, {"force", "true"}});
@@ -170,10 +217,8 @@ void backup(const Arguments& arguments) {
 }
 
 void restore(const Arguments& arguments) {
-  const ConfigFile file = read_config(arguments.file);
-  Client client(arguments.api);
-  const Query query = arguments.replace ? Query{{"replace", "true"}} : Query{};
-  report(client, arguments, submit_file(client, arguments, "/v1/restore", file, query), file.document);
+  deliver(arguments, {arguments.file}, "/v1/restore",
+          arguments.replace ? Query{{"replace", "true"}} : Query{});
 }
 
 }  // namespace perch::cli

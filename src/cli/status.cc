@@ -1,8 +1,11 @@
-// Views of a whole site.
+// How a site is, or a fleet.
 
+#include <absl/strings/str_replace.h>
 #include <fmt/ranges.h>
 
+#include "cli/collisions.h"
 #include "cli/commands.h"
+#include "cli/fleet.h"
 #include "cli/output.h"
 
 namespace perch::cli {
@@ -40,20 +43,123 @@ void print_problem(const Json& problem) {
     fmt::print("    next: {}\n", command);
 }
 
-Column bytes_column(std::string title, const char* key) {
-  return {std::move(title),
-          [key](const Json& row) { return row.contains(key) ? format_bytes(row[key]) : "-"; }};
+void print_patch(const Json& status, const std::string& lead) {
+  if (status.contains("patch"))
+    fmt::print("{}being patched by {} ({})\n", lead, text_at(status, "patch/by"),
+               text_at(status, "patch/note"));
 }
 
-void print_list(const Arguments& arguments, const char* name, const Query& query,
-                std::vector<Column> columns) {
-  const Json answer = Client(arguments.api).get(fmt::format("/v1/{}", name), query);
-  arguments.json ? print_json(answer) : Table(std::move(columns)).print(answer.at(name));
+// ---- Several sites
+
+Json totals_of(const Answers& answers) {
+  Json totals{{"routes", 0}, {"moving", 0}};
+  const auto add = [](Json& sum, const Json& number) {
+    sum = (sum.is_null() ? 0 : sum.get<uint64_t>()) + number.get<uint64_t>();
+  };
+  for (const auto& [site, status] : answers.given) {
+    for (const char* key : {"routes", "moving"}) add(totals[key], status.at(key));
+    for (const char* group : {"controllers", "hosts", "io_nodes", "customers"}) {
+      for (const auto& [key, number] : status.at(group).items()) add(totals[group][key], number);
+    }
+  }
+  return totals;
+}
+
+Json leaders_status(Client& client) {
+  Json status = client.get("/v1/status");
+  if (status.at("verdict") == "no_leader")
+    give_up(Cause::refused, "no leader: {}", status.at("problems").at(0).value("message", ""));
+  status["site"] = client.site().name;
+  return status;
+}
+
+// The sites that need attention come first.
+Json fleet_status(const Answers& answers) {
+  constexpr std::array<std::string_view, 4> kWorstFirst{"down", "unreachable", "degraded", "healthy"};
+  Json::array_t sites;
+  for (const auto& [site, status] : answers.given) sites.push_back(status);
+  for (const auto& [site, failure] : answers.missing) {
+    const Json problem{{"kind", "unreachable"}, {"message", failure.message}};
+    sites.push_back({{"site", site}, {"verdict", "unreachable"}, {"problems", Json::array({problem})}});
+  }
+  std::ranges::stable_sort(
+      sites, {}, [&](const Json& site) { return std::ranges::find(kWorstFirst, text_at(site, "verdict")); });
+  const auto collisions = find_collisions({answers.given.begin(), answers.given.end()});
+  const Json& worst = sites.front().at("verdict");
+  return {{"verdict", worst == "healthy" && !collisions.empty() ? Json("degraded") : worst},
+          {"totals", totals_of(answers)},
+          {"collisions", collisions},
+          {"unreachable", answers.unreachable()},
+          {"sites", sites}};
+}
+
+void print_sites(const Json& fleet) {
+  const auto share = [](const char* title, const std::string& group) {
+    return Column(title, [group](const Json& row) {
+      return row.contains(group) ? text_at(row, group + "/ready") + "/" + text_at(row, group + "/desired")
+                                 : "-";
+    });
+  };
+  Json rows = fleet.at("sites");
+  rows.emplace_back(fleet.at("totals"))["site"] = fleet.at("unreachable").empty() ? "all" : "the rest";
+  Table({{"SITE", "site"},
+         {"STATE", "verdict"},
+         share("CONTROLLERS", "controllers"),
+         share("HOSTS", "hosts"),
+         share("IO-NODES", "io_nodes"),
+         share("CUSTOMERS", "customers"),
+         {"PROTECTED", "customers/protected"},
+         {"ROUTES", "routes"},
+         {"MOVING", "moving"},
+         {"REVISION", "revision"}})
+      .print(rows);
+}
+
+void print_problems_of(const Json& site) {
+  constexpr size_t kMostOfOneSite = 5;
+  const std::string name = site.at("site");
+  const Json& problems = site.at("problems");
+  for (size_t i = 0; i < std::min(problems.size(), kMostOfOneSite); ++i) {
+    Json problem = problems[i];
+    problem["message"] = name + ": " + text_at(problem, "message");
+    if (problem.contains("command"))
+      problem["command"] =
+          absl::StrReplaceAll(text_at(problem, "command"), {{"perch ", "perch --site " + name + " "}});
+    print_problem(problem);
+  }
+  if (problems.size() > kMostOfOneSite)
+    fmt::print("  - {0}: and {1} more; see `perch --site {0} status`\n", name,
+               problems.size() - kMostOfOneSite);
+}
+
+void print_fleet(const Json& fleet) {
+  const Json& sites = fleet.at("sites");
+  const auto healthy =
+      std::ranges::count_if(sites, [](const Json& site) { return site.at("verdict") == "healthy"; });
+  fmt::print("Fleet: {}; {} of {} sites are healthy\n\n", coloured(fleet.at("verdict")), healthy,
+             sites.size());
+  print_sites(fleet);
+  for (const Json& site : sites) print_patch(site, text_at(site, "site") + " is ");
+  if (fleet.at("verdict") != "healthy") fmt::print("\nProblems\n");
+  for (const std::string collision : fleet.at("collisions"))
+    print_problem({{"message", collision}, {"command", "perch check"}});
+  for (const Json& site : sites) print_problems_of(site);
+}
+
+void show_fleet(const Arguments& arguments) {
+  const Answers answers = ask_each(arguments.api, leaders_status);
+  const Json fleet = fleet_status(answers);
+  arguments.json ? print_json(fleet) : print_fleet(fleet);
+  if (fleet.at("verdict") == "down") give_up(Cause::failed, "some customers are not served");
+  if (!answers.missing.empty())
+    give_up(Cause::failed, "nothing is known of {} of {} sites", answers.missing.size(),
+            fleet.at("sites").size());
 }
 
 }  // namespace
 
 void status(const Arguments& arguments) {
+  if (is_fleet(arguments.api)) return show_fleet(arguments);
   const Json status = Client(arguments.api).status();
   const std::string verdict = status.at("verdict");
   if (arguments.json) {
@@ -62,6 +168,7 @@ void status(const Arguments& arguments) {
     const std::string site = text_at(status, "site");
     fmt::print("Site{}: {}\n\n", site == "-" ? "" : " " + site, coloured(verdict));
     print_counts(status);
+    print_patch(status, "  It is ");
     const Json problems = status.value("problems", Json::array());
     if (!problems.empty()) fmt::print("\nProblems\n");
     for (const Json& problem : problems) print_problem(problem);
@@ -70,50 +177,6 @@ void status(const Arguments& arguments) {
   if (verdict == "no_leader")
     give_up(Cause::failed,
             "no controller leads; customers keep routing, but a majority must be up for any change");
-}
-
-void nodes(const Arguments& arguments) {
-  const auto role = [](const Json& node) {
-    return node.value("leader", false) ? "leader" : text_at(node, "role");
-  };
-  const auto formats = [](const Json& node) {
-    const std::string oldest = text_at(node, "oldest_format");
-    return node.contains("newest_format") ? oldest + "-" + text_at(node, "newest_format") : oldest;
-  };
-  print_list(arguments, "nodes", {},
-             {{"NAME", "name"},
-              {"ROLE", role},
-              {"STATE", "state"},
-              {"RACK", "rack"},
-              {"ADDRESS", "address"},
-              {"OWNERS", "owners"},
-              {"SHADOWS", "shadows"},
-              {"GATES", "gates"},
-              {"ROUTES", "routes"},
-              {"PPS", "packets_per_s"},
-              bytes_column("PLANNED", "memory_planned_bytes"),
-              bytes_column("MEMORY", "memory_bytes"),
-              {"FORMATS", formats},
-              {"DRAIN", "drain/state"}});
-}
-
-void get_customers(const Arguments& arguments) {
-  const auto sessions = [](const Json& row) {
-    return text_at(row, "established") + "/" + text_at(row, "sessions");
-  };
-  print_list(arguments, "customers", arguments.filters,
-             {{"NAME", "name"},
-              {"STATE", "state"},
-              {"PROTECTED", "protected"},
-              {"GATE", "gate"},
-              {"OWNER", "owner"},
-              {"SHADOW", "shadow"},
-              {"SESSIONS", sessions},
-              {"ROUTES", "routes"},
-              {"STORED", "revision"},
-              {"IN-EFFECT", "revision_in_effect"},
-              {"MOVING-TO", "move/to"},
-              {"PROBLEM", "problem"}});
 }
 
 }  // namespace perch::cli

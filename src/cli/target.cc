@@ -48,8 +48,8 @@ std::vector<SiteContext> named_sites(const Target& target) {
   std::vector<SiteContext> sites;
   for (const std::string& name : split(target.sites)) {
     const auto site = std::ranges::find(*all, name, &SiteContext::name);
-    if (site == all->end()) give_up(Cause::bad_input, "--site: {} has no site {}", file.string(), name);
-    sites.push_back(*site);
+    if (site == all->end()) give_up(Cause::bad_input, "{} has no site {}", file.string(), name);
+    if (std::ranges::count(sites, name, &SiteContext::name) == 0) sites.push_back(*site);
   }
   return sites;
 }
@@ -68,6 +68,13 @@ std::vector<SiteContext> chosen_sites(const Target& target) {
   if (sites.size() != 1) give_up(Cause::bad_input, "--api: say with --site which site {} is in", api.front());
   sites.front().api = api;
   return sites;
+}
+
+bool is_fleet(const Target& target) { return chosen_sites(target).size() > 1; }
+
+std::optional<Target> whole_fleet(const Target& target) {
+  const Target all{.config = target.config, .patience_s = target.patience_s};
+  return !target.addresses.starts_with(kPlain) && is_fleet(all) ? std::optional(all) : std::nullopt;
 }
 
 SiteContext chosen_site(const Target& target) {

@@ -6,13 +6,20 @@ namespace perch::cli {
 
 // Which sites a command is for, as the command line and the environment give it.
 struct Target {
-  std::string config;     // the context file; by default ~/.config/perch/config.yaml
-  std::string sites;      // "NAME,..."
-  std::string addresses;  // "ADDRESS[:PORT],...", in place of the site's own list
+  std::string config;       // the context file; by default ~/.config/perch/config.yaml
+  std::string sites;        // "NAME,..."
+  std::string addresses;    // "ADDRESS[:PORT],...", in place of the site's own list
+  double patience_s = 1.2;  // with each of several sites, until its leader is first heard
 };
 
 // Those named, or all in the context file. Both throw a Failure.
 std::vector<security::SiteContext> chosen_sites(const Target& target);
 security::SiteContext chosen_site(const Target& target);
+
+// Whether it is more than one site.
+bool is_fleet(const Target& target);
+
+// Every site in the target's file, if that has several.
+std::optional<Target> whole_fleet(const Target& target);
 
 }  // namespace perch::cli

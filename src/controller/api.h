@@ -53,6 +53,7 @@ struct Response {
   int status = 200;
   std::string body;
   std::function<std::string()> render;    // if set, makes the body: slow, and safe on any thread
+  std::function<std::string()> brief;     // with `render`, for a change: a quick body that its repeats get
   std::optional<Ipv4Address> forward_to;  // if set, the leader's address; send it the request instead
   std::string
       summary;  // for the audit log, in place of what it takes from `body`; a read that has one is recorded

@@ -5,7 +5,6 @@
 namespace perch::controller {
 namespace {
 
-constexpr uint32_t kAsTrans = 23456;       // RFC 6793
 constexpr uint64_t kRouteTarget = 0x0002;  // RFC 4360, 4: type and subtype
 constexpr uint32_t kFirstLabel = 16;       // RFC 3032, 2.1
 constexpr uint32_t kLabels = (1 << 20) - kFirstLabel;
@@ -22,13 +21,6 @@ MacAddress mac_for(uint8_t site, uint32_t serial) {
   MacAddress mac{{0x02, site}};
   store_be(mac.octets.data() + 2, serial);
   return mac;
-}
-
-// The six bytes that an RD of type 0 and a route target have in common. The top bit of the number keeps it
-// clear of those that operators choose by hand.
-uint64_t as_and_number(const config::Site& site, uint32_t serial) {
-  const uint64_t asn = site.asn <= UINT16_MAX ? site.asn : kAsTrans;
-  return asn << 32 | 1u << 31 | uint32_t{site.number} << 23 | (serial & raw(kMaxCustomerId));
 }
 
 uint64_t size_of(const Prefix& prefix) { return uint64_t{1} << (32 - prefix.length); }
@@ -115,7 +107,7 @@ std::optional<config::Problem> Claims::complete(config::Identity& identity, Cust
       identity.mac = mac_for(site.number, serial);
   }
   for (uint32_t serial = raw(id); !identity.rd; ++serial) {
-    const uint64_t rd = as_and_number(site, serial);
+    const uint64_t rd = config::as_and_number(site.asn, site.number, serial);
     if (is_free(Kind::rd, rd)) identity.rd = config::RouteDistinguisher{rd};
   }
   // A label means something only at its sandbox's address, so a site that outgrows its range does no harm.
@@ -127,7 +119,8 @@ std::optional<config::Problem> Claims::complete(config::Identity& identity, Cust
 }
 
 config::ExtendedCommunity own_target(CustomerId id, const config::Site& site) {
-  return config::ExtendedCommunity{kRouteTarget << 48 | as_and_number(site, raw(id))};
+  return config::ExtendedCommunity{kRouteTarget << 48 |
+                                   config::as_and_number(site.asn, site.number, raw(id))};
 }
 
 }  // namespace perch::controller

@@ -5,8 +5,8 @@
 #include <map>
 
 #include "base/ids.h"
+#include "config/numbering.h"
 #include "config/problem.h"
-#include "config/site.h"
 
 namespace perch::controller {
 
@@ -38,6 +38,6 @@ class Claims {
 config::ExtendedCommunity own_target(CustomerId id, const config::Site& site);
 
 // Ids go into numbers that also hold the site's.
-inline constexpr CustomerId kMaxCustomerId{(1 << 23) - 1};
+inline constexpr CustomerId kMaxCustomerId{config::kMaxSerial};
 
 }  // namespace perch::controller

@@ -14,6 +14,7 @@ constexpr size_t kMaxWaiting = 1024;
 constexpr Duration kRetry = 100ms;
 constexpr uint64_t kMaxWaitS = 10;
 constexpr size_t kMaxSmallBody = 64 << 10;
+constexpr char kUnknownToEtcd[] = "etcd did not say whether the change was stored; repeat the request";
 
 // What must be known before an answer leaves.
 enum class Needs : uint8_t {
@@ -35,6 +36,7 @@ struct Route {
 };
 
 Answer get_status(const Call& call) { return ok(status_view(call.leader)); }
+Answer get_ticket(const Call& call) { return ok({{"ticket", to_string(call.leader.receipts.issue())}}); }
 Answer list_moves(const Call& call) { return ok(moves_view(call.cell())); }
 
 Answer list_events(const Call& call) {
@@ -55,6 +57,7 @@ constexpr std::array kRoutes{
     Route{"GET", "/v1/moves", list_moves, Needs::leadership},
     Route{"GET", "/v1/status", get_status, Needs::leadership},
     Route{"GET", "/v1/events", list_events, Needs::leadership},
+    Route{"GET", "/v1/ticket", get_ticket, Needs::leadership},
     Route{"POST", "/v1/apply", apply, Needs::commit},
     Route{"GET", "/v1/history", list_revisions, Needs::barrier},
     Route{"GET", "/v1/history/*", get_revision, Needs::barrier},
@@ -63,6 +66,7 @@ constexpr std::array kRoutes{
     Route{"GET", "/v1/backup", get_backup, Needs::barrier, Access::admin},
     Route{"POST", "/v1/restore", restore, Needs::commit},
     Route{"GET", "/v1/config", get_config, Needs::barrier},
+    Route{"GET", "/v1/identities", list_identities, Needs::barrier},
     Route{"GET", "/v1/site", get_site, Needs::barrier},
     Route{"DELETE", "/v1/site", delete_site, Needs::commit},
     Route{"GET", "/v1/customers", list_customers, Needs::barrier},
@@ -80,6 +84,9 @@ constexpr std::array kRoutes{
     Route{"POST", "/v1/refill", refill, Needs::commit, Access::operations},
     Route{"GET", "/v1/drains", list_drains, Needs::settled},
     Route{"POST", "/v1/fence", fence, Needs::commit, Access::operations},
+    Route{"POST", "/v1/patch/*", claim_patch, Needs::commit, Access::operations},
+    Route{"POST", "/v1/patch/*/renew", renew_patch, Needs::barrier, Access::operations},
+    Route{"DELETE", "/v1/patch/*", end_patch, Needs::commit, Access::operations},
     Route{"GET", "/v1/tokens", list_tokens, Needs::barrier, Access::admin},
     Route{"POST", "/v1/tokens", create_token, Needs::commit},
     Route{"DELETE", "/v1/tokens/*", revoke_token, Needs::commit},
@@ -127,7 +134,7 @@ void release(const Call& call, Needs needs, Response response, Reply reply) {
   ledger.then([wrote, response = std::move(response), reply = std::move(reply)](Outcome outcome) mutable {
     if (outcome == Outcome::committed) return reply(std::move(response));
     reply(wrote && outcome == Outcome::unknown
-              ? outcome_unknown("etcd did not say whether the change was stored; repeat the request")
+              ? outcome_unknown(kUnknownToEtcd)
               : refused("this controller lost the lead or its quorum, and changed nothing; try again"));
   });
 }
@@ -159,17 +166,49 @@ void answer_and_audit(const Call& call, Needs needs, Response response, Reply re
   call.leader.audit.add(call.cell().now(), record);
 }
 
+// The receipt may not fit into the change's transaction, and then its failure does not mean that nothing
+// changed.
+void add_receipt(const Call& call, std::optional<Ticket> ticket, const Response& response, Reply& reply) {
+  const auto change = std::make_shared<Outcome>(Outcome::refused);
+  call.cell().ledger.then([change](Outcome outcome) { *change = outcome; });
+  call.leader.receipts.add(ticket, call.request, response);
+  reply = [change, reply = std::move(reply)](Response answer) {
+    const bool may_be_stored = *change == Outcome::committed || *change == Outcome::unknown;
+    reply(answer.status == 503 && may_be_stored ? outcome_unknown(kUnknownToEtcd) : std::move(answer));
+  };
+}
+
 // A misspelt dry_run must not be taken for a real one.
 std::optional<Response> check_query(const Route& route, const Request& request) {
   const bool checks_its_own = route.handler == apply || route.handler == rollback || route.handler == restore;
   if (route.needs != Needs::commit || checks_its_own) return std::nullopt;
   for (const auto& [key, value] : request.query) {
+    if (key == "ticket") continue;
     if (key != "dry_run" || route.handler != drain) {
       return invalid({config::abridged(key), "is not an argument of this request"});
     }
     if (value != "true" && value != "false") return invalid({key, "must be true or false"});
   }
   return std::nullopt;
+}
+
+// False if it must wait.
+bool attend(const Route& route, const Call& call, Reply& reply) {
+  const Request& request = call.request;
+  const bool changes = route.needs == Needs::commit && !call.flag("dry_run");
+  const std::optional<Ticket> ticket = parse_ticket(call.argument("ticket"));
+  Answer answer = check_query(route, request);
+  if (!answer && changes && request.query.contains("ticket")) {
+    answer = ticket ? call.leader.receipts.check(*ticket, request)
+                    : invalid({"ticket", "must be what GET /v1/ticket gave"});
+    if (answer && answer->status == 200)
+      return release(call, route.needs, std::move(*answer), std::move(reply)), true;
+  }
+  if (!answer) answer = route.handler(call);
+  if (!answer) return false;
+  if (changes && answer->status == 200) add_receipt(call, ticket, *answer, reply);
+  answer_and_audit(call, route.needs, std::move(*answer), std::move(reply));
+  return true;
 }
 
 }  // namespace
@@ -179,12 +218,18 @@ std::string Call::argument(const std::string& key) const {
   return found == request.query.end() ? "" : found->second;
 }
 
-Result<Json, Response> object_in(const Request& request, std::initializer_list<std::string_view> keys) {
+Result<Json, Response> object_in(const Request& request) {
   if (request.body.size() > kMaxSmallBody) return invalid({"", "the body is too long"});
   const auto shallow = [](int depth, Json::parse_event_t, Json&) { return depth <= 2; };
   Json body = request.body.empty() ? Json::object() : Json::parse(request.body, shallow, false);
   if (!body.is_object()) return invalid({"", "the body must be a JSON object"});
-  for (const auto& item : body.items()) {
+  return body;
+}
+
+Result<Json, Response> object_in(const Request& request, std::initializer_list<std::string_view> keys) {
+  auto body = object_in(request);
+  if (!body) return body;
+  for (const auto& item : body->items()) {
     if (std::ranges::count(keys, item.key()) == 0)
       return invalid({config::abridged(item.key()), "unknown key"});
   }
@@ -224,7 +269,7 @@ bool FrontDesk::serve(Visit& visit) {
   const Request& request = visit.request;
   const Time now = leader_.cell.now();
   // Until the nodes have reported, every view would be of a dead site. Config does not depend on them.
-  if (leader_.cell.fleet.warming(now) && !request.parsed) return false;
+  if (leader_.cell.fleet.warming(now) && !request.parsed && request.path != "/v1/ticket") return false;
 
   if (auto names = match("/v1/customers/*/show/*", request.path); names && request.method == "GET") {
     const Call call{leader_, request, std::move(*names)};
@@ -240,10 +285,7 @@ bool FrontDesk::serve(Visit& visit) {
       route.relay(call, std::move(visit.reply));
       return true;
     }
-    Answer answer = check_query(route, request);
-    if (!answer) answer = route.handler(call);
-    if (answer) answer_and_audit(call, route.needs, std::move(*answer), std::move(visit.reply));
-    return answer.has_value();
+    return attend(route, call, visit.reply);
   }
   visit.reply(not_found(fmt::format("there is no {} {}", request.method, config::abridged(request.path))));
   return true;

@@ -23,6 +23,7 @@ using Answer = std::optional<Response>;
 
 Answer apply(const Call& call);
 Answer get_config(const Call& call);
+Answer list_identities(const Call& call);
 Answer get_site(const Call& call);
 Answer delete_site(const Call& call);
 Answer delete_customer(const Call& call);
@@ -51,13 +52,18 @@ Answer refill(const Call& call);
 Answer list_drains(const Call& call);
 Answer fence(const Call& call);
 
+Answer claim_patch(const Call& call);
+Answer renew_patch(const Call& call);
+Answer end_patch(const Call& call);
+
 Answer list_tokens(const Call& call);
 Answer create_token(const Call& call);
 Answer revoke_token(const Call& call);
 Answer list_audit(const Call& call);
 Response who_am_i(Cell& cell, const Principal& caller);
 
-// The body as a JSON object with no other keys than these. An empty body is an empty object.
+// The body as a JSON object; with `keys`, one that has no others. An empty body is an empty object.
+Result<Json, Response> object_in(const Request& request);
 Result<Json, Response> object_in(const Request& request, std::initializer_list<std::string_view> keys);
 
 Response no_such_customer(const std::string& name);

@@ -5,6 +5,7 @@
 #include "controller/handlers.h"
 #include "controller/history_views.h"
 #include "controller/rollback.h"
+#include "controller/views.h"
 
 namespace perch::controller {
 namespace {
@@ -31,7 +32,7 @@ std::optional<Response> check_arguments(const Call& call, std::string_view own_f
     } else if (key == "confirm_within_s") {
       if (config::parse_number(value, kMaxConfirmWithinS).value_or(0) == 0)
         return invalid({key, fmt::format("must be a whole number from 1 to {}", kMaxConfirmWithinS)});
-    } else {
+    } else if (key != "ticket") {
       return invalid({config::abridged(key), "is not an argument of this request"});
     }
   }
@@ -62,13 +63,14 @@ Answer submit(const Call& call, Edit edit, const char* action) {
   }
   auto applied = call.leader.catalog.apply(edit);
   if (applied) {
-    std::string summary = summary_of(applied->record);
-    Response response = deferred([applied = std::move(*applied), with_diff = call.flag("diff")] {
-      Json view = outcome_view(applied.record);
-      if (with_diff) view["diff"] = diff_view(applied.changes);
+    const auto done = std::make_shared<const Applied>(std::move(*applied));
+    Response response = deferred([done, with_diff = call.flag("diff")] {
+      Json view = outcome_view(done->record);
+      if (with_diff) view["diff"] = diff_view(done->changes);
       return view;
     });
-    response.summary = std::move(summary);
+    response.brief = [done] { return to_text(outcome_view(done->record)); };
+    response.summary = summary_of(done->record);
     return response;
   }
   const auto& [problem, kind] = applied.error();
@@ -125,6 +127,18 @@ Answer apply(const Call& call) {
 }
 
 Answer get_config(const Call& call) { return whole_config(call, {}); }
+
+// All that must differ from other sites', which only a client can compare.
+Answer list_identities(const Call& call) {
+  std::vector<std::shared_ptr<const CustomerRecord>> records;
+  for (const auto& [name, id] : call.cell().ids) records.push_back(call.cell().customers.at(id).stored);
+  return deferred([site = call.cell().site, records = std::move(records)] {
+    Json view{{"customers", Json::array()}};
+    if (site) view["numbering"] = numbering_view(*site);
+    for (const auto& record : records) view["customers"].push_back(identity_view(record->config));
+    return view;
+  });
+}
 
 Answer get_site(const Call& call) {
   const Cell& cell = call.cell();

@@ -40,6 +40,8 @@ Leader::Leader(const Options& options, uint64_t generation, runtime::Network& ne
       queries(cell),
       tokens(cell, stored, options.admin_token_hash),
       audit(ledger, stored),
+      receipts(ledger, generation, stored),
+      patch(cell, stored),
       callers_(callers),
       probes_(network, cell.fleet),
       stored_totals_(stored.totals),
@@ -163,6 +165,7 @@ void Leader::tick(Time now) {
   refills.tick();
   balance_.tick();
   fences.tick();
+  patch.tick();
   catalog.vacated().tick();
   end_lapsed_trial(catalog, options.wall_clock());
   cell.to_dispatch.merge(std::exchange(backed_up_, {}));

@@ -7,9 +7,11 @@
 #include "controller/catalog.h"
 #include "controller/drains.h"
 #include "controller/fences.h"
+#include "controller/patch_claim.h"
 #include "controller/probes.h"
 #include "controller/quarantine.h"
 #include "controller/queries.h"
+#include "controller/receipts.h"
 #include "controller/recovery_budget.h"
 #include "controller/refills.h"
 #include "controller/tokens.h"
@@ -52,6 +54,8 @@ class Leader {
   Queries queries;
   Tokens tokens;
   Audit audit;
+  Receipts receipts;
+  PatchClaim patch;
 
  private:
   Node* admit(runtime::StreamId stream, const proto::Hello& hello);

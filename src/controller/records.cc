@@ -18,6 +18,7 @@ constexpr std::string_view kUndos = "perch/state/undo/";
 constexpr std::string_view kNodes = "perch/state/node/";
 constexpr std::string_view kTokens = "perch/state/token/";
 constexpr std::string_view kAudit = "perch/state/audit/";
+constexpr std::string_view kReceipts = "perch/state/receipt/";
 
 constexpr uint8_t kCompressed = 0x80;  // in the format byte
 constexpr size_t kMinCompressedBytes = 512;
@@ -45,6 +46,9 @@ bool decode_entry(const Entry& entry, Stored& stored) {
   if (key == keys::kFenced) return decode_into(entry.value, stored.fenced);
   if (key == keys::kTotals) return decode_into(entry.value, stored.totals);
   if (key == keys::kTrial) return decode_into(entry.value, stored.trial_left_ms);
+  if (key == keys::kPatch) return decode_into(entry.value, stored.patch.emplace());
+  if (key == keys::kForgottenTicket) return decode_into(entry.value, stored.forgotten_ticket);
+  if (key.starts_with(kReceipts)) return decode_into(entry.value, stored.receipts.emplace_back());
   if (key.starts_with(kRevisions)) return decode_by_id(entry, kRevisions, stored.revisions);
   if (key.starts_with(kUndos)) return decode_by_id(entry, kUndos, stored.undos);
   if (key.starts_with(kCustomers)) return decode_by_id(entry, kCustomers, stored.customers);
@@ -92,6 +96,9 @@ std::string keys::term(CustomerId id) { return fmt::format("{}{}", kTerms, raw(i
 std::string keys::vacated(CustomerId id) { return fmt::format("{}{}", kVacated, raw(id)); }
 std::string keys::token(std::string_view hash) { return fmt::format("{}{}", kTokens, hash); }
 std::string keys::audit(uint64_t sequence) { return fmt::format("{}{}", kAudit, sequence); }
+std::string keys::receipt(Ticket ticket) {
+  return fmt::format("{}{}.{}", kReceipts, ticket.generation, ticket.number);
+}
 std::string keys::node(std::string_view name) { return fmt::format("{}{}", kNodes, name); }
 
 Result<Stored> decode_state(const Listing& listing) {

@@ -129,6 +129,27 @@ struct AuditRecord {
   uint16_t status = 0;
 };
 
+// A change's place in line; see receipts.h.
+struct Ticket {
+  uint64_t generation = 0;
+  uint64_t number = 0;
+
+  auto operator<=>(const Ticket&) const = default;
+};
+
+struct ReceiptRecord {
+  Ticket ticket;
+  std::string request;  // in outline, to tell another that comes with the same ticket
+  std::vector<std::string> subjects;
+  std::string answer;
+};
+
+struct PatchRecord {
+  std::string id;
+  std::string by;  // the name of a token
+  std::string note;
+};
+
 namespace keys {
 
 inline constexpr char kLeader[] = "perch/leader";
@@ -136,8 +157,9 @@ inline constexpr char kState[] = "perch/state/";  // the prefix of all the other
 inline constexpr char kCatalog[] = "perch/state/catalog";
 inline constexpr char kFenced[] = "perch/state/fenced";
 inline constexpr char kTotals[] = "perch/state/totals";
-
 inline constexpr char kTrial[] = "perch/state/trial";
+inline constexpr char kPatch[] = "perch/state/patch";
+inline constexpr char kForgottenTicket[] = "perch/state/forgotten-ticket";
 
 std::string revision(Revision revision);
 std::string undo(Revision revision);
@@ -147,6 +169,7 @@ std::string vacated(CustomerId id);
 std::string node(std::string_view name);
 std::string token(std::string_view hash);
 std::string audit(uint64_t sequence);
+std::string receipt(Ticket ticket);
 
 }  // namespace keys
 
@@ -182,6 +205,9 @@ struct Stored {
   std::map<Revision, RevisionRecord> revisions;
   std::map<Revision, std::string> undos;  // left encoded: they are large, and seldom wanted
   uint32_t trial_left_ms = 0;
+  std::vector<ReceiptRecord> receipts;
+  Ticket forgotten_ticket;
+  std::optional<PatchRecord> patch;
 };
 
 // Fails on anything that it cannot read: a leader that overlooked a customer would have it deleted.

@@ -39,6 +39,7 @@ Response unauthenticated() {
 Response forbidden(std::string_view message) { return error(403, "forbidden", message); }
 Response not_found(std::string_view message) { return error(404, "not_found", message); }
 Response conflict(std::string_view message) { return error(409, "conflict", message); }
+Response overtaken(std::string_view message) { return error(409, "overtaken", message); }
 Response refused(std::string_view message) { return error(503, "refused", message); }
 Response outcome_unknown(std::string_view message) { return error(504, "outcome_unknown", message); }
 

@@ -172,6 +172,8 @@ Json status_view(const Leader& leader) {
               {"revision", raw(leader.catalog.revision())},
               {"moving", cell.moving.size()},
               {"problems", Json::array()}};
+  if (cell.site) status["numbering"] = numbering_view(*cell.site);
+  if (const auto& patch = leader.patch.holder()) status["patch"] = {{"by", patch->by}, {"note", patch->note}};
   add_customers(cell, status);
   add_nodes(leader, status);
   add_trial(leader.catalog.history(), status);

@@ -1,6 +1,7 @@
 #include "controller/views.h"
 
 #include "config/secrets.h"
+#include "config/text.h"
 #include "controller/placement.h"
 
 namespace perch::controller {
@@ -115,6 +116,25 @@ Deferred customer_view(const Cell& cell, const Customer& customer, bool with_con
     if (link.replica && name != facts.owner) facts.holders.push_back(name);
   }
   return [facts = std::move(facts), with_config] { return to_json(facts, with_config); };
+}
+
+Json numbering_view(const config::Site& site) {
+  return {{"number", site.number},
+          {"asn", site.asn},
+          {"sandbox_addresses", to_string(site.core.sandbox_addresses.network())}};
+}
+
+Json identity_view(const config::Customer& customer) {
+  std::set<std::string> targets;
+  for (const auto* list : {&customer.vpn.import_targets, &customer.vpn.export_targets}) {
+    for (const config::ExtendedCommunity target : *list) targets.insert(config::to_string(target));
+  }
+  const config::Identity& identity = customer.identity;
+  return {{"name", customer.name},
+          {"address", to_string(identity.address.value_or(Ipv4Address{}))},
+          {"mac", to_string(identity.mac.value_or(MacAddress{}))},
+          {"rd", config::to_string(identity.rd.value_or(config::RouteDistinguisher{}))},
+          {"targets", targets}};
 }
 
 Json node_view(const Leader& leader, const Node& node) {

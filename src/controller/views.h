@@ -17,6 +17,8 @@ std::set<std::string> awaited_nodes(const Customer& customer);
 using Deferred = std::function<Json()>;
 Deferred customer_view(const Cell& cell, const Customer& customer, bool with_config);
 
+Json numbering_view(const config::Site& site);
+Json identity_view(const config::Customer& customer);
 Json node_view(const Leader& leader, const Node& node);
 Json controller_view(const Leader& leader, const Peer& controller);
 Json drain_view(const Cell& cell, const Node& node, const DrainProgress& progress);

@@ -1,18 +1,22 @@
 """What `perch` makes of answers that a real site gives only by bad luck, played by scripted controllers."""
 
 import http.server
+import itertools
 import json
 import socket
 import ssl
 import threading
 
 import pytest
+import yaml
 from perch_program import Perch
 
 HANG_UP = None
 NO_QUORUM = 503, {"error": {"code": "refused", "message": "there is no quorum"}}
 UNKNOWN = 504, {"error": {"code": "outcome_unknown", "message": "etcd did not answer"}}
 CONFLICT = 409, {"error": {"code": "conflict", "message": "the site has customers"}}
+OVERTAKEN = 409, {"error": {"code": "overtaken", "message": "a later request has dealt with the site"}}
+NOT_FOUND = 404, {"error": {"code": "not_found", "message": "there is no such path"}}
 DELETED = 200, {"deleted": True}
 
 
@@ -34,18 +38,23 @@ def perch_for(keys):
 
 @pytest.fixture
 def controller(keys):
-    """Starts one that gives these answers in turn, and then the last for ever. Returns its address."""
+    """Starts one that gives these answers in turn, and then the last for ever; tickets are apart. Returns its address."""
     servers = []
     tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
     tls.load_cert_chain(keys / "c/node.pem")
 
-    def start(*answers):
-        script = list(answers)
+    def start(*answers, heard=None, has_tickets=True):
+        script, tickets = list(answers), itertools.count(1)
 
         class Handler(http.server.BaseHTTPRequestHandler):
             def answer(self):
                 self.rfile.read(int(self.headers.get("Content-Length", 0)))
-                answer = script.pop(0) if len(script) > 1 else script[0]
+                if self.path == "/v1/ticket":
+                    answer = (200, {"ticket": f"1.{next(tickets)}"}) if has_tickets else NOT_FOUND
+                else:
+                    answer = script.pop(0) if len(script) > 1 else script[0]
+                    if heard is not None:
+                        heard.append(self.path)
                 if answer is not HANG_UP:
                     body = json.dumps(answer[1]).encode()
                     self.send_response_only(answer[0])
@@ -96,6 +105,33 @@ def test_refused_means_that_nothing_changed(perch_for, controller, nobody):
 @pytest.mark.parametrize("answers", [(UNKNOWN, NO_QUORUM), (HANG_UP, CONFLICT)])
 def test_a_later_no_does_not_settle_an_unknown_outcome(perch_for, controller, answers):
     assert perch_for(controller(*answers))("delete", "site", exits=1).stderr.startswith("perch: outcome unknown:")
+
+
+@pytest.mark.parametrize("answers, tickets, exits", [((UNKNOWN, HANG_UP, DELETED), [1, 1, 1], 0), ((OVERTAKEN, DELETED), [1, 2], 0),
+                                                     ((UNKNOWN, OVERTAKEN, DELETED), [1, 1], 1)])
+def test_a_change_takes_a_new_ticket_only_while_no_try_is_in_doubt(perch_for, controller, answers, tickets, exits):
+    heard = []
+    perch_for(controller(*answers, heard=heard))("delete", "site", exits=exits)
+    assert heard == [f"/v1/site?ticket=1.{ticket}" for ticket in tickets]
+
+
+def test_a_release_without_tickets_can_still_be_operated(perch_for, controller):
+    heard = []
+    perch_for(controller(DELETED, heard=heard, has_tickets=False))("delete", "site")
+    assert heard == ["/v1/site"]
+
+
+def test_a_fleet_waits_neither_for_a_site_that_cannot_answer_nor_for_a_controller_that_another_can_stand_in_for(keys, controller, nobody):
+    [site] = yaml.safe_load((keys / "admin.yaml").read_text())["sites"]
+    nodes = 200, {"nodes": [{"name": "host-0"}]}
+    with socket.create_server(("127.0.0.1", 0)) as paused:
+        apis = {"limping": [f"127.0.0.1:{paused.getsockname()[1]}", nobody, controller(NO_QUORUM), controller(nodes)],
+                "refusing": [nobody], "leaderless": [nobody, controller(NO_QUORUM)]}
+        (keys / "fleet.yaml").write_text(json.dumps({"sites": [{**site, "name": name, "api": api} for name, api in apis.items()]}))
+        answer = Perch(keys / "fleet.yaml").json("nodes", "--patience", "1h", exits=1)
+    assert answer == {"nodes": [{"site": "limping", "name": "host-0"}],
+                      "unreachable": [{"site": "refusing", "reason": "cannot connect"},
+                                      {"site": "leaderless", "reason": "no leader: there is no quorum"}]}
 
 
 def test_status_prefers_a_controller_that_has_a_leader(perch_for, controller):

@@ -28,14 +28,6 @@ Answer apply(TestSite& site, const std::string& query, const Json& customer, con
 
 Answer roll_back(TestSite& site, int to) { return site.call("POST", "/v1/rollback", {{"to", to}}); }
 
-void replace_leader(TestSite& site) {
-  const std::string leader = site.leader();
-  site.power_off(leader);
-  site.run_for(2s);
-  site.start(leader);
-  EXPECT_NE(site.leader(), leader);
-}
-
 TEST(History, EveryKeptRevisionCanBeReturnedToUnderANewLeader) {
   TestSite site;
   Json secret = customer_config("zenith", 2);
@@ -57,7 +49,7 @@ TEST(History, EveryKeptRevisionCanBeReturnedToUnderANewLeader) {
     ASSERT_TRUE(site.settles());
     configs[latest(site)] = stored(site);
   }
-  replace_leader(site);
+  site.replace_leader();
   for (const int revision : {4, 2, 5, 1, 3}) {
     ASSERT_EQ(roll_back(site, revision).status, 200);
     EXPECT_EQ(stored(site), configs.at(revision)) << revision;
@@ -124,7 +116,7 @@ TEST(History, ARetryGetsTheFirstAnswerAndDoesNotUndoWhatCameBetween) {
   TestSite site;
   const Json first = apply(site, "request_id=a", acme(2)).body;
   apply(site, "request_id=b", acme(3));
-  replace_leader(site);
+  site.replace_leader();
   EXPECT_EQ(apply(site, "request_id=a", acme(2)).body, first);
   EXPECT_EQ(max_paths(site), 3);
 }
@@ -139,7 +131,7 @@ TEST(History, AnUnconfirmedChangeIsRolledBackOnTimeWhoeverLeads) {
             {{"customers", {acme(3), customer_config("zenith", 2)}}});
   for (int i = 0; i < 2; ++i) {
     site.run_for(10s);
-    replace_leader(site);
+    site.replace_leader();
   }
   EXPECT_THAT(site.apply({acme(4)}).message(), HasSubstr("awaits"));
   EXPECT_EQ(site.call("DELETE", "/v1/customers/acme").status, 409);
@@ -158,7 +150,7 @@ TEST(History, AConfirmedChangeStays) {
   TestSite site;
   apply(site, "confirm_within_s=5", acme(3));
   for (int i = 0; i < 2; ++i) EXPECT_EQ(site.call("POST", "/v1/confirm").status, 200);
-  replace_leader(site);
+  site.replace_leader();
   site.run_for(10s);
   EXPECT_EQ(max_paths(site), 3);
   EXPECT_EQ(site.apply({acme(4)}).status, 200);

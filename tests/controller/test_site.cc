@@ -232,6 +232,14 @@ void TestSite::cut(const Names& one, const Names& other) {
   }
 }
 
+void TestSite::replace_leader() {
+  const std::string before = leader();
+  power_off(before);
+  run_for(2s);
+  start(before);
+  EXPECT_NE(leader(), before);
+}
+
 void TestSite::heal() {
   for (const auto& [from, to] : std::exchange(cuts_, {})) underlay.mend(from, to);
 }

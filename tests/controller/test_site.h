@@ -84,6 +84,7 @@ class TestSite {
   void isolate(const Names& side);  // from all the others
   void cut(const Names& one, const Names& other);
   void heal();
+  void replace_leader();
   [[nodiscard]] Names names(std::string_view prefix = "") const;
 
   // ---- The truth

@@ -1,0 +1,219 @@
+"""`perch` over three real sites, from the fleet file that `perch-lab up` wrote."""
+
+import contextlib
+import json
+import os
+import signal
+import subprocess
+import sys
+import threading
+from pathlib import Path
+
+import pytest
+from perch_program import Perch
+
+sys.path.append(str(Path(__file__).parents[1] / "web"))
+from running_site import eventually, running_fleet
+
+SITES = ["site-0", "site-1", "site-2"]
+
+
+@pytest.fixture(scope="module")
+def fleet():
+    with running_fleet("tests/cli/three-sites.yaml") as fleet:
+        yield fleet
+
+
+@pytest.fixture
+def perch(fleet):
+    perch = Perch(fleet.file)
+    perch.environment["PERCH_PATIENCE"] = "60"  # a busy machine must not look like a silent site
+    eventually(lambda: perch.json("status", exits=None)["verdict"] == "healthy")
+    return perch
+
+
+@pytest.fixture
+def write(tmp_path):
+    def write(*customers, **more):
+        file = tmp_path / f"{len(list(tmp_path.iterdir()))}.yaml"
+        file.write_text(json.dumps({"customers": customers, **more}))
+        return file
+    return write
+
+
+def customer(name, vni, **more):
+    return {"name": name, "circuits": [{"name": "shop", "vni": vni, "switches": ["127.0.0.1"], "addresses": ["198.18.7.1/30"]}], **more}
+
+
+def vpn(target):
+    return {"import_targets": [target], "export_targets": [target]}
+
+
+def names(rows):
+    return [f"{row['site']}/{row['name']}" for row in rows]
+
+
+def test_status_and_listings_cover_every_site(perch):
+    status = perch.json("status")
+    assert [site["site"] for site in status["sites"]] == SITES and status["totals"]["hosts"] == {"ready": 9, "desired": 9}
+    assert perch("status").stdout.startswith("Fleet: healthy; 3 of 3 sites")
+    assert len(perch.json("nodes")["nodes"]) == 15 and "\nsite-2/host-1 " in perch("nodes").stdout
+    assert names(perch.json("find", "branch-1")["customers"]) == [f"{site}/branch-1" for site in SITES]
+    assert "no customer matches" in perch("find", "nobody", exits=1).stderr
+    assert {row["site"] for row in perch.json("--site", "site-0,site-2", "get", "customers")["customers"]} == {"site-0", "site-2"}
+    assert [row["role"] for row in perch.json("whoami")["sites"]] == ["admin"] * 3
+
+    events = perch.json("events")["events"]
+    ages = [event["age_s"] for event in events]
+    assert {event["site"] for event in events} == set(SITES) and ages == sorted(ages, reverse=True)
+    assert "for one site" in perch("history", exits=2).stderr
+
+
+def test_a_name_is_found_in_whatever_site_it_is(perch, write):
+    assert "say with --site" in perch("apply", "-f", write(customer("bakery", 900001)), exits=2).stderr
+    perch("--site", "site-1", "apply", "-f", write(customer("bakery", 900001)), "--wait")
+    changed = perch.json("apply", "-f", write(customer("bakery", 900002)), "--wait")
+    assert list(changed["sites"]) == ["site-1"] and changed["sites"]["site-1"]["changed"] == ["bakery"]
+    assert names(perch.json("find", "900002")["customers"]) == ["site-1/bakery"]
+    assert "900002" in perch("show", "circuits", "bakery").stdout
+    assert "cannot leave site-1" in perch("move", "bakery", "--to", "site-0/host-1", exits=2).stderr
+
+    assert "as in site-0/branch-0" in perch("delete", "customer", "branch-0", exits=2).stderr
+    assert len(perch.json("show", "peers", "site-2/branch-0")["peers"]) == 4
+    assert "no site has" in perch("show", "peers", "nobody", exits=1).stderr
+    assert "has no site site-9" in perch("show", "peers", "site-9/branch-0", exits=2).stderr
+    assert perch("delete", "customer", "bakery").stdout == "customer bakery deleted\n"
+    assert perch("delete", "customer", "bakery").stdout == "customer bakery does not exist\n"
+
+
+def test_a_drain_touches_only_the_nodes_that_it_names_and_can_be_followed(perch):
+    assert "say which" in perch("drain", "host-1", exits=2).stderr
+    with subprocess.Popen(perch.command("events", "--follow", "--json"), env=perch.environment, stdout=subprocess.PIPE) as follower:
+        try:
+            drains = perch.json("drain", "site-2/host-1", "site-0/host-2")["drains"]
+            assert [(drain["site"], drain["node"], drain["state"]) for drain in drains] == [("site-0", "host-2", "done"), ("site-2", "host-1", "done")]
+            drained = (event["site"] for event in map(json.loads, follower.stdout) if event["kind"] == "drained")
+            assert {next(drained), next(drained)} == {"site-0", "site-2"}
+        finally:
+            follower.terminate()
+    assert names(node for node in perch.json("nodes")["nodes"] if "drain" in node) == ["site-0/host-2", "site-2/host-1"]
+    assert perch.json("get", "customers", "--node", "site-2/host-1")["customers"] == []
+    assert "site-2/host-1 may take customers again" in perch("undrain", "site-2/host-1", "site-0/host-2").stdout
+
+
+def test_what_controllers_hand_out_never_collides(perch, write, fleet):
+    for site in SITES:
+        perch("--site", site, "apply", "-f", write(*[customer(f"own-{i}", 910000 + i) for i in range(5)]))
+    given = [row for site in fleet.sites for row in site("GET", "/v1/identities")["customers"] if row["name"].startswith("own-")]
+    for key in "address", "mac", "rd", "targets":
+        assert len({str(row[key]) for row in given}) == 15
+    assert perch.json("check")["collisions"] == []
+
+
+def test_what_is_written_by_hand_is_refused_if_it_would_collide(perch, write, fleet):
+    theirs = perch.json("get", "customer", "site-0/branch-0")["config"]["identity"]
+    site = perch.json("--site", "site-1", "get", "site")["config"]
+    revision = perch.json("--site", "site-1", "status")["revision"]
+    wide = {**site["core"], "subnet": "100.64.0.0/10"}
+    for document, complaint in [
+        (write(customer("new", 920000, identity={"rd": theirs["rd"]})), "site-0/branch-0 and site-1/new both have the rd"),
+        (write(customer("new", 920000, identity={"mac": theirs["mac"]})), "both have the mac"),
+        (write(customer("new", 920000, identity={"rd": f"64500:{2**31 + 2 * 2**23 + 999}"})), "is one that site-2 hands out"),
+        (write(customer("new", 920000, identity={"address": "100.66.200.1"}), site={**site, "core": wide}), "is one that site-2 hands out"),
+        (write(site={**site, "number": 2}), "site-1 and site-2 both have the number 2"),
+        (write(site={**site, "core": {**wide, "sandbox_addresses": "100.64.128.0/17"}}), "overlap"),
+    ]:
+        assert complaint in perch("--site", "site-1", "apply", "-f", document, exits=2).stderr
+    assert perch.json("--site", "site-1", "status")["revision"] == revision
+
+    fleet.sites[1]("POST", "/v1/apply", {"customers": [customer("sneaked", 920001, identity={"rd": theirs["rd"]})]})
+    assert "site-1/sneaked" in perch("check", exits=1).stdout
+    perch("--site", "site-1", "apply", "-f", write(customer("bystander", 920002, identity={"rd": "64500:777777"})))
+    perch("delete", "customer", "sneaked")
+    perch("check")
+
+
+def test_a_target_spans_sites_only_on_purpose(perch, write):
+    perch("--site", "site-0", "apply", "-f", write(customer("bank", 930000, vpn=vpn("64500:4242"))))
+    perch("--site", "site-1", "apply", "-f", write(customer("bank", 930000, vpn=vpn("64500:4242"))))
+    stranger = write(customer("florist", 930000, vpn=vpn("64500:4242")))
+    assert "site-0/bank" in perch("--site", "site-2", "apply", "-f", stranger, exits=2).stderr
+    perch("--site", "site-2", "apply", "-f", stranger, "--share-targets")
+    perch("--site", "site-2", "apply", "-f", stranger)
+    assert "64500:4242 spans site-0/bank site-1/bank site-2/florist" in perch("check").stdout
+
+
+def test_files_for_several_sites_are_all_checked_before_any_is_stored(perch, write):
+    sites = [perch.json("--site", site, "get", "site")["config"] for site in SITES]
+    good, twin = [write(customer("chain", 940000, identity={"rd": "64500:888888"}), site=site) for site in sites[:2]]
+    bad = write(customer("chain", sites[2]["core"]["vni"]), site=sites[2])
+    assert "both have the rd" in perch("apply", "-f", good, "-f", twin, exits=2).stderr
+    assert "core circuit" in perch("apply", "-f", good, "-f", bad, exits=2).stderr
+    perch("find", "chain", exits=1)
+    perch("apply", "-f", good, "-f", write(customer("chain", 940000), site=sites[2]), "--wait")
+    assert names(perch.json("find", "chain")["customers"]) == ["site-0/chain", "site-2/chain"]
+
+
+def test_a_silent_site_is_named_and_holds_up_only_what_needs_it(perch, write, fleet):
+    perch("--site", "site-0", "apply", "-f", write(customer("lone", 950000)))
+    perch.environment["PERCH_PATIENCE"] = "3"
+    with fleet.paused(fleet.sites[1].nodes()["controller-0"]):
+        status = perch.json("status", exits=1)
+        assert status["verdict"] == "unreachable" and status["unreachable"] == [{"site": "site-1", "reason": "no answer in 3 s"}]
+        listing = perch("nodes", exits=1)
+        assert "site-2/host-0" in listing.stdout and "site-1" not in listing.stdout and "site-1 is unreachable" in listing.stderr
+        assert "so may another site" in perch("get", "customer", "lone").stderr
+        assert "nothing was changed; say site-0/lone" in perch("delete", "customer", "lone", exits=1).stderr
+        by_hand = write(customer("later", 950001, identity={"rd": "64500:999999"}))
+        assert "--unchecked" in perch("--site", "site-0", "apply", "-f", by_hand, exits=1).stderr
+        perch("--site", "site-0", "apply", "-f", write(customer("plain", 950002)))
+        perch("delete", "customer", "site-0/lone")
+
+
+@contextlib.contextmanager
+def restarts(fleet, folder):
+    """Yields a command for `perch patch`, and the list of the nodes that it has restarted."""
+    os.mkfifo(folder / "restart")
+    pipe, restarted, processes = os.open(folder / "restart", os.O_RDWR), [], []
+
+    def serve():
+        with open(pipe, closefd=False) as lines:
+            while words := lines.readline().split():
+                node = fleet.sites[SITES.index(words[0])].nodes()[words[1]]
+                restarted.append((*words, node["holds"]))
+                pid = fleet.pid_of(node)
+                command = Path(f"/proc/{pid}/cmdline").read_text().split("\0")[:-1]
+                os.kill(pid, signal.SIGKILL)
+                eventually(lambda: fleet.sites[SITES.index(words[0])].nodes()[words[1]]["state"] == "gone")
+                processes.append(subprocess.Popen(command, stderr=subprocess.DEVNULL))
+
+    thread = threading.Thread(target=serve)
+    thread.start()
+    try:
+        yield f"echo {{site}} {{node}} >{folder}/restart", restarted
+    finally:
+        os.write(pipe, b"\n")
+        thread.join()
+        os.close(pipe)
+        for process in processes:
+            process.kill()
+            process.wait()
+
+
+def test_a_patch_keeps_a_second_out_is_resumed_after_a_kill_and_covers_every_site(perch, fleet, tmp_path):
+    patch = ["patch", "--only", "host", "--skip", "site-1/host-2", "--log", tmp_path / "log"]
+    hang = f"touch {tmp_path}/began; while test -e {tmp_path}/began; do sleep 0.1; done"
+    with subprocess.Popen(perch.command(*patch, "--run", hang), env=perch.environment) as first:
+        try:
+            eventually((tmp_path / "began").exists)
+            said = perch("patch", "--only", "host", "--log", tmp_path / "other", "--run", "false", exits=1).stderr
+            assert f"site-0: admin is patching this site (process {first.pid} on" in said and "Nothing was touched" in said
+            assert "site-0 is being patched by admin" in perch("status").stdout
+        finally:
+            first.kill()
+            (tmp_path / "began").unlink(missing_ok=True)
+
+    with restarts(fleet, tmp_path) as (command, restarted):
+        perch(*patch, "--run", command, "--resume", "--sites-at-once", "3")
+        assert sorted(restarted) == [(site, f"host-{i}", 0) for site in SITES for i in range(3) if (site, i) != ("site-1", 2)]
+        assert not any("patch" in site for site in perch.json("status")["sites"])

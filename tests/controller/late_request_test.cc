@@ -1,0 +1,175 @@
+#include <gmock/gmock.h>
+
+#include "controller/patch_claim.h"
+#include "controller/receipts.h"
+#include "test_site.h"
+
+namespace perch::controller::test {
+namespace {
+
+using testing::HasSubstr;
+using namespace std::string_literals;
+
+// A request as a client sends it with each try.
+struct Change {
+  std::string method;
+  std::string path;
+  Json body;
+
+  Change with_ticket(TestSite& site) const {
+    return {method, path + "?ticket=" + site.get("/v1/ticket")["ticket"].get<std::string>(), body};
+  }
+  Answer send(TestSite& site) const { return site.call(method, path, body); }
+};
+
+Change apply(const Json& customer) { return {"POST", "/v1/apply", {{"customers", Json::array({customer})}}}; }
+Json acme(int max_paths) { return customer_config("acme", 1, {{"max_paths", max_paths}}); }
+Change on_host(const std::string& verb) { return {"POST", "/v1/" + verb, {{"nodes", {"host-3"}}}}; }
+Change move_to(const std::string& host) { return {"POST", "/v1/customers/acme/move", {{"to", host}}}; }
+Change token(char digit) {
+  return {"POST", "/v1/tokens", {{"name", "noc"}, {"role", "operator"}, {"sha256", std::string(64, digit)}}};
+}
+
+// All that these changes can touch.
+Json state_of(TestSite& site) {
+  EXPECT_TRUE(site.settles());
+  Json owners;
+  for (const Json& customer : site.customers()) owners.push_back(customer["owner"]);
+  return {site.get("/v1/config"), site.get("/v1/drains")["drains"].size(), site.get("/v1/tokens"), owners,
+          site.get("/v1/status").contains("patch")};
+}
+
+struct Pair {
+  const char* name;
+  Change first;
+  Change later;
+};
+
+class LateRequest : public testing::TestWithParam<Pair> {
+ protected:
+  LateRequest() {
+    EXPECT_EQ(site.apply({acme(2)}).status, 200);
+    EXPECT_TRUE(site.settles());
+  }
+
+  TestSite site;
+};
+
+INSTANTIATE_TEST_SUITE_P(
+    Each, LateRequest,
+    testing::Values(Pair{"apply", apply(acme(3)), apply(acme(4))},
+                    Pair{"apply_that_changes_nothing", apply(acme(2)), apply(acme(4))},
+                    Pair{"apply_then_delete", apply(acme(3)), {"DELETE", "/v1/customers/acme"}},
+                    Pair{"delete", {"DELETE", "/v1/customers/acme"}, apply(acme(4))},
+                    Pair{"rollback", {"POST", "/v1/rollback", {{"to", 1}}}, apply(acme(4))},
+                    Pair{"apply_then_rollback", apply(acme(3)), {"POST", "/v1/rollback", {{"to", 1}}}},
+                    Pair{"drain", on_host("drain"), on_host("undrain")},
+                    Pair{"undrain", on_host("undrain"), on_host("drain")},
+                    Pair{"move", move_to("host-2"), move_to("host-3")},
+                    Pair{"revoke", {"DELETE", "/v1/tokens/noc"}, token('a')},
+                    Pair{"claim", {"POST", "/v1/patch/mine"}, {"DELETE", "/v1/patch/mine"}}),
+    [](const auto& test) { return test.param.name; });
+
+TEST_P(LateRequest, ARepeatGetsTheFirstAnswerAndUndoesNothingUnderAnyLeader) {
+  const Change first = GetParam().first.with_ticket(site);
+  const Answer answer = first.send(site);
+  ASSERT_EQ(answer.status, 200) << answer.body;
+  ASSERT_TRUE(site.settles());
+  ASSERT_EQ(GetParam().later.with_ticket(site).send(site).status, 200);
+  const Json before = state_of(site);
+
+  for (int leaders = 0; leaders < 2; ++leaders, site.replace_leader()) {
+    EXPECT_EQ(first.send(site).body, answer.body);
+    EXPECT_EQ(state_of(site), before);
+  }
+}
+
+TEST_P(LateRequest, ATryThatWasGivenUpIsOvertakenEvenByAChangeWithoutATicket) {
+  const Change first = GetParam().first.with_ticket(site);
+  ASSERT_EQ(GetParam().later.send(site).status, 200);
+  const Json before = state_of(site);
+
+  for (int leaders = 0; leaders < 2; ++leaders, site.replace_leader()) {
+    EXPECT_EQ(first.send(site).body["error"]["code"], "overtaken");
+    EXPECT_EQ(state_of(site), before);
+  }
+}
+
+TEST(Ticket, ARepeatedFenceSparesTheNodesNextProcess) {
+  TestSite site;
+  site.provision("c", 2);
+  site.isolate({"host-3"});
+  const Change fence = on_host("fence").with_ticket(site);
+  site.run_for(2s);
+  ASSERT_EQ(fence.send(site).status, 200);
+  site.power_off("host-3");
+  site.heal();
+  site.start("host-3");
+  ASSERT_TRUE(site.within(10s, [&] { return site.node("host-3")["state"] == "up"; }));
+
+  site.isolate({"host-3"});
+  site.run_for(2s);
+  EXPECT_EQ(fence.send(site).status, 200);
+  EXPECT_EQ(site.node("host-3")["state"], "silent");
+}
+
+TEST(Ticket, OutlivesItsLeaderAndChangesOfOtherThings) {
+  TestSite site;
+  const Change change = apply(acme(3)).with_ticket(site);
+  site.provision("c", 2);
+  site.replace_leader();
+  ASSERT_EQ(site.post("drain", {"host-3"}).status, 200);
+  EXPECT_EQ(change.send(site).body["created"], Json::array({"acme"}));
+}
+
+TEST(Ticket, IsVoidOnceWhatFollowedItIsForgotten) {
+  TestSite site({.controllers = 3, .io_nodes = 1, .hosts = 4});
+  const Change drain = on_host("drain").with_ticket(site);
+  ASSERT_EQ(on_host("undrain").send(site).status, 200);
+  for (size_t i = 0; i < Receipts::kMaxKept; ++i) site.call("DELETE", "/v1/nodes/nobody");
+  site.replace_leader();
+  EXPECT_THAT(drain.send(site).message(), HasSubstr("too old"));
+  EXPECT_EQ(on_host("drain").with_ticket(site).send(site).status, 200);
+}
+
+TEST(Ticket, ServesOneChangeAndCannotBeMadeUp) {
+  TestSite site;
+  const Change drain = on_host("drain").with_ticket(site);
+  ASSERT_EQ(drain.send(site).status, 200);
+  EXPECT_THAT(site.call("POST", drain.path, {{"nodes", {"host-2"}}}).message(), HasSubstr("another change"));
+  const std::string generation = site.get("/v1/status")["generation"].dump();
+  for (const std::string& ticket : {""s, "7"s, "1.x"s, generation + ".99999"})
+    EXPECT_EQ(site.call("POST", "/v1/undrain?ticket=" + ticket, drain.body).status, 400) << ticket;
+  EXPECT_EQ(site.get("/v1/drains")["drains"].size(), 1);
+}
+
+TEST(PatchClaim, KeepsASecondPatchOutThroughAnElectionUntilItIsGivenBack) {
+  TestSite site;
+  ASSERT_EQ(site.call("POST", "/v1/patch/first", {{"note", "process 7"}}).status, 200);
+  for (int round = 0; round < 3; ++round) {
+    site.run_for(PatchClaim::kLapse / 2);
+    site.replace_leader();
+    EXPECT_THAT(site.call("POST", "/v1/patch/second").message(), HasSubstr("process 7"));
+    EXPECT_EQ(site.call("POST", "/v1/patch/second/renew").status, 409);
+    EXPECT_EQ(site.call("DELETE", "/v1/patch/second").body["deleted"], false);
+    EXPECT_EQ(site.call("POST", "/v1/patch/first/renew").status, 200);
+  }
+  EXPECT_EQ(site.call("DELETE", "/v1/patch/first").body["deleted"], true);
+  EXPECT_EQ(site.call("POST", "/v1/patch/second").status, 200);
+}
+
+TEST(PatchClaim, LastsWhileItIsRenewedAndThenLapsesForGood) {
+  TestSite site;
+  ASSERT_EQ(site.call("POST", "/v1/patch/first").status, 200);
+  for (int round = 0; round < 3; ++round) {
+    site.run_for(PatchClaim::kLapse - 2s);
+    EXPECT_EQ(site.call("POST", "/v1/patch/first/renew").status, 200);
+  }
+  site.run_for(PatchClaim::kLapse + 1s);
+  site.replace_leader();
+  EXPECT_EQ(site.call("POST", "/v1/patch/first/renew").status, 409);
+  EXPECT_EQ(site.call("POST", "/v1/patch/second").status, 200);
+}
+
+}  // namespace
+}  // namespace perch::controller::test
