@@ -165,20 +165,22 @@ void small_table(State& state) {
 }
 BENCHMARK(small_table)->Arg(3)->Arg(30)->Iterations(1000)->Unit(benchmark::kMicrosecond);
 
-// Each lookup waits for the one before, as it does when a packet's other work lies between them. With an
-// argument over 1, batches of that size are prefetched.
+// Each batch of lookups waits for the one before, as it does when packets' other work lies between them.
 void lookup(State& state, size_t routes, Family family, size_t count) {
   std::vector<Table> tables;
   while (tables.size() < count) tables.push_back(table_of(sample(routes, family)));
   const std::vector<IpAddress> addresses = destinations(sample(routes, family), 1 << 22);
   size_t next = 0;
-  const size_t batch = state.range(0);
-  for (auto _ : state) {
-    for (size_t i = next; batch > 1 && (next & (batch - 1)) == 0 && i < next + batch; ++i) {
-      tables[i % count].prefetch(addresses[i % addresses.size()]);
+  std::vector<routing::Lookup> batch(state.range(0));
+  while (state.KeepRunningBatch(state.range(0))) {
+    for (routing::Lookup& one : batch) {
+      one.table = &tables[next % count];
+      one.destination = addresses[next++ % addresses.size()];
     }
-    const routing::NextHop& hop = tables[next % count].lookup(addresses[next % addresses.size()]).front();
-    next += 1 + raw(hop.label);  // which is zero, but the processor cannot know that
+    if (batch.size() == 1) batch[0].next_hops = batch[0].table->lookup(batch[0].destination);
+    if (batch.size() > 1) Table::lookup(batch);
+    // The labels are zero, but the processor cannot know that.
+    for (const routing::Lookup& one : batch) next += raw(one.next_hops.front().label);
   }
   benchmark::DoNotOptimize(next);
 }

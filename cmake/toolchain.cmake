@@ -24,6 +24,12 @@ if(CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64")
   add_compile_options(-march=x86-64-v2)  # the route tables count bits
 endif()
 
+# For the libraries that parse every packet. g++ would clear each parsed header with a string instruction,
+# which takes longer to start than the parsing does.
+if(CMAKE_CXX_COMPILER_ID STREQUAL "GNU" AND CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64")
+  set(PERCH_PARSER_OPTIONS -mstringop-strategy=libcall)
+endif()
+
 if(PERCH_SANITIZE OR PERCH_FUZZ)
   set(CMAKE_CXX_FLAGS_RELEASE "-O1 -g1 -DNDEBUG -D_GLIBCXX_ASSERTIONS")
   add_compile_options(-fsanitize=address,undefined -fno-sanitize-recover=all)

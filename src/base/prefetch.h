@@ -9,4 +9,12 @@ inline void prefetch_line(const void* address) {
   asm volatile("");
 }
 
+// For an object of one line at most, which may lie across two.
+template <class T>
+void prefetch_object(const T& object) {
+  static_assert(sizeof(T) <= 64);
+  prefetch_line(&object);
+  prefetch_line(reinterpret_cast<const char*>(&object) + sizeof(T) - 1);
+}
+
 }  // namespace perch

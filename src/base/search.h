@@ -11,7 +11,7 @@ const T* find_sorted(const std::vector<T>& sorted, T value) {
   if (sorted.empty()) return nullptr;
   const T* first = sorted.data();
   for (size_t size = sorted.size(); size > 1; size -= size / 2) {
-    first += static_cast<size_t>(first[size / 2] <= value) * (size / 2);
+    first += (size / 2) & -static_cast<size_t>(first[size / 2] <= value);
   }
   return *first == value ? first : nullptr;
 }

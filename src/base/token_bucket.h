@@ -18,8 +18,7 @@ struct TokenBucket {
 
   // May run into debt by one call, so that no size is too large to pass.
   bool take(Time now, Rate rate, uint64_t tokens = 1) {
-    if (rate.per_s == 0) return true;
-    if (now < ready_at(rate)) return false;
+    if (!is_ready(now, rate)) return false;
     charge(now, rate, tokens);
     return true;
   }
@@ -33,6 +32,7 @@ struct TokenBucket {
     if (rate.per_s != 0) paid_until -= Duration(1'000'000'000 / rate.per_s);
   }
 
+  [[nodiscard]] bool is_ready(Time now, Rate rate) const { return rate.per_s == 0 || now >= ready_at(rate); }
   [[nodiscard]] Time ready_at(Rate rate) const { return paid_until - rate.burst; }
 };
 

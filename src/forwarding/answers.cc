@@ -1,3 +1,4 @@
+#include "forwarding/flow.h"
 #include "forwarding/passage.h"
 
 namespace perch::forwarding {

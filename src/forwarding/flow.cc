@@ -16,6 +16,15 @@ bool matches_but_for_ports(const config::AclRule& rule, const wire::IpPacket& pa
 
 }  // namespace
 
+// RFC 3704, 2.2 and 2.4. A source that is routed to nowhere fails both checks (RFC 5635).
+bool passes_urpf(const Interface& in, std::span<const routing::NextHop> way_back) {
+  using Kind = routing::NextHop::Kind;
+  return std::ranges::any_of(way_back, [&](const routing::NextHop& back) {
+    if (back.kind == Kind::discard) return false;
+    return in.urpf == config::Urpf::loose || (back.kind != Kind::backbone && back.circuit == in.vni);
+  });
+}
+
 const config::AclRule* deciding_rule(const config::Acl& acl, const wire::IpPacket& packet) {
   const auto transport = wire::find_transport(packet);
   if (!transport) return nullptr;

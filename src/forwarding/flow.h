@@ -1,12 +1,30 @@
 #pragma once
 
-// What ACLs and ECMP read in a packet.
+// What filters and ECMP read in a packet.
 
 #include "base/random.h"
-#include "config/circuit.h"
+#include "forwarding/interfaces.h"
+#include "routing/route.h"
 #include "wire/ip.h"
 
 namespace perch::forwarding {
+
+// An address that no router forwards from or to (RFC 1812, 5.3.7; RFC 3927, 7; RFC 4291, 2.5).
+inline bool is_martian(const IpAddress& address) {
+  if (address.is_multicast() || address.is_link_local()) return true;
+  if (address.family == Family::ipv4) {
+    return address.octets[0] == 0 || address.octets[0] == 127 || address.v4().value == UINT32_MAX;
+  }
+  return load_be<uint64_t>(address.octets.data()) == 0;  // unspecified, loopback, and mapped IPv4
+}
+
+// `way_back` is the route to the packet's source.
+bool passes_urpf(const Interface& in, std::span<const routing::NextHop> way_back);
+
+inline bool is_whole_udp(const wire::IpPacket& packet) {
+  return packet.protocol == wire::Protocol::udp &&
+         (packet.fragmentation & (wire::kMoreFragments | wire::kFragmentOffsetMask)) == 0;
+}
 
 constexpr bool has_ports(wire::Protocol protocol) {
   return protocol == wire::Protocol::tcp || protocol == wire::Protocol::udp ||

@@ -1,7 +1,6 @@
 #include "forwarding/forwarder.h"
 
 #include "forwarding/passage.h"
-#include "wire/mpls.h"
 
 namespace perch::forwarding {
 namespace {
@@ -18,6 +17,7 @@ Forwarder::Forwarder(const Links& links, const routing::Table& table)
 }
 
 void Forwarder::configure() {
+  close_shortcuts();
   const auto before = std::exchange(interfaces_, links_.interfaces());
   interfaces_->carry_over(*before, meters_.circuits);
   data_pps_ = interfaces_->config().customer.limits.data_pps;
@@ -25,14 +25,6 @@ void Forwarder::configure() {
 
 Referral Forwarder::on_frame(Time now, const wire::Frame& frame, wire::FrameSink& out) {
   return Passage(*this, now, frame, Passage::Mode::owner, out).run();
-}
-
-// Reads where a plain IPv4 packet has its destination. A wrong guess only wastes the fetch.
-void Forwarder::prefetch(const wire::Frame& frame, uint8_t length) const {
-  const size_t tunnel = size_t{frame.port.vni == interfaces_->core().vni} * wire::kMplsInUdpBytes;
-  Reader in(frame.bytes);
-  in.skip(wire::kEthernetHeaderBytes + tunnel + wire::kIpv4HeaderBytes - sizeof(Ipv4Address));
-  table_.prefetch({in.u32()}, length);
 }
 
 void Forwarder::stand_in(Time now, const wire::Frame& frame, wire::FrameSink& out) {

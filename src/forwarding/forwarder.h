@@ -4,6 +4,7 @@
 // referred to the caller, who journals it.
 
 #include "base/result.h"
+#include "forwarding/express.h"
 #include "forwarding/links.h"
 #include "forwarding/meters.h"
 #include "forwarding/trace.h"
@@ -32,10 +33,14 @@ class Forwarder {
 
   [[nodiscard]] Referral on_frame(Time now, const wire::Frame& frame, wire::FrameSink& out);
 
-  void prefetch(const wire::Frame& frame, uint8_t length) const;
-
   // Forwards, but sends nothing of its own and refers nothing.
   void stand_in(Time now, const wire::Frame& frame, wire::FrameSink& out);
+
+  // In place of either of those. False, with nothing changed, if the frame needs them after all.
+  [[nodiscard]] bool take(Time now, const Shortcut& shortcut, wire::FrameSink& out);
+
+  // Before the links or the table change.
+  void close_shortcuts() { ++state_; }
 
   // After the links have changed: sends the packets that waited for a neighbour, or gives up on them.
   void release_waiting(Time now, wire::FrameSink& out);
@@ -56,6 +61,7 @@ class Forwarder {
   [[nodiscard]] bool set_meters(Meters meters);  // false unless they are for as many circuits
 
  private:
+  friend class Express;
   friend class Passage;
 
   struct Waiting {
@@ -74,9 +80,17 @@ class Forwarder {
 
   [[nodiscard]] Rate control_rate() const;
 
+  void prefetch(const Interface& interface) const {
+    prefetch_object(interface);
+    const CircuitMeters& meters = meters_.circuits[interfaces_->index_of(interface)];
+    prefetch_line(&meters.received);
+    prefetch_line(&meters.policer);
+  }
+
   const Links& links_;
   const routing::Table& table_;
   std::shared_ptr<const Interfaces> interfaces_;
+  uint64_t state_ = 0;
   uint32_t data_pps_ = 0;
   Meters meters_;
   std::vector<Waiting> waiting_;

@@ -48,6 +48,7 @@ Interfaces::Interfaces(std::shared_ptr<const config::Router> config)
     : mac_(config->customer.identity.mac.value()),
       core_address_(config->customer.identity.address.value()),
       label_(config->customer.identity.label.value()),
+      core_vni_(config->site.core.vni),
       config_(std::move(config)),
       core_circuit_(circuit_of(config_->site.core, core_address_)) {
   interfaces_.reserve(config_->customer.circuits.size() + 1);
@@ -63,7 +64,12 @@ Interfaces::Interfaces(std::shared_ptr<const config::Router> config)
     interface.index = static_cast<uint32_t>(vnis_.size());
     vnis_.push_back(interface.vni);
   }
-  core_ = find(core_circuit_.vni);
+  core_ = &*std::ranges::find(interfaces_, true, &Interface::core);
+  const config::Site& site = config_->site;
+  core_routers_.assign(site.core.gateways.begin(), site.core.gateways.end());
+  for (const Ipv4Address reflector : site.reflectors) {
+    if (!core_routers_.empty() && !is_core_router(reflector)) core_routers_.push_back(reflector);
+  }
 }
 
 void Interfaces::add(const config::Circuit& circuit) {

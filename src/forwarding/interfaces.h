@@ -4,7 +4,11 @@
 
 #include <memory>
 
+#include <absl/container/inlined_vector.h>
+
+#include "base/prefetch.h"
 #include "base/search.h"
+#include "base/token_bucket.h"
 #include "config/site.h"
 
 namespace perch::forwarding {
@@ -29,6 +33,7 @@ struct Interface {
   const config::Acl* acl_out = nullptr;
   const config::Circuit* circuit = nullptr;
 
+  [[nodiscard]] Rate rate() const { return {uint64_t{rate_kbps} * 1000 / 8}; }  // in bytes
   [[nodiscard]] bool has_switch(Ipv4Address address) const;
 
   // Whether a neighbour here could have this address.
@@ -46,13 +51,34 @@ class Interfaces {
   [[nodiscard]] const config::Router& config() const { return *config_; }
   [[nodiscard]] std::span<const Interface> all() const { return interfaces_; }
   [[nodiscard]] const Interface& core() const { return *core_; }
+  [[nodiscard]] Vni core_vni() const { return core_vni_; }
   [[nodiscard]] const MacAddress& mac() const { return mac_; }
   [[nodiscard]] Ipv4Address core_address() const { return core_address_; }
   [[nodiscard]] config::Label label() const { return label_; }
 
+  // Or the routers before and after us would split the same flows the same way.
+  [[nodiscard]] uint64_t flow_salt() const { return core_address_.value; }
+
+  // A gateway or, where there are gateways, a reflector.
+  [[nodiscard]] bool is_core_router(Ipv4Address address) const {
+    return std::ranges::count(core_routers_, address) != 0;
+  }
+
   [[nodiscard]] const Interface* find(Vni vni) const {
+    if (vni == core_vni_) return core_;
     const Vni* found = find_sorted(vnis_, vni);
     return found == nullptr ? nullptr : &interfaces_[static_cast<size_t>(found - vnis_.data())];
+  }
+
+  // Starts to fetch what find() and is_local() read first.
+  void prefetch() const {
+    prefetch_line(vnis_.data() + vnis_.size() / 2);
+    prefetch_line(local_ipv4_.data() + local_ipv4_.size() / 2);
+  }
+
+  // Its `index`, without reading it.
+  [[nodiscard]] size_t index_of(const Interface& interface) const {
+    return static_cast<size_t>(&interface - interfaces_.data());
   }
 
   // The customer's circuit whose subnet holds `address`.
@@ -93,12 +119,14 @@ class Interfaces {
 
   std::vector<Vni> vnis_;  // beside interfaces_, and dense for the search
   std::vector<Interface> interfaces_;
-  std::vector<Local> local_;          // in AddressOrder
-  std::vector<uint32_t> local_ipv4_;  // the same, dense
+  std::vector<uint32_t> local_ipv4_;  // as local_, and dense
   const Interface* core_ = nullptr;
   MacAddress mac_;
   Ipv4Address core_address_;
   config::Label label_;
+  Vni core_vni_;
+  absl::InlinedVector<Ipv4Address, 4> core_routers_;
+  std::vector<Local> local_;  // in AddressOrder
   std::shared_ptr<const config::Router> config_;
   config::Circuit core_circuit_;
 };

@@ -7,6 +7,7 @@
 // asked again each minute while it stays in use: first directly, then by broadcast in case it has moved. A
 // configured neighbour that does not answer keeps its last known MAC; any other is forgotten.
 
+#include "base/prefetch.h"
 #include "base/random.h"
 #include "base/time.h"
 #include "forwarding/interfaces.h"
@@ -61,6 +62,15 @@ class Neighbours {
     const std::vector<Neighbour>& table = tables_[on.index];
     const auto found = std::ranges::lower_bound(table, address, AddressOrder{}, &Neighbour::address);
     return found == table.end() || AddressOrder{}(address, found->address) ? nullptr : &*found;
+  }
+
+  // The two steps of fetching what find() reads, by the index of the interface.
+  void prefetch_table(size_t interface) const { prefetch_object(tables_[interface]); }
+  void prefetch_entries(size_t interface) const {
+    const std::vector<Neighbour>& table = tables_[interface];
+    if (table.empty()) return;
+    prefetch_object(table.front());
+    prefetch_line(&table[table.size() / 2].via);
   }
 
   // Nothing unless it is resolved.

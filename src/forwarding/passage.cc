@@ -1,5 +1,6 @@
 #include "forwarding/passage.h"
 
+#include "forwarding/flow.h"
 #include "tcp/segment.h"
 #include "wire/mpls.h"
 
@@ -7,11 +8,6 @@ namespace perch::forwarding {
 namespace {
 
 constexpr Rate kStrangerRate{1000, 1s};
-
-bool is_whole_udp(const wire::IpPacket& packet) {
-  return packet.protocol == wire::Protocol::udp &&
-         (packet.fragmentation & (wire::kMoreFragments | wire::kFragmentOffsetMask)) == 0;
-}
 
 }  // namespace
 

@@ -7,6 +7,8 @@
 //   answers.cc   ICMP
 //   probes.cc    traces and pings
 //
+// Most packets take a shortcut instead; see express.h.
+//
 // Customers are kept from the core, and from each other, by what is absent. A packet from a customer's
 // circuit is looked up in that customer's table, which has no route to the core subnet, and reaches the core
 // circuit only under a label from that table. A packet from the core circuit is forwarded only from under our
@@ -44,17 +46,6 @@ class Passage {
  private:
   using Outcome = std::optional<Drop>;
 
-  // How a packet leaves.
-  struct Exit {
-    const Interface* interface = nullptr;
-    IpAddress neighbour;
-    const routing::NextHop* tunnel = nullptr;  // if to the backbone
-    uint32_t flow = 0;
-    const routing::NextHop* next_hop = nullptr;
-
-    [[nodiscard]] size_t mtu() const;
-  };
-
   void enter(Stage stage) const {
     if (trace_ != nullptr) [[unlikely]]
       trace_->stages.push_back(stage);
@@ -73,9 +64,7 @@ class Passage {
 
   Outcome transit(const wire::IpPacket& packet);
   Outcome admit(const wire::IpPacket& packet);
-  [[nodiscard]] bool passes_urpf(const IpAddress& source) const;
   [[nodiscard]] Outcome route(const wire::IpPacket& packet, Exit& exit) const;
-  [[nodiscard]] std::optional<Ipv4Address> core_neighbour(Ipv4Address pe, uint32_t flow) const;
   Outcome wait_for(const Exit& exit);
   MutableBytes add_packet(const Exit& exit, const wire::Hop& hop, const wire::IpHeader& header, size_t size);
   void send_in_fragments(const Exit& exit, const wire::Hop& hop, const wire::IpPacket& packet);
@@ -100,14 +89,5 @@ class Passage {
   bool tunnelled_ = false;  // the packet in hand came from under our label
   Referral referral_;
 };
-
-// An address that no router forwards from or to (RFC 1812, 5.3.7; RFC 3927, 7; RFC 4291, 2.5).
-inline bool is_martian(const IpAddress& address) {
-  if (address.is_multicast() || address.is_link_local()) return true;
-  if (address.family == Family::ipv4) {
-    return address.octets[0] == 0 || address.octets[0] == 127 || address.v4().value == UINT32_MAX;
-  }
-  return load_be<uint64_t>(address.octets.data()) == 0;  // unspecified, loopback, and mapped IPv4
-}
 
 }  // namespace perch::forwarding

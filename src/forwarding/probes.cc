@@ -1,5 +1,6 @@
 // Traces and pings. Both belong to the data plane, so neither is journalled.
 
+#include "forwarding/flow.h"
 #include "forwarding/passage.h"
 
 namespace perch::forwarding {

@@ -1,20 +1,13 @@
 #include "forwarding/flow.h"
 #include "forwarding/passage.h"
-#include "wire/mpls.h"
 
 namespace perch::forwarding {
 namespace {
-
-using Kind = routing::NextHop::Kind;
 
 constexpr Rate kResolutionRate{200, 1s};
 constexpr size_t kMaxWaitingBytes = 256 << 10;
 constexpr size_t kMaxWaitingBytesForOne = 128 << 10;
 constexpr size_t kLeastWaitingBytes = 1024;  // what a small frame counts for, so that the list stays short
-constexpr uint8_t kLabelTtl = 255;
-
-// Maps 32 bits of a hash onto [0, n).
-size_t pick(uint32_t hash, size_t n) { return hash * uint64_t{n} >> 32; }
 
 // Options without the "copied" bit belong in the first fragment alone (RFC 791, 3.1).
 void blank_uncopied_options(MutableBytes options) {
@@ -51,8 +44,6 @@ bool may_fragment(const wire::IpPacket& packet, size_t mtu) {
 
 }  // namespace
 
-size_t Passage::Exit::mtu() const { return interface->mtu - (tunnel != nullptr ? wire::kMplsInUdpBytes : 0); }
-
 Passage::Outcome Passage::transit(const wire::IpPacket& packet) {
   if (const Outcome drop = admit(packet)) return drop;
   enter(Stage::ttl);
@@ -82,9 +73,7 @@ Passage::Outcome Passage::transit(const wire::IpPacket& packet) {
   }
   ++meters_.forwarded;
   if (fits) {
-    const MutableBytes room = add_packet(exit, *hop, packet, packet.bytes.size());
-    std::memcpy(room.data(), packet.bytes.data(), room.size());
-    wire::set_ttl(room, packet.ttl - 1);
+    copy_forwarded(packet.bytes, packet.ttl, add_packet(exit, *hop, packet, packet.bytes.size()));
   } else {
     send_in_fragments(exit, *hop, packet);
   }
@@ -97,7 +86,7 @@ Passage::Outcome Passage::admit(const wire::IpPacket& packet) {
   if (is_martian(packet.source) || is_martian(packet.destination)) return Drop::martian;
   if (in_->urpf != config::Urpf::off) {
     enter(Stage::urpf);
-    if (!passes_urpf(packet.source)) return Drop::urpf;
+    if (!passes_urpf(*in_, forwarder_.table_.lookup(packet.source))) return Drop::urpf;
   }
   if (in_->acl_in != nullptr) {
     enter(Stage::acl_in);
@@ -105,59 +94,16 @@ Passage::Outcome Passage::admit(const wire::IpPacket& packet) {
   }
   if (mode_ == Mode::second_try) return std::nullopt;
   enter(Stage::policer);
-  const Rate contracted{uint64_t{in_->rate_kbps} * 1000 / 8};
-  if (!meters_.circuits[in_->index].policer.take(now_, contracted, frame_.bytes.size())) return Drop::policer;
+  if (!meters_.circuits[in_->index].policer.take(now_, in_->rate(), frame_.bytes.size()))
+    return Drop::policer;
   if (!meters_.data.take(now_, {forwarder_.data_pps_})) return Drop::data_limit;
   return std::nullopt;
 }
 
-// RFC 3704, 2.2 and 2.4. A source that is routed to nowhere fails both checks (RFC 5635).
-bool Passage::passes_urpf(const IpAddress& source) const {
-  return std::ranges::any_of(forwarder_.table_.lookup(source), [&](const routing::NextHop& back) {
-    if (back.kind == Kind::discard) return false;
-    return in_->urpf == config::Urpf::loose || (back.kind != Kind::backbone && back.circuit == in_->vni);
-  });
-}
-
 Passage::Outcome Passage::route(const wire::IpPacket& packet, Exit& exit) const {
-  const auto next_hops = forwarder_.table_.lookup(packet.destination);
-  if (next_hops.empty()) return Drop::no_route;
-  const bool by_flow = next_hops.size() > 1 || next_hops[0].kind == Kind::backbone;
-  // Salted, or the routers before and after us would split the same flows the same way.
-  const uint64_t hash = by_flow ? flow_hash(packet, interfaces_.core_address().value) : 0;
-  const routing::NextHop& next = next_hops[pick(static_cast<uint32_t>(hash >> 32), next_hops.size())];
-  exit.next_hop = &next;
-  if (next.kind == Kind::discard) return Drop::blackhole;
-  if (next.kind == Kind::backbone) {
-    const auto flow = static_cast<uint32_t>(hash);
-    const auto neighbour = core_neighbour(next.address.v4(), flow);
-    if (!neighbour) return Drop::no_route;
-    exit.interface = &interfaces_.core();
-    exit.neighbour.set(*neighbour);
-    exit.tunnel = &next;
-    exit.flow = flow;
-    return std::nullopt;
-  }
-  // The table may be a moment behind the config, and still name a circuit that is gone.
-  exit.interface = interfaces_.find(next.circuit);
-  if (exit.interface == nullptr || exit.interface->core) return Drop::no_route;
-  exit.neighbour = next.kind == Kind::connected ? packet.destination : next.address;
-  return std::nullopt;
-}
-
-std::optional<Ipv4Address> Passage::core_neighbour(Ipv4Address pe, uint32_t flow) const {
-  const config::Site& site = interfaces_.config().site;
-  const std::vector<Ipv4Address>& gateways = site.core.gateways;
-  if (gateways.empty())
-    return site.core.subnet.contains(IpAddress::from(pe)) ? std::optional(pe) : std::nullopt;
-  if (std::ranges::count(gateways, pe) + std::ranges::count(site.reflectors, pe) != 0) return pe;
-  const size_t first = pick(flow, gateways.size());
-  for (size_t step = 0, at = first; step < gateways.size(); ++step, at = (first + step) % gateways.size()) {
-    const Neighbour* gateway =
-        forwarder_.links_.neighbours().find(interfaces_.core(), IpAddress::from(gateways[at]));
-    if (gateway != nullptr && gateway->resolved && !gateway->is_silent()) return gateways[at];
-  }
-  return gateways[first];
+  return choose_exit(interfaces_, forwarder_.links_.neighbours(),
+                     forwarder_.table_.lookup(packet.destination), packet.destination,
+                     flow_hash(packet, interfaces_.flow_salt()), exit);
 }
 
 // RFC 1122, 2.3.2.2: the first packets to a neighbour are kept while we ask for it.
@@ -182,19 +128,9 @@ Passage::Outcome Passage::wait_for(const Exit& exit) {
   return std::nullopt;
 }
 
-// Returns the room for an IP packet, behind whatever it needs in order to leave.
 MutableBytes Passage::add_packet(const Exit& exit, const wire::Hop& hop, const wire::IpHeader& header,
                                  size_t size) {
-  const size_t outer = exit.tunnel != nullptr ? wire::kMplsInUdpBytes : 0;
-  meters_.circuits[exit.interface->index].sent.count(wire::kEthernetHeaderBytes + outer + size);
-  if (exit.tunnel == nullptr)
-    return wire::add_ethernet_frame(out_, hop, wire::ether_type(header.family()), size);
-  Writer room(wire::add_ethernet_frame(out_, hop, wire::EtherType::ipv4, outer + size));
-  // The customer's traffic class stays inside: it must not rank a packet above others' in the backbone.
-  const wire::MplsEntry entry{raw(exit.tunnel->label), kLabelTtl};
-  wire::write_mpls_in_udp(room, {interfaces_.core_address(), exit.tunnel->address.v4(), exit.flow, entry},
-                          size);
-  return room.extend(size);
+  return forwarding::add_packet(out_, interfaces_, meters_, exit, hop, header.family(), size);
 }
 
 // Before the label goes on, so that no PE has to reassemble (RFC 7510, 4).

@@ -20,7 +20,6 @@ namespace {
 constexpr Duration kTurn = 200us;
 constexpr Duration kLongestTurn = 1ms;
 constexpr int kMaxSlicesInTurn = 64;
-constexpr size_t kLookahead = 2;  // packets
 
 class Host final : public node::Member {
  public:
@@ -48,11 +47,11 @@ class Host final : public node::Member {
   struct Arrival {
     wire::Record record;
     Replica* replica;
+    const forwarding::Shortcut* shortcut;
   };
 
-  void unpack(Bytes records);
-  void prefetch(size_t arrival, uint8_t length) const;
-  void on_record(Time now, node::Link& from, const Arrival& arrival);
+  void forward(Time now, node::Link& from, std::span<Arrival> group);
+  void on_frame(Time now, node::Link& from, const wire::Record& record, Replica* replica);
   void on_signal(Time now, const node::Link& from, const wire::Record& record);
   void on_channel_closed(runtime::StreamId stream);
   void assign(Time now, const proto::Assign& order);
@@ -85,51 +84,62 @@ class Host final : public node::Member {
   Pages pages_{std::bind_front(&Host::ask, this), std::bind_front(&Host::answer_with_text, this)};
   Scheduler scheduler_;
   RecoveryBudget recovery_;
-  std::vector<Arrival> arrivals_;  // of one bundle
-  Time busy_since_ = kNever;       // the end of the last turn, if it left work undone
+  forwarding::Express express_;
+  std::array<Arrival, forwarding::Express::kMostFrames> group_{};
+  Time busy_since_ = kNever;  // the end of the last turn, if it left work undone
   uint64_t stale_frames_ = 0;
   uint64_t malformed_ = 0;
 };
 
-// A lookup in a large table waits for memory twice. So while one packet is forwarded, the routes of the next
-// few are on their way, a level of the table at a time.
+// Frames are forwarded in groups, so that they wait for memory together.
 void Host::on_bundle(Time now, const node::Bundle& bundle) {
   if (bundle.from_host) return fabric().reject(node::Rejection::wrong_role);
-  unpack(bundle.records);
-  for (size_t ahead = 0; ahead < arrivals_.size() + 2 * kLookahead; ++ahead) {
-    prefetch(ahead, 16);
-    if (ahead >= kLookahead) prefetch(ahead - kLookahead, 24);
-    if (ahead >= 2 * kLookahead) on_record(now, *bundle.from, arrivals_[ahead - 2 * kLookahead]);
+  size_t size = 0;
+  const auto forward_group = [&] {
+    forward(now, *bundle.from, std::span(group_).first(std::exchange(size, 0)));
+  };
+  for (Reader in(bundle.records); wire::has_entries(in);) {
+    wire::Record& record = group_[size].record;
+    if (!wire::read_record(in, record)) {
+      ++malformed_;
+      break;
+    }
+    if (record.header.kind != wire::RecordKind::frame) {
+      forward_group();
+      on_signal(now, *bundle.from, record);
+    } else if (++size == group_.size()) {
+      forward_group();
+    }
+  }
+  forward_group();
+}
+
+[[gnu::flatten]] void Host::forward(Time now, node::Link& from, std::span<Arrival> group) {
+  if (group.empty()) return;
+  for (Arrival& arrival : group) arrival.replica = find(arrival.record.header.customer);
+  for (auto& [record, replica, shortcut] : group) {
+    const sandbox::Sandbox* sandbox = replica != nullptr ? replica->sandbox() : nullptr;
+    shortcut =
+        sandbox != nullptr ? sandbox->find_shortcut({record.header.port, record.payload}, express_) : nullptr;
+  }
+  express_.run();
+  for (const auto& [record, replica, shortcut] : group) {
+    const Suspect suspect(record.header.customer);
+    if (shortcut == nullptr || !replica->take(now, from, record.header.epoch, *shortcut))
+      on_frame(now, from, record, replica);
   }
 }
 
-void Host::unpack(Bytes records) {
-  arrivals_.clear();
-  for (Reader in(records); wire::has_entries(in);) {
-    const auto record = wire::read_record(in);
-    if (!record) return void(++malformed_);
-    arrivals_.push_back({*record, find(record->header.customer)});
-  }
-}
-
-void Host::prefetch(size_t arrival, uint8_t length) const {
-  if (arrival >= arrivals_.size()) return;
-  const auto& [record, replica] = arrivals_[arrival];
-  if (replica != nullptr && replica->sandbox() != nullptr)
-    replica->sandbox()->prefetch({record.header.port, record.payload}, length);
-}
-
-void Host::on_record(Time now, node::Link& from, const Arrival& arrival) {
-  const auto& [record, replica] = arrival;
+[[gnu::noinline]] void Host::on_frame(Time now, node::Link& from, const wire::Record& record,
+                                      Replica* replica) {
   const wire::RecordHeader& header = record.header;
-  const Suspect suspect(header.customer);
-  if (header.kind != wire::RecordKind::frame) return on_signal(now, from, record);
   if (replica == nullptr || !replica->on_frame(now, from, header.epoch, {header.port, record.payload}))
     ++stale_frames_;
   if (replica != nullptr && replica->is_stirred()) agenda_.wake(header.customer);
 }
 
 void Host::on_signal(Time now, const node::Link& from, const wire::Record& record) {
+  const Suspect suspect(record.header.customer);
   const auto signal = load<ownership::Signal>(record.payload);
   if (!signal || record.header.kind != wire::RecordKind::signal) return void(++malformed_);
   tenure(record.header.customer).on_signal(now, from.peer(), *signal);

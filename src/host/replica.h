@@ -25,6 +25,12 @@ class Replica final : public ownership::Copy {
     return true;
   }
 
+  // False if the frame needs on_frame() after all.
+  bool take(Time now, node::Link& gate, Epoch epoch, const forwarding::Shortcut& shortcut) {
+    return tenure_.serves(gate.incarnation(), epoch) && !tenure_.is_stopped() &&
+           holding_.sandbox()->take(now, shortcut, outbox_.output().frames);
+  }
+
   // Whether on_frame() has left something for attend() to do.
   [[nodiscard]] bool is_stirred() const { return is_running() && holding_.sandbox()->has_journal(); }
 

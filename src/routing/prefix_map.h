@@ -47,6 +47,21 @@ class PrefixMap {
                                           : ipv6_.longest_match(bits<Wide>(address), wanted);
   }
 
+  static constexpr size_t kMostAtOnce = 32;
+
+  struct Query {
+    const PrefixMap* map;
+    const IpAddress* address;
+    uint64_t value;  // the answer
+  };
+
+  // The same for several addresses, each in a map of its own.
+  static void longest_match(std::span<Query> queries, uint64_t wanted) {
+    PERCH_CHECK(queries.size() <= kMostAtOnce);
+    match_family(queries, Family::ipv4, &PrefixMap::ipv4_, wanted);
+    match_family(queries, Family::ipv6, &PrefixMap::ipv6_, wanted);
+  }
+
   // Calls `visitor(prefix, value)` in order from `from` on, until it returns false. Returns the prefix that
   // it refused, from which a later walk can go on. The visitor must not change the map.
   std::optional<Prefix> visit(const Prefix& from, auto&& visitor) const {
@@ -91,6 +106,31 @@ class PrefixMap {
   static constexpr size_t kSlice = 1024;
 
   static bool is_ipv4(const Prefix& prefix) { return prefix.family() == Family::ipv4; }
+
+  // A level at a time for all, so that no search waits for its node before the others have asked for theirs.
+  template <class Word>
+  static void match_family(std::span<Query> queries, Family family, Trie<Word> PrefixMap::*trie,
+                           uint64_t wanted) {
+    std::array<typename Trie<Word>::Search, kMostAtOnce> searches;
+    std::array<uint8_t, kMostAtOnce> all;
+    size_t count = 0;
+    for (size_t i = 0; i < queries.size(); ++i) {
+      if (queries[i].address->family != family) continue;
+      searches[i].start(queries[i].map->*trie, bits<Word>(*queries[i].address));
+      all[count++] = static_cast<uint8_t>(i);
+    }
+    auto unfinished = all;
+    for (size_t left = count; left > 0;) {
+      const auto level = std::span(unfinished).first(std::exchange(left, 0));
+      for (const uint8_t i : level) searches[i].prefetch();
+      for (const uint8_t i : level) {
+        unfinished[left] = i;
+        left += searches[i].can_descend() ? 1 : 0;
+      }
+      for (const uint8_t i : level.first(left)) searches[i].descend();
+    }
+    for (const uint8_t i : std::span(all).first(count)) queries[i].value = searches[i].longest_match(wanted);
+  }
 
   template <class Word>
   static Word bits(const IpAddress& address) {

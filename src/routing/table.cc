@@ -212,13 +212,17 @@ std::span<const NextHop> Table::lookup(const IpAddress& destination) const {
   return state_->paths.hops(Entry(state_->entries.longest_match(destination, Entry::kForwards)).hops());
 }
 
-void Table::prefetch(const IpAddress& destination) const {
-  constexpr ByFamily<uint8_t> kUsualLength{24, 48};
-  state_->entries.prefetch({destination, kUsualLength[destination.family]});
-}
-
-void Table::prefetch(Ipv4Address destination, uint8_t length) const {
-  state_->entries.prefetch({IpAddress::from(destination), length});
+void Table::lookup(std::span<Lookup> lookups) {
+  std::array<PrefixMap::Query, kMostLookups> queries;
+  PERCH_CHECK(lookups.size() <= queries.size());
+  for (size_t i = 0; i < lookups.size(); ++i)
+    queries[i] = {&lookups[i].table->state_->entries, &lookups[i].destination};
+  PrefixMap::longest_match(std::span(queries).first(lookups.size()), Entry::kForwards);
+  for (size_t i = 0; i < lookups.size(); ++i) {
+    const auto next_hops = lookups[i].table->state_->paths.hops(Entry(queries[i].value).hops());
+    if (!next_hops.empty()) prefetch_object(next_hops.front());
+    lookups[i].next_hops = next_hops;
+  }
 }
 
 uint64_t Table::prefixes() const { return state_->entries.size(); }

@@ -13,6 +13,15 @@
 namespace perch::routing {
 
 struct TableState;
+class Table;
+
+inline constexpr size_t kMostLookups = 32;
+
+struct Lookup {
+  const Table* table = nullptr;
+  IpAddress destination;
+  std::span<const NextHop> next_hops;  // the answer
+};
 
 class Table {
  public:
@@ -75,13 +84,9 @@ class Table {
   // The equal-cost next hops of the longest match; none if there is no route. Valid until the next change.
   [[nodiscard]] std::span<const NextHop> lookup(const IpAddress& destination) const;
 
-  // A lookup in a full table waits for memory. Calling this for a batch of packets first lets the waits
-  // overlap.
-  void prefetch(const IpAddress& destination) const;
-
-  // The same in steps: only as far as a prefix of this length, and waiting for nothing if the step before is
-  // done.
-  void prefetch(Ipv4Address destination, uint8_t length) const;
+  // The same for up to kMostLookups at once. A lookup in a large table waits for memory several times, and
+  // this way the waits overlap.
+  static void lookup(std::span<Lookup> lookups);
 
   // In order, IPv4 first. Prefix{} is the start.
   [[nodiscard]] RoutePage read(const Prefix& from, size_t limit) const;

@@ -77,24 +77,13 @@ class Trie {
     prefetch_node(link, octet(key.bits, depth));
   }
 
+  class Search;
+
   // Looks only at values that have one of the `wanted` bits. Zero if there is none.
   [[nodiscard]] uint64_t longest_match(Word address, uint64_t wanted) const {
-    std::array<Node*, sizeof(Word)> passed;
-    unsigned depth = 0;
-    Link link = root_;
-    for (; is_node(link); ++depth) {
-      passed[depth] = as_node(link);
-      prefetch_node(link, octet(address, depth));
-      link = passed[depth]->child(octet(address, depth));
-    }
-    const std::span<Leaf> bucket = as_bucket(link);
-    for (auto leaf = bucket.rbegin(); leaf != bucket.rend(); ++leaf) {
-      if ((address & mask(leaf->length)) == leaf->bits && (leaf->value & wanted) != 0) return leaf->value;
-    }
-    while (depth-- > 0) {
-      if (const uint64_t value = passed[depth]->longest_match(octet(address, depth), wanted)) return value;
-    }
-    return 0;
+    Search search;
+    for (search.start(*this, address); search.can_descend(); search.descend()) search.prefetch();
+    return search.longest_match(wanted);
   }
 
   // Calls `visitor(key, value)` in order from `from` on. False if the visitor stopped it by returning false.
@@ -149,13 +138,15 @@ class Trie {
     return {reinterpret_cast<Leaf*>(link & ~kSizeBits), link & kSizeBits};
   }
 
+  // An address that is not mapped would cost a walk of the page tables each time.
   static void prefetch_node(Link link, unsigned octet) {
+    if (link == 0) return;
     const Link node = link & kAddressBits;
     const Link cell = node + sizeof(Node) + (link >> kSpreadShift) * octet / 256 * sizeof(uint64_t);
-    for (const Link line : {node, node + 64, node + sizeof(Node), cell - 48, cell, cell + 48}) {
-      prefetch_line(reinterpret_cast<void*>(line));
-    }
+    prefetch_lines(node, node + 64, cell - 32, cell + 32);
   }
+
+  static void prefetch_lines(auto... lines) { (prefetch_line(reinterpret_cast<void*>(lines)), ...); }
 
   static void note_spread(Link& link) {
     const Node& node = *as_node(link);
@@ -352,6 +343,46 @@ class Trie {
 
   Link root_ = 0;
   size_t size_ = 0;
+};
+
+// A longest match in steps, so that several searches can take turns and wait for memory side by side. The
+// trie must not change meanwhile.
+template <class Word>
+class Trie<Word>::Search {
+ public:
+  void start(const Trie& trie, Word address) {
+    address_ = address;
+    depth_ = 0;
+    link_ = trie.root_;
+  }
+
+  // What the next step reads.
+  void prefetch() const { prefetch_node(link_, octet(address_, depth_ % sizeof(Word))); }
+
+  [[nodiscard]] bool can_descend() const { return is_node(link_); }
+
+  void descend() {
+    passed_[depth_] = as_node(link_);
+    link_ = as_node(link_)->child(octet(address_, depth_++));
+  }
+
+  // Once it has descended all the way.
+  [[nodiscard]] uint64_t longest_match(uint64_t wanted) const {
+    const std::span<Leaf> bucket = as_bucket(link_);
+    for (auto leaf = bucket.rbegin(); leaf != bucket.rend(); ++leaf) {
+      if ((address_ & mask(leaf->length)) == leaf->bits && (leaf->value & wanted) != 0) return leaf->value;
+    }
+    for (unsigned depth = depth_; depth-- > 0;) {
+      if (const uint64_t value = passed_[depth]->longest_match(octet(address_, depth), wanted)) return value;
+    }
+    return 0;
+  }
+
+ private:
+  Word address_;
+  unsigned depth_;
+  Link link_;
+  std::array<Node*, sizeof(Word)> passed_;
 };
 
 }  // namespace perch::routing

@@ -31,6 +31,7 @@ routing::Table table_for(const config::Customer& customer) {
 }  // namespace
 
 uint32_t Sandbox::State::apply(Time time, const Input& input, Output out) {
+  forwarder.close_shortcuts();
   CountingSink frames(forwarder, out.frames);
   CountingSink segments(forwarder, out.segments);
   const uint32_t backbone_prefixes = control.apply(time, input, {frames, segments});
@@ -156,8 +157,13 @@ void Sandbox::stand_in(Time now, const wire::Frame& frame, wire::FrameSink& out)
   state_->forwarder.stand_in(state_->clock(now), frame, out);
 }
 
-void Sandbox::prefetch(const wire::Frame& frame, uint8_t length) const {
-  state_->forwarder.prefetch(frame, length);
+bool Sandbox::take(Time now, const forwarding::Shortcut& shortcut, wire::FrameSink& out) {
+  return state_->forwarder.take(state_->clock(now), shortcut, out);
+}
+
+const forwarding::Shortcut* Sandbox::find_shortcut(const wire::Frame& frame,
+                                                   forwarding::Express& express) const {
+  return express.add(state_->forwarder, frame);
 }
 
 std::unique_ptr<CopySender> Sandbox::start_copy() { return std::make_unique<CopySender>(*this); }

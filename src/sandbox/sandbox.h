@@ -17,6 +17,7 @@
 #include "base/time.h"
 #include "config/site.h"
 #include "forwarding/drop.h"
+#include "forwarding/express.h"
 #include "forwarding/trace.h"
 #include "wire/frame.h"
 
@@ -108,8 +109,10 @@ class Sandbox {
 
   // --- As either.
 
-  // Starts to fetch the route that the frame will probably need, as far as this length. Changes nothing.
-  void prefetch(const wire::Frame& frame, uint8_t length) const;
+  // The short way to forward, in place of on_frame() or stand_in(); see forwarding/express.h. Those must
+  // follow if there is no shortcut or it cannot be taken.
+  const forwarding::Shortcut* find_shortcut(const wire::Frame& frame, forwarding::Express& express) const;
+  [[nodiscard]] bool take(Time now, const forwarding::Shortcut& shortcut, wire::FrameSink& out);
 
   // Any number may be under way. Each must be destroyed before the sandbox.
   [[nodiscard]] std::unique_ptr<CopySender> start_copy();

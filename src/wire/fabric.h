@@ -99,25 +99,32 @@ inline std::optional<FabricHeader> read_fabric_header(Reader& in) {
 
 // Returns the room for the payload.
 inline MutableBytes write(Writer& out, const RecordHeader& header, size_t payload_bytes) {
-  out.u16(static_cast<uint16_t>(payload_bytes));
-  out.u32(uint32_t{raw(header.kind)} << 24 | raw(header.port.vni));
-  out.u32(header.port.via.value);
-  out.u32(raw(header.customer));
-  out.u32(raw(header.epoch));
+  Writer fields(out.extend(RecordHeader::kBytes));
+  fields.u16(static_cast<uint16_t>(payload_bytes));
+  fields.u32(uint32_t{raw(header.kind)} << 24 | raw(header.port.vni));
+  fields.u32(header.port.via.value);
+  fields.u32(raw(header.customer));
+  fields.u32(raw(header.epoch));
   return out.extend(payload_bytes);
 }
 
-inline std::optional<Record> read_record(Reader& in) {
-  const size_t size = in.u16();
-  const uint32_t kind_and_vni = in.u32();
-  Record record;
+// In place, as copying fields that were just written is slow. False if it is malformed.
+inline bool read_record(Reader& in, Record& record) {
+  Reader fields(in.take(RecordHeader::kBytes));
+  if (!in.ok()) return false;
+  const size_t size = fields.u16();
+  const uint32_t kind_and_vni = fields.u32();
   record.header.kind = static_cast<RecordKind>(kind_and_vni >> 24);
-  record.header.port = {Vni{kind_and_vni & 0xffffff}, {in.u32()}};
-  record.header.customer = CustomerId{in.u32()};
-  record.header.epoch = Epoch{in.u32()};
+  record.header.port = {Vni{kind_and_vni & 0xffffff}, {fields.u32()}};
+  record.header.customer = CustomerId{fields.u32()};
+  record.header.epoch = Epoch{fields.u32()};
   record.payload = in.take(size);
-  if (!in.ok() || size > kMaxPayloadBytes || record.header.kind > RecordKind::signal) return std::nullopt;
-  return record;
+  return in.ok() && size <= kMaxPayloadBytes && record.header.kind <= RecordKind::signal;
+}
+
+inline std::optional<Record> read_record(Reader& in) {
+  Record record;
+  return read_record(in, record) ? std::optional(record) : std::nullopt;
 }
 
 inline void write(Writer& out, const Provenance& provenance) {

@@ -1,5 +1,9 @@
 #include "edge.h"
 
+#include <gtest/gtest.h>
+
+#include "base/archive.h"
+
 namespace perch::test {
 namespace {
 
@@ -58,7 +62,7 @@ config::Router edge_config() {
 }
 
 Edge::Edge(const config::Router& config)
-    : links(std::make_shared<config::Router>(config), 1), forwarder(links, table) {
+    : links(std::make_shared<config::Router>(config), 1), forwarder(links, table), twin_(links, table) {
   for (const char* address : {"192.0.2.2", "198.51.100.2", "198.51.100.3", "2001:db8:a::2", "2001:db8:b::2",
                               "2001:db8:b::3", "100.64.0.1", "100.64.0.2", "100.64.0.3"}) {
     stations[ip(address)] = {mac(static_cast<uint8_t>(stations.size() + 1))};
@@ -75,6 +79,7 @@ void Edge::configure(const config::Router& config) {
   while (table.has_work()) table.work();
   links.configure(now, std::make_shared<config::Router>(config));
   forwarder.configure();
+  twin_.configure();
 }
 
 void Edge::run_for(Duration duration) {
@@ -91,8 +96,30 @@ std::vector<Sent> Edge::send(const Sent& frame) {
   return settle();
 }
 
+// A shortcut must do just what the passage would, or nothing.
+void Edge::check_shortcut(const Sent& frame) {
+  forwarding::Express express;
+  const forwarding::Shortcut* shortcut = express.add(twin_, frame.frame());
+  express.run();
+  if (shortcut == nullptr) return;
+  const auto outcome = [&](auto way) {
+    PERCH_CHECK(twin_.set_meters(forwarder.meters()));
+    Capture out;
+    way(out);
+    return std::pair(out.take(), save(twin_.meters()));
+  };
+  bool taken = false;
+  const auto by_shortcut = outcome([&](Capture& out) { taken = twin_.take(now, *shortcut, out); });
+  const auto expected = outcome([&](Capture& out) {
+    if (taken) std::ignore = twin_.on_frame(now, frame.frame(), out);
+  });
+  EXPECT_TRUE(by_shortcut == expected) << testing::PrintToString(frame.bytes);
+  shortcuts_taken += taken ? 1 : 0;
+}
+
 void Edge::receive(const Sent& frame) {
   using Kind = forwarding::Referral::Kind;
+  check_shortcut(frame);
   const forwarding::Referral referral = forwarder.on_frame(now, frame.frame(), out_);
   if (referral.kind == Kind::control) links.on_frame(now, frame.frame(), out_, *this);
   if (referral.kind == Kind::resolve) links.resolve(now, referral.circuit, referral.address);

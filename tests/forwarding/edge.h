@@ -50,6 +50,7 @@ class Edge : forwarding::LinkListener {
   std::map<IpAddress, Station> stations;
   std::vector<Sent> unanswered;  // sent during run_for()
   std::vector<bool> bfd_changes;
+  size_t shortcuts_taken = 0;
   routing::Table table;
   forwarding::Links links;
   forwarding::Forwarder forwarder;
@@ -61,10 +62,12 @@ class Edge : forwarding::LinkListener {
     bfd_changes.push_back(up);
   }
 
+  void check_shortcut(const Sent& frame);
   void receive(const Sent& frame);
   std::vector<Sent> settle();
   [[nodiscard]] std::optional<Sent> answer_of_station(const Sent& frame) const;
 
+  forwarding::Forwarder twin_;  // tries every frame both ways
   Capture out_;
 };
 

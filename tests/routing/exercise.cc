@@ -145,6 +145,14 @@ void Exercise::compare_lookups(const std::map<Prefix, Model::Decision>& best) {
                                      longest ? best.at(*longest).hops : std::vector<NextHop>()));
     });
   }
+  std::array<routing::Lookup, routing::kMostLookups> lookups;
+  for (routing::Lookup& one : lookups) one.destination = dice_.address(dice_.family());
+  on_all([&](Table& table) {
+    for (routing::Lookup& one : lookups) one.table = &table;
+    Table::lookup(lookups);
+    for (const routing::Lookup& one : lookups)
+      ASSERT_TRUE(std::ranges::equal(one.next_hops, table.lookup(one.destination)));
+  });
 }
 
 void Exercise::empty() {

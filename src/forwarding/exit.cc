@@ -1,0 +1,15 @@
+#include "forwarding/exit.h"
+
+namespace perch::forwarding {
+
+Ipv4Address choose_gateway(const Interfaces& interfaces, const Neighbours& neighbours, uint32_t flow) {
+  const std::vector<Ipv4Address>& gateways = interfaces.config().site.core.gateways;
+  const size_t first = pick(flow, gateways.size());
+  for (size_t step = 0, at = first; step < gateways.size(); ++step, at = (first + step) % gateways.size()) {
+    const Neighbour* gateway = neighbours.find(interfaces.core(), IpAddress::from(gateways[at]));
+    if (gateway != nullptr && gateway->resolved && !gateway->is_silent()) return gateways[at];
+  }
+  return gateways[first];
+}
+
+}  // namespace perch::forwarding

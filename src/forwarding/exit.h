@@ -1,0 +1,85 @@
+#pragma once
+
+// How a packet leaves, once its route is known. Both Passage and Express go by this.
+
+#include "forwarding/meters.h"
+#include "forwarding/neighbours.h"
+#include "routing/route.h"
+#include "wire/mpls.h"
+
+namespace perch::forwarding {
+
+struct Exit {
+  const Interface* interface = nullptr;
+  IpAddress neighbour;
+  const routing::NextHop* tunnel = nullptr;  // if to the backbone
+  uint32_t flow = 0;
+  const routing::NextHop* next_hop = nullptr;
+
+  [[nodiscard]] size_t overhead() const { return tunnel != nullptr ? wire::kMplsInUdpBytes : 0; }
+  [[nodiscard]] size_t mtu() const { return interface->mtu - overhead(); }
+};
+
+// Maps 32 bits of a hash onto [0, n).
+inline size_t pick(uint32_t hash, size_t n) { return hash * uint64_t{n} >> 32; }
+
+// The gateway of this flow, unless that is silent and another is not.
+Ipv4Address choose_gateway(const Interfaces& interfaces, const Neighbours& neighbours, uint32_t flow);
+
+// Who on the core circuit is handed the packets for another PE.
+inline std::optional<Ipv4Address> core_neighbour(const Interfaces& interfaces, const Neighbours& neighbours,
+                                                 Ipv4Address pe, uint32_t flow) {
+  if (interfaces.is_core_router(pe)) return pe;
+  const config::Core& core = interfaces.config().site.core;
+  if (!core.gateways.empty()) return choose_gateway(interfaces, neighbours, flow);
+  return core.subnet.contains(IpAddress::from(pe)) ? std::optional(pe) : std::nullopt;
+}
+
+// `hash` is of the packet's flow. Returns why there is no way.
+inline std::optional<Drop> choose_exit(const Interfaces& interfaces, const Neighbours& neighbours,
+                                       std::span<const routing::NextHop> next_hops,
+                                       const IpAddress& destination, uint64_t hash, Exit& exit) {
+  using Kind = routing::NextHop::Kind;
+  if (next_hops.empty()) return Drop::no_route;
+  const routing::NextHop& next = next_hops[pick(static_cast<uint32_t>(hash >> 32), next_hops.size())];
+  exit.next_hop = &next;
+  if (next.kind == Kind::discard) return Drop::blackhole;
+  if (next.kind == Kind::backbone) {
+    const auto flow = static_cast<uint32_t>(hash);
+    const auto neighbour = core_neighbour(interfaces, neighbours, next.address.v4(), flow);
+    if (!neighbour) return Drop::no_route;
+    exit.interface = &interfaces.core();
+    exit.neighbour.set(*neighbour);
+    exit.tunnel = &next;
+    exit.flow = flow;
+    return std::nullopt;
+  }
+  // The table may be a moment behind the config, and still name a circuit that is gone.
+  exit.interface = interfaces.find(next.circuit);
+  if (exit.interface == nullptr || exit.interface == &interfaces.core()) return Drop::no_route;
+  exit.neighbour = next.kind == Kind::connected ? destination : next.address;
+  exit.tunnel = nullptr;
+  return std::nullopt;
+}
+
+// Returns the room for an IP packet, behind whatever it needs in order to leave.
+inline MutableBytes add_packet(wire::FrameSink& out, const Interfaces& interfaces, Meters& meters,
+                               const Exit& exit, const wire::Hop& hop, Family family, size_t size) {
+  constexpr uint8_t kLabelTtl = 255;
+  meters.circuits[exit.interface->index].sent.count(wire::kEthernetHeaderBytes + exit.overhead() + size);
+  if (exit.tunnel == nullptr) return wire::add_ethernet_frame(out, hop, wire::ether_type(family), size);
+  Writer room(wire::add_ethernet_frame(out, hop, wire::EtherType::ipv4, wire::kMplsInUdpBytes + size));
+  // The customer's traffic class stays inside: it must not rank a packet above others' in the backbone.
+  const wire::MplsEntry entry{raw(exit.tunnel->label), kLabelTtl};
+  Writer headers(room.extend(wire::kMplsInUdpBytes));
+  wire::write_mpls_in_udp(headers, {interfaces.core_address(), exit.tunnel->address.v4(), exit.flow, entry},
+                          size);
+  return room.extend(size);
+}
+
+inline void copy_forwarded(Bytes packet, uint8_t ttl, MutableBytes room) {
+  std::memcpy(room.data(), packet.data(), room.size());
+  wire::set_ttl(room, ttl - 1);
+}
+
+}  // namespace perch::forwarding

@@ -1,0 +1,50 @@
+#pragma once
+
+// The short way for ordinary transit packets, a group at a time and of any customers.
+//
+// A packet reads its circuit, three or four nodes of the table, a next hop, another circuit and a neighbour.
+// With many customers few of those are in the cache, and each names the next, so a frame on its own waits
+// eight times over. Here each step is taken for the whole group before the next is, and the waits overlap.
+// That changes nothing, and yields a Shortcut for each frame. The frames are then sent in their order.
+//
+// A shortcut only ever forwards. Whatever would be dropped, answered, fragmented or kept waiting takes its
+// Passage from the start, and the outcome is the same by either way.
+
+#include "forwarding/exit.h"
+#include "routing/table.h"
+
+namespace perch::forwarding {
+
+class Forwarder;
+
+struct Shortcut {
+  const Forwarder* forwarder = nullptr;  // null if it has come to nothing
+  uint64_t state = 0;                    // Forwarder::state_; it is open no longer than that lasts
+  const Interface* in = nullptr;
+  Bytes packet;
+  uint64_t hash = 0;  // of its flow
+  Vni vni{};
+  uint16_t frame_bytes = 0;
+  Family family{};
+  uint8_t ttl = 0;
+  Exit exit;
+};
+
+class Express {
+ public:
+  static constexpr size_t kMostFrames = routing::kMostLookups;
+
+  // Null unless it is a transit packet. The shortcut is ready after run(), and lasts until the next add().
+  const Shortcut* add(const Forwarder& forwarder, const wire::Frame& frame);
+  void run();
+
+ private:
+  const Shortcut* add_transit(const Forwarder& forwarder, const wire::Frame& frame,
+                              const wire::IpPacket& packet);
+
+  std::array<Shortcut, kMostFrames> shortcuts_;
+  std::array<routing::Lookup, kMostFrames> lookups_;
+  size_t size_ = 0;
+};
+
+}  // namespace perch::forwarding
