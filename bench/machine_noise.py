@@ -3,7 +3,8 @@
 
 usage, on each of them: bench/machine_noise.py SECONDS ADDRESS,ADDRESS,...
 
-Each sends every other a datagram 20 times a second, and prints the silences of over 150 ms.
+Each sends a datagram 20 times a second to every address that it is given, and prints the silences of over 150 ms in what it
+gets. Among many machines, give each only its two neighbours: a silence that both of them note is its own.
 """
 
 import select

@@ -11,7 +11,6 @@ namespace {
 struct Arguments {
   std::string file;
   std::optional<uint64_t> seed;
-  std::optional<uint32_t> io_nodes;
   bool check = false;
   Options options;
   std::string lab;
@@ -25,8 +24,6 @@ CLI::App* add_command(CLI::App& app, const std::string& name, const std::string&
   CLI::App* command = app.add_subcommand(name, purpose)->footer("Example:\n  perch-lab " + example);
   command->add_option("file", arguments.file, "The scenario")->required();
   command->add_option("--seed", arguments.seed, "In place of the file's");
-  command->add_option("--io-nodes", arguments.io_nodes, "More than the file's, for machines that carry less")
-      ->check(CLI::Range(1, 200));
   command->add_flag("--check", arguments.check, "Only validate the file");
   return command;
 }
@@ -84,10 +81,6 @@ int dispatch(const std::string& command, const Arguments& arguments) {
   Result<Scenario> scenario = load_scenario(arguments.file);
   if (!scenario) return give_up(scenario.error(), kBadInput);
   scenario->seed = arguments.seed.value_or(scenario->seed);
-  if (arguments.io_nodes && *arguments.io_nodes < scenario->fleet.io_nodes)
-    return give_up(fail("--io-nodes cannot be fewer than the file's {}", scenario->fleet.io_nodes),
-                   kBadInput);
-  scenario->fleet.io_nodes = arguments.io_nodes.value_or(scenario->fleet.io_nodes);
   if (arguments.check) {
     say("{} is valid.", arguments.file);
     return kHeld;

@@ -218,8 +218,10 @@ class Tabulator {
   void add_rates(const Scope& scope, const Figures& figures, Report& report) const {
     std::set<uint32_t> sites;
     for (const CustomerIndex customer : members(scope)) sites.insert(plan_.customer(customer).name.site);
-    const Duration loaded = std::min(span(scope).until, history_.load_end) - span(scope).from;
-    const double site_seconds = to_seconds(loaded) * sites.size();
+    const Load& load = plan_.scenario().load;
+    const double loaded = load.full_seconds(std::min(span(scope).until, history_.load_end)) -
+                          load.full_seconds(span(scope).from);
+    const double site_seconds = loaded * sites.size();
     const auto rate = [&](uint64_t count) {
       return site_seconds > 0 ? std::llround(count / site_seconds) : 0;
     };

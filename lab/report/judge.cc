@@ -220,7 +220,7 @@ class Judge {
       return fault.kind <= Fault::Kind::pause &&
              std::ranges::count(fault.sides[0], Role::customers, &NodeName::role) > 0;
     });
-    const double seconds = to_seconds(history_.load_end);
+    const double seconds = plan_.scenario().load.full_seconds(history_.load_end);
     std::vector<double> packets(plan_.scenario().fleet.sites);
     if (senders_were_down || seconds * packets.size() < 1) return;
     for (const auto& [customer, figures] : evidence_.peers.customers)

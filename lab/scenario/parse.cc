@@ -82,7 +82,7 @@ Group parse_group(const Value& value, const Scenario& scenario) {
 
 Load parse_load(const Value& value) {
   const Fields fields(value, {"pps", "sizes", "framing", "customer_skew", "prefix_skew", "churn_per_s",
-                              "config_changes_per_s"});
+                              "config_changes_per_s", "ramp_s"});
   Load load;
   fields.read("pps", load.pps, 0, 1'000'000'000);
   if (const Value* sizes = fields.find("sizes"); sizes && sizes->text() != "imix") {
@@ -95,6 +95,9 @@ Load parse_load(const Value& value) {
   fields.read("prefix_skew", load.prefix_skew, 0, 100);
   fields.read("churn_per_s", load.churn_per_s, 0, 1e7);
   fields.read("config_changes_per_s", load.config_changes_per_s, 0, 1e4);
+  double ramp_s = 0;
+  fields.read("ramp_s", ramp_s, 0, 3600);
+  load.ramp = from_seconds(ramp_s);
   return load;
 }
 

@@ -79,6 +79,13 @@ struct Load {
   double prefix_skew = 0;
   double churn_per_s = 0;
   double config_changes_per_s = 0;
+  Duration ramp{};  // over which the packets rise from none to `pps`
+
+  // The time in which `pps` would offer as many packets as are offered from time 0 to `until`.
+  [[nodiscard]] double full_seconds(Duration until) const {
+    const double rising = to_seconds(std::min(until, ramp));
+    return to_seconds(until) - rising + (rising > 0 ? rising * rising / 2 / to_seconds(ramp) : 0);
+  }
 };
 
 // A limit on a report key such as "groups.quiet.packets_lost".

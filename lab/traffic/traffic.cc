@@ -27,7 +27,14 @@ Traffic::Traffic(const Plan& plan, uint32_t shard, const std::vector<Customer*>&
 
 void Traffic::set_load(Time now, double pps, Lottery customers) {
   lottery_ = std::move(customers);
-  pacer_.set_rate(now, lottery_.empty() ? 0 : pps);
+  pps_ = lottery_.empty() ? 0 : pps;
+  pacer_.set_rate(now, pps_ * ramped(now));
+}
+
+double Traffic::ramped(Time now) const {
+  constexpr double kLeast = 0.001;  // a pacer at zero would not wake
+  const Duration ramp = plan_.scenario().load.ramp;
+  return ramp > 0s ? std::clamp(to_seconds(recorder_.since_zero(now)) / to_seconds(ramp), kLeast, 1.0) : 1;
 }
 
 void Traffic::probe(Customer& customer, bool on) {
@@ -37,7 +44,7 @@ void Traffic::probe(Customer& customer, bool on) {
 }
 
 void Traffic::stop(Time now) {
-  pacer_.set_rate(now, 0);
+  pacer_.set_rate(now, pps_ = 0);
   probes_.clear();
 }
 
@@ -45,6 +52,7 @@ void Traffic::poll(Time now) {
   if (now < recorder_.zero()) return;
   if (now >= closed_at_ + kClosingInterval && ledger_.close(now, kMostClosed)) closed_at_ = now;
   send_probes(now);
+  pacer_.set_rate(now, pps_ * ramped(now));
   for (uint32_t due = pacer_.take(now, kMaxBurst, recorder_.lab().load_skipped); due > 0; --due) {
     Customer& customer = lottery_.draw(random_);
     const bool went_up = random_.chance(0.5) && send(now, customer, Direction::up, PacketKind::load);

@@ -38,6 +38,7 @@ class Traffic final : private Witness {
   [[nodiscard]] std::vector<Detour> detours_of(const SentPacket& packet, Exit taken) const override;
   [[nodiscard]] bool lapsed(const SentPacket& packet, Exit exit) const override;
 
+  [[nodiscard]] double ramped(Time now) const;
   void send_probes(Time now);
   bool send(Time now, Customer& customer, Direction direction, PacketKind kind);
   uint16_t draw_size();
@@ -48,6 +49,7 @@ class Traffic final : private Witness {
   Recorder& recorder_;
   Ledger ledger_;
   Random random_;
+  double pps_ = 0;
   Pacer pacer_;
   Lottery lottery_;
   std::deque<Probe> probes_;  // the one that is due first is in front

@@ -31,6 +31,13 @@ TEST(Peers, OfferTheLoadAndTheChurnAndSeeThemArrive) {
   EXPECT_EQ(total.worst_gap, 0s);
 }
 
+TEST(Peers, RaiseTheLoadEvenlyOverItsRamp) {
+  Rig rig("[{group: a, count: 2}]", "{pps: 4000, ramp_s: 2}");
+  rig.begin();
+  rig.run_for(3s);
+  EXPECT_NEAR(expect_faultless(rig).load_offered, 4000 + 4000, 150);
+}
+
 TEST(Peers, WorkWithEveryFeatureAtOnce) {
   Rig rig(
       "[{group: a, count: 3, routes: 3000, sessions: {min: 4, max: 12, skew: 1}, ipv6: 0.3, md5: 0.5, bfd: "
