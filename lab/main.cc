@@ -81,6 +81,7 @@ int dispatch(const std::string& command, const Arguments& arguments) {
   Result<Scenario> scenario = load_scenario(arguments.file);
   if (!scenario) return give_up(scenario.error(), kBadInput);
   scenario->seed = arguments.seed.value_or(scenario->seed);
+  if (arguments.options.linger_us != 0) scenario->thrift.linger = arguments.options.linger_us * 1us;
   if (arguments.check) {
     say("{} is valid.", arguments.file);
     return kHeld;

@@ -48,7 +48,7 @@ class Turn {
                  troupe.out},
         file_(troupe.out /
               fmt::format("machine-{}-{:08x}{}", troupe.index, runtime::random_bits() >> 32, kRecordEnding)) {
-    machine_.linger = options.linger_us * 1us;
+    machine_.linger = plan.scenario().thrift.linger;
   }
 
   Result<> lead() {

@@ -93,8 +93,7 @@ int stage(const Plan& plan, const Layout& layout, Venue venue, const Options& op
   const FleetSpec& fleet = layout.fleet();
   say("{}, seed {}: {}{} controllers, {} I/O nodes and {} hosts, {}.", plan.scenario().name,
       plan.scenario().seed, fleet.sites > 1 ? fmt::format("{} sites of ", fleet.sites) : "",
-      fleet.controllers, fleet.io_nodes, fleet.hosts,
-      venue.cores.pinned() ? "pinned to cores" : "not pinned");
+      fleet.controllers, fleet.io_nodes, fleet.hosts, venue.cores.describe());
   catch_interrupts();
   venue.cores.confine_lab();
   const FleetKeys keys = make_keys(fleet, options.insecure);
@@ -104,8 +103,8 @@ int stage(const Plan& plan, const Layout& layout, Venue venue, const Options& op
       print_nodes(layout, venue.block - kFirstSharedBlock, context);
     };
   }
-  const Machine machine{**workspace, std::move(venue.cores), logs, scratch, venue.separate_controllers,
-                        keys,        options.linger_us * 1us};
+  const Machine machine{**workspace, std::move(venue.cores),       logs, scratch, venue.separate_controllers,
+                        keys,        plan.scenario().thrift.linger};
   const Result<Evidence> evidence = perform(plan, layout, machine, performance);
   if (!evidence) return give_up(evidence.error());
 

@@ -12,6 +12,7 @@ namespace perch::lab {
 namespace {
 
 constexpr size_t kLeastCoresForTheLab = 2;
+constexpr size_t kMostForIoNodes = 4;  // one core in so many, if hosts must share the rest
 
 std::map<int, uint64_t> idle_ticks() {
   std::map<int, uint64_t> ticks;
@@ -46,9 +47,11 @@ Cores Cores::pin(const std::vector<NodeName>& nodes, uint32_t each) {
   Cores cores;
   std::vector<NodeName> carriers = nodes;
   std::erase_if(carriers, [](NodeName node) { return node.role == Role::controller; });
-  const size_t needed = carriers.size() * each;
   const size_t available = CPU_COUNT(&cores.shared_);
-  if (needed + kLeastCoresForTheLab > available) return cores;
+  const bool all_fit = carriers.size() * each + kLeastCoresForTheLab <= available;
+  if (!all_fit) std::erase_if(carriers, [](NodeName node) { return node.role == Role::host; });
+  const size_t needed = carriers.size() * each;
+  if (!all_fit && needed * kMostForIoNodes > available) return cores;
 
   std::vector<int> taken;
   for (const int core : idlest_first(cores.shared_)) {
@@ -70,6 +73,13 @@ Cores Cores::pin(const std::vector<NodeName>& nodes, uint32_t each) {
 const cpu_set_t& Cores::of(NodeName node) const {
   const auto found = own_.find(node);
   return found == own_.end() ? shared_ : found->second;
+}
+
+std::string_view Cores::describe() const {
+  if (own_.empty()) return "not pinned";
+  const bool hosts_too =
+      std::ranges::any_of(own_, [](const auto& entry) { return entry.first.role == Role::host; });
+  return hosts_too ? "pinned to cores" : "only the I/O nodes pinned to cores";
 }
 
 void Cores::confine_lab() const { ::sched_setaffinity(0, sizeof shared_, &shared_); }

@@ -16,10 +16,11 @@ class Cores {
   Cores();
 
   // Gives each host and I/O node `each` cores of its own, if the machine has enough: the idlest that no other
-  // lab has taken. Everything else keeps off them if half as many are left over.
+  // lab has taken. Failing that, the I/O nodes alone. Everything else keeps off them if half as many are left
+  // over.
   static Cores pin(const std::vector<NodeName>& nodes, uint32_t each);
 
-  [[nodiscard]] bool pinned() const { return !own_.empty(); }
+  [[nodiscard]] std::string_view describe() const;
   [[nodiscard]] const cpu_set_t& of(NodeName node) const;
 
   // For the calling thread, and those that it starts afterwards.

@@ -101,6 +101,15 @@ Load parse_load(const Value& value) {
   return load;
 }
 
+Thrift parse_thrift(const Value& value) {
+  const Fields fields(value, {"linger_us", "probe_ms"});
+  uint32_t linger_us = 0;
+  uint32_t probe_ms = Thrift{}.probe_interval / 1ms;
+  fields.read("linger_us", linger_us, 0, 5000);
+  fields.read("probe_ms", probe_ms, 1, 1000);
+  return {linger_us * 1us, probe_ms * 1ms};
+}
+
 void parse_expectations(const Value& value, bool at_least, Scenario& scenario) {
   for (const auto& [key, limit] : value.entries()) {
     if (!is_report_key(scenario, key)) limit.reject("the report has no such key");
@@ -109,7 +118,7 @@ void parse_expectations(const Value& value, bool at_least, Scenario& scenario) {
 }
 
 Scenario parse_document(const Value& document, const std::string& file_name) {
-  const Fields fields(document, {"name", "seed", "fleet", "customers", "bgp", "load", "steps", "run_s",
+  const Fields fields(document, {"name", "seed", "fleet", "customers", "bgp", "load", "lab", "steps", "run_s",
                                  "expect", "expect_at_least"});
   Scenario scenario{.name = std::filesystem::path(file_name).stem()};
   if (const Value* name = fields.find("name")) scenario.name = name->text();
@@ -122,6 +131,7 @@ Scenario parse_document(const Value& document, const std::string& file_name) {
     scenario.groups.push_back(parse_group(group, scenario));
   }
   if (const Value* load = fields.find("load")) scenario.load = parse_load(*load);
+  if (const Value* lab = fields.find("lab")) scenario.thrift = parse_thrift(*lab);
   if (const Value* steps = fields.find("steps")) parse_steps(*steps, scenario);
   if (const Value* run = fields.find("run_s")) scenario.run = run->seconds();
   if (const Value* limits = fields.find("expect")) parse_expectations(*limits, false, scenario);

@@ -88,6 +88,12 @@ struct Load {
   }
 };
 
+// For a run that must spare its machines.
+struct Thrift {
+  Duration linger{};              // `linger_us`, of the nodes and the lab; zero leaves each its default
+  Duration probe_interval = 3ms;  // `probe_ms`
+};
+
 // A limit on a report key such as "groups.quiet.packets_lost".
 struct Expectation {
   std::string key;
@@ -102,6 +108,7 @@ struct Scenario {
   std::vector<Group> groups;  // the key is `customers`
   uint16_t hold_s = 9;        // bgp.hold_s
   Load load;
+  Thrift thrift;            // the key is `lab`
   std::vector<Step> steps;  // in the order of the file, which numbers them
   Duration run{};
   std::vector<Expectation> expectations;

@@ -5,7 +5,6 @@
 namespace perch::lab {
 namespace {
 
-constexpr Duration kProbeInterval = 3ms;
 constexpr Duration kClosingInterval = 1ms;
 constexpr uint32_t kMaxBurst = 512;
 constexpr int kProbeAttempts = 4;
@@ -65,7 +64,8 @@ Time Traffic::next_deadline() const {
   Time deadline = pacer_.next_deadline();
   if (!probes_.empty()) {
     const Time last = probes_.front().last;
-    deadline = std::min(deadline, last == kNever ? recorder_.zero() : last + kProbeInterval);
+    deadline =
+        std::min(deadline, last == kNever ? recorder_.zero() : last + plan_.scenario().thrift.probe_interval);
   }
   return ledger_.in_flight() == 0 ? deadline : std::min(deadline, closed_at_ + 10 * kClosingInterval);
 }
@@ -74,7 +74,8 @@ Time Traffic::next_deadline() const {
 void Traffic::send_probes(Time now) {
   for (uint32_t sent = 0; sent < kMaxBurst && !probes_.empty(); ++sent) {
     const auto [customer, last] = probes_.front();
-    if (last != kNever && now < last + kProbeInterval - (sent == 0 ? 0us : kTick)) return;
+    if (last != kNever && now < last + plan_.scenario().thrift.probe_interval - (sent == 0 ? 0us : kTick))
+      return;
     probes_.pop_front();
     probes_.push_back({customer, now});
     if (!customer->in_service()) continue;

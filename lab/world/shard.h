@@ -25,6 +25,7 @@ class Shard {
   Time poll(Time now);
 
   [[nodiscard]] Progress progress() const;
+  [[nodiscard]] bool is_loading() const { return loading_; }
   void start_load(Time zero);
   void begin_window(Time from) { recorder_.begin_window(from); }
   void stop_load(Time now);

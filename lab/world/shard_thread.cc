@@ -81,6 +81,10 @@ void ShardThread::run(const std::stop_token& stop, Shard& shard) {
     if (linger_ > 0s && deadline > now) {
       deadline = std::max(deadline, woke + linger_);
       std::this_thread::sleep_for(woke + linger_ - runtime::monotonic_now());
+    } else if (shard.is_loading() && deadline <= now + kTick) {
+      // The kernel notes when packets arrive, so they can wait for the next burst. To be woken for each would
+      // cost their sender.
+      std::this_thread::sleep_for(deadline - runtime::monotonic_now());
     }
   }
 }

@@ -21,6 +21,13 @@ constexpr double kSharedGateDiscount = 0.9;
 // A favoured node is filled up to this much of the mean number of seats.
 constexpr double kFavouredShare = 1.2;
 
+// Each pair of owner and shadow costs a stream of journal batches, and the fewer the streams, the more
+// batches share a write. So an owner's small customers keep to this many hosts, enough to share its load if
+// it dies.
+constexpr int kShadowHosts = 8;
+constexpr int64_t kSmallBytes = 1 << 20;
+constexpr double kShadowSlack = 4;
+
 constexpr double kExcessiveShare = 1.15;
 constexpr int64_t kHarmlessLoad = 50'000;
 
@@ -117,7 +124,7 @@ class Search {
       Company company = vacancy_.company;
       company[vacancy_.seat] = &node->process();
       return std::tuple(rack_risk(company, fleet_), !is_familiar(*node, means), !is_favoured(*node, means),
-                        cost(*node, means));
+                        !is_partner(*node, means), cost(*node, means));
     };
     return std::ranges::min(fitting, {}, rank)->process();
   }
@@ -129,6 +136,7 @@ class Search {
     double arriving = 0;
     double load = 0;
     double seats = 0;
+    int partners = 0;  // that have shadows of the owner's
     double lightest = std::numeric_limits<double>::max();
   };
 
@@ -153,6 +161,11 @@ class Search {
             !LoadSpread::of(vacancy_.seat, fleet_).is_excessive(node.usage.load + customer_.load()));
   }
 
+  [[nodiscard]] bool is_partner(const Node& node, const Means& means) const {
+    return means.partners >= kShadowHosts && footprint_ < kSmallBytes && load_on(node) > 0 &&
+           seats_on(node) <= means.seats * kFavouredShare + kShadowSlack;
+  }
+
   [[nodiscard]] Means means_of(const std::vector<const Node*>& nodes) const {
     Means means;
     const auto count = static_cast<double>(nodes.size());
@@ -161,6 +174,7 @@ class Search {
       means.arriving += static_cast<double>(node->usage.arriving + footprint_) / count;
       means.load += (load_on(*node) + static_cast<double>(customer_.load())) / count;
       means.seats += seats_on(*node) / count;
+      if (vacancy_.seat == Seat::shadow && owner_ && load_on(*node) > 0) ++means.partners;
       means.lightest = std::min(means.lightest, load_on(*node));
     }
     return means;

@@ -27,13 +27,8 @@ class Host final : public node::Member {
       : Member(settings, proto::ROLE_HOST, network),
         channels_(settings.self.incarnation, network,
                   [this](runtime::StreamId stream) { on_channel_closed(stream); }),
-        surroundings_{fabric(),
-                      channels_,
-                      format(),
-                      settings.formats,
-                      Pacer(settings.copy_bytes_per_s),
-                      Pacer(settings.copy_bytes_per_s),
-                      Room(settings)} {}
+        surroundings_{fabric(),        channels_,       format(),      settings.formats,
+                      Pacer(settings), Pacer(settings), Room(settings)} {}
 
  private:
   void on_bundle(Time now, const node::Bundle& bundle) override;

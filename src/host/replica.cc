@@ -146,7 +146,8 @@ void Replica::write_journal(Time now, bool with_counters) {
   if (with_counters) counters_at_ = now + kCountersInterval;
   const Position position{tenure_.epoch(), holding_.journal().head().index + 1};
   Buffer inputs = holding_.sandbox()->take_journal(now, with_counters, host_.format);
-  const bool bulk = inputs.size() >= kBulkBytes;
+  // An ACK that comes of long work opens a window.
+  const bool bulk = std::exchange(has_worked_, false) || inputs.size() >= kBulkBytes;
   holding_.journal().append(now, position, std::move(inputs));
   const wire::Provenance batch{position, sandbox()->config().revision};
   if (!outbox_.on_written(now, batch) && !bulk) feed_.let_head_wait();
@@ -218,6 +219,7 @@ uint32_t Replica::work(Time now, uint32_t allowance) {
   if (!upload_due ||
       (!holding_.has_urgent_upload(now) && ++slices_since_upload_ <= (is_behind() ? kBatchesPerChunk : 1))) {
     if (has_own_work(now, allowance > 0)) {
+      has_worked_ = true;
       holding_.sandbox()->set_host_full(now, host_.room.is_full(now), outbox_.output());
       return holding_.sandbox()->work(now, allowance, outbox_.output());
     }

@@ -105,6 +105,7 @@ class Replica final : public ownership::Copy {
   Time announced_at_{};
   Time go_by_ = kNever;
   bool shut_down_ = false;
+  bool has_worked_ = false;  // since the last batch
   uint32_t slices_since_upload_ = 0;
 
   std::unique_ptr<sandbox::Counts> tallied_;  // while it is the owner

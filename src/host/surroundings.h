@@ -13,7 +13,7 @@ namespace perch::host {
 // small machine.
 class Pacer {
  public:
-  explicit Pacer(uint64_t bytes_per_s) : rate_{bytes_per_s, 2ms} {}
+  explicit Pacer(const node::Settings& settings) : rate_{settings.copy_bytes_per_s, 2ms + settings.linger} {}
 
   // When the copy that has just moved `bytes` may move more. Copies thus take turns.
   Time after(Time now, size_t bytes) {

@@ -175,7 +175,7 @@ Time Fabric::poll(Time now) {
       entry = links_.erase(entry);
       continue;
     }
-    if (stall > kQuickAnswer) {
+    if (stall > kQuickAnswer + linger_) {
       link.heard_at_ = std::min(now, link.heard_at_ + stall);
       if (tended_at_ < link.refusal_stands_at_) link.refusal_stands_at_ += stall;
     }

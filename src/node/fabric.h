@@ -79,6 +79,9 @@ class Fabric final : public ownership::Peers {
          std::shared_ptr<const security::Introducer> introducer);
   ~Fabric() override;
 
+  // Lateness up to this is the node's own choice, and does not excuse a peer's silence.
+  void set_linger(Duration linger) { linger_ = linger; }
+
   Watch watch(const ownership::Process& peer);
 
   // A certificate proves an address, and the leader's word ties a process to one. From then on no other node
@@ -159,6 +162,7 @@ class Fabric final : public ownership::Peers {
   absl::flat_hash_map<Endpoint, Link*> writing_;  // this round
   uint64_t round_ = 1;
   Time tended_at_{};
+  Duration linger_{};
   Time tend_at_{};
   Time promised_at_ = kNever;
   bool changed_ = false;

@@ -90,7 +90,9 @@ Member::Member(const Settings& settings, proto::Role role, runtime::Network& net
     : settings_(settings),
       network_(network),
       fabric_(settings.self, settings.bundle_bytes, network, settings.introducer),
-      controllers_(hello_of(settings, role), settings.controllers, network) {}
+      controllers_(hello_of(settings, role), settings.controllers, network) {
+  fabric_.set_linger(settings.linger);
+}
 
 void Member::on_datagrams(runtime::Socket socket, std::span<const Datagram> datagrams) {
   for (const Datagram& datagram : datagrams) {

@@ -22,7 +22,7 @@ constexpr uint64_t kWakeupToken = kPortToken + 3;
 constexpr std::array kSockets{Socket::fabric, Socket::outside};
 
 constexpr Duration kStreamSlice = 300us;
-constexpr int kRoundPerWork = 5;
+constexpr Duration kCostlyRound = 40us;
 constexpr Duration kPortSlice = 400us;
 constexpr Duration kStall = 5ms;
 constexpr Duration kCatchUpLimit = 10ms;
@@ -75,8 +75,8 @@ void EventLoop::run(Node& node) {
     const auto events = poller_.wait(wake_at - start);
     round_at_ = now();
     for (const epoll_event& event : events) dispatch(event, node);
-    streams_.deliver(node, now() + kStreamSlice);
-    if (now() - polled_at > kStall) catch_up(node);
+    streams_.deliver(node, now() + std::max(kStreamSlice, linger_ / 2));
+    if (now() - polled_at > kStall + linger_) catch_up(node);
 
     polled_at = now();
     deadline = node.poll();
@@ -88,15 +88,16 @@ void EventLoop::run(Node& node) {
 
 // To be woken costs a process and its waker more than forwarding several packets, and a round with few
 // packets sends bundles that are nearly empty. So while datagrams come thick and fast they are left to
-// gather, the longer the more the last round cost. A lone packet waits for nothing.
+// gather, and messages and timers with them, the longer the more the last round cost. A lone packet waits
+// for nothing, and nor does work that is left over.
 void EventLoop::linger(Time deadline) {
-  if (!std::exchange(has_read_, false)) return;
-  const bool dense = round_at_ - std::exchange(read_at_, round_at_) < 2 * linger_;
-  const bool drained = std::ranges::all_of(ports_, [](const auto& port) { return !port || port->drained(); });
-  if (!dense || !drained) return;
+  if (std::exchange(has_read_, false) && round_at_ - std::exchange(read_at_, round_at_) < 2 * linger_)
+    dense_until_ = round_at_ + 2 * linger_;
   const Time start = now();
-  const Time until = round_at_ + std::min(kRoundPerWork * (start - round_at_), linger_);
-  std::this_thread::sleep_for(std::min(deadline, until) - start);
+  const bool drained = std::ranges::all_of(ports_, [](const auto& port) { return !port || port->drained(); });
+  if (start >= dense_until_ || !drained || deadline <= start) return;
+  const Duration cost = std::min(start - round_at_, kCostlyRound);
+  std::this_thread::sleep_for(round_at_ + linger_ * cost.count() / kCostlyRound.count() - start);
 }
 
 void EventLoop::dispatch(const epoll_event& event, Node& node) {

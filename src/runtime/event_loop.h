@@ -35,7 +35,7 @@ class EventLoop final : public Network {
   // Makes all streams mutual TLS. Before run().
   void secure_streams(const security::Credentials& credentials) { streams_.secure(credentials); }
 
-  // Under load, datagrams may be left to gather for this long. Before run().
+  // Under load, datagrams may be left to gather for this long, and timers be as late. Before run().
   void set_linger(Duration longest) { linger_ = longest; }
 
   void run(Node& node);
@@ -84,6 +84,7 @@ class EventLoop final : public Network {
   Duration linger_{};
   Time round_at_{};
   Time read_at_{};  // when the last round began that read a datagram
+  Time dense_until_{};
   bool has_read_ = false;
   StreamSet streams_;
 

@@ -44,6 +44,16 @@ TEST(Placement, SpreadsTheShadowsOfOneHostOverAllTheOthers) {
   for (const auto& [host, count] : count_by(site.customers(), "shadow")) EXPECT_NEAR(count, 10, 1) << host;
 }
 
+TEST(Placement, KeepsTheShadowsOfAHostInALargeSiteToAFewOthers) {
+  TestSite site({.hosts = 24});
+  site.provision("branch", 720);
+  const Json customers = site.customers();
+  std::map<std::string, std::set<std::string>> partners;
+  for (const Json& customer : customers) partners[customer["owner"]].insert(customer["shadow"]);
+  for (const auto& [owner, shadows] : partners) EXPECT_NEAR(shadows.size(), 9, 1) << owner;
+  for (const auto& [host, count] : count_by(customers, "shadow")) EXPECT_NEAR(count, 30, 12) << host;
+}
+
 TEST(Placement, ADrainKeepsTheBusiestCustomersApart) {
   TestSite site({.hosts = 6});
   site.provision("quiet", 40);
