@@ -163,6 +163,16 @@ paths:
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Customers"}}}}
         default: *error
+  /v1/placements:
+    get:
+      summary: Where the customers are; cheap enough to follow closely
+      x-role: operator
+      parameters:
+        - {name: since, in: query, schema: *text, description: The `cursor` of the last answer}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Placements"}}}}
+        default: *error
+
   /v1/customers/{name}:
     parameters: [&name {name: name, in: path, required: true, schema: *text}]
     get:
@@ -630,6 +640,20 @@ components:
         move: {$ref: "#/components/schemas/Move"}
         problem: *text
         config: *config
+
+    Placements:
+      type: object
+      required: [cursor, whole, customers]
+      properties:
+        cursor: *text
+        whole: {type: boolean, description: "It lists every customer, not only those that have changed"}
+        customers:
+          type: array
+          items:
+            type: object
+            required: [name, state, protected, epoch, gate, owner, shadow, holders]
+            properties: {name: *text, state: *text, protected: *flag, epoch: *count, gate: *node, owner: *node,
+                         shadow: *node, holders: *names}
 
     Nodes:
       type: object

@@ -50,6 +50,7 @@ void Record::merge(const Record& other) {
   for (const auto& [customer, figures] : other.customers) customers[customer].merge(figures);
   windows.resize(std::max(windows.size(), other.windows.size()));
   for (size_t i = 0; i < other.windows.size(); ++i) windows[i].merge(other.windows[i]);
+  for (const auto& [key, figures] : other.site_windows) site_windows[key].merge(figures);
   flooding.merge(other.flooding);
   extend(losses, other.losses);
   extend(outages, other.outages);

@@ -117,7 +117,8 @@ struct LabFaults {
 struct Record {
   std::map<CustomerIndex, Figures> customers;  // for the whole run
   std::vector<Figures> windows;                // for all customers; the first begins at time 0
-  Figures flooding;                            // what befell customers while they flooded, and is in neither
+  std::map<std::pair<uint32_t, uint32_t>, Figures> site_windows;  // by window and site, if there are several
+  Figures flooding;  // what befell customers while they flooded, and is in neither
   std::vector<LossRun> losses;
   std::vector<Outage> outages;
   std::vector<Incident> incidents;

@@ -50,7 +50,7 @@ void Recorder::start(Time zero) {
 
 void Recorder::begin_window(Time from) {
   window_starts_.push_back(from);
-  record_.windows.emplace_back();
+  windows_.emplace_back(plan_.scenario().fleet.sites);
 }
 
 void Recorder::set_flooding(CustomerIndex customer, Time now, bool flooding) {
@@ -64,6 +64,13 @@ Record Recorder::take() {
   for (CustomerIndex customer = 0; customer < customers_.size(); ++customer) {
     if (customers_[customer]) record_.customers[customer] = std::move(customers_[customer]->figures);
     customers_[customer].reset();
+  }
+  for (const std::vector<Figures>& window : std::exchange(windows_, {})) {
+    Figures& all = record_.windows.emplace_back();
+    for (uint32_t site = 0; site < window.size(); ++site) {
+      all.merge(window[site]);
+      if (window.size() > 1) record_.site_windows[{record_.windows.size() - 1, site}] = window[site];
+    }
   }
   zero_ = kNever;
   window_starts_.clear();

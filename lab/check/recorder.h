@@ -32,8 +32,9 @@ class Recorder {
   template <class Change>
   void note_even_if_flooding(CustomerIndex customer, Time at, Change&& change) {
     if (at < zero_) return;
-    change(entry(customer).figures);
-    change(window_at(at));
+    Entry& its = entry(customer);
+    change(its.figures);
+    change(windows_[window_at(at)][its.site]);
   }
 
   // Counts it, and calls `evidence()` for its text if that is still worth keeping.
@@ -51,10 +52,11 @@ class Recorder {
   void end_outage(CustomerIndex customer, Time at);
 
   LabFaults& lab() { return record_.lab; }
-  [[nodiscard]] const std::vector<Figures>& windows() const { return record_.windows; }
+  [[nodiscard]] const std::vector<std::vector<Figures>>& windows() const { return windows_; }
 
  private:
   struct Entry {
+    uint32_t site = 0;
     Figures figures;
     std::vector<std::pair<Time, Time>> floods;
     std::array<std::optional<size_t>, 2> last_loss;  // by direction; these index the record's lists
@@ -64,19 +66,20 @@ class Recorder {
 
   Entry& entry(CustomerIndex customer) {
     if (!customers_[customer]) [[unlikely]]
-      customers_[customer] = std::make_unique<Entry>();
+      customers_[customer] = std::make_unique<Entry>(Entry{plan_.customer(customer).name.site});
     return *customers_[customer];
   }
-  Figures& window_at(Time at) {
+  [[nodiscard]] size_t window_at(Time at) const {
     size_t window = window_starts_.size() - 1;
     while (window > 0 && at < window_starts_[window]) --window;
-    return record_.windows[window];
+    return window;
   }
   bool count_incident(Incident::Kind kind, CustomerIndex customer, Time at, uint64_t count);
 
   const Plan& plan_;
   Time zero_ = kNever;
   std::vector<Time> window_starts_;
+  std::vector<std::vector<Figures>> windows_;  // each by site
   std::vector<std::unique_ptr<Entry>> customers_;
   Record record_;
 };

@@ -190,7 +190,7 @@ uint32_t Plan::idlest_for(const CustomerPlan& customer, const std::vector<double
 }
 
 bool Plan::serves(uint32_t shard, uint32_t site) const {
-  const auto members = std::span(customers_).subspan(site * customers_per_site(), customers_per_site());
+  const auto members = customers_in(site);
   return std::ranges::find(members, shard, &CustomerPlan::shard) != members.end();
 }
 

@@ -78,6 +78,9 @@ class Plan {
   [[nodiscard]] uint32_t shards() const { return shards_; }
   [[nodiscard]] const std::vector<CustomerPlan>& customers() const { return customers_; }
   [[nodiscard]] const CustomerPlan& customer(CustomerIndex index) const { return customers_[index]; }
+  [[nodiscard]] std::span<const CustomerPlan> customers_in(uint32_t site) const {
+    return std::span(customers_).subspan(site * customers_per_site(), customers_per_site());
+  }
   [[nodiscard]] CustomerIndex index_of(CustomerName name) const;
   [[nodiscard]] bool serves(uint32_t shard, uint32_t site) const;
   [[nodiscard]] uint32_t customers_per_site() const { return group_starts_.back(); }

@@ -70,8 +70,8 @@ Answer Api::insist(const Request& request, const std::function<bool()>& patient)
   }
 }
 
-Request post(std::string path, const Json& body) {
-  Request request{Request::Method::post, std::move(path), body.dump()};
+Request post_text(std::string path, std::string body) {
+  Request request{Request::Method::post, std::move(path), std::move(body)};
   request.timeout += kTimePerByte * request.body.size();
   return request;
 }

@@ -64,7 +64,8 @@ class Api {
 };
 
 // With time for the body's size.
-Request post(std::string path, const Json& body);
+Request post_text(std::string path, std::string body);
+inline Request post(std::string path, const Json& body) { return post_text(std::move(path), body.dump()); }
 
 // The API leaves out, or gives as null, what it does not know.
 template <class T>

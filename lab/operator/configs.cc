@@ -8,6 +8,19 @@ constexpr Duration kPatience = 30s;
 constexpr Duration kDoubtOutlastsFaultsBy = 5s;
 constexpr uint32_t kMostChangesInFlight = 16;  // in each site
 
+// Each is of one site, and fits one document.
+std::vector<std::span<const CustomerIndex>> batches_of(const Plan& plan,
+                                                       std::span<const CustomerIndex> rest) {
+  std::vector<std::span<const CustomerIndex>> batches;
+  const auto site_of = [&](size_t i) { return plan.customer(rest[i]).name.site; };
+  while (!rest.empty()) {
+    size_t count = 1;
+    while (count < std::min(rest.size(), kCustomersPerDocument) && site_of(count) == site_of(0)) ++count;
+    batches.push_back(std::exchange(rest, rest.subspan(count)).first(count));
+  }
+  return batches;
+}
+
 }  // namespace
 
 Configs::Configs(Desk& desk) : desk_(desk), added_(desk.scenario().groups.size()) {
@@ -36,24 +49,20 @@ size_t Configs::present() const {
   return select([](const CustomerPlan&, const State& state) { return state.present; }).size();
 }
 
-std::vector<std::pair<uint32_t, Json>> Configs::documents(const Customers& customers, bool held) const {
-  std::vector<std::pair<uint32_t, Json>> documents;
+// As text, since a tree of a fleet's configs would take gigabytes.
+Request Configs::document(std::string path, std::span<const CustomerIndex> customers, bool held) const {
+  std::vector<std::string> entries;
   for (const CustomerIndex customer : customers) {
-    const uint32_t site = desk_.plan.customer(customer).name.site;
-    if (documents.empty() || documents.back().first != site ||
-        documents.back().second["customers"].size() == kCustomersPerDocument) {
-      documents.emplace_back(site, Json::object());
-    }
     const ConfigVersion version = state_of(customer).version;
-    documents.back().second["customers"].push_back(
-        customer_config(desk_.plan, desk_.layout.underlay(), customer, version, held));
+    entries.push_back(customer_config(desk_.plan, desk_.layout.underlay(), customer, version, held).dump());
   }
-  return documents;
+  return post_text(std::move(path), fmt::format(R"({{"customers":[{}]}})", fmt::join(entries, ",")));
 }
 
 Result<> Configs::apply(const Customers& customers, bool held) {
-  for (const auto& [site, document] : documents(customers, held)) {
-    const Answer answer = desk_.apis[site].insist(post("/v1/apply", document), patience_for(kPatience));
+  for (const auto batch : batches_of(desk_.plan, customers)) {
+    Api& api = desk_.apis[desk_.plan.customer(batch.front()).name.site];
+    const Answer answer = api.insist(document("/v1/apply", batch, held), patience_for(kPatience));
     if (!answer.ok()) return fail("the config was not accepted: {}", answer.problem);
   }
   return Ok{};
@@ -91,7 +100,7 @@ void Configs::change_in_turn(uint32_t site) {
     if (const std::optional<CustomerIndex> customer = take_due_change(site)) {
       change(*customer);
     } else {
-      std::this_thread::sleep_for(10ms);
+      std::this_thread::sleep_for(40ms);
     }
   }
 }
@@ -122,9 +131,9 @@ std::optional<CustomerIndex> Configs::take_due_change(uint32_t site) {
 void Configs::change(CustomerIndex customer) {
   const ConfigVersion version = state_of(customer).version;
   desk_.give(cue::ConfigChanged{customer, version, false});
-  const auto [site, document] = documents({customer}, false).front();
+  Api& api = desk_.apis[desk_.plan.customer(customer).name.site];
   const Answer answer =
-      desk_.apis[site].insist(post("/v1/apply", document), [&] { return !desk_.load_ended; });
+      api.insist(document("/v1/apply", {&customer, 1}, false), [&] { return !desk_.load_ended; });
   if (answer.ok()) desk_.give(cue::ConfigChanged{customer, version, true});
 
   const std::lock_guard lock(mutex_);
@@ -182,20 +191,21 @@ Result<> Configs::remove(const Customers& customers) {
   return Ok{};
 }
 
-Result<Customers> Configs::not_stored() {
-  const Customers settled =
-      select([](const CustomerPlan&, const State& state) { return state.present && !state.unsure; });
-  std::set<std::pair<uint32_t, std::string>> differing;
-  for (const auto& [site, document] : documents(settled, false)) {
+Result<Customers> Configs::not_stored(uint32_t site) {
+  const Customers settled = select([&](const CustomerPlan& customer, const State& state) {
+    return customer.name.site == site && state.present && !state.unsure;
+  });
+  std::set<std::string> differing;
+  for (const auto batch : batches_of(desk_.plan, settled)) {
     const Answer answer =
-        desk_.apis[site].insist(post("/v1/apply?dry_run=true", document), patience_for(10s));
+        desk_.apis[site].insist(document("/v1/apply?dry_run=true", batch, false), patience_for(10s));
     if (!answer.ok()) return fail("{}", answer.problem);
     for (const char* key : {"created", "changed"}) {
-      for (const Json& name : list(answer.body, key)) differing.emplace(site, name.get<std::string>());
+      for (const Json& name : list(answer.body, key)) differing.insert(name.get<std::string>());
     }
   }
   return select([&](const CustomerPlan& customer, const State&) {
-    return differing.contains({customer.name.site, customer.local_name});
+    return customer.name.site == site && differing.contains(customer.local_name);
   });
 }
 

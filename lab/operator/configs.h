@@ -30,7 +30,7 @@ class Configs {
   [[nodiscard]] size_t present() const;
 
   // Those whose last acknowledged change is not what the controllers now hold.
-  Result<Customers> not_stored();
+  Result<Customers> not_stored(uint32_t site);
 
  private:
   struct State {
@@ -50,7 +50,7 @@ class Configs {
 
   [[nodiscard]] State state_of(CustomerIndex customer) const;
   [[nodiscard]] Customers select(const Wanted& wanted) const;
-  [[nodiscard]] std::vector<std::pair<uint32_t, Json>> documents(const Customers& customers, bool held) const;
+  [[nodiscard]] Request document(std::string path, std::span<const CustomerIndex> customers, bool held) const;
   Result<> apply(const Customers& customers, bool held);
   void change_in_turn(uint32_t site);
   std::optional<CustomerIndex> take_due_change(uint32_t site);

@@ -23,7 +23,7 @@ void Desk::give(const Cue& cue) { stage.give(cue, runtime::monotonic_now()); }
 
 uint32_t Desk::begin_step(uint32_t step, const std::vector<Nodes>& sides) {
   const std::lock_guard in_order(window_mutex_);
-  const MoveTotals totals = observer.totals();
+  const auto totals = observer.totals();
   std::unique_lock lock(mutex_);
   const Duration lead = fault_of(scenario().steps[step].action, sides) ? kInFlight : Duration{};
   const Duration from = std::max(clock.now() - lead, windows_.empty() ? Duration{} : windows_.back());
@@ -110,7 +110,7 @@ bool Desk::is_drained(NodeName node) const {
 
 void Desk::write_to(History& history) const {
   observer.write_to(history);
-  const MoveTotals last = observer.totals();
+  const auto last = observer.totals();
   const std::lock_guard lock(mutex_);
   history.faults = faults_;
   history.windows.insert(history.windows.end(), windows_.begin(), windows_.end());

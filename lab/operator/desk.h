@@ -54,7 +54,7 @@ class Desk {
 
   mutable std::mutex mutex_;
   std::vector<Duration> windows_;
-  std::vector<MoveTotals> totals_;
+  std::vector<std::vector<MoveTotals>> totals_;
   std::vector<Fault> faults_;
   Duration last_fault_ends_{};
   std::set<NodeName> drained_;

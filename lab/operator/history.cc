@@ -36,6 +36,23 @@ bool Fault::names(NodeName node) const {
   return std::ranges::any_of(sides, [&](const Nodes& side) { return has(side, node); });
 }
 
+bool Fault::reaches(uint32_t site) const {
+  const auto sides_met = std::ranges::count_if(
+      sides, [&](const Nodes& side) { return std::ranges::find(side, site, &NodeName::site) != side.end(); });
+  return sides_met >= (kind == Kind::partition ? 2 : 1);
+}
+
+MoveTotals sum_of(const std::vector<MoveTotals>& by_site, std::optional<uint32_t> site) {
+  MoveTotals sum;
+  for (uint32_t number = 0; number < by_site.size(); ++number) {
+    if (site.value_or(number) != number) continue;
+    sum.moves += by_site[number].moves;
+    sum.moves_failed += by_site[number].moves_failed;
+    sum.bytes_copied += by_site[number].bytes_copied;
+  }
+  return sum;
+}
+
 Harm Fault::harm(uint32_t site, const Placement& placement) const {
   Nodes members = placement.holders;
   std::erase(members, placement.shadow);

@@ -58,6 +58,7 @@ struct Fault {
   Span span;
 
   [[nodiscard]] bool names(NodeName node) const;
+  [[nodiscard]] bool reaches(uint32_t site) const;  // false if it can harm nobody there
   [[nodiscard]] Harm harm(uint32_t site, const Placement& placement) const;
 };
 
@@ -70,9 +71,14 @@ struct MoveTotals {
   uint64_t bytes_copied = 0;
 };
 
+// Of one site, or of all.
+MoveTotals sum_of(const std::vector<MoveTotals>& by_site, std::optional<uint32_t> site = std::nullopt);
+
+// In one site.
 struct DrainLog {
   Span span;
   Customers customers;
+  Nodes nodes;
 };
 
 struct StepLog {
@@ -86,6 +92,7 @@ struct StepLog {
   std::vector<Nodes> sides;        // what its selectors stood for
   Customers touched;
   std::vector<DrainLog> drains;
+  std::vector<Duration> patched_in;  // by site, for a patch_all
 };
 
 // Before time 0.
@@ -108,7 +115,7 @@ struct History {
   std::vector<StepLog> steps;
   std::vector<Fault> faults;
   std::vector<Duration> windows;                 // when each began
-  std::vector<MoveTotals> totals;                // at each of those moments, and at the end
+  std::vector<std::vector<MoveTotals>> totals;   // at each of those moments and at the end, by site
   std::vector<std::vector<Sighting>> sightings;  // by customer; one for each change
   std::vector<std::vector<Span>> moving;         // by customer; when the API listed a move of it
   std::vector<std::vector<Span>> unanswered;     // by site; when its API did not say where the customers were

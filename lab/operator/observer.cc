@@ -8,6 +8,7 @@ namespace {
 constexpr Duration kCustomersInterval = 100ms;
 constexpr Duration kLongestInterval = 1s;
 constexpr Duration kMovesInterval = 20ms;
+constexpr Duration kMovesIntervalPerSite = 5ms;  // one core may have to watch them all
 constexpr Duration kEagerInterval = 1ms;
 
 // Sightings of a move that are closer than this are of the same one.
@@ -51,7 +52,7 @@ Observer::Observer(const Plan& plan, std::deque<Api>& apis, const Clock& clock)
 void Observer::watch_customers(uint32_t site, const std::stop_token& stop) {
   while (!stop.stop_requested()) {
     const Time began = runtime::monotonic_now();
-    find_leader(site);
+    if (!leader(site)) find_leader(site);
     // Watching a large site must not take more than a tenth of its leader's time.
     const Duration rest = refresh(site) ? (runtime::monotonic_now() - began) * 9 : Duration{};
     std::this_thread::sleep_for(std::clamp(rest, kCustomersInterval, kLongestInterval));
@@ -67,34 +68,34 @@ void Observer::find_leader(uint32_t site) {
   sites_[site].leader = leader;
 }
 
-bool Observer::refresh(uint32_t site) {
-  const Time asked = runtime::monotonic_now();
-  const Answer answer = apis_[site].get("/v1/customers");
-  if (!answer.ok()) {
-    const std::lock_guard lock(mutex_);
-    std::vector<Span>& spans = sites_[site].unanswered;
-    if (spans.empty() || spans.back().until != Span{}.until) spans.push_back({sites_[site].answered});
-    return false;
-  }
-  absl::flat_hash_map<CustomerIndex, Placement> seen;
+bool Observer::refresh(uint32_t number) {
+  Site& site = sites_[number];
+  const std::lock_guard in_turn(site.cursor_mutex);
+  const Answer answer = apis_[number].get("/v1/placements?since=" + site.cursor);
+  const bool whole = field<bool>(answer.body, "whole");
+  if (whole || !answer.ok()) find_leader(number);  // it may be another now
+  if (answer.ok()) site.cursor = field<std::string>(answer.body, "cursor");
+
+  std::map<CustomerIndex, std::optional<Placement>> news;
+  for (const CustomerPlan& customer :
+       plan_.customers_in(number).first(whole ? plan_.customers_per_site() : 0))
+    news[customer.index] = std::nullopt;
   for (const Json& customer : list(answer.body, "customers")) {
-    if (const auto index = index_of(site, field<std::string>(customer, "name"))) {
-      seen[*index] = placement_of(customer, site);
-    }
+    if (const auto index = index_of(number, field<std::string>(customer, "name")))
+      news[*index] = placement_of(customer, number);
   }
 
   const std::lock_guard lock(mutex_);
-  if (asked < sites_[site].customers_asked) return true;  // overtaken by another thread
-  sites_[site].customers_asked = asked;
-  sites_[site].answered = clock_.now();
-  if (std::vector<Span>& spans = sites_[site].unanswered; !spans.empty())
-    spans.back().until = std::min(spans.back().until, clock_.now());
-  for (const CustomerPlan& customer : plan_.customers()) {
-    if (customer.name.site != site) continue;
-    const auto found = seen.find(customer.index);
-    note_placement(customer.index, found == seen.end() ? std::nullopt : std::optional(found->second));
-  }
-  return true;
+  for (const auto& [customer, placement] : news) note_placement(customer, placement);
+  site.note_answer(clock_.now(), answer.ok());
+  return answer.ok();
+}
+
+void Observer::Site::note_answer(Duration now, bool came) {
+  const bool was_silent = !unanswered.empty() && unanswered.back().until == Span{}.until;
+  if (!came && !was_silent) unanswered.push_back({answered});
+  if (came && was_silent) unanswered.back().until = now;
+  if (came) answered = now;
 }
 
 void Observer::note_placement(CustomerIndex customer, const std::optional<Placement>& placement) {
@@ -105,11 +106,12 @@ void Observer::note_placement(CustomerIndex customer, const std::optional<Placem
 }
 
 void Observer::watch_moves(uint32_t site, const std::stop_token& stop) {
+  const Duration interval = std::max<Duration>(kMovesInterval, kMovesIntervalPerSite * sites_.size());
   while (!stop.stop_requested()) {
     const Duration asked = clock_.now();
     const Answer answer = apis_[site].ask({.path = "/v1/moves", .timeout = 1s});
     if (answer.ok()) note_moves(site, answer.body, {asked, clock_.now()});
-    std::this_thread::sleep_for(eager_ > 0 && answer.ok() ? kEagerInterval : kMovesInterval);
+    std::this_thread::sleep_for(eager_ > 0 && answer.ok() ? kEagerInterval : interval);
   }
 }
 
@@ -149,12 +151,16 @@ std::optional<Placement> Observer::placement(CustomerIndex customer) const {
   return sightings_[customer].back().placement;
 }
 
-Customers Observer::find(const std::function<bool(uint32_t, const Placement&)>& wanted) const {
-  const std::lock_guard lock(mutex_);
+Customers Observer::find(const std::function<bool(uint32_t, const Placement&)>& wanted,
+                         const std::function<bool(uint32_t)>& in_site) const {
   Customers found;
-  for (const CustomerPlan& customer : plan_.customers()) {
-    const std::optional<Placement>& placement = sightings_[customer.index].back().placement;
-    if (placement && wanted(customer.name.site, *placement)) found.push_back(customer.index);
+  for (uint32_t site = 0; site < sites_.size(); ++site) {
+    if (in_site && !in_site(site)) continue;
+    const std::lock_guard lock(mutex_);
+    for (const CustomerPlan& customer : plan_.customers_in(site)) {
+      const std::optional<Placement>& placement = sightings_[customer.index].back().placement;
+      if (placement && wanted(site, *placement)) found.push_back(customer.index);
+    }
   }
   return found;
 }
@@ -168,15 +174,11 @@ Customers Observer::moving_since(Duration moment) const {
   return found;
 }
 
-MoveTotals Observer::totals() const {
+std::vector<MoveTotals> Observer::totals() const {
   const std::lock_guard lock(mutex_);
-  MoveTotals sum;
-  for (const Site& site : sites_) {
-    sum.moves += site.totals.moves;
-    sum.moves_failed += site.totals.moves_failed;
-    sum.bytes_copied += site.totals.bytes_copied;
-  }
-  return sum;
+  std::vector<MoveTotals> totals;
+  for (const Site& site : sites_) totals.push_back(site.totals);
+  return totals;
 }
 
 std::optional<Duration> Observer::last_seen(When phase, std::optional<uint32_t> site) const {

@@ -19,9 +19,10 @@ class Observer {
 
   [[nodiscard]] std::optional<NodeName> leader(uint32_t site) const;
   [[nodiscard]] std::optional<Placement> placement(CustomerIndex customer) const;
-  [[nodiscard]] Customers find(const std::function<bool(uint32_t site, const Placement&)>& wanted) const;
+  [[nodiscard]] Customers find(const std::function<bool(uint32_t site, const Placement&)>& wanted,
+                               const std::function<bool(uint32_t site)>& in_site = {}) const;
   [[nodiscard]] Customers moving_since(Duration moment) const;
-  [[nodiscard]] MoveTotals totals() const;
+  [[nodiscard]] std::vector<MoveTotals> totals() const;  // by site
 
   // When a move was last seen in that phase, by a request that was made then.
   [[nodiscard]] std::optional<Duration> last_seen(When phase, std::optional<uint32_t> site) const;
@@ -38,9 +39,12 @@ class Observer {
     std::optional<NodeName> leader;
     MoveTotals totals;
     std::map<When, Duration> phase_seen;
-    Time customers_asked{};
     Duration answered{};
     std::vector<Span> unanswered;
+    std::mutex cursor_mutex;  // held through a request, since each answer builds on the last
+    std::string cursor;
+
+    void note_answer(Duration now, bool came);
   };
 
   void watch_customers(uint32_t site, const std::stop_token& stop);

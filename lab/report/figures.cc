@@ -13,11 +13,23 @@ double seconds(Duration span) { return rounded(to_seconds(span)); }
 double millis(Duration span) { return rounded(to_millis(span)); }
 double micros(Duration span) { return std::round(to_millis(span) * 1000); }
 
-// Some of the customers for the whole run, or all of them for one step.
+Report names_of(const Nodes& nodes) {
+  Report names = Report::array();
+  for (const NodeName node : nodes) names.push_back(to_string(node));
+  return names;
+}
+
+// Some of the customers for the whole run, or all of them, or a site's, for one step.
 struct Scope {
   std::function<bool(const CustomerPlan&)> has = [](const CustomerPlan&) { return true; };
   std::optional<uint32_t> step;
   bool splits_groups = false;
+  std::optional<uint32_t> site;  // if it is just that
+
+  static Scope of_site(uint32_t site, std::optional<uint32_t> step) {
+    return {[=](const CustomerPlan& customer) { return customer.name.site == site; }, step, false, site};
+  }
+  [[nodiscard]] bool has_node(NodeName node) const { return site.value_or(node.site) == node.site; }
 };
 
 class Tabulator {
@@ -27,7 +39,7 @@ class Tabulator {
 
   Report whole() const {
     Report report = of({});
-    report["median_stall_ms"] = millis(median_stall());
+    report["median_stall_ms"] = millis(median_stall({}));
     report["steps"] = Report::array();
     for (uint32_t step = 0; step < history_.steps.size(); ++step) report["steps"].push_back(of_step(step));
 
@@ -45,16 +57,34 @@ class Tabulator {
                                },
                                std::nullopt, true});
 
-    for (uint32_t site = 0; site < sites() && sites() > 1; ++site) {
-      report["sites"].push_back(of({[=](const CustomerPlan& c) { return c.name.site == site; }}));
-    }
-    if (sites() > 1) take_worst_site(report);
+    add_sites(std::nullopt, report);
     report["lab"] = of_lab();
     return report;
   }
 
  private:
   [[nodiscard]] uint32_t sites() const { return plan_.scenario().fleet.sites; }
+
+  void add_sites(std::optional<uint32_t> step, Report& report) const {
+    if (sites() == 1) return;
+    for (uint32_t site = 0; site < sites(); ++site) {
+      const Scope scope = Scope::of_site(site, step);
+      report["sites"].push_back(of(scope));
+      if (!step) report["sites"].back()["median_stall_ms"] = millis(median_stall(scope));
+    }
+    take_worst_site(report);
+  }
+
+  static Report drains_of(const StepLog& log) {
+    Report drains = Report::array();
+    for (const DrainLog& drain : log.drains) {
+      drains.push_back({{"nodes", names_of(drain.nodes)},
+                        {"at_s", seconds(drain.span.from)},
+                        {"drain_s", seconds(drain.span.length())},
+                        {"customers", drain.customers.size()}});
+    }
+    return drains;
+  }
 
   static void take_worst_site(Report& report) {
     for (const Report& site : Report(report["sites"])) {
@@ -90,11 +120,11 @@ class Tabulator {
                   {"reason", log.reason},
                   {"at_s", seconds(log.span.from)},
                   {"took_s", log.outcome == StepLog::Outcome::not_reached ? 0 : seconds(log.span.length())},
-                  {"nodes", Report::array()},
+                  {"nodes", names_of(log.sides.empty() ? Nodes{} : log.sides[0])},
                   {"customers_touched", log.touched.size()}};
-    for (const NodeName node : log.sides.empty() ? Nodes{} : log.sides[0])
-      report["nodes"].push_back(to_string(node));
     report.update(of({.step = step}));
+    if (!log.drains.empty()) report["drains"] = drains_of(log);
+    add_sites(step, report);
     return report;
   }
 
@@ -125,7 +155,10 @@ class Tabulator {
     Figures figures;
     if (scope.step) {
       const auto [first, end] = windows(scope);
-      return first < std::min(end, evidence_.peers.windows.size()) ? evidence_.peers.windows[first] : figures;
+      if (first >= std::min(end, evidence_.peers.windows.size())) return figures;
+      if (!scope.site) return evidence_.peers.windows[first];
+      const auto found = evidence_.peers.site_windows.find({first, *scope.site});
+      return found == evidence_.peers.site_windows.end() ? figures : found->second;
     }
     for (const auto& [customer, its] : evidence_.peers.customers) {
       if (scope.has(plan_.customer(customer))) figures.merge(its);
@@ -143,10 +176,11 @@ class Tabulator {
   }
 
   // The longest stall of the median customer, of those that were probed.
-  [[nodiscard]] Duration median_stall() const {
+  [[nodiscard]] Duration median_stall(const Scope& scope) const {
     std::vector<Duration> stalls;
     for (const auto& [index, figures] : evidence_.peers.customers) {
-      if (figures.probe_interval.max > Duration{}) stalls.push_back(figures.worst_stall);
+      if (figures.probe_interval.max > Duration{} && scope.has(plan_.customer(index)))
+        stalls.push_back(figures.worst_stall);
     }
     std::ranges::sort(stalls);
     return stalls.empty() ? Duration{} : stalls[stalls.size() / 2];
@@ -171,11 +205,12 @@ class Tabulator {
       const StepLog& log = history_.steps[step];
       if (scope.step.value_or(step) != step || !log.window) continue;
       if (std::holds_alternative<step::PatchAll>(plan_.scenario().steps[step].action)) {
-        patch = std::max(patch, log.span.length());
+        patch = std::max(patch, scope.site ? log.patched_in.at(*scope.site) : log.span.length());
       }
       for (const DrainLog& one : log.drains) {
         const auto has = [&](CustomerIndex customer) { return scope.has(plan_.customer(customer)); };
-        if (one.customers.empty() || std::ranges::any_of(one.customers, has))
+        if (one.customers.empty() ? scope.has_node(one.nodes.front())
+                                  : std::ranges::any_of(one.customers, has))
           drain = std::max(drain, one.span.length());
       }
     }
@@ -252,16 +287,17 @@ class Tabulator {
     report["config_delay_max_ms"] = millis(figures.config_delay_max);
   }
 
-  // The API's totals are for all customers; for fewer, only the moves can be counted from where they were
-  // seen.
+  // The API's totals are for whole sites; for fewer customers, only the moves can be counted from where they
+  // were seen.
   void add_moves(const Scope& scope, Report& report) const {
     const auto [first, end] = windows(scope);
-    const MoveTotals& before = history_.totals[first];
-    const MoveTotals& after = history_.totals[end];
+    const MoveTotals before = sum_of(history_.totals[first], scope.site);
+    const MoveTotals after = sum_of(history_.totals[end], scope.site);
     const Customers customers = members(scope);
     uint64_t seen = 0;
     for (const CustomerIndex customer : customers) seen += stories_[customer].relocations;
-    report["moves"] = customers.size() == plan_.customers().size() ? after.moves - before.moves : seen;
+    report["moves"] =
+        scope.site || customers.size() == plan_.customers().size() ? after.moves - before.moves : seen;
     report["moves_failed"] = after.moves_failed - before.moves_failed;
     report["bytes_copied"] = after.bytes_copied - before.bytes_copied;
   }
@@ -274,7 +310,7 @@ class Tabulator {
     }
     double growth = 0;
     for (const NodeRecord& node : evidence_.nodes) {
-      if (node.node.role != Role::host || node.usage.empty()) continue;
+      if (node.node.role != Role::host || node.usage.empty() || !scope.has_node(node.node)) continue;
       growth += static_cast<double>(node.usage[0].resident_bytes) - static_cast<double>(node.empty_bytes);
     }
     report["customers"] = customers.size();
@@ -283,21 +319,29 @@ class Tabulator {
     report["start_resets"] = history_.cold_start.resets;
     report["start_hold_expiries"] = history_.cold_start.hold_expiries;
     report["routes_total"] = customers.size() == plan_.customers().size() ? history_.routes_total : planned;
-    report["bytes_per_route"] = history_.routes_total == 0 ? 0 : rounded(growth / history_.routes_total);
+    const uint64_t routes = scope.site ? planned : history_.routes_total;
+    report["bytes_per_route"] = routes == 0 ? 0 : rounded(growth / routes);
   }
 
   void add_usage(const Scope& scope, Report& report) const {
     const auto [first, end] = windows(scope);
     for (const Role role : {Role::controller, Role::io, Role::host}) {
       Duration cpu{};
+      std::map<NodeName, Duration> by_node;
+      Duration busiest{};
       uint64_t peak = 0;
       for (const NodeRecord& node : evidence_.nodes) {
-        if (node.node.role != role || node.usage.empty()) continue;
+        if (node.node.role != role || node.usage.empty() || !scope.has_node(node.node)) continue;
         const Usage& after = node.usage[std::min(end, node.usage.size() - 1)];
-        cpu += after.cpu - node.usage[std::min(first, node.usage.size() - 1)].cpu;
+        const Duration used = after.cpu - node.usage[std::min(first, node.usage.size() - 1)].cpu;
+        cpu += used;
+        busiest = std::max(busiest, by_node[node.node] += used);
         peak = std::max(peak, after.peak_bytes);
       }
       report["cpu_s"][std::string(to_string(role))] = seconds(cpu);
+      const double length = to_seconds(span(scope).length());
+      report["busiest_cores"][std::string(to_string(role))] =
+          length > 0 ? rounded(to_seconds(busiest) / length) : 0;
       report["peak_mb"][std::string(to_string(role))] = rounded(peak / 1048576.0);
     }
   }

@@ -106,9 +106,10 @@ class Teller {
   }
 
   // A session may outlive what broke it by up to its hold time.
-  [[nodiscard]] Duration end_of_trouble(Duration from, std::vector<Span> spans, bool protection_too) const {
-    const std::vector<Span> more = unwell(protection_too);
-    spans.insert(spans.end(), more.begin(), more.end());
+  [[nodiscard]] Duration end_of_trouble(Duration from, const std::vector<Span>& exposed,
+                                        bool protection_too) const {
+    std::vector<Span> spans = unwell(protection_too);
+    spans.insert(spans.end(), exposed.begin(), exposed.end());
     const Duration end = end_of_chain(from, spans);
     for (const Span outage : outages_) {
       if (Span{end, end + std::chrono::seconds(customer_.hold_s)}.holds(outage.from) &&
@@ -137,6 +138,7 @@ class Teller {
 
   void find_blow(uint32_t number) {
     const Fault& fault = history_.faults[number];
+    if (!fault.reaches(customer_.name.site)) return;
     const std::vector<Span> exposed = exposure(fault, Harm::backup);
     if (exposed.empty()) return;
     const Duration recovered = fault.kind == Fault::Kind::loss
@@ -145,7 +147,7 @@ class Teller {
     story_.recoveries[number] = recovered - fault.span.from;
 
     // In a move the shadow may be about to become the owner.
-    const std::vector<Span> hit = was_moving(fault.span.from) ? exposed : exposure(fault, Harm::service);
+    const std::vector<Span> hit = exposure(fault, was_moving(fault.span.from) ? Harm::backup : Harm::service);
     if (hit.empty()) return;
     const Duration from = hit.front().from;
     story_.excuses.push_back(

@@ -10,7 +10,7 @@ namespace {
 
 bool is_figure(std::string_view key) {
   for (const Role role : {Role::controller, Role::io, Role::host}) {
-    for (const std::string_view by_role : {"cpu_s", "peak_mb"}) {
+    for (const std::string_view by_role : {"cpu_s", "busiest_cores", "peak_mb"}) {
       if (key == fmt::format("{}.{}", by_role, to_string(role))) return true;
     }
   }
@@ -37,8 +37,11 @@ const std::vector<std::string>& figure_keys() {
 bool is_report_key(const Scenario& scenario, std::string_view key) {
   std::vector<std::string> scopes{"", "bystanders."};
   for (size_t i = 0; i < scenario.steps.size(); ++i) scopes.push_back(fmt::format("steps.{}.", i));
-  for (uint32_t i = 0; i < scenario.fleet.sites && scenario.fleet.sites > 1; ++i)
+  for (uint32_t i = 0; i < scenario.fleet.sites && scenario.fleet.sites > 1; ++i) {
     scopes.push_back(fmt::format("sites.{}.", i));
+    for (size_t step = 0; step < scenario.steps.size(); ++step)
+      scopes.push_back(fmt::format("steps.{}.sites.{}.", step, i));
+  }
   for (const Group& group : scenario.groups) scopes.push_back(fmt::format("groups.{}.", group.name));
   return std::ranges::any_of(scopes, [&](const std::string& scope) {
     return key.starts_with(scope) && is_figure(key.substr(scope.size()));

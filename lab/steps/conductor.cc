@@ -51,12 +51,17 @@ class Conductor {
   }
 
  private:
-  Result<> in_every_site(Result<> (Configs::*work)(uint32_t)) {
-    std::vector<std::future<Result<>>> results;
+  template <class Outcome>
+  std::vector<std::future<Outcome>> side_by_side(Outcome (Configs::*work)(uint32_t)) {
+    std::vector<std::future<Outcome>> results;
     for (uint32_t site = 0; site < desk_.apis.size(); ++site) {
       results.push_back(std::async(std::launch::async, work, &configs_, site));
     }
-    for (std::future<Result<>>& future : results) {
+    return results;
+  }
+
+  Result<> in_every_site(Result<> (Configs::*work)(uint32_t)) {
+    for (std::future<Result<>>& future : side_by_side(work)) {
       if (Result<> result = future.get(); !result) return result;
     }
     return Ok{};
@@ -221,7 +226,8 @@ class Conductor {
     show_status(fmt::format(
         "{:7.2f} s  {} packets sent, {} lost; {} resets; {} moves; {} customers not ready", to_seconds(now),
         grouped(peers.packets_sent), grouped(peers.packets_lost), grouped(peers.session_resets),
-        grouped(desk_.observer.totals().moves - history_.totals[0].moves), grouped(desk_.unwell().size())));
+        grouped(sum_of(desk_.observer.totals()).moves - sum_of(history_.totals[0]).moves),
+        grouped(desk_.unwell().size())));
   }
 
   [[nodiscard]] Duration end_patience() const {
@@ -239,10 +245,12 @@ class Conductor {
     if (!quiet) say_at(desk_.clock.now(), "{}", quiet.error().message);
     if (performance_.leave_running) return;  // a person may have changed the config
 
-    if (const Result<Customers> lost = configs_.not_stored(); lost) {
-      history_.not_stored = *lost;
-    } else if (!desk_.any_fault_in({desk_.clock.now()})) {
-      history_.broken_off = "the stored config could not be read at the end: " + lost.error().message;
+    for (std::future<Result<Customers>>& future : side_by_side(&Configs::not_stored)) {
+      if (const Result<Customers> lost = future.get(); lost) {
+        history_.not_stored.insert(history_.not_stored.end(), lost->begin(), lost->end());
+      } else if (!desk_.any_fault_in({desk_.clock.now()})) {
+        history_.broken_off = "the stored config could not be read at the end: " + lost.error().message;
+      }
     }
   }
 

@@ -1,5 +1,7 @@
 #include "lab/steps/operations.h"
 
+#include <future>
+
 namespace perch::lab {
 namespace {
 
@@ -7,6 +9,8 @@ constexpr Duration kElection = 10s;  // for how long a request that meets no lea
 constexpr Duration kStuck = 30s;
 constexpr Duration kBlocked = 5s;
 constexpr Duration kPollInterval = 20ms;
+constexpr int kPollsPerDrain =
+    50;  // a long one is timed to 2%, and not asked about more often than that takes
 
 std::map<uint32_t, std::vector<std::string>> names_by_site(const Nodes& nodes) {
   std::map<uint32_t, std::vector<std::string>> names;
@@ -31,12 +35,11 @@ struct DrainState {
 };
 
 DrainState ask_drains(Desk& desk, const Nodes& nodes) {
+  const uint32_t site = nodes.front().site;
   std::map<NodeName, Json> drains;
-  for (const auto& [site, names] : names_by_site(nodes)) {
-    const Answer answer = desk.apis[site].get("/v1/drains");
-    for (const Json& drain : list(answer.body, "drains")) {
-      if (const auto node = parse_local_name(field<std::string>(drain, "node"), site)) drains[*node] = drain;
-    }
+  const Answer answer = desk.apis[site].get("/v1/drains");
+  for (const Json& drain : list(answer.body, "drains")) {
+    if (const auto node = parse_local_name(field<std::string>(drain, "node"), site)) drains[*node] = drain;
   }
   DrainState state;
   for (const NodeName node : nodes) {
@@ -56,28 +59,42 @@ DrainState ask_drains(Desk& desk, const Nodes& nodes) {
 Result<> await_drained(Desk& desk, const Nodes& nodes) {
   Patience stuck(desk, kStuck);
   Patience blocked(desk, kBlocked);
+  const Duration began = desk.clock.now();
   for (uint64_t round = 0;; ++round) {
     const DrainState state = ask_drains(desk, nodes);
     if (state.busy.empty()) return Ok{};
     if (!blocked.lasts(state.blocked_by.empty() ? std::to_string(round) : state.summary) && !interrupted()) {
       return fail("blocked: {}", state.blocked_by.substr(0, 300));
     }
-    if (!stuck.lasts(state.summary + std::to_string(desk.observer.totals().bytes_copied))) {
+    const uint64_t copied = sum_of(desk.observer.totals(), nodes.front().site).bytes_copied;
+    if (!stuck.lasts(state.summary + std::to_string(copied))) {
       return fail("{}it has stopped making progress", state.summary);
     }
-    std::this_thread::sleep_for(kPollInterval);
+    std::this_thread::sleep_for(
+        std::clamp((desk.clock.now() - began) / kPollsPerDrain, kPollInterval, 5 * kPollInterval));
   }
 }
 
 // "Done" is the controller's word; its own list of customers must bear it out.
 Result<> check_empty(Desk& desk, Nodes nodes) {
-  for (const auto& [site, names] : names_by_site(nodes)) {
-    if (!desk.observer.refresh(site)) return Ok{};
-  }
+  if (!desk.observer.refresh(nodes.front().site)) return Ok{};
   std::erase_if(nodes, [&](NodeName node) { return !desk.is_drained(node); });
   const Customers left = customers_on(desk, nodes);
   if (left.empty()) return Ok{};
   return fail("it was called done while {} was still there", desk.plan.customer(left.front()).local_name);
+}
+
+Result<> drain_in_site(Desk& desk, DrainLog& log) {
+  log.customers = customers_on(desk, log.nodes);
+  log.span.from = desk.clock.now();
+  desk.set_drained(log.nodes, true);
+  if (Result<> marked = tell_sites(desk, "/v1/drain", log.nodes); !marked) {
+    desk.set_drained(log.nodes, false);
+    return marked;
+  }
+  const Result<> drained = await_drained(desk, log.nodes);
+  log.span.until = desk.clock.now();
+  return drained ? check_empty(desk, log.nodes) : drained;
 }
 
 }  // namespace
@@ -89,20 +106,25 @@ bool Patience::lasts(const std::string& state) {
 }
 
 Customers customers_on(const Desk& desk, const Nodes& nodes) {
-  return desk.observer.find([&](uint32_t, const Placement& placement) { return placement.uses_any(nodes); });
+  return desk.observer.find(
+      [&](uint32_t, const Placement& placement) { return placement.uses_any(nodes); },
+      [&](uint32_t site) { return std::ranges::count(nodes, site, &NodeName::site) > 0; });
 }
 
 Result<> drain(Desk& desk, const Nodes& nodes, std::vector<DrainLog>& drains) {
-  DrainLog log{{desk.clock.now()}, customers_on(desk, nodes)};
-  desk.set_drained(nodes, true);
-  if (Result<> marked = tell_sites(desk, "/v1/drain", nodes); !marked) {
-    desk.set_drained(nodes, false);
-    return marked;
+  std::map<uint32_t, DrainLog> logs;
+  for (const NodeName node : nodes) logs[node.site].nodes.push_back(node);
+  std::vector<std::future<Result<>>> results;
+  for (auto& [site, log] : logs)
+    results.push_back(std::async(std::launch::async, drain_in_site, std::ref(desk), std::ref(log)));
+  Result<> outcome = Ok{};
+  for (std::future<Result<>>& future : results) {
+    if (Result<> result = future.get(); !result) outcome = result;
   }
-  const Result<> drained = await_drained(desk, nodes);
-  log.span.until = desk.clock.now();
-  drains.push_back(std::move(log));
-  return drained ? check_empty(desk, nodes) : drained;
+  for (const auto& [site, log] : logs) {
+    if (log.span.until != Span{}.until) drains.push_back(log);
+  }
+  return outcome;
 }
 
 Result<> undrain(Desk& desk, const Nodes& nodes) {

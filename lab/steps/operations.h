@@ -11,8 +11,8 @@ inline constexpr Duration kProbeMargin = 500ms;
 
 Customers customers_on(const Desk& desk, const Nodes& nodes);
 
-// Also ends, as a success, when another step undrains the nodes. Adds to `drains` unless it was refused
-// outright.
+// Also ends, as a success, when another step undrains the nodes. Adds to `drains` one for each site
+// that did not refuse outright.
 Result<> drain(Desk& desk, const Nodes& nodes, std::vector<DrainLog>& drains);
 Result<> undrain(Desk& desk, const Nodes& nodes);
 Result<> fence(Desk& desk, const Nodes& nodes);

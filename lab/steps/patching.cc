@@ -30,11 +30,13 @@ class SitePatching {
       : desk_(desk), step_(step), site_(site), probing_(desk) {}
 
   Result<> run() {
+    const Duration began = desk_.clock.now();
     const auto& patch = std::get<step::PatchAll>(desk_.scenario().steps[step_].action);
     for (Nodes batch : batches_of(desk_.layout.fleet(), patch, site_)) {
       std::erase_if(batch, [&](NodeName node) { return desk_.is_down(node); });
       if (batch.empty()) continue;
       const Result<> done = batch.front().role == Role::controller ? restart(batch) : patch_carriers(batch);
+      took = desk_.clock.now() - began;
       if (!done) return fail("{}: {}", to_string(batch.front()), done.error().message);
     }
     desk_.clock.sleep_until(last_drained_ + kProbeMargin);
@@ -42,6 +44,7 @@ class SitePatching {
   }
 
   StepLog log;
+  Duration took{};
 
  private:
   Result<> patch_carriers(const Nodes& nodes) {
@@ -105,6 +108,7 @@ Result<> patch_all(Desk& desk, uint32_t step, StepLog& log) {
   Result<> outcome = Ok{};
   for (size_t site = 0; site < sites.size(); ++site) {
     if (Result<> result = results[site].get(); !result) outcome = result;
+    log.patched_in.push_back(sites[site].took);
     const StepLog& part = sites[site].log;
     log.touched.insert(log.touched.end(), part.touched.begin(), part.touched.end());
     log.drains.insert(log.drains.end(), part.drains.begin(), part.drains.end());

@@ -16,7 +16,8 @@ constexpr Duration kFlapProbing = 3s;
 Customers touched_by(const Desk& desk, const Action& action, const std::vector<Nodes>& sides) {
   if (const std::optional<Fault> fault = fault_of(action, sides)) {
     return desk.observer.find(
-        [&](uint32_t site, const Placement& at) { return fault->harm(site, at) != Harm::none; });
+        [&](uint32_t site, const Placement& at) { return fault->harm(site, at) != Harm::none; },
+        [&](uint32_t site) { return fault->reaches(site); });
   }
   return std::visit(
       [&]<class T>(const T& held) -> Customers {

@@ -58,10 +58,12 @@ void Shard::flush() {
 Progress Shard::progress() const {
   Progress progress{.routes_awaited = churn_.flaps_under_way(), .packets_in_flight = traffic_.in_flight()};
   for (const auto& customer : own_) customer->add_progress(progress);
-  for (const Figures& window : recorder_.windows()) {
-    progress.packets_sent += window.packets_sent;
-    progress.packets_lost += window.packets_lost;
-    progress.session_resets += window.session_resets;
+  for (const std::vector<Figures>& window : recorder_.windows()) {
+    for (const Figures& site : window) {
+      progress.packets_sent += site.packets_sent;
+      progress.packets_lost += site.packets_lost;
+      progress.session_resets += site.session_resets;
+    }
   }
   return progress;
 }

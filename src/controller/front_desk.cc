@@ -70,6 +70,7 @@ constexpr std::array kRoutes{
     Route{"GET", "/v1/site", get_site, Needs::barrier},
     Route{"DELETE", "/v1/site", delete_site, Needs::commit},
     Route{"GET", "/v1/customers", list_customers, Needs::barrier},
+    Route{"GET", "/v1/placements", list_placements, Needs::barrier},
     Route{"GET", "/v1/customers/*", get_customer, Needs::barrier, Access::customer},
     Route{"DELETE", "/v1/customers/*", delete_customer, Needs::commit},
     Route{"POST", "/v1/customers/*/move", move_customer, Needs::commit, Access::operations},

@@ -63,6 +63,10 @@ Answer list_customers(const Call& call) {
   });
 }
 
+Answer list_placements(const Call& call) {
+  return call.leader.placements.since(call.cell(), call.argument("since"));
+}
+
 Answer get_customer(const Call& call) {
   const Customer* customer = call.cell().find(call.names[0]);
   if (!customer) return no_such_customer(call.names[0]);

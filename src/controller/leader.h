@@ -8,6 +8,7 @@
 #include "controller/drains.h"
 #include "controller/fences.h"
 #include "controller/patch_claim.h"
+#include "controller/placements.h"
 #include "controller/probes.h"
 #include "controller/quarantine.h"
 #include "controller/queries.h"
@@ -56,6 +57,7 @@ class Leader {
   Audit audit;
   Receipts receipts;
   PatchClaim patch;
+  Placements placements{generation};
 
  private:
   Node* admit(runtime::StreamId stream, const proto::Hello& hello);

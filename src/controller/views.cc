@@ -46,34 +46,23 @@ struct CustomerFacts {
   std::shared_ptr<const CustomerRecord> stored;
   Revision revision{};
   Revision revision_in_effect{};
-  std::string_view state;
-  bool is_protected = false;
-  Epoch epoch{};
-  std::string gate, owner, shadow;
-  std::vector<std::string> holders;
+  Whereabouts whereabouts;
   proto::ReplicaReport figures;
   Json move;
   std::string problem;
 };
 
 Json to_json(const CustomerFacts& facts, bool with_config) {
-  Json view{{"name", facts.stored->config.name},
-            {"id", raw(facts.id)},
-            {"revision", raw(facts.revision)},
-            {"revision_in_effect", raw(facts.revision_in_effect)},
-            {"state", facts.state},
-            {"protected", facts.is_protected},
-            {"epoch", raw(facts.epoch)},
-            {"gate", name_or_null(facts.gate)},
-            {"owner", name_or_null(facts.owner)},
-            {"shadow", name_or_null(facts.shadow)},
-            {"holders", facts.holders},
-            {"routes", facts.figures.routes()},
-            {"memory_bytes", facts.figures.memory_bytes()},
-            {"packets_per_s", facts.figures.packets_per_s()},
-            {"sessions", facts.figures.sessions()},
-            {"established", facts.figures.established()},
-            {"resets", facts.figures.resets()}};
+  Json view = whereabouts_view(facts.whereabouts);
+  view.update({{"id", raw(facts.id)},
+               {"revision", raw(facts.revision)},
+               {"revision_in_effect", raw(facts.revision_in_effect)},
+               {"routes", facts.figures.routes()},
+               {"memory_bytes", facts.figures.memory_bytes()},
+               {"packets_per_s", facts.figures.packets_per_s()},
+               {"sessions", facts.figures.sessions()},
+               {"established", facts.figures.established()},
+               {"resets", facts.figures.resets()}});
   if (!facts.move.is_null()) view["move"] = facts.move;
   if (!facts.problem.empty()) view["problem"] = facts.problem;
   if (with_config) view["config"] = config::to_json(config::redacted(facts.stored->config));
@@ -97,24 +86,42 @@ std::string_view state_of(const Customer& customer, const Fleet& fleet) {
   return customer.pending() && customer.record.planned && !customer.down_since ? "serving" : "down";
 }
 
-Deferred customer_view(const Cell& cell, const Customer& customer, bool with_config) {
+Whereabouts whereabouts_of(const Cell& cell, const Customer& customer) {
   const Company company = seated(customer);
+  Whereabouts whereabouts{.name = customer.name(),
+                          .state = state_of(customer, cell.fleet),
+                          .is_protected = is_protected(customer, cell.fleet),
+                          .epoch = customer.active,
+                          .gate = name_of(company.gate),
+                          .owner = name_of(company.owner),
+                          .shadow = name_of(company.shadow)};
+  for (const auto& [name, link] : customer.links) {
+    if (link.replica && name != whereabouts.owner) whereabouts.holders.push_back(name);
+  }
+  return whereabouts;
+}
+
+Json whereabouts_view(const Whereabouts& whereabouts) {
+  return {{"name", whereabouts.name},
+          {"state", whereabouts.state},
+          {"protected", whereabouts.is_protected},
+          {"epoch", raw(whereabouts.epoch)},
+          {"gate", name_or_null(whereabouts.gate)},
+          {"owner", name_or_null(whereabouts.owner)},
+          {"shadow", name_or_null(whereabouts.shadow)},
+          {"holders", whereabouts.holders}};
+}
+
+Deferred customer_view(const Cell& cell, const Customer& customer, bool with_config) {
   CustomerFacts facts{.id = customer.id,
                       .stored = customer.stored,
                       .revision = cell.revision_of(customer),
                       .revision_in_effect = customer.revision_in_effect,
-                      .state = state_of(customer, cell.fleet),
-                      .is_protected = is_protected(customer, cell.fleet),
-                      .epoch = customer.active,
-                      .gate = name_of(company.gate),
-                      .owner = name_of(company.owner),
-                      .shadow = name_of(company.shadow),
+                      .whereabouts = whereabouts_of(cell, customer),
                       .move = first_move(cell, customer),
                       .problem = customer.obstacle};
   if (const proto::ReplicaReport* report = customer.owner_report()) facts.figures = *report;
-  for (const auto& [name, link] : customer.links) {
-    if (link.replica && name != facts.owner) facts.holders.push_back(name);
-  }
+
   return [facts = std::move(facts), with_config] { return to_json(facts, with_config); };
 }
 

@@ -13,6 +13,9 @@ std::string_view state_of(const Customer& customer, const Fleet& fleet);
 // The nodes of which one must speak, or be fenced, before the customer can be served.
 std::set<std::string> awaited_nodes(const Customer& customer);
 
+Whereabouts whereabouts_of(const Cell& cell, const Customer& customer);
+Json whereabouts_view(const Whereabouts& whereabouts);
+
 // Each copies what it shows, and leaves the slow part to whoever calls the result.
 using Deferred = std::function<Json()>;
 Deferred customer_view(const Cell& cell, const Customer& customer, bool with_config);

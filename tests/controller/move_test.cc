@@ -32,6 +32,32 @@ void insist_on_protection(TestSite& site, int count) {
   });
 }
 
+TEST(Move, IsAllThatAFollowerOfThePlacementsIsSent) {
+  TestSite site;
+  site.provision("acme", 5);
+  Json answer{{"cursor", ""}};
+  const auto follow = [&] {
+    answer = site.get("/v1/placements?since=" + answer["cursor"].get<std::string>());
+    return std::pair(answer["whole"].get<bool>(), answer["customers"].size());
+  };
+  EXPECT_THAT(follow(), testing::Pair(true, 5));
+  EXPECT_THAT(follow(), testing::Pair(false, 0));
+
+  const std::string target = spare_host(site, "acme-3");
+  site.move("acme-3", target);
+  ASSERT_TRUE(site.settles());
+  site.get("/v1/placements");  // somebody else's look takes nothing away
+  ASSERT_THAT(follow(), testing::Pair(false, 1));
+  EXPECT_EQ(answer["customers"][0]["owner"], target);
+
+  site.call("DELETE", "/v1/customers/acme-0");
+  EXPECT_THAT(follow(), testing::Pair(true, 4));
+  site.power_off(site.leader());
+  ASSERT_TRUE(site.settles(20s));
+  for (int i = 0; i < 10; ++i) site.get("/v1/placements");
+  EXPECT_THAT(follow(), testing::Pair(true, 4));
+}
+
 TEST(Move, CopiesThenHandsOverAndLetsTheOldOwnerGo) {
   TestSite site;
   site.provision("acme", 1, kFullTable);

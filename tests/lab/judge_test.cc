@@ -89,6 +89,43 @@ TEST_F(Verdict, HasEveryKeyThatAScenarioMayExpect) {
   }
 }
 
+TEST(Sites, EachHaveTheirOwnFigures) {
+  const Plan plan(
+      *parse_scenario("fleet: {sites: 2}\ncustomers: [{group: c}]\nsteps: [{at_s: 0, patch_all: {}}]",
+                      "test"),
+      1);
+  const NodeName far_host{1, Role::host, 0};
+  Evidence evidence;
+  evidence.history = {.reached_zero = true, .load_end = 10s, .end = 10s};
+  evidence.history.steps = {{.outcome = StepLog::Outcome::done,
+                             .span = {0s, 9s},
+                             .window = 1,
+                             .drains = {{{0s, 2s}, {0}, {host(0)}}, {{0s, 5s}, {1}, {far_host}}},
+                             .patched_in = {4s, 9s}}};
+  evidence.history.windows = {0s, 0s};
+  evidence.history.totals = {{{}, {}}, {{}, {}}, {{.moves = 3}, {.moves = 4}}};
+  evidence.history.moving.resize(2);
+  evidence.history.sightings.resize(2);
+  evidence.peers.windows.resize(2);
+  evidence.peers.site_windows[{1, 1}].worst_stall = 7ms;
+  evidence.nodes = {{controller(0), 0, {{}, {}, {.cpu = 1s}}},
+                    {controller(1), 0, {{}, {}, {.cpu = 3s}}},
+                    {{1, Role::controller, 0}, 0, {{}, {}, {.cpu = 5s}}}};
+  const Report report = judge(plan, evidence);
+  const Report& near = report["sites"][0];
+  EXPECT_EQ(near["drain_s"], 2);
+  EXPECT_EQ(near["patch_all_s"], 4);
+  EXPECT_EQ(near["moves"], 3);
+  EXPECT_EQ(near["cpu_s"]["controller"], 4);
+  EXPECT_EQ(near["busiest_cores"]["controller"], 0.3);
+  EXPECT_EQ(report["moves"], 7);
+  const Report& step = report["steps"][0];
+  EXPECT_EQ(step["sites"][0]["worst_stall_ms"], 0);
+  EXPECT_EQ(step["sites"][1]["worst_stall_ms"], 7);
+  EXPECT_EQ(step["drains"][1]["nodes"][0], "site-1/host-0");
+  EXPECT_EQ(step["drains"][1]["drain_s"], 5);
+}
+
 TEST_F(Verdict, AllowsAMoveFiftyMillisecondsFromItsFirstLossToItsLast) {
   move(11s);
   lose(10'950ms, 1ms);

@@ -10,4 +10,5 @@ steps:
   - {at_s: 2, patch_all: {at_once: 1, roles: [host, io, controller]}}
 run_s: 3
 expect: {session_resets: 0, backbone_updates: 0, customer_updates: 0, packets_lost: 0}
-expect_at_least: {moves: 20, patch_all_s: 1}
+expect_at_least: {moves: 20, patch_all_s: 1, steps.1.sites.0.moves: 10, steps.1.sites.1.patch_all_s: 1, sites.1.crossing_sent: 100,
+                  sites.1.drain_s: 0.001, sites.1.busiest_cores.controller: 0.001}
