@@ -63,10 +63,10 @@ function page(view) {
     <main>${own ? customerView({ ...view, path }, site, own) : absence(user)}</main>`;
 }
 
-// "acme 10.1.0.0/16" looks for a route. Anything else looks for customers and nodes.
+// "acme 10.1.0.0/16" looks for a route. Anything else looks for customers and nodes, "ams/acme" in one site.
 function search(text) {
-  const [name, prefix] = text.trim().split(/\s+/);
-  location.hash = url("customers") + query({ search: name, prefix });
+  const [, site, name, prefix] = text.trim().match(/^(?:([^\s/]+)\/(?=\D))?(\S*)\s*(\S*)/);
+  location.hash = url("customers") + query({ site, search: name, prefix });
 }
 
 const root = document.getElementById("page");

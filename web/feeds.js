@@ -2,6 +2,7 @@
 // by itself, for as long as the latest drawing has named it. So a view never waits.
 
 const STALE_MS = 4000;
+const FIRST_ANSWER_MS = 1200;  // then it is called unreachable, though a later answer still counts
 const KEPT_SAMPLES = 300;
 
 const feeds = new Map();
@@ -16,9 +17,10 @@ class Feed {
 
   get age() { return (performance.now() - this.#at) / 1000; }
   get fresh() { return this.data !== null && !this.error && this.age * 1000 < STALE_MS; }
-  get overdue() { return Boolean(this.error) || this.age * 1000 >= STALE_MS; }
+  get overdue() { return Boolean(this.error) || this.age * 1000 >= (this.data ? STALE_MS : FIRST_ANSWER_MS); }
 
   async poll(site, path, { interval = 1000, sample }) {
+    setTimeout(changed, FIRST_ANSWER_MS);
     while (!this.stopped) {
       if (!document.hidden) await this.#fetch(site, path, sample);
       await new Promise((resolve) => setTimeout(resolve, interval));

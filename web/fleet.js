@@ -1,6 +1,7 @@
 // The sites that the user has signed in to. The browser asks each one itself, so no site depends on another.
 
 const PATIENCE_MS = 2500;
+const HEAD_START_MS = 150;
 const CHANGE_PATIENCE_MS = 15000;
 
 export class ApiError extends Error {
@@ -11,6 +12,8 @@ export class ApiError extends Error {
 }
 
 class Site {
+  #choice = null;
+
   constructor({ name, origins, token }) {
     Object.assign(this, { name, origins, token });
     this.origin = origins.includes(location.origin) ? location.origin : origins[0];
@@ -22,16 +25,34 @@ class Site {
     return response.json();
   }
 
-  // Tries each controller, starting with the one that last answered well. One that is cut off has no leader.
-  async get(path) {
-    let answer = { error: { code: "unreachable", message: "no controller answers" } };
-    for (const origin of new Set([this.origin, ...this.origins])) {
-      answer = await this.#send(origin, path, PATIENCE_MS).catch(() => null) ?? answer;
-      if (["unreachable", "refused"].includes(answer.error?.code) || answer.verdict === "no_leader") continue;
-      this.origin = origin;
-      break;
-    }
-    return checked(answer);
+  // Asks the controllers, each a little after the one before, and settles on the first that has a leader. Failing
+  // that, on one that answered at all: it can say that there is none.
+  async #choose() {
+    let chosen = false;
+    let leaderless = null;
+    const ask = async (origin, turn) => {
+      await new Promise((resolve) => setTimeout(resolve, turn * HEAD_START_MS));
+      if (!chosen && (await this.#send(origin, "/v1/whoami", PATIENCE_MS)).error?.code === "refused") {
+        leaderless = origin;
+        throw new Error("no leader");
+      }
+      return origin;
+    };
+    const origin = await Promise.any([...new Set([this.origin, ...this.origins])].map(ask)).catch(() => leaderless);
+    chosen = true;
+    this.origin = origin ?? this.origin;
+    return origin;
+  }
+
+  // All requests share one choice of controller, which stands until it fails one of them.
+  async get(path, tries = 2) {
+    const choice = this.#choice ??= this.#choose();
+    const origin = await choice;
+    const answer = origin && await this.#send(origin, path, PATIENCE_MS).catch(() => null);
+    const failed = !answer || answer.error?.code === "refused" || answer.verdict === "no_leader";
+    if (failed && this.#choice === choice) this.#choice = null;
+    if (failed && origin && tries > 1) return this.get(path, tries - 1);
+    return checked(answer ?? { error: { code: "unreachable", message: "no controller answers" } });
   }
 
   // The ticket keeps a change that arrives late from undoing a later one.

@@ -6,11 +6,11 @@ import { html } from "./html.js";
 
 const TONES = {
   good: ["healthy", "up", "serving", "Established", "best", "multipath", "done", "moved", "recovered", "drained"],
-  busy: ["draining", "copying", "handover", "queued", "starting", "drain"],
+  busy: ["draining", "copying", "handover", "queued", "starting", "drain", "patching"],
   warning: ["degraded", "recovering", "unprotected", "silent", "blocked", "stale", "promoted", "repaired", "filtered",
             "node_down", "drain_blocked", "unconfirmed", "crashed_host", "move_failed"],
   bad: ["down", "no_leader", "unreachable", "gone", "fenced", "waiting", "unplaced", "not_serving", "waiting_for_fence",
-        "quarantined", "unauthenticated", "forbidden", "refused", "Idle", "Connect", "Active", "OpenSent", "OpenConfirm"],
+        "quarantined", "collision", "unauthenticated", "forbidden", "refused", "Idle", "Connect", "Active", "OpenSent", "OpenConfirm"],
 };
 const MARKS = { good: "●", busy: "◐", warning: "▲", bad: "✕", plain: "○" };
 

@@ -41,10 +41,14 @@ class Page:
     def sign_in(self, fleet_file):
         self.find("#fleet-file").send_keys(str(fleet_file))
         self.sees("Sign out")
+        self.driver.execute_script("performance.setResourceTimingBufferSize(1e6)")  # for requests()
 
     def picture(self, name):
         if folder := os.environ.get("PERCH_SCREENSHOTS"):
             self.driver.save_screenshot(f"{folder}/{name}.png")
+
+    def requests(self):
+        return self.driver.execute_script("return performance.getEntriesByType('resource').map((each) => each.name)")
 
     def faults(self):
         """Exceptions, and whatever the page tried to load against its policy."""

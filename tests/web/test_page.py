@@ -50,6 +50,7 @@ def test_an_operator_drains_a_host_of_another_site_and_undrains_it(page, fleet):
     page.sees("Safe to switch off", ".drain")
     page.sees("0 owners · 0 shadows", "#node-host-0")
     page.picture("site")
+    assert any("/v1/drain?ticket=" in request for request in page.requests())
     assert fleet.sites[1].nodes()["host-0"]["drain"]["state"] == "done" and "drain" not in fleet.sites[0].nodes()["host-0"]
 
     page.find("#node-host-1 button").click()
@@ -86,6 +87,8 @@ def test_one_box_finds_a_node_a_customer_and_a_route(page, fleet):
     page.sign_in(fleet.file)
     page.type("search", "host-2")
     page.sees("Nodes: 2")
+    page.type("search", "site-1/host-2")
+    page.sees("Nodes: 1")
     page.type("search", str(circuit["vni"]))
     eventually(lambda: set(page.texts(NAMES)) == {name})
     page.picture("search")
@@ -134,6 +137,22 @@ def test_a_controller_that_is_down_is_passed_over(page, fleet, tmp_path):
     (tmp_path / "fleet.yaml").write_text(fleet.file.read_text().replace("api: [", 'api: ["127.0.0.1:1", '))
     page.sign_in(tmp_path / "fleet.yaml")
     page.sees("All 2 sites are healthy")
+
+
+def test_a_patch_and_a_collision_between_sites_are_shown(page, fleet):
+    near, far = fleet.sites
+    config = far("GET", "/v1/site")["config"]
+    wide = {**config["core"], "subnet": "100.64.0.0/10", "sandbox_addresses": "100.64.192.0/18"}
+    page.sign_in(fleet.file)
+    page.sees("All 2 sites are healthy")
+    assert "collision" not in page.texts("main")[0]
+    near("POST", "/v1/patch/mine", {"note": "from the night desk"})
+    far("POST", "/v1/apply", {"site": {**config, "core": wide}})
+    page.sees("from the night desk", "#site-site-0")
+    page.sees("the sandbox_addresses of site-0 and site-1 overlap")
+    page.picture("collision")
+    near("DELETE", "/v1/patch/mine")
+    far("POST", "/v1/apply", {"site": config})
 
 
 def test_a_silent_site_is_shown_as_such_and_holds_nothing_up(page, fleet):

@@ -4,7 +4,7 @@ import { sites } from "../fleet.js";
 import { number, scaled, sum } from "../format.js";
 import { html } from "../html.js";
 import { absence, age, badge, figures, note, share, siteLink, statusOf, toneOf, verdictOf } from "../parts.js";
-import { problemList } from "./site.js";
+import { patchNote, problemList } from "./site.js";
 
 const WORST_FIRST = ["bad", "warning", "plain", "good"];
 
@@ -19,7 +19,7 @@ function summary(site, status) {
     Hosts: share(status.hosts.ready, status.hosts.desired),
     Routes: scaled(status.routes),
     Moving: number(status.moving),
-  })}${problemList(site, status.problems.slice(0, 3))}
+  })}${patchNote(status)}${problemList(site, status.problems.slice(0, 3))}
   ${status.problems.length > 3 && note(`and ${status.problems.length - 3} more`)}
   ${drains.fresh && drains.data.drains.map((drain) => drainProgress(site, drain))}`;
 }
@@ -31,6 +31,21 @@ function card(site) {
     <header><h2>${siteLink(site)}</h2>${badge(verdict)}${age(status)}</header>
     <div class="body">${status.data ? summary(site, status.data) : [absence(status), verdict === "unreachable" && trustHint(site)]}</div>
   </section>`;
+}
+
+function overlap(...prefixes) {
+  const length = Math.min(...prefixes.map((prefix) => prefix.split("/")[1]));
+  const [a, b] = prefixes.map((prefix) => prefix.split(/[./]/, 4).reduce((number, octet) => number * 256 + Number(octet), 0));
+  return Math.floor(a / 2 ** (32 - length)) === Math.floor(b / 2 ** (32 - length));
+}
+
+// Of the sites' own numbers. `perch check` compares their customers too.
+function collisions() {
+  const numbered = sites.map((site) => ({ name: site.name, ...statusOf(site).data?.numbering })).filter((site) => site.sandbox_addresses);
+  return numbered.flatMap((a, index) => numbered.slice(index + 1).flatMap((b) => [
+    a.number === b.number && `${a.name} and ${b.name} both have the number ${a.number}`,
+    overlap(a.sandbox_addresses, b.sandbox_addresses) && `the sandbox_addresses of ${a.name} and ${b.name} overlap`,
+  ])).filter(Boolean).map((message) => ({ kind: "collision", message, customers: [], command: "perch check" }));
 }
 
 export function fleetView() {
@@ -49,6 +64,6 @@ export function fleetView() {
       "I/O nodes": total("io_nodes"),
       Routes: scaled(sum(known, (status) => status.routes)),
       Moving: number(sum(known, (status) => status.moving)),
-    })}</div></section>
+    })}${problemList(null, collisions())}</div></section>
     <div class="cards">${sorted.map(card)}</div>`;
 }

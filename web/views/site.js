@@ -20,6 +20,8 @@ export const problemList = (site, problems) => problems.length > 0 && html`<ul c
     ${problem.count > 5 && html` <a href="#/customers${query({ site: site.name, troubled: true })}">and more</a>`}
     ${problem.command && html` <code>${problem.command}</code>`}</li>`)}</ul>`;
 
+export const patchNote = ({ patch }) => patch && note(html`${badge("patching")} by ${patch.by} (${patch.note})`);
+
 const counts = (status) => status.customers && figures({
   "Customers served": share(status.customers.ready, status.customers.desired),
   Protected: share(status.customers.protected, status.customers.desired),
@@ -35,7 +37,7 @@ function health(site) {
   return html`<section id="health" class="panel edge ${toneOf(verdictOf(site))} ${status.data && !status.fresh && "stale"}">
     <header><h1>${site.name}</h1>${badge(verdictOf(site))}
       ${status.data?.leader && html`<small>led by ${status.data.leader}, at revision ${status.data.revision}</small>`}${age(status)}</header>
-    <div class="body">${status.data ? [counts(status.data), problemList(site, status.data.problems)] : absence(status)}</div>
+    <div class="body">${status.data ? [counts(status.data), patchNote(status.data), problemList(site, status.data.problems)] : absence(status)}</div>
   </section>`;
 }
 
