@@ -83,7 +83,7 @@ def times(run, fleet, page, sites, state):
     return found
 
 
-def leader_cores(fleet, pause_s=None):
+def leader_cores(fleet, pause_s=None, command="get customers"):
     """The busiest leader's, while every customer is listed again and again with this pause between."""
     pids = [fleet.pid_of(next(node for node in site.nodes().values() if node.get("leader"))) for site in fleet.sites]
 
@@ -93,7 +93,7 @@ def leader_cores(fleet, pause_s=None):
     started, before = time.monotonic(), cpu_s()
     while time.monotonic() < started + 5:
         if pause_s is not None:
-            perch(fleet, "get customers")
+            perch(fleet, command)
         time.sleep(1 if pause_s is None else pause_s)
     return max(after - earlier for after, earlier in zip(cpu_s(), before)) / (time.monotonic() - started)
 
@@ -118,7 +118,7 @@ def measure(run):
     with running_fleet(scenario) as fleet, open_page(fleet.sites[0].urls[0]) as page:
         with concurrent.futures.ThreadPoolExecutor(SITES) as pool:
             list(pool.map(provision, fleet.sites))
-        found = {"fleet_leader_cores_idle": leader_cores(fleet), "fleet_leader_cores_listed_nonstop": leader_cores(fleet, 0)}
+        found = {"fleet_leader_cores_idle": leader_cores(fleet), "fleet_leader_cores_listed_nonstop": leader_cores(fleet, 0, "--site site-7 get customers")}
         page.go("/")
         page.sign_in(fleet.file)
         page.go("/customers")

@@ -83,8 +83,7 @@ Result<> Daemon::start() {
       Process::start({{perchd, std::string(to_string(name_.role)), "--config", file(machine_.data, ".yaml")},
                       log(),
                       machine_.cores.of(name_),
-                      network_.get()},
-                     machine_.workspace);
+                      network_.get()});
   if (!process) return process.error();
   process_ = *std::move(process);
   alive_ = true;

@@ -19,9 +19,13 @@ constexpr int kCannotRun = 127;
 
 // Shares the parent's memory, so it makes system calls and nothing else.
 [[noreturn]] void become(const char* program, char* const* words, const Command& command, int input,
-                         int output, const Workspace& workspace) {
+                         int output) {
   ::setpgid(0, 0);
-  workspace.adopt(::getpid());
+  // `input` is a pipe whose other end only the lab has. When that closes the kernel itself kills this group,
+  // so no process has to survive to do it. PR_SET_PDEATHSIG would fire when the thread that started us ends.
+  if (::fcntl(input, F_SETOWN, -::getpid()) != 0 || ::fcntl(input, F_SETSIG, SIGKILL) != 0 ||
+      ::fcntl(input, F_SETFL, O_ASYNC | O_NONBLOCK) != 0)
+    ::_exit(kCannotRun);
   if (command.cores) ::sched_setaffinity(0, sizeof *command.cores, &*command.cores);
   if (command.network_namespace >= 0 && ::setns(command.network_namespace, CLONE_NEWNET) != 0)
     ::_exit(kCannotRun);
@@ -35,9 +39,9 @@ constexpr int kCannotRun = 127;
 
 // vfork, because fork would stall the lab's own threads while it copied their page tables.
 [[gnu::noinline]] pid_t spawn(const char* program, char* const* words, const Command& command, int input,
-                              int output, const Workspace& workspace) {
-  const pid_t pid = ::vfork();                                              // NOLINT
-  if (pid == 0) become(program, words, command, input, output, workspace);  // NOLINT
+                              int output) {
+  const pid_t pid = ::vfork();                                   // NOLINT
+  if (pid == 0) become(program, words, command, input, output);  // NOLINT
   return pid;
 }
 
@@ -74,10 +78,13 @@ void add_usage(pid_t pid, Usage& usage) {
 
 }  // namespace
 
-Result<std::unique_ptr<Process>> Process::start(const Command& command, const Workspace& workspace) {
+Result<std::unique_ptr<Process>> Process::start(const Command& command) {
   const auto program = runtime::find_program(command.words.front());
   if (!program) return fail("cannot find the program {}", command.words.front());
-  const runtime::Descriptor input(::open("/dev/null", O_RDONLY | O_CLOEXEC));
+  int ends[2];
+  if (::pipe2(ends, O_CLOEXEC) != 0) return runtime::system_failure("pipe");
+  const runtime::Descriptor input(ends[0]);
+  runtime::Descriptor lifeline(ends[1]);
   const runtime::Descriptor output(
       ::open(command.log.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644));
   if (!output) return runtime::system_failure(command.log.string());
@@ -85,16 +92,15 @@ Result<std::unique_ptr<Process>> Process::start(const Command& command, const Wo
   std::vector<char*> words;
   for (const std::string& word : command.words) words.push_back(const_cast<char*>(word.c_str()));
   words.push_back(nullptr);
-  const pid_t pid = spawn(program->c_str(), words.data(), command, input.get(), output.get(), workspace);
+  const pid_t pid = spawn(program->c_str(), words.data(), command, input.get(), output.get());
   if (pid < 0) return runtime::system_failure("cannot start " + program->string());
-  return std::unique_ptr<Process>(new Process(pid, workspace));
+  return std::unique_ptr<Process>(new Process(pid, std::move(lifeline)));
 }
 
 Process::~Process() {
   signal(SIGKILL);
   while (::waitpid(-pid_, nullptr, 0) > 0 || errno == EINTR) {
   }
-  workspace_.disown(pid_);
 }
 
 void Process::signal(int number) const { ::killpg(pid_, number); }
@@ -123,7 +129,7 @@ Result<> run_tool(std::vector<std::string> words, const Workspace& workspace, in
   static std::atomic<int> count;
   const Command command{std::move(words), workspace.scratch() / fmt::format("tool-{}.txt", count++),
                         std::nullopt, network_namespace};
-  Result<std::unique_ptr<Process>> process = Process::start(command, workspace);
+  Result<std::unique_ptr<Process>> process = Process::start(command);
   if (!process) return process.error();
   const std::string ending = (*process)->ending(true).value_or("lost");
   if (ending.empty()) return Ok{};

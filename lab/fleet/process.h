@@ -28,7 +28,7 @@ struct Usage {
 // A program in a process group of its own, which is signalled as a whole and killed with this object.
 class Process {
  public:
-  static Result<std::unique_ptr<Process>> start(const Command& command, const Workspace& workspace);
+  static Result<std::unique_ptr<Process>> start(const Command& command);
   ~Process();
 
   [[nodiscard]] pid_t pid() const { return pid_; }
@@ -40,10 +40,10 @@ class Process {
   [[nodiscard]] Usage usage() const;
 
  private:
-  Process(pid_t pid, const Workspace& workspace) : pid_(pid), workspace_(workspace) {}
+  Process(pid_t pid, runtime::Descriptor lifeline) : pid_(pid), lifeline_(std::move(lifeline)) {}
 
   pid_t pid_;
-  const Workspace& workspace_;
+  runtime::Descriptor lifeline_;
 };
 
 // Runs a helper such as nft to its end. The error has what it printed.

@@ -1,11 +1,11 @@
 #include "lab/fleet/workspace.h"
 
 #include <csignal>
-#include <set>
 #include <thread>
 
 #include <fcntl.h>
 #include <sys/prctl.h>
+#include <sys/resource.h>
 #include <sys/wait.h>
 
 #include "runtime/system.h"
@@ -16,17 +16,14 @@ namespace {
 [[noreturn]] void sweep_when_closed(int pipe, const std::filesystem::path& scratch) {
   ::setsid();  // out of reach of whatever is sent to the lab's own group
   ::prctl(PR_SET_NAME, "perch-sweeper");
-  std::set<pid_t> groups;
-  for (pid_t news = 0; ::read(pipe, &news, sizeof news) == sizeof news;) {
-    if (news > 0) groups.insert(news);
-    if (news < 0) groups.erase(-news);
-  }
-  for (const pid_t group : groups) ::killpg(group, SIGKILL);
+  for (const int signal : {SIGHUP, SIGINT, SIGTERM}) std::signal(signal, SIG_IGN);
+  char farewell = 0;
+  const bool in_order = ::read(pipe, &farewell, 1) == 1;
 
   // A dying etcd may still create a file.
   std::error_code error;
   for (int attempt = 0; attempt < 50; ++attempt) {
-    if (!groups.empty()) std::this_thread::sleep_for(100ms);
+    if (!in_order) std::this_thread::sleep_for(100ms);
     std::filesystem::remove_all(scratch, error);
     if (!error) break;
   }
@@ -61,16 +58,18 @@ Result<std::unique_ptr<Workspace>> Workspace::create() {
   }
   // A killed controller's etcd then becomes our child, and we can wait for it to be gone.
   ::prctl(PR_SET_CHILD_SUBREAPER, 1);
+  rlimit files{};
+  ::getrlimit(RLIMIT_NOFILE, &files);
+  files.rlim_cur = files.rlim_max;  // each process takes one
+  ::setrlimit(RLIMIT_NOFILE, &files);
   return workspace;
 }
 
 Workspace::~Workspace() {
+  if (sweeper_ <= 0) return;
+  [[maybe_unused]] const ssize_t size = ::write(pipe_.get(), "", 1);
   pipe_ = {};
-  if (sweeper_ > 0) ::waitpid(sweeper_, nullptr, 0);
-}
-
-void Workspace::tell(pid_t news) const {
-  [[maybe_unused]] const ssize_t size = ::write(pipe_.get(), &news, sizeof news);
+  ::waitpid(sweeper_, nullptr, 0);
 }
 
 }  // namespace perch::lab

@@ -1,10 +1,7 @@
 #pragma once
 
-// A run's folder, and the promise that nothing of the run outlives the lab.
-//
-// A small process, the sweeper, holds one end of a pipe on which every child announces its process group
-// before it becomes another program. When the pipe closes, however the lab ended, the sweeper kills the
-// groups that are left and removes the scratch folder.
+// A run's folder, which does not outlive the lab. A small process, the sweeper, holds one end of a pipe, and
+// removes the folder when that closes, however the lab ended.
 
 #include <filesystem>
 #include <memory>
@@ -24,13 +21,8 @@ class Workspace {
 
   [[nodiscard]] const std::filesystem::path& scratch() const { return scratch_; }
 
-  // Both are safe between vfork and exec.
-  void adopt(pid_t group) const { tell(group); }
-  void disown(pid_t group) const { tell(-group); }
-
  private:
   Workspace() = default;
-  void tell(pid_t news) const;
 
   std::filesystem::path scratch_;
   runtime::Descriptor pipe_;

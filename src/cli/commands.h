@@ -29,6 +29,7 @@ struct Arguments {
   double confirm_within_s = 0;
   bool force = false;
   bool replace = false;
+  bool earlier = false;
   bool unchecked = false;
   bool share_targets = false;
   std::optional<uint64_t> revision;
@@ -99,6 +100,7 @@ void events(const Arguments& arguments);
 void init(const Arguments& arguments);
 void add_node(const Arguments& arguments);
 void renew(const Arguments& arguments);
+void revoke(const Arguments& arguments);
 
 // access.cc
 void create_token(const Arguments& arguments);

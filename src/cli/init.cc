@@ -20,6 +20,8 @@ using security::NodeRole;
 constexpr char kAuthorityFile[] = "authority.pem";
 constexpr char kAdminFile[] = "admin.yaml";
 constexpr char kControllersFile[] = "controllers.yaml";
+constexpr char kRevokedFile[] = "revoked.pem";
+constexpr char kRetiredFile[] = "retired.pem";  // the certificates that `renew` has replaced
 constexpr char kKeyFile[] = "node.pem";
 constexpr size_t kMaxControllers = 7;
 
@@ -51,6 +53,24 @@ std::string read_text(const fs::path& file) {
   return (std::ostringstream() << in.rdbuf()).str();
 }
 
+std::string read_if_there(const fs::path& file) { return exists(file) ? read_text(file) : ""; }
+
+void replace_private_file(const fs::path& file, std::string_view text) {
+  const fs::path draft = file.string() + ".new";
+  fs::remove(draft);
+  create_private_file(draft, text);
+  rename(draft, file);
+}
+
+std::vector<fs::path> node_folders(const fs::path& folder) {
+  std::vector<fs::path> folders;
+  std::error_code missing;
+  for (const fs::directory_entry& entry : fs::directory_iterator(folder, missing)) {
+    if (exists(entry.path() / kKeyFile, missing)) folders.push_back(entry);
+  }
+  return folders;
+}
+
 security::Identity read_identity(const fs::path& node_folder) {
   const auto certificate = security::read_certificate(read_text(node_folder / kKeyFile));
   const auto identity = certificate ? security::identity_in(*certificate) : std::nullopt;
@@ -61,10 +81,7 @@ security::Identity read_identity(const fs::path& node_folder) {
 // Checked against each other and against those that the folder has.
 std::vector<NewNode> new_nodes(const Arguments& arguments) {
   std::vector<security::Identity> taken;
-  std::error_code missing;
-  for (const fs::directory_entry& entry : fs::directory_iterator(arguments.file, missing)) {
-    if (exists(entry.path() / kKeyFile, missing)) taken.push_back(read_identity(entry));
-  }
+  for (const fs::path& folder : node_folders(arguments.file)) taken.push_back(read_identity(folder));
   std::vector<NewNode> nodes;
   for (const auto& [role, list] : arguments.new_nodes) {
     for (const std::string& text : list) {
@@ -93,11 +110,38 @@ void write_node(const fs::path& site_folder, const Authority& authority, const N
   create_directory(folder);
   create_private_file(folder / kKeyFile, authority.issue(identity));
   create_private_file(folder / "ca.pem", authority.certificate_pem());
+  if (exists(site_folder / kRevokedFile))
+    create_private_file(folder / kRevokedFile, read_text(site_folder / kRevokedFile));
   create_private_file(folder / "node.yaml",
                       fmt::format("name: \"{}\"\nrack: \"{}\"\naddress: {}\n{}{}", identity.name, node.rack,
                                   identity.address, read_text(site_folder / kControllersFile), more));
   fmt::print("{}: copy it to /etc/perch on {}, and run there: perchd {} --config /etc/perch/node.yaml\n",
              folder.string(), identity.address, name_of(identity.role));
+}
+
+std::vector<security::Certificate> certificates_of(const Arguments& arguments) {
+  const fs::path folder = arguments.file;
+  std::vector<security::Certificate> chosen;
+  for (const std::string& name : arguments.nodes) {
+    const security::Identity node = read_identity(folder / name);
+    const size_t before = chosen.size();
+    const std::string present = arguments.earlier ? "" : read_text(folder / name / kKeyFile);
+    for (auto& certificate : security::read_certificates(read_if_there(folder / kRetiredFile) + present)) {
+      if (security::identity_in(*certificate) == node) chosen.push_back(std::move(certificate));
+    }
+    if (chosen.size() == before)
+      give_up(Cause::bad_input, "{} has had no earlier certificate; run `perch renew` first", name);
+  }
+  return chosen;
+}
+
+void tell_admin(const fs::path& file, const Authority& authority, const std::string& list) {
+  auto sites = security::read_context(file);
+  if (!sites) return;  // its owner has moved it
+  for (security::SiteContext& site : *sites) {
+    if (site.name == authority.site()) site.revoked = list;
+  }
+  replace_private_file(file, security::print_context(*sites));
 }
 
 }  // namespace
@@ -147,13 +191,35 @@ void renew(const Arguments& arguments) {
   const Authority authority = read_authority(folder);
   for (const std::string& name : arguments.nodes) {
     const fs::path file = folder / name / kKeyFile;
-    const fs::path draft = file.string() + ".new";
     const std::string renewed = authority.issue(read_identity(folder / name));
-    fs::remove(draft);
-    create_private_file(draft, renewed);
-    rename(draft, file);
+    const std::string old = security::to_pem(*security::read_certificate(read_text(file)));
+    replace_private_file(folder / kRetiredFile, read_if_there(folder / kRetiredFile) + old);
+    replace_private_file(file, renewed);
     fmt::print("{}: copy it to /etc/perch on {}, then drain and restart that node\n", file.string(), name);
   }
+}
+
+void revoke(const Arguments& arguments) {
+  const fs::path folder = arguments.file;
+  const fs::path file = folder / kRevokedFile;
+  const Authority authority = read_authority(folder);
+  const std::vector<security::Certificate> certificates = certificates_of(arguments);
+  const Result<std::string> list = authority.revoke(read_if_there(file), certificates);
+  if (!list) give_up(Cause::bad_input, "{} {}", file.string(), list.error().message);
+  replace_private_file(file, *list);
+  for (const fs::path& node : node_folders(folder)) replace_private_file(node / kRevokedFile, *list);
+  tell_admin(folder / kAdminFile, authority, *list);
+
+  fmt::print("{}: copy it to /etc/perch on EVERY node; each takes it up within a second\n", file.string());
+  const auto is_controllers = [](const auto& certificate) {
+    return security::identity_in(*certificate)->role == NodeRole::controller;
+  };
+  if (std::ranges::none_of(certificates, is_controllers)) return;
+  fmt::print(
+      "Then restart the controllers one by one, for etcd's sake, and put it under `revoked` in every context "
+      "file\n"
+      "but {}, which has it.\n",
+      (folder / kAdminFile).string());
 }
 
 }  // namespace perch::cli

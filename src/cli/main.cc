@@ -364,6 +364,11 @@ class CommandLine {
     with_folder(add(app_, "renew", renew, "Give nodes new keys and certificates", "renew ams host-0"))
         .add_option("node", arguments_.nodes)
         ->required();
+    auto& revoking =
+        with_folder(add(app_, "revoke", revoke, "Take back nodes' certificates, in a list for all nodes",
+                        "revoke ams host-0"));
+    revoking.add_option("node", arguments_.nodes)->required();
+    revoking.add_flag("--earlier", arguments_.earlier, "Only those that `perch renew` has replaced");
   }
 
   void add_access() {

@@ -15,6 +15,9 @@ constexpr Duration kLineInterval = 1s;
 constexpr uint64_t kBarWidth = 24;
 constexpr std::string_view kEraseLine = "\r\x1b[K";
 
+// A look at 2,500 customers costs the leader some 30 ms, which it must not be spending most of the time.
+Duration pause_after(Duration look) { return std::clamp(4 * look, kPollInterval, 5 * kPollInterval); }
+
 bool on_terminal() { return isatty(STDERR_FILENO) != 0; }
 
 size_t terminal_width() {
@@ -26,7 +29,8 @@ size_t terminal_width() {
 
 bool Progress::wait(const std::function<bool()>& done) {
   std::fflush(stdout);
-  for (;; std::this_thread::sleep_for(kPollInterval)) {
+  for (Duration asked_at{};; std::this_thread::sleep_for(pause_after(elapsed() - asked_at))) {
+    asked_at = elapsed();
     try {
       if (done()) return clear(), true;
     } catch (const Failure& failure) {

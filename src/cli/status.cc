@@ -85,8 +85,10 @@ Json fleet_status(const Answers& answers) {
   std::ranges::stable_sort(
       sites, {}, [&](const Json& site) { return std::ranges::find(kWorstFirst, text_at(site, "verdict")); });
   const auto collisions = find_collisions({answers.given.begin(), answers.given.end()});
-  const Json& worst = sites.front().at("verdict");
-  return {{"verdict", worst == "healthy" && !collisions.empty() ? Json("degraded") : worst},
+  std::string verdict = sites.front().at("verdict");
+  if (verdict == "unreachable") verdict = "incomplete";
+  if (verdict == "healthy" && !collisions.empty()) verdict = "degraded";
+  return {{"verdict", verdict},
           {"totals", totals_of(answers)},
           {"collisions", collisions},
           {"unreachable", answers.unreachable()},

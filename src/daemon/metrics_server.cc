@@ -35,6 +35,7 @@ Result<> MetricsServer::run(const NodeConfig& config, runtime::EventLoop& loop, 
 MetricsServer::MetricsServer(const NodeConfig& config, runtime::EventLoop& loop, runtime::Node& node,
                              std::function<void(Metrics&)> more)
     : name_(config.name),
+      credentials_(config.credentials),
       loop_(loop),
       node_(node),
       more_(std::move(more)),
@@ -83,6 +84,8 @@ void MetricsServer::answer(httplib::Response& response) {
     return;
   }
   measure_process(metrics);
+  metrics.add({"revoked_certificates", "How many this process knows of."},
+              credentials_ ? credentials_->revocations().count() : 0);
   set_uncompressed(response, metrics.print(name_), "text/plain; version=0.0.4");
 }
 

@@ -40,6 +40,7 @@ class MetricsServer final : private runtime::Node {
   void answer(httplib::Response& response);
 
   const std::string name_;
+  std::shared_ptr<const security::Credentials> credentials_;
   runtime::EventLoop& loop_;
   runtime::Node& node_;
   std::function<void(Metrics&)> more_;

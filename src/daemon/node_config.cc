@@ -183,6 +183,7 @@ NodeConfig read_config(const Value& root, Role role) {
             {"insecure", flag(config.insecure)},
             {"key_file", text(config.key_file)},
             {"ca_file", text(config.ca_file)},
+            {"revoked_file", text(config.revoked_file)},
             {"admin_token_sha256", token_hash(config.admin_token_sha256)},
             {"log_level", log_level(config.log_level)}},
            {"name", "rack", "address", "controllers"});
@@ -195,6 +196,17 @@ NodeConfig read_config(const Value& root, Role role) {
     root.member("admin_token_sha256", {}, root.mark)
         .reject("missing; `perch init` makes a controller's file");
   return config;
+}
+
+Result<> load_revocations(const NodeConfig& config) {
+  if (std::error_code error; !exists(config.revoked_file, error)) return Ok{};
+  const auto list = read_file(config.revoked_file);
+  if (!list) return list.error();
+  if (const Result<> added = config.credentials->revoke(*list); !added)
+    return fail("{} {}", config.revoked_file.string(), added.error().message);
+  if (config.credentials->is_revoked())
+    return fail("{} has been revoked; `perch renew` makes a new one", config.key_file.string());
+  return Ok{};
 }
 
 Result<> load_credentials(NodeConfig& config, Role role) {
@@ -216,7 +228,7 @@ Result<> load_credentials(NodeConfig& config, Role role) {
                 identity.address, name_of(role), config.name, config.address);
   }
   config.credentials = *std::move(credentials);
-  return Ok{};
+  return load_revocations(config);
 }
 
 }  // namespace
@@ -238,6 +250,7 @@ Result<NodeConfig> read_node_config(const std::filesystem::path& file, Role role
   const std::filesystem::path folder = absolute(file).parent_path();
   config->key_file = folder / config->key_file;
   config->ca_file = folder / config->ca_file;
+  config->revoked_file = folder / config->revoked_file;
   if (const Result<> loaded = load_credentials(*config, role); !loaded) return loaded.error();
   return config;
 }

@@ -41,10 +41,11 @@ struct NodeConfig {
   std::string power_status_command;
 
   bool insecure = false;
-  std::filesystem::path key_file = "node.pem";  // these two from the folder of node.yaml
+  std::filesystem::path key_file = "node.pem";  // these three from the folder of node.yaml
   std::filesystem::path ca_file = "ca.pem";
+  std::filesystem::path revoked_file = "revoked.pem";  // need not exist
   std::string admin_token_sha256;
-  std::shared_ptr<const security::Credentials> credentials;  // what is in the two; null if insecure
+  std::shared_ptr<const security::Credentials> credentials;  // what is in the three; null if insecure
 
   // Not keys: where it came from, and whom a solo is for.
   std::filesystem::path file;

@@ -12,6 +12,7 @@
 #include "daemon/etcd/supervisor.h"
 #include "daemon/metrics_server.h"
 #include "daemon/power_hook.h"
+#include "daemon/revocation_watch.h"
 #include "daemon/solos.h"
 #include "host/host.h"
 #include "io/io_node.h"
@@ -168,6 +169,8 @@ Result<> run_node(const NodeConfig& config, Role role) {
     spdlog::warn(
         "event=insecure cause=\"node.yaml says so; anybody who can reach this node can command it\"");
   }
+
+  const std::jthread revocation_watch = watch_revocations(config);
 
   const Incarnation incarnation = draw_incarnation();
   spdlog::info("event=started address={} rack={} incarnation={}", config.address, config.rack,

@@ -37,7 +37,7 @@ Seals::Keys::Keys(Known known, Incarnation ours, Incarnation theirs)
 
 bool Seals::seal(Time now, Ipv4Address to, MutableBytes datagram) {
   Peer& peer = peers_[to];
-  if (!peer.known) return false;
+  if (!peer.is_trusted()) return false;
   Reader in(datagram);
   const Incarnation theirs = wire::read_fabric_header(in).value().to;
   Session* session = find_session(now, peer, theirs);
@@ -54,7 +54,7 @@ bool Seals::seal(Time now, Ipv4Address to, MutableBytes datagram) {
 Result<security::NodeRole, Rejection> Seals::open(Time now, Ipv4Address from, const FabricHeader& header,
                                                   Bytes datagram) {
   const auto found = peers_.find(from);
-  if (found == peers_.end() || !found->second.known) return Rejection::unknown_sender;
+  if (found == peers_.end() || !found->second.is_trusted()) return Rejection::unknown_sender;
   Peer& peer = found->second;
   if (header.from == self_) return Rejection::impostor;  // our own, turned round
 
@@ -81,7 +81,8 @@ Result<security::NodeRole, Rejection> Seals::open(Time now, Ipv4Address from, co
 Seals::Session* Seals::find_session(Time now, Peer& peer, Incarnation theirs) {
   for (auto session = peer.sessions.rbegin(); session != peer.sessions.rend(); ++session) {
     if (session->theirs != theirs) continue;
-    if (session->keys->peer != peer.known && now - session->heard_at > kKeepKeysWhileHeard)
+    if (session->keys->peer != peer.known &&
+        (now - session->heard_at > kKeepKeysWhileHeard || session->keys->peer->standing.revoked()))
       session->keys = std::make_unique<Keys>(peer.known, self_, theirs);
     return &*session;
   }
@@ -97,7 +98,7 @@ Seals::Session& Seals::add_session(Peer& peer, Incarnation theirs, std::unique_p
 
 Result<Ok, Rejection> Seals::meet(Time now, Ipv4Address from, Bytes certificate) {
   const auto found = peers_.find(from);
-  if (found != peers_.end() && found->second.known &&
+  if (found != peers_.end() && found->second.is_trusted() &&
       std::ranges::equal(found->second.certificate, certificate))
     return Ok{};
   if (!meetings_.take(now, kMeetings)) return Rejection::unknown_sender;

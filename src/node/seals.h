@@ -64,6 +64,8 @@ class Seals {
     Buffer certificate;
     std::vector<Session> sessions;
     Time introduce_at{};
+
+    [[nodiscard]] bool is_trusted() const { return known && !known->standing.revoked(); }
   };
 
   Session* find_session(Time now, Peer& peer, Incarnation theirs);

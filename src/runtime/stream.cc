@@ -107,6 +107,10 @@ bool Stream::has_output() const {
 
 bool Stream::write_encrypted() {
   if (!has_output()) return true;
+  if (session_ && session_->is_peer_revoked()) {
+    shutdown(socket_.get(), SHUT_RDWR);  // for the reading side to notice
+    return false;
+  }
   if (ciphertext_.empty()) {
     for (size_t n = 0; session().peer() != nullptr && n < kChunksPerWrite && !output_.empty(); ++n) {
       session_->encrypt(output_.front());

@@ -42,6 +42,7 @@ ApiConnections::ApiConnections(const SiteContext& site) : token_(site.token) {
   if (site.ca.empty()) return;
   authority_ = read_certificate(site.ca);
   PERCH_CHECK(authority_ != nullptr);
+  PERCH_CHECK(site.revoked.empty() || revocations_->add(site.revoked, *authority_));
 }
 
 ApiConnections::Connection ApiConnections::open(Endpoint to) const {
@@ -50,6 +51,7 @@ ApiConnections::Connection ApiConnections::open(Endpoint to) const {
   auto client = std::make_unique<httplib::SSLClient>(to_string(to.address), to.port);
   SSL_CTX& context = *client->ssl_context();
   credentials_ ? credentials_->apply_to(context) : trust_only(context, *authority_);
+  if (!credentials_) revocations_->apply_to(context);
   // Any controller of the site will do, so a tunnel works, and no other node will. OpenSSL checks this during
   // the handshake; httplib's own check would trust the system's authorities too.
   X509_VERIFY_PARAM_set1_host(SSL_CTX_get0_param(&context), kControllerHostname.data(),

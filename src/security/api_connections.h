@@ -44,6 +44,7 @@ class ApiConnections {
   std::optional<Ipv4Address> local_;
   std::shared_ptr<const Credentials> credentials_;
   Certificate authority_;
+  std::shared_ptr<Revocations> revocations_ = std::make_shared<Revocations>();
   std::string token_;
 
   std::mutex mutex_;

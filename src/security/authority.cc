@@ -57,7 +57,7 @@ Authority Authority::create(const std::string& site) {
       draft(*key, kAuthorityDays, {{NID_organizationName, site}, {NID_commonName, "Perch authority"}});
   sign(*certificate, *certificate, *key,
        {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
-        {NID_key_usage, "critical,keyCertSign"},
+        {NID_key_usage, "critical,keyCertSign,cRLSign"},
         {NID_subject_key_identifier, "hash"}});
   return {std::move(key), std::move(certificate)};
 }
@@ -87,6 +87,31 @@ std::string Authority::issue(const Identity& node) const {
         {NID_authority_key_identifier, "keyid"},
         {NID_subject_alt_name, names}});
   return to_pem(*key) + to_pem(*certificate);
+}
+
+// It lasts as long as the authority: a list that ran out would be one more way for a site to stop.
+Result<std::string> Authority::revoke(std::string_view earlier_list,
+                                      std::span<const Certificate> certificates) const {
+  const RevocationList list =
+      earlier_list.empty() ? RevocationList(X509_CRL_new()) : read_revocation_list(earlier_list);
+  if (!list ||
+      (!earlier_list.empty() && X509_CRL_verify(list.get(), X509_get0_pubkey(certificate_.get())) != 1))
+    return fail("is not a revocation list of this site's authority");
+  const Owned<ASN1_TIME, ASN1_TIME_free> now(X509_gmtime_adj(nullptr, 0));
+  X509_CRL_set_version(list.get(), X509_CRL_VERSION_2);
+  X509_CRL_set_issuer_name(list.get(), X509_get_subject_name(certificate_.get()));
+  X509_CRL_set1_lastUpdate(list.get(), now.get());
+  X509_CRL_set1_nextUpdate(list.get(), X509_get0_notAfter(certificate_.get()));
+  for (const Certificate& certificate : certificates) {
+    ASN1_INTEGER* serial = X509_get_serialNumber(certificate.get());
+    if (X509_CRL_get0_by_serial(list.get(), nullptr, serial) != 0) continue;
+    X509_REVOKED* entry = X509_REVOKED_new();
+    X509_REVOKED_set_serialNumber(entry, serial);
+    X509_REVOKED_set_revocationDate(entry, now.get());
+    X509_CRL_add0_revoked(list.get(), entry);
+  }
+  PERCH_CHECK(X509_CRL_sign(list.get(), key_.get(), EVP_sha256()) > 0);
+  return to_pem(*list);
 }
 
 }  // namespace perch::security

@@ -20,6 +20,10 @@ class Authority {
   // A new private key and its certificate, as PEM.
   [[nodiscard]] std::string issue(const Identity& node) const;
 
+  // A revocation list, as PEM, with all of an earlier one if that is not empty, and these.
+  [[nodiscard]] Result<std::string> revoke(std::string_view earlier_list,
+                                           std::span<const Certificate> certificates) const;
+
  private:
   Authority(PrivateKey key, Certificate certificate)
       : key_(std::move(key)), certificate_(std::move(certificate)) {}

@@ -8,21 +8,22 @@
 
 #include <yaml-cpp/yaml.h>
 
-#include "security/openssl.h"
+#include "security/revocations.h"
 
 namespace perch::security {
 namespace {
 
-constexpr std::array<std::string_view, 5> kKeys{"name", "api", "ca", "token", "insecure"};
+constexpr std::array<std::string_view, 6> kKeys{"name", "api", "ca", "token", "revoked", "insecure"};
 
 Result<SiteContext> read_site(const YAML::Node& node) {
   if (!node.IsMap()) return fail("a site needs name, api, ca and token");
   for (const auto& entry : node) {
     if (std::ranges::count(kKeys, entry.first.Scalar()) == 0)
-      return fail("a site's keys are name, api, ca, token and insecure");
+      return fail("a site's keys are name, api, ca, token, revoked and insecure");
   }
   const auto text = [&](const char* key) { return node[key].as<std::string>(""); };
-  SiteContext site{.name = text("name"), .ca = text("ca"), .token = text("token")};
+  SiteContext site{
+      .name = text("name"), .ca = text("ca"), .token = text("token"), .revoked = text("revoked")};
   for (const std::string& address : node["api"].as<std::vector<std::string>>(std::vector<std::string>{})) {
     const auto endpoint = Endpoint::parse(address, kApiPort);
     if (!endpoint) return fail("api: must list IPv4 addresses, each with an optional :PORT");
@@ -32,7 +33,10 @@ Result<SiteContext> read_site(const YAML::Node& node) {
     return fail("a site needs a name, and a list of addresses as api");
   if (node["insecure"].as<bool>(false)) return SiteContext{site.name, site.api};
   if (site.ca.empty() || site.token.empty()) return fail("a site needs ca and token");
-  if (!read_certificate(site.ca)) return fail("ca: must be a certificate in PEM form");
+  const Certificate authority = read_certificate(site.ca);
+  if (!authority) return fail("ca: must be a certificate in PEM form");
+  if (!site.revoked.empty() && !Revocations().add(site.revoked, *authority))
+    return fail("revoked: must be a revocation list that ca has signed");
   if (!std::ranges::all_of(site.token, [](char c) { return c > ' ' && c <= '~'; }))
     return fail("token: must be one word");
   return site;
@@ -81,6 +85,7 @@ std::string print_context(const std::vector<SiteContext>& sites) {
       out << "insecure" << true;
     } else {
       out << "token" << site.token << "ca" << YAML::Literal << site.ca;
+      if (!site.revoked.empty()) out << "revoked" << YAML::Literal << site.revoked;
     }
     out << YAML::EndMap;
   }

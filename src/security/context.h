@@ -26,6 +26,7 @@ struct SiteContext {
   std::vector<Endpoint> api;
   std::string ca;  // PEM. Empty only for a site marked `insecure: true`, which speaks plain HTTP
   std::string token;
+  std::string revoked;  // the authority's revocation list, if it has one
 };
 
 // No error quotes the text, which holds secrets.

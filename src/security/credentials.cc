@@ -48,6 +48,7 @@ std::chrono::sys_seconds Credentials::expiry() const {
 
 void Credentials::apply_to(SSL_CTX& context) const {
   trust_only(context, *authority_);
+  revocations_->apply_to(context);
   PERCH_CHECK(SSL_CTX_use_cert_and_key(&context, certificate_.get(), key_.get(), nullptr, 1) == 1);
   SSL_CTX_add_client_CA(&context, authority_.get());  // or a browser would offer its user's certificates
 }
@@ -61,7 +62,8 @@ Result<Acquaintance> Credentials::meet(Bytes certificate) const {
   const auto identity = verify(*theirs);
   if (!identity) return identity.error();
 
-  Acquaintance met{*identity};
+  Acquaintance met{.identity = *identity, .standing = revocations_->standing_of(*theirs)};
+  if (met.standing.revoked()) return fail("the certificate is revoked");
   size_t size = met.secret.size();
   const Owned<EVP_PKEY_CTX, EVP_PKEY_CTX_free> exchange(EVP_PKEY_CTX_new(key_.get(), nullptr));
   if (EVP_PKEY_derive_init(exchange.get()) != 1 ||
@@ -86,7 +88,7 @@ void trust_only(SSL_CTX& context, X509& authority) {
 std::optional<Identity> peer_of(const SSL& connection) {
   const X509* certificate = SSL_get0_peer_certificate(&connection);
   if (certificate == nullptr || SSL_get_verify_result(&connection) != X509_V_OK) return std::nullopt;
-  return identity_in(*certificate);
+  return standing_of_peer(connection).revoked() ? std::nullopt : identity_in(*certificate);
 }
 
 }  // namespace perch::security

@@ -2,7 +2,7 @@
 
 #include <chrono>
 
-#include "security/openssl.h"
+#include "security/revocations.h"
 
 namespace perch::security {
 
@@ -20,6 +20,11 @@ class Credentials final : public Introducer {
 
   [[nodiscard]] std::chrono::sys_seconds expiry() const;
 
+  // Adds to the certificates that are refused, from now on and on connections that exist.
+  Result<> revoke(std::string_view list_pem) const { return revocations_->add(list_pem, *authority_); }
+  [[nodiscard]] const Revocations& revocations() const { return *revocations_; }
+  [[nodiscard]] bool is_revoked() const { return revocations_->standing_of(*certificate_).revoked(); }
+
   // Makes a TLS context show this certificate, and check the peer's if it shows one.
   void apply_to(SSL_CTX& context) const;
 
@@ -35,6 +40,7 @@ class Credentials final : public Introducer {
   Owned<X509_STORE, X509_STORE_free> store_{X509_STORE_new()};
   Identity identity_;
   Buffer der_;
+  std::shared_ptr<Revocations> revocations_ = std::make_shared<Revocations>();
 };
 
 // Makes a TLS context speak only TLS 1.3, and check the peer's certificate against this authority alone.

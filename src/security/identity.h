@@ -1,6 +1,8 @@
 #pragma once
 
 #include <array>
+#include <atomic>
+#include <memory>
 #include <string>
 
 #include "base/address.h"
@@ -29,12 +31,20 @@ struct Identity {
   bool operator==(const Identity&) const = default;
 };
 
+// Whether a certificate has been revoked, by now; see revocations.h.
+struct Standing {
+  std::shared_ptr<const std::atomic<bool>> flag;
+
+  [[nodiscard]] bool revoked() const { return flag && flag->load(std::memory_order_relaxed); }
+};
+
 using Secret = std::array<uint8_t, 32>;
 
 // Another node, and a secret that only it and this one can work out.
 struct Acquaintance {
   Identity identity;
   Secret secret{};
+  Standing standing;
 };
 
 // What the fabric needs of a node's credentials. The simulator has a kind that costs no curve arithmetic.
@@ -44,7 +54,7 @@ class Introducer {
 
   [[nodiscard]] virtual Bytes certificate() const = 0;
 
-  // Fails unless the site's authority has signed it and it is in date.
+  // Fails unless the site's authority has signed it, and it is in date and not revoked.
   [[nodiscard]] virtual Result<Acquaintance> meet(Bytes certificate) const = 0;
 };
 

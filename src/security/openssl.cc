@@ -47,6 +47,21 @@ PrivateKey read_private_key(std::string_view pem) {
   return PrivateKey(PEM_read_bio_PrivateKey(reading(pem).get(), nullptr, no_password, nullptr));
 }
 
+RevocationList read_revocation_list(std::string_view pem) {
+  return RevocationList(PEM_read_bio_X509_CRL(reading(pem).get(), nullptr, no_password, nullptr));
+}
+
+std::vector<Certificate> read_certificates(std::string_view pem) {
+  const Bio in = reading(pem);
+  std::vector<Certificate> all;
+  while (X509* next = PEM_read_bio_X509(in.get(), nullptr, no_password, nullptr)) all.emplace_back(next);
+  return all;
+}
+
+std::string to_pem(const X509_CRL& list) {
+  return written([&](BIO* out) { return PEM_write_bio_X509_CRL(out, &list); });
+}
+
 std::string to_pem(const X509& certificate) {
   return written([&](BIO* out) { return PEM_write_bio_X509(out, &certificate); });
 }

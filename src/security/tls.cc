@@ -26,6 +26,7 @@ TlsSession::TlsSession(SSL_CTX& context, Side side, Ipv4Address peer_address)
 }
 
 Result<> TlsSession::receive(Bytes ciphertext) {
+  if (is_peer_revoked()) return fail("certificate revoked");
   ERR_clear_error();
   BIO_write(SSL_get_rbio(connection_.get()), ciphertext.data(), static_cast<int>(ciphertext.size()));
   if (peer_) return Ok{};
@@ -38,6 +39,7 @@ Result<> TlsSession::receive(Bytes ciphertext) {
   if (peer->address != peer_address_)
     return fail("the certificate of {} is for {}", peer->name, peer->address);
   peer_ = std::move(peer);
+  standing_ = standing_of_peer(*connection_);
   return Ok{};
 }
 

@@ -29,12 +29,16 @@ class TlsSession {
   // Null until the handshake is done.
   [[nodiscard]] const Identity* peer() const { return peer_ ? &*peer_ : nullptr; }
 
+  // Then nothing more may be sent or believed.
+  [[nodiscard]] bool is_peer_revoked() const { return standing_.revoked(); }
+
  private:
   [[nodiscard]] Error failure() const;
 
   Owned<SSL, SSL_free> connection_;
   Ipv4Address peer_address_;
   std::optional<Identity> peer_;
+  Standing standing_;
 };
 
 }  // namespace perch::security

@@ -159,7 +159,7 @@ def test_a_silent_site_is_named_and_holds_up_only_what_needs_it(perch, write, fl
     perch.environment["PERCH_PATIENCE"] = "3"
     with fleet.paused(fleet.sites[1].nodes()["controller-0"]):
         status = perch.json("status", exits=1)
-        assert status["verdict"] == "unreachable" and status["unreachable"] == [{"site": "site-1", "reason": "no answer in 3 s"}]
+        assert status["verdict"] == "incomplete" and status["unreachable"] == [{"site": "site-1", "reason": "no answer in 3 s"}]
         listing = perch("nodes", exits=1)
         assert "site-2/host-0" in listing.stdout and "site-1" not in listing.stdout and "site-1 is unreachable" in listing.stderr
         assert "so may another site" in perch("get", "customer", "lone").stderr

@@ -1,7 +1,6 @@
 """What `perch reflector-config` prints is run by the real daemons, which must reflect only what is imported."""
 
 import json
-import os
 import socket
 import struct
 import subprocess
@@ -60,7 +59,7 @@ def test_each_client_is_sent_exactly_what_it_imports(daemon, tmp_path):
 def test_openbgpd_accepts_its_config(tmp_path):
     """It cannot run without real root, as it must change user."""
     write_config("openbgpd", tmp_path)
-    parsed = subprocess.run(["/usr/sbin/bgpd", "-nv", "-f", tmp_path / "config"], capture_output=True, text=True)
+    parsed = subprocess.run(["bgpd", "-nv", "-f", tmp_path / "config"], capture_output=True, text=True)
     assert parsed.returncode == 0, parsed.stderr
     assert f"allow to {ADDRESSES['hub']} ext-community rt {LONG_AS}" in parsed.stdout
 
@@ -113,7 +112,6 @@ def open_session(name, constrain):
 
 
 def play_the_sandboxes(daemon):
-    os.environ["PATH"] += ":/usr/sbin"
     # The sandboxes' addresses are local by a route alone, so that the daemon does not take them for its own.
     subprocess.run(f"""set -e; ip link set lo up; ip link add core type veth; ip link set veth0 up
         ip link set core up; ip address add {REFLECTOR}/16 dev core; ip route add local 100.64.128.0/24 dev lo

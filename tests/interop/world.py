@@ -19,7 +19,7 @@ BIN = Path(os.environ.get("PERCH_BIN", Path(__file__).parents[2] / "build/bin"))
 REAL_ROOT = os.geteuid() == 0
 UNDERLAY = ip_network("198.18.0.0/24")
 UNDERLAY_MTU = 9500
-ENVIRONMENT = {**os.environ, "PATH": f"{BIN}:{os.environ['PATH']}:/usr/sbin:/sbin:/usr/lib/frr"}
+ENVIRONMENT = {**os.environ, "PATH": f"{BIN}:{os.environ['PATH']}:/usr/lib/frr"}
 
 
 def eventually(check, within_s=60):

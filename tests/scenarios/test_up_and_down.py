@@ -1,9 +1,11 @@
 """However a lab ends, it leaves no process and no file."""
 
 import json
+import os
 import signal
 import subprocess
 import time
+from pathlib import Path
 
 import pytest
 
@@ -71,4 +73,24 @@ def test_a_lab_that_is_killed_leaves_nothing(tmp_path):
         deadline = time.monotonic() + 30
         while not nothing_is_left(lab):
             assert time.monotonic() < deadline
+            time.sleep(0.05)
+
+
+@pytest.mark.parametrize("sent", [signal.SIGTERM, signal.SIGKILL])
+def test_no_node_outlives_a_lab_that_is_killed_by_its_command_line(tmp_path, sent):
+    """That takes the sweeper too, which has the same one."""
+    with begin(tmp_path, "run") as lab:
+        lab.wait_for("converged")
+        children = Path(f"/proc/{lab.process.pid}/task/{lab.process.pid}/children").read_text().split()
+        [sweeper] = [int(pid) for pid in children if Path(f"/proc/{pid}/comm").read_text() == "perch-sweeper\n"]
+        os.kill(lab.daemon("host-1"), signal.SIGSTOP)
+        os.kill(sweeper, sent)
+        lab.process.kill()
+        deadline = time.monotonic() + 30
+        while lab.daemons() or (sent == signal.SIGTERM and not nothing_is_left(lab)):
+            if time.monotonic() > deadline:
+                left = lab.daemons()
+                for pid in left:
+                    os.kill(pid, signal.SIGKILL)
+                pytest.fail(f"left behind: {left}")
             time.sleep(0.05)

@@ -26,7 +26,7 @@ CUSTOMERS = "127.1.4.1"
 
 def nft(lab, *commands):
     user = [] if os.readlink(f"/proc/{lab.process.pid}/ns/user") == os.readlink("/proc/self/ns/user") else ["-U"]
-    subprocess.run(["nsenter", "-t", str(lab.process.pid), *user, "-n", "--preserve-credentials", "/usr/sbin/nft",
+    subprocess.run(["nsenter", "-t", str(lab.process.pid), *user, "-n", "--preserve-credentials", "nft",
                     "; ".join(commands)], check=True)
 
 

@@ -24,7 +24,7 @@ bool enter_namespace() {
   const auto uid = getuid();
   if (unshare(CLONE_NEWUSER | CLONE_NEWNET) != 0) return false;
   std::ofstream("/proc/self/uid_map") << fmt::format("0 {} 1", uid);
-  return std::system(R"(set -e; PATH=$PATH:/usr/sbin
+  return std::system(R"(set -e
       ip link add linux address 02:00:00:00:00:02 arp off type veth peer name perch
       ethtool -K linux tx off >/dev/null
       ip link set perch up; ip link set linux up

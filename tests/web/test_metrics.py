@@ -69,7 +69,11 @@ def test_the_alerts_watch_series_that_exist_and_none_fires(query):
 
 
 def test_every_panel_of_the_dashboard_has_data(query):
-    for panel in json.loads((MONITORING / "dashboard.json").read_text())["panels"]:
+    dashboard = json.loads((MONITORING / "dashboard.json").read_text())
+    [choice] = [variable["query"] for variable in dashboard["templating"]["list"] if variable["type"] == "query"]
+    metric, label = re.fullmatch(r"label_values\((\w+), (\w+)\)", choice).groups()
+    assert query(f'count({metric}{{{label}="ams"}})') == [8]
+    for panel in dashboard["panels"]:
         for target in panel["targets"]:
             eventually(lambda: query(target["expr"].replace("$site", "ams").replace("$__rate_interval", "1m")), 10)
 

@@ -54,7 +54,7 @@ export function fleetView() {
   const known = sites.map(statusOf).filter((status) => status.fresh && status.data.customers).map((status) => status.data);
   const total = (group, key = "ready") => share(sum(known, (status) => status[group][key]), sum(known, (status) => status[group].desired));
   const healthy = sites.filter((site) => verdictOf(site) === "healthy").length;
-  return html`<section class="panel edge ${toneOf(verdictOf(sorted[0]))}">
+  return html`<section class="panel edge ${toneOf(collisions().length > 0 ? "collision" : verdictOf(sorted[0]))}">
     <header><h1>${healthy === sites.length ? `All ${healthy} sites are healthy` : `${healthy} of ${sites.length} sites are known to be healthy`}</h1>
       ${known.length < sites.length && html`<span class="age">These figures leave out ${sites.length - known.length} of the sites</span>`}</header>
     <div class="body">${figures({

@@ -1,6 +1,7 @@
 #include "daemon/etcd/command.h"
 
 #include "controller/store.h"
+#include "daemon/files.h"
 #include "security/authority.h"
 
 namespace perch::daemon::etcd {
@@ -11,6 +12,16 @@ constexpr int kHeartbeatMillis = 50;
 constexpr int kElectionMillis = 500;
 
 constexpr size_t kEncodingBytesPerOp = 64;
+
+// etcd reads the list for each connection, and refuses them all while it is damaged. So it gets a copy that
+// is known to be good, if the disk takes one.
+void add_revocation_flags(const NodeConfig& config, std::vector<std::string>& flags) {
+  const std::string list = config.credentials ? config.credentials->revocations().latest_pem() : "";
+  if (list.empty()) return;
+  const std::filesystem::path copy = config.data_dir / "revoked.pem";
+  const std::string file = replace_file(copy, list) ? copy : config.revoked_file;
+  flags.insert(flags.end(), {"--client-crl-file=" + file, "--peer-crl-file=" + file});
+}
 
 // Only a controller's certificate gets in, as a client or as a member.
 void add_tls_flags(const NodeConfig& config, std::vector<std::string>& flags) {
@@ -24,6 +35,7 @@ void add_tls_flags(const NodeConfig& config, std::vector<std::string>& flags) {
   flags.push_back(fmt::format("--peer-cert-allowed-hostname={}", security::kControllerHostname));
   // etcd does not bind its own connections, so on a machine with several addresses they may come from any.
   flags.emplace_back("--experimental-peer-skip-client-san-verification");
+  add_revocation_flags(config, flags);
 }
 
 }  // namespace

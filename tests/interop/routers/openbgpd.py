@@ -54,7 +54,7 @@ class Openbgpd(Router):
 
     def launch(self, restarted):
         self.run("mkdir -p /run/openbgpd")
-        return [self.machine.start("bgpd", "/usr/sbin/bgpd -dv -f config")]
+        return [self.machine.start("bgpd", "bgpd -dv -f config")]
 
     def ask(self, command):
         return self.run(f"bgpctl -s /run/{self.machine.name}.ctl {command}")

@@ -1,0 +1,3 @@
+import os
+
+os.environ["PATH"] += ":/usr/sbin:/sbin"  # as scripts/common.sh does
