@@ -102,12 +102,16 @@ Load parse_load(const Value& value) {
 }
 
 Thrift parse_thrift(const Value& value) {
-  const Fields fields(value, {"linger_us", "probe_ms"});
+  const Fields fields(value, {"linger_us", "probe_ms", "sites_at_once"});
+  Thrift thrift;
   uint32_t linger_us = 0;
-  uint32_t probe_ms = Thrift{}.probe_interval / 1ms;
+  uint32_t probe_ms = thrift.probe_interval / 1ms;
   fields.read("linger_us", linger_us, 0, 5000);
   fields.read("probe_ms", probe_ms, 1, 1000);
-  return {linger_us * 1us, probe_ms * 1ms};
+  fields.read("sites_at_once", thrift.sites_at_once, 1, UINT16_MAX);
+  thrift.linger = linger_us * 1us;
+  thrift.probe_interval = probe_ms * 1ms;
+  return thrift;
 }
 
 void parse_expectations(const Value& value, bool at_least, Scenario& scenario) {

@@ -92,6 +92,7 @@ struct Load {
 struct Thrift {
   Duration linger{};              // `linger_us`, of the nodes and the lab; zero leaves each its default
   Duration probe_interval = 3ms;  // `probe_ms`
+  uint32_t sites_at_once = UINT16_MAX;  // that start, or are patched
 };
 
 // A limit on a report key such as "groups.quiet.packets_lost".

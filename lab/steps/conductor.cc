@@ -67,6 +67,30 @@ class Conductor {
     return Ok{};
   }
 
+  // If the sites must take turns, the next get their config when the sessions of the others are up.
+  Result<> apply_config() {
+    const uint32_t at_once = desk_.scenario().thrift.sites_at_once;
+    if (at_once >= desk_.apis.size()) return in_every_site(&Configs::apply_site);
+    for (uint32_t site = 0; site < desk_.apis.size(); ++site) {
+      if (site >= at_once) {
+        if (Result<> up = await_sessions_through(site - at_once); !up) return up;
+      }
+      if (Result<> applied = configs_.apply_site(site); !applied) return applied;
+    }
+    return Ok{};
+  }
+
+  Result<> await_sessions_through(uint32_t site) {
+    uint64_t wanted = 0;
+    for (const CustomerPlan& customer : desk_.plan.customers()) {
+      if (customer.name.site <= site && !customer.provisioned) wanted += customer.peers();
+    }
+    return await("converging", [&](const Progress& peers) {
+      return Backlog{wanted - std::min(wanted, peers.established),
+                     fmt::format("{} of {} sessions up", grouped(peers.established), grouped(peers.sessions))};
+    });
+  }
+
   Result<> prepare() {
     Time began = runtime::monotonic_now();
     if (!wait_for([&] { return desk_.stage.pulse().all_present; }, kLongestGathering)) {
@@ -81,7 +105,7 @@ class Conductor {
       note_cold_start(peers, runtime::monotonic_now() - since);
       return unconverged(peers);
     };
-    if (Result<> applied = in_every_site(&Configs::apply_site); !applied) return applied;
+    if (Result<> applied = apply_config(); !applied) return applied;
     desk_.give(cue::Phase::configured);
     if (Result<> done = await("converging", converging); !done) return done;
     if (Result<> released = in_every_site(&Configs::release_holds); !released) return released;

@@ -15,14 +15,21 @@ constexpr Duration kBetweenArrivals = 10s;
 
 Fleet::Fleet(const std::map<std::string, NodeRecord>& records, std::set<Incarnation> fenced, Time now)
     : fenced_(std::move(fenced)), listening_since_(now) {
-  for (const auto& [name, record] : records) nodes_[name] = {.record = record, .heard_at = now};
+  for (const auto& [name, record] : records) add(name) = {.record = record, .heard_at = now};
 }
 
 Node* Fleet::find(const std::string& name) { return const_cast<Node*>(std::as_const(*this).find(name)); }
 
 const Node* Fleet::find(const std::string& name) const {
-  const auto found = nodes_.find(name);
-  return found == nodes_.end() ? nullptr : &found->second;
+  const auto found = by_name_.find(name);
+  return found == by_name_.end() ? nullptr : found->second;
+}
+
+Node& Fleet::add(const std::string& name) { return *(by_name_[name] = &nodes_[name]); }
+
+void Fleet::remove(const std::string& name) {
+  by_name_.erase(name);
+  nodes_.erase(name);
 }
 
 const Node* Fleet::running(const Process& process) const {
@@ -102,7 +109,7 @@ bool Fleet::warming(Time now) const {
 
 Node& Fleet::admit(const proto::Hello& hello, runtime::StreamId stream, Time now) {
   const Process process = ownership::from_proto(hello.process());
-  Node& node = nodes_[process.node];
+  Node& node = add(process.node);
   if (node.process() != process) {
     lose(node);
     node.leaving = false;

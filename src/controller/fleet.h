@@ -5,6 +5,8 @@
 // There are three kinds, and they are kept apart: our own hearing (`up`), which says whom we can give orders;
 // the nodes' testimony about each other (`silence`); and proof that a process has ended (`gone`).
 
+#include <absl/container/flat_hash_map.h>
+
 #include "base/time.h"
 #include "controller/records.h"
 #include "proto/control.pb.h"
@@ -65,6 +67,7 @@ class Fleet {
 
   Fleet(const std::map<std::string, NodeRecord>& records, std::set<Incarnation> fenced, Time now);
 
+  void remove(const std::string& name);
   Nodes& nodes() { return nodes_; }
   [[nodiscard]] const Nodes& nodes() const { return nodes_; }
   Node* find(const std::string& name);
@@ -118,11 +121,14 @@ class Fleet {
   void forget_all_but(const std::set<Incarnation>& named);
 
  private:
+  Node& add(const std::string& name);
+
   [[nodiscard]] std::set<Incarnation> accused() const;
   void lose(Node& node);
   void note_arrival(Node& node, Time now);
 
   Nodes nodes_;
+  absl::flat_hash_map<std::string, Node*> by_name_;  // the planner asks a dozen times for each customer
   SiteFormat site_format_;
   std::set<Incarnation> fenced_;
   std::set<Incarnation> proven_gone_;

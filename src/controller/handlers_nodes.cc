@@ -63,7 +63,7 @@ Answer delete_node(const Call& call) {
   // Once its record is gone, this is all that says so to a later leader.
   call.leader.fences.fence(node->process(), "the operator");
   cell.ledger.erase(keys::node(node->name()));
-  cell.fleet.nodes().erase(call.names[0]);
+  cell.fleet.remove(call.names[0]);
   return ok({{"deleted", true}});
 }
 

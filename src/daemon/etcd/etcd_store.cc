@@ -1,5 +1,6 @@
 #include "daemon/etcd/etcd_store.h"
 
+#include <absl/synchronization/mutex.h>
 #include <spdlog/spdlog.h>
 
 #include "base/ids.h"
@@ -109,6 +110,8 @@ struct EtcdStore::Request {
 EtcdStore::EtcdStore(const std::vector<Endpoint>& members, const security::Credentials* credentials,
                      runtime::EventLoop& loop, std::function<bool()> established)
     : credentials_(credentials), loop_(loop), established_(std::move(established)), completions_(loop) {
+  // Debian's Abseil would otherwise keep a graph of every lock that gRPC takes.
+  absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
   for (const Endpoint endpoint : members) members_.push_back({endpoint});
   tick();
 }
@@ -137,7 +140,7 @@ void EtcdStore::commit(controller::Transaction transaction, std::function<void(c
 
 void EtcdStore::tick() {
   if (chosen_ != nullptr) {
-    probe(*chosen_);
+    if (!std::exchange(chosen_->has_answered, false) || !requests_.empty()) probe(*chosen_);
   } else if (established_()) {
     for (Member& member : members_) probe(member);
   }
@@ -230,6 +233,7 @@ void EtcdStore::send(const std::shared_ptr<Request>& request) {
 void EtcdStore::on_answered(const std::shared_ptr<Request>& request) {
   const grpc::Status& status = request->call->status;
   const bool repeatable = is_worth_another_try(status) || (request->is_read() && !is_rejection(status));
+  request->call->member->has_answered = status.ok() && request->response.header().raft_term() == term_;
   if (status.ok() || !repeatable) return finish(request);
   request->call.reset();  // it waits for the next probe
 }
