@@ -66,6 +66,8 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 | [bmp](bmp.md) | Each sandbox has its own connection to the collector, with a bounded queue. |
 | [metrics-off-the-packet-thread](metrics-off-the-packet-thread.md) | The loop copies its figures out, and never waits for a scrape. |
 | [one-page-for-all-sites](one-page-for-all-sites.md) | The browser asks each site itself; no controller relays. |
+| [one-fleet](one-fleet.md) | `perch` races each site's controllers, gives a site 1.2 s, and is the one that compares sites' numbers. |
+| [late-retries](late-retries.md) | A change carries a ticket from the leader, and leaves a receipt. A patch holds a claim that lapses. |
 
 ## Security
 
@@ -73,6 +75,7 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 | --- | --- |
 | [mutual-tls](mutual-tls.md) | Streams use mutual TLS, a step of the handshake at a time. Clients make their own tokens. |
 | [sealing-bundles](sealing-bundles.md) | Bundles get a GMAC tag under a key for each pair of processes, and are not encrypted. |
+| [revocation](revocation.md) | A signed list in a file. Every connection keeps a flag for its peer's certificate. |
 
 ## Testing
 

@@ -13,7 +13,7 @@ The options were argued; only the chosen one was built.
    figures are up to a second old, and are taken even if nobody scrapes. A shelf that is 5 s old gives a 503, so a hung
    loop cannot look healthy.
 
-Measured by `tests/web/measure_page.py`: one sample from each of 12 sites of 2,500 idle customers, in wall time, on a
+Measured by a script that has since become `scripts/bench --only fleet`, without this figure: one sample from each of 12 sites of 2,500 idle customers, in wall time, on a
 32-core machine at a load of about 150.
 
 | one copy of the figures | median | longest |

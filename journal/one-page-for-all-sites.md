@@ -26,7 +26,7 @@ customers reuse private addresses. A first test showed as much: searching for on
 
 ## Measured
 
-`tests/web/measure_page.py`: 12 sites of 2,500 customers on one 32-core machine at a load of about 90, in headless Chromium. The
+By the forerunner of `scripts/bench --only fleet` ([later figures](one-fleet.md)): 12 sites of 2,500 customers on one 32-core machine at a load of about 90, in headless Chromium. The
 sandboxes were real and shadowed, but all except 24 had no routers or traffic. A site had one controller and three hosts. Times
 run from opening the URL, with connections still warm, until the answer is drawn, in steps of 0.1 s; five runs each.
 

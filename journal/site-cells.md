@@ -33,7 +33,7 @@ All 1,000 changes were acknowledged, and the leader did not change while the 2,5
 
 A MAC, an RD and a route target must not collide across sites, and no site can ask another. So each is built from the
 site's number and the customer's id, which is never reused. The operator must give sites different numbers and pools;
-nothing checks that.
+no controller checks that, but [`perch` does](one-fleet.md).
 
 The obvious default target, `ASN:id`, was rejected on paper: `64500:7` is just what an operator writes by hand for some
 other customer, and the two VPNs would merge without any error. Ours have the top bit set. A target made from the

@@ -14,6 +14,7 @@ constexpr size_t kMaxWaiting = 1024;
 constexpr Duration kRetry = 100ms;
 constexpr uint64_t kMaxWaitS = 10;
 constexpr size_t kMaxSmallBody = 64 << 10;
+constexpr char kLeadLost[] = "this controller lost the lead or its quorum, and changed nothing; try again";
 constexpr char kUnknownToEtcd[] = "etcd did not say whether the change was stored; repeat the request";
 
 // What must be known before an answer leaves.
@@ -124,19 +125,19 @@ void show(const Call& call, Reply reply) {
   call.leader.queries.ask(*customer, call.names[1], to_text(arguments), std::move(reply));
 }
 
+bool surely_leads(const Cell& cell) { return cell.now() < cell.ledger.confirmed_at() + Election::kTakeover; }
+
 void release(const Call& call, Needs needs, Response response, Reply reply) {
   Ledger& ledger = call.cell().ledger;
   if (needs == Needs::barrier && call.argument("config") == "false") needs = Needs::settled;
-  const bool leads = call.cell().now() < ledger.confirmed_at() + Election::kTakeover;
-  if (leads && (needs == Needs::leadership || (needs == Needs::settled && ledger.idle()))) {
+  if (surely_leads(call.cell()) &&
+      (needs == Needs::leadership || (needs == Needs::settled && ledger.idle()))) {
     return reply(std::move(response));
   }
   const bool wrote = needs == Needs::commit && response.status == 200 && !call.flag("dry_run");
   ledger.then([wrote, response = std::move(response), reply = std::move(reply)](Outcome outcome) mutable {
     if (outcome == Outcome::committed) return reply(std::move(response));
-    reply(wrote && outcome == Outcome::unknown
-              ? outcome_unknown(kUnknownToEtcd)
-              : refused("this controller lost the lead or its quorum, and changed nothing; try again"));
+    reply(wrote && outcome == Outcome::unknown ? outcome_unknown(kUnknownToEtcd) : refused(kLeadLost));
   });
 }
 
@@ -245,6 +246,15 @@ void FrontDesk::handle(Request request, Reply reply) {
   if (waiting_.size() >= kMaxWaiting || leader_.cell.ledger.congested()) {
     return reply(refused("the leader has too much waiting; try again"));
   }
+  if (surely_leads(leader_.cell)) return admit(std::move(request), std::move(reply));
+  // A successor may have made or revoked the token.
+  leader_.cell.ledger.then([this, request = std::move(request),
+                            reply = std::move(reply)](Outcome outcome) mutable {
+    outcome == Outcome::committed ? admit(std::move(request), std::move(reply)) : reply(refused(kLeadLost));
+  });
+}
+
+void FrontDesk::admit(Request request, Reply reply) {
   const auto caller = leader_.tokens.authenticate(request.token);
   if (!caller) return turn_away(leader_, request, unauthenticated(), reply);
   request.caller = *caller;

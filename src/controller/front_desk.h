@@ -25,6 +25,7 @@ class FrontDesk {
     Time arrived_at{};
   };
 
+  void admit(Request request, Reply reply);
   [[nodiscard]] bool serve(Visit& visit);
 
   Leader& leader_;

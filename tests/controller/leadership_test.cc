@@ -65,6 +65,17 @@ TEST(Leadership, APausedLeaderWakesAndAnswersNothingStale) {
   EXPECT_TRUE(site.settles());
 }
 
+// Its tokens are as old as the rest of its picture.
+TEST(Leadership, ALeaderThatIsCutOffJudgesNoTokenOnceAnotherMayLead) {
+  TestSite site;
+  site.etcd.timeout = 4s;
+  const std::string old = site.leader();
+  site.isolate({old});
+  const std::string other = old == "controller-0" ? "controller-1" : "controller-0";
+  ASSERT_TRUE(site.within(3s, [&] { return site.call_at(other, "GET", "/v1/whoami").status == 200; }));
+  EXPECT_EQ(site.call_at(old, "GET", "/v1/whoami").status, 503);
+}
+
 TEST(Leadership, AnswersAreTrueWhenEtcdLosesSomeOfItsOwn) {
   TestSite site;
   site.etcd.unknown_chance = 0.05;

@@ -1,0 +1,49 @@
+# Late retries
+
+**Problem.** Every change is declarative, and we took that to mean that repeating one is safe. The audit showed otherwise: a try
+that a client had given up on arrived after its repeat and after the next change, and undid that. The first answer was a
+`request_id` kept with the revision. It left out drains, moves, fences and deletes, an apply that changed nothing, and a try whose
+command had ended with "outcome unknown" and been typed again, under a new id. A late undrain is the worst of them: it refills a
+host that `perch drain` has called safe to switch off.
+
+## Options
+
+All were argued; only the last was built.
+
+| option | why not |
+| --- | --- |
+| Remember the ids of all requests | Stops a duplicate, but not a first try that comes after a command typed again. And nothing says when an id may be forgotten. |
+| A sequence number for each client | Each run of `perch` is a new client. |
+| Deadlines by the client's clock | Nothing else in Perch compares two machines' clocks. |
+| Each write names the revision that it saw | Nodes and moves have no revisions, and two operators on different customers must not conflict. |
+| Tickets that die with their leader | Needs no storage. But a retry across an election needs a new ticket, and then can undo what came between. |
+| **Tickets from the leader, and receipts in etcd** | One more round trip and one more small key for each change. |
+
+A ticket is the leader's generation and a counter, so giving one out writes nothing. A receipt holds the ticket, the answer and
+the things that the change was about. A repeat finds its receipt. A straggler finds a later ticket on one of its things, and is
+refused. That is timestamp ordering, with the leader as the clock. A ticket from before the 4,000 receipts that are kept is
+refused too, so forgetting errs on the safe side.
+
+Two honest changes can cross, and the earlier ticket then loses. If none of its tries was in doubt the client takes a new one, so
+people never see this.
+
+A receipt goes into the change's transaction unless that is full. The answer waits for both, and is "unknown", not "refused", if only
+the first went through.
+
+`tests/controller/late_request_test.cc` plays eleven pairs of changes both ways, before and after an election.
+
+## One patch at a time
+
+Drains are safe against each other, but two patches could each stop a controller. The leader now keeps one claim. It is stored,
+because a patch changes the leader itself. Renewals are not stored, nor audited, since they would push everything else out of the
+log; a new leader starts the 30 s afresh. The claim's name comes from the boot id and the inode of the patch's log, which is locked.
+So `--resume` takes over a dead patch's claim at once, and a live one's never.
+
+The claim does not fence the operator's command. A patch that is stopped for over 30 s between its last renewal and the start of
+that command would still run it.
+
+## A deposed leader's tokens
+
+The audit also caught a leader that had just been replaced answering 401 to a token made by its successor. Answers waited for proof
+of leadership, but the verdict on the token came before that, and `whoami` and `show` never waited. Now a leader whose last commit is
+a second old proves itself before it looks at a token.

@@ -1,0 +1,27 @@
+#pragma once
+
+// What `perch patch` is to do, and in which order.
+
+#include "cli/commands.h"
+
+namespace perch::cli {
+
+using Names = std::vector<std::string>;
+
+inline bool has(const Names& names, const std::string& name) { return std::ranges::count(names, name) != 0; }
+
+struct Site {
+  Client client;
+  std::vector<Json> nodes;  // to be patched, in that order
+  Names skipped;            // as they were given
+  Names excused;
+
+  [[nodiscard]] const std::string& name() const { return client.site().name; }
+};
+
+// Throws a Failure unless every site answers.
+std::vector<Site> survey(const Arguments& arguments);
+
+void list_steps(const Arguments& arguments, const std::vector<Site>& sites);
+
+}  // namespace perch::cli
