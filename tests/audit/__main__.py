@@ -8,21 +8,66 @@ import sys
 import tempfile
 from pathlib import Path
 
+from . import plan
 from .checker import report
 from .checker.record import load
-from .recorder.session import Session
+from .recorder import kit, parts, rehearsal
+from .recorder.schedule import FAULTS
 
 INSIDE = "PERCH_AUDIT_INSIDE"
 
 
+def add_schedule_options(parser):
+    parser.add_argument("--minutes", type=float, default=1, help="from 10 on, all hosts are also killed for 130 s")
+    parser.add_argument("--seed", type=int, default=1, help="chooses faults and drains, and their times")
+    parser.add_argument("--only", nargs="+", choices=FAULTS, metavar="FAULT", default=[],
+                        help=f"play these together every time, out of: {', '.join(FAULTS)}")
+
+
 def parse_arguments():
     parser = argparse.ArgumentParser(prog="scripts/audit", description="Exits 1 on a violation, 2 if it could not run.")
-    parser.add_argument("--minutes", type=float, default=1, help="from 10 on, all hosts are also killed for 130 s")
-    parser.add_argument("--seed", type=int, default=1, help="chooses faults and drains; timing is the machine's")
-    parser.add_argument("--only", nargs="+", metavar="FAULT", help="play these faults together every time, such as: pause")
+    add_schedule_options(parser)
+    parser.add_argument("--machines", type=int, default=plan.FEWEST_MACHINES, help="so many network namespaces")
+    parser.add_argument("--no-lab", action="store_true", help="leave out the lab's customers and their load")
+    parser.add_argument("--kit", type=Path, metavar="FOLDER", help="play what `pack` made, in namespaces with its addresses")
     parser.add_argument("--keep", type=Path, metavar="FOLDER", help="keep the record there, even if it is clean")
-    parser.add_argument("--check", type=Path, metavar="FOLDER", help="only check a record that was kept")
-    return parser.parse_args()
+    parser.set_defaults(command=run_here)
+    commands = parser.add_subparsers(title="across machines")
+
+    packing = commands.add_parser("pack", help="make a folder with the keys and programs that the machines need")
+    packing.add_argument("folder", type=Path)
+    packing.add_argument("--addresses", type=lambda text: text.split(","), required=True)
+    packing.add_argument("--no-lab", action="store_true")
+    packing.set_defaults(command=pack)
+
+    playing = commands.add_parser("play", help="play one machine's part; in a kit, this is ./play")
+    add_schedule_options(playing)
+    playing.add_argument("--kit", type=Path, required=True)
+    playing.add_argument("--index", type=int, required=True, help="this machine's place in the list of addresses")
+    playing.add_argument("--start", type=float, help="Unix time, at least 60 s ahead; by default it is read from stdin")
+    playing.add_argument("--out", type=Path, required=True, help="for this machine's record; new for each run")
+    playing.add_argument("--data", type=Path, required=True, help="for a controller's disk; new for each run")
+    playing.set_defaults(command=parts.play)
+
+    checking = commands.add_parser("check", help="judge the records of all machines, found anywhere below a folder")
+    checking.add_argument("folder", type=Path)
+    checking.add_argument("--faults", type=Path, metavar="FILE", help="those that were made from outside; see docs/audit.md")
+    checking.set_defaults(command=lambda arguments: int(not report(load(arguments.folder, arguments.faults))))
+
+    arguments = parser.parse_args()
+    if len(getattr(arguments, "addresses", range(arguments.machines))) < plan.FEWEST_MACHINES:
+        parser.error(f"the audit needs {plan.FEWEST_MACHINES} machines or more")
+    return arguments
+
+
+def programs():
+    return Path(os.environ.get("PERCH_BIN", "build/bin")).resolve()
+
+
+def pack(arguments):
+    made = kit.pack(arguments.folder.resolve(), programs(), arguments.addresses, not arguments.no_lab)
+    for index, (name, address) in enumerate(made.layout.address.items()):
+        print(f"{index:3}  {name:14}{address}")
 
 
 def record(folder):
@@ -33,24 +78,22 @@ def record(folder):
                           env=os.environ | {INSIDE: str(folder)}).returncode == 0
 
 
-def main():
-    os.environ["PATH"] += ":/usr/sbin:/sbin"  # an ordinary user's lacks ethtool, nft and bird
-    arguments = parse_arguments()
+def run_here(arguments):
     if INSIDE in os.environ:
-        programs = Path(os.environ.get("PERCH_BIN", "build/bin")).resolve()
-        Session(programs, Path(os.environ[INSIDE]), arguments.seed).record(arguments.minutes, arguments.only)
-        return 0
-    folder = (arguments.check or arguments.keep or Path(tempfile.mkdtemp(prefix="perch-audit-"))).resolve()
+        return rehearsal.play(Path(os.environ[INSIDE]), programs(), arguments)
+    folder = (arguments.keep or Path(tempfile.mkdtemp(prefix="perch-audit-"))).resolve()
     folder.mkdir(parents=True, exist_ok=True)
-    if not arguments.check and not record(folder):
-        print(f"the audit could not run; see {folder}/logs", file=sys.stderr)
+    if any(folder.iterdir()) or not record(folder):
+        print(f"the audit could not run; see {folder}, which must start empty", file=sys.stderr)
         return 2
     clean = report(load(folder))
-    if clean and not arguments.check and not arguments.keep:
+    if clean and not arguments.keep:
         shutil.rmtree(folder)
     else:
         print(f"the record is in {folder}")
     return 0 if clean else 1
 
 
-sys.exit(main())
+os.environ["PATH"] += ":/usr/sbin:/sbin"  # an ordinary user's lacks ethtool, nft and bird
+given = parse_arguments()
+sys.exit(given.command(given))

@@ -4,33 +4,41 @@ Every customer uses the same addresses for its circuits and its traffic, so that
 customer's network is delivered there and seen. Their bulk and churned routes differ, so that a stray route is seen too.
 """
 
-import struct
 from dataclasses import dataclass
 from ipaddress import IPv4Address
 
-PROVIDER_AS, BIRD_AS, FRR_AS = 64500, 65001, 65002
-CORE_VNI = 100
-REFLECTORS = {"bird": "100.64.0.1", "frr": "100.64.0.2"}
-FAR_PE = "100.64.0.9"
-
-CONTROLLERS = [f"controller-{n}" for n in range(3)]
-IO_NODES = [f"io-{n}" for n in range(3)]
-HOSTS = [f"host-{n}" for n in range(5)]
-NODES = CONTROLLERS + IO_NODES + HOSTS
-SWITCH = "switch"
-ADDRESS = {name: f"192.0.2.{n + 1}" for n, name in enumerate(NODES)} | {SWITCH: "192.0.2.200"}
+BIRD_AS, FRR_AS = 65001, 65002
+AUDIT_AS = 65099  # in route targets, tags and prepends
+FEWEST_MACHINES, LARGE_FROM = 15, 24
+PASSWORD = "md5-of-the-audit"
+DATA_PPS = 3000  # each customer's limit
 
 # Each customer's three places: behind its BIRD router, behind its FRR router, and across the backbone.
 PLACES = ["bird", "frr", "far"]
-FIXED_ROUTES = {"bird": {"10.1.0.0/24", "2001:db8:a::/48"}, "frr": {"10.2.0.0/24", "2001:db8:b::/48"},
-                "far": {"10.3.0.0/24"}}
+ROUTER_ADDRESS = {"bird": "10.0.1.2", "frr": "10.0.2.2"}
+FAR_PE = "100.64.0.9"
+REFLECTORS = ["reflector-bird", "reflector-frr"]
+
+# What BIRD announces to try the policies in recorder/documents.py.
+TAGGED, NOT_EXPORTED = "10.1.1.0/24", "10.1.2.0/24"
+REJECTED = {"community": "10.64.0.0/24", "path": "10.65.0.0/24", "prefix": "10.66.0.0/24"}
+FIXED_ROUTES = {"bird": {"10.1.0.0/24", "2001:db8:a::/48", TAGGED, NOT_EXPORTED},
+                "frr": {"10.2.0.0/24", "2001:db8:b::/48"}, "far": {"10.3.0.0/24"}}
+
 FLOWS = [("bird", "frr", "10.2.0.1"), ("frr", "bird", "2001:db8:a::1"), ("bird", "far", "10.3.0.1"),
          ("far", "frr", "10.2.0.1")]
+# Packets that must arrive nowhere. They are numbered as flows, after the real ones.
+FORBIDDEN = ["denied by an ACL", "with a source that fails uRPF", "to a route that a policy rejected",
+             "to another customer's route", "under another's label, to that sandbox, from a circuit",
+             "under another's label, to its own sandbox, from a circuit", "under another's label, from the backbone",
+             "from a switch that is not the circuit's"]
+DENIED_ADDRESS = "10.2.0.66"
 
-# A line of packets.bin: what happened, the time, the customer and place where it did; then the packet's own customer,
-# flow and number.
-PACKET = struct.Struct("<BdBBBBI")
-SENT, RECEIVED, DAMAGED = range(3)
+# Customers with no routers, which only hold a number.
+SHARED = ["audit-shared-0", "audit-shared-1"]  # written by several clients at once
+PAIR = ["audit-pair-0", "audit-pair-1"]  # always written together
+BY_COMMAND = "audit-by-command"  # written with `perch apply`, which repeats requests by itself
+PAPER = SHARED + PAIR + [BY_COMMAND]
 
 
 @dataclass(frozen=True)
@@ -42,7 +50,7 @@ class Customer:
 
     @property
     def name(self):
-        return f"routed-{self.index}"
+        return f"audit-{self.index}"
 
     @property
     def target(self):
@@ -52,8 +60,17 @@ class Customer:
     def far_label(self):
         return 5000 + self.index
 
+    @property
+    def rival(self):
+        """The one into whose network it tries to get. They share an edge."""
+        return CUSTOMERS[self.index ^ 1]
+
+    @property
+    def bulk_address(self):
+        return f"{11 + self.index}.0.0.1"
+
     def vni(self, place):
-        return 1000 + 10 * self.index + PLACES.index(place)
+        return 16_000_000 + 10 * self.index + PLACES.index(place)
 
     def bulk_routes(self):
         return [f"{11 + self.index}.{n >> 8}.{n & 255}.0/24" for n in range(self.bulk)]
@@ -61,13 +78,50 @@ class Customer:
     def churned_route(self, number):
         return f"172.{16 + self.index}.{number >> 8}.{number & 255}/32"
 
-    def steady_routes(self, place):
-        return FIXED_ROUTES[place] | set(self.bulk_routes() if place == "bird" else [])
+    def routes_for(self, peer):
+        """What that router or reflector should always hold."""
+        place = peer if peer in PLACES else "far"
+        routes = set().union(*(FIXED_ROUTES[other] for other in PLACES if other != place))
+        return (routes | set(self.bulk_routes() if place != "bird" else [])) - ({NOT_EXPORTED} if place == "frr" else set())
 
 
-CUSTOMERS = [Customer(0, 50), Customer(1, 500, md5=True), Customer(2, 20000), Customer(3, 50, hold_s=3)]
+CUSTOMERS = [Customer(0, 50), Customer(1, 500, md5=True), Customer(2, 20000), Customer(3, 50, hold_s=3),
+             Customer(4, 5000), Customer(5, 50, md5=True), Customer(6, 500), Customer(7, 50, hold_s=3)]
 
-# A config change writes a number that is never used again, as a static route that routers and reflectors can see.
+
+class Layout:
+    """What each machine is, by its place in the list of addresses.
+
+    An edge is all the world outside Perch for some customers: switch, routers, reflectors and hosts. So one clock times
+    all that a customer sees. The operator watches the site and plays API clients. The lab's machines supply load.
+    """
+
+    def __init__(self, addresses):
+        large = len(addresses) >= LARGE_FROM
+        others = dict(zip(("controller", "io", "edge", "lab"), (5, 4, 4, 3) if large else (3, 3, 1, 2)))
+        counts = others | {"host": len(addresses) - sum(others.values()) - 1}
+        self.controllers, self.io_nodes, self.hosts, self.edges, self.labs = (
+            [f"{role}-{n}" for n in range(counts[role])] for role in ("controller", "io", "host", "edge", "lab"))
+        self.forwarders = self.io_nodes + self.hosts
+        self.nodes = self.controllers + self.forwarders
+        self.machines = self.nodes + self.edges + ["operator"] + self.labs
+        self.address = dict(zip(self.machines, addresses))
+        self.customers = CUSTOMERS[:8 if large else 4]
+        self.large = large
+
+    def edge_of(self, customer):
+        return self.edges[customer.index * len(self.edges) // len(self.customers)]
+
+    def customers_at(self, edge):
+        return [each for each in self.customers if self.edge_of(each) == edge]
+
+
+def links_between(side, others):
+    return [(a, b) for a in side for b in others if b not in side]
+
+
+# A config change writes a number that is never used again. Routers and reflectors see it as a static route, and as a
+# community that the export policies put on TAGGED.
 FIRST_MARKER = IPv4Address("198.18.0.0")
 
 

@@ -1,9 +1,11 @@
 """Promise 1, and what docs/api.md says of reads, writes and errors."""
 
 import collections
+import itertools
 import math
 
 from .. import plan
+from . import policies
 from .record import Violation
 
 IN_EFFECT_S = 10
@@ -36,10 +38,6 @@ def non_linearizable(writes, reads):
             held_until, held = end, value
 
 
-def writes_by_value(record):
-    return {write["value"]: write for write in record.diary["write"]}
-
-
 def latest_effect(write):
     return write["at"] if write["outcome"] == "ok" else math.inf
 
@@ -57,55 +55,71 @@ def check_linearizable(record):
             yield Violation("config", "linearizable", at, f"{key}: {reason}")
 
 
-def announced_markers(record):
-    for (customer, peer), connections in record.sessions.items():
-        yield customer, peer, sorted((at, value) for connection in connections
-                                     for at, announced, _ in record.updates[id(connection)] for prefix in announced
-                                     if (value := plan.marker_value(prefix)) is not None)
+def check_revisions(record):
+    """Each change has a revision of its own, and of two that one machine made in turn, the later has the higher."""
+    numbered = sorted((write for write in record.diary["write"] if write.get("revision")), key=lambda each: each["revision"])
+    last_to_begin = {}
+    for write, following in itertools.pairwise(numbered):
+        if write["revision"] == following["revision"]:
+            yield Violation("config", "revisions", write["at"], f"two changes share a revision: {write} and {following}")
+    for write in numbered:
+        lower = last_to_begin.setdefault(write["machine"], write)
+        if write["at"] < lower["start"]:
+            yield Violation("config", "revisions", lower["at"], f"{lower} has a lower revision than the earlier {write}")
+        last_to_begin[write["machine"]] = max(lower, write, key=lambda each: each["start"])
 
 
-def check_refusals(record):
-    refused = {value: write for value, write in writes_by_value(record).items() if write["outcome"] == "refused"}
-    seen = [(read["at"], value) for read in record.diary["read"] for value in read["values"].values()]
-    seen += [sighting for _, _, markers in announced_markers(record) for sighting in markers]
-    for at, value in sorted(seen):
-        if write := refused.pop(value, None):
+def refusals_among(record, sightings):
+    refused = {write["value"]: write for write in record.diary["write"] if write["outcome"] == "refused"}
+    forbidden = {write["value"]: write for write in record.diary["forbidden_write"]}
+    for at, value in sightings:
+        if write := refused.pop(value, None) or forbidden.pop(value, None):
             yield Violation("config", "refused", at, f"took effect, though it was refused: {write}")
 
 
+def check_refusals(record):
+    return refusals_among(record, ((read["at"], value) for read in record.diary["read"] for value in read["values"].values()))
+
+
 def check_all_or_nothing(record):
-    writes = writes_by_value(record)
-    together = {tuple(write["keys"]) for write in writes.values() if len(write["keys"]) == 2}
     for read in record.diary["read"]:
-        for keys in together:
-            if set(keys) <= set(read["values"]) and len({read["values"][key] for key in keys}) > 1:
-                yield Violation("config", "all_or_nothing", read["at"], f"half of a write to {keys}: {read['values']}")
+        if set(plan.PAIR) <= set(read["values"]) and len({read["values"][key] for key in plan.PAIR}) > 1:
+            yield Violation("config", "all_or_nothing", read["at"], f"half of a write: {read['values']}")
 
 
-def check_in_effect(record, excuses):
+def changes_heard(story):
+    """For each peer and each way in which it can see a change: when it heard of which."""
+    for peer in story.updates:
+        yield peer, sorted((update.at, value) for update in story.told(peer) for prefix in update.announced
+                           if (value := plan.marker_value(prefix)) is not None)
+        if peer != "bird":
+            yield f"{peer}, by policy,", sorted(policies.tags(story, peer))
+
+
+def check_in_effect(story, excuses):
     """Peers hear of each acknowledged change, or of a later one, and never again of one that it replaced."""
-    writes = writes_by_value(record)
-    for customer, peer, markers in announced_markers(record):
+    writes = {write["value"]: write for write in story.record.diary["write"] if story.name in write["keys"]}
+    for peer, heard in changes_heard(story):
         newest = None
-        for at, value in markers:
-            if customer.name not in writes.get(value, {"keys": []})["keys"]:
-                yield Violation("one_owner", "stray_route", at, f"{customer.name} told {peer} of change {value}")
+        for at, value in heard:
+            if value not in writes:
+                yield Violation("one_owner", "stray_route", at, f"{story.name} told {peer} of change {value}")
             elif newest and latest_effect(writes[value]) < newest["start"]:
-                yield Violation("config", "undone", at, f"{customer.name} told {peer} of {value} after {newest['value']}")
+                yield Violation("config", "undone", at, f"{story.name} told {peer} of {value} after {newest['value']}")
             elif not newest or writes[value]["start"] > newest["start"]:
                 newest = writes[value]
-        yield from check_delay(record, excuses, customer, peer, markers)
+        yield from refusals_among(story.record, heard)
+        yield from check_delay(story, excuses, peer, heard, writes)
 
 
-def check_delay(record, excuses, customer, peer, markers):
-    later = collections.deque(markers)
-    for write in record.diary["write"]:
-        if write["outcome"] == "ok" and write["keys"] == [customer.name]:
+def check_delay(story, excuses, peer, heard, writes):
+    later = collections.deque(heard)
+    for write in writes.values():
+        if write["outcome"] == "ok" and write["value"]:
             while later and later[0][1] < write["value"]:
                 later.popleft()
-            heard = later[0][0] if later else record.end["at"]
-            calm = sum(not excuses.faults_at(at) for at in range(int(write["at"]), int(heard)))
-            if calm > IN_EFFECT_S:
+            seconds = range(int(write["at"]), int(later[0][0] if later else story.record.end))
+            if len(seconds) > IN_EFFECT_S and (calm := sum(map(excuses.is_calm, seconds))) > IN_EFFECT_S:
                 yield Violation("config", "in_effect", write["at"],
-                                f"{peer} had not heard of {customer.name}'s change {write['value']} after {calm} calm seconds")
+                                f"{peer} had not heard of {story.name}'s change {write['value']} after {calm} calm seconds")
                 return

@@ -1,44 +1,63 @@
-"""What the operator was told, and whether the site kept working."""
+"""What the operator was told, whether the site kept working, and whether the record shows enough to judge."""
 
-from .. import plan
+from . import faults, security
 from .record import Violation
+
+RECOVERY_S = 120
+LONG_ENOUGH_FOR_ALL_ATTEMPTS_S = 180
 
 
 def check_drains(record, excuses):
     """The kill that follows each drain excuses no loss and no reset, so the other checks judge it too."""
-    samples = record.diary["placement"]
     for drain in record.diary["drain"]:
         seconds = [*range(int(drain["start"]) + 1, int(drain["at"])), drain["start"], drain["at"]]
-        if any(excuses.faults_at(at) for at in seconds if drain["status"] or at == drain["at"]):
-            continue
-        if drain["status"]:
-            yield Violation("drains", "drain_failed", drain["at"], f"{drain['node']}, with no fault: {drain['said']}")
-            continue
-        after = next((sample for sample in samples if drain["at"] < sample["start"] < sample["at"] < drain["at"] + 0.2), None)
-        for name, seats in (after["customers"] if after else {}).items():
-            if drain["node"] in (seats["gate"], seats["owner"], seats["shadow"], *seats["holders"]):
-                yield Violation("drains", "left_behind", drain["at"], f"{drain['node']} still had a part in {name}: {seats}")
+        if drain["status"] and all(map(excuses.is_calm, seconds)):
+            yield Violation("drains", "drain_failed", drain["at"], f"{drain['machine']}, with no fault: {drain['said']}")
+        if drain["left"] and excuses.is_calm(drain["at"]):
+            yield Violation("drains", "left_behind", drain["at"], f"{drain['machine']} still had a part in {drain['left']}")
 
 
-def check_recovery(record):
-    for episode in record.diary["episode"]:
-        if not episode["recovered"]:
-            yield Violation("crashes", "recovery", episode["healed"], f"not well long after the faults: {episode['state'][0]}")
+def check_recovery(record, excuses):
+    for fault in excuses.injected:
+        # A second fault may have kept the site from getting well.
+        healed = max(other["healed"] for other in excuses.injected if other["start"] < fault["healed"] + RECOVERY_S and
+                     other["start"] < fault["well"] and other["down"] + other["cut"] or other is fault)
+        if fault["well"] > healed + RECOVERY_S:
+            state = next((entry["status"] for entry in record.diary["unwell"] if entry["at"] > healed + 60), None)
+            yield Violation("crashes", "recovery", healed, f"not well long after {faults.describe(record, fault)}: {state}")
 
 
 def check_deaths(record, excuses):
     for death in record.diary["died"]:
-        if not any(fault["what"] == "full_disk" and death["node"] in fault["down"] for fault in excuses.faults_at(death["at"])):
-            yield Violation("crashes", "died", death["at"], f"{death['node']} ended by itself, with {death['status']}")
+        if not any(fault["what"] == "full_disk" and death["machine"] in fault["down"] for fault in excuses.faults_at(death["at"])):
+            yield Violation("crashes", "died", death["at"], f"{death['machine']} ended by itself, with {death['status']}")
 
 
-def check_substance(record):
+def missing_machines(record):
+    diary = record.diary
+    if not diary["ready"]:
+        return ["every machine"]
+    punctual = {entry["machine"] for entry in diary["ready"] if entry["at"] < record.start + 1}
+    finished = {entry["machine"] for entry in diary["end"] + diary["totals"]} | set(record.layout.nodes + record.layout.labs)
+    return [f"{name} from start to end" for name in record.layout.machines if name not in punctual & finished]
+
+
+def check_substance(record, _):
     """An audit in which nothing happened proves nothing."""
-    found = {"a drain that finished": any(not drain["status"] for drain in record.diary["drain"]),
-             "an acknowledged change": any(write["outcome"] == "ok" for write in record.diary["write"][1:]),
-             "a read": record.diary["read"], "a fault": record.diary["episode"],
-             "a packet": any(packet.event == plan.RECEIVED for packet in record.packets),
-             "every session": len(record.sessions) == 4 * len(plan.CUSTOMERS),
-             "bytes that a peer acknowledged": not any(each.missed_bytes for each in record.connections)}
+    diary = record.diary
+    found = {"a drain that finished": any(not drain["status"] for drain in diary["drain"]),
+             "an acknowledged change": any(write["outcome"] == "ok" for write in diary["write"][1:]),
+             "a read": diary["read"], "a fault": diary["fault"],
+             "a packet": any(entry["arrived"] for entry in diary["traffic"])}
+    if record.end - record.start > LONG_ENOUGH_FOR_ALL_ATTEMPTS_S:
+        found |= {f"an answer to '{what}'": False for what in security.never_judged(record)}
+        found["the lab's load, most of the time"] = (
+            not diary["ready"][0]["with_lab"] or 2 * sum(entry["packets_per_s"] > 0 for entry in diary["load"]) > len(diary["load"]))
     for what in (what for what, there in found.items() if not there):
-        yield Violation("audit", "substance", record.end["at"], f"the record lacks {what}")
+        yield Violation("audit", "substance", record.end, f"the record lacks {what}")
+
+
+def check_capture(story, _):
+    for peer, connections in story.connections.items():
+        if not story.sessions[peer] or any(each.missed_bytes for each in connections):
+            yield Violation("audit", "substance", story.record.end, f"the record lacks bytes that {story.name} sent to {peer}")

@@ -1,65 +1,92 @@
 """What became of the numbered packets."""
 
+import array
 import collections
 import functools
+import itertools
 
 from .. import plan
 from .record import Violation
-from .routing import resets
 
 MOVE_LOSS_S = 0.05
 RECONNECTING_S = 5  # the routers wait up to 4 s after an error
 ONE_GAP_S = 1  # losses closer than this count as one window
 
+Run = collections.namedtuple("Run", "where place customer flow first count")
+Packet = collections.namedtuple("Packet", "at flow")
+
+
+def arrivals(entries):
+    return ((entry["at"], Run(*run)) for entry in entries for run in entry["arrived"])
+
 
 def check_deliveries(record):
-    arrived = set()
-    for packet in record.packets:
-        if packet.event == plan.DAMAGED:
-            yield Violation("one_owner", "damaged", packet.at, str(packet))
-        elif packet.event == plan.RECEIVED:
-            if (packet.where, plan.PLACES[packet.place]) != (packet.customer, plan.FLOWS[packet.flow][1]):
-                yield Violation("one_owner", "misdelivered", packet.at, str(packet))
-            elif packet[-3:] in arrived:
-                yield Violation("one_owner", "duplicated", packet.at, str(packet))
-            arrived.add(packet[-3:])
+    for entry in record.diary["damaged"]:
+        yield Violation("one_owner", "damaged", entry["at"], str(entry))
+    arrived = collections.defaultdict(bytearray)
+    for at, run in arrivals(record.diary["traffic"]):
+        if run.flow >= len(plan.FLOWS):
+            yield Violation("isolation", "forbidden", at, f"a packet {plan.FORBIDDEN[run.flow - len(plan.FLOWS)]}: {run}")
+        elif (run.where, run.place) != (run.customer, plan.FLOWS[run.flow][1]):
+            yield Violation("one_owner", "misdelivered", at, str(run))
+        elif twice := mark(arrived[run.customer, run.flow], run):
+            yield Violation("one_owner", "duplicated", at, f"{twice} of {run}, in the second before")
 
 
-def lost(record):
-    arrived = {packet[-3:] for packet in record.packets if packet.event == plan.RECEIVED}
-    return [packet for packet in record.packets if packet.event == plan.SENT and packet[-3:] not in arrived]
+def mark(arrived, run):
+    """Says how many of them had arrived before."""
+    end = run.first + run.count
+    arrived.extend(bytes(max(0, end - len(arrived))))
+    before = arrived.count(1, run.first, end)
+    arrived[run.first:end] = b"\1" * run.count
+    return before
+
+
+def lost(record, customer):
+    entries = record.of_edge("traffic", customer)
+    sent = array.array("d", (entry["start"] + ms / 1000 for entry in entries for ms in itertools.accumulate(entry["steps_ms"])))
+    arrived = [bytearray(len(sent) // len(plan.FLOWS) + 1) for _ in plan.FLOWS]
+    for _, run in arrivals(entries):
+        if run.customer == customer.index and run.flow < len(plan.FLOWS):
+            mark(arrived[run.flow], run)
+    return [Packet(sent[turn], flow) for turn in range(len(sent)) for number, flow in [divmod(turn, len(plan.FLOWS))]
+            if not arrived[flow][number]]
 
 
 def windows(packets):
-    by_customer = collections.defaultdict(list)
+    found = []
     for packet in packets:
-        runs = by_customer[packet.customer]
-        if not runs or packet.at - runs[-1][-1].at > ONE_GAP_S:
-            runs.append([])
-        runs[-1].append(packet)
-    return [run for runs in by_customer.values() for run in runs]
+        if not found or packet.at - found[-1][-1].at > ONE_GAP_S:
+            found.append([])
+        found[-1].append(packet)
+    return found
 
 
-def unexcused_windows(record, excuses):
+def unexcused_windows(story, excuses):
     # A session may time out well after the fault that excuses it, and then takes its routes with it.
-    reset_at = [(customer, at) for customer, _, at, _ in resets(record) if excuses.allow_reset(customer, at)]
+    resets = [at for _, at, _ in story.resets if excuses.allow_reset(story.customer, at)]
 
     @functools.cache
-    def allowed(customer, at):
-        return excuses.allow_loss(customer, at) or any(
-            whose == customer and -0.05 < at - reset < RECONNECTING_S for whose, reset in reset_at)
+    def allowed(at):
+        return any(-0.05 < at - reset < RECONNECTING_S for reset in resets) or excuses.allow_loss(story.customer, at)
 
-    return windows(packet for packet in lost(record) if not allowed(plan.CUSTOMERS[packet.customer], round(packet.at, 2)))
+    return windows(packet for packet in story.lost if not allowed(round(packet.at, 2)))
 
 
-def describe(window):
+def describe(story, window):
     flows = collections.Counter(" to ".join(plan.FLOWS[packet.flow][:2]) for packet in window)
-    return (f"{plan.CUSTOMERS[window[0].customer].name} lost {len(window)} packets in "
-            f"{1000 * (window[-1].at - window[0].at):.0f} ms: {dict(flows)}")
+    return f"{story.name} lost {len(window)} packets in {1000 * (window[-1].at - window[0].at):.0f} ms: {dict(flows)}"
 
 
-def check_losses(record, excuses):
-    for window in unexcused_windows(record, excuses):
+def check_losses(story, excuses):
+    for window in unexcused_windows(story, excuses):
         if window[-1].at - window[0].at > MOVE_LOSS_S:
-            cut = any("cut" in fault or fault["what"] == "isolate" for fault in excuses.faults_at(window[0].at))
-            yield Violation("partitions" if cut else "moves", "loss", window[0].at, describe(window))
+            cut = any(fault["cut"] or fault["what"] == "isolate" for fault in excuses.faults_at(window[0].at))
+            yield Violation("partitions" if cut else "moves", "loss", window[0].at, describe(story, window))
+
+
+def check_floods(record):
+    """No burst is documented, so a second's worth is allowed; and half as much again, as each move may start afresh."""
+    for flood in record.diary["flood"]:
+        if flood["arrived"] > plan.DATA_PPS * (1 + 1.5 * (flood["at"] - flood["start"])):
+            yield Violation("isolation", "data_limit", flood["start"], str(flood))

@@ -1,14 +1,13 @@
 """A record as plain data, and what a check says about it."""
 
 import collections
+import functools
 import json
+import lzma
 from dataclasses import dataclass
-from functools import cached_property
 
 from .. import plan
 from . import wire
-
-Packet = collections.namedtuple("Packet", "event at where place customer flow number")
 
 
 @dataclass(frozen=True)
@@ -21,53 +20,43 @@ class Violation:
 
 @dataclass
 class Record:
-    """Change one with dataclasses.replace, which forgets what was worked out from it."""
+    diary: dict  # all machines' entries of each kind, in order of time
+    captures: dict  # for each edge and daemon, a function that reads its segments
+    outside: list  # the faults that the machines did not make themselves
 
-    diary: dict  # the entries of each kind, in order
-    packets: list
-    segments: list
+    @functools.cached_property
+    def layout(self):
+        return plan.Layout(self.diary["ready"][0]["addresses"])
 
     @property
-    def begin(self):
-        return self.diary["begin"][0]
+    def start(self):
+        return self.diary["ready"][0]["start"]
 
     @property
     def end(self):
-        return self.diary["end"][0]
+        return self.diary["end"][0]["at"]
 
     def clock(self, at):
-        return f"{at - self.begin['at']:.3f} s"
+        return f"{at - self.start:.3f} s"
 
-    @cached_property
-    def sessions(self):
-        """For each customer and peer, the connections that reached Established, in order."""
-        by_peer = collections.defaultdict(list)
-        for connection in self.connections:
-            if connection.established and self.customer_of(connection):
-                by_peer[self.customer_of(connection), connection.peer[0]].append(connection)
-        return {key: sorted(found, key=lambda each: each.established) for key, found in by_peer.items()}
-
-    @cached_property
-    def connections(self):
-        return wire.connections(self.segments)
-
-    @cached_property
-    def updates(self):
-        """For each connection's id, what Perch sent on it: (time, announced, withdrawn)."""
-        return {id(connection): [(message.at, *wire.changes_in(message.body))
-                                 for message in connection.streams[True].messages if message.type == wire.UPDATE]
-                for connections in self.sessions.values() for connection in connections}
-
-    def customer_of(self, connection):
-        return next((each for each in plan.CUSTOMERS if connection.vni in map(each.vni, plan.PLACES) or
-                     connection.sandbox[0] == self.begin["identities"][each.name]["address"]), None)
+    def of_edge(self, kind, customer):
+        edge = self.layout.edge_of(customer)
+        return [entry for entry in self.diary[kind] if entry["machine"] == edge]
 
 
-def load(folder):
+def open_file(path):
+    return (lzma.open if path.suffix == ".xz" else open)(path, "rb")
+
+
+def load(folder, faults=None):
     diary = collections.defaultdict(list)
-    for name in "diary.jsonl", "stalls.jsonl":
-        with open(folder / name) as file:
+    for path in folder.rglob("*.jsonl*"):
+        with open_file(path) as file:
             for entry in map(json.loads, file):
                 diary[entry["kind"]].append(entry)
-    packets = list(map(Packet._make, plan.PACKET.iter_unpack((folder / "packets.bin").read_bytes())))
-    return Record(diary, packets, list(wire.read_capture(folder / "bgp.pcap")))
+    for entries in diary.values():
+        entries.sort(key=lambda entry: entry["at"])
+    captures = {(path.parent.name, path.name.split(".")[0]): lambda path=path: wire.read_capture(open_file(path))
+                for path in folder.rglob("*.pcap*")}
+    told = faults or folder / "faults.json"
+    return Record(diary, captures, json.loads(told.read_text()) if faults or told.exists() else [])

@@ -1,45 +1,40 @@
-"""Reads the capture at the switch: rebuilds each TCP connection, and the BGP messages in it."""
+"""Reads a capture at a router: rebuilds each TCP connection, and the BGP messages in it."""
 
 import socket
 import struct
 from dataclasses import dataclass, field
 
-from .. import plan
-
 FIN, SYN, RST, ACK = 1, 2, 4, 16
 OPEN, UPDATE, NOTIFICATION, KEEPALIVE, ROUTE_REFRESH = range(1, 6)
-MP_REACH, MP_UNREACH, SAFI_VPN = 14, 15, 128
+AS_PATH, MED, LOCAL_PREF, COMMUNITIES, MP_REACH, MP_UNREACH, EXTENDED, LARGE = 2, 4, 5, 8, 14, 15, 16, 32
+SAFI_VPN = 128
 
 
-@dataclass
+@dataclass(slots=True)
 class Segment:
     at: float
-    gate: str | None  # the I/O node's address, if Perch sent it
-    vni: int
-    sandbox: tuple  # address and port
-    peer: tuple
+    source: tuple  # address and port
+    destination: tuple
     sequence: int
     acknowledged: int
     flags: int
     data: bytes
 
 
-def read_capture(path):
-    with open(path, "rb") as file:
+def read_capture(file):
+    with file:
         per_second = 1e9 if file.read(24)[:4] == b"\x4d\x3c\xb2\xa1" else 1e6
-        while header := file.read(16):
+        while len(header := file.read(16)) == 16:
             seconds, fraction, length, _ = struct.unpack("<4I", header)
-            frame = file.read(length)
-            sender, ip = socket.inet_ntoa(frame[26:30]), frame[64:]
+            ip = file.read(length)[14:]
             tcp = ip[(ip[0] & 15) * 4:int.from_bytes(ip[2:4], "big")]
             source_port, destination_port, sequence, acknowledged, offset, flags = struct.unpack_from("!HHIIBB", tcp)
-            ends = (socket.inet_ntoa(ip[12:16]), source_port), (socket.inet_ntoa(ip[16:20]), destination_port)
-            gate = None if sender == plan.ADDRESS[plan.SWITCH] else sender
-            yield Segment(seconds + fraction / per_second, gate, int.from_bytes(frame[46:49], "big"),
-                          *(ends if gate else reversed(ends)), sequence, acknowledged, flags, tcp[(offset >> 4) * 4:])
+            yield Segment(seconds + fraction / per_second, (socket.inet_ntoa(ip[12:16]), source_port),
+                          (socket.inet_ntoa(ip[16:20]), destination_port), sequence, acknowledged, flags,
+                          tcp[(offset >> 4) * 4:])
 
 
-@dataclass
+@dataclass(slots=True)
 class Message:
     at: float  # when its last byte was first sent
     type: int
@@ -92,7 +87,6 @@ class Stream:
 
 @dataclass
 class Connection:
-    vni: int
     sandbox: tuple
     peer: tuple
     streams: dict = field(default_factory=dict)  # by whether Perch is the sender
@@ -112,10 +106,14 @@ class Connection:
         return min(notified + self.closings, default=None)
 
 
-def connections(segments):
+def connections(segments, sandbox):
+    """Those of the sandbox with that address."""
     found, latest = [], {}
     for segment in segments:
-        key, ours = (segment.vni, segment.sandbox, segment.peer), segment.gate is not None
+        ours = segment.source[0] == sandbox
+        if not ours and segment.destination[0] != sandbox:
+            continue
+        key = (segment.source, segment.destination) if ours else (segment.destination, segment.source)
         connection = latest.get(key)
         stream = connection and connection.streams.get(ours)
         if segment.flags & SYN and not (stream and stream.first_sequence == segment.sequence):
@@ -134,27 +132,42 @@ def connections(segments):
     return found
 
 
-def prefixes(data, afi=1, safi=1):
+def entries(data):
     while data:
-        skipped = 11 if safi == SAFI_VPN else 0  # a label and an RD
         end = 1 + (data[0] + 7) // 8
-        address = data[1 + skipped:end].ljust(4 if afi == 1 else 16, b"\0")
-        yield f"{socket.inet_ntop(socket.AF_INET if afi == 1 else socket.AF_INET6, address)}/{data[0] - 8 * skipped}"
+        yield data[:end]
         data = data[end:]
 
 
-def changes_in(update):
-    """The prefixes that an UPDATE announces, and those that it withdraws."""
-    attributes_at = 4 + int.from_bytes(update[:2], "big")
-    routes_at = attributes_at + int.from_bytes(update[attributes_at - 2:attributes_at], "big")
-    announced, withdrawn = list(prefixes(update[routes_at:])), list(prefixes(update[2:attributes_at - 2]))
-    rest = update[attributes_at:routes_at]
+def prefixes(data, afi=1, safi=1):
+    skipped = 11 if safi == SAFI_VPN else 0  # a label and an RD
+    family, size = (socket.AF_INET, 4) if afi == 1 else (socket.AF_INET6, 16)
+    return [f"{socket.inet_ntop(family, entry[1 + skipped:].ljust(size, bytes(1)))}/{entry[0] - 8 * skipped}"
+            for entry in entries(data)]
+
+
+def split_update(body):
+    """Its withdrawn routes, its attributes by type, and its announced routes."""
+    attributes_at = 4 + int.from_bytes(body[:2], "big")
+    routes_at = attributes_at + int.from_bytes(body[attributes_at - 2:attributes_at], "big")
+    rest, attributes = body[attributes_at:routes_at], {}
     while rest:
         start = 4 if rest[0] & 16 else 3
         end = start + int.from_bytes(rest[2:start], "big")
-        kind, value, rest = rest[1], rest[start:end], rest[end:]
-        if kind == MP_REACH:
-            announced += prefixes(value[5 + value[3]:], value[1], value[2])
-        elif kind == MP_UNREACH:
-            withdrawn += prefixes(value[3:], value[1], value[2])
-    return announced, withdrawn
+        attributes[rest[1]], rest = rest[start:end], rest[end:]
+    return body[2:attributes_at - 2], attributes, body[routes_at:]
+
+
+class Update:
+    __slots__ = "at", "body", "announced", "withdrawn"
+
+    def __init__(self, message):
+        self.at, self.body = message.at, message.body
+        gone, attributes, new = split_update(self.body)
+        reach, unreach = attributes.get(MP_REACH), attributes.get(MP_UNREACH)
+        self.announced = (*prefixes(new), *(prefixes(reach[5 + reach[3]:], *reach[1:3]) if reach else ()))
+        self.withdrawn = (*prefixes(gone), *(prefixes(unreach[3:], *unreach[1:3]) if unreach else ()))
+
+    @property
+    def attributes(self):
+        return split_update(self.body)[1]

@@ -5,46 +5,63 @@ import json
 import ssl
 import subprocess
 
-import yaml
-
 from .. import plan
 
 API_PORT = 7480
 
 
 class Api:
-    def __init__(self, site):
-        self._perch = site.programs / "perch"
-        self._config = site.scratch / "site" / "admin.yaml"
-        admin = yaml.safe_load(self._config.read_text())["sites"][0]
-        self._trust = ssl.create_default_context(cadata=admin["ca"])
-        self._headers = {"Authorization": f"Bearer {admin['token']}"}
+    def __init__(self, kit):
+        self._kit, self.layout = kit, kit.layout
+        self._trust = self.new_trust()
+        self._last_to_answer = self.layout.controllers[0]
 
-    def ask(self, controller, method, path, body=None, patience_s=3):
+    def new_trust(self):
+        return ssl.create_default_context(cadata=self._kit.admin["ca"])
+
+    def ask(self, node, method, path, body=None, patience_s=3, token="admin", port=API_PORT, trust=None):
         """Sends one request, once. The status is 0 if it was never sent, and None if it got no answer."""
-        connection = http.client.HTTPSConnection(plan.ADDRESS[controller], API_PORT, timeout=patience_s,
-                                                 context=self._trust)
+        address, trust = self.layout.address[node], trust or self._trust
+        connection = (http.client.HTTPConnection(address, port, timeout=patience_s) if trust == "no TLS" else
+                      http.client.HTTPSConnection(address, port, timeout=patience_s, context=trust))
+        headers = {"Authorization": f"Bearer {self._kit.admin['token'] if token == 'admin' else token}"} if token else {}
         try:
             connection.connect()
         except OSError:
             connection.close()
             return 0, None
         try:
-            connection.request(method, f"/v1/{path}", body and json.dumps(body), self._headers)
+            connection.request(method, path if path[0] == "/" else f"/v1/{path}", body and json.dumps(body), headers)
             response = connection.getresponse()
-            return response.status, json.loads(response.read())
+            text = response.read().decode(errors="replace")
+            return response.status, json.loads(text) if text.startswith("{") else text
         except (OSError, http.client.HTTPException):
             return None, None
         finally:
             connection.close()
 
-    def get(self, path):
-        """What any controller answers, or None."""
-        for controller in plan.CONTROLLERS:
-            status, answer = self.ask(controller, "GET", path, patience_s=0.5)
+    def get(self, path, patience_s=0.5):
+        """What any controller answers, or nothing."""
+        for controller in sorted(self.layout.controllers, key=self._last_to_answer.__ne__):
+            status, answer = self.ask(controller, "GET", path, patience_s=patience_s)
             if status == 200:
+                self._last_to_answer = controller
                 return answer
-        return None
+        return {}
 
-    def perch(self, *arguments):
-        return subprocess.run([self._perch, "--config", self._config, *arguments], capture_output=True, text=True)
+    def perch(self, *arguments, text=None):
+        return subprocess.run([self._kit.programs / "perch", "--config", self._kit.keys / "admin.yaml", *arguments],
+                              input=text, capture_output=True, text=True)
+
+    def customers(self):
+        """The audit's, and not the lab's."""
+        return {each["name"]: each for each in self.get("customers?search=audit-").get("customers", [])}
+
+    def all_vote(self):
+        return sum(node.get("voting", 0) for node in self.get("nodes").get("nodes", [])) == len(self.layout.controllers)
+
+    def is_well(self):
+        customers = self.customers().values()
+        return (len(customers) == len(self.layout.customers + plan.PAPER) and
+                all(each["state"] == "serving" and each["protected"] and each["established"] == each["sessions"]
+                    for each in customers) and self.all_vote())

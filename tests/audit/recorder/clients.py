@@ -1,25 +1,16 @@
-"""API clients that write and read config all the time, and note when each request began and how it ended."""
+"""API clients that write and read config all the time, and note when each request began and how it ended.
 
-import itertools
+All clients of one customer are on one machine, so that their times can be compared.
+"""
+
 import json
 import time
+from urllib.parse import urlencode
 
 from .. import plan
 from . import documents
 
-SHARED = ["shared-0", "shared-1"]  # written by several clients at once
-PAIR = ["pair-0", "pair-1"]  # always written together
-BY_COMMAND = "by-command"  # written with `perch apply`, which repeats requests by itself
-PAPER = SHARED + PAIR + [BY_COMMAND]
 ABSENT = -1
-
-_values = itertools.count(1)
-
-
-def document(keys, value):
-    routed = {each.name: each for each in plan.CUSTOMERS}
-    return {"customers": [documents.routed_customer(routed[key], value) if key in routed
-                          else documents.paper_customer(key, value) for key in keys]}
 
 
 def outcome_of(status):
@@ -27,37 +18,44 @@ def outcome_of(status):
 
 
 class Client:
-    def __init__(self, api, diary, random, scratch):
-        self._api, self._diary, self._random, self._scratch = api, diary, random, scratch
+    def __init__(self, part, name):
+        self._api, self._diary, self._values, self._layout = part.api, part.diary, part.values, part.layout
+        self._random = part.schedule.random("client", name)
 
     def _ask(self, *request):
         # An impatient client leaves requests behind it, which is when their order matters.
-        controller = self._random.choice(plan.CONTROLLERS)
+        controller = self._random.choice(self._layout.controllers)
         start = time.time()
         status, answer = self._api.ask(controller, *request, patience_s=self._random.choice([0.5, 3, 12]))
         return {"start": start, "via": controller, "status": status}, answer
 
+    def _apply(self, keys, value, arguments=""):
+        facts, answer = self._ask("POST", f"apply{arguments}", documents.change(self._layout, keys, value))
+        made_one = facts["status"] == 200 and answer["changed"]
+        return facts | {"outcome": outcome_of(facts["status"]), "revision": answer["revision"] if made_one else None}
+
     def write(self, keys):
-        value = next(_values)
-        facts, answer = self._ask("POST", "apply", document(keys, value))
-        self._diary.write("write", keys=keys, value=value, outcome=outcome_of(facts["status"]), answer=answer, **facts)
+        value = next(self._values)
+        self._diary.write("write", keys=keys, value=value, **self._apply(keys, value))
 
     def write_and_be_sure(self, keys):
         """Repeats what has an unknown outcome, as docs/api.md advises, and then takes the change for done."""
-        value, start, tries = next(_values), time.time(), []
+        value, start, tries = next(self._values), time.time(), []
+        ticket = self._random.random() < 0.5 and self._api.get("ticket")
+        guard = urlencode(ticket or {"request_id": value})
         while not tries or "unknown" in tries and tries[-1] != "ok" and len(tries) < 50:
             time.sleep(0.1 * bool(tries))
-            tries.append(outcome_of(self._ask("POST", f"apply?request_id={value}", document(keys, value))[0]["status"]))
+            facts = self._apply(keys, value, f"?{guard}")
+            tries.append(facts["outcome"])
         outcome = next(each for each in ("ok", "unknown", "refused") if each in tries)
-        self._diary.write("write", keys=keys, value=value, outcome=outcome, start=start, tries=tries)
+        self._diary.write("write", keys=keys, value=value, outcome=outcome, start=start, tries=len(tries),
+                          revision=facts["revision"])
 
     def write_by_command(self):
-        value, file = next(_values), self._scratch / "change.json"
-        file.write_text(json.dumps(document([BY_COMMAND], value)))
-        start = time.time()
-        done = self._api.perch("apply", "-f", file)
+        value, keys, start = next(self._values), [plan.BY_COMMAND], time.time()
+        done = self._api.perch("apply", "-f", "-", text=json.dumps(documents.change(self._layout, keys, value)))
         outcome = "ok" if not done.returncode else "unknown" if "perch: outcome unknown:" in done.stderr else "refused"
-        self._diary.write("write", keys=[BY_COMMAND], value=value, outcome=outcome, start=start, answer=done.stderr)
+        self._diary.write("write", keys=keys, value=value, outcome=outcome, start=start, answer=done.stderr)
 
     def read(self, key):
         facts, answer = self._ask("GET", f"customers/{key}")
@@ -66,19 +64,20 @@ class Client:
             self._diary.write("read", values={key: value}, **facts)
         return facts["status"] in (200, 404)
 
-    def read_all(self):
+    def read_all(self, keys=plan.PAPER):
         facts, answer = self._ask("GET", "config")
-        if facts["status"] == 200:
-            values = dict.fromkeys(PAPER + [each.name for each in plan.CUSTOMERS], ABSENT)
-            values |= {each["name"]: documents.value_in(each) for each in answer.get("customers", [])}
-            self._diary.write("read", values=values, **facts)
-        return facts["status"] == 200
+        if facts["status"] != 200:
+            return None
+        stored = {each["name"]: documents.value_in(each) for each in answer.get("customers", []) if each["name"] in keys}
+        values = dict.fromkeys(keys, ABSENT) | stored
+        self._diary.write("read", values=values, **facts)
+        return values
 
-    def check_then_write(self, keys):
+    def check_then_write(self, key):
         """Reading first keeps a lost write from being hidden by the next."""
-        if self.read(keys[0]):
-            self.write_by_command() if keys == [BY_COMMAND] else self.write_and_be_sure(keys)
+        if self.read(key):
+            self.write_by_command() if key == plan.BY_COMMAND else self.write_and_be_sure([key])
 
     def do_anything(self):
-        self._random.choice([lambda: self.write([self._random.choice(SHARED)]), lambda: self.write(PAIR), self.read_all,
-                             lambda: self.read(self._random.choice(PAPER))])()
+        self._random.choices([lambda: self.write([self._random.choice(plan.SHARED)]), lambda: self.write(plan.PAIR),
+                              lambda: self.read(self._random.choice(plan.PAPER)), self.read_all], [3, 2, 4, 1])[0]()

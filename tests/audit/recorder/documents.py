@@ -1,30 +1,66 @@
 """The config that the audit gives Perch."""
 
 from .. import plan
+from .kit import SITE_NAME
 
-SWITCHES = [plan.ADDRESS[plan.SWITCH]]
-PASSWORD = "audited"
-SITE = {"name": "audit", "asn": plan.PROVIDER_AS, "reflectors": list(plan.REFLECTORS.values()),
-        "core": {"vni": plan.CORE_VNI, "switches": SWITCHES, "subnet": "100.64.0.0/16", "gateways": [plan.FAR_PE],
+REFLECTORS = ["100.64.0.1", "100.64.0.2"]
+# For a run without the lab, whose own is the same.
+SITE = {"name": SITE_NAME, "asn": 64500, "reflectors": REFLECTORS,
+        "core": {"vni": 100, "switches": [], "subnet": "100.64.0.0/16", "gateways": REFLECTORS,
                  "sandbox_addresses": "100.64.128.0/17"}}
+ACCEPT = {"action": "accept"}
+
+
+def site(layout, stored):
+    switches = stored["core"]["switches"] + [layout.address[edge] for edge in layout.edges]
+    return stored | {"core": stored["core"] | {"switches": list(dict.fromkeys(switches))}}
 
 
 def paper_customer(name, value):
-    """One with no routers, which only holds a number."""
     return {"name": name, "static_routes": [{"prefix": plan.marker(value)}]}
 
 
-def routed_customer(customer, value):
-    targets = [f"{plan.PROVIDER_AS}:{customer.target}"]
-    session = {"families": ["ipv4", "ipv6"], "hold_s": customer.hold_s, "import_policy": "all", "export_policy": "all"}
-    signed = {"md5_password": PASSWORD} if customer.md5 else {}
+def policies(value):
+    tagged, tag = {"prefixes": [plan.TAGGED]}, {"add_communities": [f"{plan.AUDIT_AS}:0:{value}"]}
+    return [{"name": "all", "terms": [ACCEPT]},
+            {"name": "from-bird", "terms": [
+                {"match": {"communities": [f"{plan.BIRD_AS}:666"]}, "action": "reject"},
+                {"match": {"as_path": "_64999_"}, "action": "reject"},
+                {"match": {"prefix_list": "unwanted"}, "action": "reject"},
+                {"match": {"communities": [f"{plan.BIRD_AS}:1"]},
+                 "set": {"local_pref": 250, "remove_communities": [f"{plan.BIRD_AS}:1"],
+                         "add_communities": [f"{plan.BIRD_AS}:2"]}}, ACCEPT]},
+            {"name": "to-frr", "terms": [{"match": tagged, "set": tag | {"med": 77, "prepend": [plan.AUDIT_AS]}}, ACCEPT]},
+            {"name": "to-backbone", "terms": [{"match": tagged, "set": tag}, ACCEPT]}]
+
+
+def routed_customer(layout, customer, value):
+    def circuit(number, place):
+        return {"name": place, "vni": customer.vni(place), "switches": [layout.address[layout.edge_of(customer)]],
+                "addresses": [f"10.0.{number}.1/30", f"2001:db8:{number}::1/64"]}
+
+    def neighbour(place, asn, import_policy, export_policy):
+        return {"address": plan.ROUTER_ADDRESS[place], "asn": asn, "families": ["ipv4", "ipv6"], "hold_s": customer.hold_s,
+                "import_policy": import_policy, "export_policy": export_policy}
+
+    targets = [f"{plan.AUDIT_AS}:{customer.target}"]
+    signed = {"md5_password": plan.PASSWORD} if customer.md5 else {}
     return paper_customer(customer.name, value) | {
-        "vpn": {"import_targets": targets, "export_targets": targets},
-        "circuits": [{"name": place, "vni": customer.vni(place), "switches": SWITCHES,
-                      "addresses": [f"10.0.{n}.1/30", f"2001:db8:{n}::1/64"]} for n, place in [(1, "bird"), (2, "frr")]],
-        "neighbours": [session | signed | {"address": "10.0.1.2", "asn": plan.BIRD_AS},
-                       session | {"address": "10.0.2.2", "asn": plan.FRR_AS}],
-        "policies": [{"name": "all", "terms": [{"action": "accept"}]}]}
+        "vpn": {"import_targets": targets, "export_targets": targets, "export_policy": "to-backbone"},
+        "limits": {"data_pps": plan.DATA_PPS},
+        "circuits": [circuit(1, "bird") | {"acl_in": "edge", "urpf": "strict"}, circuit(2, "frr")],
+        "neighbours": [neighbour("bird", plan.BIRD_AS, "from-bird", "all") | signed,
+                       neighbour("frr", plan.FRR_AS, "all", "to-frr")],
+        "prefix_lists": [{"name": "unwanted", "prefixes": ["10.66.0.0/16 le 24"]}],
+        "policies": policies(value),
+        "acls": [{"name": "edge", "rules": [{"action": "deny", "destination": f"{plan.DENIED_ADDRESS}/32"},
+                                            {"action": "permit"}]}]}
+
+
+def change(layout, keys, value):
+    routed = {each.name: each for each in layout.customers}
+    return {"customers": [routed_customer(layout, routed[key], value) if key in routed else paper_customer(key, value)
+                          for key in keys]}
 
 
 def value_in(config):

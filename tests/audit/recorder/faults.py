@@ -1,181 +1,212 @@
-"""Faults, all made from outside. Each says which nodes it takes down and which links it cuts, and can be undone."""
+"""Faults, all made from outside Perch.
+
+Every machine goes through every fault with the same random numbers, and does only its own share: it kills its own node,
+or drops what its own machine would have received. Whom a fault is aimed at, each learns from the API just before. They
+may disagree, or one may have no power, so each notes what it really did and the checker adds that up.
+"""
 
 import contextlib
-import itertools
 import os
 import signal
+import socket
+import tempfile
 import time
 
 from .. import plan
+from .api import API_PORT
+from .intruder import FABRIC_PORT
+from .machines import Chores, sleep_until, wait_for
+from .schedule import latest_end
+from .stalls import PULSE_PORT
 
-_table_numbers = itertools.count()
+AIMING_S = 0.3
+LARGEST_DISK_TO_FILL = 16 << 30
+REPLAYED_TTL = 9
+STEADY_AIMS = ["owner", "owner", "shadow", "gate", "gate", "leader", "leader", "anyone"]
 
 
 class Faults:
-    def __init__(self, site, switch, api, random):
-        self._nodes, self._api, self._random = site.nodes, api, random
-        self._machines = {name: node.machine for name, node in site.nodes.items()} | {plan.SWITCH: switch}
-        self._spared, self._seats, self._aimed_at = set(), [], None
+    """Each fault is a context that yields what this machine did, or nothing."""
 
-    def draw(self, count):
-        """So many faults, yet to be entered. At most one harms a disk: a majority of lost disks needs an operator."""
-        self._spared = set()
-        customer = self._api.get(f"customers/{self._random.choice(plan.CUSTOMERS).name}?config=false") or {}
-        self._seats = [customer[seat] for seat in ("gate", "owner", "shadow") if customer.get(seat)]
-        common = [self.kill, self.kill, self.power_off, self.pause, self.pause, self.isolate, self.partition,
-                  self.partition, self.cut_link, self.loss, self.clock_jump]
-        first = self._random.choice(common + [self.empty_disk, self.old_disk, self.full_disk, self.kill_customers_hosts,
-                                              self.kill_controllers, self.kill_everything, self.power_off_and_fence,
-                                              self.clock_set_back])
-        return [first] + [self._random.choice(common) for _ in range(count - 1)]
+    def __init__(self, part, node=None, flooder=None):
+        self._part, self._node, self._flooder = part, node, flooder
+        self._me, self._api, self._layout = part.name, part.api, part.layout
+        self._random = self._customer = self._seats = None
 
-    def strike(self, fault, undo):
-        """Says what was done, and when it began. Closing the ExitStack `undo` ends it."""
-        self._aimed_at = time.time()
-        facts = undo.enter_context(fault())
-        return facts | {"what": fault.__name__, "start": self._aimed_at}
+    def play(self):
+        """Leaves out an episode unless the site has recovered from the last, so that no fault hides another's harm."""
+        for episode in self._part.schedule.episodes:
+            at = self._part.start + episode.at
+            if time.time() < at and wait_for(self._api.is_well, at - AIMING_S - time.time()):
+                sleep_until(at - AIMING_S)
+                if self._aim(episode) and time.time() < at + AIMING_S:
+                    sleep_until(at)
+                    self._play_episode(episode)
+                    sleep_until(self._part.start + latest_end(episode) + 1)  # the leader's view is a little behind
 
-    def _victim(self, *roles):
-        names = self._random.choice(roles or [plan.HOSTS, plan.HOSTS, plan.IO_NODES, plan.CONTROLLERS])
-        choices = [name for name in names if name not in self._spared] or names
-        busy = [name for name in self._busy_nodes() if name in choices]
-        victim = self._random.choice(busy if self._random.random() < 0.7 and busy else choices)
-        self._spared.add(victim)
-        self._aimed_at = time.time()
-        return victim
+    def _aim(self, episode):
+        self._customer = self._part.schedule.random("customer", episode.number).choice(self._layout.customers)
+        self._seats = self._api.get(f"customers/{self._customer.name}?config=false")
+        self._seats["leader"] = self._api.get("status").get("leader")
+        return self._seats["leader"] and self._seats.get("owner")
 
-    def _busy_nodes(self):
-        """The leader, and both ends of the moves under way; or, if none begins soon, one customer's nodes."""
-        leader = (self._api.get("status") or {}).get("leader")
-        patience = time.monotonic() + (0 if self._spared or not leader else 1)
-        while time.monotonic() < patience:
-            if moves := (self._api.get("moves") or {"in_progress": [{}]})["in_progress"]:
-                return [leader, *(move.get(end) for move in moves for end in ("from", "to")), *self._seats[:1]]
-            time.sleep(0.005)
-        return [leader, *self._seats]
+    def _play_episode(self, episode):
+        struck = False
+        with contextlib.ExitStack() as undo:
+            for number, what in enumerate(episode.faults):
+                self._random = self._part.schedule.random("fault", episode.number, number)
+                fault = getattr(self, what)()
+                began = time.time()
+                if facts := undo.enter_context(fault):
+                    struck = True
+                    self._part.diary.write("fault", episode=episode.number, number=number, what=what, start=began, **facts)
+                time.sleep(episode.apart_s)
+            time.sleep(episode.for_s)
+        if struck:
+            self._part.diary.write("healed", episode=episode.number)
 
-    @contextlib.contextmanager
-    def _dropping(self, links, condition=""):
-        table = f"fault{next(_table_numbers)}"
-        receivers = sorted({receiver for _, receiver in links})
-        for receiver in receivers:
-            senders = ",".join(plan.ADDRESS[sender] for sender, to in links if to == receiver)
-            self._machines[receiver].run("nft", f"""table ip {table} {{ chain input {{
-                type filter hook input priority 0; ip saddr {{ {senders} }} {condition} drop; }}; }}""")
-        yield
-        for receiver in receivers:
-            self._machines[receiver].run("nft", f"delete table ip {table}")
+    def _victim(self, *aims):
+        anyone, controller = self._random.choice(self._layout.nodes), self._random.choice(self._layout.controllers)
+        aim = self._random.choice(aims or STEADY_AIMS)
+        delay_s = self._random.uniform(0, 0.2)
+        if aim in ("from", "to"):
+            return self._end_of_a_move(aim)
+        time.sleep(delay_s)
+        return {"anyone": anyone, "controller": controller}.get(aim) or self._seats.get(aim) or anyone
 
-    @contextlib.contextmanager
-    def _off(self, names):
-        for name in names:
-            self._nodes[name].switch_off()
-        yield {"down": names}
-        for name in names:
-            self._nodes[name].switch_on()
+    def _lone_victim(self):
+        """For a fault in which no other machine has a share, so that it can be aimed at something as brief as a move."""
+        return self._victim(*STEADY_AIMS, "from", "from", "to", "to")
 
-    def _between(self, side, others, one_way=False):
-        links = [(a, b) for a in side for b in others if b not in side]
+    def _end_of_a_move(self, end):
+        patience = time.monotonic() + 0.5
+        while self._me in self._layout.forwarders and time.monotonic() < patience:
+            if moves := self._api.get("moves").get("in_progress"):
+                return moves[0].get(end)
+            time.sleep(0.01)
+        return None
+
+    def _both_ways_or_one(self, side, others):
+        links = plan.links_between(side, others)
         back = [(b, a) for a, b in links]
-        return self._random.choice([links, back]) if one_way else links + back
+        return self._random.choice([links, back, links + back, links + back])
+
+    @contextlib.contextmanager
+    def _dropping(self, links, condition="", **facts):
+        mine = [link for link in links if link[1] == self._me]
+        if not mine:
+            yield None
+            return
+        senders = ",".join(self._layout.address[sender] for sender, _ in mine)
+        with self._part.firewall.rules("input", f"udp dport {PULSE_PORT} accept; ip saddr {{ {senders} }} {condition} drop"):
+            yield facts | {"cut": mine}
+
+    @contextlib.contextmanager
+    def _off(self, names, then=lambda: None):
+        if self._me not in names:
+            yield None
+            return
+        self._node.switch_off()
+        yield {"down": [self._me]}
+        then()
+        self._node.switch_on()
 
     def kill(self):
-        return self._off([self._victim()])
+        return self._off([self._lone_victim()])
 
     def kill_customers_hosts(self):
-        return self._off(self._seats[1:])
+        return self._off([self._seats["owner"], self._seats["shadow"]])
 
     def kill_controllers(self):
-        return self._off(self._random.sample(plan.CONTROLLERS, self._random.choice([2, 3])))
+        names = self._layout.controllers
+        return self._off(self._random.sample(names, self._random.choice([len(names) // 2 + 1, len(names)])))
 
     def kill_everything(self):
-        return self._off(plan.NODES)
+        return self._off(self._layout.nodes)
 
     def kill_all_hosts(self):
-        return self._off(plan.HOSTS)
+        return self._off(self._layout.hosts)
 
     @contextlib.contextmanager
-    def _power_off(self, victim):
-        """Unlike a killed process, a dead machine does not refuse connections."""
-        machine = self._machines[victim]
-        table = f"fault{next(_table_numbers)}"
-        machine.run("nft", f"table ip {table} {{ chain output {{ type filter hook output priority 0; policy drop; }}; }}")
-        with self._off([victim]) as facts:
-            yield facts
-            machine.run("nft", f"delete table ip {table}")
+    def _dark(self, names, fence=False):
+        """Unlike a killed process, a dead machine does not refuse connections. The audit's own traffic still leaves."""
+        if self._me not in names:
+            yield None
+            return
+        everyone = ",".join(self._layout.address.values())
+        with self._part.firewall.rules("output", f"udp dport {PULSE_PORT} accept; tcp dport {API_PORT} accept; "
+                                                 f"ip daddr {{ {everyone} }} drop"), Chores() as chores:
+            self._node.switch_off()
+            if fence:
+                chores.once(self._fence)
+            yield {"down": [self._me]}
+        self._node.switch_on()
+
+    def _fence(self):
+        time.sleep(2.5)
+        self._api.perch("fence", self._me)
 
     def power_off(self):
-        return self._power_off(self._victim())
+        return self._dark([self._lone_victim()])
 
-    @contextlib.contextmanager
     def power_off_and_fence(self):
         """A customer's gate and owner at once, which only the operator can vouch for."""
-        victims = self._seats[:2]
-        with contextlib.ExitStack() as stack:
-            for victim in victims:
-                stack.enter_context(self._power_off(victim))
-            time.sleep(2.5)
-            yield {"down": victims, "fenced": not self._api.perch("fence", *victims).returncode}
+        return self._dark([self._seats["gate"], self._seats["owner"]], fence=True)
 
     @contextlib.contextmanager
+    def _paused(self, name):
+        if name != self._me:
+            yield None
+            return
+        self._node.signal(signal.SIGSTOP)
+        yield {"down": [name]}
+        self._node.signal(signal.SIGCONT)
+
     def pause(self):
-        node = self._nodes[self._victim()]
-        node.signal(signal.SIGSTOP)
-        yield {"down": [node.name]}
-        node.signal(signal.SIGCONT)
+        return self._paused(self._lone_victim())
 
-    @contextlib.contextmanager
+    def _cut_off(self, victim, condition=""):
+        links = plan.links_between([victim], self._layout.nodes)
+        return self._dropping(links + [(b, a) for a, b in links], condition, side=[victim])
+
     def isolate(self):
-        victim = self._victim()
-        with self._dropping(self._between([victim], plan.NODES)):
-            yield {"down": [victim]}
+        return self._cut_off(self._victim())
 
-    @contextlib.contextmanager
-    def partition(self):
-        side = sorted({self._victim(), *self._random.sample(plan.NODES, self._random.randrange(len(plan.NODES) // 2))})
-        links = self._between(side, plan.NODES, one_way=self._random.random() < 0.5)
-        with self._dropping(links):
-            yield {"cut": links, "side": side}
-
-    @contextlib.contextmanager
-    def cut_link(self):
-        gate = self._victim(plan.IO_NODES)
-        other = self._random.choice(plan.HOSTS + [plan.SWITCH])
-        links = self._between([gate], [other], one_way=self._random.random() < 0.5)
-        with self._dropping(links):
-            yield {"cut": links}
-
-    @contextlib.contextmanager
     def loss(self):
-        victim, percent = self._victim(), self._random.choice([1, 5, 20, 50])
-        links = self._between([victim], plan.NODES)
-        with self._dropping(links, f"numgen random mod 100 < {percent}"):
-            yield {"cut": links, "side": [victim], "percent": percent}
+        return self._cut_off(self._victim(), f"numgen random mod 100 < {self._random.choice([1, 5, 20, 50])}")
+
+    def partition(self):
+        nodes = self._layout.nodes
+        side = sorted({self._victim(), *self._random.sample(nodes, self._random.randrange(len(nodes) // 2))})
+        return self._dropping(self._both_ways_or_one(side, nodes), side=side)
+
+    def cut_link(self):
+        other = self._random.choice([self._victim("owner", "shadow"), self._layout.edge_of(self._customer)])
+        return self._dropping(self._both_ways_or_one([self._seats["gate"]], [other]))
 
     @contextlib.contextmanager
     def clock_jump(self):
-        node = self._nodes[self._victim()]
+        if self._victim() != self._me or not self._node:
+            yield None
+            return
         offset_s = self._random.choice([-1, 1]) * self._random.choice([5, 600, 3 * 3600])
-        node.set_clock(offset_s)
-        yield {"node": node.name, "offset_s": offset_s}
-        node.set_clock(0)
+        self._node.set_clock(offset_s)
+        yield {"side": [self._me], "offset_s": offset_s}
+        self._node.set_clock(0)
 
-    @contextlib.contextmanager
     def clock_set_back(self):
         """A controller's, by hours. Then the others restart, so that it needs its timers to find them again."""
-        victim = self._victim(plan.CONTROLLERS)
+        victim = self._victim("leader", "controller")
         for offset_s in 3 * 3600, 0:
-            self._nodes[victim].set_clock(offset_s)
+            if victim == self._me:
+                self._node.set_clock(offset_s)
             time.sleep(1)
-        with self._off([name for name in plan.CONTROLLERS if name != victim]) as facts:
-            yield facts
+        return self._off(set(self._layout.controllers) - {victim})
 
-    @contextlib.contextmanager
     def _other_disk(self, old):
-        victim = self._victim(plan.CONTROLLERS)
-        with self._off([victim]) as facts:
-            yield facts
-            self._nodes[victim].replace_disk(old)
+        # By name, as two controllers could each believe that they lead.
+        mine = self._victim("controller") == self._me and self._node.old_disk.exists() and self._api.all_vote()
+        return self._off([self._me] * mine, then=lambda: self._node.replace_disk(old))
 
     def empty_disk(self):
         return self._other_disk(old=False)
@@ -183,22 +214,58 @@ class Faults:
     def old_disk(self):
         return self._other_disk(old=True)
 
-    @contextlib.contextmanager
     def lose_most_disks(self):
         """With the operator's remedy. It may lose the last changes, so it is played only on request."""
-        survivor = self._victim(plan.CONTROLLERS)
-        with self._off(plan.CONTROLLERS) as facts:
-            yield facts
-            for name in set(plan.CONTROLLERS) - {survivor}:
-                self._nodes[name].replace_disk(old=False)
-            (self._nodes[survivor].disk / "sole-survivor").touch()
+        survives = self._victim("controller") == self._me
+        return self._off(self._layout.controllers, then=lambda: (
+            (self._node.disk / "sole-survivor").touch() if survives else self._node.replace_disk(old=False)))
+
+    def _has_a_disk_of_its_own(self):
+        disk, size = self._node.disk, os.statvfs(self._node.disk)
+        return disk.stat().st_dev != self._part.out.stat().st_dev and size.f_blocks * size.f_frsize < LARGEST_DISK_TO_FILL
 
     @contextlib.contextmanager
     def full_disk(self):
-        node = self._nodes[self._victim(plan.CONTROLLERS)]
-        with open(node.disk / "ballast", "wb", buffering=0) as ballast:
-            os.unlink(ballast.name)
-            with contextlib.suppress(OSError):
-                while True:
-                    ballast.write(bytes(1 << 20))
-            yield {"down": [node.name]}
+        if self._victim("leader", "controller") != self._me or not self._has_a_disk_of_its_own():
+            yield None
+            return
+        with tempfile.TemporaryFile(dir=self._node.disk, buffering=0) as ballast:
+            for step in 1 << 28, 1 << 20, 1 << 12:
+                with contextlib.suppress(OSError):
+                    while True:
+                        os.posix_fallocate(ballast.fileno(), os.fstat(ballast.fileno()).st_size, step)
+            yield {"down": [self._me]}
+
+    @contextlib.contextmanager
+    def replay(self):
+        """Someone at a node's port sends its datagrams again: as they were, and with a bit changed."""
+        if self._victim("owner", "gate") != self._me or not self._node:
+            yield None
+            return
+        with (socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM, socket.htons(3)) as tap,  # ETH_P_ALL
+              socket.socket(socket.AF_INET, socket.SOCK_RAW, socket.IPPROTO_UDP) as mouth, Chores() as chores):
+            tap.settimeout(0.1)
+            mouth.setsockopt(socket.IPPROTO_IP, socket.IP_TTL, REPLAYED_TTL)
+            chores.repeat(0.002, self._replay_one, tap, mouth, self._random)
+            yield {"side": [self._me]}
+
+    def _replay_one(self, tap, mouth, chance):
+        own = socket.inet_aton(self._layout.address[self._me])
+        with contextlib.suppress(OSError):
+            for packet in (tap.recv(1 << 16) for _ in range(100)):
+                if (packet[9], packet[12:16], packet[22:24]) == (socket.IPPROTO_UDP, own, FABRIC_PORT.to_bytes(2, "big")) \
+                        and packet[8] != REPLAYED_TTL:
+                    datagram, to = bytearray(packet[20:26] + b"\0\0" + packet[28:]), (socket.inet_ntoa(packet[16:20]), 0)
+                    mouth.sendto(datagram, to)
+                    datagram[chance.randrange(8, len(datagram))] ^= 1 << chance.randrange(8)
+                    mouth.sendto(datagram, to)
+                    return
+
+    @contextlib.contextmanager
+    def flood(self):
+        """A customer sends three times its limit."""
+        if self._me != self._layout.edge_of(self._customer):
+            yield None
+            return
+        with self._flooder(self._customer):
+            yield {"side": [self._customer.name], "flooding": self._customer.name}

@@ -1,15 +1,17 @@
-"""Network namespaces as machines, and the diary that everything writes to."""
+"""What every part needs of its machine: programs, namespaces, a firewall, threads, and a diary."""
 
 import contextlib
 import ctypes
+import itertools
 import json
 import os
 import subprocess
 import threading
 import time
+import traceback
 
-CLONE_NEWNET = 0x40000000
-UNDERLAY_MTU = 9500
+CLONE_NEWNS, CLONE_NEWNET = 0x20000, 0x40000000
+libc = ctypes.CDLL(None, use_errno=True)
 
 
 def run(*command, text=None):
@@ -19,61 +21,127 @@ def run(*command, text=None):
     return done.stdout
 
 
+def start(log, *command, **options):
+    with open(log, "a") as file:
+        return subprocess.Popen(command, stdout=file, stderr=file, start_new_session=True,
+                                **{"stdin": subprocess.DEVNULL} | options)
+
+
+def sleep_until(at):
+    time.sleep(max(0, at - time.time()))
+
+
+def wait_for(condition, patience_s):
+    """The first true answer, or None."""
+    deadline = time.monotonic() + patience_s
+    while not (answer := condition()):
+        if time.monotonic() + 0.2 > deadline:
+            return None
+        time.sleep(0.2)
+    return answer
+
+
+def insist(condition, patience_s, what):
+    if answer := wait_for(condition, patience_s):
+        return answer
+    raise RuntimeError(f"after {patience_s} s, still waiting for {what}")
+
+
 class Diary:
-    def __init__(self, path):
-        self._file = open(path, "w", buffering=1)
+    """One JSON object a line. It is appended to, as a machine that lost power starts again."""
+
+    def __init__(self, path, machine):
+        self._file, self._machine = open(path, "a", buffering=1), machine
         self._lock = threading.Lock()
 
     def write(self, kind, **facts):
-        line = json.dumps({"kind": kind, "at": time.time()} | facts)
+        line = json.dumps({"kind": kind, "at": time.time(), "machine": self._machine} | facts, separators=(",", ":"))
         with self._lock:
             self._file.write(line + "\n")
 
 
-def prepare_underlay():
-    """Makes the present namespace the wire between the machines, and the operator's desk."""
-    for folder in "/run", "/dev/shm":
-        run("mount", "-t", "tmpfs", "none", folder)
-    run("ip", "-batch", "-", text="""link set lo up
-        link add underlay up type bridge
-        address add 192.0.2.254/24 dev underlay""")
+class Chores:
+    """Threads that run until the block ends. If one fails, the record would have a hole, so the program ends."""
+
+    def __init__(self):
+        self._stop, self._threads = threading.Event(), []
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, error, *_):
+        self._stop.set()
+        for thread in [] if error else self._threads:
+            thread.join()
+
+    def once(self, action, *arguments):
+        def guarded():
+            try:
+                action(*arguments)
+            except Exception:
+                traceback.print_exc()
+                os._exit(2)
+
+        self._threads.append(threading.Thread(target=guarded, daemon=True))
+        self._threads[-1].start()
+
+    def repeat(self, pause_s, action, *arguments):
+        def loop():
+            while not self._stop.wait(pause_s):
+                action(*arguments)
+
+        self.once(loop)
+
+
+class Firewall:
+    _numbers = itertools.count()
+
+    def __init__(self, prefix, run_there=run):
+        self._prefix, self._run = prefix, run_there
+
+    def clear(self):
+        for table in self._run("nft", "list tables").splitlines():
+            if table.startswith(f"table ip {self._prefix}"):
+                self._run("nft", f"delete {table}")
+
+    @contextlib.contextmanager
+    def rules(self, hook, rules):
+        table = f"table ip {self._prefix}{next(self._numbers)}"
+        self._run("nft", f"{table} {{ chain faults {{ type filter hook {hook} priority 0; {rules}; }}; }}")
+        yield
+        self._run("nft", f"delete {table}")
+
+
+def own_the_list_of_namespaces():
+    """From now on, the network namespaces that this process makes end with it."""
+    if libc.unshare(CLONE_NEWNS):
+        raise OSError(ctypes.get_errno(), "unshare")
+    run("mount", "--make-rprivate", "/")
+    os.makedirs("/run/netns", exist_ok=True)
+    run("mount", "-t", "tmpfs", "none", "/run/netns")
 
 
 @contextlib.contextmanager
-def inside(machine_name):
-    """Sockets that this thread opens meanwhile belong to that machine."""
-    setns = ctypes.CDLL(None, use_errno=True).setns
-    with open("/proc/thread-self/ns/net") as home, open(f"/run/netns/{machine_name}") as there:
-        if setns(there.fileno(), CLONE_NEWNET):
+def inside(name):
+    """Sockets that this thread opens meanwhile belong to that namespace."""
+    with open("/proc/thread-self/ns/net") as home, open(f"/run/netns/{name}") as there:
+        if libc.setns(there.fileno(), CLONE_NEWNET):
             raise OSError(ctypes.get_errno(), "setns")
         try:
             yield
         finally:
-            setns(home.fileno(), CLONE_NEWNET)
+            libc.setns(home.fileno(), CLONE_NEWNET)
 
 
-class Machine:
-    def __init__(self, name, logs):
+class Namespace:
+    def __init__(self, name):
         self.name = name
-        self._log = logs / f"{name}.log"
-        self._enter = ["nsenter", f"--net=/run/netns/{name}"]
+        self.enter = ["nsenter", f"--net=/run/netns/{name}"]
         run("ip", "netns", "add", name)
         self.ip("link set lo up")
 
     def run(self, *command, text=None):
-        return run(*self._enter, *command, text=text)
+        return run(*self.enter, *command, text=text)
 
     def ip(self, *lines):
         self.run("ip", "-batch", "-", text="\n".join(lines))
-
-    def start(self, *command, environment=None, **options):
-        with open(self._log, "a") as log:
-            return subprocess.Popen([*self._enter, *command], stdout=log, stderr=log, start_new_session=True,
-                                    env=os.environ | (environment or {}), **options)
-
-    def plug_in(self, address):
-        run("ip", "link", "add", self.name, "up", "mtu", str(UNDERLAY_MTU), "master", "underlay", "type", "veth", "peer",
-            "eth0", "mtu", str(UNDERLAY_MTU), "netns", self.name)
-        self.ip(f"address add {address}/24 dev eth0", "link set eth0 up")
-        # A veth would pass on a batch of datagrams as one, and the capture would see only the first.
-        self.run("ethtool", "-K", "eth0", "tx-udp-segmentation", "off")

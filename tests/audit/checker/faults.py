@@ -1,0 +1,66 @@
+"""Adds up what the machines noted, and what was done to them from outside, into whole faults."""
+
+import bisect
+import collections
+import itertools
+import math
+
+from .. import plan
+
+SETTLING_S = 2
+STARVED_S, STARVED_WITHIN_S = 0.3, 0.5  # an owner is given up after 400 ms of silence
+
+
+def scheduled(record):
+    healed = {entry["episode"]: entry["at"] for entry in record.diary["healed"]}  # the last machine's stands
+    shares = collections.defaultdict(list)
+    for entry in record.diary["fault"]:
+        shares[entry["episode"], entry["number"]].append(entry)
+    for (episode, _), entries in shares.items():
+        fault = entries[0] | {"start": min(each["start"] for each in entries),
+                              "healed": healed.get(episode, entries[-1]["at"]),
+                              "down": [name for each in entries for name in each.get("down", [])],
+                              "cut": [link for each in entries for link in each.get("cut", [])]}
+        # Cut off from all by all, a node has failed as cleanly as if it had been switched off.
+        if fault["what"] == "isolate" and [each["side"] for each in entries] == [fault["side"]] * len(record.layout.nodes):
+            fault |= {"down": fault["side"], "cut": []}
+        yield fault
+
+
+def from_outside(record):
+    def names(machines):
+        return [record.layout.machines[each] if isinstance(each, int) else each for each in machines]
+
+    for told in record.outside:
+        sides = [names(side) for side in told.get("partition", [])]
+        pairs = (itertools.combinations if told.get("one_way") else itertools.permutations)(sides, 2)
+        yield {"what": "outside partition" if sides else "power loss", "side": sides[:1], "start": told["at"],
+               "healed": told["at"] + told["for_s"], "down": names(told.get("power_loss", [])),
+               "cut": [link for pair in pairs for link in plan.links_between(*pair)]}
+
+
+def injected(record):
+    """Each lasts until the operator has seen the site well again. The leader's view is up to a second behind."""
+    looks = record.diary["well"]
+    asked = [look["start"] for look in looks]
+    for fault in sorted([*scheduled(record), *from_outside(record)], key=lambda each: each["start"]):
+        first = bisect.bisect(asked, fault["healed"] + 1)
+        well = looks[first]["at"] if first < len(looks) else math.inf
+        yield fault | {"well": well, "end": well + SETTLING_S}
+
+
+def starvations(record):
+    by_witness = collections.defaultdict(list)
+    for stall in record.diary["stall"]:
+        by_witness[stall["machine"], stall["node"]].append(stall)
+    for (_, node), stalls in by_witness.items():
+        for n, stall in enumerate(stalls):
+            near = [each for each in stalls[max(0, n - 20):n + 1] if each["at"] > stall["at"] - STARVED_WITHIN_S]
+            if (total := sum(each["for_s"] for each in near)) >= STARVED_S:
+                yield {"what": stall["how"], "down": [node], "cut": [], "end": stall["at"] + SETTLING_S,
+                       "start": stall["at"] - max(total + 0.1, STARVED_WITHIN_S)}
+
+
+def describe(record, fault):
+    where = fault["down"] or fault.get("side") or fault["cut"]
+    return f"{fault['what']} {where if len(where) < 6 else f'{len(where)} nodes'} at {record.clock(fault['start'])}"

@@ -1,0 +1,37 @@
+"""All that one customer's peers were told. A long record is checked a story at a time, which bounds the memory."""
+
+from .. import plan
+from . import packets, wire
+
+SANDBOX_ADDRESS = {"bird": "10.0.1.1", "frr": "10.0.2.1"}
+
+
+class Story:
+    def __init__(self, record, customer):
+        self.record, self.customer, self.name = record, customer, customer.name
+        world = record.of_edge("world", customer)[0]
+        self.identity, self.provider_as = world["identities"][customer.name], world["site"]["asn"]
+        self.connections = {peer: self._read(peer) for peer in [*plan.ROUTER_ADDRESS, *plan.REFLECTORS]}
+        # Those that reached Established, in order; and what Perch sent on each.
+        self.sessions = {peer: sorted((each for each in found if each.established), key=lambda each: each.established)
+                         for peer, found in self.connections.items()}
+        self.updates = {peer: [[wire.Update(message) for message in session.streams[True].messages
+                                if message.type == wire.UPDATE] for session in sessions]
+                        for peer, sessions in self.sessions.items()}
+        self.resets = list(self._find_resets())
+        self.lost = packets.lost(record, customer)
+
+    def _read(self, peer):
+        daemon = peer if peer in plan.REFLECTORS else f"{peer}-{self.customer.index}"
+        segments = self.record.captures[self.record.layout.edge_of(self.customer), daemon]()
+        return wire.connections(segments, SANDBOX_ADDRESS.get(peer, self.identity["address"]))
+
+    def _find_resets(self):
+        for peer, sessions in self.sessions.items():
+            for session, successor in zip(sessions, sessions[1:] + [None]):
+                ends = [session.ended, successor and (successor.established, "a new session")]
+                if (end := min(filter(None, ends), default=None)) and self.record.start < end[0] < self.record.end:
+                    yield peer, *end
+
+    def told(self, peer):
+        return (update for updates in self.updates[peer] for update in updates)

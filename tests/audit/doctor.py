@@ -1,0 +1,230 @@
+"""Ways to alter a true record so that it shows a broken promise. Each name starts with the check that must then fail."""
+
+import dataclasses
+import pickle
+
+from . import plan
+from .checker import Verdict, wire
+from .checker.story import Story
+
+
+class Doctor:
+    def __init__(self, real):
+        self.record = dataclasses.replace(real, diary=pickle.loads(pickle.dumps(real.diary)), captures=dict(real.captures))
+        self.customer, self.blamed_anyway = plan.CUSTOMERS[0], set()
+        self._diary, self._layout, self._story = self.record.diary, real.layout, Story(real, self.customer)
+        self._start, self._end = real.start, real.end
+        self._writes = [write for write in self._diary["write"]
+                        if write["keys"] == [self.customer.name] and write["outcome"] == "ok"]
+
+    def _last_read(self, key):
+        return [read["values"] for read in self._diary["read"] if key in read["values"]][-1]
+
+    def _attempt(self, what, **facts):
+        self._diary["attempt"].append(self._diary["attempt"][0] | {"what": what, "password": False, "named": []} | facts)
+
+    def _arrive(self, **facts):
+        run = {"where": 0, "place": "frr", "customer": 0, "flow": 0, "first": 0, "count": 1} | facts
+        self._diary["traffic"][-1]["arrived"].append(list(run.values()))
+
+    def _lose_the_first_second(self):
+        self._diary["traffic"][0]["arrived"].clear()
+
+    def _change_capture(self, peer, change):
+        key = "edge-0", peer if peer in plan.REFLECTORS else f"{peer}-0"
+        segments = change(list(self.record.captures[key]()))
+        self.record.captures[key] = lambda: segments
+
+    def _say(self, kind, body, peer="bird"):
+        """Has Perch send one more message."""
+        session = self._story.sessions[peer][-1]
+        stream = session.streams[True]
+        sequence = stream.first_sequence + 1 + sum(19 + len(message.body) for message in stream.messages)
+        data = b"\xff" * 16 + (19 + len(body)).to_bytes(2, "big") + bytes([kind]) + body
+        segment = wire.Segment(self._end - 0.01, session.sandbox, session.peer, sequence % 2**32, 0, wire.ACK, data)
+        self._change_capture(peer, lambda segments: segments + [segment])
+        return segment
+
+    def _announce(self, prefix, peer="bird"):
+        address, length = prefix.split("/")
+        self._say(wire.UPDATE, bytes([0, 0, 0, 0, int(length), *map(int, address.split("."))][:5 + int(length) // 8]), peer)
+
+    def _tagged_updates(self, peer):
+        return [update.body for update in self._story.told(peer) if plan.TAGGED in update.announced]
+
+    def _only_faults(self, *faults, outside=()):
+        """Puts these in place of the real faults. What the real ones did is then blamed too, and must not count."""
+        self._diary["stall"].clear()
+        self._diary["fault"] = [{"episode": 0, "number": 0, "at": self._start, "start": self._start, "what": "doctored"} | fault
+                                for fault in faults or [{}]]
+        self._diary["healed"] = [{"episode": 0, "at": self._end - 10}]
+        self.record.outside = [{"at": self._start, "for_s": 10} | fault for fault in outside]
+        self.blamed_anyway = set(Verdict(self.record, [self.customer]).violations)
+
+    def linearizable__an_acknowledged_write_is_lost(self):
+        self._last_read(self.customer.name)[self.customer.name] = self._writes[-2]["value"]
+
+    def linearizable__a_value_from_nowhere(self):
+        self._last_read(plan.SHARED[0])[plan.SHARED[0]] = 10**6
+
+    def revisions__one_is_used_twice(self):
+        self._writes[1]["revision"] = self._writes[0]["revision"]
+
+    def revisions__go_backward(self):
+        self._writes[0]["revision"] = 10**6
+
+    def refused__it_was_stored(self):
+        value = self._last_read(plan.SHARED[0])[plan.SHARED[0]]
+        next(write for write in self._diary["write"] if write["value"] == value)["outcome"] = "refused"
+
+    def refused__a_forbidden_write_reaches_a_router(self):
+        self._announce(plan.marker(self._diary["forbidden_write"][0]["value"]))
+
+    def all_or_nothing__half_a_pair(self):
+        self._last_read(plan.PAIR[1])[plan.PAIR[1]] = 0
+
+    def undone__an_old_route_comes_back(self):
+        self._announce(plan.marker(self._writes[0]["value"]))
+
+    def undone__an_old_policy_comes_back(self):
+        self._say(wire.UPDATE, self._tagged_updates("frr")[0], "frr")
+
+    def in_effect__a_change_never_reaches_the_routers(self):
+        self._only_faults()
+        self._diary["write"].append(self._writes[0] | {"value": 10**6})
+
+    def filtered__a_rejected_route_is_passed_on(self):
+        self._announce(plan.REJECTED["path"], "frr")
+
+    def filtered__no_export_is_ignored(self):
+        self._announce(plan.NOT_EXPORTED, "frr")
+
+    def attributes__a_med_is_wrong(self):
+        self._say(wire.UPDATE, self._tagged_updates("frr")[-1].replace(b"\4\0\0\0\x4d", b"\4\0\0\0\x4e"), "frr")
+
+    def identity__a_route_has_the_target_of_another(self):
+        own, other = (plan.AUDIT_AS.to_bytes(2, "big") + each.target.to_bytes(4, "big") for each in plan.CUSTOMERS[:2])
+        self._say(wire.UPDATE, self._tagged_updates("reflector-frr")[-1].replace(own, other), "reflector-frr")
+
+    def identity__the_label_was_another(self):
+        self._diary["world"][0]["identities"][self.customer.name]["label"] += 1
+
+    def damaged__a_packet(self):
+        self._diary["damaged"].append({"at": self._start})
+
+    def misdelivered__to_another_customer(self):
+        self._arrive(where=1)
+
+    def duplicated__a_packet(self):
+        self._arrive(first=10)
+
+    def forbidden__a_packet_passes_the_acl(self):
+        self._arrive(flow=len(plan.FLOWS))
+
+    def data_limit__a_flood_gets_through(self):
+        self._diary["flood"].append({"start": self._start, "at": self._start + 1, "arrived": 3 * plan.DATA_PPS})
+
+    def access__a_revoked_token_works(self):
+        self._attempt("a revoked token", status=200)
+
+    def access__etcd_answers_a_host(self):
+        self._attempt("etcd with a host's certificate", status=200)
+
+    def secret__a_password_is_shown(self):
+        self._attempt("an admin reads the config", status=200, password=True)
+
+    def secret__a_metric_names_a_customer(self):
+        self._attempt("metrics", status=200, named=[self.customer.name])
+
+    def secret__a_customer_learns_who_exists(self):
+        self._attempt("a customer reads another", status=403)
+        self._attempt("a customer reads one that is not there", status=404)
+
+    def loss__with_no_fault(self):
+        self._only_faults()
+        self._lose_the_first_second()
+
+    def loss__while_all_controllers_have_no_power(self):
+        self._only_faults(outside=[{"power_loss": self._layout.controllers}])
+        self._lose_the_first_second()
+
+    def loss__while_hosts_are_cut_off_from_the_controllers(self):
+        self._only_faults(outside=[{"partition": [self._layout.hosts, self._layout.controllers]}])
+        self._lose_the_first_second()
+
+    def loss__while_another_customer_floods(self):
+        self._only_faults({"flooding": self.customer.rival.name})
+        self._lose_the_first_second()
+
+    def same_bytes__a_retransmission_differs(self):
+        sent = self._say(wire.KEEPALIVE, b"")
+        self._change_capture("bird", lambda segments: segments + [dataclasses.replace(sent, data=sent.data[:-1] + b"\2")])
+
+    def one_voice__an_old_owner_speaks(self):
+        old = self._story.sessions["bird"][-1]
+
+        def on_another_port(segment):
+            ends = [(end[0], 1) if end == old.sandbox else end for end in (segment.source, segment.destination)]
+            return dataclasses.replace(segment, at=segment.at + 0.5, source=ends[0], destination=ends[1])
+
+        self._change_capture("bird", lambda segments: segments + [
+            on_another_port(each) for each in segments
+            if {each.source, each.destination} == {old.sandbox, old.peer} and each.at < old.established + 1])
+        self._say(wire.KEEPALIVE, b"")
+
+    def stray_route__of_another_customer(self):
+        self._announce(self.customer.rival.bulk_routes()[0])
+
+    def reset__with_no_fault(self):
+        self._only_faults()
+        self._say(wire.NOTIFICATION, b"\4\0")
+
+    def reset__after_one_crash(self):
+        self._only_faults({"down": [[seen for seen in self._diary["seats"] if seen["customer"] == self.customer.name][-1]["owner"]]})
+        self._say(wire.NOTIFICATION, b"\4\0")
+
+    def unexplained_update__a_route_is_sent_again(self):
+        for peer in self._story.sessions:  # so that no real reset is near
+            self._change_capture(peer, lambda segments: [dataclasses.replace(each, at=each.at - 1000) for each in segments])
+        self._announce("10.2.0.0/24")
+
+    def withdrawal__of_a_steady_route(self):
+        self._only_faults()
+        self._say(wire.UPDATE, bytes([0, 4, 24, 10, 2, 0, 0, 0]))
+
+    def withdrawal__a_reflector_flushed(self):
+        self._only_faults()
+        self._diary["reflector"][0]["routes"] = []
+
+    def dead_route__a_reflector_keeps_it(self):
+        last = self._diary["reflector"][-1]
+        self._diary["reflector"].append(last | {"start": last["at"] + 130, "at": last["at"] + 130})
+
+    def final_tables__a_route_is_missing(self):
+        self._diary["end"][0]["tables"][self.customer.name]["reflector-frr"].pop()
+
+    def drain_failed__with_no_fault(self):
+        self._only_faults()
+        self._diary["drain"].append(self._diary["drain"][0] | {"status": 1, "said": "it timed out"})
+
+    def left_behind__the_node_is_still_an_owner(self):
+        self._only_faults()
+        self._diary["drain"][0]["left"] = [self.customer.name]
+
+    def recovery__never(self):
+        self._diary["well"].clear()
+
+    def died__a_host(self):
+        self._diary["died"].append({"at": self._start, "machine": "host-0", "status": -6})
+
+    def substance__the_capture_missed_segments(self):
+        self._change_capture("bird", lambda segments: [
+            each for each in segments if not (each.data and self._start < each.at < self._start + 2)])
+
+    def substance__no_drain_finished(self):
+        self._diary["drain"].clear()
+
+    def substance__the_lab_gave_no_load(self):
+        self._diary["end"][0]["at"] += 1000
+        self.blamed_anyway = set(Verdict(self.record, [self.customer]).violations)
+        self._diary["ready"][0]["with_lab"] = True

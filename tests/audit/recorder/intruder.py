@@ -1,0 +1,114 @@
+"""Tries what docs/security.md forbids, and notes the answers. The checker knows what they should be."""
+
+import hashlib
+import itertools
+import json
+import re
+import secrets
+import socket
+import ssl
+
+from .. import plan
+from . import documents, traffic
+from .machines import insist
+
+ETCD_PORT, METRICS_PORT, FABRIC_PORT, VXLAN_PORT = 7479, 7481, 7400, 4789
+
+
+class Intruder:
+    def __init__(self, part):
+        self._part, self._api, self._layout = part, part.api, part.layout
+        self._random = part.schedule.random("intruder")
+        self._customer, self._operator = (insist(lambda: self._new_token(**role), 60, "a token")[1] for role in (
+            {"role": "customer", "customer": plan.CUSTOMERS[0].name}, {"role": "operator"}))
+        self._identities = {each["name"]: each["identity"]
+                            for each in insist(lambda: self._api.get("config", 3), 60, "the config")["customers"]}
+        self._socket = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+        self._turns = itertools.cycle([*self._requests().items(), *self._connections().items()])
+
+    def _controller(self):
+        return self._random.choice(self._layout.controllers)
+
+    def _new_token(self, **role):
+        name, token = f"token-{secrets.token_hex(4)}", f"perch_{secrets.token_hex(32)}"
+        body = role | {"name": name, "sha256": hashlib.sha256(token.encode()).hexdigest()}
+        return (name, token) if self._api.ask(self._controller(), "POST", "tokens", body)[0] == 200 else None
+
+    def _trust(self, certificate_of=None, newest=ssl.TLSVersion.TLSv1_3):
+        trust = self._api.new_trust()
+        trust.maximum_version = newest
+        if certificate_of:
+            trust.load_cert_chain(self._part.kit.keys / certificate_of / "node.pem")
+        return trust
+
+    def _requests(self):
+        own, other = (each.name for each in plan.CUSTOMERS[:2])
+        customer, operator = {"token": self._customer}, {"token": self._operator}
+        broken = {"name": plan.PAIR[1], "static_routes": [{"prefix": "10.0.0.1/8"}]}
+        return {
+            "no token": ("GET", "config", {"token": None}),
+            "a made-up token": ("GET", f"customers/{other}", {"token": f"perch_{'0' * 64}"}),
+            "a write with no token": ("POST", "apply", {"token": None, "keys": plan.SHARED[:1]}),
+            "a customer reads its own": ("GET", f"customers/{own}", customer),
+            "a customer reads another": ("GET", f"customers/{other}", customer),
+            "a customer reads one that is not there": ("GET", "customers/nobody", customer),
+            "a customer looks into another": ("GET", f"customers/{other}/show/routes", customer),
+            "a customer lists all": ("GET", "customers", customer),
+            "a customer reads the events": ("GET", "events", customer),
+            "a customer writes": ("POST", "apply", customer | {"keys": [own]}),
+            "a customer captures": ("POST", f"customers/{own}/capture", customer | {"body": {"gate": "io-0"}}),
+            "an operator reads a customer": ("GET", f"customers/{other}", operator),
+            "an operator writes": ("POST", "apply", operator | {"keys": plan.SHARED[:1]}),
+            "an operator takes a backup": ("GET", "backup", operator),
+            "an operator reads the tokens": ("GET", "tokens", operator),
+            "an admin reads the config": ("GET", "config", {}),
+            "an admin takes a backup": ("GET", "backup", {}),
+            "an admin poses as a controller": ("GET", "etcd", {}),
+            "half of a document is wrong": ("POST", "apply", {"keys": plan.PAIR[:1], "also": [broken]}),
+            "a write is based on an old revision": ("POST", "apply", {"keys": plan.SHARED[:1], "based_on": 1})}
+
+    def _connections(self):
+        etcd = {"port": ETCD_PORT, "token": None}
+        return {
+            "no TLS": ("GET", "config", {"trust": "no TLS", "token": self._operator}),
+            "TLS 1.2": ("GET", "config", {"trust": self._trust(newest=ssl.TLSVersion.TLSv1_2)}),
+            "etcd with no certificate": ("GET", "/version", etcd),
+            "etcd with a host's certificate": ("GET", "/version", etcd | {"trust": self._trust("host-0")}),
+            "etcd with a controller's certificate": ("GET", "/version", etcd | {"trust": self._trust("controller-0")}),
+            "metrics": ("GET", "/metrics", {"port": METRICS_PORT, "token": None})}
+
+    def _try(self, what, method, path, keys=None, also=(), based_on=None, **options):
+        if keys:
+            value = next(self._part.values)
+            options["body"] = {"customers": [*documents.change(self._layout, keys, value)["customers"], *also]}
+            options["body"] |= {"based_on": based_on} if based_on else {}
+            self._part.diary.write("forbidden_write", what=what, value=value)
+        node = self._random.choice(self._layout.nodes) if what == "metrics" else self._controller()
+        status, answer = self._api.ask(node, method, path, patience_s=1, **options)
+        text = json.dumps(answer)
+        named = set(re.findall(r"\baudit-[\w-]+", text)) - set(path.split("/"))
+        self._part.diary.write("attempt", what=what, status=status, via=node, password=plan.PASSWORD in text,
+                               named=sorted(named)[:2])
+
+    def try_next(self):
+        what, (method, path, options) = next(self._turns)
+        self._try(what, method, path, **options)
+
+    def outlive_a_token(self):
+        if made := self._new_token(role="operator"):
+            self._try("a new token", "GET", "site", token=made[1])
+            if self._api.ask(self._controller(), "DELETE", f"tokens/{made[0]}")[0] == 200:
+                self._try("a revoked token", "GET", self._random.choice(["site", "nodes"]), token=made[1])
+
+    def pose_as_a_switch(self):
+        customer = self._random.choice(self._layout.customers)
+        packet = traffic.ip_packet(plan.ROUTER_ADDRESS["bird"], "10.2.0.1", traffic.forbidden(customer, -1))
+        frame = bytes.fromhex(self._identities[customer.name]["mac"].replace(":", "") + "020000000bad" + "0800") + packet
+        for name in self._layout.io_nodes:
+            self._socket.sendto(b"\x08\0\0\0" + customer.vni("bird").to_bytes(3, "big") + b"\0" + frame,
+                                (self._layout.address[name], VXLAN_PORT))
+
+    def send_garbage(self):
+        node = self._random.choice(self._layout.forwarders)
+        self._socket.sendto(self._random.randbytes(self._random.randrange(1400)),
+                            (self._layout.address[node], self._random.choice([FABRIC_PORT, VXLAN_PORT])))

@@ -1,0 +1,129 @@
+"""A node of Perch, started as docs/perchd.md says; what can be done to its machine; and the machine's part in the audit."""
+
+import contextlib
+import os
+import shutil
+import signal
+import struct
+import threading
+import time
+
+from . import stalls
+from .faults import Faults
+from .machines import Chores, run, sleep_until, start, wait_for
+
+STAYING_S = 150  # after the schedule, for the edges to take stock
+
+
+class Node:
+    def __init__(self, part):
+        self._part, self._role = part, part.name.split("-")[0]
+        self.disk, self.old_disk = part.data / "disk", part.data / "old"
+        self._clock, self.pid_file = part.scratch / "clock", part.scratch / "pid"
+        self._lock = threading.RLock()
+        self._process = None
+        self._held_down = 1  # by so many: a fault and a patch may both have switched it off
+        self._clock.write_bytes(bytes(8))
+        self._config = shutil.copytree(part.kit.keys / part.name, part.scratch / "node") / "node.yaml"
+        if self._role == "controller":
+            self.disk.mkdir(0o700, parents=True, exist_ok=True)
+            with open(self._config, "a") as config:
+                print(f"data_dir: {self.disk}", file=config)
+
+    def switch_on(self):
+        with self._lock:
+            self._held_down -= 1
+            if not self._held_down:
+                self._start()
+
+    def switch_off(self):
+        with self._lock:
+            self._held_down += 1
+            if self._process:
+                self.signal(signal.SIGKILL)
+                self._process.wait()
+                self._process = None
+
+    def signal(self, number):
+        with self._lock, contextlib.suppress(ProcessLookupError):
+            if self._process:
+                os.killpg(self._process.pid, number)
+
+    def restart_if_dead(self):
+        """As a service manager would."""
+        with self._lock:
+            if self._process and self._process.poll() is not None:
+                self._part.diary.write("died", status=self._process.returncode)
+                self.signal(signal.SIGKILL)
+                self._start()
+
+    def set_clock(self, offset_s):
+        with open(self._clock, "r+b") as file:
+            file.write(struct.pack("q", offset_s))
+
+    def back_up_disk(self):
+        self.signal(signal.SIGSTOP)
+        shutil.copytree(self.disk, self.old_disk)
+        self.signal(signal.SIGCONT)
+        run("sync", "--file-system", self.old_disk)
+
+    def replace_disk(self, old):
+        run("find", self.disk, "-mindepth", "1", "-delete")
+        if old:
+            shutil.copytree(self.old_disk, self.disk, dirs_exist_ok=True)
+        run("sync", "--file-system", self.disk)
+
+    def _start(self):
+        # A time namespace gives each start a monotonic clock of its own, as a reboot does.
+        uptime = str(int.from_bytes(os.urandom(3), "big"))
+        kit = self._part.kit
+        self._process = start(self._part.out / "perchd.log", "unshare", "--time", "--monotonic", uptime,
+                              "env", f"LD_PRELOAD={kit.folder}/wall_clock.so", f"AUDIT_CLOCK={self._clock}",
+                              kit.programs / "perchd", self._role, "--config", self._config)
+        self.pid_file.write_text(str(self._process.pid))
+
+
+def undrain(part):
+    wait_for(lambda: not part.api.perch("undrain", part.name).returncode, 120)
+
+
+def patch(part, node, off_s):
+    """Drains this node, and takes exit 0 at its word."""
+    began = time.time()
+    done = part.api.perch("drain", part.name, "--timeout", "30s")
+    facts = {"start": began, "at": time.time(), "status": done.returncode, "said": done.stderr[-300:], "left": []}
+    if not done.returncode:
+        node.switch_off()
+        facts["left"] = [each["name"] for each in part.api.get(f"customers?node={part.name}").get("customers", [])]
+        time.sleep(off_s)
+        node.switch_on()
+    part.diary.write("drain", **facts)
+    undrain(part)
+
+
+def patch_when_due(part, node):
+    if time.time() > part.start:  # the power may have gone in the middle of one
+        undrain(part)
+    at_once = 2 if part.layout.large else 1
+    for drain in part.schedule.drains:
+        if drain.node == part.name and time.time() < part.start + drain.at + 1:
+            sleep_until(part.start + drain.at)
+            if len(part.api.get("drains").get("drains", [])) < at_once:
+                patch(part, node, drain.off_s)
+
+
+def play(part):
+    node, forwards = Node(part), part.name in part.layout.forwarders
+    if forwards:
+        part.fork(stalls.watch_node, node.pid_file)
+    node.switch_on()
+    part.cleanup.callback(node.switch_off)
+    with Chores() as chores:
+        chores.repeat(0.2, node.restart_if_dead)
+        if not forwards and not node.old_disk.exists() and wait_for(part.api.is_well, 300):
+            node.back_up_disk()
+        part.get_ready()
+        if forwards:
+            chores.once(patch_when_due, part, node)
+        Faults(part, node=node).play()
+        sleep_until(part.end + STAYING_S)

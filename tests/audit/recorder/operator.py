@@ -1,0 +1,82 @@
+"""The operator's part: stores the first config, plays clients and an intruder, and notes where customers are."""
+
+import json
+import time
+
+from .. import plan
+from . import documents
+from .clients import Client
+from .intruder import Intruder
+from .machines import Chores, insist, sleep_until, wait_for
+
+
+class Watcher:
+    def __init__(self, part):
+        self._part, self._seats = part, {}
+        self._last_asked, self._last_well = 0, time.time()
+
+    def note_seats(self):
+        """Only changes are written, each with the time of the last look that did not show it."""
+        asked = time.time()
+        if not (customers := self._part.api.customers()):
+            return
+        for name in (each.name for each in self._part.layout.customers):
+            seats = {fact: customers[name][fact] for fact in ("gate", "owner", "shadow", "holders", "epoch")}
+            seats["move"] = {fact: customers[name].get("move", {}).get(fact) for fact in ("what", "to")}
+            if seats != self._seats.get(name):
+                self._seats[name] = seats
+                self._part.diary.write("seats", customer=name, not_before=self._last_asked, **seats)
+        self._last_asked = asked
+
+    def note_health(self):
+        asked = time.time()
+        if self._part.api.is_well():
+            self._last_well = asked
+            self._part.diary.write("well", start=asked)
+        return self._last_well == asked
+
+    def note_load(self):
+        api = self._part.api
+        if lab := api.get("customers?search=load-").get("customers"):
+            self._part.diary.write("load", customers=len(lab), **{
+                figure: sum(each.get(figure, 0) for each in lab) for figure in ("routes", "established", "packets_per_s")})
+        if time.time() > self._last_well + 10:
+            self._part.diary.write("unwell", status=api.get("status"), customers=api.customers(), nodes=[
+                node for node in api.get("nodes").get("nodes", []) if node["role"] == "controller"])
+
+
+def store_first_config(part):
+    def site_of_the_lab():
+        return part.api.get("customers?search=load-").get("customers") and part.api.get("site", 3).get("config")
+
+    site = insist(site_of_the_lab, 300, "the lab to store its site") if part.kit.with_lab else documents.SITE
+    keys = [each.name for each in part.layout.customers] + plan.PAPER
+    text = json.dumps({"site": documents.site(part.layout, site)} | documents.change(part.layout, keys, 0))
+    start = time.time()
+    if not wait_for(lambda: not part.api.perch("apply", "-f", "-", text=text).returncode, 120):
+        raise RuntimeError(part.api.perch("apply", "-f", "-", text=text).stderr)
+    part.diary.write("write", keys=keys, value=0, outcome="ok", start=start)
+
+
+def play(part):
+    store_first_config(part)
+    intruder, watcher = Intruder(part), Watcher(part)
+    part.get_ready()
+    sleep_until(part.start - 0.2)
+    with Chores() as watching:
+        watching.repeat(0.05, watcher.note_seats)
+        watching.repeat(0.2, watcher.note_health)
+        watching.repeat(5, watcher.note_load)
+        with Chores() as load:
+            load.repeat(0.3, Client(part, "command").check_then_write, plan.BY_COMMAND)
+            for number in range(4):
+                load.repeat(0.1, Client(part, number).do_anything)
+            load.repeat(0.15, intruder.try_next)
+            load.repeat(1, intruder.outlive_a_token)
+            load.repeat(0.1, intruder.pose_as_a_switch)
+            load.repeat(0.05, intruder.send_garbage)
+            sleep_until(part.end + 1)
+        wait_for(watcher.note_health, 125)
+        time.sleep(3)
+    wait_for(Client(part, "last").read_all, 10)
+    part.diary.write("totals", moves=part.api.get("moves").get("moves"))

@@ -1,0 +1,74 @@
+"""One machine's part in an audit. It is told its place, the seed and the start, and nothing by any other machine."""
+
+import contextlib
+import itertools
+import lzma
+import multiprocessing
+import os
+import shutil
+import signal
+import sys
+import tempfile
+from pathlib import Path
+
+from . import edge, load, node, operator
+from .api import Api
+from .kit import Kit
+from .machines import Diary, Firewall
+from .schedule import Schedule
+
+ROLES = {"controller": node, "io": node, "host": node, "edge": edge, "operator": operator, "lab": load}
+LOG_TAIL_BYTES = 16 << 20
+
+
+class Part:
+    def __init__(self, arguments, cleanup):
+        self.kit, self.cleanup, self.start = Kit(arguments.kit.resolve()), cleanup, arguments.start
+        self.layout, self.api = self.kit.layout, Api(self.kit)
+        self.name = self.layout.machines[arguments.index]
+        self.out, self.data = arguments.out.resolve() / self.name, arguments.data.resolve()
+        self.out.mkdir(parents=True, exist_ok=True)
+        cleanup.callback(compress, self.out)
+        self.scratch = Path(cleanup.enter_context(tempfile.TemporaryDirectory(ignore_cleanup_errors=True)))
+        self.schedule = Schedule(self.layout, arguments.seed, arguments.minutes, arguments.only)
+        self.diary = Diary(self.out / "diary.jsonl", self.name)
+        writers = ["operator"] + self.layout.edges
+        self.values = itertools.count(1 + writers.index(self.name), len(writers)) if self.name in writers else None
+        self.firewall = Firewall("audit")
+        self.firewall.clear()
+        cleanup.callback(self.firewall.clear)
+
+    @property
+    def end(self):
+        return self.start + self.schedule.length_s
+
+    def get_ready(self):
+        (self.out / "ready").touch()
+        self.start = self.start or float(input())
+        self.diary.write("ready", start=self.start, seed=self.schedule.seed, addresses=self.kit.addresses,
+                         with_lab=self.kit.with_lab, episodes=len(self.schedule.episodes))
+
+    def fork(self, action, *arguments):
+        """For what must keep time, which it cannot in a thread. It has a diary of its own, and stops when the part does."""
+        stop = multiprocessing.Event()
+        diary = Diary(self.out / f"{action.__module__.split('.')[-1]}.jsonl", self.name)
+        process = multiprocessing.Process(target=action, args=(self, diary, stop, *arguments), daemon=True)
+        process.start()
+        self.cleanup.callback(process.join)
+        self.cleanup.callback(stop.set)
+
+
+def compress(folder):
+    for path in [each for each in folder.iterdir() if each.suffix in (".jsonl", ".pcap", ".log")]:
+        with open(path, "rb") as file, lzma.open(f"{path}.xz", "ab", preset=2) as packed:
+            file.seek(max(0, path.stat().st_size - LOG_TAIL_BYTES) if path.suffix == ".log" else 0)
+            shutil.copyfileobj(file, packed)
+        path.unlink()
+
+
+def play(arguments):
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit())
+    with contextlib.ExitStack() as cleanup:
+        part = Part(arguments, cleanup)
+        ROLES[part.name.split("-")[0]].play(part)
+    print(f"{part.name} has played its part")

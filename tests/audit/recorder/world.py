@@ -1,0 +1,101 @@
+"""The world outside Perch, for one edge's customers. The machine is their VXLAN switch, and each router a namespace.
+
+Every edge, and the lab, has reflectors at the site's same addresses. Each answers only its own sandboxes.
+"""
+
+import subprocess
+from pathlib import Path
+
+from .. import plan
+from . import routers
+from .machines import Namespace, inside, insist, own_the_list_of_namespaces, run, start
+from .traffic import UNROUTED_SOURCE
+
+
+class World:
+    def __init__(self, part, site, identities):
+        own_the_list_of_namespaces()
+        self._part, self._site, self._identities = part, site, identities
+        self._daemons, self._churners = {}, {}
+        self._core = Namespace("core")
+        self._add_circuit(self._core, site["core"]["vni"], 9000)
+        self._core.ip("link add bridge up mtu 9000 type bridge", "link set wire master bridge")
+
+    def _start(self, machine, *command, **options):
+        process = start(self._part.out / f"{machine.name}.log", *machine.enter, *command, **options)
+        self._part.cleanup.callback(process.wait)
+        self._part.cleanup.callback(process.terminate if command[0] == "dumpcap" else process.kill)
+        return process
+
+    def _capture(self, machine):
+        file = self._part.out / f"{machine.name}.pcap"
+        self._start(machine, "dumpcap", "-q", "-P", "-B", "16", "-i", "wire", "-f", "ip and tcp", "-w", file)
+        insist(file.exists, 60, file.name)
+
+    def _add_circuit(self, machine, vni, mtu):
+        layout = self._part.layout
+        run("ip", "link", "add", "wire", "netns", machine.name, "mtu", str(mtu), "type", "vxlan", "id", str(vni),
+            "dstport", "4789", "local", layout.address[self._part.name])
+        machine.run("ethtool", "-K", "wire", "tx", "off")
+        for name in layout.io_nodes:
+            machine.run("bridge", "fdb", "append", "00:00:00:00:00:00", "dev", "wire", "dst", layout.address[name])
+        machine.ip("link set wire up")
+
+    def _add_to_core(self, name, address):
+        machine, length = Namespace(name), self._site["core"]["subnet"].split("/")[1]
+        with inside(name):
+            Path("/proc/sys/net/ipv4/ip_forward").write_text("1")  # the reflectors are the gateways too
+            Path("/proc/sys/net/ipv4/conf/all/rp_filter").write_text("1")  # no answer to ARP from where it has no route
+        known = [plan.FAR_PE, *self._site["reflectors"], *(each["address"] for each in self._identities.values())]
+        self._core.ip(f"link add {name} up mtu 9000 master bridge type veth peer wire mtu 9000 netns {name}")
+        machine.run("ethtool", "-K", "wire", "tx", "off")
+        machine.ip(f"address add {address}/{length} dev wire noprefixroute", "link set wire up",
+                   *(f"route add {other} dev wire" for other in known if other != address))
+        return machine
+
+    def add_backbone(self, customers):
+        self._add_to_core("far", plan.FAR_PE)
+        for name, address in zip(plan.REFLECTORS, self._site["reflectors"]):
+            machine, kind = self._add_to_core(name, address), name.split("-")[1]
+            config = insist(lambda: self._part.api.perch("reflector-config", kind, "--reflector", address).stdout, 60, name)
+            self._add_daemon(machine, config + (routers.far_routes(customers) if kind == "bird" else ""))
+
+    def _add_daemon(self, machine, config):
+        self._capture(machine)
+        daemon = routers.Bird if "bird" in machine.name else routers.Frr
+        self._daemons[machine.name] = daemon(machine, self._start, self._part.scratch, config)
+
+    def add_customer(self, customer):
+        bird = self._add_router(customer, "bird", 1, "a", ["10.66.0.1", customer.bulk_address, UNROUTED_SOURCE])
+        self._add_daemon(bird, routers.bird_config(customer, self._site["asn"]))
+        self._churners[customer] = self._start(bird, "ip", "-batch", "-", stdin=subprocess.PIPE, text=True, bufsize=1).stdin
+        self._add_daemon(self._add_router(customer, "frr", 2, "b", [plan.DENIED_ADDRESS]),
+                         routers.frr_config(customer, self._site["asn"]))
+
+    def _add_router(self, customer, place, number, letter, baits):
+        """It has the addresses of forbidden packets too, so that one which gets through is received."""
+        machine = Namespace(f"{place}-{customer.index}")
+        self._add_circuit(machine, customer.vni(place), 1500)
+        machine.ip(f"address add 10.0.{number}.2/30 dev wire", f"address add 2001:db8:{number}::2/64 dev wire nodad",
+                   *(f"address add {address} dev lo" for address in (f"10.{number}.0.1", f"2001:db8:{letter}::1", *baits)),
+                   f"route add default via 10.0.{number}.1", f"route add default via 2001:db8:{number}::1")
+        return machine
+
+    def churn(self, customer, verb, prefix):
+        print(f"address {verb} {prefix} dev lo", file=self._churners[customer])
+
+    def glance_at(self, reflector):
+        """One steady route of each customer, if it has it; and at BIRD, those that come and go."""
+        if reflector == "reflector-bird":
+            return self._daemons[reflector].routes(["perch4"], "&& (net.len = 32 || net.ip = 10.1.0.0)")
+        found = self._daemons[reflector].show("ipv4 vpn 10.1.0.0/24")
+        return [f"{rd} 10.1.0.0/24" for rd, route in found.items() if isinstance(route, dict)]
+
+    def tables(self):
+        """What each daemon holds, by customer."""
+        backbone = {"reflector-bird": self._daemons["reflector-bird"].routes(["perch4", "perch6"]),
+                    "reflector-frr": self._daemons["reflector-frr"].vpn_routes()}
+        return {each.name: {"bird": self._daemons[f"bird-{each.index}"].routes(["master4", "master6"]),
+                            "frr": self._daemons[f"frr-{each.index}"].routes()} |
+                {name: [prefix for rd, prefix in map(str.split, routes) if rd == self._identities[each.name]["rd"]]
+                 for name, routes in backbone.items()} for each in self._churners}

@@ -1,0 +1,39 @@
+"""A minute of the audit is clean, and every check fails when that minute's record is doctored."""
+
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from .checker import Verdict, operations
+from .checker.record import load
+from .doctor import Doctor
+
+pytestmark = pytest.mark.alone
+
+
+def audit(*arguments):
+    done = subprocess.run([sys.executable, "-B", "-m", "audit", "--no-lab", *arguments], capture_output=True, text=True,
+                          env=os.environ | {"PYTHONPATH": str(Path(__file__).parents[1])})
+    assert done.returncode == 0, done.stdout + done.stderr
+
+
+def test_a_controller_goes_on_after_its_clock_is_set_back():
+    audit("--minutes", "0.05", "--only", "clock_set_back")
+
+
+def test_every_check_fails_on_a_doctored_record(tmp_path):
+    audit("--minutes", "1", "--keep", tmp_path)
+    real, missed = load(tmp_path), []
+    for doctoring in (name for name in vars(Doctor) if "__" in name.strip("_")):
+        doctor = Doctor(real)
+        getattr(doctor, doctoring)()
+        found = set(Verdict(doctor.record, [doctor.customer]).violations) - doctor.blamed_anyway
+        if doctoring.split("__")[0] not in {violation.check for violation in found}:
+            missed.append(doctoring)
+    assert not missed
+
+    real.diary["ready"].pop()
+    assert operations.missing_machines(real)
