@@ -1,4 +1,4 @@
-"""A minute of the audit is clean, and every check fails when that minute's record is doctored."""
+"""A short audit is clean, and every check fails when its record is doctored."""
 
 import os
 import subprocess
@@ -25,7 +25,7 @@ def test_a_controller_goes_on_after_its_clock_is_set_back():
 
 
 def test_every_check_fails_on_a_doctored_record(tmp_path):
-    audit("--minutes", "1", "--keep", tmp_path)
+    audit("--minutes", "0.6", "--keep", tmp_path)
     real, missed = load(tmp_path), []
     for doctoring in (name for name in vars(Doctor) if "__" in name.strip("_")):
         doctor = Doctor(real)

@@ -1,9 +1,12 @@
 """What the operator was told, whether the site kept working, and whether the record shows enough to judge."""
 
+import itertools
+
 from . import faults, security
 from .record import Violation
 
 RECOVERY_S = 120
+LONGEST_WITHOUT_A_DRAIN_S = 240
 LONG_ENOUGH_FOR_ALL_ATTEMPTS_S = 180
 
 
@@ -45,7 +48,8 @@ def missing_machines(record):
 def check_substance(record, _):
     """An audit in which nothing happened proves nothing."""
     diary = record.diary
-    found = {"a drain that finished": any(not drain["status"] for drain in diary["drain"]),
+    drained = [record.start, *(drain["at"] for drain in diary["drain"] if not drain["status"]), record.end]
+    found = {"drains throughout": len(drained) > 2 and all(b - a < LONGEST_WITHOUT_A_DRAIN_S for a, b in itertools.pairwise(drained)),
              "an acknowledged change": any(write["outcome"] == "ok" for write in diary["write"][1:]),
              "a read": diary["read"], "a fault": diary["fault"],
              "a packet": any(entry["arrived"] for entry in diary["traffic"])}
