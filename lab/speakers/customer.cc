@@ -52,11 +52,21 @@ void Customer::on_session_lost(Time now, PeerIndex peer, std::string_view why) {
   stage_.recorder.incident(Incident::Kind::session_reset, plan_.index, now,
                            [&] { return fmt::format("{}: {}", peer_name(peer), why); });
   stage_.recorder.begin_outage(plan_.index, now);
-  std::erase_if(lapses_, [&](const Lapse& lapse) { return lapse.until < now - 10 * plan_.slowest_notice(); });
+  forget_old_lapses(now);
   if (std::ranges::none_of(lapses_,
                            [&](const Lapse& lapse) { return lapse.peer == peer && lapse.until == kNever; })) {
     lapses_.push_back({peer, now - plan_.slowest_notice()});
   }
+}
+
+// A slow reader's backlog keeps its session up for longer than any hold time.
+void Customer::on_caller_refused(Time now, PeerIndex peer) {
+  forget_old_lapses(now);
+  lapses_.insert(lapses_.begin(), {peer, now - plan_.slowest_notice(), now});
+}
+
+void Customer::forget_old_lapses(Time now) {
+  std::erase_if(lapses_, [&](const Lapse& lapse) { return lapse.until < now - 10 * plan_.slowest_notice(); });
 }
 
 // A paused peer learns that its session is gone only when it wakes.

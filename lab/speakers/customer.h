@@ -22,6 +22,8 @@ class Customer {
 
   void on_session_lost(Time now, PeerIndex peer, std::string_view why);
   void on_hold_expired() { ++hold_expiries_; }
+  void on_caller_refused(Time now,
+                         PeerIndex peer);  // so the sandbox has given up a session that the peer has not
   void on_peer_polled(Time now, PeerIndex peer);
 
   // Has the route's origin announce or withdraw it, and tells every peer's view to expect that. The
@@ -55,6 +57,7 @@ class Customer {
   };
 
   [[nodiscard]] bool in_outage() const { return !lapses_.empty() && lapses_.back().until == kNever; }
+  void forget_old_lapses(Time now);
   void note_late_frames(Time now, uint32_t frames);
 
   Stage& stage_;

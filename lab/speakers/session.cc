@@ -24,7 +24,10 @@ Time Peer::next_deadline() const {
 
 // A new connection replaces an established session only under graceful restart (RFC 4724, 4.2).
 void Peer::answer_caller(Time now) {
-  if (established() && !helper_.agreed(theirs_)) return listener_.refuse_caller();
+  if (established() && !helper_.agreed(theirs_)) {
+    customer_.on_caller_refused(now, index_);
+    return listener_.refuse_caller();
+  }
   listener_.answer_caller(now, established());
   leave_session(now, Ending::connection_lost, "a new connection replaced it");
 

@@ -128,20 +128,35 @@ void Shard::share_load(Time now) {
   churn_.set_rate(now, churn * load.churn_per_s, std::move(churners));
 }
 
-// Until a new customer is in service, the others of its shard stand in for it.
+// Until a new customer is in service, the others of its site and shard stand in for it.
 std::pair<double, Lottery> Shard::share_of(double CustomerPlan::*share) const {
-  std::vector<double> site_totals(plan_.scenario().fleet.sites);
-  for (const CustomerPlan& customer : plan_.customers()) {
-    if (present_[customer.index]) site_totals[customer.name.site] += customer.*share;
+  struct Site {
+    double present = 0;  // in all shards
+    double here = 0;
+    double ready = 0;
+  };
+  std::vector<Site> sites(plan_.scenario().fleet.sites);
+  const auto is_ready = [](const Customer& c) {
+    return c.present() && (c.in_service() || !c.plan().provisioned);
+  };
+  for (const CustomerPlan& plan : plan_.customers()) {
+    if (!present_[plan.index]) continue;
+    Site& site = sites[plan.name.site];
+    site.present += plan.*share;
+    if (const Customer* customer = customers_[plan.index]) {
+      site.here += plan.*share;
+      site.ready += is_ready(*customer) ? plan.*share : 0;
+    }
   }
   double total = 0;
   Lottery lottery;
   for (const auto& customer : own_) {
     const CustomerPlan& plan = customer->plan();
-    if (!customer->present() || plan.*share == 0) continue;
-    const double weight = plan.*share / site_totals[plan.name.site];
+    if (!is_ready(*customer) || plan.*share == 0) continue;
+    const Site& site = sites[plan.name.site];
+    const double weight = plan.*share / site.ready * site.here / site.present;
     total += weight;
-    if (customer->in_service() || !plan.provisioned) lottery.add(*customer, weight);
+    lottery.add(*customer, weight);
   }
   return {total, std::move(lottery)};
 }

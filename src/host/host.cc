@@ -321,7 +321,8 @@ void Host::measure(Metrics& metrics) {
   metrics.add_each({"sandboxes", "Sandboxes on this host, by state."}, states, "state",
                    std::array{"empty", "copying", "behind", "in_step", "serving"});
   metrics.add({"sandbox_memory_bytes", "What all sandboxes on this host hold."}, memory_bytes);
-  metrics.add({"memory_limit_bytes", "What the controller may fill."}, settings().memory_bytes);
+  metrics.add({"memory_limit_bytes", "The most that the process may have resident."},
+              settings().memory_bytes);
   metrics.add({"routes", "Routes of the sandboxes that this host owns."}, owned.routes);
   metrics.add({"bgp_sessions", "Configured sessions of the sandboxes that this host owns."}, owned.sessions);
   metrics.add({"bgp_sessions_established", "Those of them that are up."}, owned.established);

@@ -13,12 +13,19 @@ constexpr Duration kReportGap = 2ms;
 constexpr Duration kReportInterval = 100ms;
 constexpr Duration kFiguresInterval = 1s;
 
+// A host's resident memory is about 43 MB more than 1.1 times what its sandboxes count. The controller plans
+// by their count, and keeps back 24 MB for what is in transit.
+uint64_t room_for_sandboxes(uint64_t memory_bytes) {
+  constexpr uint64_t kProgramBytes = 20 << 20;
+  return (memory_bytes - std::min(memory_bytes / 2, kProgramBytes)) / 11 * 10;
+}
+
 proto::Hello hello_of(const Settings& settings, proto::Role role) {
   proto::Hello hello;
   to_proto(settings.self, *hello.mutable_process());
   hello.set_role(role);
   hello.set_rack(settings.rack);
-  hello.set_memory_bytes(settings.memory_bytes);
+  hello.set_memory_bytes(room_for_sandboxes(settings.memory_bytes));
   hello.set_oldest_format(raw(settings.formats.oldest));
   hello.set_newest_format(raw(settings.formats.newest));
   hello.set_solo_for(raw(settings.solo_for));

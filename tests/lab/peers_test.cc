@@ -135,6 +135,18 @@ TEST(Peers, CountWhatBefallsAFlooderApart) {
   EXPECT_GT(record.customers.at(1).packets_sent, 1000);
 }
 
+TEST(Peers, TakeARefusedCallAsProofThatASlowReadersRoutesAreGone) {
+  Rig rig(
+      "[{group: a, routes: 20000, sessions: 6, full_feeds: 4, slow_readers: 0.5, graceful_restart: 0, "
+      "hold_s: 3}]");
+  rig.begin();
+  rig.start(0, 0s);
+  rig.run_for(20s);
+  const Record record = rig.finish();
+  EXPECT_GT(record.total().packets_detoured, 0);
+  EXPECT_EQ(record.total().packets_misdelivered, 0) << evidence_in(record);
+}
+
 TEST(Peers, KeepRoutesThroughAGracefulRestart) {
   Rig rig("[{group: a, count: 1, routes: 1000, policy_terms: 1}]");
   rig.begin();
