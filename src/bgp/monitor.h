@@ -34,7 +34,7 @@ class Monitor {
                  std::span<const Prefix> prefixes);
 
   // One slice: reports the sessions that came or went, and walks on.
-  void work(Time now, const config::Router& config, std::span<const Peer> peers, const routing::Table& table);
+  void work(Time now, const config::Router& config, const Peers& peers, const routing::Table& table);
   [[nodiscard]] bool has_work() const { return (unfinished_ || walk_) && has_room(); }
 
   [[nodiscard]] bool is_finished() const { return !wanted_ && tcp_.closed(); }
@@ -65,11 +65,11 @@ class Monitor {
   [[nodiscard]] bool awaits_connect() const { return wanted_ && tcp_.closed(); }
   void forget_what_was_said();
 
-  void report_endings(Buffer& out, std::span<const Peer> peers);
-  void report_beginnings(Buffer& out, const config::Router& config, std::span<const Peer> peers,
+  void report_endings(Buffer& out, const Peers& peers);
+  void report_beginnings(Buffer& out, const config::Router& config, const Peers& peers,
                          const routing::Table& table);
   void walk(Buffer& out, const routing::Table& table);
-  void report_figures(Buffer& out, Time now, std::span<const Peer> peers, const routing::Table& table);
+  void report_figures(Buffer& out, Time now, const Peers& peers, const routing::Table& table);
 
   std::optional<CollectorPath> wanted_;
   tcp::Connection tcp_;

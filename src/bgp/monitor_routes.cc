@@ -13,7 +13,7 @@ constexpr size_t kWalkSlice = 64;  // prefixes
 // Statistics are also how we find out that a collector has lost the connection without a word.
 constexpr Duration kReportEvery = 30s;
 
-const Peer* find(std::span<const Peer> peers, const PeerKey& key) {
+const Peer* find(const Peers& peers, const PeerKey& key) {
   const auto found = std::ranges::lower_bound(peers, key, {}, &Peer::key);
   return found == peers.end() || found->key() != key ? nullptr : &*found;
 }
@@ -67,8 +67,7 @@ void Monitor::on_routes(const Peer& peer, const routing::Via& via, const routing
   tcp_.write(messages);
 }
 
-void Monitor::work(Time now, const config::Router& config, std::span<const Peer> peers,
-                   const routing::Table& table) {
+void Monitor::work(Time now, const config::Router& config, const Peers& peers, const routing::Table& table) {
   unfinished_ = !has_room();
   if (unfinished_) return;
   Buffer messages;
@@ -84,7 +83,7 @@ void Monitor::work(Time now, const config::Router& config, std::span<const Peer>
   tcp_.write(messages);
 }
 
-void Monitor::report_endings(Buffer& out, std::span<const Peer> peers) {
+void Monitor::report_endings(Buffer& out, const Peers& peers) {
   std::erase_if(watches_, [&](const Watch& watch) {
     const Peer* peer = find(peers, watch.key);
     if (peer != nullptr && watch.is_of(*peer)) return false;
@@ -95,7 +94,7 @@ void Monitor::report_endings(Buffer& out, std::span<const Peer> peers) {
 }
 
 // All that have routes already share one walk, so one that comes in the middle of a walk waits for the next.
-void Monitor::report_beginnings(Buffer& out, const config::Router& config, std::span<const Peer> peers,
+void Monitor::report_beginnings(Buffer& out, const config::Router& config, const Peers& peers,
                                 const routing::Table& table) {
   const bool mid_walk = walk_.has_value();
   for (const Peer& peer : peers) {
@@ -131,8 +130,7 @@ void Monitor::walk(Buffer& out, const routing::Table& table) {
   for (Watch& watch : watches_) watch.walking &= walk_.has_value();
 }
 
-void Monitor::report_figures(Buffer& out, Time now, std::span<const Peer> peers,
-                             const routing::Table& table) {
+void Monitor::report_figures(Buffer& out, Time now, const Peers& peers, const routing::Table& table) {
   const bool due = now >= report_at_;
   for (Watch& watch : watches_) {
     const Peer& peer = *find(peers, watch.key);

@@ -2,6 +2,7 @@
 
 // One peer: its session, joined to its part of the table.
 
+#include <boost/container/stable_vector.hpp>
 #include <nlohmann/json_fwd.hpp>
 
 #include "bgp/advertisement.h"
@@ -143,6 +144,9 @@ class Peer {
   bool has_sent_table_ = false;  // since our restart
   bool told_ = false;            // we have sent it End-of-RIB since our restart
 };
+
+// One allocation for each, as the allocator would round a single large one up by a fifth.
+using Peers = boost::container::stable_vector<Peer>;
 
 // Hands a session's events to its peer.
 class Peer::Listener final : public SessionListener {

@@ -3,19 +3,17 @@
 namespace perch::bgp {
 namespace {
 
-const config::Neighbour kReflector;
-
 // Our address on the subnet that holds `address`.
-const Prefix* subnet_of(const config::Circuit& circuit, const IpAddress& address) {
+const Prefix* subnet_of(const config::Packed::Circuit& circuit, const IpAddress& address) {
   const auto found =
       std::ranges::find_if(circuit.addresses, [&](const Prefix& own) { return own.contains(address); });
   return found == circuit.addresses.end() ? nullptr : &*found;
 }
 
 // The last chunk of a copy carries every buffer, so the sessions of a sandbox share a few megabytes.
-uint16_t buffer_kb(const config::Router& router) {
+uint16_t buffer_kb(const config::Packed& config) {
   constexpr size_t kTotalKb = 2048;
-  const size_t sessions = router.customer.neighbours.size() + router.site.reflectors.size();
+  const size_t sessions = config.neighbour_count() + config.outline().site.reflectors.size();
   return static_cast<uint16_t>(std::clamp<size_t>(kTotalKb / sessions, 16, 128));
 }
 
@@ -25,40 +23,51 @@ routing::Policy vpn_policy(const routing::Table& table, const std::string& name)
 
 }  // namespace
 
-std::vector<std::pair<PeerKey, PeerConfig>> PeerConfig::all_of(const config::Router& router) {
+std::vector<std::pair<PeerKey, PeerConfig>> PeerConfig::all_of(const config::Packed& config) {
   std::vector<std::pair<PeerKey, PeerConfig>> peers;
-  for (const Ipv4Address reflector : router.site.reflectors) {
-    peers.push_back({{router.site.core.vni, IpAddress::from(reflector)}, {router, kReflector, nullptr}});
-  }
-  const auto& circuits = router.customer.circuits;
-  for (const config::Neighbour& neighbour : router.customer.neighbours) {
+  PeerConfig peer;
+  peer.config_ = &config;
+  const config::Site& site = config.outline().site;
+  for (const Ipv4Address reflector : site.reflectors)
+    peers.push_back({{site.core.vni, IpAddress::from(reflector)}, peer});
+  const auto circuits = config.circuits();
+  for (; peer.neighbour_ < config.neighbour_count(); ++peer.neighbour_) {
+    const config::Neighbour neighbour = config.neighbour(peer.neighbour_);
     const auto circuit = std::ranges::find_if(
-        circuits, [&](const config::Circuit& candidate) { return subnet_of(candidate, neighbour.address); });
-    if (circuit != circuits.end())
-      peers.push_back({{circuit->vni, neighbour.address}, {router, neighbour, &*circuit}});
+        circuits, [&](const auto& candidate) { return subnet_of(candidate, neighbour.address); });
+    if (circuit == circuits.end()) continue;
+    peer.circuit_ = static_cast<uint16_t>(circuit - circuits.begin());
+    const auto& max_prefix = neighbour.max_prefix;
+    peer.prefix_limit_ = max_prefix && max_prefix->tear_down ? max_prefix->limit : kNoLimit;
+    peers.push_back({{circuit->unpack().vni, neighbour.address}, peer});
   }
   std::ranges::stable_sort(peers, {}, [](const auto& peer) { return peer.first; });
   return peers;
 }
 
+config::Neighbour PeerConfig::neighbour() const {
+  return is_reflector() ? config::Neighbour() : config_->neighbour(neighbour_);
+}
+
 SessionSettings PeerConfig::session_settings(const IpAddress& remote) const {
+  const config::Neighbour neighbour = this->neighbour();
   SessionSettings settings{.remote = remote,
-                           .local_asn = neighbour_->local_as.value_or(router_->site.asn),
-                           .router_id = router_->customer.identity.address.value_or(Ipv4Address{}),
-                           .send_hold_s = neighbour_->send_hold_s,
-                           .buffer_kb = buffer_kb(*router_),
-                           .passive = neighbour_->passive,
-                           .shutdown = neighbour_->shutdown,
-                           .graceful_restart = neighbour_->graceful_restart,
-                           .ttl_security = neighbour_->ttl_security,
-                           .md5_password = neighbour_->md5_password};
-  is_reflector() ? fill_in_reflector(settings) : fill_in_neighbour(settings);
+                           .local_asn = neighbour.local_as.value_or(router().site.asn),
+                           .router_id = router().customer.identity.address.value_or(Ipv4Address{}),
+                           .send_hold_s = neighbour.send_hold_s,
+                           .buffer_kb = buffer_kb(*config_),
+                           .passive = neighbour.passive,
+                           .shutdown = neighbour.shutdown,
+                           .graceful_restart = neighbour.graceful_restart,
+                           .ttl_security = neighbour.ttl_security,
+                           .md5_password = routing::Shared(neighbour.md5_password)};
+  is_reflector() ? fill_in_reflector(settings) : fill_in_neighbour(settings, neighbour);
   return settings;
 }
 
 void PeerConfig::fill_in_reflector(SessionSettings& settings) const {
-  const config::Site& site = router_->site;
-  const config::Vpn& vpn = router_->customer.vpn;
+  const config::Site& site = router().site;
+  const config::Vpn& vpn = router().customer.vpn;
   settings.local = IpAddress::from(settings.router_id);
   settings.mss = tcp::mss_for(Family::ipv4, site.core.mtu);
   settings.hold_s = vpn.hold_s != 0 ? vpn.hold_s : site.hold_s;
@@ -66,62 +75,64 @@ void PeerConfig::fill_in_reflector(SessionSettings& settings) const {
   settings.families = {AfiSafi::vpnv4, AfiSafi::vpnv6, AfiSafi::rt_constraint};
 }
 
-void PeerConfig::fill_in_neighbour(SessionSettings& settings) const {
+void PeerConfig::fill_in_neighbour(SessionSettings& settings, const config::Neighbour& neighbour) const {
   const Family transport = settings.remote.family;
-  settings.local = subnet_of(*circuit_, settings.remote)->address;
-  settings.mss = tcp::mss_for(transport, circuit_->mtu);
-  settings.hold_s = neighbour_->hold_s;
-  settings.remote_asn = neighbour_->asn;
-  if (neighbour_->families.empty()) settings.families.add(unicast(transport));
-  for (const Family family : neighbour_->families) {
-    if (own_next_hop(family)) settings.families.add(unicast(family));
+  settings.local = subnet_of(circuit(), settings.remote)->address;
+  settings.mss = tcp::mss_for(transport, circuit().unpack().mtu);
+  settings.hold_s = neighbour.hold_s;
+  settings.remote_asn = neighbour.asn;
+  if (neighbour.families.empty()) settings.families.add(unicast(transport));
+  for (const Family family : neighbour.families) {
+    if (own_next_hop(settings.remote, family)) settings.families.add(unicast(family));
   }
 }
 
 routing::ImportRules PeerConfig::import_rules(const routing::Table& table) const {
   if (is_reflector()) {
     // Our own AS in the path is no loop here: a hub site may have passed the route back to the backbone.
-    const config::Vpn& vpn = router_->customer.vpn;
+    const config::Vpn& vpn = router().customer.vpn;
     return {.policy = vpn_policy(table, vpn.import_policy), .targets = vpn.import_targets};
   }
-  routing::ImportRules rules{.policy = table.policy(neighbour_->import_policy),
-                             .own_asns = {router_->site.asn},
-                             .allowas_in = neighbour_->allowas_in,
-                             .graceful_shutdown = neighbour_->graceful_shutdown,
-                             .blackhole = neighbour_->blackhole,
-                             .site_of_origin = neighbour_->site_of_origin};
-  if (neighbour_->local_as) rules.own_asns.push_back(*neighbour_->local_as);
+  const config::Neighbour neighbour = this->neighbour();
+  routing::ImportRules rules{.policy = table.policy(neighbour.import_policy),
+                             .own_asns = {router().site.asn},
+                             .allowas_in = neighbour.allowas_in,
+                             .graceful_shutdown = neighbour.graceful_shutdown,
+                             .blackhole = neighbour.blackhole,
+                             .site_of_origin = neighbour.site_of_origin};
+  if (neighbour.local_as) rules.own_asns.push_back(*neighbour.local_as);
   return rules;
 }
 
 routing::ExportView PeerConfig::export_view(const routing::Table& table, const Channel& channel) const {
-  routing::ExportView view{.default_originate = neighbour_->default_originate,
-                           .site_of_origin = neighbour_->site_of_origin};
+  const config::Neighbour neighbour = this->neighbour();
+  routing::ExportView view{.default_originate = neighbour.default_originate,
+                           .site_of_origin = neighbour.site_of_origin};
   for (const Family family : kFamilies) {
     view.families[family] = channel.families().has(is_reflector() ? vpn(family) : unicast(family));
   }
   view.rewrite = {.internal = is_reflector(),
                   .four_byte_as = channel.received().four_byte_as,
                   .long_lived_stale = channel.received().long_lived.has_value(),
-                  .remove_private_as = neighbour_->remove_private_as,
-                  .graceful_shutdown = neighbour_->graceful_shutdown,
-                  .asn = router_->site.asn,
-                  .local_as = neighbour_->local_as};
-  if (neighbour_->as_override) view.rewrite.as_override = neighbour_->asn;
+                  .remove_private_as = neighbour.remove_private_as,
+                  .graceful_shutdown = neighbour.graceful_shutdown,
+                  .asn = router().site.asn,
+                  .local_as = neighbour.local_as};
+  if (neighbour.as_override) view.rewrite.as_override = neighbour.asn;
   if (is_reflector()) {
-    view.policy = vpn_policy(table, router_->customer.vpn.export_policy);
-    view.rewrite.targets = router_->customer.vpn.export_targets;
+    view.policy = vpn_policy(table, router().customer.vpn.export_policy);
+    view.rewrite.targets = router().customer.vpn.export_targets;
   } else {
-    view.policy = table.policy(neighbour_->export_policy);
+    view.policy = table.policy(neighbour.export_policy);
   }
   return view;
 }
 
-std::optional<IpAddress> PeerConfig::own_next_hop(Family family) const {
-  if (is_reflector()) return IpAddress::from(router_->customer.identity.address.value_or(Ipv4Address{}));
-  const IpAddress& local = subnet_of(*circuit_, neighbour_->address)->address;
+std::optional<IpAddress> PeerConfig::own_next_hop(const IpAddress& remote, Family family) const {
+  if (is_reflector()) return IpAddress::from(router().customer.identity.address.value_or(Ipv4Address{}));
+  const IpAddress& local = subnet_of(circuit(), remote)->address;
   if (local.family == family && (family == Family::ipv4 || !local.is_link_local())) return local;
-  for (const Prefix& own : circuit_->addresses) {
+  for (const Prefix& own : circuit().addresses) {
     if (own.family() == family && !own.address.is_link_local()) return own.address;
   }
   return local.family == family ? std::optional(local) : std::nullopt;
@@ -129,10 +140,10 @@ std::optional<IpAddress> PeerConfig::own_next_hop(Family family) const {
 
 bool PeerConfig::reaches(const IpAddress& next_hop) const {
   if (next_hop.is_unspecified() || next_hop.is_multicast()) return false;
-  if (is_reflector()) return next_hop.family == Family::ipv4 && next_hop != own_next_hop(Family::ipv4);
+  if (is_reflector()) return next_hop.family == Family::ipv4 && next_hop != own_next_hop({}, Family::ipv4);
   const auto is_ours = [&](const Prefix& own) { return own.address == next_hop; };
-  if (std::ranges::any_of(circuit_->addresses, is_ours)) return false;
-  return subnet_of(*circuit_, next_hop) != nullptr ||
+  if (std::ranges::any_of(circuit().addresses, is_ours)) return false;
+  return subnet_of(circuit(), next_hop) != nullptr ||
          (next_hop.family == Family::ipv6 && next_hop.is_link_local());
 }
 

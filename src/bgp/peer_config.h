@@ -3,7 +3,7 @@
 // What the config says about one peer, in the terms of the session and of the table.
 
 #include "bgp/session.h"
-#include "config/site.h"
+#include "config/packed.h"
 #include "routing/table.h"
 
 namespace perch::bgp {
@@ -22,33 +22,38 @@ class PeerConfig {
   PeerConfig() = default;  // of a peer that is no longer configured
 
   // The customer's neighbours and the site's reflectors, in order of key.
-  static std::vector<std::pair<PeerKey, PeerConfig>> all_of(const config::Router& router);
+  static std::vector<std::pair<PeerKey, PeerConfig>> all_of(const config::Packed& config);
 
-  [[nodiscard]] bool exists() const { return router_ != nullptr; }
-  [[nodiscard]] bool is_reflector() const { return circuit_ == nullptr; }
-  [[nodiscard]] const config::Router& router() const { return *router_; }
-  // For a reflector, the defaults.
-  [[nodiscard]] const config::Neighbour& neighbour() const { return *neighbour_; }
+  [[nodiscard]] bool exists() const { return config_ != nullptr; }
+  [[nodiscard]] bool is_reflector() const { return circuit_ == kCore; }
+  [[nodiscard]] const config::Router& router() const { return config_->outline(); }
+  // Unpacks it. For a reflector, the defaults.
+  [[nodiscard]] config::Neighbour neighbour() const;
+  // Whether more prefixes than the limit end the session.
+  [[nodiscard]] bool limits_prefixes() const { return prefix_limit_ != kNoLimit; }
+  [[nodiscard]] uint32_t prefix_limit() const { return prefix_limit_; }
 
   [[nodiscard]] SessionSettings session_settings(const IpAddress& remote) const;
   [[nodiscard]] routing::ImportRules import_rules(const routing::Table& table) const;
   [[nodiscard]] routing::ExportView export_view(const routing::Table& table, const Channel& channel) const;
 
   // The next hop that we give the peer, if we have one for the family.
-  [[nodiscard]] std::optional<IpAddress> own_next_hop(Family family) const;
+  [[nodiscard]] std::optional<IpAddress> own_next_hop(const IpAddress& remote, Family family) const;
   // Whether packets can be sent to a next hop that the peer has given us (RFC 4271, 6.3).
   [[nodiscard]] bool reaches(const IpAddress& next_hop) const;
 
  private:
-  PeerConfig(const config::Router& router, const config::Neighbour& neighbour, const config::Circuit* circuit)
-      : router_(&router), neighbour_(&neighbour), circuit_(circuit) {}
+  static constexpr uint32_t kNoLimit = UINT32_MAX;
+  static constexpr uint16_t kCore = UINT16_MAX;
 
+  [[nodiscard]] const config::Packed::Circuit& circuit() const { return config_->circuits()[circuit_]; }
   void fill_in_reflector(SessionSettings& settings) const;
-  void fill_in_neighbour(SessionSettings& settings) const;
+  void fill_in_neighbour(SessionSettings& settings, const config::Neighbour& neighbour) const;
 
-  const config::Router* router_ = nullptr;
-  const config::Neighbour* neighbour_ = nullptr;
-  const config::Circuit* circuit_ = nullptr;
+  const config::Packed* config_ = nullptr;
+  uint16_t circuit_ = kCore;
+  uint16_t neighbour_ = 0;
+  uint32_t prefix_limit_ = kNoLimit;
 };
 
 }  // namespace perch::bgp

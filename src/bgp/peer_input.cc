@@ -151,10 +151,10 @@ Time Peer::quiet_deadline() const {
 }
 
 void Peer::enforce_max_prefix(PeerContext& context) {
-  const auto& max_prefix = config_.neighbour().max_prefix;
-  if (!max_prefix || !max_prefix->tear_down || fresh_routes(context.table) <= max_prefix->limit) return;
-  stop(context, prefix_limit(session_.settings().families, max_prefix->limit),
-       max_prefix->retry_s == 0 ? kNever : context.now + std::chrono::seconds(max_prefix->retry_s));
+  if (!config_.limits_prefixes() || fresh_routes(context.table) <= config_.prefix_limit()) return;
+  const uint32_t retry_s = config_.neighbour().max_prefix->retry_s;
+  stop(context, prefix_limit(session_.settings().families, config_.prefix_limit()),
+       retry_s == 0 ? kNever : context.now + std::chrono::seconds(retry_s));
 }
 
 uint32_t Peer::fresh_routes(const routing::Table& table) const {

@@ -35,8 +35,9 @@ Peer::Effort Peer::send_updates(PeerContext& context, size_t limit) {
   const config::Identity& identity = config_.router().customer.identity;
   const VpnTag tag{identity.rd.value_or(config::RouteDistinguisher{}),
                    identity.label.value_or(config::Label{})};
-  const routing::ByFamily<IpAddress> next_hops{config_.own_next_hop(Family::ipv4).value_or(IpAddress{}),
-                                               config_.own_next_hop(Family::ipv6).value_or(IpAddress{})};
+  const routing::ByFamily<IpAddress> next_hops{
+      config_.own_next_hop(key().address, Family::ipv4).value_or(IpAddress{}),
+      config_.own_next_hop(key().address, Family::ipv6).value_or(IpAddress{})};
   Buffer messages;
   messages.reserve(limit * kUsualBytesOfAPrefix);
   size_t prefixes = 0;
@@ -92,7 +93,8 @@ void Peer::update_export(PeerContext& context, const PeerConfig& before) {
   if (!exporting_) return;
   context.table.set_export_view(id_, config_.export_view(context.table, *channel));
   for (const Family family : kFamilies) {
-    const bool moved = config_.own_next_hop(family) != before.own_next_hop(family);
+    const bool moved =
+        config_.own_next_hop(key().address, family) != before.own_next_hop(key().address, family);
     if (moved && channel->families().has(unicast(family))) context.table.refresh(id_, family);
   }
   view_changed_ = context.table.is_sweeping(id_);

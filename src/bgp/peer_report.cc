@@ -116,7 +116,7 @@ json Peer::describe(Time now, const routing::Table& table) const {
   if (const Time until = session_.idle_until(); until > now && until != kNever) {
     row["retry_in_s"] = to_seconds(until - now);
   }
-  if (const auto& max_prefix = config_.neighbour().max_prefix) {
+  if (const auto max_prefix = config_.neighbour().max_prefix) {
     row["max_prefix"] = describe_max_prefix(*max_prefix, fresh_routes(table));
   }
   return row;

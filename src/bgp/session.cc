@@ -21,7 +21,7 @@ tcp::Sequence initial_sequence(Random& random) { return {static_cast<uint32_t>(r
 bool needs_reset(const SessionSettings& before, const SessionSettings& after) {
   return before.local != after.local || before.local_asn != after.local_asn ||
          before.remote_asn != after.remote_asn || before.router_id != after.router_id ||
-         before.families != after.families || before.md5_password.empty() != after.md5_password.empty();
+         before.families != after.families || before.md5_password->empty() != after.md5_password->empty();
 }
 
 bool keeps_routes(const Channel& channel, const Ending& ending) {
@@ -65,7 +65,7 @@ void Session::start(Time now) {
     ++resets_;
     last_ending_ = std::make_unique<Ending>(Ending{Ending::Cause::restarted});
   }
-  channels_ = std::vector<Channel>();
+  channels_.clear();
   changed_at_ = now;
   release(now);
 }
@@ -88,7 +88,7 @@ void Session::configure(const SessionContext& context, SessionSettings settings)
     failures_ = 0;
     schedule_connect(context);
   }
-  for (Channel& channel : channels_) channel.tcp().change_md5_key(settings.md5_password);
+  for (Channel& channel : channels_) channel.tcp().change_md5_key(*settings.md5_password);
   settings_ = std::move(settings);
 }
 
@@ -172,7 +172,7 @@ void Session::connect(const SessionContext& context) {
 }
 
 Session::Reception Session::accept(const SessionContext& context, const tcp::Segment& syn) {
-  if (!syn.signed_with(settings_.md5_password)) return Reception::bad_signature;
+  if (!syn.signed_with(*settings_.md5_password)) return Reception::bad_signature;
   const bool listening = !settings_.shutdown && context.now >= idle_until_ &&
                          syn.tuple.local == settings_.local && syn.tuple.local_port == kPort;
   // A connection that is one KEEPALIVE short of Established has won any collision.
@@ -180,18 +180,23 @@ Session::Reception Session::accept(const SessionContext& context, const tcp::Seg
   auto connection = tcp::Connection::accept(syn, initial_sequence(context.random), tcp_settings());
   if (!connection) return Reception::unwanted;
   // The peer would not be connecting again if it still cared for its last attempt.
-  std::erase_if(channels_, [](const Channel& channel) {
-    return !channel.outbound() && channel.phase() < Phase::open_confirm;
-  });
+  drop_channels(
+      [](const Channel& channel) { return !channel.outbound() && channel.phase() < Phase::open_confirm; });
   add({*std::move(connection), false});
   return Reception::taken;
 }
 
+void Session::drop_channels(bool (*unwanted)(const Channel&)) {
+  const auto dropped = std::ranges::remove_if(channels_, unwanted);
+  if (dropped.empty()) return;
+  channels_.erase(dropped.begin(), dropped.end());
+  channels_.shrink_to_fit();
+}
+
 void Session::add(Channel channel) {
   if (channels_.size() >= kMaxChannels) {
-    std::erase_if(channels_, [](const Channel& old) { return old.phase() == Phase::closing; });
+    drop_channels([](const Channel& old) { return old.phase() == Phase::closing; });
   }
-  channels_.reserve(channels_.size() + 1);
   channels_.push_back(std::move(channel));
 }
 
@@ -228,10 +233,8 @@ void Session::schedule_connect(const SessionContext& context) {
 }
 
 void Session::drop_closed_channels() {
-  const auto dropped = std::erase_if(channels_, [](const Channel& channel) {
-    return channel.phase() == Phase::closing && channel.tcp().closed();
-  });
-  if (dropped != 0) channels_.shrink_to_fit();
+  drop_channels(
+      [](const Channel& channel) { return channel.phase() == Phase::closing && channel.tcp().closed(); });
 }
 
 bool Session::any_in(Phase phase) const {
@@ -247,7 +250,7 @@ bool Session::may_connect() const {
 
 tcp::Settings Session::tcp_settings() const {
   const uint32_t bytes = uint32_t{settings_.buffer_kb} << 10;
-  return {settings_.mss, bytes, bytes / 2, settings_.md5_password};
+  return {settings_.mss, bytes, bytes / 2, *settings_.md5_password};
 }
 
 }  // namespace perch::bgp

@@ -2,8 +2,11 @@
 
 // The state machine of RFC 4271, 8, for one peer. It knows nothing of routes; its listener does.
 
+#include <absl/container/inlined_vector.h>
+
 #include "base/random.h"
 #include "bgp/channel.h"
+#include "routing/shared.h"
 
 namespace perch::bgp {
 
@@ -26,7 +29,7 @@ struct SessionSettings {
   bool shutdown = false;
   bool graceful_restart = false;
   bool ttl_security = false;
-  std::string md5_password;
+  routing::Shared<std::string> md5_password;
 
   [[nodiscard]] bool internal() const { return local_asn == remote_asn; }
 };
@@ -127,6 +130,7 @@ class Session {
   void end(const SessionContext& context, Channel& channel, Ending ending);
   void schedule_connect(const SessionContext& context);
   void drop_closed_channels();
+  void drop_channels(bool (*unwanted)(const Channel&));
 
   [[nodiscard]] bool any_in(Phase phase) const;
   [[nodiscard]] bool may_connect() const;
@@ -134,7 +138,7 @@ class Session {
   [[nodiscard]] Duration send_hold() const { return std::chrono::seconds(settings_.send_hold_s); }
 
   SessionSettings settings_;
-  std::vector<Channel> channels_;
+  absl::InlinedVector<Channel, 1> channels_;
   std::unique_ptr<Ending> last_ending_;
   Time idle_until_ = kNever;
   Time connect_at_{};

@@ -6,7 +6,7 @@
 
 namespace perch::bgp {
 
-Speaker::Speaker(routing::Table& table, std::shared_ptr<const config::Router> config, uint64_t seed)
+Speaker::Speaker(routing::Table& table, std::shared_ptr<const config::Packed> config, uint64_t seed)
     : state_(std::make_unique<State>(table, std::move(config), seed)) {}
 
 Speaker::~Speaker() = default;
@@ -15,7 +15,7 @@ void Speaker::on_segment(Time now, const Envelope& envelope, Bytes segment) {
   state_->on_segment(now, envelope, segment);
 }
 
-void Speaker::configure(Time now, std::shared_ptr<const config::Router> config) {
+void Speaker::configure(Time now, std::shared_ptr<const config::Packed> config) {
   state_->configure(now, std::move(config));
 }
 

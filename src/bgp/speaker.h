@@ -13,7 +13,7 @@
 #include "base/result.h"
 #include "base/time.h"
 #include "bgp/advertisement.h"
-#include "config/site.h"
+#include "config/packed.h"
 
 namespace perch::routing {
 class Table;
@@ -51,13 +51,13 @@ class Speaker {
  public:
   // Says nothing, and leaves `table` alone, until restart(). The table is given each config before the
   // speaker is; the speaker does its long work.
-  Speaker(routing::Table& table, std::shared_ptr<const config::Router> config, uint64_t seed);
+  Speaker(routing::Table& table, std::shared_ptr<const config::Packed> config, uint64_t seed);
   ~Speaker();
 
   // Any TCP segment for one of the sandbox's addresses. Takes time in proportion to the segment alone.
   void on_segment(Time now, const Envelope& envelope, Bytes segment);
 
-  void configure(Time now, std::shared_ptr<const config::Router> config);
+  void configure(Time now, std::shared_ptr<const config::Packed> config);
 
   // A neighbour's BFD session came up or failed. AdminDown is not a failure (RFC 5882, 3.2).
   void on_bfd(Time now, const IpAddress& neighbour, bool up, bool by_packet = false);

@@ -29,24 +29,33 @@ struct BufferSink final : tcp::SegmentSink {
   }
 };
 
+// Returns whether there were any.
+bool drop(Peers& peers, auto unwanted) {
+  const auto first = std::remove_if(peers.begin(), peers.end(), unwanted);
+  const bool any = first != peers.end();
+  peers.erase(first, peers.end());
+  return any;
+}
+
 }  // namespace
 
-Speaker::State::State(routing::Table& table, std::shared_ptr<const config::Router> config, uint64_t seed)
-    : table_(table), config_(std::move(config)), random_{seed}, revision_(config_->revision) {
+Speaker::State::State(routing::Table& table, std::shared_ptr<const config::Packed> config, uint64_t seed)
+    : table_(table), config_(std::move(config)), random_{seed}, revision_(config_->outline().revision) {
   beat_offset_ = Duration(random_.below(Duration(60s).count()));
 }
 
 void Speaker::State::on_segment(Time now, const Envelope& envelope, Bytes bytes) {
   const auto segment = tcp::decode(envelope.remote, envelope.local, bytes);
   if (!segment) return;
-  if (monitor_ && envelope.circuit == config_->site.core.vni && monitor_->on_segment(now, *segment)) return;
+  if (monitor_ && envelope.circuit == config_->outline().site.core.vni && monitor_->on_segment(now, *segment))
+    return;
   const auto index = find({envelope.circuit, envelope.remote});
   if (!index) return refuse(envelope, *segment, {});
 
   Peer& peer = peers_[*index];
   PeerContext context = context_at(now);
   if (!peer.on_segment(context, *segment, envelope.ttl)) {
-    refuse(envelope, *segment, peer.session().settings().md5_password);
+    refuse(envelope, *segment, *peer.session().settings().md5_password);
   }
   has_work_ |= context.eventful;
   glance_at(*index);
@@ -62,7 +71,7 @@ void Speaker::State::on_bfd(Time now, const IpAddress& neighbour, bool up, bool 
 }
 
 void Speaker::State::on_resolved(const PeerKey& key) {
-  if (monitor_ && key.circuit == config_->site.core.vni) monitor_->retransmit_now();
+  if (monitor_ && key.circuit == config_->outline().site.core.vni) monitor_->retransmit_now();
   const auto index = find(key);
   if (!index) return;
   peers_[*index].retransmit_now();
@@ -91,7 +100,7 @@ void Speaker::State::poll(Time now, SegmentSink& out) {
   find_next_deadline();
 }
 
-void Speaker::State::configure(Time now, std::shared_ptr<const config::Router> config) {
+void Speaker::State::configure(Time now, std::shared_ptr<const config::Packed> config) {
   const auto before = std::exchange(config_, std::move(config));  // the peers still point into it
   PeerContext context = context_at(now);
   configured_at_ = now;
@@ -112,7 +121,7 @@ void Speaker::State::restart(Time now, std::optional<Duration> outage) {
   random_.state ^= mix(static_cast<uint64_t>(now.time_since_epoch().count()));
   recovery_.begin(now, outage);
   refusals_.clear();
-  std::erase_if(peers_, [](const Peer& peer) { return peer.retired(); });
+  drop(peers_, [](const Peer& peer) { return peer.retired(); });
   PeerContext context = context_at(now);
   if (!std::exchange(running_, true)) apply_config(context);
   for (Peer& peer : peers_) peer.restart(context);
@@ -166,14 +175,13 @@ uint32_t Speaker::State::resets() const {
 }
 
 Summary Speaker::State::summary() const {
-  const size_t sessions = config_->customer.neighbours.size() + config_->site.reflectors.size();
+  const size_t sessions = config_->neighbour_count() + config_->outline().site.reflectors.size();
   return {.revision = revision_,
           .sessions = static_cast<uint32_t>(sessions),
           .established = established_,
           .sessions_lost = sessions_lost_,
 
-          .memory_bytes = buffered_bytes_ +
-                          peers_.size() * (sizeof(Peer) + sizeof(Channel) + sizeof(Glance)) +
+          .memory_bytes = buffered_bytes_ + peers_.size() * (sizeof(Peer) + sizeof(Glance)) +
                           (monitor_ ? monitor_->memory_bytes() : 0),
           .recovering = recovery_.active()};
 }
@@ -187,7 +195,7 @@ nlohmann::json Speaker::State::describe_peers(Time now) const {
 }
 
 nlohmann::json Speaker::State::describe_monitor() const {
-  const auto& collector = config_->site.bmp;
+  const auto& collector = config_->outline().site.bmp;
   if (!collector || !monitor_) return {{"state", "off"}};
   nlohmann::json view = monitor_->describe();
   view["collector"] = to_string(Endpoint{collector->address, collector->port});
@@ -237,19 +245,19 @@ void Speaker::State::poll_peer(PeerContext& context, size_t index, SegmentSink& 
 }
 
 void Speaker::State::configure_monitor(Time now) {
-  if (!monitor_ && running_ && config_->site.bmp) monitor_ = std::make_unique<Monitor>();
-  if (monitor_) monitor_->configure(now, running_ ? config_.get() : nullptr);
+  if (!monitor_ && running_ && config_->outline().site.bmp) monitor_ = std::make_unique<Monitor>();
+  if (monitor_) monitor_->configure(now, running_ ? &config_->outline() : nullptr);
 }
 
 void Speaker::State::poll_monitor(Time now, SegmentSink& out) {
-  CircuitSink sink(config_->site.core.vni, out);
+  CircuitSink sink(config_->outline().site.core.vni, out);
   monitor_->poll(now, random_, sink);
   if (monitor_->is_finished()) monitor_.reset();
 }
 
 void Speaker::State::forget_retired_peers() {
   const auto gone = [](const Peer& peer) { return peer.retired() && !peer.session().has_connections(); };
-  if (std::erase_if(peers_, gone) != 0) glance_at_all();
+  if (drop(peers_, gone)) glance_at_all();
 }
 
 void Speaker::State::glance_at(size_t index) {

@@ -12,14 +12,14 @@ namespace perch::bgp {
 
 class Speaker::State {
  public:
-  State(routing::Table& table, std::shared_ptr<const config::Router> config, uint64_t seed);
+  State(routing::Table& table, std::shared_ptr<const config::Packed> config, uint64_t seed);
 
   // speaker_state.cc
   void on_segment(Time now, const Envelope& envelope, Bytes bytes);
   void on_bfd(Time now, const IpAddress& neighbour, bool up, bool by_packet);
   void on_resolved(const PeerKey& key);
   void poll(Time now, SegmentSink& out);
-  void configure(Time now, std::shared_ptr<const config::Router> config);
+  void configure(Time now, std::shared_ptr<const config::Packed> config);
   void resume(Time now);
   void restart(Time now, std::optional<Duration> outage);
   void shut_down(Time now);
@@ -92,9 +92,9 @@ class Speaker::State {
   [[nodiscard]] bool is_paced(const Peer& peer) const { return recovery_.active() && peer.is_reflector(); }
 
   routing::Table& table_;
-  std::shared_ptr<const config::Router> config_;
+  std::shared_ptr<const config::Packed> config_;
 
-  std::vector<Peer> peers_;  // in order of key
+  Peers peers_;  // in order of key
   std::vector<Refusal> refusals_;
   Recovery recovery_;
   Random random_;

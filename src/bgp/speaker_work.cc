@@ -23,7 +23,7 @@ uint32_t Speaker::State::work(Time now, uint32_t backbone_allowance, SegmentSink
   const uint32_t paced = write(context, backbone_allowance);
   review(context);
 
-  if (monitor_) monitor_->work(now, *config_, peers_, table_);
+  if (monitor_) monitor_->work(now, config_->outline(), peers_, table_);
 
   has_work_ = has_paced_work_ = false;
   for (size_t index = 0; index < peers_.size(); ++index) glance_at(index);
@@ -68,12 +68,12 @@ void Speaker::State::review(PeerContext& context) {
   }
   review_at_ = recovery_.next_deadline(now);
 
-  if (revision_ == config_->revision) return;
+  if (revision_ == config_->outline().revision) return;
   const Time patient_until = configured_at_ + kPatienceWithSlowReaders;
   bool unfinished = running_ && table_.has_work();
   for (Peer& peer : peers_) unfinished |= peer.is_catching_up(table_, now < patient_until);
   if (!unfinished) {
-    revision_ = config_->revision;
+    revision_ = config_->outline().revision;
   } else if (now < patient_until) {
     review_at_ = std::min(review_at_, patient_until);
   }
@@ -85,7 +85,8 @@ Recovery::Progress Speaker::State::recovery_progress() const {
   const auto has_sent_backbone = [](const Peer& peer) {
     return peer.is_reflector() && peer.has_sent_table();
   };
-  progress.backbone &= config_->site.reflectors.empty() || std::ranges::any_of(peers_, has_sent_backbone);
+  progress.backbone &=
+      config_->outline().site.reflectors.empty() || std::ranges::any_of(peers_, has_sent_backbone);
   return progress;
 }
 

@@ -7,8 +7,9 @@
 #include "runtime/logging.h"
 
 // Read by jemalloc: a thread of its own hands freed pages back to the system, spread over two seconds.
+// Small objects lie in slabs of one page, so that a few that stay pin little of what a burst has left.
 extern "C" const char* const malloc_conf =
-    "background_thread:true,narenas:1,dirty_decay_ms:2000,muzzy_decay_ms:0";
+    "background_thread:true,narenas:1,dirty_decay_ms:2000,muzzy_decay_ms:0,slab_sizes:1-256:1";
 
 namespace perch::daemon {
 namespace {

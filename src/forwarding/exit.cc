@@ -3,7 +3,7 @@
 namespace perch::forwarding {
 
 Ipv4Address choose_gateway(const Interfaces& interfaces, const Neighbours& neighbours, uint32_t flow) {
-  const std::vector<Ipv4Address>& gateways = interfaces.config().site.core.gateways;
+  const std::vector<Ipv4Address>& gateways = interfaces.config().outline().site.core.gateways;
   const size_t first = pick(flow, gateways.size());
   for (size_t step = 0, at = first; step < gateways.size(); ++step, at = (first + step) % gateways.size()) {
     const Neighbour* gateway = neighbours.find(interfaces.core(), IpAddress::from(gateways[at]));

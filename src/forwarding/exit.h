@@ -30,7 +30,7 @@ Ipv4Address choose_gateway(const Interfaces& interfaces, const Neighbours& neigh
 inline std::optional<Ipv4Address> core_neighbour(const Interfaces& interfaces, const Neighbours& neighbours,
                                                  Ipv4Address pe, uint32_t flow) {
   if (interfaces.is_core_router(pe)) return pe;
-  const config::Core& core = interfaces.config().site.core;
+  const config::Core& core = interfaces.config().outline().site.core;
   if (!core.gateways.empty()) return choose_gateway(interfaces, neighbours, flow);
   return core.subnet.contains(IpAddress::from(pe)) ? std::optional(pe) : std::nullopt;
 }

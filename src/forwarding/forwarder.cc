@@ -20,7 +20,7 @@ void Forwarder::configure() {
   close_shortcuts();
   const auto before = std::exchange(interfaces_, links_.interfaces());
   interfaces_->carry_over(*before, meters_.circuits);
-  data_pps_ = interfaces_->config().customer.limits.data_pps;
+  data_pps_ = interfaces_->config().outline().customer.limits.data_pps;
 }
 
 Referral Forwarder::on_frame(Time now, const wire::Frame& frame, wire::FrameSink& out) {
@@ -59,6 +59,8 @@ bool Forwarder::set_meters(Meters meters) {
 }
 
 // The burst takes the windows of several peers that all send a table at once.
-Rate Forwarder::control_rate() const { return {interfaces_->config().customer.limits.control_pps, 250ms}; }
+Rate Forwarder::control_rate() const {
+  return {interfaces_->config().outline().customer.limits.control_pps, 250ms};
+}
 
 }  // namespace perch::forwarding

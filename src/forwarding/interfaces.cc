@@ -10,15 +10,6 @@ const config::Acl* find_acl(const config::Customer& customer, const std::string&
   return name.empty() || found == customer.acls.end() ? nullptr : &*found;
 }
 
-config::Circuit circuit_of(const config::Core& core, Ipv4Address address) {
-  return {.name = "core",
-          .vni = core.vni,
-          .switches = core.switches,
-          .framing = core.framing,
-          .addresses = {{IpAddress::from(address), core.subnet.length}},
-          .mtu = core.mtu};
-}
-
 bool is_ipv6_link_local(const IpAddress& address) {
   return address.family == Family::ipv6 && address.is_link_local();
 }
@@ -44,17 +35,17 @@ std::optional<IpAddress> Interface::address_toward(const IpAddress& other) const
   return first;
 }
 
-Interfaces::Interfaces(std::shared_ptr<const config::Router> config)
-    : mac_(config->customer.identity.mac.value()),
-      core_address_(config->customer.identity.address.value()),
-      label_(config->customer.identity.label.value()),
-      core_vni_(config->site.core.vni),
-      config_(std::move(config)),
-      core_circuit_(circuit_of(config_->site.core, core_address_)) {
-  interfaces_.reserve(config_->customer.circuits.size() + 1);
-  local_.reserve(config_->customer.circuits.size());
-  add(core_circuit_);
-  for (const config::Circuit& circuit : config_->customer.circuits) add(circuit);
+Interfaces::Interfaces(std::shared_ptr<const config::Packed> config)
+    : mac_(config->outline().customer.identity.mac.value()),
+      core_address_(config->outline().customer.identity.address.value()),
+      label_(config->outline().customer.identity.label.value()),
+      core_vni_(config->outline().site.core.vni),
+      config_(std::move(config)) {
+  interfaces_.reserve(config_->circuits().size() + 1);
+  local_.reserve(config_->circuits().size());
+  add(config_->core());
+  for (const config::Packed::Circuit& circuit : config_->circuits()) add(circuit);
+  local_.shrink_to_fit();
   std::ranges::stable_sort(interfaces_, {}, &Interface::vni);
   std::ranges::sort(local_, AddressOrder{}, &Local::address);
   for (const Local& own : local_) {
@@ -65,23 +56,24 @@ Interfaces::Interfaces(std::shared_ptr<const config::Router> config)
     vnis_.push_back(interface.vni);
   }
   core_ = &*std::ranges::find(interfaces_, true, &Interface::core);
-  const config::Site& site = config_->site;
+  const config::Site& site = config_->outline().site;
   core_routers_.assign(site.core.gateways.begin(), site.core.gateways.end());
   for (const Ipv4Address reflector : site.reflectors) {
     if (!core_routers_.empty() && !is_core_router(reflector)) core_routers_.push_back(reflector);
   }
 }
 
-void Interfaces::add(const config::Circuit& circuit) {
-  const bool core = &circuit == &core_circuit_;
+void Interfaces::add(const config::Packed::Circuit& packed) {
+  const config::Circuit circuit = packed.unpack();
+  const bool core = &packed == &config_->core();
   interfaces_.push_back({.vni = circuit.vni,
                          .rate_kbps = circuit.rate_kbps,
                          .mtu = circuit.mtu,
                          .core = core,
                          .urpf = circuit.urpf,
-                         .acl_in = find_acl(config_->customer, circuit.acl_in),
-                         .acl_out = find_acl(config_->customer, circuit.acl_out),
-                         .circuit = &circuit});
+                         .acl_in = find_acl(config_->outline().customer, circuit.acl_in),
+                         .acl_out = find_acl(config_->outline().customer, circuit.acl_out),
+                         .circuit = &packed});
   if (core) return;
   for (const Prefix& own : circuit.addresses) local_.push_back({own.address, own.length, circuit.vni});
 }

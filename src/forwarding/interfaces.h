@@ -9,7 +9,7 @@
 #include "base/prefetch.h"
 #include "base/search.h"
 #include "base/token_bucket.h"
-#include "config/site.h"
+#include "config/packed.h"
 
 namespace perch::forwarding {
 
@@ -31,9 +31,10 @@ struct Interface {
   config::Urpf urpf = config::Urpf::off;
   const config::Acl* acl_in = nullptr;
   const config::Acl* acl_out = nullptr;
-  const config::Circuit* circuit = nullptr;
+  const config::Packed::Circuit* circuit = nullptr;
 
   [[nodiscard]] Rate rate() const { return {uint64_t{rate_kbps} * 1000 / 8}; }  // in bytes
+  [[nodiscard]] std::string name() const { return circuit->unpack().name; }
   [[nodiscard]] bool has_switch(Ipv4Address address) const;
 
   // Whether a neighbour here could have this address.
@@ -45,10 +46,10 @@ struct Interface {
 
 class Interfaces {
  public:
-  explicit Interfaces(std::shared_ptr<const config::Router> config);
+  explicit Interfaces(std::shared_ptr<const config::Packed> config);
   Interfaces(const Interfaces&) = delete;
 
-  [[nodiscard]] const config::Router& config() const { return *config_; }
+  [[nodiscard]] const config::Packed& config() const { return *config_; }
   [[nodiscard]] std::span<const Interface> all() const { return interfaces_; }
   [[nodiscard]] const Interface& core() const { return *core_; }
   [[nodiscard]] Vni core_vni() const { return core_vni_; }
@@ -115,7 +116,7 @@ class Interfaces {
     Vni vni;
   };
 
-  void add(const config::Circuit& circuit);
+  void add(const config::Packed::Circuit& packed);
 
   std::vector<Vni> vnis_;  // beside interfaces_, and dense for the search
   std::vector<Interface> interfaces_;
@@ -127,8 +128,7 @@ class Interfaces {
   Vni core_vni_;
   absl::InlinedVector<Ipv4Address, 4> core_routers_;
   std::vector<Local> local_;  // in AddressOrder
-  std::shared_ptr<const config::Router> config_;
-  config::Circuit core_circuit_;
+  std::shared_ptr<const config::Packed> config_;
 };
 
 }  // namespace perch::forwarding

@@ -11,12 +11,12 @@ void report(BfdSession::Change change, const IpAddress& neighbour, LinkListener&
 
 }  // namespace
 
-Links::Links(std::shared_ptr<const config::Router> config, uint64_t seed)
+Links::Links(std::shared_ptr<const config::Packed> config, uint64_t seed)
     : interfaces_(std::make_shared<Interfaces>(std::move(config))),
       neighbours_(*interfaces_, seed),
       random_{mix(seed)} {}
 
-void Links::configure(Time now, std::shared_ptr<const config::Router> config) {
+void Links::configure(Time now, std::shared_ptr<const config::Packed> config) {
   const auto before = std::exchange(interfaces_, std::make_shared<Interfaces>(std::move(config)));
   neighbours_.configure(now, *interfaces_);
   configure_bfd(now);
@@ -24,7 +24,7 @@ void Links::configure(Time now, std::shared_ptr<const config::Router> config) {
 
 void Links::configure_bfd(Time now) {
   std::vector<BfdPeer> wanted;
-  for (const config::Neighbour& neighbour : interfaces_->config().customer.neighbours) {
+  for (const config::Neighbour& neighbour : interfaces_->config().neighbours()) {
     if (!neighbour.bfd || neighbour.shutdown) continue;
     const BfdSession* running = bfd(neighbour.address);
     wanted.push_back({neighbour.address, running != nullptr ? *running : BfdSession(now, random_.next())});
@@ -136,10 +136,10 @@ const BfdSession* Links::bfd(const IpAddress& neighbour) const {
 }
 
 size_t Links::memory_bytes() const {
-  const config::Customer& customer = interfaces_->config().customer;
-  return interfaces_->all().size() * (sizeof(Interface) + sizeof(config::Circuit)) +
-         customer.neighbours.size() * (sizeof(Neighbour) + sizeof(config::Neighbour)) +
-         neighbours_.learned() * sizeof(Neighbour) + bfd_.size() * sizeof(BfdPeer);
+  const config::Packed& config = interfaces_->config();
+  return config.memory_bytes() + interfaces_->all().size() * sizeof(Interface) +
+         config.neighbour_count() * sizeof(Neighbour) + neighbours_.learned() * sizeof(Neighbour) +
+         bfd_.size() * sizeof(BfdPeer);
 }
 
 BfdSession* Links::find_bfd(const IpAddress& neighbour) { return const_cast<BfdSession*>(bfd(neighbour)); }

@@ -21,9 +21,9 @@ class LinkListener {
 class Links {
  public:
   // Says nothing until restart().
-  Links(std::shared_ptr<const config::Router> config, uint64_t seed);
+  Links(std::shared_ptr<const config::Packed> config, uint64_t seed);
 
-  void configure(Time now, std::shared_ptr<const config::Router> config);
+  void configure(Time now, std::shared_ptr<const config::Packed> config);
 
   // A frame that the Forwarder has referred to the control plane.
   void on_frame(Time now, const wire::Frame& frame, wire::FrameSink& out, LinkListener& listener);

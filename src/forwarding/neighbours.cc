@@ -35,16 +35,16 @@ void Neighbours::configure(Time now, const Interfaces& interfaces) {
   interfaces.carry_over(*std::exchange(interfaces_, &interfaces), tables_);
   for (const Interface& interface : interfaces.all()) review(now, interface);
 
-  const config::Router& config = interfaces.config();
+  const config::Router& config = interfaces.config().outline();
   for (const auto* addresses : {&config.site.reflectors, &config.site.core.gateways}) {
     for (const Ipv4Address address : *addresses)
       add_configured(now, &interfaces.core(), IpAddress::from(address));
   }
   if (config.site.bmp) add_configured(now, &interfaces.core(), IpAddress::from(config.site.bmp->address));
-  for (const config::Neighbour& peer : config.customer.neighbours) {
+  for (const config::Neighbour& peer : interfaces.config().neighbours()) {
     add_configured(now, interfaces.facing(peer.address), peer.address);
   }
-  for (const config::StaticRoute& route : config.customer.static_routes) {
+  for (const config::StaticRoute& route : interfaces.config().static_routes()) {
     for (const IpAddress& via : route.via) add_configured(now, interfaces.facing(via), via);
   }
 

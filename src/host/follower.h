@@ -4,6 +4,8 @@
 // new copy first if the journal does not lead on from there. The old copy is kept meanwhile, as stale routes
 // are better than none.
 
+#include <list>
+
 #include "host/holding.h"
 
 namespace perch::host {
@@ -65,7 +67,7 @@ class Follower {
   Request request_{};
   Time ask_at_{};
   uint64_t in_step_at_ = 0;
-  std::deque<Queued> queue_;
+  std::list<Queued> queue_;                  // even an empty deque takes 600 bytes
   std::optional<ownership::Marker> marker_;  // behind the queue
 
   std::optional<ownership::Process> preferred_source_;

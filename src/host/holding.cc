@@ -4,8 +4,9 @@ namespace perch::host {
 
 void Holding::replace(std::unique_ptr<sandbox::Sandbox> sandbox, Position position) {
   // The new copy may come from a history that never saw the latest config.
-  if (sandbox_ && !assigned_ && sandbox_->config().revision > sandbox->config().revision) {
-    assigned_ = std::make_unique<config::Router>(sandbox_->config());
+  if (sandbox_ && !assigned_ &&
+      sandbox_->config().outline().revision > sandbox->config().outline().revision) {
+    assigned_ = std::make_unique<config::Router>(sandbox_->config().unpack());
   }
   discard();
   sandbox_ = std::move(sandbox);
@@ -25,12 +26,13 @@ void Holding::discard() {
 }
 
 void Holding::assign(config::Router config) {
-  if ((assigned_ || sandbox_) && config.revision <= latest_config().revision) return;
+  if ((assigned_ || sandbox_) && config.revision <= latest_outline().revision) return;
   assigned_ = std::make_unique<config::Router>(std::move(config));
 }
 
 const config::Router* Holding::unapplied_config() {
-  if (assigned_ && sandbox_ && assigned_->revision <= sandbox_->config().revision) assigned_.reset();
+  if (assigned_ && sandbox_ && assigned_->revision <= sandbox_->config().outline().revision)
+    assigned_.reset();
   return assigned_.get();
 }
 

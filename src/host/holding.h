@@ -25,8 +25,13 @@ class Holding {
   // Config from the controller is kept here until the sandbox has it.
   void assign(config::Router config);
   [[nodiscard]] const config::Router* unapplied_config();
-  [[nodiscard]] const config::Router& latest_config() const {
-    return assigned_ ? *assigned_ : sandbox_->config();
+  [[nodiscard]] config::Router latest_config() const {
+    return assigned_ ? *assigned_ : sandbox_->config().unpack();
+  }
+
+  // Its long lists may be left out.
+  [[nodiscard]] const config::Router& latest_outline() const {
+    return assigned_ ? *assigned_ : sandbox_->config().outline();
   }
 
   void on_fetch(runtime::StreamId stream, const Fetch& fetch);

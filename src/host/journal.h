@@ -1,7 +1,8 @@
 #pragma once
 
-#include <deque>
 #include <utility>
+
+#include <boost/circular_buffer.hpp>
 
 #include "base/bytes.h"
 #include "base/ids.h"
@@ -32,6 +33,7 @@ class Journal {
 
   void append(Time now, Position position, Buffer bytes) {
     bytes_ += bytes.size();
+    if (entries_.full()) entries_.set_capacity(std::max<size_t>(2 * entries_.size(), 2));
     entries_.push_back({std::exchange(head_, position), position, now, std::move(bytes)});
     while (bytes_ > kMaxBytes) pop();
   }
@@ -59,10 +61,11 @@ class Journal {
   void pop() {
     bytes_ -= entries_.front().bytes.size();
     entries_.pop_front();
+    if (entries_.capacity() > 4 * entries_.size() + 2) entries_.set_capacity(entries_.capacity() / 2);
   }
 
   Position head_;
-  std::deque<Entry> entries_;
+  boost::circular_buffer<Entry> entries_;  // grows and shrinks by halves
   size_t bytes_ = 0;
 };
 

@@ -3,7 +3,7 @@
 // An owner's frames on their way to its gate. TCP segments wait here until the shadow has the journal behind
 // them, so that whatever a peer has seen, the shadow can carry on from (rule 5).
 
-#include <deque>
+#include <list>
 
 #include "host/feed.h"
 #include "node/fabric.h"
@@ -64,7 +64,7 @@ class Outbox {
   GateSink sink_;
   node::Watch gate_;
   wire::FrameQueue unwritten_;
-  std::deque<Held> held_;
+  std::list<Held> held_;
   Revision revision_{};
   bool alone_ = false;
 };

@@ -115,7 +115,8 @@ void Replica::take_over(Time now, const ownership::Serve& serve) {
     sandbox.configure(now, *config, outbox_.output());
   write_journal(now, true);
 
-  spdlog::info("event=serving customer={} epoch={} how={}", sandbox.config().customer.name, raw(serve.epoch),
+  spdlog::info("event=serving customer={} epoch={} how={}", sandbox.config().outline().customer.name,
+               raw(serve.epoch),
                !resumes            ? "restarted"
                : serve.handed_over ? "handed_over"
                                    : "resumed");
@@ -149,7 +150,7 @@ void Replica::write_journal(Time now, bool with_counters) {
   // An ACK that comes of long work opens a window.
   const bool bulk = std::exchange(has_worked_, false) || inputs.size() >= kBulkBytes;
   holding_.journal().append(now, position, std::move(inputs));
-  const wire::Provenance batch{position, sandbox()->config().revision};
+  const wire::Provenance batch{position, sandbox()->config().outline().revision};
   if (!outbox_.on_written(now, batch) && !bulk) feed_.let_head_wait();
   tenure_.on_wrote(batch);
 }
@@ -236,8 +237,8 @@ uint32_t Replica::work(Time now, uint32_t allowance) {
 ownership::Fitness Replica::fitness() const {
   return {.in_step = is_following() ? follower_.is_in_step() : holding_.journal().has_history(),
           .recovering = is_recovering(),
-          .applied = sandbox() != nullptr ? sandbox()->config().revision : Revision{},
-          .assigned = holding_.latest_config().revision};
+          .applied = sandbox() != nullptr ? sandbox()->config().outline().revision : Revision{},
+          .assigned = holding_.latest_outline().revision};
 }
 
 proto::ReplicaReport::State Replica::state() const {
@@ -256,7 +257,7 @@ void Replica::tally() {
 bool Replica::take_change() {
   const sandbox::Summary summary = sandbox() != nullptr ? sandbox()->summary() : sandbox::Summary{};
   const decltype(reported_) current{
-      state(),          tenure_.epoch(),   tenure_.latest_term(), holding_.latest_config().revision,
+      state(),          tenure_.epoch(),   tenure_.latest_term(), holding_.latest_outline().revision,
       summary.revision, summary.recovering};
   return std::exchange(reported_, current) != current;
 }
@@ -266,7 +267,7 @@ void Replica::report(Time now, proto::ReplicaReport& report) {
   report.set_state(state());
   report.set_epoch(raw(tenure_.epoch()));
   report.set_term_epoch(raw(tenure_.latest_term()));
-  report.set_assigned_revision(raw(holding_.latest_config().revision));
+  report.set_assigned_revision(raw(holding_.latest_outline().revision));
   report.set_bytes_copied(follower_.bytes_copied());
   if (sandbox() == nullptr) return;
   const sandbox::Summary summary = sandbox()->summary();

@@ -52,7 +52,7 @@ class Replica final : public ownership::Copy {
   uint32_t work(Time now, uint32_t allowance);
 
   [[nodiscard]] const sandbox::Sandbox* sandbox() const { return holding_.sandbox(); }
-  [[nodiscard]] const config::Limits& limits() const { return holding_.latest_config().customer.limits; }
+  [[nodiscard]] const config::Limits& limits() const { return holding_.latest_outline().customer.limits; }
 
   [[nodiscard]] bool is_running() const { return tenure_.is_serving() && !tenure_.is_stopped(); }
 

@@ -25,9 +25,6 @@ Exporter::Exporter(TableState& table, PeerId peer, Renderer render, BatchSink si
 
 void Exporter::run(size_t limit) {
   limit = std::max<size_t>(limit, 1);
-  const bool walks = out_.sweeping() || !backlog_.empty();
-  table_.renderings.expect(table_.log.size() + (walks ? table_.entries.size() / 4 : 0));
-
   backlog_.empty() ? read_log(limit) : spill_log();
   if (out_.cursor == table_.log.end()) {
     size_t share = std::min(limit, kWalkSlice);

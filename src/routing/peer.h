@@ -52,7 +52,7 @@ struct Outbound {
 
   // None while the session is down, and one when it is in step. A sweep grows the first at the others'
   // expense.
-  std::vector<Stretch> stretches;
+  absl::InlinedVector<Stretch, 1> stretches;
   std::unique_ptr<Stretch> waiting;  // the next sweep, while there are too many stretches to start it
   uint64_t cursor = 0;               // in the change log
   Prefix backlog_from;               // the backlog is served round and round, so that no prefix starves

@@ -175,7 +175,7 @@ class Pool {
   void extend(Page& page) {
     const size_t size = page.slots.size();
     if (size == page.slots.capacity()) {
-      page.slots.reserve(first_open_ > 0 ? kPageSize : std::min<size_t>(size + size / 8 + 2, kPageSize));
+      page.slots.reserve(first_open_ > 0 ? kPageSize : std::min<size_t>(size + size / 16 + 2, kPageSize));
     }
     page.slots.emplace_back();
     page.first_free = size + 1;

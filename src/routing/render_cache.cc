@@ -1,33 +1,54 @@
 #include "routing/render_cache.h"
 
+#include <atomic>
+
+#include "base/random.h"
+
 namespace perch::routing {
 namespace {
 
-constexpr size_t kMostSlots = 4096;
+constexpr size_t kSlots = 4096;
 
 // RFC 4360, 5: subtype 3, of whichever type.
 bool is_site_of_origin(ExtendedCommunity community) { return (raw(community) >> 48 & 0xff) == 3; }
 
 }  // namespace
 
-void RenderCache::expect(size_t paths) {
-  const size_t slots = std::bit_ceil(std::clamp<size_t>(paths, 2, kMostSlots));
-  if (slots > slots_.size()) slots_ = std::vector<Rendering>(slots);
+struct RenderCache::Slots {
+  std::vector<Rendering> renderings{kSlots};
+  Buffer scratch;
+};
+
+uint64_t RenderCache::new_owner() {
+  static std::atomic<uint64_t> last = 0;
+  return mix(++last);
+}
+
+RenderCache::Slots& RenderCache::slots() {
+  thread_local Slots slots;
+  return slots;
+}
+
+// Paths that arrive together have consecutive serials, so they never evict one another.
+RenderCache::Rendering& RenderCache::slot_for(uint32_t serial, const Stretch& stretch) const {
+  return slots().renderings[(serial + stretch.digest + owner_) % kSlots];
 }
 
 void RenderCache::prefetch(const Paths& paths, const Stretch& stretch, PathId path) const {
-  const auto* slot = reinterpret_cast<const char*>(&slots_[place_of(paths.serial(path), stretch)]);
+  const auto* slot = reinterpret_cast<const char*>(&slot_for(paths.serial(path), stretch));
   for (size_t offset = 0; offset < sizeof(Rendering); offset += 64) prefetch_line(slot + offset);
 }
 
 RenderCache::Rendering& RenderCache::find(const Lookup& lookup) {
   const uint32_t serial = lookup.paths.serial(lookup.path);
-  Rendering& slot = slots_[place_of(serial, lookup.stretch)];
-  if (slot.serial == serial && slot.view == lookup.stretch.digest && slot.family == lookup.family)
+  Rendering& slot = slot_for(serial, lookup.stretch);
+  if (slot.serial == serial && slot.owner == owner_ && slot.view == lookup.stretch.digest &&
+      slot.family == lookup.family)
     return slot;
 
   const Policy& policy = lookup.stretch.view->policy;
   Attributes attributes = lookup.paths.imported(lookup.path);
+  slot.owner = owner_;
   slot.view = lookup.stretch.digest;
   slot.serial = serial;
   slot.family = lookup.family;
@@ -46,9 +67,10 @@ void RenderCache::render(const Lookup& lookup, Attributes& attributes, const Pol
                          Rendering& into) {
   const ExportView& view = *lookup.stretch.view;
   const Protocol learned_by = lookup.paths.source_of(lookup.path).protocol;
-  scratch_.clear();
-  lookup.render(view.rewrite, {lookup.family, learned_by, attributes, view.policy.edit(matched)}, scratch_);
-  into.bytes.assign(scratch_.begin(), scratch_.end());
+  Buffer& scratch = slots().scratch;
+  scratch.clear();
+  lookup.render(view.rewrite, {lookup.family, learned_by, attributes, view.policy.edit(matched)}, scratch);
+  into.bytes.assign(scratch.begin(), scratch.end());
   into.rendered_for = matched;
 }
 
@@ -84,9 +106,10 @@ Bytes RenderCache::attributes(const Lookup& lookup, Rendering& slot, const Polic
 
 Bytes RenderCache::originated_default(const ExportView& view, Family family, Renderer render) {
   Attributes attributes;
-  scratch_.clear();
-  render(view.rewrite, {family, Protocol::static_route, attributes, {}}, scratch_);
-  return scratch_;
+  Buffer& scratch = slots().scratch;
+  scratch.clear();
+  render(view.rewrite, {family, Protocol::static_route, attributes, {}}, scratch);
+  return scratch;
 }
 
 }  // namespace perch::routing

@@ -7,7 +7,9 @@ namespace perch::routing {
 
 // What a view makes of a path, worked out once for all the peers that have that view.
 //
-// It holds no references and is only ever a shortcut, so a copy with a cold cache behaves the same.
+// It holds no references and is only ever a shortcut, so a copy with a cold cache behaves the same. The
+// slots belong to the thread, and are shared by its tables: when each had its own while it was busy, they
+// left the heap full of holes.
 class RenderCache {
  public:
   struct Lookup {
@@ -26,12 +28,11 @@ class RenderCache {
 
   void prefetch(const Paths& paths, const Stretch& stretch, PathId path) const;
 
-  // Makes room for about so many paths, within a bound; it must be called before the others.
-  void expect(size_t paths);
-  void clear() { *this = {}; }
+  void clear() { owner_ = new_owner(); }
 
  private:
   struct Rendering {
+    uint64_t owner = 0;
     uint64_t view = 0;
     uint32_t serial = 0;
     Family family = Family::ipv4;
@@ -42,16 +43,16 @@ class RenderCache {
     absl::InlinedVector<uint8_t, 96> bytes;
   };
 
-  // Paths that arrive together have consecutive serials, so they never evict one another.
-  [[nodiscard]] size_t place_of(uint32_t serial, const Stretch& stretch) const {
-    return (serial + stretch.digest) & (slots_.size() - 1);
-  }
+  struct Slots;
+
+  static uint64_t new_owner();
+  static Slots& slots();
+  [[nodiscard]] Rendering& slot_for(uint32_t serial, const Stretch& stretch) const;
   Rendering& find(const Lookup& lookup);
   Bytes attributes(const Lookup& lookup, Rendering& slot, const Policy::Terms& matched);
   void render(const Lookup& lookup, Attributes& attributes, const Policy::Terms& matched, Rendering& into);
 
-  std::vector<Rendering> slots_;
-  Buffer scratch_;
+  uint64_t owner_ = new_owner();
 };
 
 }  // namespace perch::routing

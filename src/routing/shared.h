@@ -1,6 +1,7 @@
 #pragma once
 
-#include <memory>
+#include <boost/smart_ptr/intrusive_ptr.hpp>
+#include <boost/smart_ptr/intrusive_ref_counter.hpp>
 
 namespace perch::routing {
 
@@ -10,9 +11,9 @@ template <class T>
 class Shared {
  public:
   Shared() = default;  // T{}
-  explicit Shared(T value) : value_(std::make_shared<const T>(std::move(value))) {}
+  explicit Shared(T value) : value_(value == kDefault ? nullptr : new Counted(std::move(value))) {}
 
-  const T& operator*() const { return value_ ? *value_ : kDefault; }
+  const T& operator*() const { return value_ ? value_->value : kDefault; }
   const T* operator->() const { return &**this; }
 
   bool operator==(const Shared& other) const { return value_ == other.value_ || **this == *other; }
@@ -27,8 +28,13 @@ class Shared {
   }
 
  private:
+  struct Counted : boost::intrusive_ref_counter<Counted, boost::thread_unsafe_counter> {
+    explicit Counted(T initial) : value(std::move(initial)) {}
+    T value;
+  };
+
   static inline const T kDefault{};
-  std::shared_ptr<const T> value_;
+  boost::intrusive_ptr<const Counted> value_;
 };
 
 }  // namespace perch::routing

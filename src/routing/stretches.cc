@@ -22,7 +22,7 @@ void add(ByFamily<bool>& families, ByFamily<bool> more) {
 }
 
 void start_waiting_sweep(Outbound& out) {
-  std::vector<Stretch>& stretches = out.stretches;
+  auto& stretches = out.stretches;
   if (out.waiting && stretches.size() < Outbound::kMostStretches) {
     // A sweep that has not moved yet has left no mark.
     if (out.sweeping() && stretches[1].start == Prefix{}) stretches.erase(stretches.begin());
@@ -52,7 +52,7 @@ const Shared<ExportView>& latest_view(const Outbound& out) {
 }
 
 void advance_sweep(Outbound& out, const std::optional<Prefix>& end) {
-  std::vector<Stretch>& stretches = out.stretches;
+  auto& stretches = out.stretches;
   if (end && (stretches.size() == 2 || *end < stretches[2].start)) {
     stretches[1].start = *end;
     return;
@@ -63,7 +63,7 @@ void advance_sweep(Outbound& out, const std::optional<Prefix>& end) {
 }
 
 bool is_well_formed(const Outbound& out) {
-  const std::vector<Stretch>& stretches = out.stretches;
+  const auto& stretches = out.stretches;
   const auto is_sound = [](const Stretch& stretch) {
     return stretch.start == stretch.start.network() && stretch.digest == rendering_digest(*stretch.view);
   };

@@ -203,7 +203,6 @@ void Table::work() {
 bool Table::dismantle() { return state_->dismantle(); }
 
 bool TableState::dismantle() {
-  renderings.clear();
   return entries.dismantle() && log.dismantle() && paths.dismantle() &&
          std::ranges::all_of(peers, [](Peer& peer) { return peer.backlog.dismantle(); });
 }

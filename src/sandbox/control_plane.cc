@@ -30,7 +30,7 @@ class ControlPlane::Step final : wire::FrameSink, bgp::SegmentSink, forwarding::
   void on(const input::Configure& change) {
     plane_.config_ = change.config;
     links_.configure(now_, change.config);
-    plane_.table_.configure(change.config->customer);
+    plane_.table_.configure(change.config->unpack().customer);
     speaker_.configure(now_, change.config);
     poll();
   }
@@ -117,7 +117,7 @@ class ControlPlane::Step final : wire::FrameSink, bgp::SegmentSink, forwarding::
   uint32_t backbone_prefixes_ = 0;
 };
 
-ControlPlane::ControlPlane(std::shared_ptr<const config::Router> config, routing::Table table, uint64_t seed)
+ControlPlane::ControlPlane(std::shared_ptr<const config::Packed> config, routing::Table table, uint64_t seed)
     : config_(std::move(config)),
       table_(std::move(table)),
       links_(config_, mix(seed)),

@@ -14,7 +14,7 @@ namespace perch::sandbox {
 class ControlPlane {
  public:
   // `table` has been configured, or is a copy of one that has.
-  ControlPlane(std::shared_ptr<const config::Router> config, routing::Table table, uint64_t seed);
+  ControlPlane(std::shared_ptr<const config::Packed> config, routing::Table table, uint64_t seed);
 
   // `time` is the sandbox's, and never goes back. Returns what Sandbox::work() does.
   uint32_t apply(Time time, const Input& input, Output out);
@@ -27,8 +27,7 @@ class ControlPlane {
   // Of every frame that it has ever sent, and of where it stands now.
   [[nodiscard]] uint64_t digest() const;
 
-  [[nodiscard]] const config::Router& config() const { return *config_; }
-  [[nodiscard]] const std::shared_ptr<const config::Router>& shared_config() const { return config_; }
+  [[nodiscard]] const std::shared_ptr<const config::Packed>& config() const { return config_; }
   [[nodiscard]] const forwarding::Links& links() const { return links_; }
   [[nodiscard]] const bgp::Speaker& speaker() const { return speaker_; }
   [[nodiscard]] const routing::Table& table() const { return table_; }
@@ -44,7 +43,7 @@ class ControlPlane {
  private:
   class Step;
 
-  std::shared_ptr<const config::Router> config_;
+  std::shared_ptr<const config::Packed> config_;
   routing::Table table_;
   forwarding::Links links_;
   bgp::Speaker speaker_;

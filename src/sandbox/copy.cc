@@ -33,7 +33,7 @@ CopySender::Chunk CopySender::next(Time now, size_t size, Format format) {
   const auto table_bytes = static_cast<uint32_t>(chunk.bytes.size() - kHeaderBytes);
   if (chunk.last) {
     format = save_whole(chunk.bytes, format, [&](Saver& out) {
-      out(input::Configure{source.control.shared_config()}, source.clock(now), source.forwarder.meters(),
+      out(input::Configure{source.control.config()}, source.clock(now), source.forwarder.meters(),
           source.control);
     });
   }

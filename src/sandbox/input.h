@@ -6,7 +6,7 @@
 #include <variant>
 
 #include "base/time.h"
-#include "config/site.h"
+#include "config/packed.h"
 #include "wire/frame.h"
 
 namespace perch::sandbox {
@@ -29,15 +29,16 @@ struct Resolve {
 };
 
 struct Configure {
-  std::shared_ptr<const config::Router> config;
+  std::shared_ptr<const config::Packed> config;
 
   template <class Archive>
   void fields(Archive& a) {
     if constexpr (Archive::kLoading) {
-      config = std::make_shared<const config::Router>(a.template get<config::Router>());
-      a.require(a.ok() && is_complete(*config));
+      auto router = a.template get<config::Router>();
+      a.require(a.ok() && is_complete(router));
+      config = std::make_shared<const config::Packed>(std::move(router));
     } else {
-      a(*config);
+      a(config->unpack());
     }
   }
 };

@@ -30,6 +30,7 @@ Buffer JournalWriter::close(const Progress& now, const Outcome& outcome, Format 
   Saver{batch_}(kEndOfInputs, outcome);
   seal(batch_);
   Buffer newest = std::exchange(batch_, {});
+  if (outcome.meters) newest.shrink_to_fit();  // an idle host keeps the last batch
   if (format == kFormats.newest) return newest;
   const auto batch = read_batch(newest);
   return batch ? write_batch(*batch, format) : newest;

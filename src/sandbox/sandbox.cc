@@ -48,7 +48,7 @@ uint32_t Sandbox::State::journal_and_apply(Time now, const Input& input, Output 
 }
 
 Sandbox::Sandbox(Time now, const config::Router& config, uint64_t seed)
-    : state_(std::make_unique<State>(std::make_shared<const config::Router>(config),
+    : state_(std::make_unique<State>(std::make_shared<const config::Packed>(config),
                                      table_for(config.customer), seed)) {
   state_->set_clock(now, kBirth);
 }
@@ -68,7 +68,7 @@ void Sandbox::on_frame(Time now, const wire::Frame& frame, Output out) {
 }
 
 void Sandbox::configure(Time now, const config::Router& config, Output out) {
-  state_->journal_and_apply(now, input::Configure{std::make_shared<const config::Router>(config)}, out);
+  state_->journal_and_apply(now, input::Configure{std::make_shared<const config::Packed>(config)}, out);
 }
 
 void Sandbox::poll(Time now, Output out) {
@@ -168,7 +168,7 @@ const forwarding::Shortcut* Sandbox::find_shortcut(const wire::Frame& frame,
 
 std::unique_ptr<CopySender> Sandbox::start_copy() { return std::make_unique<CopySender>(*this); }
 
-const config::Router& Sandbox::config() const { return state_->control.config(); }
+const config::Packed& Sandbox::config() const { return *state_->control.config(); }
 
 Summary Sandbox::summary() const {
   const ControlPlane& control = state_->control;

@@ -15,7 +15,7 @@
 #include "base/format.h"
 #include "base/result.h"
 #include "base/time.h"
-#include "config/site.h"
+#include "config/packed.h"
 #include "forwarding/drop.h"
 #include "forwarding/express.h"
 #include "forwarding/trace.h"
@@ -117,7 +117,7 @@ class Sandbox {
   // Any number may be under way. Each must be destroyed before the sandbox.
   [[nodiscard]] std::unique_ptr<CopySender> start_copy();
 
-  [[nodiscard]] const config::Router& config() const;
+  [[nodiscard]] const config::Packed& config() const;
   [[nodiscard]] Summary summary() const;  // takes constant time
   [[nodiscard]] uint32_t resets() const;  // of all its sessions
   [[nodiscard]] Counts counts() const;

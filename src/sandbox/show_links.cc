@@ -49,12 +49,12 @@ json circuit_json(const Interface& interface, const forwarding::CircuitMeters& m
   constexpr std::array kUrpfModes{"off", "loose", "strict"};
   json addresses = json::array();
   for (const Prefix& address : interface.circuit->addresses) addresses.push_back(to_string(address));
-  return {{"name", interface.circuit->name},
+  return {{"name", interface.name()},
           {"vni", raw(interface.vni)},
           {"addresses", std::move(addresses)},
           {"mtu", interface.mtu},
-          {"acl_in", interface.circuit->acl_in},
-          {"acl_out", interface.circuit->acl_out},
+          {"acl_in", interface.circuit->unpack().acl_in},
+          {"acl_out", interface.circuit->unpack().acl_out},
           {"urpf", kUrpfModes[raw(interface.urpf) % kUrpfModes.size()]},
           {"rate_kbps", interface.rate_kbps},
           {"received_packets", meters.received.packets},
@@ -74,7 +74,7 @@ json bfd_json(const forwarding::BfdSession& session) {
 json neighbour_json(const forwarding::Links& links, const Interface& on,
                     const forwarding::Neighbour& neighbour) {
   json row{{"address", to_string(neighbour.address)},
-           {"circuit", on.circuit->name},
+           {"circuit", on.name()},
            {"configured", neighbour.configured},
            {"state", "incomplete"}};
   if (neighbour.resolved) {

@@ -95,7 +95,7 @@ json next_hop_json(const forwarding::Interfaces& interfaces, const NextHop& next
   if (next.kind == NextHop::Kind::backbone) {
     hop["label"] = raw(next.label);
   } else if (const forwarding::Interface* interface = interfaces.find(next.circuit)) {
-    hop["circuit"] = interface->circuit->name;
+    hop["circuit"] = interface->name();
   }
   return hop;
 }

@@ -38,7 +38,7 @@ Protocol read_protocol(Arguments& arguments, Family family) {
 const Interface* find_circuit(const routing::Table& table, const Interfaces& interfaces,
                               const std::string& name, const IpAddress& source) {
   for (const Interface& interface : interfaces.all()) {
-    if (interface.circuit->name == name) return &interface;
+    if (interface.name() == name) return &interface;
   }
   const auto back = table.lookup(source);
   if (!name.empty() || back.empty()) return nullptr;
@@ -145,7 +145,7 @@ class Narrator {
   [[nodiscard]] std::string describe(Stage stage) const {
     switch (stage) {
       case Stage::receive:
-        return fmt::format("{} bytes on {}, VNI {}", packet_.bytes.size(), in_.circuit->name, raw(in_.vni));
+        return fmt::format("{} bytes on {}, VNI {}", packet_.bytes.size(), in_.name(), raw(in_.vni));
       case Stage::label:
         return fmt::format("under the sandbox's label, {}", raw(interfaces_.label()));
       case Stage::local:
@@ -167,10 +167,10 @@ class Narrator {
       case Stage::acl_out:
         return describe_acl(*out_->acl_out, packet_);
       case Stage::mtu:
-        return fmt::format(
-            "{} bytes, and {} takes {}{}", packet_.bytes.size(), out_->circuit->name, trace_.mtu,
-            packet_.bytes.size() > trace_.mtu && trace_.stages.back() != Stage::mtu ? ", so it is fragmented"
-                                                                                    : "");
+        return fmt::format("{} bytes, and {} takes {}{}", packet_.bytes.size(), out_->name(), trace_.mtu,
+                           packet_.bytes.size() > trace_.mtu && trace_.stages.back() != Stage::mtu
+                               ? ", so it is fragmented"
+                               : "");
       case Stage::neighbour:
         return fmt::format("{} {}", trace_.neighbour,
                            trace_.sent.empty() ? "would have to be asked for" : "is known");
@@ -203,7 +203,7 @@ class Narrator {
     const wire::EthernetFrame ethernet = wire::parse_ethernet(frame).value();
     const wire::IpPacket packet =
         wire::parse_ip(on.core ? ethernet.payload.subspan(wire::kMplsInUdpBytes) : ethernet.payload).value();
-    json row{{"circuit", on.circuit->name},
+    json row{{"circuit", on.name()},
              {"source", to_string(packet.source)},
              {"destination", to_string(packet.destination)},
              {"ttl", packet.ttl},

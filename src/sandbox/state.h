@@ -6,7 +6,7 @@
 namespace perch::sandbox {
 
 struct Sandbox::State {
-  State(std::shared_ptr<const config::Router> config, routing::Table table, uint64_t seed)
+  State(std::shared_ptr<const config::Packed> config, routing::Table table, uint64_t seed)
       : control(std::move(config), std::move(table), seed), forwarder(control.links(), control.table()) {}
 
   // The sandbox's time at the host's `now`.

@@ -189,7 +189,7 @@ TEST(Copy, IsRefusedIfItIsCutShortOrOfAnotherConfig) {
   sim.start();
   const Buffer saved = save(sim.speaker());
   const auto loads = [&](Bytes bytes) {
-    Speaker copy(sim.table(), std::make_shared<const config::Router>(sim.config), 0);
+    Speaker copy(sim.table(), std::make_shared<const config::Packed>(sim.config), 0);
     Loader loader(bytes);
     loader(copy);
     return loader.ok();

@@ -62,7 +62,7 @@ config::Router edge_config() {
 }
 
 Edge::Edge(const config::Router& config)
-    : links(std::make_shared<config::Router>(config), 1), forwarder(links, table), twin_(links, table) {
+    : links(std::make_shared<config::Packed>(config), 1), forwarder(links, table), twin_(links, table) {
   for (const char* address : {"192.0.2.2", "198.51.100.2", "198.51.100.3", "2001:db8:a::2", "2001:db8:b::2",
                               "2001:db8:b::3", "100.64.0.1", "100.64.0.2", "100.64.0.3"}) {
     stations[ip(address)] = {mac(static_cast<uint8_t>(stations.size() + 1))};
@@ -77,7 +77,7 @@ Edge::Edge(const config::Router& config)
 void Edge::configure(const config::Router& config) {
   table.configure(config.customer);
   while (table.has_work()) table.work();
-  links.configure(now, std::make_shared<config::Router>(config));
+  links.configure(now, std::make_shared<config::Packed>(config));
   forwarder.configure();
   twin_.configure();
 }
@@ -172,7 +172,7 @@ std::string Edge::describe(const Sent& frame) const {
   }
   const auto message = wire::parse_arp(ethernet.payload);
   return fmt::format(
-      "{} to {}: {}", links.interfaces()->find(frame.port.vni)->circuit->name, to,
+      "{} to {}: {}", links.interfaces()->find(frame.port.vni)->name(), to,
       message ? fmt::format("arp {} {} > {}", raw(message->operation), message->sender, message->target)
               : describe_packet(frame.packet()));
 }

@@ -30,7 +30,7 @@ std::unique_ptr<Vpn> converged_vpn() {
 }
 
 void add_collector(sandbox::Sandbox& sandbox, Time now) {
-  config::Router config = sandbox.config();
+  config::Router config = sandbox.config().unpack();
   config.site.bmp = {config.site.reflectors.front()};
   Capture sent;
   sandbox.configure(now, config, {sent, sent});
@@ -62,7 +62,7 @@ Buffer make_batch(Format format, const config::Router& config) {
   for (const sandbox::Input& each : std::initializer_list<sandbox::Input>{
            wire::Frame{{Vni{9}, {10}}, kFrame}, input::Poll{}, input::Work{11},
            input::Resolve{Vni{12}, ip("192.0.2.1")},
-           input::Configure{std::make_shared<config::Router>(config)}, input::Restart{13s}, input::Resume{},
+           input::Configure{std::make_shared<config::Packed>(config)}, input::Restart{13s}, input::Resume{},
            input::Announce{}, input::ShutDown{}, input::HostMemory{true}}) {
     batch.inputs.emplace_back(sandbox::kBirth + batch.inputs.size() * 1ms, each);
   }
@@ -111,14 +111,14 @@ class Golden : public testing::TestWithParam<int> {
 TEST_P(Golden, ACopyIsReadAndWrittenBack) {
   ASSERT_TRUE(copy && *copy) << kAdvice;
   EXPECT_EQ((*copy)->summary().established, 5u);
-  EXPECT_EQ((*copy)->config().site.bmp.has_value(), format >= kMonitoringFormat);
+  EXPECT_EQ((*copy)->config().outline().site.bmp.has_value(), format >= kMonitoringFormat);
   const Buffer again = (*copy)->start_copy()->next(kNow, kWhole, format).bytes;
   EXPECT_TRUE(after_table(again) == after_table(chunk)) << kAdvice;
 }
 
 TEST_P(Golden, ABatchWithEveryInputIsWrittenAndRead) {
   ASSERT_TRUE(copy && *copy) << kAdvice;
-  const Buffer written = make_batch(format, (*copy)->config());
+  const Buffer written = make_batch(format, (*copy)->config().unpack());
   expect_as_filed("batch", written);
   const auto read = sandbox::read_batch(written, {format, format});
   ASSERT_TRUE(read);

@@ -53,7 +53,7 @@ void play(Reader script) {
     owner->poll(now, {sent, sent});
   }
   for (const Sent& frame : sent.take())
-    PERCH_CHECK(frame.ethernet().source == owner->config().customer.identity.mac);
+    PERCH_CHECK(frame.ethernet().source == owner->config().outline().customer.identity.mac);
   PERCH_CHECK(follower->replay(now, owner->take_journal(now, true)));
 }
 

@@ -69,7 +69,7 @@ Edge::Edge(config::Router initial, uint64_t seed) : config(std::move(initial)), 
 
 void Edge::configure(Time now) {
   config.revision = Revision{raw(config.revision) + 1};
-  applied_ = std::make_shared<const config::Router>(config);
+  applied_ = std::make_shared<const config::Packed>(config);
   table_->configure(config.customer);
   speaker_->configure(now, applied_);
 }
@@ -78,7 +78,7 @@ void Edge::move() {
   const Buffer saved = save(*speaker_);
   speaker_.reset();
   table_ = std::make_unique<routing::Table>(copy_of(*table_));
-  applied_ = std::make_shared<const config::Router>(*applied_);
+  applied_ = std::make_shared<const config::Packed>(applied_->unpack());
   speaker_ = std::make_unique<Speaker>(*table_, applied_, 0);
   Loader loader(saved);
   loader(*speaker_);
@@ -87,7 +87,7 @@ void Edge::move() {
 
 void Edge::lose_state() {
   speaker_.reset();
-  applied_ = std::make_shared<const config::Router>(config);
+  applied_ = std::make_shared<const config::Packed>(config);
   table_ = std::make_unique<routing::Table>();
   table_->configure(config.customer);
   speaker_ = std::make_unique<Speaker>(*table_, applied_, seed_++);

@@ -42,7 +42,7 @@ class Edge : private SegmentSink {
   MutableBytes add_segment(const Envelope& envelope, size_t size) override;
 
   uint64_t seed_;
-  std::shared_ptr<const config::Router> applied_;
+  std::shared_ptr<const config::Packed> applied_;
   std::unique_ptr<routing::Table> table_;
   std::unique_ptr<Speaker> speaker_;
   std::vector<Packet> outbox_;

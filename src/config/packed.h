@@ -1,0 +1,56 @@
+#pragma once
+
+// A Router in the form in which a sandbox keeps it.
+//
+// A struct has room for every option, and a list has a struct for every entry: 20 kB for 30 sessions and
+// three short policies. Nearly all of that is read only when the config changes or a session opens. So the
+// long lists stay archived, and only what packets and UPDATEs need is laid out beside them.
+
+#include <span>
+
+#include "config/site.h"
+
+namespace perch::config {
+
+class Packed {
+ public:
+  struct Circuit {
+    std::span<const Prefix> addresses;
+    std::span<const Endpoint> switches;
+    Bytes archived;
+
+    [[nodiscard]] config::Circuit unpack() const;
+  };
+
+  explicit Packed(Router router);
+  Packed(const Packed&) = delete;
+
+  // Without the customer's circuits, neighbours, static routes, prefix lists and policies.
+  [[nodiscard]] const Router& outline() const { return outline_; }
+
+  // The core is set out as a circuit too, with the sandbox's address on it.
+  [[nodiscard]] const Circuit& core() const { return circuits_.back(); }
+  [[nodiscard]] std::span<const Circuit> circuits() const { return {circuits_.data(), circuits_.size() - 1}; }
+  [[nodiscard]] size_t neighbour_count() const { return neighbours_at_.size(); }
+
+  // These unpack what they return.
+  [[nodiscard]] Neighbour neighbour(size_t index) const;
+  [[nodiscard]] std::vector<Neighbour> neighbours() const;
+  [[nodiscard]] std::vector<StaticRoute> static_routes() const;
+  [[nodiscard]] Router unpack() const;
+
+  [[nodiscard]] size_t memory_bytes() const { return bytes_.size() + circuits_.size() * sizeof(Circuit); }
+
+ private:
+  void lay_out(const std::vector<config::Circuit>& circuits, std::span<const size_t> ends);
+
+  Router outline_;
+  Buffer bytes_;  // circuits, neighbours, static routes, prefix lists, policies
+  std::vector<uint32_t> neighbours_at_;
+  size_t static_routes_at_ = 0;
+  std::vector<Circuit> circuits_;
+  std::vector<Prefix> addresses_;
+  std::vector<Endpoint> switches_;
+};
+
+}  // namespace perch::config
