@@ -4,6 +4,7 @@ import collections
 import functools
 import json
 import lzma
+import sys
 from dataclasses import dataclass
 
 from .. import plan
@@ -44,6 +45,15 @@ class Record:
         return [entry for entry in self.diary[kind] if entry["machine"] == edge]
 
 
+def shared(value):
+    """One copy of each word, as an hour's diaries repeat them a million times."""
+    return sys.intern(value) if isinstance(value, str) else list(map(shared, value)) if isinstance(value, list) else value
+
+
+def entry_of(pairs):
+    return {sys.intern(key): shared(value) for key, value in pairs}
+
+
 def open_file(path):
     return (lzma.open if path.suffix == ".xz" else open)(path, "rb")
 
@@ -52,7 +62,7 @@ def load(folder, faults=None):
     diary = collections.defaultdict(list)
     for path in folder.rglob("*.jsonl*"):
         with open_file(path) as file:
-            for entry in map(json.loads, file):
+            for entry in (json.loads(line, object_pairs_hook=entry_of) for line in file):
                 diary[entry["kind"]].append(entry)
     for entries in diary.values():
         entries.sort(key=lambda entry: entry["at"])

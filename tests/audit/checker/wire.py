@@ -2,6 +2,7 @@
 
 import socket
 import struct
+import sys
 from dataclasses import dataclass, field
 
 FIN, SYN, RST, ACK = 1, 2, 4, 16
@@ -142,7 +143,7 @@ def entries(data):
 def prefixes(data, afi=1, safi=1):
     skipped = 11 if safi == SAFI_VPN else 0  # a label and an RD
     family, size = (socket.AF_INET, 4) if afi == 1 else (socket.AF_INET6, 16)
-    return [f"{socket.inet_ntop(family, entry[1 + skipped:].ljust(size, bytes(1)))}/{entry[0] - 8 * skipped}"
+    return [sys.intern(f"{socket.inet_ntop(family, entry[1 + skipped:].ljust(size, bytes(1)))}/{entry[0] - 8 * skipped}")
             for entry in entries(data)]
 
 

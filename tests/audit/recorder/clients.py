@@ -3,6 +3,7 @@
 All clients of one customer are on one machine, so that their times can be compared.
 """
 
+import collections
 import json
 import time
 from urllib.parse import urlencode
@@ -21,6 +22,7 @@ class Client:
     def __init__(self, part, name):
         self._api, self._diary, self._values, self._layout = part.api, part.diary, part.values, part.layout
         self._random = part.schedule.random("client", name)
+        self._made = collections.deque(maxlen=500)
 
     def _ask(self, *request):
         # An impatient client leaves requests behind it, which is when their order matters.
@@ -40,16 +42,20 @@ class Client:
 
     def write_and_be_sure(self, keys):
         """Repeats what has an unknown outcome, as docs/api.md advises, and then takes the change for done."""
+        if not (ticket := self._api.get("ticket")):
+            return
         value, start, tries = next(self._values), time.time(), []
-        ticket = self._random.random() < 0.5 and self._api.get("ticket")
-        guard = urlencode(ticket or {"request_id": value})
         while not tries or "unknown" in tries and tries[-1] != "ok" and len(tries) < 50:
             time.sleep(0.1 * bool(tries))
-            facts = self._apply(keys, value, f"?{guard}")
+            facts = self._apply(keys, value, f"?{urlencode(ticket)}")
             tries.append(facts["outcome"])
         outcome = next(each for each in ("ok", "unknown", "refused") if each in tries)
         self._diary.write("write", keys=keys, value=value, outcome=outcome, start=start, tries=len(tries),
                           revision=facts["revision"])
+        if outcome == "ok":
+            self._made.append((keys, value, f"?{urlencode(ticket)}"))
+        if len(self._made) > 1 and self._random.random() < 0.1:  # as if a try of an earlier one arrived only now
+            self._apply(*self._made[self._random.randrange(len(self._made) - 1)])
 
     def write_by_command(self):
         value, keys, start = next(self._values), [plan.BY_COMMAND], time.time()

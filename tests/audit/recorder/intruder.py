@@ -100,6 +100,12 @@ class Intruder:
             if self._api.ask(self._controller(), "DELETE", f"tokens/{made[0]}")[0] == 200:
                 self._try("a revoked token", "GET", self._random.choice(["site", "nodes"]), token=made[1])
 
+    def patch_twice(self):
+        first = f"patch/first-{secrets.token_hex(4)}"
+        if self._api.ask(self._controller(), "POST", first, {"note": "audit"})[0] == 200:
+            self._try("a second patch", "POST", "patch/second", body={"note": "audit"})
+            self._api.ask(self._controller(), "DELETE", first)
+
     def pose_as_a_switch(self):
         customer = self._random.choice(self._layout.customers)
         packet = traffic.ip_packet(plan.ROUTER_ADDRESS["bird"], "10.2.0.1", traffic.forbidden(customer, -1))

@@ -73,6 +73,7 @@ def play(part):
                 load.repeat(0.1, Client(part, number).do_anything)
             load.repeat(0.15, intruder.try_next)
             load.repeat(1, intruder.outlive_a_token)
+            load.repeat(2, intruder.patch_twice)
             load.repeat(0.1, intruder.pose_as_a_switch)
             load.repeat(0.05, intruder.send_garbage)
             sleep_until(part.end + 1)
