@@ -24,7 +24,8 @@ Api::Api(const security::SiteContext& site)
 
 Answer Api::ask_controller(uint32_t number, const Request& request) const {
   const httplib::Result result =
-      connections_->send(controllers_[number], http_form(request), {kConnectTimeout, request.timeout});
+      connections_->send(controllers_[number], http_form(request),
+                         {kConnectTimeout, request.timeout, nullptr, request.frequent});
   if (!result) {
     const httplib::Error error = result.error();
     return {.problem = fmt::format("controller-{} did not answer ({})", number, httplib::to_string(error)),

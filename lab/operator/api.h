@@ -34,6 +34,7 @@ struct Request {
   std::string path;
   std::string body;
   Duration timeout = 2s;
+  bool frequent = false;  // a handshake for each would take a quarter of a core in a whole fleet
 };
 
 // One site's API (docs/api.md), for any number of threads. It stays with a controller until that one fails

@@ -132,8 +132,9 @@ void Configs::change(CustomerIndex customer) {
   const ConfigVersion version = state_of(customer).version;
   desk_.give(cue::ConfigChanged{customer, version, false});
   Api& api = desk_.apis[desk_.plan.customer(customer).name.site];
-  const Answer answer =
-      api.insist(document("/v1/apply", {&customer, 1}, false), [&] { return !desk_.load_ended; });
+  Request request = document("/v1/apply", {&customer, 1}, false);
+  request.frequent = true;
+  const Answer answer = api.insist(request, [&] { return !desk_.load_ended; });
   if (answer.ok()) desk_.give(cue::ConfigChanged{customer, version, true});
 
   const std::lock_guard lock(mutex_);

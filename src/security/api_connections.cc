@@ -72,7 +72,7 @@ ApiConnections::Connection ApiConnections::reuse(Endpoint to) {
 }
 
 httplib::Result ApiConnections::send(Endpoint to, const httplib::Request& request, const Patience& patience) {
-  const bool shares = request.method == "GET";
+  const bool shares = request.method == "GET" || patience.needs_no_proof;
   Connection connection = shares ? reuse(to) : nullptr;
   if (!connection) connection = open(to);
   if (local_) connection->set_interface(to_string(*local_));
