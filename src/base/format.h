@@ -13,6 +13,7 @@ enum class Format : uint8_t {};
 
 inline constexpr Format kFirstFormat{1};
 inline constexpr Format kMonitoringFormat{2};  // adds BMP, ping and capture
+inline constexpr Format kParkingFormat{3};     // frames may stay at their gate
 
 struct Formats {
   Format oldest{};
@@ -26,7 +27,7 @@ struct Formats {
 };
 
 // What this release speaks.
-inline constexpr Formats kFormats{kFirstFormat, kMonitoringFormat};
+inline constexpr Formats kFormats{kFirstFormat, kParkingFormat};
 
 constexpr Format after(Format format) { return Format(raw(format) + 1); }
 

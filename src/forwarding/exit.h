@@ -62,19 +62,20 @@ inline std::optional<Drop> choose_exit(const Interfaces& interfaces, const Neigh
   return std::nullopt;
 }
 
-// Returns the room for an IP packet, behind whatever it needs in order to leave.
+// Returns the room for the first `written` bytes of an IP packet, behind whatever it needs in order to leave.
 inline MutableBytes add_packet(wire::FrameSink& out, const Interfaces& interfaces, Meters& meters,
-                               const Exit& exit, const wire::Hop& hop, Family family, size_t size) {
+                               const Exit& exit, const wire::Hop& hop, Family family, size_t size,
+                               size_t written) {
   constexpr uint8_t kLabelTtl = 255;
   meters.circuits[exit.interface->index].sent.count(wire::kEthernetHeaderBytes + exit.overhead() + size);
-  if (exit.tunnel == nullptr) return wire::add_ethernet_frame(out, hop, wire::ether_type(family), size);
-  Writer room(wire::add_ethernet_frame(out, hop, wire::EtherType::ipv4, wire::kMplsInUdpBytes + size));
+  if (exit.tunnel == nullptr) return wire::add_ethernet_frame(out, hop, wire::ether_type(family), written);
+  Writer room(wire::add_ethernet_frame(out, hop, wire::EtherType::ipv4, wire::kMplsInUdpBytes + written));
   // The customer's traffic class stays inside: it must not rank a packet above others' in the backbone.
   const wire::MplsEntry entry{raw(exit.tunnel->label), kLabelTtl};
   Writer headers(room.extend(wire::kMplsInUdpBytes));
   wire::write_mpls_in_udp(headers, {interfaces.core_address(), exit.tunnel->address.v4(), exit.flow, entry},
                           size);
-  return room.extend(size);
+  return room.extend(written);
 }
 
 inline void copy_forwarded(Bytes packet, uint8_t ttl, MutableBytes room) {

@@ -8,16 +8,27 @@
 namespace perch::forwarding {
 namespace {
 
+struct Start {
+  Bytes bytes;
+  size_t missing = 0;
+};
+
 // What is under our label, or nothing. A tunnel seldom has a UDP checksum (RFC 7510, 3).
-Bytes from_under_label(const Interfaces& interfaces, const wire::EthernetFrame& frame) {
-  const auto outer = wire::parse_ipv4(frame.payload);
-  if (frame.type != wire::EtherType::ipv4 || !outer || !is_whole_udp(*outer) ||
-      outer->destination.v4() != interfaces.core_address())
-    return {};
-  const auto udp = wire::parse_udp(outer->payload);
+Start from_under_label(const Interfaces& interfaces, Start packet) {
+  const auto outer = wire::parse_ipv4(packet.bytes, packet.missing);
+  if (!outer || !is_whole_udp(*outer) || outer->destination.v4() != interfaces.core_address()) return {};
+  const auto udp = wire::parse_udp(outer->payload, outer->missing);
   if (!udp || udp->destination_port != wire::kMplsInUdpPort || udp->checksum != 0) return {};
   const auto mpls = wire::parse_mpls(udp->payload);
-  return mpls && mpls->bottom && config::Label{mpls->label} == interfaces.label() ? mpls->payload : Bytes{};
+  if (!mpls || !mpls->bottom || config::Label{mpls->label} != interfaces.label()) return {};
+  return {mpls->payload, udp->missing};
+}
+
+// Whether all that ACLs and ECMP read of the packet is here.
+bool shows_its_flow(const wire::IpPacket& packet) {
+  if (packet.missing == 0) return true;
+  const auto transport = wire::find_transport(packet);
+  return transport && transport->bytes.size() >= 2 * sizeof(uint16_t);
 }
 
 bool is_addressed_to(const MacAddress& own, const wire::EthernetFrame& frame) {
@@ -25,7 +36,8 @@ bool is_addressed_to(const MacAddress& own, const wire::EthernetFrame& frame) {
 }
 
 [[gnu::noinline]] bool passes_filters(const routing::Table& table, const Shortcut& shortcut) {
-  const wire::IpPacket packet = wire::parse_ip(shortcut.packet).value();
+  const wire::IpPacket packet =
+      wire::parse_ip(shortcut.packet, shortcut.packet_bytes - shortcut.packet.size()).value();
   const auto allows = [&](const config::Acl* acl) { return acl == nullptr || permits(*acl, packet); };
   const Interface& in = *shortcut.in;
   return (in.urpf == config::Urpf::off || passes_urpf(in, table.lookup(packet.source))) &&
@@ -34,37 +46,49 @@ bool is_addressed_to(const MacAddress& own, const wire::EthernetFrame& frame) {
 
 }  // namespace
 
-[[gnu::flatten]] const Shortcut* Express::add(const Forwarder& forwarder, const wire::Frame& frame) {
+[[gnu::flatten]] const Shortcut* Express::add(const Forwarder& forwarder, const wire::Frame& frame,
+                                              std::optional<size_t> missing) {
   const Interfaces& interfaces = *forwarder.interfaces_;
+  const size_t frame_bytes = frame.bytes.size() + missing.value_or(0);
   const auto ethernet = wire::parse_ethernet(frame.bytes);
-  if (!ethernet || frame.bytes.size() > wire::kMaxFrameBytes || !is_addressed_to(interfaces.mac(), *ethernet))
+  if (!ethernet || frame_bytes > wire::kMaxFrameBytes || !is_addressed_to(interfaces.mac(), *ethernet))
     return nullptr;
   const bool tunnelled = frame.port.vni == interfaces.core_vni();
-  const Bytes bytes = tunnelled ? from_under_label(interfaces, *ethernet) : ethernet->payload;
-  if (const auto packet = wire::parse_ipv4(bytes))
-    return tunnelled || ethernet->type == wire::EtherType::ipv4 ? add_transit(forwarder, frame, *packet)
-                                                                : nullptr;
-  if (const auto packet = wire::parse_ipv6(bytes))
-    return tunnelled || ethernet->type == wire::EtherType::ipv6 ? add_transit(forwarder, frame, *packet)
-                                                                : nullptr;
-  return nullptr;
+  Start start{ethernet->payload, missing.value_or(0)};
+  if (tunnelled)
+    start = ethernet->type == wire::EtherType::ipv4 ? from_under_label(interfaces, start) : Start{};
+
+  Shortcut* shortcut = nullptr;
+  if (const auto v4 = wire::parse_ipv4(start.bytes, start.missing)) {
+    if (tunnelled || ethernet->type == wire::EtherType::ipv4) shortcut = add_transit(forwarder, *v4);
+  } else if (const auto v6 = wire::parse_ipv6(start.bytes, start.missing)) {
+    if (tunnelled || ethernet->type == wire::EtherType::ipv6) shortcut = add_transit(forwarder, *v6);
+  }
+  if (shortcut == nullptr) return nullptr;
+  shortcut->vni = frame.port.vni;
+  shortcut->frame_bytes = static_cast<uint16_t>(frame_bytes);
+  shortcut->packet_at = static_cast<uint8_t>(start.bytes.data() - frame.bytes.data());
+  shortcut->is_head = missing.has_value();
+  return shortcut;
 }
 
-inline const Shortcut* Express::add_transit(const Forwarder& forwarder, const wire::Frame& frame,
-                                            const wire::IpPacket& packet) {
+inline Shortcut* Express::add_transit(const Forwarder& forwarder, const wire::IpPacket& packet) {
   const Interfaces& interfaces = *forwarder.interfaces_;
-  if (packet.ttl <= 1 || is_martian(packet.source) || is_martian(packet.destination)) return nullptr;
+  if (packet.ttl <= 1 || is_martian(packet.source) || is_martian(packet.destination) ||
+      !shows_its_flow(packet))
+    return nullptr;
   PERCH_CHECK(size_ < kMostFrames);
   interfaces.prefetch();
-  lookups_[size_].table = &forwarder.table_;
-  lookups_[size_].destination = packet.destination;
+  routing::Lookup& lookup = lookups_[size_];
+  lookup.table = &forwarder.table_;
+  packet.family() == Family::ipv4 ? lookup.destination.set(packet.destination.v4())
+                                  : void(lookup.destination = packet.destination);
   Shortcut& shortcut = shortcuts_[size_++];
   shortcut.forwarder = &forwarder;
   shortcut.state = forwarder.state_;
-  shortcut.vni = frame.port.vni;
   shortcut.packet = packet.bytes;
+  shortcut.packet_bytes = static_cast<uint16_t>(packet.bytes.size() + packet.missing);
   shortcut.hash = flow_hash(packet, interfaces.flow_salt());
-  shortcut.frame_bytes = static_cast<uint16_t>(frame.bytes.size());
   shortcut.family = packet.family();
   shortcut.ttl = packet.ttl;
   return &shortcut;
@@ -109,7 +133,7 @@ inline const Shortcut* Express::add_transit(const Forwarder& forwarder, const wi
   const Exit& exit = shortcut.exit;
   const bool filtered =
       in.urpf != config::Urpf::off || in.acl_in != nullptr || exit.interface->acl_out != nullptr;
-  if (shortcut.packet.size() > exit.mtu() || (filtered && !passes_filters(table_, shortcut))) return false;
+  if (shortcut.packet_bytes > exit.mtu() || (filtered && !passes_filters(table_, shortcut))) return false;
   const auto hop = links_.neighbours().hop_to(*exit.interface, exit.neighbour);
   CircuitMeters& circuit = meters_.circuits[in.index];
   if (!hop || !circuit.policer.is_ready(now, in.rate()) || !meters_.data.take(now, {data_pps_})) return false;
@@ -117,8 +141,13 @@ inline const Shortcut* Express::add_transit(const Forwarder& forwarder, const wi
   circuit.policer.charge(now, in.rate(), shortcut.frame_bytes);
   circuit.received.count(shortcut.frame_bytes);
   ++meters_.forwarded;
-  copy_forwarded(shortcut.packet, shortcut.ttl,
-                 add_packet(out, *interfaces_, meters_, exit, *hop, shortcut.family, shortcut.packet.size()));
+  const auto send = [&](size_t written) {
+    copy_forwarded(
+        shortcut.packet, shortcut.ttl,
+        add_packet(out, *interfaces_, meters_, exit, *hop, shortcut.family, shortcut.packet_bytes, written)
+            .first(written));
+  };
+  shortcut.is_head ? send(Shortcut::kRewrittenBytes) : send(shortcut.packet_bytes);
   return true;
 }
 

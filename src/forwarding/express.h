@@ -9,6 +9,8 @@
 //
 // A shortcut only ever forwards. Whatever would be dropped, answered, fragmented or kept waiting takes its
 // Passage from the start, and the outcome is the same by either way.
+//
+// It reads no further than the ports, so it also serves frames of which only the head is here.
 
 #include "forwarding/exit.h"
 #include "routing/table.h"
@@ -18,13 +20,18 @@ namespace perch::forwarding {
 class Forwarder;
 
 struct Shortcut {
+  static constexpr size_t kRewrittenBytes = 12;  // of a packet; the TTL and its checksum lie within
+
   const Forwarder* forwarder = nullptr;  // null if it has come to nothing
   uint64_t state = 0;                    // Forwarder::state_; it is open no longer than that lasts
   const Interface* in = nullptr;
-  Bytes packet;
+  Bytes packet;       // as much as is here
   uint64_t hash = 0;  // of its flow
   Vni vni{};
   uint16_t frame_bytes = 0;
+  uint16_t packet_bytes = 0;
+  uint8_t packet_at = 0;  // in the frame
+  bool is_head = false;   // so only kRewrittenBytes of the packet are written when it is taken
   Family family{};
   uint8_t ttl = 0;
   Exit exit;
@@ -35,12 +42,13 @@ class Express {
   static constexpr size_t kMostFrames = routing::kMostLookups;
 
   // Null unless it is a transit packet. The shortcut is ready after run(), and lasts until the next add().
-  const Shortcut* add(const Forwarder& forwarder, const wire::Frame& frame);
+  // `missing` is given for a head: the number of bytes that the frame has beyond it.
+  const Shortcut* add(const Forwarder& forwarder, const wire::Frame& frame,
+                      std::optional<size_t> missing = {});
   void run();
 
  private:
-  const Shortcut* add_transit(const Forwarder& forwarder, const wire::Frame& frame,
-                              const wire::IpPacket& packet);
+  Shortcut* add_transit(const Forwarder& forwarder, const wire::IpPacket& packet);
 
   std::array<Shortcut, kMostFrames> shortcuts_;
   std::array<routing::Lookup, kMostFrames> lookups_;

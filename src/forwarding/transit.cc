@@ -130,7 +130,7 @@ Passage::Outcome Passage::wait_for(const Exit& exit) {
 
 MutableBytes Passage::add_packet(const Exit& exit, const wire::Hop& hop, const wire::IpHeader& header,
                                  size_t size) {
-  return forwarding::add_packet(out_, interfaces_, meters_, exit, hop, header.family(), size);
+  return forwarding::add_packet(out_, interfaces_, meters_, exit, hop, header.family(), size, size);
 }
 
 // Before the label goes on, so that no PE has to reassemble (RFC 7510, 4).

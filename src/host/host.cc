@@ -40,11 +40,13 @@ class Host final : public node::Member {
   void measure(Metrics& metrics) override;
 
   struct Arrival {
-    wire::Record record;
+    wire::Record record;  // of a frame, or of the first bytes of one
+    std::optional<wire::Head> head;
     Replica* replica;
     const forwarding::Shortcut* shortcut;
   };
 
+  static bool read_arrival(Reader& in, Arrival& arrival);
   void forward(Time now, node::Link& from, std::span<Arrival> group);
   void on_frame(Time now, node::Link& from, const wire::Record& record, Replica* replica);
   void on_signal(Time now, const node::Link& from, const wire::Record& record);
@@ -94,12 +96,13 @@ void Host::on_bundle(Time now, const node::Bundle& bundle) {
     forward(now, *bundle.from, std::span(group_).first(std::exchange(size, 0)));
   };
   for (Reader in(bundle.records); wire::has_entries(in);) {
-    wire::Record& record = group_[size].record;
-    if (!wire::read_record(in, record)) {
+    Arrival& arrival = group_[size];
+    const wire::Record& record = arrival.record;
+    if (!read_arrival(in, arrival)) {
       ++malformed_;
       break;
     }
-    if (record.header.kind != wire::RecordKind::frame) {
+    if (record.header.kind != wire::RecordKind::frame && !arrival.head) {
       forward_group();
       on_signal(now, *bundle.from, record);
     } else if (++size == group_.size()) {
@@ -109,19 +112,35 @@ void Host::on_bundle(Time now, const node::Bundle& bundle) {
   forward_group();
 }
 
+inline bool Host::read_arrival(Reader& in, Arrival& arrival) {
+  arrival.head.reset();
+  if (!wire::read_record(in, arrival.record)) return false;
+  if (arrival.record.header.kind != wire::RecordKind::head) return true;
+  Reader payload(arrival.record.payload);
+  const wire::Head& head = arrival.head.emplace(wire::read_head(payload));
+  arrival.record.payload = payload.rest();
+  return payload.ok() && head.frame_bytes >= payload.remaining();
+}
+
 [[gnu::flatten]] void Host::forward(Time now, node::Link& from, std::span<Arrival> group) {
   if (group.empty()) return;
   for (Arrival& arrival : group) arrival.replica = find(arrival.record.header.customer);
-  for (auto& [record, replica, shortcut] : group) {
+  for (auto& [record, head, replica, shortcut] : group) {
     const sandbox::Sandbox* sandbox = replica != nullptr ? replica->sandbox() : nullptr;
-    shortcut =
-        sandbox != nullptr ? sandbox->find_shortcut({record.header.port, record.payload}, express_) : nullptr;
+    const auto missing = head ? std::optional(head->frame_bytes - record.payload.size()) : std::nullopt;
+    shortcut = sandbox != nullptr
+                   ? sandbox->find_shortcut({record.header.port, record.payload}, express_, missing)
+                   : nullptr;
   }
   express_.run();
-  for (const auto& [record, replica, shortcut] : group) {
+  for (const auto& [record, head, replica, shortcut] : group) {
     const Suspect suspect(record.header.customer);
-    if (shortcut == nullptr || !replica->take(now, from, record.header.epoch, *shortcut))
+    const Epoch epoch = record.header.epoch;
+    if (head) {
+      if (replica == nullptr || !replica->on_head(now, from, epoch, *head, shortcut)) ++stale_frames_;
+    } else if (shortcut == nullptr || !replica->take(now, from, epoch, *shortcut)) {
       on_frame(now, from, record, replica);
+    }
   }
 }
 

@@ -41,14 +41,29 @@ bool Replica::on_frame_otherwise(Time now, node::Link& gate, Epoch epoch, const 
     if (!tallied_) host_.tally.add(before, sandbox()->counts());
     return true;
   }
-  if (now - announced_at_ < kAnnounceGap) return false;
+  on_stale_frame(now, gate, epoch);
+  return false;
+}
+
+bool Replica::refuse(Time now, node::Link& gate, Epoch epoch, const wire::Head& head) {
+  if (!tenure_.serves(gate.incarnation(), epoch)) {
+    on_stale_frame(now, gate, epoch);
+    return false;
+  }
+  refused_series_ = head.series;
+  const GateSink sink(host_.fabric, gate, seat_.customer, epoch);
+  Writer(sink.add(wire::RecordKind::refusal, {}, sizeof head.ticket)).u32(raw(head.ticket));
+  return true;
+}
+
+void Replica::on_stale_frame(Time now, const node::Link& gate, Epoch epoch) {
+  if (now - announced_at_ < kAnnounceGap) return;
   announced_at_ = now;
   tenure_.correct(gate.peer(), epoch);
   // A replaced gate has woken, and may have drawn the switches back with the last batch that it let out.
   if (is_running() && gate.incarnation() != tenure_.gate().incarnation) {
     holding_.sandbox()->announce(now, outbox_.output());
   }
-  return false;
 }
 
 void Replica::on_assign(Time now, const proto::Assign& order, std::optional<config::Router> config) {
@@ -91,6 +106,7 @@ void Replica::on_closed(Time now, runtime::StreamId stream) {
 void Replica::take_over(Time now, const ownership::Serve& serve) {
   follower_.finish(now);
   deaf_since_.reset();
+  refused_series_.reset();
   shut_down_ = false;
   outbox_.open(host_.fabric, host_.fabric.watch(tenure_.gate()), seat_.customer, serve.epoch);
 

@@ -31,6 +31,19 @@ class Replica final : public ownership::Copy {
            holding_.sandbox()->take(now, shortcut, outbox_.output().frames);
   }
 
+  // Forwards the frame that is parked at the gate, or else asks for it. False as for on_frame().
+  bool on_head(Time now, node::Link& gate, Epoch epoch, const wire::Head& head,
+               const forwarding::Shortcut* shortcut) {
+    if (shortcut != nullptr && refused_series_ != head.series && tenure_.serves(gate.incarnation(), epoch) &&
+        !tenure_.is_stopped()) [[likely]] {
+      refused_series_.reset();
+      const GateSink to_gate(host_.fabric, gate, seat_.customer, epoch);
+      SpliceSink sink(to_gate, head.ticket, *shortcut);
+      if (holding_.sandbox()->take(now, *shortcut, sink)) return true;
+    }
+    return refuse(now, gate, epoch, head);
+  }
+
   // Whether on_frame() has left something for attend() to do.
   [[nodiscard]] bool is_stirred() const { return is_running() && holding_.sandbox()->has_journal(); }
 
@@ -82,6 +95,8 @@ class Replica final : public ownership::Copy {
   void step_down(Time now) override;
 
   bool on_frame_otherwise(Time now, node::Link& gate, Epoch epoch, const wire::Frame& frame);
+  bool refuse(Time now, node::Link& gate, Epoch epoch, const wire::Head& head);
+  void on_stale_frame(Time now, const node::Link& gate, Epoch epoch);
 
   [[nodiscard]] bool is_following() const { return tenure_.epoch() != Epoch{} && !seat_.is(tenure_.owner()); }
   [[nodiscard]] bool has_own_work(Time now, bool with_allowance) const;
@@ -93,6 +108,7 @@ class Replica final : public ownership::Copy {
   ownership::Seat seat_;
   ownership::Tenure& tenure_;
   Surroundings& host_;
+  std::optional<uint8_t> refused_series_;  // the gate is about to send all these again
   Holding holding_;
   Outbox outbox_;
   Feed feed_;

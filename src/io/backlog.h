@@ -23,6 +23,11 @@ class Backlog {
     bytes_ += frames.bytes();
   }
 
+  void put_before(Backlog earlier) {
+    bytes_ += earlier.bytes_;
+    blocks_.splice(blocks_.begin(), earlier.blocks_);
+  }
+
   Block pop() {
     Block block = std::move(blocks_.front());
     blocks_.pop_front();

@@ -6,6 +6,7 @@
 #include "io/capture.h"
 #include "io/interruptions.h"
 #include "io/merge.h"
+#include "io/parking.h"
 #include "node/fabric.h"
 #include "node/rate_meter.h"
 #include "ownership/gate.h"
@@ -27,6 +28,7 @@ struct Customer {
   Target data;
   Target control;
   Backlog backlog;
+  Parked parked;
   uint64_t packets = 0;
   Time twins_until{};  // an earlier gate may be relaying
   std::unique_ptr<Capture> capture;

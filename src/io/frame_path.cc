@@ -1,5 +1,6 @@
 #include "io/frame_path.h"
 
+#include "ownership/timing.h"
 #include "wire/vxlan.h"
 
 namespace perch::io {
@@ -13,6 +14,8 @@ constexpr size_t kMaxHeldBytesEach = 32 << 20;
 constexpr size_t kModestBytes = 256 << 10;
 constexpr int kBlocksInRound = 32;
 constexpr Duration kLongestHold = 1s;
+constexpr Duration kSweepInterval = 1s;
+static_assert(kSweepInterval > ownership::kExpiry, "no answer that would be let out may find its frame gone");
 constexpr Duration kRelayMayResume = 3s;  // outlasts the quiet after which an old gate stops
 
 // The sandbox enforces its control limit exactly. This one only keeps a flood off the fabric.
@@ -117,15 +120,60 @@ void FramePath::steer(Time now, Customer& customer, Plane plane, const wire::Fra
   const bool must_wait =
       customer.steering == Kind::hold ||
       (plane == Plane::data && (!customer.backlog.empty() || customer.data.link->is_congested()));
-  must_wait ? hold(now, customer, frame) : pass_on(customer, plane, frame);
+  must_wait ? hold(now, customer, frame) : pass_on(now, customer, plane, frame);
 }
 
-void FramePath::pass_on(Customer& customer, Plane plane, const wire::Frame& frame) {
+void FramePath::pass_on(Time now, Customer& customer, Plane plane, const wire::Frame& frame) {
+  if (plane == Plane::data && park(now, customer, frame)) return;
   const Customer::Target& target = plane == Plane::data ? customer.data : customer.control;
   const auto kind = customer.steering == Kind::open ? wire::RecordKind::frame : wire::RecordKind::relayed;
   const MutableBytes room =
       fabric_.add(*target.link, {kind, customer.id, target.epoch, frame.port}, frame.bytes.size());
   std::memcpy(room.data(), frame.bytes.data(), room.size());
+}
+
+// Neither a stand-in nor the next gate is sent heads.
+bool FramePath::park(Time now, Customer& customer, const wire::Frame& frame) {
+  if (!may_park_ || customer.steering != Kind::open || customer.data.link != customer.control.link ||
+      !customer.parked.is_welcome(now))
+    return false;
+  if (!customer.parked.is_in_use()) [[unlikely]]
+    parking_.push_back(&customer);
+  const auto head = customer.parked.park(lot_, frame);
+  if (!head) return false;
+  const Bytes start =
+      frame.bytes.first(head_bytes(frame.bytes, frame.port.vni == customer.attachment.core().vni));
+  Writer out(fabric_.add(*customer.data.link,
+                         {wire::RecordKind::head, customer.id, customer.data.epoch, frame.port},
+                         wire::Head::kBytes + start.size()));
+  wire::write(out, *head);
+  out.bytes(start);
+  return true;
+}
+
+// They go before the frames that came later and are waiting.
+void FramePath::recall(Time now, Customer& customer, wire::Ticket from) {
+  if (customer.parked.find(from) == nullptr) return;  // an earlier refusal has seen to it
+  ++recalls_;
+  Backlog recalled;
+  customer.parked.recall(now, lot_, from, [&](const wire::Frame& frame) {
+    held_bytes_ + recalled.bytes() < kMaxHeldBytes ? recalled.push(now, frame) : drop(Drop::hold_overflow);
+  });
+  if (customer.backlog.empty() && !recalled.empty()) waiting_.push_back(&customer);
+  held_bytes_ += recalled.bytes();
+  customer.backlog.put_before(std::move(recalled));
+}
+
+Time FramePath::sweep(Time now) {
+  if (now >= sweep_at_) {
+    sweep_at_ = now + kSweepInterval;
+    std::erase_if(parking_, [&](Customer* customer) {
+      customer->parked.sweep(lot_);
+      return !customer->parked.is_in_use();
+    });
+    lot_.trim();
+  }
+  return parking_.empty() ? kNever : sweep_at_;
 }
 
 void FramePath::hold(Time now, Customer& customer, const wire::Frame& frame) {
@@ -141,7 +189,7 @@ void FramePath::hold(Time now, Customer& customer, const wire::Frame& frame) {
 Time FramePath::poll(Time now) {
   const Time merge_at = merge(now);
   const Time release_at = release(now);
-  return twins_.end_round() ? now : std::min(merge_at, release_at);
+  return twins_.end_round() ? now : std::min({merge_at, release_at, sweep(now)});
 }
 
 Time FramePath::release(Time now) {
@@ -175,7 +223,7 @@ bool FramePath::release_block(Time now, Customer& customer) {
     // Asked again, as the config may have changed meanwhile.
     const Circuit* circuit = customer.attachment.find_circuit(frame.port.vni);
     const auto plane = circuit != nullptr ? customer.attachment.admit(*circuit, frame) : Drop::wrong_circuit;
-    plane ? pass_on(customer, *plane, frame) : drop(plane.error());
+    plane ? pass_on(now, customer, *plane, frame) : drop(plane.error());
   });
   return true;
 }
@@ -186,28 +234,54 @@ void FramePath::outbound(Time now, Customer& customer, const node::Bundle& bundl
   const wire::RecordHeader& header = record.header;
   const Incarnation sender = bundle.from->incarnation();
   Reader in(record.payload);
-  const bool let_out = header.kind == wire::RecordKind::frame
-                           ? customer.gate.lets_out(sender, header.epoch)
-                           : customer.gate.lets_segment_out(sender, header.epoch, wire::read_provenance(in),
-                                                            header.kind == wire::RecordKind::lone_segment);
+  const bool is_segment =
+      header.kind == wire::RecordKind::segment || header.kind == wire::RecordKind::lone_segment;
+  const bool let_out = is_segment
+                           ? customer.gate.lets_segment_out(sender, header.epoch, wire::read_provenance(in),
+                                                            header.kind == wire::RecordKind::lone_segment)
+                           : customer.gate.lets_out(sender, header.epoch);
   if (!let_out) return drop(Drop::stale_epoch);
-  if (in.empty()) return;
-
-  const auto circuit = customer.attachment.check_outbound({header.port, in.rest()});
-  if (!circuit) return drop(circuit.error());
-  if (customer.capture) [[unlikely]]
-    customer.capture->add(now, Capture::Direction::out, {header.port, in.rest()});
-  if (const Endpoint* to = (*circuit)->find_switch(header.port.via))
-    return transmit(**circuit, *to, in.rest());
-  // Unknown, or a switch that the circuit no longer has.
-  for (const Endpoint to : (*circuit)->switches) transmit(**circuit, to, in.rest());
+  if (header.kind == wire::RecordKind::splice) return splice(now, customer, header.port, in);
+  if (header.kind == wire::RecordKind::head) return drop(Drop::malformed);
+  if (header.kind == wire::RecordKind::refusal) {
+    const wire::Ticket ticket{in.u32()};
+    return in.ok() ? recall(now, customer, ticket) : drop(Drop::malformed);
+  }
+  if (!in.empty()) send_out(now, customer, {header.port, in.rest()});
 }
 
-void FramePath::transmit(const Circuit& circuit, Endpoint to, Bytes frame) {
-  const MutableBytes room = circuit.framing == config::Framing::bundled
-                                ? wire::add_bundled_frame(outside_, to, circuit.vni, frame.size())
-                                : wire::add_plain_frame(outside_, to, circuit.vni, frame.size());
-  std::memcpy(room.data(), frame.data(), frame.size());
+void FramePath::splice(Time now, Customer& customer, wire::Port port, Reader in) {
+  const auto [ticket, from, to] = wire::read_splice(in);
+  if (!in.ok() || from > to) return drop(Drop::malformed);
+  const ParkingLot::Place* place = customer.parked.find(ticket);
+  if (place == nullptr) return drop(Drop::expired);
+  if (to > place->size || in.remaining() + to - from > wire::kMaxPayloadBytes) return drop(Drop::malformed);
+  send_out(now, customer, {port, in.rest()}, place->bytes().first(to).subspan(from));
+  customer.parked.remove(lot_, ticket);
+}
+
+// All that is checked lies in `frame`, and `rest` follows it.
+void FramePath::send_out(Time now, Customer& customer, const wire::Frame& frame, Bytes rest) {
+  const auto circuit = customer.attachment.check_outbound(frame);
+  if (!circuit) return drop(circuit.error());
+  if (customer.capture) [[unlikely]] {
+    Buffer whole = copy_of(frame.bytes);
+    append(whole, rest);
+    customer.capture->add(now, Capture::Direction::out, {frame.port, whole});
+  }
+  if (const Endpoint* to = (*circuit)->find_switch(frame.port.via))
+    return transmit(**circuit, *to, frame.bytes, rest);
+  // Unknown, or a switch that the circuit no longer has.
+  for (const Endpoint to : (*circuit)->switches) transmit(**circuit, to, frame.bytes, rest);
+}
+
+void FramePath::transmit(const Circuit& circuit, Endpoint to, Bytes start, Bytes rest) {
+  const size_t size = start.size() + rest.size();
+  Writer out(circuit.framing == config::Framing::bundled
+                 ? wire::add_bundled_frame(outside_, to, circuit.vni, size)
+                 : wire::add_plain_frame(outside_, to, circuit.vni, size));
+  out.bytes(start);
+  out.bytes(rest);
 }
 
 }  // namespace perch::io

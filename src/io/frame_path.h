@@ -4,7 +4,7 @@
 //
 // A host is sent only what its socket can hold. The rest waits here, in a queue for each customer, and the
 // queues take turns. So a host that stalls loses nothing, and under a flood only the flooder does. Control
-// frames do not wait for data.
+// frames do not wait for data. Of a data frame the host is sent only the head, as a rule; see parking.h.
 
 #include "io/classifier.h"
 #include "io/twins.h"
@@ -17,6 +17,9 @@ class FramePath {
   FramePath(node::Fabric& fabric, size_t bundle_bytes, runtime::Network& network);
 
   Classifier& classifier() { return classifier_; }
+
+  // Only while every host of the site understands heads.
+  void allow_parking(bool allowed) { may_park_ = allowed; }
 
   void inbound(Time now, const Datagram& datagram);
   void relayed(Time now, Customer& customer, const wire::Frame& frame, Ipv4Address by);
@@ -36,12 +39,18 @@ class FramePath {
   void drop(Drop reason) { ++drops_[raw(reason)]; }
   [[nodiscard]] const auto& drops() const { return drops_; }
   [[nodiscard]] uint64_t admitted() const { return admitted_; }
+  [[nodiscard]] uint64_t recalls() const { return recalls_; }
   [[nodiscard]] size_t held_bytes() const { return held_bytes_; }
 
  private:
   void admit(Time now, Customer& customer, const Circuit& circuit, const wire::Frame& frame);
   void steer(Time now, Customer& customer, Plane plane, const wire::Frame& frame);
-  void pass_on(Customer& customer, Plane plane, const wire::Frame& frame);
+  void pass_on(Time now, Customer& customer, Plane plane, const wire::Frame& frame);
+  bool park(Time now, Customer& customer, const wire::Frame& frame);
+  void recall(Time now, Customer& customer, wire::Ticket from);
+  Time sweep(Time now);
+  void splice(Time now, Customer& customer, wire::Port port, Reader in);
+  void send_out(Time now, Customer& customer, const wire::Frame& frame, Bytes rest = {});
   bool is_twin(Time now, const Customer& customer, const wire::Frame& frame,
                std::optional<Ipv4Address> relay);
   void admit_after_move(Time now, Customer& customer, Plane plane, const wire::Frame& frame);
@@ -49,7 +58,7 @@ class FramePath {
   Time release(Time now);
   bool release_block(Time now, Customer& customer);
   void hold(Time now, Customer& customer, const wire::Frame& frame);
-  void transmit(const Circuit& circuit, Endpoint to, Bytes frame);
+  void transmit(const Circuit& circuit, Endpoint to, Bytes start, Bytes rest);
 
   node::Fabric& fabric_;
   wire::Batcher outside_;
@@ -57,6 +66,11 @@ class FramePath {
   Twins twins_;
   std::vector<Customer*> waiting_;  // those with a backlog, in turn
   std::vector<Customer*> merging_;
+  ParkingLot lot_;
+  std::vector<Customer*> parking_;  // those that have had frames there of late
+  Time sweep_at_{};
+  bool may_park_ = false;
+  uint64_t recalls_ = 0;
   size_t held_bytes_ = 0;
   uint64_t admitted_ = 0;
   std::array<uint64_t, kDropNames.size()> drops_{};

@@ -88,22 +88,22 @@ Customer& IoNode::find_or_add(CustomerId id) {
 }
 
 void IoNode::on_bundle(Time now, const node::Bundle& bundle) {
+  wire::Record record;
   for (Reader in(bundle.records); wire::has_entries(in);) {
-    const auto record = wire::read_record(in);
-    if (!record) return path_.drop(Drop::malformed);
-    if (record->header.kind == wire::RecordKind::signal) {
-      on_signal(now, bundle, *record);
+    if (!wire::read_record(in, record)) return path_.drop(Drop::malformed);
+    if (record.header.kind == wire::RecordKind::signal) {
+      on_signal(now, bundle, record);
       continue;
     }
-    const auto found = customers_.find(record->header.customer);
+    const auto found = customers_.find(record.header.customer);
     if (found == customers_.end() || found->second->standing == Standing::dropped) {
       path_.drop(Drop::stale_epoch);
-    } else if (record->header.kind == wire::RecordKind::relayed) {
+    } else if (record.header.kind == wire::RecordKind::relayed) {
       if (bundle.from_host) return fabric().reject(node::Rejection::wrong_role);
-      path_.relayed(now, *found->second, {record->header.port, record->payload},
+      path_.relayed(now, *found->second, {record.header.port, record.payload},
                     bundle.from->peer().endpoint.address);
     } else {
-      path_.outbound(now, *found->second, bundle, *record);
+      path_.outbound(now, *found->second, bundle, record);
       if (found->second->gate.take_stir()) agenda_.wake(found->first);
     }
   }
@@ -124,6 +124,7 @@ void IoNode::on_signal(Time now, const node::Bundle& bundle, const wire::Record&
 }
 
 void IoNode::on_order(Time now, const proto::FromController& order) {
+  path_.allow_parking(format() >= kParkingFormat);
   if (order.has_assign()) assign(now, order.assign());
   if (order.has_release()) release(now, order.release());
   if (order.has_query()) answer(order.query().id(), read_capture(now, order.query()));
@@ -294,6 +295,7 @@ void IoNode::measure(Metrics& metrics) {
   interruptions_.measure(metrics);
   metrics.add_each(node::kPacketsDropped, path_.drops(), "reason", kDropNames);
   metrics.add({"frames_admitted_total", "Frames that came from outside for a customer."}, path_.admitted());
+  metrics.add({"recalls_total", "Times that a host needed parked frames whole."}, path_.recalls());
   metrics.add({"held_bytes", "Of frames that wait for a handover or a busy host."}, path_.held_bytes());
   metrics.add({"gates", "Customers that this I/O node holds."}, held_.size());
 }
@@ -302,6 +304,7 @@ void IoNode::report(Time now, proto::Report& report, bool all) {
   if (all) {
     changed_.insert(held_.begin(), held_.end());
     (*report.mutable_counters())["stand_ins"] = stand_ins_;
+    (*report.mutable_counters())["recalls"] = path_.recalls();
     for (size_t i = 0; i < kDropNames.size(); ++i) {
       (*report.mutable_counters())[fmt::format("dropped_{}", kDropNames[i])] = path_.drops()[i];
     }

@@ -161,9 +161,9 @@ bool Sandbox::take(Time now, const forwarding::Shortcut& shortcut, wire::FrameSi
   return state_->forwarder.take(state_->clock(now), shortcut, out);
 }
 
-const forwarding::Shortcut* Sandbox::find_shortcut(const wire::Frame& frame,
-                                                   forwarding::Express& express) const {
-  return express.add(state_->forwarder, frame);
+const forwarding::Shortcut* Sandbox::find_shortcut(const wire::Frame& frame, forwarding::Express& express,
+                                                   std::optional<size_t> missing) const {
+  return express.add(state_->forwarder, frame, missing);
 }
 
 std::unique_ptr<CopySender> Sandbox::start_copy() { return std::make_unique<CopySender>(*this); }

@@ -111,7 +111,8 @@ class Sandbox {
 
   // The short way to forward, in place of on_frame() or stand_in(); see forwarding/express.h. Those must
   // follow if there is no shortcut or it cannot be taken.
-  const forwarding::Shortcut* find_shortcut(const wire::Frame& frame, forwarding::Express& express) const;
+  const forwarding::Shortcut* find_shortcut(const wire::Frame& frame, forwarding::Express& express,
+                                            std::optional<size_t> missing = {}) const;
   [[nodiscard]] bool take(Time now, const forwarding::Shortcut& shortcut, wire::FrameSink& out);
 
   // Any number may be under way. Each must be destroyed before the sandbox.

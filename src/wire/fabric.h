@@ -14,8 +14,8 @@
 
 namespace perch::wire {
 
-// The format in which bundles last changed, whatever the site is at: a process must be able to say that its
-// predecessor is gone before it has heard from any leader.
+// The format in which a bundle's header last changed, whatever the site is at: a process must be able to say
+// that its predecessor is gone before it has heard from any leader.
 inline constexpr uint8_t kFabricVersion = 1;
 
 enum class BundleKind : uint8_t {
@@ -48,6 +48,10 @@ enum class RecordKind : uint8_t {
   lone_segment,  // the same, from an owner that has not waited for its shadow
   relayed,       // a frame that reached a gate after it had left
   signal,        // see ownership/signals.h
+  // From kParkingFormat on; see wire/head.h.
+  head,
+  splice,
+  refusal,  // host to gate: the Ticket of a frame that it needs whole
 };
 
 struct RecordHeader {
@@ -119,7 +123,7 @@ inline bool read_record(Reader& in, Record& record) {
   record.header.customer = CustomerId{fields.u32()};
   record.header.epoch = Epoch{fields.u32()};
   record.payload = in.take(size);
-  return in.ok() && size <= kMaxPayloadBytes && record.header.kind <= RecordKind::signal;
+  return in.ok() && size <= kMaxPayloadBytes && record.header.kind <= RecordKind::refusal;
 }
 
 inline std::optional<Record> read_record(Reader& in) {

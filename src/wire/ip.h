@@ -49,8 +49,9 @@ struct IpHeader {
 };
 
 struct IpPacket : IpHeader {
-  Bytes bytes;    // header and payload, without the link's padding
-  Bytes payload;  // behind IPv4's options, or IPv6's fixed header
+  Bytes bytes;         // header and payload, without the link's padding
+  Bytes payload;       // behind IPv4's options, or IPv6's fixed header
+  size_t missing = 0;  // bytes of it that are not here
 };
 
 // In place, as copying an address that was just written is slow.
@@ -60,16 +61,17 @@ inline void read_ipv6_address(Reader& in, IpAddress& address) {
   store_be(&address.octets[8], in.u64());
 }
 
-// Checks the lengths and the header checksum (RFC 1812, 5.2.2).
-inline std::optional<IpPacket> parse_ipv4(Bytes bytes) {
+// Checks the lengths and the header checksum (RFC 1812, 5.2.2). `bytes` may be only the start of what came,
+// with `missing` more behind them.
+inline std::optional<IpPacket> parse_ipv4(Bytes bytes, size_t missing = 0) {
   std::optional<IpPacket> packet;
   if (bytes.size() < kIpv4HeaderBytes || bytes[0] >> 4 != 4) return packet;
   Reader in(bytes);
   const size_t header_size = (in.u8() & 0xfu) * 4;
   const uint8_t traffic_class = in.u8();
   const size_t size = in.u16();
-  if (header_size < kIpv4HeaderBytes || size < header_size || size > bytes.size()) return packet;
-  if (checksum(bytes.first(header_size)) != 0) return packet;
+  if (header_size < kIpv4HeaderBytes || size < header_size || size > bytes.size() + missing) return packet;
+  if (header_size > bytes.size() || checksum(bytes.first(header_size)) != 0) return packet;
   packet.emplace();
   packet->traffic_class = traffic_class;
   packet->identification = in.u16();
@@ -79,18 +81,19 @@ inline std::optional<IpPacket> parse_ipv4(Bytes bytes) {
   in.skip(2);
   packet->source.set({in.u32()});
   packet->destination.set({in.u32()});
-  packet->bytes = bytes.first(size);
+  packet->bytes = bytes.first(std::min(size, bytes.size()));
+  packet->missing = size - packet->bytes.size();
   packet->payload = packet->bytes.subspan(header_size);
   return packet;
 }
 
-inline std::optional<IpPacket> parse_ipv6(Bytes bytes) {
+inline std::optional<IpPacket> parse_ipv6(Bytes bytes, size_t missing = 0) {
   std::optional<IpPacket> packet;
   if (bytes.size() < kIpv6HeaderBytes || bytes[0] >> 4 != 6) return packet;
   Reader in(bytes);
   const uint32_t first_word = in.u32();
   const size_t size = kIpv6HeaderBytes + in.u16();
-  if (size > bytes.size()) return packet;
+  if (size > bytes.size() + missing) return packet;
   packet.emplace();
   packet->traffic_class = static_cast<uint8_t>(first_word >> 20);
   packet->flow_label = first_word & 0xfffff;
@@ -98,14 +101,15 @@ inline std::optional<IpPacket> parse_ipv6(Bytes bytes) {
   packet->ttl = in.u8();
   read_ipv6_address(in, packet->source);
   read_ipv6_address(in, packet->destination);
-  packet->bytes = bytes.first(size);
+  packet->bytes = bytes.first(std::min(size, bytes.size()));
+  packet->missing = size - packet->bytes.size();
   packet->payload = packet->bytes.subspan(kIpv6HeaderBytes);
   return packet;
 }
 
 // Either version. Behind an Ethernet header, check that family() agrees with the EtherType.
-inline std::optional<IpPacket> parse_ip(Bytes bytes) {
-  return !bytes.empty() && bytes[0] >> 4 == 6 ? parse_ipv6(bytes) : parse_ipv4(bytes);
+inline std::optional<IpPacket> parse_ip(Bytes bytes, size_t missing = 0) {
+  return !bytes.empty() && bytes[0] >> 4 == 6 ? parse_ipv6(bytes, missing) : parse_ipv4(bytes, missing);
 }
 
 // The header alone, of ip_header_bytes(), with its checksum.

@@ -13,16 +13,18 @@ struct UdpDatagram {
   uint16_t destination_port = 0;
   uint16_t checksum = 0;
   Bytes payload;
+  size_t missing = 0;  // as in IpPacket
 };
 
 // Checks the length but not the checksum.
-inline std::optional<UdpDatagram> parse_udp(Bytes bytes) {
+inline std::optional<UdpDatagram> parse_udp(Bytes bytes, size_t missing = 0) {
   Reader in(bytes);
   UdpDatagram udp{in.u16(), in.u16()};
   const size_t size = in.u16();
   udp.checksum = in.u16();
-  if (size < kUdpHeaderBytes || size > bytes.size()) return std::nullopt;
-  udp.payload = bytes.first(size).subspan(kUdpHeaderBytes);
+  if (!in.ok() || size < kUdpHeaderBytes || size > bytes.size() + missing) return std::nullopt;
+  udp.payload = bytes.first(std::min(size, bytes.size())).subspan(kUdpHeaderBytes);
+  udp.missing = size - kUdpHeaderBytes - udp.payload.size();
   return udp;
 }
 

@@ -96,12 +96,16 @@ std::vector<Sent> Edge::send(const Sent& frame) {
   return settle();
 }
 
-// A shortcut must do just what the passage would, or nothing.
-void Edge::check_shortcut(const Sent& frame) {
+// A shortcut must do just what the passage would, or nothing. So must one that is found from the first
+// `shown` bytes alone, once the rest is put behind what it sends.
+bool Edge::check_shortcut(const Sent& frame, std::optional<size_t> shown) {
+  const Buffer head =
+      copy_of(Bytes(frame.bytes).first(std::min(frame.bytes.size(), shown.value_or(SIZE_MAX))));
   forwarding::Express express;
-  const forwarding::Shortcut* shortcut = express.add(twin_, frame.frame());
+  const forwarding::Shortcut* shortcut = express.add(
+      twin_, {frame.port, head}, shown ? std::optional(frame.bytes.size() - head.size()) : std::nullopt);
   express.run();
-  if (shortcut == nullptr) return;
+  if (shortcut == nullptr) return false;
   const auto outcome = [&](auto way) {
     PERCH_CHECK(twin_.set_meters(forwarder.meters()));
     Capture out;
@@ -109,17 +113,23 @@ void Edge::check_shortcut(const Sent& frame) {
     return std::pair(out.take(), save(twin_.meters()));
   };
   bool taken = false;
-  const auto by_shortcut = outcome([&](Capture& out) { taken = twin_.take(now, *shortcut, out); });
+  auto by_shortcut = outcome([&](Capture& out) { taken = twin_.take(now, *shortcut, out); });
+  if (taken && shown) {
+    append(by_shortcut.first.at(0).bytes, Bytes(frame.bytes)
+                                              .subspan(shortcut->packet_at, shortcut->packet_bytes)
+                                              .subspan(forwarding::Shortcut::kRewrittenBytes));
+  }
   const auto expected = outcome([&](Capture& out) {
     if (taken) std::ignore = twin_.on_frame(now, frame.frame(), out);
   });
-  EXPECT_TRUE(by_shortcut == expected) << testing::PrintToString(frame.bytes);
-  shortcuts_taken += taken ? 1 : 0;
+  EXPECT_TRUE(by_shortcut == expected) << shown.value_or(0) << " of " << testing::PrintToString(frame.bytes);
+  return taken;
 }
 
 void Edge::receive(const Sent& frame) {
   using Kind = forwarding::Referral::Kind;
-  check_shortcut(frame);
+  shortcuts_taken += check_shortcut(frame, std::nullopt) ? 1 : 0;
+  heads_taken += check_shortcut(frame, cuts_.below(120)) ? 1 : 0;
   const forwarding::Referral referral = forwarder.on_frame(now, frame.frame(), out_);
   if (referral.kind == Kind::control) links.on_frame(now, frame.frame(), out_, *this);
   if (referral.kind == Kind::resolve) links.resolve(now, referral.circuit, referral.address);

@@ -71,6 +71,7 @@ TEST(Express, AgreesWithThePassageOnDamagedAndFilteredPackets) {
     for (size_t i = 0; i < kFrames && !HasFailure(); ++i, edge.run_for(500us))
       edge.send(damaged(frames[random.below(frames.size())], random));
     EXPECT_GT(edge.shortcuts_taken, kFrames / 10);
+    EXPECT_GT(edge.heads_taken, kFrames / 25);
     EXPECT_LT(edge.shortcuts_taken, kFrames * 9 / 10);
   }
 }

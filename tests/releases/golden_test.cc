@@ -13,6 +13,7 @@
 #include "sandbox/journal.h"
 #include "sandbox/seal.h"
 #include "wire/fabric.h"
+#include "wire/head.h"
 
 namespace perch::test {
 namespace {
@@ -75,7 +76,18 @@ Buffer one_of_each(const std::variant<Ts...>& /*kinds*/) {
   return save(std::array{std::variant<Ts...>(Ts{})...});
 }
 
-Buffer make_bundle() {
+Buffer parking_records() {
+  Buffer records(3 * wire::RecordHeader::kBytes + wire::Head::kBytes + wire::Splice::kBytes);
+  Writer out(records);
+  Writer head(wire::write(out, {wire::RecordKind::head}, wire::Head::kBytes));
+  wire::write(head, wire::Head{wire::Ticket{14}, 15, 16});
+  Writer splice(wire::write(out, {wire::RecordKind::splice}, wire::Splice::kBytes));
+  wire::write(splice, wire::Splice{wire::Ticket{17}, 18, 19});
+  wire::write(out, {wire::RecordKind::refusal}, 0);
+  return records;
+}
+
+Buffer make_bundle(Format format) {
   const Buffer signals = one_of_each(ownership::Signal{});
   Buffer bundle(wire::FabricHeader::kBytes + 2 * wire::RecordHeader::kBytes + wire::Provenance::kBytes +
                 signals.size());
@@ -85,6 +97,7 @@ Buffer make_bundle() {
                              wire::Provenance::kBytes));
   wire::write(segment, wire::Provenance{{Epoch{11}, 12}, Revision{13}});
   std::ranges::copy(signals, wire::write(out, {wire::RecordKind::signal}, signals.size()).begin());
+  if (format >= kParkingFormat) append(bundle, parking_records());
   return bundle;
 }
 
@@ -126,7 +139,7 @@ TEST_P(Golden, ABatchWithEveryInputIsWrittenAndRead) {
 }
 
 TEST_P(Golden, BundlesAndMessagesBetweenHostsAreWritten) {
-  expect_as_filed("bundle", make_bundle());
+  expect_as_filed("bundle", make_bundle(format));
   expect_as_filed("messages", one_of_each(host::Message{}.body));
 }
 

@@ -128,7 +128,9 @@ def test_nobody_else_can_say_that_the_owner_is_gone(target):
 
 def test_a_replayed_bundle_delivers_nothing_twice(target):
     owner, wire = Owner(target, target.victim), Tap(target.world)
-    target.victim.west.udp("ipv4").sendto(POISON, (target.victim.east.address["ipv4"], 9))
+    sender = target.victim.west.udp("ipv4")
+    sender.setsockopt(socket.IPPROTO_IP, socket.IP_OPTIONS, bytes([1, 1, 1, 1]))  # so that it travels whole
+    sender.sendto(POISON, (target.victim.east.address["ipv4"], 9))
     bundle = eventually(lambda: next((b for b in wire.bundles(owner.address, owner.gate_address) if POISON in b), False))
     time.sleep(0.2)
     with target.victim_never_sees(POISON), target.dropped(owner.gate, "replayed"):

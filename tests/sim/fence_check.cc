@@ -1,7 +1,7 @@
 #include "fence_check.h"
 
+#include "io/parking.h"
 #include "ownership/term.h"
-#include "wire/fabric.h"
 #include "wire/vxlan.h"
 
 namespace perch::sim {
@@ -12,12 +12,34 @@ size_t digest(Bytes frame) { return std::hash<std::string_view>{}(text_of(frame)
 }  // namespace
 
 void FenceCheck::observe(const Machine& gate, runtime::Socket socket, bool sent, const Datagram& datagram) {
-  if (socket == runtime::Socket::fabric && !sent) on_bundle(gate, datagram.bytes);
+  if (socket == runtime::Socket::fabric) sent ? note_heads(datagram.bytes) : on_bundle(gate, datagram.bytes);
   if (socket == runtime::Socket::outside && sent) {
     if (!wire::for_each_frame(datagram.bytes, [&](Vni, Bytes frame) { on_let_out(gate, frame); })) {
       complain_(fmt::format("{} sent a malformed datagram", gate.name()));
     }
   }
+}
+
+void FenceCheck::note_heads(Bytes bundle) {
+  Reader in(bundle);
+  const auto header = wire::read_fabric_header(in);
+  while (header && header->has_records() && wire::has_entries(in)) {
+    const wire::Record record = wire::read_record(in).value();
+    if (record.header.kind != wire::RecordKind::head) continue;
+    Reader payload(record.payload);
+    const wire::Ticket ticket = wire::read_head(payload).ticket;
+    heads_[{header->from, record.header.customer, ticket}] = copy_of(payload.rest());
+  }
+}
+
+// As much of the frame as the host has seen: all its headers.
+Buffer FenceCheck::spliced(Incarnation gate, const wire::Record& record) {
+  Reader in(record.payload);
+  const wire::Splice splice = wire::read_splice(in);
+  const Bytes head = heads_[{gate, record.header.customer, splice.ticket}];
+  Buffer frame = copy_of(in.rest());
+  append(frame, head.subspan(std::min<size_t>(splice.from, head.size())));
+  return frame;
 }
 
 void FenceCheck::on_bundle(const Machine& gate, Bytes bundle) {
@@ -27,17 +49,25 @@ void FenceCheck::on_bundle(const Machine& gate, Bytes bundle) {
   while (header && header->has_records() && wire::has_entries(in)) {
     const wire::Record record = wire::read_record(in).value();
     const wire::RecordKind kind = record.header.kind;
-    if (kind == wire::RecordKind::signal || kind == wire::RecordKind::relayed) continue;
+    if (kind == wire::RecordKind::signal || kind == wire::RecordKind::relayed ||
+        kind == wire::RecordKind::refusal)
+      continue;
     if (std::exchange(round.at, gate.now()) != gate.now()) round.origins.clear();
-    const bool is_segment = kind != wire::RecordKind::frame;
-    round.origins[digest(record.payload.subspan(is_segment ? wire::Provenance::kBytes : 0))].push_back(
-        {record.header.customer, record.header.epoch, header->from, is_segment});
+    const bool is_splice = kind == wire::RecordKind::splice;
+    const bool is_segment = kind != wire::RecordKind::frame && !is_splice;
+    round
+        .origins[is_splice ? digest(spliced(header->to, record))
+                           : digest(record.payload.subspan(is_segment ? wire::Provenance::kBytes : 0))]
+        .push_back({record.header.customer, record.header.epoch, header->from, is_segment});
   }
 }
 
 void FenceCheck::on_let_out(const Machine& gate, Bytes frame) {
   const auto& origins = rounds_[gate.address()].origins;
-  const auto found = origins.find(digest(frame));
+  auto found = origins.find(digest(frame));
+  for (const bool tunnelled : {true, false}) {
+    if (found == origins.end()) found = origins.find(digest(frame.first(io::head_bytes(frame, tunnelled))));
+  }
   if (found == origins.end())
     return complain_(fmt::format("{} let out a frame that no host had sent", gate.name()));
 

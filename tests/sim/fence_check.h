@@ -7,6 +7,8 @@
 
 #include "base/ids.h"
 #include "machine.h"
+#include "wire/fabric.h"
+#include "wire/head.h"
 
 namespace perch::sim {
 
@@ -34,6 +36,8 @@ class FenceCheck {
     std::map<Epoch, Incarnation> senders;
   };
 
+  void note_heads(Bytes bundle);
+  Buffer spliced(Incarnation gate, const wire::Record& record);
   void on_bundle(const Machine& gate, Bytes bundle);
   void on_let_out(const Machine& gate, Bytes frame);
   void check(const Machine& gate, const Origin& origin);
@@ -47,6 +51,7 @@ class FenceCheck {
   Complain complain_;
   uint64_t terms_ = 0;
   std::map<Ipv4Address, Round> rounds_;
+  absl::flat_hash_map<std::tuple<Incarnation, CustomerId, wire::Ticket>, Buffer> heads_;  // by gate
   std::map<CustomerId, History> histories_;
 };
 

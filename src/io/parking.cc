@@ -1,0 +1,86 @@
+#include "io/parking.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include "wire/ethernet.h"
+#include "wire/mpls.h"
+
+namespace perch::io {
+namespace {
+
+constexpr size_t kMostBlocks = 2048;  // 64 MB
+constexpr size_t kSpareBlocks = 32;
+constexpr size_t kLeastPlaces = 8;
+constexpr size_t kMostPlaces = 16 << 10;  // bounds the work of a recall
+
+constexpr Duration kWholeAfterRecall = 20ms;
+constexpr uint8_t kMostDoublings = 7;
+constexpr Duration kRecursWithin = 50ms;  // of parking again; rarer recalls cost less than whole frames
+
+}  // namespace
+
+bool ParkingLot::open_block() {
+  if (open_ != nullptr && open_->frames == 0) free_.push_back(open_);
+  open_ = nullptr;
+  if (free_.empty()) {
+    if (blocks_.size() == kMostBlocks) return false;
+    free_.push_back(blocks_.emplace_back(std::make_unique_for_overwrite<Block>()).get());
+  }
+  open_ = free_.back();
+  open_->used = 0;
+  free_.pop_back();
+  return true;
+}
+
+void ParkingLot::trim() {
+  if (free_.size() <= kSpareBlocks) return;
+  const auto kept = free_.begin() + static_cast<ptrdiff_t>((free_.size() - kSpareBlocks + 1) / 2);
+  const absl::flat_hash_set<const Block*> coldest(free_.begin(), kept);
+  free_.erase(free_.begin(), kept);
+  std::erase_if(blocks_, [&](const auto& block) { return coldest.contains(block.get()); });
+}
+
+bool Parked::make_room(ParkingLot& lot) {
+  if (places_.size() < kMostPlaces) {
+    resize(std::max(kLeastPlaces, 2 * places_.size()));
+    return true;
+  }
+  // If later frames have left, the oldest will not be asked for any more.
+  const uint32_t latest = latest_left_;
+  if (latest - first_ >= next_ - first_) return false;
+  remove(lot, wire::Ticket{first_});
+  latest_left_ = latest;
+  return true;
+}
+
+void Parked::resize(size_t places) {
+  std::vector<ParkingLot::Place> ring(places);
+  for (uint32_t at = first_; at != next_; ++at) ring[at & (places - 1)] = place(at);
+  places_ = std::move(ring);
+}
+
+void Parked::begin_series(Time now) {
+  ++series_;
+  const bool recurs = whole_until_ != Time{} && now < whole_until_ + kRecursWithin;
+  recurrences_ = recurs ? std::min<uint8_t>(recurrences_ + 1, kMostDoublings) : 0;
+  whole_until_ = now + kWholeAfterRecall * (1 << recurrences_);
+}
+
+void Parked::sweep(ParkingLot& lot) {
+  while (first_ != next_ && static_cast<int32_t>(swept_ - first_) > 0) remove(lot, wire::Ticket{first_});
+  if (std::exchange(swept_, next_) == next_) {
+    resize(0);
+  } else if (places_.size() > kLeastPlaces && next_ - first_ < places_.size() / 4) {
+    resize(places_.size() / 2);
+  }
+}
+
+size_t head_bytes(Bytes frame, bool from_core) {
+  constexpr size_t kPortBytes = 4;
+  const size_t packet_at = wire::kEthernetHeaderBytes + (from_core ? wire::kMplsInUdpBytes : 0);
+  if (frame.size() <= packet_at) return frame.size();
+  const Family family = frame[packet_at] >> 4 == 6 ? Family::ipv6 : Family::ipv4;
+  return std::min(frame.size(), packet_at + wire::ip_header_bytes(family) + kPortBytes);
+}
+
+}  // namespace perch::io

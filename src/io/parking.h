@@ -1,0 +1,143 @@
+#pragma once
+
+// A host needs only a packet's headers to forward it, and the packet then leaves by the gate that it came
+// through. So the gate keeps the frame and sends the host its *head*. The host answers with a *splice*: new
+// headers, to be put in front of the rest.
+//
+// For some packets the host does need it all: to quote, answer, fragment or keep them. It then *refuses* the
+// head, and with it every later one of that series. The gate *recalls* the customer's frames from that one
+// on, and sends them again whole, so they keep their order. For a while it then parks none of that
+// customer's, and for longer each time that this recurs.
+//
+// Tickets are counted by customer, so no answer can name another customer's frame. With no room left, frames
+// travel whole.
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "base/prefetch.h"
+#include "base/time.h"
+#include "wire/frame.h"
+#include "wire/head.h"
+
+namespace perch::io {
+
+// The memory of all parked frames. A block is filled once and used again when its last frame has left, the
+// latest first, as that is still in the cache.
+class ParkingLot {
+ public:
+  struct Block {
+    uint32_t frames = 0;
+    uint32_t used = 0;
+    std::array<uint8_t, (32 << 10) - 8> bytes;
+  };
+
+  struct Place {
+    Block* block = nullptr;  // null once the frame has left
+    uint16_t offset = 0;
+    uint16_t size = 0;
+    wire::Port port;
+
+    [[nodiscard]] Bytes bytes() const { return Bytes(block->bytes).subspan(offset, size); }
+  };
+
+  ParkingLot() = default;
+  ParkingLot(const ParkingLot&) = delete;
+
+  // False if there is no room.
+  bool put(const wire::Frame& frame, Place& place) {
+    const size_t size = frame.bytes.size();
+    if ((open_ == nullptr || open_->used + size > open_->bytes.size()) && !open_block()) [[unlikely]]
+      return false;
+    place.block = open_;
+    place.offset = static_cast<uint16_t>(open_->used);
+    place.size = static_cast<uint16_t>(size);
+    place.port = frame.port;
+    std::memcpy(&open_->bytes[open_->used], frame.bytes.data(), size);
+    open_->used += size;
+    ++open_->frames;
+    return true;
+  }
+
+  // The bytes stay until the next put().
+  void vacate(Place& place) {
+    Block* block = std::exchange(place.block, nullptr);
+    if (--block->frames == 0 && block != open_) [[unlikely]]
+      free_.push_back(block);
+  }
+
+  // Gives back what a burst took.
+  void trim();
+  [[nodiscard]] size_t bytes() const { return blocks_.size() * sizeof(Block); }
+
+ private:
+  bool open_block();
+
+  Block* open_ = nullptr;
+  std::vector<Block*> free_;
+  std::vector<std::unique_ptr<Block>> blocks_;
+};
+
+// One customer's parked frames.
+class Parked {
+ public:
+  [[nodiscard]] bool is_welcome(Time now) const { return now >= whole_until_; }
+  [[nodiscard]] bool is_in_use() const { return !places_.empty(); }
+
+  // Nothing if there is no room.
+  std::optional<wire::Head> park(ParkingLot& lot, const wire::Frame& frame) {
+    if (next_ - first_ == places_.size() && !make_room(lot)) [[unlikely]]
+      return std::nullopt;
+    if (!lot.put(frame, place(next_))) return std::nullopt;
+    return wire::Head{wire::Ticket{next_++}, series_, static_cast<uint16_t>(frame.bytes.size())};
+  }
+
+  // Null if it has left.
+  [[nodiscard]] const ParkingLot::Place* find(wire::Ticket ticket) const {
+    if (raw(ticket) - first_ >= next_ - first_) return nullptr;
+    const ParkingLot::Place& found = places_[raw(ticket) & (places_.size() - 1)];
+    return found.block == nullptr ? nullptr : &found;
+  }
+
+  // Of a frame that find() finds.
+  void remove(ParkingLot& lot, wire::Ticket ticket) {
+    lot.vacate(place(raw(ticket)));
+    latest_left_ = raw(ticket);
+    while (first_ != next_ && place(first_).block == nullptr) ++first_;
+  }
+
+  // Gives `visit` that frame and all later ones, in order, and begins a new series.
+  void recall(Time now, ParkingLot& lot, wire::Ticket from, auto visit) {
+    for (uint32_t at = raw(from); at != next_; ++at) {
+      if (const ParkingLot::Place* found = find(wire::Ticket{at})) {
+        visit(wire::Frame{found->port, found->bytes()});
+        remove(lot, wire::Ticket{at});
+      }
+    }
+    begin_series(now);
+  }
+
+  // Gives up on the frames that were here at the last call already: their heads or the answers were lost.
+  void sweep(ParkingLot& lot);
+
+ private:
+  ParkingLot::Place& place(uint32_t ticket) { return places_[ticket & (places_.size() - 1)]; }
+  bool make_room(ParkingLot& lot);
+  void resize(size_t places);
+  void begin_series(Time now);
+
+  std::vector<ParkingLot::Place> places_;  // a ring, by ticket; its size is a power of two
+  Time whole_until_{};
+  uint32_t first_ = 0;  // tickets wrap round
+  uint32_t next_ = 0;
+  uint32_t latest_left_ = 0;
+  uint32_t swept_ = 0;  // next_ at the last sweep
+  uint8_t series_ = 0;
+  uint8_t recurrences_ = 0;
+};
+
+// How much of a frame its host is sent: through the ports, if the packet is what most are.
+size_t head_bytes(Bytes frame, bool from_core);
+
+}  // namespace perch::io

@@ -1,0 +1,49 @@
+#pragma once
+
+// The records by which a host forwards a frame that stays at its gate. io/parking.h says how that works.
+
+#include "base/ids.h"
+#include "base/reader.h"
+#include "base/writer.h"
+
+namespace perch::wire {
+
+// Counts one customer's parked frames at one gate.
+enum class Ticket : uint32_t {};
+
+// Gate to host. The first bytes of the frame follow.
+struct Head {
+  static constexpr size_t kBytes = 7;
+
+  Ticket ticket{};
+  uint8_t series = 0;  // changes at each recall
+  uint16_t frame_bytes = 0;
+};
+
+// Host to gate: send the bytes that follow, and then those of the parked frame in [from, to).
+struct Splice {
+  static constexpr size_t kBytes = 7;
+
+  Ticket ticket{};
+  uint8_t from = 0;
+  uint16_t to = 0;
+};
+
+inline void write(Writer& out, const Head& head) {
+  Writer fields(out.extend(Head::kBytes));
+  fields.u32(raw(head.ticket));
+  fields.u8(head.series);
+  fields.u16(head.frame_bytes);
+}
+
+inline void write(Writer& out, const Splice& splice) {
+  Writer fields(out.extend(Splice::kBytes));
+  fields.u32(raw(splice.ticket));
+  fields.u8(splice.from);
+  fields.u16(splice.to);
+}
+
+inline Head read_head(Reader& in) { return {Ticket{in.u32()}, in.u8(), in.u16()}; }
+inline Splice read_splice(Reader& in) { return {Ticket{in.u32()}, in.u8(), in.u16()}; }
+
+}  // namespace perch::wire

@@ -1,0 +1,129 @@
+#include "base/archive.h"
+#include "ownership/signals.h"
+#include "site_fixture.h"
+#include "wire/fabric.h"
+#include "wire/icmp.h"
+#include "wire/ip_frame.h"
+#include "wire/vxlan.h"
+
+namespace perch::sim {
+namespace {
+
+using wire::RecordKind;
+
+constexpr size_t kPacketBytes = 128;
+constexpr size_t kCustomers = 3;
+
+// Among the lab's packets there is now and then one whose TTL runs out, which its host must see whole. The
+// way to a gate is slow, so that many frames are parked behind it by then.
+class Parking : public SiteTest {
+ protected:
+  Parking() : SiteTest(20'000) {
+    for (Machine* machine : site.all()) {
+      for (const Machine* gate : site.io_nodes())
+        underlay.set_delay(machine->address(), gate->address(), 2ms);
+      machine->set_tap(std::bind_front(&Parking::observe, this));
+    }
+  }
+
+  void send_expiring_packets() {
+    for (const auto& [mac, packet] : expiring_) underlay.send(packet.from, {packet.to, packet.datagram});
+  }
+
+  // The gate sends its marker when it gets `cue`.
+  void move_during_a_recall(const char* seat, const std::string& to, const ownership::Signal& cue) {
+    timeline.run_for(100ms);
+    expire_at_signal = cue.index();
+    call("POST", customer + "/move", {{"to", to}});
+    ASSERT_TRUE(becomes(customer, seat, to));
+    timeline.run_for(100ms);
+    EXPECT_GT(refusals_in_handover, 0u);
+    EXPECT_EQ(expect_that_nobody_noticed().packets_reordered, 0u);
+  }
+
+  std::map<RecordKind, size_t> records;
+  std::vector<size_t> quoted_bytes;
+  size_t expire_at_signal = std::variant_npos;
+  size_t refusals_in_handover = 0;
+
+ private:
+  struct Expiring {
+    Endpoint from;
+    Endpoint to;
+    Buffer datagram;
+  };
+
+  void observe(const Machine& machine, runtime::Socket socket, bool sent, const Datagram& datagram) {
+    if (socket == runtime::Socket::fabric) return on_bundle(sent, datagram.bytes);
+    std::ignore = wire::for_each_frame(datagram.bytes, [&](Vni vni, Bytes frame) {
+      const wire::EthernetFrame ethernet = wire::parse_ethernet(frame).value();
+      const auto packet = wire::parse_ip(ethernet);
+      if (!packet || packet->family() != Family::ipv4) return;
+      if (sent && packet->protocol == wire::Protocol::icmp)
+        quoted_bytes.push_back(wire::parse_icmp(*packet)->body.size());
+      if (!sent && packet->protocol == wire::Protocol::udp && packet->bytes.size() == kPacketBytes)
+        expiring_[ethernet.destination] = {
+            datagram.peer, {machine.address(), kOutsidePort}, expiring_copy(vni, frame)};
+    });
+  }
+
+  void on_bundle(bool sent, Bytes bundle) {
+    Reader in(bundle);
+    if (!wire::read_fabric_header(in).value().has_records()) return;
+    while (wire::has_entries(in)) {
+      const wire::Record record = wire::read_record(in).value();
+      records[record.header.kind] += sent ? 1 : 0;
+      if (record.header.kind == RecordKind::signal)
+        on_signal(sent, record.header.customer, load<ownership::Signal>(record.payload).value());
+      if (!sent && record.header.kind == RecordKind::refusal && record.header.customer == handing_over_)
+        ++refusals_in_handover;
+    }
+  }
+
+  void on_signal(bool sent, CustomerId id, const ownership::Signal& signal) {
+    using namespace ownership;
+    if (sent && signal.index() == expire_at_signal) send_expiring_packets();
+    if (sent && std::holds_alternative<Marker>(signal)) handing_over_ = id;
+    if (!sent && std::holds_alternative<Stopped>(signal)) handing_over_ = {};
+  }
+
+  static Buffer expiring_copy(Vni vni, Bytes frame) {
+    Buffer copy(wire::kVxlanHeaderBytes + frame.size());
+    Writer out(copy);
+    wire::write_vxlan(out, vni);
+    out.bytes(frame);
+    wire::set_ttl(MutableBytes(copy).last(kPacketBytes), 1);
+    return copy;
+  }
+
+  std::map<MacAddress, Expiring> expiring_;  // one for each customer
+  CustomerId handing_over_{};
+};
+
+TEST_F(Parking, RecalledFramesKeepTheirOrderAndTheirHostSeesThemWhole) {
+  constexpr size_t kTimes = 3;
+  start_customers();
+  for (size_t i = 0; i < kTimes; ++i) {
+    timeline.run_for(200ms);
+    send_expiring_packets();
+  }
+  timeline.run_for(200ms);
+  EXPECT_EQ(quoted_bytes, std::vector<size_t>(kTimes * kCustomers, kPacketBytes));
+  EXPECT_GT(records[RecordKind::refusal], 2 * kTimes * kCustomers);
+  EXPECT_GT(records[RecordKind::splice], records[RecordKind::frame] / 2);
+  EXPECT_EQ(expect_that_nobody_noticed().packets_reordered, 0u);
+}
+
+TEST_F(Parking, ARecallWhileTheOwnerChangesLosesNothing) {
+  start_customers();
+  move_during_a_recall("/owner", call("GET", customer)["shadow"], ownership::Ready{});
+}
+
+TEST_F(Parking, ARecallWhileTheGateChangesLosesNothing) {
+  start_customers();
+  move_during_a_recall("/gate", call("GET", customer)["gate"] == "io-0" ? "io-1" : "io-0",
+                       ownership::Yield{});
+}
+
+}  // namespace
+}  // namespace perch::sim
