@@ -31,7 +31,15 @@ void Balance::tick() {
   review_at_ = cell_.now() + kReviewInterval;
   withdraw_requests();
   review(Seat::gate);
-  review(Seat::owner);
+  if (!hosts_are_copying()) review(Seat::owner);
+}
+
+// A drain or a lost shadow needs the targets' time more, and changes the loads anyway.
+bool Balance::hosts_are_copying() const {
+  return std::ranges::any_of(cell_.moving, [this](CustomerId id) {
+    const Customer& customer = cell_.customers.at(id);
+    return customer.relieves.empty() && (customer.move(Seat::owner) || customer.move(Seat::shadow));
+  });
 }
 
 // Those that have been met or declined.

@@ -19,6 +19,7 @@ class Balance {
 
  private:
   void withdraw_requests();
+  [[nodiscard]] bool hosts_are_copying() const;
   void review(Seat seat);
   void relieve(const Node& node, Seat seat, const LoadSpread& spread);
 
