@@ -35,7 +35,7 @@ void add_playing_options(CLI::App* command, Options& options) {
   command->add_flag("!--no-pin", options.pin, "Do not give hosts and I/O nodes cores of their own");
   command
       ->add_option("--linger-us", options.linger_us, "Let packets gather this long, where datagrams are dear")
-      ->check(CLI::Range(0, 5000));
+      ->check(CLI::Range(0, 10000));
   command->add_flag("--insecure", options.insecure, "No TLS, seals or tokens, to measure what they cost");
 }
 

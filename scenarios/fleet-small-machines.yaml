@@ -1,8 +1,8 @@
-# fleet.yaml for 1,000 one-core VMs, where an I/O node carries about 100,000 packets/s: 24 a site, and fewer machines for the peers.
+# fleet.yaml for 1,000 one-core VMs, where an I/O node carries about 90,000 packets/s: 27 a site, and fewer machines for the peers.
 # The load rises for 40 s, as no day begins at its peak. Step 0 does nothing, and shows 30 s of what the machines lose by themselves.
 name: fleet-small-machines
 seed: 1
-fleet: {sites: 12, controllers: 3, io_nodes: 24, hosts: 34, host_memory_mb: 3072}
+fleet: {sites: 12, controllers: 3, io_nodes: 27, hosts: 34, host_memory_mb: 3072}
 customers:
   - {group: branch, count: 2275, routes: {min: 50, max: 20000, skew: 0.8}, sessions: 30, ipv6: 0.1}
   - {group: chain, count: 100, routes: {min: 50, max: 5000, skew: 0.8}, sessions: 30, span_sites: 4}
@@ -10,6 +10,7 @@ customers:
   - {group: full, count: 25, routes: 900000, sessions: 30, from_backbone: 0.9}
 bgp: {hold_s: 9}
 load: {pps: 2000000, ramp_s: 40, sizes: 128, customer_skew: 0.8, prefix_skew: 1.0, churn_per_s: 5000, config_changes_per_s: 5}
+lab: {linger_us: 8000}
 steps:
   - {at_s: 50, undrain: [host-0]}
   - {at_s: 80, kill: [site-1/host-3, site-5/host-7, site-9/leader], for_s: 20}

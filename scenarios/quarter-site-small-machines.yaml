@@ -9,6 +9,7 @@ customers:
   - {group: full, count: 6, routes: 900000, sessions: 30, from_backbone: 0.9}
 bgp: {hold_s: 9}
 load: {pps: 500000, ramp_s: 40, sizes: 128, customer_skew: 0.8, prefix_skew: 1.0, churn_per_s: 1250, config_changes_per_s: 5}
+lab: {linger_us: 4000}
 steps:
   - {at_s: 50, undrain: [host-0]}
   - {at_s: 80, kill: [host-3, leader], for_s: 20}

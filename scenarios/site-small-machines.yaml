@@ -1,7 +1,7 @@
 # One site of fleet-small-machines.yaml, for 84 machines.
 name: site-small-machines
 seed: 1
-fleet: {sites: 1, controllers: 3, io_nodes: 24, hosts: 34, host_memory_mb: 3072}
+fleet: {sites: 1, controllers: 3, io_nodes: 27, hosts: 34, host_memory_mb: 3072}
 customers:
   - {group: branch, count: 2275, routes: {min: 50, max: 20000, skew: 0.8}, sessions: 30, ipv6: 0.1}
   - {group: chain, count: 100, routes: {min: 50, max: 5000, skew: 0.8}, sessions: 30}
@@ -9,6 +9,7 @@ customers:
   - {group: full, count: 25, routes: 900000, sessions: 30, from_backbone: 0.9}
 bgp: {hold_s: 9}
 load: {pps: 2000000, ramp_s: 40, sizes: 128, customer_skew: 0.8, prefix_skew: 1.0, churn_per_s: 5000, config_changes_per_s: 5}
+lab: {linger_us: 8000}
 steps:
   - {at_s: 50, undrain: [host-0]}
   - {at_s: 80, kill: [host-3, leader], for_s: 20}

@@ -179,8 +179,9 @@ int node(const Scenario& scenario, const Options& options, const Troupe& troupe)
   if (!machines) return give_up(machines.error(), kBadInput);
   if (troupe.index >= machines->size())
     return give_up(fail("there is no machine {} in the list", troupe.index), kBadInput);
-  const Result<Layout> layout = Layout::on_machines(scenario.fleet, *machines);
+  Result<Layout> layout = Layout::on_machines(scenario.fleet, *machines);
   if (!layout) return give_up(layout.error(), kBadInput);
+  if (std::ranges::none_of(scenario.steps, is_network_fault)) layout->join_switches();
   const Plan plan(scenario, layout->shards());
   const Result<std::unique_ptr<Workspace>> workspace = Workspace::create();
   if (!workspace) return give_up(workspace.error());

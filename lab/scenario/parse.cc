@@ -106,7 +106,7 @@ Thrift parse_thrift(const Value& value) {
   Thrift thrift;
   uint32_t linger_us = 0;
   uint32_t probe_ms = thrift.probe_interval / 1ms;
-  fields.read("linger_us", linger_us, 0, 5000);
+  fields.read("linger_us", linger_us, 0, 10000);
   fields.read("probe_ms", probe_ms, 1, 1000);
   fields.read("sites_at_once", thrift.sites_at_once, 1, UINT16_MAX);
   thrift.linger = linger_us * 1us;

@@ -6,6 +6,8 @@ namespace {
 // Of BGP in one slice, which then takes a few hundred microseconds.
 constexpr size_t kSliceBytes = 32 << 10;
 
+constexpr Duration kDearDatagrams = 2ms;  // of linger
+
 }  // namespace
 
 Shard::Shard(const Plan& plan, Underlay underlay, uint32_t number, const Send& send)
@@ -37,12 +39,13 @@ Shard::Shard(const Plan& plan, Underlay underlay, uint32_t number, const Send& s
   }
 }
 
-// Packets go first and at once, as `now` is their time of sending.
+// Packets go first and at once, as `now` is their time of sending. Where datagrams are dear, they wait for
+// the slice of BGP and share its bundles.
 Time Shard::poll(Time now) {
   if (std::erase_if(arriving_, [](const Customer* c) { return c->in_service() || !c->present(); }) != 0)
     share_load(now);
   traffic_.poll(now);
-  flush();
+  if (plan_.scenario().thrift.linger < kDearDatagrams) flush();
   floods_.poll(now);
   churn_.poll(now);
   stage_.schedule.run(now, kSliceBytes);

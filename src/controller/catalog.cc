@@ -298,6 +298,7 @@ void Catalog::remove(Customer& customer) {
 
   cell_.moving.erase(customer.id);
   cell_.recovering.erase(customer.id);
+  cell_.starting.erase(customer.id);
   cell_.ledger.then([this, id = customer.id](Outcome outcome) {
     if (outcome == Outcome::committed) forget(id);
   });

@@ -10,6 +10,7 @@ constexpr Duration kShortWarmUp = 100ms;
 constexpr Duration kGatherAfterArrival = 700ms;
 constexpr Duration kGatherAtMost = 3s;
 constexpr Duration kBetweenArrivals = 10s;
+constexpr Duration kWaverAtMost = 3s;
 
 }  // namespace
 
@@ -95,6 +96,14 @@ std::vector<const Node*> Fleet::in_doubt() const {
 bool Fleet::gathering(Time now) const {
   return now < gathering_until_ &&
          std::ranges::any_of(nodes_, [](auto& entry) { return !entry.second.up && !entry.second.is_solo(); });
+}
+
+bool Fleet::wavering(Time now) const {
+  const auto fresh = std::ranges::count_if(nodes_, [&](const auto& entry) {
+    const Node& node = entry.second;
+    return !node.up && now - node.heard_at < kWaverAtMost && !gone(node.process());
+  });
+  return fresh > 1 && 4 * static_cast<size_t>(fresh) > nodes_.size();
 }
 
 bool Fleet::warming(Time now) const {

@@ -94,6 +94,9 @@ class Fleet {
   // Nodes are coming up and others are still missing. Whoever chose now would put everything on the first.
   [[nodiscard]] bool gathering(Time now) const;
 
+  // Many nodes have just fallen silent. That is more likely our fault than theirs.
+  [[nodiscard]] bool wavering(Time now) const;
+
   // We have only begun to lead, and do not yet know what all the nodes hold.
   [[nodiscard]] bool warming(Time now) const;
 

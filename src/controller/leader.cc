@@ -25,6 +25,8 @@ constexpr size_t kTicksPerSweep = 1s / kTick;
 // Customers between two looks at the network.
 constexpr size_t kSlice = 256;
 
+constexpr size_t kMostDoubted = 600;  // customers in one tick
+
 }  // namespace
 
 Leader::Leader(const Options& options, uint64_t generation, runtime::Network& network, Ledger& ledger,
@@ -158,7 +160,8 @@ void Leader::tick(Time now) {
   if (cell.fleet.warming(now)) return;
 
   note_changes_of_state();
-  for (const Node* node : cell.fleet.in_doubt()) cell.replan_customers_of(*node);
+  replan_the_doubted();
+  if (may_start_another(cell)) cell.to_plan.merge(std::exchange(cell.in_line, {}));
   sweep();
   quarantine.tick();
   drains.tick();
@@ -188,6 +191,16 @@ void Leader::note_changes_of_state() {
     if (std::exchange(states_[name], state) != state) {
       cell.log({.kind = "node", .message = fmt::format("{} is {}", name, state)});
     }
+  }
+}
+
+// In turns if they are many, or a leader that is too busy to hear its nodes would make itself busier.
+void Leader::replan_the_doubted() {
+  const std::vector<const Node*> doubted = cell.fleet.in_doubt();
+  for (size_t n = 0, customers = 0; n < doubted.size() && customers < kMostDoubted; ++n) {
+    const Node& node = *doubted[doubted_turn_++ % doubted.size()];
+    cell.replan_customers_of(node);
+    customers += node.customers.size();
   }
 }
 

@@ -64,6 +64,7 @@ class Leader {
   void tick(Time now);
   void review_format();
   void note_changes_of_state();
+  void replan_the_doubted();
   void sweep();
   void plan_some();
   void dispatch_some();
@@ -77,6 +78,7 @@ class Leader {
   std::vector<CustomerId> planning_;                // taken from cell.to_plan, the largest last
   std::set<CustomerId> backed_up_;
   CustomerId swept_to_{};
+  size_t doubted_turn_ = 0;
   Time polled_at_;
   Time tick_at_;
   Time lead_at_;

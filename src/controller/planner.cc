@@ -8,6 +8,8 @@
 namespace perch::controller {
 namespace {
 
+constexpr size_t kMostStarting = 96;
+
 std::string describe(const Members& members) {
   return fmt::format("epoch {}: gate {}, owner {}, shadow {}", raw(members.epoch), members.gate.node,
                      members.owner.node, members.shadow ? members.shadow->node : "none");
@@ -151,6 +153,10 @@ void hand_over(Cell& cell, Customer& customer, const Members& members) {
 }
 
 void decide(Cell& cell, Customer& customer) {
+  if (!customer.latest() && !may_start_another(cell)) {
+    cell.in_line.insert(customer.id);
+    return;
+  }
   Repair needed = plan_repair(customer, cell.fleet, cell.now());
   customer.obstacle = std::move(needed.obstacle);
   customer.waiting_for = std::move(needed.waiting_for);
@@ -169,6 +175,10 @@ void keep_in(std::set<CustomerId>& set, CustomerId id, bool wanted) {
 
 }  // namespace
 
+bool may_start_another(const Cell& cell) {
+  return cell.starting.size() < kMostStarting && !cell.fleet.wavering(cell.now());
+}
+
 void plan(Cell& cell, Customer& customer) {
   if (customer.deleted) return;
   discharge(customer);
@@ -184,6 +194,8 @@ void plan(Cell& cell, Customer& customer) {
     if (customer.in_any_term(link.process)) count_bytes(cell, link);
   }
 
+  keep_in(cell.starting, customer.id,
+          customer.pending() && customer.latest()->epoch == ownership::kFirstEpoch);
   keep_in(cell.moving, customer.id, !customer.moves.empty());
   keep_in(cell.recovering, customer.id, customer.recovering());
   cell.to_dispatch.insert(customer.id);

@@ -174,7 +174,7 @@ NodeConfig read_config(const Value& root, Role role) {
             {"oldest_format", number(config.oldest_format, raw(kFormats.oldest), raw(kFormats.newest))},
             {"newest_format", number(config.newest_format, raw(kFormats.oldest), raw(kFormats.newest))},
             {"bundle_bytes", number(config.bundle_bytes, 1'200, 65'000)},
-            {"linger_us", number(config.linger_us, 0, 5'000)},
+            {"linger_us", number(config.linger_us, 0, 10'000)},
             {"memory_mb", number(config.memory_mb, 1, 64 << 20)},
             {"copy_mb_per_s", number(config.copy_mb_per_s, 1, 100'000)},
             {"drain_timeout_s", number(config.drain_timeout_s, 0, 86'400)},

@@ -12,6 +12,11 @@ constexpr int kTicksUntilRefresh = 4;
 constexpr int kTicksUntilLeaderLost = 15;
 constexpr Duration kYoungStream = 700ms;
 
+// A leader that falls silent again and again is overloaded, and each fresh stream costs it a handshake and
+// a complete report. So patience doubles with each time that it was given up, until it has been steady.
+constexpr int kMostPatience = 4;
+constexpr Duration kSteady = 10s;
+
 constexpr size_t kMaxBacklogBytes = 4 << 20;
 
 }  // namespace
@@ -46,6 +51,7 @@ std::optional<proto::FromController> ControllerLink::on_message(runtime::StreamI
     leader_ = stream;
   }
   if (stream != leader_) return std::nullopt;
+  if (silent_ticks_ >= kTicksUntilRefresh * patience_) patience_ = std::min(2 * patience_, kMostPatience);
   silent_ticks_ = 0;
   return parsed;
 }
@@ -59,15 +65,18 @@ void ControllerLink::on_closed(Time now, runtime::StreamId stream) {
 
 Time ControllerLink::poll(Time now) {
   if (now < tick_at_) return tick_at_;
-  ++silent_ticks_;
+  if (++silent_ticks_ >= kTicksUntilRefresh) troubled_at_ = now;
+  if (now - troubled_at_ > kSteady) patience_ = 1;
   for (Controller& controller : controllers_) {
-    if (controller.stream == runtime::StreamId{}) {
-      if (now >= controller.connect_at) reconnect(now, controller);
-    } else if (silent_ticks_ >= (controller.stream == leader_ ? kTicksUntilLeaderLost : kTicksUntilRefresh)) {
-      if (now - controller.connected_at >= kYoungStream) reconnect(now, controller);
-    }
+    const bool closed = controller.stream == runtime::StreamId{};
+    if (closed ? now >= controller.connect_at : is_stale(now, controller)) reconnect(now, controller);
   }
   return tick_at_ = now + kTick;
+}
+
+bool ControllerLink::is_stale(Time now, const Controller& controller) const {
+  const int limit = controller.stream == leader_ ? kTicksUntilLeaderLost : kTicksUntilRefresh;
+  return silent_ticks_ >= limit * patience_ && now - controller.connected_at >= kYoungStream * patience_;
 }
 
 void ControllerLink::reconnect(Time now, Controller& controller) {

@@ -35,6 +35,7 @@ class ControllerLink {
     Time connected_at{};
   };
 
+  [[nodiscard]] bool is_stale(Time now, const Controller& controller) const;
   void reconnect(Time now, Controller& controller);
 
   runtime::Network& network_;
@@ -44,6 +45,8 @@ class ControllerLink {
   uint64_t generation_ = 0;
   bool new_leader_ = false;
   int silent_ticks_ = 0;  // ticks, not time, so that a stall of our own does not count
+  int patience_ = 1;
+  Time troubled_at_{};
   Time tick_at_{};
 };
 

@@ -23,9 +23,6 @@ struct Threshold {
   Duration silence;
   Liveness liveness;
 };
-constexpr std::array kThresholds{Threshold{ownership::kDoubtAfter, Liveness::up},
-                                 Threshold{ownership::kDownAfter, Liveness::doubted},
-                                 Threshold{ownership::kDownAfterIfBehind, Liveness::down}};
 
 }  // namespace
 
@@ -42,13 +39,19 @@ Fabric::~Fabric() {
   for (const auto& [incarnation, link] : links_) end_probe(*link);
 }
 
+// Where datagrams are so dear that they linger for milliseconds, so are heartbeats.
+Duration Fabric::heartbeat() const { return std::max(ownership::kHeartbeat, 3 * linger_); }
+Duration Fabric::doubt_after() const {
+  return heartbeat() * (ownership::kDoubtAfter / ownership::kHeartbeat);
+}
+
 const Watch& Fabric::link_to(const ownership::Process& peer) {
   Watch& link = links_[peer.incarnation];
   if (!link) {
     link = std::make_shared<Link>();
     link->peer_ = peer;
     link->used_at_ = network_.now();
-    link->heard_at_ = link->used_at_ - ownership::kDoubtAfter;
+    link->heard_at_ = link->used_at_ - doubt_after();
   }
   return link;
 }
@@ -59,7 +62,7 @@ Watch Fabric::watch(const ownership::Process& peer) {
     // Its silence until now means nothing, as it was not asked to speak.
     link->peer_ = peer;
     link->watched_ = true;
-    link->heard_at_ = std::max(link->heard_at_, network_.now() - ownership::kDoubtAfter);
+    link->heard_at_ = std::max(link->heard_at_, network_.now() - doubt_after());
     if (link->liveness_ != Liveness::gone) link->liveness_ = std::min(link->liveness_, Liveness::doubted);
     tend_at_ = {};
   }
@@ -141,7 +144,7 @@ void Fabric::write_header(Link& to) {
   to.header_round_ = round_;
   to.unread_newer_ += kDatagramOverhead;
   to.used_at_ = to.sent_at_ = network_.now();
-  to.heartbeat_at_ = to.sent_at_ + ownership::kHeartbeat;
+  to.heartbeat_at_ = to.sent_at_ + heartbeat();
   Writer out(to.header_);
   wire::write(out, {to.watched_ ? wire::BundleKind::watching : wire::BundleKind::answering, self_,
                     to.incarnation(), to.sent_at_, to.stamp_});
@@ -189,10 +192,13 @@ Time Fabric::poll(Time now) {
 Time Fabric::tend(Time now, Link& link) {
   if (link.is_gone_for_good()) return kNever;
 
+  const std::array thresholds{Threshold{doubt_after(), Liveness::up},
+                              Threshold{ownership::kDownAfter, Liveness::doubted},
+                              Threshold{ownership::kDownAfterIfBehind, Liveness::down}};
   const auto* const threshold =
-      std::ranges::find_if(kThresholds, [&](Threshold t) { return now - link.heard_at_ < t.silence; });
+      std::ranges::find_if(thresholds, [&](Threshold t) { return now - link.heard_at_ < t.silence; });
   if (link.liveness_ != Liveness::gone) {
-    judge(link, threshold == kThresholds.end() ? Liveness::long_down : threshold->liveness);
+    judge(link, threshold == thresholds.end() ? Liveness::long_down : threshold->liveness);
     probe(now, link);
   }
 
@@ -200,8 +206,8 @@ Time Fabric::tend(Time now, Link& link) {
   // Heartbeats that are nearly due go now, so that they leave together.
   if (now + kQuickAnswer / 2 >= link.heartbeat_at_ && link.header_round_ != round_) room(link, 0);
   const Time heartbeat_at = std::max(link.heartbeat_at_, now + kQuickAnswer / 2);
-  return threshold == kThresholds.end() ? heartbeat_at
-                                        : std::min(heartbeat_at, link.heard_at_ + threshold->silence);
+  return threshold == thresholds.end() ? heartbeat_at
+                                       : std::min(heartbeat_at, link.heard_at_ + threshold->silence);
 }
 
 void Fabric::judge(Link& link, Liveness liveness) {

@@ -11,6 +11,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "base/token_bucket.h"
 #include "node/seals.h"
 #include "ownership/signals.h"
 #include "runtime/node.h"
@@ -58,6 +59,7 @@ class Link {
 
   runtime::StreamId probe_{};
   Time probe_at_{};
+  TokenBucket probes_;
   Time refused_at_ = kNever;  // if that is all the proof that it is gone
   Time refusal_stands_at_{};  // moved forward by our own stalls
   Time attested_until_{};     // by the leader; refusals are false meanwhile
@@ -134,6 +136,8 @@ class Fabric final : public ownership::Peers {
     return batcher_.add_to_bundle(to.peer_.endpoint, to.header_, size);
   }
 
+  [[nodiscard]] Duration heartbeat() const;
+  [[nodiscard]] Duration doubt_after() const;
   void write_header(Link& to);
   void transmit(std::span<const Datagram> datagrams);
   void introduce(Time now, Endpoint to, wire::BundleKind kind);

@@ -16,13 +16,18 @@ using ownership::Liveness;
 namespace {
 
 constexpr Duration kProbeInterval = 100ms;
+
+// A peer that is often in doubt is overloaded, and probes from all its peers would keep it so.
+constexpr Rate kProbesInDoubt{1, 3s};
 constexpr Duration kAttestedFor = 500ms;  // the leader repeats itself five times meanwhile
 
 }  // namespace
 
 void Fabric::probe(Time now, Link& link) {
   if (link.liveness_ == Liveness::up || !link.watched_) return end_probe(link);
-  if (now < link.probe_at_) return;
+  if (now < link.probe_at_ ||
+      (link.liveness_ == Liveness::doubted && !link.probes_.take(now, kProbesInDoubt)))
+    return;
   end_probe(link);
   link.probe_ = network_.connect(link.peer_.endpoint);
   link.probe_at_ = now + kProbeInterval;

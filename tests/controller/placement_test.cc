@@ -128,6 +128,33 @@ TEST(Placement, EvensOutSkewedTrafficAndThenRests) {
   EXPECT_EQ(site.get("/v1/moves")["moves"], moves);
 }
 
+TEST(Placement, StartsNewCustomersAFewAtATime) {
+  TestSite site;
+  for (const std::string& host : site.names("host")) site.machine(host).pause();
+  std::vector<Json> configs;
+  for (uint32_t n = 0; n < 300; ++n)
+    configs.push_back(customer_config(fmt::format("branch-{}", n), 1000 + n));
+  ASSERT_EQ(site.apply(configs).status, 200);
+  site.run_for(200ms);
+  EXPECT_EQ(count_by(site.customers(), "state")["unplaced"], 300 - 96);
+  for (const std::string& host : site.names("host")) site.machine(host).resume();
+  EXPECT_TRUE(site.settles(3s));
+}
+
+TEST(Placement, PutsNoNewCustomersOnTheFewNodesThatABusyLeaderStillHears) {
+  TestSite site({.hosts = 6});
+  const Names unheard{"host-2", "host-3", "host-4", "host-5"};
+  for (const std::string& host : unheard) site.machine(host).pause();
+  site.run_for(700ms);
+  std::vector<Json> configs;
+  for (uint32_t n = 0; n < 60; ++n) configs.push_back(customer_config(fmt::format("branch-{}", n), 1000 + n));
+  ASSERT_EQ(site.apply(configs).status, 200);
+  site.run_for(1s);
+  for (const std::string& host : unheard) site.machine(host).resume();
+  ASSERT_TRUE(site.settles());
+  EXPECT_EQ(count_by(site.customers(), "owner").size(), 6);
+}
+
 TEST(Placement, LeavesACustomerOutRatherThanOverfillAHost) {
   TestSite site({.hosts = 2, .host_memory_mb = 256});
   site.provision("fits", 1, {{"expected_routes", 900'000}});

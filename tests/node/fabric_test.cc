@@ -53,6 +53,17 @@ TEST_F(FabricTest, OnlyARefusedProbeProvesAProcessGone) {
   EXPECT_EQ(host_liveness(), Liveness::gone);
 }
 
+TEST_F(FabricTest, APeerThatIsOftenInDoubtIsSeldomProbedButOneThatIsDownIs) {
+  for (int stall = 0; stall < 50; ++stall) {
+    run_for(150ms, true, false);
+    run_for(50ms);
+  }
+  EXPECT_LE(gate.network.streams, 15);
+  const uint64_t before = gate.network.streams;
+  run_for(ownership::kDownAfter + 500ms, true, false);
+  EXPECT_GE(gate.network.streams, before + 5);
+}
+
 TEST_F(FabricTest, AProcessThatAnswersAfterARefusalIsNotGone) {
   run_for(100ms, true, false);
   gate.fabric.on_closed(runtime::StreamId{gate.network.streams}, runtime::CloseReason::refused);

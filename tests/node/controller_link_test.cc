@@ -1,0 +1,45 @@
+#include "node/controller_link.h"
+
+#include <gtest/gtest.h>
+
+#include "wiretap.h"
+
+namespace perch::node {
+namespace {
+
+class Following : public testing::Test {
+ protected:
+  Following() { hear_leader_for(1s); }
+
+  void hear_leader_for(Duration span) {
+    proto::FromController lead;
+    lead.mutable_lead()->set_generation(1);
+    for (Duration done{}; done < span; done += 100ms) {
+      link.poll(network.time += 100ms);
+      link.on_message(runtime::StreamId{network.streams}, bytes_of(lead.SerializeAsString()));
+    }
+  }
+
+  // Returns the number of streams that it opened.
+  uint64_t hear_nothing_for(Duration span) {
+    const uint64_t before = network.streams;
+    for (Duration done{}; done < span; done += 100ms) link.poll(network.time += 100ms);
+    return network.streams - before;
+  }
+
+  Wiretap network;
+  ControllerLink link{{}, {Endpoint{{1}, 7400}}, network};
+};
+
+TEST_F(Following, GrowsPatientWithALeaderThatKeepsFallingSilent) {
+  EXPECT_EQ(hear_nothing_for(2s), 1);
+  for (int round = 0; round < 5; ++round) {
+    hear_leader_for(1s);
+    EXPECT_EQ(hear_nothing_for(2s), 0);
+  }
+  hear_leader_for(11s);
+  EXPECT_EQ(hear_nothing_for(2s), 1);
+}
+
+}  // namespace
+}  // namespace perch::node
