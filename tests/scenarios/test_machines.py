@@ -6,7 +6,7 @@ from contextlib import ExitStack
 
 import pytest
 
-from lab_program import Lab, broken
+from lab_program import BIN, Lab, broken
 
 pytestmark = pytest.mark.alone
 
@@ -68,6 +68,10 @@ def test_machines_play_their_parts_and_one_loses_power(tmp_path):
                                            before=network.inside(network.machines[index])))
 
         machines = [boot(index) for index in range(len(ADDRESSES))]
+        fleet_file = machines[-1].wait_for("PERCH_CONFIG=").strip().partition("=")[2]
+        machines[-1].wait_for("Time 0 is")
+        nodes = subprocess.check_output([*network.inside(network.machines[-1]), BIN / "perch", "--config", fleet_file, "nodes"], text=True)
+        assert "host-2" in nodes and fleet_file.endswith(f"out/{len(ADDRESSES) - 1}/fleet.yaml")
         machines[-1].wait_for("step 3: over")
         time.sleep(2)
         cut_at = time.time()
