@@ -68,7 +68,13 @@ class Fleet {
   Fleet(const std::map<std::string, NodeRecord>& records, std::set<Incarnation> fenced, Time now);
 
   void remove(const std::string& name);
-  Nodes& nodes() { return nodes_; }
+  // Not the map itself: only remove() keeps the index right.
+  struct Span {
+    Nodes::iterator first, last;
+    [[nodiscard]] auto begin() const { return first; }
+    [[nodiscard]] auto end() const { return last; }
+  };
+  Span nodes() { return {nodes_.begin(), nodes_.end()}; }
   [[nodiscard]] const Nodes& nodes() const { return nodes_; }
   Node* find(const std::string& name);
   [[nodiscard]] const Node* find(const std::string& name) const;

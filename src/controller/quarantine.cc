@@ -40,12 +40,18 @@ void Quarantine::tick() {
   for (const auto& [id, customer] : cell_.customers) {
     if (customer.strikes() > 0 && !customer.deleted) add_solos(customer);
   }
-  std::erase_if(cell_.fleet.nodes(), [this](const auto& entry) {
-    const Node& node = entry.second;
-    const bool done = node.is_solo() && node.customers.empty() && cell_.fleet.gone(node.process());
-    if (done) cell_.ledger.erase(keys::node(node.name()));
-    return done;
-  });
+  forget_ended_solos();
+}
+
+void Quarantine::forget_ended_solos() {
+  std::vector<std::string> ended;
+  for (const auto& [name, node] : cell_.fleet.nodes()) {
+    if (node.is_solo() && node.customers.empty() && cell_.fleet.gone(node.process())) ended.push_back(name);
+  }
+  for (const std::string& name : ended) {
+    cell_.ledger.erase(keys::node(name));
+    cell_.fleet.remove(name);
+  }
 }
 
 // A solo stays while it holds its customer, or could.

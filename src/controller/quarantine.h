@@ -29,6 +29,7 @@ class Quarantine {
 
  private:
   void keep(Node& solo);
+  void forget_ended_solos();
   void add_solos(const Customer& customer);
 
   Cell& cell_;
