@@ -40,6 +40,7 @@ class SitePatching {
       if (!done) return fail("{}: {}", to_string(batch.front()), done.error().message);
     }
     desk_.clock.sleep_until(last_drained_ + kProbeMargin);
+    probing_.set({});
     return Ok{};
   }
 
