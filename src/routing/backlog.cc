@@ -25,7 +25,7 @@ void note_in_backlog(TableState& table, PeerId peer, const Prefix& prefix, PathI
     value = backlog_value(before);
     table.paths.retain(before);
     ++table.backlogs;
-    table.note_change(peer, prefix, false, true);
+    table.note_change({peer}, prefix, false, true);
   } else if (table.paths.same_offer(backlog_path(value), after)) {
     // Back to what the peer has. Without this, prefixes that come and go would pile up for ever.
     take_from_backlog(table, peer, prefix);
@@ -66,7 +66,8 @@ void spill(TableState& table, PeerId peer) {
   const PathId after = seen_by(table, peer, change.after);
   const uint8_t length_limit = table.peer(peer).out.length_limit[change.family];
   change.for_each_prefix([&](const Prefix& prefix) {
-    if (prefix.length < length_limit) note_in_backlog(table, peer, prefix, before, after);
+    if (prefix.length >= length_limit) return;
+    note_in_backlog(table, peer, prefix, overtake_feed(table, peer, prefix, before, after), after);
   });
 }
 
@@ -76,7 +77,7 @@ std::optional<Held<PathId>> take_from_backlog(TableState& table, PeerId peer, co
   if (value == 0) return std::nullopt;
   backlog.erase(prefix);
   --table.backlogs;
-  table.note_change(peer, prefix, true, false);
+  table.note_change({peer}, prefix, true, false);
   return Held<PathId>(table.paths, backlog_path(value));
 }
 

@@ -30,11 +30,22 @@ enum class Record : uint8_t {
   path,
   list,
 
-  select,     // a MapName
+  select,     // a peer, for its backlog; or none, for the routes
   log_begin,  // earlier changes are gone
   change,     // the next in the log
   forget,     // up to kForgetSlice more of the oldest names of each kind will not be used again
   ledger,     // the Ledger, and three sums to check the rest by
+
+  // From kFeedFormat on, and only if there are feeds.
+  select_early,  // a peer
+  gather,        // add a slice of your routes to your FeedOrder
+  feeds,         // FeedsRecord; the ledger follows
+};
+
+struct FeedsRecord {
+  std::map<PeerId, Feed::Place> feeding;
+  std::optional<Prefix> gathered = Prefix{};
+  uint32_t steps_to_shed = 0;
 };
 
 // The receiver holds a reference for each name. Dropping them in slices keeps the last step short.

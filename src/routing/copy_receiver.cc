@@ -96,7 +96,13 @@ class TableReceiver::Stream {
       case Record::list:
         return define(&Stream::read_list);
       case Record::select:
-        return in_(selected_);
+      case Record::select_early:
+        selected_ = {in_.get<PeerId>(), head >> 1 == raw(Record::select_early)};
+        return;
+      case Record::gather:
+        return gather_slice();
+      case Record::feeds:
+        return in_(feeds_);
       case Record::log_begin:
         return table_->log.skip_to(paths(), std::min(in_.get<uint64_t>(), kMostChanges));
       case Record::change:
@@ -182,6 +188,7 @@ class TableReceiver::Stream {
 
   void read_item(uint64_t name, bool flag) {
     const Prefix& prefix = codec_.read(in_.in());
+    in_.require(!selected_.early || name == 0);
     if (selected_ != kRoutes) return set_backlog(prefix, flag ? backlog_value(named<PathId>(name)) : 0);
     const WaitingRoute& route = waiting_.emplace_back(
         WaitingRoute{prefix, named<PathId>(flag ? 0 : name), named<ListId>(flag ? name : 0)});
@@ -207,6 +214,8 @@ class TableReceiver::Stream {
 
   void set_route(const Prefix& prefix, Entry entry) {
     const Entry old(exchange(table_->entries, prefix, entry.bits()));
+    FeedOrder& order = table_->feeds.order;
+    if (order.next() != Prefix{}) order.on_change(paths(), prefix, paths().offer_of(old), paths().offer_of(entry));
     count(entry, prefix.family(), 1);
     count(old, prefix.family(), -1);
     paths().retain(entry);
@@ -226,6 +235,12 @@ class TableReceiver::Stream {
   void set_backlog(const Prefix& prefix, uint64_t value) {
     paths().retain(backlog_path(value));
     paths().release(backlog_path(exchange(backlogs_[selected_], prefix, value)));
+  }
+
+  void gather_slice() {
+    add_waiting_routes();
+    FeedOrder& order = table_->feeds.order;
+    if (order.next()) order.add(paths(), table_->entries.read(*order.next(), std::nullopt, FeedOrder::kSlice));
   }
 
   void read_change() {
@@ -256,7 +271,7 @@ class TableReceiver::Stream {
     in_.require(in_.get<uint64_t>() == paths().memory_bytes());
     in_.require(table_->peers.size() <= raw(kNoPeer) && table_->max_paths > 0);
     for (const Peer& peer : table_->peers) in_.require(is_well_formed(peer, table_->log));
-    in_.require(tallies_agree() && hand_out_backlogs());
+    in_.require(tallies_agree() && hand_out_backlogs() && resume_feeds());
   }
 
   bool tallies_agree() {
@@ -282,16 +297,32 @@ class TableReceiver::Stream {
   }
 
   bool hand_out_backlogs() {
-    for (auto& [peer, backlog] : backlogs_) {
-      if (raw(peer) >= table_->peers.size()) return false;
-      table_->backlogs += backlog.size();
-      table_->peer(peer).backlog = std::move(backlog);
+    for (auto& [name, map] : backlogs_) {
+      if (raw(name.peer) >= table_->peers.size()) return false;
+      if (map.empty()) continue;
+      table_->backlogs += map.size();
+      (name.early ? table_->feeds.of[name.peer].early : table_->peer(name.peer).backlog) = std::move(map);
     }
     return true;
   }
 
+  bool resume_feeds() {
+    Feeds& feeds = table_->feeds;
+    for (const auto& [peer, next] : feeds_.feeding) {
+      if (raw(peer) >= table_->peers.size() || !table_->peer(peer).out.active()) return false;
+      if (next.bucket >= FeedOrder::kBuckets) return false;
+      begin_feed(*table_, peer).next = next;
+    }
+    feeds.gathered = feeds_.gathered;
+    feeds.steps_to_shed = feeds_.steps_to_shed;
+    if (feeds_.feeding.empty()) feeds.order = {};
+    while (feeds.order.next() && (!feeds.gathered || *feeds.order.next() < *feeds.gathered)) gather_slice();
+    return true;
+  }
+
   std::unique_ptr<TableState> table_ = std::make_unique<TableState>();
-  std::map<PeerId, PrefixMap> backlogs_;  // until the ledger brings the peers
+  FeedsRecord feeds_;
+  std::map<MapName, PrefixMap> backlogs_;  // until the ledger brings the peers
   std::vector<ByFamily<Tally>> tallies_;  // by SourceId
   NamesOfEachKind<Names> names_;
   std::vector<WaitingRoute> waiting_;

@@ -70,6 +70,8 @@ class TableSender::Stream {
 
   [[nodiscard]] bool is_outpaced() const { return progress_.is_in_debt(); }
 
+  [[nodiscard]] Format format() const { return format_; }
+
   bool next(size_t size, Buffer& out) {
     progress_.pay(size);
     out_ = &out;
@@ -78,10 +80,8 @@ class TableSender::Stream {
       return false;
     if (!send_map(kRoutes, table_.entries)) return false;
     const bool forgot_enough = forget();
-    for (size_t peer = 0; peer < table_.peers.size(); ++peer) {
-      if (!send_map(PeerId(peer), table_.peers[peer].backlog)) return false;
-    }
-    if (!send_log() || !forgot_enough) return false;
+    if (!send_backlogs() || !have_order_gathered() || !send_log() || !forgot_enough) return false;
+    send_feeds();
     send_ledger();
     return true;
   }
@@ -89,7 +89,9 @@ class TableSender::Stream {
  private:
   [[nodiscard]] bool is_full() const { return out_->size() >= full_at_; }
 
-  void put(Record record, const auto&... values) { Saver{*out_}(uint32_t{raw(record)} << 1, values...); }
+  void put(Record record, const auto&... values) {
+ if (record > Record::ledger) format_ = kFeedFormat;
+ Saver{*out_}(uint32_t{raw(record)} << 1, values...); }
 
   // Each of these returns true if it has nothing left to send.
 
@@ -111,6 +113,28 @@ class TableSender::Stream {
       }
     }
     return true;
+  }
+
+  bool send_backlogs() {
+    static const PrefixMap kNone;
+    for (size_t index = 0; index < table_.peers.size(); ++index) {
+      const auto peer = PeerId(index);
+      const auto feed = table_.feeds.of.find(peer);
+      if (!send_map({peer}, table_.peer(peer).backlog) ||
+          !send_map({peer, true}, feed == table_.feeds.of.end() ? kNone : feed->second.early)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  // A slice is as much work for the receiver as a full chunk.
+  bool have_order_gathered() {
+    if (table_.feeds.gathered == Prefix{} || gathered_ + FeedOrder::kSlice >= table_.entries.size()) return true;
+    if (is_full()) return false;
+    put(Record::gather);
+    gathered_ += FeedOrder::kSlice;
+    return false;
   }
 
   bool send_log() {
@@ -136,6 +160,14 @@ class TableSender::Stream {
     };
     std::apply([&](auto&... kind) { (advance(kind), ...); }, names_);
     return false;
+  }
+
+  void send_feeds() {
+    FeedsRecord record{.gathered = table_.feeds.gathered, .steps_to_shed = table_.feeds.steps_to_shed};
+    for (const auto& [peer, feed] : table_.feeds.of) {
+      if (table_.peer(peer).feeding) record.feeding.emplace(peer, feed.next);
+    }
+    if (!record.feeding.empty() || record.steps_to_shed > 0) put(Record::feeds, record);
   }
 
   void send_ledger() {
@@ -165,7 +197,7 @@ class TableSender::Stream {
   }
 
   void send_item(MapName map, const Prefix& prefix, uint64_t value) {
-    if (selected_ != map) put(Record::select, selected_ = map);
+    if (std::exchange(selected_, map) != map) put(map.early ? Record::select_early : Record::select, map.peer);
     const Entry entry(value);
     const bool flag = map == kRoutes ? entry.is_list() : value != 0;
     const uint64_t name = map != kRoutes    ? refer_to(backlog_path(value))
@@ -226,6 +258,8 @@ class TableSender::Stream {
   MapName selected_ = kRoutes;
   uint64_t log_begin_ = 0;  // as the receiver has it
   uint64_t log_end_ = 0;
+  size_t gathered_ = 0;
+  Format format_ = kFirstFormat;
 
   Buffer* out_ = nullptr;
   size_t full_at_ = 0;
@@ -233,6 +267,8 @@ class TableSender::Stream {
 
 TableSender::TableSender(Table& source) : stream_(std::make_unique<Stream>(*source.state_)) {}
 TableSender::~TableSender() = default;
+
+Format TableSender::format() const { return stream_->format(); }
 
 bool TableSender::is_outpaced() const { return stream_->is_outpaced(); }
 

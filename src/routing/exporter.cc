@@ -20,17 +20,20 @@ Exporter::Exporter(TableState& table, PeerId peer, Renderer render, BatchSink si
       id_(peer),
       out_(table.peer(peer).out),
       backlog_(table.peer(peer).backlog),
+      feed_(feed_of(table, peer)),
       render_(render),
       batcher_(sink) {}
 
 void Exporter::run(size_t limit) {
   limit = std::max<size_t>(limit, 1);
+  if (is_due_a_feed()) turn_sweep_into_feed();
   backlog_.empty() ? read_log(limit) : spill_log();
   if (out_.cursor == table_.log.end()) {
     size_t share = std::min(limit, kWalkSlice);
     if (out_.sweeping() && !backlog_.empty()) share = (share + 1) / 2;
     if (!backlog_.empty()) drain_backlog(share);
     while (out_.sweeping() && share > 0) share -= std::min(share, sweep(share));
+    if (feed_ != nullptr && !out_.sweeping()) feed(limit);
   }
   batcher_.finish();
 }
@@ -48,10 +51,11 @@ void Exporter::read_log(size_t limit) {
 }
 
 void Exporter::send_change(const Change& change) {
-  if (!out_.sweeping() && change.shortest > 0 && send_whole(change)) return;
+  if (!out_.sweeping() && feed_ == nullptr && change.shortest > 0 && send_whole(change)) return;
   change.for_each_prefix([&](const Prefix& prefix) {
     const Stretch& stretch = stretch_of(prefix);
-    reconcile(prefix, {stretch, change.before}, {stretch, change.after}, false);
+    const PathId held = overtake_feed(table_, id_, prefix, change.before, change.after);
+    reconcile(prefix, {stretch, held}, {stretch, change.after}, false);
   });
   batcher_.regroup();
 }
@@ -89,6 +93,7 @@ void Exporter::drain_backlog(size_t limit) {
   for (const auto& [prefix, value] : slice.items) {
     const Stretch& stretch = stretch_of(prefix);
     const PathId offer = table_.paths.offer_of(Entry(table_.entries.get(prefix)));
+    overtake_feed(table_, id_, prefix, kNoPath, offer);
     reconcile(prefix, {stretch, backlog_path(value)}, {stretch, offer}, false);
     take_from_backlog(table_, id_, prefix);
   }
@@ -158,6 +163,8 @@ void Exporter::sweep_prefix(const Prefix& prefix, Entry entry) {
   const Stretch& held = out_.stretches[1];
   const PathId offer = table_.paths.offer_of(entry);
   const auto seen = backlog_.empty() ? std::nullopt : take_from_backlog(table_, id_, prefix);
+  if (seen) overtake_feed(table_, id_, prefix, kNoPath, offer);
+  if (feed_ != nullptr && !has_fed(table_, *feed_, prefix, offer)) return;
   reconcile(prefix, {held, seen ? **seen : offer}, {out_.stretches[0], offer}, held.resend[prefix.family()]);
 }
 

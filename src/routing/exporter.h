@@ -3,7 +3,7 @@
 // Works out what to send a peer. Nothing is stored of what it was sent: that is derived (see Outbound), set
 // beside what it should have, and only a difference goes out.
 //
-// The log comes first. The backlog and a sweep compare with the table as it is now, so they run only when the
+// The log comes first. The backlog, a sweep and a feed compare with the table as it is now, so they run only when the
 // peer has no change left to read. A peer with a backlog is too slow for the log, and spills all of it.
 
 #include "routing/batcher.h"
@@ -25,6 +25,8 @@ class Exporter {
     PathId path;
   };
 
+  class Announcements;
+
   void read_log(size_t limit);
   void send_change(const Change& change);
   bool send_whole(const Change& change);
@@ -34,6 +36,12 @@ class Exporter {
   size_t sweep_range(Prefix from, std::optional<Prefix>& end, size_t limit);
   void prefetch(const PrefixMap::Slice& slice, size_t index) const;
   void sweep_prefix(const Prefix& prefix, Entry entry);
+
+  // exporter_feed.cc
+  [[nodiscard]] bool is_due_a_feed() const;
+  void turn_sweep_into_feed();
+  void feed(size_t limit);
+  size_t take_bucket(Announcements& into, size_t limit);
 
   void reconcile(const Prefix& prefix, Sight held, Sight due, bool resend);
   bool count_if_news(Family family, Bytes due, bool resend, uint32_t prefixes);
@@ -45,6 +53,7 @@ class Exporter {
   PeerId id_;
   Outbound& out_;
   const PrefixMap& backlog_;
+  Feed* feed_;
   Renderer render_;
   Batcher batcher_;
   Buffer held_;  // the attributes that the peer has, of the prefixes in hand

@@ -46,7 +46,8 @@ struct Stretch {
 };
 
 // What a peer holds for a prefix is its stretch's view of one path: the one in the backlog; failing that, the
-// one before the first change that it has not read; failing that, the table's offer.
+// one before the first change that it has not read; failing that, the table's offer. During a
+// feed it holds nothing for prefixes that it has not been fed.
 struct Outbound {
   static constexpr size_t kMostStretches = 8;
 
@@ -66,6 +67,7 @@ struct Outbound {
 struct Peer {
   bool configured = false;
   bool revisit = false;  // its routes must go through import again
+  bool feeding = false;  // saved with its Feed
   Protocol protocol = Protocol::ebgp;
   IpAddress address;
   Outbound out;

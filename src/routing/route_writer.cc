@@ -51,6 +51,7 @@ void RouteWriter::take_step(const Prefix& prefix, uint64_t& cell) {
   count(from, prefix.family(), -1);
   count(to, prefix.family(), 1);
   table_.note_change(kRoutes, prefix, !from.empty(), !to.empty());
+  table_.feeds.order.on_change(table_.paths, prefix, step_.before, step_.after);
   if (step_.is_news) log(prefix);
 }
 

@@ -5,15 +5,21 @@
 #include <map>
 
 #include "routing/change_log.h"
+#include "routing/feeds.h"
 #include "routing/ledger.h"
 #include "routing/render_cache.h"
 #include "routing/table.h"
 
 namespace perch::routing {
 
-// Names one of the maps that are copied piecemeal: a peer's backlog, or the routes.
-using MapName = PeerId;
-inline constexpr MapName kRoutes = kNoPeer;
+// Names one of the maps that are copied piecemeal: the routes, a peer's backlog, or its early prefixes.
+struct MapName {
+  PeerId peer = kNoPeer;
+  bool early = false;
+
+  auto operator<=>(const MapName&) const = default;
+};
+inline constexpr MapName kRoutes;
 
 // How far a copy has got with each map.
 class CopyProgress {
@@ -40,8 +46,10 @@ struct TableState : Ledger {
   PrefixMap entries;
   Paths paths;
   ChangeLog log;
+  Feeds feeds;
+  bool feeds_by_attributes = true;
   uint64_t routes = 0;    // the sum of the peers' tallies
-  uint64_t backlogs = 0;  // the sum of their backlogs' sizes
+  uint64_t backlogs = 0;  // the sum of their backlogs' sizes, and of their early prefixes
 
   // These do not affect behaviour.
   RenderCache renderings;

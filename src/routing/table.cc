@@ -22,7 +22,7 @@ bool is_vacant(const Peer& peer) {
 
 bool has_updates(const TableState& table, const Peer& peer) {
   return peer.out.active() &&
-         (peer.out.cursor < table.log.end() || peer.out.sweeping() || !peer.backlog.empty());
+         (peer.out.cursor < table.log.end() || peer.out.sweeping() || peer.feeding || !peer.backlog.empty());
 }
 
 // The prefixes of an UPDATE lie all over the trie. This way their cache misses overlap.
@@ -177,9 +177,12 @@ void Table::stop_export(PeerId id) {
   Peer& peer = state_->peer(id);
   // Its backlog may be large, and does no harm: a view that sends nothing makes every path look the same.
   peer.out = {};
+  end_feed(*state_, id);
   if (!peer.backlog.empty()) state_->untidy = true;
   free_what_was_read(*state_);
 }
+
+void Table::set_feeds_by_attributes(bool allowed) { state_->feeds_by_attributes = allowed; }
 
 void Table::pull(PeerId peer, size_t limit, Renderer render, BatchSink sink) {
   if (!has_updates(peer)) return;
@@ -189,7 +192,7 @@ void Table::pull(PeerId peer, size_t limit, Renderer render, BatchSink sink) {
 
 bool Table::has_updates(PeerId peer) const { return routing::has_updates(*state_, state_->peer(peer)); }
 
-bool Table::is_sweeping(PeerId peer) const { return state_->peer(peer).out.sweeping(); }
+bool Table::is_sweeping(PeerId peer) const { return state_->peer(peer).out.sweeping() || state_->peer(peer).feeding; }
 
 bool Table::has_work() const { return state_->upkeep || state_->untidy; }
 
@@ -198,12 +201,14 @@ void Table::work() {
   state_->untidy = false;
   trim_log(*state_);
   drop_idle_backlogs(*state_);
+  tidy_feeds(*state_);
 }
 
 bool Table::dismantle() { return state_->dismantle(); }
 
 bool TableState::dismantle() {
-  return entries.dismantle() && log.dismantle() && paths.dismantle() &&
+  return entries.dismantle() && log.dismantle() && paths.dismantle() && feeds.order.dismantle() &&
+ std::ranges::all_of(feeds.of, [](auto& each) { return each.second.early.dismantle(); }) &&
          std::ranges::all_of(peers, [](Peer& peer) { return peer.backlog.dismantle(); });
 }
 

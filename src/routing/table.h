@@ -64,6 +64,9 @@ class Table {
   void refresh(PeerId peer, Family family);  // sends everything again (RFC 2918)
   void stop_export(PeerId peer);             // the session is down, so the peer holds nothing of ours
 
+  // Earlier formats know only of feeds in the order of prefixes. This is not copied.
+  void set_feeds_by_attributes(bool allowed);
+
   // Gives `sink` the next batches, for about `limit` prefixes, which the peer is then taken to have. It looks
   // at a bounded number of routes, so it may give none though has_updates() stays true.
   void pull(PeerId peer, size_t limit, Renderer render, BatchSink sink);

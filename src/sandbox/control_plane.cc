@@ -20,7 +20,11 @@ class ControlPlane::Step final : wire::FrameSink, bgp::SegmentSink, forwarding::
  private:
   void on(const wire::Frame& frame) { links_.on_frame(now_, frame, *this, *this); }
   void on(input::Poll /*unused*/) { poll(); }
-  void on(input::Work work) { backbone_prefixes_ = speaker_.work(now_, work.backbone_allowance, *this); }
+
+  void on(input::Work work) {
+    plane_.table_.set_feeds_by_attributes(work.feeds_by_attributes);
+    backbone_prefixes_ = speaker_.work(now_, work.backbone_allowance, *this);
+  }
 
   void on(const input::Resolve& wanted) {
     links_.resolve(now_, wanted.circuit, wanted.address);

@@ -30,6 +30,7 @@ CopySender::Chunk CopySender::next(Time now, size_t size, Format format) {
   PERCH_CHECK(source.journal.empty());
   Chunk chunk{Buffer(kHeaderBytes)};
   chunk.last = state_->table.next(size, chunk.bytes);
+  format = std::max(format, state_->table.format());
   const auto table_bytes = static_cast<uint32_t>(chunk.bytes.size() - kHeaderBytes);
   if (chunk.last) {
     format = save_whole(chunk.bytes, format, [&](Saver& out) {

@@ -20,6 +20,9 @@ struct Poll {};
 
 struct Work {
   uint32_t backbone_allowance = 0;
+  bool feeds_by_attributes = false;
+
+  Format since(const void* field) const { return field == &feeds_by_attributes ? kFeedFormat : kFirstFormat; }
 };
 
 // A data packet needs a neighbour that nobody has asked for.

@@ -81,6 +81,15 @@ void Exercise::step() {
   compare_copies();
 }
 
+void Exercise::reconnect() {
+  const PeerId peer = std::next(sessions_.begin(), dice_.below(sessions_.size()))->first;
+  on_all([&](Table& table) { table.stop_export(peer); });
+  on_all(finish_work);
+  sessions_[peer] = {.slow = sessions_[peer].slow};
+  change_view(peer);
+  pull(peer, 1);
+}
+
 void Exercise::compare_copies() {
   const auto outward = [&](const Table& table) {
     Buffer state = save(std::array{table.routes(), table.prefixes(), table.memory_bytes()});

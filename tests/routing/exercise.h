@@ -24,6 +24,7 @@ class Exercise {
   void retire_all_but_newest();
 
   void step();
+  void reconnect();  // some peer holds nothing again, and is owed the table
 
   // Lets all work finish and all peers catch up, and compares everything with the model.
   void settle();

@@ -8,6 +8,8 @@ namespace {
 // The parameter is the seed. Few prefixes make paths compete; many make walks take several slices.
 class RandomTable : public ::testing::TestWithParam<uint64_t> {
  protected:
+  explicit RandomTable(size_t prefixes = std::array<size_t, 3>{30, 400, 3000}[GetParam() % 3]) : exercise(GetParam(), prefixes) {}
+
   void run(int steps) {
     for (int i = 0; i < steps && !HasFailure(); ++i) exercise.step();
   }
@@ -40,7 +42,12 @@ class RandomTable : public ::testing::TestWithParam<uint64_t> {
   }
 
   Dice dice{~GetParam()};
-  Exercise exercise{GetParam(), std::array<size_t, 3>{30, 400, 3000}[GetParam() % 3]};
+  Exercise exercise;
+};
+
+class LargeRandomTable : public RandomTable {
+ protected:
+  LargeRandomTable() : RandomTable(20'000) {}
 };
 
 TEST_P(RandomTable, AgreesWithTheModelAndSendsOnlyDifferences) {
@@ -72,6 +79,19 @@ TEST_P(RandomTable, LeaksNothing) {
   EXPECT_TRUE(copy_at_once(exercise.original()));
 }
 
+TEST_P(LargeRandomTable, FeedsOvertakenByChangesAndCopiesSendOnlyDifferences) {
+  run(1500);
+  for (int round = 0; round < 12 && !HasFailure(); ++round) {
+    exercise.reconnect();
+    run(dice.one_of({10, 200}));
+    if (round % 4 != 1) continue;
+    exercise.retire_all_but_newest();
+    copy_while_changing(1);
+  }
+  exercise.settle();
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, LargeRandomTable, ::testing::Range<uint64_t>(0, 3));
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomTable, ::testing::Range<uint64_t>(0, 12));
 
 }  // namespace

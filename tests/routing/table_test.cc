@@ -108,6 +108,33 @@ TEST_F(TableTest, PassesUpdatesOnAsWellPackedAsTheyCame) {
   EXPECT_EQ(sent.batches, 5'000u);
 }
 
+TEST_F(TableTest, APeerThatComesLateGetsEachSetOfAttributesOnce) {
+  feed(add_peer(), 50'000);
+  AdjRibOut sent;
+  const PeerId reader = add_peer();
+  table.set_export_view(reader, view_of(Policy::accept_all()));
+  while (table.has_updates(reader)) table.pull(reader, 1024, render, [&](const Batch& batch) { sent.take(batch); });
+  EXPECT_EQ(sent.announced, 50'000u);
+  EXPECT_EQ(sent.batches, 5'000u);
+}
+
+TEST_F(TableTest, AChangeDoesNotWaitForAFirstFeedAndIsSentOnce) {
+  const PeerId sender = add_peer();
+  feed(sender, 50'000);
+  AdjRibOut sent;
+  const PeerId reader = add_peer();
+  table.set_export_view(reader, view_of(Policy::accept_all()));
+  const auto pull = [&] { table.pull(reader, 100, render, [&](const Batch& batch) { sent.take(batch); }); };
+  while (sent.announced == 0) pull();
+
+  announce(sender, through({7}), {slash24(49'999), kPrefix});
+  pull();
+  EXPECT_TRUE(sent.routes.contains(slash24(49'999)) && sent.routes.contains(kPrefix));
+  EXPECT_LT(sent.announced, 1'000u);
+  sent.catch_up(table, reader);
+  EXPECT_EQ(sent.announced, 50'001u);
+}
+
 TEST_F(TableTest, PeersWithOneViewRenderEachPathOnce) {
   AdjRibOut sent;
   const std::array readers{add_reader(sent), add_reader(sent), add_reader(sent)};

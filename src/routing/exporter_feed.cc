@@ -1,0 +1,97 @@
+// The part of the Exporter that feeds a large table in the order of its attributes (feeds.h).
+
+#include <absl/container/flat_hash_map.h>
+
+#include "routing/exporter.h"
+#include "routing/stretches.h"
+
+namespace perch::routing {
+namespace {
+
+constexpr size_t kFeedFrom = 512;  // a sweep takes as many at once, and packs them as well
+constexpr size_t kFeedSlice = 1024;
+
+}  // namespace
+
+// Gathers prefixes into one announcement for each path, in the order in which the paths first appear.
+class Exporter::Announcements {
+ public:
+  Announcements(const Paths& paths, size_t prefixes) : paths_(paths), places_(prefixes / 2) {
+    changes_.reserve(prefixes / 2);
+  }
+
+  void add(const Prefix& prefix, PathId path) {
+    const auto [place, is_new] = places_.try_emplace(uint64_t{raw(path)} << 1 | raw(prefix.family()), changes_.size());
+    if (is_new) {
+      changes_.push_back({.after = path, .family = prefix.family()});
+      paths_.prefetch(path);
+    }
+    Change& change = changes_[place->second];
+    change.prefixes.push_back(prefix.length);
+    for (size_t i = 0; i < leading_bytes(prefix.length); ++i) change.prefixes.push_back(prefix.address.octets[i]);
+    ++change.count;
+  }
+
+  [[nodiscard]] const std::vector<Change>& changes() const { return changes_; }
+
+ private:
+  const Paths& paths_;
+  absl::flat_hash_map<uint64_t, size_t> places_;
+  std::vector<Change> changes_;
+};
+
+// The peer holds nothing, and is owed more than default routes.
+bool Exporter::is_due_a_feed() const {
+  const auto& stretches = out_.stretches;
+  return table_.feeds_by_attributes && stretches.size() == 2 && stretches[1].start == Prefix{} && !out_.waiting &&
+         stretches[1].view->families == ByFamily<bool>() && table_.entries.size() > kFeedFrom &&
+         std::max(out_.length_limit.ipv4, out_.length_limit.ipv6) > 1 && backlog_.empty() &&
+         !table_.feeds.of.contains(id_);
+}
+
+void Exporter::turn_sweep_into_feed() {
+  out_.cursor = table_.log.end();
+  for (const Family family : kFamilies)
+    sweep_prefix(first_prefix(family), Entry(table_.entries.get(first_prefix(family))));
+  batcher_.regroup();
+  advance_sweep(out_, std::nullopt);
+  feed_ = &begin_feed(table_, id_);
+}
+
+// To split a bucket is to send its attributes twice, so it is done only for a huge one, or for a limit so low
+// that it must be a pace.
+void Exporter::feed(size_t limit) {
+  if (!gather(table_)) return;
+  limit = std::min(limit, kFeedSlice);
+  Announcements announcements(table_.paths, limit);
+  for (size_t taken = 0; taken < limit && feed_->next.bucket < FeedOrder::kBuckets;)
+    taken += take_bucket(announcements, limit < kFeedSlice ? limit - taken : kFeedSlice);
+
+  for (const Change& change : announcements.changes()) {
+    table_.paths.prefetch(table_.paths[change.after].received);
+    table_.renderings.prefetch(table_.paths, out_.stretches.front(), change.after);
+  }
+  const Stretch& stretch = out_.stretches.front();
+  for (const Change& change : announcements.changes()) {
+    if (send_whole(change)) continue;
+    change.for_each_prefix(
+        [&](const Prefix& prefix) { reconcile(prefix, {stretch, kNoPath}, {stretch, change.after}, false); });
+    batcher_.regroup();
+  }
+  if (feed_->next.bucket == FeedOrder::kBuckets) end_feed(table_, id_);
+}
+
+// Returns how many prefixes it has looked at.
+size_t Exporter::take_bucket(Announcements& into, size_t limit) {
+  Feed::Place& next = feed_->next;
+  const FeedOrder::Bucket& bucket = table_.feeds.order[next.bucket];
+  size_t taken = 0;
+  for (auto item = bucket.lower_bound(next.prefix); item != bucket.end(); ++item, ++taken) {
+    if (taken == limit) return next.prefix = item->first, taken;
+    if (feed_->early.empty() || feed_->early.get(item->first) == 0) into.add(item->first, item->second);
+  }
+  next = {next.bucket + 1};
+  return taken;
+}
+
+}  // namespace perch::routing

@@ -1,0 +1,53 @@
+#pragma once
+
+// A table's prefixes, dealt into buckets by their best path's attributes. It exists only while a peer is
+// being fed (see feeds.h).
+//
+// It is built a slice at a time, in the order of prefixes, and then kept exact. So what a bucket holds follows
+// from the routes alone, and a copy builds its own.
+
+#include <absl/container/btree_map.h>
+
+#include "routing/paths.h"
+#include "routing/prefix_map.h"
+
+namespace perch::routing {
+
+class FeedOrder {
+ public:
+  static constexpr uint32_t kBuckets = 4096;
+  static constexpr size_t kSlice = 2048;
+
+  using Bucket = absl::btree_map<Prefix, PathId>;  // to its offer
+
+  static uint32_t bucket_of(const Paths& paths, PathId path);
+
+  // The first prefix that it does not cover, if any.
+  [[nodiscard]] const std::optional<Prefix>& next() const { return next_; }
+  [[nodiscard]] bool covers(const Prefix& prefix) const { return !next_ || prefix < *next_; }
+
+  // The slice of routes must not start beyond next().
+  void add(const Paths& paths, const PrefixMap::Slice& slice);
+
+  void on_change(const Paths& paths, const Prefix& prefix, PathId before, PathId after) {
+    if (!buckets_.empty() && before != after) [[unlikely]]
+      move(paths, prefix, before, after);
+  }
+
+  // Once it covers everything. Default routes are left out.
+  const Bucket& operator[](uint32_t bucket) const { return buckets_[bucket]; }
+
+  // Starts afresh. What it held is freed by shed(), in so many more steps.
+  void retire();
+  void shed(size_t steps);
+  bool dismantle();
+
+ private:
+  void move(const Paths& paths, const Prefix& prefix, PathId before, PathId after);
+
+  std::vector<Bucket> buckets_;
+  std::vector<Bucket> retired_;
+  std::optional<Prefix> next_ = Prefix{};
+};
+
+}  // namespace perch::routing
