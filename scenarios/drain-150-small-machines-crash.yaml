@@ -12,6 +12,7 @@ customers:
     start_on: [host-2, host-3, host-4, host-5, host-6, host-7]
 bgp: {hold_s: 9}
 load: {pps: 480000, sizes: 128, customer_skew: 1.1, prefix_skew: 1.0, churn_per_s: 5000, config_changes_per_s: 5}
+lab: {linger_us: 4000}
 steps:
   - {at_s: 10, drain: [host-0, host-1]}
   - {at_s: 12, kill: [host-4]}

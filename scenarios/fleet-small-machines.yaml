@@ -1,5 +1,6 @@
 # fleet.yaml for 1,000 one-core VMs, where an I/O node carries about 90,000 packets/s: 27 a site, and fewer machines for the peers.
 # The load rises for 40 s, as no day begins at its peak. Step 0 does nothing, and shows 30 s of what the machines lose by themselves.
+# Step 3 cuts a site off while it is being patched.
 name: fleet-small-machines
 seed: 1
 fleet: {sites: 12, controllers: 3, io_nodes: 27, hosts: 34, host_memory_mb: 3072}
@@ -15,5 +16,6 @@ steps:
   - {at_s: 50, undrain: [host-0]}
   - {at_s: 80, kill: [site-1/host-3, site-5/host-7, site-9/leader], for_s: 20}
   - {at_s: 130, patch_all: {at_once: 2}}
-run_s: 180
+  - {at_s: 170, partition: [[site-7], [others]], for_s: 30}
+run_s: 230
 expect: {session_resets: 0, backbone_updates: 0, worst_loss_window_ms: 50, patch_all_s: 600}

@@ -32,6 +32,15 @@ Result<std::vector<Ipv4Address>> look_up(const std::vector<std::string>& names) 
   return addresses;
 }
 
+// Such a step needs reflectors and customers on switches of their own.
+bool singles_out_peers(const Step& step) {
+  const auto names_peers = [](const Selector& selector) {
+    return selector.kind == Selector::Kind::node && !is_perchd(selector.node.role);
+  };
+  const auto has_peers = [&](const Selectors& side) { return std::ranges::any_of(side, names_peers); };
+  return is_network_fault(step) && std::ranges::any_of(selectors_of(step.action), has_peers);
+}
+
 // One process's turn at playing one machine's part. Each turn has a record file of its own.
 class Turn {
  public:
@@ -181,7 +190,7 @@ int node(const Scenario& scenario, const Options& options, const Troupe& troupe)
     return give_up(fail("there is no machine {} in the list", troupe.index), kBadInput);
   Result<Layout> layout = Layout::on_machines(scenario.fleet, *machines);
   if (!layout) return give_up(layout.error(), kBadInput);
-  if (std::ranges::none_of(scenario.steps, is_network_fault)) layout->join_switches();
+  if (std::ranges::none_of(scenario.steps, singles_out_peers)) layout->join_switches();
   const Plan plan(scenario, layout->shards());
   const Result<std::unique_ptr<Workspace>> workspace = Workspace::create();
   if (!workspace) return give_up(workspace.error());

@@ -40,21 +40,25 @@ Shard::Shard(const Plan& plan, Underlay underlay, uint32_t number, const Send& s
 }
 
 // Packets go first and at once, as `now` is their time of sending. Where datagrams are dear, they wait for
-// the slice of BGP and share its bundles.
+// the rest of the work that is due, for the linger at most, and share its bundles.
 Time Shard::poll(Time now) {
   if (std::erase_if(arriving_, [](const Customer* c) { return c->in_service() || !c->present(); }) != 0)
     share_load(now);
+  const Duration linger = plan_.scenario().thrift.linger;
   traffic_.poll(now);
-  if (plan_.scenario().thrift.linger < kDearDatagrams) flush();
+  if (linger < kDearDatagrams) flush();
   floods_.poll(now);
   churn_.poll(now);
   stage_.schedule.run(now, kSliceBytes);
-  flush();
-  return std::min({traffic_.next_deadline(), floods_.next_deadline(), churn_.next_deadline(),
-                   stage_.schedule.next_deadline()});
+  const Time next = std::min({traffic_.next_deadline(), floods_.next_deadline(), churn_.next_deadline(),
+                              stage_.schedule.next_deadline()});
+  unsent_since_ = std::min(unsent_since_, now);
+  if (linger < kDearDatagrams || next > now || now - unsent_since_ >= linger) flush();
+  return next;
 }
 
 void Shard::flush() {
+  unsent_since_ = kNever;
   for (const auto& each : stage_.switches) each->flush();
 }
 

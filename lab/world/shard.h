@@ -63,6 +63,7 @@ class Shard {
   Churn churn_;
   Floods floods_;
   Inlet inlet_;
+  Time unsent_since_ = kNever;
   bool loading_ = false;
   Duration load_time_{};
 };
