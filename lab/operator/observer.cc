@@ -107,11 +107,33 @@ void Observer::note_placement(CustomerIndex customer, const std::optional<Placem
 
 void Observer::watch_moves(uint32_t site, const std::stop_token& stop) {
   const Duration interval = std::max<Duration>(kMovesInterval, kMovesIntervalPerSite * sites_.size());
+  uint64_t moves = 0;
+  uint64_t last_event = 0;
   while (!stop.stop_requested()) {
     const Duration asked = clock_.now();
     const Answer answer = apis_[site].ask({.path = "/v1/moves", .timeout = 1s});
     if (answer.ok()) note_moves(site, answer.body, {asked, clock_.now()});
+    const auto made = field<uint64_t>(answer.body, "moves");
+    if (answer.ok() && std::exchange(moves, made) != made && eager_ > 0) catch_up_on_phases(site, last_event);
     std::this_thread::sleep_for(eager_ > 0 && answer.ok() ? kEagerInterval : interval);
+  }
+}
+
+// A small customer's move can begin and end between two polls.
+void Observer::catch_up_on_phases(uint32_t site, uint64_t& last_event) {
+  const Answer answer = apis_[site].ask({.path = fmt::format("/v1/events?after={}", last_event), .timeout = 1s});
+  const Duration now = clock_.now();
+  const std::lock_guard lock(mutex_);
+  for (const Json& event : list(answer.body, "events")) {
+    last_event = field<uint64_t>(event, "sequence");
+    const auto kind = field<std::string>(event, "kind");
+    const auto note = [&](When phase) {
+      Duration& seen = sites_[site].phase_seen.try_emplace(phase, Duration::min()).first->second;
+      seen = std::max(seen, now - from_seconds(field<double>(event, "age_s")));
+    };
+    if (kind == "handover") note(When::handover);
+    // A gate has nothing to copy, and no event for it.
+    if (kind == (field<std::string>(event, "what") == "gate" ? "handover" : "copying")) note(When::copying);
   }
 }
 

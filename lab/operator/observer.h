@@ -50,6 +50,7 @@ class Observer {
   void watch_customers(uint32_t site, const std::stop_token& stop);
   void watch_moves(uint32_t site, const std::stop_token& stop);
   void find_leader(uint32_t site);
+  void catch_up_on_phases(uint32_t site, uint64_t& last_event);
   void note_moves(uint32_t site, const Json& answer, Span asked);
   void note_placement(CustomerIndex customer, const std::optional<Placement>& placement);
   void note_moving(CustomerIndex customer, Span span);

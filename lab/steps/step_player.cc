@@ -73,6 +73,7 @@ void StepPlayer::play() {
 
 bool StepPlayer::await_turn() {
   desk_.clock.sleep_until(step_.at - kProbeMargin);
+  if (step_.when != When::on_time) desk_.observer.set_eager(true);  // until await_phase() is done
   while (desk_.clock.now() < step_.at && !interrupted()) {
     touch_likely();
     desk_.clock.sleep_until(std::min(step_.at, desk_.clock.now() + kLookInterval));
@@ -85,7 +86,6 @@ bool StepPlayer::await_turn() {
 bool StepPlayer::await_phase() {
   if (step_.when == When::on_time) return true;
   state_ = State::waiting_for_phase;
-  desk_.observer.set_eager(true);
   const std::optional<uint32_t> site = site_of(step_);
   const auto seen = [&] { return desk_.observer.last_seen(step_.when, site) >= step_.at; };
   while (!wait_for(seen, kLookInterval, 200us) && !desk_.load_ended && !interrupted()) touch_likely();

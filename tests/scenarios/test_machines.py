@@ -29,11 +29,11 @@ ADDRESSES = [f"10.0.0.{number}" for number in range(1, 9)]  # five nodes, two fo
 
 
 class Network:
-    def __init__(self, stack):
+    def __init__(self, stack, addresses):
         self.stack = stack
         self.switch = self.hold(["unshare", "-Urn"])
         self.configure(self.switch, "link add switch type bridge", "link set switch up")
-        self.machines = [self.add_machine(index, address) for index, address in enumerate(ADDRESSES)]
+        self.machines = [self.add_machine(index, address) for index, address in enumerate(addresses)]
 
     def hold(self, command):
         """A process that does nothing but keep its namespaces, until its input closes."""
@@ -60,7 +60,7 @@ class Network:
 def test_machines_play_their_parts_and_one_loses_power(tmp_path):
     (tmp_path / "site.yaml").write_text(SITE)
     with ExitStack() as stack:
-        network = Network(stack)
+        network = Network(stack, ADDRESSES)
 
         def boot(index):
             return stack.enter_context(Lab(tmp_path, "node", "site.yaml", "--index", index, "--no-pin",
@@ -90,3 +90,44 @@ def test_machines_play_their_parts_and_one_loses_power(tmp_path):
     assert report["violations"] == []
     assert report["lab"]["shards"] == 2
     assert [step["outcome"] for step in report["steps"]] == ["done"] * 5
+
+
+TWO_SITES = """
+fleet: {sites: 2, controllers: 1, io_nodes: 1, hosts: 3}
+customers: [{group: c, count: 4, routes: 200, sessions: 4, span_sites: 2, hold_s: 9}]
+bgp: {hold_s: 3}
+load: {pps: 1000, churn_per_s: 20}
+steps:
+  - {at_s: 0, undrain: [host-0]}
+  - {at_s: 5, drain: [site-1/host-0]}
+  - {at_s: 6, undrain: [site-1/host-0]}
+run_s: 9
+expect: {session_resets: 0, backbone_updates: 0, customer_updates: 0, packets_lost: 0}
+expect_at_least: {mesh_expiries: 8, crossing_lost: 200, steps.1.sites.1.moves: 1, steps.2.crossing_sent: 200}
+"""
+
+
+def test_a_site_that_is_cut_off_unannounced_drains_by_itself(tmp_path):
+    (tmp_path / "sites.yaml").write_text(TWO_SITES)
+    addresses = [f"10.0.0.{number}" for number in range(1, 14)]
+    near = [*addresses[0:5], addresses[10]]  # site 0's nodes and peers
+    far = [5, 6, 7, 8, 9, 11]
+    with ExitStack() as stack:
+        network = Network(stack, addresses)
+
+        def blackhole(verb):
+            for index in far:
+                network.configure(network.machines[index], *(f"route {verb} blackhole {address}" for address in near))
+
+        machines = [stack.enter_context(Lab(tmp_path, "node", "sites.yaml", "--index", index, "--no-pin",
+                                            "--addresses", ",".join(addresses), "--out", f"out/{index}",
+                                            before=network.inside(pid))) for index, pid in enumerate(network.machines)]
+        machines[-1].wait_for("step 0")
+        blackhole("add")
+        machines[-1].wait_for("step 2")
+        blackhole("delete")
+        assert [machine.finish() for machine in machines] == [0] * len(addresses)
+
+    with Lab(tmp_path, "report", "sites.yaml", "out", "--report", "report.json") as lab:
+        assert lab.report()["violations"] == []
+    assert max(record.stat().st_size for record in tmp_path.glob("out/*/*.record")) <= 50_000

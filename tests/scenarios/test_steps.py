@@ -78,5 +78,17 @@ def test_a_site_may_have_no_customers(tmp_path):
     assert play(tmp_path, "fleet: {controllers: 1, hosts: 2}\ncustomers: []\nrun_s: 1\n")["ok"]
 
 
+def test_a_phase_is_not_missed_however_short(tmp_path):
+    report = play(tmp_path, """
+        fleet: {controllers: 1, io_nodes: 2, hosts: 2}
+        customers: [{group: c, routes: 1}]
+        steps:
+          - {at_s: 0.1, move: {customer: c-0, to: "any:io"}}
+          - {at_s: 0.1, when: copying, flap: {customer: c-0}}
+          - {at_s: 0.1, when: handover, flap: {customer: c-0}}
+        """)
+    assert outcomes(report) == ["done"] * 3
+
+
 def test_floods_harm_nobody_else(tmp_path):
     assert held(tmp_path, "floods")["flood_sent"] > 40_000
