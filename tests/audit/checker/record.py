@@ -23,6 +23,7 @@ class Violation:
 class Record:
     diary: dict  # all machines' entries of each kind, in order of time
     captures: dict  # for each edge and daemon, a function that reads its segments
+    dropped: dict  # for each edge, what Perch sent to it over a link that was cut
     outside: list  # the faults that the machines did not make themselves
 
     @functools.cached_property
@@ -67,6 +68,9 @@ def load(folder, faults=None):
     for entries in diary.values():
         entries.sort(key=lambda entry: entry["at"])
     captures = {(path.parent.name, path.name.split(".")[0]): lambda path=path: wire.read_capture(open_file(path))
-                for path in folder.rglob("*.pcap*")}
+                for path in folder.rglob("*.pcap*") if not path.name.startswith("cut-")}
+    dropped = collections.defaultdict(list)
+    for path in sorted(folder.rglob("cut-*.pcap*")):
+        dropped[path.parent.name] += wire.read_underlay(open_file(path))
     told = faults or folder / "faults.json"
-    return Record(diary, captures, json.loads(told.read_text()) if faults or told.exists() else [])
+    return Record(diary, captures, dropped, json.loads(told.read_text()) if faults or told.exists() else [])

@@ -1,5 +1,7 @@
 """All that one customer's peers were told. A long record is checked a story at a time, which bounds the memory."""
 
+import heapq
+
 from .. import plan
 from . import packets, wire
 
@@ -10,7 +12,8 @@ class Story:
     def __init__(self, record, customer):
         self.record, self.customer, self.name = record, customer, customer.name
         world = record.of_edge("world", customer)[0]
-        self.identity, self.provider_as = world["identities"][customer.name], world["site"]["asn"]
+        self._site = world["site"]
+        self.identity, self.provider_as = world["identities"][customer.name], self._site["asn"]
         self.connections = {peer: self._read(peer) for peer in [*plan.ROUTER_ADDRESS, *plan.REFLECTORS]}
         # Those that reached Established, in order; and what Perch sent on each.
         self.sessions = {peer: sorted((each for each in found if each.established), key=lambda each: each.established)
@@ -22,8 +25,14 @@ class Story:
         self.lost = packets.lost(record, customer)
 
     def _read(self, peer):
-        daemon = peer if peer in plan.REFLECTORS else f"{peer}-{self.customer.index}"
-        segments = self.record.captures[self.record.layout.edge_of(self.customer), daemon]()
+        edge = self.record.layout.edge_of(self.customer)
+        if peer in plan.REFLECTORS:
+            daemon, way = peer, (self._site["core"]["vni"], self._site["reflectors"][plan.REFLECTORS.index(peer)])
+        else:
+            daemon, way = f"{peer}-{self.customer.index}", (self.customer.vni(peer), plan.ROUTER_ADDRESS[peer])
+        # Without what a cut hid, its retransmission would pass for something that was said only then.
+        hidden = [segment for vni, segment in self.record.dropped[edge] if (vni, segment.destination[0]) == way]
+        segments = heapq.merge(self.record.captures[edge, daemon](), hidden, key=lambda segment: segment.at)
         return wire.connections(segments, SANDBOX_ADDRESS.get(peer, self.identity["address"]))
 
     def _find_resets(self):

@@ -9,6 +9,7 @@ FIN, SYN, RST, ACK = 1, 2, 4, 16
 OPEN, UPDATE, NOTIFICATION, KEEPALIVE, ROUTE_REFRESH = range(1, 6)
 AS_PATH, MED, LOCAL_PREF, COMMUNITIES, MP_REACH, MP_UNREACH, EXTENDED, LARGE = 2, 4, 5, 8, 14, 15, 16, 32
 SAFI_VPN = 128
+VXLAN_AT = 16 + 20 + 8  # behind the headers of Linux's "any" device, IP and UDP
 
 
 @dataclass(slots=True)
@@ -22,17 +23,30 @@ class Segment:
     data: bytes
 
 
-def read_capture(file):
+def frames_in(file):
     with file:
         per_second = 1e9 if file.read(24)[:4] == b"\x4d\x3c\xb2\xa1" else 1e6
         while len(header := file.read(16)) == 16:
             seconds, fraction, length, _ = struct.unpack("<4I", header)
-            ip = file.read(length)[14:]
-            tcp = ip[(ip[0] & 15) * 4:int.from_bytes(ip[2:4], "big")]
-            source_port, destination_port, sequence, acknowledged, offset, flags = struct.unpack_from("!HHIIBB", tcp)
-            yield Segment(seconds + fraction / per_second, (socket.inet_ntoa(ip[12:16]), source_port),
-                          (socket.inet_ntoa(ip[16:20]), destination_port), sequence, acknowledged, flags,
-                          tcp[(offset >> 4) * 4:])
+            yield seconds + fraction / per_second, file.read(length)
+
+
+def segment_in(at, frame):
+    ip = frame[14:]
+    tcp = ip[(ip[0] & 15) * 4:int.from_bytes(ip[2:4], "big")]
+    source_port, destination_port, sequence, acknowledged, offset, flags = struct.unpack_from("!HHIIBB", tcp)
+    return Segment(at, (socket.inet_ntoa(ip[12:16]), source_port), (socket.inet_ntoa(ip[16:20]), destination_port),
+                   sequence, acknowledged, flags, tcp[(offset >> 4) * 4:])
+
+
+def read_capture(file):
+    return (segment_in(at, frame) for at, frame in frames_in(file))
+
+
+def read_underlay(file):
+    """Each segment with its VNI."""
+    return [(int.from_bytes(frame[VXLAN_AT + 4:VXLAN_AT + 7], "big"), segment_in(at, frame[VXLAN_AT + 8:]))
+            for at, frame in frames_in(file)]
 
 
 @dataclass(slots=True)

@@ -15,13 +15,14 @@ import time
 from .. import plan
 from .api import API_PORT
 from .intruder import FABRIC_PORT
-from .machines import Chores, sleep_until, wait_for
+from .machines import Chores, insist, sleep_until, start, wait_for
 from .schedule import latest_end
 from .stalls import PULSE_PORT
 
 AIMING_S = 0.3
 LARGEST_DISK_TO_FILL = 16 << 30
 REPLAYED_TTL = 9
+TCP_IN_VXLAN = "udp dst port 4789 and udp[28:2] = 0x0800 and udp[39] = 6"
 STEADY_AIMS = ["owner", "owner", "shadow", "gate", "gate", "leader", "leader", "anyone"]
 
 
@@ -98,8 +99,21 @@ class Faults:
             yield None
             return
         senders = ",".join(self._layout.address[sender] for sender, _ in mine)
-        with self._part.firewall.rules("input", f"udp dport {PULSE_PORT} accept; ip saddr {{ {senders} }} {condition} drop"):
+        rules = f"udp dport {PULSE_PORT} accept; ip saddr {{ {senders} }} {condition} drop"
+        with self._capturing(senders) if not self._node else contextlib.nullcontext(), self._part.firewall.rules("input", rules):
             yield facts | {"cut": mine}
+
+    @contextlib.contextmanager
+    def _capturing(self, gate):
+        """At an edge: the BGP that its routers' own captures are about to miss."""
+        file = self._part.out / f"cut-{time.time():.3f}.pcap"
+        capture = start(self._part.out / "cuts.log", "dumpcap", "-q", "-P", "-B", "16", "-i", "any", "-y", "LINUX_SLL",
+                        "-f", f"src host {gate} and {TCP_IN_VXLAN}", "-w", file)
+        insist(file.exists, 60, file.name)
+        yield
+        time.sleep(0.5)  # dumpcap loses what it has not yet read
+        capture.terminate()
+        capture.wait()
 
     @contextlib.contextmanager
     def _off(self, names, then=lambda: None):

@@ -26,6 +26,8 @@ class Machine(Namespace):
         run("ip", "link", "add", name, "up", "mtu", str(UNDERLAY_MTU), "master", "underlay", "type", "veth", "peer",
             "eth0", "mtu", str(UNDERLAY_MTU), "netns", name)
         self.ip(f"address add {address}/16 dev eth0", "link set eth0 up")
+        # A veth would pass on a batch of datagrams as one, and a capture would see only the first.
+        self.run("ethtool", "-K", "eth0", "tx-udp-segmentation", "off")
         self._data = Path("/run/audit") / name
         self._data.mkdir()
         run("mount", "-t", "tmpfs", "-o", f"size={DISK_MB}m,mode=700", "none", self._data)

@@ -14,7 +14,7 @@ import time
 from .. import plan
 from .machines import Chores, inside
 
-PORT, FLOOD_PORT, MPLS_PORT = 9000, 9001, 6635
+PORT, MPLS_PORT = 9000, 6635
 TURN_S = 0.0025
 TURNS_TO_A_TRESPASS = 80
 NUMBER = struct.Struct("!BBI")
@@ -155,12 +155,12 @@ def play(part, diary, stop, identities):
 def flood(diary, customer):
     def burst():
         for _ in range(3 * plan.DATA_PPS // 200):
-            send(sender, b"flood", "10.2.0.1", FLOOD_PORT)
+            send(sender, b"flood", "10.2.0.1", receiver.getsockname()[1])
             counts["sent"] += 1
         counts["arrived"] += sum(1 for _ in waiting_at(receiver))
 
     counts, start = {"sent": 0, "arrived": 0}, time.time()
-    with (open_socket(f"bird-{customer.index}", 0) as sender, open_socket(f"frr-{customer.index}", FLOOD_PORT) as receiver,
+    with (open_socket(f"bird-{customer.index}", 0) as sender, open_socket(f"frr-{customer.index}", 0) as receiver,
           Chores() as chores):
         chores.repeat(0.004, burst)
         yield
