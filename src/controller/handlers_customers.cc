@@ -93,6 +93,15 @@ Answer move_customer(const Call& call) {
                             : conflict(customer->name() + " is not being served, so it cannot move");
   }
 
+  // There is room for one request, which may replace another only for the same seat.
+  const Node* asked = cell.fleet.find(to.is_string() ? to.get<std::string>() : "");
+  const Node* pending = cell.fleet.find(customer->record.move_to);
+  if (pending && pending->record.role != (asked ? asked->record.role : Role::host)) {
+    if (call.waited < 1s) return std::nullopt;
+    return conflict(fmt::format("{} is still moving to {}; ask again when it is there", customer->name(),
+                                pending->name()));
+  }
+
   // Without a name, a repeat is the same request, not another.
   discharge(*customer);
   const auto target =

@@ -21,13 +21,13 @@ bool is_bare_ack(const wire::Frame& frame) {
 void Outbox::open(node::Fabric& fabric, node::Watch gate, CustomerId customer, Epoch epoch) {
   sink_ = GateSink(fabric, *gate, customer, epoch);
   gate_ = std::move(gate);
-  revision_ = {};
-  alone_ = false;
+  written_ = {};
+  alone_ = seems_alone_ = false;
 }
 
 bool Outbox::on_written(Time now, const wire::Provenance& provenance) {
   // The gate must hear of new config even if no peer does.
-  if (std::exchange(revision_, provenance.revision) != provenance.revision) unwritten_.push({});
+  if (std::exchange(written_, provenance).revision != provenance.revision) unwritten_.push({});
   const bool awaited = !unwritten_.all_of(is_bare_ack);
   if (!unwritten_.empty()) held_.push_back({provenance, now, std::exchange(unwritten_, {})});
   return awaited;
@@ -36,6 +36,8 @@ bool Outbox::on_written(Time now, const wire::Provenance& provenance) {
 Time Outbox::release(Time now, Feed::Standing shadow, uint64_t head, bool hears_gate) {
   if (shadow.progress == Feed::Progress::following) {
     if (head - shadow.applied <= kCloseBatches) alone_ = false;
+    // The gate goes by the last segment, and the next may be a keepalive's time away.
+    if (!alone_ && seems_alone_ && held_.empty()) held_.emplace_back(Held{written_, now}).segments.push({});
     release_through(shadow.applied);
   }
   // An owner that hears nobody is itself the likely fault, and going on alone would spoil its shadow.
@@ -54,6 +56,7 @@ void Outbox::release_through(uint64_t index) {
   const auto kind = alone_ ? wire::RecordKind::lone_segment : wire::RecordKind::segment;
   for (; !held_.empty() && held_.front().provenance.position.index <= index; held_.pop_front()) {
     Held& held = held_.front();
+    seems_alone_ = alone_;
     held.segments.drain([&](const wire::Frame& frame) { sink_.add_segment(kind, held.provenance, frame); });
   }
 }

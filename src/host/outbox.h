@@ -88,8 +88,9 @@ class Outbox {
   node::Watch gate_;
   wire::FrameQueue unwritten_;
   std::list<Held> held_;
-  Revision revision_{};
+  wire::Provenance written_;  // of the last batch
   bool alone_ = false;
+  bool seems_alone_ = false;  // to the gate
 };
 
 }  // namespace perch::host

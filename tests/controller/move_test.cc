@@ -32,6 +32,16 @@ void insist_on_protection(TestSite& site, int count) {
   });
 }
 
+TEST(Move, OfTheGateDoesNotCancelOneOfTheOwner) {
+  TestSite site;
+  site.provision("acme", 1, kFullTable);
+  const std::string target = spare_host(site, "acme-0");
+  ASSERT_EQ(site.move("acme-0", target).status, 200);
+  site.move("acme-0", site.customer("acme-0")["gate"] == "io-0" ? "io-1" : "io-0");
+  ASSERT_TRUE(move_ends(site, "acme-0"));
+  EXPECT_EQ(site.customer("acme-0")["owner"], target);
+}
+
 TEST(Move, IsAllThatAFollowerOfThePlacementsIsSent) {
   TestSite site;
   site.provision("acme", 5);

@@ -13,7 +13,10 @@ using Json = nlohmann::json;
 
 class SiteTest : public testing::Test {
  protected:
-  explicit SiteTest(uint64_t pps = 300) : plan(scenario(pps), 1) { spdlog::set_level(spdlog::level::off); }
+  explicit SiteTest(uint64_t pps = 300) : SiteTest(scenario(pps)) {}
+  explicit SiteTest(lab::Scenario scenario) : plan(std::move(scenario), 1) {
+    spdlog::set_level(spdlog::level::off);
+  }
 
   static lab::Scenario scenario(uint64_t pps) {
     lab::Scenario scenario{.name = "releases", .seed = 1};

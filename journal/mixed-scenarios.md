@@ -1,0 +1,26 @@
+# Ten mixed scenarios, and what they found
+
+**The problem.** Each earlier scenario tried one thing on ordinary customers. Ten new ones mix every key and step
+([lab.md](../docs/lab.md) lists them). Beside them we played random small files, some with strict expectations, and a dozen odd ones
+by hand. All ran on one shared machine, unpinned, so they show verdicts and not speed.
+
+**Faults in Perch.**
+
+| seen | cause | fix, and its test |
+| --- | --- | --- |
+| `nearly-full`: 206 MB on a host that was given 200 | The controller planned 85% of a host by the sandboxes' own count. Resident memory was 43 MB plus 1.1 times that count (measured from 81 to 146 MB), so a host filled to plan was past the 90% at which it refuses tables. | A host offers less. Peak 173 MB. |
+| A random file: one customer of seven on a paused host had no stand-in, and BFD fell | The gate judges the shadow by the owner's last segment. After going on alone, a quiet owner sent no other until its next keepalive. Meanwhile the API said "protected", but a silent owner was replaced only after 1.5 s. | The owner sends an empty segment. `tests/sim/stand_in_test.cc` |
+| A move of the gate cancelled an acknowledged move of the owner | A customer's record holds one request. | The second waits, or is refused. `tests/controller/move_test.cc` |
+
+**Faults in the lab.**
+
+- A `when` step missed the phase of 18 of 60 small moves, which began and ended between two polls. It now polls eagerly from before
+  its time, and reads the events too: 0 of 60.
+- A slow reader without graceful restart keeps a dead session for longer than the hold time. Packets that took a covering route
+  meanwhile were called misdelivered, not lost.
+- The load of a customer that was not yet served went to other sites.
+
+**Wrong guesses.** `mostly-ipv6` at first expected no reset when a gate is paused under BFD, or when a gate and an owner are killed
+together. [Neither is promised](../docs/guarantees.md), and we changed the file. For the missing stand-in we first blamed a config change
+that came during the pause; the loss had begun before it. The first test of that fix passed without it, because its shadow was away
+long enough to be replaced.

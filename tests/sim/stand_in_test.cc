@@ -1,0 +1,43 @@
+#include "site_fixture.h"
+
+namespace perch::sim {
+namespace {
+
+class StandIn : public SiteTest {
+ protected:
+  StandIn() : SiteTest(quiet_sessions()) {}
+
+  static lab::Scenario quiet_sessions() {
+    lab::Scenario scenario{.name = "stand-in", .seed = 1};
+    scenario.groups.push_back({.name = "c", .hold_s = 90});
+    scenario.load = {.pps = 1000, .size_bytes = 128};
+    return scenario;
+  }
+
+  Machine& host(const char* seat) {
+    const std::string name = call("GET", customer)[seat];
+    return **std::ranges::find(site.hosts(), name, &Machine::name);
+  }
+};
+
+TEST_F(StandIn, IsReadyAsSoonAsTheShadowHasCaughtUpThoughNoSessionSpeaks) {
+  start_customers();
+  Machine& owner = host("owner");
+  Machine& shadow = host("shadow");
+  shadow.pause();
+  outside.shard().flap(0, 0.5, timeline.now() + 5s);
+  timeline.run_for(1200ms);
+  shadow.resume();
+  timeline.run_for(500ms);
+  ASSERT_EQ(call("GET", customer)["protected"], true);
+
+  owner.pause();
+  timeline.run_for(300ms);
+  owner.resume();
+  timeline.run_for(1s);
+  // Of 3 s of packets, only those of the 30 ms before the doubt wait for the owner.
+  EXPECT_LE(expect_that_nobody_noticed().delay.quantile(0.98), 10ms);
+}
+
+}  // namespace
+}  // namespace perch::sim
