@@ -53,9 +53,11 @@ const Move* Customer::move(Seat seat) const {
 }
 
 const Link* Customer::link(const Process& process) const {
-  const auto found = links.find(process.node);
-  const bool same = found != links.end() && found->second.process.incarnation == process.incarnation;
-  return same ? &found->second : nullptr;
+  // There are few, and comparing names costs more than looking at them all.
+  for (const auto& [name, link] : links) {
+    if (link.process.incarnation == process.incarnation && name == process.node) return &link;
+  }
+  return nullptr;
 }
 
 const Replica* Customer::replica(const Process& host) const {
