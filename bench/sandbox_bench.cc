@@ -222,6 +222,18 @@ void measure_forwarding() {
              west.summary().routes, nanoseconds[kRounds / 2], nanoseconds.front());
 }
 
+// To one host that does not answer, so that as many packets wait for it as may.
+void measure_unresolved() {
+  Vpn vpn(VpnShape{.routes = 5});
+  PERCH_CHECK(vpn.run_until([&] { return vpn.converged(); }));
+  const Buffer packet = labelled("100.64.1.1", "100.64.2.1", 102, udp({"10.0.0.1", "192.168.1.77"}));
+  const std::vector<Sent> flood(200'000, frame_of({{Vni{1}}, mac(1), mac(2)}, packet));
+  const double seconds = seconds_to_forward(vpn.west.owner(), vpn.now, flood);
+  fmt::print("a flood for an unresolved neighbour: {:.0f} ns a packet, {} dropped\n",
+             seconds * 1e9 / static_cast<double>(flood.size()),
+             vpn.west.owner().counts().drops[raw(forwarding::Drop::unresolved)]);
+}
+
 }  // namespace
 }  // namespace perch::test
 
@@ -231,4 +243,5 @@ int main(int argc, char** argv) {
   if (wanted("prefix-list")) perch::test::measure_prefix_list();
   if (wanted("table")) perch::test::measure_table_transfer();
   if (wanted("forwarding")) perch::test::measure_forwarding();
+  if (wanted("unresolved")) perch::test::measure_unresolved();
 }

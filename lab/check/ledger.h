@@ -8,6 +8,7 @@
 
 #include <deque>
 
+#include <boost/container/deque.hpp>
 #include <boost/container/small_vector.hpp>
 
 #include "lab/check/recorder.h"
@@ -94,6 +95,8 @@ class Ledger {
     bool reordered = false;
   };
 
+  using LargeBlocks = boost::container::deque_options_t<boost::container::block_size<1024>>;
+
   // A sandbox may give a session up a hold time before the peer does, so a verdict on a detour has to wait.
   struct Suspect {
     SentPacket packet;
@@ -123,7 +126,7 @@ class Ledger {
   const Plan& plan_;
   const Witness& witness_;
   Recorder& recorder_;
-  std::deque<Entry> open_;
+  boost::container::deque<Entry, void, LargeBlocks> open_;
   std::deque<Suspect> suspects_;
   uint64_t first_open_ = 0;  // the number of the front entry
   uint64_t unexamined_ = 0;  // the first that has not been asked whether it was overtaken

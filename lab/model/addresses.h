@@ -34,10 +34,13 @@ constexpr MacAddress make_mac(uint8_t kind, uint32_t number) {
 inline MacAddress sandbox_mac(const CustomerPlan& customer) { return make_mac(0x1a, customer.index); }
 constexpr MacAddress peer_mac(PeerIndex peer) { return make_mac(0x1b, peer); }
 
-inline std::optional<CustomerIndex> customer_with_mac(const MacAddress& mac) {
-  const auto number = load_be<uint32_t>(&mac.octets[2]);
-  return mac == make_mac(0x1a, number) ? std::optional(number) : std::nullopt;
+inline std::optional<uint32_t> number_in(const MacAddress& mac, uint8_t kind) {
+  return mac.octets[0] == 0x02 && mac.octets[1] == kind ? std::optional(load_be<uint32_t>(&mac.octets[2]))
+                                                        : std::nullopt;
 }
+
+inline std::optional<CustomerIndex> customer_with_mac(const MacAddress& mac) { return number_in(mac, 0x1a); }
+inline std::optional<PeerIndex> peer_with_mac(const MacAddress& mac) { return number_in(mac, 0x1b); }
 
 // --- VPN numbers. A route target and a distinguisher are written kProviderAs:number.
 

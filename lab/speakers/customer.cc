@@ -19,6 +19,15 @@ Customer::Customer(Stage& stage, const CustomerPlan& plan)
   if (plan.vpn.size() > 1) mesh_ = std::make_unique<Mesh>(stage, *this);
 }
 
+void Customer::learn_gate(PeerIndex peer, Endpoint gate) {
+  Link& link = peers_[peer]->link();
+  if (link.gate() == gate) return;
+  link.learn(gate);
+  const bool common =
+      std::ranges::all_of(peers_, [&](const auto& each) { return each->link().gate() == gate; });
+  common_gate_ = common ? gate : Endpoint{};
+}
+
 void Customer::change(Time now, RouteIndex route, RouteState state, bool timed) {
   const AttributeSet set = routes_.table().set_of(route);
   routes_.change(now, route, state, timed);

@@ -14,10 +14,20 @@ class Customer {
 
   // A frame from the sandbox's MAC has reached this peer's switch.
   void learn(Time now, PeerIndex peer, Endpoint gate, bool announcement) {
-    peers_[peer]->link().learn(gate);
+    if (gate != common_gate_) [[unlikely]]
+      learn_gate(peer, gate);
     if (announcement) gates_.on_announcement(now, gate);
     if (const uint32_t late = gates_.on_frame(now, gate)) [[unlikely]]
       note_late_frames(now, late);
+  }
+
+  // The peer's link as it is now. As a rule that is known without a look at the peer, which is seldom in the
+  // cache.
+  [[nodiscard]] Link link_of(PeerIndex peer) const {
+    if (common_gate_ == Endpoint{}) return peers_[peer]->link();
+    Link link(*stage_.switches[SwitchId{plan_.name.site, switch_of(peer)}.index()], plan_, peer);
+    link.learn(common_gate_);
+    return link;
   }
 
   void on_session_lost(Time now, PeerIndex peer, std::string_view why);
@@ -57,14 +67,16 @@ class Customer {
   };
 
   [[nodiscard]] bool in_outage() const { return !lapses_.empty() && lapses_.back().until == kNever; }
+  void learn_gate(PeerIndex peer, Endpoint gate);
   void forget_old_lapses(Time now);
   void note_late_frames(Time now, uint32_t frames);
 
   Stage& stage_;
   const CustomerPlan& plan_;
+  Endpoint common_gate_;  // if all its peers have learned the same
+  GateWatch gates_;
   Routes routes_;
   ConfigWatch config_;
-  GateWatch gates_;
   std::vector<std::unique_ptr<Peer>> peers_;
   std::unique_ptr<Mesh> mesh_;
   std::vector<bool> peer_converged_;  // as of each one's last turn

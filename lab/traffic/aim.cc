@@ -88,8 +88,8 @@ std::optional<Aim> take_aim(Time now, Customer& customer, Direction direction, d
   return from ? std::optional(Aim{*from, destination, exit}) : std::nullopt;
 }
 
-MutableBytes add_packet(Customer& customer, PeerIndex from, Family family, size_t size) {
-  Link& link = customer.peer(from).link();
+[[gnu::flatten]] MutableBytes add_packet(Customer& customer, PeerIndex from, Family family, size_t size) {
+  Link link = customer.link_of(from);
   if (!is_reflector(from)) return wire::add_ethernet_frame(link, link.hop(), wire::ether_type(family), size);
   const CustomerPlan& plan = customer.plan();
   Writer out(wire::add_ethernet_frame(link, link.hop(), wire::EtherType::ipv4, wire::kMplsInUdpBytes + size));

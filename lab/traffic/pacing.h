@@ -55,8 +55,12 @@ class Lottery {
 
   [[nodiscard]] bool empty() const { return customers_.empty(); }
   Customer& draw(Random& random) const {
-    const auto bound = std::upper_bound(bounds_.begin(), bounds_.end() - 1, random.unit() * bounds_.back());
-    return *customers_[static_cast<size_t>(bound - bounds_.begin())];
+    // As std::upper_bound, without the branches that no predictor can guess.
+    const double drawn = random.unit() * bounds_.back();
+    size_t first = 0;
+    for (size_t size = bounds_.size(); size > 1; size -= size / 2)
+      first += (size / 2) & -static_cast<size_t>(bounds_[first + size / 2 - 1] <= drawn);
+    return *customers_[first];
   }
 
  private:

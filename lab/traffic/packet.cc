@@ -26,8 +26,8 @@ ShortPrefix shorten(const IpAddress& address) {
   return {load_be<uint64_t>(address.octets.data()), 0, address.family};
 }
 
-void write_packet(MutableBytes room, const IpAddress& source, const ShortPrefix& destination,
-                  const Stamp& stamp) {
+[[gnu::flatten]] void write_packet(MutableBytes room, const IpAddress& source, const ShortPrefix& destination,
+                                   const Stamp& stamp) {
   const wire::IpHeader header{source, address_in(destination), wire::Protocol::udp, kTtl};
   const size_t udp_size = room.size() - wire::ip_header_bytes(destination.family);
   Writer out(room);
@@ -46,7 +46,7 @@ void write_packet(MutableBytes room, const IpAddress& source, const ShortPrefix&
   store_be<uint16_t>(&udp[6], sum == 0 ? 0xffff : sum);
 }
 
-std::optional<StampedPacket> read_packet(const wire::IpPacket& packet) {
+[[gnu::flatten]] std::optional<StampedPacket> read_packet(const wire::IpPacket& packet) {
   if (packet.protocol != wire::Protocol::udp) return std::nullopt;
   const auto udp = wire::parse_udp(packet.payload);
   if (!udp || udp->destination_port != kDiscardPort) return std::nullopt;

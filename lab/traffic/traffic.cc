@@ -93,7 +93,7 @@ bool Traffic::send(Time now, Customer& customer, Direction direction, PacketKind
   for (int attempt = 1; is_probe && aim && aim->changing && attempt < kProbeAttempts; ++attempt) {
     aim = take_aim(now, customer, direction, 0, random_);
   }
-  if (!aim || !customer.peer(aim->from).link().knows_gate()) return false;
+  if (!aim || !customer.link_of(aim->from).knows_gate()) return false;
   const CustomerIndex index = customer.plan().index;
   const uint16_t size = is_probe ? kSmallestPacketBytes : draw_size();
   const uint64_t number = ledger_.sent(

@@ -1,5 +1,6 @@
 #include "lab/world/inlet.h"
 
+#include "base/prefetch.h"
 #include "lab/traffic/packet.h"
 #include "wire/arp.h"
 #include "wire/mpls.h"
@@ -17,7 +18,7 @@ bool is_announcement(const wire::EthernetFrame& frame) {
 }
 
 bool is_for(PeerIndex peer, const wire::EthernetFrame& frame) {
-  return frame.destination == peer_mac(peer) || frame.destination.is_multicast();
+  return peer_with_mac(frame.destination) == peer || frame.destination.is_multicast();
 }
 
 }  // namespace
@@ -35,10 +36,17 @@ Inlet::Inlet(const Plan& plan, const std::vector<Customer*>& customers, Traffic&
   }
 }
 
-void Inlet::on_datagram(const Delivery& delivery, Bytes datagram) {
+[[gnu::flatten]] void Inlet::on_datagram(const Delivery& delivery, Bytes datagram) {
   const SwitchId at = delivery.at;
   const std::vector<Exit>& circuits = circuits_[at.site];
   const bool at_reflector = is_reflector(raw(at.role));
+  // Their tables are too large for the cache, so all the frames' entries are asked for first.
+  std::ignore = wire::for_each_frame(datagram, [&](Vni vni, Bytes bytes) {
+    const uint32_t circuit = raw(vni) - raw(kFirstCircuitVni);
+    if (circuit < circuits.size()) prefetch_line(&circuits[circuit]);
+    const auto frame = wire::parse_ethernet(bytes);
+    if (const Customer* sender = frame ? sender_of(*frame) : nullptr) prefetch_line(sender);
+  });
   // What cannot be parsed or placed is missed where it should have arrived.
   std::ignore = wire::for_each_frame(datagram, [&](Vni vni, Bytes bytes) {
     if (vni == kBackboneVni) return on_backbone_frame(delivery, bytes);
@@ -63,7 +71,7 @@ void Inlet::on_circuit_frame(const Delivery& delivery, Exit circuit, const wire:
   const bool from_its_sandbox = customer != nullptr && customer == sender_of(frame);
   if (from_its_sandbox) customer->learn(now, circuit.peer, delivery.from, is_announcement(frame));
   const auto packet = wire::parse_ip(frame);
-  const bool addressed_rightly = from_its_sandbox && frame.destination == peer_mac(circuit.peer);
+  const bool addressed_rightly = from_its_sandbox && peer_with_mac(frame.destination) == circuit.peer;
   if (packet &&
       traffic_.on_packet(delivery.arrived, circuit, SwitchRole::customers, *packet, addressed_rightly))
     return;

@@ -17,4 +17,9 @@ void prefetch_object(const T& object) {
   prefetch_line(reinterpret_cast<const char*>(&object) + sizeof(T) - 1);
 }
 
+inline void prefetch_between(const void* first, const void* last) {
+  for (const char* at = static_cast<const char*>(first); at < last; at += 64) prefetch_line(at);
+  prefetch_line(last);
+}
+
 }  // namespace perch

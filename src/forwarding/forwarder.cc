@@ -33,6 +33,7 @@ void Forwarder::stand_in(Time now, const wire::Frame& frame, wire::FrameSink& ou
 
 void Forwarder::release_waiting(Time now, wire::FrameSink& out) {
   if (waiting_.empty()) return;
+  no_room_ = {};
   for (Waiting& packet : std::exchange(waiting_, {})) {
     const Interface* on = interfaces_->find(packet.circuit);
     const Neighbour* neighbour = on == nullptr ? nullptr : links_.neighbours().find(*on, packet.neighbour);

@@ -72,6 +72,12 @@ class Forwarder {
     Buffer frame;
   };
 
+  // What the last count of the waiting packets showed, so that a flood does not count them over and over.
+  struct NoRoom {
+    bool for_any = false;
+    std::optional<IpAddress> for_one;  // two at their limit fill it all
+  };
+
   struct Awaited {
     uint32_t token;
     IpAddress to;
@@ -94,6 +100,7 @@ class Forwarder {
   uint32_t data_pps_ = 0;
   Meters meters_;
   std::vector<Waiting> waiting_;
+  NoRoom no_room_;
   std::vector<Awaited> echoes_;
 };
 

@@ -116,6 +116,8 @@ Passage::Outcome Passage::wait_for(const Exit& exit) {
     referral_ = {Referral::Kind::resolve, circuit, exit.neighbour};
   }
   std::vector<Forwarder::Waiting>& waiting = forwarder_.waiting_;
+  Forwarder::NoRoom& no_room = forwarder_.no_room_;
+  if (no_room.for_any || no_room.for_one == exit.neighbour) return Drop::unresolved;
   size_t all = 0;
   size_t alike = 0;
   for (const Forwarder::Waiting& each : waiting) {
@@ -123,7 +125,9 @@ Passage::Outcome Passage::wait_for(const Exit& exit) {
     all += bytes;
     if (each.neighbour == exit.neighbour) alike += bytes;
   }
-  if (all >= kMaxWaitingBytes || alike >= kMaxWaitingBytesForOne) return Drop::unresolved;
+  no_room.for_any = all >= kMaxWaitingBytes;
+  if (alike >= kMaxWaitingBytesForOne) no_room.for_one = exit.neighbour;
+  if (no_room.for_any || alike >= kMaxWaitingBytesForOne) return Drop::unresolved;
   waiting.push_back({now_, circuit, exit.neighbour, frame_.port, copy_of(frame_.bytes)});
   return std::nullopt;
 }

@@ -1,6 +1,5 @@
 #include "io/attachment.h"
 
-#include "base/search.h"
 #include "wire/arp.h"
 #include "wire/ip.h"
 
@@ -20,8 +19,9 @@ Plane plane_of(const Circuit& circuit, const wire::EthernetFrame& frame) {
   in.skip(v4 ? 16 : 24);
   IpAddress to;
   v4 ? to.set({in.u32()}) : wire::read_ipv6_address(in, to);
-  const bool local =
-      to.is_multicast() || to.is_link_local() || std::ranges::count(circuit.addresses, to) != 0;
+  // By the word: a wide read of what was just written in halves stalls.
+  const auto is_it = [&](const IpAddress& own) { return own.v4() == to.v4() && own == to; };
+  const bool local = to.is_multicast() || to.is_link_local() || std::ranges::any_of(circuit.addresses, is_it);
   return local || !in.ok() ? Plane::control : Plane::data;
 }
 
@@ -39,9 +39,9 @@ std::optional<Ipv4Address> source_of(const wire::EthernetFrame& frame) {
 }  // namespace
 
 Attachment::Attachment(const config::Router& config)
-    : revision_(config.revision),
-      mac_(config.customer.identity.mac.value_or(MacAddress{})),
-      limits_(config.customer.limits) {
+    : mac_(config.customer.identity.mac.value_or(MacAddress{})),
+      limits_(config.customer.limits),
+      revision_(config.revision) {
   const config::Core& core = config.site.core;
   core_ = {core.vni,
            core.framing,
@@ -57,13 +57,8 @@ Attachment::Attachment(const config::Router& config)
   for (const Circuit& circuit : circuits_) vnis_.push_back(circuit.vni);
 }
 
-const Circuit* Attachment::find_circuit(Vni vni) const {
-  if (vni == core_.vni) return &core_;
-  const Vni* found = find_sorted(vnis_, vni);
-  return found == nullptr ? nullptr : &circuits_[found - vnis_.data()];
-}
-
-Result<Plane, Drop> Attachment::admit(const Circuit& circuit, const wire::Frame& frame) const {
+[[gnu::flatten]] Result<Plane, Drop> Attachment::admit(const Circuit& circuit,
+                                                       const wire::Frame& frame) const {
   if (circuit.find_switch(frame.port.via) == nullptr) return Drop::wrong_switch;
   const auto ethernet = wire::parse_ethernet(frame.bytes);
   if (!ethernet || frame.bytes.size() > wire::kMaxFrameBytes) return Drop::malformed;
@@ -72,15 +67,13 @@ Result<Plane, Drop> Attachment::admit(const Circuit& circuit, const wire::Frame&
   return plane_of(circuit, *ethernet);
 }
 
-Result<const Circuit*, Drop> Attachment::check_outbound(const wire::Frame& frame) const {
-  const Circuit* circuit = find_circuit(frame.port.vni);
-  if (circuit == nullptr) return Drop::wrong_circuit;
-  const auto ethernet = wire::parse_ethernet(frame.bytes);
+std::optional<Drop> Attachment::check_outbound(const Circuit& circuit, Bytes frame) const {
+  const auto ethernet = wire::parse_ethernet(frame);
   if (!ethernet) return Drop::malformed;
   if (ethernet->source != mac_) return Drop::wrong_source;
   // The core circuit is shared, so there the address counts too.
-  if (circuit->is_core && source_of(*ethernet) != core_.addresses.front().v4()) return Drop::wrong_source;
-  return circuit;
+  if (circuit.is_core && source_of(*ethernet) != core_.addresses.front().v4()) return Drop::wrong_source;
+  return std::nullopt;
 }
 
 }  // namespace perch::io

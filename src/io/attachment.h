@@ -5,6 +5,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include "base/result.h"
+#include "base/search.h"
 #include "config/site.h"
 #include "io/drops.h"
 #include "wire/frame.h"
@@ -31,13 +32,17 @@ class Attachment {
   Attachment() = default;
   explicit Attachment(const config::Router& config);
 
-  [[nodiscard]] const Circuit* find_circuit(Vni vni) const;
+  [[nodiscard]] const Circuit* find_circuit(Vni vni) const {
+    if (vni == core_.vni) return &core_;
+    const Vni* found = find_sorted(vnis_, vni);
+    return found == nullptr ? nullptr : &circuits_[static_cast<size_t>(found - vnis_.data())];
+  }
 
   // For a frame that a switch has sent on one of its circuits.
   [[nodiscard]] Result<Plane, Drop> admit(const Circuit& circuit, const wire::Frame& frame) const;
 
   // For a frame that its sandbox has sent.
-  [[nodiscard]] Result<const Circuit*, Drop> check_outbound(const wire::Frame& frame) const;
+  [[nodiscard]] std::optional<Drop> check_outbound(const Circuit& circuit, Bytes frame) const;
 
   [[nodiscard]] Revision revision() const { return revision_; }
   [[nodiscard]] MacAddress mac() const { return mac_; }
@@ -46,12 +51,12 @@ class Attachment {
   [[nodiscard]] const config::Limits& limits() const { return limits_; }
 
  private:
-  Revision revision_{};
   MacAddress mac_;
-  Circuit core_;
+  config::Limits limits_;
   std::vector<Vni> vnis_;  // sorted, and in step with circuits_
   std::vector<Circuit> circuits_;
-  config::Limits limits_;
+  Circuit core_;
+  Revision revision_{};
 };
 
 }  // namespace perch::io

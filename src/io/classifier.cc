@@ -7,11 +7,16 @@ namespace {
 
 Ipv4Address address_of(const Customer& customer) { return customer.attachment.core().addresses.front().v4(); }
 
+// A number is hashed in a fraction of the time that six bytes take.
+uint64_t key_of(const MacAddress& mac) {
+  return uint64_t{load_be<uint16_t>(&mac.octets[4])} << 32 | load_be<uint32_t>(&mac.octets[0]);
+}
+
 }  // namespace
 
 void Classifier::add(Customer& customer) {
   for (const Circuit& circuit : customer.attachment.circuits()) by_vni_[circuit.vni] = {&customer, &circuit};
-  by_mac_[customer.attachment.mac()] = &customer;
+  by_mac_[key_of(customer.attachment.mac())] = &customer;
   by_address_[address_of(customer)] = &customer;
 }
 
@@ -22,11 +27,11 @@ void Classifier::remove(const Customer& customer) {
     if (found != map.end() && std::invoke(holder, found->second) == &customer) map.erase(found);
   };
   for (const Circuit& circuit : customer.attachment.circuits()) erase(by_vni_, circuit.vni, &Match::customer);
-  erase(by_mac_, customer.attachment.mac(), std::identity{});
+  erase(by_mac_, key_of(customer.attachment.mac()), std::identity{});
   erase(by_address_, address_of(customer), std::identity{});
 }
 
-Classifier::Match Classifier::classify(const wire::Frame& frame) const {
+[[gnu::flatten]] Classifier::Match Classifier::classify(const wire::Frame& frame) const {
   if (const auto found = by_vni_.find(frame.port.vni); found != by_vni_.end()) return found->second;
   Customer* customer = on_core(frame.bytes);
   if (customer == nullptr || customer->attachment.core().vni != frame.port.vni) return {};
@@ -40,7 +45,7 @@ Customer* Classifier::on_core(Bytes frame) const {
   };
   const auto ethernet = wire::parse_ethernet(frame);
   if (!ethernet) return nullptr;
-  if (!ethernet->destination.is_multicast()) return find(by_mac_, ethernet->destination);
+  if (!ethernet->destination.is_multicast()) return find(by_mac_, key_of(ethernet->destination));
   const auto arp = ethernet->type == wire::EtherType::arp ? wire::parse_arp(ethernet->payload) : std::nullopt;
   return arp ? find(by_address_, arp->target) : nullptr;
 }

@@ -19,12 +19,13 @@ class Classifier {
   void remove(const Customer& customer);
 
   [[nodiscard]] Match classify(const wire::Frame& frame) const;
+  void prefetch(Vni vni) const { by_vni_.prefetch(vni); }
 
  private:
   [[nodiscard]] Customer* on_core(Bytes frame) const;
 
   absl::flat_hash_map<Vni, Match> by_vni_;
-  absl::flat_hash_map<MacAddress, Customer*> by_mac_;
+  absl::flat_hash_map<uint64_t, Customer*> by_mac_;
   absl::flat_hash_map<Ipv4Address, Customer*> by_address_;
 };
 

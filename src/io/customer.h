@@ -23,7 +23,18 @@ struct Customer {
     Epoch epoch{};
   };
 
+  enum class Standing : uint8_t {
+    dropped,
+    assigned,
+    released,  // relays until the switches have learned the next gate
+    deleted,   // lets the sandbox's last words out
+  };
+
+  // Starts to fetch what every frame needs.
+  void prefetch() const { prefetch_between(this, &attachment.core().addresses); }
+
   CustomerId id;
+  Standing standing = Standing::dropped;
   ownership::Steering::Kind steering = ownership::Steering::Kind::closed;
   Target data;
   Target control;
@@ -39,13 +50,6 @@ struct Customer {
 
   std::vector<node::Watch> watches;
 
-  enum class Standing : uint8_t {
-    dropped,
-    assigned,
-    released,  // relays until the switches have learned the next gate
-    deleted,   // lets the sandbox's last words out
-  };
-  Standing standing = Standing::dropped;
   std::unique_ptr<Merge> merge;
   bool has_stand_in = false;
   uint32_t openings = 0;  // how often this has become its gate

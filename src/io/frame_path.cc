@@ -21,6 +21,18 @@ constexpr Duration kRelayMayResume = 3s;  // outlasts the quiet after which an o
 // The sandbox enforces its control limit exactly. This one only keeps a flood off the fabric.
 Rate control_rate(const config::Limits& limits) { return {uint64_t{2} * limits.control_pps, 500ms}; }
 
+std::optional<wire::Ticket> ticket_in(const wire::Record& record) {
+  if (record.header.kind != wire::RecordKind::splice) return std::nullopt;
+  return wire::Ticket{Reader(record.payload).u32()};
+}
+
+[[gnu::noinline]] void capture_leaving(Time now, const FramePath::Departure& departure, Bytes start,
+                                       Bytes rest) {
+  Buffer whole = copy_of(start);
+  append(whole, rest);
+  departure.customer->capture->add(now, Capture::Direction::out, {departure.record.header.port, whole});
+}
+
 }  // namespace
 
 FramePath::FramePath(node::Fabric& fabric, size_t bundle_bytes, runtime::Network& network)
@@ -29,13 +41,29 @@ FramePath::FramePath(node::Fabric& fabric, size_t bundle_bytes, runtime::Network
       }) {}
 
 void FramePath::inbound(Time now, const Datagram& datagram) {
+  size_t size = 0;
   const bool sound = wire::for_each_frame(datagram.bytes, [&](Vni vni, Bytes bytes) {
-    const wire::Frame frame{{vni, datagram.peer.address}, bytes};
-    const auto [customer, circuit] = classifier_.classify(frame);
-    if (customer == nullptr) return drop(Drop::not_our_customer);
-    admit(now, *customer, *circuit, frame);
+    classifier_.prefetch(vni);
+    arrivals_[size].frame = {{vni, datagram.peer.address}, bytes};
+    if (++size == kGroup) admit(now, std::span(arrivals_).first(std::exchange(size, 0)));
   });
+  admit(now, std::span(arrivals_).first(size));
   if (!sound) drop(Drop::malformed);
+}
+
+[[gnu::flatten]] void FramePath::admit(Time now, std::span<Arrival> group) {
+  for (auto& [frame, match] : group) {
+    match = classifier_.classify(frame);
+    if (match.customer == nullptr) continue;
+    match.customer->prefetch();
+    prefetch_between(match.circuit, match.circuit + 1);
+  }
+  for (const auto& [frame, match] : group) {
+    if (match.customer != nullptr) match.customer->parked.prefetch_next();
+  }
+  for (const auto& [frame, match] : group)
+    match.customer != nullptr ? admit(now, *match.customer, *match.circuit, frame)
+                              : drop(Drop::not_our_customer);
 }
 
 void FramePath::admit(Time now, Customer& customer, const Circuit& circuit, const wire::Frame& frame) {
@@ -58,7 +86,8 @@ void FramePath::admit(Time now, Customer& customer, const Circuit& circuit, cons
   steer(now, customer, *plane, frame);
 }
 
-void FramePath::admit_after_move(Time now, Customer& customer, Plane plane, const wire::Frame& frame) {
+[[gnu::noinline]] void FramePath::admit_after_move(Time now, Customer& customer, Plane plane,
+                                                   const wire::Frame& frame) {
   if (is_twin(now, customer, frame, std::nullopt)) return drop(Drop::not_our_customer);
   const bool may_overtake = customer.merge && plane == Plane::data && customer.steering != Kind::closed;
   may_overtake ? customer.merge->hold(now, frame) : steer(now, customer, plane, frame);
@@ -93,7 +122,9 @@ Time FramePath::merge(Time now) {
 
 void FramePath::open(Time now, Customer& customer) {
   ++customer.openings;
-  customer.twins_until = now + kRelayMayResume;
+  // A customer's first gate has no forerunner.
+  if (ownership::term_of(customer.gate.epoch()) != ownership::kFirstEpoch)
+    customer.twins_until = now + kRelayMayResume;
 }
 
 // A frame that we relayed may come back if the gate does, and is then no twin of itself.
@@ -152,7 +183,7 @@ bool FramePath::park(Time now, Customer& customer, const wire::Frame& frame) {
 }
 
 // They go before the frames that came later and are waiting.
-void FramePath::recall(Time now, Customer& customer, wire::Ticket from) {
+[[gnu::noinline]] void FramePath::recall(Time now, Customer& customer, wire::Ticket from) {
   if (customer.parked.find(from) == nullptr) return;  // an earlier refusal has seen to it
   ++recalls_;
   Backlog recalled;
@@ -176,7 +207,7 @@ Time FramePath::sweep(Time now) {
   return parking_.empty() ? kNever : sweep_at_;
 }
 
-void FramePath::hold(Time now, Customer& customer, const wire::Frame& frame) {
+[[gnu::noinline]] void FramePath::hold(Time now, Customer& customer, const wire::Frame& frame) {
   const size_t before = customer.backlog.bytes();
   // The second half of the room is kept for those who use little of it.
   const size_t limit = held_bytes_ < kMaxHeldBytes / 2 ? kMaxHeldBytesEach : kModestBytes;
@@ -228,51 +259,65 @@ bool FramePath::release_block(Time now, Customer& customer) {
   return true;
 }
 
-void FramePath::outbound(Time now, Customer& customer, const node::Bundle& bundle,
-                         const wire::Record& record) {
+[[gnu::flatten]] void FramePath::outbound(Time now, const node::Bundle& bundle, std::span<Departure> group) {
+  for (auto& [record, customer, circuit] : group) {
+    circuit = customer->attachment.find_circuit(record.header.port.vni);
+    if (circuit != nullptr) prefetch_between(circuit, &circuit->addresses);
+    if (const auto ticket = ticket_in(record)) customer->parked.prefetch(*ticket);
+  }
+  for (const auto& [record, customer, circuit] : group) {
+    const auto ticket = ticket_in(record);
+    if (const ParkingLot::Place* place = ticket ? customer->parked.find(*ticket) : nullptr)
+      prefetch_between(place->bytes().data(), place->bytes().data() + std::min<size_t>(place->size, 192));
+  }
+  for (const Departure& departure : group) let_out(now, bundle, departure);
+}
+
+void FramePath::let_out(Time now, const node::Bundle& bundle, const Departure& departure) {
+  const wire::Record& record = departure.record;
+  Customer& customer = *departure.customer;
+  if (customer.standing == Customer::Standing::dropped) return drop(Drop::stale_epoch);
   if (bundle.expired) return drop(Drop::expired);
   const wire::RecordHeader& header = record.header;
   const Incarnation sender = bundle.from->incarnation();
   Reader in(record.payload);
-  const bool is_segment =
-      header.kind == wire::RecordKind::segment || header.kind == wire::RecordKind::lone_segment;
-  const bool let_out = is_segment
-                           ? customer.gate.lets_segment_out(sender, header.epoch, wire::read_provenance(in),
-                                                            header.kind == wire::RecordKind::lone_segment)
-                           : customer.gate.lets_out(sender, header.epoch);
-  if (!let_out) return drop(Drop::stale_epoch);
-  if (header.kind == wire::RecordKind::splice) return splice(now, customer, header.port, in);
+  const bool may_leave = wire::is_segment(header.kind)
+                             ? customer.gate.lets_segment_out(sender, header.epoch, wire::read_provenance(in),
+                                                              header.kind == wire::RecordKind::lone_segment)
+                             : customer.gate.lets_out(sender, header.epoch);
+  if (!may_leave) return drop(Drop::stale_epoch);
+  if (header.kind == wire::RecordKind::splice) return splice(now, departure);
   if (header.kind == wire::RecordKind::head) return drop(Drop::malformed);
   if (header.kind == wire::RecordKind::refusal) {
     const wire::Ticket ticket{in.u32()};
     return in.ok() ? recall(now, customer, ticket) : drop(Drop::malformed);
   }
-  if (!in.empty()) send_out(now, customer, {header.port, in.rest()});
+  if (!in.empty()) send_out(now, departure, in.rest());
 }
 
-void FramePath::splice(Time now, Customer& customer, wire::Port port, Reader in) {
+void FramePath::splice(Time now, const Departure& departure) {
+  Customer& customer = *departure.customer;
+  Reader in(departure.record.payload);
   const auto [ticket, from, to] = wire::read_splice(in);
   if (!in.ok() || from > to) return drop(Drop::malformed);
   const ParkingLot::Place* place = customer.parked.find(ticket);
   if (place == nullptr) return drop(Drop::expired);
   if (to > place->size || in.remaining() + to - from > wire::kMaxPayloadBytes) return drop(Drop::malformed);
-  send_out(now, customer, {port, in.rest()}, place->bytes().first(to).subspan(from));
+  send_out(now, departure, in.rest(), place->bytes().first(to).subspan(from));
   customer.parked.remove(lot_, ticket);
 }
 
-// All that is checked lies in `frame`, and `rest` follows it.
-void FramePath::send_out(Time now, Customer& customer, const wire::Frame& frame, Bytes rest) {
-  const auto circuit = customer.attachment.check_outbound(frame);
-  if (!circuit) return drop(circuit.error());
-  if (customer.capture) [[unlikely]] {
-    Buffer whole = copy_of(frame.bytes);
-    append(whole, rest);
-    customer.capture->add(now, Capture::Direction::out, {frame.port, whole});
-  }
-  if (const Endpoint* to = (*circuit)->find_switch(frame.port.via))
-    return transmit(**circuit, *to, frame.bytes, rest);
-  // Unknown, or a switch that the circuit no longer has.
-  for (const Endpoint to : (*circuit)->switches) transmit(**circuit, to, frame.bytes, rest);
+// All that is checked lies in `start`.
+void FramePath::send_out(Time now, const Departure& departure, Bytes start, Bytes rest) {
+  const auto& [record, customer, circuit] = departure;
+  if (circuit == nullptr) return drop(Drop::wrong_circuit);
+  if (const auto fault = customer->attachment.check_outbound(*circuit, start)) return drop(*fault);
+  if (customer->capture) [[unlikely]]
+    capture_leaving(now, departure, start, rest);
+  // If the switch is unknown, or one that the circuit no longer has, to all.
+  const Endpoint* known = circuit->find_switch(record.header.port.via);
+  for (const Endpoint to : known != nullptr ? std::span(known, 1) : std::span(circuit->switches))
+    transmit(*circuit, to, start, rest);
 }
 
 void FramePath::transmit(const Circuit& circuit, Endpoint to, Bytes start, Bytes rest) {

@@ -5,6 +5,9 @@
 // A host is sent only what its socket can hold. The rest waits here, in a queue for each customer, and the
 // queues take turns. So a host that stalls loses nothing, and under a flood only the flooder does. Control
 // frames do not wait for data. Of a data frame the host is sent only the head, as a rule; see parking.h.
+//
+// Frames go in groups. What each will read is first asked for, a step at a time for all, so that they wait
+// for memory together.
 
 #include "io/classifier.h"
 #include "io/twins.h"
@@ -14,6 +17,8 @@ namespace perch::io {
 
 class FramePath {
  public:
+  static constexpr size_t kGroup = 32;
+
   FramePath(node::Fabric& fabric, size_t bundle_bytes, runtime::Network& network);
 
   Classifier& classifier() { return classifier_; }
@@ -23,7 +28,15 @@ class FramePath {
 
   void inbound(Time now, const Datagram& datagram);
   void relayed(Time now, Customer& customer, const wire::Frame& frame, Ipv4Address by);
-  void outbound(Time now, Customer& customer, const node::Bundle& bundle, const wire::Record& record);
+
+  // A host's record, and whose it is. The circuit is found by outbound().
+  struct Departure {
+    wire::Record record;
+    Customer* customer = nullptr;
+    const Circuit* circuit = nullptr;
+  };
+
+  void outbound(Time now, const node::Bundle& bundle, std::span<Departure> group);
 
   // This has just become the customer's gate.
   static void open(Time now, Customer& customer);
@@ -43,14 +56,21 @@ class FramePath {
   [[nodiscard]] size_t held_bytes() const { return held_bytes_; }
 
  private:
+  struct Arrival {
+    wire::Frame frame;
+    Classifier::Match match;
+  };
+
+  void admit(Time now, std::span<Arrival> group);
+  void let_out(Time now, const node::Bundle& bundle, const Departure& departure);
   void admit(Time now, Customer& customer, const Circuit& circuit, const wire::Frame& frame);
   void steer(Time now, Customer& customer, Plane plane, const wire::Frame& frame);
   void pass_on(Time now, Customer& customer, Plane plane, const wire::Frame& frame);
   bool park(Time now, Customer& customer, const wire::Frame& frame);
   void recall(Time now, Customer& customer, wire::Ticket from);
   Time sweep(Time now);
-  void splice(Time now, Customer& customer, wire::Port port, Reader in);
-  void send_out(Time now, Customer& customer, const wire::Frame& frame, Bytes rest = {});
+  void splice(Time now, const Departure& departure);
+  void send_out(Time now, const Departure& departure, Bytes start, Bytes rest = {});
   bool is_twin(Time now, const Customer& customer, const wire::Frame& frame,
                std::optional<Ipv4Address> relay);
   void admit_after_move(Time now, Customer& customer, Plane plane, const wire::Frame& frame);
@@ -66,6 +86,7 @@ class FramePath {
   Twins twins_;
   std::vector<Customer*> waiting_;  // those with a backlog, in turn
   std::vector<Customer*> merging_;
+  std::array<Arrival, kGroup> arrivals_{};
   ParkingLot lot_;
   std::vector<Customer*> parking_;  // those that have had frames there of late
   Time sweep_at_{};

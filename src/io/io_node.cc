@@ -38,6 +38,8 @@ class IoNode final : public node::Member {
   void report(Time now, proto::Report& report, bool all) override;
   void measure(Metrics& metrics) override;
 
+  void let_out(Time now, const node::Bundle& bundle, std::span<FramePath::Departure> group);
+  void on_relayed(Time now, const node::Bundle& bundle, const wire::Record& record);
   void on_signal(Time now, const node::Bundle& bundle, const wire::Record& record);
   void assign(Time now, const proto::Assign& order);
   void release(Time now, const proto::Release& order);
@@ -54,6 +56,7 @@ class IoNode final : public node::Member {
   Time linger(Time now, Customer& customer);
 
   FramePath path_;
+  std::array<FramePath::Departure, FramePath::kGroup> departures_{};
   Interruptions interruptions_;
   absl::flat_hash_map<CustomerId, std::unique_ptr<Customer>> customers_;  // never forgotten
   std::set<CustomerId> held_;                                             // those that are not dropped
@@ -88,25 +91,43 @@ Customer& IoNode::find_or_add(CustomerId id) {
 }
 
 void IoNode::on_bundle(Time now, const node::Bundle& bundle) {
-  wire::Record record;
+  size_t size = 0;
+  const auto send_group = [&] { let_out(now, bundle, std::span(departures_).first(std::exchange(size, 0))); };
   for (Reader in(bundle.records); wire::has_entries(in);) {
-    if (!wire::read_record(in, record)) return path_.drop(Drop::malformed);
-    if (record.header.kind == wire::RecordKind::signal) {
-      on_signal(now, bundle, record);
-      continue;
+    auto& [record, customer, circuit] = departures_[size];
+    if (!wire::read_record(in, record)) {
+      path_.drop(Drop::malformed);
+      break;
     }
-    const auto found = customers_.find(record.header.customer);
-    if (found == customers_.end() || found->second->standing == Standing::dropped) {
-      path_.drop(Drop::stale_epoch);
-    } else if (record.header.kind == wire::RecordKind::relayed) {
-      if (bundle.from_host) return fabric().reject(node::Rejection::wrong_role);
-      path_.relayed(now, *found->second, {record.header.port, record.payload},
-                    bundle.from->peer().endpoint.address);
+    if (record.header.kind == wire::RecordKind::signal || record.header.kind == wire::RecordKind::relayed) {
+      send_group();
+      record.header.kind == wire::RecordKind::signal ? on_signal(now, bundle, record)
+                                                     : on_relayed(now, bundle, record);
+    } else if (const auto found = customers_.find(record.header.customer); found != customers_.end()) {
+      customer = found->second.get();
+      customer->prefetch();
+      if (++size == departures_.size()) send_group();
     } else {
-      path_.outbound(now, *found->second, bundle, record);
-      if (found->second->gate.take_stir()) agenda_.wake(found->first);
+      path_.drop(Drop::stale_epoch);
     }
   }
+  send_group();
+}
+
+void IoNode::let_out(Time now, const node::Bundle& bundle, std::span<FramePath::Departure> group) {
+  path_.outbound(now, bundle, group);
+  for (const auto& [record, customer, circuit] : group) {
+    if (wire::is_segment(record.header.kind) && customer->gate.take_stir()) agenda_.wake(customer->id);
+  }
+}
+
+void IoNode::on_relayed(Time now, const node::Bundle& bundle, const wire::Record& record) {
+  const auto found = customers_.find(record.header.customer);
+  if (found == customers_.end() || found->second->standing == Standing::dropped)
+    return path_.drop(Drop::stale_epoch);
+  if (bundle.from_host) return fabric().reject(node::Rejection::wrong_role);
+  path_.relayed(now, *found->second, {record.header.port, record.payload},
+                bundle.from->peer().endpoint.address);
 }
 
 void IoNode::on_signal(Time now, const node::Bundle& bundle, const wire::Record& record) {

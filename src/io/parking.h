@@ -100,6 +100,12 @@ class Parked {
     return found.block == nullptr ? nullptr : &found;
   }
 
+  // Start to fetch what park() writes and what find() reads.
+  void prefetch_next() const { prefetch(wire::Ticket{next_}); }
+  void prefetch(wire::Ticket ticket) const {
+    if (is_in_use()) prefetch_line(&places_[raw(ticket) & (places_.size() - 1)]);
+  }
+
   // Of a frame that find() finds.
   void remove(ParkingLot& lot, wire::Ticket ticket) {
     lot.vacate(place(raw(ticket)));

@@ -33,7 +33,7 @@ void Batcher::flush() {
   send_(datagrams_);
   datagrams_.clear();
   open_bundles_.erase(open_bundles_.begin(), open_bundles_.end());  // unlike clear(), keeps the memory
-  last_ = nullptr;
+  recent_.fill(nullptr);
   used_ = 0;
 }
 

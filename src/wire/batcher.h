@@ -29,13 +29,12 @@ class Batcher {
   // A place in the open bundle for `to`. If there is none, or it would pass `bundle_bytes`, a new one is
   // begun with `header`. An entry too large for any bundle travels in one of its own.
   MutableBytes add_to_bundle(Endpoint to, Bytes header, size_t size) {
-    if (last_ == nullptr || last_->peer != to || last_->bytes.size() + size > bundle_bytes_) [[unlikely]] {
-      last_ = &bundle_with_room(to, header, size);
-    }
-    const size_t used = last_->bytes.size();
-    last_->bytes = {last_->bytes.data(), used + size};
-    return MutableBytes(memory_).subspan(static_cast<size_t>(last_->bytes.data() - memory_.data()) + used,
-                                         size);
+    Datagram*& bundle = recent_[slot_of(to)];
+    if (bundle == nullptr || bundle->peer != to || bundle->bytes.size() + size > bundle_bytes_) [[unlikely]]
+      bundle = &bundle_with_room(to, header, size);
+    const size_t used = bundle->bytes.size();
+    bundle->bytes = {bundle->bytes.data(), used + size};
+    return writable(*bundle).subspan(used);
   }
 
   // For Send to put the last touches to a datagram.
@@ -48,6 +47,10 @@ class Batcher {
   [[nodiscard]] bool empty() const { return datagrams_.empty(); }
 
  private:
+  static constexpr size_t kRecent = 64;
+
+  static size_t slot_of(Endpoint to) { return (to.address.value + to.port * 7u) % kRecent; }
+
   Datagram& bundle_with_room(Endpoint to, Bytes header, size_t size);
   void pad(Datagram& bundle);
   MutableBytes begin_datagram(Endpoint to, size_t size, size_t capacity);
@@ -58,7 +61,7 @@ class Batcher {
   size_t used_ = 0;
   std::vector<Datagram> datagrams_;  // never reallocated
   absl::flat_hash_map<Endpoint, Datagram*> open_bundles_;
-  Datagram* last_ = nullptr;
+  std::array<Datagram*, kRecent> recent_{};  // some of those, found without hashing
 };
 
 }  // namespace perch::wire

@@ -54,6 +54,10 @@ enum class RecordKind : uint8_t {
   refusal,  // host to gate: the Ticket of a frame that it needs whole
 };
 
+constexpr bool is_segment(RecordKind kind) {
+  return kind == RecordKind::segment || kind == RecordKind::lone_segment;
+}
+
 struct RecordHeader {
   static constexpr size_t kBytes = 18;
 
