@@ -2,6 +2,7 @@
 #include "routing/backlog.h"
 #include "routing/copy.h"
 #include "routing/copy_format.h"
+#include "routing/received_names.h"
 #include "routing/stretches.h"
 
 namespace perch::routing {
@@ -11,27 +12,11 @@ namespace {
 constexpr uint64_t kMostChanges = uint64_t{1} << 62;
 constexpr uint32_t kMostGenerations = 1u << 31;
 
-// Holds a reference for each name that is not forgotten.
-template <class Id>
-struct Names {
-  // Null if there is no such name.
-  Id* at(uint64_t distance) {
-    return distance == 0 || distance > ids.size() - forgotten ? nullptr : &ids[ids.size() - distance];
-  }
-
-  void forget(Paths& paths, size_t count) {
-    for (; count > 0 && forgotten < ids.size(); --count) paths.release(ids[forgotten++]);
-  }
-
-  std::vector<Id> ids;
-  size_t forgotten = 0;
-};
-
-// Routes wait a little while their paths are fetched into the cache, but never past the release of a name.
+// Routes wait a little while their names are fetched into the cache, but never past the release of a name.
 struct WaitingRoute {
   Prefix prefix;
-  PathId path;
-  ListId list;
+  Name<PathId>* path = nullptr;
+  Name<ListId>* list = nullptr;
 };
 constexpr size_t kMostWaiting = 32;
 
@@ -119,10 +104,16 @@ class TableReceiver::Stream {
 
   // Nothing if the distance is zero, and also, with the input failed, if it names nothing.
   template <class Id>
+  Name<Id>* find(uint64_t distance) {
+    Name<Id>* name = std::get<ReceivedNames<Id>>(names_).at(distance);
+    in_.require(name != nullptr || distance == 0);
+    return name;
+  }
+
+  template <class Id>
   Id named(uint64_t distance) {
-    const Id* id = std::get<Names<Id>>(names_).at(distance);
-    in_.require(id != nullptr || distance == 0);
-    return id != nullptr ? *id : Id{};
+    const Name<Id>* name = find<Id>(distance);
+    return name != nullptr ? name->id() : Id{};
   }
 
   template <class Id>
@@ -132,20 +123,18 @@ class TableReceiver::Stream {
 
   template <class Id>
   void define(Held<Id> (Stream::*read_value)()) {
-    Names<Id>& names = std::get<Names<Id>>(names_);
-    const auto distance = in_.get<uint64_t>();
+    Name<Id>* reused = find<Id>(in_.get<uint64_t>());
     Held<Id> value = (this->*read_value)();
-    Id* reused = names.at(distance);
-    in_.require(*value != Id{} && (reused != nullptr || distance == 0));
+    in_.require(*value != Id{});
     if (!in_.ok()) return;
-    if (reused == nullptr) return names.ids.push_back(std::move(value).leak());
+    if (reused == nullptr) return std::get<ReceivedNames<Id>>(names_).add(paths(), std::move(value).leak());
     add_waiting_routes();
-    paths().release(std::exchange(*reused, std::move(value).leak()));
+    std::exchange(*reused, Name<Id>(paths(), std::move(value).leak())).forget(paths(), tallies_);
   }
 
   void forget(size_t count) {
     add_waiting_routes();
-    std::apply([&](auto&... kind) { (kind.forget(paths(), count), ...); }, names_);
+    std::apply([&](auto&... kind) { (kind.forget(paths(), tallies_, count), ...); }, names_);
   }
 
   // --- Definitions. Each gives nothing if it is malformed.
@@ -166,8 +155,15 @@ class TableReceiver::Stream {
     if (path.source == SourceId{} || path.received == AttributesId{}) return {};
     if (path.verdict.kind > Verdict::Kind::no_term_accepts) return {};
     if (!path.verdict.accepted() && paths()[path.source].peer == kNoPeer) return {};
-    Attributes attributes;
-    return paths()[path.received].unpack(attributes) ? paths().intern(path, attributes) : Held<PathId>();
+    return unpack(path.received) ? paths().intern(path, *unpacked_) : Held<PathId>();
+  }
+
+  // The paths of a list mostly have the same.
+  bool unpack(AttributesId id) {
+    if (paths().serial(id) == unpacked_serial_) return true;
+    const bool sound = paths()[id].unpack(unpacked_.emplace());
+    unpacked_serial_ = sound ? paths().serial(id) : 0;
+    return sound;
   }
 
   Held<ListId> read_list() {
@@ -187,20 +183,22 @@ class TableReceiver::Stream {
   // --- The maps and the log
 
   void read_item(uint64_t name, bool flag) {
-    const Prefix& prefix = codec_.read(in_.in());
     in_.require(!selected_.early || name == 0);
-    if (selected_ != kRoutes) return set_backlog(prefix, flag ? backlog_value(named<PathId>(name)) : 0);
-    const WaitingRoute& route = waiting_.emplace_back(
-        WaitingRoute{prefix, named<PathId>(flag ? 0 : name), named<ListId>(flag ? name : 0)});
-    paths().prefetch(route.path);
-    paths().prefetch(route.list);
+    if (selected_ != kRoutes) {
+      Prefix prefix;
+      codec_.read(in_.in(), prefix);
+      return set_backlog(prefix, flag ? backlog_value(named<PathId>(name)) : 0);
+    }
+    WaitingRoute& route = waiting_.emplace_back();
+    codec_.read(in_.in(), route.prefix);
+    flag ? prefetch_line(route.list = find<ListId>(name)) : prefetch_line(route.path = find<PathId>(name));
     if (waiting_.size() == kMostWaiting) add_waiting_routes();
   }
 
   void add_waiting_routes() {
     for (const auto& [prefix, path, list] : waiting_) {
-      set_route(prefix, list != ListId{}  ? paths().entry_of(list)
-                        : path != kNoPath ? paths().entry_of(path)
+      set_route(prefix, list != nullptr   ? list->use(paths(), tallies_, prefix.family())
+                        : path != nullptr ? path->use(paths(), tallies_, prefix.family())
                                           : Entry());
     }
     waiting_.clear();
@@ -215,21 +213,10 @@ class TableReceiver::Stream {
   void set_route(const Prefix& prefix, Entry entry) {
     const Entry old(exchange(table_->entries, prefix, entry.bits()));
     FeedOrder& order = table_->feeds.order;
-    if (order.next() != Prefix{}) order.on_change(paths(), prefix, paths().offer_of(old), paths().offer_of(entry));
-    count(entry, prefix.family(), 1);
-    count(old, prefix.family(), -1);
-    paths().retain(entry);
+    if (order.next() != Prefix{})
+      order.on_change(paths(), prefix, paths().offer_of(old), paths().offer_of(entry));
+    tallies_.add(paths(), old, prefix.family(), -1);
     paths().release(old);
-  }
-
-  void count(Entry entry, Family family, int sign) {
-    paths().for_each_path(entry, [&](PathId id) {
-      const Path& path = paths()[id];
-      if (raw(path.source) >= tallies_.size()) tallies_.resize(raw(path.source) + 1);
-      Tally& tally = tallies_[raw(path.source)][family];
-      tally.received += sign;
-      tally.accepted += path.verdict.accepted() ? sign : 0;
-    });
   }
 
   void set_backlog(const Prefix& prefix, uint64_t value) {
@@ -240,7 +227,8 @@ class TableReceiver::Stream {
   void gather_slice() {
     add_waiting_routes();
     FeedOrder& order = table_->feeds.order;
-    if (order.next()) order.add(paths(), table_->entries.read(*order.next(), std::nullopt, FeedOrder::kSlice));
+    if (order.next())
+      order.add(paths(), table_->entries.read(*order.next(), std::nullopt, FeedOrder::kSlice));
   }
 
   void read_change() {
@@ -280,13 +268,14 @@ class TableReceiver::Stream {
       ByFamily<Inbound>& in = counted.emplace_back(peer.in);
       for (const Family family : kFamilies) in[family].current = in[family].stale = in[family].flushed = {};
     }
-    for (uint32_t id = 0; id < tallies_.size(); ++id) {
-      if (tallies_[id] == ByFamily<Tally>()) continue;
+    const auto& tallies = tallies_.by_source();
+    for (uint32_t id = 0; id < tallies.size(); ++id) {
+      if (tallies[id] == ByFamily<Tally>()) continue;
       const Source& source = paths()[SourceId{id}];
       if (source.peer == kNoPeer) continue;
       if (raw(source.peer) >= counted.size()) return false;
       for (const Family family : kFamilies) {
-        const Tally tally = tallies_[id][family];
+        const Tally tally = tallies[id][family];
         Inbound& in = counted[raw(source.peer)][family];
         if (tally.received > 0 && source.generation > in.generation) return false;
         in.tally_of(source.generation).add(tally);
@@ -323,8 +312,10 @@ class TableReceiver::Stream {
   std::unique_ptr<TableState> table_ = std::make_unique<TableState>();
   FeedsRecord feeds_;
   std::map<MapName, PrefixMap> backlogs_;  // until the ledger brings the peers
-  std::vector<ByFamily<Tally>> tallies_;  // by SourceId
-  NamesOfEachKind<Names> names_;
+  Tallies tallies_;
+  std::optional<Attributes> unpacked_;
+  uint32_t unpacked_serial_ = 0;
+  NamesOfEachKind<ReceivedNames> names_;
   std::vector<WaitingRoute> waiting_;
   PrefixCodec codec_;
   MapName selected_ = kRoutes;

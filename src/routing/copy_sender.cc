@@ -12,6 +12,7 @@ constexpr uint64_t kWasPresent = 2;
 
 constexpr size_t kItemsAtOnce = 64;
 constexpr size_t kNamesAtOnce = 16 << 10;
+constexpr size_t kGrowBy = 4 << 10;
 
 // A change takes about 10 bytes, or 70 with attributes of its own. The bound keeps the table's work from
 // waiting long.
@@ -75,7 +76,15 @@ class TableSender::Stream {
   bool next(size_t size, Buffer& out) {
     progress_.pay(size);
     out_ = &out;
-    full_at_ = out.size() + std::max<size_t>(size, 1);
+    written_ = out.size();
+    full_at_ = written_ + std::max<size_t>(size, 1);
+    const bool last = send();
+    out.resize(written_);
+    return last;
+  }
+
+ private:
+  bool send() {
     if (!std::apply([&](auto&... kind) { return (kind.make_room(table_.paths) && ...); }, names_))
       return false;
     if (!send_map(kRoutes, table_.entries)) return false;
@@ -86,12 +95,33 @@ class TableSender::Stream {
     return true;
   }
 
- private:
-  [[nodiscard]] bool is_full() const { return out_->size() >= full_at_; }
+  [[nodiscard]] bool is_full() const { return written_ >= full_at_; }
+
+  // Grows the chunk in large steps, and next() cuts it to what was written.
+  MutableBytes room(size_t size) {
+    if (out_->size() < written_ + size) out_->resize(written_ + size + kGrowBy);
+    return MutableBytes(*out_).subspan(written_);
+  }
+
+  void put_bytes(Bytes bytes) {
+    Writer(room(bytes.size())).bytes(bytes);
+    written_ += bytes.size();
+  }
+
+  void put_numbers(std::initializer_list<uint64_t> numbers) {
+    Writer out(room(10 * numbers.size()));
+    for (const uint64_t number : numbers) out.varint(number);
+    written_ += out.size();
+  }
+
+  static uint64_t head_of(Record record) { return uint64_t{raw(record)} << 1; }
 
   void put(Record record, const auto&... values) {
- if (record > Record::ledger) format_ = kFeedFormat;
- Saver{*out_}(uint32_t{raw(record)} << 1, values...); }
+    if (record > Record::ledger) format_ = kFeedFormat;
+    scratch_.clear();
+    Saver{scratch_}(head_of(record), values...);
+    put_bytes(scratch_);
+  }
 
   // Each of these returns true if it has nothing left to send.
 
@@ -130,7 +160,8 @@ class TableSender::Stream {
 
   // A slice is as much work for the receiver as a full chunk.
   bool have_order_gathered() {
-    if (table_.feeds.gathered == Prefix{} || gathered_ + FeedOrder::kSlice >= table_.entries.size()) return true;
+    if (table_.feeds.gathered == Prefix{} || gathered_ + FeedOrder::kSlice >= table_.entries.size())
+      return true;
     if (is_full()) return false;
     put(Record::gather);
     gathered_ += FeedOrder::kSlice;
@@ -172,9 +203,11 @@ class TableSender::Stream {
 
   void send_ledger() {
     put(Record::ledger);
-    Saver saver(*out_);
+    Buffer ledger;
+    Saver saver(ledger);
     table_.save(saver);
     saver(table_.log.end(), table_.entries.size(), table_.paths.memory_bytes());
+    put_bytes(ledger);
   }
 
   // Paths lie in the order in which they came, not in that of their prefixes, so each is a cache miss.
@@ -183,11 +216,14 @@ class TableSender::Stream {
       const Entry entry(value);
       entry.is_list() ? prefetch(entry.list()) : prefetch(entry.path());
     }
+    absl::InlinedVector<PathId, 2 * kItemsAtOnce> unnamed;
     for (const auto& [prefix, value] : slice.items) {
       const Entry entry(value);
-      if (!entry.is_list() && names<PathId>()[entry.path()].name == 0)
-        prefetch(table_.paths[entry.path()].received);
+      if ((entry.is_list() ? names<ListId>()[entry.list()].name : names<PathId>()[entry.path()].name) != 0)
+        continue;
+      table_.paths.for_each_path(entry, [&](PathId path) { prefetch(unnamed.emplace_back(path)); });
     }
+    for (const PathId path : unnamed) prefetch(table_.paths[path].received);
   }
 
   template <class Id>
@@ -197,17 +233,17 @@ class TableSender::Stream {
   }
 
   void send_item(MapName map, const Prefix& prefix, uint64_t value) {
-    if (std::exchange(selected_, map) != map) put(map.early ? Record::select_early : Record::select, map.peer);
+    if (std::exchange(selected_, map) != map)
+      put(map.early ? Record::select_early : Record::select, map.peer);
     const Entry entry(value);
     const bool flag = map == kRoutes ? entry.is_list() : value != 0;
     const uint64_t name = map != kRoutes    ? refer_to(backlog_path(value))
                           : entry.is_list() ? refer_to(entry.list())
                                             : refer_to(entry.path());
-    std::array<uint8_t, 10 + PrefixCodec::kMostBytes> room;
-    Writer item(room);
+    Writer item(room(10 + PrefixCodec::kMostBytes));
     item.varint(name << 2 | (flag ? 2 : 0) | 1);
     codec_.write(item, prefix);
-    append(*out_, item.written());
+    written_ += item.size();
   }
 
   template <class Id>
@@ -238,17 +274,18 @@ class TableSender::Stream {
   void send_definition(uint32_t reused, const Source& source) { put(Record::source, reused, source); }
   void send_definition(uint32_t reused, const Edit& edit) { put(Record::edit, reused, edit); }
   void send_definition(uint32_t reused, const PackedAttributes& attributes) {
-    put(Record::attributes, reused, attributes.bytes());
+    put_numbers({head_of(Record::attributes), reused, attributes.bytes().size()});
+    put_bytes(attributes.bytes());
   }
   void send_definition(uint32_t reused, const Path& path) {
-    const std::array parts{refer_to(path.source), refer_to(path.received), refer_to(path.edit)};
-    put(Record::path, reused, parts, path.verdict);
+    put_numbers({head_of(Record::path), reused, refer_to(path.source), refer_to(path.received),
+                 refer_to(path.edit), raw(path.verdict.kind), path.verdict.term});
   }
   void send_definition(uint32_t reused, const PathList& list) {
     absl::InlinedVector<uint32_t, 4> parts;
     for (const PathId path : list.paths) parts.push_back(define(path));
-    for (uint32_t& name : parts) name = names<PathId>().distance(name);
-    put(Record::list, reused, list.max_paths, parts);
+    put_numbers({head_of(Record::list), reused, list.max_paths, parts.size()});
+    for (const uint32_t name : parts) put_numbers({names<PathId>().distance(name)});
   }
 
   TableState& table_;
@@ -262,7 +299,9 @@ class TableSender::Stream {
   Format format_ = kFirstFormat;
 
   Buffer* out_ = nullptr;
+  size_t written_ = 0;
   size_t full_at_ = 0;
+  Buffer scratch_;
 };
 
 TableSender::TableSender(Table& source) : stream_(std::make_unique<Stream>(*source.state_)) {}

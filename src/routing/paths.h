@@ -237,12 +237,12 @@ class Paths {
 
   // Nothing may be retained and released too.
   template <class Id>
-  void retain(Id id) {
-    if (id != Id{}) pool<Id>().retain(id);
+  void retain(Id id, uint32_t count = 1) {
+    if (id != Id{}) pool<Id>().retain(id, count);
   }
   template <class Id>
-  void release(Id id) {
-    if (id != Id{}) pool<Id>().release(id, [this](const auto& value) { this->on_free(value); });
+  void release(Id id, uint32_t count = 1) {
+    if (id != Id{}) pool<Id>().release(id, count, [this](const auto& value) { this->on_free(value); });
   }
   void retain(Entry entry) { entry.is_list() ? retain(entry.list()) : retain(entry.path()); }
   void release(Entry entry) { entry.is_list() ? release(entry.list()) : release(entry.path()); }

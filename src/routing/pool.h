@@ -40,11 +40,11 @@ class Pool {
     return id;
   }
 
-  void retain(Id id) { ++slot(id).references; }
+  void retain(Id id, uint32_t count = 1) { slot(id).references += count; }
 
   // If that was the last reference, `on_free(value)` is called before the value goes.
-  void release(Id id, auto&& on_free) {
-    if (--slot(id).references > 0) [[likely]]
+  void release(Id id, uint32_t count, auto&& on_free) {
+    if ((slot(id).references -= count) > 0) [[likely]]
       return;
     on_free(std::as_const(slot(id).value));
     remove(id);
@@ -178,6 +178,7 @@ class Pool {
       page.slots.reserve(first_open_ > 0 ? kPageSize : std::min<size_t>(size + size / 16 + 2, kPageSize));
     }
     page.slots.emplace_back();
+    if (size + 8 < page.slots.capacity()) prefetch_line(page.slots.data() + size + 8);
     page.first_free = size + 1;
   }
 

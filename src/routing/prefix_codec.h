@@ -12,57 +12,59 @@
 
 namespace perch::routing {
 
+// It works on whole words, since a wide read that follows narrow writes stalls the processor.
 class PrefixCodec {
  public:
   static constexpr size_t kMostBytes = 17;
 
   void write(Writer& out, const Prefix& prefix) {
-    const size_t octets = octets_of(prefix);
-    if (differs_only_in_last_octet(prefix)) {
-      out.u8(kLikeLast + (prefix.length - 1) % 8);
-      out.u8(prefix.address.octets[octets - 1]);
-    } else {
-      out.u8(prefix.length + (prefix.family() == Family::ipv6 ? kIpv6 : 0));
-      for (size_t i = 0; i < octets; ++i) out.u8(prefix.address.octets[i]);
-    }
-    last_ = prefix;
+    const uint8_t* bytes = prefix.address.octets.data();
+    const Bits bits = Bits{load_be<uint64_t>(bytes)} << 64 | load_be<uint64_t>(bytes + 8);
+    const size_t octets = octets_of(prefix.length);
+    const bool like_last = octets > 0 && octets == octets_of(length_) && prefix.family() == family_ &&
+                           ((bits ^ bits_) & mask(8 * (octets - 1))) == 0;
+    out.u8(like_last ? kLikeLast + (prefix.length - 1) % 8
+                     : prefix.length + (prefix.family() == Family::ipv6 ? kIpv6 : 0));
+    for (size_t i = like_last ? octets - 1 : 0; i < octets; ++i) out.u8(bytes[i]);
+    bits_ = bits;
+    family_ = prefix.family();
+    length_ = prefix.length;
   }
 
   // Yields a well-formed prefix whatever the bytes are, and fails `in` if they were not one.
-  const Prefix& read(Reader& in) {
+  void read(Reader& in, Prefix& prefix) {
     const uint8_t code = in.u8();
+    size_t kept = 0;
     if (code < kLikeLast) {
-      last_.address = {code < kIpv6 ? Family::ipv4 : Family::ipv6};
-      last_.length = code < kIpv6 ? code : code - kIpv6;
-      for (size_t i = 0; i + 1 < octets_of(last_); ++i) last_.address.octets[i] = in.u8();
-    } else if (code < kLikeLast + 8 && last_.length > 0) {
-      last_.length = 8 * (octets_of(last_) - 1) + (code - kLikeLast + 1);
+      family_ = code < kIpv6 ? Family::ipv4 : Family::ipv6;
+      length_ = code < kIpv6 ? code : code - kIpv6;
+    } else if (code < kLikeLast + 8 && length_ > 0) {
+      kept = octets_of(length_) - 1;
+      length_ = 8 * kept + (code - kLikeLast + 1);
     } else {
       in.fail();
     }
-    if (last_.length > 0) {
-      const uint8_t network_bits = 0xff << (8 * octets_of(last_) - last_.length);
-      last_.address.octets[octets_of(last_) - 1] = in.u8() & network_bits;
-    }
-    return last_;
+    Bits bits = bits_ & mask(8 * kept);
+    for (size_t i = kept; i < octets_of(length_); ++i) bits |= Bits{in.u8()} << (120 - 8 * i);
+    bits_ = bits &= mask(length_);
+    prefix.address.family = family_;
+    store_be(&prefix.address.octets[0], static_cast<uint64_t>(bits >> 64));
+    store_be(&prefix.address.octets[8], static_cast<uint64_t>(bits));
+    prefix.length = length_;
   }
 
  private:
+  using Bits = __uint128_t;
   static constexpr uint8_t kIpv6 = 33;
   static constexpr uint8_t kLikeLast = 162;
 
-  static size_t octets_of(const Prefix& prefix) { return (prefix.length + 7) / 8; }
+  static size_t octets_of(uint8_t length) { return (length + 7) / 8; }
+  static Bits mask(size_t length) { return length == 0 ? 0 : ~Bits{0} << (128 - length); }
 
-  [[nodiscard]] bool differs_only_in_last_octet(const Prefix& prefix) const {
-    const size_t octets = octets_of(prefix);
-    if (octets == 0 || octets != octets_of(last_) || prefix.family() != last_.family()) return false;
-    for (size_t i = 0; i + 1 < octets; ++i) {
-      if (prefix.address.octets[i] != last_.address.octets[i]) return false;
-    }
-    return true;
-  }
-
-  Prefix last_;
+  // Of the last prefix.
+  Bits bits_ = 0;
+  Family family_ = Family::ipv4;
+  uint8_t length_ = 0;
 };
 
 }  // namespace perch::routing

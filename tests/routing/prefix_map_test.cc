@@ -87,7 +87,11 @@ TEST(PrefixCodec, ReadsWhatItWroteInOrderOrNot) {
   for (const Prefix& prefix : prefixes) writer.write(out, prefix);
   Reader in(out.written());
   PrefixCodec reader;
-  for (const Prefix& prefix : prefixes) ASSERT_EQ(reader.read(in), prefix);
+  for (const Prefix& prefix : prefixes) {
+    Prefix read;
+    reader.read(in, read);
+    ASSERT_EQ(read, prefix);
+  }
   EXPECT_TRUE(in.ok() && in.empty());
 }
 
