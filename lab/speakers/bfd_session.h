@@ -18,6 +18,7 @@ class BfdSession {
   // True if the path was up and has just failed.
   bool poll(Time now, Link& link);
   [[nodiscard]] Time next_deadline() const;
+  [[nodiscard]] bool timed_out() const { return diagnostic_ == wire::BfdDiagnostic::detection_time_expired; }
 
  private:
   void enter(wire::BfdState state, wire::BfdDiagnostic diagnostic = wire::BfdDiagnostic::none);

@@ -60,6 +60,7 @@ void Peer::on_control_packet(Time now, const wire::IpPacket& packet) {
     if (!control) return;
     if (!bfd_) bfd_ = std::make_unique<BfdSession>(packet.destination, packet.source, random_.next());
     bfd_->on_packet(now, *control);
+    return stage_.bfd_schedule.wake(bfd_turns_);
   }
   stage_.schedule.wake(*this);
 }
@@ -143,6 +144,7 @@ void Peer::set_running(Time now, Running running) {
     listener_.hang_up(now);
     bfd_.reset();
   }
+  stage_.bfd_schedule.wake(bfd_turns_);
   stage_.schedule.wake(*this);
 }
 

@@ -19,6 +19,7 @@ struct Stage {
   const Underlay& underlay;
   Recorder& recorder;
   Schedule schedule;
+  Schedule bfd_schedule;                          // as on a line card, it waits for no table
   std::vector<std::shared_ptr<Switch>> switches;  // by SwitchId::index(); neighbours may be one
   Update update;                                  // scratch
   Buffer output;
@@ -63,6 +64,16 @@ class Peer final : public Scheduled {
  private:
   enum class State : uint8_t { idle, open_sent, open_confirm, established };
 
+  class BfdTurns final : public Scheduled {
+   public:
+    explicit BfdTurns(Peer& peer) : peer_(peer) {}
+    size_t poll(Time now) override;
+    [[nodiscard]] Time next_deadline() const override;
+
+   private:
+    Peer& peer_;
+  };
+
   [[nodiscard]] Safi safi() const { return is_reflector(index_) ? Safi::vpn : Safi::unicast; }
   // Keepalives come three to a hold time, so half of one without a message is silence.
   [[nodiscard]] bool silent(Time at) const { return hold_time_ > 0s && at - last_heard_ > hold_time_ / 2; }
@@ -99,6 +110,7 @@ class Peer final : public Scheduled {
   Feed feed_;
   RestartHelper helper_;
   std::unique_ptr<BfdSession> bfd_;
+  BfdTurns bfd_turns_{*this};
 
   State state_ = State::idle;
   Running running_ = Running::yes;

@@ -18,8 +18,7 @@ Time Peer::next_deadline() const {
   if (running_ != Running::yes) return tcp;
   if (established() && !feed_.empty() && listener_.connection().writable() != 0) return Time{};
   const Time reading = !unread_ ? kNever : slow_ ? reading_.ready_at(kSlowReading) : Time{};
-  return std::min({tcp, reading, hold_deadline_, keepalive_at_, helper_.next_deadline(),
-                   bfd_ ? bfd_->next_deadline() : kNever});
+  return std::min({tcp, reading, hold_deadline_, keepalive_at_, helper_.next_deadline()});
 }
 
 // A new connection replaces an established session only under graceful restart (RFC 4724, 4.2).
@@ -139,10 +138,21 @@ void Peer::run_timers(Time now) {
     notify(now, kHoldTimerExpired, Ending::silence,
            fmt::format("its hold timer expired after {:.1f} s of silence", to_seconds(now - last_heard_)));
   }
-  if (bfd_ && bfd_->poll(now, link_) && established())
-    notify(now, kBfdDown, Ending::hard_reset, "BFD went down");
   if (now >= keepalive_at_) send_keepalive(now);
   helper_.poll(now);
+}
+
+size_t Peer::BfdTurns::poll(Time now) {
+  if (!peer_.bfd_ || !peer_.running() || !peer_.bfd_->poll(now, peer_.link_) || !peer_.established())
+    return 0;
+  peer_.notify(now, kBfdDown, Ending::hard_reset,
+               peer_.bfd_->timed_out() ? "BFD heard nothing" : "BFD was told that the path is down");
+  peer_.stage_.schedule.wake(peer_);
+  return 0;
+}
+
+Time Peer::BfdTurns::next_deadline() const {
+  return peer_.bfd_ && peer_.running() ? peer_.bfd_->next_deadline() : kNever;
 }
 
 size_t Peer::write(Time now) {

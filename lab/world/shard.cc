@@ -49,9 +49,10 @@ Time Shard::poll(Time now) {
   if (linger < kDearDatagrams) flush();
   floods_.poll(now);
   churn_.poll(now);
+  stage_.bfd_schedule.run(now, kSliceBytes);
   stage_.schedule.run(now, kSliceBytes);
   const Time next = std::min({traffic_.next_deadline(), floods_.next_deadline(), churn_.next_deadline(),
-                              stage_.schedule.next_deadline()});
+                              stage_.schedule.next_deadline(), stage_.bfd_schedule.next_deadline()});
   unsent_since_ = std::min(unsent_since_, now);
   if (linger < kDearDatagrams || next > now || now - unsent_since_ >= linger) flush();
   return next;

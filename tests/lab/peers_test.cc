@@ -135,6 +135,17 @@ TEST(Peers, CountWhatBefallsAFlooderApart) {
   EXPECT_GT(record.customers.at(1).packets_sent, 1000);
 }
 
+TEST(Peers, SendBfdOnTimeHoweverManyTablesWaitToBeRead) {
+  Rig rig("[{group: a, routes: 1000, sessions: 200, bfd: 1, from_backbone: 0}]", "{}");
+  rig.begin();
+  rig.run_for(2s);
+  rig.shard().flap(0, 1);
+  rig.shard_turn = 20ms;  // as on a machine that is short of CPU
+  rig.run_for(3s);
+  rig.shard_turn = {};
+  expect_faultless(rig);
+}
+
 TEST(Peers, TakeARefusedCallAsProofThatASlowReadersRoutesAreGone) {
   Rig rig(
       "[{group: a, routes: 20000, sessions: 6, full_feeds: 4, slow_readers: 0.5, graceful_restart: 0, "

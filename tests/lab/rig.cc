@@ -122,7 +122,7 @@ void Rig::run_for(Duration time) {
 }
 
 void Rig::step() {
-  shard_.poll(now_);
+  if (now_ >= shard_ran_at_ + shard_turn) shard_.poll(shard_ran_at_ = now_);
   for (const auto& [from, to, datagram] : std::exchange(inbound_, {})) {
     if (from.role == SwitchRole::rogue) continue;
     if (cross_backbone(from, to, datagram)) continue;

@@ -49,6 +49,7 @@ class Rig {
   // Is shown each frame that a peer sends.
   std::function<void(const Frame&)> overhear;
   std::function<bool(SwitchId from, SwitchId to)> backbone_drops;
+  Duration shard_turn{};  // the least time between two slices of its work
 
  private:
   class Sink;
@@ -72,6 +73,7 @@ class Rig {
   Shard shard_;
   std::map<CustomerIndex, std::unique_ptr<sandbox::Sandbox>> sandboxes_;
   Time now_{1h};
+  Time shard_ran_at_{};
   uint64_t revision_ = 0;
 };
 
