@@ -1,7 +1,7 @@
 # Packet rates of whole nodes
 
 **Problem.** On an idle 32-core machine a host delivered 1.06 million packets/s against a goal of 2, an I/O node reached about half of a bare relay,
-and `full-site.yaml` failed. Two of those are still so. [docs/performance.md](../docs/performance.md) has the results.
+and `full-site.yaml` failed. This is the first round of work on them; [shortcuts](shortcuts.md) and [parking](parking.md) came later. [docs/performance.md](../docs/performance.md) has the results.
 
 Rates here are from that machine (AMD EPYC), one run each. Profiles are from a busy Intel one, so they guide but do not prove.
 
@@ -41,7 +41,7 @@ and not 1.06, though its bundles had come to be authenticated. That counts packe
 Huge pages (`experiments/huge_pages`) gave 1.06 million against 1.02 on the busy machine, the same profile, and 22% more memory. Left out.
 
 What remains is flat: a packet touches its circuit, meter, next hop and neighbour, each a cache line of its own. Doubling the rate would need
-next hops resolved ahead of time, into one line with the header ready to copy. That was not tried.
+next hops resolved ahead of time, into one line with the header ready to copy. That was not tried, and [another way](shortcuts.md) did it.
 
 ## The stall that was the lab's
 

@@ -3,6 +3,10 @@
 A customer's packet passes the I/O node twice, to its host and back. With plain VXLAN it counts once, as the
 node then takes and sends one datagram of its own for it. With bundles both passes count, but only the frames'
 bytes and not the headers around them; the relay counts each byte once too.
+
+That is the work that the node does, and what a relay would have to move for it. But a gate parks the frames and
+sends its hosts only their headers, so on the second pass few of those bytes really cross its sockets.
+`io_socket_bytes_vs_relay` counts only the bytes that do.
 """
 import json
 import subprocess
@@ -15,6 +19,8 @@ IMIX = [64] * 7 + [576] * 4 + [1500]
 ETHERNET, VXLAN, MPLS_IN_UDP, BUNDLE = 14, 8, 32, 8900
 # Half the packets come from the backbone, and seven in eight of the others go there.
 MEAN_FRAME = sum(IMIX) / len(IMIX) + ETHERNET + MPLS_IN_UDP * (1 / 2 + 7 / 16) / 2
+# A frame's place in a bundle outside, and the mean of its head and its splice, each with a record's header.
+ENTRY, RECORD = 6, 18 + 7 + ETHERNET + (24 + 12) / 2 + MPLS_IN_UDP * (1 / 2 + 7 / 16) / 2
 
 
 def relay(sizes):
@@ -48,6 +54,7 @@ def measure(run):
     return {
         "io_plain_vs_relay": plain / relay_pps,
         "io_bundled_vs_relay": 2 * MEAN_FRAME * bundled / relay_bytes,
+        "io_socket_bytes_vs_relay": (MEAN_FRAME + ENTRY + RECORD) * bundled / relay_bytes,
         "io_plain_packets_per_cpu_s": plain,
         "io_bundled_packets_per_cpu_s": bundled,
         "relay_datagrams_per_cpu_s": relay_pps,

@@ -17,7 +17,7 @@ FABRIC_PORT = 7400
 HEADER = struct.Struct("!B16sQBQQQQ")
 Header = namedtuple("Header", "version tag sequence kind sender receiver stamp echo")
 WATCHING, ANSWERING, GONE, HELLO, HELLO_BACK = range(5)
-FRAME, RELAYED, SIGNAL = 0, 3, 4
+FRAME, RELAYED, SIGNAL, HEAD, SPLICE, REFUSAL = 0, 3, 4, 5, 6, 7
 EVERY_PROTOCOL = socket.htons(3)
 
 
