@@ -60,6 +60,7 @@ class Host final : public node::Member {
   void attend(Time now, CustomerId id, Replica& replica);
   [[nodiscard]] bool has_long_work() const { return !scheduler_.empty() || !surroundings_.discarded.empty(); }
   void take_turn(Time start);
+  void recover(Time now, CustomerId id, uint32_t allowance);
   void mark_changed(CustomerId id);
 
   ownership::Seat seat(CustomerId id) { return {settings().self.incarnation, id, &fabric()}; }
@@ -289,10 +290,8 @@ void Host::take_turn(Time start) {
   const Duration turn = std::max(std::clamp((now - std::min(now, busy_since_)) / 3, kTurn, kLongestTurn),
                                  settings().linger / 2);
   if (now >= recovery_.due_at()) {
-    const CustomerId id = recovery_.first();
-    const Suspect suspect(id);
-    recovery_.charge(now, find(id)->work(now, RecoveryBudget::kSlicePrefixes));
-    attend(now, id, *find(id));
+    recover(now, recovery_.first(), RecoveryBudget::kSlicePrefixes);
+    if (const auto id = recovery_.next_for_trickle()) recover(now, *id, RecoveryBudget::kTricklePrefixes);
     now = network().now();
   }
   for (int slices = 0; slices == 0 || (slices < kMaxSlicesInTurn && now - start < turn); ++slices) {
@@ -311,6 +310,12 @@ void Host::take_turn(Time start) {
   auto& discarded = surroundings_.discarded;
   if (!discarded.empty() && discarded.back()->dismantle()) discarded.pop_back();
   busy_since_ = scheduler_.empty() ? kNever : now;
+}
+
+void Host::recover(Time now, CustomerId id, uint32_t allowance) {
+  const Suspect suspect(id);
+  recovery_.charge(now, find(id)->work(now, allowance));
+  attend(now, id, *find(id));
 }
 
 void Host::mark_changed(CustomerId id) {

@@ -45,5 +45,14 @@ TEST(RecoveryBudget, ServesTheSmallestFirstAndKeepsToItsRate) {
   EXPECT_LE(sent, 56'000);
 }
 
+TEST(RecoveryBudget, GivesTheOthersTurnsAtATrickle) {
+  RecoveryBudget budget;
+  budget.set_waiting(CustomerId{2}, 50);
+  EXPECT_EQ(budget.next_for_trickle(), std::nullopt);
+  budget.set_waiting(CustomerId{1}, 900'000);
+  budget.set_waiting(CustomerId{3}, 900'000);
+  for (const uint32_t id : {1, 3, 1}) EXPECT_EQ(budget.next_for_trickle(), CustomerId{id});
+}
+
 }  // namespace
 }  // namespace perch::host
