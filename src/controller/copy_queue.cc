@@ -70,7 +70,8 @@ void try_to_begin(Cell& cell, const Waiting& waiting, Lanes& lanes) {
   cell.to_plan.insert(customer.id);
   if (waiting.seat == Seat::gate) return;
   cell.log({"copying", customer.name(), waiting.seat,
-            fmt::format("{} to {}, {} kB", to_string(waiting.seat), move.to.node, waiting.bytes >> 10)});
+            fmt::format("{} to {}, {} kB{}", to_string(waiting.seat), move.to.node, waiting.bytes >> 10,
+                        move.source ? " from " + move.source->node : "")});
 }
 
 }  // namespace

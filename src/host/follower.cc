@@ -76,7 +76,9 @@ void Follower::start_download() {
   // The preferred source spares the owner, but gets one try.
   const bool preferred = preferred_source_ && preferred_source_->incarnation != tried_source_;
   if (preferred) tried_source_ = preferred_source_->incarnation;
-  download_ = std::make_unique<Download>(customer_, preferred ? *preferred_source_ : owner_, host_);
+  const ownership::Process& source = preferred ? *preferred_source_ : owner_;
+  spdlog::info("event=copying customer={} from={}", raw(customer_), source.node);
+  download_ = std::make_unique<Download>(customer_, source, host_);
   bytes_copied_ = 0;
 }
 
@@ -118,6 +120,7 @@ void Follower::add_chunk(Time now) {
     spdlog::error("event=copy_failed customer={} cause=\"{}\"", raw(customer_), built.error().message);
     return retry(now, kRetryAfterError);
   }
+  spdlog::info("event=copied customer={} bytes={}", raw(customer_), bytes_copied_);
   holding_.replace(std::move(built->sandbox), built->position);
   retry(now, {});
 }
