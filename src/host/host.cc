@@ -285,10 +285,10 @@ void Host::attend(Time now, CustomerId id, Replica& replica) {
 
 void Host::take_turn(Time start) {
   Time now = network().now();
-  // While packets keep the host busy, routing and the journal still get a quarter of it.
+  // While packets keep the host busy, routing and the journal still get a third of it.
   // Short turns make short rounds, and so the small bundles that lingering is there to prevent.
-  const Duration turn = std::max(std::clamp((now - std::min(now, busy_since_)) / 3, kTurn, kLongestTurn),
-                                 settings().linger / 2);
+  const Duration quantum = std::max(kTurn, settings().linger / 2);
+  const Duration turn = std::clamp((now - std::min(now, busy_since_)) / 2, quantum, std::max(kLongestTurn, 4 * quantum));
   if (now >= recovery_.due_at()) {
     recover(now, recovery_.first(), RecoveryBudget::kSlicePrefixes);
     if (const auto id = recovery_.next_for_trickle()) recover(now, *id, RecoveryBudget::kTricklePrefixes);
@@ -300,10 +300,12 @@ void Host::take_turn(Time start) {
     Replica& replica = *find(*id);
     const Suspect suspect(*id);
     // Most batches of a journal take microseconds; one to a turn would not keep up beside a few copies.
+    // Nor would a copy get far with one chunk for each round of a hundred customers.
     do {
       replica.work(now, 0);
-    } while (replica.is_behind() && ++slices < kMaxSlicesInTurn && network().now() - now < kTurn);
-    attend(now, *id, replica);
+      attend(now, *id, replica);
+    } while ((replica.is_behind() || replica.has_chunk_due(network().now())) && ++slices < kMaxSlicesInTurn &&
+             network().now() - now < quantum);
     const Time before = std::exchange(now, network().now());
     scheduler_.charge(now, *id, now - before, replica.limits().cpu_percent);
   }

@@ -227,6 +227,10 @@ bool Replica::has_work(Time now) const {
 
 bool Replica::wants_allowance(Time now) const { return is_recovering() && has_own_work(now, true); }
 
+bool Replica::has_chunk_due(Time now) const {
+  return holding_.upload_due_at() <= now || (sandbox() == nullptr && follower_.work_due_at() <= now);
+}
+
 uint32_t Replica::work(Time now, uint32_t allowance) {
   // Uploads take turns with the rest, so that a busy sandbox can still be copied. A chunk is far more work
   // than a batch of the journal, and a follower that falls behind holds up its owner's routing. That is the

@@ -60,6 +60,7 @@ class Replica final : public ownership::Copy {
 
   // Long work, a slice at a time. A recovering sandbox needs an allowance to send routes to the backbone.
   [[nodiscard]] bool has_work(Time now) const;
+  [[nodiscard]] bool has_chunk_due(Time now) const;  // of a copy, either way
   [[nodiscard]] bool is_behind() const { return follower_.has_batches(); }
   [[nodiscard]] bool wants_allowance(Time now) const;
   uint32_t work(Time now, uint32_t allowance);
