@@ -18,6 +18,8 @@ by hand. All ran on one shared machine, unpinned, so they show verdicts and not 
   its time, and reads the events too: 0 of 60.
 - A slow reader without graceful restart keeps a dead session for longer than the hold time. Packets that took a covering route
   meanwhile were called misdelivered, not lost.
+- On a starved machine a router's BFD waited its turn behind 500 tables, up to 533 ms, and in `hub` four sessions fell with no fault.
+  It has a queue of its own now.
 - The load of a customer that was not yet served went to other sites.
 
 **Wrong guesses.** `mostly-ipv6` at first expected no reset when a gate is paused under BFD, or when a gate and an owner are killed

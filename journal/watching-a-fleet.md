@@ -13,4 +13,5 @@ Configs are made 500 at a time, as text.
 0.3 s and 133 MB.
 
 **Wrong guess.** That JSON would be most of the operator's time. Of its half a core, 52% was in libcrypto, since each change
-opened a connection of its own. The stream of changes now shares connections.
+opened a connection of its own. The stream of changes now shares connections, and the operator takes 17% of a core, or up to 45% while
+patching (one run).

@@ -187,9 +187,9 @@ Session::Reception Session::accept(const SessionContext& context, const tcp::Seg
 }
 
 void Session::drop_channels(bool (*unwanted)(const Channel&)) {
-  const auto dropped = std::ranges::remove_if(channels_, unwanted);
-  if (dropped.empty()) return;
-  channels_.erase(dropped.begin(), dropped.end());
+  const auto dropped = std::remove_if(channels_.begin(), channels_.end(), unwanted);
+  if (dropped == channels_.end()) return;
+  channels_.erase(dropped, channels_.end());
   channels_.shrink_to_fit();
 }
 

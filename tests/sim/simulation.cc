@@ -176,7 +176,8 @@ class Simulation {
               fmt::format("at {:.4f}, {}: {}", to_seconds((zero_ + incident.at).time_since_epoch()),
                           to_string(incident.kind), incident.evidence));
     }
-    for (const lab::LossRun& loss : record.losses | std::views::reverse | std::views::take(5)) {
+    for (const lab::LossRun& loss :
+         std::span(record.losses).last(std::min<size_t>(record.losses.size(), 5))) {
       narrate(timeline_, fmt::format("at {:.4f}, customer {} lost {}",
                                      to_seconds((zero_ + loss.first).time_since_epoch()), loss.customer + 1,
                                      loss.packets));
