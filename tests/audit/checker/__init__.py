@@ -58,7 +58,7 @@ def print_totals(record, verdict):
           f"{diary['ready'][0]['episodes']} episodes struck), {sum(not each['status'] for each in diary['drain'])} of "
           f"{len(diary['drain'])} drains done, {diary['totals'][0]['moves']} moves")
     print(f"{len(diary['read'])} reads, writes {dict(collections.Counter(each['outcome'] for each in diary['write']))}, "
-          f"{len(diary['attempt'])} attempts on the API")
+          f"{len(diary['attempt'])} attempts on the API, {sum(each['datagrams'] for each in diary['replay'])} bundles replayed")
     sent = sum(len(each["steps_ms"]) for each in diary["traffic"]) * len(layout.customers) // len(layout.edges)
     print(f"{sent} packets, {verdict.lost} lost; {len(verdict.resets)} resets; "
           f"the oldest dead route {verdict.oldest_dead_route_s:.0f} s")

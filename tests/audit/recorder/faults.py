@@ -260,8 +260,10 @@ class Faults:
               socket.socket(socket.AF_INET, socket.SOCK_RAW, socket.IPPROTO_UDP) as mouth, Chores() as chores):
             tap.settimeout(0.1)
             mouth.setsockopt(socket.IPPROTO_IP, socket.IP_TTL, REPLAYED_TTL)
-            chores.repeat(0.002, self._replay_one, tap, mouth, self._random)
+            chance, sent = self._random, []
+            chores.repeat(0.002, lambda: sent.append(self._replay_one(tap, mouth, chance)))
             yield {"side": [self._me]}
+        self._part.diary.write("replay", datagrams=sum(sent))
 
     def _replay_one(self, tap, mouth, chance):
         own = socket.inet_aton(self._layout.address[self._me])
@@ -273,7 +275,8 @@ class Faults:
                     mouth.sendto(datagram, to)
                     datagram[chance.randrange(8, len(datagram))] ^= 1 << chance.randrange(8)
                     mouth.sendto(datagram, to)
-                    return
+                    return True
+        return False
 
     @contextlib.contextmanager
     def flood(self):
