@@ -32,7 +32,9 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 | --- | --- |
 | [table-layout](table-layout.md) | One burst trie is both route index and forwarding table, chosen from four that were built. |
 | [adj-rib-out](adj-rib-out.md) | What each peer was sent is derived from a log of changes, not stored. |
-| [passing-a-table](passing-a-table.md) | Logged prefixes stay in the form that BGP sends. Late peers are still slow, and an idle sandbox misses its goal. |
+| [passing-a-table](passing-a-table.md) | Logged prefixes stay in the form that BGP sends. |
+| [first-feed](first-feed.md) | A late peer is fed in the order of attributes, from an index that lasts only as long; changes overtake it. |
+| [idle-sandbox](idle-sandbox.md) | A sandbox keeps its config archived, and short-lived buffers keep out of the long-lived objects' slabs. |
 
 ## Packets and the machine
 

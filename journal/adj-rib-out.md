@@ -61,10 +61,8 @@ same terms throughout, and checking that first gave 1,249 in the next run.
 
 ## What is poor
 
-**A first feed packs badly:** 563,330 batches for those 150,187 sets. A sweep goes in prefix order and groups only the 512 prefixes in hand.
-The test table deals an origin's prefixes among its sets at random, which a real one may not. An index from attributes to prefixes would fix
-it, at some bytes a route for ever, to speed up something rare. A move does not need it, since it resets no session.
-[Passing a table](passing-a-table.md) has what it costs on real processes.
+**A sweep packs badly:** 563,330 batches for those 150,187 sets, as it goes in prefix order and groups only the 512 prefixes in hand. The
+first feeds above were sweeps; they [no longer are](first-feed.md). A route refresh and a new export policy still are.
 
 **A sweep waits for the log.** It compares with the table as it is, so it runs only when the peer has read all changes. A peer that keeps
 falling behind overflows into a backlog, and then the sweep goes on. One that reads exactly as fast as changes come, without ever catching up,

@@ -52,6 +52,27 @@ so a flood that outruns the pace itself could keep it from ending.
 
 The aim was a second of CPU on each side for ten tables. The sender meets it with 0.7 s; the receiver misses with 1.4 s.
 
+## A second pass
+
+Real hosts spent far more on a copy than the benchmark above. The lab's table has two paths for half its prefixes and many paths to a set of
+attributes, and takes 11.8 MB. A profile showed waits for memory and little else.
+
+- **The receiver followed every route to its paths,** to count a reference and to add to its peer's tally. Now a name holds the whole entry and 64
+  references in advance, and its uses are booked when it is forgotten, in order (`received_names.h`).
+- **The sender fetched a list ahead, but not its paths,** and grew the chunk for every number.
+- **Prefixes were coded an octet at a time** and then copied whole, which stalls the processor.
+
+The stream is the same, byte for byte. CPU for one copy on real hosts, by `perf` over five moves, in alternating runs on a busy machine:
+
+| ms | before | after |
+| --- | --- | --- |
+| sender | 196, 220, 211 | 132, 123, 113 |
+| receiver | 398, 489, 464 | 356, 357, 328 |
+
+**A wrong guess.** Counting references was nearly two fifths of the receiver's profile, and removing it gave a quarter. Some waits only moved to the next
+instruction that needs memory. What is left is spread over the pools' indexes, attributes that a new path shares with an old one, and the trie. To hide
+those the receiver would have to read ahead of its definitions; that was not built. Nor was compression tried.
+
 ## What the fuzzer found
 
 Within a minute or so, a stream that the receiver accepted gave a table that could not be copied again. The counts of a peer agreed, but its

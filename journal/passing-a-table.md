@@ -37,38 +37,4 @@ The first row's ranges overlap, so that is no proven gain. Before, one of the th
 214 to 266 ms for an import, against 203 to 302 without (four runs each, in turn, on a busy machine). It was taken out. What is
 left is a flat profile. Nothing but `memmove` has more than 8%, and the kernel has 18%.
 
-## Peers that come afterwards
-
-A peer that connects to a table already there is fed by a sweep in prefix order, which packs poorly: 563,000 UPDATEs instead of
-150,000. It also visits paths at random, so it waited for memory three times a route. Prefetching took one such feed from 1.12 to
-0.64 s in `speaker_bench` (one run each). It did nothing for 28 in step, 8.3 against 8.4 s, since the first warms the cache for the rest.
-
-CPU seconds on real processes, on a busy machine (`scripts/bench --only first_feed,first_feed_rivals`):
-
-| | Perch's owner | UPDATEs each | the rival | UPDATEs each |
-| --- | --- | --- | --- | --- |
-| 1 peer | 0.87, 0.60, 0.55 | 563,000 | BIRD 2.9, 3.2 | 899,000 |
-| 28 peers | 15.6, 12.2, 13.8 | 564,000 | FRR 37.7, 39.3 | 150,000 |
-
-That beats the rivals, but is five times what the same table costs when it is passed through. **The better design is not built.**
-It would gather the table once, by path, into a snapshot that late peers read as they read the log. The snapshot must be exact
-as of one place in the log, so a route that changes while it is gathered must be set aside first. It must travel with copies. And
-every change would wait behind the whole feed, where now only those ahead of the sweep do.
-
-That wait is the other open fault. A change to a prefix that the sweep has not reached is sent when the sweep gets there, which in a
-paced recovery can be over a minute. Sending it at once needs a set, for each peer, of prefixes sent early.
-
-## An idle customer
-
-We had taken the heap of one sandbox, 69 kB in `sandbox_bench`, for the figure to bring under 64. What a host really grows by for
-each of the lab's idle customers was 97 kB: they have policies, the allocator rounds up, and the host keeps its own state.
-
-A heap profile put 10 kB of that in compiled policies, over half of it in RE2. Customers with equal policies now share one compiled form,
-which gave 84 in the next run. A customer whose policies are its own gains nothing. **The goal is missed.** What remains, in kB a
-copy, by sampling and from the sizes of the structs:
-
-| config: neighbours, circuits, policy terms | TCP and BGP for 30 sessions | the table's peers | routes, paths, sources | forwarding | the host's own | partly filled pages |
-| --- | --- | --- | --- | --- | --- | --- |
-| 19 | 19 | 8 | 14 | 6 | 4 | about 10 |
-
-No one part is large. Trimming each struct to the allocator's next size and packing the policy terms would, by estimate, give 73.
+[Peers that come afterwards](first-feed.md) and [an idle customer](idle-sandbox.md) have entries of their own.
