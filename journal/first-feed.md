@@ -60,3 +60,4 @@ one host under churn, one run each, with the new feed in both:
 
 **The tail is still there.** Two kinds of change still wait, though their shares were not measured. One made before the feed began is just part
 of the table. And the withdrawal of a prefix that has not been fed is not sent, since we cannot know that the peer kept it; End-of-RIB removes it.
+In one run of `crash-80-no-copy.yaml`, which passed, churn took 1.2 s at 99% and 58 s at worst, which is as long as the recovery.
