@@ -15,6 +15,6 @@ def measure(run):
         plain = scenario | {"name": f"plain-site-{pps}", "load": load, "expect_at_least": {}}
         return lab.play(run, plain, must_pass=False)
 
-    held, _ = lab.highest_rate("plain-site", play_at, 600_000, 200_000)
+    held, _ = lab.highest_rate("plain-site", play_at, 500_000, 100_000)
     needed = math.ceil(2_000_000 / held * scenario["fleet"]["io_nodes"])
     return {"plain_site_pps": held, "plain_site_io_nodes_for_2_mpps": needed}
