@@ -10,6 +10,7 @@ by hand. All ran on one shared machine, unpinned, so they show verdicts and not 
 | --- | --- | --- |
 | `nearly-full`: 206 MB on a host that was given 200 | The controller planned 85% of a host by the sandboxes' own count. Resident memory was 43 MB plus 1.1 times that count (measured from 81 to 146 MB), so a host filled to plan was past the 90% at which it refuses tables. | A host offers less. Peak 173 MB. |
 | A random file: one customer of seven on a paused host had no stand-in, and BFD fell | The gate judges the shadow by the owner's last segment. After going on alone, a quiet owner sent no other until its next keepalive. Meanwhile the API said "protected", but a silent owner was replaced only after 1.5 s. | The owner sends an empty segment. `tests/sim/stand_in_test.cc` |
+| `coming-and-going`: customers added 30 ms before their host died were reset | An owner does not wait for a shadow that is copying, so the first sessions opened unprotected. | A new sandbox waits for its first copy, within the usual 250 or 700 ms. The same file |
 | A move of the gate cancelled an acknowledged move of the owner | A customer's record holds one request. | The second waits, or is refused. `tests/controller/move_test.cc` |
 
 **Faults in the lab.**
@@ -23,6 +24,8 @@ by hand. All ran on one shared machine, unpinned, so they show verdicts and not 
 - The load of a customer that was not yet served went to other sites.
 
 **Wrong guesses.** `mostly-ipv6` at first expected no reset when a gate is paused under BFD, or when a gate and an owner are killed
-together. [Neither is promised](../docs/guarantees.md), and we changed the file. For the missing stand-in we first blamed a config change
+together. [Neither is promised](../docs/guarantees.md), and we changed the file. `nearly-full` drew its tables' sizes from the seed, and with seeds 3 and 4 they left
+no room for the drain that it demands; they have one size now.
+For the missing stand-in we first blamed a config change
 that came during the pause; the loss had begun before it. The first test of that fix passed without it, because its shadow was away
 long enough to be replaced.

@@ -22,7 +22,7 @@ void Outbox::open(node::Fabric& fabric, node::Watch gate, CustomerId customer, E
   sink_ = GateSink(fabric, *gate, customer, epoch);
   gate_ = std::move(gate);
   written_ = {};
-  alone_ = seems_alone_ = false;
+  alone_ = seems_alone_ = awaits_first_copy_ = false;
 }
 
 bool Outbox::on_written(Time now, const wire::Provenance& provenance) {
@@ -35,6 +35,7 @@ bool Outbox::on_written(Time now, const wire::Provenance& provenance) {
 
 Time Outbox::release(Time now, Feed::Standing shadow, uint64_t head, bool hears_gate) {
   if (shadow.progress == Feed::Progress::following) {
+    awaits_first_copy_ = false;
     if (head - shadow.applied <= kCloseBatches) alone_ = false;
     // The gate goes by the last segment, and the next may be a keepalive's time away.
     if (!alone_ && seems_alone_ && held_.empty()) held_.emplace_back(Held{written_, now}).segments.push({});
@@ -47,7 +48,7 @@ Time Outbox::release(Time now, Feed::Standing shadow, uint64_t head, bool hears_
     const bool slow = shadow.progress_at > held_.front().at + ownership::kAloneAfter / 2;
     return held_.front().at + (slow ? ownership::kAloneAfter : ownership::kAloneAfterSilence);
   };
-  alone_ = alone_ || now >= overdue_at() || shadow.progress == Feed::Progress::absent;
+  alone_ = alone_ || now >= overdue_at() || (shadow.progress == Feed::Progress::absent && !awaits_first_copy_);
   if (alone_) release_through(head);
   return overdue_at();
 }

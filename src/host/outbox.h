@@ -65,6 +65,10 @@ class Outbox {
   void open(node::Fabric& fabric, node::Watch gate, CustomerId customer, Epoch epoch);
   void close() { *this = {}; }
 
+  // A shadow that is still copying is not waited for, as a rule. A new sandbox is copied in a moment, and then
+  // even its first sessions outlive a crash.
+  void await_first_copy() { awaits_first_copy_ = true; }
+
   sandbox::Output output() { return {sink_, unwritten_}; }
 
   // The segments since the last call came of this batch. False if they say nothing that a peer waits for.
@@ -89,6 +93,7 @@ class Outbox {
   wire::FrameQueue unwritten_;
   std::list<Held> held_;
   wire::Provenance written_;  // of the last batch
+  bool awaits_first_copy_ = false;
   bool alone_ = false;
   bool seems_alone_ = false;  // to the gate
 };

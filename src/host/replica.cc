@@ -114,6 +114,7 @@ void Replica::take_over(Time now, const ownership::Serve& serve) {
   if (sandbox() == nullptr) {
     const uint64_t seed = mix(raw(seat_.self) ^ mix(uint64_t{raw(seat_.customer)} << 32 | raw(serve.epoch)));
     holding_.replace(std::make_unique<sandbox::Sandbox>(now, holding_.latest_config(), seed), {});
+    if (!serve.outage && tenure_.shadow() != Incarnation{}) outbox_.await_first_copy();
   }
   sandbox::Sandbox& sandbox = *holding_.sandbox();
   using enum Tally::Takeover;

@@ -39,5 +39,19 @@ TEST_F(StandIn, IsReadyAsSoonAsTheShadowHasCaughtUpThoughNoSessionSpeaks) {
   EXPECT_LE(expect_that_nobody_noticed().delay.quantile(0.98), 10ms);
 }
 
+TEST_F(StandIn, NeedsNoResetForANewCustomerWhoseHostDiesAsItsSessionsOpen) {
+  for (Machine* one : site.hosts()) {
+    for (Machine* other : site.hosts()) underlay.set_delay(one->address(), other->address(), 40ms);
+  }
+  timeline.run_for(2s);
+  admin.apply_all();
+  ASSERT_TRUE(timeline.run_until(5s, [&] { return outside.shard().progress().established > 0; }, 1ms));
+  outside.shard().start_load(timeline.now());
+  host("owner").kill();
+  timeline.run_for(3s);
+  EXPECT_EQ(outside.shard().progress().established, 4);
+  EXPECT_EQ(outside.shard().progress().session_resets, 0);
+}
+
 }  // namespace
 }  // namespace perch::sim
