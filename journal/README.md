@@ -45,6 +45,7 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 | [packet-rates](packet-rates.md) | Datagrams gather and cross the kernel in runs, and routes are fetched ahead. That got a host to half its goal. |
 | [shortcuts](shortcuts.md) | Packets wait for memory in groups, and ordinary ones take a short way that is tested against the long one. |
 | [parking](parking.md) | A gate keeps the payload and sends its host the headers. A host that needs more has the frames sent again, in order. |
+| [what-a-site-costs](what-a-site-costs.md) | Idle batches wait for company, shadows keep to few hosts, and timers linger with datagrams. The delay still misses its goal. |
 | [small-machines](small-machines.md) | On one-core VMs nodes linger longer and copy in longer turns. The goals there are missed. |
 | [event-loop](event-loop.md) | Our own loop on epoll, to control the order and size of the work in a round. |
 | [giving-memory-back](giving-memory-back.md) | jemalloc, so that a drained host shrinks without a stall. |
