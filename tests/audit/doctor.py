@@ -20,6 +20,9 @@ class Doctor:
     def _last_read(self, key):
         return [read["values"] for read in self._diary["read"] if key in read["values"]][-1]
 
+    def _seats(self):
+        return [seen for seen in self._diary["seats"] if seen["customer"] == self.customer.name][-1]
+
     def _attempt(self, what, **facts):
         self._diary["attempt"].append(self._diary["attempt"][0] | {"what": what, "password": False, "named": []} | facts)
 
@@ -160,17 +163,32 @@ class Doctor:
         sent = self._say(wire.KEEPALIVE, b"")
         self._change_capture("bird", lambda segments: segments + [dataclasses.replace(sent, data=sent.data[:-1] + b"\2")])
 
-    def one_voice__an_old_owner_speaks(self):
+    def _replace_the_session(self):
         old = self._story.sessions["bird"][-1]
 
         def on_another_port(segment):
             ends = [(end[0], 1) if end == old.sandbox else end for end in (segment.source, segment.destination)]
-            return dataclasses.replace(segment, at=segment.at + 0.5, source=ends[0], destination=ends[1])
+            return dataclasses.replace(segment, at=self._end - 0.02, source=ends[0], destination=ends[1])
 
-        self._change_capture("bird", lambda segments: segments + [
+        self._change_capture("bird", lambda segments: [
+            each for each in segments if each.at < self._end - 0.02] + [
             on_another_port(each) for each in segments
             if {each.source, each.destination} == {old.sandbox, old.peer} and each.at < old.established + 1])
+        self._story = Story(self.record, self.customer)
+        self._story.sessions["bird"].pop()
+
+    def one_voice__an_old_owner_speaks(self):
+        self._replace_the_session()
         self._say(wire.KEEPALIVE, b"")
+
+    def one_voice__an_old_owner_says_its_last_words_and_closes(self):
+        self._only_faults()
+        self._diary["seats"].append(self._seats() | {"at": self._end, "epoch": 10**6})
+        self._replace_the_session()
+        last = self._say(wire.KEEPALIVE, b"")
+        goodbye = b"\xff" * 16 + bytes([0, 21, wire.NOTIFICATION, 4, 0])
+        self._change_capture("bird", lambda segments: segments + [dataclasses.replace(
+            last, sequence=(last.sequence + len(last.data)) % 2**32, flags=wire.ACK | wire.FIN, data=goodbye)])
 
     def stray_route__of_another_customer(self):
         self._announce(self.customer.rival.bulk_routes()[0])
@@ -180,7 +198,7 @@ class Doctor:
         self._say(wire.NOTIFICATION, b"\4\0")
 
     def reset__after_one_crash(self):
-        self._only_faults({"down": [[seen for seen in self._diary["seats"] if seen["customer"] == self.customer.name][-1]["owner"]]})
+        self._only_faults({"down": [self._seats()["owner"]]})
         self._say(wire.NOTIFICATION, b"\4\0")
 
     def unexplained_update__a_route_is_sent_again(self):

@@ -90,7 +90,7 @@ def check_all_or_nothing(record):
 def changes_heard(story):
     """For each peer and each way in which it can see a change: when it heard of which."""
     for peer in story.updates:
-        yield peer, sorted((update.at, value) for update in story.told(peer) for prefix in update.announced
+        yield peer, sorted((update.at, value) for update in story.heard(peer) for prefix in update.announced
                            if (value := plan.marker_value(prefix)) is not None)
         if peer != "bird":
             yield f"{peer}, by policy,", sorted(policies.tags(story, peer))

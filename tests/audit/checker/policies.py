@@ -15,7 +15,7 @@ def path(*numbers):
 
 
 def tags(story, peer):
-    for update in story.told(peer):
+    for update in story.heard(peer):
         if plan.TAGGED in update.announced:
             yield update.at, int.from_bytes(update.attributes.get(wire.LARGE, b"")[8:], "big")
 

@@ -2,6 +2,7 @@
 
 import bisect
 import itertools
+import math
 
 from .. import plan
 from . import policies, wire
@@ -9,6 +10,8 @@ from .record import Violation
 
 DEAD_ROUTE_S = 120
 RELEARNING_S = 40
+CLOSING_S = 10  # docs/tcp.md
+BURST_S = 0.1
 LOOK_S = 2  # between two looks at the reflectors, at most
 
 
@@ -21,13 +24,27 @@ def check_bytes(story, _):
                 yield Violation("one_owner", "same_bytes", stream.broken, f"{story.name} sent {peer} what is not BGP")
 
 
-def check_one_voice(story, _):
+def is_a_lost_goodbye(story, excuses, old, new, late_at):
+    """The rest of a session that its one owner had closed, and whose first sending was lost inside the site."""
+    messages = old.streams[True].messages
+    closed_at = min((at for at, how in old.closings if how == "FIN from Perch"), default=math.inf)
+    if messages[-1].type != wire.NOTIFICATION or closed_at > late_at + BURST_S:
+        return False
+    if closed_at < new.established:  # which proves that all before the FIN had been written by then
+        return True
+    last_in_time = max(message.at for message in messages if message.at < late_at)
+    epochs = [(seen["at"], seen["epoch"]) for seen in story.record.diary["seats"] if seen["customer"] == story.name]
+    had_one_term = not any(a != b and last_in_time < at < late_at + 1 for (_, a), (at, b) in itertools.pairwise(epochs))
+    return had_one_term or any(fault["what"] == "loss" for fault in excuses.faults_at(late_at, CLOSING_S))
+
+
+def check_one_voice(story, excuses):
     """Once Perch has a new session with a peer, only a second owner could say anything new on the old one."""
     for peer, sessions in story.sessions.items():
         for old, new in itertools.pairwise(sessions):
             late = [message for message in old.streams[True].messages
                     if message.at > new.established and message.type != wire.NOTIFICATION]
-            if late:
+            if late and not is_a_lost_goodbye(story, excuses, old, new, late[0].at):
                 yield Violation("one_owner", "one_voice", late[0].at,
                                 f"{story.name} with {peer}: {len(late)} messages on a session that had been replaced")
 

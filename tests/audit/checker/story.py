@@ -1,6 +1,7 @@
 """All that one customer's peers were told. A long record is checked a story at a time, which bounds the memory."""
 
 import heapq
+import math
 
 from .. import plan
 from . import packets, wire
@@ -44,3 +45,8 @@ class Story:
 
     def told(self, peer):
         return (update for updates in self.updates[peer] for update in updates)
+
+    def heard(self, peer):
+        """Without what came on a session that had been replaced, which the peer ignores and check_one_voice judges."""
+        replaced = [session.established for session in self.sessions[peer][1:]] + [math.inf]
+        return (update for updates, until in zip(self.updates[peer], replaced) for update in updates if update.at <= until)

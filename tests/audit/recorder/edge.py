@@ -62,10 +62,10 @@ class Edge:
         number = next(numbers) % 65536
         for customer, routes in self._churned.items():
             routes.append(customer.churned_route(number))
-            self._world.churn(customer, "add", routes[-1])
-            if len(routes) > CHURNED_AT_ONCE:
-                self._world.churn(customer, "delete", routes[0])
-                self._part.diary.write("withdrawn", prefix=routes.popleft())
+            withdrawn = len(routes) > CHURNED_AT_ONCE and routes.popleft()
+            self._world.churn(customer, routes[-1], withdrawn)
+            if withdrawn:
+                self._part.diary.write("withdrawn", prefix=withdrawn)
 
     def _take_stock(self):
         read = functools.partial(Client(self._part, "last").read_all, self._names)

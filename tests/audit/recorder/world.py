@@ -3,7 +3,6 @@
 Every edge, and the lab, has reflectors at the site's same addresses. Each answers only its own sandboxes.
 """
 
-import subprocess
 from pathlib import Path
 
 from .. import plan
@@ -16,7 +15,7 @@ class World:
     def __init__(self, part, site, identities):
         own_the_list_of_namespaces()
         self._part, self._site, self._identities = part, site, identities
-        self._daemons, self._churners = {}, {}
+        self._daemons, self._birds = {}, {}
         self._core = Namespace("core")
         self._add_circuit(self._core, site["core"]["vni"], 9000)
         self._core.ip("link add bridge up mtu 9000 type bridge", "link set wire master bridge")
@@ -68,7 +67,7 @@ class World:
     def add_customer(self, customer):
         bird = self._add_router(customer, "bird", 1, "a", ["10.66.0.1", customer.bulk_address, UNROUTED_SOURCE])
         self._add_daemon(bird, routers.bird_config(customer, self._site["asn"]))
-        self._churners[customer] = self._start(bird, "ip", "-batch", "-", stdin=subprocess.PIPE, text=True, bufsize=1).stdin
+        self._birds[customer] = bird
         self._add_daemon(self._add_router(customer, "frr", 2, "b", [plan.DENIED_ADDRESS]),
                          routers.frr_config(customer, self._site["asn"]))
 
@@ -81,8 +80,10 @@ class World:
                    f"route add default via 10.0.{number}.1", f"route add default via 2001:db8:{number}::1")
         return machine
 
-    def churn(self, customer, verb, prefix):
-        print(f"address {verb} {prefix} dev lo", file=self._churners[customer])
+    def churn(self, customer, announced, withdrawn):
+        with inside(self._birds[customer].name):
+            run("ip", "-batch", "-", text=f"address add {announced} dev lo\n" +
+                f"address delete {withdrawn} dev lo\n" * bool(withdrawn))
 
     def glance_at(self, reflector):
         """One steady route of each customer, if it has it; and at BIRD, those that come and go."""
@@ -98,4 +99,4 @@ class World:
         return {each.name: {"bird": self._daemons[f"bird-{each.index}"].routes(["master4", "master6"]),
                             "frr": self._daemons[f"frr-{each.index}"].routes()} |
                 {name: [prefix for rd, prefix in map(str.split, routes) if rd == self._identities[each.name]["rd"]]
-                 for name, routes in backbone.items()} for each in self._churners}
+                 for name, routes in backbone.items()} for each in self._birds}
