@@ -11,7 +11,12 @@ against Perch's 15%. Bytes were the cost, and half of them only went to a host a
 | 128 bytes | 175 | 72 |
 | IMIX | 401 | 72 |
 
-A gate's bytes in all fall by 30% at 128 bytes, as those toward the switches stay. What that buys on the VMs was not measured here.
+| IMIX on one machine | whole, one run | parked, two runs |
+| --- | --- | --- |
+| a host holds, packets/s | 2,000,000 | 2,700,000, 2,400,000 |
+| an I/O node's packets in a CPU second | 1,890,000 | 2,240,000, 2,190,000 |
+
+`experiments/whole_frames/run` holds a site at whole frames. A gate's bytes in all fall by 30% at 128 bytes, as those toward the switches stay. What that buys on the VMs was not measured here.
 
 ## When the host needs all of it
 
