@@ -121,7 +121,8 @@ void Observer::watch_moves(uint32_t site, const std::stop_token& stop) {
 
 // A small customer's move can begin and end between two polls.
 void Observer::catch_up_on_phases(uint32_t site, uint64_t& last_event) {
-  const Answer answer = apis_[site].ask({.path = fmt::format("/v1/events?after={}", last_event), .timeout = 1s});
+  const Answer answer =
+      apis_[site].ask({.path = fmt::format("/v1/events?after={}", last_event), .timeout = 1s});
   const Duration now = clock_.now();
   const std::lock_guard lock(mutex_);
   for (const Json& event : list(answer.body, "events")) {

@@ -90,8 +90,8 @@ struct Load {
 
 // For a run that must spare its machines.
 struct Thrift {
-  Duration linger{};              // `linger_us`, of the nodes and the lab; zero leaves each its default
-  Duration probe_interval = 3ms;  // `probe_ms`
+  Duration linger{};                    // `linger_us`, of the nodes and the lab; zero leaves each its default
+  Duration probe_interval = 3ms;        // `probe_ms`
   uint32_t sites_at_once = UINT16_MAX;  // that start, or are patched
 };
 

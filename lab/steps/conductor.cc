@@ -86,8 +86,9 @@ class Conductor {
       if (customer.name.site <= site && !customer.provisioned) wanted += customer.peers();
     }
     return await("converging", [&](const Progress& peers) {
-      return Backlog{wanted - std::min(wanted, peers.established),
-                     fmt::format("{} of {} sessions up", grouped(peers.established), grouped(peers.sessions))};
+      return Backlog{
+          wanted - std::min(wanted, peers.established),
+          fmt::format("{} of {} sessions up", grouped(peers.established), grouped(peers.sessions))};
     });
   }
 

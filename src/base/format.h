@@ -14,7 +14,7 @@ enum class Format : uint8_t {};
 inline constexpr Format kFirstFormat{1};
 inline constexpr Format kMonitoringFormat{2};  // adds BMP, ping and capture
 inline constexpr Format kParkingFormat{3};     // frames may stay at their gate
-inline constexpr Format kFeedFormat{3};  // a large table is fed in the order of its attributes
+inline constexpr Format kFeedFormat{3};        // a large table is fed in the order of its attributes
 
 struct Formats {
   Format oldest{};

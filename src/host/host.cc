@@ -288,7 +288,8 @@ void Host::take_turn(Time start) {
   // While packets keep the host busy, routing and the journal still get a third of it.
   // Short turns make short rounds, and so the small bundles that lingering is there to prevent.
   const Duration quantum = std::max(kTurn, settings().linger / 2);
-  const Duration turn = std::clamp((now - std::min(now, busy_since_)) / 2, quantum, std::max(kLongestTurn, 4 * quantum));
+  const Duration turn =
+      std::clamp((now - std::min(now, busy_since_)) / 2, quantum, std::max(kLongestTurn, 4 * quantum));
   if (now >= recovery_.due_at()) {
     recover(now, recovery_.first(), RecoveryBudget::kSlicePrefixes);
     if (const auto id = recovery_.next_for_trickle()) recover(now, *id, RecoveryBudget::kTricklePrefixes);

@@ -48,7 +48,8 @@ Time Outbox::release(Time now, Feed::Standing shadow, uint64_t head, bool hears_
     const bool slow = shadow.progress_at > held_.front().at + ownership::kAloneAfter / 2;
     return held_.front().at + (slow ? ownership::kAloneAfter : ownership::kAloneAfterSilence);
   };
-  alone_ = alone_ || now >= overdue_at() || (shadow.progress == Feed::Progress::absent && !awaits_first_copy_);
+  alone_ =
+      alone_ || now >= overdue_at() || (shadow.progress == Feed::Progress::absent && !awaits_first_copy_);
   if (alone_) release_through(head);
   return overdue_at();
 }

@@ -65,8 +65,8 @@ class Outbox {
   void open(node::Fabric& fabric, node::Watch gate, CustomerId customer, Epoch epoch);
   void close() { *this = {}; }
 
-  // A shadow that is still copying is not waited for, as a rule. A new sandbox is copied in a moment, and then
-  // even its first sessions outlive a crash.
+  // A shadow that is still copying is not waited for, as a rule. A new sandbox is copied in a moment, and
+  // then even its first sessions outlive a crash.
   void await_first_copy() { awaits_first_copy_ = true; }
 
   sandbox::Output output() { return {sink_, unwritten_}; }

@@ -3,8 +3,9 @@
 // Works out what to send a peer. Nothing is stored of what it was sent: that is derived (see Outbound), set
 // beside what it should have, and only a difference goes out.
 //
-// The log comes first. The backlog, a sweep and a feed compare with the table as it is now, so they run only when the
-// peer has no change left to read. A peer with a backlog is too slow for the log, and spills all of it.
+// The log comes first. The backlog, a sweep and a feed compare with the table as it is now, so they run only
+// when the peer has no change left to read. A peer with a backlog is too slow for the log, and spills all of
+// it.
 
 #include "routing/batcher.h"
 #include "routing/state.h"

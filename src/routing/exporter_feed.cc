@@ -21,14 +21,16 @@ class Exporter::Announcements {
   }
 
   void add(const Prefix& prefix, PathId path) {
-    const auto [place, is_new] = places_.try_emplace(uint64_t{raw(path)} << 1 | raw(prefix.family()), changes_.size());
+    const auto [place, is_new] =
+        places_.try_emplace(uint64_t{raw(path)} << 1 | raw(prefix.family()), changes_.size());
     if (is_new) {
       changes_.push_back({.after = path, .family = prefix.family()});
       paths_.prefetch(path);
     }
     Change& change = changes_[place->second];
     change.prefixes.push_back(prefix.length);
-    for (size_t i = 0; i < leading_bytes(prefix.length); ++i) change.prefixes.push_back(prefix.address.octets[i]);
+    for (size_t i = 0; i < leading_bytes(prefix.length); ++i)
+      change.prefixes.push_back(prefix.address.octets[i]);
     ++change.count;
   }
 
@@ -43,10 +45,10 @@ class Exporter::Announcements {
 // The peer holds nothing, and is owed more than default routes.
 bool Exporter::is_due_a_feed() const {
   const auto& stretches = out_.stretches;
-  return table_.feeds_by_attributes && stretches.size() == 2 && stretches[1].start == Prefix{} && !out_.waiting &&
-         stretches[1].view->families == ByFamily<bool>() && table_.entries.size() > kFeedFrom &&
-         std::max(out_.length_limit.ipv4, out_.length_limit.ipv6) > 1 && backlog_.empty() &&
-         !table_.feeds.of.contains(id_);
+  return table_.feeds_by_attributes && stretches.size() == 2 && stretches[1].start == Prefix{} &&
+         !out_.waiting && stretches[1].view->families == ByFamily<bool>() &&
+         table_.entries.size() > kFeedFrom && std::max(out_.length_limit.ipv4, out_.length_limit.ipv6) > 1 &&
+         backlog_.empty() && !table_.feeds.of.contains(id_);
 }
 
 void Exporter::turn_sweep_into_feed() {
@@ -74,8 +76,9 @@ void Exporter::feed(size_t limit) {
   const Stretch& stretch = out_.stretches.front();
   for (const Change& change : announcements.changes()) {
     if (send_whole(change)) continue;
-    change.for_each_prefix(
-        [&](const Prefix& prefix) { reconcile(prefix, {stretch, kNoPath}, {stretch, change.after}, false); });
+    change.for_each_prefix([&](const Prefix& prefix) {
+      reconcile(prefix, {stretch, kNoPath}, {stretch, change.after}, false);
+    });
     batcher_.regroup();
   }
   if (feed_->next.bucket == FeedOrder::kBuckets) end_feed(table_, id_);

@@ -3,8 +3,8 @@
 // A table's prefixes, dealt into buckets by their best path's attributes. It exists only while a peer is
 // being fed (see feeds.h).
 //
-// It is built a slice at a time, in the order of prefixes, and then kept exact. So what a bucket holds follows
-// from the routes alone, and a copy builds its own.
+// It is built a slice at a time, in the order of prefixes, and then kept exact. So what a bucket holds
+// follows from the routes alone, and a copy builds its own.
 
 #include <absl/container/btree_map.h>
 

@@ -71,7 +71,8 @@ void tidy_feeds(TableState& table) {
   Feeds& feeds = table.feeds;
   if (feeds.steps_to_shed > 0) feeds.order.shed(feeds.steps_to_shed--);
   if (feeds.steps_to_shed > 0) table.untidy = true;
-  const auto ended = std::ranges::find_if(feeds.of, [&](auto& each) { return !table.peer(each.first).feeding; });
+  const auto ended =
+      std::ranges::find_if(feeds.of, [&](auto& each) { return !table.peer(each.first).feeding; });
   if (ended == feeds.of.end()) return;
   PrefixMap& early = ended->second.early;
   for (const auto& [prefix, value] : early.read({}, std::nullopt, kDropSlice).items)

@@ -28,7 +28,7 @@ struct Feed {
 };
 
 struct Feeds {
-  std::map<PeerId, Feed> of;                  // the peers that are feeding, or whose `early` is yet to be freed
+  std::map<PeerId, Feed> of;  // the peers that are feeding, or whose `early` is yet to be freed
   std::optional<Prefix> gathered = Prefix{};  // nothing once the order is whole; a copy's may be further on
   uint32_t steps_to_shed = 0;
   FeedOrder order;
@@ -45,8 +45,8 @@ bool gather(TableState& table);
 
 bool has_fed(const TableState& table, const Feed& feed, const Prefix& prefix, PathId path);
 
-// The peer is about to be told that the prefix has gone from one path to the other. Returns the first if it has
-// been fed that, and otherwise no path.
+// The peer is about to be told that the prefix has gone from one path to the other. Returns the first if it
+// has been fed that, and otherwise no path.
 PathId overtake_feed(TableState& table, PeerId peer, const Prefix& prefix, PathId before, PathId after);
 
 // Frees a slice of what ended feeds have left, and sets `untidy` if there may be more.

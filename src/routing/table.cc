@@ -192,7 +192,9 @@ void Table::pull(PeerId peer, size_t limit, Renderer render, BatchSink sink) {
 
 bool Table::has_updates(PeerId peer) const { return routing::has_updates(*state_, state_->peer(peer)); }
 
-bool Table::is_sweeping(PeerId peer) const { return state_->peer(peer).out.sweeping() || state_->peer(peer).feeding; }
+bool Table::is_sweeping(PeerId peer) const {
+  return state_->peer(peer).out.sweeping() || state_->peer(peer).feeding;
+}
 
 bool Table::has_work() const { return state_->upkeep || state_->untidy; }
 
@@ -208,7 +210,7 @@ bool Table::dismantle() { return state_->dismantle(); }
 
 bool TableState::dismantle() {
   return entries.dismantle() && log.dismantle() && paths.dismantle() && feeds.order.dismantle() &&
- std::ranges::all_of(feeds.of, [](auto& each) { return each.second.early.dismantle(); }) &&
+         std::ranges::all_of(feeds.of, [](auto& each) { return each.second.early.dismantle(); }) &&
          std::ranges::all_of(peers, [](Peer& peer) { return peer.backlog.dismantle(); });
 }
 

@@ -8,7 +8,8 @@ namespace {
 // The parameter is the seed. Few prefixes make paths compete; many make walks take several slices.
 class RandomTable : public ::testing::TestWithParam<uint64_t> {
  protected:
-  explicit RandomTable(size_t prefixes = std::array<size_t, 3>{30, 400, 3000}[GetParam() % 3]) : exercise(GetParam(), prefixes) {}
+  explicit RandomTable(size_t prefixes = std::array<size_t, 3>{30, 400, 3000}[GetParam() % 3])
+      : exercise(GetParam(), prefixes) {}
 
   void run(int steps) {
     for (int i = 0; i < steps && !HasFailure(); ++i) exercise.step();

@@ -113,7 +113,8 @@ TEST_F(TableTest, APeerThatComesLateGetsEachSetOfAttributesOnce) {
   AdjRibOut sent;
   const PeerId reader = add_peer();
   table.set_export_view(reader, view_of(Policy::accept_all()));
-  while (table.has_updates(reader)) table.pull(reader, 1024, render, [&](const Batch& batch) { sent.take(batch); });
+  while (table.has_updates(reader))
+    table.pull(reader, 1024, render, [&](const Batch& batch) { sent.take(batch); });
   EXPECT_EQ(sent.announced, 50'000u);
   EXPECT_EQ(sent.batches, 5'000u);
 }

@@ -45,7 +45,8 @@ TEST_F(StandIn, NeedsNoResetForANewCustomerWhoseHostDiesAsItsSessionsOpen) {
   }
   timeline.run_for(2s);
   admin.apply_all();
-  ASSERT_TRUE(timeline.run_until(5s, [&] { return outside.shard().progress().established > 0; }, 1ms));
+  ASSERT_TRUE(timeline.run_until(
+      5s, [&] { return outside.shard().progress().established > 0; }, 1ms));
   outside.shard().start_load(timeline.now());
   host("owner").kill();
   timeline.run_for(3s);

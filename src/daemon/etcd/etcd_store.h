@@ -3,9 +3,10 @@
 // The controller's Store, on etcd.
 //
 // Requests go only to a member that has just proved, by a linearizable read, that it is part of a quorum.
-// That member is probed all the time, unless it has just answered all requests. When a probe fails, all members are, and the first to answer takes its
-// place. Meanwhile requests wait here, where they can still be refused with certainty. A transaction that has
-// left is sent again only if etcd said that it did nothing with it.
+// That member is probed all the time, unless it has just answered all requests. When a probe fails, all
+// members are, and the first to answer takes its place. Meanwhile requests wait here, where they can still be
+// refused with certainty. A transaction that has left is sent again only if etcd said that it did nothing
+// with it.
 
 #include <list>
 #include <optional>
@@ -36,7 +37,7 @@ class EtcdStore final : public controller::Store {
     Endpoint endpoint;
     std::unique_ptr<pb::KV::Stub> stub;
     std::shared_ptr<Call> probe;
-    int failed_probes = 0;  // in a row
+    int failed_probes = 0;      // in a row
     bool has_answered = false;  // a request, since the last tick
   };
 
