@@ -35,8 +35,20 @@ class Host:
     def reaches(self, address, options=""):
         return " 1 received" in self.ping(address, options)
 
-    def traceroute(self, address, options=""):
-        return re.findall(r"^ *\d+ +(\S+)", self.run(f"traceroute -n -q 1 -N 1 -m 5 -w 5,0,0 {options} {address}"), re.M)
+    def traceroute(self, address, options="", first=1, last=5):
+        output = self.run(f"traceroute -n -q 1 -N 1 -f {first} -m {last} -w 5,0,0 {options} {address}")
+        return re.findall(r"^ *\d+ +(\S+(?: .*!\S+)?)", output, re.M)
+
+    def traceroute_by_echo(self, address):
+        """One run for each hop, since `traceroute -I` sends all its probes from one socket. Linux queues an ICMP error
+        there and only then marks the socket. A reader that gets in between is left with a mark and no error, and
+        traceroute then polls for that error without end, deaf to echo replies."""
+        hops = []
+        for ttl in range(1, 6):
+            if (hop := self.traceroute(address, "-I", ttl, ttl)) == [address]:
+                return hops + self.traceroute(address, "-I", ttl)  # which must end there of its own accord
+            hops += hop
+        return hops
 
     def udp(self, family, source=None, port=0):
         """`source` need not be the host's."""

@@ -93,10 +93,10 @@ def test_ping_traceroute_and_path_mtu_discovery(net):
         edge, next_door, east = west.ours[family], net.next.address[family], net.east.address[family]
         for address in (edge, net.next.ours[family], net.east.ours[family]):
             assert west.reaches(address)
-        for method in ("", "-I"):
-            assert west.traceroute(edge, method) == [edge]
-            assert west.traceroute(next_door, method) == [edge, next_door]
-            assert west.traceroute(east, method) == [edge, net.east.ours[family], east]
+        for trace in (west.traceroute, west.traceroute_by_echo):
+            assert trace(edge) == [edge]
+            assert trace(next_door) == [edge, next_door]
+            assert trace(east) == [edge, net.east.ours[family], east]
         largest = 1400 - {"ipv4": 28, "ipv6": 48}[family]
         for address in (next_door, east):
             assert re.search(r"mtu ?= ?1400", west.ping(address, f"-M do -s {largest + 1}"))
