@@ -93,5 +93,5 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 | [real-daemons](real-daemons.md) | Four BGP daemons stand on both sides of Perch. OpenBGPD proved unfit as a reflector. |
 | [testing-against-linux](testing-against-linux.md) | Bad links, sequence wrap and full tables are reached from outside, with no switch in the product. |
 | [backbone](backbone.md) | Each member of a VPN is checked against what its own site knows, so a partition really cuts the mesh. Records are pooled to stay small. |
-| [mixed-scenarios](mixed-scenarios.md) | Ten scenarios that mix every key and step, and the four faults in Perch that they and random ones found. |
+| [mixed-scenarios](mixed-scenarios.md) | Ten scenarios that mix every key and step, and the five faults in Perch that they and random ones found. |
 | [watching-a-fleet](watching-a-fleet.md) | The lab's operator follows placements by their changes. |

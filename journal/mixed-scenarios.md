@@ -11,7 +11,15 @@ by hand. All ran on one shared machine, unpinned, so they show verdicts and not 
 | `nearly-full`: 206 MB on a host that was given 200 | The controller planned 85% of a host by the sandboxes' own count. Resident memory was 43 MB plus 1.1 times that count (measured from 81 to 146 MB), so a host filled to plan was past the 90% at which it refuses tables. | A host offers less. Peak 173 MB. |
 | A random file: one customer of seven on a paused host had no stand-in, and BFD fell | The gate judges the shadow by the owner's last segment. After going on alone, a quiet owner sent no other until its next keepalive. Meanwhile the API said "protected", but a silent owner was replaced only after 1.5 s. | The owner sends an empty segment. `tests/sim/stand_in_test.cc` |
 | `coming-and-going`: customers added 30 ms before their host died were reset | An owner does not wait for a shadow that is copying, so the first sessions opened unprotected. | A new sandbox waits for its first copy, within the usual 250 or 700 ms. The same file |
+| Once hosts offered less, the older `no-room` went over its limit, with shadows growing | Owners that left an overfull host kept it as their shadow, and no other had room. A shadow cannot refuse a table. | It is given up. `tests/controller/placement_test.cc` |
 | A move of the gate cancelled an acknowledged move of the owner | A customer's record holds one request. | The second waits, or is refused. `tests/controller/move_test.cc` |
+
+**Still open.**
+
+- `nearly-full` failed its first drain in 2 of 6 runs. The hosts have room for exactly the 24 copies, and the last free place can end up
+  on the owner of the last shadow. A drain does not move a third customer to make room.
+- `no-room` went over its limit once more in 12 runs, and in another way: 141 to 179 MB within two seconds of the lone host becoming full, with
+  no move under way. The cause is not known.
 
 **Faults in the lab.**
 
@@ -28,4 +36,4 @@ together. [Neither is promised](../docs/guarantees.md), and we changed the file.
 no room for the drain that it demands; they have one size now.
 For the missing stand-in we first blamed a config change
 that came during the pause; the loss had begun before it. The first test of that fix passed without it, because its shadow was away
-long enough to be replaced.
+long enough to be replaced. Giving up a shadow at first made 250 terms in ten seconds: its host still had the copy, so it was chosen again.

@@ -37,6 +37,12 @@ const Process* sound_shadow(const Customer& customer, const Fleet& fleet) {
   return silence < kHostLost ? shadow : nullptr;
 }
 
+// A shadow must take whatever its owner learns, so only we can keep it from bursting its host.
+bool would_burst(const Node& host, const Customer& customer) {
+  const int64_t planned = host.usage.memory - host.usage.leaving + customer.footprint();
+  return planned > (host.full ? capacity(host) : static_cast<int64_t>(host.record.memory_bytes));
+}
+
 class Review {
  public:
   Review(Cell& cell, Customer& customer)
@@ -214,6 +220,9 @@ class Review {
     const auto target = target_for(seat, reason);
     if (fleet_.gathering(now_) && !(target && customer_.replica(*target))) return;
     if (!target) return on_no_target(seat, reason, target.error().message);
+    // A host that still has a copy is asked for no room, but it may be the one that was just given up.
+    if (reason == Reason::unprotected && would_burst(*fleet_.running(*target), customer_))
+      return on_no_target(seat, reason, "no host has room for its shadow");
     const bool optional = reason == Reason::racks || reason == Reason::crowded ||
                           reason == Reason::idle_gate || reason == Reason::load;
     if (optional && (now_ - fleet_.running(*target)->up_since < kSettled || !serves(reason, seat, *target)))
@@ -247,7 +256,9 @@ class Review {
   }
 
   void on_no_target(Seat seat, Reason reason, const std::string& obstacle) {
-    if (reason == Reason::drain || reason == Reason::unprotected) {
+    const bool must_go = reason == Reason::crowded && seat == Seat::shadow &&
+                         would_burst(*fleet_.running(*shadow_), customer_);
+    if (reason == Reason::drain || reason == Reason::unprotected || must_go) {
       if (customer_.obstacle.empty()) customer_.obstacle = obstacle;
     } else if (reason == Reason::requested) {
       ++cell_.totals.moves_failed;
@@ -276,14 +287,14 @@ const Process* ready_target(const Cell& cell, const Customer& customer, Seat sea
   return seat == Seat::gate || customer.in_step(move->to) ? &move->to : nullptr;
 }
 
-// When nothing can replace the term's second host, it is still let go if it protects nothing, or if the
-// operator has allowed that.
+// When nothing can replace the term's second host, it is still let go if it protects nothing, if it has no
+// room, or if the operator has allowed that.
 bool should_drop_second_host(const Cell& cell, const Customer& customer) {
   const Members& members = *customer.running();
   if (!members.shadow || !customer.moves.empty() || customer.obstacle.empty()) return false;
   const Process& second = *customer.serving() == members.owner ? *members.shadow : members.owner;
   const Node* node = cell.fleet.find(second.node);
-  if (node && node->mark() == DrainMark::allow_unprotected) return true;
+  if (node && (node->mark() == DrainMark::allow_unprotected || would_burst(*node, customer))) return true;
   const bool useless = cell.fleet.gone(second) || cell.fleet.silence(members.gate, second) >= kHostLost;
   return useless || (!customer.standing_shadow() && cell.fleet.draining(second));
 }

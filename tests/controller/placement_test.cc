@@ -195,6 +195,21 @@ TEST(Placement, AHostThatOutgrowsItsMemoryShedsShadows) {
   EXPECT_EQ(site.with_second_copy(), 9);
 }
 
+TEST(Placement, GivesUpAShadowThatWouldBurstItsHostAndHasNowhereToGo) {
+  TestSite site({.hosts = 2, .host_memory_mb = 160});
+  site.provision("near", 1, {{"preferred_host", "host-0"}});
+  site.provision("far", 1, {{"preferred_host", "host-1"}});
+  ASSERT_EQ(site.apply({customer_config("near-0", 10'000,
+                                        {{"preferred_host", "host-0"}, {"expected_routes", 2'400'000}}),
+                        customer_config("far-0", 10'001,
+                                        {{"preferred_host", "host-1"}, {"expected_routes", 2'400'000}})})
+                .status,
+            200);
+  site.run_for(10s);
+  EXPECT_EQ(site.served(), 2);
+  EXPECT_EQ(site.with_second_copy(), 0);
+}
+
 TEST(Placement, GivesNoSeatToANodeOfAFormatThatTheSiteCannotUse) {
   TestSite site({.hosts = 5, .newer_format = {"host-4"}});
   site.provision("branch", 20);
