@@ -9,8 +9,8 @@ namespace perch::lab {
 void pool_histograms(Record& record, const Plan& plan);
 
 // Shortens the evidence, and leaves every counter as it is. Of one customer's losses and resets that follow
-// each other within `resolution`, only the first and the last keep their times. The verdict can only get
-// harsher by it: a loss window may grow, and what straddles the edge of an excuse counts as outside.
+// each other within `resolution`, only the first and the last keep their times. A loss window may grow, and
+// what straddles the edge of an excuse counts as outside. But a reset between two excused ones is not judged.
 void abridge(Record& record, Duration resolution);
 
 }  // namespace perch::lab

@@ -169,6 +169,12 @@ void decide(Cell& cell, Customer& customer) {
   if (const auto members = members_after_moves(cell, customer)) hand_over(cell, customer, *members);
 }
 
+// One that waits for a fence or for room may wait for long, and must not keep others in line.
+bool is_starting(const Customer& customer) {
+  return customer.pending() && customer.latest()->epoch == ownership::kFirstEpoch &&
+         customer.obstacle.empty();
+}
+
 void keep_in(std::set<CustomerId>& set, CustomerId id, bool wanted) {
   wanted ? void(set.insert(id)) : void(set.erase(id));
 }
@@ -194,8 +200,7 @@ void plan(Cell& cell, Customer& customer) {
     if (customer.in_any_term(link.process)) count_bytes(cell, link);
   }
 
-  keep_in(cell.starting, customer.id,
-          customer.pending() && customer.latest()->epoch == ownership::kFirstEpoch);
+  keep_in(cell.starting, customer.id, is_starting(customer));
   keep_in(cell.moving, customer.id, !customer.moves.empty());
   keep_in(cell.recovering, customer.id, customer.recovering());
   cell.to_dispatch.insert(customer.id);

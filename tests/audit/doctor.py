@@ -181,14 +181,38 @@ class Doctor:
         self._replace_the_session()
         self._say(wire.KEEPALIVE, b"")
 
-    def one_voice__an_old_owner_says_its_last_words_and_closes(self):
-        self._only_faults()
-        self._diary["seats"].append(self._seats() | {"at": self._end, "epoch": 10**6})
+    def _say_goodbye_after_a_new_epoch(self, not_before, seen_at):
+        seats = self._seats()
+        self._diary["seats"] = [seen for seen in self._diary["seats"] if seen["customer"] != self.customer.name] + [
+            seats | {"not_before": 0, "at": self._start - 60}, seats | {"not_before": not_before, "at": seen_at, "epoch": 10**6}]
         self._replace_the_session()
         last = self._say(wire.KEEPALIVE, b"")
         goodbye = b"\xff" * 16 + bytes([0, 21, wire.NOTIFICATION, 4, 0])
         self._change_capture("bird", lambda segments: segments + [dataclasses.replace(
             last, sequence=(last.sequence + len(last.data)) % 2**32, flags=wire.ACK | wire.FIN, data=goodbye)])
+        return last
+
+    def one_voice__an_old_owner_says_its_last_words_and_closes(self):
+        self._only_faults()
+        self._say_goodbye_after_a_new_epoch(self._end - 0.1, self._end)
+
+    def one_voice__last_words_while_packets_are_lost(self):
+        self._only_faults({"what": "loss", "start": self._end - 11})
+        self._say_goodbye_after_a_new_epoch(self._end - 0.1, self._end)
+
+    def one_voice__last_words_while_the_api_is_silent(self):
+        self._only_faults()
+        self._say_goodbye_after_a_new_epoch(self._end - 5, self._end + 5)
+
+    def one_voice__last_words_of_one_that_had_not_stopped_speaking(self):
+        self._only_faults()
+        self._say_goodbye_after_a_new_epoch(self._end - 8.1, self._end - 8)
+
+    def one_voice__last_words_behind_its_successors_fin(self):
+        self._only_faults()
+        last = self._say_goodbye_after_a_new_epoch(self._end - 0.1, self._end)
+        fin = dataclasses.replace(last, at=self._end - 0.021, flags=wire.ACK | wire.FIN, data=b"")
+        self._change_capture("bird", lambda segments: sorted(segments + [fin], key=lambda segment: segment.at))
 
     def stray_route__of_another_customer(self):
         self._announce(self.customer.rival.bulk_routes()[0])

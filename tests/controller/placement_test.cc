@@ -141,6 +141,20 @@ TEST(Placement, StartsNewCustomersAFewAtATime) {
   EXPECT_TRUE(site.settles(3s));
 }
 
+TEST(Placement, NewCustomersThatWaitForAFenceHoldUpNoOthers) {
+  TestSite site({.hosts = 2});
+  ASSERT_TRUE(site.settles());
+  site.isolate({"io-0", "host-0"});
+  std::vector<Json> configs;
+  for (uint32_t n = 0; n < 400; ++n)
+    configs.push_back(customer_config(fmt::format("branch-{}", n), 1000 + n));
+  ASSERT_EQ(site.apply(configs).status, 200);
+  site.run_for(10s);
+  auto states = count_by(site.customers(), "state");
+  EXPECT_GE(states["waiting"], 96);
+  EXPECT_EQ(states["waiting"] + states["serving"], 400);
+}
+
 TEST(Placement, PutsNoNewCustomersOnTheFewNodesThatABusyLeaderStillHears) {
   TestSite site({.hosts = 6});
   const Names unheard{"host-2", "host-3", "host-4", "host-5"};

@@ -24,27 +24,32 @@ def check_bytes(story, _):
                 yield Violation("one_owner", "same_bytes", stream.broken, f"{story.name} sent {peer} what is not BGP")
 
 
-def is_a_lost_goodbye(story, excuses, old, new, late_at):
+def kept_its_epoch(story, start, end):
+    """A change may have come at any time since the last look that did not show it."""
+    looks = [seen for seen in story.record.diary["seats"] if seen["customer"] == story.name]
+    return not any(before["epoch"] != after["epoch"] and after["not_before"] < end and start < after["at"]
+                   for before, after in itertools.pairwise(looks))
+
+
+def is_a_lost_goodbye(story, old, new, late_at):
     """The rest of a session that its one owner had closed, and whose first sending was lost inside the site."""
-    messages = old.streams[True].messages
+    stream = old.streams[True]
     closed_at = min((at for at, how in old.closings if how == "FIN from Perch"), default=math.inf)
-    if messages[-1].type != wire.NOTIFICATION or closed_at > late_at + BURST_S:
+    if stream.messages[-1].type != wire.NOTIFICATION or closed_at > late_at + BURST_S or not stream.ends_at_its_fin():
         return False
     if closed_at < new.established:  # which proves that all before the FIN had been written by then
         return True
-    last_in_time = max(message.at for message in messages if message.at < late_at)
-    epochs = [(seen["at"], seen["epoch"]) for seen in story.record.diary["seats"] if seen["customer"] == story.name]
-    had_one_term = not any(a != b and last_in_time < at < late_at + 1 for (_, a), (at, b) in itertools.pairwise(epochs))
-    return had_one_term or any(fault["what"] == "loss" for fault in excuses.faults_at(late_at, CLOSING_S))
+    last_in_time = max(message.at for message in stream.messages if message.at < late_at)
+    return kept_its_epoch(story, last_in_time - CLOSING_S, late_at + 1)
 
 
-def check_one_voice(story, excuses):
+def check_one_voice(story, _):
     """Once Perch has a new session with a peer, only a second owner could say anything new on the old one."""
     for peer, sessions in story.sessions.items():
         for old, new in itertools.pairwise(sessions):
             late = [message for message in old.streams[True].messages
                     if message.at > new.established and message.type != wire.NOTIFICATION]
-            if late and not is_a_lost_goodbye(story, excuses, old, new, late[0].at):
+            if late and not is_a_lost_goodbye(story, old, new, late[0].at):
                 yield Violation("one_owner", "one_voice", late[0].at,
                                 f"{story.name} with {peer}: {len(late)} messages on a session that had been replaced")
 

@@ -62,12 +62,14 @@ class Stream:
     def __init__(self, first_sequence):
         self.first_sequence = first_sequence
         self.messages, self.conflicts = [], []
-        self.broken = None
+        self.broken = self._first_fin = None
         self._bytes, self._seen, self._parsed = bytearray(), bytearray(), 0
 
     def add(self, segment):
         start = (segment.sequence - self.first_sequence - 1) % 2**32
         end = start + len(segment.data)
+        if segment.flags & FIN and self._first_fin is None:
+            self._first_fin = end
         if not segment.data or start > len(self._bytes) + (1 << 24):
             return
         if self._seen.find(1, start, end) >= 0:
@@ -91,6 +93,9 @@ class Stream:
             else:
                 self.messages.append(Message(now, kind, bytes(self._bytes[self._parsed + 19:self._parsed + length])))
                 self._parsed += length
+
+    def ends_at_its_fin(self):
+        return self._first_fin == self._parsed == len(self._bytes)
 
     def lacks(self, acknowledged):
         end = (acknowledged - self.first_sequence - 1) % 2**32 - 1  # the last may be a FIN
