@@ -58,8 +58,12 @@ turns of 300 µs. That was argued; a trial on the shared machine could not tell 
 
 ## The cold start
 
-It needed no pacing. A site's 75,000 sessions are up 2.6 to 5.4 s after the first config is sent, and no hold timer expires, as sandboxes take
+On a machine with cores to spare it needed no pacing. A site's 75,000 sessions are up 2.6 to 5.4 s after the first config is sent, and no hold timer expires, as sandboxes take
 turns and keepalives do not queue behind tables. The lab now reports this, where before it ignored all that preceded time 0.
+
+The leader has since come to start [96 customers at a time](../docs/controller.md#planning). At first those that waited for a fence kept their
+places. In a test with two hosts, a gate and a host fell silent as 400 were added: all 96 places filled with such customers, and 209 were never
+placed. They no longer count.
 
 ## Twelve sites on one machine
 
