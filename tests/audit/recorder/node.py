@@ -112,10 +112,17 @@ def patch_when_due(part, node):
                 patch(part, node, drain.off_s)
 
 
+def sit_out_a_blackout(part):
+    """A host that loses power in one must not end it for all by coming back."""
+    if "kill_all_hosts" in (part.out / "diary.jsonl").read_text():
+        sleep_until(part.start + min(each.at + each.for_s for each in part.schedule.episodes if "kill_all_hosts" in each.faults))
+
+
 def play(part):
     node, forwards = Node(part), part.name in part.layout.forwarders
     if forwards:
         part.fork(stalls.watch_node, node.pid_file)
+    sit_out_a_blackout(part)
     node.switch_on()
     part.cleanup.callback(node.switch_off)
     with Chores() as chores:

@@ -92,7 +92,8 @@ class Traffic:
                      MPLS_PORT)
             else:
                 send(self._hosts[customer, source], data, destination)
-            if self._turn % TURNS_TO_A_TRESPASS == customer.index:
+            # Only every other customer, as a packet that is dropped takes the ones behind it off the usual path.
+            if self._turn % TURNS_TO_A_TRESPASS == customer.index and customer.index % 2 == 0:
                 self._trespass(customer)
         self._turn += 1
         if len(self._times) * TURN_S >= 1:
