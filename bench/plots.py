@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Draws the plots of docs/performance.md from the results beside them. Needs python3-matplotlib."""
+"""Draws the plots of docs/performance.md and docs/scale.md from the results beside them. Needs python3-matplotlib."""
 import json
 from pathlib import Path
 
@@ -46,6 +46,16 @@ def memory(all_axes):
     all_axes[0].set_ylabel("resident MB")
 
 
+def drains(axes):
+    steps = load("../scale/site")["steps"]
+    patching = next(step for step in steps if step["step"].startswith("patch_all"))
+    axes.plot([drain["at_s"] - patching["at_s"] for drain in patching["drains"]],
+              [drain["drain_s"] for drain in patching["drains"]], "o", color=BLUE, label="one site, 84 VMs")
+    axes.set(xlabel="seconds into patching", ylabel="drain of two hosts, s", ylim=(0, None))
+    axes.legend()
+
+
+plot("../scale/drains", drains)
 plot("rates", rates, columns=3)
 plot("handover", handover)
 plot("memory", memory, columns=3)

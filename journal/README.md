@@ -58,6 +58,8 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 | [leadership](leadership.md) | Every write rewrites the leader key. On any doubt the leader forgets all and stands again. |
 | [etcd-membership](etcd-membership.md) | A member rejoins afresh when it can. Otherwise its disk needs witnesses. |
 | [placement](placement.md) | Greedy, the largest first, by a cost with no weights to tune. |
+| [following-load](following-load.md) | A node that stays too busy loses its busier customers, all but the busiest. |
+| [a-busy-site](a-busy-site.md) | Six answers to silence made a whole site busier. Each now backs off. |
 
 ## Operating
 

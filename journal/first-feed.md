@@ -41,6 +41,9 @@ UPDATEs compare exactly. The machine was busy on both.
 The index takes 24 bytes a prefix while a feed lasts (computed). One peer pays for building it alone, and so gains little CPU at
 the owner, only bytes.
 
+We overlooked that every table of a host can be fed at once, as when a reflector restarts. That took a host from 106 to 148 MB. Above 54% of its memory
+a host now feeds in the order of prefixes (`feeds-on-a-full-host.yaml`). A shadow follows its owner's choice, whatever room it has itself.
+
 `LargeRandomTable` keeps real Adj-RIB-Outs through feeds that are overtaken by changes, new views, backlogs and copies. 160 seeds, with
 4,628 feeds, gave no duplicate, no needless withdrawal and no copy that differed.
 

@@ -16,10 +16,11 @@ by hand. All ran on one shared machine, unpinned, so they show verdicts and not 
 
 **Still open.**
 
-- `nearly-full` failed its first drain in 2 of 6 runs. The hosts have room for exactly the 24 copies, and the last free place can end up
+- `nearly-full` fails its first drain with some seeds, and did in 2 of 6 runs even with tables of one size. The last free place can end up
   on the owner of the last shadow. A drain does not move a third customer to make room.
 - `no-room` went over its limit once more in 12 runs, and in another way: 141 to 179 MB within two seconds of the lone host becoming full, with
-  no move under way. The cause is not known.
+  no move under way. [A feed's index](first-feed.md) makes a jump of that size, and a full host now builds none. That it was this jump is likely, not shown:
+  four more runs before the fix, and four after, all stayed under 145 MB.
 
 **Faults in the lab.**
 
@@ -32,8 +33,8 @@ by hand. All ran on one shared machine, unpinned, so they show verdicts and not 
 - The load of a customer that was not yet served went to other sites.
 
 **Wrong guesses.** `mostly-ipv6` at first expected no reset when a gate is paused under BFD, or when a gate and an owner are killed
-together. [Neither is promised](../docs/guarantees.md), and we changed the file. `nearly-full` drew its tables' sizes from the seed, and with seeds 3 and 4 they left
-no room for the drain that it demands; they have one size now.
+together. [Neither is promised](../docs/guarantees.md), and we changed the file. `nearly-full` draws its tables' sizes from the seed, and its first drain failed with seeds 3 and 4.
+We gave them all one size, and then took that back: nobody had shown that there was no room.
 For the missing stand-in we first blamed a config change
 that came during the pause; the loss had begun before it. The first test of that fix passed without it, because its shadow was away
 long enough to be replaced. Giving up a shadow at first made 250 terms in ten seconds: its host still had the copy, so it was chosen again.

@@ -70,7 +70,6 @@ while other nodes are still missing. The first version then rested for 3 s, to b
 When I/O nodes came up five seconds before the hosts, the hosts arrived in the rest. Now each node counts as arriving
 only once in 10 s.
 
-## Not done
+## Later
 
-Owners are never moved for the balance of load ([patching.md](patching.md) evens out their number), so two busy customers that were placed before their traffic was known share a host
-until a drain parts them.
+At first nothing moved for the balance of load. [following-load](following-load.md) changed that.

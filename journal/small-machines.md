@@ -42,7 +42,25 @@ says nothing at all now gets 700 ms, and one whose stream closes gets none. The 
 We took loss on these machines for the drain's. The run with no drain lost six times as much as the one with. Until a run can be
 had on machines that do not stop, the goal of no loss says more about them than about Perch.
 
+## A second attempt
+
+26 VMs, one run each, and not always the same machines. They differ by a factor of 1.9, which is more than most of these rows do.
+
+| | drain, s | with a host killed, s | lost in the plain drain | median stall, ms (45.3 with no drain) |
+| --- | --- | --- | --- | --- |
+| placement follows load, e7e661d | | 26.5 | | |
+| and gates [keep the payloads](parking.md), a990d8a | 11.4 | 51.5 | 0 | 56.7 |
+| the same again, 7ef7feb | | 53.4, 21.9, 31.3 | | |
+| copies are cheaper, and get a third of a busy host, 0c7157b | 17.2 | 37.8 | 0 | 53.2 |
+
+**The bottleneck is the hosts' CPU.** After the kill, five hosts carry what eight did. Four of them had no idle time, and `perchd` got 32 to 40%
+of each core; the machine's own network took the rest. A full table is 12 MB and takes 3 s to a host with time to spare. To or from a full one it took up to 50.
+
+We had suspected that the dead host's shadows used up the budget for copies, and then a copy that stalled and began again. The logs show neither:
+the copies ran from the start, and crawled. Our third guess was that a copy got one chunk for each round of a hundred customers. It now gets
+several, and we kept that, but the one run of each kind shows no gain.
+
 ## Not tried
 
-Two gates for one customer, which is what a stopped I/O node would need. Nor did we find out why a kill makes the drain four times as long;
-we suspect that rebuilding the dead host's shadows shares the drain's budget for copies.
+Two gates for one customer, which is what a stopped I/O node would need. Handing the customer to its shadow first would empty a host
+sooner, but the drain is done only when a new shadow has been built.

@@ -3,7 +3,7 @@ name: nearly-full
 seed: 1
 fleet: {controllers: 3, io_nodes: 2, hosts: 5, host_memory_mb: 200}
 customers:
-  - {group: large, count: 12, routes: 280000, sessions: 4, from_backbone: 0.8}
+  - {group: large, count: 12, routes: {min: 200000, max: 400000, skew: 0.5}, sessions: 4, from_backbone: 0.8}
   - {group: small, count: 50, routes: {min: 50, max: 2000, skew: 1}, sessions: 4}
 load: {pps: 20000, customer_skew: 1.0, churn_per_s: 1000, config_changes_per_s: 2}
 steps:

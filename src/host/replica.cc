@@ -243,7 +243,8 @@ uint32_t Replica::work(Time now, uint32_t allowance) {
     if (has_own_work(now, allowance > 0)) {
       has_worked_ = true;
       holding_.sandbox()->set_host_full(now, host_.room.is_full(now), outbox_.output());
-      return holding_.sandbox()->work(now, allowance, outbox_.output(), host_.format);
+      return holding_.sandbox()->work(now, allowance, outbox_.output(),
+                                      host_.format >= kFeedFormat && host_.room.has_room_for_feeds(now));
     }
     if (follower_.work_due_at() <= now) {
       if (const auto marker = follower_.work(now)) tenure_.on_caught_up(*marker);

@@ -31,24 +31,30 @@ class Pacer {
 class Room {
  public:
   explicit Room(const node::Settings& settings)
-      : limit_bytes_(settings.memory_bytes / 100 * kFullPercent), resident_bytes_(settings.resident_bytes) {}
+      : memory_bytes_(settings.memory_bytes), resident_bytes_(settings.resident_bytes) {}
 
-  bool is_full(Time now) {
-    if (resident_bytes_ && now >= look_at_) {
-      full_ = resident_bytes_() > limit_bytes_;
-      look_at_ = now + kLookEvery;
-    }
-    return full_;
-  }
+  bool is_full(Time now) { return exceeds(now, kFullPercent); }
+
+  // A feed's index adds up to two thirds to its table, and after a crash every table is fed at once.
+  bool has_room_for_feeds(Time now) { return !exceeds(now, kFeedPercent); }
 
  private:
   static constexpr uint64_t kFullPercent = 90;
+  static constexpr uint64_t kFeedPercent = 54;
   static constexpr Duration kLookEvery = 10ms;
 
-  uint64_t limit_bytes_;
+  bool exceeds(Time now, uint64_t percent) {
+    if (resident_bytes_ && now >= look_at_) {
+      seen_bytes_ = resident_bytes_();
+      look_at_ = now + kLookEvery;
+    }
+    return seen_bytes_ > memory_bytes_ / 100 * percent;
+  }
+
+  uint64_t memory_bytes_;
   std::function<uint64_t()> resident_bytes_;
   Time look_at_{};
-  bool full_ = false;
+  uint64_t seen_bytes_ = 0;
 };
 
 // What the replicas of one host share.

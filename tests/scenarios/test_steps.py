@@ -62,6 +62,10 @@ def test_a_host_with_no_room_withdraws_what_it_cannot_hold(tmp_path):
     assert outcomes(held(tmp_path, "no-room")) == ["done"]
 
 
+def test_a_host_with_little_room_feeds_its_tables_without_an_index(tmp_path):
+    assert outcomes(held(tmp_path, "feeds-on-a-full-host")) == ["done"]
+
+
 def test_hosts_that_stall_together_set_off_no_failovers(tmp_path):
     report = play(tmp_path, FILES / "stalls.yaml", "--logs", tmp_path / "logs")
     assert report["violations"] == []
