@@ -35,7 +35,7 @@ each. In `tests/controller`, with 400 customers and the same skew, the busiest g
 - **A customer's load vanished for a second after each move**, as its new owner had measured nothing yet, so a drain could pile more onto its
   target. The higher of the owner's and the gate's figure now counts.
 - **Refills had to mind it**, or they would bring back what had just been moved away.
-- **Drains come first.** A drain of 150 customers saw 252 moves, some of them for load and to the same busy targets. Hosts now wait.
+- **Drains come first.** A move for load would compete with a drain for its targets' time, so hosts are not balanced while one is copying.
 
 ## What is left
 

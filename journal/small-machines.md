@@ -54,7 +54,7 @@ had on machines that do not stop, the goal of no loss says more about them than 
 | copies are cheaper, and get a third of a busy host, 0c7157b | 17.2 | 37.8 | 0 | 53.2 |
 
 **The bottleneck is the hosts' CPU.** After the kill, five hosts carry what eight did. Four of them had no idle time, and `perchd` got 32 to 40%
-of each core; the machine's own network took the rest. A full table is 12 MB and takes 3 s to a host with time to spare. To or from a full one it took up to 50.
+of each core; the machine's own network took the rest. A full table is 12 MB and takes 3.5 s to a host with time to spare. To or from a full one it took up to 50.
 
 We had suspected that the dead host's shadows used up the budget for copies, and then a copy that stalled and began again. The logs show neither:
 the copies ran from the start, and crawled. Our third guess was that a copy got one chunk for each round of a hundred customers. It now gets
