@@ -52,12 +52,6 @@ a host now feeds in the order of prefixes (`feeds-on-a-full-host.yaml`). A shado
 **A feed first overshot its limit** rather than split a bucket. The test of pacing failed at once: 10,002 prefixes where 2,000 were allowed. A
 paced feed now splits the last bucket of each slice, and so packs a little worse.
 
-**The index burst hosts.** We had thought of one table's index at a time, and counted it nowhere. But when a reflector returns, every
-table on a host is fed at once. Nine tables of 200,000 routes, which the controller had planned onto a host of 160 MB, took it to 183 and
-178 MB (`tests/scenarios/files/feeds-on-a-full-host.yaml`): about 34 bytes a prefix, not 24. Refusing feeds only on a full host would be too
-late, since all begin together and none can be given up. So a host that is over half full sweeps, as before. The same runs then peaked at 117
-and 120 MB, and the host took 3.1 and 2.8 s of CPU for 1.7 and 1.8. Giving indexes out of a budget would keep the gain on such hosts; it was not tried.
-
 **We had blamed the sweep alone for churn that waits.** But a host gives its whole share of the recovery budget to its smallest table, so the
 others could send nothing at all, however urgent. Now they take turns at 64 prefixes beside each slice of 1,000. With five full tables restarted on
 one host under churn, one run each, with the new feed in both:

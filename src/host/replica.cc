@@ -243,13 +243,8 @@ uint32_t Replica::work(Time now, uint32_t allowance) {
     if (has_own_work(now, allowance > 0)) {
       has_worked_ = true;
       holding_.sandbox()->set_host_full(now, host_.room.is_full(now), outbox_.output());
-<<<<<<< Updated upstream
       return holding_.sandbox()->work(now, allowance, outbox_.output(),
                                       host_.format >= kFeedFormat && host_.room.has_room_for_feeds(now));
-=======
-      return holding_.sandbox()->work(now, allowance, outbox_.output(), host_.format,
-                                      host_.room.is_ample(now));
->>>>>>> Stashed changes
     }
     if (follower_.work_due_at() <= now) {
       if (const auto marker = follower_.work(now)) tenure_.on_caught_up(*marker);

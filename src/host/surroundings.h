@@ -33,49 +33,28 @@ class Room {
   explicit Room(const node::Settings& settings)
       : memory_bytes_(settings.memory_bytes), resident_bytes_(settings.resident_bytes) {}
 
-<<<<<<< Updated upstream
   bool is_full(Time now) { return exceeds(now, kFullPercent); }
 
   // A feed's index adds up to two thirds to its table, and after a crash every table is fed at once.
   bool has_room_for_feeds(Time now) { return !exceeds(now, kFeedPercent); }
-=======
-  bool is_full(Time now) { return resident(now) > memory_bytes_ / 100 * kFullPercent; }
-
-  // Whether every table could be indexed for a feed at once, as after a reflector's restart. An index is
-  // nearly as large as its table, and one that has been begun cannot be given up.
-  bool is_ample(Time now) { return resident(now) <= memory_bytes_ / 2; }
->>>>>>> Stashed changes
 
  private:
   static constexpr uint64_t kFullPercent = 90;
   static constexpr uint64_t kFeedPercent = 54;
   static constexpr Duration kLookEvery = 10ms;
 
-<<<<<<< Updated upstream
   bool exceeds(Time now, uint64_t percent) {
     if (resident_bytes_ && now >= look_at_) {
       seen_bytes_ = resident_bytes_();
       look_at_ = now + kLookEvery;
     }
     return seen_bytes_ > memory_bytes_ / 100 * percent;
-=======
-  uint64_t resident(Time now) {
-    if (resident_bytes_ && now >= look_at_) {
-      last_seen_bytes_ = resident_bytes_();
-      look_at_ = now + kLookEvery;
-    }
-    return last_seen_bytes_;
->>>>>>> Stashed changes
   }
 
   uint64_t memory_bytes_;
   std::function<uint64_t()> resident_bytes_;
   Time look_at_{};
-<<<<<<< Updated upstream
   uint64_t seen_bytes_ = 0;
-=======
-  uint64_t last_seen_bytes_ = 0;
->>>>>>> Stashed changes
 };
 
 // What the replicas of one host share.

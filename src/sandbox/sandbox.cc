@@ -82,16 +82,9 @@ Time Sandbox::next_deadline() const {
   return std::max(deadline, state_->control.progress().time) - state_->clock_offset;
 }
 
-<<<<<<< Updated upstream
 uint32_t Sandbox::work(Time now, uint32_t backbone_allowance, Output out, bool feeds_by_attributes) {
   if (!has_work(backbone_allowance > 0)) return 0;
   return state_->journal_and_apply(now, input::Work{backbone_allowance, feeds_by_attributes}, out);
-=======
-uint32_t Sandbox::work(Time now, uint32_t backbone_allowance, Output out, Format format, bool ample_memory) {
-  if (!has_work(backbone_allowance > 0)) return 0;
-  return state_->journal_and_apply(
-      now, input::Work{backbone_allowance, ample_memory && format >= kFeedFormat}, out);
->>>>>>> Stashed changes
 }
 
 bool Sandbox::has_work(bool with_backbone_allowance) const {

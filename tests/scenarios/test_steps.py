@@ -66,10 +66,6 @@ def test_a_host_with_little_room_feeds_its_tables_without_an_index(tmp_path):
     assert outcomes(held(tmp_path, "feeds-on-a-full-host")) == ["done"]
 
 
-def test_a_host_filled_to_plan_keeps_within_its_memory_when_the_reflectors_return(tmp_path):
-    assert outcomes(held(tmp_path, "feeds-on-a-full-host")) == ["done"]
-
-
 def test_hosts_that_stall_together_set_off_no_failovers(tmp_path):
     report = play(tmp_path, FILES / "stalls.yaml", "--logs", tmp_path / "logs")
     assert report["violations"] == []
