@@ -18,7 +18,7 @@ the table's peers (9).
 | each peer is one allocation of 512 bytes | 71; but 62 by the bench, when the machine was calmer |
 
 On a busy machine the figure includes keepalives that wait for the shadow. Three later runs of the bench gave 63.8, 63.3 and 63.7, so the goal
-is met with little to spare.
+was met with little to spare. At 2886437, on an idle machine, it is missed: 64.3, 66.1 and 65.7. The cause is not known.
 
 **The config.** Its structs have room for every option: 232 bytes a neighbour, 392 a term. Interning the names and narrowing the lists was
 computed to save 6 kB, and would have touched every user of the config. Archived, it takes 5 instead of 20, and owes nothing to customers being

@@ -1,12 +1,12 @@
 """One I/O node beside a bare relay (bench/udp_relay.cc), for each second of CPU.
 
 A customer's packet passes the I/O node twice, to its host and back. With plain VXLAN it counts once, as the
-node then takes and sends one datagram of its own for it. With bundles both passes count, but only the frames'
-bytes and not the headers around them; the relay counts each byte once too.
+node then takes and sends one datagram of its own for it.
 
-That is the work that the node does, and what a relay would have to move for it. But a gate parks the frames and
-sends its hosts only their headers, so on the second pass few of those bytes really cross its sockets.
-`io_socket_bytes_vs_relay` counts only the bytes that do.
+With bundles, `io_bundled_vs_relay` compares the bytes through the sockets. A byte that comes in and goes out counts
+once, for the relay too. A gate parks the frames and sends its hosts only their headers, so a packet is worth one frame
+and one short record; their mean sizes are worked out below. `io_carried_vs_relay` counts the frame on both passes
+instead, which is what a relay would have to move for the same traffic.
 """
 import json
 import subprocess
@@ -53,8 +53,8 @@ def measure(run):
     bundled = packets_per_cpu_s(run, "bundled", 1_200_000, 200_000)
     return {
         "io_plain_vs_relay": plain / relay_pps,
-        "io_bundled_vs_relay": 2 * MEAN_FRAME * bundled / relay_bytes,
-        "io_socket_bytes_vs_relay": (MEAN_FRAME + ENTRY + RECORD) * bundled / relay_bytes,
+        "io_bundled_vs_relay": (MEAN_FRAME + ENTRY + RECORD) * bundled / relay_bytes,
+        "io_carried_vs_relay": 2 * MEAN_FRAME * bundled / relay_bytes,
         "io_plain_packets_per_cpu_s": plain,
         "io_bundled_packets_per_cpu_s": bundled,
         "relay_datagrams_per_cpu_s": relay_pps,
