@@ -28,7 +28,7 @@ WEAKENINGS = {
     "4: the new gate waits out the expiry": (
         "src/ownership/succession.cc", "return now >= expired_at_;", "return true;"),
     "5: segments wait for the shadow": (
-        "src/host/outbox.cc", "if (alone_) release_all();", "release_all();"),
+        "src/host/outbox.cc", "if (alone_) release_through(head);", "release_through(head);"),
     "5: only a copy that has reached the mark resumes": (
         "src/host/replica.cc", " && holding_.journal().head() >= serve.mark", ""),
 }
