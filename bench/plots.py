@@ -47,10 +47,10 @@ def memory(all_axes):
 
 
 def drains(axes):
-    steps = load("../scale/site")["steps"]
-    patching = next(step for step in steps if step["step"].startswith("patch_all"))
-    axes.plot([drain["at_s"] - patching["at_s"] for drain in patching["drains"]],
-              [drain["drain_s"] for drain in patching["drains"]], "o", color=BLUE, label="one site, 84 VMs")
+    for name, label, color in [("four-sites", "four sites, 333 VMs", BLUE), ("site", "one site, 84 VMs", GREY)]:
+        patching = next(step for step in load(f"../scale/{name}")["steps"] if step["step"].startswith("patch_all"))
+        axes.plot([drain["at_s"] - patching["at_s"] for drain in patching["drains"]],
+                  [drain["drain_s"] for drain in patching["drains"]], "o", color=color, label=label)
     axes.set(xlabel="seconds into patching", ylabel="drain of two hosts, s", ylim=(0, None))
     axes.legend()
 
