@@ -52,13 +52,14 @@ had on machines that do not stop, the goal of no loss says more about them than 
 | and gates [keep the payloads](parking.md), a990d8a | 11.4 | 51.5 | 0 | 56.7 |
 | the same again, 7ef7feb | | 53.4, 21.9, 31.3 | | |
 | copies are cheaper, and get a third of a busy host, 0c7157b | 17.2 | 37.8 | 0 | 53.2 |
+| the same, on slower machines, 5444e16 | 34.6 | | 0 | 85.3 |
 
 **The bottleneck is the hosts' CPU.** After the kill, five hosts carry what eight did. Four of them had no idle time, and `perchd` got 32 to 40%
 of each core; the machine's own network took the rest. A full table is 12 MB and takes 3.5 s to a host with time to spare. To or from a full one it took up to 50.
 
 We had suspected that the dead host's shadows used up the budget for copies, and then a copy that stalled and began again. The logs show neither:
 the copies ran from the start, and crawled. Our third guess was that a copy got one chunk for each round of a hundred customers. It now gets
-several, and we kept that, but the one run of each kind shows no gain.
+several, and we kept that, but the runs show no gain, and do not rule out harm. It needs alternating runs on the same machines.
 
 ## Not tried
 
