@@ -37,10 +37,15 @@ const Process* sound_shadow(const Customer& customer, const Fleet& fleet) {
   return silence < kHostLost ? shadow : nullptr;
 }
 
+// Once those that are leaving have left, with the customer, which is discharged.
+int64_t planned_memory(const Node& host, const Customer& customer) {
+  return host.usage.memory - host.usage.leaving + customer.footprint();
+}
+
 // A shadow must take whatever its owner learns, so only we can keep it from bursting its host.
 bool would_burst(const Node& host, const Customer& customer) {
-  const int64_t planned = host.usage.memory - host.usage.leaving + customer.footprint();
-  return planned > (host.full ? capacity(host) : static_cast<int64_t>(host.record.memory_bytes));
+  return planned_memory(host, customer) >
+         (host.full ? capacity(host) : static_cast<int64_t>(host.record.memory_bytes));
 }
 
 class Review {
@@ -116,15 +121,11 @@ class Review {
       const bool usable = host->process() != owner_ && !customer_.shunned.contains(host->name()) &&
                           check_fit(customer_, {.seat = seat, .company = {.gate = &gate_}}, *host, fleet_) &&
                           !fleet_.cut(owner_, host->process());
-      const bool wanted = move ? move->to == host->process() : seat == Seat::shadow || !would_overload(*host);
+      const bool wanted =
+          move ? move->to == host->process() : !would_overload(customer_, seat, *host, fleet_);
       if (usable && wanted && rack_risk(after, fleet_) <= rack_risk(present(), fleet_)) return host;
     }
     return nullptr;
-  }
-
-  [[nodiscard]] bool would_overload(const Node& node) const {
-    const Seat seat = node.record.role == Role::io ? Seat::gate : Seat::owner;
-    return LoadSpread::of(seat, fleet_).is_excessive(node.usage.load + customer_.load());
   }
 
   [[nodiscard]] bool must_leave(const Process& process, Seat seat) const {
@@ -137,7 +138,7 @@ class Review {
     if (racks_could_improve(Seat::gate)) return Reason::racks;
     if (is_asked_to_relieve(Seat::gate)) return Reason::load;
     const Node* idle = is_quiet_but_for(Seat::gate) ? idle_gate(gate_, fleet_) : nullptr;
-    return idle && !would_overload(*idle) ? Reason::idle_gate : Reason::none;
+    return idle && !would_overload(customer_, Seat::gate, *idle, fleet_) ? Reason::idle_gate : Reason::none;
   }
 
   [[nodiscard]] Reason reason_for_shadow() const {
@@ -158,7 +159,7 @@ class Review {
 
   [[nodiscard]] bool has_room(const Process& host) const {
     const Node* node = fleet_.running(host);
-    return !node || node->usage.memory - node->usage.leaving + customer_.footprint() <= capacity(*node);
+    return !node || planned_memory(*node, customer_) <= capacity(*node);
   }
 
   [[nodiscard]] bool can_take_tables(const Process& host) const {

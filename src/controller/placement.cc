@@ -157,8 +157,7 @@ class Search {
   // Whatever goes to a node that has been patched need not move again.
   [[nodiscard]] bool is_favoured(const Node& node, const Means& means) const {
     return node.favoured && seats_on(node) <= means.seats * kFavouredShare &&
-           (vacancy_.seat == Seat::shadow ||
-            !LoadSpread::of(vacancy_.seat, fleet_).is_excessive(node.usage.load + customer_.load()));
+           !would_overload(customer_, vacancy_.seat, node, fleet_);
   }
 
   [[nodiscard]] bool is_partner(const Node& node, const Means& means) const {
@@ -244,6 +243,10 @@ LoadSpread LoadSpread::of(Seat seat, const Fleet& fleet) {
 
 bool LoadSpread::is_excessive(int64_t load) const {
   return load > kHarmlessLoad && static_cast<double>(load) > static_cast<double>(mean) * kExcessiveShare;
+}
+
+bool would_overload(const Customer& customer, Seat seat, const Node& node, const Fleet& fleet) {
+  return seat != Seat::shadow && LoadSpread::of(seat, fleet).is_excessive(node.usage.load + customer.load());
 }
 
 int64_t capacity(const Node& host) {

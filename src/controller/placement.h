@@ -41,6 +41,9 @@ struct LoadSpread {
   [[nodiscard]] bool is_excessive(int64_t load) const;
 };
 
+// Whether the customer, which is discharged, would make the node's load excessive. A shadow adds none.
+bool would_overload(const Customer& customer, Seat seat, const Node& node, const Fleet& fleet);
+
 // The memory that placement may fill.
 int64_t capacity(const Node& host);
 
