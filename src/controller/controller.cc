@@ -5,10 +5,10 @@
 
 #include <spdlog/spdlog.h>
 
-#include "controller/election.h"
-#include "controller/front_desk.h"
+#include "controller/api/front_desk.h"
+#include "controller/api/views.h"
 #include "controller/metrics.h"
-#include "controller/views.h"
+#include "controller/store/election.h"
 #include "ownership/solo.h"
 
 namespace perch::controller {

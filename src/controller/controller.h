@@ -8,8 +8,8 @@
 #include <vector>
 
 #include "base/ids.h"
-#include "controller/api.h"
-#include "controller/store.h"
+#include "controller/api/api.h"
+#include "controller/store/store.h"
 #include "runtime/node.h"
 
 namespace perch::controller {

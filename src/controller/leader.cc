@@ -2,12 +2,12 @@
 
 #include <spdlog/spdlog.h>
 
-#include "controller/copy_queue.h"
-#include "controller/dispatch.h"
-#include "controller/planner.h"
-#include "controller/reports.h"
-#include "controller/rollback.h"
-#include "controller/site_format.h"
+#include "controller/catalog/rollback.h"
+#include "controller/planning/copy_queue.h"
+#include "controller/planning/planner.h"
+#include "controller/site/dispatch.h"
+#include "controller/site/reports.h"
+#include "controller/site/site_format.h"
 
 namespace perch::controller {
 namespace {

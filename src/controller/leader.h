@@ -2,20 +2,20 @@
 
 // A controller while it leads: its parts, its streams to the nodes, and the order in which work is done.
 
-#include "controller/audit.h"
-#include "controller/balance.h"
-#include "controller/catalog.h"
-#include "controller/drains.h"
-#include "controller/fences.h"
-#include "controller/patch_claim.h"
-#include "controller/placements.h"
-#include "controller/probes.h"
-#include "controller/quarantine.h"
-#include "controller/queries.h"
-#include "controller/receipts.h"
-#include "controller/recovery_budget.h"
-#include "controller/refills.h"
-#include "controller/tokens.h"
+#include "controller/api/audit.h"
+#include "controller/api/patch_claim.h"
+#include "controller/api/placements.h"
+#include "controller/api/queries.h"
+#include "controller/api/receipts.h"
+#include "controller/api/tokens.h"
+#include "controller/catalog/catalog.h"
+#include "controller/planning/balance.h"
+#include "controller/planning/drains.h"
+#include "controller/planning/quarantine.h"
+#include "controller/planning/refills.h"
+#include "controller/site/fences.h"
+#include "controller/site/probes.h"
+#include "controller/site/recovery_budget.h"
 
 namespace perch::controller {
 

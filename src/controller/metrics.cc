@@ -1,6 +1,6 @@
 #include "controller/metrics.h"
 
-#include "controller/views.h"
+#include "controller/api/views.h"
 
 namespace perch::controller {
 namespace {

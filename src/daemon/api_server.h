@@ -6,7 +6,7 @@
 #include <thread>
 
 #include "base/result.h"
-#include "controller/api.h"
+#include "controller/api/api.h"
 #include "daemon/http_server.h"
 #include "security/api_connections.h"
 

@@ -30,7 +30,7 @@ struct Settings {
   uint64_t copy_bytes_per_s = 40'000'000;     // hosts only, each way
   std::function<uint64_t()> resident_bytes;   // without it, a host is never full
 
-  // Hosts only; see controller/quarantine.h.
+  // Hosts only; see controller/planning/quarantine.h.
   std::optional<Crash> previous_crash;
   CustomerId solo_for{};
   std::function<void(std::set<CustomerId>)> run_solos;

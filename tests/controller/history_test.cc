@@ -1,4 +1,4 @@
-#include "controller/history.h"
+#include "controller/catalog/history.h"
 
 #include <gmock/gmock.h>
 

@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
-#include "controller/patch_claim.h"
-#include "controller/receipts.h"
+#include "controller/api/patch_claim.h"
+#include "controller/api/receipts.h"
 #include "test_site.h"
 
 namespace perch::controller::test {

@@ -1,4 +1,4 @@
-#include "controller/records.h"
+#include "controller/store/records.h"
 #include "test_site.h"
 
 namespace perch::controller::test {

@@ -1,7 +1,7 @@
 // Whatever a value in etcd holds, it is either refused or read into something that can be stored again.
 
 #include "base/check.h"
-#include "controller/records.h"
+#include "controller/store/records.h"
 
 namespace perch::controller {
 namespace {

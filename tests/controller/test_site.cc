@@ -3,7 +3,7 @@
 #include <absl/strings/str_split.h>
 #include <spdlog/spdlog.h>
 
-#include "controller/records.h"
+#include "controller/store/records.h"
 
 namespace perch::controller::test {
 

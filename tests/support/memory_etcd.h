@@ -1,13 +1,13 @@
 #pragma once
 
-// etcd in memory and in virtual time, with every way of failing that controller/store.h allows.
+// etcd in memory and in virtual time, with every way of failing that controller/store/store.h allows.
 
 #include <map>
 #include <memory>
 
 #include "base/random.h"
 #include "base/time.h"
-#include "controller/store.h"
+#include "controller/store/store.h"
 
 namespace perch::support {
 

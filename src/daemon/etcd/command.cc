@@ -1,6 +1,6 @@
 #include "daemon/etcd/command.h"
 
-#include "controller/store.h"
+#include "controller/store/store.h"
 #include "daemon/files.h"
 #include "security/authority.h"
 

@@ -12,7 +12,7 @@
 #include <optional>
 #include <vector>
 
-#include "controller/store.h"
+#include "controller/store/store.h"
 #include "daemon/etcd/client.h"
 #include "daemon/etcd/completions.h"
 

@@ -1,0 +1,37 @@
+#pragma once
+
+// Who asked for which change, and who was turned away. The latest entries are in etcd, written along with the
+// change itself. Every entry is in the leader's log too, for keeping.
+
+#include "base/token_bucket.h"
+#include "controller/api/api.h"
+#include "controller/store/ledger.h"
+
+namespace perch::controller {
+
+// Takes only named fields from the bodies, none of which can hold a secret.
+AuditRecord describe(const Request& request, const Response& response, int64_t unix_s);
+
+// What a change of config did.
+std::string summary_of(const RevisionRecord& revision);
+
+class Audit {
+ public:
+  Audit(Ledger& ledger, const Stored& stored);
+
+  void add(Time now, const AuditRecord& record);
+
+  // By sequence number.
+  [[nodiscard]] const std::map<uint64_t, AuditRecord>& records() const { return records_; }
+
+ private:
+  Ledger& ledger_;
+  std::map<uint64_t, AuditRecord> records_;
+
+  // Apart, so that a flood of denials cannot push a change out.
+  std::deque<uint64_t> changes_;
+  std::deque<uint64_t> denials_;
+  std::map<std::string, TokenBucket> denied_;  // by token, so that one cannot hide another's
+};
+
+}  // namespace perch::controller

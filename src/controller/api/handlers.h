@@ -1,0 +1,73 @@
+#pragma once
+
+// What each request of the API does.
+
+#include "controller/api/responses.h"
+#include "controller/leader.h"
+
+namespace perch::controller {
+
+struct Call {
+  Leader& leader;
+  const Request& request;
+  std::vector<std::string> names;  // what stood for each * in the route
+  Duration waited{};
+
+  [[nodiscard]] Cell& cell() const { return leader.cell; }
+  [[nodiscard]] std::string argument(const std::string& key) const;
+  [[nodiscard]] bool flag(const std::string& key) const { return argument(key) == "true"; }
+};
+
+// Nothing, to be called again a little later.
+using Answer = std::optional<Response>;
+
+Answer apply(const Call& call);
+Answer get_config(const Call& call);
+Answer list_identities(const Call& call);
+Answer get_site(const Call& call);
+Answer delete_site(const Call& call);
+Answer delete_customer(const Call& call);
+Answer list_revisions(const Call& call);
+Answer get_revision(const Call& call);
+Answer rollback(const Call& call);
+Answer confirm(const Call& call);
+Answer get_backup(const Call& call);
+Answer restore(const Call& call);
+
+Answer list_customers(const Call& call);
+Answer list_placements(const Call& call);
+Answer get_customer(const Call& call);
+Answer move_customer(const Call& call);
+Answer pardon_customer(const Call& call);
+
+// These reply when a node has answered.
+void ping(const Call& call, Reply reply);
+void capture(const Call& call, Reply reply);
+
+Answer list_nodes(const Call& call);
+Answer get_node(const Call& call);
+Answer delete_node(const Call& call);
+Answer drain(const Call& call);
+Answer undrain(const Call& call);
+Answer refill(const Call& call);
+Answer list_drains(const Call& call);
+Answer fence(const Call& call);
+
+Answer claim_patch(const Call& call);
+Answer renew_patch(const Call& call);
+Answer end_patch(const Call& call);
+
+Answer list_tokens(const Call& call);
+Answer create_token(const Call& call);
+Answer revoke_token(const Call& call);
+Answer list_audit(const Call& call);
+Response who_am_i(Cell& cell, const Principal& caller);
+
+// The body as a JSON object; with `keys`, one that has no others. An empty body is an empty object.
+Result<Json, Response> object_in(const Request& request);
+Result<Json, Response> object_in(const Request& request, std::initializer_list<std::string_view> keys);
+
+Response no_such_customer(const std::string& name);
+Response no_such_node(const std::string& name);
+
+}  // namespace perch::controller

@@ -1,0 +1,252 @@
+// The requests that read and change config, its history and its backups.
+
+#include "config/secrets.h"
+#include "config/text.h"
+#include "controller/api/handlers.h"
+#include "controller/api/history_views.h"
+#include "controller/api/views.h"
+#include "controller/catalog/rollback.h"
+
+namespace perch::controller {
+namespace {
+
+// Long enough for a healthy gate to let go of a customer that was deleted just before.
+constexpr Duration kWaitUntilFree = 2s;
+
+constexpr uint64_t kMaxConfirmWithinS = 24 * 3600;
+constexpr size_t kMaxNoteBytes = 200;
+
+Signature signature_of(const Call& call, const char* action) {
+  return {action, call.request.caller.name, call.leader.options.wall_clock(), call.argument("comment"),
+          call.argument("request_id")};
+}
+
+// A misspelt dry_run must not be taken for a real one.
+std::optional<Response> check_arguments(const Call& call, std::string_view own_flag) {
+  for (const auto& [key, value] : call.request.query) {
+    if (key == "dry_run" || key == "diff" || key == own_flag) {
+      if (value != "true" && value != "false") return invalid({key, "must be true or false"});
+    } else if (key == "comment" || key == "request_id") {
+      if (value.size() > kMaxNoteBytes || !config::is_printable(value))
+        return invalid({key, fmt::format("must be one line of up to {} characters", kMaxNoteBytes)});
+    } else if (key == "confirm_within_s") {
+      if (config::parse_number(value, kMaxConfirmWithinS).value_or(0) == 0)
+        return invalid({key, fmt::format("must be a whole number from 1 to {}", kMaxConfirmWithinS)});
+    } else if (key != "ticket") {
+      return invalid({config::abridged(key), "is not an argument of this request"});
+    }
+  }
+  return std::nullopt;
+}
+
+// Finding the line means reading the document again.
+Response invalid_in(std::string document, config::Problem problem) {
+  return {.status = 400, .render = [document = std::move(document), problem = std::move(problem)] {
+            return invalid({problem.path, problem.message, config::line_of(document, problem.path)}).body;
+          }};
+}
+
+// The path of a problem in a rollback is in a document that nobody has seen.
+Response cannot_roll_back(const Edit& edit, config::Problem problem) {
+  size_t index = 0;
+  if (std::sscanf(problem.path.c_str(), "customers[%zu]", &index) == 1) {
+    problem.path.replace(0, problem.path.find(']') + 1, edit.document->customers.at(index).name);
+  }
+  return conflict(to_string(problem) + "; roll back one revision at a time");
+}
+
+Answer submit(const Call& call, Edit edit, const char* action) {
+  edit.signature = signature_of(call, action);
+  edit.dry_run = call.flag("dry_run");
+  if (const auto within = config::parse_number(call.argument("confirm_within_s"), kMaxConfirmWithinS)) {
+    edit.confirm_within = std::chrono::seconds(*within);
+  }
+  auto applied = call.leader.catalog.apply(edit);
+  if (applied) {
+    const auto done = std::make_shared<const Applied>(std::move(*applied));
+    Response response = deferred([done, with_diff = call.flag("diff")] {
+      Json view = outcome_view(done->record);
+      if (with_diff) view["diff"] = diff_view(done->changes);
+      return view;
+    });
+    response.brief = [done] { return to_text(outcome_view(done->record)); };
+    response.summary = summary_of(done->record);
+    return response;
+  }
+  const auto& [problem, kind] = applied.error();
+  if (kind == Rejection::Kind::not_free_yet && call.waited < kWaitUntilFree) return std::nullopt;
+  if (kind != Rejection::Kind::invalid) return conflict(to_string(problem));
+  return edit.is_rollback ? cannot_roll_back(edit, problem) : invalid_in(call.request.body, problem);
+}
+
+Answer submit_deletion(const Call& call, Edit edit) {
+  edit.signature = signature_of(call, "delete");
+  const auto applied = call.leader.catalog.apply(edit);
+  if (!applied) return conflict(to_string(applied.error().problem));
+  return ok({{"deleted", !applied->record.deleted.empty() || applied->record.site == "deleted"}});
+}
+
+Result<Edit, Response> edit_in(const Call& call, std::string_view own_flag = "diff") {
+  if (auto refusal = check_arguments(call, own_flag)) return *refusal;
+  const auto& parsed = call.request.parsed;
+  if (!parsed->document) return invalid(parsed->document.error());
+  return Edit{.document = {parsed, &*parsed->document}};
+}
+
+Result<std::optional<Revision>, Response> revision_in(const Json& body, const char* key) {
+  if (!body.contains(key)) return std::optional<Revision>();
+  if (!body.at(key).is_number_unsigned()) return invalid({key, "must be the number of a revision"});
+  return std::optional(Revision{body.at(key).get<uint64_t>()});
+}
+
+// With secrets if it is a backup.
+Response whole_config(const Call& call, config::Document document) {
+  std::vector<std::shared_ptr<const CustomerRecord>> records;
+  for (const auto& [name, id] : call.cell().ids) records.push_back(call.cell().customers.at(id).stored);
+  if (call.cell().site) document.site = *call.cell().site;
+  document.based_on = raw(call.leader.catalog.revision());
+  return deferred([head = std::move(document), records = std::move(records)] {
+    config::Document whole = head;
+    for (const auto& record : records) {
+      whole.customers.push_back(whole.backup ? record->config : config::redacted(record->config));
+      if (whole.backup) whole.backup->own_targets.push_back(record->own_target);
+    }
+    return config::to_json(whole);
+  });
+}
+
+}  // namespace
+
+Answer apply(const Call& call) {
+  auto edit = edit_in(call, "force");
+  if (!edit) return edit.error();
+  const config::Document& document = *edit->document;
+  if (document.backup) return invalid({"backup", "this is a backup; give it to `perch restore`"});
+  if (document.based_on && !call.flag("force")) edit->based_on = Revision{*document.based_on};
+  return submit(call, std::move(*edit), "apply");
+}
+
+Answer get_config(const Call& call) { return whole_config(call, {}); }
+
+// All that must differ from other sites', which only a client can compare.
+Answer list_identities(const Call& call) {
+  std::vector<std::shared_ptr<const CustomerRecord>> records;
+  for (const auto& [name, id] : call.cell().ids) records.push_back(call.cell().customers.at(id).stored);
+  return deferred([site = call.cell().site, records = std::move(records)] {
+    Json view{{"customers", Json::array()}};
+    if (site) view["numbering"] = numbering_view(*site);
+    for (const auto& record : records) view["customers"].push_back(identity_view(record->config));
+    return view;
+  });
+}
+
+Answer get_site(const Call& call) {
+  const Cell& cell = call.cell();
+  if (!cell.site) return not_found("no site is stored yet");
+  const auto behind = std::ranges::count_if(cell.customers, [&](const auto& entry) {
+    return !entry.second.deleted && entry.second.revision_in_effect < cell.site_revision;
+  });
+  return ok({{"revision", raw(cell.site_revision)},
+             {"customers_behind", behind},
+             {"config", config::to_json(*cell.site)}});
+}
+
+Answer delete_site(const Call& call) { return submit_deletion(call, {.deletes_site = true}); }
+Answer delete_customer(const Call& call) { return submit_deletion(call, {.deletions = {call.names[0]}}); }
+
+Answer list_revisions(const Call& call) {
+  const History& history = call.leader.catalog.history();
+  Json revisions = Json::array();
+  for (const auto& [revision, record] : history.revisions()) {
+    Json view = revision_view(history, record);
+    // The names could be megabytes.
+    for (const char* key : {"created", "changed", "deleted"}) view[key] = view[key].size();
+    revisions.push_back(std::move(view));
+  }
+  return ok({{"revision", raw(call.leader.catalog.revision())}, {"revisions", std::move(revisions)}});
+}
+
+Answer get_revision(const Call& call) {
+  const History& history = call.leader.catalog.history();
+  const RevisionRecord* record =
+      history.find(Revision{config::parse_number(call.names[0], UINT64_MAX).value_or(0)});
+  if (!record)
+    return not_found(fmt::format("revision {} is not in the history", config::abridged(call.names[0])));
+  return deferred([head = revision_view(history, *record), changes = history.changes_in(record->revision)] {
+    Json view = head;
+    if (changes) view["diff"] = diff_view(*changes);
+    return view;
+  });
+}
+
+Answer rollback(const Call& call) {
+  if (auto refusal = check_arguments(call, "diff")) return refusal;
+  const auto body = object_in(call.request, {"to", "based_on"});
+  if (!body) return body.error();
+  const auto to = revision_in(*body, "to");
+  const auto based_on = revision_in(*body, "based_on");
+  if (!to || !based_on) return to ? based_on.error() : to.error();
+  if (!*to) return invalid({"to", "is required"});
+
+  const Catalog& catalog = call.leader.catalog;
+  const Signature signature = signature_of(call, "rollback");
+  if (const RevisionRecord* done = catalog.history().made_by(signature)) return ok(outcome_view(*done));
+  if (*based_on && **based_on != catalog.revision()) {
+    return conflict(fmt::format("the latest revision is now {}, not {}; see `perch history`",
+                                raw(catalog.revision()), raw(**based_on)));
+  }
+  auto edit = rollback_to(catalog.history(), **to);
+  return edit ? submit(call, std::move(*edit), "rollback") : conflict(edit.error().message);
+}
+
+Answer confirm(const Call& call) {
+  const auto body = object_in(call.request, {"revision"});
+  if (!body) return body.error();
+  const auto named = revision_in(*body, "revision");
+  if (!named) return named.error();
+
+  History& history = call.leader.catalog.history();
+  const RevisionRecord* trial = nullptr;
+  for (const auto& [revision, record] : history.revisions()) {
+    if (record.trial != Trial::none && named->value_or(revision) == revision) trial = &record;
+  }
+  if (!trial) return conflict("no such revision awaits confirmation; see `perch history`");
+  if (trial == history.open_trial()) history.end_trial(Trial::confirmed);
+  if (trial->trial == Trial::confirmed) return ok({{"revision", raw(trial->revision)}});
+  return conflict(fmt::format("revision {} has been rolled back; apply it again", raw(trial->revision)));
+}
+
+Answer get_backup(const Call& call) {
+  if (!call.cell().site) return not_found("no site is stored yet");
+  Response response = whole_config(call, {.backup = config::Backup{raw(call.leader.catalog.last_id())}});
+  response.summary = "with passwords";
+  return response;
+}
+
+Answer restore(const Call& call) {
+  auto edit = edit_in(call, "replace");
+  if (!edit) return edit.error();
+  const config::Document& document = *edit->document;
+  if (!document.site || !document.backup ||
+      document.backup->own_targets.size() != document.customers.size() ||
+      document.backup->last_id > raw(kMaxCustomerId)) {
+    return invalid({"backup", "this is not what `perch backup` wrote"});
+  }
+  const Cell& cell = call.cell();
+  if (cell.site && cell.site->name != document.site->name) {
+    return conflict(
+        fmt::format("this is a backup of site {}, not of {}", document.site->name, cell.site->name));
+  }
+  const bool is_repeat = call.leader.catalog.history().made_by(signature_of(call, "restore")) != nullptr;
+  if (!cell.ids.empty() && !call.flag("replace") && !call.flag("dry_run") && !is_repeat) {
+    return conflict(
+        fmt::format("the site has {} customers; with --replace, those that the backup lacks are deleted",
+                    cell.ids.size()));
+  }
+  std::map<std::string, CustomerId> others = cell.ids;
+  for (const config::Customer& customer : document.customers) others.erase(customer.name);
+  for (const auto& [name, id] : others) edit->deletions.push_back(name);
+  return submit(call, std::move(*edit), "restore");
+}
+
+}  // namespace perch::controller

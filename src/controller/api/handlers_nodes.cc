@@ -1,0 +1,150 @@
+#include "controller/api/handlers.h"
+#include "controller/api/views.h"
+
+namespace perch::controller {
+namespace {
+
+// The hosts and I/O nodes under `key`.
+Result<std::vector<Node*>, Response> nodes_in(const Call& call, const Json& body, const char* key = "nodes") {
+  const Json names = body.value(key, Json());
+  if (!names.is_array() || names.empty() ||
+      !std::all_of(names.begin(), names.end(), std::mem_fn(&Json::is_string))) {
+    return invalid({key, "must be a list of names"});
+  }
+  std::vector<Node*> nodes;
+  for (const Json& each : names) {
+    const auto name = each.get<std::string>();
+    Node* node = call.cell().fleet.find(name);
+    if (!node && std::ranges::count(call.leader.options.controllers, name, &Peer::name) != 0) {
+      return invalid({key, name + " is a controller, and holds no customers"});
+    }
+    if (!node) return no_such_node(name);
+    if (std::ranges::count(nodes, node) == 0) nodes.push_back(node);
+  }
+  return nodes;
+}
+
+Result<std::vector<Node*>, Response> nodes_in(const Call& call) {
+  const auto body = object_in(call.request, {"nodes"});
+  return body ? nodes_in(call, *body) : body.error();
+}
+
+}  // namespace
+
+Response no_such_node(const std::string& name) { return not_found("there is no host or I/O node " + name); }
+
+Answer list_nodes(const Call& call) {
+  Json nodes = Json::array();
+  for (const Peer& peer : call.leader.options.controllers)
+    nodes.push_back(controller_view(call.leader, peer));
+  for (const auto& [name, node] : call.cell().fleet.nodes()) nodes.push_back(node_view(call.leader, node));
+  return ok({{"nodes", std::move(nodes)}});
+}
+
+Answer get_node(const Call& call) {
+  if (const Node* node = call.cell().fleet.find(call.names[0])) return ok(node_view(call.leader, *node));
+  const std::vector<Peer>& controllers = call.leader.options.controllers;
+  const auto peer = std::ranges::find(controllers, call.names[0], &Peer::name);
+  return peer == controllers.end() ? no_such_node(call.names[0]) : ok(controller_view(call.leader, *peer));
+}
+
+Answer delete_node(const Call& call) {
+  Cell& cell = call.cell();
+  const Node* node = cell.fleet.find(call.names[0]);
+  if (!node) return ok({{"deleted", false}});
+  if (!cell.fleet.gone(node->process())) {
+    return conflict(fmt::format(
+        "{0} may still be running; stop it, or switch it off and run: perch fence {0}", node->name()));
+  }
+  if (!node->customers.empty()) {
+    return conflict(
+        fmt::format("{} is still in the terms of {} customers", node->name(), node->customers.size()));
+  }
+  // Once its record is gone, this is all that says so to a later leader.
+  call.leader.fences.fence(node->process(), "the operator");
+  cell.ledger.erase(keys::node(node->name()));
+  cell.fleet.remove(call.names[0]);
+  return ok({{"deleted", true}});
+}
+
+Answer drain(const Call& call) {
+  const auto body = object_in(call.request, {"nodes", "unprotected", "toward"});
+  if (!body) return body.error();
+  const Json unprotected = body->value("unprotected", Json(false));
+  if (!unprotected.is_boolean()) return invalid({"unprotected", "must be true or false"});
+  const auto nodes = nodes_in(call, *body);
+  if (!nodes) return nodes.error();
+
+  const auto toward = body->contains("toward") ? nodes_in(call, *body, "toward") : std::vector<Node*>();
+  if (!toward) return toward.error();
+
+  const DrainMark mark = unprotected.get<bool>() ? DrainMark::allow_unprotected : DrainMark::keep_protection;
+  Drains& drains = call.leader.drains;
+  std::vector<DrainProgress> progress;
+  if (call.flag("dry_run")) {
+    progress = drains.rehearse(*nodes, mark);
+  } else {
+    for (Node* node : *nodes) drains.mark(*node, mark);
+    for (Node* node : *toward) node->favoured = true;
+    for (const Node* node : *nodes) progress.push_back(drains.progress(*node));
+  }
+  Json views = Json::array();
+  for (size_t i = 0; i < nodes->size(); ++i)
+    views.push_back(drain_view(call.cell(), *(*nodes)[i], progress[i]));
+  return ok({{"drains", std::move(views)}});
+}
+
+Answer undrain(const Call& call) {
+  const auto nodes = nodes_in(call);
+  if (!nodes) return nodes.error();
+  for (Node* node : *nodes) call.leader.drains.mark(*node, DrainMark::none);
+  return list_drains(call);
+}
+
+Answer refill(const Call& call) {
+  const auto nodes = nodes_in(call);
+  if (!nodes) return nodes.error();
+  for (const Node* node : *nodes) {
+    if (node->record.role == Role::io)
+      return invalid({"nodes", node->name() + " is an I/O node, and refills by itself"});
+    if (node->draining())
+      return conflict(fmt::format("{0} is drained; run `perch undrain {0}` first", node->name()));
+    if (!call.cell().fleet.up(node->process())) return conflict(node->name() + " is not up");
+  }
+  Json names = Json::array();
+  for (Node* node : *nodes) {
+    call.leader.refills.begin(*node);
+    names.push_back(node->name());
+  }
+  return ok({{"refilling", std::move(names)}});
+}
+
+Answer list_drains(const Call& call) {
+  Json views = Json::array();
+  for (const auto& [name, node] : call.cell().fleet.nodes()) {
+    if (node.draining()) views.push_back(drain_view(call.cell(), node, call.leader.drains.progress(node)));
+  }
+  return ok({{"drains", std::move(views)}});
+}
+
+Answer fence(const Call& call) {
+  // A node that has only just stopped still counts as reporting.
+  constexpr Duration kWaitForSilence = 1s;
+
+  const auto nodes = nodes_in(call);
+  if (!nodes) return nodes.error();
+  std::vector<Process> processes;
+  Json names = Json::array();
+  for (const Node* node : *nodes) {
+    const std::vector<Process> silent = call.leader.fences.silent_processes(*node);
+    if (silent.empty() && call.waited < kWaitForSilence) return std::nullopt;
+    if (silent.empty())
+      return conflict(node->name() + " is running and reporting; drain it, or switch it off first");
+    processes.insert(processes.end(), silent.begin(), silent.end());
+    names.push_back(node->name());
+  }
+  for (const Process& process : processes) call.leader.fences.fence(process, "the operator");
+  return ok({{"fenced", std::move(names)}});
+}
+
+}  // namespace perch::controller

@@ -1,0 +1,32 @@
+#include "config/text.h"
+#include "controller/api/handlers.h"
+#include "security/identity.h"
+
+namespace perch::controller {
+namespace {
+
+constexpr size_t kMaxNoteBytes = 200;
+
+Response claim_view(const Result<>& held) {
+  return held ? ok({{"lapses_in_s", PatchClaim::kLapse / 1s}}) : conflict(held.error().message);
+}
+
+}  // namespace
+
+Answer claim_patch(const Call& call) {
+  const auto body = object_in(call.request, {"note"});
+  if (!body) return body.error();
+  const Json note = body->value("note", Json(""));
+  const auto* text = note.get_ptr<const std::string*>();
+  if (text == nullptr || text->size() > kMaxNoteBytes || !config::is_printable(*text))
+    return invalid({"note", fmt::format("must be one line of up to {} characters", kMaxNoteBytes)});
+  if (!security::is_name(call.names[0]))
+    return invalid({"", fmt::format("the id must be {}", security::kNameRule)});
+  return claim_view(call.leader.patch.take({call.names[0], call.request.caller.name, *text}));
+}
+
+Answer renew_patch(const Call& call) { return claim_view(call.leader.patch.renew(call.names[0])); }
+
+Answer end_patch(const Call& call) { return ok({{"deleted", call.leader.patch.give_back(call.names[0])}}); }
+
+}  // namespace perch::controller

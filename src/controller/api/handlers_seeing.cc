@@ -1,0 +1,66 @@
+// The requests that a node answers: pings by the owner, and captures by the gates.
+
+#include "controller/api/handlers.h"
+#include "controller/site/site_format.h"
+
+namespace perch::controller {
+namespace {
+
+constexpr Duration kCaptureLease = 5s;
+
+// All that pass its frames, or have just done so.
+std::vector<std::string> gates_of(const Customer& customer, const Fleet& fleet) {
+  std::vector<std::string> names;
+  for (const auto& [name, link] : customer.links) {
+    if (link.gate && fleet.up(link.process)) names.push_back(name);
+  }
+  return names;
+}
+
+}  // namespace
+
+void ping(const Call& call, Reply reply) {
+  Customer* customer = call.cell().find(call.names[0]);
+  if (!customer) return reply(no_such_customer(call.names[0]));
+  if (const auto usable = check_format(call.cell().fleet, kMonitoringFormat); !usable)
+    return reply(conflict("ping " + usable.error().message));
+  const auto body = object_in(call.request, {"to", "source", "size", "ttl", "timeout_ms"});
+  if (!body) return reply(body.error());
+  call.leader.queries.ask(*customer, "ping", to_text(*body), std::move(reply));
+}
+
+void capture(const Call& call, Reply reply) {
+  Customer* customer = call.cell().find(call.names[0]);
+  if (!customer) return reply(no_such_customer(call.names[0]));
+  if (const auto usable = check_format(call.cell().fleet, kMonitoringFormat); !usable)
+    return reply(conflict("capture " + usable.error().message));
+  const auto body = object_in(call.request, {"gate", "from"});
+  if (!body) return reply(body.error());
+  const Json gate = body->value("gate", Json());
+  if (!gate.is_null() && !gate.is_string()) return reply(invalid({"gate", "must be a name"}));
+  if (!body->value("from", Json(0u)).is_number_unsigned())
+    return reply(invalid({"from", "must be a number"}));
+
+  // A gate that takes the customer on meanwhile is told to capture from its first frame.
+  const Time now = call.cell().now();
+  Audit& audit = call.leader.audit;
+  const bool is_new = std::exchange(customer->captured_until, now + kCaptureLease) <= now;
+  if (is_new || gate.is_null())
+    audit.add(now, describe(call.request, ok(Json::object()), call.leader.options.wall_clock()));
+
+  const Json gates = gates_of(*customer, call.cell().fleet);
+  if (gate.is_null()) return reply(ok({{"gates", gates}}));
+  const Node* node = call.cell().fleet.find(gate.get<std::string>());
+  if (!node || !node->up || node->record.role != Role::io) {
+    return reply(ok({{"gates", gates}, {"frames", Json::array()}, {"lost", true}}));
+  }
+  call.leader.queries.ask(*node, *customer, "capture", to_text(*body),
+                          [gates = to_text(gates), reply = std::move(reply)](Response page) {
+                            // Spliced in, as a page is too long to parse on the leader's thread.
+                            if (page.status == 200 && page.body.starts_with('{'))
+                              page.body.insert(1, "\"gates\":" + gates + ",");
+                            reply(std::move(page));
+                          });
+}
+
+}  // namespace perch::controller

@@ -1,0 +1,61 @@
+#include "controller/api/history_views.h"
+
+#include <fmt/chrono.h>
+
+#include "config/diff.h"
+
+namespace perch::controller {
+namespace {
+
+Json change_view(const char* kind, const std::string& name,
+                 const std::vector<config::Difference>& differences) {
+  Json lines = Json::array();
+  for (const auto& [path, before, after] : differences) {
+    Json& line = lines.emplace_back(Json{{"path", path}});
+    if (!before.is_null()) line["before"] = before;
+    if (!after.is_null()) line["after"] = after;
+  }
+  return {{"kind", kind}, {"name", name}, {"differences", std::move(lines)}};
+}
+
+}  // namespace
+
+Json outcome_view(const RevisionRecord& record) {
+  Json view{{"revision", raw(record.revision)}, {"site", record.site},       {"created", record.created},
+            {"changed", record.changed},        {"deleted", record.deleted}, {"unchanged", record.unchanged}};
+  constexpr std::array kTrials{"", "awaited", "confirmed", "rolled_back"};
+  if (record.trial != Trial::none && raw(record.trial) < kTrials.size())
+    view["confirmation"] = kTrials[raw(record.trial)];
+  return view;
+}
+
+Json revision_view(const History& history, const RevisionRecord& record) {
+  const Signature& signature = record.signature;
+  Json view = outcome_view(record);
+  view.update({{"action", signature.action},
+               {"author", signature.author},
+               {"time", fmt::format("{:%FT%TZ}",
+                                    fmt::gmtime(std::clamp<int64_t>(signature.unix_time_s, 0, UINT32_MAX)))},
+               {"comment", signature.comment},
+               {"can_undo", history.can_undo(record.revision)}});
+  if (&record == history.open_trial())
+    view["confirm_within_s"] = std::max(to_seconds(history.trial_left()), 0.0);
+  return view;
+}
+
+Json diff_view(const Changes& changes) {
+  Json view = Json::array();
+  if (const auto& [before, after] = changes.site; before || after) {
+    view.push_back(
+        change_view("site", (after ? after : before)->name, config::diff(before.get(), after.get())));
+  }
+  for (const auto& [before, after] : changes.customers) {
+    if (!before && !after) continue;
+    view.push_back(
+        change_view("customer", (after ? after : before)->config.name,
+                    config::diff(before ? &before->config : nullptr, after ? &after->config : nullptr)));
+  }
+  return view;
+}
+
+}  // namespace perch::controller

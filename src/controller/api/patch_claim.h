@@ -1,0 +1,36 @@
+#pragma once
+
+// Lets one `perch patch` at a time work in a site. Two would each take away as much as the site can spare.
+//
+// The claim is stored, so it outlives a leader. Its renewals are not: a new leader gives it its full time
+// again.
+
+#include "controller/site/cell.h"
+
+namespace perch::controller {
+
+class PatchClaim {
+ public:
+  static constexpr Duration kLapse = 30s;
+
+  PatchClaim(Cell& cell, const Stored& stored);
+
+  // Each fails, or does nothing, if the claim is another's.
+  Result<> take(const PatchRecord& claimant);
+  Result<> renew(const std::string& id);
+  bool give_back(const std::string& id);
+
+  void tick();
+
+  [[nodiscard]] const std::optional<PatchRecord>& holder() const { return holder_; }
+  [[nodiscard]] Duration left() const { return lapses_at_ - cell_.now(); }
+
+ private:
+  void end(std::string_view how);
+
+  Cell& cell_;
+  std::optional<PatchRecord> holder_;
+  Time lapses_at_;
+};
+
+}  // namespace perch::controller

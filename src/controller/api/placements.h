@@ -1,0 +1,44 @@
+#pragma once
+
+// Where the customers are, for a client that follows them closely: after the first answer it is sent only
+// those that have changed. Changes are found when somebody asks, so a site that nobody watches pays nothing.
+
+#include "controller/api/responses.h"
+#include "controller/site/cell.h"
+
+namespace perch::controller {
+
+struct Whereabouts {
+  std::string name;
+  std::string_view state;
+  bool is_protected = false;
+  Epoch epoch{};
+  std::string gate, owner, shadow;
+  std::vector<std::string> holders;
+
+  bool operator==(const Whereabouts&) const = default;
+};
+
+class Placements {
+ public:
+  explicit Placements(uint64_t generation) : generation_(generation) {}
+
+  // Has all of them if the cursor is empty or another leader's, or if a customer has been deleted since.
+  Response since(const Cell& cell, const std::string& cursor);
+
+ private:
+  struct Entry {
+    Whereabouts whereabouts;
+    uint64_t changed_in = 0;
+  };
+
+  void look(const Cell& cell);
+  [[nodiscard]] uint64_t look_named_by(const std::string& cursor) const;
+
+  uint64_t generation_;
+  uint64_t looks_ = 0;
+  uint64_t deleted_in_ = 0;
+  std::map<CustomerId, Entry> entries_;
+};
+
+}  // namespace perch::controller

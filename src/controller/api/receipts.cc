@@ -1,0 +1,126 @@
+#include "controller/api/receipts.h"
+
+#include <absl/strings/str_split.h>
+
+#include "config/text.h"
+#include "controller/api/handlers.h"
+
+namespace perch::controller {
+namespace {
+
+// A rollback, a restore and a confirmation may concern any config, so they cross every other change of it.
+constexpr char kAllConfig[] = "the whole config";
+constexpr char kSomeConfig[] = "the config";
+
+std::string_view crossed_by(std::string_view subject) {
+  return subject == kAllConfig ? kSomeConfig : subject == kSomeConfig ? kAllConfig : subject;
+}
+
+Subjects subjects_of(const config::Document& document) {
+  Subjects subjects{kSomeConfig};
+  if (document.site) subjects.emplace_back("the site");
+  for (const config::Customer& customer : document.customers) subjects.push_back("customer " + customer.name);
+  return subjects;
+}
+
+// From a body that may be anything: its handler has not seen it yet.
+Subjects named_in(const Request& request, const char* key, const std::string& kind) {
+  const auto body = object_in(request);
+  Subjects subjects;
+  for (const Json& name : body ? body->value(key, Json()) : Json()) {
+    if (name.is_string()) subjects.push_back(kind + " " + name.get<std::string>());
+  }
+  return subjects;
+}
+
+std::string outline_of(const Request& request) {
+  return fmt::format("{} {} {} {}", request.caller.name, request.method, request.path, request.body.size());
+}
+
+size_t size_of(const ReceiptRecord& receipt) {
+  size_t bytes = receipt.request.size() + receipt.answer.size();
+  for (const std::string& subject : receipt.subjects) bytes += subject.size();
+  return bytes;
+}
+
+}  // namespace
+
+std::string to_string(Ticket ticket) { return fmt::format("{}.{}", ticket.generation, ticket.number); }
+
+std::optional<Ticket> parse_ticket(std::string_view text) {
+  const size_t dot = text.find('.');
+  if (dot == std::string_view::npos) return std::nullopt;
+  const auto generation = config::parse_number(text.substr(0, dot), UINT64_MAX);
+  const auto number = config::parse_number(text.substr(dot + 1), UINT64_MAX);
+  return generation && number ? std::optional(Ticket{*generation, *number}) : std::nullopt;
+}
+
+Subjects subjects_of(const Request& request) {
+  std::vector<std::string> parts = absl::StrSplit(request.path, '/');
+  parts.resize(5);  // "", "v1", and up to three more
+  const std::string& kind = parts[2];
+  const std::string& name = parts[3];
+  const std::string& verb = parts[4];
+  if (kind == "apply") return request.parsed->document ? subjects_of(*request.parsed->document) : Subjects{};
+  if (kind == "rollback" || kind == "restore" || kind == "confirm") return {kAllConfig, kSomeConfig};
+  if (kind == "site") return {kSomeConfig, "the site"};
+  if (kind == "customers" && verb.empty()) return {kSomeConfig, "customer " + name};
+  if (kind == "customers") return {fmt::format("the {} of {}", verb, name)};
+  if (kind == "nodes") return {"node " + name};
+  if (kind == "tokens") return name.empty() ? named_in(request, "name", "token") : Subjects{"token " + name};
+  if (kind == "patch") return {"the patch"};
+  return named_in(request, "nodes", "node");
+}
+
+Receipts::Receipts(Ledger& ledger, uint64_t generation, const Stored& stored)
+    : ledger_(ledger), issued_{generation}, forgotten_(stored.forgotten_ticket) {
+  for (const ReceiptRecord& receipt : stored.receipts) remember(receipt);
+}
+
+std::optional<Response> Receipts::check(Ticket ticket, const Request& request) const {
+  if (ticket.generation > issued_.generation) return refused("the ticket is a later leader's; try again");
+  if (ticket > issued_) return invalid({"ticket", "has not been given out"});
+  const Subjects subjects = subjects_of(request);
+  if (const auto found = kept_.find(ticket); found != kept_.end()) {
+    const ReceiptRecord& receipt = found->second;
+    if (receipt.request == outline_of(request) && receipt.subjects == subjects)
+      return Response{.body = receipt.answer};
+    return invalid({"ticket", "has been used for another change"});
+  }
+  if (ticket <= forgotten_) return overtaken("this request is too old to tell what has come after it");
+  for (const std::string& subject : subjects) {
+    const auto found = latest_.find(crossed_by(subject));
+    if (found != latest_.end() && found->second > ticket)
+      return overtaken(fmt::format("a later request has dealt with {}", subject));
+  }
+  return std::nullopt;
+}
+
+void Receipts::add(std::optional<Ticket> ticket, const Request& request, const Response& response) {
+  ReceiptRecord receipt{ticket ? *ticket : issue(), outline_of(request), subjects_of(request)};
+  if (ticket) receipt.answer = response.render ? response.brief() : response.body;
+  ledger_.put(keys::receipt(receipt.ticket), receipt);
+  remember(std::move(receipt));
+  while (kept_.size() > kMaxKept || (kept_.size() > 1 && bytes_ > kMaxBytes)) forget_oldest();
+}
+
+void Receipts::remember(ReceiptRecord receipt) {
+  for (const std::string& subject : receipt.subjects)
+    latest_[subject] = std::max(latest_[subject], receipt.ticket);
+  bytes_ += size_of(receipt);
+  kept_.emplace(receipt.ticket, std::move(receipt));
+}
+
+void Receipts::forget_oldest() {
+  const ReceiptRecord oldest = std::move(kept_.extract(kept_.begin()).mapped());
+  bytes_ -= size_of(oldest);
+  for (const std::string& subject : oldest.subjects) {
+    if (const auto found = latest_.find(subject); found != latest_.end() && found->second == oldest.ticket)
+      latest_.erase(found);
+  }
+  // In this order, in case the two fall into different transactions.
+  ledger_.put(keys::kForgottenTicket, forgotten_ = std::max(forgotten_, oldest.ticket));
+  ledger_.erase(keys::receipt(oldest.ticket));
+}
+
+}  // namespace perch::controller

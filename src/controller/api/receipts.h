@@ -1,0 +1,50 @@
+#pragma once
+
+// Keeps a change that arrives twice, or late, from undoing a later one. journal/late-retries.md has the
+// reasons.
+//
+// A client takes a ticket before its first try, and gives it with each. Tickets rise, across leaders too, and
+// cost no write. A change that is accepted leaves a receipt in etcd, with its ticket, its answer and the
+// things that it was about. So a repeat finds the receipt, and a straggler finds that of a later ticket for
+// one of its things. Receipts are few, and a ticket from before the oldest is void, since nothing can be said
+// of it.
+
+#include "controller/store/ledger.h"
+
+namespace perch::controller {
+
+std::string to_string(Ticket ticket);
+std::optional<Ticket> parse_ticket(std::string_view text);
+
+// What a change is about, as in "customer acme" or "node host-3".
+using Subjects = std::vector<std::string>;
+Subjects subjects_of(const Request& request);
+
+class Receipts {
+ public:
+  static constexpr size_t kMaxKept = 4000;
+  static constexpr size_t kMaxBytes = 4 << 20;  // but the latest is always kept
+
+  Receipts(Ledger& ledger, uint64_t generation, const Stored& stored);
+
+  Ticket issue() { return {issued_.generation, ++issued_.number}; }
+
+  // The answer to a change that must not be made now, because it has been, or because it is too late.
+  [[nodiscard]] std::optional<Response> check(Ticket ticket, const Request& request) const;
+
+  // A change without a ticket counts as the latest.
+  void add(std::optional<Ticket> ticket, const Request& request, const Response& response);
+
+ private:
+  void remember(ReceiptRecord receipt);
+  void forget_oldest();
+
+  Ledger& ledger_;
+  Ticket issued_;
+  Ticket forgotten_;
+  std::map<Ticket, ReceiptRecord> kept_;
+  std::map<std::string, Ticket, std::less<>> latest_;  // by subject
+  size_t bytes_ = 0;
+};
+
+}  // namespace perch::controller

@@ -1,0 +1,46 @@
+#include "controller/api/responses.h"
+
+namespace perch::controller {
+namespace {
+
+Response error(int status, std::string_view code, std::string_view message, Json details = Json::object()) {
+  details["code"] = code;
+  details["message"] = message;
+  return {.status = status, .body = to_text({{"error", std::move(details)}})};
+}
+
+}  // namespace
+
+void parse_body(Request& request) {
+  if (request.parsed || request.method != "POST" ||
+      (request.path != "/v1/apply" && request.path != "/v1/restore"))
+    return;
+  request.parsed = std::make_shared<ParsedBody>(ParsedBody{config::parse_document(request.body)});
+}
+
+std::string to_text(const Json& json) { return json.dump(-1, ' ', false, Json::error_handler_t::replace); }
+
+Response ok(const Json& body) { return {.body = to_text(body)}; }
+
+Response deferred(std::function<Json()> view) {
+  return {.render = [view = std::move(view)] { return to_text(view()); }};
+}
+
+Response invalid(const config::Problem& problem) {
+  Json details = Json::object();
+  if (!problem.path.empty()) details["path"] = problem.path;
+  if (problem.line != 0) details["line"] = problem.line;
+  return error(400, "invalid", to_string(problem), std::move(details));
+}
+
+Response unauthenticated() {
+  return error(401, "unauthenticated", "this site has no such token; it may have been revoked");
+}
+Response forbidden(std::string_view message) { return error(403, "forbidden", message); }
+Response not_found(std::string_view message) { return error(404, "not_found", message); }
+Response conflict(std::string_view message) { return error(409, "conflict", message); }
+Response overtaken(std::string_view message) { return error(409, "overtaken", message); }
+Response refused(std::string_view message) { return error(503, "refused", message); }
+Response outcome_unknown(std::string_view message) { return error(504, "outcome_unknown", message); }
+
+}  // namespace perch::controller

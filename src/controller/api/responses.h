@@ -1,0 +1,26 @@
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "config/document.h"
+#include "controller/api/api.h"
+
+namespace perch::controller {
+
+using Json = nlohmann::json;
+
+struct ParsedBody {
+  Result<config::Document, config::Problem> document;
+};
+
+// Never throws, whatever bytes a client or a node has put into a string.
+std::string to_text(const Json& json);
+
+Response ok(const Json& body);
+Response deferred(std::function<Json()> view);  // for what is slow to make, and safe on any thread
+Response invalid(const config::Problem& problem);
+Response not_found(std::string_view message);
+Response conflict(std::string_view message);
+Response overtaken(std::string_view message);  // no try with this ticket will change anything from now on
+
+}  // namespace perch::controller

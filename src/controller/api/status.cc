@@ -1,0 +1,194 @@
+// GET /v1/status: the counts, and each problem by name.
+
+#include <fmt/ranges.h>
+
+#include "controller/api/views.h"
+
+namespace perch::controller {
+namespace {
+
+constexpr size_t kMaxCustomersShown = 20;
+
+struct Count {
+  size_t ready = 0;
+  size_t desired = 0;
+
+  void add(bool is_ready) {
+    ++desired;
+    ready += is_ready ? 1 : 0;
+  }
+  [[nodiscard]] Json view() const { return {{"ready", ready}, {"desired", desired}}; }
+};
+
+// Customers with equal troubles are shown together. In this order, the worst first.
+struct Trouble {
+  enum class Kind : uint8_t { waiting_for_fence, not_serving, unplaced, recovering, unprotected };
+
+  Kind kind{};
+  std::set<std::string> nodes;
+  std::string cause;
+
+  auto operator<=>(const Trouble&) const = default;
+};
+
+std::optional<Trouble> trouble_of(const Customer& customer, std::string_view state, const Fleet& fleet) {
+  using Kind = Trouble::Kind;
+  if (state == "waiting") return Trouble{Kind::waiting_for_fence, awaited_nodes(customer)};
+  if (state == "unplaced") return Trouble{.kind = Kind::unplaced, .cause = customer.obstacle};
+  if (state == "recovering") return Trouble{Kind::recovering};
+  if (state == "serving") {
+    if (is_protected(customer, fleet) || (customer.pending() && customer.standing_shadow()))
+      return std::nullopt;
+    return Trouble{.kind = Kind::unprotected, .cause = customer.obstacle};
+  }
+  Trouble trouble{.kind = Kind::not_serving, .cause = customer.obstacle};
+  if (const proto::GateReport* gate = customer.gate_report(customer.latest()->gate)) {
+    trouble.nodes = {gate->waiting_for().begin(), gate->waiting_for().end()};
+  }
+  if (trouble.cause.empty() && !trouble.nodes.empty()) {
+    trouble.cause = fmt::format("the gate waits for {}", fmt::join(trouble.nodes, " and "));
+  }
+  return trouble;
+}
+
+Json problem_view(const Trouble& trouble, std::vector<std::string> customers) {
+  static constexpr std::array kKinds{"waiting_for_fence", "not_serving", "unplaced", "recovering",
+                                     "unprotected"};
+  static constexpr std::array kPhrases{"waiting for word of", "not being served", "not placed",
+                                       "recovering from a restart", "without a shadow in step"};
+  const size_t count = customers.size();
+  customers.resize(std::min(count, kMaxCustomersShown));
+  std::string message = fmt::format("{} {} {}", count, count == 1 ? "customer is" : "customers are",
+                                    kPhrases[raw(trouble.kind)]);
+  Json view{{"kind", kKinds[raw(trouble.kind)]},
+            {"nodes", trouble.nodes},
+            {"customers", customers},
+            {"count", count}};
+  if (trouble.kind == Trouble::Kind::waiting_for_fence) {
+    message += fmt::format(" {}; if they are switched off, fence them", fmt::join(trouble.nodes, " and "));
+    view["command"] = fmt::format("perch fence {}", fmt::join(trouble.nodes, " "));
+  }
+  view["message"] = trouble.cause.empty() ? message : message + ": " + trouble.cause;
+  return view;
+}
+
+Json node_problem(std::string_view kind, const std::string& node, const std::string& message) {
+  return {{"kind", kind},
+          {"message", message},
+          {"nodes", Json::array({node})},
+          {"customers", Json::array()},
+          {"count", 0}};
+}
+
+Json quarantine_problem(const Customer& customer) {
+  const bool quarantined = customer.strikes() >= kStrikesUntilQuarantine;
+  return {{"kind", quarantined ? "quarantined" : "crashed_host"},
+          {"message", customer.name() +
+                          (quarantined ? " has crashed two hosts, and runs in processes of its own"
+                                       : " has crashed a host, so its shadow runs in a process of its own")},
+          {"nodes", Json::array()},
+          {"customers", Json::array({customer.name()})},
+          {"count", 1},
+          {"command", "perch pardon " + customer.name()}};
+}
+
+void add_customers(const Cell& cell, Json& status) {
+  Count served;
+  size_t with_shadow = 0;
+  size_t in_effect = 0;
+  uint64_t routes = 0;
+  std::map<Trouble, std::vector<std::string>> troubles;
+  for (const auto& [name, id] : cell.ids) {
+    const Customer& customer = cell.customers.at(id);
+    const std::string_view state = state_of(customer, cell.fleet);
+    served.add(state == "serving" || state == "recovering");
+    with_shadow += is_protected(customer, cell.fleet) ? 1 : 0;
+    in_effect += customer.revision_in_effect >= cell.revision_of(customer) ? 1 : 0;
+    if (const proto::ReplicaReport* report = customer.owner_report()) routes += report->routes();
+    if (const auto trouble = trouble_of(customer, state, cell.fleet)) troubles[*trouble].push_back(name);
+    if (customer.strikes() > 0) status["problems"].push_back(quarantine_problem(customer));
+  }
+  for (auto& [trouble, names] : troubles)
+    status["problems"].push_back(problem_view(trouble, std::move(names)));
+  status["customers"] = served.view();
+  status["customers"]["protected"] = with_shadow;
+  status["customers"]["in_effect"] = in_effect;
+  status["routes"] = routes;
+  if (served.ready < served.desired) status["verdict"] = "down";
+}
+
+void add_nodes(const Leader& leader, Json& status) {
+  Json& problems = status["problems"];
+  Count controllers;
+  for (const Peer& peer : leader.options.controllers) {
+    controllers.add(leader.hears(peer));
+    if (!leader.hears(peer))
+      problems.push_back(node_problem("node_down", peer.name, peer.name + " is silent"));
+  }
+  std::map<Role, Count> counts;
+  for (const auto& [name, node] : leader.cell.fleet.nodes()) {
+    const std::string_view state = state_of(node, leader.cell.fleet);
+    if (node.is_solo()) continue;
+    counts[node.record.role].add(state == "up");
+    if (state != "up")
+      problems.push_back(node_problem("node_down", name, fmt::format("{} is {}", name, state)));
+    if (!node.draining()) continue;
+    if (const DrainProgress drain = leader.drains.progress(node);
+        drain.state == DrainProgress::State::blocked) {
+      problems.push_back(
+          node_problem("drain_blocked", name,
+                       fmt::format("the drain of {} is blocked: {}", name, drain.blocked.front().reason)));
+      problems.back()["command"] = "perch undrain " + name;
+    }
+  }
+  status["controllers"] = controllers.view();
+  status["hosts"] = counts[Role::host].view();
+  status["io_nodes"] = counts[Role::io].view();
+}
+
+void add_trial(const History& history, Json& status) {
+  const RevisionRecord* trial = history.open_trial();
+  if (!trial) return;
+  const int64_t left_s = std::chrono::ceil<std::chrono::seconds>(history.trial_left()).count();
+  const std::string when = left_s > 0 ? fmt::format("in {} s", left_s) : "as soon as its VNIs are free";
+  status["problems"].push_back(
+      {{"kind", "unconfirmed"},
+       {"message",
+        fmt::format("revision {} is rolled back {}, unless it is confirmed", raw(trial->revision), when)},
+       {"nodes", Json::array()},
+       {"customers", Json::array()},
+       {"count", 0},
+       {"command", "perch confirm"}});
+}
+
+}  // namespace
+
+Json status_view(const Leader& leader) {
+  const Cell& cell = leader.cell;
+  Json status{{"site", cell.site ? Json(cell.site->name) : Json()},
+              {"leader", leader.options.name},
+              {"generation", leader.generation},
+              {"format", raw(cell.fleet.site_format().format)},
+              {"revision", raw(leader.catalog.revision())},
+              {"moving", cell.moving.size()},
+              {"problems", Json::array()}};
+  if (cell.site) status["numbering"] = numbering_view(*cell.site);
+  if (const auto& patch = leader.patch.holder()) status["patch"] = {{"by", patch->by}, {"note", patch->note}};
+  add_customers(cell, status);
+  add_nodes(leader, status);
+  add_trial(leader.catalog.history(), status);
+  if (!status.contains("verdict")) status["verdict"] = status["problems"].empty() ? "healthy" : "degraded";
+  return status;
+}
+
+Json leaderless_status_view(const Options& options, bool has_quorum) {
+  const std::string message = has_quorum ? "a leader is being elected"
+                                         : options.name +
+                                               " cannot reach a majority of the controllers; "
+                                               "forwarding goes on, but nothing can be changed here";
+  return {{"verdict", "no_leader"},
+          {"leader", nullptr},
+          {"problems", Json::array({node_problem("no_leader", options.name, message)})}};
+}
+
+}  // namespace perch::controller

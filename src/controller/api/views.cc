@@ -1,0 +1,244 @@
+#include "controller/api/views.h"
+
+#include "config/secrets.h"
+#include "config/text.h"
+#include "controller/planning/placement.h"
+
+namespace perch::controller {
+namespace {
+
+constexpr uint64_t kEventsInAnswer = 1000;  // unless it is for one customer
+
+constexpr size_t kMaxBlockersShown = 20;
+
+Json name_or_null(const std::string& name) { return name.empty() ? Json() : Json(name); }
+std::string name_of(const Process* process) { return process ? process->node : ""; }
+
+Json move_view(const Customer& customer, Seat seat, const Move& move) {
+  const proto::ReplicaReport* replica = customer.replica(move.to);
+  return {{"customer", customer.name()},     {"what", to_string(seat)},
+          {"from", name_or_null(move.from)}, {"to", move.to.node},
+          {"phase", to_string(move.phase)},  {"bytes_copied", replica ? replica->bytes_copied() : 0}};
+}
+
+// The owner's before the others. A request that the planner has not taken up yet counts as queued.
+Json first_move(const Cell& cell, const Customer& customer) {
+  const Node* requested = cell.fleet.find(customer.record.move_to);
+  if (!requested) {
+    return customer.moves.empty()
+               ? Json()
+               : move_view(customer, customer.moves.begin()->first, customer.moves.begin()->second);
+  }
+  const Seat seat = requested->record.role == Role::io ? Seat::gate : Seat::owner;
+  const Move* move = customer.move(seat);
+  return move_view(customer, seat, move ? *move : Move{.to = requested->process()});
+}
+
+// Who has each seat now; until a first term has started, who is to.
+Company seated(const Customer& customer) {
+  if (customer.running()) return {customer.serving(), customer.standing_shadow(), &customer.running()->gate};
+  const Members* latest = customer.latest();
+  return latest ? Company{&latest->owner, holder(*latest, Seat::shadow), &latest->gate} : Company{};
+}
+
+struct CustomerFacts {
+  CustomerId id{};
+  std::shared_ptr<const CustomerRecord> stored;
+  Revision revision{};
+  Revision revision_in_effect{};
+  Whereabouts whereabouts;
+  proto::ReplicaReport figures;
+  Json move;
+  std::string problem;
+};
+
+Json to_json(const CustomerFacts& facts, bool with_config) {
+  Json view = whereabouts_view(facts.whereabouts);
+  view.update({{"id", raw(facts.id)},
+               {"revision", raw(facts.revision)},
+               {"revision_in_effect", raw(facts.revision_in_effect)},
+               {"routes", facts.figures.routes()},
+               {"memory_bytes", facts.figures.memory_bytes()},
+               {"packets_per_s", facts.figures.packets_per_s()},
+               {"sessions", facts.figures.sessions()},
+               {"established", facts.figures.established()},
+               {"resets", facts.figures.resets()}});
+  if (!facts.move.is_null()) view["move"] = facts.move;
+  if (!facts.problem.empty()) view["problem"] = facts.problem;
+  if (with_config) view["config"] = config::to_json(config::redacted(facts.stored->config));
+  return view;
+}
+
+}  // namespace
+
+std::set<std::string> awaited_nodes(const Customer& customer) {
+  std::set<std::string> nodes;
+  for (const Process& process : customer.waiting_for) nodes.insert(process.node);
+  return nodes;
+}
+
+std::string_view state_of(const Customer& customer, const Fleet& fleet) {
+  if (!customer.latest()) return "unplaced";
+  if (is_served(customer, fleet)) return customer.recovering() ? "recovering" : "serving";
+  if (!customer.waiting_for.empty()) return "waiting";
+  if (customer.record.started == Epoch{}) return "starting";
+  // The members' reports of a handover do not arrive together.
+  return customer.pending() && customer.record.planned && !customer.down_since ? "serving" : "down";
+}
+
+Whereabouts whereabouts_of(const Cell& cell, const Customer& customer) {
+  const Company company = seated(customer);
+  Whereabouts whereabouts{.name = customer.name(),
+                          .state = state_of(customer, cell.fleet),
+                          .is_protected = is_protected(customer, cell.fleet),
+                          .epoch = customer.active,
+                          .gate = name_of(company.gate),
+                          .owner = name_of(company.owner),
+                          .shadow = name_of(company.shadow)};
+  for (const auto& [name, link] : customer.links) {
+    if (link.replica && name != whereabouts.owner) whereabouts.holders.push_back(name);
+  }
+  return whereabouts;
+}
+
+Json whereabouts_view(const Whereabouts& whereabouts) {
+  return {{"name", whereabouts.name},
+          {"state", whereabouts.state},
+          {"protected", whereabouts.is_protected},
+          {"epoch", raw(whereabouts.epoch)},
+          {"gate", name_or_null(whereabouts.gate)},
+          {"owner", name_or_null(whereabouts.owner)},
+          {"shadow", name_or_null(whereabouts.shadow)},
+          {"holders", whereabouts.holders}};
+}
+
+Deferred customer_view(const Cell& cell, const Customer& customer, bool with_config) {
+  CustomerFacts facts{.id = customer.id,
+                      .stored = customer.stored,
+                      .revision = cell.revision_of(customer),
+                      .revision_in_effect = customer.revision_in_effect,
+                      .whereabouts = whereabouts_of(cell, customer),
+                      .move = first_move(cell, customer),
+                      .problem = customer.obstacle};
+  if (const proto::ReplicaReport* report = customer.owner_report()) facts.figures = *report;
+
+  return [facts = std::move(facts), with_config] { return to_json(facts, with_config); };
+}
+
+Json numbering_view(const config::Site& site) {
+  return {{"number", site.number},
+          {"asn", site.asn},
+          {"sandbox_addresses", to_string(site.core.sandbox_addresses.network())}};
+}
+
+Json identity_view(const config::Customer& customer) {
+  std::set<std::string> targets;
+  for (const auto* list : {&customer.vpn.import_targets, &customer.vpn.export_targets}) {
+    for (const config::ExtendedCommunity target : *list) targets.insert(config::to_string(target));
+  }
+  const config::Identity& identity = customer.identity;
+  return {{"name", customer.name},
+          {"address", to_string(identity.address.value_or(Ipv4Address{}))},
+          {"mac", to_string(identity.mac.value_or(MacAddress{}))},
+          {"rd", config::to_string(identity.rd.value_or(config::RouteDistinguisher{}))},
+          {"targets", targets}};
+}
+
+Json node_view(const Leader& leader, const Node& node) {
+  const Cell& cell = leader.cell;
+  std::map<Seat, size_t> seats;
+  uint64_t routes = 0;
+  uint64_t packets_per_s = 0;
+  for (const CustomerId id : node.customers) {
+    const Customer& customer = cell.customers.at(id);
+    Company company = seated(customer);
+    for (const Seat seat : kSeats) seats[seat] += company[seat] && *company[seat] == node.process() ? 1 : 0;
+    const Link* link = customer.link(node.process());
+    if (link && link->replica) routes += link->replica->routes();
+    if (link && link->replica) packets_per_s += link->replica->packets_per_s();
+    if (link && link->gate) packets_per_s += link->gate->packets_per_s();
+  }
+  Json view{{"name", node.name()},
+            {"role", node.record.role == Role::io ? "io" : "host"},
+            {"rack", node.record.rack},
+            {"address", to_string(node.process().endpoint.address)},
+            {"incarnation", fmt::format("{:016x}", raw(node.process().incarnation))},
+            {"state", state_of(node, cell.fleet)},
+            {"oldest_format", raw(node.formats().oldest)},
+            {"newest_format", raw(node.formats().newest)},
+            {"owners", seats[Seat::owner]},
+            {"shadows", seats[Seat::shadow]},
+            {"gates", seats[Seat::gate]},
+            {"holds", holds(cell, node)},
+            {"routes", routes},
+            {"packets_per_s", packets_per_s},
+            {"memory_bytes", node.record.memory_bytes},
+            {"memory_planned_bytes", node.usage.memory},
+            {"counters", node.counters}};
+  if (node.record.refill) view["refilling"] = true;
+  if (node.leaving) view["stopping"] = true;
+  if (node.draining()) view["drain"] = drain_view(cell, node, leader.drains.progress(node));
+  return view;
+}
+
+Json controller_view(const Leader& leader, const Peer& controller) {
+  const auto heard = leader.heard_from(controller);
+  return {{"name", controller.name},
+          {"role", "controller"},
+          {"address", to_string(controller.address)},
+          {"state", heard ? "up" : "silent"},
+          {"incarnation", heard ? Json(fmt::format("{:016x}", raw(heard->incarnation))) : Json()},
+          {"voting", heard && heard->voting},
+          {"leader", controller.name == leader.options.name}};
+}
+
+Json drain_view(const Cell& cell, const Node& node, const DrainProgress& progress) {
+  Json blocked = Json::array();
+  for (const DrainProgress::Blocker& blocker : progress.blocked) {
+    if (blocked.size() < kMaxBlockersShown)
+      blocked.push_back({{"customer", blocker.customer}, {"reason", blocker.reason}});
+  }
+  return {{"node", node.name()},        {"state", to_string(progress.state)},
+          {"total", progress.total},    {"remaining", progress.remaining},
+          {"holds", holds(cell, node)}, {"blocked", std::move(blocked)}};
+}
+
+Json moves_view(const Cell& cell) {
+  Json in_progress = Json::array();
+  size_t queued = 0;
+  for (const CustomerId id : cell.moving) {
+    const Customer& customer = cell.customers.at(id);
+    for (const auto& [seat, move] : customer.moves) {
+      move.phase == Phase::queued ? void(++queued) : in_progress.push_back(move_view(customer, seat, move));
+    }
+  }
+  return {{"moves", cell.totals.moves},
+          {"moves_failed", cell.totals.moves_failed},
+          {"bytes_copied", cell.totals.bytes_copied},
+          {"queued", queued},
+          {"in_progress", std::move(in_progress)}};
+}
+
+Json events_view(const Leader& leader, uint64_t after, std::string_view customer) {
+  Json events = Json::array();
+  for (const Event& event : leader.cell.events.recent()) {
+    if (event.sequence <= after || (!customer.empty() && event.customer != customer)) continue;
+    if (customer.empty() && event.sequence + kEventsInAnswer <= leader.cell.events.last()) continue;
+    Json& view = events.emplace_back(Json{{"sequence", event.sequence},
+                                          {"age_s", to_seconds(leader.cell.now() - event.at)},
+                                          {"kind", event.kind},
+                                          {"message", event.message}});
+    if (!event.customer.empty()) view["customer"] = event.customer;
+    if (event.seat) view["what"] = to_string(*event.seat);
+    for (const auto& [key, text] :
+         {std::pair{"from", &event.from}, {"to", &event.to}, {"cause", &event.cause}}) {
+      if (!text->empty()) view[key] = *text;
+    }
+    if (event.duration) view["duration_s"] = to_seconds(*event.duration);
+    if (event.pause) view["pause_s"] = to_seconds(*event.pause);
+  }
+  return {
+      {"generation", leader.generation}, {"last", leader.cell.events.last()}, {"events", std::move(events)}};
+}
+
+}  // namespace perch::controller

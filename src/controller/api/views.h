@@ -1,0 +1,35 @@
+#pragma once
+
+// The leader's picture as the API shows it.
+
+#include "controller/api/responses.h"
+#include "controller/leader.h"
+
+namespace perch::controller {
+
+// "unplaced", "starting", "serving", "recovering", "down" or "waiting".
+std::string_view state_of(const Customer& customer, const Fleet& fleet);
+
+// The nodes of which one must speak, or be fenced, before the customer can be served.
+std::set<std::string> awaited_nodes(const Customer& customer);
+
+Whereabouts whereabouts_of(const Cell& cell, const Customer& customer);
+Json whereabouts_view(const Whereabouts& whereabouts);
+
+// Each copies what it shows, and leaves the slow part to whoever calls the result.
+using Deferred = std::function<Json()>;
+Deferred customer_view(const Cell& cell, const Customer& customer, bool with_config);
+
+Json numbering_view(const config::Site& site);
+Json identity_view(const config::Customer& customer);
+Json node_view(const Leader& leader, const Node& node);
+Json controller_view(const Leader& leader, const Peer& controller);
+Json drain_view(const Cell& cell, const Node& node, const DrainProgress& progress);
+Json moves_view(const Cell& cell);
+Json events_view(const Leader& leader, uint64_t after, std::string_view customer);
+Json status_view(const Leader& leader);
+
+// For a controller that knows of no leader.
+Json leaderless_status_view(const Options& options, bool has_quorum);
+
+}  // namespace perch::controller

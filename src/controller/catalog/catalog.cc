@@ -1,0 +1,320 @@
+#include "controller/catalog/catalog.h"
+
+#include "config/secrets.h"
+#include "controller/site/dispatch.h"
+#include "controller/site/site_format.h"
+#include "controller/site/usage.h"
+
+namespace perch::controller {
+namespace {
+
+using config::Problem;
+
+// Allowed for each customer beside its config: keys, its term record and what it vacates.
+constexpr size_t kWritesPerChange = 3;
+constexpr size_t kSlackBytes = 1024;
+
+std::string path_of(size_t index) { return fmt::format("customers[{}]", index); }
+
+std::optional<Problem> inherit_identity(config::Identity& identity, const config::Identity& stored) {
+  std::optional<Problem> problem;
+  const auto inherit = [&](auto& field, const auto& kept, const char* key) {
+    if (field && field != kept) problem = Problem{key, "cannot change; delete the customer first"};
+    field = kept;
+  };
+  inherit(identity.label, stored.label, "identity.label");
+  inherit(identity.rd, stored.rd, "identity.rd");
+  inherit(identity.mac, stored.mac, "identity.mac");
+  inherit(identity.address, stored.address, "identity.address");
+  return problem;
+}
+
+// Fills in everything that a document may leave out, but for a new customer's identity.
+std::optional<Problem> inherit(CustomerRecord& record, const Customer* before) {
+  config::Customer& config = record.config;
+  if (config.vpn.import_targets.empty() && config.vpn.export_targets.empty()) {
+    config.vpn.import_targets = config.vpn.export_targets = {record.own_target};
+  }
+  if (auto problem = config::restore_secrets(config, before ? &before->config() : nullptr)) return problem;
+  return before ? inherit_identity(config.identity, before->config().identity) : std::nullopt;
+}
+
+}  // namespace
+
+Catalog::Catalog(Cell& cell, const Stored& stored)
+    : cell_(cell),
+      revision_(stored.catalog.revision),
+      last_id_(stored.catalog.last_id),
+      vacated_(cell, stored.vacated),
+      history_(cell, stored) {
+  for (const auto& [id, record] : stored.customers) claims_.add(record.config);
+}
+
+Result<Applied, Rejection> Catalog::apply(const Edit& edit) {
+  if (const RevisionRecord* done = history_.made_by(edit.signature)) return Applied{*done};
+  auto plan = plan_for(edit);
+  if (!plan) return Rejection{plan.error()};
+  Applied applied = describe(edit, *plan);
+  if (plan->empty()) return applied;
+  if (auto rejection = check_turn(edit, *plan)) return *rejection;
+  if (auto rejection = prepare(*plan)) return *rejection;
+  if (edit.dry_run) return applied;
+
+  store(edit, *plan);
+  applied.record.revision = revision_;
+  applied.record.trial = edit.confirm_within ? Trial::open : Trial::none;
+  history_.add(applied.record, std::move(plan->undo), edit.confirm_within.value_or(0s));
+  return applied;
+}
+
+// ---- What would change
+
+Result<Catalog::Plan, Problem> Catalog::plan_for(const Edit& edit) {
+  const config::Document& document = *edit.document;
+  Plan plan{.site = edit.deletes_site ? nullptr : cell_.site};
+  if (document.site && (!cell_.site || *cell_.site != *document.site)) {
+    plan.site = std::make_shared<config::Site>(*document.site);
+  }
+  plan.changes_site = plan.site != cell_.site;
+  for (const std::string& name : edit.deletions) {
+    if (Customer* customer = cell_.find(name)) plan.deletions.push_back(customer);
+  }
+  if (!plan.site && !document.customers.empty()) {
+    return Problem{"site", "is not stored yet; give it before the customers, or with them"};
+  }
+  if (!plan.site) return plan;
+  if (auto problem = find_changes(edit, plan)) return *problem;
+  if (auto problem = check_site(edit, plan)) return *problem;
+  if (auto problem = claim(plan.changes, *plan.site)) return *problem;
+  return plan;
+}
+
+std::optional<Problem> Catalog::find_changes(const Edit& edit, Plan& plan) const {
+  const config::Document& document = *edit.document;
+  const std::optional<config::Backup>& backup = document.backup;
+  CustomerId last_id = std::max(last_id_, CustomerId{backup ? backup->last_id : 0});
+  for (size_t i = 0; i < document.customers.size(); ++i) {
+    const Customer* before = cell_.find(document.customers[i].name);
+    if (!before && last_id >= kMaxCustomerId)
+      return Problem{path_of(i), "the site has run out of customer ids"};
+    if (!before) last_id = CustomerId{raw(last_id) + 1};
+    const CustomerId id = before ? before->id : last_id;
+    const auto record =
+        std::make_shared<CustomerRecord>(CustomerRecord{.revision = Revision{raw(revision_) + 1},
+                                                        .own_target = backup   ? backup->own_targets.at(i)
+                                                                      : before ? before->stored->own_target
+                                                                               : own_target(id, *plan.site),
+                                                        .config = document.customers[i]});
+    if (const auto problem = inherit(*record, before)) return problem->under(path_of(i));
+    if (!before || record->config != before->config()) plan.changes.push_back({id, i, before, record});
+  }
+  return std::nullopt;
+}
+
+std::optional<Problem> Catalog::check_site(const Edit& edit, const Plan& plan) const {
+  if (const auto usable = check_format(cell_.fleet, kMonitoringFormat); plan.site->bmp && !usable)
+    return Problem{"site.bmp", usable.error().message};
+  if (!plan.changes_site || !cell_.site) return std::nullopt;
+  // With a new core VNI, a gate that had not heard would put the backbone's frames on one that a customer
+  // could then be given.
+  const char* fixed = cell_.site->number != plan.site->number       ? "site.number"
+                      : cell_.site->core.vni != plan.site->core.vni ? "site.core.vni"
+                                                                    : nullptr;
+  if (fixed && edit.confirm_within)
+    return Problem{fixed, "cannot be rolled back, so it cannot await confirmation"};
+  // The way back must always be open, so there a customer that is changed too need suit only as it will be.
+  std::set<const Customer*> exempt(plan.deletions.begin(), plan.deletions.end());
+  for (const Change& change : plan.changes) {
+    if (edit.is_rollback) exempt.insert(change.before);
+  }
+  for (const auto& [name, id] : cell_.ids) {
+    const Customer& customer = cell_.customers.at(id);
+    if (const auto problem = claims_.check(customer.config(), *plan.site);
+        problem && !exempt.contains(&customer)) {
+      return Problem{"site", fmt::format("does not suit customer {}: {}", name, to_string(*problem))};
+    }
+  }
+  if (fixed && !cell_.ids.empty()) return Problem{fixed, "cannot change while the site has customers"};
+  return std::nullopt;
+}
+
+Applied Catalog::describe(const Edit& edit, const Plan& plan) const {
+  Applied applied{{.revision = revision_,
+                   .signature = edit.signature,
+                   .unchanged = edit.document->customers.size() - plan.changes.size()}};
+  RevisionRecord& record = applied.record;
+  if (plan.changes_site) {
+    record.site = !plan.site ? "deleted" : cell_.site ? "changed" : "created";
+    applied.changes.site = {cell_.site, plan.site};
+  }
+  for (const Change& change : plan.changes) {
+    (change.before ? record.changed : record.created).push_back(change.record->config.name);
+    applied.changes.customers.push_back({change.before ? change.before->stored : nullptr, change.record});
+  }
+  for (const Customer* customer : plan.deletions) {
+    record.deleted.push_back(customer->name());
+    applied.changes.customers.push_back({customer->stored, nullptr});
+  }
+  return applied;
+}
+
+// ---- Whether it may
+
+std::optional<Rejection> Catalog::check_turn(const Edit& edit, const Plan& plan) const {
+  const auto conflict = [](std::string message) {
+    return Rejection{{"", std::move(message)}, Rejection::Kind::conflict};
+  };
+  if (const RevisionRecord* trial = history_.open_trial(); trial && !edit.is_rollback && !edit.dry_run) {
+    return conflict(fmt::format(
+        "revision {} by {} awaits `perch confirm` or `perch rollback`; nothing else can change until then",
+        raw(trial->revision), trial->signature.author));
+  }
+  if (!plan.site && cell_.ids.size() != plan.deletions.size()) {
+    return conflict(fmt::format("the site still has {} customers", cell_.ids.size()));
+  }
+  if (!edit.based_on) return std::nullopt;
+  const Revision base = *edit.based_on;
+  const auto overtaken = [&](const std::string& what, Revision by) {
+    const RevisionRecord* record = history_.find(by);
+    return conflict(
+        fmt::format("{} in revision {}{}, and this is based on revision {}; get it again and redo the edit",
+                    what, raw(by), record ? " by " + record->signature.author : "", raw(base)));
+  };
+  // A revision that we have not reached is another site's, and vouches for nothing here.
+  const auto is_later = [&](Revision revision) { return revision > base || base > revision_; };
+  if (plan.changes_site && cell_.site && is_later(cell_.site_revision)) {
+    return overtaken("the site was changed", cell_.site_revision);
+  }
+  const std::map<std::string, Revision> deleted = history_.deleted_after(base);
+  for (const Change& change : plan.changes) {
+    const std::string& name = change.record->config.name;
+    if (change.before && is_later(change.before->stored->revision)) {
+      return overtaken(fmt::format("customer {} was changed", name), change.before->stored->revision);
+    }
+    if (!change.before && deleted.contains(name))
+      return overtaken(fmt::format("customer {} was deleted", name), deleted.at(name));
+  }
+  return std::nullopt;
+}
+
+// Encodes what is to be written, and makes room for it in one transaction.
+std::optional<Rejection> Catalog::prepare(Plan& plan) {
+  if (plan.site && (!cell_.site || cell_.site->core.vni != plan.site->core.vni) &&
+      !vacated_.records().empty()) {
+    const std::string& gate = vacated_.records().begin()->second.gates.front().node;
+    return Rejection{
+        {"site.core.vni", fmt::format("cannot change until {} has confirmed letting its customers go", gate)},
+        Rejection::Kind::not_free_yet};
+  }
+  size_t bytes = (plan.site ? encode(*plan.site).size() : 0) + History::kMaxWrites * kSlackBytes;
+  size_t writes = 1 + History::kMaxWrites + plan.deletions.size() * kWritesPerChange;
+  bytes += plan.deletions.size() * kSlackBytes;
+  UndoRecord undo{.has_site = plan.changes_site};
+  if (plan.changes_site && cell_.site) undo.site = *cell_.site;
+  for (const Customer* customer : plan.deletions) undo.customers[customer->name()] = *customer->stored;
+  for (Change& change : plan.changes) {
+    if (const auto free = vacated_.check(change.record->config, change.id); !free) {
+      return Rejection{{path_of(change.index), free.error().message}, Rejection::Kind::not_free_yet};
+    }
+    undo.customers[change.record->config.name] =
+        change.before ? std::optional(*change.before->stored) : std::nullopt;
+    change.encoded = encode(*change.record);
+    bytes += change.encoded.size() + kSlackBytes;
+    writes += change.before ? kWritesPerChange : 1;
+  }
+  plan.undo = encode(undo);
+  if (const auto fits = cell_.ledger.begin_atomic(writes, bytes + plan.undo.size()); !fits) {
+    return Rejection{{"customers", fits.error().message + "; apply it in parts"}};
+  }
+  return std::nullopt;
+}
+
+// Tries the changes' claims on, beside all that are stored, and takes them off again. Whatever the document
+// spells out is claimed before anything is handed out.
+std::optional<Problem> Catalog::claim(std::vector<Change>& changes, const config::Site& site) {
+  std::optional<Problem> problem;
+  size_t claimed = 0;
+  for (; claimed < changes.size(); ++claimed) {
+    const Change& change = changes[claimed];
+    if ((problem = claims_.check(change.record->config, site))) {
+      problem = problem->under(path_of(change.index));
+      break;
+    }
+    claims_.add(change.record->config);
+  }
+  for (Change& change : changes) {
+    if (problem || change.before) continue;
+    problem = claims_.complete(change.record->config.identity, change.id, site);
+    if (problem) problem = problem->under(path_of(change.index));
+    claims_.add(change.record->config);
+  }
+  for (const Change& change : std::span(changes).first(claimed)) {
+    claims_.remove(change.record->config);
+    if (change.before) claims_.add(change.before->config());
+  }
+  return problem;
+}
+
+// ---- Storing
+
+void Catalog::store(const Edit& edit, Plan& plan) {
+  revision_ = Revision{raw(revision_) + 1};
+  if (const auto& backup = edit.document->backup) last_id_ = std::max(last_id_, CustomerId{backup->last_id});
+  cell_.site = plan.site;
+  if (plan.changes_site) cell_.site_revision = revision_;
+  for (Customer* customer : plan.deletions) remove(*customer);
+  for (Change& change : plan.changes) store(change);
+  const auto site = cell_.site ? std::optional(*cell_.site) : std::nullopt;
+  cell_.ledger.put(keys::kCatalog, CatalogRecord{revision_, last_id_, site, cell_.site_revision});
+  if (!plan.changes_site) return;
+  for (const auto& [name, id] : cell_.ids) cell_.publish(cell_.customers.at(id));
+}
+
+void Catalog::store(Change& change) {
+  const config::Customer& config = change.record->config;
+  Customer& customer = cell_.customers[change.id];
+  const bool prefers_anew = change.before && config.preferred_host != customer.config().preferred_host;
+  if (change.before) {
+    vacated_.note(customer, &config, revision_);
+    claims_.remove(customer.config());
+  }
+  claims_.add(config);
+  cell_.ids[config.name] = customer.id = change.id;
+  last_id_ = std::max(last_id_, change.id);
+  customer.stored = change.record;
+  cell_.ledger.write(keys::customer(change.id), std::move(change.encoded));
+  if (prefers_anew) customer.record.left_preferred = false;
+  prefers_anew ? cell_.save(customer) : cell_.publish(customer);
+  cell_.to_plan.insert(change.id);
+}
+
+void Catalog::remove(Customer& customer) {
+  vacated_.note(customer, nullptr, revision_);
+  claims_.remove(customer.config());
+  cell_.ids.erase(customer.name());
+  customer.deleted = true;
+  cell_.ledger.erase(keys::customer(customer.id));
+  cell_.ledger.erase(keys::term(customer.id));
+
+  cell_.moving.erase(customer.id);
+  cell_.recovering.erase(customer.id);
+  cell_.starting.erase(customer.id);
+  cell_.ledger.then([this, id = customer.id](Outcome outcome) {
+    if (outcome == Outcome::committed) forget(id);
+  });
+}
+
+void Catalog::forget(CustomerId id) {
+  Customer& customer = cell_.customers.at(id);
+  cell_.log({.kind = "deleted", .customer = customer.name()});
+  discharge(customer);
+  for (const auto& [name, link] : customer.links) {
+    Node* node = cell_.fleet.find(name);
+    if (!node || node->process() != link.process) continue;
+    if (link.replica || link.gate) node->strays.insert(id);
+    send_deletion(cell_, *node, id);
+  }
+  cell_.customers.erase(id);
+}
+
+}  // namespace perch::controller

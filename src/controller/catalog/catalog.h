@@ -1,0 +1,88 @@
+#pragma once
+
+// The site's config and its customers': checks an edit against what is stored, and stores it whole, as one
+// revision. An apply, a deletion, a rollback and a restore are all edits.
+
+#include "config/document.h"
+#include "controller/catalog/claims.h"
+#include "controller/catalog/history.h"
+#include "controller/catalog/vacated.h"
+
+namespace perch::controller {
+
+struct Edit {
+  std::shared_ptr<const config::Document> document = std::make_shared<config::Document>();
+  std::vector<std::string> deletions;
+  bool deletes_site = false;
+  bool is_rollback = false;
+
+  Signature signature;
+  std::optional<Revision> based_on;  // conflict if anything that it would change has changed since
+  std::optional<Duration> confirm_within;
+  bool dry_run = false;
+};
+
+struct Applied {
+  RevisionRecord record;  // if nothing was stored, its revision is the present one
+  Changes changes;
+};
+
+struct Rejection {
+  enum class Kind : uint8_t { invalid, conflict, not_free_yet };
+
+  config::Problem problem;
+  Kind kind = Kind::invalid;
+};
+
+class Catalog {
+ public:
+  Catalog(Cell& cell, const Stored& stored);
+
+  Result<Applied, Rejection> apply(const Edit& edit);
+
+  [[nodiscard]] Revision revision() const { return revision_; }
+  [[nodiscard]] CustomerId last_id() const { return last_id_; }
+  Vacated& vacated() { return vacated_; }
+  History& history() { return history_; }
+  [[nodiscard]] const History& history() const { return history_; }
+
+ private:
+  struct Change {
+    CustomerId id{};
+    size_t index = 0;  // in the document
+    const Customer* before = nullptr;
+    std::shared_ptr<CustomerRecord> record;
+    std::string encoded;
+  };
+
+  struct Plan {
+    std::shared_ptr<const config::Site> site;  // afterwards
+    bool changes_site = false;
+    std::vector<Change> changes;
+    std::vector<Customer*> deletions;
+    std::string undo;
+
+    [[nodiscard]] bool empty() const { return !changes_site && changes.empty() && deletions.empty(); }
+  };
+
+  Result<Plan, config::Problem> plan_for(const Edit& edit);
+  std::optional<config::Problem> find_changes(const Edit& edit, Plan& plan) const;
+  [[nodiscard]] std::optional<config::Problem> check_site(const Edit& edit, const Plan& plan) const;
+  std::optional<config::Problem> claim(std::vector<Change>& changes, const config::Site& site);
+  [[nodiscard]] Applied describe(const Edit& edit, const Plan& plan) const;
+  [[nodiscard]] std::optional<Rejection> check_turn(const Edit& edit, const Plan& plan) const;
+  std::optional<Rejection> prepare(Plan& plan);
+  void store(const Edit& edit, Plan& plan);
+  void store(Change& change);
+  void remove(Customer& customer);
+  void forget(CustomerId id);
+
+  Cell& cell_;
+  Revision revision_;
+  CustomerId last_id_;
+  Claims claims_;
+  Vacated vacated_;
+  History history_;
+};
+
+}  // namespace perch::controller

@@ -1,0 +1,126 @@
+#include "controller/catalog/claims.h"
+
+#include "config/text.h"
+
+namespace perch::controller {
+namespace {
+
+constexpr uint64_t kRouteTarget = 0x0002;  // RFC 4360, 4: type and subtype
+constexpr uint32_t kFirstLabel = 16;       // RFC 3032, 2.1
+constexpr uint32_t kLabels = (1 << 20) - kFirstLabel;
+constexpr uint32_t kLabelsPerSite = kLabels / 256;
+
+uint64_t number_of(const MacAddress& mac) {
+  uint64_t number = 0;
+  for (const uint8_t octet : mac.octets) number = number << 8 | octet;
+  return number;
+}
+
+// Locally administered, then the site, then the serial.
+MacAddress mac_for(uint8_t site, uint32_t serial) {
+  MacAddress mac{{0x02, site}};
+  store_be(mac.octets.data() + 2, serial);
+  return mac;
+}
+
+uint64_t size_of(const Prefix& prefix) { return uint64_t{1} << (32 - prefix.length); }
+
+std::optional<std::string> unusable(Ipv4Address address, const config::Site& site) {
+  const Prefix& subnet = site.core.subnet;
+  if (!subnet.contains(IpAddress::from(address))) return fmt::format("is outside the core subnet {}", subnet);
+  const uint64_t offset = address.value - subnet.network().address.v4().value;
+  if (size_of(subnet) > 2 && (offset == 0 || offset == size_of(subnet) - 1)) return "is not a host's address";
+  if (std::ranges::count(site.reflectors, address) != 0) return "is a reflector's";
+  if (std::ranges::count(site.core.gateways, address) != 0) return "is a gateway's";
+  return std::nullopt;
+}
+
+}  // namespace
+
+// Calls visit(claim, describe), where describe() gives a Problem with the key's path and the value as text.
+void Claims::for_each_claim(const config::Customer& customer, auto visit) {
+  using config::Problem;
+  for (size_t i = 0; i < customer.circuits.size(); ++i) {
+    const uint32_t vni = raw(customer.circuits[i].vni);
+    visit(Claim{Kind::vni, vni}, [&] {
+      return Problem{fmt::format("circuits[{}].vni", i), std::to_string(vni)};
+    });
+  }
+  const config::Identity& id = customer.identity;
+  if (id.address) {
+    visit(Claim{Kind::address, id.address->value}, [&] {
+      return Problem{"identity.address", to_string(*id.address)};
+    });
+  }
+  if (id.mac)
+    visit(Claim{Kind::mac, number_of(*id.mac)}, [&] { return Problem{"identity.mac", to_string(*id.mac)}; });
+  if (id.rd)
+    visit(Claim{Kind::rd, raw(*id.rd)}, [&] { return Problem{"identity.rd", config::to_string(*id.rd)}; });
+  if (id.label) {
+    visit(Claim{Kind::label, raw(*id.label)}, [&] {
+      return Problem{"identity.label", std::to_string(raw(*id.label))};
+    });
+  }
+}
+
+void Claims::add(const config::Customer& customer) {
+  for_each_claim(customer, [&](Claim claim, auto) { holders_[claim] = customer.name; });
+}
+
+void Claims::remove(const config::Customer& customer) {
+  for_each_claim(customer, [&](Claim claim, auto) { holders_.erase(claim); });
+}
+
+std::optional<config::Problem> Claims::check(const config::Customer& customer,
+                                             const config::Site& site) const {
+  const auto objection = [&](Claim claim) -> std::optional<std::string> {
+    const auto found = holders_.find(claim);
+    if (found != holders_.end() && found->second != customer.name)
+      return "belongs to customer " + found->second;
+    if (claim == Claim{Kind::vni, raw(site.core.vni)}) return "is the core circuit's";
+    return claim.first == Kind::address ? unusable({static_cast<uint32_t>(claim.second)}, site)
+                                        : std::nullopt;
+  };
+  std::optional<config::Problem> problem;
+  for_each_claim(customer, [&](Claim claim, auto describe) {
+    const auto why = problem ? std::nullopt : objection(claim);
+    if (!why) return;
+    problem = describe();
+    problem->message += " " + *why;
+  });
+  return problem;
+}
+
+std::optional<config::Problem> Claims::complete(config::Identity& identity, CustomerId id,
+                                                const config::Site& site) const {
+  const auto is_free = [this](Kind kind, uint64_t value) { return !holders_.contains({kind, value}); };
+  const Prefix pool = site.core.sandbox_addresses.network();
+  for (uint64_t tried = 0; !identity.address; ++tried) {
+    if (tried == size_of(pool))
+      return config::Problem{"identity.address", fmt::format("none is left in {}", pool)};
+    const Ipv4Address address{pool.address.v4().value +
+                              static_cast<uint32_t>((raw(id) + tried) % size_of(pool))};
+    if (is_free(Kind::address, address.value) && !unusable(address, site)) identity.address = address;
+  }
+  for (uint32_t serial = raw(id); !identity.mac; ++serial) {
+    if (is_free(Kind::mac, number_of(mac_for(site.number, serial))))
+      identity.mac = mac_for(site.number, serial);
+  }
+  for (uint32_t serial = raw(id); !identity.rd; ++serial) {
+    const uint64_t rd = config::as_and_number(site.asn, site.number, serial);
+    if (is_free(Kind::rd, rd)) identity.rd = config::RouteDistinguisher{rd};
+  }
+  // A label means something only at its sandbox's address, so a site that outgrows its range does no harm.
+  for (uint32_t serial = site.number * kLabelsPerSite + raw(id) % kLabelsPerSite; !identity.label; ++serial) {
+    const uint32_t label = kFirstLabel + serial % kLabels;
+    if (is_free(Kind::label, label)) identity.label = config::Label{label};
+  }
+  return std::nullopt;
+}
+
+config::ExtendedCommunity own_target(CustomerId id, const config::Site& site) {
+  return config::ExtendedCommunity{kRouteTarget << 48 |
+                                   config::as_and_number(site.asn, site.number, raw(id))};
+}
+
+}  // namespace perch::controller

@@ -1,0 +1,65 @@
+#pragma once
+
+// The latest revisions of the config: who made each, what it replaced, and whether it awaits confirmation.
+// Each is written in the transaction that makes it. journal/revisions.md gives the reasons.
+
+#include "controller/site/cell.h"
+
+namespace perch::controller {
+
+// Before and after; null for what does not exist.
+struct Changes {
+  template <class T>
+  struct Pair {
+    std::shared_ptr<const T> before;
+    std::shared_ptr<const T> after;
+  };
+
+  Pair<config::Site> site;
+  std::vector<Pair<CustomerRecord>> customers;
+};
+
+class History {
+ public:
+  static constexpr size_t kMaxRevisions = 100;
+  static constexpr size_t kMaxUndoBytes = 8 << 20;         // but the latest revision can always be undone
+  static constexpr size_t kMaxWrites = kMaxRevisions + 8;  // by add()
+
+  History(Cell& cell, const Stored& stored);
+
+  // Ends the trial of the revision before, which only a rollback can have followed.
+  void add(const RevisionRecord& record, std::string undo, Duration confirm_within);
+
+  [[nodiscard]] const std::map<Revision, RevisionRecord>& revisions() const { return revisions_; }
+  [[nodiscard]] const RevisionRecord* find(Revision revision) const;
+  [[nodiscard]] bool can_undo(Revision revision) const { return undos_.contains(revision); }
+
+  // The revision that an earlier try of the same request made.
+  [[nodiscard]] const RevisionRecord* made_by(const Signature& signature) const;
+  [[nodiscard]] std::map<std::string, Revision> deleted_after(Revision revision) const;
+
+  // All that has changed since `revision`, as it was then.
+  [[nodiscard]] Result<UndoRecord> undo_to(Revision revision) const;
+
+  // What `revision` did.
+  [[nodiscard]] Result<Changes> changes_in(Revision revision) const;
+
+  [[nodiscard]] const RevisionRecord* open_trial() const;
+  [[nodiscard]] Duration trial_left() const { return trial_ends_at_ - cell_.now(); }
+  void end_trial(Trial verdict);
+
+  // Counts the trial down in etcd, so that the next leader goes on from there without comparing clocks.
+  // True about once a second when the time has run out.
+  bool tick();
+
+ private:
+  void trim();
+
+  Cell& cell_;
+  std::map<Revision, RevisionRecord> revisions_;
+  std::map<Revision, std::string> undos_;
+  Time trial_ends_at_;
+  Time count_at_ = Time::min();
+};
+
+}  // namespace perch::controller

@@ -1,0 +1,58 @@
+#pragma once
+
+// A drain is only a mark on a node: the planner sees it as a reason to move. This sets the marks and says how
+// far each drain has come.
+
+#include "controller/site/cell.h"
+
+namespace perch::controller {
+
+struct DrainProgress {
+  enum class State : uint8_t { draining, blocked, done };
+  struct Blocker {
+    std::string customer;  // empty if it is the node itself
+    std::string reason;
+  };
+
+  State state = State::draining;
+  size_t total = 0;
+  size_t remaining = 0;
+  std::vector<Blocker> blocked;
+};
+
+inline std::string_view to_string(DrainProgress::State state) {
+  return std::array{"draining", "blocked", "done"}[raw(state)];
+}
+
+class Drains {
+ public:
+  explicit Drains(Cell& cell) : cell_(cell) {}
+
+  void mark(Node& node, DrainMark mark);
+  void note_leaving(Node& node);
+  void tick();
+
+  [[nodiscard]] DrainProgress progress(const Node& node) const;
+
+  // What would become of marking all of `nodes`, in their order. Leaves everything as it was.
+  std::vector<DrainProgress> rehearse(const std::vector<Node*>& nodes, DrainMark mark);
+
+ private:
+  struct Drain {
+    std::map<CustomerId, bool>
+        customers;  // that are still to be seen through, and whether each was protected
+    size_t total = 0;
+    bool announced = false;
+  };
+
+  void on_marked(const Node& node);
+  [[nodiscard]] bool is_through(const Node& node, CustomerId id, bool was_protected) const;
+
+  Cell& cell_;
+  std::map<std::string, Drain> drains_;
+};
+
+// How many customers the node says that it holds.
+size_t holds(const Cell& cell, const Node& node);
+
+}  // namespace perch::controller

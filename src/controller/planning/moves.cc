@@ -1,0 +1,355 @@
+#include "controller/planning/moves.h"
+
+#include <boost/describe/enum.hpp>
+#include <boost/describe/enum_to_string.hpp>
+
+#include "controller/planning/balance.h"
+#include "controller/planning/refills.h"
+#include "controller/planning/repair.h"
+
+namespace perch::controller {
+namespace {
+
+// Overload must not set off a chain of copies, so a copy that lags is given much longer than one that stands.
+constexpr Duration kCopyStalled = 15s;
+constexpr Duration kCopyLagging = 60s;
+constexpr Duration kShunFor = 10s;
+
+// A node must have been up this long before anything moves to it merely to improve matters.
+constexpr Duration kSettled = 3s;
+
+BOOST_DEFINE_FIXED_ENUM_CLASS(Reason, uint8_t, none, requested, drain, unprotected, crowded, preferred, racks,
+                              idle_gate, refill, load)
+
+bool is_stalled(const Customer& customer, const Process& host, Time since, Time now) {
+  if (customer.in_step(host)) return false;
+  const Link* link = customer.link(host);
+  const Time progress_at = link ? std::max(since, link->progress_at) : since;
+  return now - progress_at > (customer.has_copy(host) ? kCopyLagging : kCopyStalled);
+}
+
+// The standing shadow, unless it is lost to the gate or to the owner.
+const Process* sound_shadow(const Customer& customer, const Fleet& fleet) {
+  const Process* shadow = customer.standing_shadow();
+  if (!shadow || fleet.gone(*shadow)) return nullptr;
+  const Duration silence =
+      std::max(fleet.silence(customer.running()->gate, *shadow), fleet.silence(*customer.serving(), *shadow));
+  return silence < kHostLost ? shadow : nullptr;
+}
+
+// Once those that are leaving have left, with the customer, which is discharged.
+int64_t planned_memory(const Node& host, const Customer& customer) {
+  return host.usage.memory - host.usage.leaving + customer.footprint();
+}
+
+// A shadow must take whatever its owner learns, so only we can keep it from bursting its host.
+bool would_burst(const Node& host, const Customer& customer) {
+  return planned_memory(host, customer) >
+         (host.full ? capacity(host) : static_cast<int64_t>(host.record.memory_bytes));
+}
+
+class Review {
+ public:
+  Review(Cell& cell, Customer& customer)
+      : cell_(cell),
+        fleet_(cell.fleet),
+        customer_(customer),
+        now_(cell.now()),
+        owner_(*customer.serving()),
+        shadow_(sound_shadow(customer, cell.fleet)),
+        gate_(customer.running()->gate) {}
+
+  void run() {
+    std::erase_if(customer_.shunned, [this](const auto& entry) { return entry.second <= now_; });
+    const std::string& requested = customer_.record.move_to;
+    const bool is_met = requested == owner_.node || requested == gate_.node;
+    if (is_met || (!requested.empty() && !fleet_.find(requested))) end_request();
+    // The gate before the shadow: where either would mend the racks, it needs no copy.
+    for (const Seat seat : {Seat::owner, Seat::gate, Seat::shadow}) review(seat);
+  }
+
+ private:
+  void review(Seat seat) {
+    const Reason reason = reason_for(seat);
+    if (customer_.move(seat)) {
+      if (reason == Reason::none || !serves(reason, seat, customer_.move(seat)->to)) {
+        customer_.moves.erase(seat);
+      } else if (const auto fault = fault_of(seat)) {
+        fail_move(cell_, customer_, seat, *fault);
+        if (reason == Reason::requested) return end_request();
+      } else {
+        return;
+      }
+    }
+    if (reason != Reason::none) begin(seat, reason);
+  }
+
+  // ---- Why
+
+  [[nodiscard]] Reason reason_for(Seat seat) const {
+    const Node* requested = fleet_.find(customer_.record.move_to);
+    if (requested && seat == (requested->record.role == Role::io ? Seat::gate : Seat::owner)) {
+      return Reason::requested;
+    }
+    if (seat == Seat::shadow) return reason_for_shadow();
+    if (must_leave(seat == Seat::gate ? gate_ : owner_, seat)) return Reason::drain;
+    if (seat == Seat::gate) return reason_for_gate();
+    const std::string& preferred = customer_.config().preferred_host;
+    const bool away = !preferred.empty() && !customer_.record.left_preferred && owner_.node != preferred;
+    if (away) return Reason::preferred;
+    // A sandbox that was started with no room has been refusing its tables.
+    const proto::ReplicaReport* report = customer_.owner_report();
+    const bool pinched = report && (report->established() < report->sessions() || customer_.move(seat));
+    if (pinched && owner_.node != preferred && !can_take_tables(owner_)) return Reason::crowded;
+    if (is_asked_to_relieve(Seat::owner)) return Reason::load;
+    return refill_target(Seat::owner) ? Reason::refill : Reason::none;
+  }
+
+  [[nodiscard]] bool is_asked_to_relieve(Seat seat) const {
+    return customer_.relieves == present()[seat]->node && is_quiet_but_for(seat);
+  }
+
+  // A host that is being refilled, and should have the seat. A move that is under way keeps to its target.
+  [[nodiscard]] const Node* refill_target(Seat seat) const {
+    const bool pinned = seat == Seat::owner && owner_.node == customer_.config().preferred_host;
+    if (pinned || !is_quiet_but_for(seat) || !customer_.in_step(*shadow_)) return nullptr;
+    const Move* move = customer_.move(seat);
+    for (const Node* host : hosts_short_of(seat, *present()[seat], fleet_)) {
+      Company after = present();
+      after[seat] = &host->process();
+      if (*after.owner == *after.shadow && seat == Seat::owner) after.shadow = &owner_;  // they swap
+      const bool usable = host->process() != owner_ && !customer_.shunned.contains(host->name()) &&
+                          check_fit(customer_, {.seat = seat, .company = {.gate = &gate_}}, *host, fleet_) &&
+                          !fleet_.cut(owner_, host->process());
+      const bool wanted =
+          move ? move->to == host->process() : !would_overload(customer_, seat, *host, fleet_);
+      if (usable && wanted && rack_risk(after, fleet_) <= rack_risk(present(), fleet_)) return host;
+    }
+    return nullptr;
+  }
+
+  [[nodiscard]] bool must_leave(const Process& process, Seat seat) const {
+    const Node* node = fleet_.find(process.node);
+    return node && (node->draining() || (seat != Seat::gate && !customer_.belongs(*node, seat)));
+  }
+
+  [[nodiscard]] Reason reason_for_gate() const {
+    if (gate_.node == customer_.record.chosen_gate) return Reason::none;
+    if (racks_could_improve(Seat::gate)) return Reason::racks;
+    if (is_asked_to_relieve(Seat::gate)) return Reason::load;
+    const Node* idle = is_quiet_but_for(Seat::gate) ? idle_gate(gate_, fleet_) : nullptr;
+    return idle && !would_overload(customer_, Seat::gate, *idle, fleet_) ? Reason::idle_gate : Reason::none;
+  }
+
+  [[nodiscard]] Reason reason_for_shadow() const {
+    const Move* owner_move = customer_.move(Seat::owner);
+    if (shadow_ && owner_move && owner_move->to == *shadow_) return Reason::none;  // they will swap
+    if (!shadow_) return Reason::unprotected;
+    if (must_leave(*shadow_, Seat::shadow)) return Reason::drain;
+    const Node* node = fleet_.running(*shadow_);
+    if (node && node->up) {
+      if (customer_.link(*shadow_) && is_stalled(customer_, *shadow_, node->up_since, now_)) {
+        return Reason::unprotected;
+      }
+      if (!has_room(*shadow_)) return Reason::crowded;
+    }
+    if (refill_target(Seat::shadow)) return Reason::refill;
+    return racks_could_improve(Seat::shadow) ? Reason::racks : Reason::none;
+  }
+
+  [[nodiscard]] bool has_room(const Process& host) const {
+    const Node* node = fleet_.running(host);
+    return !node || planned_memory(*node, customer_) <= capacity(*node);
+  }
+
+  [[nodiscard]] bool can_take_tables(const Process& host) const {
+    const Node* node = fleet_.running(host);
+    return has_room(host) && !(node && node->full);
+  }
+
+  [[nodiscard]] Company present() const { return {&owner_, shadow_, &gate_}; }
+
+  // Mere improvements wait until the customer is protected and nothing else is to move.
+  [[nodiscard]] bool is_quiet_but_for(Seat seat) const {
+    return shadow_ && !fleet_.draining(*shadow_) && customer_.moves.size() == customer_.moves.count(seat);
+  }
+
+  [[nodiscard]] bool racks_could_improve(Seat seat) const {
+    return is_quiet_but_for(seat) && rack_risk(present(), fleet_) > 0;
+  }
+
+  [[nodiscard]] const std::string* named_target(Reason reason) const {
+    if (reason == Reason::requested) return &customer_.record.move_to;
+    if (reason == Reason::idle_gate) return &idle_gate(gate_, fleet_)->name();
+    return reason == Reason::preferred ? &customer_.config().preferred_host : nullptr;
+  }
+
+  // Whether moving the seat to `target` would answer the reason.
+  [[nodiscard]] bool serves(Reason reason, Seat seat, const Process& target) const {
+    const Move* owner_move = customer_.move(Seat::owner);
+    const bool taken =
+        seat == Seat::shadow && ((shadow_ && target == *shadow_) || (owner_move && owner_move->to == target));
+    if (target == owner_ || target == gate_ || taken || must_leave(target, seat)) return false;
+    Company after = present();
+    after[seat] = &target;
+    if (reason == Reason::idle_gate || reason == Reason::load)
+      return rack_risk(after, fleet_) <= rack_risk(present(), fleet_);
+    if (const std::string* name = named_target(reason)) return target.node == *name;
+    if (reason == Reason::crowded && seat == Seat::owner) return can_take_tables(target);
+    if (reason != Reason::racks) return true;
+    // When a rack comes back, it is the third rack for everyone. Its gate takes its share, and shadows the
+    // rest.
+    const bool shadow_could_mend = rack_risk({.owner = &owner_, .gate = &gate_}, fleet_) == 0;
+    if (seat == Seat::gate && shadow_could_mend && has_its_share(target, fleet_)) return false;
+    return rack_risk(after, fleet_) < rack_risk(present(), fleet_);
+  }
+
+  [[nodiscard]] std::optional<std::string> fault_of(Seat seat) {
+    const Move& move = *customer_.move(seat);
+    if (fleet_.gone(move.to)) return "it is gone";
+    if (fleet_.unheard_for(move.to, now_) >= kHostLost) return "it is silent";
+    if (move.phase != Phase::copying || !is_stalled(customer_, move.to, move.since, now_))
+      return std::nullopt;
+    customer_.shunned[move.to.node] = now_ + kShunFor;
+    return "its copy did not catch up";
+  }
+
+  // ---- Where to
+
+  void begin(Seat seat, Reason reason) {
+    if (seat == Seat::shadow && awaits_blame(customer_, fleet_, customer_.promoted_at, now_)) return;
+    const auto target = target_for(seat, reason);
+    if (fleet_.gathering(now_) && !(target && customer_.replica(*target))) return;
+    if (!target) return on_no_target(seat, reason, target.error().message);
+    // A host that still has a copy is asked for no room, but it may be the one that was just given up.
+    if (reason == Reason::unprotected && would_burst(*fleet_.running(*target), customer_))
+      return on_no_target(seat, reason, "no host has room for its shadow");
+    const bool optional = reason == Reason::racks || reason == Reason::crowded ||
+                          reason == Reason::idle_gate || reason == Reason::load;
+    if (optional && (now_ - fleet_.running(*target)->up_since < kSettled || !serves(reason, seat, *target)))
+      return;
+    const Process* from = present()[seat];
+    if (reason == Reason::load &&
+        !evens_load(customer_, *fleet_.find(from->node), *fleet_.find(target->node)))
+      return;
+    customer_.moves[seat] = {.from = from ? from->node : "",
+                             .to = *target,
+                             .since = now_,
+                             .began_at = now_,
+                             .cause = boost::describe::enum_to_string(reason, "")};
+  }
+
+  [[nodiscard]] Result<Process> target_for(Seat seat, Reason reason) const {
+    if (reason == Reason::refill) return refill_target(seat)->process();
+    if (const std::string* name = named_target(reason)) {
+      const Node* node = fleet_.find(*name);
+      if (!node || (reason == Reason::preferred && customer_.shunned.contains(*name)))
+        return fail("no {}", *name);
+      const auto fit = check_named(customer_, *node, fleet_);
+      return fit ? Result<Process>(node->process()) : fit.error();
+    }
+    if (seat == Seat::owner && reason != Reason::load) return choose_or_swap(customer_, fleet_);
+    Vacancy vacancy = vacancy_for(customer_, seat);
+    if (seat == Seat::shadow && !shadow_ && customer_.standing_shadow()) {
+      std::erase(vacancy.excluded, customer_.standing_shadow()->node);  // it may have restarted
+    }
+    return choose(customer_, vacancy, fleet_);
+  }
+
+  void on_no_target(Seat seat, Reason reason, const std::string& obstacle) {
+    const bool must_go = reason == Reason::crowded && seat == Seat::shadow &&
+                         would_burst(*fleet_.running(*shadow_), customer_);
+    if (reason == Reason::drain || reason == Reason::unprotected || must_go) {
+      if (customer_.obstacle.empty()) customer_.obstacle = obstacle;
+    } else if (reason == Reason::requested) {
+      ++cell_.totals.moves_failed;
+      cell_.log({"move_failed", customer_.name(), seat, obstacle});
+      end_request();
+    }
+  }
+
+  void end_request() {
+    customer_.record.move_to.clear();
+    cell_.save(customer_);
+  }
+
+  Cell& cell_;
+  const Fleet& fleet_;
+  Customer& customer_;
+  Time now_;
+  const Process& owner_;
+  const Process* shadow_;
+  const Process& gate_;
+};
+
+const Process* ready_target(const Cell& cell, const Customer& customer, Seat seat) {
+  const Move* move = customer.move(seat);
+  if (!move || move->phase != Phase::copying || !cell.fleet.up(move->to)) return nullptr;
+  return seat == Seat::gate || customer.in_step(move->to) ? &move->to : nullptr;
+}
+
+// When nothing can replace the term's second host, it is still let go if it protects nothing, if it has no
+// room, or if the operator has allowed that.
+bool should_drop_second_host(const Cell& cell, const Customer& customer) {
+  const Members& members = *customer.running();
+  if (!members.shadow || !customer.moves.empty() || customer.obstacle.empty()) return false;
+  const Process& second = *customer.serving() == members.owner ? *members.shadow : members.owner;
+  const Node* node = cell.fleet.find(second.node);
+  if (node && (node->mark() == DrainMark::allow_unprotected || would_burst(*node, customer))) return true;
+  const bool useless = cell.fleet.gone(second) || cell.fleet.silence(members.gate, second) >= kHostLost;
+  return useless || (!customer.standing_shadow() && cell.fleet.draining(second));
+}
+
+}  // namespace
+
+void review_moves(Cell& cell, Customer& customer) { Review(cell, customer).run(); }
+
+std::optional<Members> members_after_moves(const Cell& cell, const Customer& customer) {
+  const Process* owner = ready_target(cell, customer, Seat::owner);
+  const Process* shadow = ready_target(cell, customer, Seat::shadow);
+  const Process* gate = ready_target(cell, customer, Seat::gate);
+  Members next{.gate = gate ? *gate : customer.running()->gate,
+               .owner = owner ? *owner : *customer.serving()};
+  if (!owner && !shadow && !gate) {
+    return should_drop_second_host(cell, customer) ? std::optional(next) : std::nullopt;
+  }
+  if (!shadow) shadow = sound_shadow(customer, cell.fleet);
+  // An owner that hands over is the best shadow there is, until a better one is in step.
+  if (owner && (!shadow || *shadow == *owner)) shadow = customer.serving();
+  if (shadow) next.shadow = *shadow;
+  return next;
+}
+
+void fail_move(Cell& cell, Customer& customer, Seat seat, std::string_view cause) {
+  const Move move = std::move(customer.moves.extract(seat).mapped());
+  if (move.phase == Phase::queued) return;
+  if (seat != Seat::shadow) ++cell.totals.moves_failed;
+  cell.log({"move_failed", customer.name(), seat,
+            fmt::format("{} to {}: {}", to_string(seat), move.to.node, cause), move.from, move.to.node,
+            std::string(move.cause), cell.now() - move.began_at});
+}
+
+Result<> check_named(const Customer& customer, const Node& node, const Fleet& fleet) {
+  if (node.record.role == Role::io)
+    return check_fit(customer, vacancy_for(customer, Seat::gate), node, fleet);
+  return check_fit(customer, {.company = {.gate = &customer.running()->gate}}, node, fleet);
+}
+
+Result<Process> choose_or_swap(const Customer& customer, const Fleet& fleet) {
+  auto owner = choose(customer, vacancy_for(customer, Seat::owner), fleet);
+  const Process* shadow = sound_shadow(customer, fleet);
+  return owner || !shadow || !fleet.up(*shadow) || fleet.draining(*shadow) ? owner : *shadow;
+}
+
+Vacancy vacancy_for(const Customer& customer, Seat seat) {
+  Vacancy vacancy{.seat = seat,
+                  .company = {customer.serving(), customer.standing_shadow(), &customer.running()->gate}};
+  for (const Seat each : kSeats) {
+    if (const Process* now = vacancy.company[each]) vacancy.excluded.push_back(now->node);
+    if (const Move* move = customer.move(each); move && each != seat) vacancy.company[each] = &move->to;
+  }
+  for (const auto& [name, until] : customer.shunned) vacancy.excluded.push_back(name);
+  return vacancy;
+}
+
+}  // namespace perch::controller

@@ -1,0 +1,30 @@
+#pragma once
+
+// Planned changes of a served customer's members: which seats should change hands and why, to whom, and the
+// term that follows once a target is ready. A move lasts only as long as its reason does, so an undrain, a
+// returning host and a new leader all need no code of their own.
+
+#include "controller/planning/placement.h"
+#include "controller/site/cell.h"
+
+namespace perch::controller {
+
+// Adds moves, queued, and drops those that are no longer wanted or possible. Handovers are left alone.
+void review_moves(Cell& cell, Customer& customer);
+
+// The members once the moves that are ready have been made, if that changes anything.
+std::optional<Members> members_after_moves(const Cell& cell, const Customer& customer);
+
+// Drops a move that did not work.
+void fail_move(Cell& cell, Customer& customer, Seat seat, std::string_view cause);
+
+// Why `node`, which someone has named, cannot become the owner or the gate, if it cannot.
+Result<> check_named(const Customer& customer, const Node& node, const Fleet& fleet);
+
+// Another owner: the shadow if no third host will do.
+Result<Process> choose_or_swap(const Customer& customer, const Fleet& fleet);
+
+// The seat as placement should see it, given the moves that are under way for the others.
+Vacancy vacancy_for(const Customer& customer, Seat seat);
+
+}  // namespace perch::controller

@@ -1,0 +1,301 @@
+#include "controller/planning/placement.h"
+
+namespace perch::controller {
+namespace {
+
+// Kept free for the process itself, for copies in transit and for growth.
+constexpr int64_t kReservedBytes = 24 << 20;
+constexpr double kFillAtMost = 0.85;
+
+// A host keeps to the gates that it has until they carry this much more than the lightest.
+constexpr double kGateImbalance = 1.2;
+constexpr double kGateSlack = 400;
+
+// A gate is refilled up to this share of the mean number of customers, less a few.
+constexpr double kIdleGate = 0.7;
+constexpr double kIdleGateSlack = 4;
+
+// Makes a host a little cheaper if it already has traffic with the customer's gate.
+constexpr double kSharedGateDiscount = 0.9;
+
+// A favoured node is filled up to this much of the mean number of seats.
+constexpr double kFavouredShare = 1.2;
+
+// Each pair of owner and shadow costs a stream of journal batches, and the fewer the streams, the more
+// batches share a write. So an owner's small customers keep to this many hosts, enough to share its load if
+// it dies.
+constexpr int kShadowHosts = 8;
+constexpr int64_t kSmallBytes = 1 << 20;
+constexpr double kShadowSlack = 4;
+
+constexpr double kExcessiveShare = 1.15;
+constexpr int64_t kHarmlessLoad = 50'000;
+
+// From the least to the most nearly fitting, so that the highest found explains a failure best.
+enum class Misfit : uint8_t {
+  role,
+  quarantine,
+  taken,
+  down,
+  drained,
+  format,
+  switching,
+  unreachable,
+  memory,
+  none
+};
+
+int64_t load_with(const Node& host, const std::string& partner) {
+  const auto found = host.usage.load_with.find(partner);
+  return found == host.usage.load_with.end() ? 0 : found->second;
+}
+
+std::string format_mismatch(const Node& node, const Fleet& fleet) {
+  const auto [format, possible] = fleet.site_format();
+  return fmt::format("{} speaks formats {}, but the site is at {}, and its config and busy nodes allow {}",
+                     node.name(), to_string(node.formats()), raw(format), to_string(possible));
+}
+
+struct Census {
+  const Node* emptiest = nullptr;
+  double mean = 0;  // customers
+};
+
+Census census_of_gates(const Fleet& fleet) {
+  Census census;
+  const int64_t mean_load = LoadSpread::of(Seat::gate, fleet).mean;
+  int gates = 0;
+  for (const auto& [name, node] : fleet.nodes()) {
+    if (node.record.role != Role::io || !node.in_service()) continue;
+    census.mean += static_cast<double>(node.usage.customers);
+    ++gates;
+    if (node.usage.load > mean_load) continue;
+    if (!census.emptiest || node.usage.customers < census.emptiest->usage.customers) census.emptiest = &node;
+  }
+  census.mean /= std::max(gates, 1);
+  return census;
+}
+
+class Search {
+ public:
+  Search(const Customer& customer, const Vacancy& vacancy, const Fleet& fleet)
+      : customer_(customer), vacancy_(vacancy), fleet_(fleet), footprint_(customer.footprint()) {
+    Company company = vacancy.company;
+    for (const Seat seat : kSeats) {
+      const Node* node = seat != vacancy.seat && company[seat] ? fleet.find(company[seat]->node) : nullptr;
+      if (node) others_.push_back(node);
+      if (seat == Seat::owner) owner_ = node;
+    }
+  }
+
+  [[nodiscard]] Misfit misfit(const Node& node) const {
+    const bool host = vacancy_.seat != Seat::gate;
+    if (node.record.role != role_for(vacancy_.seat)) return Misfit::role;
+    if (host && !customer_.belongs(node, vacancy_.seat)) return Misfit::quarantine;
+    if (std::ranges::count(others_, &node) || std::ranges::count(vacancy_.excluded, node.name())) {
+      return Misfit::taken;
+    }
+    if (!fleet_.up(node.process())) return Misfit::down;
+    if (node.draining() && !vacancy_.may_use_drained) return Misfit::drained;
+    if (!node.formats().has(fleet_.site_format().format)) return Misfit::format;
+    for (const Node* other : others_) {
+      if (other->up && other->writes && !node.formats().has(*other->writes)) return Misfit::switching;
+      if (fleet_.cut(other->process(), node.process())) return Misfit::unreachable;
+    }
+    const bool needs_room = host && !vacancy_.may_overcommit && !customer_.has_copy(node.process());
+    return needs_room && (node.full || node.usage.memory + footprint_ > capacity(node)) ? Misfit::memory
+                                                                                        : Misfit::none;
+  }
+
+  [[nodiscard]] Result<Process> best() const {
+    std::vector<const Node*> fitting;
+    Misfit nearest = Misfit::role;
+    const Node* nearest_node = nullptr;
+    for (const auto& [name, node] : fleet_.nodes()) {
+      const Misfit found = misfit(node);
+      if (found > nearest) nearest_node = &node;
+      nearest = std::max(nearest, found);
+      if (found == Misfit::none) fitting.push_back(&node);
+    }
+    if (fitting.empty()) return explain(nearest, nearest_node);
+
+    const Means means = means_of(fitting);
+    const auto rank = [&](const Node* node) {
+      Company company = vacancy_.company;
+      company[vacancy_.seat] = &node->process();
+      return std::tuple(rack_risk(company, fleet_), !is_familiar(*node, means), !is_favoured(*node, means),
+                        !is_partner(*node, means), cost(*node, means));
+    };
+    return std::ranges::min(fitting, {}, rank)->process();
+  }
+
+ private:
+  // Over the fitting nodes, with the customer's share added so that none is zero.
+  struct Means {
+    double fill = 0;
+    double arriving = 0;
+    double load = 0;
+    double seats = 0;
+    int partners = 0;  // that have shadows of the owner's
+    double lightest = std::numeric_limits<double>::max();
+  };
+
+  static double fill(const Node& host, int64_t bytes) {
+    return static_cast<double>(bytes) / static_cast<double>(std::max<int64_t>(capacity(host), 1));
+  }
+
+  // A shadow costs little until its owner dies, and then takes that host's load.
+  [[nodiscard]] double load_on(const Node& node) const {
+    const bool shadow = vacancy_.seat == Seat::shadow && owner_;
+    return static_cast<double>(shadow ? load_with(*owner_, node.name()) : node.usage.load);
+  }
+
+  [[nodiscard]] double seats_on(const Node& node) const {
+    return static_cast<double>(vacancy_.seat == Seat::shadow ? node.usage.shadows : node.usage.customers);
+  }
+
+  // Whatever goes to a node that has been patched need not move again.
+  [[nodiscard]] bool is_favoured(const Node& node, const Means& means) const {
+    return node.favoured && seats_on(node) <= means.seats * kFavouredShare &&
+           !would_overload(customer_, vacancy_.seat, node, fleet_);
+  }
+
+  [[nodiscard]] bool is_partner(const Node& node, const Means& means) const {
+    return means.partners >= kShadowHosts && footprint_ < kSmallBytes && load_on(node) > 0 &&
+           seats_on(node) <= means.seats * kFavouredShare + kShadowSlack;
+  }
+
+  [[nodiscard]] Means means_of(const std::vector<const Node*>& nodes) const {
+    Means means;
+    const auto count = static_cast<double>(nodes.size());
+    for (const Node* node : nodes) {
+      means.fill += fill(*node, node->usage.memory + footprint_) / count;
+      means.arriving += static_cast<double>(node->usage.arriving + footprint_) / count;
+      means.load += (load_on(*node) + static_cast<double>(customer_.load())) / count;
+      means.seats += seats_on(*node) / count;
+      if (vacancy_.seat == Seat::shadow && owner_ && load_on(*node) > 0) ++means.partners;
+      means.lightest = std::min(means.lightest, load_on(*node));
+    }
+    return means;
+  }
+
+  // A host that holds the customer saves a copy. A gate that the owner uses already fills its bundles.
+  [[nodiscard]] bool is_familiar(const Node& node, const Means& means) const {
+    if (vacancy_.seat != Seat::gate) return customer_.replica(node.process()) != nullptr;
+
+    return owner_ && load_with(*owner_, node.name()) > 0 &&
+           load_on(node) + static_cast<double>(customer_.load()) <=
+               means.lightest * kGateImbalance + kGateSlack;
+  }
+
+  // The growth of the sum of squares of each resource, measured in its mean: so a large table goes by memory
+  // and a busy customer by load.
+  [[nodiscard]] double cost(const Node& node, const Means& means) const {
+    const auto growth = [](double used, double added, double mean) {
+      return (2 * used + added) * added / (mean * mean);
+    };
+    double cost = growth(load_on(node), static_cast<double>(customer_.load()), means.load);
+    if (vacancy_.seat == Seat::gate) return cost;
+    cost += growth(fill(node, node.usage.memory), fill(node, footprint_), means.fill);
+    cost += growth(static_cast<double>(node.usage.arriving), static_cast<double>(footprint_), means.arriving);
+    const Process* gate = vacancy_.company.gate;
+    const bool shares_gate = vacancy_.seat == Seat::owner && gate && load_with(node, gate->node) > 0;
+    return shares_gate ? cost * kSharedGateDiscount : cost;
+  }
+
+  [[nodiscard]] Error explain(Misfit nearest, const Node* node) const {
+    const char* kind = vacancy_.seat == Seat::gate ? "I/O node" : "host";
+    switch (nearest) {
+      case Misfit::memory:
+        return fail("no host has {} MB free for its {}", (footprint_ >> 20) + 1, to_string(vacancy_.seat));
+      case Misfit::unreachable:
+        return fail("no other {} can reach the rest of its term", kind);
+      case Misfit::format:
+        return fail("no other {} will do: {}", kind, format_mismatch(*node, fleet_));
+      case Misfit::switching:
+        return fail("its term has yet to change to the site's format");
+      default:
+        return fail("no {} is left to be its {}", kind, to_string(vacancy_.seat));
+    }
+  }
+
+  const Customer& customer_;
+  const Vacancy& vacancy_;
+  const Fleet& fleet_;
+  int64_t footprint_;
+  std::vector<const Node*> others_;
+  const Node* owner_ = nullptr;
+};
+
+}  // namespace
+
+LoadSpread LoadSpread::of(Seat seat, const Fleet& fleet) {
+  int64_t total = 0;
+  int64_t count = 0;
+  int64_t lightest = 0;
+  for (const auto& [name, node] : fleet.nodes()) {
+    if (node.record.role != role_for(seat) || !node.in_service()) continue;
+    total += node.usage.load;
+    lightest = count++ == 0 ? node.usage.load : std::min(lightest, node.usage.load);
+  }
+  return {total / std::max<int64_t>(count, 1), lightest};
+}
+
+bool LoadSpread::is_excessive(int64_t load) const {
+  return load > kHarmlessLoad && static_cast<double>(load) > static_cast<double>(mean) * kExcessiveShare;
+}
+
+bool would_overload(const Customer& customer, Seat seat, const Node& node, const Fleet& fleet) {
+  return seat != Seat::shadow && LoadSpread::of(seat, fleet).is_excessive(node.usage.load + customer.load());
+}
+
+int64_t capacity(const Node& host) {
+  return static_cast<int64_t>(static_cast<double>(host.record.memory_bytes) * kFillAtMost) - kReservedBytes;
+}
+
+int rack_risk(const Company& company, const Fleet& fleet) {
+  const auto rack_of = [&](const Process* process) -> std::string_view {
+    const Node* node = process ? fleet.find(process->node) : nullptr;
+    return node ? std::string_view(node->record.rack) : std::string_view();
+  };
+  const auto shared = [](std::string_view a, std::string_view b) { return !a.empty() && a == b ? 1 : 0; };
+  const auto owner = rack_of(company.owner);
+  const auto shadow = rack_of(company.shadow);
+  const auto gate = rack_of(company.gate);
+  // Without both hosts the routes are lost. Without the gate and a host the customer waits for a fence.
+  return 4 * shared(owner, shadow) + 2 * shared(gate, owner) + shared(gate, shadow);
+}
+
+Result<> check_fit(const Customer& customer, const Vacancy& vacancy, const Node& node, const Fleet& fleet) {
+  static constexpr std::array kReasons{"has the wrong role",
+                                       "is on the other side of a quarantine",
+                                       "has another seat in its term",
+                                       "is not up",
+                                       "is drained",
+                                       "does not speak the site's format",
+                                       "must wait for the rest of its term to change format",
+                                       "cannot reach the rest of its term",
+                                       "has too little memory free"};
+  const Misfit misfit = Search(customer, vacancy, fleet).misfit(node);
+  if (misfit == Misfit::none) return Ok{};
+  if (misfit == Misfit::format) return Error{format_mismatch(node, fleet)};
+  return fail("{} {}", node.name(), kReasons[raw(misfit)]);
+}
+
+bool has_its_share(const Process& gate, const Fleet& fleet) {
+  const Node* node = fleet.running(gate);
+  return node && static_cast<double>(node->usage.customers) >= census_of_gates(fleet).mean;
+}
+
+const Node* idle_gate(const Process& gate, const Fleet& fleet) {
+  const auto [emptiest, mean] = census_of_gates(fleet);
+  const bool idle =
+      emptiest && static_cast<double>(emptiest->usage.customers) < mean * kIdleGate - kIdleGateSlack;
+  return idle && has_its_share(gate, fleet) ? emptiest : nullptr;
+}
+
+Result<Process> choose(const Customer& customer, const Vacancy& vacancy, const Fleet& fleet) {
+  return Search(customer, vacancy, fleet).best();
+}
+
+}  // namespace perch::controller

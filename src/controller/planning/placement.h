@@ -1,0 +1,66 @@
+#pragma once
+
+// Chooses a node for one seat of one customer. journal/placement.md gives the reasons.
+//
+// A node must be up, undrained, speak the site's format and have room. Of those, racks decide first; then a
+// copy that is there already; then the cost, which is how much the customer would add to the unevenness of
+// memory and load. The customer must be discharged, so that it is not counted against itself.
+
+#include "base/result.h"
+#include "controller/site/customer.h"
+
+namespace perch::controller {
+
+// Who has the other seats. Any may be null.
+struct Company {
+  const Process* owner = nullptr;
+  const Process* shadow = nullptr;
+  const Process* gate = nullptr;
+
+  const Process*& operator[](Seat seat) {
+    return seat == Seat::owner ? owner : seat == Seat::shadow ? shadow : gate;
+  }
+};
+
+struct Vacancy {
+  Seat seat = Seat::owner;
+  Company company;
+  std::vector<std::string> excluded;
+  bool may_use_drained = false;
+  bool may_overcommit = false;
+};
+
+// The load of the nodes in service that could have a seat of one kind.
+struct LoadSpread {
+  int64_t mean = 0;
+  int64_t lightest = 0;
+
+  static LoadSpread of(Seat seat, const Fleet& fleet);
+
+  // Well above the mean, and enough to matter to any machine.
+  [[nodiscard]] bool is_excessive(int64_t load) const;
+};
+
+// Whether the customer, which is discharged, would make the node's load excessive. A shadow adds none.
+bool would_overload(const Customer& customer, Seat seat, const Node& node, const Fleet& fleet);
+
+// The memory that placement may fill.
+int64_t capacity(const Node& host);
+
+// Zero when the seats are in three racks; otherwise the higher, the more the loss of one rack would cost.
+int rack_risk(const Company& company, const Fleet& fleet);
+
+// Why `node` cannot take the seat, if it cannot.
+Result<> check_fit(const Customer& customer, const Vacancy& vacancy, const Node& node, const Fleet& fleet);
+
+// The gate has at least the mean number of customers.
+bool has_its_share(const Process& gate, const Fleet& fleet);
+
+// An I/O node that has come back nearly empty, and should take a customer over from `gate`. This goes by the
+// number of customers; one that has few because they are busy is not idle.
+const Node* idle_gate(const Process& gate, const Fleet& fleet);
+
+// The best node, or what is lacking.
+Result<Process> choose(const Customer& customer, const Vacancy& vacancy, const Fleet& fleet);
+
+}  // namespace perch::controller

@@ -1,0 +1,209 @@
+#include "controller/planning/planner.h"
+
+#include "controller/planning/moves.h"
+#include "controller/planning/repair.h"
+#include "controller/site/reports.h"
+#include "controller/site/usage.h"
+
+namespace perch::controller {
+namespace {
+
+constexpr size_t kMostStarting = 96;
+
+std::string describe(const Members& members) {
+  return fmt::format("epoch {}: gate {}, owner {}, shadow {}", raw(members.epoch), members.gate.node,
+                     members.owner.node, members.shadow ? members.shadow->node : "none");
+}
+
+std::string describe(Seat seat, const Move& move) {
+  return fmt::format("{} from {} to {}", to_string(seat), move.from.empty() ? "nowhere" : move.from,
+                     move.to.node);
+}
+
+bool is_handing_over(const Customer& customer, Seat seat) {
+  return customer.move(seat) && customer.move(seat)->phase == Phase::handover;
+}
+
+// Nothing if the owner's report has overtaken the gate's, or if it was another gate that held the frames.
+std::optional<Duration> last_pause(const Customer& customer) {
+  const proto::GateReport* report = customer.gate_report(customer.running()->gate);
+  if (!report || Epoch{report->epoch()} != customer.active || customer.move(Seat::gate)) return std::nullopt;
+  return report->pause_us() * 1us;
+}
+
+std::string describe_fault(const Fleet& fleet, const Process& gate, const Process& owner) {
+  if (fleet.gone(gate) || fleet.gone(owner)) return (fleet.gone(gate) ? gate : owner).node + " is gone";
+  return fmt::format("{} and {} do not hear each other", gate.node, owner.node);
+}
+
+void finish_moves(Cell& cell, Customer& customer) {
+  for (const Seat seat : kSeats) {
+    if (!is_handing_over(customer, seat)) continue;
+    if (seat != Seat::shadow) ++cell.totals.moves;
+    const Move& move = *customer.move(seat);
+    cell.log({"moved", customer.name(), seat, describe(seat, move), move.from, move.to.node,
+              std::string(move.cause), cell.now() - move.began_at,
+              seat == Seat::owner ? last_pause(customer) : std::nullopt});
+    if (customer.record.move_to == customer.move(seat)->to.node) customer.record.move_to.clear();
+    customer.moves.erase(seat);
+  }
+}
+
+// A host that serves proves every earlier term dead.
+void note_start(Cell& cell, Customer& customer) {
+  const proto::ReplicaReport* report = customer.owner_report();
+  if (customer.active == customer.record.started || !report ||
+      report->state() != proto::ReplicaReport::STATE_SERVING || Epoch{report->epoch()} != customer.active) {
+    return;
+  }
+  customer.record.started = customer.active;
+  std::erase_if(customer.record.term->earlier,
+                [&](const Members& members) { return members.epoch < ownership::term_of(customer.active); });
+  if (!customer.pending()) finish_moves(cell, customer);
+  cell.save(customer);
+}
+
+// How long ago the fault was, by the best witness that there is.
+Duration fault_age(const Cell& cell, const Customer& customer) {
+  const Process& owner = *customer.serving();
+  const Process& gate = customer.running()->gate;
+  if (const Duration testified = cell.fleet.silence_between(gate, owner); testified > 0s) return testified;
+  if (cell.fleet.up(gate)) return 0s;
+  return cell.fleet.unheard_for(cell.fleet.up(owner) ? gate : owner, cell.now());
+}
+
+void note_health(Cell& cell, Customer& customer) {
+  const bool served = is_served(customer, cell.fleet);
+  if (served && !customer.pending()) {
+    customer.stuck_since.reset();
+  } else if (!customer.stuck_since) {
+    customer.stuck_since = cell.now();
+  }
+
+  if (served && !customer.recovering() && customer.down_since) {
+    cell.outages.observe(cell.now() - *customer.down_since);
+    cell.log({.kind = "recovered",
+              .customer = customer.name(),
+              .message = describe(*customer.running()),
+              .cause = std::exchange(customer.down_cause, {}),
+              .duration = cell.now() - *customer.down_since});
+    customer.down_since.reset();
+    if (customer.record.outage_ms != 0) cell.save(customer);
+  } else if (!served && customer.serving()) {
+    // Being out of our hearing is not being down, and a handover is no fault.
+    const Process& gate = customer.running()->gate;
+    const Process& owner = *customer.serving();
+    if (cell.fleet.gone(gate) || cell.fleet.gone(owner) || cell.fleet.cut(gate, owner)) {
+      if (!customer.down_since) customer.down_cause = describe_fault(cell.fleet, gate, owner);
+      customer.down_since =
+          std::min(customer.down_since.value_or(kNever), cell.now() - fault_age(cell, customer));
+    }
+  }
+}
+
+// Once its preferred host has been drained or has died under it, a customer stays wherever it went.
+void note_departure(Cell& cell, Customer& customer) {
+  const Members* members = customer.running();
+  if (!members || customer.record.left_preferred || members->owner.node != customer.config().preferred_host)
+    return;
+  const bool drained = cell.fleet.draining(members->owner) && customer.move(Seat::owner);
+  if (!drained && !cell.fleet.gone(members->owner)) return;
+  customer.record.left_preferred = true;
+  cell.save(customer);
+}
+
+void propose(Cell& cell, Customer& customer, Members members, bool planned) {
+  TermRecord& record = customer.record;
+  if (record.term) {
+    members.epoch = ownership::next_term(record.term->members.epoch);
+    record.term->earlier.push_back(std::exchange(record.term->members, std::move(members)));
+  } else {
+    members.epoch = ownership::kFirstEpoch;
+    record.term = Term{.members = std::move(members)};
+  }
+  record.planned = planned;
+  record.proposed_over = customer.active;
+  customer.stuck_since = cell.now();
+  customer.obstacle.clear();
+  cell.save(customer);
+}
+
+void repair(Cell& cell, Customer& customer, const Members& members) {
+  for (const Seat seat : kSeats) {
+    if (!is_handing_over(customer, seat)) continue;
+    const std::string target = customer.move(seat)->to.node;
+    fail_move(cell, customer, seat, "its term was superseded");
+    if (customer.record.move_to == target) customer.record.move_to.clear();
+  }
+  const bool first = !customer.latest();
+  propose(cell, customer, members, /*planned=*/false);
+  cell.log({first ? "placed" : "repaired", customer.name(), std::nullopt, describe(*customer.latest())});
+}
+
+void hand_over(Cell& cell, Customer& customer, const Members& members) {
+  if (!missing_witnesses(*customer.record.term, members.gate, cell.fleet).empty()) return;
+  propose(cell, customer, members, /*planned=*/true);
+  for (auto& [seat, move] : customer.moves) {
+    const Process* next = holder(members, seat);
+    if (!next || *next != move.to) continue;
+    move.phase = Phase::handover;
+    move.since = cell.now();
+    cell.log({"handover", customer.name(), seat, describe(seat, move)});
+  }
+}
+
+void decide(Cell& cell, Customer& customer) {
+  if (!customer.latest() && !may_start_another(cell)) {
+    cell.in_line.insert(customer.id);
+    return;
+  }
+  Repair needed = plan_repair(customer, cell.fleet, cell.now());
+  customer.obstacle = std::move(needed.obstacle);
+  customer.waiting_for = std::move(needed.waiting_for);
+  if (needed.next) return repair(cell, customer, *needed.next);
+
+  // Moves need a customer that is well, and an owner and a gate that take our orders.
+  if (customer.stuck_since || !cell.fleet.up(*customer.serving()) || !cell.fleet.up(customer.running()->gate))
+    return;
+  review_moves(cell, customer);
+  if (const auto members = members_after_moves(cell, customer)) hand_over(cell, customer, *members);
+}
+
+// One that waits for a fence or for room may wait for long, and must not keep others in line.
+bool is_starting(const Customer& customer) {
+  return customer.pending() && customer.latest()->epoch == ownership::kFirstEpoch &&
+         customer.obstacle.empty();
+}
+
+void keep_in(std::set<CustomerId>& set, CustomerId id, bool wanted) {
+  wanted ? void(set.insert(id)) : void(set.erase(id));
+}
+
+}  // namespace
+
+bool may_start_another(const Cell& cell) {
+  return cell.starting.size() < kMostStarting && !cell.fleet.wavering(cell.now());
+}
+
+void plan(Cell& cell, Customer& customer) {
+  if (customer.deleted) return;
+  discharge(customer);
+  std::erase_if(customer.links, [&](const auto& entry) {
+    return !cell.fleet.running(entry.second.process) || cell.fleet.gone(entry.second.process);
+  });
+  note_departure(cell, customer);
+  note_start(cell, customer);
+  note_health(cell, customer);
+  decide(cell, customer);
+  recharge(customer, cell.fleet);
+  for (auto& [name, link] : customer.links) {
+    if (customer.in_any_term(link.process)) count_bytes(cell, link);
+  }
+
+  keep_in(cell.starting, customer.id, is_starting(customer));
+  keep_in(cell.moving, customer.id, !customer.moves.empty());
+  keep_in(cell.recovering, customer.id, customer.recovering());
+  cell.to_dispatch.insert(customer.id);
+}
+
+}  // namespace perch::controller

@@ -1,0 +1,96 @@
+#include "controller/planning/quarantine.h"
+
+#include "base/random.h"
+#include "ownership/solo.h"
+
+namespace perch::controller {
+namespace {
+
+constexpr size_t kSolosEach = 2;  // an owner and a shadow
+
+bool is_available(const Node* host, const Fleet& fleet) {
+  return host != nullptr && fleet.up(host->process()) && !host->draining();
+}
+
+}  // namespace
+
+void Quarantine::on_crash(const proto::Crash& crash, const std::string& host) {
+  Customer* customer = cell_.find(CustomerId{crash.customer()});
+  if (customer == nullptr || customer->strikes() >= kStrikesUntilQuarantine) return;
+  if (!customer->record.crashes.insert(Incarnation{crash.incarnation()}).second) return;
+  cell_.log({customer->strikes() >= kStrikesUntilQuarantine ? "quarantined" : "crashed_host",
+             customer->name(), std::nullopt, host + " crashed while it worked for this customer"});
+  cell_.save(*customer);
+  cell_.to_plan.insert(customer->id);
+}
+
+void Quarantine::pardon(Customer& customer) {
+  if (customer.strikes() == 0) return;
+  customer.record.pardoned = customer.record.crashes.size();
+  cell_.log({"pardoned", customer.name()});
+  cell_.save(customer);
+  cell_.to_plan.insert(customer.id);
+}
+
+void Quarantine::tick() {
+  wanted_.emplace();
+  for (auto& [name, node] : cell_.fleet.nodes()) {
+    if (node.is_solo()) keep(node);
+  }
+  for (const auto& [id, customer] : cell_.customers) {
+    if (customer.strikes() > 0 && !customer.deleted) add_solos(customer);
+  }
+  forget_ended_solos();
+}
+
+void Quarantine::forget_ended_solos() {
+  std::vector<std::string> ended;
+  for (const auto& [name, node] : cell_.fleet.nodes()) {
+    if (node.is_solo() && node.customers.empty() && cell_.fleet.gone(node.process())) ended.push_back(name);
+  }
+  for (const std::string& name : ended) {
+    cell_.ledger.erase(keys::node(name));
+    cell_.fleet.remove(name);
+  }
+}
+
+// A solo stays while it holds its customer, or could.
+void Quarantine::keep(Node& solo) {
+  const std::string host_name(ownership::host_of(solo.name()));
+  const Node* host = cell_.fleet.find(host_name);
+  drains_.mark(solo, host != nullptr ? host->mark() : DrainMark::keep_protection);
+
+  const Customer* customer = cell_.find(solo.record.solo_for);
+  bool in_use = !solo.customers.empty() || !solo.strays.empty();
+  if (customer != nullptr && customer->record.term) {
+    for_each_member(*customer->record.term,
+                    [&](const Process& member) { in_use |= member == solo.process(); });
+  }
+  const bool useful = customer != nullptr && customer->strikes() > 0 && is_available(host, cell_.fleet);
+  if (in_use || useful) (*wanted_)[host_name].insert(solo.record.solo_for);
+}
+
+void Quarantine::add_solos(const Customer& customer) {
+  std::vector<const Node*> hosts;
+  for (const auto& [name, node] : cell_.fleet.nodes()) {
+    if (node.record.role == Role::host && !node.is_solo() && is_available(&node, cell_.fleet))
+      hosts.push_back(&node);
+  }
+  // Those that have one already; then an order that does not change while a solo is starting.
+  std::ranges::sort(hosts, {}, [&](const Node* host) {
+    return std::pair(!(*wanted_)[host->name()].contains(customer.id),
+                     mix(raw(host->process().incarnation) + raw(customer.id)));
+  });
+  hosts.resize(std::min(hosts.size(), kSolosEach));
+  for (const Node* host : hosts) (*wanted_)[host->name()].insert(customer.id);
+}
+
+void Quarantine::add_orders(const std::string& host, proto::Lead& lead) const {
+  if (!wanted_) return;
+  proto::Solos& solos = *lead.mutable_solos();
+  if (const auto found = wanted_->find(host); found != wanted_->end()) {
+    for (const CustomerId id : found->second) solos.add_customers(raw(id));
+  }
+}
+
+}  // namespace perch::controller

@@ -1,0 +1,40 @@
+#pragma once
+
+// Keeps a customer whose input kills hosts from killing the site.
+//
+// A host that crashes while working for a customer starts again and says so. After one such crash the
+// customer's shadow runs in a solo: a process that a host starts for that customer alone, and which joins as
+// a host of its own. So the second crash promotes it into a solo, and from then on it has no seat anywhere
+// else.
+
+#include "controller/planning/drains.h"
+
+namespace perch::controller {
+
+class Quarantine {
+ public:
+  Quarantine(Cell& cell, Drains& drains) : cell_(cell), drains_(drains) {}
+
+  // May be repeated.
+  void on_crash(const proto::Crash& crash, const std::string& host);
+
+  // Lets the customer back among the others.
+  void pardon(Customer& customer);
+
+  // Decides where solos are wanted, drains them with their hosts, and forgets those that are done.
+  void tick();
+
+  // Nothing until the first tick, so that a new leader stops no solo by not knowing of it.
+  void add_orders(const std::string& host, proto::Lead& lead) const;
+
+ private:
+  void keep(Node& solo);
+  void forget_ended_solos();
+  void add_solos(const Customer& customer);
+
+  Cell& cell_;
+  Drains& drains_;
+  std::optional<std::map<std::string, std::set<CustomerId>>> wanted_;  // by host
+};
+
+}  // namespace perch::controller

@@ -1,0 +1,255 @@
+#include "controller/planning/repair.h"
+
+#include "controller/planning/placement.h"
+
+namespace perch::controller {
+namespace {
+
+// How long the hosts must have missed their gate: when we miss it too, and when we do not.
+constexpr Duration kGateLost = 500ms;
+constexpr Duration kGateCutOff = 1s;
+
+// An owner is given up sooner than kHostLost when another host has a copy, but later than a gate would do it.
+constexpr Duration kOwnerLost = 700ms;
+
+// For the members to finish what they may be doing by themselves.
+constexpr Duration kGrace = 1s;
+
+// For a term to start. It doubles with each that did not, because every one lengthens the next.
+constexpr Duration kPatience = 3s;
+constexpr size_t kMaxDoublings = 5;
+
+constexpr Duration kWaitForPreferred = 3s;
+constexpr Duration kWaitForRoom = 10s;
+
+class Repairer {
+ public:
+  Repairer(const Customer& customer, const Fleet& fleet, Time now)
+      : customer_(customer),
+        fleet_(fleet),
+        now_(now),
+        latest_(customer.latest()),
+        running_(customer.running()),
+        serving_(customer.serving()),
+        stuck_for_(customer.stuck_since ? now - *customer.stuck_since : 0s) {}
+
+  [[nodiscard]] Repair first_term() const {
+    const std::string& preferred = customer_.config().preferred_host;
+    const Node* node = fleet_.find(preferred);
+    const bool expected = !preferred.empty() && !(node && (node->up || node->draining()));
+    if (fleet_.gathering(now_) || (expected && stuck_for_ < kWaitForPreferred)) return {};
+
+    const auto owner = fresh_owner(nullptr);
+    if (!owner) return {.obstacle = owner.error().message};
+    const auto gate = new_gate({.owner = &*owner}, {});
+    if (!gate) return {.obstacle = gate.error().message};
+    Members members{.gate = *gate, .owner = *owner, .shadow = fresh_shadow(*owner, *gate)};
+    // With few racks, the shadow may have had to go into the gate's.
+    const auto better = new_gate({.owner = &*owner, .shadow = holder(members, Seat::shadow)}, {});
+    if (better) members.gate = *better;
+    return {.next = members};
+  }
+
+  [[nodiscard]] Repair next_term() const {
+    const auto gate = next_gate();
+    if (!gate) return blocked(gate.error());
+    if (!fleet_.up(*gate)) return {};  // its hosts still hear it
+    const Process* keeper = surviving_owner(*gate);
+    if (*gate == latest_->gate && keeper && *keeper == expected_owner() && !overdue()) return {};
+    if (awaits_promotion(*gate)) return {};
+
+    auto missing = missing_witnesses(*customer_.record.term, *gate, fleet_);
+    if (!missing.empty()) return {.obstacle = "it waits for a fence", .waiting_for = std::move(missing)};
+    if (keeper) {
+      return {.next = Members{.gate = *gate, .owner = *keeper, .shadow = surviving_shadow(*keeper, *gate)}};
+    }
+    if (fleet_.gathering(now_) || awaits_blame(customer_, fleet_, now_ - stuck_for_, now_)) return {};
+    const auto owner = fresh_owner(&*gate);
+    if (!owner) return blocked(owner.error());
+    return {.next = Members{.gate = *gate, .owner = *owner, .shadow = fresh_shadow(*owner, *gate)}};
+  }
+
+ private:
+  static Repair blocked(const Error& error) { return {.obstacle = error.message}; }
+
+  [[nodiscard]] bool opened() const { return running_ == latest_; }
+  [[nodiscard]] const Process& expected_owner() const { return opened() ? *serving_ : latest_->owner; }
+
+  [[nodiscard]] bool overdue() const {
+    const size_t failed = std::max<size_t>(customer_.record.term->earlier.size(), 1) - 1;
+    return stuck_for_ > kPatience * (1 << std::min(failed, kMaxDoublings));
+  }
+
+  // ---- The gate
+
+  // By the word of every host that could serve through it. Our own hearing counts only when none can speak.
+  [[nodiscard]] bool gate_failed(const Members& members) const {
+    const Process& gate = members.gate;
+    if (fleet_.gone(gate)) return true;
+    const bool gate_up = fleet_.up(gate);
+    bool witnessed = false;
+    Duration shortest = Duration::max();
+    members.for_each_host([&](const Process& host) {
+      const bool deposed = host == members.owner && customer_.active == ownership::promoted(members.epoch);
+      if (deposed || fleet_.gone(host) || !(gate_up || fleet_.up(host))) return;
+      witnessed |= fleet_.up(host);
+      shortest = std::min(shortest, fleet_.silence_between(host, gate));
+    });
+    if (!witnessed) return fleet_.unheard_for(gate, now_) >= kHostLost;
+    return shortest >= (gate_up ? kGateCutOff : kGateLost);
+  }
+
+  [[nodiscard]] Result<Process> next_gate() const {
+    const Process& gate = latest_->gate;
+    const bool inherited = running_ && running_->gate == gate;
+    if (!gate_failed(*latest_) && (!overdue() || (inherited && fleet_.up(gate)))) return gate;
+    if (running_ && !inherited && fleet_.up(running_->gate) && !gate_failed(*running_)) return running_->gate;
+
+    const auto if_up = [this](const Process* host) { return host && fleet_.up(*host) ? host : nullptr; };
+    const Process* owner = if_up(&expected_owner());
+    const Process* shadow = if_up(holder(*latest_, Seat::shadow));
+    std::vector<std::string> excluded;
+    if (fleet_.running(gate)) excluded.push_back(gate.node);
+    auto other = new_gate({.owner = owner ? owner : shadow, .shadow = owner ? shadow : nullptr}, excluded);
+    // With no other gate to try, the fault may as well be the hosts'.
+    return other || !fleet_.up(gate) ? other : gate;
+  }
+
+  [[nodiscard]] Result<Process> new_gate(const Company& hosts, std::vector<std::string> excluded) const {
+    Vacancy vacancy{.seat = Seat::gate, .company = hosts, .excluded = std::move(excluded)};
+    auto gate = choose(customer_, vacancy, fleet_);
+    if (gate || !latest_) return gate;
+    vacancy.may_use_drained = true;
+    return choose(customer_, vacancy, fleet_);
+  }
+
+  // ---- Hosts that are left
+
+  [[nodiscard]] bool lost(const Process& host, const Process& gate, Duration limit) const {
+    if (fleet_.gone(host) || fleet_.silence(gate, host) >= limit) return true;
+    // A gate that shares a term with the host is the better witness, until that term is overdue.
+    const auto joins = [&](const Members* term) {
+      return term && term->gate == gate && term->has_host(host.incarnation);
+    };
+    const bool vouched = joins(running_) || (joins(latest_) && !overdue());
+    return !vouched && fleet_.unheard_for(host, now_) >= kHostLost;
+  }
+
+  [[nodiscard]] bool usable(const Process& host, const Process& gate) const {
+    return fleet_.up(host) && !fleet_.cut(host, gate);
+  }
+
+  // The members first, those of the running term before all.
+  [[nodiscard]] std::vector<const Process*> hosts_by_claim() const {
+    std::vector<const Process*> hosts{serving_, customer_.standing_shadow(), &latest_->owner,
+                                      holder(*latest_, Seat::shadow)};
+    for (const auto& [name, link] : customer_.links) {
+      if (customer_.has_copy(link.process)) hosts.push_back(&link.process);
+    }
+    std::erase(hosts, nullptr);
+    return hosts;
+  }
+
+  [[nodiscard]] const Process* first_usable(const Process& gate, bool needs_copy, const Process& but) const {
+    for (const Process* host : hosts_by_claim()) {
+      if (*host != but && usable(*host, gate) && (!needs_copy || customer_.has_copy(*host))) return host;
+    }
+    return nullptr;
+  }
+
+  // Whether to call off a term that would take the customer from a working owner. One that may be starting at
+  // this moment is let be: calling it off would only start a tug of war.
+  [[nodiscard]] bool should_stay_with_serving(const Process& gate) const {
+    if (opened() || !serving_ || !is_served(customer_, fleet_) || !usable(*serving_, gate)) return false;
+    const bool promoted_since =
+        *serving_ != running_->owner && customer_.active != customer_.record.proposed_over;
+    return overdue() || promoted_since || (!customer_.has_copy(latest_->owner) && stuck_for_ > kGrace);
+  }
+
+  [[nodiscard]] const Process* surviving_owner(const Process& gate) const {
+    if (should_stay_with_serving(gate)) return serving_;
+    const Process& owner = expected_owner();
+    const Process* successor = first_usable(gate, /*needs_copy=*/true, owner);
+    if (!lost(owner, gate, successor ? kOwnerLost : kHostLost)) return &owner;
+    if (successor) return successor;
+    if (const Process* empty = first_usable(gate, /*needs_copy=*/false, owner)) return empty;
+    // A host that is silent but not yet lost may hold the only copy.
+    const auto hosts = hosts_by_claim();
+    const auto found = std::ranges::find_if(hosts, [&](auto* host) { return !lost(*host, gate, kHostLost); });
+    return found == hosts.end() ? nullptr : *found;
+  }
+
+  [[nodiscard]] std::optional<Process> surviving_shadow(const Process& owner, const Process& gate) const {
+    const Process* shadow = holder(*latest_, Seat::shadow);
+    const bool keeps_hosts = owner == latest_->owner && shadow && !overdue();
+    if (keeps_hosts && !lost(*shadow, gate, kHostLost)) return *shadow;
+    const Process* other = first_usable(gate, /*needs_copy=*/true, owner);
+    return other ? std::optional(*other) : std::nullopt;
+  }
+
+  // The gate needs no term to replace an owner by its shadow, and is quicker.
+  [[nodiscard]] bool awaits_promotion(const Process& gate) const {
+    const Process* shadow = customer_.standing_shadow();
+    return shadow && opened() && gate == latest_->gate && stuck_for_ < kGrace &&
+           customer_.has_copy(*shadow) && !lost(*shadow, gate, kOwnerLost);
+  }
+
+  // ---- Hosts that start from config
+
+  [[nodiscard]] Result<Process> fresh_owner(const Process* gate) const {
+    Vacancy vacancy{.seat = Seat::owner, .company = {.gate = gate}};
+    const Node* preferred = fleet_.find(customer_.config().preferred_host);
+    if (preferred && !customer_.record.left_preferred && check_fit(customer_, vacancy, *preferred, fleet_)) {
+      return preferred->process();
+    }
+    auto owner = choose(customer_, vacancy, fleet_);
+    if (owner || customer_.record.started == Epoch{}) return owner;
+
+    // The backbone holds its routes, and only a sandbox can withdraw them.
+    vacancy.may_use_drained = true;
+    if (auto drained = choose(customer_, vacancy, fleet_); drained || stuck_for_ < kWaitForRoom)
+      return drained;
+    vacancy.may_overcommit = true;
+    return choose(customer_, vacancy, fleet_);
+  }
+
+  [[nodiscard]] std::optional<Process> fresh_shadow(const Process& owner, const Process& gate) const {
+    auto shadow =
+        choose(customer_, {.seat = Seat::shadow, .company = {.owner = &owner, .gate = &gate}}, fleet_);
+    return shadow ? std::optional(*shadow) : std::nullopt;
+  }
+
+  const Customer& customer_;
+  const Fleet& fleet_;
+  Time now_;
+  const Members* latest_;
+  const Members* running_;
+  const Process* serving_;
+  Duration stuck_for_;
+};
+
+}  // namespace
+
+Repair plan_repair(const Customer& customer, const Fleet& fleet, Time now) {
+  const Repairer repairer(customer, fleet, now);
+  return customer.latest() ? repairer.next_term() : repairer.first_term();
+}
+
+std::vector<Process> missing_witnesses(const Term& term, const Process& gate, const Fleet& fleet) {
+  const auto speaks = [&](const Process& p) { return fleet.gone(p) || (fleet.up(p) && !fleet.cut(gate, p)); };
+  std::vector<Process> missing;
+  const auto add_if_silent = [&](const Process& p) {
+    if (!speaks(p) && std::ranges::count(missing, p) == 0) missing.push_back(p);
+  };
+  const auto examine = [&](const Members& members) {
+    const bool hosts_speak = speaks(members.owner) && (!members.shadow || speaks(*members.shadow));
+    if (members.gate == gate || speaks(members.gate) || hosts_speak) return;
+    add_if_silent(members.gate);
+    members.for_each_host(add_if_silent);
+  };
+  std::ranges::for_each(term.earlier, examine);
+  examine(term.members);
+  return missing;
+}
+
+}  // namespace perch::controller

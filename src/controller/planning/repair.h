@@ -1,0 +1,25 @@
+#pragma once
+
+// The next term for a customer that has none, or whose latest cannot run: the last table of
+// docs/ownership.md, less the rows that need a copy first, which are moves. A pure function of what has been
+// reported.
+
+#include "controller/site/customer.h"
+
+namespace perch::controller {
+
+// A host that its gate has not heard for this long is replaced. One that is gone is replaced at once.
+inline constexpr Duration kHostLost = 1500ms;
+
+struct Repair {
+  std::optional<Members> next;  // without its epoch
+  std::string obstacle;         // if a term is needed but cannot be had
+  std::vector<Process> waiting_for;
+};
+
+Repair plan_repair(const Customer& customer, const Fleet& fleet, Time now);
+
+// The silent processes for whose word `gate` would have to wait before it could start a term after `term`.
+std::vector<Process> missing_witnesses(const Term& term, const Process& gate, const Fleet& fleet);
+
+}  // namespace perch::controller

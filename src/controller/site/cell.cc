@@ -1,0 +1,78 @@
+#include "controller/site/cell.h"
+
+#include "controller/site/usage.h"
+
+namespace perch::controller {
+namespace {
+
+Customer::Committed snapshot(const Cell& cell, const Customer& customer) {
+  return {cell.revision_of(customer), cell.site, customer.stored, customer.record.term,
+          customer.record.started};
+}
+
+// Takes up the handover that an earlier leader committed.
+void resume_moves(Customer& customer, Time now) {
+  if (!customer.pending() || !customer.record.planned || !customer.running()) return;
+  for (const Seat seat : kSeats) {
+    const Process* from = seat == Seat::owner ? customer.serving() : holder(*customer.running(), seat);
+    const Process* to = holder(*customer.latest(), seat);
+    if (!to || (from && *from == *to)) continue;
+    customer.moves[seat] = {
+        .from = from ? from->node : "", .to = *to, .phase = Phase::handover, .since = now};
+  }
+}
+
+}  // namespace
+
+Cell::Cell(runtime::Network& network, Ledger& ledger, const Stored& stored)
+    : network(network),
+      ledger(ledger),
+      fleet(stored.nodes, stored.fenced, network.now()),
+      totals(stored.totals),
+      site(stored.catalog.site ? std::make_shared<config::Site>(*stored.catalog.site) : nullptr),
+      site_revision(stored.catalog.site_revision) {
+  for (const auto& [id, record] : stored.customers) {
+    Customer& customer = customers[id] = {.id = id, .stored = std::make_shared<CustomerRecord>(record)};
+    if (const auto found = stored.terms.find(id); found != stored.terms.end())
+      customer.record = found->second;
+    customer.active = std::max(customer.record.started, customer.record.proposed_over);
+    if (customer.record.outage_ms != 0) customer.down_since = now() - customer.record.outage_ms * 1ms;
+    customer.committed = snapshot(*this, customer);
+    resume_moves(customer, now());
+    recharge(customer, fleet);
+    ids[customer.name()] = id;
+    to_plan.insert(id);
+  }
+}
+
+Customer* Cell::find(CustomerId id) {
+  const auto found = customers.find(id);
+  return found == customers.end() ? nullptr : &found->second;
+}
+
+Customer* Cell::find(const std::string& name) {
+  const auto found = ids.find(name);
+  return found == ids.end() ? nullptr : find(found->second);
+}
+
+Revision Cell::revision_of(const Customer& customer) const {
+  return std::max(site_revision, customer.stored->revision);
+}
+
+void Cell::save(Customer& customer) {
+  const Duration outage = customer.down_since ? now() - *customer.down_since : 0s;
+  customer.record.outage_ms = static_cast<uint32_t>(std::min<Duration>(outage, 24h) / 1ms);
+  ledger.put(keys::term(customer.id), customer.record);
+  publish(customer);
+}
+
+void Cell::publish(Customer& customer) {
+  ledger.then([this, id = customer.id, committed = snapshot(*this, customer)](Outcome outcome) {
+    Customer* current = find(id);
+    if (outcome != Outcome::committed || !current) return;
+    current->committed = committed;
+    to_dispatch.insert(id);
+  });
+}
+
+}  // namespace perch::controller

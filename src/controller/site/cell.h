@@ -1,0 +1,55 @@
+#pragma once
+
+// The leader's picture of its site, which the parts of the leader share.
+//
+// A decision is made in memory and written to the ledger in the same step, so the next decision can build on
+// it at once. Nothing is ever rolled back: if a write fails, the whole picture is thrown away with the
+// leadership. What makes that safe is that nodes are told only `Customer::committed`, and API clients are
+// answered only behind the ledger.
+
+#include "controller/site/events.h"
+#include "controller/store/ledger.h"
+
+namespace perch::controller {
+
+struct Cell {
+  Cell(runtime::Network& network, Ledger& ledger, const Stored& stored);
+
+  [[nodiscard]] Time now() const { return network.now(); }
+  Customer* find(CustomerId id);
+  Customer* find(const std::string& name);
+
+  // Counts the site's changes too.
+  [[nodiscard]] Revision revision_of(const Customer& customer) const;
+
+  // Writes the customer's term record.
+  void save(Customer& customer);
+  void save(const Node& node) { ledger.put(keys::node(node.name()), node.record); }
+
+  // Makes the customer's present state the committed one, when the writes so far have been committed.
+  void publish(Customer& customer);
+
+  void replan_customers_of(const Node& node) { to_plan.insert(node.customers.begin(), node.customers.end()); }
+  void log(Event event) { events.add(now(), std::move(event)); }
+
+  runtime::Network& network;
+  Ledger& ledger;
+  Fleet fleet;
+  Events events;
+  Totals totals;
+  Histogram outages;
+
+  std::shared_ptr<const config::Site> site;
+  Revision site_revision{};
+  std::map<CustomerId, Customer> customers;
+  std::map<std::string, CustomerId> ids;  // of those that are not deleted
+
+  std::set<CustomerId> to_plan;
+  std::set<CustomerId> to_dispatch;
+  std::set<CustomerId> moving;
+  std::set<CustomerId> recovering;
+  std::set<CustomerId> starting;  // in their first term, which has not begun but can
+  std::set<CustomerId> in_line;   // to be given one
+};
+
+}  // namespace perch::controller

@@ -1,0 +1,141 @@
+#include "controller/site/customer.h"
+
+namespace perch::controller {
+namespace {
+
+using Replica = proto::ReplicaReport;
+
+// Guesses, used only until a sandbox reports its size. They err on the large side.
+constexpr int64_t kBaseBytes = 128 << 10;
+constexpr int64_t kBytesPerRoute = 100;
+
+// Makes idle customers count for something, so that they spread too.
+constexpr int64_t kBaseLoad = 100;
+
+}  // namespace
+
+std::string_view to_string(Seat seat) { return std::array{"owner", "shadow", "gate"}[raw(seat)]; }
+std::string_view to_string(Phase phase) { return std::array{"queued", "copying", "handover"}[raw(phase)]; }
+
+const Process* holder(const Members& members, Seat seat) {
+  if (seat == Seat::shadow) return members.shadow ? &*members.shadow : nullptr;
+  return seat == Seat::owner ? &members.owner : &members.gate;
+}
+
+const Members* Customer::running() const { return record.term ? record.term->find(active) : nullptr; }
+
+const Process* Customer::serving() const {
+  const Members* members = running();
+  return members ? members->host_at(active) : nullptr;
+}
+
+const Process* Customer::standing_shadow() const {
+  const Members* members = running();
+  return members && members->epoch == active ? holder(*members, Seat::shadow) : nullptr;
+}
+
+bool Customer::belongs(const Node& host, Seat seat) const {
+  if (host.is_solo()) return host.record.solo_for == id && strikes() > 0;
+  return strikes() < (seat == Seat::owner ? kStrikesUntilQuarantine : 1);
+}
+
+bool Customer::pending() const { return latest() && ownership::term_of(record.started) != latest()->epoch; }
+
+bool Customer::in_any_term(const Process& process) const {
+  bool found = false;
+  if (record.term) for_each_member(*record.term, [&](const Process& member) { found |= member == process; });
+  return found;
+}
+
+const Move* Customer::move(Seat seat) const {
+  const auto found = moves.find(seat);
+  return found == moves.end() ? nullptr : &found->second;
+}
+
+const Link* Customer::link(const Process& process) const {
+  // There are few, and comparing names costs more than looking at them all.
+  for (const auto& [name, link] : links) {
+    if (link.process.incarnation == process.incarnation && name == process.node) return &link;
+  }
+  return nullptr;
+}
+
+const Replica* Customer::replica(const Process& host) const {
+  const Link* found = link(host);
+  return found && found->replica && !found->released ? &*found->replica : nullptr;
+}
+
+const proto::GateReport* Customer::gate_report(const Process& gate) const {
+  const Link* found = link(gate);
+  return found && found->gate ? &*found->gate : nullptr;
+}
+
+const Replica* Customer::owner_report() const {
+  const Process* owner = serving();
+  return owner ? replica(*owner) : nullptr;
+}
+
+bool Customer::has_copy(const Process& host) const {
+  const Replica* report = replica(host);
+  return report && report->state() != Replica::STATE_EMPTY && report->state() != Replica::STATE_COPYING;
+}
+
+bool Customer::in_step(const Process& host) const {
+  const Replica* report = replica(host);
+  return report && report->state() == Replica::STATE_IN_STEP && Epoch{report->epoch()} == active;
+}
+
+bool Customer::recovering() const {
+  const Replica* report = owner_report();
+  return report && report->recovering();
+}
+
+int64_t Customer::footprint() const {
+  int64_t bytes = kBaseBytes;
+  int64_t routes = 0;
+  for (const auto& [name, link] : links) {
+    if (!link.replica) continue;
+    bytes = std::max(bytes, static_cast<int64_t>(link.replica->memory_bytes()));
+    routes = std::max(routes, static_cast<int64_t>(link.replica->routes()));
+  }
+  return bytes + std::max<int64_t>(config().expected_routes - routes, 0) * kBytesPerRoute;
+}
+
+// A new owner or gate has measured nothing for its first second, so the higher of the two counts.
+int64_t Customer::load() const {
+  const Replica* at_owner = owner_report();
+  const proto::GateReport* at_gate = running() ? gate_report(running()->gate) : nullptr;
+  return kBaseLoad +
+         std::max(at_owner ? at_owner->packets_per_s() : 0, at_gate ? at_gate->packets_per_s() : 0);
+}
+
+bool is_served(const Customer& customer, const Fleet& fleet) {
+  const Process* owner = customer.serving();
+  if (!owner) return false;
+  const Process& gate = customer.running()->gate;
+  const Replica* replica = customer.replica(*owner);
+  const proto::GateReport* at_gate = customer.gate_report(gate);
+  // One of the two may be out of our hearing, as long as the other vouches for it.
+  const bool owner_serves = replica ? replica->state() == Replica::STATE_SERVING : !fleet.up(*owner);
+  const bool gate_open = at_gate ? at_gate->state() == proto::GateReport::STATE_OPEN : !fleet.up(gate);
+  return owner_serves && gate_open && (fleet.up(*owner) || fleet.up(gate)) && !fleet.gone(*owner) &&
+         !fleet.gone(gate) && !fleet.cut(gate, *owner);
+}
+
+bool awaits_blame(const Customer& customer, const Fleet& fleet, Time fault_at, Time now) {
+  constexpr Duration kBlameWait = 200ms;
+  bool missing = false;
+  customer.latest()->for_each_host([&](const Process& host) {
+    const Node* node = fleet.find(host.node);
+    missing |= node != nullptr && !fleet.up(node->process());
+  });
+  return missing && now < fault_at + kBlameWait;
+}
+
+bool is_protected(const Customer& customer, const Fleet& fleet) {
+  const Process* shadow = customer.standing_shadow();
+  return shadow && customer.in_step(*shadow) && !fleet.gone(*shadow) &&
+         !fleet.cut(customer.running()->gate, *shadow) && is_served(customer, fleet);
+}
+
+}  // namespace perch::controller

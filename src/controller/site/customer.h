@@ -1,0 +1,160 @@
+#pragma once
+
+// All that the leader knows of one customer.
+
+#include <memory>
+
+#include "controller/site/fleet.h"
+
+namespace perch::controller {
+
+// The three places in a term.
+enum class Seat : uint8_t { owner, shadow, gate };
+inline constexpr std::array kSeats{Seat::owner, Seat::shadow, Seat::gate};
+
+enum class Phase : uint8_t { queued, copying, handover };
+
+constexpr Role role_for(Seat seat) { return seat == Seat::gate ? Role::io : Role::host; }
+
+std::string_view to_string(Seat seat);
+std::string_view to_string(Phase phase);
+
+// Null for a shadow that is absent.
+const Process* holder(const Members& members, Seat seat);
+
+// A planned change of one seat. A gate has nothing to copy, and passes through that phase at once.
+struct Move {
+  std::string from;
+  Process to;
+  Phase phase = Phase::queued;
+  std::optional<Process> source;  // of the copy
+  Time since{};                   // in this phase
+  Time began_at{};
+  std::string_view cause;
+};
+
+// What an Assign tells a node, so that it is sent only when that changes.
+struct Orders {
+  Revision revision{};
+  Epoch term{};
+  size_t earlier = 0;
+  Epoch serving{};
+  Incarnation copy_from{};
+
+  bool operator==(const Orders&) const = default;
+};
+
+// What has passed between us and one node's present process about this customer.
+struct Link {
+  Process process;
+  std::optional<proto::ReplicaReport> replica;
+  std::optional<proto::GateReport> gate;
+  Time progress_at{};          // of the replica
+  uint64_t bytes_counted = 0;  // of its copy, in the totals
+  std::optional<Orders> orders;
+  bool released = false;  // so its reports describe something that it is throwing away
+};
+
+// One customer's part of one node's Usage.
+struct Charge {
+  Node* node = nullptr;
+  int64_t memory = 0;
+  bool arriving = false;
+  bool leaving = false;
+  bool shadow = false;
+  int64_t load = 0;
+  std::vector<std::string> partners;
+};
+
+inline constexpr size_t kStrikesUntilQuarantine = 2;
+
+struct Customer {
+  CustomerId id{};
+
+  // As decided, which is a few milliseconds ahead of etcd.
+  std::shared_ptr<const CustomerRecord> stored;
+  TermRecord record;
+  bool deleted = false;
+
+  // As committed. Nodes hear of nothing else.
+  struct Committed {
+    Revision revision{};
+    std::shared_ptr<const config::Site> site;
+    std::shared_ptr<const CustomerRecord> stored;
+    std::optional<Term> term;
+    Epoch started{};
+  } committed;
+
+  // As reported.
+  std::map<std::string, Link> links;
+  Epoch active{};  // the highest that a gate has let out
+  Revision revision_in_effect{};
+  std::optional<Time> stuck_since;  // its latest term has not been running; each new term starts afresh
+  std::optional<Time> down_since;   // the first fault from which it has not fully recovered
+
+  Time promoted_at = Time::min();
+  Epoch promotion_told{};  // in an event
+  std::string down_cause;
+  Time captured_until = Time::min();
+
+  std::map<Seat, Move> moves;
+  std::map<std::string, Time> shunned;  // hosts to which a copy failed, and until when
+  std::string relieves;                 // a node that is too busy, and which it has been asked to leave
+  std::string obstacle;                 // to whatever should happen next
+  std::vector<Process> waiting_for;     // one of them must speak, or be proven gone
+  std::vector<Charge> charges;
+
+  [[nodiscard]] const config::Customer& config() const { return stored->config; }
+  [[nodiscard]] const std::string& name() const { return config().name; }
+  [[nodiscard]] const Members* latest() const { return record.term ? &record.term->members : nullptr; }
+
+  // Host crashes that count against it, and where they leave it free to sit; see quarantine.h.
+  [[nodiscard]] size_t strikes() const { return record.crashes.size() - record.pardoned; }
+  [[nodiscard]] bool belongs(const Node& host, Seat seat) const;
+
+  // The term that holds `active`, and the host that speaks in it.
+  [[nodiscard]] const Members* running() const;
+  [[nodiscard]] const Process* serving() const;
+
+  // The running term's shadow, unless it has been promoted.
+  [[nodiscard]] const Process* standing_shadow() const;
+
+  // No host has been seen serving in the latest term.
+  [[nodiscard]] bool pending() const;
+
+  [[nodiscard]] bool in_any_term(const Process& process) const;
+  [[nodiscard]] const Move* move(Seat seat) const;
+  [[nodiscard]] const Link* link(const Process& process) const;
+  [[nodiscard]] const proto::ReplicaReport* replica(const Process& host) const;
+  [[nodiscard]] const proto::GateReport* gate_report(const Process& gate) const;
+  [[nodiscard]] const proto::ReplicaReport* owner_report() const;
+  [[nodiscard]] bool has_copy(const Process& host) const;
+  [[nodiscard]] bool in_step(const Process& host) const;
+  [[nodiscard]] bool recovering() const;
+
+  // What one copy needs, or will once the expected routes have come.
+  [[nodiscard]] int64_t footprint() const;
+  [[nodiscard]] int64_t load() const;
+};
+
+// Visits every member of every term, repeating those that are in several.
+void for_each_member(const Term& term, auto visit) {
+  for (const Members& members : term.earlier) {
+    visit(members.gate);
+    members.for_each_host(visit);
+  }
+  visit(term.members.gate);
+  term.members.for_each_host(visit);
+}
+
+// As far as anyone has told us, frames pass through its gate and an owner answers.
+bool is_served(const Customer& customer, const Fleet& fleet);
+
+// A host that has crashed is back in a moment to say whose fault it was, which decides where the customer may
+// go next. This holds for a short while after `fault_at`, until all its hosts are heard.
+bool awaits_blame(const Customer& customer, const Fleet& fleet, Time fault_at, Time now);
+
+// It is served, and would stay so if the owner died.
+bool is_protected(const Customer& customer, const Fleet& fleet);
+
+}  // namespace perch::controller

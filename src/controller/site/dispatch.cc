@@ -1,0 +1,155 @@
+#include "controller/site/dispatch.h"
+
+namespace perch::controller {
+namespace {
+
+// Lead and urgent terms queue behind this much at most.
+constexpr size_t kMaxBacklogBytes = 1 << 20;
+
+Revision reported_revision(const Link& link) {
+  if (link.released) return {};
+  if (link.replica) return Revision{link.replica->assigned_revision()};
+  return Revision{link.gate ? link.gate->assigned_revision() : 0};
+}
+
+class Dispatcher {
+ public:
+  Dispatcher(Cell& cell, Customer& customer)
+      : cell_(cell), customer_(customer), term_(*customer.committed.term) {
+    if (const Members* members = term_.find(customer.active)) serving_ = members->host_at(customer.active);
+  }
+
+  bool run() {
+    for_each_member(term_, [this](const Process& member) { assign(member); });
+    for (const auto& [seat, move] : customer_.moves) {
+      if (seat != Seat::gate && move.phase != Phase::queued) assign(move.to);
+    }
+    // While a customer is in trouble, any copy may turn out to be the last.
+    if (customer_.stuck_since) return complete_;
+    for (auto& [name, link] : customer_.links) {
+      if (!link.released && !is_needed(link.process)) release(link);
+    }
+    return complete_;
+  }
+
+ private:
+  // By the term that is about to be committed, too.
+  [[nodiscard]] bool is_needed(const Process& process) const {
+    bool needed =
+        std::ranges::any_of(customer_.moves, [&](auto& entry) { return entry.second.to == process; });
+    for_each_member(term_, [&](const Process& member) { needed |= member == process; });
+    return needed || customer_.in_any_term(process);
+  }
+
+  const Node* reachable(const Process& process) {
+    const Node* node = cell_.fleet.running(process);
+    if (!node || node->stream == runtime::StreamId{}) return nullptr;
+    if (cell_.network.backlog(node->stream) < kMaxBacklogBytes) return node;
+    complete_ = false;
+    return nullptr;
+  }
+
+  [[nodiscard]] const Process* source_for(const Process& host) const {
+    for (const auto& [seat, move] : customer_.moves) {
+      if (move.to == host && move.source && cell_.fleet.up(*move.source)) return &*move.source;
+    }
+    return nullptr;
+  }
+
+  [[nodiscard]] Orders orders_for(const Node& node) const {
+    Orders orders{.revision = customer_.committed.revision,
+                  .term = term_.members.epoch,
+                  .earlier = term_.earlier.size()};
+    if (node.record.role == Role::io) return orders;
+    if (serving_) orders.serving = customer_.active;
+    if (const Process* source = source_for(node.process())) orders.copy_from = source->incarnation;
+    return orders;
+  }
+
+  void assign(const Process& process) {
+    const Node* node = reachable(process);
+    if (!node) return;
+    Link& link = customer_.links[node->name()];
+    const Orders orders = orders_for(*node);
+    if (link.orders == orders) return;
+    // Until a host confirms a Release, we could not tell its reports of the old copy from those of a new one.
+    if (link.released && node->record.role == Role::host) return;
+
+    proto::FromController message;
+    proto::Assign& assign = *message.mutable_assign();
+    assign.set_customer(raw(customer_.id));
+    if (reported_revision(link) != orders.revision) add_config(assign);
+    to_proto(term_, *assign.mutable_term());
+    node->record.role == Role::io ? fill_for_gate(assign) : fill_for_host(assign, process);
+    send(cell_, node->stream, message);
+
+    link.process = process;
+    link.orders = orders;
+    link.released = false;
+  }
+
+  void fill_for_host(proto::Assign& assign, const Process& host) const {
+    if (const Process* source = source_for(host)) to_proto(*source, *assign.mutable_copy_from());
+    if (!serving_) return;
+    to_proto(*serving_, *assign.mutable_serving());
+    assign.set_serving_epoch(raw(customer_.active));
+  }
+
+  void fill_for_gate(proto::Assign& assign) const {
+    assign.set_captured(cell_.now() < customer_.captured_until);
+    // Any term but the first may follow one that served unseen.
+    if (term_.members.epoch == ownership::kFirstEpoch && customer_.committed.started == Epoch{}) return;
+    const Duration outage = customer_.down_since ? cell_.now() - *customer_.down_since : 0s;
+    assign.set_outage_ms(static_cast<uint32_t>(std::min<Duration>(outage, 24h) / 1ms));
+  }
+
+  void add_config(proto::Assign& assign) {
+    if (config_.empty()) {
+      const Customer::Committed& committed = customer_.committed;
+      const config::Router router{customer_.id, committed.revision, *committed.site,
+                                  committed.stored->config};
+      config_format_ =
+          save_whole(config_, cell_.fleet.site_format().format, [&](Saver& out) { out(router); });
+    }
+    assign.set_config(config_.data(), config_.size());
+    assign.set_config_format(raw(config_format_));
+  }
+
+  void release(Link& link) {
+    const Node* node = reachable(link.process);
+    if (!node) return;
+    proto::FromController message;
+    message.mutable_release()->set_customer(raw(customer_.id));
+    message.mutable_release()->set_started_epoch(raw(ownership::term_of(customer_.committed.started)));
+    send(cell_, node->stream, message);
+    link.orders.reset();
+    link.released = true;
+  }
+
+  Cell& cell_;
+  Customer& customer_;
+  const Term& term_;
+  const Process* serving_ = nullptr;
+  Buffer config_;
+  Format config_format_{};
+  bool complete_ = true;
+};
+
+}  // namespace
+
+void send(Cell& cell, runtime::StreamId stream, const proto::FromController& message) {
+  if (stream != runtime::StreamId{}) cell.network.send(stream, bytes_of(message.SerializeAsString()));
+}
+
+bool dispatch(Cell& cell, Customer& customer) {
+  return customer.deleted || !customer.committed.term || Dispatcher(cell, customer).run();
+}
+
+void send_deletion(Cell& cell, const Node& node, CustomerId id) {
+  proto::FromController message;
+  message.mutable_release()->set_customer(raw(id));
+  message.mutable_release()->set_deleted(true);
+  send(cell, node.stream, message);
+}
+
+}  // namespace perch::controller

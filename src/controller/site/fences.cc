@@ -1,0 +1,69 @@
+#include "controller/site/fences.h"
+
+namespace perch::controller {
+namespace {
+
+constexpr Duration kAskEvery = 2s;
+
+}  // namespace
+
+std::vector<Process> Fences::named_processes() const {
+  std::map<Incarnation, const Process*> named;
+  const auto add = [&](const Process& process) { named[process.incarnation] = &process; };
+  for (const auto& [name, node] : cell_.fleet.nodes()) add(node.process());
+  for (const auto& [id, record] : vacated_.records()) std::ranges::for_each(record.gates, add);
+  for (const auto& [id, customer] : cell_.customers) {
+    if (customer.record.term) for_each_member(*customer.record.term, add);
+  }
+  std::vector<Process> processes;
+  for (const auto& [incarnation, process] : named) processes.push_back(*process);
+  return processes;
+}
+
+std::vector<Process> Fences::silent_processes(const Node& node) const {
+  std::vector<Process> processes = named_processes();
+  std::erase_if(processes, [&](const Process& process) {
+    // A process that its successor has replaced needs no fence, and a repeat must not hit the successor.
+    const bool replaced = process != node.process() && cell_.fleet.gone(process);
+    return process.node != node.name() || replaced || cell_.fleet.up(process);
+  });
+  return processes;
+}
+
+void Fences::forget_unnamed() {
+  std::set<Incarnation> named;
+  for (const Process& process : named_processes()) named.insert(process.incarnation);
+  cell_.fleet.forget_all_but(named);
+}
+
+void Fences::fence(const Process& process, std::string_view on_word_of) {
+  if (cell_.fleet.fenced().contains(process.incarnation)) return;
+  cell_.fleet.fence(process.incarnation);
+  cell_.log({.kind = "fenced", .message = fmt::format("{}, on the word of {}", process.node, on_word_of)});
+  cell_.ledger.put(keys::kFenced, cell_.fleet.fenced());
+  cell_.ledger.then([this, fenced = cell_.fleet.fenced()](Outcome outcome) {
+    if (outcome == Outcome::committed) committed_ = fenced;
+  });
+}
+
+void Fences::tick() {
+  if (!power_status_ || cell_.now() < next_round_) return;
+  std::map<Incarnation, Process> awaited;
+  for (const auto& [id, customer] : cell_.customers) {
+    for (const Process& process : customer.waiting_for) awaited.try_emplace(process.incarnation, process);
+  }
+  if (!awaited.empty()) next_round_ = cell_.now() + kAskEvery;
+  for (const auto& entry : awaited) {
+    const Process& process = entry.second;
+    // The hook knows machines by node name, so it cannot speak for an address that the node has left.
+    if (!cell_.fleet.running(process) || !asking_.insert(process.incarnation).second) continue;
+    power_status_(process.node, [weak = std::weak_ptr(self_), process](bool off) {
+      const auto self = weak.lock();
+      if (!self) return;
+      (*self)->asking_.erase(process.incarnation);
+      if (off && !(*self)->cell_.fleet.up(process)) (*self)->fence(process, "the power-status hook");
+    });
+  }
+}
+
+}  // namespace perch::controller

@@ -1,0 +1,198 @@
+#include "controller/site/fleet.h"
+
+namespace perch::controller {
+namespace {
+
+constexpr Duration kUpFor = 500ms;  // after a report; five are due in that time
+constexpr Duration kCut = 300ms;
+constexpr Duration kWarmUp = 400ms;
+constexpr Duration kShortWarmUp = 100ms;
+constexpr Duration kGatherAfterArrival = 700ms;
+constexpr Duration kGatherAtMost = 3s;
+constexpr Duration kBetweenArrivals = 10s;
+constexpr Duration kWaverAtMost = 3s;
+
+}  // namespace
+
+Fleet::Fleet(const std::map<std::string, NodeRecord>& records, std::set<Incarnation> fenced, Time now)
+    : fenced_(std::move(fenced)), listening_since_(now) {
+  for (const auto& [name, record] : records) add(name) = {.record = record, .heard_at = now};
+}
+
+Node* Fleet::find(const std::string& name) { return const_cast<Node*>(std::as_const(*this).find(name)); }
+
+const Node* Fleet::find(const std::string& name) const {
+  const auto found = by_name_.find(name);
+  return found == by_name_.end() ? nullptr : found->second;
+}
+
+Node& Fleet::add(const std::string& name) { return *(by_name_[name] = &nodes_[name]); }
+
+void Fleet::remove(const std::string& name) {
+  by_name_.erase(name);
+  nodes_.erase(name);
+}
+
+const Node* Fleet::running(const Process& process) const {
+  const Node* node = find(process.node);
+  return node && node->process().incarnation == process.incarnation ? node : nullptr;
+}
+
+bool Fleet::up(const Process& process) const {
+  const Node* node = running(process);
+  return node && node->up && !gone(process);
+}
+
+bool Fleet::gone(const Process& process) const {
+  if (fenced_.contains(process.incarnation) || proven_gone_.contains(process.incarnation)) return true;
+  // A node that came back at another address may still be running at the old one.
+  const Node* node = find(process.node);
+  return node && node->process().incarnation != process.incarnation &&
+         node->process().endpoint == process.endpoint;
+}
+
+bool Fleet::draining(const Process& process) const {
+  const Node* node = find(process.node);
+  return node && node->draining();
+}
+
+Duration Fleet::unheard_for(const Process& process, Time now) const {
+  const Node* node = running(process);
+  return now - (node ? node->heard_at : listening_since_);
+}
+
+Duration Fleet::silence(const Process& witness, const Process& subject) const {
+  const Node* node = running(witness);
+  if (!node || !node->up) return 0s;
+  const auto found = node->silences.find(subject.incarnation);
+  return found == node->silences.end() ? 0s : found->second;
+}
+
+Duration Fleet::silence_between(const Process& a, const Process& b) const {
+  return std::max(silence(a, b), silence(b, a));
+}
+
+bool Fleet::cut(const Process& a, const Process& b) const { return silence_between(a, b) >= kCut; }
+
+std::set<Incarnation> Fleet::accused() const {
+  std::set<Incarnation> accused;
+  for (const auto& [name, node] : nodes_) {
+    for (const auto& [subject, length] : node.silences) {
+      if (node.up && length >= kCut) accused.insert(subject);
+    }
+  }
+  return accused;
+}
+
+std::vector<const Node*> Fleet::in_doubt() const {
+  const std::set<Incarnation> silent = accused();
+  std::vector<const Node*> doubted;
+  for (const auto& [name, node] : nodes_) {
+    if (!up(node.process()) || silent.contains(node.process().incarnation)) doubted.push_back(&node);
+  }
+  return doubted;
+}
+
+bool Fleet::gathering(Time now) const {
+  return now < gathering_until_ &&
+         std::ranges::any_of(nodes_, [](auto& entry) { return !entry.second.up && !entry.second.is_solo(); });
+}
+
+bool Fleet::wavering(Time now) const {
+  const auto fresh = std::ranges::count_if(nodes_, [&](const auto& entry) {
+    const Node& node = entry.second;
+    return !node.up && now - node.heard_at < kWaverAtMost && !gone(node.process());
+  });
+  return fresh > 1 && 4 * static_cast<size_t>(fresh) > nodes_.size();
+}
+
+bool Fleet::warming(Time now) const {
+  if (now >= listening_since_ + kWarmUp) return false;
+  // A node that the others cannot hear either is not waited for long: its customers are down meanwhile.
+  const auto silent = now >= listening_since_ + kShortWarmUp ? accused() : std::set<Incarnation>{};
+  return std::ranges::any_of(nodes_, [&](const auto& entry) {
+    const Process& process = entry.second.process();
+    return !entry.second.up && !gone(process) && !silent.contains(process.incarnation);
+  });
+}
+
+Node& Fleet::admit(const proto::Hello& hello, runtime::StreamId stream, Time now) {
+  const Process process = ownership::from_proto(hello.process());
+  Node& node = add(process.node);
+  if (node.process() != process) {
+    lose(node);
+    node.leaving = false;
+    note_arrival(node, now);
+  }
+  node.record = {.process = process,
+                 .role = hello.role() == proto::ROLE_IO ? Role::io : Role::host,
+                 .rack = hello.rack(),
+                 .memory_bytes = hello.memory_bytes(),
+                 .oldest_format = format_or(hello.oldest_format(), kFirstFormat),
+                 .drain = node.record.drain,
+                 .solo_for = CustomerId{hello.solo_for()},
+                 .refill = node.record.refill,
+                 .newest_format = format_or(hello.newest_format(), Format{})};
+  node.stream = stream;
+  return node;
+}
+
+void Fleet::heard(Node& node, const proto::Report& report, Time now) {
+  if (!node.up) {
+    if (now - node.heard_at > kWarmUp) note_arrival(node, now);
+    node.up = true;
+    node.up_since = now;
+  }
+  node.heard_at = now;
+  if (proven_gone_.erase(node.process().incarnation) != 0)
+    wrongly_refused_.insert(node.process().incarnation);
+  node.writes = report.format() == 0 ? std::nullopt : std::optional(format_or(report.format(), kFirstFormat));
+  node.silences.clear();
+  for (const auto& silence : report.silences()) {
+    node.silences[Incarnation{silence.incarnation()}] = std::chrono::milliseconds(silence.for_ms());
+    if (silence.gone()) prove_gone(Incarnation{silence.incarnation()});
+  }
+  node.full = report.full();
+  if (!report.counters().empty()) node.counters = {report.counters().begin(), report.counters().end()};
+}
+
+// A node that keeps coming and going must not hold up the site, so its arrivals count only now and then.
+void Fleet::note_arrival(Node& node, Time now) {
+  if (now < node.arrived_at + kBetweenArrivals) return;
+  node.arrived_at = now;
+  if (now >= gathering_until_) first_arrival_ = now;
+  gathering_until_ = std::min(now + kGatherAfterArrival, first_arrival_ + kGatherAtMost);
+}
+
+void Fleet::disconnect(Node& node) {
+  node.stream = {};
+  lose(node);
+}
+
+void Fleet::expire(Time now) {
+  for (auto& [name, node] : nodes_) {
+    if (node.up && now - node.heard_at > kUpFor) lose(node);
+  }
+}
+
+void Fleet::lose(Node& node) {
+  node.up = false;
+  wrongly_refused_.erase(node.process().incarnation);
+}
+
+void Fleet::prove_gone(Incarnation incarnation) {
+  if (!wrongly_refused_.contains(incarnation)) proven_gone_.insert(incarnation);
+}
+
+void Fleet::excuse(Duration stall) {
+  listening_since_ += stall;
+  for (auto& [name, node] : nodes_) node.heard_at += stall;
+}
+
+void Fleet::forget_all_but(const std::set<Incarnation>& named) {
+  const auto unnamed = [&](Incarnation incarnation) { return !named.contains(incarnation); };
+  std::erase_if(fenced_, unnamed);
+  std::erase_if(proven_gone_, unnamed);
+}
+
+}  // namespace perch::controller

@@ -1,0 +1,150 @@
+#pragma once
+
+// The site's hosts and I/O nodes, and all the evidence on which of them are alive.
+//
+// There are three kinds, and they are kept apart: our own hearing (`up`), which says whom we can give orders;
+// the nodes' testimony about each other (`silence`); and proof that a process has ended (`gone`).
+
+#include <absl/container/flat_hash_map.h>
+
+#include "base/time.h"
+#include "controller/store/records.h"
+#include "proto/control.pb.h"
+#include "runtime/node.h"
+
+namespace perch::controller {
+
+// What placement has put on a node, moves under way included. Load is in packets a second.
+struct Usage {
+  int64_t memory = 0;
+  int64_t arriving = 0;  // of `memory`, still to be copied here
+  int64_t leaving = 0;   // of `memory`, on its way elsewhere
+  int64_t load = 0;
+  int64_t customers = 0;  // that make up `load`
+  int64_t shadows = 0;
+  std::map<std::string, int64_t> load_with;  // a host's load, by the node that is its gate or its shadow
+};
+
+struct SiteFormat {
+  Format format = kFormats.newest;
+  Formats possible = kFormats;  // for the config, and for the nodes that have customers
+};
+
+struct Node {
+  NodeRecord record;
+  runtime::StreamId stream{};  // set once it has sent a complete report on it
+  bool up = false;
+  bool favoured = false;         // by the drains that are under way; a hint that a new leader does without
+  bool leaving = false;          // by its present process's own word, so never stored
+  std::optional<Format> writes;  // by its latest report
+  Time heard_at{};               // or when we began to listen
+  Time up_since{};
+  Time arrived_at = Time::min();
+  std::map<Incarnation, Duration> silences;
+  std::map<std::string, uint64_t> counters;
+
+  std::set<CustomerId> customers;  // whose terms or moves name it, or which it holds
+  bool full = false;               // by its own word
+  std::set<CustomerId> strays;     // deleted, but it still holds them
+  Usage usage;
+
+  [[nodiscard]] const std::string& name() const { return record.process.node; }
+  [[nodiscard]] const Process& process() const { return record.process; }
+  [[nodiscard]] Formats formats() const {
+    return {record.oldest_format, std::max(record.oldest_format, record.newest_format)};
+  }
+  [[nodiscard]] bool is_solo() const { return record.solo_for != CustomerId{}; }
+  [[nodiscard]] bool draining() const { return mark() != DrainMark::none; }
+  [[nodiscard]] bool in_service() const { return up && !draining() && !is_solo(); }
+
+  // A node that is leaving will stop whatever we do, so its shadows are not worth waiting for.
+  [[nodiscard]] DrainMark mark() const { return leaving ? DrainMark::allow_unprotected : record.drain; }
+};
+
+class Fleet {
+ public:
+  using Nodes = std::map<std::string, Node>;
+
+  Fleet(const std::map<std::string, NodeRecord>& records, std::set<Incarnation> fenced, Time now);
+
+  void remove(const std::string& name);
+  // Not the map itself: only remove() keeps the index right.
+  struct Span {
+    Nodes::iterator first, last;
+    [[nodiscard]] auto begin() const { return first; }
+    [[nodiscard]] auto end() const { return last; }
+  };
+  Span nodes() { return {nodes_.begin(), nodes_.end()}; }
+  [[nodiscard]] const Nodes& nodes() const { return nodes_; }
+  Node* find(const std::string& name);
+  [[nodiscard]] const Node* find(const std::string& name) const;
+
+  // The node, if `process` is its present one.
+  [[nodiscard]] const Node* running(const Process& process) const;
+
+  [[nodiscard]] bool up(const Process& process) const;
+  [[nodiscard]] bool gone(const Process& process) const;
+  [[nodiscard]] bool draining(const Process& process) const;
+  [[nodiscard]] Duration unheard_for(const Process& process, Time now) const;
+
+  // For how long `witness` says that it has not heard `subject`. Zero unless the witness is up.
+  [[nodiscard]] Duration silence(const Process& witness, const Process& subject) const;
+  [[nodiscard]] Duration silence_between(const Process& a, const Process& b) const;
+
+  // Either says that it cannot hear the other, for longer than a busy machine stalls.
+  [[nodiscard]] bool cut(const Process& a, const Process& b) const;
+
+  // The nodes that are not up, or that somebody cannot hear.
+  [[nodiscard]] std::vector<const Node*> in_doubt() const;
+
+  // Nodes are coming up and others are still missing. Whoever chose now would put everything on the first.
+  [[nodiscard]] bool gathering(Time now) const;
+
+  // Many nodes have just fallen silent. That is more likely our fault than theirs.
+  [[nodiscard]] bool wavering(Time now) const;
+
+  // We have only begun to lead, and do not yet know what all the nodes hold.
+  [[nodiscard]] bool warming(Time now) const;
+
+  // Takes in a node that has sent its first complete report on `stream`.
+  Node& admit(const proto::Hello& hello, runtime::StreamId stream, Time now);
+  void heard(Node& node, const proto::Report& report, Time now);
+  void disconnect(Node& node);
+  void expire(Time now);
+
+  // We did not run for this long, which is no node's fault.
+  void excuse(Duration stall);
+
+  void prove_gone(Incarnation incarnation);
+
+  // Were said to be gone, have reported since, and are still up: a firewall or a forger refused the
+  // connection.
+  [[nodiscard]] const std::set<Incarnation>& wrongly_refused() const { return wrongly_refused_; }
+
+  void fence(Incarnation incarnation) { fenced_.insert(incarnation); }
+  [[nodiscard]] const std::set<Incarnation>& fenced() const { return fenced_; }
+
+  [[nodiscard]] const SiteFormat& site_format() const { return site_format_; }
+  void set_site_format(SiteFormat format) { site_format_ = format; }
+
+  void forget_all_but(const std::set<Incarnation>& named);
+
+ private:
+  Node& add(const std::string& name);
+
+  [[nodiscard]] std::set<Incarnation> accused() const;
+  void lose(Node& node);
+  void note_arrival(Node& node, Time now);
+
+  Nodes nodes_;
+  absl::flat_hash_map<std::string, Node*> by_name_;  // the planner asks a dozen times for each customer
+  SiteFormat site_format_;
+  std::set<Incarnation> fenced_;
+  std::set<Incarnation> proven_gone_;
+  std::set<Incarnation> wrongly_refused_;
+  Time listening_since_;
+  Time first_arrival_ = Time::min();
+  Time gathering_until_ = Time::min();
+};
+
+}  // namespace perch::controller

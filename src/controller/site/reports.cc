@@ -1,0 +1,130 @@
+#include "controller/site/reports.h"
+
+#include "controller/site/dispatch.h"
+#include "controller/site/usage.h"
+
+namespace perch::controller {
+namespace {
+
+using Replica = proto::ReplicaReport;
+using Gate = proto::GateReport;
+
+class Intake {
+ public:
+  Intake(Cell& cell, Node& node, bool complete) : cell_(cell), node_(node), complete_(complete) {}
+
+  // Whatever we told this node before, or it us, may have been lost.
+  void start_afresh() {
+    for (const CustomerId id : node_.customers) cell_.customers.at(id).links.erase(node_.name());
+    cell_.replan_customers_of(node_);
+    node_.strays.clear();
+  }
+
+  void take(const Replica& report) {
+    Customer* customer = admit(report.customer(), report.state() == Replica::STATE_DROPPED);
+    if (!customer) return;
+    Link& link = link_of(*customer);
+    const Replica before = link.replica.value_or(Replica{});
+    const bool changed =
+        !link.replica || before.state() != report.state() || before.epoch() != report.epoch();
+    if (changed || before.bytes_copied() != report.bytes_copied()) link.progress_at = cell_.now();
+    if (changed || before.recovering() != report.recovering() ||
+        before.revision_in_effect() != report.revision_in_effect()) {
+      cell_.to_plan.insert(customer->id);
+    }
+    if (report.bytes_copied() < before.bytes_copied()) {  // it has begun another copy
+      count_bytes(cell_, link);
+      link.bytes_counted = 0;
+    }
+    if (complete_ && customer->in_any_term(link.process)) link.bytes_counted = report.bytes_copied();
+    link.replica = report;
+    if (report.state() != Replica::STATE_SERVING) return;
+    note_epoch(*customer, Epoch{report.epoch()});
+    customer->revision_in_effect =
+        std::max(customer->revision_in_effect, Revision{report.revision_in_effect()});
+  }
+
+  void take(const Gate& report) {
+    Customer* customer = admit(report.customer(), report.state() == Gate::STATE_DROPPED);
+    if (!customer) return;
+    Link& link = link_of(*customer);
+    if (!link.gate || link.gate->state() != report.state() || link.gate->epoch() != report.epoch()) {
+      cell_.to_plan.insert(customer->id);
+    }
+    const bool has_handed_over = link.gate && link.gate->state() == Gate::STATE_OPEN &&
+                                 report.state() == Gate::STATE_OPEN && link.gate->epoch() < report.epoch() &&
+                                 Epoch{report.epoch()} == ownership::term_of(customer->active);
+    if (has_handed_over) cell_.events.add_pause(customer->name(), report.pause_us() * 1us);
+    link.gate = report;
+    if (report.state() != Gate::STATE_OPEN) return;
+    note_epoch(*customer, Epoch{report.epoch()});
+    tell_of_promotion(*customer, report);
+  }
+
+ private:
+  // The customer, if it exists and the node still holds it.
+  Customer* admit(uint32_t number, bool dropped) {
+    const CustomerId id{number};
+    Customer* customer = cell_.find(id);
+    if (!customer && dropped) node_.strays.erase(id);
+    if (!customer && !dropped && node_.strays.insert(id).second) send_deletion(cell_, node_, id);
+    if (!customer || !dropped) return customer;
+    if (auto link = customer->links.extract(node_.name())) count_bytes(cell_, link.mapped());
+    cell_.to_plan.insert(id);
+    return nullptr;
+  }
+
+  Link& link_of(Customer& customer) {
+    Link& link = customer.links[node_.name()];
+    link.process = node_.process();
+    if (!node_.customers.contains(customer.id)) recharge(customer, cell_.fleet);
+    return link;
+  }
+
+  void note_epoch(Customer& customer, Epoch epoch) {
+    const Members* members = customer.record.term ? customer.record.term->find(epoch) : nullptr;
+    if (epoch <= customer.active || !members || !members->host_at(epoch)) return;
+    customer.active = epoch;
+    // Every copy is now an epoch behind, through no fault of its own.
+    for (auto& [name, link] : customer.links) link.progress_at = cell_.now();
+    if (epoch == members->epoch) return;
+    customer.promoted_at = cell_.now();
+  }
+
+  // The gate has promoted, so it alone knows how long that took.
+  void tell_of_promotion(Customer& customer, const Gate& report) {
+    const Epoch epoch{report.epoch()};
+    const Members* members = customer.record.term ? customer.record.term->find(epoch) : nullptr;
+    if (!members || !members->shadow || epoch == members->epoch || epoch <= customer.promotion_told) return;
+    customer.promotion_told = epoch;
+    const std::string& from = members->owner.node;
+    const std::string& to = members->shadow->node;
+    cell_.log({"promoted", customer.name(), Seat::owner,
+               fmt::format("{} takes over from {} at epoch {}", to, from, raw(epoch)), from, to,
+               from + (cell_.fleet.gone(members->owner) ? " is gone" : " fell silent"),
+               report.failover_us() * 1us});
+  }
+
+  Cell& cell_;
+  Node& node_;
+  bool complete_;
+};
+
+}  // namespace
+
+void count_bytes(Cell& cell, Link& link) {
+  if (!link.replica) return;
+  cell.totals.bytes_copied += link.replica->bytes_copied() - link.bytes_counted;
+  link.bytes_counted = link.replica->bytes_copied();
+}
+
+void take_report(Cell& cell, Node& node, const proto::Report& report) {
+  Intake intake(cell, node, report.complete());
+  if (!node.up) cell.replan_customers_of(node);
+  cell.fleet.heard(node, report, cell.now());
+  if (report.complete()) intake.start_afresh();
+  for (const Replica& replica : report.replicas()) intake.take(replica);
+  for (const Gate& gate : report.gates()) intake.take(gate);
+}
+
+}  // namespace perch::controller

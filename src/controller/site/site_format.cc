@@ -1,0 +1,52 @@
+#include "controller/site/site_format.h"
+
+namespace perch::controller {
+namespace {
+
+// A node that has restarted is still named in terms, but its new process is bound by none of them.
+bool is_engaged(const Cell& cell, const Node& node) {
+  const Process& process = node.process();
+  return std::ranges::any_of(node.customers, [&](CustomerId id) {
+    const Customer& customer = cell.customers.at(id);
+    return customer.in_any_term(process) || customer.replica(process) != nullptr ||
+           std::ranges::any_of(customer.moves, [&](const auto& move) { return move.second.to == process; });
+  });
+}
+
+Formats common(Formats a, Formats b) { return {std::max(a.oldest, b.oldest), std::min(a.newest, b.newest)}; }
+
+}  // namespace
+
+SiteFormat choose_format(const Cell& cell) {
+  SiteFormat site{.possible = {cell.site ? format_needed(*cell.site) : kFormats.oldest, kFormats.newest}};
+  std::vector<Formats> spoken;
+  for (const auto& [name, node] : cell.fleet.nodes()) {
+    if (cell.fleet.gone(node.process())) continue;
+    if (!node.is_solo()) spoken.push_back(node.formats());
+    const Formats narrowed = common(site.possible, node.formats());
+    if (narrowed != site.possible && narrowed.oldest <= narrowed.newest && is_engaged(cell, node))
+      site.possible = narrowed;
+  }
+  const auto speakers = [&](Format format) {
+    return std::ranges::count_if(spoken, [format](Formats formats) { return formats.has(format); });
+  };
+  site.format = site.possible.oldest;
+  for (Format format = site.format; site.possible.has(format); format = after(format)) {
+    if (speakers(format) >= speakers(site.format)) site.format = format;
+  }
+  return site;
+}
+
+Result<> check_format(const Fleet& fleet, Format needed) {
+  const Format format = fleet.site_format().format;
+  if (format >= needed) return Ok{};
+  std::string example;
+  for (const auto& [name, node] : fleet.nodes()) {
+    if (example.empty() && node.formats().newest < needed && !fleet.gone(node.process()))
+      example = fmt::format(", as {} speaks formats {}", name, to_string(node.formats()));
+  }
+  return fail("needs format {}, but the site is at {}{}; see `perch nodes`", raw(needed), raw(format),
+              example);
+}
+
+}  // namespace perch::controller

@@ -1,0 +1,113 @@
+#include "controller/store/records.h"
+
+#include <charconv>
+#include <memory>
+
+#include <zstd.h>
+
+#include "base/check.h"
+
+namespace perch::controller {
+namespace {
+
+constexpr std::string_view kCustomers = "perch/state/customer/";
+constexpr std::string_view kTerms = "perch/state/term/";
+constexpr std::string_view kVacated = "perch/state/vacated/";
+constexpr std::string_view kRevisions = "perch/state/revision/";
+constexpr std::string_view kUndos = "perch/state/undo/";
+constexpr std::string_view kNodes = "perch/state/node/";
+constexpr std::string_view kTokens = "perch/state/token/";
+constexpr std::string_view kAudit = "perch/state/audit/";
+constexpr std::string_view kReceipts = "perch/state/receipt/";
+
+constexpr uint8_t kCompressed = 0x80;  // in the format byte
+constexpr size_t kMinCompressedBytes = 512;
+constexpr size_t kMaxCompressedBytes = kMaxTransactionBytes;  // both before compression
+
+template <class Record>
+bool decode_into(std::string_view value, Record& record) {
+  auto decoded = decode<Record>(value);
+  if (decoded) record = std::move(*decoded);
+  return decoded.has_value();
+}
+
+bool decode_into(std::string_view value, std::string& encoded) { return encoded = value, true; }
+
+template <class Id, class Record>
+bool decode_by_id(const Entry& entry, std::string_view prefix, std::map<Id, Record>& records) {
+  std::underlying_type_t<Id> id = 0;
+  std::from_chars(entry.key.data() + prefix.size(), entry.key.data() + entry.key.size(), id);
+  return id != 0 && decode_into(entry.value, records[Id{id}]);
+}
+
+bool decode_entry(const Entry& entry, Stored& stored) {
+  const std::string& key = entry.key;
+  if (key == keys::kCatalog) return decode_into(entry.value, stored.catalog);
+  if (key == keys::kFenced) return decode_into(entry.value, stored.fenced);
+  if (key == keys::kTotals) return decode_into(entry.value, stored.totals);
+  if (key == keys::kTrial) return decode_into(entry.value, stored.trial_left_ms);
+  if (key == keys::kPatch) return decode_into(entry.value, stored.patch.emplace());
+  if (key == keys::kForgottenTicket) return decode_into(entry.value, stored.forgotten_ticket);
+  if (key.starts_with(kReceipts)) return decode_into(entry.value, stored.receipts.emplace_back());
+  if (key.starts_with(kRevisions)) return decode_by_id(entry, kRevisions, stored.revisions);
+  if (key.starts_with(kUndos)) return decode_by_id(entry, kUndos, stored.undos);
+  if (key.starts_with(kCustomers)) return decode_by_id(entry, kCustomers, stored.customers);
+  if (key.starts_with(kTerms)) return decode_by_id(entry, kTerms, stored.terms);
+  if (key.starts_with(kVacated)) return decode_by_id(entry, kVacated, stored.vacated);
+  if (key.starts_with(kTokens)) return decode_into(entry.value, stored.tokens[key.substr(kTokens.size())]);
+  if (key.starts_with(kAudit))
+    return decode_into(entry.value, stored.audit[std::strtoull(key.c_str() + kAudit.size(), nullptr, 10)]);
+  return key.starts_with(kNodes) && decode_into(entry.value, stored.nodes[key.substr(kNodes.size())]);
+}
+
+}  // namespace
+
+std::string pack(Bytes archive) {
+  if (archive.size() < kMinCompressedBytes || archive.size() > kMaxCompressedBytes) {
+    return static_cast<char>(kFormats.newest) + std::string(text_of(archive));
+  }
+  thread_local const std::unique_ptr<ZSTD_CCtx, size_t (*)(ZSTD_CCtx*)> context(ZSTD_createCCtx(),
+                                                                                ZSTD_freeCCtx);
+  std::string value(1 + ZSTD_compressBound(archive.size()),
+                    static_cast<char>(raw(kFormats.newest) | kCompressed));
+  const size_t size =
+      ZSTD_compressCCtx(context.get(), &value[1], value.size() - 1, archive.data(), archive.size(), 1);
+  PERCH_CHECK(ZSTD_isError(size) == 0);
+  return value.substr(0, 1 + size);
+}
+
+std::optional<Unpacked> unpack(std::string_view value) {
+  if (value.empty()) return std::nullopt;
+  const auto format = Format(value[0] & ~kCompressed);
+  if (!kFormats.has(format)) return std::nullopt;
+  const Bytes rest = bytes_of(value.substr(1));
+  if ((value[0] & kCompressed) == 0) return Unpacked{format, copy_of(rest)};
+  const auto size = ZSTD_getFrameContentSize(rest.data(), rest.size());  // its errors are huge
+  if (size > kMaxCompressedBytes) return std::nullopt;
+  Buffer archive(size);
+  if (ZSTD_decompress(archive.data(), archive.size(), rest.data(), rest.size()) != size) return std::nullopt;
+  return Unpacked{format, std::move(archive)};
+}
+
+std::string keys::revision(Revision revision) { return fmt::format("{}{}", kRevisions, raw(revision)); }
+std::string keys::undo(Revision revision) { return fmt::format("{}{}", kUndos, raw(revision)); }
+std::string keys::customer(CustomerId id) { return fmt::format("{}{}", kCustomers, raw(id)); }
+std::string keys::term(CustomerId id) { return fmt::format("{}{}", kTerms, raw(id)); }
+std::string keys::vacated(CustomerId id) { return fmt::format("{}{}", kVacated, raw(id)); }
+std::string keys::token(std::string_view hash) { return fmt::format("{}{}", kTokens, hash); }
+std::string keys::audit(uint64_t sequence) { return fmt::format("{}{}", kAudit, sequence); }
+std::string keys::receipt(Ticket ticket) {
+  return fmt::format("{}{}.{}", kReceipts, ticket.generation, ticket.number);
+}
+std::string keys::node(std::string_view name) { return fmt::format("{}{}", kNodes, name); }
+
+Result<Stored> decode_state(const Listing& listing) {
+  Stored stored;
+  for (const Entry& entry : listing.entries) {
+    if (!decode_entry(entry, stored)) return fail("{} is not in a format that this release knows", entry.key);
+  }
+  if (!stored.customers.empty() && !stored.catalog.site) return fail("there are customers but no site");
+  return stored;
+}
+
+}  // namespace perch::controller

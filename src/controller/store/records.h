@@ -1,0 +1,216 @@
+#pragma once
+
+// What the controllers keep in etcd. Everything else is learned again from the nodes' reports.
+
+#include <map>
+#include <set>
+
+#include "base/archive.h"
+#include "config/site.h"
+#include "controller/api/api.h"
+#include "controller/store/store.h"
+#include "ownership/term.h"
+
+namespace perch::controller {
+
+using ownership::Members;
+using ownership::Process;
+using ownership::Term;
+
+struct LeaderRecord {
+  uint64_t generation = 0;
+  Process process;  // nobody, once it has resigned
+};
+
+struct CatalogRecord {
+  Revision revision{};  // the last one given out
+  CustomerId last_id{};
+  std::optional<config::Site> site;
+  Revision site_revision{};
+};
+
+struct CustomerRecord {
+  Revision revision{};
+  config::ExtendedCommunity own_target{};  // for whenever its config names none
+  config::Customer config;
+};
+
+struct TermRecord {
+  std::optional<Term> term;
+  Epoch started{};                // the highest at which a host has been seen serving
+  Epoch proposed_over{};          // the epoch that was let out when the term was made
+  bool planned = false;           // the term is a move, not a repair
+  uint32_t outage_ms = 0;         // when the term was made
+  std::string move_to;            // the operator's request, until it is met or has failed
+  std::string chosen_gate;        // by the operator, so not to be changed for the sake of racks
+  bool left_preferred = false;    // for good: by a drain, a move or that host's death
+  std::set<Incarnation> crashes;  // of hosts that were working for it
+  size_t pardoned = 0;            // so many of them no longer count
+};
+
+enum class Role : uint8_t { host, io };
+enum class DrainMark : uint8_t { none, keep_protection, allow_unprotected };
+
+struct NodeRecord {
+  Process process;
+  Role role = Role::host;
+  std::string rack;
+  uint64_t memory_bytes = 0;
+  Format oldest_format{};
+  DrainMark drain = DrainMark::none;
+  CustomerId solo_for{};
+  bool refill = false;     // a host is to be given its share; see refills.h
+  Format newest_format{};  // unset by a release that spoke only one
+
+  Format since(const void* field) const { return field == &newest_format ? kMonitoringFormat : kFirstFormat; }
+  bool operator==(const NodeRecord&) const = default;
+};
+
+// What a customer has given up, but its gates may not know yet. Nobody else may have it until they do.
+struct VacatedRecord {
+  std::string customer;
+  Revision revision{};  // the first without it
+  std::set<Vni> vnis;
+  std::optional<Ipv4Address> address;
+  std::vector<Process> gates;
+};
+
+// Where a revision stands that is to be rolled back unless it is confirmed.
+enum class Trial : uint8_t { none, open, confirmed, rolled_back };
+
+// Who asked for a change of config.
+struct Signature {
+  std::string action;  // apply, delete, rollback or restore
+  std::string author;
+  int64_t unix_time_s = 0;
+  std::string comment;
+  std::string request_id;
+};
+
+struct RevisionRecord {
+  Revision revision{};
+  Signature signature;
+  std::string site = "unchanged";  // or created, changed, deleted
+  std::vector<std::string> created;
+  std::vector<std::string> changed;
+  std::vector<std::string> deleted;
+  uint64_t unchanged = 0;
+  Trial trial = Trial::none;
+};
+
+// What a revision replaced. Null is for what did not exist.
+struct UndoRecord {
+  bool has_site = false;
+  std::optional<config::Site> site;
+  std::map<std::string, std::optional<CustomerRecord>> customers;
+};
+
+struct Totals {
+  uint64_t moves = 0;
+  uint64_t moves_failed = 0;
+  uint64_t bytes_copied = 0;
+
+  bool operator==(const Totals&) const = default;
+};
+
+// Kept under the token's hash.
+struct TokenRecord {
+  Principal holder;
+  bool from_node_file = false;
+  bool revoked = false;
+};
+
+struct AuditRecord {
+  int64_t unix_s = 0;
+  std::string who;  // empty if the token was unknown
+  std::string role;
+  std::string from;
+  std::string what;
+  uint16_t status = 0;
+};
+
+// A change's place in line; see receipts.h.
+struct Ticket {
+  uint64_t generation = 0;
+  uint64_t number = 0;
+
+  auto operator<=>(const Ticket&) const = default;
+};
+
+struct ReceiptRecord {
+  Ticket ticket;
+  std::string request;  // in outline, to tell another that comes with the same ticket
+  std::vector<std::string> subjects;
+  std::string answer;
+};
+
+struct PatchRecord {
+  std::string id;
+  std::string by;  // the name of a token
+  std::string note;
+};
+
+namespace keys {
+
+inline constexpr char kLeader[] = "perch/leader";
+inline constexpr char kState[] = "perch/state/";  // the prefix of all the others
+inline constexpr char kCatalog[] = "perch/state/catalog";
+inline constexpr char kFenced[] = "perch/state/fenced";
+inline constexpr char kTotals[] = "perch/state/totals";
+inline constexpr char kTrial[] = "perch/state/trial";
+inline constexpr char kPatch[] = "perch/state/patch";
+inline constexpr char kForgottenTicket[] = "perch/state/forgotten-ticket";
+
+std::string revision(Revision revision);
+std::string undo(Revision revision);
+std::string customer(CustomerId id);
+std::string term(CustomerId id);
+std::string vacated(CustomerId id);
+std::string node(std::string_view name);
+std::string token(std::string_view hash);
+std::string audit(uint64_t sequence);
+std::string receipt(Ticket ticket);
+
+}  // namespace keys
+
+// The format leads every value, and must rise with any record above, the config model included.
+//
+// Between an archive and a value. A large one is compressed, as a transaction of megabytes can cost etcd its
+// leader; see journal/revisions.md.
+std::string pack(Bytes archive);
+struct Unpacked {
+  Format format{};
+  Buffer archive;
+};
+std::optional<Unpacked> unpack(std::string_view value);
+
+std::string encode(const auto& record) { return pack(save(record)); }
+
+template <class Record>
+std::optional<Record> decode(std::string_view value) {
+  const auto unpacked = unpack(value);
+  return unpacked ? load<Record>(unpacked->archive, unpacked->format) : std::nullopt;
+}
+
+struct Stored {
+  CatalogRecord catalog;
+  std::set<Incarnation> fenced;
+  Totals totals;
+  std::map<CustomerId, CustomerRecord> customers;
+  std::map<CustomerId, TermRecord> terms;
+  std::map<CustomerId, VacatedRecord> vacated;
+  std::map<std::string, NodeRecord> nodes;
+  std::map<std::string, TokenRecord> tokens;
+  std::map<uint64_t, AuditRecord> audit;
+  std::map<Revision, RevisionRecord> revisions;
+  std::map<Revision, std::string> undos;  // left encoded: they are large, and seldom wanted
+  uint32_t trial_left_ms = 0;
+  std::vector<ReceiptRecord> receipts;
+  Ticket forgotten_ticket;
+  std::optional<PatchRecord> patch;
+};
+
+// Fails on anything that it cannot read: a leader that overlooked a customer would have it deleted.
+Result<Stored> decode_state(const Listing& listing);
+
+}  // namespace perch::controller
