@@ -37,7 +37,8 @@ Recalled frames join the front of the queue that a handover or a congested host 
 - A recalled packet, and those behind it, take one more round trip. So does a ping from the backbone.
 - Packets with IPv4 options, most IPv6 extension headers, or a UDP checksum on their tunnel are always recalled. A customer with a steady stream of those, or of
   packets that are dropped, travels whole for up to 2.6 s at a time, and gains nothing.
-- Up to 64 MB at a gate. With that full, frames travel whole.
+- Up to 64 MB at a gate. With that full, or with 16,384 frames of one customer parked, its frames travel whole for 250 ms. At first they did so at once,
+  and overtook any parked frame that was then refused: 16,383 reordered packets in the simulated test. Now they wait for the last head's answer, for 50 ms at most.
 - A format. Below 3, or with `newest_format: 2` on a node that has customers, nothing is parked.
 
 A gate could now send a stand-in the frames that a dead owner never answered, and a crash would lose no packet. That was not tried.

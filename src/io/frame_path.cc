@@ -21,6 +21,15 @@ constexpr Duration kRelayMayResume = 3s;  // outlasts the quiet after which an o
 // The sandbox enforces its control limit exactly. This one only keeps a flood off the fabric.
 Rate control_rate(const config::Limits& limits) { return {uint64_t{2} * limits.control_pps, 500ms}; }
 
+// Neither a stand-in nor the next gate is sent heads.
+bool goes_to_owner(const Customer& customer) {
+  return customer.steering == Kind::open && customer.data.link == customer.control.link;
+}
+
+bool awaits_answer(Time now, const Customer& customer) {
+  return customer.parked.awaits_answer(now) && goes_to_owner(customer);
+}
+
 std::optional<wire::Ticket> ticket_in(const wire::Record& record) {
   if (record.header.kind != wire::RecordKind::splice) return std::nullopt;
   return wire::Ticket{Reader(record.payload).u32()};
@@ -151,26 +160,26 @@ void FramePath::steer(Time now, Customer& customer, Plane plane, const wire::Fra
   const bool must_wait =
       customer.steering == Kind::hold ||
       (plane == Plane::data && (!customer.backlog.empty() || customer.data.link->is_congested()));
-  must_wait ? hold(now, customer, frame) : pass_on(now, customer, plane, frame);
+  if (must_wait || !pass_on(now, customer, plane, frame)) hold(now, customer, frame);
 }
 
-void FramePath::pass_on(Time now, Customer& customer, Plane plane, const wire::Frame& frame) {
-  if (plane == Plane::data && park(now, customer, frame)) return;
+// False if the frame must wait after all.
+bool FramePath::pass_on(Time now, Customer& customer, Plane plane, const wire::Frame& frame) {
+  if (plane == Plane::data && park(now, customer, frame)) return true;
+  if (plane == Plane::data && awaits_answer(now, customer)) return false;
   const Customer::Target& target = plane == Plane::data ? customer.data : customer.control;
   const auto kind = customer.steering == Kind::open ? wire::RecordKind::frame : wire::RecordKind::relayed;
   const MutableBytes room =
       fabric_.add(*target.link, {kind, customer.id, target.epoch, frame.port}, frame.bytes.size());
   std::memcpy(room.data(), frame.bytes.data(), room.size());
+  return true;
 }
 
-// Neither a stand-in nor the next gate is sent heads.
 bool FramePath::park(Time now, Customer& customer, const wire::Frame& frame) {
-  if (!may_park_ || customer.steering != Kind::open || customer.data.link != customer.control.link ||
-      !customer.parked.is_welcome(now))
-    return false;
+  if (!may_park_ || !goes_to_owner(customer) || !customer.parked.is_welcome(now)) return false;
   if (!customer.parked.is_in_use()) [[unlikely]]
     parking_.push_back(&customer);
-  const auto head = customer.parked.park(lot_, frame);
+  const auto head = customer.parked.park(now, lot_, frame);
   if (!head) return false;
   const Bytes start =
       frame.bytes.first(head_bytes(frame.bytes, frame.port.vni == customer.attachment.core().vni));
@@ -245,17 +254,22 @@ bool FramePath::release_block(Time now, Customer& customer) {
   const bool useless =
       now - customer.backlog.since() > kLongestHold || customer.standing == Customer::Standing::dropped;
   const bool has_way = customer.steering == Kind::open || customer.steering == Kind::relay;
-  if (!useless && (!has_way || customer.data.link->is_congested())) return false;
+  if (!useless && (!has_way || customer.data.link->is_congested() || awaits_answer(now, customer)))
+    return false;
 
   Backlog::Block block = customer.backlog.pop();
   held_bytes_ -= block.frames.bytes();
+  Backlog kept;
   block.frames.drain([&](const wire::Frame& frame) {
     if (useless) return drop(Drop::hold_overflow);
     // Asked again, as the config may have changed meanwhile.
     const Circuit* circuit = customer.attachment.find_circuit(frame.port.vni);
     const auto plane = circuit != nullptr ? customer.attachment.admit(*circuit, frame) : Drop::wrong_circuit;
-    plane ? pass_on(now, customer, *plane, frame) : drop(plane.error());
+    if (!plane) return drop(plane.error());
+    if (!pass_on(now, customer, *plane, frame)) kept.push(block.since, frame);
   });
+  held_bytes_ += kept.bytes();
+  customer.backlog.put_before(std::move(kept));
   return true;
 }
 

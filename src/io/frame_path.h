@@ -65,7 +65,7 @@ class FramePath {
   void let_out(Time now, const node::Bundle& bundle, const Departure& departure);
   void admit(Time now, Customer& customer, const Circuit& circuit, const wire::Frame& frame);
   void steer(Time now, Customer& customer, Plane plane, const wire::Frame& frame);
-  void pass_on(Time now, Customer& customer, Plane plane, const wire::Frame& frame);
+  bool pass_on(Time now, Customer& customer, Plane plane, const wire::Frame& frame);
   bool park(Time now, Customer& customer, const wire::Frame& frame);
   void recall(Time now, Customer& customer, wire::Ticket from);
   Time sweep(Time now);

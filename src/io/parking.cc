@@ -13,6 +13,9 @@ constexpr size_t kSpareBlocks = 32;
 constexpr size_t kLeastPlaces = 8;
 constexpr size_t kMostPlaces = 16 << 10;  // bounds the work of a recall
 
+constexpr Duration kWholeWhenFull = 250ms;
+constexpr Duration kLongestAwaited = 50ms;  // the head or its answer may be lost
+
 constexpr Duration kWholeAfterRecall = 20ms;
 constexpr uint8_t kMostDoublings = 7;
 constexpr Duration kRecursWithin = 50ms;  // of parking again; rarer recalls cost less than whole frames
@@ -57,6 +60,11 @@ void Parked::resize(size_t places) {
   std::vector<ParkingLot::Place> ring(places);
   for (uint32_t at = first_; at != next_; ++at) ring[at & (places - 1)] = place(at);
   places_ = std::move(ring);
+}
+
+void Parked::turn_away(Time now) {
+  whole_until_ = now + kWholeWhenFull;
+  awaited_until_ = now + kLongestAwaited;
 }
 
 void Parked::begin_series(Time now) {

@@ -9,8 +9,10 @@
 // on, and sends them again whole, so they keep their order. For a while it then parks none of that
 // customer's, and for longer each time that this recurs.
 //
-// Tickets are counted by customer, so no answer can name another customer's frame. With no room left, frames
-// travel whole.
+// With no room left, frames travel whole for a while too. They first wait until the host has answered for
+// those that are parked, or they would overtake any that it refuses.
+//
+// Tickets are counted by customer, so no answer can name another customer's frame.
 
 #include <memory>
 #include <optional>
@@ -85,11 +87,18 @@ class Parked {
   [[nodiscard]] bool is_welcome(Time now) const { return now >= whole_until_; }
   [[nodiscard]] bool is_in_use() const { return !places_.empty(); }
 
+  // Whether a frame that travels whole must wait for the answer to the last head.
+  [[nodiscard]] bool awaits_answer(Time now) const {
+    return now < awaited_until_ && find(wire::Ticket{next_ - 1}) != nullptr;
+  }
+
   // Nothing if there is no room.
-  std::optional<wire::Head> park(ParkingLot& lot, const wire::Frame& frame) {
-    if (next_ - first_ == places_.size() && !make_room(lot)) [[unlikely]]
+  std::optional<wire::Head> park(Time now, ParkingLot& lot, const wire::Frame& frame) {
+    const bool has_place = next_ - first_ < places_.size() || make_room(lot);
+    if (!has_place || !lot.put(frame, place(next_))) [[unlikely]] {
+      turn_away(now);
       return std::nullopt;
-    if (!lot.put(frame, place(next_))) return std::nullopt;
+    }
     return wire::Head{wire::Ticket{next_++}, series_, static_cast<uint16_t>(frame.bytes.size())};
   }
 
@@ -131,13 +140,15 @@ class Parked {
   ParkingLot::Place& place(uint32_t ticket) { return places_[ticket & (places_.size() - 1)]; }
   bool make_room(ParkingLot& lot);
   void resize(size_t places);
+  void turn_away(Time now);
   void begin_series(Time now);
 
   std::vector<ParkingLot::Place> places_;  // a ring, by ticket; its size is a power of two
   Time whole_until_{};
+  Time awaited_until_{};
   uint32_t first_ = 0;  // tickets wrap round
   uint32_t next_ = 0;
-  uint32_t latest_left_ = 0;
+  uint32_t latest_left_ = first_ - 1;
   uint32_t swept_ = 0;  // next_ at the last sweep
   uint8_t series_ = 0;
   uint8_t recurrences_ = 0;

@@ -10,7 +10,7 @@ namespace {
 class Parking : public testing::Test {
  protected:
   std::optional<wire::Head> park(uint8_t fill, size_t size = 100) {
-    return parked.park(lot, {{Vni{fill}, {}}, Buffer(size, fill)});
+    return parked.park(now, lot, {{Vni{fill}, {}}, Buffer(size, fill)});
   }
 
   std::vector<int> recall(wire::Ticket from) {
@@ -83,6 +83,22 @@ TEST_F(Parking, IsBoundedAndGivesUpOnWhatASilentHostLeaves) {
   for (int i = 0; i < 20; ++i) lot.trim();
   EXPECT_LE(lot.bytes(), size_t{1} << 20);
   EXPECT_TRUE(park(2));
+}
+
+TEST_F(Parking, WithNoRoomLeftFramesWaitForTheLastAnswerButNotForLong) {
+  wire::Ticket last{};
+  while (const auto head = park(1)) last = head->ticket;
+  EXPECT_TRUE(parked.awaits_answer(now));
+  EXPECT_FALSE(parked.awaits_answer(now + 50ms));
+  parked.remove(lot, last);
+  EXPECT_FALSE(parked.awaits_answer(now));
+}
+
+TEST_F(Parking, KeepsEveryFrameWhileNoLaterOneHasLeft) {
+  const wire::Ticket first = park(0)->ticket;
+  while (park(1)) {
+  }
+  EXPECT_NE(parked.find(first), nullptr);
 }
 
 TEST_F(Parking, ALostAnswerHoldsUpNobody) {

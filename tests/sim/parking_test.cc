@@ -18,10 +18,11 @@ constexpr size_t kCustomers = 3;
 // way to a gate is slow, so that many frames are parked behind it by then.
 class Parking : public SiteTest {
  protected:
-  Parking() : SiteTest(20'000) {
+  Parking() : Parking(scenario(20'000), 2ms) {}
+  Parking(lab::Scenario scenario, Duration to_gates) : SiteTest(std::move(scenario)) {
     for (Machine* machine : site.all()) {
       for (const Machine* gate : site.io_nodes())
-        underlay.set_delay(machine->address(), gate->address(), 2ms);
+        underlay.set_delay(machine->address(), gate->address(), to_gates);
       machine->set_tap(std::bind_front(&Parking::observe, this));
     }
   }
@@ -123,6 +124,28 @@ TEST_F(Parking, ARecallWhileTheGateChangesLosesNothing) {
   start_customers();
   move_during_a_recall("/gate", call("GET", customer)["gate"] == "io-0" ? "io-1" : "io-0",
                        ownership::Yield{});
+}
+
+// More frames are under way than one customer may park.
+class FullParking : public Parking {
+ protected:
+  FullParking() : Parking(one_busy_customer(), 20ms) {}
+
+  static lab::Scenario one_busy_customer() {
+    lab::Scenario scenario{.name = "full-parking", .seed = 1};
+    scenario.groups.push_back({.name = "c"});
+    scenario.load = {.pps = 1'200'000, .size_bytes = kPacketBytes};
+    return scenario;
+  }
+};
+
+TEST_F(FullParking, NoFrameOvertakesOneThatIsRecalled) {
+  start_customers();
+  timeline.run_for(8ms);
+  send_expiring_packets();
+  timeline.run_for(40ms);
+  EXPECT_EQ(expect_that_nobody_noticed().packets_reordered, 0u);
+  EXPECT_GT(records[RecordKind::refusal], 0u);
 }
 
 }  // namespace

@@ -65,7 +65,8 @@ class SiteTest : public testing::Test {
     timeline.run_until(1min, [&] { return outside.shard().progress().quiet(); });
     const lab::Figures total = outside.shard().finish(timeline.now()).total();
     EXPECT_GT(total.packets_sent, 300u);
-    EXPECT_EQ(total.packets_lost + total.packets_duplicated + total.packets_misdelivered, 0u);
+    EXPECT_EQ(total.packets_lost + total.packets_duplicated + total.packets_misdelivered, 0u)
+        << total.packets_lost << " lost, " << total.packets_duplicated << " duplicated";
     EXPECT_EQ(total.session_resets, 0u);
     EXPECT_EQ(total.backbone_updates + total.customer_updates + total.wrong_routes, 0u);
     return total;
