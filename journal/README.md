@@ -96,4 +96,5 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 | [testing-against-linux](testing-against-linux.md) | Bad links, sequence wrap and full tables are reached from outside, with no switch in the product. |
 | [backbone](backbone.md) | Each member of a VPN is checked against what its own site knows, so a partition really cuts the mesh. Records are pooled to stay small. |
 | [mixed-scenarios](mixed-scenarios.md) | Ten scenarios that mix every key and step, and the five faults in Perch that they and random ones found. |
+| [small-records](small-records.md) | The operator's record is left in pieces with the nodes' machines, as no packing could bring it to 50 kB. |
 | [watching-a-fleet](watching-a-fleet.md) | The lab's operator follows placements by their changes. |

@@ -4,6 +4,7 @@
 
 #include <netdb.h>
 
+#include "base/archive.h"
 #include "lab/commands/conclusion.h"
 #include "lab/operator/terminal.h"
 #include "lab/part/record_file.h"
@@ -39,6 +40,16 @@ bool singles_out_peers(const Step& step) {
   };
   const auto has_peers = [&](const Selectors& side) { return std::ranges::any_of(side, names_peers); };
   return is_network_fault(step) && std::ranges::any_of(selectors_of(step.action), has_peers);
+}
+
+// The machine may lose its power at any moment.
+Result<> replace_file(const fs::path& file, Bytes bytes) {
+  const fs::path draft = fs::path(file).replace_extension(".draft");
+  std::error_code error;
+  const bool written = static_cast<bool>(std::ofstream(draft) << text_of(bytes) << std::flush);
+  if (written) fs::rename(draft, file, error);
+  if (!written || error) return fail("cannot write {}", file.string());
+  return Ok{};
 }
 
 // One process's turn at playing one machine's part. Each turn has a record file of its own.
@@ -82,7 +93,8 @@ class Turn {
                                     {.sample = options_.sample, .at_zero = announce, .sites = *sites});
     PartRecord record = part_->record();
     record.history = history;
-    if (Result<> kept = keep(record); !kept || history.broken_off.empty()) return kept;
+    if (Result<> kept = keep_or_hand_out(record, **bulletin); !kept || history.broken_off.empty())
+      return kept;
     return Error{history.broken_off};
   }
 
@@ -112,8 +124,8 @@ class Turn {
       if (Result<> taken = news ? take(*news) : news.error(); !taken) return taken;
     }
     const Result<> kept = keep(part_->record());
-    subscription_.inquire(inquiry_);  // confirms the last cue
-    return kept;
+    const Result<> helped = see_operator_off();
+    return kept ? helped : kept;
   }
 
  private:
@@ -156,14 +168,35 @@ class Turn {
     return Ok{};
   }
 
-  Result<> keep(const PartRecord& record) const {
-    const fs::path draft = fs::path(file_).replace_extension(".draft");
+  Result<> keep(const PartRecord& record) const { return replace_file(file_, pack({run_, record}, plan_)); }
+
+  Result<> keep(const Piece& piece) const {
+    return replace_file(
+        troupe_.out / fmt::format("operator-{:016x}-{}{}", piece.run, piece.number, kPieceEnding),
+        save(piece));
+  }
+
+  // The whole is given up only when every piece is safe.
+  Result<> keep_or_hand_out(const PartRecord& record, Bulletin& bulletin) const {
+    const Buffer whole = pack({run_, record}, plan_);
+    if (Result<> kept = replace_file(file_, whole); !kept || whole.size() <= kRecordBytes) return kept;
+    for (const Piece& piece : bulletin.hand_out(whole)) {
+      if (Result<> kept = keep(piece); !kept) return kept;
+    }
     std::error_code error;
-    const bool written =
-        static_cast<bool>(std::ofstream(draft) << text_of(pack({run_, record}, plan_)) << std::flush);
-    if (written) fs::rename(draft, file_, error);
-    if (!written || error) return fail("cannot write {}", file_.string());
+    fs::remove(file_, error);
     return Ok{};
+  }
+
+  // Confirms the last cue, and stays for as long as the operator might have a piece for this machine.
+  Result<> see_operator_off() {
+    for (;;) {
+      const std::optional<News> news = subscription_.inquire(inquiry_);
+      if (!news || news->run != run_ || interrupted()) return Ok{};
+      if (!news->piece) continue;
+      if (Result<> kept = keep(*news->piece); !kept) return kept;
+      inquiry_.kept_piece = true;
+    }
   }
 
   const Plan& plan_;

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "base/archive.h"
 #include "lab/commands/conclusion.h"
 #include "lab/operator/terminal.h"
 #include "lab/part/record_file.h"
@@ -16,22 +17,44 @@ namespace fs = std::filesystem;
 // An `at_s` beyond this is a Unix time.
 constexpr Duration kLongestRun = 1'000'000'000s;
 
-Result<std::vector<RecordFile>> find_records(const std::vector<fs::path>& folders) {
-  std::vector<RecordFile> records;
+std::vector<fs::path> files_ending_in(std::string_view ending, const std::vector<fs::path>& folders) {
+  std::vector<fs::path> files;
   for (const fs::path& folder : folders) {
     for (const fs::path& file :
          fs::recursive_directory_iterator(folder, fs::directory_options::skip_permission_denied)) {
-      if (file.extension() != kRecordEnding) continue;
-      const std::optional<RecordFile> record = unpack(bytes_of(read_text(file)));
-      if (!record) say("Skipping {}, which is not a whole record.", file.string());
-      if (record) records.push_back(*record);
-      if (record && record->run != records.front().run) return fail("{} is of another run", file.string());
+      if (file.extension() == ending) files.push_back(file);
     }
   }
-  if (std::ranges::none_of(records,
-                           [](const RecordFile& record) { return record.part.history.has_value(); })) {
-    return fail("the record of the last machine, the operator's, is missing");
+  return files;
+}
+
+Result<RecordFile> operator_record_from_pieces(const std::vector<fs::path>& folders) {
+  std::vector<Piece> pieces;
+  for (const fs::path& file : files_ending_in(kPieceEnding, folders)) {
+    if (const std::optional<Piece> piece = load<Piece>(bytes_of(read_text(file)))) pieces.push_back(*piece);
   }
+  if (pieces.empty()) return fail("the record of the last machine, the operator's, is missing");
+  const Result<Buffer> whole = join_pieces(pieces);
+  if (!whole) return whole.error();
+  const std::optional<RecordFile> record = unpack(*whole);
+  if (!record || !record->part.history) return fail("the pieces of the operator's record are damaged");
+  return *record;
+}
+
+Result<std::vector<RecordFile>> find_records(const std::vector<fs::path>& folders) {
+  std::vector<RecordFile> records;
+  for (const fs::path& file : files_ending_in(kRecordEnding, folders)) {
+    const std::optional<RecordFile> record = unpack(bytes_of(read_text(file)));
+    if (!record) say("Skipping {}, which is not a whole record.", file.string());
+    if (record) records.push_back(*record);
+    if (record && record->run != records.front().run) return fail("{} is of another run", file.string());
+  }
+  if (std::ranges::any_of(records, [](const RecordFile& record) { return record.part.history.has_value(); }))
+    return records;
+  const Result<RecordFile> joined = operator_record_from_pieces(folders);
+  if (!joined) return joined.error();
+  records.push_back(*joined);
+  if (joined->run != records.front().run) return fail("the {} files are of another run", kPieceEnding);
   return records;
 }
 

@@ -136,6 +136,35 @@ Pulse Bulletin::pulse() {
   return all;
 }
 
+std::vector<Piece> Bulletin::hand_out(Bytes record) {
+  std::unique_lock lock(mutex_);
+  std::vector<Reader*> keepers;
+  for (Reader& reader : readers_) {
+    if (!reader.plays_peers && reader.seen == reader.cues.size()) keepers.push_back(&reader);
+  }
+  const size_t pairs = keepers.size() / 2;
+  if (pairs == 0) return cut_into_pieces(run_.id, record, 1);
+
+  // The two are far apart in the list, and so in different sites if there are several.
+  const auto keepers_of = [&](const Piece& piece) {
+    return std::array{keepers[piece.number], keepers[pairs + piece.number]};
+  };
+  const auto is_kept = [&](const Piece& piece) {
+    return std::ranges::none_of(keepers_of(piece),
+                                [](const Reader* keeper) { return keeper->piece.has_value(); });
+  };
+  std::vector<Piece> pieces = cut_into_pieces(run_.id, record, pairs);
+  for (const Piece& piece : pieces) {
+    for (Reader* keeper : keepers_of(piece)) {
+      keeper->piece = piece;
+      keeper->posted.notify_all();
+    }
+  }
+  confirmed_.wait_for(lock, kLongestPhase, [&] { return std::ranges::all_of(pieces, is_kept); });
+  std::erase_if(pieces, is_kept);
+  return pieces;
+}
+
 News Bulletin::answer(const Inquiry& inquiry) {
   std::unique_lock lock(mutex_);
   Reader& reader = readers_[inquiry.machine];
@@ -144,15 +173,17 @@ News Bulletin::answer(const Inquiry& inquiry) {
     reader.seen = seen;
     reader.pulse = inquiry.pulse;
     reader.heard = runtime::monotonic_now();
+    if (inquiry.kept_piece) reader.piece.reset();
     confirmed_.notify_all();
     reader.posted.wait_for(lock,
                            reader.plays_peers && readers_.size() < kManyMachines ? kPeersWait : kDaemonWait,
-                           [&] { return reader.cues.size() > seen; });
+                           [&] { return reader.cues.size() > seen || reader.piece; });
   }
   return {run_,
           runtime::monotonic_now(),
           {reader.cues.begin() + seen, reader.cues.end()},
-          inquiry.pulse ? FleetKeys{} : keys_};
+          inquiry.pulse ? FleetKeys{} : keys_,
+          reader.piece};
 }
 
 Subscription::Subscription(Ipv4Address operator_address)

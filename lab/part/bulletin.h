@@ -4,11 +4,13 @@
 //
 // The operator's machine posts the cues on a bulletin. Every other machine keeps asking for those that it has
 // not seen, and says with each request how it is doing. Only the operator listens, and all that it can tell a
-// machine is how far that machine's own copy of the scenario has come.
+// machine is how far that machine's own copy of the scenario has come. At the end it may give some a piece of
+// its record to keep (pieces.h).
 
 #include <condition_variable>
 
 #include "lab/part/part.h"
+#include "lab/part/pieces.h"
 
 namespace httplib {
 class Client;
@@ -39,6 +41,7 @@ struct Inquiry {
   uint32_t machine = 0;
   uint64_t seen = 0;           // of the cues for this machine
   std::optional<Pulse> pulse;  // nothing until its part is running, and then there is no waiting for news
+  bool kept_piece = false;
 };
 
 struct News {
@@ -46,6 +49,7 @@ struct News {
   Time now{};
   std::vector<TimedCue> cues;
   FleetKeys keys;  // for a part that is not yet running; in the clear, as the lab trusts its network
+  std::optional<Piece> piece;
 };
 
 class Bulletin : public Stage {
@@ -61,6 +65,10 @@ class Bulletin : public Stage {
   void give(const Cue& cue, Time at) override;
   Pulse pulse() override;
 
+  // Leaves each piece of the record with two of the nodes' machines that saw the run out. Returns the pieces
+  // that two did not take.
+  std::vector<Piece> hand_out(Bytes record);
+
  private:
   struct Reader {
     bool plays_peers = false;
@@ -69,6 +77,7 @@ class Bulletin : public Stage {
     uint64_t seen = 0;
     Time heard{};
     std::optional<Pulse> pulse;
+    std::optional<Piece> piece;  // until it has kept it
   };
 
   Bulletin(const RunLabel& run, const Plan& plan, const Layout& layout, Part& own);

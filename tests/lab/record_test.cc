@@ -96,6 +96,35 @@ TEST(RecordFile, IsRefusedIfCutShort) {
   EXPECT_FALSE(unpack(packed));
 }
 
+Buffer noise(size_t size) {
+  Random random{1};
+  Buffer bytes(size);
+  for (uint8_t& byte : bytes) byte = random.below(256);
+  return bytes;
+}
+
+TEST(Pieces, AreSmallAndJoinInAnyOrderWithCopies) {
+  const Buffer record = noise(3'400'001);
+  std::vector<Piece> pieces = cut_into_pieces(7, record, 384);
+  for (const Piece& piece : pieces) EXPECT_LT(save(piece).size(), kRecordBytes - 5'000);
+  std::ranges::reverse(pieces);
+  pieces.push_back(pieces[3]);
+  EXPECT_EQ(*join_pieces(pieces), record);
+}
+
+TEST(Pieces, GrowWhereMachinesAreFew) {
+  const Buffer record = noise(200'000);
+  EXPECT_EQ(cut_into_pieces(7, record, 2).size(), 2);
+  EXPECT_EQ(*join_pieces(cut_into_pieces(7, record, 2)), record);
+}
+
+TEST(Pieces, DoNotJoinIfOneIsMissingOrOfAnotherRun) {
+  std::vector<Piece> pieces = cut_into_pieces(7, noise(100'000), 3);
+  EXPECT_FALSE(join_pieces({pieces[0], pieces[1], pieces[1]}));
+  pieces[2].run = 8;
+  EXPECT_FALSE(join_pieces(pieces));
+}
+
 TEST(Abridging, KeepsTheEndsOfWhatItJoinsAndItsLongestPart) {
   Record record{.losses = {{0, Direction::up, 1s, 1010ms, 3},
                            {1, Direction::up, 1020ms, 1020ms, 1},

@@ -31,6 +31,7 @@ ADDRESSES = [f"10.0.0.{number}" for number in range(1, 9)]  # five nodes, two fo
 class Network:
     def __init__(self, stack, addresses):
         self.stack = stack
+        self.addresses = addresses
         self.switch = self.hold(["unshare", "-Urn"])
         self.configure(self.switch, "link add switch type bridge", "link set switch up")
         self.machines = [self.add_machine(index, address) for index, address in enumerate(addresses)]
@@ -56,18 +57,22 @@ class Network:
         self.configure(pid, "link set lo up", f"address add {address}/24 dev eth0", "link set eth0 up")
         return pid
 
+    def boot(self, folder, scenario, index):
+        return self.stack.enter_context(Lab(folder, "node", scenario, "--index", index, "--no-pin",
+                                            "--addresses", ",".join(self.addresses), "--out", f"out/{index}",
+                                            before=self.inside(self.machines[index])))
+
+
+def judge(folder, scenario, *options):
+    with Lab(folder, "report", scenario, "out", "--report", "report.json", *options) as lab:
+        return lab.report()
+
 
 def test_machines_play_their_parts_and_one_loses_power(tmp_path):
     (tmp_path / "site.yaml").write_text(SITE)
     with ExitStack() as stack:
         network = Network(stack, ADDRESSES)
-
-        def boot(index):
-            return stack.enter_context(Lab(tmp_path, "node", "site.yaml", "--index", index, "--no-pin",
-                                           "--addresses", ",".join(ADDRESSES), "--out", f"out/{index}",
-                                           before=network.inside(network.machines[index])))
-
-        machines = [boot(index) for index in range(len(ADDRESSES))]
+        machines = [network.boot(tmp_path, "site.yaml", index) for index in range(len(ADDRESSES))]
         fleet_file = machines[-1].wait_for("PERCH_CONFIG=").strip().partition("=")[2]
         machines[-1].wait_for("Time 0 is")
         nodes = subprocess.check_output([*network.inside(network.machines[-1]), BIN / "perch", "--config", fleet_file, "nodes"], text=True)
@@ -77,16 +82,12 @@ def test_machines_play_their_parts_and_one_loses_power(tmp_path):
         cut_at = time.time()
         machines[HOST_1].process.kill()
         time.sleep(2)
-        machines[HOST_1] = boot(HOST_1)
+        machines[HOST_1] = network.boot(tmp_path, "site.yaml", HOST_1)
         assert [machine.finish() for machine in machines] == [0] * len(ADDRESSES)
 
-    def judge(*options):
-        with Lab(tmp_path, "report", "site.yaml", "out", "--report", "report.json", *options) as lab:
-            return lab.report()
-
-    assert "run" in broken(judge())
+    assert "run" in broken(judge(tmp_path, "site.yaml"))
     (tmp_path / "faults.yaml").write_text(f"- {{at_s: {cut_at}, kill: [host-1], for_s: 2}}")
-    report = judge("--faults", "faults.yaml")
+    report = judge(tmp_path, "site.yaml", "--faults", "faults.yaml")
     assert report["violations"] == []
     assert report["lab"]["shards"] == 2
     assert [step["outcome"] for step in report["steps"]] == ["done"] * 5
@@ -119,15 +120,43 @@ def test_a_site_that_is_cut_off_unannounced_drains_by_itself(tmp_path):
             for index in far:
                 network.configure(network.machines[index], *(f"route {verb} blackhole {address}" for address in near))
 
-        machines = [stack.enter_context(Lab(tmp_path, "node", "sites.yaml", "--index", index, "--no-pin",
-                                            "--addresses", ",".join(addresses), "--out", f"out/{index}",
-                                            before=network.inside(pid))) for index, pid in enumerate(network.machines)]
+        machines = [network.boot(tmp_path, "sites.yaml", index) for index in range(len(addresses))]
         machines[-1].wait_for("step 0")
         blackhole("add")
         machines[-1].wait_for("step 2")
         blackhole("delete")
         assert [machine.finish() for machine in machines] == [0] * len(addresses)
 
-    with Lab(tmp_path, "report", "sites.yaml", "out", "--report", "report.json") as lab:
-        assert lab.report()["violations"] == []
+    assert judge(tmp_path, "sites.yaml")["violations"] == []
     assert max(record.stat().st_size for record in tmp_path.glob("out/*/*.record")) <= 50_000
+
+
+MANY_CUSTOMERS = """
+fleet: {controllers: 1, io_nodes: 1, hosts: 6}
+customers: [{group: c, count: 3000, routes: 2, sessions: 3}]
+bgp: {hold_s: 90}
+lab: {probe_ms: 1000}
+steps: [{at_s: 0, patch_all: {at_once: 2}}]
+expect_at_least: {moves: 3000}
+"""
+
+
+def test_the_operator_leaves_a_large_record_in_pieces_of_which_a_copy_may_be_lost(tmp_path):
+    (tmp_path / "many.yaml").write_text(MANY_CUSTOMERS)
+    addresses = [f"10.0.0.{number}" for number in range(1, 12)]
+    with ExitStack() as stack:
+        network = Network(stack, addresses)
+        machines = [network.boot(tmp_path, "many.yaml", index) for index in range(len(addresses))]
+        assert [machine.finish() for machine in machines] == [0] * len(addresses)
+
+    for folder in tmp_path.glob("out/*"):
+        assert sum(file.stat().st_size for file in folder.iterdir() if file.suffix in (".record", ".piece")) <= 50_000
+    report = judge(tmp_path, "many.yaml")
+    assert report["violations"] == []
+
+    one_copy, the_other = tmp_path.glob("out/*/operator-*-0.piece")
+    one_copy.unlink()
+    assert judge(tmp_path, "many.yaml") == report
+    the_other.unlink()
+    with Lab(tmp_path, "report", "many.yaml", "out") as lab:
+        assert lab.finish() == 2 and "no machine's folder has piece 1 of" in lab.output
