@@ -21,6 +21,8 @@ struct Customer {
   struct Target {
     node::Link* link = nullptr;
     Epoch epoch{};
+
+    bool operator==(const Target&) const = default;
   };
 
   enum class Standing : uint8_t {

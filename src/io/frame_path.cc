@@ -191,17 +191,32 @@ bool FramePath::park(Time now, Customer& customer, const wire::Frame& frame) {
   return true;
 }
 
-// They go before the frames that came later and are waiting.
 [[gnu::noinline]] void FramePath::recall(Time now, Customer& customer, wire::Ticket from) {
   if (customer.parked.find(from) == nullptr) return;  // an earlier refusal has seen to it
   ++recalls_;
-  Backlog recalled;
-  customer.parked.recall(now, lot_, from, [&](const wire::Frame& frame) {
-    held_bytes_ + recalled.bytes() < kMaxHeldBytes ? recalled.push(now, frame) : drop(Drop::hold_overflow);
+  Backlog frames;
+  customer.parked.recall(now, lot_, from, [&](const wire::Frame& frame) { keep(now, frames, frame); });
+  send_again(customer, std::move(frames));
+}
+
+void FramePath::reclaim(Time now, Customer& customer) {
+  Backlog frames;
+  customer.parked.reclaim(now, lot_, kLongestHold, [&](const wire::Frame& frame) {
+    ++reclaimed_;
+    keep(now, frames, frame);
   });
-  if (customer.backlog.empty() && !recalled.empty()) waiting_.push_back(&customer);
-  held_bytes_ += recalled.bytes();
-  customer.backlog.put_before(std::move(recalled));
+  send_again(customer, std::move(frames));
+}
+
+void FramePath::keep(Time now, Backlog& frames, const wire::Frame& frame) {
+  held_bytes_ + frames.bytes() < kMaxHeldBytes ? frames.push(now, frame) : drop(Drop::hold_overflow);
+}
+
+// They go before the frames that came later and are waiting.
+void FramePath::send_again(Customer& customer, Backlog frames) {
+  if (customer.backlog.empty() && !frames.empty()) waiting_.push_back(&customer);
+  held_bytes_ += frames.bytes();
+  customer.backlog.put_before(std::move(frames));
 }
 
 Time FramePath::sweep(Time now) {
@@ -315,7 +330,7 @@ void FramePath::splice(Time now, const Departure& departure) {
   const auto [ticket, from, to] = wire::read_splice(in);
   if (!in.ok() || from > to) return drop(Drop::malformed);
   const ParkingLot::Place* place = customer.parked.find(ticket);
-  if (place == nullptr) return drop(Drop::expired);
+  if (place == nullptr) return;  // it has been reclaimed
   if (to > place->size || in.remaining() + to - from > wire::kMaxPayloadBytes) return drop(Drop::malformed);
   send_out(now, departure, in.rest(), place->bytes().first(to).subspan(from));
   customer.parked.remove(lot_, ticket);

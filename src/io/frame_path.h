@@ -41,6 +41,9 @@ class FramePath {
   // This has just become the customer's gate.
   static void open(Time now, Customer& customer);
 
+  // The customer's data frames have a new target, which is also sent those that the old one left unanswered.
+  void reclaim(Time now, Customer& customer);
+
   // Another gate has left a term, or answered a Merge's question.
   void on_left(Time now, Customer& customer, const ownership::Process& gate, const ownership::Left& left);
 
@@ -53,6 +56,7 @@ class FramePath {
   [[nodiscard]] const auto& drops() const { return drops_; }
   [[nodiscard]] uint64_t admitted() const { return admitted_; }
   [[nodiscard]] uint64_t recalls() const { return recalls_; }
+  [[nodiscard]] uint64_t reclaimed() const { return reclaimed_; }
   [[nodiscard]] size_t held_bytes() const { return held_bytes_; }
 
  private:
@@ -68,6 +72,8 @@ class FramePath {
   bool pass_on(Time now, Customer& customer, Plane plane, const wire::Frame& frame);
   bool park(Time now, Customer& customer, const wire::Frame& frame);
   void recall(Time now, Customer& customer, wire::Ticket from);
+  void keep(Time now, Backlog& frames, const wire::Frame& frame);
+  void send_again(Customer& customer, Backlog frames);
   Time sweep(Time now);
   void splice(Time now, const Departure& departure);
   void send_out(Time now, const Departure& departure, Bytes start, Bytes rest = {});
@@ -92,6 +98,7 @@ class FramePath {
   Time sweep_at_{};
   bool may_park_ = false;
   uint64_t recalls_ = 0;
+  uint64_t reclaimed_ = 0;
   size_t held_bytes_ = 0;
   uint64_t admitted_ = 0;
   std::array<uint64_t, kDropNames.size()> drops_{};

@@ -285,9 +285,11 @@ void IoNode::follow_steering(Time now, Customer& customer) {
     if (std::ranges::count(customer.watches, watch) == 0) customer.watches.push_back(watch);
     return watch.get();
   };
+  const Customer::Target before = customer.data;
   customer.data = customer.control = {link_to(*steering.owner), steering.epoch};
   if (steering.stand_in != nullptr)
     customer.data = {link_to(*steering.stand_in), ownership::promoted(steering.epoch)};
+  if (customer.data != before) path_.reclaim(now, customer);
 }
 
 // Drops a customer that is needed here no longer, when its time has come.
@@ -317,6 +319,8 @@ void IoNode::measure(Metrics& metrics) {
   metrics.add_each(node::kPacketsDropped, path_.drops(), "reason", kDropNames);
   metrics.add({"frames_admitted_total", "Frames that came from outside for a customer."}, path_.admitted());
   metrics.add({"recalls_total", "Times that a host needed parked frames whole."}, path_.recalls());
+  metrics.add({"frames_reclaimed_total", "Frames that one host left unanswered, and that went to another."},
+              path_.reclaimed());
   metrics.add({"held_bytes", "Of frames that wait for a handover or a busy host."}, path_.held_bytes());
   metrics.add({"gates", "Customers that this I/O node holds."}, held_.size());
 }

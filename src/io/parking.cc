@@ -49,8 +49,8 @@ bool Parked::make_room(ParkingLot& lot) {
     return true;
   }
   // If later frames have left, the oldest will not be asked for any more.
+  if (!has_overtaken_frames()) return false;
   const uint32_t latest = latest_left_;
-  if (latest - first_ >= next_ - first_) return false;
   remove(lot, wire::Ticket{first_});
   latest_left_ = latest;
   return true;
@@ -67,8 +67,7 @@ void Parked::turn_away(Time now) {
   awaited_until_ = now + kLongestAwaited;
 }
 
-void Parked::begin_series(Time now) {
-  ++series_;
+void Parked::pause(Time now) {
   const bool recurs = whole_until_ != Time{} && now < whole_until_ + kRecursWithin;
   recurrences_ = recurs ? std::min<uint8_t>(recurrences_ + 1, kMostDoublings) : 0;
   whole_until_ = now + kWholeAfterRecall * (1 << recurrences_);

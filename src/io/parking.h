@@ -9,6 +9,10 @@
 // on, and sends them again whole, so they keep their order. For a while it then parks none of that
 // customer's, and for longer each time that this recurs.
 //
+// When the customer's packets go to another host from now on, as when the owner falls silent, the gate
+// *reclaims* the frames that have had no answer, and sends them there first. A frame leaves the lot only
+// once, so a late answer finds nothing. That is why a host's crash delays packets and loses none.
+//
 // With no room left, frames travel whole for a while too. They first wait until the host has answered for
 // those that are parked, or they would overtake any that it refuses.
 //
@@ -40,8 +44,10 @@ class ParkingLot {
     uint16_t offset = 0;
     uint16_t size = 0;
     wire::Port port;
+    uint32_t since_ms = 0;  // wraps round
 
     [[nodiscard]] Bytes bytes() const { return Bytes(block->bytes).subspan(offset, size); }
+    [[nodiscard]] wire::Frame frame() const { return {port, bytes()}; }
   };
 
   ParkingLot() = default;
@@ -99,6 +105,7 @@ class Parked {
       turn_away(now);
       return std::nullopt;
     }
+    place(next_).since_ms = ms_of(now);
     return wire::Head{wire::Ticket{next_++}, series_, static_cast<uint16_t>(frame.bytes.size())};
   }
 
@@ -124,13 +131,16 @@ class Parked {
 
   // Gives `visit` that frame and all later ones, in order, and begins a new series.
   void recall(Time now, ParkingLot& lot, wire::Ticket from, auto visit) {
-    for (uint32_t at = raw(from); at != next_; ++at) {
-      if (const ParkingLot::Place* found = find(wire::Ticket{at})) {
-        visit(wire::Frame{found->port, found->bytes()});
-        remove(lot, wire::Ticket{at});
-      }
-    }
-    begin_series(now);
+    take(lot, raw(from), [&](const ParkingLot::Place& found) { visit(found.frame()); });
+    pause(now);
+  }
+
+  // The same for the frames behind the last that left, as any before it would now be out of order. Those that
+  // have been here for over `max_age` are of no use any more.
+  void reclaim(Time now, ParkingLot& lot, Duration max_age, auto visit) {
+    take(lot, has_overtaken_frames() ? latest_left_ + 1 : first_, [&](const ParkingLot::Place& found) {
+      if ((ms_of(now) - found.since_ms) * 1ms <= max_age) visit(found.frame());
+    });
   }
 
   // Gives up on the frames that were here at the last call already: their heads or the answers were lost.
@@ -138,10 +148,24 @@ class Parked {
 
  private:
   ParkingLot::Place& place(uint32_t ticket) { return places_[ticket & (places_.size() - 1)]; }
+  static uint32_t ms_of(Time time) { return static_cast<uint32_t>(time.time_since_epoch() / 1ms); }
+  [[nodiscard]] bool has_overtaken_frames() const { return latest_left_ - first_ < next_ - first_; }
+
+  void take(ParkingLot& lot, uint32_t from, auto visit) {
+    if (from == next_) return;
+    for (uint32_t at = from; at != next_; ++at) {
+      if (const ParkingLot::Place* found = find(wire::Ticket{at})) {
+        visit(*found);
+        remove(lot, wire::Ticket{at});
+      }
+    }
+    ++series_;
+  }
+
   bool make_room(ParkingLot& lot);
   void resize(size_t places);
   void turn_away(Time now);
-  void begin_series(Time now);
+  void pause(Time now);
 
   std::vector<ParkingLot::Place> places_;  // a ring, by ticket; its size is a power of two
   Time whole_until_{};

@@ -19,6 +19,12 @@ class Parking : public testing::Test {
     return fills;
   }
 
+  std::vector<int> reclaim() {
+    std::vector<int> fills;
+    parked.reclaim(now, lot, 1s, [&](const wire::Frame& frame) { fills.push_back(frame.bytes.back()); });
+    return fills;
+  }
+
   Duration whole_for() {
     const Time start = now;
     while (!parked.is_welcome(now)) now += 1ms;
@@ -58,6 +64,26 @@ TEST_F(Parking, ARecallYieldsThatFrameAndTheLaterOnesAndBeginsASeries) {
   EXPECT_NE(parked.find(heads[0].ticket), nullptr);
   EXPECT_EQ(parked.find(heads[4].ticket), nullptr);
   EXPECT_NE(park(5)->series, heads[4].series);
+}
+
+TEST_F(Parking, ReclaimsOnceWhatIsBehindTheLastAnswer) {
+  std::vector<wire::Head> heads;
+  for (uint8_t i = 0; i < 4; ++i) heads.push_back(park(i).value());
+  parked.remove(lot, heads[1].ticket);
+  EXPECT_THAT(reclaim(), testing::ElementsAre(2, 3));
+  EXPECT_EQ(parked.find(heads[2].ticket), nullptr);
+  EXPECT_THAT(reclaim(), testing::IsEmpty());
+  EXPECT_TRUE(parked.is_welcome(now));
+  EXPECT_NE(park(4)->series, heads[3].series);
+}
+
+TEST_F(Parking, ReclaimsFromTheFirstFrameOnButNothingOld) {
+  park(0);
+  EXPECT_THAT(reclaim(), testing::ElementsAre(0));
+  park(1);
+  now += 1100ms;
+  park(2);
+  EXPECT_THAT(reclaim(), testing::ElementsAre(2));
 }
 
 TEST_F(Parking, PausesForLongerWhileRecallsRecur) {

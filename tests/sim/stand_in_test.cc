@@ -39,6 +39,28 @@ TEST_F(StandIn, IsReadyAsSoonAsTheShadowHasCaughtUpThoughNoSessionSpeaks) {
   EXPECT_LE(expect_that_nobody_noticed().delay.quantile(0.98), 10ms);
 }
 
+TEST_F(StandIn, IsSentWhatADeadOwnerLeftUnansweredSoThatNoPacketIsLost) {
+  start_customers();
+  timeline.run_for(1s);
+  host("owner").kill();
+  timeline.run_for(2s);
+  EXPECT_EQ(expect_that_nobody_noticed().packets_reordered, 0u);
+}
+
+TEST_F(StandIn, LosesAndReordersNothingHoweverLongTheOwnerStalls) {
+  start_customers();
+  for (const Duration stall : {50ms, 200ms, 600ms, 1500ms}) {
+    timeline.run_for(1s);
+    ASSERT_TRUE(becomes(customer, "/protected", true));
+    Machine& owner = host("owner");
+    owner.pause();
+    timeline.run_for(stall);
+    owner.resume();
+  }
+  timeline.run_for(1s);
+  EXPECT_EQ(expect_that_nobody_noticed().packets_reordered, 0u);
+}
+
 TEST_F(StandIn, NeedsNoResetForANewCustomerWhoseHostDiesAsItsSessionsOpen) {
   for (Machine* one : site.hosts()) {
     for (Machine* other : site.hosts()) underlay.set_delay(one->address(), other->address(), 40ms);
