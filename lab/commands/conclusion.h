@@ -2,7 +2,7 @@
 
 #include "base/result.h"
 #include "lab/commands/commands.h"
-#include "lab/report/figures.h"
+#include "lab/report/report.h"
 
 namespace perch::lab {
 

@@ -75,7 +75,7 @@ bool Desk::awaits_end_of_fault() const {
 bool Desk::is_down(NodeName node) const {
   const std::lock_guard lock(mutex_);
   return std::ranges::any_of(faults_, [&](const Fault& fault) {
-    return fault.kind <= Fault::Kind::pause && fault.span.holds(clock.now()) && fault.names(node);
+    return fault.stops_nodes() && fault.span.holds(clock.now()) && fault.names(node);
   });
 }
 

@@ -1,7 +1,7 @@
 #pragma once
 
-// What the operator did and what the API told it, as plain data for base/archive.h. Moments count from time
-// 0.
+// What the operator did and what the API told it, as plain data for base/archive.h.
+// Moments count from time 0.
 
 #include <map>
 
@@ -57,6 +57,7 @@ struct Fault {
   std::vector<Nodes> sides;  // one, but in a partition
   Span span;
 
+  [[nodiscard]] bool stops_nodes() const { return kind == Kind::kill || kind == Kind::pause; }
   [[nodiscard]] bool names(NodeName node) const;
   [[nodiscard]] bool reaches(uint32_t site) const;  // false if it can harm nobody there
   [[nodiscard]] Harm harm(uint32_t site, const Placement& placement) const;

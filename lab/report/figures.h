@@ -1,17 +1,31 @@
 #pragma once
 
-#include <nlohmann/json.hpp>
+// The figures that the report gives for the whole run, and again for each of its parts.
 
+#include <functional>
+
+#include "lab/report/report.h"
 #include "lab/report/story.h"
 
 namespace perch::lab {
 
-using Report = nlohmann::ordered_json;
+// Some of the customers for the whole run; or all of them, or a site's, for one step.
+struct Scope {
+  std::function<bool(const CustomerPlan&)> has = [](const CustomerPlan&) { return true; };
+  std::optional<uint32_t> step;
+  bool splits_groups = false;    // so that pooled histograms cannot be divided; see abridge.h
+  std::optional<uint32_t> site;  // if it is just that
 
-// Every key of the report but the verdict.
-Report tabulate(const Plan& plan, const Evidence& evidence, const std::vector<Story>& stories);
+  static Scope of_site(uint32_t site, std::optional<uint32_t> step) {
+    return {.has = [=](const CustomerPlan& customer) { return customer.name.site == site; },
+            .step = step,
+            .site = site};
+  }
+  [[nodiscard]] bool has_node(NodeName node) const { return site.value_or(node.site) == node.site; }
+};
 
-// "branch-7", or "site-3/branch-7".
-std::string full_name(const CustomerPlan& customer);
+// Those of figure_keys(), and the usage by role.
+Report figures_of(const Scope& scope, const Plan& plan, const Evidence& evidence,
+                  const std::vector<Story>& stories);
 
 }  // namespace perch::lab

@@ -1,6 +1,7 @@
 #pragma once
 
-#include "lab/report/figures.h"
+#include "lab/report/evidence.h"
+#include "lab/report/report.h"
 
 namespace perch::lab {
 

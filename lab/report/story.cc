@@ -45,7 +45,7 @@ class Teller {
   void add(const LossRun& run) { losses_.push_back(run); }
 
   Story tell() {
-    for (uint32_t fault = 0; fault < history_.faults.size(); ++fault) find_blow(fault);
+    for (uint32_t fault = 0; fault < history_.faults.size(); ++fault) follow_fault(fault);
     find_floods();
     std::ranges::sort(story_.excuses, {}, &Span::from);
     find_moves();
@@ -136,7 +136,7 @@ class Teller {
     return end;
   }
 
-  void find_blow(uint32_t number) {
+  void follow_fault(uint32_t number) {
     const Fault& fault = history_.faults[number];
     if (!fault.reaches(customer_.name.site)) return;
     const std::vector<Span> exposed = exposure(fault, Harm::backup);

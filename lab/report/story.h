@@ -18,8 +18,8 @@ struct PlannedMove {
 };
 
 struct Story {
-  std::map<uint32_t, Duration>
-      recoveries;             // for each fault that hit it: until sessions, routes and protection were back
+  // For each fault that hit it: the time until sessions, routes and protection were back.
+  std::map<uint32_t, Duration> recoveries;
   std::vector<Span> excuses;  // by faults, and by its own floods
   std::vector<PlannedMove> moves;
   std::vector<LossRun> other_losses;  // with no excuse, and no move near

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "lab/report/figures.h"
+#include "lab/report/report.h"
 
 namespace perch::lab {
 

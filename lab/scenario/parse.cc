@@ -7,6 +7,7 @@
 
 #include <absl/strings/ascii.h>
 
+#include "lab/scenario/parse_names.h"
 #include "lab/scenario/parse_steps.h"
 #include "lab/scenario/report_keys.h"
 

@@ -8,6 +8,4 @@ namespace perch::lab {
 // Needs the fleet and the groups. Fills in the steps, and how many members they add to each group.
 void parse_steps(const Value& steps, Scenario& scenario);
 
-NodeName parse_host(const Value& value, const Scenario& scenario);
-
 }  // namespace perch::lab
