@@ -40,7 +40,7 @@ std::optional<Result<std::string>> Pages::add_slice(Page& page) {
   const Result<json> slice = ask_(page.customer, page.what, page.arguments);
   if (!slice) return slice.error();
   for (const json& row : slice->at(page.what))
-    page.rows += (page.rows.empty() ? "" : ",") + row.dump(-1, ' ', false, json::error_handler_t::replace);
+    page.rows += (page.rows.empty() ? "" : ",") + *node::to_text(row);
   const bool has_next = slice->contains("next");
   if (has_next) page.arguments["after"] = slice->at("next");
   if (has_next && page.left != 0) return std::nullopt;

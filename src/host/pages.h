@@ -5,12 +5,9 @@
 
 #include <deque>
 
-#include <nlohmann/json.hpp>
-
 #include "base/ids.h"
-#include "base/result.h"
 #include "base/time.h"
-#include "proto/control.pb.h"
+#include "node/query.h"
 
 namespace perch::host {
 
@@ -18,9 +15,8 @@ class Pages {
  public:
   using Ask = std::function<Result<nlohmann::json>(CustomerId, const std::string& what,
                                                    const nlohmann::json& arguments)>;
-  using Reply = std::function<void(uint64_t query, Result<std::string> json)>;
 
-  Pages(Ask ask, Reply reply) : ask_(std::move(ask)), reply_(std::move(reply)) {}
+  Pages(Ask ask, node::Reply reply) : ask_(std::move(ask)), reply_(std::move(reply)) {}
 
   // False if the query is not for a long page.
   bool start(const proto::Query& query, const nlohmann::json& arguments);
@@ -42,7 +38,7 @@ class Pages {
   std::optional<Result<std::string>> add_slice(Page& page);
 
   Ask ask_;
-  Reply reply_;
+  node::Reply reply_;
   std::deque<Page> open_;  // in turn; the leader bounds their number
 };
 

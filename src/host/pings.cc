@@ -25,7 +25,7 @@ json describe(const forwarding::Echo& echo, const forwarding::EchoAnswer& answer
 }  // namespace
 
 void Pings::start(Time now, const proto::Query& query) {
-  sandbox::Arguments arguments(json::parse(query.arguments_json(), nullptr, /*allow_exceptions=*/false));
+  sandbox::Arguments arguments(node::arguments_of(query));
   const auto to = arguments.address("to");
   arguments.require(to.has_value(), fail("to: is missing"));
   arguments.require(open_.size() < kMaxOpen, fail("the host has too many pings under way"));
@@ -45,14 +45,14 @@ Time Pings::poll_open(Time now) {
   std::erase_if(open_, [&](Ping& ping) {
     const auto outcome = advance(now, ping);
     if (!outcome) next = std::min({next, ping.give_up_at, ping.sent_at ? kNever : ping.retry_at});
-    if (outcome) reply_(ping.query, *outcome);
+    if (outcome) reply_(ping.query, node::to_text(*outcome));
     return outcome.has_value();
   });
   return next;
 }
 
 std::optional<Result<json>> Pings::advance(Time now, Ping& ping) {
-  Replica* replica = find_(ping.customer);
+  Replica* replica = replicas_.find(ping.customer);
   if (replica == nullptr) return Result<json>(json{{"outcome", "moved"}});
   if (replica->is_running() && !ping.sent_at && now >= ping.retry_at) {
     const Result<bool> sent = replica->send_echo(now, ping.echo);

@@ -3,18 +3,16 @@
 // The echo requests that operators have had sandboxes send, until each is answered or given up. They are no
 // part of a sandbox, so one that is under way in a move is lost.
 
-#include "host/replica.h"
+#include "host/replicas.h"
 #include "node/agenda.h"
+#include "node/query.h"
 
 namespace perch::host {
 
 class Pings {
  public:
-  using Find = std::function<Replica*(CustomerId)>;
-  using Reply = std::function<void(uint64_t query, const Result<nlohmann::json>&)>;
-
-  Pings(node::Agenda& agenda, Find find, Reply reply)
-      : agenda_(agenda), find_(std::move(find)), reply_(std::move(reply)) {}
+  Pings(Replicas& replicas, node::Agenda& agenda, node::Reply reply)
+      : replicas_(replicas), agenda_(agenda), reply_(std::move(reply)) {}
 
   void start(Time now, const proto::Query& query);
 
@@ -34,9 +32,9 @@ class Pings {
   Time poll_open(Time now);
   std::optional<Result<nlohmann::json>> advance(Time now, Ping& ping);
 
+  Replicas& replicas_;
   node::Agenda& agenda_;
-  Find find_;
-  Reply reply_;
+  node::Reply reply_;
   std::vector<Ping> open_;
 };
 

@@ -1,6 +1,6 @@
 #include "host/tally.h"
 
-#include "node/member.h"
+#include "node/metrics.h"
 
 namespace perch::host {
 

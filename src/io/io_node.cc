@@ -1,12 +1,13 @@
 #include "io/io_node.h"
 
-#include <nlohmann/json.hpp>
 #include <spdlog/spdlog.h>
 
 #include "base/archive.h"
 #include "io/frame_path.h"
 #include "node/agenda.h"
-#include "node/member.h"
+#include "node/metrics.h"
+#include "node/query.h"
+#include "node/restarter.h"
 #include "ownership/timing.h"
 
 namespace perch::io {
@@ -60,7 +61,6 @@ class IoNode final : public node::Member {
   Interruptions interruptions_;
   absl::flat_hash_map<CustomerId, std::unique_ptr<Customer>> customers_;  // never forgotten
   std::set<CustomerId> held_;                                             // those that are not dropped
-  std::set<CustomerId> changed_;
   node::Agenda agenda_;
   uint64_t stand_ins_ = 0;
   Time next_stand_in_log_{};
@@ -148,7 +148,7 @@ void IoNode::on_order(Time now, const proto::FromController& order) {
   path_.allow_parking(format() >= kParkingFormat);
   if (order.has_assign()) assign(now, order.assign());
   if (order.has_release()) release(now, order.release());
-  if (order.has_query()) answer(order.query().id(), read_capture(now, order.query()));
+  if (order.has_query()) answer(order.query().id(), node::to_text(read_capture(now, order.query())));
 }
 
 void IoNode::assign(Time now, const proto::Assign& order) {
@@ -163,8 +163,7 @@ void IoNode::assign(Time now, const proto::Assign& order) {
     path_.classifier().add(customer);
   } else if (customer.standing == Standing::dropped) {
     // The leader takes this for the answer to an Assign that it sent without config, and sends that.
-    changed_.insert(customer.id);
-    return report_soon();
+    return report_soon(customer.id);
   }
   customer.standing = Standing::assigned;
   held_.insert(customer.id);
@@ -177,8 +176,7 @@ void IoNode::assign(Time now, const proto::Assign& order) {
 
 void IoNode::release(Time now, const proto::Release& order) {
   Customer& customer = find_or_add(CustomerId{order.customer()});
-  changed_.insert(customer.id);
-  report_soon();
+  report_soon(customer.id);
   if (customer.standing == Standing::dropped || customer.standing == Standing::deleted) return;
   if (order.deleted()) {
     customer.standing = Standing::deleted;
@@ -195,8 +193,8 @@ Result<nlohmann::json> IoNode::read_capture(Time now, const proto::Query& query)
   Customer& customer = find_or_add(CustomerId{query.customer()});
   if (!keep_capturing(now, customer))
     return fail("{} runs {} captures already", settings().self.node, kMaxCaptures);
-  auto arguments = nlohmann::json::parse(query.arguments_json(), nullptr, /*allow_exceptions=*/false);
-  const bool has_start = arguments.is_object() && arguments["from"].is_number_unsigned();
+  auto arguments = node::arguments_of(query);
+  const bool has_start = arguments["from"].is_number_unsigned();
   return customer.capture->read(now,
                                 has_start ? std::optional(arguments["from"].get<uint64_t>()) : std::nullopt);
 }
@@ -223,9 +221,7 @@ Time IoNode::end_captures(Time now) {
 
 Time IoNode::work(Time now, bool liveness_changed) {
   path_.flush();
-  if (liveness_changed) {
-    for (const CustomerId id : held_) agenda_.wake(id);
-  }
+  if (liveness_changed) agenda_.wake(held_);
   for (const CustomerId id : agenda_.take_due(now)) attend(now, *customers_.at(id));
   return std::min({path_.poll(now), agenda_.next(), end_captures(now)});
 }
@@ -252,8 +248,7 @@ void IoNode::attend(Time now, Customer& customer) {
 
   if (std::string state = report_of(customer).SerializeAsString(); state != customer.reported) {
     customer.reported = std::move(state);
-    changed_.insert(customer.id);
-    report_soon();
+    report_soon(customer.id);
   }
 }
 
@@ -326,15 +321,16 @@ void IoNode::measure(Metrics& metrics) {
 }
 
 void IoNode::report(Time now, proto::Report& report, bool all) {
+  std::set<CustomerId> customers = take_changed();
   if (all) {
-    changed_.insert(held_.begin(), held_.end());
+    customers.insert(held_.begin(), held_.end());
     (*report.mutable_counters())["stand_ins"] = stand_ins_;
     (*report.mutable_counters())["recalls"] = path_.recalls();
     for (size_t i = 0; i < kDropNames.size(); ++i) {
       (*report.mutable_counters())[fmt::format("dropped_{}", kDropNames[i])] = path_.drops()[i];
     }
   }
-  for (const CustomerId id : std::exchange(changed_, {})) {
+  for (const CustomerId id : customers) {
     Customer& customer = *customers_.at(id);
     proto::GateReport& entry = *report.add_gates() = report_of(customer);
     entry.set_packets_per_s(customer.meter.per_s(now, customer.packets));

@@ -26,6 +26,9 @@ class Agenda {
   }
 
   void wake(CustomerId customer) { set(customer, Time{}); }
+  void wake(const std::set<CustomerId>& customers) {
+    for (const CustomerId customer : customers) wake(customer);
+  }
 
   // Takes them off the agenda.
   std::vector<CustomerId> take_due(Time now) {

@@ -1,9 +1,6 @@
 #include "node/member.h"
 
-#include <nlohmann/json.hpp>
-#include <spdlog/spdlog.h>
-
-#include "base/random.h"
+#include "base/archive.h"
 #include "ownership/timing.h"
 
 namespace perch::node {
@@ -51,45 +48,16 @@ void vouch_for_all_in(const proto::Assign& order, Fabric& fabric) {
   vouch(order.copy_from());
 }
 
-class Restarter final : public runtime::Node {
- public:
-  Restarter(Settings settings, MakeMember make)
-      : settings_(std::move(settings)), make_(std::move(make)), member_(make_(settings_)) {}
-
-  void on_datagrams(runtime::Socket socket, std::span<const Datagram> datagrams) override {
-    member_->on_datagrams(socket, datagrams);
-  }
-
-  void on_message(runtime::StreamId stream, Bytes message) override {
-    member_->on_message(stream, message);
-    if (!member_->is_fenced()) return;
-    spdlog::error("event=fenced action=starting_afresh");
-    settings_.self.incarnation = Incarnation{mix(raw(settings_.self.incarnation))};
-    member_.reset();
-    member_ = make_(settings_);
-    if (leaving_) member_->leave();
-  }
-
-  void on_closed(runtime::StreamId stream, runtime::CloseReason reason) override {
-    member_->on_closed(stream, reason);
-  }
-
-  Time poll() override { return member_->poll(); }
-  void measure(Metrics& metrics) override { member_->measure(metrics); }
-
-  void leave() override {
-    leaving_ = true;
-    member_->leave();
-  }
-
-  [[nodiscard]] bool has_left() const override { return member_->has_left(); }
-
- private:
-  Settings settings_;
-  MakeMember make_;
-  std::unique_ptr<Member> member_;
-  bool leaving_ = false;
-};
+void add_silences(const Fabric& fabric, proto::Report& report) {
+  fabric.for_each_watched([&](Incarnation peer) {
+    const ownership::Liveness liveness = fabric.liveness(peer);
+    if (liveness < ownership::Liveness::down) return;
+    proto::Silence& silence = *report.add_silences();
+    silence.set_incarnation(raw(peer));
+    silence.set_for_ms(static_cast<uint32_t>(std::min(to_millis(fabric.silence(peer)), 1e9)));
+    silence.set_gone(liveness == ownership::Liveness::gone);
+  });
+}
 
 }  // namespace
 
@@ -120,20 +88,21 @@ void Member::on_message(runtime::StreamId stream, Bytes message) {
 
   const auto order = controllers_.on_message(stream, message);
   if (!order) return;
-  for (const uint64_t fenced : order->lead().fenced()) {
-    fenced_ |= Incarnation{fenced} == settings_.self.incarnation;
-    fabric_.declare_gone(Incarnation{fenced});
-  }
-  for (const uint64_t alive : order->lead().alive()) fabric_.declare_alive(now, Incarnation{alive});
-  if (order->has_lead() && departure_) departure_->on_lead(now, order->lead().drain());
-  if (order->has_lead()) adopt(format_or(order->lead().format(), kFirstFormat));
+  if (order->has_lead()) on_lead(now, order->lead());
   if (order->has_assign()) vouch_for_all_in(order->assign(), fabric_);
   on_order(now, *order);
 }
 
-void Member::adopt(Format site_format) {
-  const Format format = std::clamp(site_format, settings_.formats.oldest, settings_.formats.newest);
-  if (std::exchange(format_, format) != format) report_soon();
+void Member::on_lead(Time now, const proto::Lead& lead) {
+  for (const uint64_t fenced : lead.fenced()) {
+    fenced_ |= Incarnation{fenced} == settings_.self.incarnation;
+    fabric_.declare_gone(Incarnation{fenced});
+  }
+  for (const uint64_t alive : lead.alive()) fabric_.declare_alive(now, Incarnation{alive});
+  if (departure_) departure_->on_lead(now, lead.drain());
+  const Format format =
+      std::clamp(format_or(lead.format(), kFirstFormat), settings_.formats.oldest, settings_.formats.newest);
+  if (std::exchange(format_, format) != format) report_wanted_ = true;
 }
 
 std::optional<config::Router> Member::config_in(const proto::Assign& order) const {
@@ -150,7 +119,7 @@ void Member::on_closed(runtime::StreamId stream, runtime::CloseReason reason) {
 
 void Member::leave() {
   departure_.emplace(network_.now());
-  report_soon();
+  report_wanted_ = true;
 }
 
 Time Member::poll() {
@@ -163,6 +132,11 @@ Time Member::poll() {
   const Time fabric_at = fabric_.poll(now);  // work() may have begun to watch someone
   fabric_.flush();
   return std::min({work_at, fabric_at, controllers_.poll(now), send_report(now)});
+}
+
+void Member::report_soon(CustomerId customer) {
+  changed_.insert(customer);
+  report_wanted_ = true;
 }
 
 Time Member::send_report(Time now) {
@@ -181,14 +155,7 @@ Time Member::send_report(Time now) {
   report(now, body, all);
   for (size_t i = 0; all && i < kRejectionNames.size(); ++i)
     (*body.mutable_counters())[fmt::format("dropped_{}", kRejectionNames[i])] = fabric_.rejections()[i];
-  fabric_.for_each_watched([&](Incarnation peer) {
-    const ownership::Liveness liveness = fabric_.liveness(peer);
-    if (liveness < ownership::Liveness::down) return;
-    proto::Silence& silence = *body.add_silences();
-    silence.set_incarnation(raw(peer));
-    silence.set_for_ms(static_cast<uint32_t>(std::min(to_millis(fabric_.silence(peer)), 1e9)));
-    silence.set_gone(liveness == ownership::Liveness::gone);
-  });
+  add_silences(fabric_, body);
   controllers_.send(message);
   report_wanted_ = false;
   reported_at_ = now;
@@ -207,21 +174,12 @@ void Member::measure(Metrics& metrics) {
                    fabric_.rejections(), "reason", kRejectionNames);
 }
 
-void Member::answer(uint64_t query, const Result<nlohmann::json>& result) {
-  if (!result) return answer_with_text(query, result.error());
-  answer_with_text(query, result->dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
-}
-
-void Member::answer_with_text(uint64_t query, Result<std::string> json) {
+void Member::answer(uint64_t query, Result<std::string> json) {
   proto::FromNode message;
   proto::Answer& answer = *message.mutable_answer();
   answer.set_id(query);
   json ? answer.set_json(*std::move(json)) : answer.set_error(json.error().message);
   controllers_.send(message);
-}
-
-std::unique_ptr<runtime::Node> restart_when_fenced(Settings settings, MakeMember make) {
-  return std::make_unique<Restarter>(std::move(settings), std::move(make));
 }
 
 }  // namespace perch::node

@@ -2,11 +2,6 @@
 
 // What hosts and I/O nodes have in common: the fabric, a leader to obey, and reports to send it.
 
-#include <functional>
-
-#include <nlohmann/json_fwd.hpp>
-
-#include "base/archive.h"
 #include "base/result.h"
 #include "config/site.h"
 #include "node/controller_link.h"
@@ -14,9 +9,6 @@
 #include "node/fabric.h"
 
 namespace perch::node {
-
-inline constexpr Metrics::Family kPacketsDropped{"packets_dropped_total",
-                                                 "Frames that were dropped, by reason."};
 
 class Member : public runtime::Node {
  public:
@@ -42,12 +34,13 @@ class Member : public runtime::Node {
   // `liveness_changed` is for any watched peer.
   virtual Time work(Time now, bool liveness_changed) = 0;
 
-  // Adds the customers that have changed, or all of them with fresh figures.
+  // Adds the customers that take_changed() yields, or all of them with fresh figures.
   virtual void report(Time now, proto::Report& report, bool all) = 0;
 
-  void report_soon() { report_wanted_ = true; }
-  void answer(uint64_t query, const Result<nlohmann::json>& result);
-  void answer_with_text(uint64_t query, Result<std::string> json);
+  void report_soon(CustomerId customer);
+  std::set<CustomerId> take_changed() { return std::exchange(changed_, {}); }
+
+  void answer(uint64_t query, Result<std::string> json);
 
   [[nodiscard]] const Settings& settings() const { return settings_; }
   [[nodiscard]] runtime::Network& network() const { return network_; }
@@ -60,7 +53,7 @@ class Member : public runtime::Node {
   [[nodiscard]] std::optional<config::Router> config_in(const proto::Assign& order) const;
 
  private:
-  void adopt(Format site_format);
+  void on_lead(Time now, const proto::Lead& lead);
   Time send_report(Time now);
 
   Settings settings_;
@@ -70,15 +63,11 @@ class Member : public runtime::Node {
   std::optional<Departure> departure_;
   Format format_ = settings_.formats.oldest;
   bool fenced_ = false;
+  std::set<CustomerId> changed_;
   bool report_wanted_ = false;
   Time polled_at_{};
   Time reported_at_{};
   Time figures_at_{};
 };
-
-// A node that learns that it has been declared gone makes that true: it forgets everything and starts again
-// as a new incarnation, as if it had been restarted.
-using MakeMember = std::function<std::unique_ptr<Member>(const Settings&)>;
-std::unique_ptr<runtime::Node> restart_when_fenced(Settings settings, MakeMember make);
 
 }  // namespace perch::node

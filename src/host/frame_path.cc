@@ -1,0 +1,84 @@
+#include "host/frame_path.h"
+
+#include "base/archive.h"
+#include "host/suspect.h"
+
+namespace perch::host {
+
+void FramePath::on_bundle(Time now, const node::Bundle& bundle) {
+  size_t size = 0;
+  const auto forward_group = [&] {
+    forward(now, *bundle.from, std::span(group_).first(std::exchange(size, 0)));
+  };
+  for (Reader in(bundle.records); wire::has_entries(in);) {
+    Arrival& arrival = group_[size];
+    if (!read_arrival(in, arrival)) {
+      ++malformed_;
+      break;
+    }
+    if (arrival.record.header.kind != wire::RecordKind::frame && !arrival.head) {
+      forward_group();
+      on_signal(now, *bundle.from, arrival.record);
+    } else if (++size == group_.size()) {
+      forward_group();
+    }
+  }
+  forward_group();
+}
+
+inline bool FramePath::read_arrival(Reader& in, Arrival& arrival) {
+  arrival.head.reset();
+  if (!wire::read_record(in, arrival.record)) return false;
+  if (arrival.record.header.kind != wire::RecordKind::head) return true;
+  Reader payload(arrival.record.payload);
+  const wire::Head& head = arrival.head.emplace(wire::read_head(payload));
+  arrival.record.payload = payload.rest();
+  return payload.ok() && head.frame_bytes >= payload.remaining();
+}
+
+[[gnu::flatten]] void FramePath::forward(Time now, node::Link& gate, std::span<Arrival> group) {
+  if (group.empty()) return;
+  for (Arrival& arrival : group) arrival.replica = replicas_.find(arrival.record.header.customer);
+  find_shortcuts(group, express_);
+  for (const auto& [record, head, replica, shortcut] : group) {
+    const Suspect suspect(record.header.customer);
+    const Epoch epoch = record.header.epoch;
+    if (head) {
+      if (replica == nullptr || !replica->on_head(now, gate, epoch, *head, shortcut)) ++stale_frames_;
+    } else if (shortcut == nullptr || !replica->take(now, gate, epoch, *shortcut)) {
+      take_long_way(now, gate, record, replica);
+    }
+  }
+}
+
+void FramePath::find_shortcuts(std::span<Arrival> group, forwarding::Express& express) {
+  for (auto& [record, head, replica, shortcut] : group) {
+    const sandbox::Sandbox* sandbox = replica != nullptr ? replica->sandbox() : nullptr;
+    const auto missing = head ? std::optional(head->frame_bytes - record.payload.size()) : std::nullopt;
+    shortcut = sandbox != nullptr
+                   ? sandbox->find_shortcut({record.header.port, record.payload}, express, missing)
+                   : nullptr;
+  }
+  express.run();
+}
+
+[[gnu::noinline]] void FramePath::take_long_way(Time now, node::Link& gate, const wire::Record& record,
+                                                Replica* replica) {
+  const wire::RecordHeader& header = record.header;
+  if (replica == nullptr || !replica->on_frame(now, gate, header.epoch, {header.port, record.payload}))
+    ++stale_frames_;
+  if (replica != nullptr && replica->is_stirred()) agenda_.wake(header.customer);
+}
+
+void FramePath::on_signal(Time now, const node::Link& gate, const wire::Record& record) {
+  const Suspect suspect(record.header.customer);
+  const auto signal = load<ownership::Signal>(record.payload);
+  if (!signal || record.header.kind != wire::RecordKind::signal) {
+    ++malformed_;
+    return;
+  }
+  replicas_.tenure(record.header.customer).on_signal(now, gate.peer(), *signal);
+  agenda_.wake(record.header.customer);
+}
+
+}  // namespace perch::host

@@ -1,0 +1,39 @@
+#pragma once
+
+// The customers that a host holds, and the terms that it has ever had a seat in.
+
+#include "host/replica.h"
+
+namespace perch::host {
+
+class Replicas {
+ public:
+  Replicas(Incarnation self, Surroundings& host) : self_(self), host_(host) {}
+
+  // Null if it holds none.
+  [[nodiscard]] Replica* find(CustomerId id) const {
+    const auto found = replicas_.find(id);
+    return found == replicas_.end() ? nullptr : found->second.get();
+  }
+
+  [[nodiscard]] const std::set<CustomerId>& ids() const { return ids_; }
+
+  Replica& add(CustomerId id, config::Router config);
+  void remove(CustomerId id);
+
+  // It outlives the replica, so that a host which has left a term can say so for good.
+  ownership::Tenure& tenure(CustomerId id) { return tenures_.try_emplace(id, seat(id)).first->second; }
+
+  void measure(Metrics& metrics);
+
+ private:
+  ownership::Seat seat(CustomerId id) { return {self_, id, &host_.fabric}; }
+
+  Incarnation self_;
+  Surroundings& host_;
+  std::map<CustomerId, ownership::Tenure> tenures_;
+  absl::flat_hash_map<CustomerId, std::unique_ptr<Replica>> replicas_;
+  std::set<CustomerId> ids_;  // of replicas_, so that no walk depends on the order of a hash table
+};
+
+}  // namespace perch::host
