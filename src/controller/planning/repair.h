@@ -1,8 +1,8 @@
 #pragma once
 
-// The next term for a customer that has none, or whose latest cannot run: the last table of
-// docs/ownership.md, less the rows that need a copy first, which are moves. A pure function of what has been
-// reported.
+// The next term for a customer that has none, or whose latest cannot run: the table under "Repairs" in
+// docs/controller.md, but for a new shadow, which needs a copy first and so is a move. A pure function of
+// what has been reported.
 
 #include "controller/site/customer.h"
 
