@@ -1,7 +1,8 @@
 # The journal
 
 One entry for each decision: the problem, the options, what was measured and what was only argued, and the wrong guesses.
-An entry tells how things stood when it was written. [docs/](../docs/architecture.md) tells how they are.
+An entry tells how things stood when it was written. [docs/](../docs/README.md) tells how they are, and [its glossary](../docs/glossary.md)
+has the words that the entries use.
 
 To read only three, take [terms and gates](terms-and-gates.md), [the journal of inputs](input-journal.md) and
 [graceful restart](graceful-restart.md).
@@ -10,7 +11,8 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 
 | entry | decided |
 | --- | --- |
-| [terms-and-gates](terms-and-gates.md) | One I/O node is each customer's arbiter, in place of leases or consensus. Controllers only propose. |
+| [terms-and-gates](terms-and-gates.md) | One I/O node, the customer's gate, decides which host may speak for it. There are no leases, and controllers only propose. |
+| [make-before-break](make-before-break.md) | A move copies the sandbox while it runs, and the gate holds its frames for the moment of the switch. |
 | [input-journal](input-journal.md) | A shadow replays the owner's inputs, not its changes of state. |
 | [tcp-in-the-sandbox](tcp-in-the-sandbox.md) | TCP is our own and plain data; the kernel's `TCP_REPAIR` was the runner-up. |
 | [copying-tables](copying-tables.md) | A copy sends routes while they change, and the target rebuilds the table. There is no snapshot. |
@@ -30,22 +32,23 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 
 | entry | decided |
 | --- | --- |
+| [a-pe-for-each-customer](a-pe-for-each-customer.md) | Each sandbox is a PE with an address of its own, so a move tells the backbone nothing. Reflectors pay with a session for each. |
 | [table-layout](table-layout.md) | One burst trie is both route index and forwarding table, chosen from four that were built. |
 | [adj-rib-out](adj-rib-out.md) | What each peer was sent is derived from a log of changes, not stored. |
-| [passing-a-table](passing-a-table.md) | Logged prefixes stay in the form that BGP sends. |
-| [first-feed](first-feed.md) | A late peer is fed in the order of attributes, from an index that lasts only as long; changes overtake it. |
-| [idle-sandbox](idle-sandbox.md) | A sandbox keeps its config archived, and short-lived buffers keep out of the long-lived objects' slabs. |
+| [passing-a-table](passing-a-table.md) | Changed prefixes are logged in the form that BGP sends, so that passing them to 28 peers is mostly copying. |
+| [first-feed](first-feed.md) | A peer that connects late is sent the table in the order of attributes, from a temporary index. Changes do not wait for that. |
+| [idle-sandbox](idle-sandbox.md) | To fit in 64 kB, a sandbox keeps its config in serialised form, and its short-lived buffers apart from the objects that stay. |
 
 ## Packets and the machine
 
 | entry | decided |
 | --- | --- |
 | [baseline](baseline.md) | The commit against which later speed is measured, and its figures. |
-| [packet-path](packet-path.md) | Addresses are filled in place, as copying them stalled the processor. |
-| [packet-rates](packet-rates.md) | Datagrams gather and cross the kernel in runs, and routes are fetched ahead. That got a host to half its goal. |
-| [shortcuts](shortcuts.md) | Packets wait for memory in groups, and ordinary ones take a short way that is tested against the long one. |
+| [bundles](bundles.md) | Nodes put many frames in one datagram, as the kernel's cost is by the datagram. Switches still get standard VXLAN. |
+| [packet-rates](packet-rates.md) | Nodes let datagrams gather, hand them to the kernel in runs, and prefetch routes. That got a host to half its goal. |
+| [shortcuts](shortcuts.md) | Packets are looked up 32 at a time, and ordinary ones take a fast way through the forwarder, which is tested against the full one. |
 | [parking](parking.md) | A gate keeps the payload and sends its host the headers. A host that needs more has the frames sent again, in order. |
-| [what-a-site-costs](what-a-site-costs.md) | Idle batches wait for company, shadows keep to few hosts, and timers linger with datagrams. The delay still misses its goal. |
+| [what-a-site-costs](what-a-site-costs.md) | Journal batches that are not urgent share writes, a host's shadows keep to few other hosts, and nodes wake less often. The delay still misses its goal. |
 | [small-machines](small-machines.md) | On one-core VMs nodes linger longer and copy in longer turns. The goals there are missed. |
 | [event-loop](event-loop.md) | Our own loop on epoll, to control the order and size of the work in a round. |
 | [giving-memory-back](giving-memory-back.md) | jemalloc, so that a drained host shrinks without a stall. |
@@ -56,10 +59,10 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 | --- | --- |
 | [site-cells](site-cells.md) | Each site has its own leader and etcd, and needs no other. |
 | [leadership](leadership.md) | Every write rewrites the leader key. On any doubt the leader forgets all and stands again. |
-| [etcd-membership](etcd-membership.md) | A member rejoins afresh when it can. Otherwise its disk needs witnesses. |
+| [etcd-membership](etcd-membership.md) | A restarted etcd member discards its disk if the others have a quorum. Otherwise the others must vouch that the disk is not old. |
 | [placement](placement.md) | Greedy, the largest first, by a cost with no weights to tune. |
 | [following-load](following-load.md) | A node that stays too busy loses its busier customers, all but the busiest. |
-| [a-busy-site](a-busy-site.md) | Six answers to silence made a whole site busier. Each now backs off. |
+| [a-busy-site](a-busy-site.md) | Six reactions to a silent node each added to the load that had silenced it. Each now backs off. |
 
 ## Operating
 
@@ -74,7 +77,7 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 | [metrics-off-the-packet-thread](metrics-off-the-packet-thread.md) | The loop copies its figures out, and never waits for a scrape. |
 | [one-page-for-all-sites](one-page-for-all-sites.md) | The browser asks each site itself; no controller relays. |
 | [one-fleet](one-fleet.md) | `perch` races each site's controllers, gives a site 1.2 s, and is the one that compares sites' numbers. |
-| [late-retries](late-retries.md) | A change carries a ticket from the leader, and leaves a receipt. A patch holds a claim that lapses. |
+| [late-retries](late-retries.md) | Each change carries a number from the leader, so that a late repeat cannot undo a later change. A site takes one patch at a time. |
 
 ## Security
 
@@ -82,7 +85,7 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 | --- | --- |
 | [mutual-tls](mutual-tls.md) | Streams use mutual TLS, a step of the handshake at a time. Clients make their own tokens. |
 | [sealing-bundles](sealing-bundles.md) | Bundles get a GMAC tag under a key for each pair of processes, and are not encrypted. |
-| [revocation](revocation.md) | A signed list in a file. Every connection keeps a flag for its peer's certificate. |
+| [revocation](revocation.md) | Certificates are revoked by a signed list in a file, which also ends the connections that are already open. |
 
 ## Testing
 
@@ -94,7 +97,7 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 | [auditing-from-outside](auditing-from-outside.md) | A checker that shares no code judges a capture and the clients' records. |
 | [real-daemons](real-daemons.md) | Four BGP daemons stand on both sides of Perch. OpenBGPD proved unfit as a reflector. |
 | [testing-against-linux](testing-against-linux.md) | Bad links, sequence wrap and full tables are reached from outside, with no switch in the product. |
-| [backbone](backbone.md) | Each member of a VPN is checked against what its own site knows, so a partition really cuts the mesh. Records are pooled to stay small. |
+| [backbone](backbone.md) | Each site of a VPN is checked against what that site knows, so that a partition between sites really cuts the lab's backbone. |
 | [mixed-scenarios](mixed-scenarios.md) | Ten scenarios that mix every key and step, and the five faults in Perch that they and random ones found. |
 | [small-records](small-records.md) | The operator's record is left in pieces with the nodes' machines, as no packing could bring it to 50 kB. |
-| [watching-a-fleet](watching-a-fleet.md) | The lab's operator follows placements by their changes. |
+| [watching-a-fleet](watching-a-fleet.md) | The lab asks each leader only for the placements that have changed, so that one core can watch 30,000 customers. |

@@ -7,13 +7,13 @@
 | What is a reset, or a second owner? | Rebuild every TCP stream from a capture at each router | The daemons' logs, which cannot show two versions of a byte |
 | Is the history linearizable? | Never write a value twice, and use Gibbons and Korach's test. It agrees with trying every order on 5,000 small histories. | A search, which would not finish on 40,000 operations |
 | Was it the machine? | The kernel's count of time spent waiting for a core | A watchdog's lateness alone, which says nothing of the node that starved |
-| How to move a clock? | Fifty lines, preloaded | libfaketime: tried, and `perchd` would not start under it |
+| How to move a clock? | A library of fifty lines, preloaded into `perchd` | libfaketime: tried, and `perchd` would not start under it |
 | How to keep gRPC's timers going when the clock steps back? | Wake its timer thread every 100 ms | Restarting the controller: one bad time server would restart them all at once |
 | How to run on machines that take no orders? | Each derives the schedule from the seed, harms only itself, and notes what it did. One machine runs the same parts in namespaces. | A second recorder for many machines, which would have been run too seldom to trust |
 | How to aim faults, and wait for recovery, with no conductor? | Each machine asks the API just before. They can disagree, so the checker believes their notes and not the schedule. | Victims by name alone, which on 13 hosts would mostly miss |
-| How to compare times between machines? | Hardly ever: one edge has both ends of a customer's packets, its reflectors and its config client | Trusting the clocks, to 50 ms, for linearizability |
+| How to compare times between machines? | Hardly ever. One machine has both ends of a customer's packets, its reflectors and its config client | Trusting the clocks, to 50 ms, for linearizability |
 | How to share a site with the lab? | Both have reflectors at the same addresses, and each answers ARP only for its own sandboxes | Four reflectors, two of which would never answer a given sandbox, so that every restart waits 100 s |
-| How to keep an hour's record small? | Arrivals as runs of numbers, seats only when they change, and one customer's BGP in memory at a time | A line for each packet: tried, about 180 MB an hour on disk |
+| How to keep an hour's record small? | Arrivals as runs of numbers, a customer's nodes only when they change, and one customer's BGP in memory at a time | A line for each packet: tried, about 180 MB an hour on disk |
 
 ## Wrong guesses
 

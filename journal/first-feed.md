@@ -2,9 +2,9 @@
 
 ## The problem
 
-A peer that connects to a table already there was fed by a sweep in prefix order, which packs poorly: 563,000 UPDATEs instead of 150,000.
-So is every reflector after a restart, and any peer that is a moment late at a cold start. And a change to a prefix that the sweep had not
-reached was sent only when it got there, which in a paced recovery can be over a minute.
+A peer that connects when the table is already there must be sent all of it. That was done by a *sweep*, a walk in prefix order, which packs poorly: 563,000 UPDATEs instead of 150,000.
+It happens to every reflector after a restart, and to any peer that is a moment late at a cold start. Besides, a change to a prefix that the sweep had not
+reached was sent only when it got there. When many sandboxes restart together their sending is paced, and that can then take over a minute.
 
 Prefetching had taken one such sweep from 1.12 to 0.64 s, and done nothing for 28 in step. The cost is by the UPDATE, and falls on the
 owner, its shadow, the gate and the peer alike.
@@ -16,16 +16,16 @@ Only the last was built; the others were rejected by argument.
 - **Regroup more prefixes at a time.** An origin's prefixes lie all over the table, so nothing short of all of it would do.
 - **Keep the log for peers that have yet to connect.** Cheap, but it covers only a cold start, and replays history: after a restart the
   reflectors would see every best path that had come and gone.
-- **An index from paths to prefixes, for ever.** 4 or 5 bytes a route, of the 4 that the goal has left.
+- **A permanent index from paths to prefixes.** It takes 4 or 5 bytes a route, and only 4 are left of the goal of 48.
 - **A snapshot by path, read like the log.** This was the design that we had noted down. It must be exact as of one place in the log and travel
   with copies, and every change would wait behind all of it.
 - **A temporary index that follows from the routes.** Prefixes go into 4,096 buckets by a hash of their best path's attributes.
 
-What makes the last simple is that the order depends on content alone. A peer's whole state is a bucket and a prefix, and whether it holds a
-route can be told from the route. A copy sends no index, only the word to build one, a slice a chunk. Peers that start at different times
-share it, since it is kept exact.
+We call sending a table in that order a *feed*. It is simple because the order depends on the routes alone. A peer's whole state is a cursor, made of a bucket and a prefix, and whether the peer holds a
+route can be told from the route. A copy of the sandbox need not carry the index, since the receiver can build its own, a slice for each chunk. The index is kept up to date, so peers that start at different times
+share it.
 
-A change would break the rule, as it can move a prefix from behind the cursor to ahead of it. So a change is always sent at once, and its prefix
+A change would upset that, as it can move a prefix from behind the cursor to ahead of it. So a change is always sent at once, and its prefix
 noted as *early* for that peer. That is also the cure for the wait.
 
 ## Figures
@@ -33,7 +33,7 @@ noted as *early* for that peer. That is also the cure for the wait.
 On real processes (`scripts/bench --only first_feed`, three runs). The sweep's and the rivals' are from earlier runs, so only the
 UPDATEs compare exactly. The machine was busy on both.
 
-| | owner's CPU, s: sweep | feed | UPDATEs each: sweep | feed | the rival's CPU, s |
+| | owner's CPU in s, by sweep | by feed | UPDATEs to each, by sweep | by feed | another daemon's CPU, s |
 | --- | --- | --- | --- | --- | --- |
 | 1 peer | 0.87, 0.60, 0.55 | 0.46, 0.52, 0.50 | 563,000 | 150,183 | BIRD 2.9, 3.2 (899,000 UPDATEs) |
 | 28 peers | 15.6, 12.2, 13.8 | 3.0, 2.9, 2.2 | 564,000 | 150,183 | FRR 37.7, 39.3 (150,000) |
@@ -53,7 +53,7 @@ a host now feeds in the order of prefixes (`feeds-on-a-full-host.yaml`). A shado
 paced feed now splits the last bucket of each slice, and so packs a little worse.
 
 **We had blamed the sweep alone for churn that waits.** But a host gives its whole share of the recovery budget to its smallest table, so the
-others could send nothing at all, however urgent. Now they take turns at 64 prefixes beside each slice of 1,000. With five full tables restarted on
+others could send nothing at all, however urgent. Now, for each 1,000 prefixes that it sends, one of the others may send a trickle of 64. With five full tables restarted on
 one host under churn, one run each, with the new feed in both:
 
 | route delay over the 42 s after the crash, ms | at 86% | 88% | 92% | 94% | 99% | longest stale route, s |

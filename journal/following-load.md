@@ -16,7 +16,7 @@ Only the last was built. The others were rejected on paper.
 | Rate each node's capacity, and act above half of it | Two busy customers would share a node for as long as they fit, and the rating is one more thing to get wrong. |
 | Go by the node's own CPU | On those VMs `perchd` took 15% of a core that was full. The rest was the machine's own network. |
 | Move the busiest customer | It takes the problem along, and it may be a flood. |
-| **Move the busiest's neighbours, the largest first** | |
+| **Move the other customers of its node, the largest first** | Chosen. |
 
 A node is too busy above 115% of the mean and above 50,000 packets/s. Gates are relieved after 3 s, as they need no copy, and hosts after 15.
 The planner picks the target as for any move, and declines if the higher of the two loads would not fall.
@@ -31,10 +31,10 @@ each. In `tests/controller`, with 400 customers and the same skew, the busiest g
 - **A gate's move had to keep order.** Frames that the old gate relayed were overtaken by those sent straight to the new one
   ([flooded-unicast](flooded-unicast.md)).
 - **A planned move must not become a takeover.** A next gate that could not hear the old one for 400 ms turned to the hosts, and they left a
-  gate that was working. That costs the expiry of rule 4. A host now stands by a gate that it hears. This was found by reading, not in a run.
+  gate that was working. The customer must then wait for the old gate's frames to expire ([rule 4](../docs/ownership.md#terms)). A host now refuses to leave a gate that it still hears. This was found by reading, not in a run.
 - **A customer's load vanished for a second after each move**, as its new owner had measured nothing yet, so a drain could pile more onto its
   target. The higher of the owner's and the gate's figure now counts.
-- **Refills had to mind it**, or they would bring back what had just been moved away.
+- **Refills had to take load into account**, or they would bring back what had just been moved away.
 - **Drains come first.** A move for load would compete with a drain for its targets' time, so hosts are not balanced while one is copying.
 
 ## What is left

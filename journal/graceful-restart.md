@@ -46,7 +46,7 @@ which it was. The first three have a test in `tests/bgp/restart_test.cc`.
 
 | hole | now |
 | --- | --- |
-| The forced End-of-RIB was long work, which waits its turn and for a crowded shadow | it is a timer |
+| The forced End-of-RIB was queued with other BGP work, which waits its turn, and waits for a shadow that has fallen behind | it is a timer |
 | A replacement that started after 80 s cleared the F bits and began a new 110 s, but GoBGP ignores the F bits | the first deadline holds, and pacing goes on after it |
 | A session that was reset with no crash had no deadline at all, and BIRD waits for ever | 100 s, for reflectors |
 | An End-of-RIB counted as told when written, though the connection could be lost with it | the deadline stands until it is acknowledged |
@@ -57,11 +57,11 @@ peer's timers again.
 
 ## When to speak
 
-RFC 4724 has one gate: wait for every peer's End-of-RIB, then advertise and send your own. One dead customer router would then
-silence the whole customer for 100 s. So there are two.
+RFC 4724 has a single condition: wait for every peer's End-of-RIB, then advertise and send your own. One dead customer router would then
+silence the whole customer for 100 s. So we have two.
 
 1. **Advertise** when the peers that came back have sent their tables. One that is away is waited for 5 s. Advertising early is harmless
-   but for a route that may change again. This gate opens at the latest half way to the deadline, to leave time for sending.
+   but for a route that may change again. It begins at the latest half way to the deadline, to leave time for sending.
 2. **End-of-RIB** when every customer router has sent its table, all of it has been sent on, and (toward customer routers) one
    reflector has sent its own. This is the message that deletes routes, so it waits until 100 s, and is forced at 110 s.
 
@@ -86,7 +86,7 @@ CPU seconds for speaker, TCP and table, the way in included; one run, on a busy 
 | passed on as it arrives | 149,983 | 0.59 | 1.37 |
 | sent when it is all in | 900,002 | 0.90 | 7.13 |
 
-Walking by attribute set would pack them, at the price of an index from sets to prefixes. It has not been built.
+Walking by attribute set would pack them, at the price of an index from sets to prefixes. That was [built later](first-feed.md).
 
 ## Getting the session back
 

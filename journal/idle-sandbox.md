@@ -13,18 +13,18 @@ the table's peers (9).
 | change | kB, one run each on a busy machine |
 | --- | --- |
 | before | 90 |
-| the config stays archived (`config/packed.h`); one render cache for the thread; no deques for empty queues | 73 |
-| a session's channel and a peer's stretch lie inline; buffers grow by powers of two; slabs of one page for small objects | 68 |
+| the config stays serialised (`config/packed.h`); one cache of encoded attributes for the thread; no deques for empty queues | 73 |
+| a session's first connection and a peer's first view of the table need no allocation of their own; buffers grow by powers of two; slabs of one page for small objects | 68 |
 | each peer is one allocation of 512 bytes | 71; but 62 by the bench, when the machine was calmer |
 
 On a busy machine the figure includes keepalives that wait for the shadow. Three later runs of the bench gave 63.8, 63.3 and 63.7, so the goal
 was met with little to spare. At 2886437, on an idle machine, it is missed: 64.3, 66.1 and 65.7. The cause is not known.
 
 **The config.** Its structs have room for every option: 232 bytes a neighbour, 392 a term. Interning the names and narrowing the lists was
-computed to save 6 kB, and would have touched every user of the config. Archived, it takes 5 instead of 20, and owes nothing to customers being
+computed to save 6 kB, and would have touched every user of the config. Serialised, it takes 5 instead of 20, and owes nothing to customers being
 alike. The price is a decode when a session opens, and a few when the config changes. That was not timed.
 
-**The holes** come from a cold start, when every customer has short-lived buffers at once, of the same sizes as objects that stay. Render caches
+**The holes** come from a cold start, when every customer has short-lived buffers at once, of the same sizes as objects that stay. The caches of encoded attributes
 were suspected first, and sharing one did not close the largest hole. The two remedies in the third row were not measured apart.
 
 **Wrong guesses.**

@@ -19,9 +19,9 @@ All were argued; only the last was built.
 | Tickets that die with their leader | Needs no storage. But a retry across an election needs a new ticket, and then can undo what came between. |
 | **Tickets from the leader, and receipts in etcd** | One more round trip and one more small key for each change. |
 
-A ticket is the leader's generation and a counter, so giving one out writes nothing. A receipt holds the ticket, the answer and
-the things that the change was about. A repeat finds its receipt. A straggler finds a later ticket on one of its things, and is
-refused. That is timestamp ordering, with the leader as the clock. A ticket from before the 4,000 receipts that are kept is
+A client fetches a *ticket* before each change, and sends it with every try. A ticket is the leader's generation and a counter, so giving one out writes nothing. Each change leaves a *receipt* in etcd, which holds
+its ticket, its answer and the things that it was about. A repeat finds its own receipt, and gets the same answer. A try that comes late finds a later ticket on one of its things, and is
+refused. That is timestamp ordering, with the leader as the clock. Only 4,000 receipts are kept, and a ticket from before those is
 refused too, so forgetting errs on the safe side.
 
 Two honest changes can cross, and the earlier ticket then loses. If none of its tries was in doubt the client takes a new one, so
@@ -34,8 +34,8 @@ the first went through.
 
 ## One patch at a time
 
-Drains are safe against each other, but two patches could each stop a controller. The leader now keeps one claim. It is stored,
-because a patch changes the leader itself. Renewals are not stored, nor audited, since they would push everything else out of the
+Drains are safe against each other, but two patches could each stop a controller. A patch must now claim the site, and the leader grants one claim at a time. It is stored in etcd,
+because a patch restarts the leader too. Renewals are not stored, nor audited, since they would push everything else out of the
 log; a new leader starts the 30 s afresh. The claim's name comes from the boot id and the inode of the patch's log, which is locked.
 So `--resume` takes over a dead patch's claim at once, and a live one's never.
 

@@ -46,7 +46,7 @@ it, because they only asked whether all was well in the end. The wrong guess was
 start can be called off for free. Now one whose owner has a copy is left to run until it is overdue. The same log showed
 why it began: the leader trusted its own hearing over the gate's for a term that had not yet started.
 
-**A report from before a release.** Random faults found it at seed 789. A host was released, wanted again, and then made
+**A report from before a release.** Random faults found it at seed 789. A host was told to drop its copy of a customer (it was *released*), was wanted again, and then made
 shadow on the strength of an "in step" that it had sent before the release reached it. Now a released host is not
 assigned again until it has said that it holds nothing.
 

@@ -10,7 +10,7 @@ The options were argued; only the chosen one was built.
    thread that is descheduled while it holds it stops the packets. And anybody who can reach the port decides how often the
    loop walks its sandboxes.
 3. **The loop copies its figures once a second, if the lock is free.** Chosen. It never waits, and scrapes cost it nothing. The
-   figures are up to a second old, and are taken even if nobody scrapes. A shelf that is 5 s old gives a 503, so a hung
+   figures are up to a second old, and are taken even if nobody scrapes. A copy that is 5 s old gives a 503, so a hung
    loop cannot look healthy.
 
 Measured by a script that has since become `scripts/bench --only fleet`, without this figure: one sample from each of 12 sites of 2,500 idle customers, in wall time, on a

@@ -5,12 +5,26 @@ and `full-site.yaml` failed. This is the first round of work on them; [shortcuts
 
 Rates here are from that machine (AMD EPYC), one run each. Profiles are from a busy Intel one, so they guide but do not prove.
 
+## One sandbox, without sockets
+
+These figures came before the rest, and are from `build/bin/sandbox_bench forwarding`: one sandbox, 200,000 routes, IMIX to random destinations, half to the
+backbone and half from it, no sockets. The machine was shared and overloaded, and runs of one program differed by up to 60%.
+
+- **The first figure, 437 ns, was partly the benchmark's.** It read frames that were cold in memory, where a host reads what the kernel has just
+  copied. With each batch copied first: 349 ns.
+- **Small structs were slow.** The profile put most of our own time on wide reads just after narrow writes: an `IpAddress` or a MAC built in
+  a temporary and then copied, which stalls the processor. Filling them in place, and comparing them without a call to `memcmp`, took
+  the median from 321 to 279 ns in runs side by side. Later runs gave 242 to 268.
+- **About half of what is left is the lookup.**
+- **Prefetching the routes of 25 packets ahead did not help here:** 266, 419 and 419 ns, against 242, 395 and 242 without. It was left out. This table is
+  small; the routing table's own benchmark shows a gain over ten full tables, so try it again with that load.
+
 ## A datagram costs the same, whatever is in it
 
 The bare relay took 4.8 µs for a small datagram and 5.8 for one of 8,900 bytes. In `drain-150.yaml` each I/O node used 86% of its core for
 120,000 packets/s, and a third of its profile was waking and being woken. Three changes went in together, so their shares are not known.
 
-- **Linger.** While datagrams come thick and fast, a round begins only after five times what the last one took, or 300 µs. A fixed 150 µs, tried
+- **Linger.** While datagrams come thick and fast, a node waits before the next round of its event loop, for five times as long as the last round took and 300 µs at most. A fixed 150 µs, tried
   first, did nothing for a saturated node (823,000 against 785,000 packets/s), as that never sleeps.
 - **Longer rounds when behind.** A port is read for 400 µs and not for one batch, so the further behind a node is, the fuller its bundles.
 - **Runs.** The kernel takes equal datagrams for one peer as one (GSO, GRO). So a batch is sorted by peer, and a bundle that is three quarters

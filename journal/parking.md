@@ -4,7 +4,7 @@
 against Perch's 15%. Bytes were the cost, and half of them only went to a host and came back unread. On one large machine a host
 [just reached](shortcuts.md) 2 million packets/s, with 37% of its time in the kernel, seals and copying.
 
-**Chosen.** The gate keeps the frame and sends its host the headers, through the ports. The host sends back new headers. `src/io/parking.h` has the rules.
+**Chosen.** The gate *parks* the frame in its own memory, and sends the host only the *head*: the headers up to and including the TCP or UDP ports. The host sends back new headers. `src/io/parking.h` has the rules.
 
 | bytes between nodes for a packet, each way; arithmetic | whole | parked |
 | --- | --- | --- |
@@ -29,8 +29,8 @@ An ICMP error quotes the packet, an echo is answered, a fragment is cut, and a p
 | the host asks for that one frame | later packets of its flow overtake it, for good if the flow needs fragmenting |
 | **the host refuses that frame and all behind it, and the gate sends them again** | costs a round trip's worth of one customer's packets |
 
-Recalled frames join the front of the queue that a handover or a congested host uses, so those cases needed no code of their own. The host refuses a whole
-*series* so that it counts and polices no packet twice.
+We call that a *recall*. Recalled frames join the front of the queue in which frames wait for a handover or a congested host, so those cases needed no code of their own. The host also refuses
+all the heads that were already on their way behind that one, so that it counts and polices no packet twice.
 
 ## What it costs
 

@@ -6,7 +6,7 @@ A drain spreads its customers over all the other hosts, because that is fastest 
 rolling patch most of those hosts are about to be drained themselves.
 
 Measured in `tests/controller`, with scripted hosts in virtual time: 360 customers, 12 hosts, two at a time, one run for
-each cell. The figures are owner and gate moves, and then copies. All ended with 29 to 31 owners on each host. The least
+each cell. Each cell gives the moves of owners and gates, and then the copies made. All ended with 29 to 31 owners on each host. The least
 possible is 480 moves.
 
 | | a rack for each host | three racks |
@@ -34,14 +34,14 @@ and lost none of 1.2 million, but reordered 1,430. A node waited for a core for 
 ## Refill is asked for
 
 Balancing owners all the time was rejected on paper: a host that crashes and returns would at once be given customers
-again, and in a patch it is the first row above. A refill is a mark, like a drain, and goes by number for the reason that
-gates do. A move needs its source above the mean and its target below, so the refill ends by itself.
+again, and in a patch it is the first row above. A refill is a mark on a node, like a drain. It goes by the number of customers and not by their load, for
+[the same reason as with gates](placement.md#what-went-wrong). A move needs its source above the mean and its target below, so the refill ends by itself.
 
 ## Where the patch keeps its place
 
 In a file beside the operator, not in etcd. The command runs on the operator's machine anyway, one patch spans sites, and
-nothing unsafe follows from losing the file: every step asks the site again. The price is that two patches do not know of
-each other.
+nothing unsafe follows from losing the file: every step asks the site again. The price was that two patches did not know of
+each other. A patch has since come to [claim its site](late-retries.md#one-patch-at-a-time).
 
 ## What counts as a broken promise
 

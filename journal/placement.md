@@ -33,7 +33,7 @@ constant or term changed.
 | 12 small and 1 large | 2,605 |
 | **12 small and 2 large** | 2,532 |
 
-Two lanes gain little over one wide one here. They were kept because a wide lane lets twelve full tables share one
+Separate limits for small and large copies gain little over one limit of 12 here. They were kept because a single limit lets twelve full tables share one
 host's pace, so that all stay unfinished, and buffer their journals, for the longest time. That is argued, not measured.
 
 | cost includes the bytes still to arrive | the drain above | a drain beside one empty host |

@@ -19,7 +19,7 @@ The options were argued; only the last was built.
 
 ## Where does it go?
 
-A solo is an ordinary host process that accepts one customer, so terms, moves and drains needed no new cases.
+Into a *solo*, which is an ordinary host process that accepts only that customer. So terms, moves and drains needed no new cases.
 
 The first plan isolated a customer only after its second crash. That allows a third: the gate promotes the shadow
 long before any controller knows whose fault it was, and the shadow is in a shared process. So the shadow goes into a

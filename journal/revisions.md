@@ -47,6 +47,7 @@ the revision of each thing that would change. A repeat changes nothing, and so d
 
 That is not enough for a retry: if the answer is lost and someone else's change comes between, the retry undoes theirs, or
 with `based_on` reports a conflict for a change that was stored. Each revision therefore keeps the id of its request.
+That proved too little, and [tickets](late-retries.md) were added later.
 
 ## Confirming
 

@@ -11,8 +11,8 @@ The options were argued; only the last was built.
 | OpenSSL's own check of a list | It refuses everybody once the list is out of date, and looks only at handshakes. |
 | **A standard list in a file, checked by us** | The operator must copy it, as with the keys. A metric shows who has it. |
 
-Streams and seals live for months, so refusing new handshakes would revoke nothing. Each accepted certificate has one shared flag,
-which streams and seals keep and read before each use. No code has to walk the connections, and the packet path gains one load
+TLS connections, and the keys that [seal bundles](sealing-bundles.md), live for months, so refusing new handshakes would revoke nothing. Each accepted certificate therefore has one shared flag, "revoked",
+which everything that rests on that certificate reads before each use. No code has to walk the connections, and the packet path gains one load
 for each datagram, which was not measured.
 
 etcd is told of a list only if there is one, so a site that has revoked nothing runs as before. It gets a checked copy, so that a

@@ -26,7 +26,7 @@ One run each, on 25 VMs, with different seeds, so the rows are no controlled com
 
 No run reset a session. The drain adds 11.6 ms to the median stall, where 10 is allowed. In the last row routes were delayed by up to 1.6 s.
 
-We kept the longer turns, and left the linger a setting: 4 ms suits these machines, and would only add delay on good ones.
+We kept the longer turns, and left the linger (how long a node lets datagrams gather) a setting: 4 ms suits these machines, and would only add delay on good ones.
 
 ## What the failure runs changed
 

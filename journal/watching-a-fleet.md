@@ -1,8 +1,8 @@
 # Watching 30,000 customers from one core
 
-**The problem.** The lab's operator listed every customer of every site ten times a second, and built all configs as one tree. By
+**The problem.** The lab's *operator* is the part that plays a scenario through the API, and notes where each customer runs. It listed every customer of every site ten times a second, and built all configs as one tree. By
 arithmetic, not trial, that is about 1 MB a listing and 2 GB of configs for `fleet.yaml`. It slowed its polling to a second to
-spare the leader, but the verdict assumes that a sighting is at most 250 ms late.
+spare the leader, but the verdict assumes that a move is seen at most 250 ms late.
 
 **Choice.** `GET /v1/placements?since=` sends only what has changed. The leader finds the changes by comparing when it is asked. Marking
 them where they happen would be cheaper, but "protected" depends on the liveness of three nodes, and a forgotten mark would be a wrong answer.

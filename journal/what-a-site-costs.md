@@ -19,24 +19,24 @@ as the shared machine's say nothing.
 
 "After" includes the faster packet path that was built meanwhile. Without it the hosts were at 10.8.
 
-**Journal streams** took about 4 of the hosts' cores, in TLS, TCP and waking. Every keepalive that came in was a batch, a write, an answer
-and often a bare TCP ACK, on one of 33 × 32 streams.
+**The connections that carry journals** took about 4 of the hosts' cores, in TLS, TCP and waking. Each host had one to every other, 33 × 32 in all. Every BGP keepalive that came in made a batch of the
+journal, a write to the shadow, its answer, and often a bare TCP ACK.
 
 | | segments a second |
 | --- | --- |
 | every batch at once | 149,000 |
-| a batch that holds back nothing but bare ACKs waits up to 25 ms for the next that is in a hurry; only idle streams are pinged | 84,000 |
+| a batch that holds back only bare ACKs to the peer waits up to 25 ms, to travel with an urgent one; only idle streams are pinged | 84,000 |
 | **and an owner's small customers keep their shadows to eight hosts** | 45,000 |
 
-A batch with an UPDATE behind it leaves at once, so routes are no later. Rule 5 is untouched: the ACK waits as long as its batch does. Delaying every batch
-by a tick was rejected on paper, as it would add to every route's delay, and with 32 partners would seldom find company. Eight partners
+A batch with an UPDATE behind it leaves at once, so routes are no later. [Rule 5](../docs/ownership.md#terms) still holds, since the ACK waits as long as its batch does. Delaying every batch
+by a tick was rejected on paper, as it would add to every route's delay, and with 32 connections two batches would still seldom share one. Eight partners
 share a dead host's load less evenly than 32. Large tables still go anywhere, as they decide how long a drain takes.
 
 **Most datagrams were the lab's.** Each of 15 shards had three switches, and a gate sent a bundle to each in every round. In a large run a shard is now
 one switch. Under load it also sleeps until its next burst, where it used to be woken for each datagram; the kernel stamps arrivals, so no delay is hidden.
 This makes the test easier, and a site with 45 busy switches pays more than these figures.
 
-**Lingering covered only rounds that had read a datagram**, and any timer ended it. With `linger_us: 5000` a host still woke 2,000 times a second. Now, while
+**Nodes woke too often.** A node [lingered](packet-rates.md#a-datagram-costs-the-same-whatever-is-in-it) only after a round that had read a datagram, and any timer ended the wait. With `linger_us: 5000` a host still woke 2,000 times a second. Now, while
 datagrams are dense, messages and timers wait too, and it wakes 200 times: a site with almost no traffic went from 4.4 cores of hosts to 2.3 (the second run on a quieter machine). The
 price is that each hop of a handover can take one linger. A node does not count that lateness as a stall of its own, so a crash is noticed no later.
 
