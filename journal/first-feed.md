@@ -42,7 +42,9 @@ The index takes 24 bytes a prefix while a feed lasts (computed). One peer pays f
 the owner, only bytes.
 
 We overlooked that every table of a host can be fed at once, as when a reflector restarts. That took a host from 106 to 148 MB. Above 54% of its memory
-a host now feeds in the order of prefixes (`feeds-on-a-full-host.yaml`). A shadow follows its owner's choice, whatever room it has itself.
+a host now feeds in the order of prefixes (`feeds-on-a-full-host.yaml`). At first a shadow followed its owner's choice, whatever room it had itself.
+It cannot do otherwise, as it must send the same bytes, and without the index each pull would walk the whole table. So from format 4 on it tells its owner
+when it is above 54%, and the owner then builds none (`tests/sim/feed_test.cc`). A host that copies a sandbox in mid-feed still builds one.
 
 `LargeRandomTable` keeps real Adj-RIB-Outs through feeds that are overtaken by changes, new views, backlogs and copies. 160 seeds, with
 4,628 feeds, gave no duplicate, no needless withdrawal and no copy that differed.
@@ -64,3 +66,7 @@ one host under churn, one run each, with the new feed in both:
 **The tail is still there.** Two kinds of change still wait, though their shares were not measured. One made before the feed began is just part
 of the table. And the withdrawal of a prefix that has not been fed is not sent, since we cannot know that the peer kept it; End-of-RIB removes it.
 In one run of `crash-80-no-copy.yaml`, which passed, churn took 1.2 s at 99% and 58 s at worst, which is as long as the recovery.
+
+We left it so. The wait ends at End-of-RIB, which a timer sends 110 s after the fault at the latest, so the promise holds
+(`LeavesNoRouteBehindThatIsWithdrawnDuringAFeedTooSlowToFinish`). Sending such withdrawals on the chance that the peer has the route would shorten some
+waits but not the longest: of a route withdrawn while no sandbox was listening we never hear at all. That was argued, not tried.

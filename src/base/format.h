@@ -15,6 +15,8 @@ inline constexpr Format kFirstFormat{1};
 inline constexpr Format kMonitoringFormat{2};  // adds BMP, ping and capture
 inline constexpr Format kParkingFormat{3};     // frames may stay at their gate
 inline constexpr Format kFeedFormat{3};        // a large table is fed in the order of its attributes
+inline constexpr Format kCrampedFormat{4};     // a follower says when it has no room for a feed's index
+inline constexpr Format kSuccessorFormat{4};   // a new BGP session ends the connection of the one before
 
 struct Formats {
   Format oldest{};
@@ -28,7 +30,7 @@ struct Formats {
 };
 
 // What this release speaks.
-inline constexpr Formats kFormats{kFirstFormat, kParkingFormat};
+inline constexpr Formats kFormats{kFirstFormat, kSuccessorFormat};
 
 constexpr Format after(Format format) { return Format(raw(format) + 1); }
 

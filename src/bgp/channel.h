@@ -45,6 +45,7 @@ class Channel {
   void resume(Time now);
 
   [[nodiscard]] Phase phase() const { return phase_; }
+  [[nodiscard]] bool was_confirmed() const { return received_.asn != 0; }
   [[nodiscard]] bool outbound() const { return outbound_; }
   [[nodiscard]] const Open& sent() const { return sent_; }
   [[nodiscard]] const Open& received() const { return received_; }

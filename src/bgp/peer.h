@@ -58,6 +58,7 @@ class Peer {
   void on_bfd_down(PeerContext& context, bool by_packet);
   void on_bfd_up(Time now);
   void retransmit_now() { session_.retransmit_now(); }
+  bool drop_old_connections() { return session_.drop_old_connections(); }
 
   // False if the segment belongs to no connection, and deserves a reset.
   bool on_segment(PeerContext& context, const tcp::Segment& segment, uint8_t ttl);

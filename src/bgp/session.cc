@@ -105,6 +105,13 @@ void Session::retransmit_now() {
   for (Channel& channel : channels_) channel.tcp().retransmit_now();
 }
 
+// The peer has no more use for them, and what they sent again would look like a second speaker. The loser of
+// a collision never was a session, and is left to close in good order.
+bool Session::drop_old_connections() {
+  if (channels_.size() < 2 || established() == nullptr) return false;
+  return drop_channels([](const Channel& old) { return old.phase() == Phase::closing && old.was_confirmed(); });
+}
+
 Session::Reception Session::on_segment(const SessionContext& context, const tcp::Segment& segment) {
   const auto channel = std::ranges::find_if(channels_, [&](const Channel& candidate) {
     return candidate.tcp().tuple() == segment.tuple && !candidate.tcp().closed();
@@ -186,11 +193,13 @@ Session::Reception Session::accept(const SessionContext& context, const tcp::Seg
   return Reception::taken;
 }
 
-void Session::drop_channels(bool (*unwanted)(const Channel&)) {
+// Returns whether there were any.
+bool Session::drop_channels(bool (*unwanted)(const Channel&)) {
   const auto dropped = std::remove_if(channels_.begin(), channels_.end(), unwanted);
-  if (dropped == channels_.end()) return;
+  if (dropped == channels_.end()) return false;
   channels_.erase(dropped, channels_.end());
   channels_.shrink_to_fit();
+  return true;
 }
 
 void Session::add(Channel channel) {

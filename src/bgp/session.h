@@ -84,6 +84,9 @@ class Session {
   void resume(Time now);
   void retransmit_now();
 
+  // While Established, forgets the connections of earlier sessions. False if there were none.
+  bool drop_old_connections();
+
   // Acts on all but UPDATEs, which are left for read().
   Reception on_segment(const SessionContext& context, const tcp::Segment& segment);
   // Acts on the next message. False if there was none.
@@ -130,7 +133,7 @@ class Session {
   void end(const SessionContext& context, Channel& channel, Ending ending);
   void schedule_connect(const SessionContext& context);
   void drop_closed_channels();
-  void drop_channels(bool (*unwanted)(const Channel&));
+  bool drop_channels(bool (*unwanted)(const Channel&));
 
   [[nodiscard]] bool any_in(Phase phase) const;
   [[nodiscard]] bool may_connect() const;

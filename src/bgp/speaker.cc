@@ -39,6 +39,8 @@ bool Speaker::has_work(bool with_backbone_allowance) const {
   return state_->has_work(with_backbone_allowance);
 }
 
+void Speaker::drop_old_connections() { state_->drop_old_connections(); }
+
 void Speaker::resume(Time now) { state_->resume(now); }
 
 void Speaker::restart(Time now, std::optional<Duration> outage) { state_->restart(now, outage); }

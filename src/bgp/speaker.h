@@ -73,6 +73,10 @@ class Speaker {
   uint32_t work(Time now, uint32_t backbone_allowance, SegmentSink& out);
   [[nodiscard]] bool has_work(bool with_backbone_allowance) const;
 
+  // Gives up on the last words of each session that has a successor. A session that comes up leaves work to
+  // do, so call it before work().
+  void drop_old_connections();
+
   // As in sandbox::Sandbox. Each leaves something to send, so poll() next.
   void resume(Time now);
   void restart(Time now, std::optional<Duration> outage);

@@ -110,6 +110,12 @@ void Speaker::State::configure(Time now, std::shared_ptr<const config::Packed> c
   glance_at_all();
 }
 
+void Speaker::State::drop_old_connections() {
+  for (size_t index = 0; index < peers_.size(); ++index) {
+    if (peers_[index].drop_old_connections()) glance_at(index);
+  }
+}
+
 void Speaker::State::resume(Time now) {
   for (Peer& peer : peers_) peer.resume(now);
   if (monitor_) monitor_->retransmit_now();

@@ -20,6 +20,7 @@ class Speaker::State {
   void on_resolved(const PeerKey& key);
   void poll(Time now, SegmentSink& out);
   void configure(Time now, std::shared_ptr<const config::Packed> config);
+  void drop_old_connections();
   void resume(Time now);
   void restart(Time now, std::optional<Duration> outage);
   void shut_down(Time now);

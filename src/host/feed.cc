@@ -30,6 +30,11 @@ void Feed::on_applied(Time now, runtime::StreamId stream, Position position) {
   found->progress_at = now;
 }
 
+void Feed::on_cramped(runtime::StreamId stream, bool cramped) {
+  const auto found = std::ranges::find(subscribers_, stream, &Subscriber::stream);
+  if (found != subscribers_.end()) found->cramped = cramped;
+}
+
 void Feed::remove(runtime::StreamId stream) {
   const auto found = std::ranges::find(subscribers_, stream, &Subscriber::stream);
   if (found == subscribers_.end()) return;

@@ -14,6 +14,7 @@ class Feed {
 
   void on_follow(runtime::StreamId stream, Incarnation host, const Follow& follow);
   void on_applied(Time now, runtime::StreamId stream, Position position);
+  void on_cramped(runtime::StreamId stream, bool cramped);
   void remove(runtime::StreamId stream);
 
   // Nobody waits for the batch that was just written, so it need not travel alone.
@@ -39,6 +40,10 @@ class Feed {
   // A follower is working hard and yet falling behind, so long work should wait for it.
   [[nodiscard]] bool is_crowded(Time now) const;
 
+  [[nodiscard]] bool has_cramped_follower() const {
+    return std::ranges::any_of(subscribers_, &Subscriber::cramped);
+  }
+
  private:
   enum class State : uint8_t { asked, copying, following };
   struct Subscriber {
@@ -46,6 +51,7 @@ class Feed {
     Incarnation host{};
     Follow request;
     State state = State::asked;
+    bool cramped = false;
     uint64_t sent = 0;
     uint64_t applied = 0;
     Time progress_at{};

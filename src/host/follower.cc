@@ -28,6 +28,8 @@ Time Follower::poll(Time now, Epoch epoch, const ownership::Process& owner) {
   request_ = host_.next_request();
   const auto have = holding_.journal().has_history() ? std::optional(received()) : std::nullopt;
   host_.channels.send(stream_, {customer_, Follow{request_, epoch_, have}});
+  said_cramped_ = false;
+  report_room(now);
   return ask_at_ = now + kAskAgain;
 }
 
@@ -90,10 +92,17 @@ Time Follower::work_due_at() const {
 std::optional<ownership::Marker> Follower::work(Time now) {
   if (!queue_.empty()) {
     if (replay_one(now)) host_.channels.send(stream_, {customer_, Applied{holding_.journal().head()}});
+    report_room(now);
   } else if (download_ && download_->due_at() <= now) {
     add_chunk(now);
   }
   return queue_.empty() ? std::exchange(marker_, std::nullopt) : std::nullopt;
+}
+
+void Follower::report_room(Time now) {
+  if (host_.format < kCrampedFormat) return;
+  const bool cramped = !host_.room.has_room_for_feeds(now);
+  if (std::exchange(said_cramped_, cramped) != cramped) host_.channels.send(stream_, {customer_, Cramped{cramped}});
 }
 
 bool Follower::replay_one(Time now) {

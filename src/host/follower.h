@@ -52,6 +52,7 @@ class Follower {
   void on_batch(Time now, const Batch& batch);
   void start_download();
   void add_chunk(Time now);
+  void report_room(Time now);
   bool replay_one(Time now);
   void retry(Time now, Duration after);
   void unsubscribe();
@@ -63,6 +64,7 @@ class Follower {
   Epoch epoch_{};
   ownership::Process owner_;
   State state_ = State::idle;
+  bool said_cramped_ = false;
   runtime::StreamId stream_{};
   Request request_{};
   Time ask_at_{};

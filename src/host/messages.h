@@ -46,6 +46,10 @@ struct Batch {
 struct Applied {
   Position position;
 };
+// From kCrampedFormat on, and whenever it changes. A follower builds a feed's index if its owner does.
+struct Cramped {
+  bool cramped = false;
+};
 struct Unfollow {};
 
 // --- Copying a sandbox. Each Fetch is answered with one Chunk, which paces the copy to its slower end.
@@ -67,7 +71,7 @@ struct EndCopy {};
 struct Message {
   CustomerId customer{};
   std::variant<Open, Ping, Follow, Following, CopyFirst, NotServing, Batch, Applied, ownership::Marker,
-               Unfollow, Fetch, Chunk, NoCopy, EndCopy>
+               Unfollow, Fetch, Chunk, NoCopy, EndCopy, Cramped>
       body;
 };
 

@@ -89,6 +89,7 @@ void Replica::on_message(Time now, runtime::StreamId stream, Incarnation from, c
   std::visit(Overloaded{
                  [&](const Follow& follow) { feed_.on_follow(stream, from, follow); },
                  [&](const Applied& applied) { feed_.on_applied(now, stream, applied.position); },
+                 [&](const Cramped& report) { feed_.on_cramped(stream, report.cramped); },
                  [&](const Unfollow&) { feed_.remove(stream); },
                  [&](const Fetch& fetch) { holding_.on_fetch(stream, fetch); },
                  [&](const EndCopy&) { holding_.end_upload(stream); },
@@ -243,8 +244,8 @@ uint32_t Replica::work(Time now, uint32_t allowance) {
     if (has_own_work(now, allowance > 0)) {
       has_worked_ = true;
       holding_.sandbox()->set_host_full(now, host_.room.is_full(now), outbox_.output());
-      return holding_.sandbox()->work(now, allowance, outbox_.output(),
-                                      host_.format >= kFeedFormat && host_.room.has_room_for_feeds(now));
+      const bool room_for_feeds = host_.room.has_room_for_feeds(now) && !feed_.has_cramped_follower();
+      return holding_.sandbox()->work(now, allowance, outbox_.output(), host_.format, room_for_feeds);
     }
     if (follower_.work_due_at() <= now) {
       if (const auto marker = follower_.work(now)) tenure_.on_caught_up(*marker);

@@ -18,11 +18,17 @@ namespace input {
 
 struct Poll {};
 
+// It also carries each change of behaviour that came with a later format, so that an owner and its followers
+// switch together, whatever their releases.
 struct Work {
   uint32_t backbone_allowance = 0;
   bool feeds_by_attributes = false;
+  bool drops_old_connections = false;
 
-  Format since(const void* field) const { return field == &feeds_by_attributes ? kFeedFormat : kFirstFormat; }
+  Format since(const void* field) const {
+    if (field == &feeds_by_attributes) return kFeedFormat;
+    return field == &drops_old_connections ? kSuccessorFormat : kFirstFormat;
+  }
 };
 
 // A data packet needs a neighbour that nobody has asked for.

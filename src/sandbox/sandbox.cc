@@ -82,9 +82,12 @@ Time Sandbox::next_deadline() const {
   return std::max(deadline, state_->control.progress().time) - state_->clock_offset;
 }
 
-uint32_t Sandbox::work(Time now, uint32_t backbone_allowance, Output out, bool feeds_by_attributes) {
+uint32_t Sandbox::work(Time now, uint32_t backbone_allowance, Output out, Format format, bool room_for_feeds) {
   if (!has_work(backbone_allowance > 0)) return 0;
-  return state_->journal_and_apply(now, input::Work{backbone_allowance, feeds_by_attributes}, out);
+  const input::Work work{.backbone_allowance = backbone_allowance,
+                         .feeds_by_attributes = format >= kFeedFormat && room_for_feeds,
+                         .drops_old_connections = format >= kSuccessorFormat};
+  return state_->journal_and_apply(now, work, out);
 }
 
 bool Sandbox::has_work(bool with_backbone_allowance) const {

@@ -289,6 +289,36 @@ TEST_P(Restart, SendsTheReflectorsNoMoreThanItIsAllowed) {
   EXPECT_EQ(sim.reflector(0).withdrawn + sim.reflector(1).withdrawn, 2);
 }
 
+TEST_P(Restart, LeavesNoRouteBehindThatIsWithdrawnDuringAFeedTooSlowToFinish) {
+  const auto table = many_prefixes(5000, 100);
+  start_with_routes(sim);
+  sim.ce(0).announce(table, via_ases({65001}));
+  sim.run_for(1s);
+  sim.backbone_allowance = 0;
+  crash(1s);
+  sim.ce(0).announce(table, via_ases({65001}));
+  feed_again_but_for(sim, nullptr);
+  const auto trickle = [&] {
+    sim.backbone_allowance = 100;
+    sim.run_for(20ms);
+    sim.backbone_allowance = 0;
+  };
+  trickle();
+  const FakeRouter& reflector = sim.reflector(0);
+  const std::string fed = to_string(table.front());
+  const std::string not_fed = to_string(table.back());
+  ASSERT_FALSE(reflector.route(fed).stale);
+  ASSERT_TRUE(reflector.route(not_fed).stale);
+
+  sim.ce(0).withdraw(fed);
+  sim.ce(0).withdraw(not_fed);
+  trickle();
+  EXPECT_FALSE(reflector.has(fed)) << "it overtakes the feed";
+  EXPECT_TRUE(reflector.end_of_ribs.empty());
+  sim.run_for(109s);
+  EXPECT_FALSE(reflector.has(not_fed)) << "End-of-RIB removes it, 110 s after the fault at the latest";
+}
+
 TEST_P(Restart, SendsEndOfRibByTheDeadlineEvenWithNoAllowance) {
   start_with_routes(sim);
   sim.backbone_allowance = 0;

@@ -52,6 +52,31 @@ TEST(Session, EndsWhenThePeerIsSilentForTheHoldTime) {
   EXPECT_EQ(sim.ce(0).sessions, 2);
 }
 
+TEST(Session, SaysNoMoreOnAnOldConnectionOnceTheNextIsEstablished) {
+  Sim sim;
+  sim.start();
+  FakeRouter& router = sim.ce(0);
+  const auto old_port = sim.peer(router)["session"]["local_port"].get<uint16_t>();
+  router.resets_strangers = false;
+  router.silent = true;
+  sim.run_for(9500ms);
+  router.silent = false;
+  router.connect();
+  sim.settle();
+  ASSERT_EQ(router.sessions, 2);
+  ASSERT_TRUE(router.notifications.empty()) << "the old session's last words never arrived";
+
+  int late_segments = 0;
+  sim.after_step = [&](const std::vector<Packet>& sent) {
+    for (const auto& [envelope, bytes] : sent) {
+      late_segments += tcp::decode(envelope.local, envelope.remote, bytes)->tuple.remote_port == old_port;
+    }
+  };
+  sim.run_for(15s);
+  EXPECT_EQ(late_segments, 0);
+  EXPECT_EQ(sim.peer(router)["resets"], 1);
+}
+
 TEST(Session, HasNoTimersWithAHoldTimeOfZero) {
   Sim sim;
   sim.ce(0).open.hold_s = 0;

@@ -67,7 +67,7 @@ TEST_F(MixedSite, RisesWithTheLastPatchAndFallsForARollback) {
     EXPECT_EQ(format(), 1);
     patch(node, kFormats);
   }
-  EXPECT_EQ(format(), 3);
+  EXPECT_EQ(format(), 4);
   move("host-1");
 
   for (const char* node : {"host-1", "io-0"}) {
@@ -104,9 +104,9 @@ TEST_F(MixedSite, NewFeaturesWaitForTheirFormatAndThenKeepIt) {
   patch("host-0", kFormats);
   ASSERT_EQ(refusal("apply", site_with_collector()), "");
   patch("host-0", kOld);
-  EXPECT_EQ(format(), 3);
+  EXPECT_EQ(format(), 4);
   EXPECT_THAT(refusal(customer + "/move", {{"to", "host-0"}}),
-              AllOf(HasSubstr("host-0 speaks formats 1-1"), HasSubstr("allow 2-3")));
+              AllOf(HasSubstr("host-0 speaks formats 1-1"), HasSubstr("allow 2-4")));
 
   ASSERT_EQ(refusal("apply", {{"site", lab::site_config(plan, outside.addresses(), 0)}}), "");
   ASSERT_TRUE(settles());

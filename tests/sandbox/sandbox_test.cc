@@ -4,6 +4,7 @@
 
 #include "net/vpn.h"
 #include "sandbox/seal.h"
+#include "tcp/segment.h"
 
 namespace perch::test {
 namespace {
@@ -103,6 +104,37 @@ TEST_F(Sandbox, ResumesAfterACrashWithNoReset) {
   EXPECT_EQ(fewest_routes_afar(30s), kWesternRoutes);
   EXPECT_EQ(vpn.branch(0).owner().summary().routes, kWesternRoutes + 1);
   EXPECT_EQ(connections_opened, 0u);
+}
+
+// How often the west sends the FIN of an old session again, after the branch has come back with a new one.
+size_t late_goodbyes(Format format) {
+  Vpn vpn({.every_feature = false});
+  vpn.west.format = format;
+  vpn.west.start_shadow(4096);
+  EXPECT_TRUE(vpn.run_until([&] { return vpn.converged(); }));
+  const auto all_are_up = [&] {
+    const sandbox::Summary summary = vpn.west.owner().summary();
+    return summary.established == summary.sessions;
+  };
+  vpn.branch(1).crash();
+  EXPECT_TRUE(vpn.run_until(std::not_fn(all_are_up)));
+  vpn.run_for(3s);
+  vpn.branch(1).start_replacement(vpn.now, 10s);
+  EXPECT_TRUE(vpn.run_until(all_are_up));
+
+  size_t goodbyes = 0;
+  vpn.tap = [&](const Sent& frame) {
+    const auto packet = wire::parse_ip(frame.ethernet());
+    const auto segment = packet ? tcp::decode(packet->source, packet->destination, packet->payload) : std::nullopt;
+    if (segment && segment->header.has(tcp::kFin)) ++goodbyes;
+  };
+  vpn.run_for(10s);
+  return goodbyes;
+}
+
+TEST(Behaviour, ChangesWithTheSitesFormatAndForTheShadowToo) {
+  EXPECT_GT(late_goodbyes(kFeedFormat), 0u);
+  EXPECT_EQ(late_goodbyes(kSuccessorFormat), 0u);
 }
 
 TEST_F(Sandbox, RestartsFromACopyThatIsBehindAndKeepsForwarding) {

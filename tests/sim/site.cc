@@ -61,6 +61,7 @@ Site::Site(Timeline& timeline, Underlay& underlay, Shape shape, uint64_t seed)
           .rack = machine.name(),
           .formats = shape_.formats.try_emplace(machine.name(), kFormats).first->second,
           .copy_bytes_per_s = shape_.copy_bytes_per_s,
+          .resident_bytes = [this, &machine] { return resident_bytes_[machine.name()]; },
           .introducer = std::make_shared<CheapCredentials>(
               security::Identity{machine.name(), role, machine.address()}, machine.life() / 2)};
       for (const Machine* controller : controllers_)

@@ -35,6 +35,9 @@ class Site {
   // From the node's next start on.
   void set_formats(const std::string& node, Formats formats) { shape_.formats[node] = formats; }
 
+  // What a host finds when it looks at its own memory. It is zero until then.
+  void set_resident_bytes(const std::string& host, uint64_t bytes) { resident_bytes_[host] = bytes; }
+
   // As an operator would: asks any controller, and gives up after a while with status 504.
   using Answer = std::function<void(int status, const nlohmann::json& body)>;
   void call(std::string method, std::string path, const nlohmann::json& body, Answer answer = {});
@@ -56,6 +59,7 @@ class Site {
   Machines hosts_;
   Machines all_;
   std::map<Ipv4Address, controller::Controller*> running_;
+  std::map<std::string, uint64_t> resident_bytes_;
 };
 
 }  // namespace perch::sim

@@ -96,8 +96,10 @@ void Edge::lose_state() {
 std::vector<Packet> Edge::step(Time now, const std::vector<Packet>& packets) {
   for (const Packet& packet : packets) speaker_->on_segment(now, packet.envelope, packet.bytes);
   if (speaker_->next_deadline() <= now) speaker_->poll(now, *this);
-  if (works && speaker_->has_work(backbone_allowance != 0))
+  if (works && speaker_->has_work(backbone_allowance != 0)) {
+    speaker_->drop_old_connections();
     paced_prefixes += speaker_->work(now, backbone_allowance, *this);
+  }
   return std::exchange(outbox_, {});
 }
 
