@@ -40,9 +40,8 @@ Fabric::~Fabric() {
 }
 
 // Where datagrams are so dear that they linger for milliseconds, so are heartbeats.
-Duration Fabric::heartbeat() const { return std::max(ownership::kHeartbeat, 3 * linger_); }
-Duration Fabric::doubt_after() const {
-  return heartbeat() * (ownership::kDoubtAfter / ownership::kHeartbeat);
+Duration Fabric::stretched(Duration time) const {
+  return std::max(time, time * (3 * linger_ / 1us) / (ownership::kHeartbeat / 1us));
 }
 
 const Watch& Fabric::link_to(const ownership::Process& peer) {

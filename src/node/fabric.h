@@ -14,6 +14,7 @@
 #include "base/token_bucket.h"
 #include "node/seals.h"
 #include "ownership/signals.h"
+#include "ownership/timing.h"
 #include "runtime/node.h"
 #include "wire/batcher.h"
 #include "wire/fabric.h"
@@ -119,6 +120,7 @@ class Fabric final : public ownership::Peers {
   [[nodiscard]] ownership::Liveness liveness(Incarnation peer) const override;
   [[nodiscard]] Duration silence(Incarnation peer) const override;
   [[nodiscard]] Duration stamp_age(Incarnation peer) const override;
+  [[nodiscard]] Duration stretched(Duration time) const override;
   [[nodiscard]] bool is_hearsay(Incarnation peer) const override;
   [[nodiscard]] bool has_answered(Incarnation peer, Time until) const override;
 
@@ -136,8 +138,8 @@ class Fabric final : public ownership::Peers {
     return batcher_.add_to_bundle(to.peer_.endpoint, to.header_, size);
   }
 
-  [[nodiscard]] Duration heartbeat() const;
-  [[nodiscard]] Duration doubt_after() const;
+  [[nodiscard]] Duration heartbeat() const { return stretched(ownership::kHeartbeat); }
+  [[nodiscard]] Duration doubt_after() const { return stretched(ownership::kDoubtAfter); }
   void write_header(Link& to);
   void transmit(std::span<const Datagram> datagrams);
   void introduce(Time now, Endpoint to, wire::BundleKind kind);

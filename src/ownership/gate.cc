@@ -87,7 +87,8 @@ Time Gate::poll(Time now) {
     if (pending_.yield) try_to_yield(now);
   }
   const Time deadline = reign_ ? reign_->poll(now) : kNever;
-  return handover_ || now < pending_.wanted_until ? std::min(deadline, now + kRepeatUrgent) : deadline;
+  const bool is_changing = handover_ || now < pending_.wanted_until;
+  return is_changing ? std::min(deadline, now + seat_.stretched(kRepeatUrgent)) : deadline;
 }
 
 bool Gate::next_is_in_step() const {
@@ -145,7 +146,8 @@ bool Gate::try_to_leave(Time now, bool in_step) {
   if (!handover_) {
     if (!in_step || now < pending_.retry_at || !reign_->is_calm()) return false;
     attempt_ = Attempt{raw(attempt_) + 1};
-    const Duration limit = std::min(kHandoverLimit * (1 << std::min(pending_.failures, 8)), kLongestHandover);
+    const Duration limit =
+        std::min(seat_.stretched(kHandoverLimit) * (1 << std::min(pending_.failures, 8)), kLongestHandover);
     handover_.emplace(now, limit, Marker{reign_->epoch(), latest_term(), attempt_}, reign_->owner(),
                       latest_->members.owner);
   }

@@ -10,7 +10,8 @@ Handover::Outcome Handover::poll(Time now, const Seat& seat) {
   if (now >= ends_at_) return Outcome::failed;
   if (now >= repeat_at_) {
     seat.send(owner_, marker_);
-    repeat_at_ = now + kRepeatUrgent;
+    // Ever less often. Each marker costs the owner a write, and it may be late because it is busy.
+    repeat_at_ = now + std::max(seat.stretched(kRepeatUrgent), (now - began_at_) / 2);
   }
   return Outcome::pending;
 }

@@ -100,7 +100,7 @@ Time Reign::poll(Time now) {
     const Host host = *find(process);
     if (host.heard || liveness(process, host) >= Liveness::down) return;
     if (due) seat_.send(process, serve_);
-    interval = std::min(interval, &process == &owner() ? kRepeatUrgent : kRepeat);
+    interval = std::min(interval, &process == &owner() ? seat_.stretched(kRepeatUrgent) : kRepeat);
   });
   const Time grace_ends = common_silence_.grace_until > now ? common_silence_.grace_until : kNever;
   if (interval == Duration::max()) return grace_ends;

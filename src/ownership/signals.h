@@ -100,6 +100,9 @@ class Peers {
   [[nodiscard]] virtual Duration silence(Incarnation peer) const = 0;
   [[nodiscard]] virtual Duration stamp_age(Incarnation peer) const = 0;
 
+  // One of the short times of timing.h, made as much longer as hops here are slower.
+  [[nodiscard]] virtual Duration stretched(Duration time) const = 0;
+
   // It is gone only by a refusal, which anyone can forge, and others have not had the time to contradict it.
   [[nodiscard]] virtual bool is_hearsay(Incarnation peer) const = 0;
 
@@ -115,6 +118,7 @@ struct Seat {
 
   void send(const Process& to, const Signal& signal) const { peers->send(to, customer, signal); }
   [[nodiscard]] Liveness liveness(const Process& peer) const { return peers->liveness(peer.incarnation); }
+  [[nodiscard]] Duration stretched(Duration time) const { return peers->stretched(time); }
   [[nodiscard]] bool is(const Process& process) const { return process.incarnation == self; }
 };
 

@@ -24,6 +24,7 @@ class Postbox final : public Peers {
   void set(const Process& peer, Liveness liveness) { liveness_[peer.incarnation] = liveness; }
 
   Time answered_until = kNever;
+  int slowness = 1;
 
   // The latest signal of this kind that was sent to `to`, once.
   template <class T>
@@ -40,6 +41,7 @@ class Postbox final : public Peers {
   void send(const Process& to, CustomerId /*customer*/, const Signal& signal) override {
     sent_[to.incarnation].push_back(signal);
   }
+  [[nodiscard]] Duration stretched(Duration time) const override { return time * slowness; }
   [[nodiscard]] Liveness liveness(Incarnation peer) const override {
     return liveness_.contains(peer) ? liveness_.at(peer) : Liveness::up;
   }

@@ -135,6 +135,16 @@ TEST_F(RunningGate, CallsOffAHandoverWhoseMarkerIsLate) {
   EXPECT_EQ(*gate.steering().owner, kOwner);
 }
 
+TEST_F(RunningGate, WaitsLongerForTheMarkerWhereHopsAreSlower) {
+  post.slowness = 3;
+  propose(kMove);
+  const Attempt attempt = post.take<Marker>(kOwner)->attempt;
+  wait(2 * kHandoverLimit);
+  tell(kOwner, Stopped{attempt});
+  tell(kTarget, CaughtUp{attempt});
+  EXPECT_EQ(*gate.steering().owner, kTarget);
+}
+
 TEST_F(RunningGate, KeepsAWorkingOwnerRatherThanStartOneWithNoCopy) {
   propose(kMove, /*in_step=*/false);
   EXPECT_EQ(gate.steering().kind, Kind::open);
