@@ -1,3 +1,5 @@
+#include <cmath>
+
 #include <gmock/gmock.h>
 
 #include "test_site.h"
@@ -35,6 +37,29 @@ bool leaves(TestSite& site, const std::string& name, Duration limit) {
   site.run_for(1ms);
   return site.timeline.run_until(
       limit, [&] { return site.process(name).has_left(); }, 1ms);
+}
+
+// Memory and load are made even by a few large or busy customers. The others must not pile up on the hosts
+// whose turn comes last.
+TEST(Patching, LeavesNoHostWithFarMoreThanItsShareOfSandboxes) {
+  constexpr int kHosts = 16;
+  constexpr int kBranches = 480;
+  TestSite site({.hosts = kHosts});
+  site.provision("full", 12, {{"expected_routes", 900'000}});
+  site.provision("branch", kBranches);
+  for (int i = 0; i < kBranches; ++i)
+    site.stage.packets_per_s[fmt::format("branch-{}", i)] =
+        static_cast<uint32_t>(40'000 / std::pow(i + 1, 0.8));
+  site.run_for(3s);
+
+  int most = 0;
+  for (int first = 0; first < kHosts; first += 2) {
+    const Names pair{fmt::format("host-{}", first), fmt::format("host-{}", first + 1)};
+    for (const std::string& host : pair)
+      most = std::max(most, site.node(host)["owners"].get<int>() + site.node(host)["shadows"].get<int>());
+    restart_drained(site, pair);
+  }
+  EXPECT_LE(most, 1.3 * 2 * kBranches / (kHosts - 2));
 }
 
 TEST(Refill, GivesAnEmptyHostItsShareAndMovesNothingElse) {

@@ -135,6 +135,7 @@ class Search {
     double fill = 0;
     double arriving = 0;
     double load = 0;
+    double sessions = 0;
     double seats = 0;
     int partners = 0;  // that have shadows of the owner's
     double lightest = std::numeric_limits<double>::max();
@@ -172,6 +173,7 @@ class Search {
       means.fill += fill(*node, node->usage.memory + footprint_) / count;
       means.arriving += static_cast<double>(node->usage.arriving + footprint_) / count;
       means.load += (load_on(*node) + static_cast<double>(customer_.load())) / count;
+      means.sessions += static_cast<double>(node->usage.sessions + customer_.sessions()) / count;
       means.seats += seats_on(*node) / count;
       if (vacancy_.seat == Seat::shadow && owner_ && load_on(*node) > 0) ++means.partners;
       means.lightest = std::min(means.lightest, load_on(*node));
@@ -188,16 +190,18 @@ class Search {
                means.lightest * kGateImbalance + kGateSlack;
   }
 
-  // The growth of the sum of squares of each resource, measured in its mean: so a large table goes by memory
-  // and a busy customer by load.
+  // The growth of the sum of squares of each resource, measured in its mean: so a large table goes by memory,
+  // a busy customer by load, and the many that are neither by their sessions.
   [[nodiscard]] double cost(const Node& node, const Means& means) const {
-    const auto growth = [](double used, double added, double mean) {
-      return (2 * used + added) * added / (mean * mean);
+    const auto growth = [](auto used, auto added, double mean) {
+      return static_cast<double>(2 * used + added) * static_cast<double>(added) / (mean * mean);
     };
     double cost = growth(load_on(node), static_cast<double>(customer_.load()), means.load);
     if (vacancy_.seat == Seat::gate) return cost;
     cost += growth(fill(node, node.usage.memory), fill(node, footprint_), means.fill);
-    cost += growth(static_cast<double>(node.usage.arriving), static_cast<double>(footprint_), means.arriving);
+    // A small copy has a lane of its own, and waits for no large one.
+    if (footprint_ >= kSmallBytes) cost += growth(node.usage.arriving, footprint_, means.arriving);
+    cost += growth(node.usage.sessions, customer_.sessions(), means.sessions);
     const Process* gate = vacancy_.company.gate;
     const bool shares_gate = vacancy_.seat == Seat::owner && gate && load_with(node, gate->node) > 0;
     return shares_gate ? cost * kSharedGateDiscount : cost;

@@ -63,9 +63,11 @@ struct Charge {
   bool leaving = false;
   bool shadow = false;
   int64_t load = 0;
+  int64_t sessions = 0;
   std::vector<std::string> partners;
 };
 
+inline constexpr int64_t kReflectors = 2;
 inline constexpr size_t kStrikesUntilQuarantine = 2;
 
 struct Customer {
@@ -135,6 +137,7 @@ struct Customer {
   // What one copy needs, or will once the expected routes have come.
   [[nodiscard]] int64_t footprint() const;
   [[nodiscard]] int64_t load() const;
+  [[nodiscard]] int64_t sessions() const { return std::ssize(config().neighbours) + kReflectors; }
 };
 
 // Visits every member of every term, repeating those that are in several.
