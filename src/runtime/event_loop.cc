@@ -67,23 +67,31 @@ EventLoop::EventLoop(Descriptor listener, std::unique_ptr<Port> fabric, std::uni
 void EventLoop::run(Node& node) {
   Time polled_at = now();
   Time deadline = polled_at;
+  stalls_.begin(polled_at);
   while (!stopping_) {
-    if (!streams_.has_deliveries()) linger(deadline);
-    const Time start = now();
-    const Time wake_at =
-        streams_.has_deliveries() ? start : std::clamp(deadline, start, start + kLongestWait);
-    const auto events = poller_.wait(wake_at - start);
-    round_at_ = now();
+    const auto events = wait(deadline);
+    stalls_.end_step(round_at_ = now(), "waking");
     for (const epoll_event& event : events) dispatch(event, node);
-    streams_.deliver(node, now() + std::max(kStreamSlice, linger_ / 2));
+    const Time read_at = now();
+    stalls_.end_step(read_at, "events");
+    streams_.deliver(node, read_at + std::max(kStreamSlice, linger_ / 2));
     if (now() - polled_at > kStall + linger_) catch_up(node);
+    stalls_.end_step(polled_at = now(), "messages");
 
-    polled_at = now();
     deadline = node.poll();
     if (streams_.flush()) deadline = std::min(deadline, polled_at);
+    stalls_.end_step(now(), "polling");
     if (polled_at >= log_drops_at_) log_drops();
     if (leave_within_.load() != Duration::max()) see_off(node);
   }
+}
+
+std::span<const epoll_event> EventLoop::wait(Time deadline) {
+  if (!streams_.has_deliveries()) linger(deadline);
+  const Time start = now();
+  const Time wake_at = streams_.has_deliveries() ? start : std::clamp(deadline, start, start + kLongestWait);
+  stalls_.excuse(wake_at - start);
+  return poller_.wait(wake_at - start);
 }
 
 // To be woken costs a process and its waker more than forwarding several packets, and a round with few
@@ -97,7 +105,9 @@ void EventLoop::linger(Time deadline) {
   const bool drained = std::ranges::all_of(ports_, [](const auto& port) { return !port || port->drained(); });
   if (start >= dense_until_ || !drained || deadline <= start) return;
   const Duration cost = std::min(start - round_at_, kCostlyRound);
-  std::this_thread::sleep_for(round_at_ + linger_ * cost.count() / kCostlyRound.count() - start);
+  const Duration pause = round_at_ + linger_ * cost.count() / kCostlyRound.count() - start;
+  stalls_.excuse(std::max(pause, Duration{}));
+  std::this_thread::sleep_for(pause);
 }
 
 void EventLoop::dispatch(const epoll_event& event, Node& node) {

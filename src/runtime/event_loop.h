@@ -20,6 +20,7 @@
 #include "runtime/node.h"
 #include "runtime/poller.h"
 #include "runtime/port.h"
+#include "runtime/stalls.h"
 #include "runtime/stream_set.h"
 
 namespace perch::runtime {
@@ -67,6 +68,7 @@ class EventLoop final : public Network {
     uint64_t sending = 0;
   };
 
+  std::span<const epoll_event> wait(Time deadline);
   void linger(Time deadline);
   void dispatch(const epoll_event& event, Node& node);
   bool read_port(Socket socket, Node& node);
@@ -87,6 +89,7 @@ class EventLoop final : public Network {
   Time dense_until_{};
   bool has_read_ = false;
   StreamSet streams_;
+  Stalls stalls_;
 
   Descriptor wakeup_;
   std::atomic<bool> stopping_ = false;

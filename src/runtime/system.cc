@@ -16,12 +16,18 @@
 #include "base/check.h"
 
 namespace perch::runtime {
+namespace {
 
-Time monotonic_now() {
-  timespec now{};
-  clock_gettime(CLOCK_BOOTTIME, &now);
-  return Time(std::chrono::seconds(now.tv_sec) + Duration(now.tv_nsec));
+Duration read_clock(clockid_t clock) {
+  timespec reading{};
+  clock_gettime(clock, &reading);
+  return std::chrono::seconds(reading.tv_sec) + Duration(reading.tv_nsec);
 }
+
+}  // namespace
+
+Time monotonic_now() { return Time(read_clock(CLOCK_BOOTTIME)); }
+Duration thread_cpu_time() { return read_clock(CLOCK_THREAD_CPUTIME_ID); }
 
 uint64_t resident_bytes() {
   uint64_t pages = 0;

@@ -17,13 +17,15 @@ namespace perch::runtime {
 // Counts the time that the machine was suspended too, so that nothing outlives its expiry by sleeping.
 Time monotonic_now();
 
+Duration thread_cpu_time();
+
 // From the kernel's generator.
 uint64_t random_bits();
 
 uint64_t resident_bytes();
 
 // Where this thread shares a core, it gets the core sooner and keeps it for less long. Its share is the same.
-//  Kernels before 6.12 ignore the wish.
+// Kernels before 6.12 ignore the wish.
 void ask_for_short_turns();
 
 // Beside this program, as in a tarball; then on the PATH; then in the folders that only root's PATH has.
