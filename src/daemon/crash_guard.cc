@@ -31,7 +31,7 @@ struct Relaunch {
   size_t customer_at = 0;
   timespec delay{};
   pid_t thread = 0;
-  std::array<char, 64 << 10> stack{};
+  std::array<char, 256 << 10> stack{};  // handlers nest, and a Lineup is walked on it
 };
 Relaunch* relaunch = nullptr;
 
@@ -40,14 +40,21 @@ void print_backtrace() {
   backtrace_symbols_fd(frames.data(), backtrace(frames.data(), frames.size()), STDERR_FILENO);
 }
 
-void on_fatal_signal(int number) {
+// Returns only if nobody is to blame.
+void relaunch_and_blame() {
   const CustomerId customer = host::Suspect::current().customer;
-  if (customer != CustomerId{} && gettid() == relaunch->thread) {
-    print_backtrace();
-    if (relaunch->delay.tv_sec != 0) closefrom(STDERR_FILENO + 1);  // a closed port tells the gates
-    nanosleep(&relaunch->delay, nullptr);
-    std::to_chars(&relaunch->variable[relaunch->customer_at], &relaunch->variable.back(), raw(customer));
-    execve(relaunch->program.c_str(), relaunch->arguments.data(), relaunch->environment.data());
+  if (customer == CustomerId{}) return;
+  print_backtrace();
+  if (relaunch->delay.tv_sec != 0) closefrom(STDERR_FILENO + 1);  // a closed port tells the gates
+  nanosleep(&relaunch->delay, nullptr);
+  std::to_chars(&relaunch->variable[relaunch->customer_at], &relaunch->variable.back(), raw(customer));
+  execve(relaunch->program.c_str(), relaunch->arguments.data(), relaunch->environment.data());
+}
+
+void on_fatal_signal(int number) {
+  if (gettid() == relaunch->thread) {
+    host::Lineup::walk();  // its culprit comes back here
+    relaunch_and_blame();
   }
   signal(number, SIG_DFL);
   raise(number);
@@ -56,9 +63,16 @@ void on_fatal_signal(int number) {
 void on_watchdog(int /*number*/) {
   static host::Suspect::Current before;
   static int ticks = 0;
+  static volatile bool walking_lineup = false;
   const host::Suspect::Current current = host::Suspect::current();
   ticks = std::exchange(before, current) == current ? ticks + 1 : 1;
-  if (ticks >= kTicksUntilHung && current.customer != CustomerId{}) on_fatal_signal(SIGABRT);
+  if ((ticks >= kTicksUntilHung || walking_lineup) && current.customer != CustomerId{})
+    on_fatal_signal(SIGABRT);
+  if (ticks != kTicksUntilHung - 1) return;
+  // The last tick then finds its culprit hanging again.
+  walking_lineup = true;
+  host::Lineup::walk();
+  walking_lineup = false;
 }
 
 void handle(int number, void (*handler)(int)) {

@@ -39,7 +39,11 @@ inline bool FramePath::read_arrival(Reader& in, Arrival& arrival) {
 [[gnu::flatten]] void FramePath::forward(Time now, node::Link& gate, std::span<Arrival> group) {
   if (group.empty()) return;
   for (Arrival& arrival : group) arrival.replica = replicas_.find(arrival.record.header.customer);
-  find_shortcuts(group, express_);
+  {
+    const auto one_at_a_time = [group] { find_shortcuts_singly(group); };
+    const Lineup lineup(one_at_a_time);
+    find_shortcuts(group, express_);
+  }
   for (const auto& [record, head, replica, shortcut] : group) {
     const Suspect suspect(record.header.customer);
     const Epoch epoch = record.header.epoch;
@@ -60,6 +64,15 @@ void FramePath::find_shortcuts(std::span<Arrival> group, forwarding::Express& ex
                    : nullptr;
   }
   express.run();
+}
+
+// Runs in a signal handler, so it leaves the group and express_ as they are.
+[[gnu::noinline]] void FramePath::find_shortcuts_singly(std::span<const Arrival> group) {
+  forwarding::Express express;
+  for (Arrival arrival : group) {
+    const Suspect suspect(arrival.record.header.customer);
+    find_shortcuts({&arrival, 1}, express);
+  }
 }
 
 [[gnu::noinline]] void FramePath::take_long_way(Time now, node::Link& gate, const wire::Record& record,

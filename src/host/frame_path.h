@@ -33,6 +33,7 @@ class FramePath {
 
   static bool read_arrival(Reader& in, Arrival& arrival);
   static void find_shortcuts(std::span<Arrival> group, forwarding::Express& express);
+  static void find_shortcuts_singly(std::span<const Arrival> group);
   void forward(Time now, node::Link& gate, std::span<Arrival> group);
   void take_long_way(Time now, node::Link& gate, const wire::Record& record, Replica* replica);
   void on_signal(Time now, const node::Link& gate, const wire::Record& record);

@@ -82,6 +82,7 @@ void Host::on_peer_message(Time now, runtime::StreamId stream, Bytes bytes) {
     return channels_.close(stream);
   }
   const auto& [id, body] = received->message;
+  const Suspect suspect(id);
   if (Replica* replica = replicas_.find(id)) {
     replica->on_message(now, stream, received->from, received->message);
     if (std::holds_alternative<ownership::Marker>(body)) scheduler_.hurry(id);
@@ -123,6 +124,7 @@ void Host::follow_lead(const proto::Lead& lead) {
 
 void Host::assign(Time now, const proto::Assign& order) {
   const CustomerId id{order.customer()};
+  const Suspect suspect(id);
   auto config = config_in(order);
   if (replicas_.find(id) == nullptr) {
     // The leader takes a report of nothing for a sign that it must send the config.

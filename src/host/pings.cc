@@ -1,6 +1,7 @@
 #include "host/pings.h"
 
 #include "base/random.h"
+#include "host/suspect.h"
 #include "sandbox/arguments.h"
 
 namespace perch::host {
@@ -52,6 +53,7 @@ Time Pings::poll_open(Time now) {
 }
 
 std::optional<Result<json>> Pings::advance(Time now, Ping& ping) {
+  const Suspect suspect(ping.customer);
   Replica* replica = replicas_.find(ping.customer);
   if (replica == nullptr) return Result<json>(json{{"outcome", "moved"}});
   if (replica->is_running() && !ping.sent_at && now >= ping.retry_at) {
