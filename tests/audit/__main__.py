@@ -9,8 +9,8 @@ import tempfile
 from pathlib import Path
 
 from . import plan
-from .checker import report
 from .checker.record import load
+from .checker.report import report
 from .recorder import kit, parts, rehearsal
 from .recorder.schedule import FAULTS
 

@@ -4,8 +4,10 @@ import dataclasses
 import pickle
 
 from . import plan
-from .checker import Verdict, wire
+from .checker import guest, wire
+from .checker.excuses import Excuses
 from .checker.story import Story
+from .checker.verdict import Verdict
 
 
 class Doctor:
@@ -214,6 +216,12 @@ class Doctor:
         fin = dataclasses.replace(last, at=self._end - 0.021, flags=wire.ACK | wire.FIN, data=b"")
         self._change_capture("bird", lambda segments: sorted(segments + [fin], key=lambda segment: segment.at))
 
+    def one_voice__last_words_long_after_the_close_was_given_up(self):
+        self._only_faults()
+        self._say_goodbye_after_a_new_epoch(self._start - 50, self._start - 50)
+        self._change_capture("bird", lambda segments: [
+            dataclasses.replace(each, at=each.at + 20) if each.at > self._end - 0.015 else each for each in segments])
+
     def stray_route__of_another_customer(self):
         self._announce(self.customer.rival.bulk_routes()[0])
 
@@ -223,6 +231,12 @@ class Doctor:
 
     def reset__after_one_crash(self):
         self._only_faults({"down": [self._seats()["owner"]]})
+        self._say(wire.NOTIFICATION, b"\4\0")
+
+    def reset__under_a_light_loss(self):
+        owner = self._seats()["owner"]
+        loss = {"what": "loss", "percent": 5, "side": [owner]}
+        self._only_faults(*(loss | {"cut": [(owner, node)]} for node in self._layout.nodes))
         self._say(wire.NOTIFICATION, b"\4\0")
 
     def unexplained_update__a_route_is_sent_again(self):
@@ -244,6 +258,71 @@ class Doctor:
 
     def final_tables__a_route_is_missing(self):
         self._diary["end"][0]["tables"][self.customer.name]["reflector-frr"].pop()
+
+    def _trial(self, ending, status, *reads, revision=10**6):
+        """It changed 1 to 2 at the start. Each read is so many seconds later, and has that value."""
+        self._only_faults()
+        self._diary["trial"].append({
+            "before": 1, "value": 2, "revision": revision, "start": self._start, "applied": self._start, "ending": ending,
+            "status": status, "reads": [{"start": self._start + s, "at": self._start + s, "value": value} for s, value in reads]})
+
+    def confirming__a_confirmed_change_is_undone(self):
+        self._trial("confirm", 200, (3, 1))
+
+    def confirming__a_change_lapses_early(self):
+        self._trial("lapse", None, (0.5, 1))
+
+    def confirming__a_change_does_not_lapse(self):
+        self._trial("lapse", None, (8, 2))
+
+    def confirming__a_rollback_does_nothing(self):
+        self._trial("rollback", 200, (0.1, 2))
+
+    def confirming__a_rollback_goes_too_far(self):
+        self._trial("rollback", 200, (0.1, 0))
+
+    def confirming__another_change_is_let_in(self):
+        self._trial("lapse", None, revision=max(write.get("revision") or 0 for write in self._writes) - 1)
+
+    def _life(self):
+        """One of the guest's in which a router broke a limit, and which the real faults left alone."""
+        self._only_faults()
+        blamed = [each.at for each in guest.Lives(self.record, Excuses(self.record)).violations]
+        return next(life for life in self._diary["guest"] if life["misdeed"] != "silent_bfd" and life["served"] and
+                    not any(life["start"] <= at <= life["at"] for at in blamed))
+
+    def _silence_the_guest(self, place, after):
+        key = "edge-0", f"{place}-{plan.GUEST.index}"
+        segments = [each for each in self.record.captures[key]() if each.at < after]
+        self.record.captures[key] = lambda: segments
+
+    def created__never(self):
+        self._life()["created"] -= 60
+
+    def route_limit__the_wrong_cease(self):
+        life = self._life()
+        life["misdeed"] = "max_prefix" if life["misdeed"] == "route_limit" else "route_limit"
+
+    def route_limit__the_routes_stay(self):
+        self._life()["contained"] = None
+
+    def bfd__silence_ends_nothing(self):
+        life = self._life()
+        life["misdeed"] = "silent_bfd"
+        self._silence_the_guest(guest.ROGUE, after=life["misbehaved"])
+
+    def bystander__the_other_router_is_reset_too(self):
+        life = self._life()
+        life["deleting"] = life["at"]
+
+    def deleted__with_no_cease(self):
+        self._silence_the_guest(guest.STEADY, after=self._life()["deleting"])
+
+    def deleted__the_routes_stay(self):
+        self._life()["forgotten"] = None
+
+    def deleted__it_comes_back(self):
+        self._life()["at"] = self._end
 
     def drain_failed__with_no_fault(self):
         self._only_faults()

@@ -10,12 +10,16 @@ from ipaddress import IPv4Address
 BIRD_AS, FRR_AS = 65001, 65002
 AUDIT_AS = 65099  # in route targets, tags and prepends
 FEWEST_MACHINES, LARGE_FROM = 15, 24
+FABRIC_PORT, ETCD_PORT, API_PORT, METRICS_PORT, VXLAN_PORT = 7400, 7479, 7480, 7481, 4789
 PASSWORD = "md5-of-the-audit"
 DATA_PPS = 3000  # each customer's limit
 
 # Each customer's three places: behind its BIRD router, behind its FRR router, and across the backbone.
 PLACES = ["bird", "frr", "far"]
+NUMBER = {"bird": 1, "frr": 2}  # in the addresses of a circuit, and of what lies behind it
+ROUTER_AS = {"bird": BIRD_AS, "frr": FRR_AS}
 ROUTER_ADDRESS = {"bird": "10.0.1.2", "frr": "10.0.2.2"}
+SANDBOX_ADDRESS = {"bird": "10.0.1.1", "frr": "10.0.2.1"}
 FAR_PE = "100.64.0.9"
 REFLECTORS = ["reflector-bird", "reflector-frr"]
 
@@ -39,6 +43,9 @@ SHARED = ["audit-shared-0", "audit-shared-1"]  # written by several clients at o
 PAIR = ["audit-pair-0", "audit-pair-1"]  # always written together
 BY_COMMAND = "audit-by-command"  # written with `perch apply`, which repeats requests by itself
 PAPER = SHARED + PAIR + [BY_COMMAND]
+ON_TRIAL = "on-trial"  # written with changes that await confirmation
+CONFIRM_WITHIN_S = 1
+ENDINGS = ["lapse", "confirm", "rollback"]
 
 
 @dataclass(frozen=True)
@@ -88,6 +95,12 @@ class Customer:
 CUSTOMERS = [Customer(0, 50), Customer(1, 500, md5=True), Customer(2, 20000), Customer(3, 50, hold_s=3),
              Customer(4, 5000), Customer(5, 50, md5=True), Customer(6, 500), Customer(7, 50, hold_s=3)]
 
+# One more comes and goes, at the first edge. BIRD plays both its routers, and the one in FRR's place misbehaves.
+GUEST = Customer(8, 0, hold_s=30)
+GUEST_ROUTE_LIMIT = 100
+MISDEEDS = ["max_prefix", "silent_bfd", "route_limit"]
+GUEST_STEP_S = 3  # for a misdeed or a deletion to have its effect
+
 
 class Layout:
     """What each machine is, by its place in the list of addresses.
@@ -110,7 +123,7 @@ class Layout:
         self.large = large
 
     def edge_of(self, customer):
-        return self.edges[customer.index * len(self.edges) // len(self.customers)]
+        return self.edges[0 if customer == GUEST else customer.index * len(self.edges) // len(self.customers)]
 
     def customers_at(self, edge):
         return [each for each in self.customers if self.edge_of(each) == edge]

@@ -7,8 +7,9 @@ from pathlib import Path
 
 import pytest
 
-from .checker import Verdict, operations
+from .checker import substance
 from .checker.record import load
+from .checker.verdict import Verdict
 from .doctor import Doctor
 
 pytestmark = pytest.mark.alone
@@ -36,4 +37,4 @@ def test_every_check_fails_on_a_doctored_record(tmp_path):
     assert not missed
 
     real.diary["ready"].pop()
-    assert operations.missing_machines(real)
+    assert substance.missing_machines(real)

@@ -1,15 +1,16 @@
 """Which losses and resets the documents allow. Nothing else is ever excused.
 
 A fault excuses a customer's lost packets only if it hit its gate, its owner or the path between them or to the switch.
-It excuses a reset only if it is more than one node failing cleanly: two faults, a lossy or partly cut network, or a gate
-that fails while the controllers have no quorum. Drains, kills after a drain, replays, others' floods, and faults of clocks,
-shadows and controllers excuse nothing. A node whose machine stalled for long enough to be given up counts as paused.
+It excuses a reset only if it is more than one node failing cleanly: two faults, a loss of over 5%, a partly cut network,
+or a gate that fails while the controllers have no quorum. Drains, kills after a drain, replays, others' floods, and faults of
+clocks, shadows and controllers excuse nothing. A node whose machine stalled for long enough to be given up counts as paused.
 """
 
 import collections
 import itertools
 import math
 
+from .. import plan
 from . import faults
 
 FAILOVER_S = 3  # after a customer has left a failed node: for switches to follow, and for the leader to tell us
@@ -36,7 +37,7 @@ class Excuses:
     def __init__(self, record):
         self._layout = layout = record.layout
         self._spells = {customer: list(spells([seen for seen in record.diary["seats"] if seen["customer"] == customer.name],
-                                              set(layout.forwarders))) for customer in layout.customers}
+                                              set(layout.forwarders))) for customer in [*layout.customers, plan.GUEST]}
         self.injected, self.starvations = list(faults.injected(record)), list(faults.starvations(record))
 
     def faults_at(self, at, before_s=0):
@@ -45,6 +46,18 @@ class Excuses:
 
     def is_calm(self, at):
         return not any(fault["down"] or fault["cut"] for fault in self.faults_at(at))
+
+    def has_controllers(self, at):
+        return not any(self._hits_a_controller(fault) for fault in self.faults_at(at))
+
+    def _hits_a_controller(self, fault):
+        return not set(self._layout.controllers).isdisjoint(itertools.chain(fault["down"], *fault["cut"]))
+
+    def may_disturb(self, customer, start, end, by_controllers=False):
+        """Whether any fault meanwhile hit a machine that had a part in it."""
+        _, members = self._seats(customer, start - FAILOVER_S, end)
+        return any(self._hits(fault, members) or by_controllers and self._hits_a_controller(fault)
+                   for fault in self.starvations + self.injected if fault["start"] < end and start < fault["end"])
 
     def _seats(self, customer, start, end):
         """The machines that may have carried its packets meanwhile, and those that had any part in it."""
@@ -65,8 +78,9 @@ class Excuses:
         down = {node for fault in harmful for node in fault["down"]}
         cuts, controllers = [fault for fault in harmful if fault["cut"]], set(self._layout.controllers)
         no_quorum = len(down & controllers) > len(controllers) // 2 or any(self._hits(cut, members | controllers) for cut in cuts)
-        return bool(hitting) and (len(down & members) > 1 or any(self._hits(cut, members) for cut in cuts) or
-                                  no_quorum and bool(down & carriers & set(self._layout.io_nodes)))
+        several_down, cut_apart = len(down & members) > 1, any(self._hits(cut, members) for cut in cuts)
+        gate_down = not (down & carriers).isdisjoint(self._layout.io_nodes)
+        return bool(hitting) and (several_down or cut_apart or gate_down and no_quorum)
 
     def allow_reset(self, customer, at):
         return self._beyond_one_crash(customer, at, HOLD_S)
@@ -80,6 +94,11 @@ class Excuses:
     def allow_loss(self, customer, at):
         carriers, _ = self._seats(customer, at - FAILOVER_S, at + 0.2)
         return self._beyond_one_crash(customer, at, before_s=0) or any(
-            self._hits(fault, carriers) and at < fault["start"] + ONE_CRASH_S or
+            self._hits(fault, carriers) and at < self._end_of_outage(fault) or
             fault.get("flooding") == customer.name and at < fault["healed"] + 0.2
             for fault in self.faults_at(at + 0.2) + self.faults_at(at))
+
+    @staticmethod
+    def _end_of_outage(fault):
+        """A node that only loses packets is not replaced."""
+        return (fault["healed"] if fault["what"] == "loss" else fault["start"]) + ONE_CRASH_S

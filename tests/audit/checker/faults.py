@@ -8,6 +8,7 @@ import math
 from .. import plan
 
 SETTLING_S = 2
+LIGHT_LOSS_PERCENT = 5
 STARVED_S, STARVED_WITHIN_S = 0.3, 0.5  # an owner is given up after 400 ms of silence
 
 
@@ -21,8 +22,9 @@ def scheduled(record):
                               "healed": healed.get(episode, entries[-1]["at"]),
                               "down": [name for each in entries for name in each.get("down", [])],
                               "cut": [link for each in entries for link in each.get("cut", [])]}
-        # Cut off from all by all, a node has failed as cleanly as if it had been switched off.
-        if fault["what"] == "isolate" and [each["side"] for each in entries] == [fault["side"]] * len(record.layout.nodes):
+        # Cut off from all by all, a node has failed as cleanly as if it had been switched off. A light loss is no worse.
+        is_one_failure = fault["what"] == "isolate" or fault.get("percent", 100) <= LIGHT_LOSS_PERCENT
+        if is_one_failure and [each["side"] for each in entries] == [fault["side"]] * len(record.layout.nodes):
             fault |= {"down": fault["side"], "cut": []}
         yield fault
 

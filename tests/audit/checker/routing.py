@@ -37,6 +37,8 @@ def is_a_lost_goodbye(story, old, new, late_at):
     closed_at = min((at for at, how in old.closings if how == "FIN from Perch"), default=math.inf)
     if stream.messages[-1].type != wire.NOTIFICATION or closed_at > late_at + BURST_S or not stream.ends_at_its_fin():
         return False
+    if late_at > new.established + CLOSING_S:  # one owner would have given up on it by now
+        return False
     if closed_at < new.established:  # which proves that all before the FIN had been written by then
         return True
     last_in_time = max(message.at for message in stream.messages if message.at < late_at)
@@ -129,7 +131,8 @@ def check_final_tables(story, _):
     end = story.record.of_edge("end", story.customer)[0]
     stored = (end["stored"] or {}).get(story.name, -1)
     for peer, held in end["tables"][story.name].items():
-        wanted = story.customer.routes_for(peer) | {plan.marker(stored)} | set(end["churned"][story.name] * (peer != "bird"))
+        churned = end["churned"][story.name] if peer != "bird" else []
+        wanted = story.customer.routes_for(peer) | {plan.marker(stored), *churned}
         if wanted != set(held):
             yield Violation("crashes", "final_tables", end["at"], f"{story.name} at {peer}: lacks "
                             f"{sorted(wanted - set(held))[:5]}, and should not have {sorted(set(held) - wanted)[:5]}")

@@ -1,12 +1,11 @@
 """All that one customer's peers were told. A long record is checked a story at a time, which bounds the memory."""
 
+import functools
 import heapq
 import math
 
 from .. import plan
 from . import packets, wire
-
-SANDBOX_ADDRESS = {"bird": "10.0.1.1", "frr": "10.0.2.1"}
 
 
 class Story:
@@ -23,7 +22,10 @@ class Story:
                                 if message.type == wire.UPDATE] for session in sessions]
                         for peer, sessions in self.sessions.items()}
         self.resets = list(self._find_resets())
-        self.lost = packets.lost(record, customer)
+
+    @functools.cached_property
+    def lost(self):
+        return packets.lost(self.record, self.customer)
 
     def _read(self, peer):
         edge = self.record.layout.edge_of(self.customer)
@@ -34,7 +36,7 @@ class Story:
         # Without what a cut hid, its retransmission would pass for something that was said only then.
         hidden = [segment for vni, segment in self.record.dropped[edge] if (vni, segment.destination[0]) == way]
         segments = heapq.merge(self.record.captures[edge, daemon](), hidden, key=lambda segment: segment.at)
-        return wire.connections(segments, SANDBOX_ADDRESS.get(peer, self.identity["address"]))
+        return wire.connections(segments, plan.SANDBOX_ADDRESS.get(peer, self.identity["address"]))
 
     def _find_resets(self):
         for peer, sessions in self.sessions.items():

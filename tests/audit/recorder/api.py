@@ -7,8 +7,6 @@ import subprocess
 
 from .. import plan
 
-API_PORT = 7480
-
 
 class Api:
     def __init__(self, kit):
@@ -19,7 +17,7 @@ class Api:
     def new_trust(self):
         return ssl.create_default_context(cadata=self._kit.admin["ca"])
 
-    def ask(self, node, method, path, body=None, patience_s=3, token="admin", port=API_PORT, trust=None):
+    def ask(self, node, method, path, body=None, patience_s=3, token="admin", port=plan.API_PORT, trust=None):
         """Sends one request, once. The status is 0 if it was never sent, and None if it got no answer."""
         address, trust = self.layout.address[node], trust or self._trust
         connection = (http.client.HTTPConnection(address, port, timeout=patience_s) if trust == "no TLS" else
@@ -61,7 +59,9 @@ class Api:
         return sum(node.get("voting", 0) for node in self.get("nodes").get("nodes", [])) == len(self.layout.controllers)
 
     def is_well(self):
-        customers = self.customers().values()
-        return (len(customers) == len(self.layout.customers + plan.PAPER) and
-                all(each["state"] == "serving" and each["protected"] and each["established"] == each["sessions"]
-                    for each in customers) and self.all_vote())
+        """The guest may be away, or lack a session."""
+        customers = self.customers()
+        regulars = [each for name, each in customers.items() if name != plan.GUEST.name]
+        return (len(regulars) == len(self.layout.customers + plan.PAPER) and
+                all(each["state"] == "serving" and each["protected"] for each in customers.values()) and
+                all(each["established"] == each["sessions"] for each in regulars) and self.all_vote())

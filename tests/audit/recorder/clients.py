@@ -10,8 +10,11 @@ from urllib.parse import urlencode
 
 from .. import plan
 from . import documents
+from .chores import insist
 
 ABSENT = -1
+MOST_TRIES = 50
+LONGEST_OUTAGE_S = 300
 
 
 def outcome_of(status):
@@ -24,7 +27,7 @@ class Client:
         self._random = part.schedule.random("client", name)
         self._made = collections.deque(maxlen=500)
 
-    def _ask(self, *request):
+    def ask(self, *request):
         # An impatient client leaves requests behind it, which is when their order matters.
         controller = self._random.choice(self._layout.controllers)
         start = time.time()
@@ -32,7 +35,7 @@ class Client:
         return {"start": start, "via": controller, "status": status}, answer
 
     def _apply(self, keys, value, arguments=""):
-        facts, answer = self._ask("POST", f"apply{arguments}", documents.change(self._layout, keys, value))
+        facts, answer = self.ask("POST", f"apply{arguments}", documents.change(self._layout, keys, value))
         made_one = facts["status"] == 200 and answer["changed"]
         return facts | {"outcome": outcome_of(facts["status"]), "revision": answer["revision"] if made_one else None}
 
@@ -45,10 +48,12 @@ class Client:
         if not (ticket := self._api.get("ticket")):
             return
         value, start, tries = next(self._values), time.time(), []
-        while not tries or "unknown" in tries and tries[-1] != "ok" and len(tries) < 50:
-            time.sleep(0.1 * bool(tries))
+        for _ in range(MOST_TRIES):
             facts = self._apply(keys, value, f"?{urlencode(ticket)}")
             tries.append(facts["outcome"])
+            if "ok" in tries or "unknown" not in tries:
+                break
+            time.sleep(0.1)
         outcome = next(each for each in ("ok", "unknown", "refused") if each in tries)
         self._diary.write("write", keys=keys, value=value, outcome=outcome, start=start, tries=len(tries),
                           revision=facts["revision"])
@@ -63,15 +68,29 @@ class Client:
         outcome = "ok" if not done.returncode else "unknown" if "perch: outcome unknown:" in done.stderr else "refused"
         self._diary.write("write", keys=keys, value=value, outcome=outcome, start=start, answer=done.stderr)
 
+    def see_through(self, method, path, body=None):
+        """Tries until it is acknowledged. Each try has a new ticket, and so overtakes those before it."""
+        def is_acknowledged():
+            ticket = self._api.get("ticket")
+            return ticket and self.ask(method, f"{path}?{urlencode(ticket)}", body)[0]["status"] == 200
+
+        insist(is_acknowledged, LONGEST_OUTAGE_S, f"{method} {path} to be acknowledged")
+
+    def look_up(self, key):
+        """The value is None if there was no answer."""
+        facts, answer = self.ask("GET", f"customers/{key}")
+        if facts["status"] == 200:
+            return facts, documents.value_in(answer["config"])
+        return facts, ABSENT if facts["status"] == 404 else None
+
     def read(self, key):
-        facts, answer = self._ask("GET", f"customers/{key}")
-        if facts["status"] in (200, 404):
-            value = documents.value_in(answer["config"]) if facts["status"] == 200 else ABSENT
+        facts, value = self.look_up(key)
+        if value is not None:
             self._diary.write("read", values={key: value}, **facts)
-        return facts["status"] in (200, 404)
+        return value is not None
 
     def read_all(self, keys=plan.PAPER):
-        facts, answer = self._ask("GET", "config")
+        facts, answer = self.ask("GET", "config")
         if facts["status"] != 200:
             return None
         stored = {each["name"]: documents.value_in(each) for each in answer.get("customers", []) if each["name"] in keys}
@@ -81,8 +100,12 @@ class Client:
 
     def check_then_write(self, key):
         """Reading first keeps a lost write from being hidden by the next."""
-        if self.read(key):
-            self.write_by_command() if key == plan.BY_COMMAND else self.write_and_be_sure([key])
+        if not self.read(key):
+            return
+        if key == plan.BY_COMMAND:
+            self.write_by_command()
+        else:
+            self.write_and_be_sure([key])
 
     def do_anything(self):
         self._random.choices([lambda: self.write([self._random.choice(plan.SHARED)]), lambda: self.write(plan.PAIR),

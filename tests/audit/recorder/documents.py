@@ -34,27 +34,43 @@ def policies(value):
             {"name": "to-backbone", "terms": [{"match": tagged, "set": tag}, ACCEPT]}]
 
 
+def circuit(layout, customer, place):
+    number = plan.NUMBER[place]
+    return {"name": place, "vni": customer.vni(place), "switches": [layout.address[layout.edge_of(customer)]],
+            "addresses": [f"10.0.{number}.1/30", f"2001:db8:{number}::1/64"]}
+
+
+def neighbour(customer, place, import_policy="all", export_policy="all"):
+    return {"address": plan.ROUTER_ADDRESS[place], "asn": plan.ROUTER_AS[place], "families": ["ipv4", "ipv6"],
+            "hold_s": customer.hold_s, "import_policy": import_policy, "export_policy": export_policy}
+
+
+def vpn(customer):
+    return dict.fromkeys(["import_targets", "export_targets"], [f"{plan.AUDIT_AS}:{customer.target}"])
+
+
 def routed_customer(layout, customer, value):
-    def circuit(number, place):
-        return {"name": place, "vni": customer.vni(place), "switches": [layout.address[layout.edge_of(customer)]],
-                "addresses": [f"10.0.{number}.1/30", f"2001:db8:{number}::1/64"]}
-
-    def neighbour(place, asn, import_policy, export_policy):
-        return {"address": plan.ROUTER_ADDRESS[place], "asn": asn, "families": ["ipv4", "ipv6"], "hold_s": customer.hold_s,
-                "import_policy": import_policy, "export_policy": export_policy}
-
-    targets = [f"{plan.AUDIT_AS}:{customer.target}"]
     signed = {"md5_password": plan.PASSWORD} if customer.md5 else {}
     return paper_customer(customer.name, value) | {
-        "vpn": {"import_targets": targets, "export_targets": targets, "export_policy": "to-backbone"},
+        "vpn": vpn(customer) | {"export_policy": "to-backbone"},
         "limits": {"data_pps": plan.DATA_PPS},
-        "circuits": [circuit(1, "bird") | {"acl_in": "edge", "urpf": "strict"}, circuit(2, "frr")],
-        "neighbours": [neighbour("bird", plan.BIRD_AS, "from-bird", "all") | signed,
-                       neighbour("frr", plan.FRR_AS, "all", "to-frr")],
+        "circuits": [circuit(layout, customer, "bird") | {"acl_in": "edge", "urpf": "strict"}, circuit(layout, customer, "frr")],
+        "neighbours": [neighbour(customer, "bird", import_policy="from-bird") | signed,
+                       neighbour(customer, "frr", export_policy="to-frr")],
         "prefix_lists": [{"name": "unwanted", "prefixes": ["10.66.0.0/16 le 24"]}],
         "policies": policies(value),
         "acls": [{"name": "edge", "rules": [{"action": "deny", "destination": f"{plan.DENIED_ADDRESS}/32"},
                                             {"action": "permit"}]}]}
+
+
+def guest(layout, misdeed=None):
+    steady, rogue = (neighbour(plan.GUEST, place) | {"families": ["ipv4"], "bfd": {}} for place in plan.ROUTER_ADDRESS)
+    if misdeed == "max_prefix":
+        rogue["max_prefix"] = {"limit": plan.GUEST_ROUTE_LIMIT}
+    limits = {"limits": {"routes": plan.GUEST_ROUTE_LIMIT}} if misdeed == "route_limit" else {}
+    return limits | {"name": plan.GUEST.name, "vpn": vpn(plan.GUEST), "neighbours": [steady, rogue],
+                     "circuits": [circuit(layout, plan.GUEST, place) for place in plan.ROUTER_ADDRESS],
+                     "policies": [{"name": "all", "terms": [ACCEPT]}]}
 
 
 def change(layout, keys, value):

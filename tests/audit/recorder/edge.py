@@ -7,9 +7,10 @@ import time
 
 from .. import plan
 from . import stalls, traffic
+from .chores import Chores, insist, sleep_until, wait_for
 from .clients import Client
 from .faults import Faults
-from .machines import Chores, insist, sleep_until, wait_for
+from .guest import Guest
 from .world import World
 
 CHURNED_AT_ONCE = 10
@@ -21,12 +22,14 @@ class Edge:
         self._names = [each.name for each in self._customers]
         self._churned = {each: collections.deque() for each in self._customers}
         config = insist(self._first_config, 300, "the operator to store the customers")
-        mine = self._names + plan.PAPER * (part.name == part.layout.edges[0])
+        is_first = part.name == part.layout.edges[0]
+        mine = [*self._names, *plan.PAPER, plan.GUEST.name] if is_first else self._names
         self._identities = {each["name"]: each["identity"] for each in config["customers"] if each["name"] in mine}
         self._world = World(part, config["site"], self._identities)
         self._world.add_backbone(self._customers)
         for customer in self._customers:
             self._world.add_customer(customer)
+        self._guest = Guest(part, self._world, self._identities[plan.GUEST.name]) if is_first else None
         insist(lambda: part.api.is_well() and self._has_all_routes(), 120, "sessions and routes")
         part.diary.write("world", site=config["site"], identities=self._identities)
 
@@ -50,6 +53,8 @@ class Edge:
                 load.repeat(0.25, self._churn, itertools.count())
                 for name in self._names:
                     load.repeat(0.5, Client(part, name).check_then_write, name)
+                if self._guest:
+                    load.repeat(0.1, self._guest.live_once)
                 Faults(part, flooder=functools.partial(traffic.flood, part.diary)).play()
                 sleep_until(part.end)
             self._take_stock()

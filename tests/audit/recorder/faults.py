@@ -9,13 +9,13 @@ import contextlib
 import os
 import signal
 import socket
+import struct
 import tempfile
 import time
 
 from .. import plan
-from .api import API_PORT
-from .intruder import FABRIC_PORT
-from .machines import Chores, insist, sleep_until, start, wait_for
+from .chores import Chores, insist, sleep_until, wait_for
+from .machines import start
 from .schedule import latest_end
 from .stalls import PULSE_PORT
 
@@ -148,8 +148,8 @@ class Faults:
             yield None
             return
         everyone = ",".join(self._layout.address.values())
-        with self._part.firewall.rules("output", f"udp dport {PULSE_PORT} accept; tcp dport {API_PORT} accept; "
-                                                 f"ip daddr {{ {everyone} }} drop"), Chores() as chores:
+        rules = f"udp dport {PULSE_PORT} accept; tcp dport {plan.API_PORT} accept; ip daddr {{ {everyone} }} drop"
+        with self._part.firewall.rules("output", rules), Chores() as chores:
             self._node.switch_off()
             if fence:
                 chores.once(self._fence)
@@ -179,15 +179,16 @@ class Faults:
     def pause(self):
         return self._paused(self._lone_victim())
 
-    def _cut_off(self, victim, condition=""):
+    def _cut_off(self, victim, condition="", **facts):
         links = plan.links_between([victim], self._layout.nodes)
-        return self._dropping(links + [(b, a) for a, b in links], condition, side=[victim])
+        return self._dropping(links + [(b, a) for a, b in links], condition, side=[victim], **facts)
 
     def isolate(self):
         return self._cut_off(self._victim())
 
     def loss(self):
-        return self._cut_off(self._victim(), f"numgen random mod 100 < {self._random.choice([1, 5, 20, 50])}")
+        victim, percent = self._victim(), self._random.choice([1, 5, 20, 50])
+        return self._cut_off(victim, f"numgen random mod 100 < {percent}", percent=percent)
 
     def partition(self):
         nodes = self._layout.nodes
@@ -220,7 +221,7 @@ class Faults:
     def _other_disk(self, old):
         # By name, as two controllers could each believe that they lead.
         mine = self._victim("controller") == self._me and self._node.old_disk.exists() and self._api.all_vote()
-        return self._off([self._me] * mine, then=lambda: self._node.replace_disk(old))
+        return self._off([self._me] if mine else [], then=lambda: self._node.replace_disk(old))
 
     def empty_disk(self):
         return self._other_disk(old=False)
@@ -269,8 +270,8 @@ class Faults:
         own = socket.inet_aton(self._layout.address[self._me])
         with contextlib.suppress(OSError):
             for packet in (tap.recv(1 << 16) for _ in range(100)):
-                if (packet[9], packet[12:16], packet[22:24]) == (socket.IPPROTO_UDP, own, FABRIC_PORT.to_bytes(2, "big")) \
-                        and packet[8] != REPLAYED_TTL:
+                ttl, protocol, source, port = struct.unpack_from("!8xBB2x4s6xH", packet.ljust(24))
+                if (protocol, source, port) == (socket.IPPROTO_UDP, own, plan.FABRIC_PORT) and ttl != REPLAYED_TTL:
                     datagram, to = bytearray(packet[20:26] + b"\0\0" + packet[28:]), (socket.inet_ntoa(packet[16:20]), 0)
                     mouth.sendto(datagram, to)
                     datagram[chance.randrange(8, len(datagram))] ^= 1 << chance.randrange(8)

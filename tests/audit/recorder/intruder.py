@@ -10,9 +10,7 @@ import ssl
 
 from .. import plan
 from . import documents, traffic
-from .machines import insist
-
-ETCD_PORT, METRICS_PORT, FABRIC_PORT, VXLAN_PORT = 7479, 7481, 7400, 4789
+from .chores import insist
 
 
 class Intruder:
@@ -68,14 +66,14 @@ class Intruder:
             "a write is based on an old revision": ("POST", "apply", {"keys": plan.SHARED[:1], "based_on": 1})}
 
     def _connections(self):
-        etcd = {"port": ETCD_PORT, "token": None}
+        etcd = {"port": plan.ETCD_PORT, "token": None}
         return {
             "no TLS": ("GET", "config", {"trust": "no TLS", "token": self._operator}),
             "TLS 1.2": ("GET", "config", {"trust": self._trust(newest=ssl.TLSVersion.TLSv1_2)}),
             "etcd with no certificate": ("GET", "/version", etcd),
             "etcd with a host's certificate": ("GET", "/version", etcd | {"trust": self._trust("host-0")}),
             "etcd with a controller's certificate": ("GET", "/version", etcd | {"trust": self._trust("controller-0")}),
-            "metrics": ("GET", "/metrics", {"port": METRICS_PORT, "token": None})}
+            "metrics": ("GET", "/metrics", {"port": plan.METRICS_PORT, "token": None})}
 
     def _try(self, what, method, path, keys=None, also=(), based_on=None, **options):
         if keys:
@@ -112,9 +110,9 @@ class Intruder:
         frame = bytes.fromhex(self._identities[customer.name]["mac"].replace(":", "") + "020000000bad" + "0800") + packet
         for name in self._layout.io_nodes:
             self._socket.sendto(b"\x08\0\0\0" + customer.vni("bird").to_bytes(3, "big") + b"\0" + frame,
-                                (self._layout.address[name], VXLAN_PORT))
+                                (self._layout.address[name], plan.VXLAN_PORT))
 
     def send_garbage(self):
         node = self._random.choice(self._layout.forwarders)
         self._socket.sendto(self._random.randbytes(self._random.randrange(1400)),
-                            (self._layout.address[node], self._random.choice([FABRIC_PORT, VXLAN_PORT])))
+                            (self._layout.address[node], self._random.choice([plan.FABRIC_PORT, plan.VXLAN_PORT])))

@@ -2,7 +2,8 @@
 
 import json
 
-from .machines import sleep_until, start
+from .chores import sleep_until
+from .machines import start
 from .node import STAYING_S
 
 
@@ -22,7 +23,7 @@ def play(part):
     if part.kit.with_lab:
         file.write_text(json.dumps(scenario(layout, part.schedule.length_s)))
         machines = layout.nodes + layout.labs
-        context = ["--context", part.kit.keys / "admin.yaml"] * (part.name == machines[-1])  # the lab's own operator
+        context = ["--context", part.kit.keys / "admin.yaml"] if part.name == machines[-1] else []  # the lab's own operator
         lab = start(part.out / "lab.log", part.kit.programs / "perch-lab", "node", file, "--seed", str(part.schedule.seed),
                     "--index", str(machines.index(part.name)), "--addresses", ",".join(map(layout.address.get, machines)),
                     "--sample", "0", "--out", part.scratch, *context)

@@ -1,14 +1,10 @@
-"""What every part needs of its machine: programs, namespaces, a firewall, threads, and a diary."""
+"""What every part needs of its machine: programs, a firewall and namespaces."""
 
 import contextlib
 import ctypes
 import itertools
-import json
 import os
 import subprocess
-import threading
-import time
-import traceback
 
 CLONE_NEWNS, CLONE_NEWNET = 0x20000, 0x40000000
 libc = ctypes.CDLL(None, use_errno=True)
@@ -25,72 +21,6 @@ def start(log, *command, **options):
     with open(log, "a") as file:
         return subprocess.Popen(command, stdout=file, stderr=file, start_new_session=True,
                                 **{"stdin": subprocess.DEVNULL} | options)
-
-
-def sleep_until(at):
-    time.sleep(max(0, at - time.time()))
-
-
-def wait_for(condition, patience_s):
-    """The first true answer, or None."""
-    deadline = time.monotonic() + patience_s
-    while not (answer := condition()):
-        if time.monotonic() + 0.2 > deadline:
-            return None
-        time.sleep(0.2)
-    return answer
-
-
-def insist(condition, patience_s, what):
-    if answer := wait_for(condition, patience_s):
-        return answer
-    raise RuntimeError(f"after {patience_s} s, still waiting for {what}")
-
-
-class Diary:
-    """One JSON object a line. It is appended to, as a machine that lost power starts again."""
-
-    def __init__(self, path, machine):
-        self._file, self._machine = open(path, "a", buffering=1), machine
-        self._lock = threading.Lock()
-
-    def write(self, kind, **facts):
-        line = json.dumps({"kind": kind, "at": time.time(), "machine": self._machine} | facts, separators=(",", ":"))
-        with self._lock:
-            self._file.write(line + "\n")
-
-
-class Chores:
-    """Threads that run until the block ends. If one fails, the record would have a hole, so the program ends."""
-
-    def __init__(self):
-        self._stop, self._threads = threading.Event(), []
-
-    def __enter__(self):
-        return self
-
-    def __exit__(self, error, *_):
-        self._stop.set()
-        for thread in [] if error else self._threads:
-            thread.join()
-
-    def once(self, action, *arguments):
-        def guarded():
-            try:
-                action(*arguments)
-            except Exception:
-                traceback.print_exc()
-                os._exit(2)
-
-        self._threads.append(threading.Thread(target=guarded, daemon=True))
-        self._threads[-1].start()
-
-    def repeat(self, pause_s, action, *arguments):
-        def loop():
-            while not self._stop.wait(pause_s):
-                action(*arguments)
-
-        self.once(loop)
 
 
 class Firewall:

@@ -9,8 +9,9 @@ import threading
 import time
 
 from . import stalls
+from .chores import Chores, sleep_until, wait_for
 from .faults import Faults
-from .machines import Chores, run, sleep_until, start, wait_for
+from .machines import run, start
 
 STAYING_S = 150  # after the schedule, for the edges to take stock
 

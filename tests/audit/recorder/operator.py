@@ -5,9 +5,10 @@ import time
 
 from .. import plan
 from . import documents
+from .chores import Chores, insist, sleep_until, wait_for
 from .clients import Client
 from .intruder import Intruder
-from .machines import Chores, insist, sleep_until, wait_for
+from .trials import Trials
 
 
 class Watcher:
@@ -20,7 +21,7 @@ class Watcher:
         asked = time.time()
         if not (customers := self._part.api.customers()):
             return
-        for name in (each.name for each in self._part.layout.customers):
+        for name in customers.keys() - plan.PAPER:
             seats = {fact: customers[name][fact] for fact in ("gate", "owner", "shadow", "holders", "epoch")}
             seats["move"] = {fact: customers[name].get("move", {}).get(fact) for fact in ("what", "to")}
             if seats != self._seats.get(name):
@@ -51,7 +52,8 @@ def store_first_config(part):
 
     site = insist(site_of_the_lab, 300, "the lab to store its site") if part.kit.with_lab else documents.SITE
     keys = [each.name for each in part.layout.customers] + plan.PAPER
-    text = json.dumps({"site": documents.site(part.layout, site)} | documents.change(part.layout, keys, 0))
+    customers = documents.change(part.layout, keys, 0)["customers"] + [documents.guest(part.layout)]
+    text = json.dumps({"site": documents.site(part.layout, site), "customers": customers})
     start = time.time()
     if not wait_for(lambda: not part.api.perch("apply", "-f", "-", text=text).returncode, 120):
         raise RuntimeError(part.api.perch("apply", "-f", "-", text=text).stderr)
@@ -71,6 +73,7 @@ def play(part):
             load.repeat(0.3, Client(part, "command").check_then_write, plan.BY_COMMAND)
             for number in range(4):
                 load.repeat(0.1, Client(part, number).do_anything)
+            load.repeat(5, Trials(part).hold_one)
             load.repeat(0.15, intruder.try_next)
             load.repeat(1, intruder.outlive_a_token)
             load.repeat(2, intruder.patch_twice)

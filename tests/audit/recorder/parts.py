@@ -13,8 +13,9 @@ from pathlib import Path
 
 from . import edge, load, node, operator
 from .api import Api
+from .diary import Diary
 from .kit import Kit
-from .machines import Diary, Firewall
+from .machines import Firewall
 from .schedule import Schedule
 
 ROLES = {"controller": node, "io": node, "host": node, "edge": edge, "operator": operator, "lab": load}

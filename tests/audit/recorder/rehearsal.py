@@ -63,7 +63,7 @@ class Rehearsal:
         self._schedule = Schedule(made.layout, arguments.seed, arguments.minutes, arguments.only)
         program = [made.folder / "play"] if arguments.kit else [sys.executable, "-B", "-m", "audit", "play", "--kit", made.folder]
         program += ["--seed", str(arguments.seed), "--minutes", str(arguments.minutes)]
-        program += ["--only", *arguments.only] * bool(arguments.only)
+        program += ["--only", *arguments.only] if arguments.only else []
         self._machines = {name: Machine(name, address, folder, [*program, "--index", str(index)])
                           for index, (name, address) in enumerate(made.layout.address.items())}
         self._start = None

@@ -12,15 +12,21 @@ FRR_BGPD = shutil.which("frr-bgpd") or "/usr/lib/frr/bgpd"  # a kit brings its o
 
 class Bird:
     def __init__(self, machine, start, scratch, config):
-        self._socket = scratch / f"{machine.name}.socket"
+        self.machine, self._socket = machine, scratch / f"{machine.name}.socket"
         file = scratch / f"{machine.name}.conf"
         file.write_text("log stderr all;\n" + config)
         start(machine, "bird", "-f", "-c", file, "-s", self._socket)
 
+    def ask(self, command):
+        return run("birdc", "-s", self._socket, command)
+
+    def has_bfd(self):
+        return " Up " in self.ask("show bfd sessions")
+
     def routes(self, tables, condition=""):
         """The prefixes that it has from BGP; in a VPN table, each behind its RD."""
         lines = [line for table in tables for line in
-                 run("birdc", "-s", self._socket, f"show route table {table} where source = RTS_BGP {condition}").splitlines()]
+                 self.ask(f"show route table {table} where source = RTS_BGP {condition}").splitlines()]
         return sorted(line.split(" unicast ")[0].split(" unreachable ")[0].strip() for line in lines
                       if "/" in line and line[0].isalnum())
 
@@ -81,6 +87,22 @@ def bird_config(customer, provider_as):
           {f'password "{plan.PASSWORD}";' if customer.md5 else ''}
           ipv4 {{ import all; export filter own; }};
           ipv6 {{ import all; export where source != RTS_BGP; next hop address 2001:db8:1::2; }};
+        }}"""
+
+
+def guest_config(place, provider_as):
+    number = plan.NUMBER[place]
+    leaked = " ".join(f"route 10.200.{n}.0/24 unreachable;" for n in range(2 * plan.GUEST_ROUTE_LIMIT))
+    return f"""router id {plan.ROUTER_ADDRESS[place]};
+        protocol device {{}}
+        protocol bfd {{ interface "wire" {{ interval 300 ms; multiplier 3; }}; }}
+        protocol static {{ ipv4; route 10.{number}.0.0/24 unreachable; }}
+        protocol static leak {{ disabled; ipv4; {leaked} }}
+        protocol bgp {{
+          local {plan.ROUTER_ADDRESS[place]} as {plan.ROUTER_AS[place]}; neighbor {plan.SANDBOX_ADDRESS[place]} as {provider_as};
+          hold time {plan.GUEST.hold_s}; error wait time 1, 2; connect delay time 1; connect retry time 2;
+          graceful restart on; bfd on;
+          ipv4 {{ import all; export where source != RTS_BGP; }};
         }}"""
 
 

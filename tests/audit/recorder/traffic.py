@@ -12,7 +12,8 @@ import struct
 import time
 
 from .. import plan
-from .machines import Chores, inside
+from .chores import Chores
+from .machines import inside
 
 PORT, MPLS_PORT = 9000, 6635
 TURN_S = 0.0025

@@ -7,7 +7,8 @@ from pathlib import Path
 
 from .. import plan
 from . import routers
-from .machines import Namespace, inside, insist, own_the_list_of_namespaces, run, start
+from .chores import insist
+from .machines import Namespace, inside, own_the_list_of_namespaces, run, start
 from .traffic import UNROUTED_SOURCE
 
 
@@ -57,33 +58,41 @@ class World:
         for name, address in zip(plan.REFLECTORS, self._site["reflectors"]):
             machine, kind = self._add_to_core(name, address), name.split("-")[1]
             config = insist(lambda: self._part.api.perch("reflector-config", kind, "--reflector", address).stdout, 60, name)
-            self._add_daemon(machine, config + (routers.far_routes(customers) if kind == "bird" else ""))
+            if kind == "bird":
+                self._add_daemon(routers.Bird, machine, config + routers.far_routes(customers))
+            else:
+                self._add_daemon(routers.Frr, machine, config)
 
-    def _add_daemon(self, machine, config):
+    def _add_daemon(self, daemon, machine, config):
         self._capture(machine)
-        daemon = routers.Bird if "bird" in machine.name else routers.Frr
         self._daemons[machine.name] = daemon(machine, self._start, self._part.scratch, config)
+        return self._daemons[machine.name]
 
     def add_customer(self, customer):
-        bird = self._add_router(customer, "bird", 1, "a", ["10.66.0.1", customer.bulk_address, UNROUTED_SOURCE])
-        self._add_daemon(bird, routers.bird_config(customer, self._site["asn"]))
+        bird = self._add_router(customer, "bird", ["10.66.0.1", customer.bulk_address, UNROUTED_SOURCE])
+        self._add_daemon(routers.Bird, bird, routers.bird_config(customer, self._site["asn"]))
         self._birds[customer] = bird
-        self._add_daemon(self._add_router(customer, "frr", 2, "b", [plan.DENIED_ADDRESS]),
+        self._add_daemon(routers.Frr, self._add_router(customer, "frr", [plan.DENIED_ADDRESS]),
                          routers.frr_config(customer, self._site["asn"]))
 
-    def _add_router(self, customer, place, number, letter, baits):
+    def add_guest(self):
+        return [self._add_daemon(routers.Bird, self._add_router(plan.GUEST, place), routers.guest_config(place, self._site["asn"]))
+                for place in plan.ROUTER_ADDRESS]
+
+    def _add_router(self, customer, place, baits=()):
         """It has the addresses of forbidden packets too, so that one which gets through is received."""
-        machine = Namespace(f"{place}-{customer.index}")
+        machine, number = Namespace(f"{place}-{customer.index}"), plan.NUMBER[place]
+        hosts = f"10.{number}.0.1", f"2001:db8:{'a' if place == 'bird' else 'b'}::1"
         self._add_circuit(machine, customer.vni(place), 1500)
         machine.ip(f"address add 10.0.{number}.2/30 dev wire", f"address add 2001:db8:{number}::2/64 dev wire nodad",
-                   *(f"address add {address} dev lo" for address in (f"10.{number}.0.1", f"2001:db8:{letter}::1", *baits)),
+                   *(f"address add {address} dev lo" for address in (*hosts, *baits)),
                    f"route add default via 10.0.{number}.1", f"route add default via 2001:db8:{number}::1")
         return machine
 
     def churn(self, customer, announced, withdrawn):
         with inside(self._birds[customer].name):
-            run("ip", "-batch", "-", text=f"address add {announced} dev lo\n" +
-                f"address delete {withdrawn} dev lo\n" * bool(withdrawn))
+            deleting = f"address delete {withdrawn} dev lo\n" if withdrawn else ""
+            run("ip", "-batch", "-", text=f"address add {announced} dev lo\n{deleting}")
 
     def glance_at(self, reflector):
         """One steady route of each customer, if it has it; and at BIRD, those that come and go."""

@@ -1,0 +1,59 @@
+"""Prints what happened in a run, and the verdict."""
+
+import collections
+import statistics
+
+from . import faults, substance
+from .verdict import Verdict
+
+SHOWN_OF_EACH_CHECK = 8
+
+
+def print_faults(record, verdict):
+    for fault in verdict.excuses.injected:
+        start, end = fault["start"] - 0.2, fault["well"] + 1
+        gap = max((last - first for first, last in verdict.gaps if start < first < end), default=0)
+        print(f"  {faults.describe(record, fault)} for {fault['healed'] - fault['start']:.1f} s: loss window "
+              f"{1000 * gap:.0f} ms, {sum(start < at < end for at in verdict.resets)} resets, "
+              f"well {fault['well'] - fault['healed']:.1f} s later")
+    for at, what in sorted(verdict.brief_losses):
+        print(f"  at {record.clock(at)}, with no excuse: {what}")
+
+
+def print_totals(record, verdict):
+    diary, layout = record.diary, record.layout
+    episodes = {entry["episode"] for entry in diary["fault"]}
+    print(f"seed {diary['ready'][0]['seed']} on {len(layout.machines)} machines, {record.clock(record.end)}: "
+          f"{len(verdict.excuses.injected)} faults ({len(record.outside)} from outside; {len(episodes)} of "
+          f"{diary['ready'][0]['episodes']} episodes struck), {sum(not each['status'] for each in diary['drain'])} of "
+          f"{len(diary['drain'])} drains done, {diary['totals'][0]['moves']} moves")
+    print(f"{len(diary['read'])} reads, writes {dict(collections.Counter(each['outcome'] for each in diary['write']))}, "
+          f"{len(diary['attempt'])} attempts on the API, {sum(each['datagrams'] for each in diary['replay'])} bundles replayed")
+    sent = sum(len(each["steps_ms"]) for each in diary["traffic"]) * len(layout.customers) // len(layout.edges)
+    print(f"{sent} packets, {verdict.lost} lost; {len(verdict.resets)} resets; "
+          f"the oldest dead route {verdict.oldest_dead_route_s:.0f} s")
+    print(f"{len(diary['trial'])} changes on trial; {len(diary['guest'])} lives of the guest, in which were judged "
+          f"{dict(verdict.guest_steps)}")
+    if diary["load"]:
+        print("the lab's load, at the median:", ", ".join(
+            f"{statistics.median_low(each[figure] for each in diary['load']):.0f} {figure}"
+            for figure in ("customers", "established", "routes", "packets_per_s")))
+    stalled = {second for each in verdict.excuses.starvations for second in range(int(each["start"]), int(each["end"]))}
+    print(f"in {len(stalled)} s some machine had stalled for long enough to count as a fault, losses of power included")
+
+
+def report(record):
+    """Prints the verdict, and returns whether it is clean."""
+    if missing := substance.missing_machines(record):
+        print(f"VIOLATION of audit (substance): the record lacks {', '.join(missing)}")
+        return False
+    verdict, shown = Verdict(record), collections.Counter()
+    print_faults(record, verdict)
+    print_totals(record, verdict)
+    for each in verdict.violations:
+        shown[each.check] += 1
+        if shown[each.check] <= SHOWN_OF_EACH_CHECK:
+            during = "; ".join(faults.describe(record, fault) for fault in verdict.excuses.faults_at(each.at)[-3:]) or "none"
+            print(f"VIOLATION of {each.promise} ({each.check}) at {record.clock(each.at)}: {each.evidence}. Faults: {during}")
+    print(f"{len(verdict.violations)} violations: {dict(shown)}" if shown else "no violation")
+    return not shown
