@@ -7,16 +7,16 @@ constexpr size_t kMaxBacklog = 4096;  // routes
 
 }  // namespace
 
-Customer::Customer(Stage& stage, const CustomerPlan& plan)
-    : stage_(stage),
+Customer::Customer(ShardContext& context, const CustomerPlan& plan)
+    : context_(context),
       plan_(plan),
       routes_(plan),
-      config_(plan.index, stage.recorder),
+      config_(plan.index, context.recorder),
       peer_converged_(plan.peers()),
       present_(!plan.provisioned) {
   for (PeerIndex peer = 0; peer < plan.peers(); ++peer)
-    peers_.emplace_back(std::make_unique<Peer>(stage, *this, peer))->view().expect(present_);
-  if (plan.vpn.size() > 1) mesh_ = std::make_unique<Mesh>(stage, *this);
+    peers_.emplace_back(std::make_unique<Peer>(context, *this, peer))->view().expect(present_);
+  if (plan.vpn.size() > 1) mesh_ = std::make_unique<Mesh>(context, *this);
 }
 
 void Customer::learn_gate(PeerIndex peer, Endpoint gate) {
@@ -52,15 +52,15 @@ void Customer::set_present(Time now, bool present) {
   if (!present) config_.abandon();
   for (const auto& peer : peers_) peer->view().expect(present);
   for (PeerIndex peer = 0; peer < peers_.size(); ++peer) on_peer_polled(now, peer);
-  if (mesh_) stage_.schedule.wake(*mesh_);
+  if (mesh_) context_.schedule.wake(*mesh_);
 }
 
 void Customer::on_session_lost(Time now, PeerIndex peer, std::string_view why) {
   if (!present_) return;
   ++sessions_lost_;
-  stage_.recorder.incident(Incident::Kind::session_reset, plan_.index, now,
-                           [&] { return fmt::format("{}: {}", peer_name(peer), why); });
-  stage_.recorder.begin_outage(plan_.index, now);
+  context_.recorder.incident(Incident::Kind::session_reset, plan_.index, now,
+                             [&] { return fmt::format("{}: {}", peer_name(peer), why); });
+  context_.recorder.begin_outage(plan_.index, now);
   forget_old_lapses(now);
   if (std::ranges::none_of(lapses_,
                            [&](const Lapse& lapse) { return lapse.peer == peer && lapse.until == kNever; })) {
@@ -94,13 +94,13 @@ void Customer::on_peer_polled(Time now, PeerIndex peer) {
   in_service_ = present_;
   if (in_outage() && std::ranges::all_of(peers_, &Peer::established)) {
     for (Lapse& lapse : lapses_) lapse.until = std::min(lapse.until, now);
-    stage_.recorder.end_outage(plan_.index, now);
+    context_.recorder.end_outage(plan_.index, now);
   }
   routes_.set_arriving(false);
 }
 
 void Customer::note_late_frames(Time now, uint32_t frames) {
-  stage_.recorder.incident(
+  context_.recorder.incident(
       Incident::Kind::late_frame, plan_.index, now,
       [&] { return fmt::format("{} frames came from a gate that had been replaced", frames); }, frames);
 }

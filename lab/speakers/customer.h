@@ -10,7 +10,7 @@ namespace perch::lab {
 
 class Customer {
  public:
-  Customer(Stage& stage, const CustomerPlan& plan);
+  Customer(ShardContext& context, const CustomerPlan& plan);
 
   // A frame from the sandbox's MAC has reached this peer's switch.
   void learn(Time now, PeerIndex peer, Endpoint gate, bool announcement) {
@@ -25,7 +25,7 @@ class Customer {
   // cache.
   [[nodiscard]] Link link_of(PeerIndex peer) const {
     if (common_gate_ == Endpoint{}) return peers_[peer]->link();
-    Link link(*stage_.switches[SwitchId{plan_.name.site, switch_of(peer)}.index()], plan_, peer);
+    Link link(*context_.switches[SwitchId{plan_.name.site, switch_of(peer)}.index()], plan_, peer);
     link.learn(common_gate_);
     return link;
   }
@@ -71,7 +71,7 @@ class Customer {
   void forget_old_lapses(Time now);
   void note_late_frames(Time now, uint32_t frames);
 
-  Stage& stage_;
+  ShardContext& context_;
   const CustomerPlan& plan_;
   Endpoint common_gate_;  // if all its peers have learned the same
   GateWatch gates_;

@@ -24,16 +24,20 @@ RouteIndex Mesh::RouteQueue::pop() {
   return route;
 }
 
-Mesh::Mesh(Stage& stage, Customer& customer)
-    : stage_(stage), customer_(customer), told_(customer.plan().routes), unsettled_(customer.plan().routes) {
+Mesh::Mesh(ShardContext& context, Customer& customer)
+    : context_(context),
+      customer_(customer),
+      told_(customer.plan().routes),
+      unsettled_(customer.plan().routes) {
   const CustomerPlan& plan = customer.plan();
   for (const CustomerIndex index : plan.vpn) {
     if (index == plan.index) continue;
-    namesakes_.push_back({index, Trunk(stage, plan, stage.plan.customer(index)), RouteQueue(plan.routes)});
+    namesakes_.push_back(
+        {index, Trunk(context, plan, context.plan.customer(index)), RouteQueue(plan.routes)});
   }
   for (PeerIndex reflector = 0; reflector < kReflectors; ++reflector)
     customer.peer(reflector).view().set_listener([this](RouteIndex route) { on_held(route); });
-  stage.schedule.wake(*this);
+  context.schedule.wake(*this);
 }
 
 Mesh::Namesake* Mesh::namesake(CustomerIndex index) {
@@ -79,7 +83,7 @@ uint64_t Mesh::backlog() const {
 void Mesh::on_held(RouteIndex route) {
   if (!customer_.routes().is_own(origin_of(route))) return;  // it should not have been announced
   for (Namesake& far : namesakes_) far.untold.push(route);
-  stage_.schedule.wake(*this);
+  context_.schedule.wake(*this);
 }
 
 // A reflector's attributes are known only while they are the model's. It will speak up when they are.
@@ -111,7 +115,7 @@ void Mesh::on_frame(Time now, const TrunkFrame& frame) {
   for (const auto& [route, state] : far->trunk.on_frame(now, frame)) {
     if (route < told_.size() && customer_.routes().is_far(origin_of(route))) learn(route, state);
   }
-  if (frame.kind != TrunkFrame::Kind::packet) stage_.schedule.wake(*this);
+  if (frame.kind != TrunkFrame::Kind::packet) context_.schedule.wake(*this);
 }
 
 // The model has every route from the start, so that convergence waits for it. Only the reflectors lack it.
@@ -130,7 +134,7 @@ void Mesh::follow_trunk(Time now, Namesake& far) {
   uint64_t held = 0;
   for (const Family family : kFamilies) {
     const RouteRange range =
-        routes.table().routes_of_member(family, stage_.plan.customer(far.index).member());
+        routes.table().routes_of_member(family, context_.plan.customer(far.index).member());
     for (RouteIndex route = range.begin; route < range.end; ++route) {
       if (!routes.learned(route)) continue;
       unsettled_.push(route);
@@ -138,7 +142,7 @@ void Mesh::follow_trunk(Time now, Namesake& far) {
     }
   }
   if (!far.cut_off) return;
-  stage_.recorder.note_even_if_flooding(customer_.plan().index, now, [&](Figures& figures) {
+  context_.recorder.note_even_if_flooding(customer_.plan().index, now, [&](Figures& figures) {
     ++figures.mesh_expiries;
     figures.mesh_withdrawals += held;
   });

@@ -18,7 +18,7 @@ class Customer;
 
 class Mesh final : public Scheduled {
  public:
-  Mesh(Stage& stage, Customer& customer);
+  Mesh(ShardContext& context, Customer& customer);
 
   void send_packet(CustomerIndex to, PeerIndex reflector, Bytes packet);
   void on_frame(Time now, const TrunkFrame& frame);
@@ -61,7 +61,7 @@ class Mesh final : public Scheduled {
   size_t pass_on(Time now);
   bool pass_on(Time now, RouteIndex route);
 
-  Stage& stage_;
+  ShardContext& context_;
   Customer& customer_;
   std::vector<Namesake> namesakes_;
   std::vector<RouteState> told_;  // by route; the last that a namesake's reflectors said

@@ -22,17 +22,17 @@ Manner manner_of(const CustomerPlan& customer, PeerIndex peer) {
 
 }  // namespace
 
-Peer::Peer(Stage& stage, Customer& customer, PeerIndex index)
-    : stage_(stage),
+Peer::Peer(ShardContext& context, Customer& customer, PeerIndex index)
+    : context_(context),
       customer_(customer),
       plan_(customer.plan()),
       index_(index),
       random_{mix(plan_.seed + plan_.index) + mix(index)},
-      link_(*stage.switches[SwitchId{plan_.name.site, switch_of(index)}.index()], plan_, index),
+      link_(*context.switches[SwitchId{plan_.name.site, switch_of(index)}.index()], plan_, index),
       listener_(link_, tcp::mss_for(transport_of(plan_, index), is_reflector(index) ? kCoreMtu : kCircuitMtu),
                 traits_of_peer(plan_, index).md5 ? md5_password(plan_, index) : "", random_.next()),
-      view_(plan_, index, customer.routes(), customer.config(), stage.recorder),
-      feed_(stage.plan, plan_, index, customer.routes()),
+      view_(plan_, index, customer.routes(), customer.config(), context.recorder),
+      feed_(context.plan, plan_, index, customer.routes()),
       helper_(manner_of(plan_, index), view_),
       slow_(traits_of_peer(plan_, index).slow_reader) {}
 
@@ -60,16 +60,16 @@ void Peer::on_control_packet(Time now, const wire::IpPacket& packet) {
     if (!control) return;
     if (!bfd_) bfd_ = std::make_unique<BfdSession>(packet.destination, packet.source, random_.next());
     bfd_->on_packet(now, *control);
-    return stage_.bfd_schedule.wake(bfd_turns_);
+    return context_.bfd_schedule.wake(bfd_turns_);
   }
-  stage_.schedule.wake(*this);
+  context_.schedule.wake(*this);
 }
 
 // As a real peer must before it sends packets, although this one knows the answer. A switch floods such
 // frames to every I/O node, and they tell the sandbox our MAC in the family that the session does not use.
 void Peer::solicit() {
   const auto address = [&](End end, Family family) { return address_of(plan_, index_, end, family); };
-  for (const Endpoint io_node : stage_.underlay[plan_.name.site].io_nodes) {
+  for (const Endpoint io_node : context_.underlay[plan_.name.site].io_nodes) {
     Link branch = link_;
     branch.learn(io_node);
     Writer out(branch.add_frame(branch.hop().port, wire::kArpFrameBytes));
@@ -98,8 +98,8 @@ void Peer::on_segment(Time now, const wire::IpPacket& packet) {
   const auto segment = tcp::decode(packet.source, packet.destination, packet.payload);
   if (!segment) return;
   if (const auto evidence = listener_.on_segment(now, *segment, running_ != Running::killed)) {
-    stage_.recorder.incident(Incident::Kind::stale_accepted, plan_.index, now,
-                             [&] { return fmt::format("{}: {}", peer_name(index_), *evidence); });
+    context_.recorder.incident(Incident::Kind::stale_accepted, plan_.index, now,
+                               [&] { return fmt::format("{}: {}", peer_name(index_), *evidence); });
   }
 }
 
@@ -133,7 +133,7 @@ void Peer::stop_awaiting_delivery(Time now) {
 
 void Peer::advertise(RouteIndex route) {
   feed_.changed(route);
-  stage_.schedule.wake(*this);
+  context_.schedule.wake(*this);
 }
 
 void Peer::set_running(Time now, Running running) {
@@ -144,12 +144,12 @@ void Peer::set_running(Time now, Running running) {
     listener_.hang_up(now);
     bfd_.reset();
   }
-  stage_.bfd_schedule.wake(bfd_turns_);
-  stage_.schedule.wake(*this);
+  context_.bfd_schedule.wake(bfd_turns_);
+  context_.schedule.wake(*this);
 }
 
 void Peer::read_at_full_speed() {
-  if (std::exchange(slow_, false)) stage_.schedule.wake(*this);
+  if (std::exchange(slow_, false)) context_.schedule.wake(*this);
 }
 
 bool Peer::backlogged(Time now) const { return unacknowledged_since_ < now - kBacklog; }
@@ -158,7 +158,7 @@ void Peer::finish(Time now) {
   if (stale_since_ != kNever) note_staleness(stale_since_, now);
   const uint64_t differences = running_ == Running::yes ? view_.differences() : 0;
   if (differences == 0) return;
-  stage_.recorder.incident(
+  context_.recorder.incident(
       Incident::Kind::wrong_route, plan_.index, now,
       [&] { return fmt::format("{} ({} differences)", view_.describe_difference(), differences); },
       differences);

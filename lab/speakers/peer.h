@@ -14,7 +14,7 @@
 namespace perch::lab {
 
 // What all of a shard's peers share.
-struct Stage {
+struct ShardContext {
   const Plan& plan;
   const Underlay& underlay;
   Recorder& recorder;
@@ -29,7 +29,7 @@ class Customer;
 
 class Peer final : public Scheduled {
  public:
-  Peer(Stage& stage, Customer& customer, PeerIndex index);
+  Peer(ShardContext& context, Customer& customer, PeerIndex index);
 
   // For ARP, and for packets to the peer's own address.
   void on_arp(Bytes payload);
@@ -99,7 +99,7 @@ class Peer final : public Scheduled {
   void note_staleness(Time since, Time until);
   [[nodiscard]] Duration jittered(Duration time) { return time * (750 + random_.below(251)) / 1000; }
 
-  Stage& stage_;
+  ShardContext& context_;
   Customer& customer_;
   const CustomerPlan& plan_;
   PeerIndex index_;

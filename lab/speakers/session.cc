@@ -35,9 +35,9 @@ void Peer::answer_caller(Time now) {
             .router_id = address_of(plan_, index_, End::peer, Family::ipv4).v4()};
   for (const Family family : kFamilies) ours.families[raw(family)].offered = carries(plan_, family);
   helper_.offer(ours);
-  stage_.output.clear();
-  encode_open(stage_.output, ours, safi());
-  listener_.connection().write(stage_.output);
+  context_.output.clear();
+  encode_open(context_.output, ours, safi());
+  listener_.connection().write(context_.output);
   state_ = State::open_sent;
   hold_deadline_ = now + kOpenHoldTime;
   unread_ = true;
@@ -115,7 +115,7 @@ void Peer::establish(Time now) {
 }
 
 void Peer::on_update(Time now, Bytes body) {
-  Update& update = stage_.update;
+  Update& update = context_.update;
   if (const auto decoded = decode_update(body, safi(), update); !decoded) {
     return notify(now, kUpdateError, Ending::hard_reset, decoded.error().message);
   }
@@ -147,7 +147,7 @@ size_t Peer::BfdTurns::poll(Time now) {
     return 0;
   peer_.notify(now, kBfdDown, Ending::hard_reset,
                peer_.bfd_->timed_out() ? "BFD heard nothing" : "BFD was told that the path is down");
-  peer_.stage_.schedule.wake(peer_);
+  peer_.context_.schedule.wake(peer_);
   return 0;
 }
 
@@ -164,25 +164,25 @@ size_t Peer::write(Time now) {
   if (table_written && connection.unacknowledged() <= bytes_after_table_) table_delivered_ = true;
   if (feed_.backlog() == 0 && connection.unacknowledged() == 0) stop_awaiting_delivery(now);
   if (feed_.empty() || connection.writable() == 0) return 0;
-  stage_.output.clear();
-  feed_.write(stage_.output, std::min(connection.writable(), kBytesPerTurn));
-  if (table_written) bytes_after_table_ += stage_.output.size();
-  connection.write(stage_.output);
+  context_.output.clear();
+  feed_.write(context_.output, std::min(connection.writable(), kBytesPerTurn));
+  if (table_written) bytes_after_table_ += context_.output.size();
+  connection.write(context_.output);
   unacknowledged_since_ = std::min(unacknowledged_since_, now);
-  return stage_.output.size();
+  return context_.output.size();
 }
 
 void Peer::send_keepalive(Time now) {
-  stage_.output.clear();
-  encode_keepalive(stage_.output);
-  listener_.connection().write(stage_.output);
+  context_.output.clear();
+  encode_keepalive(context_.output);
+  listener_.connection().write(context_.output);
   keepalive_at_ = hold_time_ > 0s ? now + jittered(hold_time_ / 3) : kNever;
 }
 
 void Peer::notify(Time now, Notification notification, Ending ending, std::string_view why) {
-  stage_.output.clear();
-  encode_notification(stage_.output, notification);
-  listener_.connection().write(stage_.output);
+  context_.output.clear();
+  encode_notification(context_.output, notification);
+  listener_.connection().write(context_.output);
   leave_session(now, ending, why);
   listener_.hang_up(now);
 }
@@ -201,8 +201,8 @@ void Peer::leave_session(Time now, Ending ending, std::string_view why) {
 }
 
 void Peer::note_staleness(Time since, Time until) {
-  if (!is_reflector(index_) || !stage_.recorder.started()) return;
-  stage_.recorder.note(plan_.index, until, [&](Figures& figures) {
+  if (!is_reflector(index_) || !context_.recorder.started()) return;
+  context_.recorder.note(plan_.index, until, [&](Figures& figures) {
     figures.longest_stale = std::max(figures.longest_stale, until - since);
   });
 }

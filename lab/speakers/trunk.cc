@@ -20,12 +20,15 @@ std::optional<TrunkFrame> parse_trunk_frame(Bytes bytes) {
   return in.ok() && is_reflector(frame.reflector) ? std::optional(frame) : std::nullopt;
 }
 
-Trunk::Trunk(Stage& stage, const CustomerPlan& near, const CustomerPlan& far)
-    : stage_(stage), near_(near), far_(far), hold_time_(std::max(stage.plan.scenario().hold_s * 1s, 3s)) {}
+Trunk::Trunk(ShardContext& context, const CustomerPlan& near, const CustomerPlan& far)
+    : context_(context),
+      near_(near),
+      far_(far),
+      hold_time_(std::max(context.plan.scenario().hold_s * 1s, 3s)) {}
 
 void Trunk::send(Kind kind, PeerIndex reflector, Bytes body) {
-  Switch& its_switch = *stage_.switches[SwitchId{near_.name.site, switch_of(reflector)}.index()];
-  const Endpoint to = stage_.underlay[far_.name.site].shards[far_.shard].reflectors[reflector];
+  Switch& its_switch = *context_.switches[SwitchId{near_.name.site, switch_of(reflector)}.index()];
+  const Endpoint to = context_.underlay[far_.name.site].shards[far_.shard].reflectors[reflector];
   Writer out(its_switch.add_frame(to, kBackboneVni, kHeaderBytes + body.size()));
   out.u8(raw(kind));
   out.u32(near_.index);
@@ -68,7 +71,7 @@ void Trunk::count_packets(Time now, const TrunkFrame& frame) {
   const uint64_t news = std::max(frame.packets_before + arrived, packets_accounted_) - packets_accounted_;
   if (news + arrived == 0) return;
   packets_accounted_ += news;
-  stage_.recorder.note_even_if_flooding(near_.index, now, [&](Figures& figures) {
+  context_.recorder.note_even_if_flooding(near_.index, now, [&](Figures& figures) {
     figures.crossing_sent += news;
     figures.crossing_arrived += arrived;
   });

@@ -11,7 +11,7 @@
 
 namespace perch::lab {
 
-struct Stage;
+struct ShardContext;
 
 struct TrunkFrame {
   enum class Kind : uint8_t { packet, routes, acknowledgement };
@@ -32,7 +32,7 @@ class Trunk {
  public:
   static constexpr size_t kRoutesPerBatch = 1000;
 
-  Trunk(Stage& stage, const CustomerPlan& near, const CustomerPlan& far);
+  Trunk(ShardContext& context, const CustomerPlan& near, const CustomerPlan& far);
 
   void send_packet(PeerIndex reflector, Bytes packet);
   void send_routes(Time now, RouteNews routes);  // only when idle
@@ -56,7 +56,7 @@ class Trunk {
   void send(TrunkFrame::Kind kind, PeerIndex reflector, Bytes body);
   void count_packets(Time now, const TrunkFrame& frame);
 
-  Stage& stage_;
+  ShardContext& context_;
   const CustomerPlan& near_;
   const CustomerPlan& far_;
   Duration hold_time_;

@@ -29,7 +29,7 @@ void Floods::set(Time now, Customer& customer, FloodKind kind, uint64_t pps) {
                 [&](const Flood& flood) { return flood.customer == &customer && flood.kind == kind; });
   if (pps != 0) floods_.emplace_back(Flood{&customer, kind}).pacer.set_rate(now, static_cast<double>(pps));
   const bool flooding = std::ranges::find(floods_, &customer, &Flood::customer) != floods_.end();
-  stage_.recorder.set_flooding(customer.plan().index, now, flooding);
+  context_.recorder.set_flooding(customer.plan().index, now, flooding);
 }
 
 void Floods::stop(Time now) {
@@ -42,8 +42,8 @@ void Floods::poll(Time now) {
     uint64_t sent = 0;
     for (uint32_t due = flood.pacer.take(now, kMaxBurst, skipped); due > 0; --due) sent += send(now, flood);
     if (sent == 0) continue;
-    stage_.recorder.note_even_if_flooding(flood.customer->plan().index, now,
-                                          [&](Figures& figures) { figures.flood_sent += sent; });
+    context_.recorder.note_even_if_flooding(flood.customer->plan().index, now,
+                                            [&](Figures& figures) { figures.flood_sent += sent; });
   }
 }
 
@@ -115,15 +115,15 @@ void Floods::send_garbage(Link& link, PeerIndex router, uint32_t turn) {
 }
 
 bool Floods::send_spoof(const CustomerPlan& customer, Link& link, uint32_t turn) {
-  const Plan& plan = stage_.plan;
+  const Plan& plan = context_.plan;
   const uint32_t others = plan.customers_per_site() - 1;
   if (others == 0) return false;
   const auto place = static_cast<uint32_t>((customer.in_site + 1 + random_.below(others)) % (others + 1));
   const CustomerPlan& victim = plan.customer(customer.index - customer.in_site + place);
 
   // The first two come from a switch that is configured for nothing, the others over the flooder's circuit.
-  const auto& io_nodes = stage_.underlay[customer.name.site].io_nodes;
-  Link rogue(*stage_.switches[SwitchId{customer.name.site, SwitchRole::rogue}.index()], victim,
+  const auto& io_nodes = context_.underlay[customer.name.site].io_nodes;
+  Link rogue(*context_.switches[SwitchId{customer.name.site, SwitchRole::rogue}.index()], victim,
              turn % 4 == 0 ? kReflectors : 0);
   rogue.learn(io_nodes[random_.below(io_nodes.size())]);
   Link& way = turn % 4 < 2 ? rogue : link;

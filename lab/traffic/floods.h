@@ -9,7 +9,7 @@ namespace perch::lab {
 
 class Floods {
  public:
-  Floods(Stage& stage, uint64_t seed) : stage_(stage), random_{seed} {}
+  Floods(ShardContext& context, uint64_t seed) : context_(context), random_{seed} {}
 
   void set(Time now, Customer& customer, FloodKind kind, uint64_t pps);
   void stop(Time now);
@@ -34,7 +34,7 @@ class Floods {
   bool send_spoof(const CustomerPlan& customer, Link& link, uint32_t turn);
   void fill_at_random(MutableBytes room);
 
-  Stage& stage_;
+  ShardContext& context_;
 
   Random random_;
   std::vector<Flood> floods_;

@@ -14,20 +14,20 @@ Shard::Shard(const Plan& plan, Underlay underlay, uint32_t number, const Send& s
     : plan_(plan),
       underlay_(std::move(underlay)),
       recorder_(plan),
-      stage_{plan, underlay_, recorder_},
+      context_{plan, underlay_, recorder_},
       customers_(plan.customers().size()),
       traffic_(plan, number, customers_, recorder_),
       churn_(mix(mix(plan.scenario().seed + 3) + number), recorder_),
-      floods_(stage_, mix(mix(plan.scenario().seed + 4) + number)),
+      floods_(context_, mix(mix(plan.scenario().seed + 4) + number)),
       inlet_(plan, customers_, traffic_, recorder_) {
   for (uint32_t site = 0; site < plan.scenario().fleet.sites; ++site) {
     const auto endpoints = underlay_[site].shards[number].by_role();
     for (uint8_t role = 0; role < kSwitchesPerSite; ++role) {
       if (role > 0 && endpoints[role] == endpoints[role - 1]) {
-        stage_.switches.push_back(stage_.switches.back());
+        context_.switches.push_back(context_.switches.back());
         continue;
       }
-      stage_.switches.push_back(std::make_shared<Switch>(
+      context_.switches.push_back(std::make_shared<Switch>(
           plan.scenario().load.framing, [send, id = SwitchId{site, SwitchRole{role}}](
                                             std::span<const Datagram> batch) { send(id, batch); }));
     }
@@ -35,7 +35,7 @@ Shard::Shard(const Plan& plan, Underlay underlay, uint32_t number, const Send& s
   for (const CustomerPlan& customer : plan.customers()) {
     present_.push_back(!customer.provisioned);
     if (customer.shard == number)
-      customers_[customer.index] = own_.emplace_back(std::make_unique<Customer>(stage_, customer)).get();
+      customers_[customer.index] = own_.emplace_back(std::make_unique<Customer>(context_, customer)).get();
   }
 }
 
@@ -49,10 +49,10 @@ Time Shard::poll(Time now) {
   if (linger < kDearDatagrams) flush();
   floods_.poll(now);
   churn_.poll(now);
-  stage_.bfd_schedule.run(now, kSliceBytes);
-  stage_.schedule.run(now, kSliceBytes);
+  context_.bfd_schedule.run(now, kSliceBytes);
+  context_.schedule.run(now, kSliceBytes);
   const Time next = std::min({traffic_.next_deadline(), floods_.next_deadline(), churn_.next_deadline(),
-                              stage_.schedule.next_deadline(), stage_.bfd_schedule.next_deadline()});
+                              context_.schedule.next_deadline(), context_.bfd_schedule.next_deadline()});
   unsent_since_ = std::min(unsent_since_, now);
   if (linger < kDearDatagrams || next > now || now - unsent_since_ >= linger) flush();
   return next;
@@ -60,7 +60,7 @@ Time Shard::poll(Time now) {
 
 void Shard::flush() {
   unsent_since_ = kNever;
-  for (const auto& each : stage_.switches) each->flush();
+  for (const auto& each : context_.switches) each->flush();
 }
 
 Progress Shard::progress() const {

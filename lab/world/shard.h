@@ -54,7 +54,7 @@ class Shard {
   const Plan& plan_;
   Underlay underlay_;
   Recorder recorder_;
-  Stage stage_;
+  ShardContext context_;
   std::vector<std::unique_ptr<Customer>> own_;
   std::vector<Customer*> customers_;  // by index; null for other shards'
   std::vector<bool> present_;         // of every shard's
