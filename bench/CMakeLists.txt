@@ -14,21 +14,20 @@ target_link_libraries(sample_table PUBLIC routing benchmark::benchmark)
 add_executable(routing_bench routing_bench.cc)
 target_link_libraries(routing_bench PRIVATE sample_table bgp benchmark::benchmark_main)
 
-# The programs that scripts/bench runs.
-add_custom_target(bench_tools)
-
 add_executable(print_table print_table.cc)
 target_link_libraries(print_table PRIVATE sample_table)
 set_target_properties(print_table PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/bin)
 
 add_executable(udp_relay udp_relay.cc)
 target_link_libraries(udp_relay PRIVATE runtime)
-add_dependencies(bench_tools udp_relay)
 
 add_executable(table_peers table_peers.cc)
 target_link_libraries(table_peers PRIVATE sample_table bgp runtime)
 set_target_properties(table_peers PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/bin)
-add_dependencies(bench_tools table_peers)
 
 add_executable(security_bench security_bench.cc)
 target_link_libraries(security_bench PRIVATE node benchmark::benchmark_main)
+
+# The programs that scripts/bench runs.
+add_custom_target(bench_tools)
+add_dependencies(bench_tools print_table table_peers udp_relay)

@@ -14,7 +14,7 @@ struct Arguments {
   bool check = false;
   Options options;
   std::string lab;
-  Troupe troupe;
+  NodeOptions node_options;
   std::vector<std::filesystem::path> folders;
   std::filesystem::path faults;
 };
@@ -39,13 +39,14 @@ void add_playing_options(CLI::App* command, Options& options) {
   command->add_flag("--insecure", options.insecure, "No TLS, seals or tokens, to measure what they cost");
 }
 
-void declare(CLI::App& app, Arguments& arguments) {
+void add_one_machine_commands(CLI::App& app, Arguments& arguments) {
+  CLI::App* run = add_command(app, "run", "Start a fleet, play a scenario on it, and check every promise",
+                              "run scenarios/first-drain.yaml --report report.json", arguments);
+  CLI::App* up =
+      add_command(app, "up", "Start a scenario's fleet and load, without its steps, for you to explore",
+                  "up scenarios/first-drain.yaml", arguments);
   Options& options = arguments.options;
-  for (CLI::App* command :
-       {add_command(app, "run", "Start a fleet, play a scenario on it, and check every promise",
-                    "run scenarios/first-drain.yaml --report report.json", arguments),
-        add_command(app, "up", "Start a scenario's fleet and load, without its steps, for you to explore",
-                    "up scenarios/first-drain.yaml", arguments)}) {
+  for (CLI::App* command : {run, up}) {
     command->add_option("--report", options.report, "Write the report here, as JSON");
     command->add_option("--logs", options.logs, "Keep the nodes' logs in this folder");
     command->add_option("--shards", options.shards,
@@ -54,26 +55,31 @@ void declare(CLI::App& app, Arguments& arguments) {
   }
   app.add_subcommand("down", "Stop a lab that is up")
       ->add_option("lab", arguments.lab, "Its number or its file, if several are up");
+}
 
+void add_node_command(CLI::App& app, Arguments& arguments) {
   CLI::App* node = add_command(
       app, "node", "Play one machine's part in a run across machines",
       "node drain.yaml --index 3 --addresses 10.0.0.1,10.0.0.2,... --out /var/tmp/out", arguments);
-  node->add_option("--index", arguments.troupe.index, "This machine's place in the list, from 0")->required();
-  node->add_option("--addresses", arguments.troupe.addresses, "Of all machines")->required()->delimiter(',');
-  node->add_option("--out", arguments.troupe.out, "Folder for this machine's record and logs")->required();
-  node->add_option("--data", arguments.troupe.data, "Folder for a controller's disk (default: in --out)");
+  NodeOptions& own = arguments.node_options;
+  node->add_option("--index", own.index, "This machine's place in the list, from 0")->required();
+  node->add_option("--addresses", own.addresses, "Of all machines")->required()->delimiter(',');
+  node->add_option("--out", own.out, "Folder for this machine's record and logs")->required();
+  node->add_option("--data", own.data, "Folder for a controller's disk (default: in --out)");
   node->add_option(
-      "--context", arguments.troupe.context,
+      "--context", own.context,
       "For the operator's machine: load a fleet that is already running, with these credentials");
-  add_playing_options(node, options);
+  add_playing_options(node, arguments.options);
+}
 
+void add_report_command(CLI::App& app, Arguments& arguments) {
   CLI::App* report = add_command(app, "report", "Judge a run across machines from their records",
                                  "report drain.yaml out/ --report report.json", arguments);
   report->add_option("folders", arguments.folders, "Searched for the machines' records")
       ->required()
       ->check(CLI::ExistingDirectory);
   report->add_option("--faults", arguments.faults, "Faults that were made from outside the lab");
-  report->add_option("--report", options.report, "Write the report here, as JSON");
+  report->add_option("--report", arguments.options.report, "Write the report here, as JSON");
 }
 
 int dispatch(const std::string& command, const Arguments& arguments) {
@@ -81,14 +87,14 @@ int dispatch(const std::string& command, const Arguments& arguments) {
   Result<Scenario> scenario = load_scenario(arguments.file);
   if (!scenario) return give_up(scenario.error(), kBadInput);
   scenario->seed = arguments.seed.value_or(scenario->seed);
-  if (arguments.options.linger_us != 0) scenario->thrift.linger = arguments.options.linger_us * 1us;
+  if (arguments.options.linger_us != 0) scenario->lab.linger = arguments.options.linger_us * 1us;
   if (arguments.check) {
     say("{} is valid.", arguments.file);
     return kHeld;
   }
   if (command == "run") return run(*scenario, arguments.options);
   if (command == "up") return up(*scenario, arguments.options);
-  if (command == "node") return node(*scenario, arguments.options, arguments.troupe);
+  if (command == "node") return node(*scenario, arguments.options, arguments.node_options);
   return report(*scenario, arguments.options, arguments.folders, arguments.faults);
 }
 
@@ -103,7 +109,9 @@ int main(int argc, char** argv) {
       "Exit 0: every promise and expectation held. 1: one did not. 2: the file is wrong.\nSee docs/lab.md.");
   app.require_subcommand(1);
   Arguments arguments;
-  declare(app, arguments);
+  add_one_machine_commands(app, arguments);
+  add_node_command(app, arguments);
+  add_report_command(app, arguments);
   perch::manual::add_options(app);
   try {
     app.parse(argc, argv);

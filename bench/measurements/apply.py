@@ -36,8 +36,8 @@ def figures(folder, context):
         return time.monotonic() - started, json.loads(result.stdout)
 
     def wait_until_in_effect():
-        while (counts := perch("get", "customers")[1]["customers"]) and any(
-                each["revision_in_effect"] < each["revision"] for each in counts):
+        while (customers := perch("get", "customers")[1]["customers"]) and any(
+                each["revision_in_effect"] < each["revision"] for each in customers):
             time.sleep(0.2)
 
     files = [folder / f"customers-{hold_s}.json" for hold_s in (30, 60)]

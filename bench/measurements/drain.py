@@ -10,7 +10,6 @@ KEYS = {
 }
 
 
-
 def in_seconds(scenario):
     """Adds steps that do nothing but cut the report into seconds."""
     seconds = range(scenario["steps"][0]["at_s"] + 1, scenario["run_s"])

@@ -118,7 +118,8 @@ def measure(run):
     with running_fleet(scenario) as fleet, open_page(fleet.sites[0].urls[0]) as page:
         with concurrent.futures.ThreadPoolExecutor(SITES) as pool:
             list(pool.map(provision, fleet.sites))
-        found = {"fleet_leader_cores_idle": leader_cores(fleet), "fleet_leader_cores_listed_nonstop": leader_cores(fleet, 0, "--site site-7 get customers")}
+        found = {"fleet_leader_cores_idle": leader_cores(fleet),
+                 "fleet_leader_cores_listed_nonstop": leader_cores(fleet, 0, "--site site-7 get customers")}
         page.go("/")
         page.sign_in(fleet.file)
         page.go("/customers")

@@ -3,7 +3,6 @@ from harness import at_least, at_most, lab
 
 KEYS = {"full_site_passes": at_least(1), "full_site_delay_p99_us": at_most(2000)}
 
-
 # The lab's own choice is for a machine with cores to spare. Here more threads only crowd the hosts.
 SHARDS = 8
 

@@ -238,8 +238,8 @@ void View::flush(Time now, Family family, Flush what) {
     bits_.edit(slots_of(family), [&](Block& block, uint64_t mask, RouteIndex first) {
       const uint64_t gone = mask & (stale_only ? block.stale : block.held);
       flushed += static_cast<uint64_t>(std::popcount(gone));
-      // A restarted sandbox never knew what churn withdrew meanwhile, so this is the only withdrawal there
-      // is.
+      // What churn withdrew meanwhile is explained: a restarted sandbox never knew it, and cannot withdraw
+      // it.
       RouteBits::for_each(audience_ == Audience::reflector ? gone & ~block.wanted : 0, first,
                           [&](RouteIndex route) { flushed -= routes_.state_of(route).withdrawn; });
       block.forget(gone);

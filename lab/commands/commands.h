@@ -23,7 +23,7 @@ struct Options {
 };
 
 // For a run across machines.
-struct Troupe {
+struct NodeOptions {
   std::vector<std::string> addresses;  // of all machines, in order; names are looked up
   uint32_t index = 0;
   std::filesystem::path out;      // for this machine's record and logs
@@ -34,7 +34,7 @@ struct Troupe {
 int run(const Scenario& scenario, const Options& options);
 int up(Scenario scenario, const Options& options);
 int down(const std::string& which);
-int node(const Scenario& scenario, const Options& options, const Troupe& troupe);
+int node(const Scenario& scenario, const Options& options, const NodeOptions& node_options);
 int report(Scenario scenario, const Options& options, const std::vector<std::filesystem::path>& folders,
            const std::filesystem::path& faults);
 

@@ -55,33 +55,30 @@ Result<> replace_file(const fs::path& file, Bytes bytes) {
 // One process's turn at playing one machine's part. Each turn has a record file of its own.
 class Turn {
  public:
-  Turn(const Plan& plan, const Layout& layout, const Options& options, const Troupe& troupe,
+  Turn(const Plan& plan, const Layout& layout, const Options& options, const NodeOptions& node_options,
        Ipv4Address operator_address, const Workspace& workspace)
       : plan_(plan),
         layout_(layout),
         options_(options),
-        troupe_(troupe),
+        node_(node_options),
         operator_address_(operator_address),
-        machine_{workspace,
-                 options.pin ? Cores::pin(layout.daemons_on(troupe.index), layout.fleet().cores_per_node)
-                             : Cores(),
-                 troupe.out},
-        file_(troupe.out /
-              fmt::format("machine-{}-{:08x}{}", troupe.index, runtime::random_bits() >> 32, kRecordEnding)) {
-    machine_.linger = plan.scenario().thrift.linger;
+        machine_{.workspace = workspace, .logs = node_.out, .linger = plan.scenario().lab.linger},
+        file_(node_.out /
+              fmt::format("machine-{}-{:08x}{}", node_.index, runtime::random_bits() >> 32, kRecordEnding)) {
+    if (options.pin)
+      machine_.cores = Cores::pin(layout.daemons_on(node_.index), layout.fleet().cores_per_node);
   }
 
   Result<> lead() {
     machine_.keys = make_keys(layout_.fleet(), options_.insecure);
-    const bool borrowed = !troupe_.context.empty();
+    const bool borrowed = !node_.context.empty();
     const Result<Contexts> sites =
-        borrowed ? security::read_context(troupe_.context) : admin_contexts(layout_, machine_.keys);
+        borrowed ? security::read_context(node_.context) : admin_contexts(layout_, machine_.keys);
     if (!sites) return sites.error();
     if (sites->size() != layout_.fleet().sites)
-      return fail("{} does not have the scenario's {} sites", troupe_.context.string(),
-                  layout_.fleet().sites);
+      return fail("{} does not have the scenario's {} sites", node_.context.string(), layout_.fleet().sites);
     if (Result<> opened = open(runtime::random_bits()); !opened) return opened;
-    say("To look on from here: export PERCH_CONFIG={}", write_fleet_file(*sites, troupe_.out).string());
+    say("To look on from here: export PERCH_CONFIG={}", write_fleet_file(*sites, node_.out).string());
     const Result<std::unique_ptr<Bulletin>> bulletin =
         Bulletin::open(run_, machine_.keys, plan_, layout_, operator_address_, *part_);
     if (!bulletin) return bulletin.error();
@@ -104,7 +101,7 @@ class Turn {
     if (!past) return past.error();
     machine_.keys = past->keys;
     if (Result<> opened = open(past->run.id); !opened) return opened;
-    if (layout_.daemons_on(troupe_.index).empty() && !past->cues.empty())
+    if (layout_.daemons_on(node_.index).empty() && !past->cues.empty())
       return fail("peers cannot rejoin a run");
     if (Result<> taken = take(*past); !taken) return taken;
     if (finished_) return Ok{};
@@ -133,12 +130,12 @@ class Turn {
     run_ = RunLabel::of(run, plan_, layout_);
     // A controller finds its disk again after a restart, but never one of another run.
     machine_.data =
-        fs::absolute(troupe_.data.empty() ? troupe_.out : troupe_.data) / fmt::format("run-{:016x}", run);
+        fs::absolute(node_.data.empty() ? node_.out : node_.data) / fmt::format("run-{:016x}", run);
     std::error_code error;
-    for (const fs::path& folder : {troupe_.out, machine_.data}) {
+    for (const fs::path& folder : {node_.out, machine_.data}) {
       if (!fs::create_directories(folder, error) && error) return fail("cannot create {}", folder.string());
     }
-    Result<std::unique_ptr<Part>> part = Part::open(plan_, layout_, machine_, troupe_.index);
+    Result<std::unique_ptr<Part>> part = Part::open(plan_, layout_, machine_, node_.index);
     if (!part) return part.error();
     part_ = *std::move(part);
     return Ok{};
@@ -172,8 +169,7 @@ class Turn {
 
   Result<> keep(const Piece& piece) const {
     return replace_file(
-        troupe_.out / fmt::format("operator-{:016x}-{}{}", piece.run, piece.number, kPieceEnding),
-        save(piece));
+        node_.out / fmt::format("operator-{:016x}-{}{}", piece.run, piece.number, kPieceEnding), save(piece));
   }
 
   // The whole is given up only when every piece is safe.
@@ -202,25 +198,25 @@ class Turn {
   const Plan& plan_;
   const Layout& layout_;
   const Options& options_;
-  const Troupe& troupe_;
+  const NodeOptions& node_;
   Ipv4Address operator_address_;
   Machine machine_;
   fs::path file_;
   RunLabel run_;
   std::unique_ptr<Part> part_;
   Subscription subscription_{operator_address_};
-  Inquiry inquiry_{troupe_.index};
+  Inquiry inquiry_{node_.index};
   bool new_phase_ = false;
   bool finished_ = false;
 };
 
 }  // namespace
 
-int node(const Scenario& scenario, const Options& options, const Troupe& troupe) {
-  const Result<std::vector<Ipv4Address>> machines = look_up(troupe.addresses);
+int node(const Scenario& scenario, const Options& options, const NodeOptions& node_options) {
+  const Result<std::vector<Ipv4Address>> machines = look_up(node_options.addresses);
   if (!machines) return give_up(machines.error(), kBadInput);
-  if (troupe.index >= machines->size())
-    return give_up(fail("there is no machine {} in the list", troupe.index), kBadInput);
+  if (node_options.index >= machines->size())
+    return give_up(fail("there is no machine {} in the list", node_options.index), kBadInput);
   Result<Layout> layout = Layout::on_machines(scenario.fleet, *machines);
   if (!layout) return give_up(layout.error(), kBadInput);
   if (std::ranges::none_of(scenario.steps, singles_out_peers)) layout->join_switches();
@@ -229,11 +225,11 @@ int node(const Scenario& scenario, const Options& options, const Troupe& troupe)
   if (!workspace) return give_up(workspace.error());
   catch_interrupts();
 
-  Turn turn(plan, *layout, options, troupe, machines->back(), **workspace);
-  const Result<> played = troupe.index + 1 == machines->size() ? turn.lead() : turn.follow();
+  Turn turn(plan, *layout, options, node_options, machines->back(), **workspace);
+  const Result<> played = node_options.index + 1 == machines->size() ? turn.lead() : turn.follow();
   if (!played) return give_up(played.error());
   say("Machine {} has played its part. Give `perch-lab report` the --out folders of all machines.",
-      troupe.index);
+      node_options.index);
   return kHeld;
 }
 

@@ -56,12 +56,12 @@ std::string keep_logs(const fs::path& from) {
   return fmt::format("The nodes' logs are in {}", kept->string());
 }
 
-Result<Evidence> perform(const Plan& plan, const Layout& layout, const Machine& machine,
-                         const Performance& performance) {
+Result<Evidence> play(const Plan& plan, const Layout& layout, const Machine& machine,
+                      const ConductOptions& conducting) {
   Result<std::unique_ptr<Part>> part = Part::open(plan, layout, machine, 0);
   if (!part) return part.error();
   if (Result<> on = (*part)->switch_on(); !on) return on.error();
-  Evidence evidence{conduct(plan, layout, **part, performance)};
+  Evidence evidence{conduct(plan, layout, **part, conducting)};
   evidence.add((*part)->record());
   return evidence;
 }
@@ -81,8 +81,8 @@ void print_nodes(const Layout& layout, uint32_t lab, const fs::path& context) {
       layout.fleet().sites > 1 ? "site-0/" : "");
 }
 
-int stage(const Plan& plan, const Layout& layout, Venue venue, const Options& options,
-          Performance performance) {
+int play_and_judge(const Plan& plan, const Layout& layout, Venue venue, const Options& options,
+                   ConductOptions conducting) {
   const Result<std::unique_ptr<Workspace>> workspace = Workspace::create();
   if (!workspace) return give_up(workspace.error());
   const fs::path& scratch = (*workspace)->scratch();
@@ -97,20 +97,25 @@ int stage(const Plan& plan, const Layout& layout, Venue venue, const Options& op
   catch_interrupts();
   venue.cores.confine_lab();
   const FleetKeys keys = make_keys(fleet, options.insecure);
-  performance.sites = admin_contexts(layout, keys);
-  if (performance.leave_running) {
-    performance.at_zero = [&, context = write_fleet_file(performance.sites, scratch)] {
+  conducting.sites = admin_contexts(layout, keys);
+  if (conducting.leave_running) {
+    conducting.at_zero = [&, context = write_fleet_file(conducting.sites, scratch)] {
       print_nodes(layout, venue.block - kFirstSharedBlock, context);
     };
   }
-  const Machine machine{**workspace, std::move(venue.cores),       logs, scratch, venue.separate_controllers,
-                        keys,        plan.scenario().thrift.linger};
-  const Result<Evidence> evidence = perform(plan, layout, machine, performance);
+  const Machine machine{.workspace = **workspace,
+                        .cores = std::move(venue.cores),
+                        .logs = logs,
+                        .data = scratch,
+                        .separate_controllers = venue.separate_controllers,
+                        .keys = keys,
+                        .linger = plan.scenario().lab.linger};
+  const Result<Evidence> evidence = play(plan, layout, machine, conducting);
   if (!evidence) return give_up(evidence.error());
 
   const Report report = judge(plan, *evidence);
   const bool keep =
-      report["ok"] == false && options.logs.empty() && !performance.leave_running && !interrupted();
+      report["ok"] == false && options.logs.empty() && !conducting.leave_running && !interrupted();
   return conclude(report, options, keep ? keep_logs(logs) : "");
 }
 
@@ -138,7 +143,7 @@ int run(const Scenario& scenario, const Options& options) {
   const Plan plan = plan_for(scenario, options);
   Layout layout = Layout::on_loopback(scenario.fleet, plan.shards(), venue.block);
   if (plan.shards() > kFewShards && !venue.separate_controllers) layout.join_switches();
-  return stage(plan, layout, std::move(venue), options, {options.sample});
+  return play_and_judge(plan, layout, std::move(venue), options, {options.sample});
 }
 
 int up(Scenario scenario, const Options& options) {
@@ -151,8 +156,8 @@ int up(Scenario scenario, const Options& options) {
   if (const Result<> claimed = claim_block(venue); !claimed) return give_up(claimed.error());
   const Plan plan = plan_for(scenario, options);
   const Layout layout = Layout::on_loopback(scenario.fleet, plan.shards(), venue.block);
-  return stage(plan, layout, std::move(venue), options,
-               {.sample = std::max(options.sample, kProbedWhileUp), .leave_running = true});
+  return play_and_judge(plan, layout, std::move(venue), options,
+                        {.sample = std::max(options.sample, kProbedWhileUp), .leave_running = true});
 }
 
 int down(const std::string& which) {

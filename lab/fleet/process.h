@@ -31,7 +31,6 @@ class Process {
   static Result<std::unique_ptr<Process>> start(const Command& command);
   ~Process();
 
-  [[nodiscard]] pid_t pid() const { return pid_; }
   void signal(int number) const;
 
   // How it ended, if it has: "exit code 1", "Segmentation fault", or empty for success.

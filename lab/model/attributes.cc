@@ -11,14 +11,16 @@ void Attributes::add_community(uint32_t community) {
   if (at == communities.end() || *at != community) communities.insert(at, community);
 }
 
+std::string community_text(uint32_t community) {
+  return fmt::format("{}:{}", community >> 16, community & 0xffff);
+}
+
 std::string to_string(const Attributes& attributes) {
   std::string text =
       fmt::format("path [{}] origin {}", fmt::join(attributes.as_path, " "), attributes.origin);
   if (attributes.med) text += fmt::format(" med {}", *attributes.med);
   if (attributes.local_pref) text += fmt::format(" local_pref {}", *attributes.local_pref);
-  for (const uint32_t community : attributes.communities) {
-    text += fmt::format(" {}:{}", community >> 16, community & 0xffff);
-  }
+  for (const uint32_t community : attributes.communities) text += " " + community_text(community);
   return text;
 }
 

@@ -19,6 +19,7 @@ struct Attributes {
   bool operator==(const Attributes&) const = default;
 };
 
+std::string community_text(uint32_t community);  // "65000:7"
 std::string to_string(const Attributes& attributes);
 
 }  // namespace perch::lab

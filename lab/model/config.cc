@@ -60,9 +60,7 @@ json policies(const CustomerPlan& customer, ConfigVersion version) {
   json to_routers = Policy(Policy::Side::export_, customer.policy_terms).terms();
   to_routers.insert(to_routers.begin(), json{{"name", "marker"}, {"match", markers}, {"action", "reject"}});
 
-  const uint32_t community = marker_community(version);
-  const json tag{
-      {"add_communities", json::array({fmt::format("{}:{}", community >> 16, community & 0xffff)})}};
+  const json tag{{"add_communities", json::array({community_text(marker_community(version))})}};
   const json to_backbone =
       json::array({{{"name", "marker"}, {"match", markers}, {"set", tag}, {"action", "accept"}},
                    {{"name", "rest"}, {"action", "accept"}}});

@@ -12,7 +12,8 @@ namespace {
 
 constexpr uint32_t kFullFeedsUpToRoutes = 5000;
 
-// Probing a customer takes 667 packets a second. They fill bundles poorly, so each counts double.
+// Probing a customer both ways every 3 ms takes 667 packets a second. They fill bundles poorly, so each
+// counts double.
 constexpr double kProbeWeight = 1334;
 
 uint32_t draw(const Spread& spread, Random& random) {
@@ -117,8 +118,8 @@ uint32_t Plan::shards_wanted(const Scenario& scenario) {
   for (const CustomerPlan& customer : plan.customers()) total += effort(customer, scenario.load);
   double probed = 0;
   for (const Step& step : scenario.steps) probed = std::max(probed, share_probed(step, scenario.fleet));
-  total += probed * plan.customers().size() * kProbeWeight * to_seconds(Thrift{}.probe_interval) /
-           to_seconds(scenario.thrift.probe_interval) / pps_per_thread(scenario.load);
+  total += probed * plan.customers().size() * kProbeWeight * to_seconds(LabSpec{}.probe_interval) /
+           to_seconds(scenario.lab.probe_interval) / pps_per_thread(scenario.load);
   return std::max(1u, static_cast<uint32_t>(std::ceil(total))) + (flooders(scenario).empty() ? 0 : 1);
 }
 

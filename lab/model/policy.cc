@@ -12,9 +12,7 @@ using nlohmann::json;
 constexpr uint32_t kFirstLocalPref = 150;
 constexpr uint32_t kFirstMed = 500;
 
-json community_list(uint32_t community) {
-  return json::array({fmt::format("{}:{}", community >> 16, community & 0xffff)});
-}
+json community_list(uint32_t community) { return json::array({community_text(community)}); }
 
 }  // namespace
 

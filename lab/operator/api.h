@@ -37,8 +37,7 @@ struct Request {
   bool frequent = false;  // a handshake for each would take a quarter of a core in a whole fleet
 };
 
-// One site's API (docs/api.md), for any number of threads. It stays with a controller until that one fails
-// it.
+// One site's API (docs/api.md), for any number of threads. It keeps to a controller until that one fails.
 class Api {
  public:
   explicit Api(const security::SiteContext& site);
@@ -54,7 +53,6 @@ class Api {
   [[nodiscard]] Answer ask_controller(uint32_t number, const Request& request) const;
 
   void prefer(uint32_t controller) { current_ = controller; }
-  void try_another() { current_ = (current_ + 1) % controllers_.size(); }
 
  private:
   Answer repeat(const Request& request, const std::function<bool()>& patient);

@@ -5,8 +5,8 @@
 namespace perch::lab {
 namespace {
 
-// Packets count where they were sent, and a fault also takes those that are under way. So its window begins
-// early.
+// Packets count where they were sent, and a fault also takes those that are under way. So its window
+// begins early.
 constexpr Duration kInFlight = 20ms;
 
 }  // namespace

@@ -105,8 +105,7 @@ class Subscription {
   explicit Subscription(Ipv4Address operator_address);
   ~Subscription();
 
-  // Nothing if no answer came. The cues' times are by this machine's clock, and late by the answer's way
-  // here.
+  // Nothing if no answer came. The cues' times are by this machine's clock, and late by the answer's delay.
   std::optional<News> inquire(const Inquiry& inquiry);
 
  private:

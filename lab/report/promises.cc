@@ -8,8 +8,7 @@ namespace {
 constexpr Duration kLongestLossInMove = 50ms;  // promise 3
 constexpr Duration kLongestStale = 120s;       // promise 4
 
-// What a gate may have checked but not yet sent when it was paused, and how soon after waking that must be
-// out.
+// What a gate may have checked but not yet sent when it was paused, and how soon it must send that.
 constexpr uint64_t kDatagramsInBatch = 64;
 constexpr uint64_t kFramesInBundle = 128;
 constexpr Duration kWakingUp = 500ms;

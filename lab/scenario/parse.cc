@@ -102,17 +102,17 @@ Load parse_load(const Value& value) {
   return load;
 }
 
-Thrift parse_thrift(const Value& value) {
+LabSpec parse_lab(const Value& value) {
   const Fields fields(value, {"linger_us", "probe_ms", "sites_at_once"});
-  Thrift thrift;
+  LabSpec lab;
   uint32_t linger_us = 0;
-  uint32_t probe_ms = thrift.probe_interval / 1ms;
+  uint32_t probe_ms = lab.probe_interval / 1ms;
   fields.read("linger_us", linger_us, 0, 10000);
   fields.read("probe_ms", probe_ms, 1, 1000);
-  fields.read("sites_at_once", thrift.sites_at_once, 1, UINT16_MAX);
-  thrift.linger = linger_us * 1us;
-  thrift.probe_interval = probe_ms * 1ms;
-  return thrift;
+  fields.read("sites_at_once", lab.sites_at_once, 1, UINT16_MAX);
+  lab.linger = linger_us * 1us;
+  lab.probe_interval = probe_ms * 1ms;
+  return lab;
 }
 
 void parse_expectations(const Value& value, bool at_least, Scenario& scenario) {
@@ -136,7 +136,7 @@ Scenario parse_document(const Value& document, const std::string& file_name) {
     scenario.groups.push_back(parse_group(group, scenario));
   }
   if (const Value* load = fields.find("load")) scenario.load = parse_load(*load);
-  if (const Value* lab = fields.find("lab")) scenario.thrift = parse_thrift(*lab);
+  if (const Value* lab = fields.find("lab")) scenario.lab = parse_lab(*lab);
   if (const Value* steps = fields.find("steps")) parse_steps(*steps, scenario);
   if (const Value* run = fields.find("run_s")) scenario.run = run->seconds();
   if (const Value* limits = fields.find("expect")) parse_expectations(*limits, false, scenario);

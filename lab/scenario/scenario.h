@@ -89,7 +89,7 @@ struct Load {
 };
 
 // For a run that must spare its machines.
-struct Thrift {
+struct LabSpec {
   Duration linger{};                    // `linger_us`, of the nodes and the lab; zero leaves each its default
   Duration probe_interval = 3ms;        // `probe_ms`
   uint32_t sites_at_once = UINT16_MAX;  // that start, or are patched
@@ -109,7 +109,7 @@ struct Scenario {
   std::vector<Group> groups;  // the key is `customers`
   uint16_t hold_s = 9;        // bgp.hold_s
   Load load;
-  Thrift thrift;            // the key is `lab`
+  LabSpec lab;
   std::vector<Step> steps;  // in the order of the file, which numbers them
   Duration run{};
   std::vector<Expectation> expectations;

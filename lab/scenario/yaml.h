@@ -28,7 +28,6 @@ class Value {
   [[nodiscard]] std::string text() const;
   [[nodiscard]] double number(double min, double max) const;
   [[nodiscard]] uint64_t integer(uint64_t min, uint64_t max) const;
-  [[nodiscard]] double share() const { return number(0, 1); }
   [[nodiscard]] Duration seconds() const { return from_seconds(number(0, 4e9)); }
   [[nodiscard]] bool boolean() const;
 

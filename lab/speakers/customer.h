@@ -32,8 +32,8 @@ class Customer {
 
   void on_session_lost(Time now, PeerIndex peer, std::string_view why);
   void on_hold_expired() { ++hold_expiries_; }
-  void on_caller_refused(Time now,
-                         PeerIndex peer);  // so the sandbox has given up a session that the peer has not
+  // So the sandbox has given up a session that the peer has not.
+  void on_caller_refused(Time now, PeerIndex peer);
   void on_peer_polled(Time now, PeerIndex peer);
 
   // Has the route's origin announce or withdraw it, and tells every peer's view to expect that. The

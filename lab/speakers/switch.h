@@ -21,6 +21,10 @@ struct SwitchId {
   uint32_t site = 0;
   SwitchRole role{};
 
+  static SwitchId from_index(size_t index) {
+    return {static_cast<uint32_t>(index / kSwitchesPerSite),
+            static_cast<SwitchRole>(index % kSwitchesPerSite)};
+  }
   [[nodiscard]] size_t index() const { return site * kSwitchesPerSite + raw(role); }
 };
 

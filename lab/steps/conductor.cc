@@ -29,11 +29,8 @@ struct Backlog {
 
 class Conductor {
  public:
-  Conductor(const Plan& plan, const Layout& layout, Stage& stage, const Performance& performance)
-      : desk_(plan, layout, performance.sites, stage),
-        configs_(desk_),
-        performance_(performance),
-        sample_(desk_) {}
+  Conductor(const Plan& plan, const Layout& layout, Stage& stage, const ConductOptions& options)
+      : desk_(plan, layout, options.sites, stage), configs_(desk_), options_(options), sample_(desk_) {}
 
   History run() {
     history_.steps.resize(desk_.scenario().steps.size());
@@ -69,7 +66,7 @@ class Conductor {
 
   // If the sites must take turns, the next get their config when the sessions of the others are up.
   Result<> apply_config() {
-    const uint32_t at_once = desk_.scenario().thrift.sites_at_once;
+    const uint32_t at_once = desk_.scenario().lab.sites_at_once;
     if (at_once >= desk_.apis.size()) return in_every_site(&Configs::apply_site);
     for (uint32_t site = 0; site < desk_.apis.size(); ++site) {
       if (site >= at_once) {
@@ -194,7 +191,7 @@ class Conductor {
   // Spread evenly over the customers, and so over the groups and sites.
   void probe_sample() {
     const Customers all = desk_.observer.find([](uint32_t, const Placement&) { return true; });
-    const size_t count = std::min<size_t>(performance_.sample, all.size());
+    const size_t count = std::min<size_t>(options_.sample, all.size());
     const size_t offset = all.empty() ? 0 : mix(desk_.scenario().seed) % all.size();
     Customers sample;
     for (size_t i = 0; i < count; ++i) sample.push_back(all[(offset + i * all.size() / count) % all.size()]);
@@ -224,20 +221,19 @@ class Conductor {
     strike_zero();
     for (StepPlayer& player : players_) player.start();
     configs_.start_changes();
-    performance_.at_zero();
+    options_.at_zero();
 
     // Perch may also move a customer by itself. Probing that one begins late, but is better than none.
     Probing movers(desk_);
-    for (Duration end = performance_.leave_running ? Duration::max() : desk_.scenario().run;
-         !interrupted();) {
+    for (Duration end = options_.leave_running ? Duration::max() : desk_.scenario().run; !interrupted();) {
       const Duration now = desk_.clock.now();
       if (steps_are_busy()) end = std::max(end, now + kProbeMargin);
       if (now >= end) break;
       movers.set(desk_.observer.moving_since(now - 2 * kProbeMargin));
-      if (!performance_.leave_running && status_is_due()) show_load(now);
+      if (!options_.leave_running && status_is_due()) show_load(now);
       desk_.clock.sleep_until(std::min(end, now + kTick));
     }
-    if (interrupted() && !performance_.leave_running) history_.broken_off = "interrupted";
+    if (interrupted() && !options_.leave_running) history_.broken_off = "interrupted";
 
     history_.load_end = desk_.clock.now();
     desk_.give(cue::Phase::load_ended);
@@ -256,7 +252,7 @@ class Conductor {
   }
 
   [[nodiscard]] Duration end_patience() const {
-    if (performance_.leave_running) return kEndPatienceWhileUp;
+    if (options_.leave_running) return kEndPatienceWhileUp;
     if (desk_.layout.machines() > 1) return kLongestAftermath;  // there may have been faults from outside
     const std::optional<Duration> last = desk_.last_fault_began();
     return last ? std::max(2 * kEndPatience, *last + kLongestAftermath - desk_.clock.now()) : kEndPatience;
@@ -268,7 +264,7 @@ class Conductor {
     const Result<> quiet = await(
         "settling", [&](const Progress& peers) { return unconverged(peers); }, end_patience());
     if (!quiet) say_at(desk_.clock.now(), "{}", quiet.error().message);
-    if (performance_.leave_running) return;  // a person may have changed the config
+    if (options_.leave_running) return;  // a person may have changed the config
 
     for (std::future<Result<Customers>>& future : side_by_side(&Configs::not_stored)) {
       if (const Result<Customers> lost = future.get(); lost) {
@@ -281,7 +277,7 @@ class Conductor {
 
   Desk desk_;
   Configs configs_;
-  const Performance& performance_;
+  const ConductOptions& options_;
   History history_;
   Probing sample_;
   std::deque<StepPlayer> players_;
@@ -289,8 +285,8 @@ class Conductor {
 
 }  // namespace
 
-History conduct(const Plan& plan, const Layout& layout, Stage& stage, const Performance& performance) {
-  return Conductor(plan, layout, stage, performance).run();
+History conduct(const Plan& plan, const Layout& layout, Stage& stage, const ConductOptions& options) {
+  return Conductor(plan, layout, stage, options).run();
 }
 
 }  // namespace perch::lab

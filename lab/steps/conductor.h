@@ -7,7 +7,7 @@
 
 namespace perch::lab {
 
-struct Performance {
+struct ConductOptions {
   uint32_t sample = 0;  // how many customers are probed from start to end, whatever the steps do
 
   std::function<void()> at_zero = [] {};
@@ -17,6 +17,6 @@ struct Performance {
 
 // Plays a scenario as its operator: waits for the fleet, applies the config, waits until all tables have
 // converged, plays the load and the steps, and waits until all is quiet.
-History conduct(const Plan& plan, const Layout& layout, Stage& stage, const Performance& performance);
+History conduct(const Plan& plan, const Layout& layout, Stage& stage, const ConductOptions& options);
 
 }  // namespace perch::lab

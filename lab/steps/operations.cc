@@ -9,8 +9,7 @@ constexpr Duration kElection = 10s;  // for how long a request that meets no lea
 constexpr Duration kStuck = 30s;
 constexpr Duration kBlocked = 5s;
 constexpr Duration kPollInterval = 20ms;
-constexpr int kPollsPerDrain =
-    50;  // a long one is timed to 2%, and not asked about more often than that takes
+constexpr int kPollsPerDrain = 50;  // so a long one is timed to 2%
 
 std::map<uint32_t, std::vector<std::string>> names_by_site(const Nodes& nodes) {
   std::map<uint32_t, std::vector<std::string>> names;

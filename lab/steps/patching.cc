@@ -103,7 +103,7 @@ Result<> patch_all(Desk& desk, uint32_t step, StepLog& log) {
   std::deque<SitePatching> sites;
   std::vector<std::future<Result<>>> results;
   for (uint32_t site = 0; site < desk.apis.size(); ++site) {
-    if (const uint32_t at_once = desk.scenario().thrift.sites_at_once; site >= at_once)
+    if (const uint32_t at_once = desk.scenario().lab.sites_at_once; site >= at_once)
       results[site - at_once].wait();
     results.push_back(
         std::async(std::launch::async, &SitePatching::run, &sites.emplace_back(desk, step, site)));

@@ -7,6 +7,14 @@ namespace {
 
 using Kind = Selector::Kind;
 
+// "any" is another node than those named, and "others" is what remains after both.
+enum class Round : uint8_t { named, any, others };
+
+Round round_of(const Selector& selector) {
+  if (selector.kind == Kind::any) return Round::any;
+  return selector.kind == Kind::others ? Round::others : Round::named;
+}
+
 class Selection {
  public:
   Selection(const Desk& desk, uint32_t step)
@@ -18,11 +26,10 @@ class Selection {
   Result<std::vector<Nodes>> resolve() {
     const std::vector<Selectors> selectors = selectors_of(action_);
     std::vector<Nodes> sides(selectors.size());
-    // "any" is another node than those named, and "others" is what remains after both.
-    for (const int round : {0, 1, 2}) {
+    for (const Round round : {Round::named, Round::any, Round::others}) {
       for (size_t side = 0; side < sides.size(); ++side) {
         for (const Selector& selector : selectors[side]) {
-          if (round != (selector.kind == Kind::any ? 1 : selector.kind == Kind::others ? 2 : 0)) continue;
+          if (round != round_of(selector)) continue;
           const Nodes nodes = nodes_for(selector);
           if (nodes.empty() && selector.kind != Kind::others) return fail("no node is {}", selector.text);
           std::ranges::copy_if(nodes, std::back_inserter(sides[side]),

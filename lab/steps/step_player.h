@@ -12,8 +12,7 @@ class StepPlayer {
  public:
   enum class State : uint8_t { waiting_for_time, waiting_for_phase, acting, finished };
 
-  // Steps that are due at the same moment begin in the order of the file: this one waits for `before` to
-  // fire.
+  // Steps that are due together begin in the order of the file: this one waits for `before` to fire.
   StepPlayer(Desk& desk, Configs& configs, uint32_t number, const StepPlayer* before);
 
   void start();

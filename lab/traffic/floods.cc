@@ -9,6 +9,13 @@ namespace {
 constexpr uint32_t kMaxBurst = 1024;
 constexpr uint32_t kPacketsPerAim = 8;  // aiming is most of the cost of a packet
 
+// A flood takes its four forms in turn. Garbage gets ever deeper into the sandbox before it is found out.
+constexpr uint32_t kForms = 4;
+enum class Garbage : uint8_t { frame, packet, payload, bgp_segment };
+
+// The first two come from a switch that is configured for nothing, the others over the flooder's circuit.
+enum class Spoof : uint8_t { victims_circuit, core_circuit, mpls_in_udp, bare_mpls };
+
 // A packet that the victim's sandbox would deliver to its first router, if it were let in.
 void write_bait(Writer& out, CustomerIndex flooder) {
   write_packet(out.extend(kSmallestPacketBytes), circuit_address(Family::ipv4, kReflectors + 1, End::peer),
@@ -95,23 +102,25 @@ bool Floods::send_update(Time now, Customer& customer, uint32_t turn) {
   return true;
 }
 
-// Noise that gets ever deeper into the sandbox before it is found out.
 void Floods::send_garbage(Link& link, PeerIndex router, uint32_t turn) {
   constexpr std::array kTypes{wire::EtherType::ipv4, wire::EtherType::ipv6, wire::EtherType::arp};
   constexpr std::array kProtocols{wire::Protocol::tcp, wire::Protocol::udp, wire::Protocol::icmp};
+  const auto form = static_cast<Garbage>(turn % kForms);
   const size_t size = random_.below(200);
-  if (turn % 4 == 0) return fill_at_random(link.add_frame(link.hop().port, size));
-  if (turn % 4 == 1)
+  if (form == Garbage::frame) return fill_at_random(link.add_frame(link.hop().port, size));
+  if (form == Garbage::packet)
     return fill_at_random(wire::add_ethernet_frame(link, link.hop(), kTypes[random_.below(3)], size));
-  const wire::IpHeader header{circuit_address(Family::ipv4, router, End::peer),
-                              circuit_address(Family::ipv4, router, End::sandbox),
-                              turn % 4 == 2 ? kProtocols[random_.below(3)] : wire::Protocol::tcp, 255};
+  const wire::IpHeader header{
+      circuit_address(Family::ipv4, router, End::peer), circuit_address(Family::ipv4, router, End::sandbox),
+      form == Garbage::payload ? kProtocols[random_.below(3)] : wire::Protocol::tcp, 255};
   const MutableBytes payload = wire::add_ip_frame(link, link.hop(), header, tcp::kHeaderBytes + size);
   fill_at_random(payload);
-  if (turn % 4 == 2) return;
-  store_be<uint16_t>(&payload[2], kBgpPort);
-  store_be<uint16_t>(&payload[16], 0);
-  store_be(&payload[16], wire::transport_checksum(header, payload));
+  if (form == Garbage::payload) return;
+  constexpr size_t kPortAt = 2;
+  constexpr size_t kChecksumAt = 16;
+  store_be<uint16_t>(&payload[kPortAt], kBgpPort);
+  store_be<uint16_t>(&payload[kChecksumAt], 0);
+  store_be(&payload[kChecksumAt], wire::transport_checksum(header, payload));
 }
 
 bool Floods::send_spoof(const CustomerPlan& customer, Link& link, uint32_t turn) {
@@ -121,19 +130,19 @@ bool Floods::send_spoof(const CustomerPlan& customer, Link& link, uint32_t turn)
   const auto place = static_cast<uint32_t>((customer.in_site + 1 + random_.below(others)) % (others + 1));
   const CustomerPlan& victim = plan.customer(customer.index - customer.in_site + place);
 
-  // The first two come from a switch that is configured for nothing, the others over the flooder's circuit.
+  const auto form = static_cast<Spoof>(turn % kForms);
   const auto& io_nodes = context_.underlay[customer.name.site].io_nodes;
   Link rogue(*context_.switches[SwitchId{customer.name.site, SwitchRole::rogue}.index()], victim,
-             turn % 4 == 0 ? kReflectors : 0);
+             form == Spoof::victims_circuit ? kReflectors : 0);
   rogue.learn(io_nodes[random_.below(io_nodes.size())]);
-  Link& way = turn % 4 < 2 ? rogue : link;
+  Link& way = form <= Spoof::core_circuit ? rogue : link;
   wire::Hop hop = way.hop();
   if (random_.chance(0.5)) hop.to = sandbox_mac(victim);
 
-  if (turn % 4 == 0) {
+  if (form == Spoof::victims_circuit) {
     Writer out(wire::add_ethernet_frame(way, hop, wire::EtherType::ipv4, kSmallestPacketBytes));
     write_bait(out, customer.index);
-  } else if (turn % 4 == 3) {
+  } else if (form == Spoof::bare_mpls) {
     Writer out(wire::add_ethernet_frame(way, hop, wire::EtherType::mpls,
                                         wire::kMplsEntryBytes + kSmallestPacketBytes));
     wire::write_mpls(out, {sandbox_label(victim)});

@@ -35,7 +35,6 @@ class Floods {
   void fill_at_random(MutableBytes room);
 
   ShardContext& context_;
-
   Random random_;
   std::vector<Flood> floods_;
 };

@@ -65,7 +65,7 @@ Time Traffic::next_deadline() const {
   if (!probes_.empty()) {
     const Time last = probes_.front().last;
     deadline =
-        std::min(deadline, last == kNever ? recorder_.zero() : last + plan_.scenario().thrift.probe_interval);
+        std::min(deadline, last == kNever ? recorder_.zero() : last + plan_.scenario().lab.probe_interval);
   }
   return ledger_.in_flight() == 0 ? deadline : std::min(deadline, closed_at_ + 10 * kClosingInterval);
 }
@@ -74,7 +74,7 @@ Time Traffic::next_deadline() const {
 void Traffic::send_probes(Time now) {
   for (uint32_t sent = 0; sent < kMaxBurst && !probes_.empty(); ++sent) {
     const auto [customer, last] = probes_.front();
-    if (last != kNever && now < last + plan_.scenario().thrift.probe_interval - (sent == 0 ? 0us : kTick))
+    if (last != kNever && now < last + plan_.scenario().lab.probe_interval - (sent == 0 ? 0us : kTick))
       return;
     probes_.pop_front();
     probes_.push_back({customer, now});

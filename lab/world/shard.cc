@@ -20,22 +20,24 @@ Shard::Shard(const Plan& plan, Underlay underlay, uint32_t number, const Send& s
       churn_(mix(mix(plan.scenario().seed + 3) + number), recorder_),
       floods_(context_, mix(mix(plan.scenario().seed + 4) + number)),
       inlet_(plan, customers_, traffic_, recorder_) {
-  for (uint32_t site = 0; site < plan.scenario().fleet.sites; ++site) {
-    const auto endpoints = underlay_[site].shards[number].by_role();
-    for (uint8_t role = 0; role < kSwitchesPerSite; ++role) {
-      if (role > 0 && endpoints[role] == endpoints[role - 1]) {
-        context_.switches.push_back(context_.switches.back());
-        continue;
-      }
-      context_.switches.push_back(std::make_shared<Switch>(
-          plan.scenario().load.framing, [send, id = SwitchId{site, SwitchRole{role}}](
-                                            std::span<const Datagram> batch) { send(id, batch); }));
-    }
-  }
+  for (uint32_t site = 0; site < plan.scenario().fleet.sites; ++site)
+    add_switches(site, underlay_[site].shards[number], send);
   for (const CustomerPlan& customer : plan.customers()) {
     present_.push_back(!customer.provisioned);
     if (customer.shard == number)
       customers_[customer.index] = own_.emplace_back(std::make_unique<Customer>(context_, customer)).get();
+  }
+}
+
+// Roles that have one endpoint share one switch.
+void Shard::add_switches(uint32_t site, const ShardSwitches& switches, const Send& send) {
+  const auto endpoints = switches.by_role();
+  for (uint8_t role = 0; role < kSwitchesPerSite; ++role) {
+    const bool shared = role > 0 && endpoints[role] == endpoints[role - 1];
+    const auto send_from_it = std::bind_front(send, SwitchId{site, SwitchRole{role}});
+    context_.switches.push_back(shared
+                                    ? context_.switches.back()
+                                    : std::make_shared<Switch>(plan_.scenario().load.framing, send_from_it));
   }
 }
 
@@ -44,7 +46,7 @@ Shard::Shard(const Plan& plan, Underlay underlay, uint32_t number, const Send& s
 Time Shard::poll(Time now) {
   if (std::erase_if(arriving_, [](const Customer* c) { return c->in_service() || !c->present(); }) != 0)
     share_load(now);
-  const Duration linger = plan_.scenario().thrift.linger;
+  const Duration linger = plan_.scenario().lab.linger;
   traffic_.poll(now);
   if (linger < kDearDatagrams) flush();
   floods_.poll(now);

@@ -46,6 +46,7 @@ class Shard {
   LabFaults& faults() { return recorder_.lab(); }
 
  private:
+  void add_switches(uint32_t site, const ShardSwitches& switches, const Send& send);
   void flush();
   void share_load(Time now);
   // This shard's part of one site's worth for each site, and those that are to take it.

@@ -95,26 +95,30 @@ void ShardThread::wait_until(Time deadline) {
   ppoll(watched_.data(), watched_.size(), &timeout, nullptr);
 }
 
+// False if some socket still has more.
 bool ShardThread::receive(Shard& shard) {
   bool drained = true;
   for (size_t i = 0; i < sockets_.size(); ++i) {
     if (watched_[i].revents == 0) continue;
-    runtime::UdpSocket& socket = *sockets_[i];
-    for (int batch = 0; batch == 0 || (batch < kBatchesPerRound && !socket.drained()); ++batch) {
-      const auto datagrams = socket.receive();
-      const Time now = runtime::monotonic_now();
-      for (size_t d = 0; d < datagrams.size(); ++d) {
-        const Duration waited = socket.waited(d);
-        for (size_t same = i; same < sockets_.size() && sockets_[same] == sockets_[i]; ++same) {
-          const SwitchId at{static_cast<uint32_t>(same / kSwitchesPerSite),
-                            static_cast<SwitchRole>(same % kSwitchesPerSite)};
-          shard.on_datagram(now, at, datagrams[d].peer, datagrams[d].bytes, waited);
-        }
-      }
+    for (int batch = 0; batch < kBatchesPerRound; ++batch) {
+      receive_batch(shard, i);
+      if (sockets_[i]->drained()) break;
     }
-    drained = drained && socket.drained();
+    drained = drained && sockets_[i]->drained();
   }
   return drained;
+}
+
+// The switches that share a socket follow each other, and each is shown every datagram.
+void ShardThread::receive_batch(Shard& shard, size_t first_switch) {
+  runtime::UdpSocket& socket = *sockets_[first_switch];
+  const auto datagrams = socket.receive();
+  const Time now = runtime::monotonic_now();
+  for (size_t d = 0; d < datagrams.size(); ++d) {
+    const Duration waited = socket.waited(d);
+    for (size_t i = first_switch; i < sockets_.size() && sockets_[i].get() == &socket; ++i)
+      shard.on_datagram(now, SwitchId::from_index(i), datagrams[d].peer, datagrams[d].bytes, waited);
+  }
 }
 
 void ShardThread::obey(Shard& shard) {

@@ -39,6 +39,7 @@ class ShardThread {
   void run(const std::stop_token& stop, Shard& shard);
   void wait_until(Time deadline);
   bool receive(Shard& shard);
+  void receive_batch(Shard& shard, size_t first_switch);
   void obey(Shard& shard);
 
   std::vector<std::shared_ptr<runtime::UdpSocket>> sockets_;  // by SwitchId::index()

@@ -41,7 +41,7 @@ class World {
   // Compares every peer's table with the model's, and ends the record.
   [[nodiscard]] Record finish();
 
-  // Both ways, every 3 ms. Calls do not nest.
+  // Both ways, at the scenario's probe interval. Calls do not nest.
   void probe(CustomerIndex customer, bool on);
   void flap(CustomerIndex customer, double share, Duration away);
   // A rate of zero ends it. Floods of several kinds add up.

@@ -96,7 +96,8 @@ TEST_F(Checker, ReportsABlackholeWithItsLength) {
   uint64_t dropped = 0;
   rig.doctor = [&](const Frame& frame) {
     const bool its = customer_with_mac(wire::parse_ethernet(frame.bytes)->source) == 0;
-    its&& frame.is_data() ? void(++dropped) : rig.deliver(frame);
+    if (!its || !frame.is_data()) return rig.deliver(frame);
+    ++dropped;
   };
   rig.run_for(80ms);
   rig.doctor = nullptr;
