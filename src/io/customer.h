@@ -25,7 +25,7 @@ struct Customer {
     bool operator==(const Target&) const = default;
   };
 
-  enum class Standing : uint8_t {
+  enum class State : uint8_t {
     dropped,
     assigned,
     released,  // relays until the switches have learned the next gate
@@ -36,7 +36,7 @@ struct Customer {
   void prefetch() const { prefetch_between(this, &attachment.core().addresses); }
 
   CustomerId id;
-  Standing standing = Standing::dropped;
+  State state = State::dropped;
   ownership::Steering::Kind steering = ownership::Steering::Kind::closed;
   Target data;
   Target control;
@@ -53,7 +53,6 @@ struct Customer {
   std::vector<node::Watch> watches;
 
   std::unique_ptr<Merge> merge;
-  bool has_stand_in = false;
   uint32_t openings = 0;  // how often this has become its gate
   Time drop_at{};
   Time drop_by{};

@@ -4,6 +4,8 @@
 #include <cstdint>
 #include <string_view>
 
+#include "base/ids.h"
+
 namespace perch::io {
 
 enum class Drop : uint8_t {
@@ -25,5 +27,14 @@ inline constexpr std::array<std::string_view, 12> kDropNames{
     "malformed", "not_our_customer", "wrong_switch",  "wrong_destination",
     "no_term",   "hold_overflow",    "control_limit", "data_limit",
     "expired",   "stale_epoch",      "wrong_circuit", "wrong_source"};
+
+class Drops {
+ public:
+  void count(Drop reason) { ++counts_[raw(reason)]; }
+  [[nodiscard]] const auto& counts() const { return counts_; }  // in the order of kDropNames
+
+ private:
+  std::array<uint64_t, kDropNames.size()> counts_{};
+};
 
 }  // namespace perch::io

@@ -1,16 +1,26 @@
 #include "io/interruptions.h"
 
-namespace perch::io {
+#include <spdlog/spdlog.h>
 
-void Interruptions::note(Time now, const ownership::Steering& steering, const node::Fabric& fabric,
-                         Seen& seen) {
+namespace perch::io {
+namespace {
+
+// One stall of a host starts a stand-in for each of its customers, and a busy host stalls often.
+constexpr Duration kLogGap = 1s;
+
+}  // namespace
+
+void Interruptions::note(Time now, CustomerId customer, const ownership::Steering& steering,
+                         const node::Fabric& fabric, Seen& seen) {
   using Kind = ownership::Steering::Kind;
+  const bool had_stand_in = std::exchange(seen.has_stand_in, steering.stand_in != nullptr);
+  if (seen.has_stand_in && !had_stand_in) note_stand_in(now, customer, steering);
   if (steering.kind == Kind::hold) {
     seen.held_since = seen.held_since.value_or(now);
     return;
   }
   if (seen.held_since) pauses_.observe(now - *seen.held_since);
-  Seen next;
+  Seen next{.has_stand_in = seen.has_stand_in};
   if (steering.kind == Kind::open) {
     next.owner = steering.owner->incarnation;
     next.forwarder = steering.stand_in != nullptr ? steering.stand_in->incarnation : next.owner;
@@ -22,6 +32,14 @@ void Interruptions::note(Time now, const ownership::Steering& steering, const no
     if (failed_over(seen.owner, next.owner)) until_routing_.observe(fabric.silence(seen.owner));
   }
   seen = next;
+}
+
+void Interruptions::note_stand_in(Time now, CustomerId customer, const ownership::Steering& steering) {
+  ++stand_ins_;
+  if (now < next_log_at_) return;
+  next_log_at_ = now + kLogGap;
+  spdlog::info("event=standing_in customer={} epoch={} owner={} shadow={} total={}", raw(customer),
+               raw(steering.epoch), steering.owner->node, steering.stand_in->node, stand_ins_);
 }
 
 void Interruptions::measure(Metrics& metrics) const {

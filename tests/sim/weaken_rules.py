@@ -24,7 +24,7 @@ WEAKENINGS = {
     "3: a restart says nothing of what came before": (
         "src/ownership/succession.cc", "mark_lost_ = mark_lost_ || !testified;", ""),
     "4: what a host sends expires": (
-        "src/io/frame_path.cc", "if (bundle.expired) return drop(Drop::expired);", ""),
+        "src/io/outbound.cc", "if (bundle.expired) return drop(Drop::expired);", ""),
     "4: the new gate waits out the expiry": (
         "src/ownership/succession.cc", "return now >= expired_at_;", "return true;"),
     "5: segments wait for the shadow": (

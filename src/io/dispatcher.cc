@@ -1,0 +1,168 @@
+#include "io/dispatcher.h"
+
+#include "ownership/timing.h"
+
+namespace perch::io {
+namespace {
+
+using Kind = ownership::Steering::Kind;
+
+constexpr size_t kMaxHeldBytes = 256 << 20;
+constexpr size_t kMaxHeldBytesEach = 32 << 20;
+constexpr size_t kModestBytes = 256 << 10;
+constexpr int kBlocksInRound = 32;
+constexpr Duration kLongestHold = 1s;
+constexpr Duration kSweepInterval = 1s;
+static_assert(kSweepInterval > ownership::kExpiry, "no answer that would be let out may find its frame gone");
+
+// Neither a stand-in nor the next gate is sent heads.
+bool goes_to_owner(const Customer& customer) {
+  return customer.steering == Kind::open && customer.data.link == customer.control.link;
+}
+
+bool awaits_answer(Time now, const Customer& customer) {
+  return customer.parked.awaits_answer(now) && goes_to_owner(customer);
+}
+
+}  // namespace
+
+[[gnu::flatten]] void Dispatcher::steer(Time now, Customer& customer, Plane plane, const wire::Frame& frame) {
+  if (customer.steering == Kind::closed) return drop(Drop::no_term);
+  const bool must_wait =
+      customer.steering == Kind::hold ||
+      (plane == Plane::data && (!customer.backlog.empty() || customer.data.link->is_congested()));
+  if (must_wait || !pass_on(now, customer, plane, frame)) hold(now, customer, frame);
+}
+
+// False if the frame must wait after all.
+bool Dispatcher::pass_on(Time now, Customer& customer, Plane plane, const wire::Frame& frame) {
+  if (plane == Plane::data && park(now, customer, frame)) return true;
+  if (plane == Plane::data && awaits_answer(now, customer)) return false;
+  const Customer::Target& target = plane == Plane::data ? customer.data : customer.control;
+  const auto kind = customer.steering == Kind::open ? wire::RecordKind::frame : wire::RecordKind::relayed;
+  const MutableBytes room =
+      fabric_.add(*target.link, {kind, customer.id, target.epoch, frame.port}, frame.bytes.size());
+  std::memcpy(room.data(), frame.bytes.data(), room.size());
+  return true;
+}
+
+bool Dispatcher::park(Time now, Customer& customer, const wire::Frame& frame) {
+  if (!may_park_ || !goes_to_owner(customer) || !customer.parked.is_welcome(now)) return false;
+  if (!customer.parked.is_in_use()) [[unlikely]]
+    parking_.push_back(&customer);
+  const auto head = customer.parked.park(now, lot_, frame);
+  if (!head) return false;
+  const Bytes start =
+      frame.bytes.first(head_bytes(frame.bytes, frame.port.vni == customer.attachment.core().vni));
+  Writer out(fabric_.add(*customer.data.link,
+                         {wire::RecordKind::head, customer.id, customer.data.epoch, frame.port},
+                         wire::Head::kBytes + start.size()));
+  wire::write(out, *head);
+  out.bytes(start);
+  return true;
+}
+
+[[gnu::noinline]] void Dispatcher::hold(Time now, Customer& customer, const wire::Frame& frame) {
+  const size_t before = customer.backlog.bytes();
+  // The second half of the room is kept for those who use little of it.
+  const size_t limit = held_bytes_ < kMaxHeldBytes / 2 ? kMaxHeldBytesEach : kModestBytes;
+  if (before >= limit || held_bytes_ >= kMaxHeldBytes) return drop(Drop::hold_overflow);
+  if (before == 0) waiting_.push_back(&customer);
+  customer.backlog.push(now, frame);
+  held_bytes_ += customer.backlog.bytes() - before;
+}
+
+void Dispatcher::recall(Time now, Customer& customer, wire::Ticket from) {
+  if (customer.parked.find(from) == nullptr) return;  // an earlier refusal has seen to it
+  ++recalls_;
+  Backlog frames;
+  customer.parked.recall(now, lot_, from, [&](const wire::Frame& frame) { keep(now, frames, frame); });
+  send_again(customer, std::move(frames));
+}
+
+void Dispatcher::reclaim(Time now, Customer& customer) {
+  Backlog frames;
+  customer.parked.reclaim(now, lot_, kLongestHold, [&](const wire::Frame& frame) {
+    ++reclaimed_;
+    keep(now, frames, frame);
+  });
+  send_again(customer, std::move(frames));
+}
+
+void Dispatcher::keep(Time now, Backlog& frames, const wire::Frame& frame) {
+  held_bytes_ + frames.bytes() < kMaxHeldBytes ? frames.push(now, frame) : drop(Drop::hold_overflow);
+}
+
+// They go before the frames that came later and are waiting.
+void Dispatcher::send_again(Customer& customer, Backlog frames) {
+  if (customer.backlog.empty() && !frames.empty()) waiting_.push_back(&customer);
+  held_bytes_ += frames.bytes();
+  customer.backlog.put_before(std::move(frames));
+}
+
+Time Dispatcher::poll(Time now) {
+  const Time release_at = release(now);
+  return std::min(release_at, sweep(now));
+}
+
+Time Dispatcher::release(Time now) {
+  for (int blocks = 0; !waiting_.empty();) {
+    const int before = blocks;
+    // Those who were served go to the back, so that the next opening goes to someone else.
+    std::vector<Customer*> served;
+    std::erase_if(waiting_, [&](Customer* customer) {
+      if (!release_block(now, *customer)) return false;
+      ++blocks;
+      if (!customer->backlog.empty()) served.push_back(customer);
+      return true;
+    });
+    waiting_.insert(waiting_.end(), served.begin(), served.end());
+    if (blocks == before) return now + kLongestHold;  // a bundle or a signal will come first
+    if (blocks >= kBlocksInRound) return now;
+  }
+  return kNever;
+}
+
+bool Dispatcher::release_block(Time now, Customer& customer) {
+  const bool useless =
+      now - customer.backlog.since() > kLongestHold || customer.state == Customer::State::dropped;
+  const bool has_way = customer.steering == Kind::open || customer.steering == Kind::relay;
+  if (!useless && (!has_way || customer.data.link->is_congested() || awaits_answer(now, customer)))
+    return false;
+
+  Backlog::Block block = customer.backlog.pop();
+  held_bytes_ -= block.frames.bytes();
+  Backlog kept;
+  block.frames.drain([&](const wire::Frame& frame) {
+    if (useless) return drop(Drop::hold_overflow);
+    // Asked again, as the config may have changed meanwhile.
+    const Circuit* circuit = customer.attachment.find_circuit(frame.port.vni);
+    const auto plane = circuit != nullptr ? customer.attachment.admit(*circuit, frame) : Drop::wrong_circuit;
+    if (!plane) return drop(plane.error());
+    if (!pass_on(now, customer, *plane, frame)) kept.push(block.since, frame);
+  });
+  held_bytes_ += kept.bytes();
+  customer.backlog.put_before(std::move(kept));
+  return true;
+}
+
+Time Dispatcher::sweep(Time now) {
+  if (now >= sweep_at_) {
+    sweep_at_ = now + kSweepInterval;
+    std::erase_if(parking_, [&](Customer* customer) {
+      customer->parked.sweep(lot_);
+      return !customer->parked.is_in_use();
+    });
+    lot_.trim();
+  }
+  return parking_.empty() ? kNever : sweep_at_;
+}
+
+void Dispatcher::measure(Metrics& metrics) const {
+  metrics.add({"recalls_total", "Times that a host needed parked frames whole."}, recalls_);
+  metrics.add({"frames_reclaimed_total", "Frames that one host left unanswered, and that went to another."},
+              reclaimed_);
+  metrics.add({"held_bytes", "Of frames that wait for a handover or a busy host."}, held_bytes_);
+}
+
+}  // namespace perch::io

@@ -1,0 +1,64 @@
+#pragma once
+
+// Sends admitted frames on to whoever is to have them: the owner, its stand-in or the next gate.
+//
+// A host is sent only what its socket can hold. The rest waits here, in a backlog for each customer, and the
+// backlogs take turns. So a host that stalls loses nothing, and under a flood only the flooder does. A
+// handover holds frames in the same way. Control frames do not wait for data.
+//
+// Of a data frame the owner is sent only the head, as a rule; see parking.h.
+
+#include "io/customer.h"
+
+namespace perch::io {
+
+class Dispatcher {
+ public:
+  Dispatcher(node::Fabric& fabric, Drops& drops) : fabric_(fabric), drops_(drops) {}
+
+  // Only while every host of the site understands heads.
+  void allow_parking(bool allowed) { may_park_ = allowed; }
+
+  void steer(Time now, Customer& customer, Plane plane, const wire::Frame& frame);
+  void hold(Time now, Customer& customer, const wire::Frame& frame);
+
+  // A parked frame has left for its switch.
+  void unpark(Customer& customer, wire::Ticket ticket) { customer.parked.remove(lot_, ticket); }
+
+  // The owner has refused that head, and needs its frame and all later ones whole.
+  void recall(Time now, Customer& customer, wire::Ticket from);
+
+  // The customer's data frames have a new target, which is also sent those that the old one left unanswered.
+  void reclaim(Time now, Customer& customer);
+
+  // Ends a round: sends waiting frames on their way, as far as they may go. Returns when to call it again.
+  Time poll(Time now);
+
+  [[nodiscard]] uint64_t recalls() const { return recalls_; }
+  void measure(Metrics& metrics) const;
+
+ private:
+  bool pass_on(Time now, Customer& customer, Plane plane, const wire::Frame& frame);
+  bool park(Time now, Customer& customer, const wire::Frame& frame);
+  void keep(Time now, Backlog& frames, const wire::Frame& frame);
+  void send_again(Customer& customer, Backlog frames);
+  Time release(Time now);
+  bool release_block(Time now, Customer& customer);
+  Time sweep(Time now);
+  void drop(Drop reason) { drops_.count(reason); }
+
+  node::Fabric& fabric_;
+  Drops& drops_;
+
+  std::vector<Customer*> waiting_;  // those with a backlog, in turn
+  size_t held_bytes_ = 0;
+
+  bool may_park_ = false;
+  ParkingLot lot_;
+  std::vector<Customer*> parking_;  // those that have had frames there of late
+  Time sweep_at_{};
+  uint64_t recalls_ = 0;
+  uint64_t reclaimed_ = 0;
+};
+
+}  // namespace perch::io

@@ -1,0 +1,102 @@
+#include "io/outbound.h"
+
+#include "wire/vxlan.h"
+
+namespace perch::io {
+namespace {
+
+constexpr size_t kPrefetchedBytes = 192;  // of a parked frame; the processor sees the rest coming
+
+std::optional<wire::Ticket> ticket_in(const wire::Record& record) {
+  if (record.header.kind != wire::RecordKind::splice) return std::nullopt;
+  return wire::Ticket{Reader(record.payload).u32()};
+}
+
+[[gnu::noinline]] void capture_leaving(Time now, const Outbound::Leaver& leaver, Bytes start, Bytes rest) {
+  Buffer whole = copy_of(start);
+  append(whole, rest);
+  leaver.customer->capture->add(now, Capture::Direction::out, {leaver.record.header.port, whole});
+}
+
+}  // namespace
+
+Outbound::Outbound(runtime::Network& network, size_t bundle_bytes, Dispatcher& dispatcher, Drops& drops)
+    : outside_(bundle_bytes,
+               [&network](std::span<const Datagram> datagrams) {
+                 network.send(runtime::Socket::outside, datagrams);
+               }),
+      dispatcher_(dispatcher),
+      drops_(drops) {}
+
+[[gnu::flatten]] void Outbound::let_out_group(Time now, const node::Bundle& bundle, std::span<Leaver> group) {
+  for (auto& [record, customer, circuit] : group) {
+    circuit = customer->attachment.find_circuit(record.header.port.vni);
+    if (circuit != nullptr) prefetch_between(circuit, &circuit->addresses);
+    if (const auto ticket = ticket_in(record)) customer->parked.prefetch(*ticket);
+  }
+  for (const auto& [record, customer, circuit] : group) {
+    const auto ticket = ticket_in(record);
+    if (const ParkingLot::Place* place = ticket ? customer->parked.find(*ticket) : nullptr)
+      prefetch_between(place->bytes().data(),
+                       place->bytes().data() + std::min<size_t>(place->size, kPrefetchedBytes));
+  }
+  for (const Leaver& leaver : group) let_out(now, bundle, leaver);
+}
+
+void Outbound::let_out(Time now, const node::Bundle& bundle, const Leaver& leaver) {
+  const wire::Record& record = leaver.record;
+  Customer& customer = *leaver.customer;
+  if (customer.state == Customer::State::dropped) return drop(Drop::stale_epoch);
+  if (bundle.expired) return drop(Drop::expired);
+  const wire::RecordHeader& header = record.header;
+  const Incarnation sender = bundle.from->incarnation();
+  Reader in(record.payload);
+  const bool may_leave = wire::is_segment(header.kind)
+                             ? customer.gate.lets_segment_out(sender, header.epoch, wire::read_provenance(in),
+                                                              header.kind == wire::RecordKind::lone_segment)
+                             : customer.gate.lets_out(sender, header.epoch);
+  if (!may_leave) return drop(Drop::stale_epoch);
+  if (header.kind == wire::RecordKind::splice) return splice(now, leaver);
+  if (header.kind == wire::RecordKind::head) return drop(Drop::malformed);
+  if (header.kind == wire::RecordKind::refusal) {
+    const wire::Ticket ticket{in.u32()};
+    return in.ok() ? dispatcher_.recall(now, customer, ticket) : drop(Drop::malformed);
+  }
+  if (!in.empty()) send(now, leaver, in.rest());
+}
+
+void Outbound::splice(Time now, const Leaver& leaver) {
+  Customer& customer = *leaver.customer;
+  Reader in(leaver.record.payload);
+  const auto [ticket, from, to] = wire::read_splice(in);
+  if (!in.ok() || from > to) return drop(Drop::malformed);
+  const ParkingLot::Place* place = customer.parked.find(ticket);
+  if (place == nullptr) return;  // it has been reclaimed
+  if (to > place->size || in.remaining() + to - from > wire::kMaxPayloadBytes) return drop(Drop::malformed);
+  send(now, leaver, in.rest(), place->bytes().first(to).subspan(from));
+  dispatcher_.unpark(customer, ticket);
+}
+
+// All that is checked lies in `start`.
+void Outbound::send(Time now, const Leaver& leaver, Bytes start, Bytes rest) {
+  const auto& [record, customer, circuit] = leaver;
+  if (circuit == nullptr) return drop(Drop::wrong_circuit);
+  if (const auto fault = customer->attachment.check_outbound(*circuit, start)) return drop(*fault);
+  if (customer->capture) [[unlikely]]
+    capture_leaving(now, leaver, start, rest);
+  // If the switch is unknown, or one that the circuit no longer has, to all.
+  const Endpoint* known = circuit->find_switch(record.header.port.via);
+  for (const Endpoint to : known != nullptr ? std::span(known, 1) : std::span(circuit->switches))
+    transmit(*circuit, to, start, rest);
+}
+
+void Outbound::transmit(const Circuit& circuit, Endpoint to, Bytes start, Bytes rest) {
+  const size_t size = start.size() + rest.size();
+  Writer out(circuit.framing == config::Framing::bundled
+                 ? wire::add_bundled_frame(outside_, to, circuit.vni, size)
+                 : wire::add_plain_frame(outside_, to, circuit.vni, size));
+  out.bytes(start);
+  out.bytes(rest);
+}
+
+}  // namespace perch::io

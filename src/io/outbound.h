@@ -1,0 +1,42 @@
+#pragma once
+
+// The way of a frame out of an I/O node: fence its sender, check that it is its customer's to send, and send
+// it. This is the one place where a stale owner is stopped (rules 1, 4 and 5 of docs/ownership.md).
+//
+// Records go in groups, so that they wait for memory together.
+
+#include "io/dispatcher.h"
+#include "wire/batcher.h"
+
+namespace perch::io {
+
+class Outbound {
+ public:
+  static constexpr size_t kGroup = 32;
+
+  Outbound(runtime::Network& network, size_t bundle_bytes, Dispatcher& dispatcher, Drops& drops);
+
+  // A host's record, and whose it is. The circuit is found here.
+  struct Leaver {
+    wire::Record record;
+    Customer* customer = nullptr;
+    const Circuit* circuit = nullptr;
+  };
+
+  void let_out_group(Time now, const node::Bundle& bundle, std::span<Leaver> group);
+
+  void flush() { outside_.flush(); }
+
+ private:
+  void let_out(Time now, const node::Bundle& bundle, const Leaver& leaver);
+  void splice(Time now, const Leaver& leaver);
+  void send(Time now, const Leaver& leaver, Bytes start, Bytes rest = {});
+  void transmit(const Circuit& circuit, Endpoint to, Bytes start, Bytes rest);
+  void drop(Drop reason) { drops_.count(reason); }
+
+  wire::Batcher outside_;
+  Dispatcher& dispatcher_;
+  Drops& drops_;
+};
+
+}  // namespace perch::io

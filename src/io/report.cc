@@ -1,0 +1,28 @@
+#include "io/report.h"
+
+namespace perch::io {
+namespace {
+
+proto::GateReport::State reported_state(const Customer& customer) {
+  if (customer.state == Customer::State::dropped) return proto::GateReport::STATE_DROPPED;
+  if (customer.gate.epoch() != Epoch{}) return proto::GateReport::STATE_OPEN;
+  return customer.steering == ownership::Steering::Kind::relay ? proto::GateReport::STATE_RELAYING
+                                                               : proto::GateReport::STATE_WAITING;
+}
+
+}  // namespace
+
+proto::GateReport report_of(const Customer& customer) {
+  proto::GateReport report;
+  report.set_customer(raw(customer.id));
+  report.set_state(reported_state(customer));
+  report.set_epoch(raw(customer.gate.epoch()));
+  report.set_term_epoch(raw(customer.gate.latest_term()));
+  report.set_assigned_revision(raw(customer.attachment.revision()));
+  report.set_failover_us(static_cast<uint32_t>(std::min<Duration>(customer.gate.last_failover(), 1h) / 1us));
+  report.set_pause_us(static_cast<uint32_t>(customer.gate.last_pause() / 1us));
+  for (std::string& node : customer.gate.waiting_for()) report.add_waiting_for(std::move(node));
+  return report;
+}
+
+}  // namespace perch::io
