@@ -1,6 +1,5 @@
 #include "bgp/as_path.h"
 
-#include "bgp/open.h"
 
 namespace perch::bgp {
 namespace {
@@ -29,7 +28,7 @@ size_t encoded_bytes(const AsPath& path, size_t asn_bytes) {
 
 void write_asn(Writer& out, config::Asn asn, bool four_byte_as) {
   if (four_byte_as) return out.u32(asn);
-  out.u16(static_cast<uint16_t>(asn > 0xffff ? kAsTrans : asn));
+  out.u16(config::in_two_bytes(asn));
 }
 
 }  // namespace

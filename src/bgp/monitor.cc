@@ -88,9 +88,8 @@ size_t Monitor::memory_bytes() const {
 
 nlohmann::json Monitor::describe() const {
   const bool connected = greeted_ && tcp_.connected();
-  return {{"state", !connected             ? "connecting"
-                    : walk_ || unfinished_ ? "catching_up"
-                                           : "in_step"},
+  const char* progress = walk_ || unfinished_ ? "catching_up" : "in_step";
+  return {{"state", connected ? progress : "connecting"},
           {"peers", connected ? watches_.size() : 0},
           {"queued_bytes", tcp_.unacknowledged()},
           {"connections", connections_},

@@ -18,23 +18,24 @@ const Peer* find(const Peers& peers, const PeerKey& key) {
   return found == peers.end() || found->key() != key ? nullptr : &*found;
 }
 
-void encode_routes(Buffer& out, const bmp::PeerHeader& peer, const routing::Via& via,
+void report_routes(Buffer& out, const bmp::PeerHeader& peer, const routing::Via& via,
                    const routing::Attributes* attributes, Family family, Bytes prefixes) {
   Buffer encoded;
   if (attributes != nullptr) encode_attributes(encoded, *attributes, /*four_byte_as=*/true);
   Buffer updates;
   UpdateWriter writer(updates, peer.instance ? unicast(family) : vpn(family), via.next_hop.address,
                       {via.rd, via.next_hop.label});
-  encoded.empty() || encoded.size() > kMaxAttributeBytes ? writer.withdraw(prefixes)
-                                                         : writer.announce(encoded, prefixes);
+  if (encoded.empty() || encoded.size() > kMaxAttributeBytes) {
+    writer.withdraw(prefixes);
+  } else {
+    writer.announce(encoded, prefixes);
+  }
   bmp::encode_route_monitoring(out, peer, updates);
 }
 
-void encode_ends_of_rib(Buffer& out, const bmp::PeerHeader& peer, AfiSafiSet families) {
+void report_ends_of_rib(Buffer& out, const bmp::PeerHeader& peer, AfiSafiSet families) {
   Buffer updates;
-  for (const AfiSafi kind : kAfiSafis) {
-    if (families.has(kind) && kind != AfiSafi::rt_constraint) encode_end_of_rib(updates, kind);
-  }
+  encode_ends_of_rib(updates, families);
   bmp::encode_route_monitoring(out, peer, updates);
 }
 
@@ -57,7 +58,7 @@ void Monitor::on_routes(const Peer& peer, const routing::Via& via, const routing
   if (packed.empty()) return;
   Buffer messages;
   if (tcp_.unacknowledged() < kMaxQueuedBytes) {
-    encode_routes(messages, watch->header, via, attributes, prefixes.front().family(), packed);
+    report_routes(messages, watch->header, via, attributes, prefixes.front().family(), packed);
   } else {
     bmp::encode_peer_down(messages, watch->header, nullptr);
     watches_.erase(watch);
@@ -122,7 +123,7 @@ void Monitor::walk(Buffer& out, const routing::Table& table) {
                each.header.instance.has_value() == (path.protocol == routing::Protocol::ebgp);
       });
       if (watch == watches_.end() || path.stale) continue;
-      encode_routes(out, watch->header, path.via, &path.received, route.prefix.family(),
+      report_routes(out, watch->header, path.via, &path.received, route.prefix.family(),
                     routing::packed({&route.prefix, 1}));
     }
   }
@@ -135,7 +136,7 @@ void Monitor::report_figures(Buffer& out, Time now, const Peers& peers, const ro
   for (Watch& watch : watches_) {
     const Peer& peer = *find(peers, watch.key);
     if (watch.owes_end_of_rib && !watch.walking && !peer.awaits_end_of_rib()) {
-      encode_ends_of_rib(out, watch.header, peer.session().established()->families());
+      report_ends_of_rib(out, watch.header, peer.session().established()->families());
       watch.owes_end_of_rib = false;
     }
     if (due) bmp::encode_statistics(out, watch.header, peer.fresh_routes(table));

@@ -195,7 +195,7 @@ void encode_open(Buffer& out, const Open& open) {
   }
   MessageWriter message(out, MessageType::open);
   message.u8(kVersion);
-  message.u16(static_cast<uint16_t>(open.asn > 0xffff ? kAsTrans : open.asn));
+  message.u16(config::in_two_bytes(open.asn));
   message.u16(open.hold_s);
   message.u32(open.router_id.value);
   message.u8(static_cast<uint8_t>(parameters.size()));

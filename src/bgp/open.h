@@ -5,9 +5,6 @@
 
 namespace perch::bgp {
 
-// Stands for an AS number that does not fit in two bytes (RFC 6793).
-inline constexpr config::Asn kAsTrans = 23456;
-
 // RFC 4724, 3.
 struct GracefulRestart {
   bool restarted = false;     // R: do not wait for my End-of-RIB

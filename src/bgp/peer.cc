@@ -113,11 +113,7 @@ void Peer::poll(PeerContext& context, tcp::SegmentSink& out) {
     stale_.on_deadline(context.now, routes(context));
     context.eventful = true;
   }
-  if (const Time quiet = quiet_deadline(); context.now >= quiet && overslept(context.now, quiet)) {
-    last_update_ = context.now;
-  } else if (context.now >= quiet) {
-    for (const AfiSafi kind : kAfiSafis) on_end_of_rib(context, kind);
-  }
+  if (context.now >= quiet_deadline()) on_quiet(context);
   // From a timer, as long work waits its turn, for an allowance, and for a shadow that is behind.
   if (context.now >= end_of_rib_deadline()) {
     send_end_of_rib(context);
@@ -138,7 +134,8 @@ void Peer::report_to(Recovery::Progress& progress, const routing::Table& table) 
   if (!told_ && connected) progress.owing = true;
   if (is_reflector() && exporting_ && table.has_updates(id_)) progress.sending = true;
   if (has_sent_table_) return;
-  (connected ? progress.feeding : progress.missing) = true;
+  progress.feeding |= connected;
+  progress.missing |= !connected;
   if (!is_reflector()) progress.customers = false;
   if (is_reflector() && connected) progress.backbone = false;
 }
@@ -168,7 +165,11 @@ void Peer::on_down(PeerContext& context, const Channel& channel, bool graceful) 
   awaited_ = {};
   if (graceful && is_reflector())
     stale_there_until_ = std::min(stale_there_until_, context.now + kLongestRefresh);
-  graceful ? stale_.keep(context.now, routes(context), channel) : stale_.flush_all(routes(context));
+  if (graceful) {
+    stale_.keep(context.now, routes(context), channel);
+  } else {
+    stale_.flush_all(routes(context));
+  }
   context.eventful = true;
 }
 

@@ -117,6 +117,7 @@ class Peer {
   [[nodiscard]] std::optional<IpAddress> usable_next_hop(const Announcement& routes) const;
   void on_end_of_rib(PeerContext& context, AfiSafi kind);
   [[nodiscard]] Time quiet_deadline() const;
+  void on_quiet(PeerContext& context);
   void enforce_max_prefix(PeerContext& context);
 
   // peer_output.cc

@@ -150,6 +150,15 @@ Time Peer::quiet_deadline() const {
   return applies ? last_update_ + kQuiet : kNever;
 }
 
+// A silence through which the host was paused says nothing of the peer.
+void Peer::on_quiet(PeerContext& context) {
+  if (overslept(context.now, quiet_deadline())) {
+    last_update_ = context.now;
+    return;
+  }
+  for (const AfiSafi kind : kAfiSafis) on_end_of_rib(context, kind);
+}
+
 void Peer::enforce_max_prefix(PeerContext& context) {
   if (!config_.limits_prefixes() || fresh_routes(context.table) <= config_.prefix_limit()) return;
   const uint32_t retry_s = config_.neighbour().max_prefix->retry_s;

@@ -44,8 +44,11 @@ Peer::Effort Peer::send_updates(PeerContext& context, size_t limit) {
   context.table.pull(id_, limit, render, [&](const routing::Batch& batch) {
     UpdateWriter writer(messages, is_reflector() ? vpn(batch.family) : unicast(batch.family),
                         next_hops[batch.family], tag);
-    batch.attributes.empty() ? writer.withdraw(batch.prefixes)
-                             : writer.announce(batch.attributes, batch.prefixes);
+    if (batch.attributes.empty()) {
+      writer.withdraw(batch.prefixes);
+    } else {
+      writer.announce(batch.attributes, batch.prefixes);
+    }
     prefixes += batch.count;
   });
   if (!messages.empty()) session_.established()->write(context.now, messages);
@@ -63,9 +66,7 @@ bool Peer::can_send_end_of_rib(const routing::Table& table, const Recovery& reco
 void Peer::send_end_of_rib(PeerContext& context) {
   Channel& channel = *session_.established();
   Buffer messages;
-  for (const AfiSafi kind : kAfiSafis) {
-    if (channel.families().has(kind) && kind != AfiSafi::rt_constraint) encode_end_of_rib(messages, kind);
-  }
+  encode_ends_of_rib(messages, channel.families());
   channel.write(context.now, messages);
   owes_end_of_rib_ = false;
   told_ = true;

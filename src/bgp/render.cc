@@ -1,7 +1,6 @@
 #include "bgp/render.h"
 
 #include "bgp/as_path.h"
-#include "bgp/open.h"
 #include "bgp/update_writer.h"
 
 namespace perch::bgp {
@@ -54,7 +53,7 @@ void encode_aggregator(Buffer& out, Type type, routing::Aggregator aggregator, b
   if (four_byte_as) {
     value.u32(aggregator.asn);
   } else {
-    value.u16(static_cast<uint16_t>(aggregator.asn > 0xffff ? kAsTrans : aggregator.asn));
+    value.u16(config::in_two_bytes(aggregator.asn));
   }
   value.u32(aggregator.address.value);
 }

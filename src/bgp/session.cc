@@ -2,8 +2,6 @@
 
 #include "bgp/session.h"
 
-#include "bgp/speaker.h"
-
 namespace perch::bgp {
 namespace {
 

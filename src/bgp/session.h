@@ -5,10 +5,13 @@
 #include <absl/container/inlined_vector.h>
 
 #include "base/random.h"
+#include "base/ids.h"
 #include "bgp/channel.h"
 #include "routing/shared.h"
 
 namespace perch::bgp {
+
+inline constexpr uint16_t kPort = 179;
 
 enum class SessionState : uint8_t { idle, connect, active, open_sent, open_confirm, established };
 

@@ -1,73 +1,253 @@
 #include "bgp/speaker.h"
 
-#include <nlohmann/json.hpp>
-
-#include "bgp/speaker_state.h"
-
 namespace perch::bgp {
+namespace {
 
-Speaker::Speaker(routing::Table& table, std::shared_ptr<const config::Packed> config, uint64_t seed)
-    : state_(std::make_unique<State>(table, std::move(config), seed)) {}
+constexpr size_t kMaxRefusals = 64;
 
-Speaker::~Speaker() = default;
+class CircuitSink final : public tcp::SegmentSink {
+ public:
+  CircuitSink(Vni circuit, bgp::SegmentSink& out) : circuit_(circuit), out_(out) {}
 
-void Speaker::on_segment(Time now, const Envelope& envelope, Bytes segment) {
-  state_->on_segment(now, envelope, segment);
+  MutableBytes add_segment(const tcp::Tuple& tuple, size_t size) override {
+    return out_.add_segment({circuit_, tuple.local, tuple.remote}, size);
+  }
+
+ private:
+  Vni circuit_;
+  bgp::SegmentSink& out_;
+};
+
+struct BufferSink final : tcp::SegmentSink {
+  Buffer segment;
+
+  MutableBytes add_segment(const tcp::Tuple& /*tuple*/, size_t size) override {
+    segment.resize(size);
+    return segment;
+  }
+};
+
+// Returns whether there were any.
+bool drop(Peers& peers, auto unwanted) {
+  const auto first = std::remove_if(peers.begin(), peers.end(), unwanted);
+  const bool any = first != peers.end();
+  peers.erase(first, peers.end());
+  return any;
 }
 
-void Speaker::configure(Time now, std::shared_ptr<const config::Packed> config) {
-  state_->configure(now, std::move(config));
+}  // namespace
+
+Speaker::Speaker(routing::Table& table, std::shared_ptr<const config::Packed> config, uint64_t seed)
+    : table_(table), config_(std::move(config)), random_{seed}, revision_(config_->outline().revision) {
+  beat_offset_ = Duration(random_.below(Duration(60s).count()));
+}
+
+void Speaker::on_segment(Time now, const Envelope& envelope, Bytes bytes) {
+  const auto segment = tcp::decode(envelope.remote, envelope.local, bytes);
+  if (!segment) return;
+  if (monitor_ && envelope.circuit == config_->outline().site.core.vni && monitor_->on_segment(now, *segment))
+    return;
+  const auto index = find({envelope.circuit, envelope.remote});
+  if (!index) return refuse(envelope, *segment, {});
+
+  Peer& peer = peers_[*index];
+  PeerContext context = context_at(now);
+  if (!peer.on_segment(context, *segment, envelope.ttl)) {
+    refuse(envelope, *segment, *peer.session().settings().md5_password);
+  }
+  has_work_ |= context.eventful;
+  glance_at(*index);
 }
 
 void Speaker::on_bfd(Time now, const IpAddress& neighbour, bool up, bool by_packet) {
-  state_->on_bfd(now, neighbour, up, by_packet);
+  PeerContext context = context_at(now);
+  for (Peer& peer : peers_) {
+    if (peer.key().address != neighbour || peer.is_reflector()) continue;
+    up ? peer.on_bfd_up(now) : peer.on_bfd_down(context, by_packet);
+  }
+  glance_at_all();
 }
 
-void Speaker::on_resolved(Time /*now*/, Vni circuit, const IpAddress& remote) {
-  state_->on_resolved({circuit, remote});
+void Speaker::on_resolved(const PeerKey& key) {
+  if (monitor_ && key.circuit == config_->outline().site.core.vni) monitor_->retransmit_now();
+  const auto index = find(key);
+  if (!index) return;
+  peers_[*index].retransmit_now();
+  glance_at(*index);
 }
 
-void Speaker::poll(Time now, SegmentSink& out) { state_->poll(now, out); }
-
-Time Speaker::next_deadline() const { return state_->next_deadline(); }
-
-uint32_t Speaker::work(Time now, uint32_t backbone_allowance, SegmentSink& out) {
-  return state_->work(now, backbone_allowance, out);
+void Speaker::poll(Time now, SegmentSink& out) {
+  for (const Refusal& refusal : std::exchange(refusals_, {})) {
+    // With our own TTL, not that of the segment that is refused.
+    const Envelope envelope{refusal.envelope.circuit, refusal.envelope.local, refusal.envelope.remote};
+    std::ranges::copy(refusal.segment, out.add_segment(envelope, refusal.segment.size()).begin());
+  }
+  PeerContext context = context_at(now);
+  bool retired = false;
+  for (size_t index = 0; index < peers_.size(); ++index) {
+    if (glances_[index].deadline > now) continue;
+    poll_peer(context, index, out);
+    retired |= peers_[index].retired();
+  }
+  if (retired) forget_retired_peers();
+  if (monitor_) poll_monitor(now, out);
+  if (now >= review_at_) {
+    review(context);
+    context.eventful = true;
+  }
+  has_work_ |= context.eventful;
+  find_next_deadline();
 }
 
-bool Speaker::has_work(bool with_backbone_allowance) const {
-  return state_->has_work(with_backbone_allowance);
+void Speaker::configure(Time now, std::shared_ptr<const config::Packed> config) {
+  const auto before = std::exchange(config_, std::move(config));  // the peers still point into it
+  PeerContext context = context_at(now);
+  configured_at_ = now;
+  if (running_) apply_config(context);
+  configure_monitor(now);
+  review(context);
+  glance_at_all();
 }
 
-void Speaker::drop_old_connections() { state_->drop_old_connections(); }
-
-void Speaker::resume(Time now) { state_->resume(now); }
-
-void Speaker::restart(Time now, std::optional<Duration> outage) { state_->restart(now, outage); }
-
-void Speaker::shut_down(Time now) { state_->shut_down(now); }
-
-uint32_t Speaker::resets() const { return state_->resets(); }
-
-bool Speaker::has_taken_leave() const { return state_->has_taken_leave(); }
-
-void Speaker::set_host_full(bool full) { state_->set_host_full(full); }
-
-bool Speaker::is_host_full() const { return state_->is_host_full(); }
-
-Summary Speaker::summary() const { return state_->summary(); }
-
-Result<nlohmann::json> Speaker::query(Time now, std::string_view what,
-                                      const nlohmann::json& /*arguments*/) const {
-  if (what == "bmp") return state_->describe_monitor();
-  if (what != "peers") return fail("BGP cannot show '{}'", what);
-  return state_->describe_peers(now);
+void Speaker::drop_old_connections() {
+  for (size_t index = 0; index < peers_.size(); ++index) {
+    if (peers_[index].drop_old_connections()) glance_at(index);
+  }
 }
 
-std::vector<Advertisement> Speaker::explain(const Prefix& prefix) const { return state_->explain(prefix); }
+void Speaker::resume(Time now) {
+  for (Peer& peer : peers_) peer.resume(now);
+  if (monitor_) monitor_->retransmit_now();
+  glance_at_all();
+}
 
-void Speaker::fields(Saver& archive) { state_->save(archive); }
+void Speaker::restart(Time now, std::optional<Duration> outage) {
+  // A copy that is behind would otherwise draw the very ports that the last owner went on to use.
+  random_.state ^= mix(static_cast<uint64_t>(now.time_since_epoch().count()));
+  recovery_.begin(now, outage);
+  refusals_.clear();
+  drop(peers_, [](const Peer& peer) { return peer.retired(); });
+  PeerContext context = context_at(now);
+  if (!std::exchange(running_, true)) apply_config(context);
+  for (Peer& peer : peers_) peer.restart(context);
+  if (monitor_) monitor_->restart(now);
+  configure_monitor(now);
+  review(context);
+  glance_at_all();
+}
 
-void Speaker::fields(Loader& archive) { state_->load(archive); }
+void Speaker::shut_down(Time now) {
+  running_ = false;
+  configure_monitor(now);
+  PeerContext context = context_at(now);
+  for (Peer& peer : peers_) peer.retire(context);
+  forget_retired_peers();
+  review(context);
+  glance_at_all();
+}
+
+bool Speaker::has_taken_leave() const {
+  return !running_ &&
+         std::ranges::all_of(peers_, [](const Peer& peer) { return peer.session().has_said_all(); });
+}
+
+void Speaker::fields(Saver& archive) {
+  saved_fields(archive);
+  archive(next_deadline_, has_work_, has_paced_work_);
+}
+
+void Speaker::fields(Loader& archive) {
+  saved_fields(archive);
+  peers_.shrink_to_fit();
+  size_t bound = 0;
+  for (const auto& [key, config] : PeerConfig::all_of(*config_)) {
+    const auto index = find(key);
+    if (!index || peers_[*index].retired()) continue;
+    peers_[*index].rebind(config);
+    ++bound;
+  }
+  archive.require(bound + std::ranges::count_if(peers_, &Peer::retired) == peers_.size());
+  for (const Peer& peer : peers_) archive.require(peer.fits(table_));
+  if (!archive.ok()) peers_.clear();
+  glance_at_all();
+  archive(next_deadline_, has_work_, has_paced_work_);
+}
+
+std::optional<size_t> Speaker::find(const PeerKey& key) const {
+  const auto found = std::ranges::lower_bound(peers_, key, {}, &Peer::key);
+  if (found == peers_.end() || found->key() != key) return std::nullopt;
+  return found - peers_.begin();
+}
+
+void Speaker::refuse(const Envelope& envelope, const tcp::Segment& segment, std::string_view md5_key) {
+  if (!running_ || refusals_.size() >= kMaxRefusals) return;
+  BufferSink sink;
+  tcp::refuse(segment, md5_key, sink);
+  if (!sink.segment.empty()) refusals_.push_back({envelope, std::move(sink.segment)});
+}
+
+void Speaker::apply_config(PeerContext& context) {
+  const auto wanted = PeerConfig::all_of(*config_);
+  for (Peer& peer : peers_) {
+    const auto key_of = [](const auto& entry) { return entry.first; };
+    if (!std::ranges::binary_search(wanted, peer.key(), {}, key_of)) peer.retire(context);
+  }
+  for (const auto& [key, config] : wanted) {
+    auto place = std::ranges::lower_bound(peers_, key, {}, &Peer::key);
+    if (place == peers_.end() || place->key() != key) place = peers_.emplace(place, key);
+    place->configure(context, config);
+  }
+  forget_retired_peers();
+  peers_.shrink_to_fit();
+}
+
+void Speaker::poll_peer(PeerContext& context, size_t index, SegmentSink& out) {
+  CircuitSink sink(peers_[index].key().circuit, out);
+  peers_[index].poll(context, sink);
+  glance_at(index);
+}
+
+void Speaker::configure_monitor(Time now) {
+  if (!monitor_ && running_ && config_->outline().site.bmp) monitor_ = std::make_unique<Monitor>();
+  if (monitor_) monitor_->configure(now, running_ ? &config_->outline() : nullptr);
+}
+
+void Speaker::poll_monitor(Time now, SegmentSink& out) {
+  CircuitSink sink(config_->outline().site.core.vni, out);
+  monitor_->poll(now, random_, sink);
+  if (monitor_->is_finished()) monitor_.reset();
+}
+
+void Speaker::forget_retired_peers() {
+  const auto gone = [](const Peer& peer) { return peer.retired() && !peer.session().has_connections(); };
+  if (drop(peers_, gone)) glance_at_all();
+}
+
+void Speaker::glance_at(size_t index) {
+  const Peer& peer = peers_[index];
+  const Glance after{peer.next_deadline(), static_cast<uint32_t>(peer.session().buffered_bytes()),
+                   peer.session().established() != nullptr};
+  const Glance before = std::exchange(glances_[index], after);
+  buffered_bytes_ = buffered_bytes_ + after.buffered_bytes - before.buffered_bytes;
+  established_ = established_ + after.established - before.established;
+  if (before.established && !after.established) ++sessions_lost_;
+  next_deadline_ = std::min(next_deadline_, after.deadline);
+  note_work_of(peer);
+}
+
+void Speaker::glance_at_all() {
+  glances_.assign(peers_.size(), {});
+  buffered_bytes_ = 0;
+  const uint32_t established_before = std::exchange(established_, 0);
+  for (size_t index = 0; index < peers_.size(); ++index) glance_at(index);
+  if (established_ < established_before) sessions_lost_ += established_before - established_;
+  has_work_ = running_;
+  find_next_deadline();
+}
+
+void Speaker::find_next_deadline() {
+  next_deadline_ = review_at_;
+  for (const Glance& glance : glances_) next_deadline_ = std::min(next_deadline_, glance.deadline);
+}
 
 }  // namespace perch::bgp

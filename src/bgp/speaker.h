@@ -4,24 +4,18 @@
 //
 // A deterministic state machine. Every non-const call is an input that a follower must replay with the same
 // arguments. Segments leave only from poll() and work().
+//
+// A segment or a timer touches one peer. Whatever concerns them all waits for work(), so a sandbox that only
+// exchanges keepalives never walks its peers.
 
 #include <memory>
 
 #include <nlohmann/json_fwd.hpp>
 
 #include "base/archive.h"
-#include "base/result.h"
-#include "base/time.h"
-#include "bgp/advertisement.h"
-#include "config/packed.h"
-
-namespace perch::routing {
-class Table;
-}
+#include "bgp/monitor.h"
 
 namespace perch::bgp {
-
-inline constexpr uint16_t kPort = 179;
 
 // What IP says about a TCP segment.
 struct Envelope {
@@ -52,26 +46,32 @@ class Speaker {
   // Says nothing, and leaves `table` alone, until restart(). The table is given each config before the
   // speaker is; the speaker does its long work.
   Speaker(routing::Table& table, std::shared_ptr<const config::Packed> config, uint64_t seed);
-  ~Speaker();
+  Speaker(const Speaker&) = delete;
 
   // Any TCP segment for one of the sandbox's addresses. Takes time in proportion to the segment alone.
-  void on_segment(Time now, const Envelope& envelope, Bytes segment);
+  void on_segment(Time now, const Envelope& envelope, Bytes bytes);
 
   void configure(Time now, std::shared_ptr<const config::Packed> config);
 
   // A neighbour's BFD session came up or failed. AdminDown is not a failure (RFC 5882, 3.2).
   void on_bfd(Time now, const IpAddress& neighbour, bool up, bool by_packet = false);
 
-  // ARP or neighbour discovery has just found `remote`, so what was dropped for want of it is sent again.
-  void on_resolved(Time now, Vni circuit, const IpAddress& remote);
+  // ARP or neighbour discovery has just found the peer, so what was dropped for want of it is sent again.
+  void on_resolved(const PeerKey& key);
 
-  // Runs the timers that are due and sends what other calls left to send. Both getters take constant time.
+  // Runs the timers that are due and sends what other calls left to send.
   void poll(Time now, SegmentSink& out);
-  [[nodiscard]] Time next_deadline() const;
+  [[nodiscard]] Time next_deadline() const {
+    if (!refusals_.empty()) return Time{};
+    return monitor_ ? std::min(next_deadline_, monitor_->next_deadline()) : next_deadline_;
+  }
 
   // One slice of parsing, table walks and encoding. Returns the prefixes that counted against the allowance.
   uint32_t work(Time now, uint32_t backbone_allowance, SegmentSink& out);
-  [[nodiscard]] bool has_work(bool with_backbone_allowance) const;
+  [[nodiscard]] bool has_work(bool with_backbone_allowance) const {
+    return has_work_ || table_.has_work() || (with_backbone_allowance && has_paced_work_) ||
+           (monitor_ && monitor_->has_work());
+  }
 
   // Gives up on the last words of each session that has a successor. A session that comes up leaves work to
   // do, so call it before work().
@@ -86,15 +86,15 @@ class Speaker {
   [[nodiscard]] bool has_taken_leave() const;
 
   // While it is, a session that is still sending its table is closed as if over the customer's own limit.
-  void set_host_full(bool full);
-  [[nodiscard]] bool is_host_full() const;
+  void set_host_full(bool full) { host_is_full_ = full; }
+  [[nodiscard]] bool is_host_full() const { return host_is_full_; }
 
   [[nodiscard]] Summary summary() const;  // takes constant time
   [[nodiscard]] uint32_t resets() const;  // of all its sessions
 
-  // For `perch show peers`; see docs/bgp.md.
-  [[nodiscard]] Result<nlohmann::json> query(Time now, std::string_view what,
-                                             const nlohmann::json& arguments) const;
+  // For `perch show peers` and `perch show bmp`; see docs/bgp.md.
+  [[nodiscard]] nlohmann::json describe_peers(Time now) const;
+  [[nodiscard]] nlohmann::json describe_monitor() const;
 
   // For `perch explain`: one for each peer.
   [[nodiscard]] std::vector<Advertisement> explain(const Prefix& prefix) const;
@@ -105,8 +105,77 @@ class Speaker {
   void fields(Loader& archive);
 
  private:
-  class State;
-  std::unique_ptr<State> state_;
+  // A reset for a segment that belongs to no connection, waiting for poll().
+  struct Refusal {
+    Envelope envelope;
+    Buffer segment;
+  };
+
+  // What is asked about a peer too often to go and look.
+  struct Glance {
+    Time deadline = kNever;
+    uint32_t buffered_bytes = 0;
+    bool established = false;
+  };
+
+  template <class Archive>
+  void saved_fields(Archive& archive) {
+    archive(peers_, refusals_, recovery_, random_, beat_offset_, revision_, configured_at_, review_at_,
+            next_reader_, next_writer_, running_, host_is_full_);
+    archive.since(kMonitoringFormat, monitor_);
+  }
+
+  PeerContext context_at(Time now) {
+    return {now, table_, recovery_, random_, beat_offset_, host_is_full_, monitor_.get()};
+  }
+  [[nodiscard]] std::optional<size_t> find(const PeerKey& key) const;
+  void refuse(const Envelope& envelope, const tcp::Segment& segment, std::string_view md5_key);
+  void apply_config(PeerContext& context);
+  void poll_peer(PeerContext& context, size_t index, SegmentSink& out);
+  void forget_retired_peers();
+  void configure_monitor(Time now);
+  void poll_monitor(Time now, SegmentSink& out);
+
+  void glance_at(size_t index);
+  void glance_at_all();
+  void find_next_deadline();
+
+  // speaker_work.cc
+  void read(PeerContext& context);
+  uint32_t write(PeerContext& context, uint32_t backbone_allowance);
+  void review(PeerContext& context);
+  [[nodiscard]] Recovery::Progress recovery_progress() const;
+  void note_work_of(const Peer& peer);
+  [[nodiscard]] bool is_paced(const Peer& peer) const { return recovery_.active() && peer.is_reflector(); }
+
+  routing::Table& table_;
+  std::shared_ptr<const config::Packed> config_;
+
+  Peers peers_;  // in order of key
+  std::vector<Refusal> refusals_;
+  Recovery recovery_;
+  Random random_;
+  Duration beat_offset_{};
+  Revision revision_{};  // in effect
+  Time configured_at_{};
+  Time review_at_ = kNever;
+  uint32_t next_reader_ = 0;
+  uint32_t next_writer_ = 0;
+  bool running_ = false;
+  bool host_is_full_ = false;
+  std::unique_ptr<Monitor> monitor_;  // only while the site has a collector
+
+  // Derived from the above.
+  std::vector<Glance> glances_;
+  uint64_t buffered_bytes_ = 0;
+  uint32_t established_ = 0;
+
+  uint32_t sessions_lost_ = 0;  // only for metrics, and not saved
+
+  // These may call for a poll() or work() that finds nothing to do, so a copy cannot derive them.
+  Time next_deadline_ = kNever;
+  bool has_work_ = false;
+  bool has_paced_work_ = false;
 };
 
 }  // namespace perch::bgp

@@ -1,6 +1,6 @@
 // A slice of work: some of the table's own, some reading, some sending. Peers take turns at both.
 
-#include "bgp/speaker_state.h"
+#include "bgp/speaker.h"
 
 namespace perch::bgp {
 namespace {
@@ -15,7 +15,7 @@ constexpr Duration kPatienceWithSlowReaders = 10s;
 
 }  // namespace
 
-uint32_t Speaker::State::work(Time now, uint32_t backbone_allowance, SegmentSink& out) {
+uint32_t Speaker::work(Time now, uint32_t backbone_allowance, SegmentSink& out) {
   PeerContext context = context_at(now);
   if (table_.has_work()) table_.work();
   read(context);
@@ -31,7 +31,7 @@ uint32_t Speaker::State::work(Time now, uint32_t backbone_allowance, SegmentSink
   return paced;
 }
 
-void Speaker::State::read(PeerContext& context) {
+void Speaker::read(PeerContext& context) {
   size_t cost = 0;
   for (size_t turn = 0; turn < peers_.size() && cost < kReadBudget; ++turn) {
     next_reader_ = (next_reader_ + 1) % peers_.size();
@@ -40,7 +40,7 @@ void Speaker::State::read(PeerContext& context) {
   }
 }
 
-uint32_t Speaker::State::write(PeerContext& context, uint32_t backbone_allowance) {
+uint32_t Speaker::write(PeerContext& context, uint32_t backbone_allowance) {
   size_t cost = 0;
   size_t paced = 0;
   for (size_t turn = 0; turn < peers_.size() && cost < kWriteBudget; ++turn) {
@@ -60,7 +60,7 @@ uint32_t Speaker::State::write(PeerContext& context, uint32_t backbone_allowance
 }
 
 // Moves on what depends on all the peers: a recovery, and the revision in effect.
-void Speaker::State::review(PeerContext& context) {
+void Speaker::review(PeerContext& context) {
   const Time now = context.now;
   if (recovery_.active()) {
     recovery_.advance(now, recovery_progress());
@@ -79,7 +79,7 @@ void Speaker::State::review(PeerContext& context) {
   }
 }
 
-Recovery::Progress Speaker::State::recovery_progress() const {
+Recovery::Progress Speaker::recovery_progress() const {
   Recovery::Progress progress{.feeding = table_.has_work()};
   for (const Peer& peer : peers_) peer.report_to(progress, table_);
   const auto has_sent_backbone = [](const Peer& peer) {
@@ -90,7 +90,7 @@ Recovery::Progress Speaker::State::recovery_progress() const {
   return progress;
 }
 
-void Speaker::State::note_work_of(const Peer& peer) {
+void Speaker::note_work_of(const Peer& peer) {
   if (peer.can_send_updates(table_)) (is_paced(peer) ? has_paced_work_ : has_work_) = true;
   if (peer.has_input() || peer.can_send_end_of_rib(table_, recovery_)) has_work_ = true;
 }

@@ -29,7 +29,8 @@ void StaleRoutes::keep(Time now, AdjRibIn routes, const Channel& channel) {
   long_lived_s_ = std::min(long_lived.stale_s, kMaxLongLivedS);
   for (const Family family : kFamilies) {
     stale_[family] = short_lived[family] || long_lived_[family];
-    stale_[family] ? routes.table.mark_stale(routes.peer, family) : routes.table.flush(routes.peer, family);
+    routes.table.mark_stale(routes.peer, family);
+    if (!stale_[family]) routes.table.flush_stale(routes.peer, family);
     if (long_lived_[family] && !short_lived[family]) routes.table.retain_stale(routes.peer, family);
   }
   phase_ = Phase::restarting;

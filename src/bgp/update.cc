@@ -5,7 +5,6 @@
 #include <bitset>
 
 #include "bgp/as_path.h"
-#include "bgp/open.h"
 
 namespace perch::bgp {
 namespace {
@@ -264,7 +263,7 @@ class UpdateDecoder {
   void restore_four_byte_numbers() {
     routing::Attributes& attributes = update_.attributes;
     if (attributes.aggregator && as4_aggregator_) {
-      if (attributes.aggregator->asn != kAsTrans) return;
+      if (attributes.aggregator->asn != config::kAsTrans) return;
       attributes.aggregator = as4_aggregator_;
     }
     if (has_as4_path_) merge_as4_path(attributes.as_path, as4_path_);

@@ -70,8 +70,11 @@ void write_membership(Writer& out, config::Asn asn, config::ExtendedCommunity ta
 void UpdateWriter::announce(Bytes attributes, Bytes prefixes) {
   PERCH_CHECK(attributes.size() <= kMaxAttributeBytes);
   while (!prefixes.empty()) {
-    kind_ == AfiSafi::ipv4 ? announce_plain(attributes, prefixes)
-                           : announce_multiprotocol(attributes, prefixes);
+    if (kind_ == AfiSafi::ipv4) {
+      announce_plain(attributes, prefixes);
+    } else {
+      announce_multiprotocol(attributes, prefixes);
+    }
   }
 }
 
@@ -146,6 +149,12 @@ void encode_end_of_rib(Buffer& out, AfiSafi kind) {
   Writer value = add_attribute(out, Type::mp_unreach, 3);
   value.u16(afi_number(kind));
   value.u8(safi_number(kind));
+}
+
+void encode_ends_of_rib(Buffer& out, AfiSafiSet families) {
+  for (const AfiSafi kind : kAfiSafis) {
+    if (families.has(kind) && kind != AfiSafi::rt_constraint) encode_end_of_rib(out, kind);
+  }
 }
 
 void encode_membership(Buffer& out, config::Asn asn, config::ExtendedCommunity target, Ipv4Address next_hop) {

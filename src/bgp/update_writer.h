@@ -39,6 +39,9 @@ class UpdateWriter {
 
 void encode_end_of_rib(Buffer& out, AfiSafi kind);
 
+// One for each family that carries routes, which RT constraint does not.
+void encode_ends_of_rib(Buffer& out, AfiSafiSet families);
+
 // Asks a reflector for the routes that carry `target`, or takes that back (RFC 4684, 4).
 void encode_membership(Buffer& out, config::Asn asn, config::ExtendedCommunity target, Ipv4Address next_hop);
 void encode_membership_withdrawal(Buffer& out, config::Asn asn, config::ExtendedCommunity target);

@@ -5,7 +5,6 @@ namespace {
 
 constexpr size_t kMaxNameLength = 63;
 constexpr size_t kMaxSwitches = 256;
-constexpr Asn kAsTrans = 23456;  // RFC 6793
 
 bool is_alphanumeric(char c) {
   return (c >= '0' && c <= '9') || (c >= 'a' && c <= 'z') || (c >= 'A' && c <= 'Z');

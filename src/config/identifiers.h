@@ -9,6 +9,11 @@ namespace perch::config {
 
 using Asn = uint32_t;
 
+// Stands for an AS number that does not fit in two bytes (RFC 6793).
+inline constexpr Asn kAsTrans = 23456;
+
+constexpr uint16_t in_two_bytes(Asn asn) { return static_cast<uint16_t>(asn <= UINT16_MAX ? asn : kAsTrans); }
+
 // RFC 1997. Written "64500:100" or by a well-known name such as "no-export".
 enum class Community : uint32_t {};
 

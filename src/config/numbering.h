@@ -12,8 +12,7 @@ inline constexpr uint32_t kMaxSerial = (1 << kSerialBits) - 1;
 
 // The six bytes that an RD of type 0 and a route target have in common.
 constexpr uint64_t as_and_number(Asn asn, uint8_t site_number, uint32_t serial) {
-  constexpr uint64_t kAsTrans = 23456;  // RFC 6793
-  return (asn <= UINT16_MAX ? asn : kAsTrans) << 32 | 1u << 31 | uint32_t{site_number} << kSerialBits |
+  return uint64_t{in_two_bytes(asn)} << 32 | 1u << 31 | uint32_t{site_number} << kSerialBits |
          (serial & kMaxSerial);
 }
 

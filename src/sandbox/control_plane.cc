@@ -75,7 +75,7 @@ class ControlPlane::Step final : wire::FrameSink, bgp::SegmentSink, forwarding::
   }
 
   void on_resolved(Vni circuit, const IpAddress& neighbour) override {
-    speaker_.on_resolved(now_, circuit, neighbour);
+    speaker_.on_resolved({circuit, neighbour});
   }
   void on_bfd(const IpAddress& neighbour, bool up, bool by_packet) override {
     speaker_.on_bfd(now_, neighbour, up, by_packet);

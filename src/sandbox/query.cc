@@ -47,7 +47,8 @@ Result<Question> read_question(const json& arguments) {
 
 Result<json> Sandbox::query(Time now, std::string_view what, const json& arguments) const {
   const ControlPlane& control = state_->control;
-  if (what == "peers" || what == "bmp") return control.speaker().query(state_->clock(now), what, arguments);
+  if (what == "peers") return control.speaker().describe_peers(state_->clock(now));
+  if (what == "bmp") return control.speaker().describe_monitor();
   const forwarding::Interfaces& interfaces = *control.links().interfaces();
   if (what == "trace")
     return show_trace(state_->clock(now), control.table(), interfaces, state_->forwarder, arguments);

@@ -132,7 +132,7 @@ struct Scene {
     }
   }
 
-  nlohmann::json status() { return *sim.speaker().query(sim.now, "bmp", {}); }
+  nlohmann::json status() { return sim.speaker().describe_monitor(); }
 };
 
 std::vector<std::pair<Time, Buffer>> play_stalls_and_flaps(uint64_t seed, bool moving) {

@@ -289,7 +289,7 @@ TEST(Collision, LeavesOneSessionAndNeverResetsIt) {
     pair.edge(1 - seed % 3 % 2).speaker().restart(pair.now(), std::nullopt);
     pair.run_for(5s, loss);
     for (const size_t side : {0, 1}) {
-      const nlohmann::json peer = (*pair.edge(side).speaker().query(pair.now(), "peers", {}))["peers"][0];
+      const nlohmann::json peer = pair.edge(side).speaker().describe_peers(pair.now())["peers"][0];
       ASSERT_TRUE(peer["state"] == "Established" && peer["resets"] == 0 && peer["accepted"] == 1)
           << "seed " << seed << ": " << peer;
     }

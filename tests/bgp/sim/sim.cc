@@ -178,7 +178,7 @@ std::vector<routing::NextHop> Sim::lookup(std::string_view destination) {
 }
 
 nlohmann::json Sim::peer(const FakeRouter& router) {
-  const nlohmann::json answer = *speaker().query(now, "peers", {});
+  const nlohmann::json answer = speaker().describe_peers(now);
   for (const nlohmann::json& row : answer["peers"]) {
     if (row["peer"] == to_string(router.envelope.remote) && row["vni"] == raw(router.envelope.circuit))
       return row;
