@@ -8,6 +8,7 @@
 namespace perch::forwarding {
 namespace {
 
+// As much of a packet as is here.
 struct Start {
   Bytes bytes;
   size_t missing = 0;
@@ -81,11 +82,14 @@ inline Shortcut* Express::add_transit(const Forwarder& forwarder, const wire::Ip
   interfaces.prefetch();
   routing::Lookup& lookup = lookups_[size_];
   lookup.table = &forwarder.table_;
-  packet.family() == Family::ipv4 ? lookup.destination.set(packet.destination.v4())
-                                  : void(lookup.destination = packet.destination);
+  if (packet.family() == Family::ipv4) {
+    lookup.destination.set(packet.destination.v4());
+  } else {
+    lookup.destination = packet.destination;
+  }
   Shortcut& shortcut = shortcuts_[size_++];
   shortcut.forwarder = &forwarder;
-  shortcut.state = forwarder.state_;
+  shortcut.generation = forwarder.generation_;
   shortcut.packet = packet.bytes;
   shortcut.packet_bytes = static_cast<uint16_t>(packet.bytes.size() + packet.missing);
   shortcut.hash = flow_hash(packet, interfaces.flow_salt());
@@ -96,6 +100,13 @@ inline Shortcut* Express::add_transit(const Forwarder& forwarder, const wire::Ip
 
 [[gnu::flatten]] void Express::run() {
   const auto shortcuts = std::span(shortcuts_).first(std::exchange(size_, 0));
+  find_entrances(shortcuts);
+  routing::Table::lookup(std::span(lookups_).first(shortcuts.size()));
+  choose_exits(shortcuts);
+  prefetch_neighbours(shortcuts);
+}
+
+inline void Express::find_entrances(std::span<Shortcut> shortcuts) const {
   for (size_t i = 0; Shortcut & shortcut : shortcuts) {
     const Interfaces& interfaces = *shortcut.forwarder->interfaces_;
     shortcut.in = interfaces.find(shortcut.vni);
@@ -105,7 +116,9 @@ inline Shortcut* Express::add_transit(const Forwarder& forwarder, const wire::Ip
       shortcut.forwarder->prefetch(*shortcut.in);
     }
   }
-  routing::Table::lookup(std::span(lookups_).first(shortcuts.size()));
+}
+
+inline void Express::choose_exits(std::span<Shortcut> shortcuts) const {
   for (size_t i = 0; Shortcut & shortcut : shortcuts) {
     const routing::Lookup& route = lookups_[i++];
     if (shortcut.forwarder == nullptr) continue;
@@ -120,6 +133,9 @@ inline Shortcut* Express::add_transit(const Forwarder& forwarder, const wire::Ip
       neighbours.prefetch_table(interfaces.index_of(*shortcut.exit.interface));
     }
   }
+}
+
+inline void Express::prefetch_neighbours(std::span<const Shortcut> shortcuts) {
   for (const Shortcut& shortcut : shortcuts) {
     if (const Forwarder* forwarder = shortcut.forwarder)
       forwarder->links_.neighbours().prefetch_entries(
@@ -128,7 +144,7 @@ inline Shortcut* Express::add_transit(const Forwarder& forwarder, const wire::Ip
 }
 
 [[gnu::flatten]] bool Forwarder::take(Time now, const Shortcut& shortcut, wire::FrameSink& out) {
-  if (shortcut.forwarder != this || shortcut.state != state_) return false;
+  if (shortcut.forwarder != this || shortcut.generation != generation_) return false;
   const Interface& in = *shortcut.in;
   const Exit& exit = shortcut.exit;
   const bool filtered =

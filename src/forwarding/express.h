@@ -23,7 +23,7 @@ struct Shortcut {
   static constexpr size_t kRewrittenBytes = 12;  // of a packet; the TTL and its checksum lie within
 
   const Forwarder* forwarder = nullptr;  // null if it has come to nothing
-  uint64_t state = 0;                    // Forwarder::state_; it is open no longer than that lasts
+  uint64_t generation = 0;                    // the forwarder's; the shortcut is closed once that has moved on
   const Interface* in = nullptr;
   Bytes packet;       // as much as is here
   uint64_t hash = 0;  // of its flow
@@ -49,6 +49,11 @@ class Express {
 
  private:
   Shortcut* add_transit(const Forwarder& forwarder, const wire::IpPacket& packet);
+
+  // The steps of run(). Each starts to fetch what the next will read.
+  void find_entrances(std::span<Shortcut> shortcuts) const;
+  void choose_exits(std::span<Shortcut> shortcuts) const;
+  static void prefetch_neighbours(std::span<const Shortcut> shortcuts);
 
   std::array<Shortcut, kMostFrames> shortcuts_;
   std::array<routing::Lookup, kMostFrames> lookups_;

@@ -5,7 +5,12 @@
 namespace perch::forwarding {
 namespace {
 
+// Of packets whose neighbour is being asked for.
 constexpr Duration kMaxWait = 3s;
+constexpr size_t kMaxWaitingBytes = 256 << 10;
+constexpr size_t kMaxWaitingBytesForOne = 128 << 10;
+constexpr size_t kLeastWaitingBytes = 1024;  // what a small frame counts for, so that the list stays short
+
 constexpr size_t kBulkFrameBytes = 256;  // more than any ACK, keepalive or reset
 
 }  // namespace
@@ -29,6 +34,20 @@ Referral Forwarder::on_frame(Time now, const wire::Frame& frame, wire::FrameSink
 
 void Forwarder::stand_in(Time now, const wire::Frame& frame, wire::FrameSink& out) {
   Passage(*this, now, frame, Passage::Mode::stand_in, out).run();
+}
+
+bool Forwarder::has_room_to_wait_for(const IpAddress& neighbour) {
+  if (no_room_.for_any || no_room_.for_one == neighbour) return false;
+  size_t all = 0;
+  size_t alike = 0;
+  for (const Waiting& each : waiting_) {
+    const size_t bytes = std::max(each.frame.size(), kLeastWaitingBytes);
+    all += bytes;
+    if (each.neighbour == neighbour) alike += bytes;
+  }
+  no_room_.for_any = all >= kMaxWaitingBytes;
+  if (alike >= kMaxWaitingBytesForOne) no_room_.for_one = neighbour;
+  return !no_room_.for_any && alike < kMaxWaitingBytesForOne;
 }
 
 void Forwarder::release_waiting(Time now, wire::FrameSink& out) {

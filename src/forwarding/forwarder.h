@@ -40,7 +40,7 @@ class Forwarder {
   [[nodiscard]] bool take(Time now, const Shortcut& shortcut, wire::FrameSink& out);
 
   // Before the links or the table change.
-  void close_shortcuts() { ++state_; }
+  void close_shortcuts() { ++generation_; }
 
   // After the links have changed: sends the packets that waited for a neighbour, or gives up on them.
   void release_waiting(Time now, wire::FrameSink& out);
@@ -84,6 +84,7 @@ class Forwarder {
     std::optional<EchoAnswer> answer;
   };
 
+  bool has_room_to_wait_for(const IpAddress& neighbour);
   [[nodiscard]] Rate control_rate() const;
 
   void prefetch(const Interface& interface) const {
@@ -96,7 +97,7 @@ class Forwarder {
   const Links& links_;
   const routing::Table& table_;
   std::shared_ptr<const Interfaces> interfaces_;
-  uint64_t state_ = 0;
+  uint64_t generation_ = 0;  // rises whenever the links or the table may change
   uint32_t data_pps_ = 0;
   Meters meters_;
   std::vector<Waiting> waiting_;

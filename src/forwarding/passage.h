@@ -50,7 +50,7 @@ class Passage {
     if (trace_ != nullptr) [[unlikely]]
       trace_->stages.push_back(stage);
   }
-  void note(const Exit& exit) const;
+  void trace_exit(const Exit& exit) const;
 
   Outcome receive();
   Outcome receive_arp(Bytes payload);

@@ -43,7 +43,7 @@ Trace Forwarder::trace(Time now, const wire::Frame& frame) const {
   return trace;
 }
 
-void Passage::note(const Exit& exit) const {
+void Passage::trace_exit(const Exit& exit) const {
   if (exit.next_hop != nullptr) trace_->next_hop = *exit.next_hop;
   if (exit.interface == nullptr) return;
   trace_->exit = exit.interface->vni;

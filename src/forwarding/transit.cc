@@ -5,9 +5,6 @@ namespace perch::forwarding {
 namespace {
 
 constexpr Rate kResolutionRate{200, 1s};
-constexpr size_t kMaxWaitingBytes = 256 << 10;
-constexpr size_t kMaxWaitingBytesForOne = 128 << 10;
-constexpr size_t kLeastWaitingBytes = 1024;  // what a small frame counts for, so that the list stays short
 
 // Options without the "copied" bit belong in the first fragment alone (RFC 791, 3.1).
 void blank_uncopied_options(MutableBytes options) {
@@ -52,7 +49,7 @@ Passage::Outcome Passage::transit(const wire::IpPacket& packet) {
   Exit exit;
   const Outcome no_way = route(packet, exit);
   if (trace_ != nullptr) [[unlikely]]
-    note(exit);
+    trace_exit(exit);
   if (no_way) return no_way == Drop::no_route ? refuse(packet, *no_way, wire::kNoRoute) : no_way;
 
   const config::Acl* acl = exit.interface->acl_out;
@@ -115,20 +112,8 @@ Passage::Outcome Passage::wait_for(const Exit& exit) {
     if (!meters_.resolutions.take(now_, kResolutionRate)) return Drop::unresolved;
     referral_ = {Referral::Kind::resolve, circuit, exit.neighbour};
   }
-  std::vector<Forwarder::Waiting>& waiting = forwarder_.waiting_;
-  Forwarder::NoRoom& no_room = forwarder_.no_room_;
-  if (no_room.for_any || no_room.for_one == exit.neighbour) return Drop::unresolved;
-  size_t all = 0;
-  size_t alike = 0;
-  for (const Forwarder::Waiting& each : waiting) {
-    const size_t bytes = std::max(each.frame.size(), kLeastWaitingBytes);
-    all += bytes;
-    if (each.neighbour == exit.neighbour) alike += bytes;
-  }
-  no_room.for_any = all >= kMaxWaitingBytes;
-  if (alike >= kMaxWaitingBytesForOne) no_room.for_one = exit.neighbour;
-  if (no_room.for_any || alike >= kMaxWaitingBytesForOne) return Drop::unresolved;
-  waiting.push_back({now_, circuit, exit.neighbour, frame_.port, copy_of(frame_.bytes)});
+  if (!forwarder_.has_room_to_wait_for(exit.neighbour)) return Drop::unresolved;
+  forwarder_.waiting_.push_back({now_, circuit, exit.neighbour, frame_.port, copy_of(frame_.bytes)});
   return std::nullopt;
 }
 

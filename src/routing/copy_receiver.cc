@@ -191,7 +191,13 @@ class TableReceiver::Stream {
     }
     WaitingRoute& route = waiting_.emplace_back();
     codec_.read(in_.in(), route.prefix);
-    flag ? prefetch_line(route.list = find<ListId>(name)) : prefetch_line(route.path = find<PathId>(name));
+    if (flag) {
+      route.list = find<ListId>(name);
+      prefetch_line(route.list);
+    } else {
+      route.path = find<PathId>(name);
+      prefetch_line(route.path);
+    }
     if (waiting_.size() == kMostWaiting) add_waiting_routes();
   }
 

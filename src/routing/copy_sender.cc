@@ -6,19 +6,9 @@
 namespace perch::routing {
 namespace {
 
-// What the receiver holds of a changed prefix.
-constexpr uint64_t kWasAbsent = 1;
-constexpr uint64_t kWasPresent = 2;
-
 constexpr size_t kItemsAtOnce = 64;
 constexpr size_t kNamesAtOnce = 16 << 10;
 constexpr size_t kGrowBy = 4 << 10;
-
-// A change takes about 10 bytes, or 70 with attributes of its own. The bound keeps the table's work from
-// waiting long.
-constexpr size_t kDebtOfAChange = 128;
-constexpr size_t kToleratedDebt = 16 << 10;
-constexpr size_t kMostDebt = 512 << 10;
 
 template <class Id>
 struct Names {
@@ -50,19 +40,6 @@ struct Names {
 };
 
 }  // namespace
-
-bool CopyProgress::is_in_debt() const { return debt_bytes_ > kToleratedDebt; }
-
-void CopyProgress::note(MapName name, const Prefix& prefix, bool existed, bool exists) {
-  debt_bytes_ = std::min(debt_bytes_ + kDebtOfAChange, kMostDebt);
-  const auto found = maps_.find(name);
-  if (found == maps_.end()) return;
-  Map& map = found->second;
-  if (map.next && *map.next <= prefix) return;
-  uint64_t& state = map.changed.insert(prefix);
-  if (state == 0) state = existed ? kWasPresent : kWasAbsent;
-  if (state == kWasAbsent && !exists) map.changed.erase(prefix);
-}
 
 class TableSender::Stream {
  public:

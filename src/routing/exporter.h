@@ -42,6 +42,7 @@ class Exporter {
   [[nodiscard]] bool is_due_a_feed() const;
   void turn_sweep_into_feed();
   void feed(size_t limit);
+  void send_announcements(std::span<const Change> changes);
   size_t take_bucket(Announcements& into, size_t limit);
 
   void reconcile(const Prefix& prefix, Sight held, Sight due, bool resend);

@@ -69,19 +69,23 @@ void Exporter::feed(size_t limit) {
   for (size_t taken = 0; taken < limit && feed_->next.bucket < FeedOrder::kBuckets;)
     taken += take_bucket(announcements, limit < kFeedSlice ? limit - taken : kFeedSlice);
 
-  for (const Change& change : announcements.changes()) {
-    table_.paths.prefetch(table_.paths[change.after].received);
-    table_.renderings.prefetch(table_.paths, out_.stretches.front(), change.after);
-  }
+  send_announcements(announcements.changes());
+  if (feed_->next.bucket == FeedOrder::kBuckets) end_feed(table_, id_);
+}
+
+void Exporter::send_announcements(std::span<const Change> changes) {
   const Stretch& stretch = out_.stretches.front();
-  for (const Change& change : announcements.changes()) {
+  for (const Change& change : changes) {
+    table_.paths.prefetch(table_.paths[change.after].received);
+    table_.renderings.prefetch(table_.paths, stretch, change.after);
+  }
+  for (const Change& change : changes) {
     if (send_whole(change)) continue;
     change.for_each_prefix([&](const Prefix& prefix) {
       reconcile(prefix, {stretch, kNoPath}, {stretch, change.after}, false);
     });
     batcher_.regroup();
   }
-  if (feed_->next.bucket == FeedOrder::kBuckets) end_feed(table_, id_);
 }
 
 // Returns how many prefixes it has looked at.
@@ -90,7 +94,10 @@ size_t Exporter::take_bucket(Announcements& into, size_t limit) {
   const FeedOrder::Bucket& bucket = table_.feeds.order[next.bucket];
   size_t taken = 0;
   for (auto item = bucket.lower_bound(next.prefix); item != bucket.end(); ++item, ++taken) {
-    if (taken == limit) return next.prefix = item->first, taken;
+    if (taken == limit) {
+      next.prefix = item->first;
+      return taken;
+    }
     if (feed_->early.empty() || feed_->early.get(item->first) == 0) into.add(item->first, item->second);
   }
   next = {next.bucket + 1};

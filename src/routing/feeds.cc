@@ -14,8 +14,13 @@ bool has_passed(const Paths& paths, const Feed& feed, const Prefix& prefix, Path
 }
 
 void set_early(TableState& table, PeerId peer, PrefixMap& early, const Prefix& prefix, bool wanted) {
-  wanted ? void(early.insert(prefix) = backlog_value(kNoPath)) : early.erase(prefix);
-  table.backlogs += wanted ? 1 : -1;
+  if (wanted) {
+    early.insert(prefix) = backlog_value(kNoPath);
+    ++table.backlogs;
+  } else {
+    early.erase(prefix);
+    --table.backlogs;
+  }
   table.note_change({peer, true}, prefix, !wanted, wanted);
 }
 

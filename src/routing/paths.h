@@ -188,7 +188,10 @@ class Held {
   ~Held();
 
   Id operator*() const { return id_; }
-  Id leak() && { return paths_ = nullptr, id_; }
+  Id leak() && {
+    paths_ = nullptr;
+    return id_;
+  }
 
  private:
   Paths* paths_ = nullptr;
@@ -235,7 +238,7 @@ class Paths {
     if (id != Id{}) pool<Id>().prefetch(id);
   }
 
-  // Nothing may be retained and released too.
+  // These two ignore an id that names nothing.
   template <class Id>
   void retain(Id id, uint32_t count = 1) {
     if (id != Id{}) pool<Id>().retain(id, count);

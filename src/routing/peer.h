@@ -46,8 +46,8 @@ struct Stretch {
 };
 
 // What a peer holds for a prefix is its stretch's view of one path: the one in the backlog; failing that, the
-// one before the first change that it has not read; failing that, the table's offer. During a
-// feed it holds nothing for prefixes that it has not been fed.
+// one before the first change that it has not read; failing that, the table's offer. During a feed it
+// holds nothing for prefixes that it has not been fed.
 struct Outbound {
   static constexpr size_t kMostStretches = 8;
 

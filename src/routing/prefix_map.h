@@ -91,7 +91,10 @@ class PrefixMap {
     slice.items.reserve(std::min(limit, size()));
     visit(from, [&](const Prefix& prefix, uint64_t value) {
       if (end && !(prefix < *end)) return false;
-      if (slice.items.size() == limit) return slice.end = prefix, false;
+      if (slice.items.size() == limit) {
+        slice.end = prefix;
+        return false;
+      }
       slice.items.emplace_back(prefix, value);
       return true;
     });

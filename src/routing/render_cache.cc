@@ -87,7 +87,11 @@ std::optional<Bytes> RenderCache::attributes_of_all(const Lookup& lookup, Bytes 
   bool alike = true;
   for_each_packed(lookup.family, prefixes, [&](const Prefix& prefix) {
     Policy::Terms matched = lookup.stretch.view->policy.decide(slot.narrowed, prefix);
-    first ? void(alike &= matched == *first) : void(first = std::move(matched));
+    if (first) {
+      alike &= matched == *first;
+    } else {
+      first = std::move(matched);
+    }
   });
   return alike ? std::optional(attributes(lookup, slot, *first)) : std::nullopt;
 }

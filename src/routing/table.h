@@ -54,8 +54,8 @@ class Table {
   void flush(PeerId peer, Family family);
   void mark_stale(PeerId peer, Family family);   // all that it has sent so far (RFC 4724, 4.2)
   void flush_stale(PeerId peer, Family family);  // what it has not sent again since
-  void retain_stale(PeerId peer,
-                    Family family);  // tags those LLGR_STALE, or drops them if NO_LLGR (RFC 9494)
+  // Tags those LLGR_STALE, or drops them if they carry NO_LLGR (RFC 9494).
+  void retain_stale(PeerId peer, Family family);
 
   // --- Routes out
 

@@ -97,7 +97,11 @@ Verdict Connection::on_unacceptable(Time now, const Segment& segment) {
 Verdict Connection::challenge(Time now) {
   if (now - kChallengeInterval >= last_challenge_) {
     last_challenge_ = now;
-    opening() ? void(syn_due_ = true) : owe_ack();
+    if (opening()) {
+      syn_due_ = true;
+    } else {
+      owe_ack();
+    }
   }
   return Verdict::unacceptable;
 }

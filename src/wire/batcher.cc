@@ -7,6 +7,19 @@ namespace {
 
 constexpr size_t kMemoryBytes = 1 << 20;
 
+// Each peer's go together, the peers in the order of their first. They lie in memory as they were begun.
+void group_by_peer(std::vector<Datagram>& datagrams) {
+  for (auto run = datagrams.begin(); run != datagrams.end();) {
+    const auto rest = std::partition(run, datagrams.end(),
+                                     [peer = run->peer](const Datagram& d) { return d.peer == peer; });
+    const auto by_age = [](const Datagram& d) { return d.bytes.data(); };
+    std::ranges::sort(run, rest, {}, by_age);
+    if (rest != datagrams.end())
+      std::iter_swap(rest, std::ranges::min_element(rest, datagrams.end(), {}, by_age));
+    run = rest;
+  }
+}
+
 }  // namespace
 
 Batcher::Batcher(size_t bundle_bytes, Send send)
@@ -20,16 +33,7 @@ MutableBytes Batcher::add_datagram(Endpoint to, size_t size) { return begin_data
 
 void Batcher::flush() {
   if (datagrams_.empty()) return;
-  // Each peer's go together, the peers in the order of their first. They lie in memory as they were begun.
-  for (auto run = datagrams_.begin(); run != datagrams_.end();) {
-    const auto rest = std::partition(run, datagrams_.end(),
-                                     [peer = run->peer](const Datagram& d) { return d.peer == peer; });
-    const auto by_age = [](const Datagram& d) { return d.bytes.data(); };
-    std::ranges::sort(run, rest, {}, by_age);
-    if (rest != datagrams_.end())
-      std::iter_swap(rest, std::ranges::min_element(rest, datagrams_.end(), {}, by_age));
-    run = rest;
-  }
+  group_by_peer(datagrams_);
   send_(datagrams_);
   datagrams_.clear();
   open_bundles_.erase(open_bundles_.begin(), open_bundles_.end());  // unlike clear(), keeps the memory

@@ -1,0 +1,42 @@
+#pragma once
+
+// What a table notes for a copy that is under way, so that its sender can send again what has changed.
+
+#include <map>
+
+#include "routing/prefix_map.h"
+#include "routing/route.h"
+
+namespace perch::routing {
+
+// Names one of the maps that are copied piecemeal: the routes, a peer's backlog, or its early prefixes.
+struct MapName {
+  PeerId peer = kNoPeer;
+  bool early = false;
+
+  auto operator<=>(const MapName&) const = default;
+};
+inline constexpr MapName kRoutes;
+
+// How far a copy has got with each map.
+class CopyProgress {
+ public:
+  struct Map {
+    std::optional<Prefix> next = Prefix{};  // nothing once the walk has ended
+    PrefixMap changed;                      // since they were sent
+  };
+
+  Map& operator[](MapName name) { return maps_[name]; }
+  [[nodiscard]] bool has_begun(MapName name) const { return maps_.contains(name); }
+  void note(MapName name, const Prefix& prefix, bool existed, bool exists);
+
+  // Each change runs up a debt of more bytes than it takes to send, and chunks pay it off.
+  [[nodiscard]] bool is_in_debt() const;
+  void pay(size_t bytes) { debt_bytes_ -= std::min(debt_bytes_, bytes); }
+
+ private:
+  std::map<MapName, Map> maps_;
+  size_t debt_bytes_ = 0;
+};
+
+}  // namespace perch::routing
