@@ -2,7 +2,7 @@ add_executable(sandbox_bench sandbox_bench.cc)
 target_link_libraries(sandbox_bench PRIVATE sandbox_net)
 
 add_executable(speaker_bench speaker_bench.cc)
-target_link_libraries(speaker_bench PRIVATE bgp_sim)
+target_link_libraries(speaker_bench PRIVATE bgp_sim runtime)
 
 find_package(benchmark REQUIRED)
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/bench)
@@ -12,7 +12,7 @@ target_include_directories(sample_table PUBLIC .)
 target_link_libraries(sample_table PUBLIC routing benchmark::benchmark)
 
 add_executable(routing_bench routing_bench.cc)
-target_link_libraries(routing_bench PRIVATE sample_table bgp benchmark::benchmark_main)
+target_link_libraries(routing_bench PRIVATE sample_table bgp runtime benchmark::benchmark_main)
 
 add_executable(print_table print_table.cc)
 target_link_libraries(print_table PRIVATE sample_table)

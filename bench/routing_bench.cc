@@ -6,6 +6,7 @@
 #include "base/check.h"
 #include "bgp/render.h"
 #include "routing/copy.h"
+#include "runtime/system.h"
 #include "sample_table.h"
 
 namespace perch::bench {
@@ -19,9 +20,9 @@ using routing::Table;
 class Stopwatch {
  public:
   auto time(auto&& call) {
-    const double start_s = now_s();
+    const Duration start = runtime::thread_cpu_time();
     auto result = call();
-    const double took_s = now_s() - start_s;
+    const double took_s = to_seconds(runtime::thread_cpu_time() - start);
     total_s += took_s;
     longest_s = std::max(longest_s, took_s);
     return result;
@@ -29,13 +30,6 @@ class Stopwatch {
 
   double total_s = 0;
   double longest_s = 0;
-
- private:
-  static double now_s() {
-    timespec now;
-    clock_gettime(CLOCK_THREAD_CPUTIME_ID, &now);
-    return now.tv_sec + now.tv_nsec * 1e-9;
-  }
 };
 
 // Refuses long prefixes, as most real policies do, and sets a preference and a community.

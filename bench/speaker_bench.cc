@@ -1,10 +1,10 @@
 // What a full table costs the speaker, its TCP and its routing table: in from one peer, out to 1 or to 28.
 // Only their own CPU time counts, not that of the routers around them.
 
-#include <ctime>
 #include <numeric>
 
 #include "base/random.h"
+#include "runtime/system.h"
 #include "sim.h"
 
 namespace perch::bgp::testing {
@@ -12,11 +12,7 @@ namespace {
 
 constexpr uint32_t kRoutes = 900'000;
 
-double cpu_seconds() {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return static_cast<double>(time.tv_sec) + static_cast<double>(time.tv_nsec) / 1e9;
-}
+double cpu_seconds() { return to_seconds(runtime::thread_cpu_time()); }
 
 // /24s scattered over the address space, grouped by attributes, about six to a set.
 void feed_table(FakeRouter& router) {

@@ -41,12 +41,6 @@ void keep_to_this_core() {
   sched_setaffinity(0, sizeof cores, &cores);
 }
 
-double thread_cpu_s() {
-  timespec used{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &used);
-  return used.tv_sec + used.tv_nsec * 1e-9;
-}
-
 void feed(const std::stop_token& stop, const UdpSocket& relay, const std::vector<size_t>& sizes,
           const std::atomic<uint64_t>& relayed) {
   const auto socket = open_socket();
@@ -72,13 +66,13 @@ void relay(int socket, Endpoint to, Duration span, std::atomic<uint64_t>& relaye
 
   uint64_t bytes = 0;
   uint64_t rounds = 0;
-  const double cpu_before = thread_cpu_s();
+  const Duration cpu_before = runtime::thread_cpu_time();
   for (const Time end = runtime::monotonic_now() + span; runtime::monotonic_now() < end; ++rounds) {
     const int count = std::max(0, recvmmsg(socket, in.data(), kBatch, 0, nullptr));
     for (int i = 0; i < count; ++i) bytes += filled[i].iov_len = in[i].msg_len;
     relayed += std::max(0, sendmmsg(socket, out.data(), count, 0));
   }
-  const double cpu_s = thread_cpu_s() - cpu_before;
+  const double cpu_s = to_seconds(runtime::thread_cpu_time() - cpu_before);
   fmt::print("{{\"datagrams_per_cpu_s\": {:.0f}, \"bytes_per_cpu_s\": {:.0f}, \"batches_filled\": {:.3f}}}\n",
              relayed / cpu_s, bytes / cpu_s, static_cast<double>(relayed) / rounds / kBatch);
 }
