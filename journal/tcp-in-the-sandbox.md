@@ -35,6 +35,7 @@ hold time of 3 s, and 100,000 routes pass each way over 2 Mbit/s. Three runs on 
 | from a checkpoint 400 ms old | lost | lost | lost |
 
 The transfer is timed in steps of 2 s, so the first two rows say only that the moves cost between nothing and 4 s.
+In four later runs the session from the 400 ms old checkpoint was lost twice, and twice still stood after 5 s. Why was not traced.
 
 It works for a planned move. Two things count against it.
 
