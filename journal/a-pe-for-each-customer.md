@@ -32,4 +32,4 @@ A crash with a shadow in step sends none either, against [19.6 million](standing
 ## What we had overlooked
 
 A route between two sandboxes passes a reflector even within one site, and three of the daemons drop a path that holds their own AS. So `allowas_in`
-[stopped at the reflector](real-daemons.md#what-was-wrong-in-perch) until the printed config turned that check off.
+[stopped at the reflector](real-daemons.md#what-was-wrong-in-perch) until the printed config turned that check off. With GoBGP it still does.
