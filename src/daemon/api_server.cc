@@ -40,10 +40,6 @@ Response unanswered(std::string_view method, std::string_view why) {
   return method == "GET" ? controller::refused(why) : controller::outcome_unknown(why);
 }
 
-bool has_body(const httplib::Request& http) {
-  return http.has_header("Content-Length") || http.has_header("Transfer-Encoding");
-}
-
 bool has_small_body(const httplib::Request& http) {
   return !http.has_header("Transfer-Encoding") && !http.has_header("Content-Encoding") &&
          http.get_header_value<uint64_t>("Content-Length") <= kSmallBodyBytes;
@@ -128,25 +124,30 @@ Response ApiServer::serve(const httplib::Request& http, const httplib::ContentRe
   }
   if (http.is_multipart_form_data()) return invalid(400, "send the document itself as the body, not a form");
 
-  // Counted as it arrives, since a chunked or compressed body does not say how long it is.
   size_t received = 0;
-  bool busy = false;
   const absl::Cleanup uncount = [&] { body_bytes_ -= received; };
+  if (content != nullptr) {
+    if (auto refusal = read_body(*content, request.body, received)) return *std::move(refusal);
+    std::move(body_left_unread).Cancel();
+  }
+  connection.admit(0);
+  return answer(std::move(request), http);
+}
+
+// It is counted as it arrives, since a chunked or compressed body does not say how long it is.
+std::optional<Response> ApiServer::read_body(const httplib::ContentReader& content, std::string& body,
+                                             size_t& received) {
+  bool busy = false;
   const auto receive = [&](const char* data, size_t size) {
     received += size;
     busy = (body_bytes_ += size) > kMaxBodyBytesInAll;
-    request.body.append(data, size);
+    body.append(data, size);
     return !busy && received <= kMaxBodyBytes;
   };
-  if (content != nullptr && !(*content)(receive)) {
-    if (received > kMaxBodyBytes) return too_large();
-    return busy ? controller::refused("too many large requests at once")
-                : invalid(400, "the body is incomplete");
-  }
-
-  if (content != nullptr) std::move(body_left_unread).Cancel();
-  connection.admit(0);
-  return answer(std::move(request), http);
+  if (content(receive)) return std::nullopt;
+  if (received > kMaxBodyBytes) return too_large();
+  return busy ? controller::refused("too many large requests at once")
+              : invalid(400, "the body is incomplete");
 }
 
 // Only the leader knows the tokens. It is asked before a large body is read, inflated or parsed.

@@ -12,8 +12,8 @@
 
 namespace perch::daemon {
 
-// HTTPS in front of a controller. What belongs to the leader is passed on
-// to it. A change that may have reached the leader is never reported as refused.
+// HTTPS in front of a controller. What belongs to the leader is passed on to it. A change that may have
+// reached the leader is never reported as refused.
 class ApiServer {
  public:
   static constexpr size_t kMaxBodyBytes = 128 << 20;
@@ -33,6 +33,8 @@ class ApiServer {
  private:
   controller::Response serve(const httplib::Request& http, const httplib::ContentReader* content);
   std::optional<controller::Response> check_sender(const controller::Request& request);
+  std::optional<controller::Response> read_body(const httplib::ContentReader& content, std::string& body,
+                                                size_t& received);
   controller::Response answer(controller::Request request, const httplib::Request& http);
   controller::Response ask_handler(const controller::Request& request);
   controller::Response forward(const httplib::Request& http, controller::Request request, Ipv4Address leader);

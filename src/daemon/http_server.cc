@@ -1,137 +1,13 @@
 #include "daemon/http_server.h"
 
-#include <fcntl.h>
-#include <openssl/err.h>
-#include <poll.h>
-
 #include "runtime/system.h"
 
 namespace perch::daemon {
 namespace {
 
-using runtime::monotonic_now;
-
 constexpr size_t kMaxConnections = 256;
-constexpr size_t kStrangersBytes = 32 << 10;
-constexpr Duration kIdleTime = 2s;
-constexpr Duration kPatience = 5s;
-constexpr Duration kTimePerByte = 16us;  // 64 kB/s, for an admitted request and for any answer
-constexpr Duration kLinger = 500ms;
-
-thread_local HttpConnection* current_connection = nullptr;
-
-bool wait_for(int socket, short event, Time deadline) {
-  pollfd wanted{socket, event};
-  const auto left =
-      std::chrono::ceil<std::chrono::milliseconds>(std::min(deadline - monotonic_now(), kPatience));
-  if (left <= 0ms) return false;
-  const int ready = poll(&wanted, 1, static_cast<int>(left.count()));
-  return ready > 0 || (ready < 0 && errno == EINTR);
-}
 
 }  // namespace
-
-HttpConnection& HttpConnection::current() { return *current_connection; }
-
-HttpConnection::HttpConnection(int socket, SSL_CTX* tls) : socket_(socket) {
-  current_connection = this;
-  fcntl(socket, F_SETFL, O_NONBLOCK);
-  if (tls == nullptr) return;
-  tls_.reset(SSL_new(tls));
-  SSL_set_fd(tls_.get(), socket);
-  SSL_set_accept_state(tls_.get());
-}
-
-// Closing with bytes unread would reset the connection, and the client might lose the answer (RFC 9112,
-// section 9.6).
-HttpConnection::~HttpConnection() {
-  if (tls_) SSL_shutdown(tls_.get());
-  shutdown(socket_, SHUT_WR);
-  const Time until = monotonic_now() + kLinger;
-  while (closing_ && wait_for(socket_, POLLIN, until) &&
-         recv(socket_, buffer_.data(), buffer_.size(), 0) > 0) {
-  }
-}
-
-bool HttpConnection::await_request() {
-  admitted_ = answering_ = false;
-  allowance_ = kStrangersBytes;
-  deadline_ = monotonic_now() + kIdleTime;
-  if (closing_ || !fill()) return false;
-  deadline_ = monotonic_now() + kPatience;
-  return true;
-}
-
-void HttpConnection::admit(size_t body_bytes) {
-  admitted_ = true;
-  allowance_ += body_bytes;
-  deadline_ = monotonic_now() + kPatience;
-}
-
-bool HttpConnection::is_controller() const {
-  const auto peer = tls_ ? security::peer_of(*tls_) : std::nullopt;
-  return !tls_ || (peer && peer->role == security::NodeRole::controller);
-}
-
-ssize_t HttpConnection::transfer(short event, auto plain, auto encrypted) {
-  do {
-    ERR_clear_error();
-    const ssize_t size = tls_ ? encrypted() : plain();
-    if (size > 0) return size;
-    if (tls_) {
-      const int error = SSL_get_error(tls_.get(), static_cast<int>(size));
-      if (error != SSL_ERROR_WANT_READ && error != SSL_ERROR_WANT_WRITE) break;
-      event = error == SSL_ERROR_WANT_READ ? POLLIN : POLLOUT;
-    } else if (size == 0 || errno != EAGAIN) {
-      break;
-    }
-  } while (wait_for(socket_, event, deadline_));
-  return -1;
-}
-
-bool HttpConnection::fill() {
-  if (!unread_.empty()) return true;
-  const ssize_t size = transfer(
-      POLLIN, [&] { return recv(socket_, buffer_.data(), buffer_.size(), 0); },
-      [&] { return SSL_read(tls_.get(), buffer_.data(), static_cast<int>(buffer_.size())); });
-  if (size > 0) unread_ = std::span(buffer_).first(static_cast<size_t>(size));
-  return size > 0;
-}
-
-ssize_t HttpConnection::read(char* to, size_t size) {
-  if (allowance_ == 0 || !fill()) {
-    closing_ = true;
-    return -1;
-  }
-  size = std::min({size, unread_.size(), allowance_});
-  std::copy_n(unread_.begin(), size, to);
-  unread_ = unread_.subspan(size);
-  allowance_ -= size;
-  if (admitted_) deadline_ += kTimePerByte * size;
-  return static_cast<ssize_t>(size);
-}
-
-ssize_t HttpConnection::write(const char* from, size_t size) {
-  if (!std::exchange(answering_, true)) deadline_ = monotonic_now() + kPatience;
-  deadline_ += kTimePerByte * size;
-  for (std::string_view rest(from, size); !rest.empty();) {
-    const std::string_view part = rest.substr(0, buffer_.size());
-    const ssize_t sent = transfer(
-        POLLOUT, [&] { return send(socket_, part.data(), part.size(), MSG_NOSIGNAL); },
-        [&] { return SSL_write(tls_.get(), part.data(), static_cast<int>(part.size())); });
-    if (sent < 0) return -1;
-    rest.remove_prefix(static_cast<size_t>(sent));
-  }
-  return static_cast<ssize_t>(size);
-}
-
-void HttpConnection::get_remote_ip_and_port(std::string& ip, int& port) const {
-  sockaddr_in address{};
-  socklen_t size = sizeof address;
-  getpeername(socket_, reinterpret_cast<sockaddr*>(&address), &size);
-  ip = to_string(runtime::to_endpoint(address).address);
-  port = runtime::to_endpoint(address).port;
-}
 
 // With httplib's fixed pool, a few idle connections or long polls would keep everyone else waiting.
 class HttpServer::Threads final : public httplib::TaskQueue {
@@ -192,10 +68,13 @@ void HttpServer::answer_without_body(
   set_pre_routing_handler(
       [answer = std::move(answer)](const httplib::Request& request, httplib::Response& response) {
         if (!answer(request, response)) return HandlerResponse::Unhandled;
-        if (request.has_header("Content-Length") || request.has_header("Transfer-Encoding"))
-          HttpConnection::current().close_after_answer();
+        if (has_body(request)) HttpConnection::current().close_after_answer();
         return HandlerResponse::Handled;
       });
+}
+
+bool has_body(const httplib::Request& request) {
+  return request.has_header("Content-Length") || request.has_header("Transfer-Encoding");
 }
 
 void set_uncompressed(httplib::Response& response, std::string text, const char* type) {

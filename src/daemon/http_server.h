@@ -7,56 +7,9 @@
 #include <list>
 #include <thread>
 
-#include <httplib.h>
-
-#include "base/time.h"
-#include "security/credentials.h"
+#include "daemon/http_connection.h"
 
 namespace perch::daemon {
-
-class HttpConnection final : public httplib::Stream {
- public:
-  // The one whose request this thread is handling.
-  static HttpConnection& current();
-
-  // `tls` may be null.
-  HttpConnection(int socket, SSL_CTX* tls);
-  ~HttpConnection() override;
-
-  // False if none comes in time.
-  bool await_request();
-
-  // Until this is called a request gets little room and time, and its connection may be closed to make way.
-  void admit(size_t body_bytes);
-  [[nodiscard]] bool admitted() const { return admitted_; }
-
-  // For a request whose body has not been read to its end.
-  void close_after_answer() { closing_ = true; }
-
-  [[nodiscard]] bool is_controller() const;
-
-  [[nodiscard]] bool is_readable() const override { return true; }
-  [[nodiscard]] bool is_writable() const override { return true; }
-  ssize_t read(char* to, size_t size) override;
-  ssize_t write(const char* from, size_t size) override;
-  void get_remote_ip_and_port(std::string& ip, int& port) const override;
-  void get_local_ip_and_port(std::string& /*ip*/, int& /*port*/) const override {}
-  [[nodiscard]] int socket() const override { return socket_; }
-
- private:
-  [[nodiscard]] bool fill();
-  ssize_t transfer(short event, auto plain, auto encrypted);
-
-  int socket_;
-  security::Owned<SSL, SSL_free> tls_;
-  std::array<char, 16 << 10> buffer_{};
-  std::span<char> unread_;
-  size_t allowance_ = 0;
-  Time deadline_;
-  bool answering_ = false;
-  bool closing_ = false;
-  std::atomic<bool> admitted_ = false;
-};
 
 class HttpServer final : public httplib::Server {
  public:
@@ -81,6 +34,8 @@ class HttpServer final : public httplib::Server {
   size_t threads_ = 0;
   std::list<HttpConnection*> connections_;  // the oldest first
 };
+
+bool has_body(const httplib::Request& request);
 
 // httplib would compress any text for whoever asks, which is costly.
 void set_uncompressed(httplib::Response& response, std::string text, const char* type);

@@ -1,7 +1,6 @@
 #include "daemon/metrics_server.h"
 
 #include <absl/cleanup/cleanup.h>
-#include <sys/resource.h>
 
 #include "runtime/system.h"
 

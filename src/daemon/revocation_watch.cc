@@ -1,11 +1,9 @@
 #include "daemon/revocation_watch.h"
 
-#include <condition_variable>
-
 #include <spdlog/spdlog.h>
 
-#include "base/time.h"
 #include "daemon/files.h"
+#include "daemon/pause.h"
 
 namespace perch::daemon {
 namespace {
@@ -22,23 +20,25 @@ void take_up(const NodeConfig& config, const std::string& text) {
     spdlog::error("event=revoked cause=\"this node's own certificate is on the list\"");
 }
 
+// `seen` is the file's last text, or the last error, so that each is dealt with once.
+void look(const NodeConfig& config, std::string& seen) {
+  const Result<std::string> text = read_file(config.revoked_file);
+  if (std::error_code error; !text && !exists(config.revoked_file, error)) return;
+  const std::string& news = text ? *text : text.error().message;
+  if (std::exchange(seen, news) == news) return;
+  if (!text) return spdlog::error("event=revocations_ignored cause=\"{}\"", news);
+  take_up(config, news);
+}
+
 }  // namespace
 
 std::jthread watch_revocations(const NodeConfig& config) {
   if (!config.credentials) return {};
   return std::jthread([&config](const std::stop_token& stop) {
-    std::mutex mutex;
-    std::unique_lock lock(mutex);
-    std::condition_variable_any pause;
     std::string seen;
     do {
-      const Result<std::string> text = read_file(config.revoked_file);
-      std::error_code error;
-      if (!text && !exists(config.revoked_file, error)) continue;
-      const std::string& news = text ? *text : text.error().message;
-      if (std::exchange(seen, news) == news) continue;
-      text ? take_up(config, news) : spdlog::error("event=revocations_ignored cause=\"{}\"", news);
-    } while (!pause.wait_for(lock, stop, kInterval, [&] { return stop.stop_requested(); }));
+      look(config, seen);
+    } while (pause(stop, kInterval));
   });
 }
 

@@ -58,6 +58,17 @@ void prepare_process() {
   setrlimit(RLIMIT_NOFILE, &files);
 }
 
+void secure(const NodeConfig& config, EventLoop& loop) {
+  if (config.credentials) {
+    loop.secure_streams(*config.credentials);
+    spdlog::info("event=certificate expires={:%F}",
+                 fmt::gmtime(config.credentials->expiry().time_since_epoch().count()));
+  } else {
+    spdlog::warn(
+        "event=insecure cause=\"node.yaml says so; anybody who can reach this node can command it\"");
+  }
+}
+
 // Never zero, which is nobody.
 Incarnation draw_incarnation() { return Incarnation{runtime::random_bits() | 1}; }
 
@@ -161,15 +172,7 @@ Result<> run_node(const NodeConfig& config, Role role) {
   loop.set_linger(config.linger_us * 1us);
   const StopOnSignal stop_on_signal(loop,
                                     role == Role::controller ? kResignWithin : config.drain_timeout_s * 1s);
-  if (config.credentials) {
-    loop.secure_streams(*config.credentials);
-    spdlog::info("event=certificate expires={:%F}",
-                 fmt::gmtime(config.credentials->expiry().time_since_epoch().count()));
-  } else {
-    spdlog::warn(
-        "event=insecure cause=\"node.yaml says so; anybody who can reach this node can command it\"");
-  }
-
+  secure(config, loop);
   const std::jthread revocation_watch = watch_revocations(config);
 
   const Incarnation incarnation = draw_incarnation();

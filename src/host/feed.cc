@@ -98,7 +98,7 @@ bool Feed::send_batches(Subscriber& subscriber) {
 
 void Feed::trim(Time now, Incarnation shadow) {
   uint64_t wanted_from = journal_.head().index + 1;
-  bool spare = shadow != Incarnation{} && standing_of(shadow).progress != Progress::following;
+  bool spare = shadow != Incarnation{} && status_of(shadow).progress != Progress::following;
   for (const Subscriber& subscriber : subscribers_) {
     if (subscriber.state == State::following) wanted_from = std::min(wanted_from, subscriber.applied + 1);
     spare |= subscriber.state != State::following;
@@ -115,7 +115,7 @@ void Feed::end(Epoch epoch) {
   lost_ = {};
 }
 
-Feed::Standing Feed::standing_of(Incarnation host) const {
+Feed::Status Feed::status_of(Incarnation host) const {
   const auto found = std::ranges::find(subscribers_, host, &Subscriber::host);
   if (found == subscribers_.end()) return {host == lost_ ? Progress::absent : Progress::expected};
   if (found->state == State::following) return {Progress::following, found->applied, found->progress_at};

@@ -29,13 +29,17 @@ class Feed {
   // Dismisses those who follow `epoch` or an earlier one.
   void end(Epoch epoch);
 
-  enum class Progress : uint8_t { expected, absent, following };
-  struct Standing {
+  enum class Progress : uint8_t {
+    expected,  // it has yet to ask, or to be answered
+    absent,    // its stream has closed, or it is copying
+    following,
+  };
+  struct Status {
     Progress progress = Progress::expected;
     uint64_t applied = 0;
     Time progress_at{};
   };
-  [[nodiscard]] Standing standing_of(Incarnation host) const;
+  [[nodiscard]] Status status_of(Incarnation host) const;
 
   // A follower is working hard and yet falling behind, so long work should wait for it.
   [[nodiscard]] bool is_crowded(Time now) const;

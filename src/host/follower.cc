@@ -8,6 +8,7 @@ namespace perch::host {
 namespace {
 
 constexpr Duration kAskAgain = 250ms;
+constexpr Duration kAtOnce{};
 constexpr Duration kRetry = 100ms;
 constexpr Duration kRetryAfterError = 1s;
 
@@ -18,7 +19,7 @@ Time Follower::poll(Time now, Epoch epoch, const ownership::Process& owner) {
     if (owner.incarnation != owner_.incarnation) unsubscribe();
     epoch_ = epoch;
     owner_ = owner;
-    retry(now, {});
+    retry(now, kAtOnce);
   }
   if (state_ == State::copying || state_ == State::following) return kNever;
   if (now < ask_at_) return ask_at_;
@@ -46,16 +47,26 @@ void Follower::on_message(Time now, runtime::StreamId stream, const Message& mes
                    in_step_at_ = answer.head;
                    download_.reset();
                  },
-                 [&](const CopyFirst& answer) { answers(answer.request) ? start_download() : void(); },
-                 [&](const NotServing& answer) { answers(answer.request) ? retry(now, kRetry) : void(); },
-                 [&](const Batch& batch) { following ? on_batch(now, batch) : void(); },
-                 [&](const ownership::Marker& marker) { marker_ = following ? marker : marker_; },
+                 [&](const CopyFirst& answer) {
+                   if (answers(answer.request)) start_download();
+                 },
+                 [&](const NotServing& answer) {
+                   if (answers(answer.request)) retry(now, kRetry);
+                 },
+                 [&](const Batch& batch) {
+                   if (following) on_batch(now, batch);
+                 },
+                 [&](const ownership::Marker& marker) {
+                   if (following) marker_ = marker;
+                 },
                  [&](const Chunk& chunk) {
                    if (!downloads(chunk.request)) return;
                    bytes_copied_ += chunk.bytes.size();
                    download_->on_chunk(chunk);
                  },
-                 [&](const NoCopy& answer) { downloads(answer.request) ? on_closed(now, stream) : void(); },
+                 [&](const NoCopy& answer) {
+                   if (downloads(answer.request)) on_closed(now, stream);
+                 },
                  [](const auto& /*for owners*/) {},
              },
              message.body);
@@ -68,7 +79,8 @@ void Follower::on_closed(Time now, runtime::StreamId stream) {
 }
 
 void Follower::on_batch(Time now, const Batch& batch) {
-  if (batch.previous != received() || batch.position.index != batch.previous.index + 1) return retry(now, {});
+  if (batch.previous != received() || batch.position.index != batch.previous.index + 1)
+    return retry(now, kAtOnce);
   queue_.push_back({batch.position, batch.wanted_from, copy_of(batch.bytes)});
 }
 
@@ -102,7 +114,8 @@ std::optional<ownership::Marker> Follower::work(Time now) {
 void Follower::report_room(Time now) {
   if (host_.format < kCrampedFormat) return;
   const bool cramped = !host_.room.has_room_for_feeds(now);
-  if (std::exchange(said_cramped_, cramped) != cramped) host_.channels.send(stream_, {customer_, Cramped{cramped}});
+  if (std::exchange(said_cramped_, cramped) != cramped)
+    host_.channels.send(stream_, {customer_, Cramped{cramped}});
 }
 
 bool Follower::replay_one(Time now) {
@@ -131,7 +144,7 @@ void Follower::add_chunk(Time now) {
   }
   spdlog::info("event=copied customer={} bytes={}", raw(customer_), bytes_copied_);
   holding_.replace(std::move(built->sandbox), built->position);
-  retry(now, {});
+  retry(now, kAtOnce);
 }
 
 void Follower::finish(Time now) {
@@ -149,7 +162,7 @@ void Follower::retry(Time now, Duration after) {
 
 void Follower::unsubscribe() {
   host_.channels.send(std::exchange(stream_, {}), {customer_, Unfollow{}});
-  retry({}, {});
+  retry(Time{}, kAtOnce);
 }
 
 }  // namespace perch::host

@@ -24,9 +24,10 @@ class Follower {
 
   Time poll(Time now, Epoch epoch, const ownership::Process& owner);
 
-  // Replays some batches or adds a chunk. Returns the marker, if it has come to one.
   [[nodiscard]] Time work_due_at() const;
   [[nodiscard]] bool has_batches() const { return !queue_.empty(); }
+
+  // Replays a batch or adds a chunk. Returns the marker, if it has come to one.
   std::optional<ownership::Marker> work(Time now);
 
   // Replays all that it has received, and follows no more.

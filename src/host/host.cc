@@ -8,6 +8,7 @@
 
 #include "host/frame_path.h"
 #include "host/queries.h"
+#include "host/recovery_budget.h"
 #include "host/scheduler.h"
 #include "host/suspect.h"
 #include "node/metrics.h"

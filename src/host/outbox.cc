@@ -33,7 +33,7 @@ bool Outbox::on_written(Time now, const wire::Provenance& provenance) {
   return awaited;
 }
 
-Time Outbox::release(Time now, Feed::Standing shadow, uint64_t head, bool hears_gate) {
+Time Outbox::release(Time now, Feed::Status shadow, uint64_t head, bool hears_gate) {
   if (shadow.progress == Feed::Progress::following) {
     awaits_first_copy_ = false;
     if (head - shadow.applied <= kCloseBatches) alone_ = false;

@@ -1,20 +1,13 @@
 #include "host/replica.h"
 
-#include <spdlog/spdlog.h>
-
 #include "base/overloaded.h"
-#include "base/random.h"
 #include "ownership/timing.h"
 
 namespace perch::host {
 namespace {
 
-constexpr Duration kCountersInterval = 5s;
 constexpr Duration kAnnounceGap = 1s;
-constexpr Duration kLongDeafness = 200ms;
 constexpr uint32_t kBatchesPerChunk = 64;
-// A peer that sends this much at once may be waiting for the ACK to send more.
-constexpr size_t kBulkBytes = 2800;
 
 constexpr uint32_t kNoLimit = ~uint32_t{0};
 
@@ -31,18 +24,19 @@ Replica::Replica(ownership::Seat seat, ownership::Tenure& tenure, config::Router
   tenure_.attach(this);
 }
 
-bool Replica::on_frame_otherwise(Time now, node::Link& gate, Epoch epoch, const wire::Frame& frame) {
-  // A stopped owner gets frames only if the word that the handover is off was lost.
-  if (tenure_.serves(gate.incarnation(), epoch) || tenure_.may_stand_in(gate.incarnation(), epoch)) {
-    if (sandbox() == nullptr) return false;
-    GateSink sink(host_.fabric, gate, seat_.customer, epoch);
-    const sandbox::Counts before = sandbox()->counts();
-    holding_.sandbox()->stand_in(now, frame, sink);
-    if (!tallied_) host_.tally.add(before, sandbox()->counts());
-    return true;
+bool Replica::stand_in(Time now, node::Link& gate, Epoch epoch, const wire::Frame& frame) {
+  // A stopped owner gets frames only if the word that the handover is off was lost. It forwards them as a
+  // stand-in would.
+  if (!tenure_.serves(gate.incarnation(), epoch) && !tenure_.may_stand_in(gate.incarnation(), epoch)) {
+    on_stale_frame(now, gate, epoch);
+    return false;
   }
-  on_stale_frame(now, gate, epoch);
-  return false;
+  if (sandbox() == nullptr) return false;
+  GateSink sink(host_.fabric, gate, seat_.customer, epoch);
+  const sandbox::Counts before = sandbox()->counts();
+  holding_.sandbox()->stand_in(now, frame, sink);
+  if (!tallied_) host_.tally.add(before, sandbox()->counts());
+  return true;
 }
 
 bool Replica::refuse(Time now, node::Link& gate, Epoch epoch, const wire::Head& head) {
@@ -104,73 +98,10 @@ void Replica::on_closed(Time now, runtime::StreamId stream) {
   follower_.on_closed(now, stream);
 }
 
-void Replica::take_over(Time now, const ownership::Serve& serve) {
-  follower_.finish(now);
-  deaf_since_.reset();
-  refused_series_.reset();
-  shut_down_ = false;
-  outbox_.open(host_.fabric, host_.fabric.watch(tenure_.gate()), seat_.customer, serve.epoch);
-
-  const bool resumes = holding_.journal().has_history() && holding_.journal().head() >= serve.mark;
-  if (sandbox() == nullptr) {
-    const uint64_t seed = mix(raw(seat_.self) ^ mix(uint64_t{raw(seat_.customer)} << 32 | raw(serve.epoch)));
-    holding_.replace(std::make_unique<sandbox::Sandbox>(now, holding_.latest_config(), seed), {});
-    if (!serve.outage && tenure_.shadow() != Incarnation{}) outbox_.await_first_copy();
-  }
-  sandbox::Sandbox& sandbox = *holding_.sandbox();
-  using enum Tally::Takeover;
-  ++host_.tally.takeovers[raw(resumes ? (serve.handed_over ? handed_over : resumed)
-                                      : (serve.outage ? restarted : started))];
-  tally();
-  tallied_ = std::make_unique<sandbox::Counts>(sandbox.counts());
-  if (!resumes) {
-    sandbox.restart(now, serve.outage, outbox_.output());
-  } else if (!serve.handed_over) {
-    sandbox.resume(now, outbox_.output());
-  }
-  if (serve.new_gate) sandbox.announce(now, outbox_.output());
-  if (const config::Router* config = holding_.unapplied_config())
-    sandbox.configure(now, *config, outbox_.output());
-  write_journal(now, true);
-
-  spdlog::info("event=serving customer={} epoch={} how={}", sandbox.config().outline().customer.name,
-               raw(serve.epoch),
-               !resumes            ? "restarted"
-               : serve.handed_over ? "handed_over"
-                                   : "resumed");
-}
-
-void Replica::stop(Time now, const ownership::Marker& marker, Incarnation next_owner, bool first) {
-  if (first) write_journal(now, true);
-  feed_.pass(marker, next_owner);
-  feed_.poll(now, tenure_.epoch(), tenure_.shadow());
-}
-
-void Replica::step_down(Time now) {
-  tally();
-  tallied_.reset();
-  // Inputs of this round have changed the sandbox, so its position must show them.
-  if (holding_.sandbox()->has_journal()) write_journal(now, false);
-  outbox_.close();
-  feed_.end(tenure_.epoch());
-}
-
 void Replica::dismiss(Time now) { go_by_ = std::min(go_by_, now + ownership::kLeaveTaking); }
 
 bool Replica::may_go(Time now) const {
   return go_by_ != kNever && (now >= go_by_ || sandbox() == nullptr || sandbox()->has_taken_leave());
-}
-
-void Replica::write_journal(Time now, bool with_counters) {
-  if (with_counters) counters_at_ = now + kCountersInterval;
-  const Position position{tenure_.epoch(), holding_.journal().head().index + 1};
-  Buffer inputs = holding_.sandbox()->take_journal(now, with_counters, host_.format);
-  // An ACK that comes of long work opens a window.
-  const bool bulk = std::exchange(has_worked_, false) || inputs.size() >= kBulkBytes;
-  holding_.journal().append(now, position, std::move(inputs));
-  const wire::Provenance batch{position, sandbox()->config().outline().revision};
-  if (!outbox_.on_written(now, batch) && !bulk) feed_.let_head_wait();
-  tenure_.on_wrote(batch);
 }
 
 Time Replica::attend(Time now) {
@@ -189,35 +120,6 @@ Time Replica::attend(Time now) {
   return std::min({deadline, go_by_, tenure_.poll(now)});
 }
 
-// While the gate is silent so is every peer, through no fault of theirs: their timers must not run out.
-bool Replica::mind_gate(Time now) {
-  if (seat_.liveness(tenure_.gate()) != ownership::Liveness::up) {
-    deaf_since_ = deaf_since_.value_or(now);
-    return false;
-  }
-  const Time since = std::exchange(deaf_since_, std::nullopt).value_or(now);
-  if (is_running() && now - since >= kLongDeafness) holding_.sandbox()->resume(now, outbox_.output());
-  return true;
-}
-
-Time Replica::serve(Time now) {
-  sandbox::Sandbox& sandbox = *holding_.sandbox();
-  const bool hears_gate = mind_gate(now);
-  if (is_running()) {
-    if (const config::Router* config = holding_.unapplied_config())
-      sandbox.configure(now, *config, outbox_.output());
-    if (go_by_ != kNever && !std::exchange(shut_down_, true)) sandbox.shut_down(now, outbox_.output());
-    if (hears_gate && sandbox.next_deadline() <= now) sandbox.poll(now, outbox_.output());
-    if (sandbox.has_journal()) write_journal(now, now >= counters_at_);
-  }
-  const Incarnation shadow = tenure_.shadow();
-  const Time feed_at = feed_.poll(now, tenure_.epoch(), shadow);
-  const Time release_at = outbox_.release(
-      now, shadow == Incarnation{} ? Feed::Standing{Feed::Progress::absent} : feed_.standing_of(shadow),
-      holding_.journal().head().index, hears_gate);
-  return std::min({feed_at, release_at, is_running() && hears_gate ? sandbox.next_deadline() : kNever});
-}
-
 bool Replica::has_own_work(Time now, bool with_allowance) const {
   return is_running() && !deaf_since_ && sandbox()->has_work(with_allowance) && !feed_.is_crowded(now);
 }
@@ -234,19 +136,10 @@ bool Replica::has_chunk_due(Time now) const {
 }
 
 uint32_t Replica::work(Time now, uint32_t allowance) {
-  // Uploads take turns with the rest, so that a busy sandbox can still be copied. A chunk is far more work
-  // than a batch of the journal, and a follower that falls behind holds up its owner's routing. That is the
-  // very brake that a customer needs whose routes change faster than they are copied.
   const bool upload_due = allowance == 0 && holding_.upload_due_at() <= now;
-  if (!is_recovering()) allowance = kNoLimit;
-  if (!upload_due ||
-      (!holding_.has_urgent_upload(now) && ++slices_since_upload_ <= (is_behind() ? kBatchesPerChunk : 1))) {
-    if (has_own_work(now, allowance > 0)) {
-      has_worked_ = true;
-      holding_.sandbox()->set_host_full(now, host_.room.is_full(now), outbox_.output());
-      const bool room_for_feeds = host_.room.has_room_for_feeds(now) && !feed_.has_cramped_follower();
-      return holding_.sandbox()->work(now, allowance, outbox_.output(), host_.format, room_for_feeds);
-    }
+  if (!upload_due || upload_may_wait(now)) {
+    if (!is_recovering()) allowance = kNoLimit;
+    if (has_own_work(now, allowance > 0)) return run_sandbox(now, allowance);
     if (follower_.work_due_at() <= now) {
       if (const auto marker = follower_.work(now)) tenure_.on_caught_up(*marker);
       return 0;
@@ -255,6 +148,21 @@ uint32_t Replica::work(Time now, uint32_t allowance) {
   if (upload_due) holding_.upload(now);
   slices_since_upload_ = 0;
   return 0;
+}
+
+// Uploads take turns with the rest, so that a busy sandbox can still be copied. A chunk is far more work than
+// a batch of the journal, and a follower that falls behind holds up its owner's routing. So many batches go
+// to a chunk, unless the routes change faster than they are copied: then that is the very brake that they
+// need.
+bool Replica::upload_may_wait(Time now) {
+  return !holding_.has_urgent_upload(now) && ++slices_since_upload_ <= (is_behind() ? kBatchesPerChunk : 1);
+}
+
+uint32_t Replica::run_sandbox(Time now, uint32_t allowance) {
+  has_worked_ = true;
+  holding_.sandbox()->set_host_full(now, host_.room.is_full(now), outbox_.output());
+  const bool room_for_feeds = host_.room.has_room_for_feeds(now) && !feed_.has_cramped_follower();
+  return holding_.sandbox()->work(now, allowance, outbox_.output(), host_.format, room_for_feeds);
 }
 
 ownership::Fitness Replica::fitness() const {
@@ -279,7 +187,7 @@ void Replica::tally() {
 
 bool Replica::take_change() {
   const sandbox::Summary summary = sandbox() != nullptr ? sandbox()->summary() : sandbox::Summary{};
-  const decltype(reported_) current{
+  const News current{
       state(),          tenure_.epoch(),   tenure_.latest_term(), holding_.latest_outline().revision,
       summary.revision, summary.recovering};
   return std::exchange(reported_, current) != current;

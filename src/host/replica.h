@@ -1,6 +1,12 @@
 #pragma once
 
-// One customer on one host, as its owner or as a follower.
+// One customer on one host, as its owner or as a follower. Which of the two is decided by its Tenure, which
+// calls take_over(), stop() and step_down(). Either way its Holding has the sandbox and the journal's tail.
+//
+//   owner:     frames -> sandbox -> journal -> Feed -> followers;  TCP segments -> Outbox -> gate
+//   follower:  Follower -> a copy first, if need be, and then the journal -> sandbox
+//
+// Both serve copies to other hosts. A follower forwards packets only while it stands in.
 
 #include "host/follower.h"
 #include "host/outbox.h"
@@ -18,24 +24,21 @@ class Replica final : public ownership::Copy {
 
   // False if the gate and this host disagree on the epoch.
   bool on_frame(Time now, node::Link& gate, Epoch epoch, const wire::Frame& frame) {
-    if (!tenure_.serves(gate.incarnation(), epoch) || tenure_.is_stopped()) [[unlikely]] {
-      return on_frame_otherwise(now, gate, epoch, frame);
-    }
+    if (!runs_for(gate, epoch)) [[unlikely]]
+      return stand_in(now, gate, epoch, frame);
     holding_.sandbox()->on_frame(now, frame, outbox_.output());
     return true;
   }
 
   // False if the frame needs on_frame() after all.
   bool take(Time now, node::Link& gate, Epoch epoch, const forwarding::Shortcut& shortcut) {
-    return tenure_.serves(gate.incarnation(), epoch) && !tenure_.is_stopped() &&
-           holding_.sandbox()->take(now, shortcut, outbox_.output().frames);
+    return runs_for(gate, epoch) && holding_.sandbox()->take(now, shortcut, outbox_.output().frames);
   }
 
   // Forwards the frame that is parked at the gate, or else asks for it. False as for on_frame().
   bool on_head(Time now, node::Link& gate, Epoch epoch, const wire::Head& head,
                const forwarding::Shortcut* shortcut) {
-    if (shortcut != nullptr && refused_series_ != head.series && tenure_.serves(gate.incarnation(), epoch) &&
-        !tenure_.is_stopped()) [[likely]] {
+    if (shortcut != nullptr && refused_series_ != head.series && runs_for(gate, epoch)) [[likely]] {
       refused_series_.reset();
       const GateSink to_gate(host_.fabric, gate, seat_.customer, epoch);
       SpliceSink sink(to_gate, head.ticket, *shortcut);
@@ -89,18 +92,37 @@ class Replica final : public ownership::Copy {
   [[nodiscard]] bool is_recovering() const { return sandbox() != nullptr && sandbox()->summary().recovering; }
 
  private:
+  // What the leader is told of at once. Figures wait for the next report.
+  struct News {
+    proto::ReplicaReport::State state{};
+    Epoch epoch{};
+    Epoch latest_term{};
+    Revision assigned{};
+    Revision in_effect{};
+    bool recovering = false;
+
+    bool operator==(const News&) const = default;
+  };
+
   [[nodiscard]] ownership::Fitness fitness() const override;
   void take_over(Time now, const ownership::Serve& serve) override;
   void stop(Time now, const ownership::Marker& marker, Incarnation next_owner, bool first) override;
   [[nodiscard]] bool has_sent_all() const override { return outbox_.empty(); }
   void step_down(Time now) override;
 
-  bool on_frame_otherwise(Time now, node::Link& gate, Epoch epoch, const wire::Frame& frame);
+  [[nodiscard]] bool runs_for(const node::Link& gate, Epoch epoch) const {
+    return tenure_.serves(gate.incarnation(), epoch) && !tenure_.is_stopped();
+  }
+  bool stand_in(Time now, node::Link& gate, Epoch epoch, const wire::Frame& frame);
   bool refuse(Time now, node::Link& gate, Epoch epoch, const wire::Head& head);
   void on_stale_frame(Time now, const node::Link& gate, Epoch epoch);
 
   [[nodiscard]] bool is_following() const { return tenure_.epoch() != Epoch{} && !seat_.is(tenure_.owner()); }
   [[nodiscard]] bool has_own_work(Time now, bool with_allowance) const;
+  bool upload_may_wait(Time now);
+  uint32_t run_sandbox(Time now, uint32_t allowance);
+  void start_from_config(Time now, const ownership::Serve& serve);
+  void apply_config(Time now);
   Time serve(Time now);
   bool mind_gate(Time now);
   void write_journal(Time now, bool with_counters);
@@ -127,7 +149,7 @@ class Replica final : public ownership::Copy {
 
   std::unique_ptr<sandbox::Counts> tallied_;  // while it is the owner
   node::RateMeter meter_;
-  std::tuple<proto::ReplicaReport::State, Epoch, Epoch, Revision, Revision, bool> reported_;
+  News reported_;
 };
 
 }  // namespace perch::host

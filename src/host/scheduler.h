@@ -3,7 +3,6 @@
 // Shares out the time that packets leave over. Customers with long work take turns, a slice each.
 
 #include <deque>
-#include <map>
 #include <optional>
 #include <utility>
 
@@ -38,32 +37,6 @@ class Scheduler {
 
   std::deque<CustomerId> queue_;
   absl::flat_hash_map<CustomerId, Account> accounts_;
-};
-
-// This host's share of what restarted sandboxes may send the reflectors. The smallest goes first, so most
-// customers are whole again long before the few large ones. Meanwhile all take turns at a trickle, which
-// carries their changes, as those go before the rest of a table.
-class RecoveryBudget {
- public:
-  static constexpr uint32_t kSlicePrefixes = 1000;
-  static constexpr uint32_t kTricklePrefixes = 64;
-
-  void set_rate(uint32_t per_s) { rate_.per_s = std::max(per_s, kLeastPerS); }
-  void set_waiting(CustomerId customer, std::optional<uint64_t> routes);
-
-  [[nodiscard]] Time due_at() const { return waiting_.empty() ? kNever : bucket_.ready_at(rate_); }
-  [[nodiscard]] CustomerId first() const;
-  std::optional<CustomerId> next_for_trickle();  // never first()
-  void charge(Time now, uint32_t prefixes) { bucket_.charge(now, rate_, prefixes); }
-
- private:
-  // Recovery goes on without a controller.
-  static constexpr uint32_t kLeastPerS = 10'000;
-
-  Rate rate_{kLeastPerS, 100ms};  // what a short stall has cost is made up
-  TokenBucket bucket_;
-  std::map<CustomerId, uint64_t> waiting_;
-  CustomerId trickled_{};
 };
 
 }  // namespace perch::host

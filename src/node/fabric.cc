@@ -98,25 +98,30 @@ std::optional<Bundle> Fabric::receive(Time now, const Datagram& datagram) {
     if (header->echo <= link.refused_at_) return std::nullopt;
     disbelieve_refusal(link);
   }
+  note_heard(now, link, *header);
+  const bool expired = header->echo == Time{} || now - header->echo > ownership::kExpiry;
+  return Bundle{&link, expired, in.rest(), role == security::NodeRole::host};
+}
+
+void Fabric::note_heard(Time now, Link& link, const wire::FabricHeader& header) {
   link.used_at_ = now;
-  link.heard_at_ = std::max(link.heard_at_, std::min(now, header->echo + kEchoSlack));
-  link.echo_ = std::max(link.echo_, header->echo);
-  if (header->echo >= link.window_at_) {
+  link.heard_at_ = std::max(link.heard_at_, std::min(now, header.echo + kEchoSlack));
+  link.echo_ = std::max(link.echo_, header.echo);
+  if (header.echo >= link.window_at_) {
     link.unread_older_ = std::exchange(link.unread_newer_, 0);
     link.window_at_ = now;
   }
-  if (header->stamp > link.stamp_) {
-    link.stamp_ = header->stamp;
+  if (header.stamp > link.stamp_) {
+    link.stamp_ = header.stamp;
     link.stamped_at_ = now;
   }
   const bool was_wanted = now < link.wanted_until_;
-  if (header->kind == wire::BundleKind::watching) link.wanted_until_ = now + ownership::kDownAfter;
+  if (header.kind == wire::BundleKind::watching) link.wanted_until_ = now + ownership::kDownAfter;
+  // A peer that has just come back, or begun to watch us, is answered without waiting for a heartbeat.
   if (link.liveness_ != Liveness::up || was_wanted != (now < link.wanted_until_)) {
     link.heartbeat_at_ = link.sent_at_ + kQuickAnswer;
     tend_at_ = {};
   }
-  return Bundle{&link, header->echo == Time{} || now - header->echo > ownership::kExpiry, in.rest(),
-                role == security::NodeRole::host};
 }
 
 // The asker knew of that process before it sent this, and now we have its address: so it has ended.

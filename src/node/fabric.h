@@ -4,14 +4,17 @@
 //
 // Every bundle carries a stamp from its sender's clock and echoes the latest stamp from its receiver's. A
 // recent echo proves that the path works both ways, and an old one marks frames that must no longer leave
-// (rule 4).
+// (rule 4 of docs/ownership.md).
+//
+// A peer that someone holds a Watch on is sent heartbeats, and is judged by its silence: up, doubted, down,
+// long down. Only proof makes it gone; see fabric_proof.cc. fabric_trust.cc decides whose datagrams count.
 
 #include <map>
 #include <memory>
 
 #include <absl/container/flat_hash_map.h>
 
-#include "base/token_bucket.h"
+#include "node/link.h"
 #include "node/seals.h"
 #include "ownership/signals.h"
 #include "ownership/timing.h"
@@ -20,54 +23,6 @@
 #include "wire/fabric.h"
 
 namespace perch::node {
-
-class Link {
- public:
-  [[nodiscard]] const ownership::Process& peer() const { return peer_; }
-  [[nodiscard]] Incarnation incarnation() const { return peer_.incarnation; }
-
-  // So much is still unread at the peer that more might overflow its socket.
-  [[nodiscard]] bool is_congested() const { return unread_older_ + unread_newer_ > kWindowBytes; }
-
- private:
-  friend class Fabric;
-
-  static constexpr size_t kWindowBytes = 2 << 20;
-
-  [[nodiscard]] bool is_gone_for_good() const {
-    return liveness_ == ownership::Liveness::gone && refused_at_ == kNever;
-  }
-
-  // Bytes sent before and after `window_at_`. An echo of a later stamp shows that the former have been read.
-  size_t unread_older_ = 0;
-  size_t unread_newer_ = 0;
-  Time window_at_{};
-
-  ownership::Process peer_;
-  ownership::Liveness liveness_ = ownership::Liveness::doubted;
-  std::array<uint8_t, wire::FabricHeader::kBytes> header_{};
-  uint64_t header_round_ = 0;
-  bool watched_ = false;
-
-  Time heard_at_{};  // moved forward by our own stalls
-  Time stamp_{};     // the peer's latest, by its clock
-  Time echo_{};      // our latest that it has echoed
-  std::optional<Time> stamped_at_;
-  Time sent_at_{};
-  Time heartbeat_at_{};
-  Time wanted_until_{};  // by the peer
-  Time used_at_{};
-
-  runtime::StreamId probe_{};
-  Time probe_at_{};
-  TokenBucket probes_;
-  Time refused_at_ = kNever;  // if that is all the proof that it is gone
-  Time refusal_stands_at_{};  // moved forward by our own stalls
-  Time attested_until_{};     // by the leader; refusals are false meanwhile
-};
-
-// Heartbeats flow to a peer for as long as someone holds one of these.
-using Watch = std::shared_ptr<Link>;
 
 struct Bundle {
   Link* from = nullptr;
@@ -145,6 +100,7 @@ class Fabric final : public ownership::Peers {
   void introduce(Time now, Endpoint to, wire::BundleKind kind);
   std::optional<security::NodeRole> authenticate(Time now, const Datagram& datagram,
                                                  const wire::FabricHeader& header);
+  void note_heard(Time now, Link& link, const wire::FabricHeader& header);
   void on_gone(Ipv4Address from, Reader in);
   void answer_gone(const wire::FabricHeader& header, Endpoint asker);
   const Watch& link_to(const ownership::Process& peer);

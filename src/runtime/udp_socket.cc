@@ -17,6 +17,9 @@ constexpr size_t kSlotBytes = 65'536 + 64;
 constexpr size_t kMostInRun = 64;
 constexpr size_t kMostRunBytes = 65'507;
 
+// A batch should still be in the processor's own cache when its turn comes, and not take long.
+constexpr size_t kBatchBytes = 192 << 10;
+
 void ask_to_segment(msghdr& message, MutableBytes room, uint16_t size) {
   message.msg_control = room.data();
   message.msg_controllen = room.size();
@@ -29,9 +32,6 @@ void size_buffer(const Descriptor& socket, int forced, int capped, size_t bytes)
   const int size = static_cast<int>(bytes);
   if (!set_option(socket, SOL_SOCKET, forced, size)) set_option(socket, SOL_SOCKET, capped, size);
 }
-
-// A batch should still be in the processor's own cache when its turn comes, and not take long.
-constexpr size_t kBatchBytes = 192 << 10;
 
 template <class T>
 std::optional<T> find_control(msghdr message, int level, int type) {
@@ -129,7 +129,7 @@ size_t UdpSocket::send(std::span<const Datagram> datagrams) {
 }
 
 size_t UdpSocket::send_batch(std::span<const Datagram> datagrams) {
-  const size_t messages = address(datagrams);
+  const size_t messages = compose_messages(datagrams);
   size_t sent = 0;
   for (size_t next = 0; next < messages;) {
     const int count = sendmmsg(fd(), &out_.messages[next], messages - next, 0);
@@ -142,7 +142,7 @@ size_t UdpSocket::send_batch(std::span<const Datagram> datagrams) {
 
 // Returns the number of messages. Each is a run that passes through the kernel as one, and is cut into its
 // datagrams as late as possible (UDP_SEGMENT).
-size_t UdpSocket::address(std::span<const Datagram> datagrams) {
+size_t UdpSocket::compose_messages(std::span<const Datagram> datagrams) {
   for (size_t i = 0; i < datagrams.size(); ++i) {
     out_.vectors[i] = {const_cast<uint8_t*>(datagrams[i].bytes.data()), datagrams[i].bytes.size()};
   }

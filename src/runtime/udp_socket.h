@@ -18,8 +18,9 @@ namespace perch::runtime {
 class UdpSocket final : public Port {
  public:
   static constexpr size_t kBatch = 64;
-  static constexpr size_t kDefaultBufferBytes = 64
-                                                << 20;  // rides out a stall of 100 ms at 2 million packets/s
+
+  // Rides out a stall of 100 ms at 2 million packets/s.
+  static constexpr size_t kDefaultBufferBytes = 64 << 20;
 
   // Port 0 takes any free one. Without CAP_NET_ADMIN the kernel caps the buffers at net.core.[rw]mem_max.
   static Result<std::unique_ptr<UdpSocket>> open(Endpoint local, size_t buffer_bytes = kDefaultBufferBytes);
@@ -61,7 +62,7 @@ class UdpSocket final : public Port {
 
   void cut_run(size_t slot);
   size_t send_batch(std::span<const Datagram> datagrams);
-  size_t address(std::span<const Datagram> datagrams);
+  size_t compose_messages(std::span<const Datagram> datagrams);
   [[nodiscard]] size_t run_length(std::span<const Datagram> datagrams) const;
   size_t send_singly(const msghdr& run);
 

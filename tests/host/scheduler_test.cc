@@ -28,31 +28,5 @@ TEST(Scheduler, HoldsACustomerToItsCpuLimitOnlyWhileAnotherHasWork) {
   EXPECT_EQ(greedy_share({kGreedy}), 1);
 }
 
-TEST(RecoveryBudget, ServesTheSmallestFirstAndKeepsToItsRate) {
-  RecoveryBudget budget;
-  budget.set_rate(50'000);
-  budget.set_waiting(kGreedy, 900'000);
-  budget.set_waiting(kOther, 50);
-  EXPECT_EQ(budget.first(), kOther);
-
-  uint32_t sent = 0;
-  for (Time now{1h}; now < Time{1h} + 1s; now += kSlice) {
-    if (now < budget.due_at()) continue;
-    budget.charge(now, RecoveryBudget::kSlicePrefixes);
-    sent += RecoveryBudget::kSlicePrefixes;
-  }
-  EXPECT_GE(sent, 50'000);
-  EXPECT_LE(sent, 56'000);
-}
-
-TEST(RecoveryBudget, GivesTheOthersTurnsAtATrickle) {
-  RecoveryBudget budget;
-  budget.set_waiting(CustomerId{2}, 50);
-  EXPECT_EQ(budget.next_for_trickle(), std::nullopt);
-  budget.set_waiting(CustomerId{1}, 900'000);
-  budget.set_waiting(CustomerId{3}, 900'000);
-  for (const uint32_t id : {1, 3, 1}) EXPECT_EQ(budget.next_for_trickle(), CustomerId{id});
-}
-
 }  // namespace
 }  // namespace perch::host

@@ -30,7 +30,7 @@ WEAKENINGS = {
     "5: segments wait for the shadow": (
         "src/host/outbox.cc", "if (alone_) release_through(head);", "release_through(head);"),
     "5: only a copy that has reached the mark resumes": (
-        "src/host/replica.cc", " && holding_.journal().head() >= serve.mark", ""),
+        "src/host/replica_owner.cc", " && holding_.journal().head() >= serve.mark", ""),
 }
 
 

@@ -20,8 +20,8 @@ namespace perch::daemon::etcd {
 
 class EtcdStore final : public controller::Store {
  public:
-  // Sends nothing until `established` says yes. All calls are made on
-  // the loop's thread, and the loop must have stopped before this is destroyed.
+  // Sends nothing until `established` says yes. All calls are made on the loop's thread, and the loop must
+  // have stopped before this is destroyed.
   EtcdStore(const std::vector<Endpoint>& members, const security::Credentials* credentials,
             runtime::EventLoop& loop, std::function<bool()> established);
   ~EtcdStore() override;

@@ -6,6 +6,7 @@
 #include <spdlog/spdlog.h>
 
 #include "daemon/etcd/command.h"
+#include "daemon/pause.h"
 #include "runtime/system.h"
 
 namespace perch::daemon::etcd {
@@ -92,7 +93,7 @@ void Supervisor::run() {
       why = etcd.error().message;
     }
     publish(State::waiting, why);
-    if (!pause(kRestartPause)) return;
+    if (!pause(stop_, kRestartPause)) return;
   }
 }
 
@@ -102,7 +103,7 @@ std::optional<Supervisor::Flags> Supervisor::find_way_to_start() {
     auto flags = try_to_start(monotonic_now() - since);
     if (flags) return *std::move(flags);
     publish(State::waiting, flags.error().message);
-  } while (pause(kEagerInterval));
+  } while (pause(stop_, kEagerInterval));
   return std::nullopt;
 }
 
@@ -156,7 +157,7 @@ Result<Supervisor::Flags> Supervisor::found(const Charter& charter) {
   charter_ = charter;
   publish(State::waiting, "founding the cluster");
   // Members that start at the same instant each wait a second for every other's answer.
-  pause(kFoundingStagger * (std::ranges::find(charter.tickets, ticket_) - charter.tickets.begin()));
+  pause(stop_, kFoundingStagger * (std::ranges::find(charter.tickets, ticket_) - charter.tickets.begin()));
   spdlog::info("event=etcd_start how=found");
   return Flags{"--initial-cluster-state=new", fmt::format("--initial-cluster-token={}", charter.token),
                initial_cluster(config_)};
@@ -209,7 +210,7 @@ Supervisor::Flags Supervisor::resume() const {
 std::string Supervisor::watch(const Child& etcd) {
   Client member({config_.address, config_.etcd_client_port}, config_.credentials.get());
   Time excused_at = monotonic_now();
-  while (pause(state_ == State::voting ? kRecordInterval : kEagerInterval)) {
+  while (pause(stop_, state_ == State::voting ? kRecordInterval : kEagerInterval)) {
     if (const auto status = etcd.wait()) return fmt::format("etcd ended with status {}", *status);
     const bool has_leader = check_member(member);
     if (const auto kept = keep_record(others_.standings()); !kept) return kept.error().message;
@@ -256,13 +257,6 @@ void Supervisor::publish(State state, std::string reason) {
                     disk_.has_log(), ticket_, charter_};
   const std::scoped_lock lock(mutex_);
   published_ = std::move(standing);
-}
-
-// Returns false if it is time to stop.
-bool Supervisor::pause(Duration duration) {
-  std::unique_lock lock(mutex_);
-  wakeup_.wait_for(lock, stop_, duration, [] { return false; });
-  return !stop_.stop_requested();
 }
 
 }  // namespace perch::daemon::etcd

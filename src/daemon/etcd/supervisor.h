@@ -4,7 +4,6 @@
 // finding a safe way to start (standing.h has the rules), and watching the member until it ends or is left
 // out.
 
-#include <condition_variable>
 #include <mutex>
 #include <thread>
 
@@ -41,7 +40,6 @@ class Supervisor {
   Result<> keep_record(const std::vector<Standing>& others);
 
   void publish(State state, std::string reason = {});
-  bool pause(Duration duration);
 
   const NodeConfig& config_;
   std::filesystem::path program_;
@@ -55,7 +53,6 @@ class Supervisor {
   Time blocked_since_{};
 
   mutable std::mutex mutex_;
-  std::condition_variable_any wakeup_;
   Standing published_;
   std::stop_token stop_;
   std::jthread thread_;

@@ -4,11 +4,9 @@
 // the wall clock back by an hour would stop every alarm and timeout for that hour, and the controller with
 // them. So the thread is woken a few times a second, and works out afresh how long to sleep.
 
-#include <condition_variable>
-#include <mutex>
 #include <thread>
 
-#include "base/time.h"
+#include "daemon/pause.h"
 
 // Exported by gRPC, but declared only in its private iomgr/timer.h.
 void grpc_kick_poller();
@@ -21,11 +19,7 @@ class TimerGuard {
   static constexpr Duration kInterval = 100ms;
 
   static void run(const std::stop_token& stop) {
-    std::mutex mutex;
-    std::unique_lock lock(mutex);
-    std::condition_variable_any stopped;
-    while (!stopped.wait_for(lock, stop, kInterval, [&] { return stop.stop_requested(); }))
-      grpc_kick_poller();
+    while (pause(stop, kInterval)) grpc_kick_poller();
   }
 
   std::jthread thread_{run};
