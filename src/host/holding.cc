@@ -22,7 +22,7 @@ void Holding::mark_astray() {
 
 void Holding::discard() {
   mark_astray();
-  if (sandbox_) host_.discarded.push_back(std::move(sandbox_));
+  if (sandbox_) host_.scrapyard.add(std::move(sandbox_));
 }
 
 void Holding::assign(config::Router config) {

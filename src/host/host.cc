@@ -53,7 +53,7 @@ class Host final : public node::Member {
   void attend_to_due(Time now);
   void attend(Time now, CustomerId id, Replica& replica);
 
-  [[nodiscard]] bool has_long_work() const { return !scheduler_.empty() || !surroundings_.discarded.empty(); }
+  [[nodiscard]] bool has_long_work() const { return !scheduler_.empty() || !surroundings_.scrapyard.empty(); }
   void take_turn(Time start);
   int work_for(Time now, CustomerId id, int most_slices);
   void recover(Time now, CustomerId id, uint32_t allowance);
@@ -205,8 +205,7 @@ void Host::take_turn(Time start) {
     slices += work_for(now, *id, kMaxSlicesInTurn - slices);
     now = network().now();
   }
-  auto& discarded = surroundings_.discarded;
-  if (!discarded.empty() && discarded.back()->dismantle()) discarded.pop_back();
+  surroundings_.scrapyard.free_slice();
   busy_since_ = scheduler_.empty() ? kNever : now;
 }
 

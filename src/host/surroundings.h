@@ -3,6 +3,7 @@
 #include "host/channels.h"
 #include "host/pacer.h"
 #include "host/room.h"
+#include "host/scrapyard.h"
 #include "host/tally.h"
 #include "node/fabric.h"
 #include "sandbox/sandbox.h"
@@ -18,7 +19,7 @@ struct Surroundings {
   Pacer uploads;
   Pacer downloads;
   Room room;
-  std::vector<std::unique_ptr<sandbox::Sandbox>> discarded;  // freed a slice at a time
+  Scrapyard scrapyard;
   Request last_request{};
   Tally tally;
 

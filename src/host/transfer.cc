@@ -25,12 +25,15 @@ Download::Download(CustomerId customer, const ownership::Process& source, Surrou
   for (int i = 0; i < kWindowChunks; ++i) host.channels.send(stream_, {customer, Fetch{request_, i == 0}});
 }
 
-Download::~Download() { host_.channels.send(stream_, {customer_, EndCopy{}}); }
+Download::~Download() {
+  host_.channels.send(stream_, {customer_, EndCopy{}});
+  host_.scrapyard.add(std::move(receiver_));
+}
 
 Result<Download::Built> Download::add_chunk(Time now) {
   const Queued chunk = std::move(chunks_.front());
   chunks_.pop_front();
-  auto sandbox = receiver_.add(now, chunk.bytes, host_.spoken);
+  auto sandbox = receiver_->add(now, chunk.bytes, host_.spoken);
   if (!sandbox) return sandbox.error();
   if ((*sandbox != nullptr) != chunk.last.has_value()) return fail("the copy ended in the wrong place");
 

@@ -60,7 +60,7 @@ class Download {
   Surroundings& host_;
   runtime::StreamId stream_;
   Request request_;
-  sandbox::CopyReceiver receiver_;
+  std::unique_ptr<sandbox::CopyReceiver> receiver_ = std::make_unique<sandbox::CopyReceiver>();
   std::deque<Queued> chunks_;
   Time paced_until_{};
 };
