@@ -6,8 +6,8 @@ target_link_libraries(sim PUBLIC controller host io lab support)
 add_executable(perch-sim main.cc)
 target_link_libraries(perch-sim PRIVATE sim CLI11::CLI11)
 
-add_executable(sim_test feed_test.cc forged_refusal_test.cc gate_move_test.cc parking_test.cc simulation_test.cc
-                        stand_in_test.cc)
+file(GLOB tests CONFIGURE_DEPENDS *_test.cc)
+add_executable(sim_test ${tests})
 target_link_libraries(sim_test PRIVATE sim GTest::gmock GTest::gtest_main)
 set_target_properties(sim_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests)
 add_test(NAME sim COMMAND sim_test --gtest_brief=1)

@@ -1,5 +1,6 @@
 #include "fence_check.h"
 
+#include "bundles.h"
 #include "io/parking.h"
 #include "ownership/term.h"
 #include "wire/vxlan.h"
@@ -12,7 +13,11 @@ size_t digest(Bytes frame) { return std::hash<std::string_view>{}(text_of(frame)
 }  // namespace
 
 void FenceCheck::observe(const Machine& gate, runtime::Socket socket, bool sent, const Datagram& datagram) {
-  if (socket == runtime::Socket::fabric) sent ? note_heads(datagram.bytes) : on_bundle(gate, datagram.bytes);
+  if (socket == runtime::Socket::fabric) {
+    for_each_record(datagram.bytes, [&](const wire::FabricHeader& header, const wire::Record& record) {
+      sent ? note_head(header, record) : note_origin(gate, header, record);
+    });
+  }
   if (socket == runtime::Socket::outside && sent) {
     if (!wire::for_each_frame(datagram.bytes, [&](Vni, Bytes frame) { on_let_out(gate, frame); })) {
       complain_(fmt::format("{} sent a malformed datagram", gate.name()));
@@ -20,16 +25,11 @@ void FenceCheck::observe(const Machine& gate, runtime::Socket socket, bool sent,
   }
 }
 
-void FenceCheck::note_heads(Bytes bundle) {
-  Reader in(bundle);
-  const auto header = wire::read_fabric_header(in);
-  while (header && header->has_records() && wire::has_entries(in)) {
-    const wire::Record record = wire::read_record(in).value();
-    if (record.header.kind != wire::RecordKind::head) continue;
-    Reader payload(record.payload);
-    const wire::Ticket ticket = wire::read_head(payload).ticket;
-    heads_[{header->from, record.header.customer, ticket}] = copy_of(payload.rest());
-  }
+void FenceCheck::note_head(const wire::FabricHeader& header, const wire::Record& record) {
+  if (record.header.kind != wire::RecordKind::head) return;
+  Reader payload(record.payload);
+  const wire::Ticket ticket = wire::read_head(payload).ticket;
+  heads_[{header.from, record.header.customer, ticket}] = copy_of(payload.rest());
 }
 
 // As much of the frame as the host has seen: all its headers.
@@ -42,24 +42,18 @@ Buffer FenceCheck::spliced(Incarnation gate, const wire::Record& record) {
   return frame;
 }
 
-void FenceCheck::on_bundle(const Machine& gate, Bytes bundle) {
-  Reader in(bundle);
-  const auto header = wire::read_fabric_header(in);
+void FenceCheck::note_origin(const Machine& gate, const wire::FabricHeader& header,
+                             const wire::Record& record) {
+  using enum wire::RecordKind;
+  const wire::RecordKind kind = record.header.kind;
+  if (kind == signal || kind == relayed || kind == refusal) return;
   Round& round = rounds_[gate.address()];
-  while (header && header->has_records() && wire::has_entries(in)) {
-    const wire::Record record = wire::read_record(in).value();
-    const wire::RecordKind kind = record.header.kind;
-    if (kind == wire::RecordKind::signal || kind == wire::RecordKind::relayed ||
-        kind == wire::RecordKind::refusal)
-      continue;
-    if (std::exchange(round.at, gate.now()) != gate.now()) round.origins.clear();
-    const bool is_splice = kind == wire::RecordKind::splice;
-    const bool is_segment = kind != wire::RecordKind::frame && !is_splice;
-    round
-        .origins[is_splice ? digest(spliced(header->to, record))
-                           : digest(record.payload.subspan(is_segment ? wire::Provenance::kBytes : 0))]
-        .push_back({record.header.customer, record.header.epoch, header->from, is_segment});
-  }
+  if (std::exchange(round.at, gate.now()) != gate.now()) round.origins.clear();
+  const bool is_segment = kind != frame && kind != splice;
+  const size_t key = kind == splice
+                         ? digest(spliced(header.to, record))
+                         : digest(record.payload.subspan(is_segment ? wire::Provenance::kBytes : 0));
+  round.origins[key].push_back({record.header.customer, record.header.epoch, header.from, is_segment});
 }
 
 void FenceCheck::on_let_out(const Machine& gate, Bytes frame) {

@@ -36,9 +36,9 @@ class FenceCheck {
     std::map<Epoch, Incarnation> senders;
   };
 
-  void note_heads(Bytes bundle);
+  void note_head(const wire::FabricHeader& header, const wire::Record& record);
   Buffer spliced(Incarnation gate, const wire::Record& record);
-  void on_bundle(const Machine& gate, Bytes bundle);
+  void note_origin(const Machine& gate, const wire::FabricHeader& header, const wire::Record& record);
   void on_let_out(const Machine& gate, Bytes frame);
   void check(const Machine& gate, const Origin& origin);
 

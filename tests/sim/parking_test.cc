@@ -1,7 +1,7 @@
 #include "base/archive.h"
+#include "bundles.h"
 #include "ownership/signals.h"
 #include "site_fixture.h"
-#include "wire/fabric.h"
 #include "wire/icmp.h"
 #include "wire/ip_frame.h"
 #include "wire/vxlan.h"
@@ -69,16 +69,13 @@ class Parking : public SiteTest {
   }
 
   void on_bundle(bool sent, Bytes bundle) {
-    Reader in(bundle);
-    if (!wire::read_fabric_header(in).value().has_records()) return;
-    while (wire::has_entries(in)) {
-      const wire::Record record = wire::read_record(in).value();
+    for_each_record(bundle, [&](const wire::FabricHeader& /*header*/, const wire::Record& record) {
       records[record.header.kind] += sent ? 1 : 0;
       if (record.header.kind == RecordKind::signal)
         on_signal(sent, record.header.customer, load<ownership::Signal>(record.payload).value());
       if (!sent && record.header.kind == RecordKind::refusal && record.header.customer == handing_over_)
         ++refusals_in_handover;
-    }
+    });
   }
 
   void on_signal(bool sent, CustomerId id, const ownership::Signal& signal) {

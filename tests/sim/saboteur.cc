@@ -3,8 +3,8 @@
 #include <cmath>
 
 #include "base/archive.h"
+#include "bundles.h"
 #include "ownership/signals.h"
-#include "wire/fabric.h"
 
 namespace perch::sim {
 namespace {
@@ -126,20 +126,17 @@ void Saboteur::ambush(Duration limit, std::function<void(Machine&)> strike) {
 
 void Saboteur::observe(Machine& sender, const Datagram& bundle) {
   if (ambushes_.empty()) return;
-  Reader in(bundle.bytes);
-  if (!wire::read_fabric_header(in).value().has_records()) return;
-  while (wire::has_entries(in)) {
-    const auto record = wire::read_record(in);
-    if (record->header.kind != wire::RecordKind::signal) continue;
+  for_each_record(bundle.bytes, [&](const wire::FabricHeader& /*header*/, const wire::Record& record) {
+    if (record.header.kind != wire::RecordKind::signal) return;
     const auto found =
-        std::ranges::find(ambushes_, load<ownership::Signal>(record->payload)->index(), &Ambush::signal);
-    if (found == ambushes_.end()) continue;
+        std::ranges::find(ambushes_, load<ownership::Signal>(record.payload)->index(), &Ambush::signal);
+    if (found == ambushes_.end()) return;
     found->signal = std::variant_npos;
     const uint64_t whom = random_.below(3);
     Machine& victim = whom == 0 ? sender : whom == 1 ? *site_.at(bundle.peer.address) : any_member();
     timeline_.after(from_seconds(0.0005 * random_.unit()),
                     [this, id = found->id, &victim] { spring(id, victim); });
-  }
+  });
 }
 
 void Saboteur::spring(uint64_t id, Machine& victim) {
