@@ -111,5 +111,13 @@ TEST(Leadership, NobodyLeadsOverStateThatItCannotRead) {
   EXPECT_EQ(site.with_second_copy(), 1);
 }
 
+// Until a table is reported, it is taken to be twice as large as these are.
+TEST(Leadership, ANewLeaderJudgesNoHostByItsGuessAtTheTables) {
+  TestSite site({.hosts = 2, .host_memory_mb = 160});
+  for (int n = 0; n < 10; ++n) site.provision(fmt::format("table{}", n), 1, {{"expected_routes", 200'000}});
+  site.power_off(site.leader());
+  EXPECT_FALSE(site.within(5s, [&] { return site.with_second_copy() != 10; }));
+}
+
 }  // namespace
 }  // namespace perch::controller::test

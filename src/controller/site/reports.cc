@@ -37,7 +37,10 @@ class Intake {
       link.bytes_counted = 0;
     }
     if (complete_ && customer->in_any_term(link.process)) link.bytes_counted = report.bytes_copied();
+    const bool is_first = !link.replica;
     link.replica = report;
+    // Its size may have been a guess, by which others would be planned before its own turn came.
+    if (is_first) recharge(*customer, cell_.fleet);
     if (report.state() != Replica::STATE_SERVING) return;
     note_epoch(*customer, Epoch{report.epoch()});
     customer->revision_in_effect =
