@@ -698,6 +698,7 @@ components:
         total: *count
         remaining: *count
         holds: *count
+        moved_aside: *count
         blocked:
           type: array
           items: {type: object, required: [customer, reason], properties: {customer: *text, reason: *text}}

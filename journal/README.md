@@ -61,6 +61,7 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 | [leadership](leadership.md) | Every write rewrites the leader key. On any doubt the leader forgets all and stands again. |
 | [etcd-membership](etcd-membership.md) | A restarted etcd member discards its disk if the others have a quorum. Otherwise the others must vouch that the disk is not old. |
 | [placement](placement.md) | Greedy, the largest first, by a cost with no weights to tune. |
+| [making-room](making-room.md) | A drain that is short of room is packed as a whole before it begins, and may move other customers aside. |
 | [following-load](following-load.md) | A node that stays too busy loses its busier customers, all but the busiest. |
 | [a-busy-site](a-busy-site.md) | Six reactions to a silent node each added to the load that had silenced it. Each now backs off. |
 

@@ -14,10 +14,11 @@ by hand. All ran on one shared machine, unpinned, so they show verdicts and not 
 | Once hosts offered less, the older `no-room` went over its limit, with shadows growing | Owners that left an overfull host kept it as their shadow, and no other had room. A shadow cannot refuse a table. | It is given up. `tests/controller/placement_test.cc` |
 | A move of the gate cancelled an acknowledged move of the owner | A customer's record holds one request. | The second waits, or is refused. `tests/controller/move_test.cc` |
 
+`nearly-full` also failed its first drain with some seeds, when the last free place ended up on the owner of the last shadow. A drain now
+[makes room](making-room.md).
+
 **Still open.**
 
-- `nearly-full` fails its first drain with some seeds, and did in 2 of 6 runs even with tables of one size. The last free place can end up
-  on the owner of the last shadow. A drain does not move a third customer to make room.
 - `no-room` went over its limit once more in 12 runs, and in another way: 141 to 179 MB within two seconds of the lone host becoming full, with
   no move under way. [A feed's index](first-feed.md) makes a jump of that size, and a full host now builds none. That it was this jump is likely, not shown:
   four more runs before the fix, and four after, all stayed under 145 MB.

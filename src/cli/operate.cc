@@ -87,6 +87,9 @@ void report_dry_run(const Arguments& arguments, const Nodes& nodes, const Json& 
   for (const Json& drain : drains)
     fmt::print("{}{} can be drained; {} customers would move\n", nodes.prefix, text_at(drain, "node"),
                text_at(drain, "remaining"));
+  if (drains.at(0).contains("moved_aside"))
+    fmt::print("Room is short: {} copies on other hosts would move to make it\n",
+               text_at(drains.at(0), "moved_aside"));
 }
 
 void drain_site(const Arguments& arguments, Client& client, const Nodes& nodes, Json& result) {

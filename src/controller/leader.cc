@@ -35,7 +35,7 @@ Leader::Leader(const Options& options, uint64_t generation, runtime::Network& ne
       generation(generation),
       cell(network, ledger, stored),
       catalog(cell, stored),
-      drains(cell),
+      drains(cell, errands),
       refills(cell),
       fences(cell, catalog.vacated(), options.power_status),
       quarantine(cell, drains),
@@ -134,6 +134,7 @@ Time Leader::poll() {
   if (now >= tick_at_) tick(now);
   if (cell.fleet.warming(now)) return tick_at_;
 
+  errands.poll();
   plan_some();
   // Sorting the queue is worth doing only once the planner has filled it.
   if (admit_at_ && now >= *admit_at_ && planning_.empty()) {
@@ -165,6 +166,7 @@ void Leader::tick(Time now) {
   sweep();
   quarantine.tick();
   drains.tick();
+  errands.tick();
   refills.tick();
   balance_.tick();
   fences.tick();

@@ -48,6 +48,7 @@ class Leader {
   const uint64_t generation;
   Cell cell;
   Catalog catalog;
+  Errands errands{cell};
   Drains drains;
   Refills refills;
   Fences fences;

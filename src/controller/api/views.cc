@@ -198,9 +198,11 @@ Json drain_view(const Cell& cell, const Node& node, const DrainProgress& progres
     if (blocked.size() < kMaxBlockersShown)
       blocked.push_back({{"customer", blocker.customer}, {"reason", blocker.reason}});
   }
-  return {{"node", node.name()},        {"state", to_string(progress.state)},
-          {"total", progress.total},    {"remaining", progress.remaining},
-          {"holds", holds(cell, node)}, {"blocked", std::move(blocked)}};
+  Json view{{"node", node.name()},        {"state", to_string(progress.state)},
+            {"total", progress.total},    {"remaining", progress.remaining},
+            {"holds", holds(cell, node)}, {"blocked", std::move(blocked)}};
+  if (progress.moved_aside != 0) view["moved_aside"] = progress.moved_aside;
+  return view;
 }
 
 Json moves_view(const Cell& cell) {

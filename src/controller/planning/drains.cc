@@ -1,8 +1,6 @@
 #include "controller/planning/drains.h"
 
-#include "controller/planning/moves.h"
 #include "controller/planning/repair.h"
-#include "controller/site/usage.h"
 #include "ownership/solo.h"
 
 namespace perch::controller {
@@ -10,27 +8,17 @@ namespace {
 
 using State = DrainProgress::State;
 
-// Gives each seat that is on a marked node a move, as the planner would.
-std::optional<std::string> rehearse_moves(Customer& customer, Fleet& fleet, DrainMark mark) {
-  if (customer.stuck_since || !customer.serving()) return "it is not being served";
-  std::optional<std::string> obstacle;
-  discharge(customer);
-  for (const Seat seat : kSeats) {
-    Vacancy vacancy = vacancy_for(customer, seat);
-    const Process* from = vacancy.company[seat];
-    if (!from || !fleet.draining(*from) || customer.move(seat)) continue;
-    const auto target = choose(customer, vacancy, fleet);
-    const Process* shadow = customer.standing_shadow();
-    const bool has_other_host =
-        seat == Seat::shadow || (seat == Seat::owner && shadow && !fleet.draining(*shadow));
-    if (target) {
-      customer.moves[seat] = {.to = *target};
-    } else if (!obstacle && (mark != DrainMark::allow_unprotected || !has_other_host)) {
-      obstacle = target.error().message;
-    }
+DrainProgress outcome_for(const Node& node, const Forecast& forecast, const Cell& cell) {
+  DrainProgress outcome{.total = node.customers.size(),
+                        .remaining = node.customers.size(),
+                        .moved_aside = forecast.moved_aside};
+  for (const CustomerId id : node.customers) {
+    const auto first = forecast.obstacles.lower_bound({id, Seat{}});
+    if (first != forecast.obstacles.end() && first->first.first == id)
+      outcome.blocked.push_back({cell.customers.at(id).name(), first->second});
   }
-  recharge(customer, fleet);
-  return obstacle;
+  if (!outcome.blocked.empty()) outcome.state = State::blocked;
+  return outcome;
 }
 
 }  // namespace
@@ -54,6 +42,7 @@ void Drains::on_marked(const Node& node) {
     if (node.customers.contains(id) || !customer.obstacle.empty()) cell_.to_plan.insert(id);
   }
   for (const CustomerId id : node.customers) cell_.customers.at(id).obstacle.clear();
+  errands_.start_over();
   tick();
 }
 
@@ -127,35 +116,13 @@ DrainProgress Drains::progress(const Node& node) const {
 }
 
 std::vector<DrainProgress> Drains::rehearse(const std::vector<Node*>& nodes, DrainMark mark) {
-  std::vector<std::pair<Node*, DrainMark>> marks;
-  std::vector<std::set<CustomerId>> held;
-  std::map<CustomerId, std::map<Seat, Move>> real_moves;
-  for (Node* node : nodes) {
-    marks.emplace_back(node, std::exchange(node->record.drain, mark));
-    held.push_back(node->customers);
-    for (const CustomerId id : node->customers) real_moves[id] = cell_.customers.at(id).moves;
-  }
-
-  std::map<CustomerId, std::string> obstacles;
-  for (const auto& [id, moves] : real_moves) {
-    if (auto obstacle = rehearse_moves(cell_.customers.at(id), cell_.fleet, mark)) obstacles[id] = *obstacle;
-  }
-
-  for (auto& [id, moves] : real_moves) {
-    cell_.customers.at(id).moves = std::move(moves);
-    recharge(cell_.customers.at(id), cell_.fleet);
-  }
-  for (auto it = marks.rbegin(); it != marks.rend(); ++it) it->first->record.drain = it->second;
+  std::map<Node*, DrainMark> real_marks;
+  for (Node* node : nodes) real_marks.emplace(node, std::exchange(node->record.drain, mark));
+  const Forecast forecast = rehearse_drains(cell_);
+  for (const auto& [node, real] : real_marks) node->record.drain = real;
 
   std::vector<DrainProgress> outcomes;
-  for (const std::set<CustomerId>& ids : held) {
-    DrainProgress& outcome =
-        outcomes.emplace_back(DrainProgress{.total = ids.size(), .remaining = ids.size()});
-    for (const CustomerId id : ids) {
-      if (obstacles.contains(id)) outcome.blocked.push_back({cell_.customers.at(id).name(), obstacles[id]});
-    }
-    if (!outcome.blocked.empty()) outcome.state = State::blocked;
-  }
+  for (const Node* node : nodes) outcomes.push_back(outcome_for(*node, forecast, cell_));
   return outcomes;
 }
 

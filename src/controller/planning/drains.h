@@ -3,7 +3,7 @@
 // A drain is only a mark on a node: the planner sees it as a reason to move. This sets the marks and says how
 // far each drain has come.
 
-#include "controller/site/cell.h"
+#include "controller/planning/errands.h"
 
 namespace perch::controller {
 
@@ -17,6 +17,7 @@ struct DrainProgress {
   State state = State::draining;
   size_t total = 0;
   size_t remaining = 0;
+  size_t moved_aside = 0;  // in a rehearsal: seats on other nodes that would make room
   std::vector<Blocker> blocked;
 };
 
@@ -26,7 +27,7 @@ inline std::string_view to_string(DrainProgress::State state) {
 
 class Drains {
  public:
-  explicit Drains(Cell& cell) : cell_(cell) {}
+  Drains(Cell& cell, Errands& errands) : cell_(cell), errands_(errands) {}
 
   void mark(Node& node, DrainMark mark);
   void note_leaving(Node& node);
@@ -39,8 +40,8 @@ class Drains {
 
  private:
   struct Drain {
-    std::map<CustomerId, bool>
-        customers;  // that are still to be seen through, and whether each was protected
+    // Those that are still to be seen through, and whether each was protected.
+    std::map<CustomerId, bool> customers;
     size_t total = 0;
     bool announced = false;
   };
@@ -49,6 +50,7 @@ class Drains {
   [[nodiscard]] bool is_through(const Node& node, CustomerId id, bool was_protected) const;
 
   Cell& cell_;
+  Errands& errands_;
   std::map<std::string, Drain> drains_;
 };
 

@@ -19,7 +19,7 @@ constexpr Duration kShunFor = 10s;
 constexpr Duration kSettled = 3s;
 
 BOOST_DEFINE_FIXED_ENUM_CLASS(Reason, uint8_t, none, requested, drain, unprotected, crowded, preferred, racks,
-                              idle_gate, refill, load)
+                              idle_gate, refill, load, room)
 
 bool is_stalled(const Customer& customer, const Process& host, Time since, Time now) {
   if (customer.in_step(host)) return false;
@@ -91,6 +91,7 @@ class Review {
     if (requested && seat == (requested->record.role == Role::io ? Seat::gate : Seat::owner)) {
       return Reason::requested;
     }
+    if (errand(seat)) return must_leave(*present()[seat], seat) ? Reason::drain : Reason::room;
     if (seat == Seat::shadow) return reason_for_shadow();
     if (must_leave(seat == Seat::gate ? gate_ : owner_, seat)) return Reason::drain;
     if (seat == Seat::gate) return reason_for_gate();
@@ -103,6 +104,11 @@ class Review {
     if (pinched && owner_.node != preferred && !can_take_tables(owner_)) return Reason::crowded;
     if (is_asked_to_relieve(Seat::owner)) return Reason::load;
     return refill_target(Seat::owner) ? Reason::refill : Reason::none;
+  }
+
+  // A shadow that is lost waits for no turn.
+  [[nodiscard]] const Errand* errand(Seat seat) const {
+    return present()[seat] ? customer_.errand(seat) : nullptr;
   }
 
   [[nodiscard]] bool is_asked_to_relieve(Seat seat) const {
@@ -218,6 +224,7 @@ class Review {
 
   void begin(Seat seat, Reason reason) {
     if (seat == Seat::shadow && awaits_blame(customer_, fleet_, customer_.promoted_at, now_)) return;
+    if (reason != Reason::requested && errand(seat)) return begin_errand(seat, reason);
     const auto target = target_for(seat, reason);
     if (fleet_.gathering(now_) && !(target && customer_.replica(*target))) return;
     if (!target) return on_no_target(seat, reason, target.error().message);
@@ -232,8 +239,19 @@ class Review {
     if (reason == Reason::load &&
         !evens_load(customer_, *fleet_.find(from->node), *fleet_.find(target->node)))
       return;
+    queue(seat, *target, reason);
+  }
+
+  void begin_errand(Seat seat, Reason reason) {
+    const Node* target = fleet_.running(errand(seat)->to);
+    if (errand(seat)->is_due && target && check_fit(customer_, vacancy_for(customer_, seat), *target, fleet_))
+      queue(seat, target->process(), reason);
+  }
+
+  void queue(Seat seat, const Process& target, Reason reason) {
+    const Process* from = present()[seat];
     customer_.moves[seat] = {.from = from ? from->node : "",
-                             .to = *target,
+                             .to = target,
                              .since = now_,
                              .began_at = now_,
                              .cause = boost::describe::enum_to_string(reason, "")};
@@ -301,6 +319,11 @@ bool should_drop_second_host(const Cell& cell, const Customer& customer) {
 }
 
 }  // namespace
+
+bool may_move(const Customer& customer, const Fleet& fleet) {
+  return !customer.stuck_since && customer.serving() && fleet.up(*customer.serving()) &&
+         fleet.up(customer.running()->gate);
+}
 
 void review_moves(Cell& cell, Customer& customer) { Review(cell, customer).run(); }
 

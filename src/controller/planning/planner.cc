@@ -162,9 +162,7 @@ void decide(Cell& cell, Customer& customer) {
   customer.waiting_for = std::move(needed.waiting_for);
   if (needed.next) return repair(cell, customer, *needed.next);
 
-  // Moves need a customer that is well, and an owner and a gate that take our orders.
-  if (customer.stuck_since || !cell.fleet.up(*customer.serving()) || !cell.fleet.up(customer.running()->gate))
-    return;
+  if (!may_move(customer, cell.fleet)) return;
   review_moves(cell, customer);
   if (const auto members = members_after_moves(cell, customer)) hand_over(cell, customer, *members);
 }

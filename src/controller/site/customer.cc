@@ -34,6 +34,18 @@ const Process* Customer::standing_shadow() const {
   return members && members->epoch == active ? holder(*members, Seat::shadow) : nullptr;
 }
 
+const Process* Customer::seated(Seat seat) const {
+  if (seat == Seat::gate) return running() ? &running()->gate : nullptr;
+  return seat == Seat::owner ? serving() : standing_shadow();
+}
+
+const Errand* Customer::errand(Seat seat) const {
+  const auto found = errands.find(seat);
+  if (found == errands.end()) return nullptr;
+  const Process* holder = seated(seat);
+  return holder && *holder == found->second.from ? &found->second : nullptr;
+}
+
 bool Customer::belongs(const Node& host, Seat seat) const {
   if (host.is_solo()) return host.record.solo_for == id && strikes() > 0;
   return strikes() < (seat == Seat::owner ? kStrikesUntilQuarantine : 1);

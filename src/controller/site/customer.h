@@ -33,6 +33,13 @@ struct Move {
   std::string_view cause;
 };
 
+// Where a seat is to go, because a drain has little room; see planning/errands.h.
+struct Errand {
+  Process from;
+  Process to;
+  bool is_due = false;  // until then the seat stays where it is
+};
+
 // What an Assign tells a node, so that it is sent only when that changes.
 struct Orders {
   Revision revision{};
@@ -100,6 +107,7 @@ struct Customer {
   Time captured_until = Time::min();
 
   std::map<Seat, Move> moves;
+  std::map<Seat, Errand> errands;
   std::map<std::string, Time> shunned;  // hosts to which a copy failed, and until when
   std::string relieves;                 // a node that is too busy, and which it has been asked to leave
   std::string obstacle;                 // to whatever should happen next
@@ -120,6 +128,12 @@ struct Customer {
 
   // The running term's shadow, unless it has been promoted.
   [[nodiscard]] const Process* standing_shadow() const;
+
+  // Who has the seat in the running term, if anybody.
+  [[nodiscard]] const Process* seated(Seat seat) const;
+
+  // Unless the seat has changed hands since it was given.
+  [[nodiscard]] const Errand* errand(Seat seat) const;
 
   // No host has been seen serving in the latest term.
   [[nodiscard]] bool pending() const;

@@ -1,0 +1,176 @@
+#include "controller/planning/rehearsal.h"
+
+#include "controller/planning/moves.h"
+#include "controller/planning/packing.h"
+#include "controller/site/usage.h"
+
+namespace perch::controller {
+namespace {
+
+using Obstacles = std::map<SeatOf, std::string>;
+
+// Prices are in bytes copied. Even a small customer is not moved for nothing, and a shadow goes before an
+// owner, whose frames would be held for a moment. A shared rack is the last resort.
+constexpr int64_t kPricePerMove = 1 << 20;
+constexpr int64_t kOwnerPriceFactor = 2;
+constexpr int64_t kPricePerRackRisk = int64_t{1} << 32;
+
+// ---- As the planner would
+
+// The largest first, as the leader plans them.
+std::vector<Customer*> customers_of_marked_nodes(Cell& cell) {
+  std::set<std::pair<int64_t, CustomerId>> by_size;
+  for (const auto& [name, node] : cell.fleet.nodes()) {
+    if (!node.draining()) continue;
+    for (const CustomerId id : node.customers) by_size.emplace(-cell.customers.at(id).footprint(), id);
+  }
+  std::vector<Customer*> customers;
+  for (const auto& [size, id] : by_size) customers.push_back(&cell.customers.at(id));
+  return customers;
+}
+
+bool may_be_given_up(const Customer& customer, Seat seat, const Node& node, const Fleet& fleet) {
+  const Process* shadow = customer.standing_shadow();
+  const bool has_other_host =
+      seat == Seat::shadow || (seat == Seat::owner && shadow && !fleet.draining(*shadow));
+  return has_other_host && node.mark() == DrainMark::allow_unprotected;
+}
+
+void choose_targets(Customer& customer, Fleet& fleet, Obstacles& obstacles) {
+  if (customer.stuck_since || !customer.serving()) {
+    obstacles[{customer.id, Seat::owner}] = "it is not being served";
+    return;
+  }
+  discharge(customer);
+  std::erase_if(customer.moves, [&](const auto& entry) { return fleet.draining(entry.second.to); });
+  for (const Seat seat : {Seat::owner, Seat::gate, Seat::shadow}) {
+    const Process* from = customer.seated(seat);
+    if (!from || !fleet.draining(*from) || customer.move(seat)) continue;
+    if (const auto target = choose(customer, vacancy_for(customer, seat), fleet)) {
+      customer.moves[seat] = {.to = *target};
+    } else if (!may_be_given_up(customer, seat, *fleet.find(from->node), fleet)) {
+      obstacles[{customer.id, seat}] = target.error().message;
+    }
+  }
+  recharge(customer, fleet);
+}
+
+Obstacles play_the_planner(Cell& cell) {
+  Obstacles obstacles;
+  std::vector<std::pair<Customer*, std::map<Seat, Move>>> real_moves;
+  for (Customer* customer : customers_of_marked_nodes(cell)) {
+    real_moves.emplace_back(customer, customer->moves);
+    choose_targets(*customer, cell.fleet, obstacles);
+  }
+  for (auto& [customer, moves] : real_moves) {
+    customer->moves = std::move(moves);
+    recharge(*customer, cell.fleet);
+  }
+  return obstacles;
+}
+
+// ---- Packed afresh
+
+// The site as a PackingProblem, and the way back from its steps to errands.
+class Inventory {
+ public:
+  explicit Inventory(const Cell& cell) : fleet_(cell.fleet) {
+    for (const auto& [name, node] : fleet_.nodes()) {
+      if (node.record.role != Role::host || !node.in_service() || node.full) continue;
+      hosts_.push_back(&node);
+      problem_.free_bytes.push_back(capacity(node) - node.usage.memory + node.usage.leaving);
+    }
+    for (const auto& [id, customer] : cell.customers) {
+      if (!customer.deleted && may_move(customer, fleet_)) add_copies_of(customer);
+    }
+    problem_.surcharge = [this](size_t copy, size_t host) { return surcharge(seats_[copy], *hosts_[host]); };
+  }
+
+  [[nodiscard]] bool could_help(const Obstacles& obstacles) const {
+    return std::ranges::any_of(seats_, [&](const Held& held) { return obstacles.contains(held.id()); });
+  }
+
+  [[nodiscard]] std::vector<std::pair<SeatOf, Errand>> errands() const {
+    std::vector<std::pair<SeatOf, Errand>> errands;
+    for (const auto& [copy, host] : pack(problem_).value_or(std::vector<PackingStep>())) {
+      const Held& held = seats_[copy];
+      errands.emplace_back(held.id(), Errand{.from = held.host(), .to = hosts_[host]->process()});
+    }
+    return errands;
+  }
+
+ private:
+  struct Held {
+    const Customer* customer = nullptr;
+    Seat seat{};
+
+    [[nodiscard]] SeatOf id() const { return {customer->id, seat}; }
+    [[nodiscard]] const Process& host() const { return *customer->seated(seat); }
+  };
+
+  void add_copies_of(const Customer& customer) {
+    const size_t first = seats_.size();
+    for (const Seat seat : {Seat::owner, Seat::shadow}) {
+      if (!customer.seated(seat) || customer.move(seat)) continue;
+      const Held held{&customer, seat};
+      fleet_.draining(held.host()) ? add_leaving(held) : add_resident(held);
+    }
+    if (seats_.size() != first + 2) return;
+    problem_.copies[first].twin = first + 1;
+    problem_.copies[first + 1].twin = first;
+  }
+
+  // One that no host could take even with room stays an obstacle, and need not hold up the others.
+  void add_leaving(const Held& held) {
+    if (std::ranges::none_of(hosts_, [&](const Node* host) { return surcharge(held, *host).has_value(); }))
+      return;
+    seats_.push_back(held);
+    problem_.copies.push_back({.bytes = held.customer->footprint()});
+  }
+
+  void add_resident(const Held& held) {
+    const Customer& customer = *held.customer;
+    const auto host = std::ranges::find(hosts_, fleet_.running(held.host()));
+    const bool is_owner = held.seat == Seat::owner;
+    const bool pinned = is_owner && held.host().node == customer.config().preferred_host;
+    if (host == hosts_.end() || pinned || !customer.moves.empty() || !is_protected(customer, fleet_)) return;
+    seats_.push_back(held);
+    const int64_t bytes = customer.footprint();
+    problem_.copies.push_back({.bytes = bytes,
+                               .host = static_cast<size_t>(host - hosts_.begin()),
+                               .price = (bytes + kPricePerMove) * (is_owner ? kOwnerPriceFactor : 1)});
+  }
+
+  // A customer that only makes room is left no worse off.
+  [[nodiscard]] std::optional<int64_t> surcharge(const Held& held, const Node& host) const {
+    Vacancy vacancy = vacancy_for(*held.customer, held.seat);
+    vacancy.may_overcommit = true;
+    if (!check_fit(*held.customer, vacancy, host, fleet_)) return std::nullopt;
+    const int before = rack_risk(vacancy.company, fleet_);
+    vacancy.company[held.seat] = &host.process();
+    const int added = std::max(rack_risk(vacancy.company, fleet_) - before, 0);
+    if (added > 0 && !fleet_.draining(held.host())) return std::nullopt;
+    return added * kPricePerRackRisk;
+  }
+
+  const Fleet& fleet_;
+  std::vector<const Node*> hosts_;
+  std::vector<Held> seats_;  // of the problem's copies
+  PackingProblem problem_;
+};
+
+}  // namespace
+
+Forecast rehearse_drains(Cell& cell) {
+  Forecast forecast{.obstacles = play_the_planner(cell)};
+  if (forecast.obstacles.empty()) return forecast;
+  if (const Inventory inventory(cell); inventory.could_help(forecast.obstacles))
+    forecast.errands = inventory.errands();
+  for (const auto& [seat, errand] : forecast.errands) {
+    forecast.obstacles.erase(seat);
+    if (!cell.fleet.draining(errand.from)) ++forecast.moved_aside;
+  }
+  return forecast;
+}
+
+}  // namespace perch::controller
