@@ -149,6 +149,11 @@ class Doctor:
         self._only_faults()
         self._lose_the_first_second()
 
+    def loss__for_long_after_one_host_crashed(self):
+        owners = [seen["owner"] for seen in self._diary["seats"] if seen["customer"] == self.customer.name]
+        self._only_faults({"down": owners[:1], "start": self._start - 1})
+        self._lose_the_first_second()
+
     def loss__while_all_controllers_have_no_power(self):
         self._only_faults(outside=[{"power_loss": self._layout.controllers}])
         self._lose_the_first_second()

@@ -15,6 +15,7 @@ from . import faults
 
 FAILOVER_S = 3  # after a customer has left a failed node: for switches to follow, and for the leader to tell us
 ONE_CRASH_S = 6  # to replace a gate, an election included; it must fit in a hold time
+HOST_CRASH_S = 1  # its shadow stands in after 30 ms, and is promoted after 400
 HOLD_S = 9  # a peer may take so long to find out
 CLOCKS_DIFFER_S = 0.05
 
@@ -98,7 +99,9 @@ class Excuses:
             fault.get("flooding") == customer.name and at < fault["healed"] + 0.2
             for fault in self.faults_at(at + 0.2) + self.faults_at(at))
 
-    @staticmethod
-    def _end_of_outage(fault):
-        """A node that only loses packets is not replaced."""
-        return (fault["healed"] if fault["what"] == "loss" else fault["start"]) + ONE_CRASH_S
+    def _end_of_outage(self, fault):
+        if fault["what"] == "loss":  # a node that only loses packets is not replaced
+            return fault["healed"] + ONE_CRASH_S
+        is_a_stall = "healed" not in fault  # nor need one be that is only slow
+        only_hosts = not fault["cut"] and set(fault["down"]) <= set(self._layout.hosts)
+        return fault["start"] + (HOST_CRASH_S if only_hosts and not is_a_stall else ONE_CRASH_S)

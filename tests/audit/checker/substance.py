@@ -7,7 +7,8 @@ from . import security
 from .record import Violation
 
 LONGEST_WITHOUT_A_DRAIN_S = 240
-LONG_ENOUGH_FOR_EVERYTHING_S = 180
+LONG_RUN_S = 180
+LONG_ENOUGH_FOR_THE_GUEST_S = 600  # faults get in the way of half its steps
 
 
 def missing_machines(record):
@@ -29,20 +30,21 @@ def of_any_run(record):
             "a packet": any(entry["arrived"] for entry in diary["traffic"])}
 
 
-def of_a_long_run(record, guest_steps):
+def of_a_long_run(record):
     diary = record.diary
     endings = {trial["ending"] for trial in diary["trial"] if trial["reads"]}
     loaded = sum(entry["packets_per_s"] > 0 for entry in diary["load"])
     return ({f"an answer to '{what}'": False for what in security.never_judged(record)} |
             {f"a trial that ends in a {ending}": ending in endings for ending in plan.ENDINGS} |
-            {f"the guest's {step}, undisturbed": guest_steps[step] for step in [*plan.MISDEEDS, "deletion"]} |
             {"the lab's load, most of the time": not diary["ready"][0]["with_lab"] or 2 * loaded > len(diary["load"])})
 
 
 def check_record(record, guest_steps):
-    wanted = of_any_run(record)
-    if record.end - record.start > LONG_ENOUGH_FOR_EVERYTHING_S:
-        wanted |= of_a_long_run(record, guest_steps)
+    wanted, length_s = of_any_run(record), record.end - record.start
+    if length_s > LONG_RUN_S:
+        wanted |= of_a_long_run(record)
+    if length_s > LONG_ENOUGH_FOR_THE_GUEST_S:
+        wanted |= {f"the guest's {step}, undisturbed": guest_steps[step] for step in [*plan.MISDEEDS, "deletion"]}
     for what in (what for what, there in wanted.items() if not there):
         yield Violation("audit", "substance", record.end, f"the record lacks {what}")
 
