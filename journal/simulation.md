@@ -37,17 +37,18 @@ the rules as they are now.
 
 ## Every rule is needed
 
-`tests/sim/weaken_rules.py 2000` removes one rule at a time from a copy of the source.
+`tests/sim/weaken_rules.py 2000` removes one rule at a time from a copy of the source. With all of them in place, the 2,000 seeds pass. The first
+column of counts was recorded in bbf5349. The second, and the examples, are from a run at 7d212de.
 
-| removed | seeds that fail, of 2,000 | the first |
-| --- | --- | --- |
-| 1: a promotion shuts the old owner out | 39 | seed=108 ordeal=chaos customer 1: io-0 let out epoch 4 after its shadow had spoken |
-| 2: silence is not leaving | 6 | seed=410 ordeal=chaos 5 signs of a second owner reached a peer |
-| 3: a restart says nothing of what came before | 1 | seed=1106 ordeal=chaos 8 signs of a second owner reached a peer |
-| 4: what a host sends expires | 13 | seed=177 ordeal=chaos customer 1: io-0 let out epoch 4 after io-1 had started term 6 |
-| 4: the new gate waits out the expiry | 1 | seed=1450 ordeal=chaos customer 1: io-2 let out epoch 6 after io-0 had started term 8 |
-| 5: segments wait for the shadow | 22 | seed=40 ordeal=one_fault 3 sessions were reset |
-| 5: only a copy that has reached the mark resumes | 24 | seed=29 ordeal=chaos 42 signs of a second owner reached a peer |
+| removed | seeds that failed, of 2,000: at first | later | the first of them |
+| --- | --- | --- | --- |
+| 1: a promotion shuts the old owner out | 39 | 23 | seed=36 ordeal=chaos customer 1: io-0 let out epoch 4 after its shadow had spoken |
+| 2: silence is not leaving | 6 | 6 | seed=202 ordeal=chaos customer 1: io-1 let out epoch 2 after io-0 had started term 6 |
+| 3: a restart says nothing of what came before | 1 | 1 | seed=1106 ordeal=chaos 8 signs of a second owner reached a peer |
+| 4: what a host sends expires | 13 | 15 | seed=15 ordeal=chaos customer 1: io-1 let out epoch 2 after io-0 had started term 6 |
+| 4: the new gate waits out the expiry | 1 | 1 | seed=1450 ordeal=chaos customer 1: io-2 let out epoch 6 after io-0 had started term 8 |
+| 5: segments wait for the shadow | 22 | 25 | seed=40 ordeal=one_fault 3 sessions were reset |
+| 5: only a copy that has reached the mark resumes | 24 | 13 | seed=6 ordeal=chaos 4 signs of a second owner reached a peer |
 
 Two of them are caught by a single seed, so the few hundred seeds in `scripts/test` would not notice their loss. Unit
 tests in `tests/ownership` and [the Spin model](../spec/README.md) guard those.
