@@ -56,24 +56,34 @@ std::string format_mismatch(const Node& node, const Fleet& fleet) {
                      node.name(), to_string(node.formats()), raw(format), to_string(possible));
 }
 
+// Of the customers on the gates in service.
 struct Census {
-  const Node* emptiest = nullptr;
-  double mean = 0;  // customers
+  double mean = 0;
+  int64_t fewest = INT64_MAX;
 };
 
 Census census_of_gates(const Fleet& fleet) {
   Census census;
-  const int64_t mean_load = LoadSpread::of(Seat::gate, fleet).mean;
   int gates = 0;
   for (const auto& [name, node] : fleet.nodes()) {
     if (node.record.role != Role::io || !node.in_service()) continue;
     census.mean += static_cast<double>(node.usage.customers);
+    census.fewest = std::min(census.fewest, node.usage.customers);
     ++gates;
-    if (node.usage.load > mean_load) continue;
-    if (!census.emptiest || node.usage.customers < census.emptiest->usage.customers) census.emptiest = &node;
   }
   census.mean /= std::max(gates, 1);
   return census;
+}
+
+// Of those that carry no more than the mean load.
+const Node* emptiest_quiet_gate(const Fleet& fleet) {
+  const int64_t mean_load = LoadSpread::of(Seat::gate, fleet).mean;
+  const Node* emptiest = nullptr;
+  for (const auto& [name, node] : fleet.nodes()) {
+    if (node.record.role != Role::io || !node.in_service() || node.usage.load > mean_load) continue;
+    if (!emptiest || node.usage.customers < emptiest->usage.customers) emptiest = &node;
+  }
+  return emptiest;
 }
 
 class Search {
@@ -292,10 +302,13 @@ bool has_its_share(const Process& gate, const Fleet& fleet) {
 }
 
 const Node* idle_gate(const Process& gate, const Fleet& fleet) {
-  const auto [emptiest, mean] = census_of_gates(fleet);
-  const bool idle =
-      emptiest && static_cast<double>(emptiest->usage.customers) < mean * kIdleGate - kIdleGateSlack;
-  return idle && has_its_share(gate, fleet) ? emptiest : nullptr;
+  const Census census = census_of_gates(fleet);
+  const auto are_few = [&](int64_t customers) {
+    return static_cast<double>(customers) < census.mean * kIdleGate - kIdleGateSlack;
+  };
+  if (!are_few(census.fewest) || !has_its_share(gate, fleet)) return nullptr;
+  const Node* emptiest = emptiest_quiet_gate(fleet);
+  return emptiest && are_few(emptiest->usage.customers) ? emptiest : nullptr;
 }
 
 Result<Process> choose(const Customer& customer, const Vacancy& vacancy, const Fleet& fleet) {
