@@ -92,6 +92,25 @@ TEST(Placement, PartsBusyCustomersThatWerePlacedBeforeTheirTrafficWasKnown) {
   }
 }
 
+TEST(Placement, JudgesABusyHostAfreshOnceOtherCopiesAreOver) {
+  TestSite site({.io_nodes = 4, .hosts = 6});
+  site.provision("branch", 60);
+  const Names pair = sharing(site.customers(), "owner");
+  const Json owner = site.customer(pair[1])["owner"];
+  site.stage.packets_per_s = {{pair[0], 200'000}, {pair[1], 150'000}};
+  site.run_for(10s);
+  for (const std::string& host : site.names("host")) site.stage.stuck_copies.insert(host);
+  const std::string drained = owner == "host-0" ? "host-1" : "host-0";
+  site.post("drain", {drained});
+  site.run_for(10s);
+  site.stage.stuck_copies.clear();
+  ASSERT_TRUE(site.drain_becomes("done", {drained}));
+
+  const auto has_left = [&] { return site.customer(pair[1])["owner"] != owner; };
+  EXPECT_FALSE(site.within(14s, has_left));
+  EXPECT_TRUE(site.within(5s, has_left));
+}
+
 TEST(Placement, MovesNobodyForABurstOrForALoadThatAnyMachineCarries) {
   TestSite site({.io_nodes = 4, .hosts = 6});
   site.provision("branch", 60);

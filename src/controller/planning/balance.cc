@@ -31,10 +31,14 @@ void Balance::tick() {
   review_at_ = cell_.now() + kReviewInterval;
   withdraw_requests();
   review(Seat::gate);
-  if (!hosts_are_copying()) review(Seat::owner);
+  if (hosts_are_copying()) {
+    busy_since_.erase(Seat::owner);
+  } else {
+    review(Seat::owner);
+  }
 }
 
-// A drain or a lost shadow needs the targets' time more, and changes the loads anyway.
+// A drain or a lost shadow needs the targets' time more, and changes the loads, so the wait begins anew.
 bool Balance::hosts_are_copying() const {
   return std::ranges::any_of(cell_.moving, [this](CustomerId id) {
     const Customer& customer = cell_.customers.at(id);
@@ -57,10 +61,10 @@ void Balance::review(Seat seat) {
   for (const auto& [name, node] : cell_.fleet.nodes()) {
     if (node.record.role != role_for(seat)) continue;
     if (!node.in_service() || !spread.is_excessive(node.usage.load)) {
-      busy_since_.erase(name);
+      busy_since_[seat].erase(name);
       continue;
     }
-    const Time since = busy_since_.try_emplace(name, cell_.now()).first->second;
+    const Time since = busy_since_[seat].try_emplace(name, cell_.now()).first->second;
     if (cell_.now() - since >= (seat == Seat::gate ? kGatePatience : kHostPatience))
       relieve(node, seat, spread);
   }

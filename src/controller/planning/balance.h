@@ -25,7 +25,7 @@ class Balance {
 
   Cell& cell_;
   Time review_at_{};
-  std::map<std::string, Time> busy_since_;
+  std::map<Seat, std::map<std::string, Time>> busy_since_;  // then by node
   std::set<CustomerId> asked_;
 };
 
