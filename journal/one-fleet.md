@@ -59,3 +59,18 @@ It refuses only collisions that the file would add, so an old one blocks no othe
 
 A shared route target is the one collision that is also a feature, and the two look alike. We take the same customer name in both sites as
 intent, and ask for `--share-targets` otherwise.
+
+### What a site can rule out alone
+
+We came back to ask whether each site could own a range, so that its controllers need no `perch`. This was argued; the first two rows were then built.
+
+| | can a site tell? |
+| --- | --- |
+| an address | Yes: it must be in the site's own pool. Before, any of the core subnet would do, and sites may share that. |
+| an RD that another site hands out | Yes: it holds that site's number. |
+| two hand-written RDs | Only if each site were given a range of them. But they are written by hand to keep what a customer had before, and old RDs were not numbered by site. |
+| a route target | No. A VPN that spans sites must use one target in several, and an extranet imports another customer's. Only the operator knows which is meant. |
+| the site's number and pool | No. Any scheme of ranges rests on someone giving them out once. |
+
+So with distinct numbers and pools, no client can make addresses collide, or a hand-written RD collide with one that is handed out. Whoever wants the same for
+all RDs and targets writes none by hand.

@@ -57,7 +57,7 @@ void find_trespasses(const Ranges& own, const Json& customer, const std::vector<
                                customer.value("name", ""), customer.value(key, ""), other.site));
     };
     if (address && other.pool.contains(*address) && !overlap(own.pool, other.pool)) note("address");
-    if (rd && is_in_range_of(*rd, other.asn, other.number) && own.number != other.number) note("rd");
+    if (rd && issuer_of(*rd, other.asn) == other.number && own.number != other.number) note("rd");
   }
 }
 

@@ -16,9 +16,11 @@ constexpr uint64_t as_and_number(Asn asn, uint8_t site_number, uint32_t serial) 
          (serial & kMaxSerial);
 }
 
-// Whether that site has handed it out, or may.
-constexpr bool is_in_range_of(RouteDistinguisher rd, Asn asn, uint8_t site_number) {
-  return raw(rd) >> kSerialBits == as_and_number(asn, site_number, 0) >> kSerialBits;
+// The number of the site, among those with that AS, that has handed it out or may.
+constexpr std::optional<uint8_t> issuer_of(RouteDistinguisher rd, Asn asn) {
+  const auto number = static_cast<uint8_t>(raw(rd) >> kSerialBits);
+  const bool is_in_range = raw(rd) >> kSerialBits == as_and_number(asn, number, 0) >> kSerialBits;
+  return is_in_range ? std::optional(number) : std::nullopt;
 }
 
 }  // namespace perch::config

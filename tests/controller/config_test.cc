@@ -83,6 +83,36 @@ TEST(Config, OneBadCustomerKeepsTheWholeDocumentOut) {
   EXPECT_EQ(site.apply({customer_config("thief", 1)}).status, 400) << "a refused document dropped a claim";
 }
 
+TEST(Config, NoClientCanTakeWhatAnotherSiteHandsOut) {
+  TestSite site;
+  ASSERT_TRUE(site.settles());
+  const auto apply = [&](const Json& identity) {
+    return site.apply({customer_config("acme", 1, {{"identity", identity}})});
+  };
+  const auto rd_of_site = [](uint32_t number) {
+    return fmt::format("64500:{}", (1u << 31) + (number << 23) + 7);
+  };
+  EXPECT_THAT(apply({{"rd", rd_of_site(4)}}).message(), HasSubstr("is one that site number 4 hands out"));
+  EXPECT_THAT(apply({{"address", "100.64.1.7"}}).message(),
+              HasSubstr("outside the site's sandbox_addresses"));
+  EXPECT_EQ(apply({{"rd", rd_of_site(site_config()["number"])}, {"address", "100.64.200.7"}}).status, 200);
+}
+
+TEST(Config, ACustomerKeepsItsAddressWhenThePoolMovesAwayEvenThroughARollback) {
+  TestSite site;
+  ASSERT_EQ(site.apply({customer_config("acme", 1)}).status, 200);
+  Json config = site_config();
+  config["core"]["sandbox_addresses"] = "100.64.1.0/24";
+  ASSERT_EQ(site.call("POST", "/v1/apply", {{"site", config}}).status, 200);
+  Json acme = config_of(site, "acme");
+  acme["max_paths"] = 2;
+  const Json revision = site.apply({acme}).body.at("revision");
+
+  ASSERT_EQ(site.call("DELETE", "/v1/customers/acme").status, 200);
+  ASSERT_EQ(site.call("POST", "/v1/rollback", {{"to", revision}}).status, 200);
+  EXPECT_EQ(config_of(site, "acme"), acme);
+}
+
 TEST(Config, AWholeSiteIsStoredInOneTransaction) {
   TestSite site({.io_nodes = 6, .hosts = 44});
   site.provision("branch", 2500);

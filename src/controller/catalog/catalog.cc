@@ -86,6 +86,7 @@ Result<Catalog::Plan, Problem> Catalog::plan_for(const Edit& edit) {
   if (auto problem = find_changes(edit, plan)) return *problem;
   if (auto problem = check_site(edit, plan)) return *problem;
   if (auto problem = claim(plan.changes, *plan.site)) return *problem;
+  if (auto problem = check_ranges(edit, plan)) return *problem;
   return plan;
 }
 
@@ -135,6 +136,17 @@ std::optional<Problem> Catalog::check_site(const Edit& edit, const Plan& plan) c
     }
   }
   if (fixed && !cell_.ids.empty()) return Problem{fixed, "cannot change while the site has customers"};
+  return std::nullopt;
+}
+
+// A backup or a rollback brings back what was once accepted, and that way must stay open.
+std::optional<Problem> Catalog::check_ranges(const Edit& edit, const Plan& plan) {
+  if (edit.document->backup) return std::nullopt;
+  for (const Change& change : plan.changes) {
+    if (change.before) continue;
+    if (const auto problem = find_trespass(change.record->config.identity, *plan.site))
+      return problem->under(path_of(change.index));
+  }
   return std::nullopt;
 }
 

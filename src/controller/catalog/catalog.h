@@ -68,6 +68,7 @@ class Catalog {
   Result<Plan, config::Problem> plan_for(const Edit& edit);
   std::optional<config::Problem> find_changes(const Edit& edit, Plan& plan) const;
   [[nodiscard]] std::optional<config::Problem> check_site(const Edit& edit, const Plan& plan) const;
+  static std::optional<config::Problem> check_ranges(const Edit& edit, const Plan& plan);
   std::optional<config::Problem> claim(std::vector<Change>& changes, const config::Site& site);
   [[nodiscard]] Applied describe(const Edit& edit, const Plan& plan) const;
   [[nodiscard]] std::optional<Rejection> check_turn(const Edit& edit, const Plan& plan) const;

@@ -118,6 +118,18 @@ std::optional<config::Problem> Claims::complete(config::Identity& identity, Cust
   return std::nullopt;
 }
 
+std::optional<config::Problem> find_trespass(const config::Identity& identity, const config::Site& site) {
+  const Prefix& pool = site.core.sandbox_addresses;
+  if (identity.address && !pool.contains(IpAddress::from(*identity.address))) {
+    return config::Problem{"identity.address", fmt::format("{} is outside the site's sandbox_addresses, {}",
+                                                           *identity.address, pool)};
+  }
+  const auto issuer = identity.rd ? config::issuer_of(*identity.rd, site.asn) : std::nullopt;
+  if (!issuer || *issuer == site.number) return std::nullopt;
+  return config::Problem{"identity.rd", fmt::format("{} is one that site number {} hands out",
+                                                    config::to_string(*identity.rd), *issuer)};
+}
+
 config::ExtendedCommunity own_target(CustomerId id, const config::Site& site) {
   return config::ExtendedCommunity{kRouteTarget << 48 |
                                    config::as_and_number(site.asn, site.number, raw(id))};

@@ -34,6 +34,10 @@ class Claims {
   std::map<Claim, std::string> holders_;
 };
 
+// What a new customer's identity takes from the ranges of other sites. No site need be asked: an RD holds the
+// number of the site that hands it out, and any address outside our pool may be in another's.
+std::optional<config::Problem> find_trespass(const config::Identity& identity, const config::Site& site);
+
 // A route target that no other customer of any site is given.
 config::ExtendedCommunity own_target(CustomerId id, const config::Site& site);
 
