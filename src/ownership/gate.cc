@@ -1,3 +1,12 @@
+// A gate runs one term, its Reign, while it works toward the next, `latest_`:
+//
+//   1. It waits for the next owner's Ready or, if another I/O node is to be the gate, for that one's Yield.
+//   2. If it is to be the gate, a Succession gathers proof that the terms of other gates are dead.
+//   3. If it is running a term, a Handover takes the marker round, and it leaves that term.
+//   4. It starts the next term, or tells the next gate that it has left.
+//
+// Signals only record what is known. poll() takes the steps, so a signal may be lost or come twice.
+
 #include "ownership/gate.h"
 
 #include "base/overloaded.h"
@@ -101,15 +110,19 @@ void Gate::try_to_start(Time now) {
   if (!handover_ && seat_.liveness(latest_->members.owner) != Liveness::up) return;
   if (!pending_.succession->pursue(now, next_is_in_step())) return;
 
+  // The next owner must not undo a change of config.
   if (!handover_ && pending_.owner->assigned < revision_) return;
 
   const bool was_open = reign_ && !pending_.succession->overtaken();
   if (was_open && !try_to_leave(now, next_is_in_step())) return;
   if (!was_open) handed_over_ = pending_.succession->handed_over();
+  start(now, /*new_gate=*/!was_open);
+}
 
+void Gate::start(Time now, bool new_gate) {
   mark_ = std::max(mark_, pending_.succession->mark());
   const Members& next = latest_->members;
-  Serve serve{next.epoch, attempt_, mark_, handed_over_, /*new_gate=*/!was_open};
+  Serve serve{next.epoch, attempt_, mark_, handed_over_, new_gate};
   if (ever_served_) serve.outage = fault_at_ ? now - *fault_at_ : Duration{};
 
   // The old gate promoted the shadow and died before anyone knew: only that host can resume.

@@ -71,6 +71,7 @@ class Gate {
 
   [[nodiscard]] bool next_is_in_step() const;
   void try_to_start(Time now);
+  void start(Time now, bool new_gate);
   void try_to_yield(Time now);
   bool try_to_leave(Time now, bool in_step);
   void call_off(Time now);

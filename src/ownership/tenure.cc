@@ -1,3 +1,7 @@
+// Only a Serve from a term's own gate makes a host the owner. A Marker stops it, until a later Serve calls
+// the handover off or names its successor. Word of a later owner deposes it, whoever brings that. Once it has
+// left a term, it answers whatever mentions the term with Left, so that it may be asked any number of times.
+
 #include "ownership/tenure.h"
 
 #include <utility>
