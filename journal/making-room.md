@@ -46,6 +46,9 @@ The test that changes the leader in mid-drain lost a shadow, and packing had not
 generous 100 bytes a route, and corrected that only when the customer's turn came to be planned. So the first to be planned saw hosts far over their memory, and a shadow that would
 burst its host is given up. On a nearly full site, an election could cost shadows. The first report of a copy now corrects its charge.
 
+A dry run also called any customer in mid-handover "not being served", and so the drain blocked. `perch patch` stops at such an answer, and a move for load or racks could
+have come at that moment. This was found by reading, not in a run. Now only what would block the real drain counts.
+
 ## Wrong guess
 
 We had written down that a drain must move a third customer, and thought of doing so when it is blocked. That is the second row. Most of the gain is from

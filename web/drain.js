@@ -32,6 +32,7 @@ function ask(title, body, verb) {
 async function drain(site, node) {
   const [plan] = (await site.post("/v1/drain?dry_run=true", { nodes: [node] })).drains;
   const body = html`<p>${number(plan.total)} customers have a part on it, and will move with their sessions up.</p>
+    ${plan.moved_aside && html`<p>Room is short, so ${number(plan.moved_aside)} copies on other hosts will move to make it.</p>`}
     ${plan.blocked.length > 0 && html`<p>${badge("blocked")} As things stand it could not finish:</p>${blockers(site, plan)}`}`;
   if (await ask(`Drain ${node} of ${site.name}?`, body, "Drain")) await site.change("/v1/drain", { nodes: [node] });
 }

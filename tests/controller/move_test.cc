@@ -265,6 +265,22 @@ TEST(Drain, ThatCannotFitSaysWhyAndHarmsNoOne) {
   EXPECT_EQ(site.get("/v1/status")["problems"][0]["kind"], "drain_blocked");
 }
 
+TEST(Drain, IsNotForetoldToBlockOnACustomerThatIsMerelyHandingOver) {
+  TestSite site;
+  site.provision("acme", 1, kFullTable);
+  const std::string shadow = site.customer("acme-0")["shadow"];
+  const std::string target = spare_host(site, "acme-0");
+  site.stage.hung_targets.insert(target);
+  site.move("acme-0", target);
+  ASSERT_TRUE(reaches_phase(site, "handover"));
+  const Json rehearsal = site.call("POST", "/v1/drain?dry_run=true", {{"nodes", {shadow}}}).body["drains"][0];
+  EXPECT_EQ(rehearsal["state"], "draining") << rehearsal;
+
+  site.post("drain", {shadow});
+  site.stage.hung_targets.clear();
+  EXPECT_TRUE(site.drain_becomes("done", {shadow}));
+}
+
 TEST(Drain, GivesUpTheLastShadowOnlyWhenAllowedTo) {
   TestSite site({.hosts = 2});
   site.provision("branch", 10);

@@ -37,10 +37,12 @@ bool may_be_given_up(const Customer& customer, Seat seat, const Node& node, cons
 }
 
 void choose_targets(Customer& customer, Fleet& fleet, Obstacles& obstacles) {
-  if (customer.stuck_since || !customer.serving()) {
-    obstacles[{customer.id, Seat::owner}] = "it is not being served";
+  // A term that is only starting, as in a handover, holds a drain up for a moment and does not block it.
+  if (customer.stuck_since && !customer.obstacle.empty()) {
+    obstacles[{customer.id, Seat::owner}] = customer.obstacle;
     return;
   }
+  if (!customer.serving()) return;
   discharge(customer);
   std::erase_if(customer.moves, [&](const auto& entry) { return fleet.draining(entry.second.to); });
   for (const Seat seat : {Seat::owner, Seat::gate, Seat::shadow}) {
