@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bit>
 #include <concepts>
 #include <cstddef>
 #include <cstdint>
@@ -35,6 +36,11 @@ inline std::string_view text_of(Bytes bytes) {
 }
 
 inline Buffer copy_of(Bytes bytes) { return {bytes.begin(), bytes.end()}; }
+
+// For short-lived buffers. At odd sizes they would leave holes among the allocator's long-lived objects.
+inline void make_room(Buffer& buffer, size_t more) {
+  if (buffer.capacity() - buffer.size() < more) buffer.reserve(std::bit_ceil(buffer.size() + more));
+}
 
 inline void append(Buffer& buffer, Bytes bytes) { buffer.insert(buffer.end(), bytes.begin(), bytes.end()); }
 

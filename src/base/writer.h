@@ -1,6 +1,5 @@
 #pragma once
 
-#include <bit>
 #include <cstring>
 
 #include "base/bytes.h"
@@ -61,8 +60,7 @@ class Appender : public FieldWriter<Appender> {
   explicit Appender(Buffer& buffer) : buffer_(buffer) {}
 
   MutableBytes extend(size_t n) {
-    // Buffers are short-lived. At odd sizes they would leave holes among the allocator's long-lived objects.
-    if (buffer_.capacity() - buffer_.size() < n) buffer_.reserve(std::bit_ceil(buffer_.size() + n));
+    make_room(buffer_, n);
     buffer_.resize(buffer_.size() + n);
     return MutableBytes(buffer_).last(n);
   }

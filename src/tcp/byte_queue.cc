@@ -15,7 +15,9 @@ void ByteQueue::put(size_t offset, Bytes bytes) {
   if (offset > size()) buffer_.resize(head_ + offset);
   const size_t overlap = std::min(bytes.size(), size() - offset);
   std::ranges::copy(bytes.first(overlap), buffer_.data() + head_ + offset);
-  append(buffer_, bytes.subspan(overlap));
+  const Bytes added = bytes.subspan(overlap);
+  make_room(buffer_, added.size());
+  append(buffer_, added);
 }
 
 void ByteQueue::drop(size_t n) {
