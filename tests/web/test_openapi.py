@@ -85,6 +85,7 @@ def site():
 def test_every_route_of_the_server_is_described():
     sources = "".join(file.read_text() for file in (ROOT / "src/controller").rglob("*.cc"))
     routes = set(re.findall(r'Route\{\s*"(\w+)",\s*"([^"]+)"', sources))
+    routes.remove(("GET", "/v1/customers/*/show/*"))
     routes |= {("GET", f"/v1/customers/*/show/{what}") for what in re.findall(r'what == "(\w+)"', (ROOT / "src/sandbox/query.cc").read_text())}
     routes.add(("GET", "/v1/whoami"))
     assert routes == {(method, re.sub(r"\{\w+}", "*", path)) for method, path in OPERATIONS}

@@ -40,7 +40,12 @@ Answer get_customer(const Call& call);
 Answer move_customer(const Call& call);
 Answer pardon_customer(const Call& call);
 
+Answer get_status(const Call& call);
+Answer list_moves(const Call& call);
+Answer list_events(const Call& call);
+
 // These reply when a node has answered.
+void show(const Call& call, Reply reply);
 void ping(const Call& call, Reply reply);
 void capture(const Call& call, Reply reply);
 
@@ -57,6 +62,7 @@ Answer claim_patch(const Call& call);
 Answer renew_patch(const Call& call);
 Answer end_patch(const Call& call);
 
+Answer get_ticket(const Call& call);
 Answer list_tokens(const Call& call);
 Answer create_token(const Call& call);
 Answer revoke_token(const Call& call);

@@ -19,6 +19,8 @@ Json principal_view(Cell& cell, const Principal& principal) {
 
 Response who_am_i(Cell& cell, const Principal& caller) { return ok(principal_view(cell, caller)); }
 
+Answer get_ticket(const Call& call) { return ok({{"ticket", to_string(call.leader.receipts.issue())}}); }
+
 Answer list_tokens(const Call& call) {
   std::map<std::string, Json> by_name;
   for (const auto& [hash, token] : call.leader.tokens.all()) {

@@ -99,13 +99,18 @@ Result<std::optional<Revision>, Response> revision_in(const Json& body, const ch
   return std::optional(Revision{body.at(key).get<uint64_t>()});
 }
 
+// By name. They never change, so another thread may read them.
+std::vector<std::shared_ptr<const CustomerRecord>> stored_customers(const Cell& cell) {
+  std::vector<std::shared_ptr<const CustomerRecord>> records;
+  for (const auto& [name, id] : cell.ids) records.push_back(cell.customers.at(id).stored);
+  return records;
+}
+
 // With secrets if it is a backup.
 Response whole_config(const Call& call, config::Document document) {
-  std::vector<std::shared_ptr<const CustomerRecord>> records;
-  for (const auto& [name, id] : call.cell().ids) records.push_back(call.cell().customers.at(id).stored);
   if (call.cell().site) document.site = *call.cell().site;
   document.based_on = raw(call.leader.catalog.revision());
-  return deferred([head = std::move(document), records = std::move(records)] {
+  return deferred([head = std::move(document), records = stored_customers(call.cell())] {
     config::Document whole = head;
     for (const auto& record : records) {
       whole.customers.push_back(whole.backup ? record->config : config::redacted(record->config));
@@ -130,9 +135,7 @@ Answer get_config(const Call& call) { return whole_config(call, {}); }
 
 // All that must differ from other sites', which only a client can compare.
 Answer list_identities(const Call& call) {
-  std::vector<std::shared_ptr<const CustomerRecord>> records;
-  for (const auto& [name, id] : call.cell().ids) records.push_back(call.cell().customers.at(id).stored);
-  return deferred([site = call.cell().site, records = std::move(records)] {
+  return deferred([site = call.cell().site, records = stored_customers(call.cell())] {
     Json view{{"customers", Json::array()}};
     if (site) view["numbering"] = numbering_view(*site);
     for (const auto& record : records) view["customers"].push_back(identity_view(record->config));

@@ -1,11 +1,14 @@
-// The requests that a node answers: pings by the owner, and captures by the gates.
+// The requests that only look: at the site, and into a sandbox or at a gate, whose node then answers.
 
+#include "config/text.h"
 #include "controller/api/handlers.h"
+#include "controller/api/views.h"
 #include "controller/site/site_format.h"
 
 namespace perch::controller {
 namespace {
 
+constexpr uint64_t kMaxWaitS = 10;
 constexpr Duration kCaptureLease = 5s;
 
 // All that pass its frames, or have just done so.
@@ -18,6 +21,37 @@ std::vector<std::string> gates_of(const Customer& customer, const Fleet& fleet) 
 }
 
 }  // namespace
+
+Answer get_status(const Call& call) { return ok(status_view(call.leader)); }
+Answer list_moves(const Call& call) { return ok(moves_view(call.cell())); }
+
+Answer list_events(const Call& call) {
+  const auto number = [&](const char* key, uint64_t max) {
+    return call.argument(key).empty() ? 0 : config::parse_number(call.argument(key), max);
+  };
+  const auto after = number("after", UINT64_MAX);
+  const auto wait_s = number("wait_s", kMaxWaitS);
+  if (!after) return invalid({"after", "must be a number"});
+  if (!wait_s) return invalid({"wait_s", fmt::format("must be a whole number up to {}", kMaxWaitS)});
+  const uint64_t last = call.cell().events.last();
+  if (*after == last && call.waited < static_cast<int>(*wait_s) * 1s) return std::nullopt;
+  const bool is_earlier_leaders = *after > last;
+  return ok(events_view(call.leader, is_earlier_leaders ? 0 : *after, call.argument("customer")));
+}
+
+void show(const Call& call, Reply reply) {
+  const Customer* customer = call.cell().find(call.names[0]);
+  if (!customer) return reply(no_such_customer(call.names[0]));
+  if (!config::is_printable(call.names[1]) || call.names[1] == "ping")
+    return reply(not_found("there is nothing of that name to show"));
+  Json arguments(call.request.query);
+  if (arguments.contains("limit")) {
+    const auto limit = config::parse_number(call.argument("limit"), UINT32_MAX);
+    if (!limit) return reply(invalid({"limit", "must be a number"}));
+    arguments["limit"] = *limit;
+  }
+  call.leader.queries.ask(*customer, call.names[1], to_text(arguments), std::move(reply));
+}
 
 void ping(const Call& call, Reply reply) {
   Customer* customer = call.cell().find(call.names[0]);

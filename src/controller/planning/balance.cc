@@ -75,8 +75,7 @@ void Balance::relieve(const Node& node, Seat seat, const LoadSpread& spread) {
   size_t asked = 0;
   for (const CustomerId id : node.customers) {
     Customer& customer = cell_.customers.at(id);
-    const Process* holder =
-        seat == Seat::gate && customer.running() ? &customer.running()->gate : customer.serving();
+    const Process* holder = customer.seated(seat);
     asked += customer.relieves == node.name();
     if (holder && *holder == node.process() && !customer.move(seat)) seated.push_back(&customer);
   }

@@ -1,0 +1,76 @@
+#include "controller/api/routes.h"
+
+#include <absl/strings/str_split.h>
+
+namespace perch::controller {
+namespace {
+
+constexpr std::array kRoutes{
+    Route{"GET", "/v1/moves", list_moves, Needs::leadership},
+    Route{"GET", "/v1/status", get_status, Needs::leadership},
+    Route{"GET", "/v1/events", list_events, Needs::leadership},
+    Route{"GET", "/v1/ticket", get_ticket, Needs::leadership},
+    Route{"POST", "/v1/apply", apply, Needs::commit},
+    Route{"GET", "/v1/history", list_revisions, Needs::barrier},
+    Route{"GET", "/v1/history/*", get_revision, Needs::barrier},
+    Route{"POST", "/v1/rollback", rollback, Needs::commit},
+    Route{"POST", "/v1/confirm", confirm, Needs::commit},
+    Route{"GET", "/v1/backup", get_backup, Needs::barrier, Access::admin},
+    Route{"POST", "/v1/restore", restore, Needs::commit},
+    Route{"GET", "/v1/config", get_config, Needs::barrier},
+    Route{"GET", "/v1/identities", list_identities, Needs::barrier},
+    Route{"GET", "/v1/site", get_site, Needs::barrier},
+    Route{"DELETE", "/v1/site", delete_site, Needs::commit},
+    Route{"GET", "/v1/customers", list_customers, Needs::barrier},
+    Route{"GET", "/v1/placements", list_placements, Needs::barrier},
+    Route{"GET", "/v1/customers/*", get_customer, Needs::barrier, Access::customer},
+    Route{"DELETE", "/v1/customers/*", delete_customer, Needs::commit},
+    Route{"POST", "/v1/customers/*/move", move_customer, Needs::commit, Access::operations},
+    Route{"POST", "/v1/customers/*/pardon", pardon_customer, Needs::commit},
+    Route{"GET", "/v1/customers/*/show/*", nullptr, Needs::leadership, Access::customer, show},
+    Route{"POST", "/v1/customers/*/ping", nullptr, Needs::leadership, Access::operations, ping},
+    Route{"POST", "/v1/customers/*/capture", nullptr, Needs::leadership, Access::operations, capture},
+    Route{"GET", "/v1/nodes", list_nodes, Needs::settled},
+    Route{"GET", "/v1/nodes/*", get_node, Needs::settled},
+    Route{"DELETE", "/v1/nodes/*", delete_node, Needs::commit},
+    Route{"POST", "/v1/drain", drain, Needs::commit, Access::operations},
+    Route{"POST", "/v1/undrain", undrain, Needs::commit, Access::operations},
+    Route{"POST", "/v1/refill", refill, Needs::commit, Access::operations},
+    Route{"GET", "/v1/drains", list_drains, Needs::settled},
+    Route{"POST", "/v1/fence", fence, Needs::commit, Access::operations},
+    Route{"POST", "/v1/patch/*", claim_patch, Needs::commit, Access::operations},
+    Route{"POST", "/v1/patch/*/renew", renew_patch, Needs::barrier, Access::operations},
+    Route{"DELETE", "/v1/patch/*", end_patch, Needs::commit, Access::operations},
+    Route{"GET", "/v1/tokens", list_tokens, Needs::barrier, Access::admin},
+    Route{"POST", "/v1/tokens", create_token, Needs::commit},
+    Route{"DELETE", "/v1/tokens/*", revoke_token, Needs::commit},
+    Route{"GET", "/v1/audit", list_audit, Needs::barrier, Access::admin},
+};
+
+// What stands in `path` for each * of `pattern`, if it matches.
+std::optional<std::vector<std::string>> match(std::string_view pattern, const std::string& path) {
+  const std::vector<std::string> wanted = absl::StrSplit(std::string(pattern), '/');
+  const std::vector<std::string> given = absl::StrSplit(path, '/');
+  if (wanted.size() != given.size()) return std::nullopt;
+  std::vector<std::string> names;
+  for (size_t i = 0; i < wanted.size(); ++i) {
+    if (wanted[i] == "*") {
+      names.push_back(given[i]);
+    } else if (wanted[i] != given[i]) {
+      return std::nullopt;
+    }
+  }
+  return names;
+}
+
+}  // namespace
+
+Match find_route(const Request& request) {
+  for (const Route& route : kRoutes) {
+    if (route.method != request.method) continue;
+    if (auto names = match(route.pattern, request.path)) return {&route, std::move(*names)};
+  }
+  return {};
+}
+
+}  // namespace perch::controller
