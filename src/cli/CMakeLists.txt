@@ -1,5 +1,5 @@
-perch_library(cli USES config security absl::strings PkgConfig::httplib)
+perch_library(cli USES config security manual absl::strings PkgConfig::httplib)
+set_source_files_properties(syntax.cc PROPERTIES COMPILE_DEFINITIONS PERCH_VERSION="${PROJECT_VERSION}")
 
 add_executable(perch main.cc)
-target_link_libraries(perch PRIVATE cli manual)
-target_compile_definitions(perch PRIVATE PERCH_VERSION="${PROJECT_VERSION}")
+target_link_libraries(perch PRIVATE cli)

@@ -2,7 +2,7 @@
 
 // The commands of `perch`. Each prints its result, and throws a Failure if it does not succeed.
 
-#include "cli/client.h"
+#include "cli/sites/client.h"
 #include "security/identity.h"
 
 namespace perch::cli {
@@ -52,17 +52,17 @@ struct Arguments {
   std::map<security::NodeRole, std::vector<std::string>> new_nodes;
 };
 
-// status.cc
+// seeing/status.cc
 void status(const Arguments& arguments);
 
-// listings.cc
+// seeing/listings.cc
 void nodes(const Arguments& arguments);
 void get_customers(const Arguments& arguments);
 void find(const Arguments& arguments);
 void list_tokens(const Arguments& arguments);
 void check(const Arguments& arguments);
 
-// revise.cc
+// configuring/revise.cc
 void apply(const Arguments& arguments);
 void diff(const Arguments& arguments);
 void history(const Arguments& arguments);
@@ -71,7 +71,7 @@ void confirm(const Arguments& arguments);
 void backup(const Arguments& arguments);
 void restore(const Arguments& arguments);
 
-// configure.cc
+// configuring/configure.cc
 void get_customer(const Arguments& arguments);
 void get_site(const Arguments& arguments);
 void get_config(const Arguments& arguments);
@@ -80,38 +80,38 @@ void delete_site(const Arguments& arguments);
 void delete_node(const Arguments& arguments);
 void reflector_config(const Arguments& arguments);
 
-// show.cc
+// seeing/show.cc
 void show_peers(const Arguments& arguments);
 void show_peer(const Arguments& arguments);
 void show_routes(const Arguments& arguments);
 void show_fib(const Arguments& arguments);
 void show_circuits(const Arguments& arguments);
 void show_neighbours(const Arguments& arguments);
+void show_bmp(const Arguments& arguments);
 
-// diagnose.cc, capture.cc, events.cc
+// seeing/diagnose.cc, capture.cc, events.cc
 void explain(const Arguments& arguments);
 void trace(const Arguments& arguments);
 void ping(const Arguments& arguments);
-void show_bmp(const Arguments& arguments);
 void capture(const Arguments& arguments);
 void events(const Arguments& arguments);
 
-// init.cc
+// access/init.cc
 void init(const Arguments& arguments);
 void add_node(const Arguments& arguments);
 void renew(const Arguments& arguments);
 void revoke(const Arguments& arguments);
 
-// access.cc
+// access/access.cc
 void create_token(const Arguments& arguments);
 void revoke_token(const Arguments& arguments);
 void who_am_i(const Arguments& arguments);
 void audit(const Arguments& arguments);
 
-// patch.cc
+// operating/patch.cc
 void patch(const Arguments& arguments);
 
-// operate.cc
+// operating/operate.cc
 void move(const Arguments& arguments);
 void drain(const Arguments& arguments);
 void undrain(const Arguments& arguments);

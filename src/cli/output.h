@@ -4,7 +4,7 @@
 
 #include <functional>
 
-#include "cli/client.h"
+#include "cli/sites/client.h"
 
 namespace perch::cli {
 

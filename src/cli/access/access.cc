@@ -1,0 +1,75 @@
+// Tokens and the audit log.
+
+#include "cli/access/secret_file.h"
+#include "cli/commands.h"
+#include "cli/output.h"
+#include "cli/sites/fleet.h"
+#include "security/token.h"
+
+namespace perch::cli {
+
+void create_token(const Arguments& arguments) {
+  Client client(arguments.api);
+  security::SiteContext holder = client.site();
+  holder.token = security::new_token();
+  Json request{
+      {"name", arguments.name}, {"role", arguments.role}, {"sha256", security::hash_token(holder.token)}};
+  if (!arguments.customer.empty()) request["customer"] = arguments.customer;
+
+  // First, so that no token can come to exist that nobody has.
+  create_private_file(arguments.file, security::print_context({holder}));
+  try {
+    const Json token = client.post("/v1/tokens", request.dump());
+    if (arguments.json) return print_json(token);
+  } catch (const Failure& failure) {
+    if (failure.cause != Cause::outcome_unknown) std::filesystem::remove(arguments.file);
+    throw;
+  }
+  fmt::print(
+      "token {0} created, and written to {1} only. Its holder runs:\n\n  export PERCH_CONFIG={1}\n  perch "
+      "whoami\n",
+      arguments.name, arguments.file);
+}
+
+void revoke_token(const Arguments& arguments) {
+  const Json answer = Client(arguments.api).remove(token_path(arguments.name));
+  if (arguments.json) return print_json(answer);
+  fmt::print("token {} {}\n", arguments.name, answer.at("deleted") == true ? "revoked" : "does not exist");
+}
+
+void who_am_i(const Arguments& arguments) {
+  std::vector<Column> columns{{"NAME", "name"}, {"ROLE", "role"}, {"CUSTOMER", "customer"}};
+  if (!is_fleet(arguments.api)) {
+    const Json answer = Client(arguments.api).get("/v1/whoami");
+    return arguments.json ? print_json(answer) : Table(columns).print(Json::array({answer}));
+  }
+  Answers answers = ask_each(arguments.api, [](Client& client) {
+    return Json{{"you", Json::array({client.get("/v1/whoami")})}};
+  });
+  const Json sites = answers.join("you");
+  columns.insert(columns.begin(), {"SITE", "site"});
+  arguments.json ? print_json({{"sites", sites}, {"unreachable", answers.unreachable()}})
+                 : Table(columns).print(sites);
+  answers.insist_on_all();
+}
+
+void audit(const Arguments& arguments) {
+  Client client(arguments.api);
+  Json entries = Json::array();
+  for (bool more = true; more;) {
+    const Json page =
+        client.get("/v1/audit", {{"after", entries.empty() ? "0" : text_at(entries.back(), "sequence")}});
+    entries.insert(entries.end(), page.at("entries").begin(), page.at("entries").end());
+    more = page.at("more");
+  }
+  if (arguments.json) return print_json({{"entries", entries}});
+  Table({{"TIME", "time"},
+         {"WHO", "who"},
+         {"ROLE", "role"},
+         {"FROM", "from"},
+         {"STATUS", "status"},
+         {"REQUEST", "request"}})
+      .print(entries);
+}
+
+}  // namespace perch::cli

@@ -1,0 +1,161 @@
+#include "cli/configuring/collisions.h"
+
+#include <fmt/ranges.h>
+
+#include "config/numbering.h"
+#include "config/text.h"
+
+namespace perch::cli {
+namespace {
+
+constexpr size_t kMaxHoldersNamed = 6;
+
+// What a site's controller hands out from.
+struct Ranges {
+  std::string site;
+  uint8_t number = 0;
+  config::Asn asn = 0;
+  Prefix pool;
+};
+
+std::vector<Ranges> ranges_of(const Identities& fleet) {
+  std::vector<Ranges> all;
+  for (const auto& [site, identities] : fleet) {
+    if (!identities.contains("numbering")) continue;
+    const Json& numbering = identities.at("numbering");
+    const auto pool = Prefix::parse(numbering.at("sandbox_addresses").get<std::string>());
+    if (!pool) give_up(Cause::failed, "{} gives no prefix as its sandbox_addresses", site);
+    all.push_back({site, numbering.at("number"), numbering.at("asn"), *pool});
+  }
+  return all;
+}
+
+const Json& customers_in(const Json& identities) {
+  static const Json none = Json::array();
+  const auto found = identities.find("customers");
+  return found != identities.end() && found->is_array() ? *found : none;
+}
+
+bool overlap(const Prefix& a, const Prefix& b) { return a.contains(b.address) || b.contains(a.address); }
+
+void compare_sites(const Ranges& a, const Ranges& b, std::set<std::string>& found) {
+  if (a.number == b.number)
+    found.insert(fmt::format("{} and {} both have the number {}", a.site, b.site, a.number));
+  if (overlap(a.pool, b.pool))
+    found.insert(
+        fmt::format("the sandbox_addresses of {} ({}) and {} ({}) overlap", a.site, a.pool, b.site, b.pool));
+}
+
+// Where the two sites' ranges overlap, that is said once, and not for each customer.
+void find_trespasses(const Ranges& own, const Json& customer, const std::vector<Ranges>& all,
+                     std::set<std::string>& found) {
+  const auto address = IpAddress::parse(customer.value("address", ""));
+  const auto rd = config::parse_route_distinguisher(customer.value("rd", ""));
+  for (const Ranges& other : all) {
+    const auto note = [&](const char* key) {
+      found.insert(fmt::format("the {} of {}/{}, {}, is one that {} hands out", key, own.site,
+                               customer.value("name", ""), customer.value(key, ""), other.site));
+    };
+    if (address && other.pool.contains(*address) && !overlap(own.pool, other.pool)) note("address");
+    if (rd && issuer_of(*rd, other.asn) == other.number && own.number != other.number) note("rd");
+  }
+}
+
+void find_twins(const Identities& fleet, const char* key, std::set<std::string>& found) {
+  std::unordered_map<std::string, std::pair<const std::string*, const Json*>> first;
+  for (const auto& [site, identities] : fleet) {
+    for (const Json& customer : customers_in(identities)) {
+      if (!customer.contains(key)) continue;
+      const auto& [value, holder] = *first.try_emplace(customer.at(key), &site, &customer).first;
+      if (*holder.first == site) continue;
+      found.insert(fmt::format("{}/{} and {}/{} both have the {} {}", *holder.first,
+                               holder.second->value("name", ""), site, customer.value("name", ""), key,
+                               value));
+    }
+  }
+}
+
+// Only what is written out.
+Json identity_in(const config::Customer& customer) {
+  const config::Identity& identity = customer.identity;
+  Json view{{"name", customer.name}};
+  if (identity.address) view["address"] = to_string(*identity.address);
+  if (identity.mac) view["mac"] = to_string(*identity.mac);
+  if (identity.rd) view["rd"] = config::to_string(*identity.rd);
+  std::set<std::string> targets;
+  for (const auto* list : {&customer.vpn.import_targets, &customer.vpn.export_targets}) {
+    for (const config::ExtendedCommunity target : *list) targets.insert(config::to_string(target));
+  }
+  if (!targets.empty()) view["targets"] = targets;
+  return view;
+}
+
+}  // namespace
+
+std::set<std::string> find_collisions(const Identities& fleet) {
+  std::set<std::string> found;
+  const std::vector<Ranges> all = ranges_of(fleet);
+  for (const Ranges& own : all) {
+    for (const Ranges& other : all) {
+      if (own.site < other.site) compare_sites(own, other, found);
+    }
+    for (const Json& customer : customers_in(fleet.at(own.site))) find_trespasses(own, customer, all, found);
+  }
+  for (const char* key : {"address", "mac", "rd"}) find_twins(fleet, key, found);
+  return found;
+}
+
+bool SharedTarget::has_namesake(const std::string& site) const {
+  return std::ranges::any_of(customers, [&](const auto& other) {
+    return other.first != site &&
+           std::ranges::find_first_of(other.second, customers.at(site)) != other.second.end();
+  });
+}
+
+std::string SharedTarget::holders() const {
+  std::vector<std::string> names;
+  for (const auto& [site, of_site] : customers) {
+    for (const std::string& name : of_site) names.push_back(site + "/" + name);
+  }
+  const size_t more = names.size() - std::min(names.size(), kMaxHoldersNamed);
+  names.resize(names.size() - more);
+  return fmt::format("{}{}", fmt::join(names, " "), more == 0 ? "" : fmt::format(" and {} more", more));
+}
+
+std::vector<SharedTarget> find_shared_targets(const Identities& fleet) {
+  std::map<std::string, SharedTarget> all;
+  for (const auto& [site, identities] : fleet) {
+    for (const Json& customer : customers_in(identities)) {
+      for (const std::string target : customer.value("targets", Json::array()))
+        all.try_emplace(target, SharedTarget{target})
+            .first->second.customers[site]
+            .insert(customer.value("name", ""));
+    }
+  }
+  std::vector<SharedTarget> shared;
+  for (auto& [target, entry] : all) {
+    if (entry.customers.size() > 1) shared.push_back(std::move(entry));
+  }
+  return shared;
+}
+
+void overlay(Json& identities, const config::Document& document) {
+  if (const auto& site = document.site) {
+    identities["numbering"] = {{"number", site->number},
+                               {"asn", site->asn},
+                               {"sandbox_addresses", to_string(site->core.sandbox_addresses.network())}};
+  }
+  Json& customers = identities["customers"];
+  std::map<std::string, size_t> places;
+  for (size_t i = 0; i < customers.size(); ++i) places[customers[i].at("name")] = i;
+  for (const config::Customer& customer : document.customers) {
+    const Json written = identity_in(customer);
+    if (const auto place = places.find(customer.name); place != places.end()) {
+      customers[place->second].update(written);
+    } else if (written.size() > 1) {
+      customers.push_back(written);
+    }
+  }
+}
+
+}  // namespace perch::cli

@@ -1,0 +1,114 @@
+#include "cli/configuring/delivery.h"
+
+#include "cli/configuring/collisions.h"
+#include "cli/sites/fleet.h"
+
+namespace perch::cli {
+namespace {
+
+constexpr size_t kMaxNamed = 10;
+
+std::string site_of_customers(const Target& target, const ConfigFile& file) {
+  const Answers answers = get_each(target, "/v1/identities");
+  if (!answers.missing.empty()) {
+    give_up(Cause::refused, "cannot tell which site {} is for, and nothing was changed; say it with --site{}",
+            file.name, answers.excuses());
+  }
+  std::multimap<std::string, std::string> sites;  // by customer
+  for (const auto& [site, identities] : answers.given) {
+    for (const Json& customer : identities.at("customers")) sites.emplace(customer.at("name"), site);
+  }
+  std::set<std::string> found;
+  for (const config::Customer& customer : file.document.customers) {
+    if (const size_t count = sites.count(customer.name); count != 1) {
+      file.refuse(0, fmt::format("{} has a customer {}; say with --site which site this is for",
+                                 count == 0 ? "no site" : "more than one site", customer.name));
+    }
+    found.insert(sites.find(customer.name)->second);
+  }
+  if (found.size() != 1) file.refuse(0, "a file is for one site; give -f for each, or say which with --site");
+  return *found.begin();
+}
+
+// The config that the sites would have, of those where that differs from what they have.
+Identities proposals(std::vector<Delivery>& deliveries, Identities& present) {
+  Identities proposed;
+  for (Delivery& delivery : deliveries) {
+    const std::string& site = delivery.client.site().name;
+    if (!present.contains(site)) proposed[site] = present[site] = delivery.client.get("/v1/identities");
+    overlay(proposed[site], delivery.file.document);
+  }
+  std::erase_if(proposed, [&](const auto& entry) { return entry.second == present.at(entry.first); });
+  return proposed;
+}
+
+// The routes of two customers who were given one target by accident would mix, with no error anywhere.
+std::set<std::string> find_strangers(const Identities& before, const Identities& after) {
+  std::set<std::pair<std::string, std::string>> known;  // site and target
+  for (const auto& [site, identities] : before) {
+    for (const Json& customer : identities.at("customers")) {
+      for (const std::string target : customer.at("targets")) known.emplace(site, target);
+    }
+  }
+  std::set<std::string> found;
+  for (const SharedTarget& shared : find_shared_targets(after)) {
+    for (const auto& [site, names] : shared.customers) {
+      if (!known.contains({site, shared.target}) && !shared.has_namesake(site))
+        found.insert(fmt::format("{} would be shared by {}", shared.target, shared.holders()));
+    }
+  }
+  return found;
+}
+
+void refuse_if_any(const std::set<std::string>& found, std::string_view advice) {
+  if (found.empty()) return;
+  std::string lines;
+  for (size_t named = 0; const std::string& line : found) {
+    if (named++ < kMaxNamed) lines += "\n  " + line;
+  }
+  if (found.size() > kMaxNamed) lines += fmt::format("\n  and {} more", found.size() - kMaxNamed);
+  give_up(Cause::bad_input, "nothing was changed: {}{}", advice, lines);
+}
+
+}  // namespace
+
+Delivery address(const Target& target, const std::string& path) {
+  ConfigFile file = read_config(path);
+  Target chosen = target;
+  if (is_fleet(target)) {
+    chosen.sites = file.document.site ? file.document.site->name : site_of_customers(target, file);
+    if (std::ranges::count(chosen_sites(target), chosen.sites, &security::SiteContext::name) == 0)
+      file.refuse(0,
+                  fmt::format("site {} is not among yours; say with --site where it is to go", chosen.sites));
+  }
+  return {std::move(file), Client(chosen)};
+}
+
+void check_against_fleet(const Arguments& arguments, std::vector<Delivery>& deliveries) {
+  const std::optional<Target> fleet = whole_fleet(arguments.api);
+  if (!fleet || arguments.unchecked) return;
+  Identities before;
+  Identities after = proposals(deliveries, before);
+  if (after.empty()) return;
+
+  Answers answers = get_each(*fleet, "/v1/identities");
+  std::erase_if(answers.missing, [&](const auto& entry) { return before.contains(entry.first); });
+  if (!answers.missing.empty()) {
+    give_up(
+        Cause::refused,
+        "its numbers cannot be compared with every site's, and nothing was changed; --unchecked goes ahead{}",
+        answers.excuses());
+  }
+  for (auto& [site, identities] : answers.given) before.emplace(site, std::move(identities));
+  after.insert(before.begin(), before.end());
+
+  std::set<std::string> collisions = find_collisions(after);
+  if (!collisions.empty()) {
+    for (const std::string& old : find_collisions(before)) collisions.erase(old);
+  }
+  refuse_if_any(collisions, "it would collide with another site");
+  if (!arguments.share_targets)
+    refuse_if_any(find_strangers(before, after), "give --share-targets if these are meant to be one VPN");
+}
+
+}  // namespace perch::cli

@@ -1,0 +1,22 @@
+#pragma once
+
+// Which site a file of config is for, and whether the other sites can live with it.
+
+#include "cli/commands.h"
+#include "cli/configuring/config_file.h"
+
+namespace perch::cli {
+
+struct Delivery {
+  ConfigFile file;
+  Client client;
+};
+
+// To the only site chosen, or the one that the file names, or the one that has all its customers.
+Delivery address(const Target& target, const std::string& path);
+
+// Against every site in the fleet file, chosen or not. They are asked only if a file brings a number of its
+// own that its site does not have yet. Throws a Failure at any collision that is not there already.
+void check_against_fleet(const Arguments& arguments, std::vector<Delivery>& deliveries);
+
+}  // namespace perch::cli

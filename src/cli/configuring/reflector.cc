@@ -1,0 +1,220 @@
+#include "cli/configuring/reflector.h"
+
+#include <map>
+
+#include <fmt/ranges.h>
+
+#include "cli/failure.h"
+#include "config/text.h"
+
+namespace perch::cli {
+namespace {
+
+// The longest that a reflector may keep a dead sandbox's routes. Sandboxes themselves ask for less.
+constexpr int kStaleS = 120;
+
+struct Sandbox {
+  std::string name;
+  Ipv4Address address;
+  std::vector<std::string> targets;  // as "64500:7"
+};
+
+struct Reflector {
+  config::Asn asn;
+  Ipv4Address address;
+  std::vector<Sandbox> clients;
+};
+
+// These let the provider's own AS stand in a path: `allowas_in` admits such routes, and a hub site that
+// passes routes back to the backbone makes them. GoBGP can be told to accept them, but never passes them on.
+
+std::string for_bird(const Reflector& reflector) {
+  std::string out = fmt::format(R"(router id {0};
+vpn4 table perch4;
+vpn6 table perch6;
+protocol device {{}}
+protocol direct {{ ipv4; }}  # resolves the sandboxes as next hops
+
+template bgp perch {{
+  local {0} as {1};
+  rr client;
+  passive;
+  allow local as;
+  error wait time 1, 4;
+  graceful restart on;
+  long lived graceful restart on;
+  long lived stale time {2};
+  vpn4 mpls {{ table perch4; import all; }};
+  vpn6 mpls {{ table perch6; import all; extended next hop on; }};
+}}
+)",
+                                reflector.address, reflector.asn, kStaleS);
+  for (const Sandbox& client : reflector.clients) {
+    std::string accept;
+    for (std::string target : client.targets)
+      accept += fmt::format("  if (rt, {}) ~ bgp_ext_community then accept;\n",
+                            target.replace(target.find(':'), 1, ", "));
+    std::string id = to_string(client.address);
+    std::ranges::replace(id, '.', '_');
+    out += fmt::format(R"(
+filter to_{0} {{
+{1}  reject;
+}}
+protocol bgp perch_{0} from perch {{
+  description "{2}";
+  neighbor {3} as {4};
+  vpn4 mpls {{ export filter to_{0}; }};
+  vpn6 mpls {{ export filter to_{0}; }};
+}}
+)",
+                       id, accept, client.name, client.address, reflector.asn);
+  }
+  return out;
+}
+
+// Without long-lived restart. The N bit is enough for FRR, and version 8.4 takes time quadratic in the table
+// to tag routes as long-lived: it froze for 50 s over 20,000, and so kept them past the 120 s.
+std::string for_frr(const Reflector& reflector) {
+  std::string filters;
+  std::string neighbours;
+  std::string bindings;
+  for (const Sandbox& client : reflector.clients) {
+    for (const std::string& target : client.targets)
+      filters += fmt::format("bgp extcommunity-list standard to-{} permit rt {}\n", client.address, target);
+    filters +=
+        client.targets.empty()
+            ? fmt::format("route-map to-{} deny 10\nexit\n", client.address)
+            : fmt::format("route-map to-{0} permit 10\n match extcommunity to-{0}\nexit\n", client.address);
+    neighbours += fmt::format(" neighbor {0} peer-group perch\n neighbor {0} description {1}\n",
+                              client.address, client.name);
+    bindings += fmt::format("  neighbor {0} route-map to-{0} out\n", client.address);
+  }
+  std::string out = fmt::format(R"({0}router bgp {1}
+ bgp router-id {2}
+ no bgp default ipv4-unicast
+ bgp graceful-restart
+ neighbor perch peer-group
+ neighbor perch remote-as {1}
+ neighbor perch update-source {2}
+ neighbor perch passive
+{3})",
+                                filters, reflector.asn, reflector.address, neighbours);
+  for (const Family family : kFamilies) {
+    out += fmt::format(R"( address-family {} vpn
+  neighbor perch activate
+  neighbor perch route-reflector-client
+  neighbor perch allowas-in 10
+{} exit-address-family
+)",
+                       family, bindings);
+  }
+  return out + "exit\n";
+}
+
+std::string for_openbgpd(const Reflector& reflector) {
+  std::string neighbours;
+  std::string filters;
+  for (const Sandbox& client : reflector.clients) {
+    neighbours += fmt::format("  neighbor {}  # {}\n", client.address, client.name);
+    for (const std::string& target : client.targets)
+      filters += fmt::format("allow to {} ext-community rt {}\n", client.address, target);
+  }
+  return fmt::format(R"(# WARNING: OpenBGPD 7.7, which Debian 12 has, ignores every withdrawal of a VPN route.
+AS {0}
+router-id {1}
+listen on {1}
+fib-update no
+
+group perch {{
+  remote-as {0}
+  local-address {1}
+  route-reflector
+  passive
+  enforce local-as no
+  announce IPv4 none
+  announce IPv4 vpn
+  announce IPv6 vpn
+{2}}}
+
+allow from group perch
+deny to group perch
+{3})",
+                     reflector.asn, reflector.address, neighbours, filters);
+}
+
+// GoBGP has route target constraint (RFC 4684), so each sandbox sets its own filter.
+std::string for_gobgp(const Reflector& reflector) {
+  std::string families;
+  for (const char* family : {"l3vpn-ipv4-unicast", "l3vpn-ipv6-unicast", "rtc"}) {
+    families += fmt::format(R"([[peer-groups.afi-safis]]
+config = {{afi-safi-name = "{}"}}
+mp-graceful-restart.config = {{enabled = true}}
+long-lived-graceful-restart.config = {{enabled = true, restart-time = {}}}
+)",
+                            family, kStaleS);
+  }
+  std::string out = fmt::format(
+      R"(# GoBGP 3.10 reflects no route with AS {0} in its path, so allowas_in ends at the sandbox.
+[global]
+config = {{as = {0}, router-id = "{1}", local-address-list = ["{1}"]}}
+
+[[peer-groups]]
+config = {{peer-group-name = "perch", peer-as = {0}}}
+transport.config = {{passive-mode = true}}
+route-reflector.config = {{route-reflector-client = true, route-reflector-cluster-id = "{1}"}}
+graceful-restart.config = {{enabled = true, notification-enabled = true, long-lived-enabled = true}}
+{2})",
+      reflector.asn, reflector.address, families);
+  for (const Sandbox& client : reflector.clients) {
+    out += fmt::format(
+        "\n[[neighbors]]\nconfig = {{neighbor-address = \"{}\", peer-group = \"perch\", description = "
+        "\"{}\"}}\n",
+        client.address, client.name);
+  }
+  return out;
+}
+
+const std::map<std::string_view, std::string (*)(const Reflector&)> kWriters{
+    {"bird", for_bird}, {"frr", for_frr}, {"gobgp", for_gobgp}, {"openbgpd", for_openbgpd}};
+
+Sandbox sandbox_of(const config::Customer& customer) {
+  if (!customer.identity.address)
+    give_up(Cause::bad_input, "customer {} has no identity yet; use what `perch get config` prints",
+            customer.name);
+  Sandbox sandbox{customer.name, *customer.identity.address};
+  for (const config::ExtendedCommunity target : customer.vpn.import_targets) {
+    const std::string text = config::to_string(target);
+    if (text.find('L') != std::string::npos)
+      give_up(Cause::failed, "customer {}: reflectors have no way to write {}", customer.name, text);
+    sandbox.targets.push_back(text.substr(text.find(':') + 1));
+  }
+  return sandbox;
+}
+
+}  // namespace
+
+std::vector<std::string> reflector_daemons() {
+  std::vector<std::string> names;
+  for (const auto& [name, writer] : kWriters) names.emplace_back(name);
+  return names;
+}
+
+std::string reflector_config(std::string_view daemon, const config::Document& document,
+                             std::string_view address) {
+  if (!document.site || document.site->reflectors.empty())
+    give_up(Cause::failed, "the site has no reflectors; list them in site.reflectors");
+  const config::Site& site = *document.site;
+  const auto chosen = address.empty() ? site.reflectors.front() : Ipv4Address::parse(address);
+  if (std::ranges::count(site.reflectors, chosen) == 0) {
+    give_up(Cause::bad_input, "{} is not a reflector of site {}, which has {}", address, site.name,
+            fmt::join(site.reflectors, ", "));
+  }
+  Reflector reflector{site.asn, *chosen};
+  for (const config::Customer& customer : document.customers)
+    reflector.clients.push_back(sandbox_of(customer));
+  return fmt::format(
+      "# The sandboxes of site {} as clients of reflector {}. Written by `perch reflector-config {}`.\n{}",
+      site.name, *chosen, daemon, kWriters.at(daemon)(reflector));
+}
+
+}  // namespace perch::cli

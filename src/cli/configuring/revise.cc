@@ -1,0 +1,224 @@
+// Commands that make revisions of the config, compare them and go back to them.
+
+#include <random>
+
+#include <fmt/ranges.h>
+
+#include "cli/access/secret_file.h"
+#include "cli/commands.h"
+#include "cli/configuring/delivery.h"
+#include "cli/configuring/in_effect.h"
+#include "cli/output.h"
+
+namespace perch::cli {
+namespace {
+
+constexpr std::array kOutcomes{"created", "changed", "deleted"};
+
+void print_diff(const Json& changes) {
+  for (const Json& change : changes) {
+    fmt::print("{} {}\n", text_at(change, "kind"), text_at(change, "name"));
+    for (const Json& difference : change.at("differences")) {
+      for (const auto& [side, sign] : {std::pair("before", '-'), std::pair("after", '+')}) {
+        if (!difference.contains(side)) continue;
+        const Json& value = difference.at(side);
+        fmt::print("{} {}: {}\n", sign, text_at(difference, "path"),
+                   value.is_string() ? value.get<std::string>() : value.dump());
+      }
+    }
+    fmt::print("\n");
+  }
+}
+
+void print_outcome(const Json& answer, bool dry_run) {
+  print_diff(answer.value("diff", Json::array()));
+  const char* would = dry_run ? "would be " : "";
+  if (const std::string site = answer.at("site"); site != "unchanged") fmt::print("site {}{}\n", would, site);
+  for (const char* outcome : kOutcomes) {
+    for (const std::string name : answer.value(outcome, Json::array()))
+      fmt::print("customer {} {}{}\n", name, would, outcome);
+  }
+  const size_t deleted = answer.value("deleted", Json::array()).size();
+  fmt::print("{} created, {} changed, {}{} unchanged; {}\n", answer.at("created").size(),
+             answer.at("changed").size(), deleted == 0 ? "" : fmt::format("{} deleted, ", deleted),
+             text_at(answer, "unchanged"),
+             dry_run ? "nothing was stored" : "stored as of revision " + text_at(answer, "revision"));
+}
+
+// The id lets the site tell a retry of this request from a new one.
+Json submit(Client& client, const Arguments& arguments, const std::string& path, std::string body,
+            Query query) {
+  std::random_device random;
+  query["request_id"] = fmt::format("{:08x}{:08x}", random(), random());
+  if (!arguments.comment.empty()) query["comment"] = arguments.comment;
+  if (arguments.confirm_within_s != 0)
+    query["confirm_within_s"] = fmt::format("{:.0f}", arguments.confirm_within_s);
+  return client.post(path, std::move(body), arguments.dry_run, std::move(query));
+}
+
+Json submit_file(Client& client, const Arguments& arguments, const std::string& path, const ConfigFile& file,
+                 Query query) {
+  try {
+    return submit(client, arguments, path, file.text, std::move(query));
+  } catch (const Failure& failure) {
+    if (failure.cause != Cause::bad_input || failure.path == "comment") throw;
+    file.refuse(config::line_of(file.text, failure.path), failure.message);
+  }
+}
+
+void print_answer(const Arguments& arguments, const Json& answer, const std::string& site_option) {
+  print_outcome(answer, arguments.dry_run);
+  if (answer.value("confirmation", "") != "awaited") return;
+  fmt::print("it is rolled back in {} unless you run: perch {}confirm {}\n",
+             format_duration(arguments.confirm_within_s), site_option, text_at(answer, "revision"));
+}
+
+void wait_if_asked(Client& client, const Arguments& arguments, const Json& answer,
+                   const config::Document& document) {
+  if (!arguments.wait) return;
+  std::set<std::string> names = answer.at("changed");
+  names.merge(answer.at("created").get<std::set<std::string>>());
+  for (const config::Customer& customer : document.customers) names.insert(customer.name);
+  const bool all = document.site || answer.at("site") != "unchanged";
+  wait_until_in_effect(client, names, all, answer.at("revision"), arguments.timeout_s);
+  // A later revision counts as this one, and may be its rollback.
+  if (answer.contains("confirmation") &&
+      client.get("/v1/history/" + text_at(answer, "revision")).at("confirmation") == "rolled_back") {
+    give_up(Cause::failed, "revision {} was rolled back meanwhile", text_at(answer, "revision"));
+  }
+  if (!arguments.json) fmt::print("in effect\n");
+}
+
+void report(Client& client, const Arguments& arguments, const Json& answer,
+            const config::Document& document) {
+  arguments.json ? print_json(answer) : print_answer(arguments, answer, "");
+  wait_if_asked(client, arguments, answer, document);
+}
+
+// Sites share no transaction, so each file is checked before any is stored.
+void deliver_to_fleet(const Arguments& arguments, std::vector<Delivery>& deliveries, const char* path,
+                      const Query& query) {
+  Arguments rehearsal = arguments;
+  rehearsal.dry_run = true;
+  for (auto& [file, client] : deliveries) {
+    if (deliveries.size() > 1 && !arguments.dry_run) submit_file(client, rehearsal, path, file, query);
+  }
+  Json answers = Json::object();
+  for (auto& [file, client] : deliveries) {
+    const std::string& site = client.site().name;
+    if (!arguments.json) fmt::print("{} to {}\n", file.name, site);
+    try {
+      answers[site] = submit_file(client, arguments, path, file, query);
+    } catch (const Failure& failure) {
+      if (answers.empty() || arguments.dry_run) throw;
+      if (arguments.json) print_json({{"sites", answers}});
+      give_up(failure.cause == Cause::outcome_unknown ? failure.cause : Cause::failed,
+              "{}: {}\nThe files before {} are stored, and those after it are not.", site, failure.message,
+              file.name);
+    }
+    if (!arguments.json) print_answer(arguments, answers[site], fmt::format("--site {} ", site));
+  }
+  if (arguments.json) print_json({{"sites", answers}});
+  for (auto& [file, client] : deliveries)
+    wait_if_asked(client, arguments, answers[client.site().name], file.document);
+}
+
+void deliver(const Arguments& arguments, const std::vector<std::string>& files, const char* path,
+             const Query& query) {
+  std::vector<Delivery> deliveries;
+  for (std::set<std::string> sites; const std::string& name : files) {
+    const auto& [file, client] = deliveries.emplace_back(address(arguments.api, name));
+    if (!sites.insert(client.site().name).second)
+      file.refuse(0, fmt::format("is a second file for {}; join them, or apply one after the other",
+                                 client.site().name));
+  }
+  check_against_fleet(arguments, deliveries);
+  if (is_fleet(arguments.api)) return deliver_to_fleet(arguments, deliveries, path, query);
+  auto& [file, client] = deliveries.front();
+  report(client, arguments, submit_file(client, arguments, path, file, query), file.document);
+}
+
+std::string summary_of(const Json& revision) {
+  std::vector<std::string> parts;
+  if (revision.at("site") != "unchanged") parts.push_back("site " + text_at(revision, "site"));
+  for (const char* outcome : kOutcomes) {
+    if (revision.at(outcome) != 0) parts.push_back(fmt::format("{} {}", text_at(revision, outcome), outcome));
+  }
+  return fmt::to_string(fmt::join(parts, ", "));
+}
+
+}  // namespace
+
+void apply(const Arguments& arguments) {
+  deliver(arguments, arguments.files, "/v1/apply", arguments.force ? Query{{"force", "true"}} : Query{});
+}
+
+void diff(const Arguments& arguments) {
+  auto [file, client] = address(arguments.api, arguments.file);
+  // It is also how to see what a conflict is about, so it shows what --force would do.
+  const Json answer =
+      submit_file(client, {.dry_run = true}, "/v1/apply", file, {{"diff", "true"}, {"force", "true"}});
+  if (arguments.json) return print_json(answer);
+  print_diff(answer.at("diff"));
+  fmt::print(stderr, "{} from revision {}\n", answer.at("diff").empty() ? "no difference" : "differs",
+             text_at(answer, "revision"));
+}
+
+void history(const Arguments& arguments) {
+  const Json answer =
+      Client(arguments.api)
+          .get(arguments.revision ? fmt::format("/v1/history/{}", *arguments.revision) : "/v1/history");
+  if (arguments.json) return print_json(answer);
+  if (!arguments.revision) {
+    return Table({{"REVISION", "revision"},
+                  {"TIME", "time"},
+                  {"AUTHOR", "author"},
+                  {"ACTION", "action"},
+                  {"CHANGES", summary_of},
+                  {"CONFIRMATION", "confirmation"},
+                  {"COMMENT", "comment"}})
+        .print(answer.at("revisions"));
+  }
+  fmt::print("# revision {}: {} by {} at {}\n", text_at(answer, "revision"), text_at(answer, "action"),
+             text_at(answer, "author"), text_at(answer, "time"));
+  if (answer.at("comment") != "") fmt::print("# {}\n", text_at(answer, "comment"));
+  if (!answer.contains("diff")) fmt::print("# what it replaced is no longer kept\n");
+  answer.contains("diff") ? print_diff(answer.at("diff")) : print_outcome(answer, false);
+}
+
+void rollback(const Arguments& arguments) {
+  Client client(arguments.api);
+  const uint64_t latest = client.get("/v1/history").at("revision");
+  if (latest == 0) give_up(Cause::failed, "nothing has been stored yet");
+  const uint64_t to = arguments.revision.value_or(latest - 1);
+  Arguments noted = arguments;
+  if (noted.comment.empty()) noted.comment = fmt::format("to revision {}", to);
+  const Query query = arguments.dry_run ? Query{{"diff", "true"}} : Query{};
+  report(client, arguments,
+         submit(client, noted, "/v1/rollback", Json{{"to", to}, {"based_on", latest}}.dump(), query), {});
+}
+
+void confirm(const Arguments& arguments) {
+  const Json request = arguments.revision ? Json{{"revision", *arguments.revision}} : Json::object();
+  const Json answer = Client(arguments.api).post("/v1/confirm", request.dump());
+  arguments.json ? print_json(answer) : fmt::print("revision {} is confirmed\n", text_at(answer, "revision"));
+}
+
+void backup(const Arguments& arguments) {
+  if (arguments.file == "-") give_up(Cause::bad_input, "a backup holds secrets, so it goes only to a file");
+  const Json document = Client(arguments.api).get("/v1/backup");
+  create_private_file(arguments.file, document.dump() + "\n");
+  const size_t customers = document.value("customers", Json::array()).size();
+  if (arguments.json)
+    return print_json(
+        {{"file", arguments.file}, {"revision", document.at("based_on")}, {"customers", customers}});
+  fmt::print("site {} and {} customers, as of revision {}, are in {}; it holds their passwords\n",
+             text_at(document, "site/name"), customers, text_at(document, "based_on"), arguments.file);
+}
+
+void restore(const Arguments& arguments) {
+  deliver(arguments, {arguments.file}, "/v1/restore",
+          arguments.replace ? Query{{"replace", "true"}} : Query{});
+}
+
+}  // namespace perch::cli

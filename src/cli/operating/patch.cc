@@ -1,0 +1,322 @@
+// perch patch. In each site, the hosts, the I/O nodes and then the controllers, a few at a time.
+//
+// All that keeps it safe is asked of the site just before it is relied on: that a drain is done, and that
+// every other controller votes. The log only saves it from doing a node twice. docs/patching.md has the rest.
+
+#include <atomic>
+#include <deque>
+#include <future>
+
+#include <fmt/ranges.h>
+#include <unistd.h>
+
+#include "cli/commands.h"
+#include "cli/operating/draining.h"
+#include "cli/operating/patch_log.h"
+#include "cli/operating/patch_survey.h"
+#include "cli/operating/promises.h"
+#include "cli/operating/shell.h"
+#include "cli/operating/site_claim.h"
+#include "cli/output.h"
+
+namespace perch::cli {
+namespace {
+
+using Stage = PatchLog::Stage;
+
+std::string listed(const Names& names) { return fmt::to_string(fmt::join(names, " ")); }
+
+// Over all the sites, and shared by their threads.
+struct Tally {
+  size_t total = 0;
+  std::atomic<size_t> done = 0;
+  size_t done_before = 0;
+  Progress stopwatch{0};
+  std::atomic<Duration> spent{};      // on those done in this run
+  std::atomic<bool> stopped = false;  // what has stopped one site may be wrong with the patch itself
+
+  [[nodiscard]] std::string time_left() const {
+    if (done == done_before) return "";
+    const double left_s = to_seconds(spent.load()) / static_cast<double>(done - done_before) *
+                          static_cast<double>(total - done);
+    return fmt::format("; about {} left", format_duration(std::max(
+                                              left_s - to_seconds(stopwatch.elapsed() - spent.load()), 1.0)));
+  }
+};
+
+std::string where_we_run() {
+  std::array<char, 65> name{};
+  gethostname(name.data(), name.size() - 1);
+  return fmt::format("process {} on {}", getpid(), name.data());
+}
+
+class SitePatch {
+ public:
+  SitePatch(const Arguments& arguments, Site& site, PatchLog& log, Tally& tally)
+      : arguments_(arguments),
+        options_(arguments.patch),
+        site_(site),
+        client_(site.client),
+        log_(log),
+        tally_(tally),
+        claim_(client_, log.id(), where_we_run()),
+        promises_(client_, options_.allowed_resets) {}
+
+  void run() {
+    for (const std::string& name : site_.excused) promises_.excuse(name);
+    // What an earlier run took away comes back before anything else is taken.
+    for (const Json& node : site_.nodes) {
+      if (is_away(node.at("name"))) promises_.excuse(node.at("name"));
+    }
+    for (const char* role : {"host", "io", "controller"}) {
+      if (const Names away = waiting(role, true); !away.empty()) patch(role, away);
+    }
+    for (const char* role : {"host", "io", "controller"}) {
+      for (Names left; !(left = waiting(role, false)).empty();) {
+        if (tally_.stopped) return;
+        patch(role, next_batch(role, left));
+      }
+    }
+    refill();
+  }
+
+ private:
+  [[nodiscard]] PatchLog::Entry entry(const std::string& node) const { return log_.find(site_.name(), node); }
+  [[nodiscard]] bool is_away(const std::string& node) const {
+    return entry(node).stage != Stage::untouched && entry(node).stage != Stage::done;
+  }
+
+  [[nodiscard]] Names waiting(const std::string& role, bool away) const {
+    Names names;
+    for (const Json& node : site_.nodes) {
+      const std::string name = node.at("name");
+      if (node.at("role") == role && entry(name).stage != Stage::done && is_away(name) == away)
+        names.push_back(name);
+    }
+    return names;
+  }
+
+  // As many as the others can stand in for.
+  Names next_batch(const std::string& role, Names names) {
+    wait_until_all_is_well();
+    names.resize(std::min(names.size(), role == "controller" ? 1 : options_.at_once));
+    while (role != "controller") {
+      const Json drains = begin_drains(client_, {{"nodes", names}}, /*dry_run=*/true);
+      if (count_in(drains, "blocked") == 0) break;
+      if (names.size() == 1) give_up(Cause::failed, "{} cannot be drained{}", names[0], blockers(drains));
+      names.pop_back();
+    }
+    return names;
+  }
+
+  void patch(const std::string& role, const Names& nodes) {
+    claim_.renew();
+    Names to_run;
+    for (const std::string& node : nodes) {
+      if (entry(node).stage == Stage::untouched)
+        record(node, {Stage::taken, "", client_.get(node_path(node)).contains("drain")});
+      if (entry(node).stage == Stage::taken) to_run.push_back(node);
+    }
+    if (!to_run.empty()) {
+      role == "controller" ? wait_for_other_controllers(to_run) : drain(to_run);
+      run_commands(to_run);
+    }
+    for (const std::string& node : nodes) wait_for_return(node);
+    claim_.renew();
+    for (const std::string& node : nodes) {
+      if (role != "controller" && !entry(node).was_drained)
+        client_.post("/v1/undrain", Json{{"nodes", Names{node}}}.dump());
+      record(node, {Stage::done, "", entry(node).was_drained});
+      ++tally_.done;
+      if (!arguments_.json) fmt::print("{} {} is patched\n", site_.name(), node);
+    }
+    tally_.spent = tally_.stopwatch.elapsed();
+  }
+
+  // ---- The steps
+
+  void drain(const Names& nodes) {
+    Json request{{"nodes", nodes}};
+    for (const Json& node : site_.nodes) {
+      if (node.at("role") == "host" && entry(node.at("name")).stage == Stage::done)
+        request["toward"].push_back(node.at("name"));
+    }
+    Json drains = begin_drains(client_, request, /*dry_run=*/false);
+    wait_until_drained(nodes, drains);
+    wait_until_all_is_well();
+    wait_until_drained(nodes, drains);  // a drained host is used again by a customer that has no other
+  }
+
+  void wait_until_drained(const Names& nodes, Json& drains) {
+    Progress progress(arguments_.timeout_s);
+    wait_for_drains(client_, progress, nodes, drains, [&] { watch(progress, "draining " + listed(nodes)); });
+    if (count_in(drains, "done") != drains.size())
+      give_up(Cause::failed, "the drain of {} did not finish{}", listed(nodes), blockers(drains));
+  }
+
+  void wait_for_other_controllers(const Names& nodes) {
+    wait_until("every controller but " + listed(nodes) + " to vote", [&] {
+      const Json all = client_.get("/v1/nodes").at("nodes");
+      return std::ranges::all_of(
+          all, [&](const Json& node) { return node.value("voting", true) || has(nodes, node.at("name")); });
+    });
+  }
+
+  void run_commands(const Names& nodes) {
+    std::vector<Json> before;
+    for (const std::string& node : nodes) before.push_back(client_.get(node_path(node)));
+    claim_.renew();
+    std::deque<ShellCommand> commands;
+    for (const Json& node : before) {
+      promises_.excuse(node.at("name"));
+      commands.emplace_back(options_.command,
+                            std::map<std::string, std::string>{{"node", node.at("name")},
+                                                               {"address", node.at("address")},
+                                                               {"role", node.at("role")},
+                                                               {"site", site_.name()}});
+    }
+    std::optional<Failure> failure = wait_for_commands(nodes, commands);
+    for (size_t i = 0; i < nodes.size(); ++i) {
+      const std::optional<int> status = commands[i].exit_status();
+      if (status == 0) {
+        record(nodes[i],
+               {Stage::command_succeeded, text_at(before[i], "incarnation"), entry(nodes[i]).was_drained});
+      } else if (!failure) {
+        failure = {.message =
+                       fmt::format("the command for {} {}", nodes[i],
+                                   status ? fmt::format("exited with {}", *status) : "is still running")};
+      }
+    }
+    if (failure) throw *failure;
+  }
+
+  // Sees them out even if a promise breaks meanwhile, and returns that.
+  std::optional<Failure> wait_for_commands(const Names& nodes, std::deque<ShellCommand>& commands) {
+    std::optional<Failure> broken;
+    Progress progress(arguments_.timeout_s);
+    progress.wait([&] {
+      try {
+        broken ? claim_.renew_now_and_then() : watch(progress, "running the command for " + listed(nodes));
+      } catch (const Failure& failure) {
+        if (failure.cause != Cause::refused && !broken) broken = failure;
+      }
+      return std::ranges::all_of(commands,
+                                 [](ShellCommand& command) { return command.exit_status().has_value(); });
+    });
+    return broken;
+  }
+
+  void wait_for_return(const std::string& name) {
+    wait_until(name + " to return as a new process", [&] {
+      const Json node = client_.get(node_path(name));
+      return node.at("state") == "up" && node.at("incarnation") != entry(name).incarnation &&
+             node.value("voting", true);
+    });
+    promises_.expect(name);
+  }
+
+  // Each drain has filled the hosts that were patched before it, so little is left to move but to the last
+  // ones.
+  void refill() {
+    wait_until_all_is_well();
+    Names hosts;
+    for (const Json& node : site_.nodes) {
+      if (node.at("role") == "host" && !client_.get(node_path(text_at(node, "name"))).contains("drain"))
+        hosts.push_back(node.at("name"));
+    }
+    Progress progress(arguments_.timeout_s);
+    if (!hosts.empty())
+      refill_hosts(client_, progress, hosts, [&] { watch(progress, "refilling the hosts"); });
+    wait_until_all_is_well();
+  }
+
+  // ---- Waiting
+
+  void wait_until_all_is_well() {
+    wait_until("every customer to be served and protected", [this] { return promises_.check(); });
+  }
+
+  void wait_until(const std::string& what, const std::function<bool()>& done) {
+    Progress progress(arguments_.timeout_s);
+    const bool in_time = progress.wait([&] {
+      if (done()) return true;
+      watch(progress, "waiting for " + what);
+      return false;
+    });
+    if (!in_time) give_up(Cause::failed, "waited {} s in vain for {}", arguments_.timeout_s, what);
+  }
+
+  void watch(Progress& progress, const std::string& step) {
+    progress.show(tally_.done, tally_.total, fmt::format("{}: {}{}", site_.name(), step, tally_.time_left()));
+    claim_.renew_now_and_then();
+    promises_.check_now_and_then();
+  }
+
+  void record(const std::string& node, const PatchLog::Entry& entry) {
+    log_.record(site_.name(), node, entry);
+  }
+
+  const Arguments& arguments_;
+  const PatchArguments& options_;
+  const Site& site_;
+  Client& client_;
+  PatchLog& log_;
+  Tally& tally_;
+  SiteClaim claim_;
+  Promises promises_;
+};
+
+// A line for each site that has stopped.
+std::string patch_sites(const Arguments& arguments, std::vector<Site>& sites, PatchLog& log, Tally& tally) {
+  std::atomic<size_t> next = 0;
+  const auto work = [&]() -> std::string {
+    for (size_t i = 0; !tally.stopped && (i = next++) < sites.size();) {
+      try {
+        SitePatch(arguments, sites[i], log, tally).run();
+      } catch (const Failure& failure) {
+        tally.stopped = true;
+        return fmt::format("{}: {}\n", sites[i].name(), failure.message);
+      } catch (...) {
+        tally.stopped = true;
+        throw;
+      }
+    }
+    return "";
+  };
+  std::vector<std::future<std::string>> workers;
+  while (workers.size() < std::min(arguments.patch.sites_at_once, sites.size()))
+    workers.push_back(std::async(std::launch::async, work));
+  std::string troubles;
+  for (auto& worker : workers) troubles += worker.get();
+  return troubles;
+}
+
+}  // namespace
+
+void patch(const Arguments& arguments) {
+  std::vector<Site> sites = survey(arguments);
+  if (arguments.dry_run) return list_steps(arguments, sites);
+
+  PatchLog log(arguments.patch.log, arguments.patch.resume);
+  Tally tally;
+  for (const Site& site : sites) {
+    tally.total += site.nodes.size();
+    for (const Json& node : site.nodes)
+      tally.done += log.find(site.name(), node.at("name")).stage == Stage::done ? 1 : 0;
+  }
+  tally.done_before = tally.done;
+  if (const std::string troubles = patch_sites(arguments, sites, log, tally); !troubles.empty()) {
+    if (log.empty()) log.remove();
+    give_up(Cause::failed, "{}Stopped with {} of {} nodes patched. {}", troubles, tally.done.load(),
+            tally.total,
+            log.empty() ? "Nothing was touched."
+                        : "What is drained stays so. To go on, repeat the command with --resume.");
+  }
+  log.remove();
+  if (arguments.json)
+    return print_json({{"patched", tally.done.load()}, {"took_s", to_seconds(tally.stopwatch.elapsed())}});
+  fmt::print("all {} nodes are patched ({})\n", tally.done.load(),
+             format_duration(to_seconds(tally.stopwatch.elapsed())));
+}
+
+}  // namespace perch::cli

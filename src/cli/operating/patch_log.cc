@@ -1,0 +1,70 @@
+#include "cli/operating/patch_log.h"
+
+#include <cstring>
+#include <filesystem>
+#include <fstream>
+
+#include <nlohmann/json.hpp>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include "cli/failure.h"
+
+namespace perch::cli {
+
+NLOHMANN_JSON_SERIALIZE_ENUM(PatchLog::Stage, {{PatchLog::Stage::untouched, "untouched"},
+                                               {PatchLog::Stage::taken, "taken"},
+                                               {PatchLog::Stage::command_succeeded, "command_succeeded"},
+                                               {PatchLog::Stage::done, "done"}})
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PatchLog::Entry, stage, incarnation, was_drained)
+
+PatchLog::PatchLog(std::string file, bool resume) : file_(std::move(file)), stream_(nullptr, std::fclose) {
+  if (std::filesystem::exists(file_) != resume) {
+    give_up(Cause::bad_input, "{} {}", file_,
+            resume ? "does not exist, so there is nothing to resume"
+                   : "is of an unfinished patch; give --resume, or delete it to start again");
+  }
+  stream_.reset(std::fopen(file_.c_str(), "ae"));
+  if (!stream_) give_up(Cause::bad_input, "{}: {}", file_, std::strerror(errno));
+  if (flock(fileno(stream_.get()), LOCK_EX | LOCK_NB) != 0)
+    give_up(Cause::failed, "{} is in use by another patch", file_);
+
+  std::ifstream lines(file_);
+  for (std::string line; std::getline(lines, line);) {
+    try {
+      const auto json = nlohmann::json::parse(line);
+      entries_[{json.at("site"), json.at("node")}] = json.get<Entry>();
+    } catch (const nlohmann::json::exception&) {
+      give_up(Cause::bad_input, "{} has a line that `perch patch` did not write: {:?}", file_, line);
+    }
+  }
+}
+
+PatchLog::Entry PatchLog::find(const std::string& site, const std::string& node) const {
+  const std::scoped_lock lock(mutex_);
+  const auto found = entries_.find({site, node});
+  return found == entries_.end() ? Entry{} : found->second;
+}
+
+void PatchLog::record(const std::string& site, const std::string& node, const Entry& entry) {
+  const std::scoped_lock lock(mutex_);
+  nlohmann::json json = entries_[{site, node}] = entry;
+  json.update({{"site", site}, {"node", node}});
+  fmt::print(stream_.get(), "{}\n", json.dump());
+  if (std::fflush(stream_.get()) != 0 || fsync(fileno(stream_.get())) != 0) {
+    give_up(Cause::failed, "cannot write {}: {}", file_, std::strerror(errno));
+  }
+}
+
+std::string PatchLog::id() const {
+  std::string boot;
+  struct stat file {};
+  if (!(std::ifstream("/proc/sys/kernel/random/boot_id") >> boot) || fstat(fileno(stream_.get()), &file) != 0)
+    give_up(Cause::failed, "cannot tell {} from other machines' files: {}", file_, std::strerror(errno));
+  return fmt::format("{:.18}-{:x}-{:x}", boot, file.st_dev, file.st_ino);
+}
+
+void PatchLog::remove() const { std::filesystem::remove(file_); }
+
+}  // namespace perch::cli

@@ -1,0 +1,79 @@
+#include "cli/operating/patch_survey.h"
+
+#include "cli/operating/promises.h"
+#include "cli/output.h"
+#include "cli/sites/fleet.h"
+
+namespace perch::cli {
+namespace {
+
+constexpr size_t kControllersToSpareOne = 3;
+
+// The racks take turns: a customer mostly moves within its rack, and would otherwise go to a host that is
+// next. The leader goes last, so that the lead changes once.
+Site survey(const security::SiteContext& context, const Json& nodes, const PatchArguments& options) {
+  Site site{Client(context)};
+  for (const Json& node : nodes) {
+    const std::string name = node.at("name");
+    for (const std::string& spelling : {name, site.name() + "/" + name}) {
+      if (!has(options.skipped, spelling)) continue;
+      site.skipped.push_back(spelling);
+      site.excused.push_back(name);
+    }
+    if (is_solo(name) || has(site.excused, name) ||
+        (!options.roles.empty() && !has(options.roles, node.at("role"))))
+      continue;
+    site.nodes.push_back(node);
+  }
+  const auto is_controller = [](const Json& node) { return node.at("role") == "controller"; };
+  if (std::ranges::any_of(site.nodes, is_controller) &&
+      std::count_if(nodes.begin(), nodes.end(), is_controller) < std::ptrdiff_t{kControllersToSpareOne}) {
+    give_up(Cause::failed, "site {} cannot keep a quorum without one of its controllers; give --only host,io",
+            site.name());
+  }
+  std::map<std::pair<std::string, std::string>, int> turns;
+  for (Json& node : site.nodes) node["turn"] = turns[{node.at("role"), node.value("rack", "")}]++;
+  std::ranges::stable_sort(site.nodes, {}, [&](const Json& node) {
+    return std::tuple(is_controller(node), text_at(node, "role"), node.value("leader", false),
+                      node.at("turn").get<int>(), text_at(node, "rack"));
+  });
+  return site;
+}
+
+}  // namespace
+
+std::vector<Site> survey(const Arguments& arguments) {
+  const auto contexts = chosen_sites(arguments.api);
+  const Answers answers =
+      in_each(contexts, [](Client& client) { return client.get("/v1/nodes").at("nodes"); });
+  if (!answers.missing.empty() && contexts.size() == 1) throw answers.missing.front().second;
+  if (!answers.missing.empty())
+    give_up(Cause::refused, "nothing was touched; to leave sites out, name the others with --site{}",
+            answers.excuses());
+  std::vector<Site> sites;
+  for (size_t i = 0; i < contexts.size(); ++i)
+    sites.push_back(survey(contexts[i], answers.given[i].second, arguments.patch));
+  for (const std::string& name : arguments.patch.skipped) {
+    if (std::ranges::none_of(sites, [&](const Site& site) { return has(site.skipped, name); }))
+      give_up(Cause::bad_input, "--skip: there is no node {}", name);
+  }
+  return sites;
+}
+
+void list_steps(const Arguments& arguments, const std::vector<Site>& sites) {
+  Json steps = Json::array();
+  for (const Site& site : sites) {
+    for (const Json& node : site.nodes) {
+      steps.push_back({{"site", site.name()},
+                       {"node", node.at("name")},
+                       {"role", node.at("role")},
+                       {"rack", node.value("rack", "")},
+                       {"state", node.at("state")}});
+    }
+  }
+  if (arguments.json) return print_json({{"steps", steps}});
+  Table({{"SITE", "site"}, {"NODE", "node"}, {"ROLE", "role"}, {"RACK", "rack"}, {"STATE", "state"}})
+      .print(steps);
+}
+
+}  // namespace perch::cli

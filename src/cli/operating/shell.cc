@@ -1,0 +1,70 @@
+#include "cli/operating/shell.h"
+
+#include <algorithm>
+#include <array>
+#include <csignal>
+#include <cstring>
+#include <vector>
+
+#include <absl/strings/str_replace.h>
+#include <fcntl.h>
+#include <spawn.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include "cli/failure.h"
+
+namespace perch::cli {
+namespace {
+
+constexpr int kSignalled = 128;
+
+// A node chooses its own name, and quoting cannot help where the operator has put {node} inside quotes.
+std::string filled_in(const std::string& pattern, const std::map<std::string, std::string>& values) {
+  const auto plain = [](unsigned char c) {
+    return std::isalnum(c) || c == '.' || c == '-' || c == '_' || c == ':';
+  };
+  std::vector<std::pair<std::string, std::string>> replacements;
+  for (const auto& [key, value] : values) {
+    replacements.emplace_back("{" + key + "}", value);
+    if (pattern.find(replacements.back().first) == std::string::npos) continue;
+    if (value.starts_with('-') || !std::ranges::all_of(value, plain))
+      give_up(Cause::failed, "the {} {:?} is not safe to put in a command", key, value);
+  }
+  return absl::StrReplaceAll(pattern, replacements);
+}
+
+}  // namespace
+
+ShellCommand::ShellCommand(const std::string& pattern, const std::map<std::string, std::string>& values) {
+  std::array<std::string, 3> words{"/bin/sh", "-c", filled_in(pattern, values)};
+  const std::array<char*, 4> arguments{words[0].data(), words[1].data(), words[2].data(), nullptr};
+
+  posix_spawn_file_actions_t files;
+  posix_spawn_file_actions_init(&files);
+  posix_spawn_file_actions_addopen(&files, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
+  posix_spawn_file_actions_adddup2(&files, STDERR_FILENO, STDOUT_FILENO);
+  posix_spawn_file_actions_addclosefrom_np(&files, STDERR_FILENO + 1);
+
+  sigset_t ignored_by_us;
+  sigemptyset(&ignored_by_us);
+  sigaddset(&ignored_by_us, SIGPIPE);
+  posix_spawnattr_t attributes;
+  posix_spawnattr_init(&attributes);
+  posix_spawnattr_setsigdefault(&attributes, &ignored_by_us);
+  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSIGDEF);
+
+  const int error = posix_spawn(&pid_, arguments[0], &files, &attributes, arguments.data(), environ);
+  posix_spawnattr_destroy(&attributes);
+  posix_spawn_file_actions_destroy(&files);
+  if (error != 0) give_up(Cause::failed, "cannot start /bin/sh: {}", std::strerror(error));
+}
+
+std::optional<int> ShellCommand::exit_status() {
+  if (int status = 0; !status_ && waitpid(pid_, &status, WNOHANG) == pid_) {
+    status_ = WIFEXITED(status) ? WEXITSTATUS(status) : kSignalled + WTERMSIG(status);
+  }
+  return status_;
+}
+
+}  // namespace perch::cli

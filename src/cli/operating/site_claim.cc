@@ -1,0 +1,40 @@
+#include "cli/operating/site_claim.h"
+
+namespace perch::cli {
+namespace {
+
+constexpr Duration kRenewalInterval = 3s;
+
+}  // namespace
+
+SiteClaim::SiteClaim(Client& client, const std::string& id, const std::string& note)
+    : client_(client), path_("/v1/patch/" + id) {
+  try {
+    client_.post(path_, Json{{"note", note}}.dump());
+  } catch (const Failure& failure) {
+    if (failure.code != "not_found") throw;
+    // Controllers are patched last, and by this very command.
+    fmt::print(stderr, "{}: the controllers are too old to keep a second patch out; see to that yourself\n",
+               client_.site().name);
+    path_.clear();
+  }
+}
+
+SiteClaim::~SiteClaim() {
+  try {
+    if (!path_.empty()) client_.remove(path_);
+  } catch (const Failure& failure) {
+    fmt::print(stderr, "{}: the claim on it is left to lapse: {}\n", client_.site().name, failure.message);
+  }
+}
+
+void SiteClaim::renew() {
+  if (!path_.empty()) client_.ask(path_ + "/renew", Json::object());
+  renewed_at_ = std::chrono::steady_clock::now();
+}
+
+void SiteClaim::renew_now_and_then() {
+  if (std::chrono::steady_clock::now() >= renewed_at_ + kRenewalInterval) renew();
+}
+
+}  // namespace perch::cli

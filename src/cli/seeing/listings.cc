@@ -1,0 +1,119 @@
+// Lists of things, of one site or of several.
+
+#include "cli/commands.h"
+#include "cli/configuring/collisions.h"
+#include "cli/output.h"
+#include "cli/sites/fleet.h"
+#include "cli/sites/locate.h"
+
+namespace perch::cli {
+namespace {
+
+Column name_column() {
+  return {"NAME", [](const Json& row) { return full_name(row, "name"); }};
+}
+
+Column bytes_column(std::string title, const char* key) {
+  return {std::move(title),
+          [key](const Json& row) { return row.contains(key) ? format_bytes(row[key]) : "-"; }};
+}
+
+// Returns the number of rows.
+size_t print_list(const Arguments& arguments, const char* name, std::vector<Column> columns) {
+  const std::string path = fmt::format("/v1/{}", name);
+  Answers answers;
+  Json list;
+  if (is_fleet(arguments.api)) {
+    answers = get_each(arguments.api, path, arguments.filters);
+    list[name] = answers.join(name);
+    list["unreachable"] = answers.unreachable();
+  } else {
+    list = Client(arguments.api).get(path, arguments.filters);
+  }
+  arguments.json ? print_json(list) : Table(std::move(columns)).print(list.at(name));
+  answers.insist_on_all();
+  return list.at(name).size();
+}
+
+size_t print_customers(const Arguments& arguments) {
+  const auto sessions = [](const Json& row) {
+    return text_at(row, "established") + "/" + text_at(row, "sessions");
+  };
+  return print_list(arguments, "customers",
+                    {name_column(),
+                     {"STATE", "state"},
+                     {"PROTECTED", "protected"},
+                     {"GATE", "gate"},
+                     {"OWNER", "owner"},
+                     {"SHADOW", "shadow"},
+                     {"SESSIONS", sessions},
+                     {"ROUTES", "routes"},
+                     {"STORED", "revision"},
+                     {"IN-EFFECT", "revision_in_effect"},
+                     {"MOVING-TO", "move/to"},
+                     {"PROBLEM", "problem"}});
+}
+
+}  // namespace
+
+void nodes(const Arguments& arguments) {
+  const auto role = [](const Json& node) {
+    return node.value("leader", false) ? "leader" : text_at(node, "role");
+  };
+  const auto formats = [](const Json& node) {
+    const std::string oldest = text_at(node, "oldest_format");
+    return node.contains("newest_format") ? oldest + "-" + text_at(node, "newest_format") : oldest;
+  };
+  print_list(arguments, "nodes",
+             {name_column(),
+              {"ROLE", role},
+              {"STATE", "state"},
+              {"RACK", "rack"},
+              {"ADDRESS", "address"},
+              {"OWNERS", "owners"},
+              {"SHADOWS", "shadows"},
+              {"GATES", "gates"},
+              {"ROUTES", "routes"},
+              {"PPS", "packets_per_s"},
+              bytes_column("PLANNED", "memory_planned_bytes"),
+              bytes_column("MEMORY", "memory_bytes"),
+              {"FORMATS", formats},
+              {"DRAIN", "drain/state"}});
+}
+
+void get_customers(const Arguments& arguments) {
+  Arguments located = arguments;
+  if (located.filters.contains("node")) locate_node(located.api, located.filters["node"], Intent::look);
+  print_customers(located);
+}
+
+void find(const Arguments& arguments) {
+  if (print_customers(arguments) == 0) give_up(Cause::failed, "no customer matches");
+}
+
+void list_tokens(const Arguments& arguments) {
+  print_list(arguments, "tokens", {name_column(), {"ROLE", "role"}, {"CUSTOMER", "customer"}});
+}
+
+void check(const Arguments& arguments) {
+  Answers answers = get_each(arguments.api, "/v1/identities");
+  Identities fleet;
+  for (auto& [site, identities] : answers.given) fleet.emplace(site, std::move(identities));
+  const std::set<std::string> collisions = find_collisions(fleet);
+  const std::vector<SharedTarget> shared = find_shared_targets(fleet);
+  if (arguments.json) {
+    Json targets = Json::array();
+    for (const auto& [target, customers] : shared)
+      targets.push_back({{"target", target}, {"customers", customers}});
+    print_json(
+        {{"collisions", collisions}, {"shared_targets", targets}, {"unreachable", answers.unreachable()}});
+  } else {
+    for (const SharedTarget& each : shared) fmt::print("{} spans {}\n", each.target, each.holders());
+    for (const std::string& collision : collisions) fmt::print("collision: {}\n", collision);
+    if (collisions.empty()) fmt::print("nothing collides between {} sites\n", fleet.size());
+  }
+  if (!collisions.empty()) give_up(Cause::failed, "collisions: {}{}", collisions.size(), answers.excuses());
+  answers.insist_on_all();
+}
+
+}  // namespace perch::cli

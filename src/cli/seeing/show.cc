@@ -1,0 +1,168 @@
+// Views of one customer's sandbox.
+
+#include "base/address.h"
+#include "cli/commands.h"
+#include "cli/failure.h"
+#include "cli/output.h"
+
+namespace perch::cli {
+namespace {
+
+constexpr uint64_t kPageRows = 500;
+
+// One row for each item of the rows' lists under `key`, with its prefix added.
+Json flattened(const Json& rows, const char* key) {
+  Json flat = Json::array();
+  for (const Json& row : rows) {
+    for (const Json& item : row.at(key)) flat.emplace_back(item)["prefix"] = row.at("prefix");
+  }
+  return flat;
+}
+
+// Prints the pages as they come, and returns the last.
+Json show(const Arguments& arguments, const char* what, std::vector<Column> columns,
+          const char* list = nullptr) {
+  Client client(arguments.api);
+  Table table(std::move(columns));
+  Query query = arguments.filters;
+  Json all = Json::array();
+  Json page;
+  uint64_t left = arguments.limit == 0 ? UINT64_MAX : arguments.limit;
+  do {
+    if (page.contains("next")) query["after"] = page["next"];
+    query["limit"] = std::to_string(std::min(left, kPageRows));
+    page = client.get(fmt::format("{}/show/{}", customer_path(arguments.customer), what), query);
+    const Json& rows = page.at(what);
+    left -= std::min<uint64_t>(left, rows.size());
+    arguments.json ? void(all.insert(all.end(), rows.begin(), rows.end()))
+                   : table.print(list ? flattened(rows, list) : rows);
+  } while (page.contains("next") && left != 0);
+
+  if (arguments.json) {
+    page[what] = std::move(all);
+    print_json(page);
+  } else if (page.contains("next")) {
+    std::fflush(stdout);
+    fmt::print(stderr, "there is more; go on with --after {}\n", text_at(page, "next"));
+  }
+  return page;
+}
+
+void print_tree(const Json& object, size_t indent = 0) {
+  for (const auto& [key, value] : object.items()) {
+    const bool nested = value.is_object() && !value.empty();
+    fmt::print("{:{}}{}:{}\n", "", indent, key, nested ? "" : " " + text_at(object, key));
+    if (nested) print_tree(value, indent + 2);
+  }
+}
+
+}  // namespace
+
+void show_peer(const Arguments& arguments) {
+  const auto address = IpAddress::parse(arguments.peer);
+  if (!address) give_up(Cause::bad_input, "'{}' is not an address", arguments.peer);
+  const Json answer = Client(arguments.api).get(customer_path(arguments.customer) + "/show/peers");
+  // A customer's router may have the address of a reflector.
+  Json found = Json::array();
+  for (const Json& peer : answer.at("peers")) {
+    if (peer.at("peer") == to_string(*address)) found.push_back(peer);
+  }
+  if (found.empty())
+    give_up(Cause::failed, "{0} has no peer {1}; try `perch show peers {0}`", arguments.customer,
+            arguments.peer);
+  if (arguments.json) return print_json({{"peers", found}});
+  for (const Json& peer : found) print_tree(peer);
+}
+
+void show_peers(const Arguments& arguments) {
+  const auto since = [](const Json& peer) { return format_duration(peer.at("since_s")); };
+  show(arguments, "peers",
+       {{"PEER", "peer"},
+        {"ROLE", "role"},
+        {"AS", "asn"},
+        {"STATE", "state"},
+        {"UP/DOWN", since},
+        {"RECEIVED", "received"},
+        {"ACCEPTED", "accepted"},
+        {"STALE", "stale"},
+        {"ADVERTISED", "advertised"},
+        {"RESETS", "resets"},
+        {"LAST-ERROR", "last_error"}});
+}
+
+void show_routes(const Arguments& arguments) {
+  const auto status = [](const Json& path) {
+    return text_at(path, "status") + (path.value("stale", false) ? ",stale" : "");
+  };
+  const auto from = [](const Json& path) {
+    return text_at(path, path.contains("peer") ? "peer" : "protocol");
+  };
+  const auto next_hop = [](const Json& path) {
+    const Json hop = path.value("next_hop", Json::object());
+    return text_at(hop, hop.contains("address") ? "address" : hop.contains("circuit") ? "circuit" : "kind");
+  };
+  show(arguments, "routes",
+       {{"PREFIX", "prefix"},
+        {"STATUS", status},
+        {"FROM", from},
+        {"NEXT-HOP", next_hop},
+        {"LOCAL-PREF", "local_pref"},
+        {"MED", "med"},
+        {"AS-PATH", "as_path"},
+        {"COMMUNITIES", "communities"},
+        {"WHY", "reason"}},
+       "paths");
+}
+
+void show_fib(const Arguments& arguments) {
+  show(arguments, "fib",
+       {{"PREFIX", "prefix"},
+        {"KIND", "kind"},
+        {"NEXT-HOP", "address"},
+        {"CIRCUIT", "circuit"},
+        {"LABEL", "label"}},
+       "next_hops");
+}
+
+void show_circuits(const Arguments& arguments) {
+  const Json last = show(arguments, "circuits",
+                         {{"NAME", "name"},
+                          {"VNI", "vni"},
+                          {"ADDRESSES", "addresses"},
+                          {"MTU", "mtu"},
+                          {"ACL-IN", "acl_in"},
+                          {"ACL-OUT", "acl_out"},
+                          {"URPF", "urpf"},
+                          {"RATE-KBPS", "rate_kbps"},
+                          {"RX-PACKETS", "received_packets"},
+                          {"RX-BYTES", "received_bytes"},
+                          {"TX-PACKETS", "sent_packets"},
+                          {"TX-BYTES", "sent_bytes"},
+                          {"DROPS", "drops"}});
+  if (!arguments.json)
+    fmt::print("\nforwarded: {}\ndropped: {}\n", text_at(last, "forwarded_packets"), text_at(last, "drops"));
+}
+
+void show_neighbours(const Arguments& arguments) {
+  show(arguments, "neighbours",
+       {{"ADDRESS", "address"},
+        {"CIRCUIT", "circuit"},
+        {"STATE", "state"},
+        {"MAC", "mac"},
+        {"SWITCH", "switch"},
+        {"BFD", "bfd/state"}});
+}
+
+void show_bmp(const Arguments& arguments) {
+  const Json answer = Client(arguments.api).get(customer_path(arguments.customer) + "/show/bmp");
+  if (arguments.json) return print_json(answer);
+  Table({{"COLLECTOR", "collector"},
+         {"STATE", "state"},
+         {"PEERS", "peers"},
+         {"QUEUED-BYTES", "queued_bytes"},
+         {"CONNECTIONS", "connections"},
+         {"OVERRUNS", "overruns"}})
+      .print(Json::array({answer}));
+}
+
+}  // namespace perch::cli

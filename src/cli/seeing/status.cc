@@ -1,0 +1,184 @@
+// How a site is, or a fleet.
+
+#include <absl/strings/str_replace.h>
+#include <fmt/ranges.h>
+
+#include "cli/commands.h"
+#include "cli/configuring/collisions.h"
+#include "cli/output.h"
+#include "cli/sites/fleet.h"
+
+namespace perch::cli {
+namespace {
+
+void print_counts(const Json& status) {
+  for (const auto& [title, key] : {std::pair{"Controllers", "controllers"},
+                                   {"Hosts", "hosts"},
+                                   {"I/O nodes", "io_nodes"},
+                                   {"Customers", "customers"}}) {
+    if (!status.contains(key)) continue;
+    const Json& count = status[key];
+    std::string line = fmt::format("{}/{} ready", text_at(count, "ready"), text_at(count, "desired"));
+    if (key == std::string_view("controllers")) line += ", leader " + text_at(status, "leader");
+    if (key == std::string_view("customers")) {
+      line +=
+          fmt::format(", {} protected, {} with their config in effect, {} moving",
+                      text_at(count, "protected"), text_at(count, "in_effect"), text_at(status, "moving"));
+    }
+    fmt::print("  {:<12} {}\n", title, line);
+  }
+  if (status.contains("routes")) fmt::print("  {:<12} {}\n", "Routes", text_at(status, "routes"));
+  if (status.contains("revision"))
+    fmt::print("  {:<12} revision {}\n", "Config", text_at(status, "revision"));
+}
+
+void print_problem(const Json& problem) {
+  fmt::print("  - {}\n", text_at(problem, "message"));
+  if (const auto names = problem.value("customers", std::vector<std::string>()); !names.empty()) {
+    const size_t count = problem.value("count", names.size());
+    fmt::print("    customers: {}{}\n", fmt::join(names, " "),
+               count > names.size() ? fmt::format(" and {} more", count - names.size()) : "");
+  }
+  if (const std::string command = text_at(problem, "command"); command != "-")
+    fmt::print("    next: {}\n", command);
+}
+
+void print_patch(const Json& status, const std::string& lead) {
+  if (status.contains("patch"))
+    fmt::print("{}being patched by {} ({})\n", lead, text_at(status, "patch/by"),
+               text_at(status, "patch/note"));
+}
+
+// ---- Several sites
+
+Json totals_of(const Answers& answers) {
+  Json totals{{"routes", 0}, {"moving", 0}};
+  const auto add = [](Json& sum, const Json& number) {
+    sum = (sum.is_null() ? 0 : sum.get<uint64_t>()) + number.get<uint64_t>();
+  };
+  for (const auto& [site, status] : answers.given) {
+    for (const char* key : {"routes", "moving"}) add(totals[key], status.at(key));
+    for (const char* group : {"controllers", "hosts", "io_nodes", "customers"}) {
+      for (const auto& [key, number] : status.at(group).items()) add(totals[group][key], number);
+    }
+  }
+  return totals;
+}
+
+Json leaders_status(Client& client) {
+  Json status = client.get("/v1/status");
+  if (status.at("verdict") == "no_leader")
+    give_up(Cause::refused, "no leader: {}", status.at("problems").at(0).value("message", ""));
+  status["site"] = client.site().name;
+  return status;
+}
+
+// The sites that need attention come first.
+Json fleet_status(const Answers& answers) {
+  constexpr std::array<std::string_view, 4> kWorstFirst{"down", "unreachable", "degraded", "healthy"};
+  Json::array_t sites;
+  for (const auto& [site, status] : answers.given) sites.push_back(status);
+  for (const auto& [site, failure] : answers.missing) {
+    const Json problem{{"kind", "unreachable"}, {"message", failure.message}};
+    sites.push_back({{"site", site}, {"verdict", "unreachable"}, {"problems", Json::array({problem})}});
+  }
+  std::ranges::stable_sort(
+      sites, {}, [&](const Json& site) { return std::ranges::find(kWorstFirst, text_at(site, "verdict")); });
+  const auto collisions = find_collisions({answers.given.begin(), answers.given.end()});
+  std::string verdict = sites.front().at("verdict");
+  if (verdict == "unreachable") verdict = "incomplete";
+  if (verdict == "healthy" && !collisions.empty()) verdict = "degraded";
+  return {{"verdict", verdict},
+          {"totals", totals_of(answers)},
+          {"collisions", collisions},
+          {"unreachable", answers.unreachable()},
+          {"sites", sites}};
+}
+
+void print_sites(const Json& fleet) {
+  const auto share = [](const char* title, const std::string& group) {
+    return Column(title, [group](const Json& row) {
+      return row.contains(group) ? text_at(row, group + "/ready") + "/" + text_at(row, group + "/desired")
+                                 : "-";
+    });
+  };
+  Json rows = fleet.at("sites");
+  rows.emplace_back(fleet.at("totals"))["site"] = fleet.at("unreachable").empty() ? "all" : "the rest";
+  Table({{"SITE", "site"},
+         {"STATE", "verdict"},
+         share("CONTROLLERS", "controllers"),
+         share("HOSTS", "hosts"),
+         share("IO-NODES", "io_nodes"),
+         share("CUSTOMERS", "customers"),
+         {"PROTECTED", "customers/protected"},
+         {"ROUTES", "routes"},
+         {"MOVING", "moving"},
+         {"REVISION", "revision"}})
+      .print(rows);
+}
+
+void print_problems_of(const Json& site) {
+  constexpr size_t kMostOfOneSite = 5;
+  const std::string name = site.at("site");
+  const Json& problems = site.at("problems");
+  for (size_t i = 0; i < std::min(problems.size(), kMostOfOneSite); ++i) {
+    Json problem = problems[i];
+    problem["message"] = name + ": " + text_at(problem, "message");
+    if (problem.contains("command"))
+      problem["command"] =
+          absl::StrReplaceAll(text_at(problem, "command"), {{"perch ", "perch --site " + name + " "}});
+    print_problem(problem);
+  }
+  if (problems.size() > kMostOfOneSite)
+    fmt::print("  - {0}: and {1} more; see `perch --site {0} status`\n", name,
+               problems.size() - kMostOfOneSite);
+}
+
+void print_fleet(const Json& fleet) {
+  const Json& sites = fleet.at("sites");
+  const auto healthy =
+      std::ranges::count_if(sites, [](const Json& site) { return site.at("verdict") == "healthy"; });
+  fmt::print("Fleet: {}; {} of {} sites are healthy\n\n", coloured(fleet.at("verdict")), healthy,
+             sites.size());
+  print_sites(fleet);
+  for (const Json& site : sites) print_patch(site, text_at(site, "site") + " is ");
+  if (fleet.at("verdict") != "healthy") fmt::print("\nProblems\n");
+  for (const std::string collision : fleet.at("collisions"))
+    print_problem({{"message", collision}, {"command", "perch check"}});
+  for (const Json& site : sites) print_problems_of(site);
+}
+
+void show_fleet(const Arguments& arguments) {
+  const Answers answers = ask_each(arguments.api, leaders_status);
+  const Json fleet = fleet_status(answers);
+  arguments.json ? print_json(fleet) : print_fleet(fleet);
+  if (fleet.at("verdict") == "down") give_up(Cause::failed, "some customers are not served");
+  if (!answers.missing.empty())
+    give_up(Cause::failed, "nothing is known of {} of {} sites", answers.missing.size(),
+            fleet.at("sites").size());
+}
+
+}  // namespace
+
+void status(const Arguments& arguments) {
+  if (is_fleet(arguments.api)) return show_fleet(arguments);
+  const Json status = Client(arguments.api).status();
+  const std::string verdict = status.at("verdict");
+  if (arguments.json) {
+    print_json(status);
+  } else {
+    const std::string site = text_at(status, "site");
+    fmt::print("Site{}: {}\n\n", site == "-" ? "" : " " + site, coloured(verdict));
+    print_counts(status);
+    print_patch(status, "  It is ");
+    const Json problems = status.value("problems", Json::array());
+    if (!problems.empty()) fmt::print("\nProblems\n");
+    for (const Json& problem : problems) print_problem(problem);
+  }
+  if (verdict == "down") give_up(Cause::failed, "some customers are not served");
+  if (verdict == "no_leader")
+    give_up(Cause::failed,
+            "no controller leads; customers keep routing, but a majority must be up for any change");
+}
+
+}  // namespace perch::cli

@@ -1,0 +1,298 @@
+// Every command and option of `perch`. The help, the manual page and the completion are all made from this.
+
+#include "cli/syntax.h"
+
+#include "cli/command_line.h"
+#include "cli/configuring/reflector.h"
+#include "manual/manual.h"
+
+namespace perch::cli {
+namespace {
+
+class Syntax : public CommandLine {
+ public:
+  Syntax() {
+    add_common_options();
+    add_views();
+    add_revisions();
+    add_config();
+    add_show();
+    add_diagnosis();
+    add_operations();
+    add_patching();
+    add_keys();
+    add_access();
+    manual::add_options(app_);
+  }
+
+ private:
+  void add_common_options() {
+    app_.set_version_flag("--version", PERCH_VERSION);
+    app_.add_option("--config", arguments_.api.config,
+                    "Your sites and tokens; by default ~/.config/perch/config.yaml")
+        ->envname("PERCH_CONFIG")
+        ->type_name("FILE");
+    app_.add_option("--site", arguments_.api.sites,
+                    "Which of those sites; by default all. A name can say so too: ams/host-3")
+        ->envname("PERCH_SITE")
+        ->type_name("NAME,...");
+    add_duration(app_, "--patience", arguments_.api.patience_s,
+                 "How long each of several sites has to answer, or is unreachable")
+        ->envname("PERCH_PATIENCE")
+        ->capture_default_str();
+    app_.add_option("--api", arguments_.api.addresses, "Ask only these of the site's controllers, in turn")
+        ->envname("PERCH_API")
+        ->type_name("ADDRESS[:PORT],...");
+    app_.add_flag("--json", arguments_.json, "Print the result as JSON");
+    app_.fallthrough()->require_subcommand(1);
+    app_.footer(
+        "Example:\n  perch --config ams/admin.yaml status\n\n"
+        "Exits 0 on success, 1 if it failed, was refused or has an unknown outcome, and 2 on bad input.");
+  }
+
+  void add_views() {
+    add("status", status,
+        "Each site's health and problems; exits 1 if one is down, leaderless or unreachable", "status");
+    add("nodes", nodes, "The controllers, hosts and I/O nodes", "nodes");
+    add_filter(add("find", find, "List the customers that match, in whatever site; exits 1 if none does",
+                   "find acme"),
+               "search", "Part of a name, a VNI, or an address or prefix on a circuit")
+        ->required();
+    add("check", check, "List the VPNs that span sites; exits 1 if sites' numbers or addresses collide",
+        "check");
+    auto& happenings =
+        add("events", events, "Moves, failovers and all else that the leader has lately seen and done",
+            "events --customer acme --follow");
+    add_filter(happenings, "--customer", "Only this customer's");
+    happenings.add_flag("-f,--follow", arguments_.wait, "Go on printing them as they happen");
+  }
+
+  void add_revisions() {
+    auto& applying = with_fleet_checks(
+        with_edit_options(add("apply", apply, "Store a site or customers: all of the file, or nothing",
+                              "apply -f customers.yaml --confirm-within 5m --wait")));
+    applying
+        .add_option("-f,--file", arguments_.files, "YAML or JSON, one for each site; - is standard input")
+        ->type_name("FILE")
+        ->required();
+    applying.add_flag("--force", arguments_.force, "Overwrite what has changed since the file's `based_on`");
+    add("diff", diff, "Show what applying a file would change", "diff -f customers.yaml")
+        .add_option("-f,--file", arguments_.file, "YAML or JSON; - is standard input")
+        ->required();
+    add("confirm", confirm, "Keep a change that was made with --confirm-within", "confirm")
+        .add_option("revision", arguments_.revision, "By default the latest such");
+    add("history", history, "The latest revisions of the config, or what one of them changed", "history 12")
+        .add_option("revision", arguments_.revision);
+    with_edit_options(
+        add("rollback", rollback, "Make the config what it was, as a new revision", "rollback 11 --check"))
+        .add_option("revision", arguments_.revision, "By default the one before the latest");
+    add("backup", backup, "Save the site's config, secrets included, in a new file that only you can read",
+        "backup ams.backup")
+        .add_option("file", arguments_.file)
+        ->required();
+    auto& restoring = with_edit_options(
+        add("restore", restore, "Make the site what a backup says", "restore ams.backup --wait"));
+    with_fleet_checks(restoring).add_option("file", arguments_.file)->required();
+    restoring.add_flag("--replace", arguments_.replace,
+                       "Even if it has customers; those not in the backup are deleted");
+  }
+
+  void add_config() {
+    auto& get = add_group("get", "Print config, in a form that can be applied again, or list customers");
+    auto& listing = add(get, "customers", get_customers, "List the customers and where they run",
+                        "get customers --node host-3");
+    add_filter(listing, "--node", "Only those with a part on this node");
+    listing.add_flag_callback(
+        "--troubled", [this] { arguments_.filters["troubled"] = "true"; },
+        "Only those that lack an owner, a shadow or a session");
+    with_customer(
+        add(get, "customer", get_customer, "One customer's config", "get customer acme > acme.yaml"));
+    add(get, "site", get_site, "The site's config", "get site");
+    add(get, "config", get_config, "The site and all its customers", "get config > site.yaml");
+
+    auto& remove = add_group("delete", "Delete a customer, the site, or the record of a node");
+    with_customer(
+        add(remove, "customer", delete_customer, "End a customer's service", "delete customer acme"),
+        Intent::remove);
+    add(remove, "site", delete_site, "Delete the site, once it has no customers", "delete site");
+    add(remove, "node", delete_node, "Forget a node that is down and holds nothing", "delete node host-3")
+        .add_option("node", arguments_.node)
+        ->required();
+
+    auto& reflector =
+        add("reflector-config", reflector_config, "Print a route reflector's config for the site's customers",
+            "reflector-config bird --reflector 100.64.0.2 > bird.conf");
+    reflector.add_option("daemon", arguments_.daemon)->required()->check(CLI::IsMember(reflector_daemons()));
+    reflector.add_option("--reflector", arguments_.reflector,
+                         "Which of the site's reflectors; by default the first");
+    reflector.add_option("-f,--file", arguments_.file,
+                         "Read what `perch get config` printed, instead of asking the site");
+  }
+
+  void add_show() {
+    auto& show = add_group("show", "Look inside a customer's sandbox");
+    with_customer(add(show, "peers", show_peers, "BGP sessions", "show peers acme"));
+    with_customer(add(show, "peer", show_peer, "All about one BGP session", "show peer acme 10.0.0.2"))
+        .add_option("address", arguments_.peer)
+        ->required();
+    auto& routes = with_pages(
+        with_customer(add(show, "routes", show_routes, "Routes, and why each won, lost or was filtered",
+                          "show routes acme 10.1.0.0/16")));
+    add_filter(routes, "--peer", "Only this peer's");
+    add_filter(routes, "--view", "table: after the import policy (the default); received: before it");
+    with_pages(with_customer(add(show, "fib", show_fib, "The forwarding table", "show fib acme 10.1.2.3")));
+    with_customer(
+        add(show, "circuits", show_circuits, "Circuits, their counters and drops", "show circuits acme"));
+    with_customer(
+        add(show, "neighbours", show_neighbours, "ARP, neighbour discovery and BFD", "show neighbours acme"))
+        .alias("neighbors");
+    with_customer(add(show, "bmp", show_bmp, "The connection to the BMP collector", "show bmp acme"));
+  }
+
+  void add_diagnosis() {
+    auto& explaining = with_customer(add(
+        app_, "explain", explain, "Why each path of a prefix won, lost or was filtered, and who is sent it",
+        "explain acme 10.1.0.0/16"));
+    add_filter(explaining, "prefix", "A prefix; or an address, for its longest match")->required();
+
+    auto& tracing =
+        with_customer(add("trace", trace, "What would happen to a packet; none is sent or counted",
+                          "trace acme 10.1.0.5 10.2.0.7 --protocol tcp --port 22"));
+    add_filter(tracing, "source", "The packet's source address")->required();
+    add_filter(tracing, "destination", "And its destination")->required();
+    add_filter(tracing, "--circuit", "Where it arrives, or core; by default where its source is routed");
+    add_filter(tracing, "--protocol", "icmp (the default), tcp, udp or a number");
+    add_filter(tracing, "--port", "The destination port; 443 unless given");
+    add_filter(tracing, "--source-port", "49152 unless given");
+    add_filter(tracing, "--ttl", "64 unless given");
+    add_filter(tracing, "--size", "In bytes, with the IP header; 100 unless given");
+    tracing.add_flag_callback(
+        "--may-fragment", [this] { arguments_.filters["may_fragment"] = "true"; }, "IPv4 without DF");
+
+    auto& pinging = with_customer(add(
+        "ping", ping, "Ping from a customer's sandbox; exits 1 if nothing replies", "ping acme 10.2.0.7"));
+    pinging
+        .add_option_function<std::string>("address",
+                                          [this](const std::string& to) { arguments_.filters["to"] = to; })
+        ->required();
+    add_filter(pinging, "--source", "One of the sandbox's addresses on the customer's circuits");
+    add_filter(pinging, "--size", "Bytes of data; 56 unless given");
+    add_filter(pinging, "--ttl", "64 unless given");
+    add_filter(pinging, "--timeout-ms", "To wait for each answer; 1000 unless given, 2000 at most");
+    pinging.add_option("-c,--count", arguments_.count, "0 goes on until Ctrl-C")->capture_default_str();
+    pinging.add_option("-i,--interval", arguments_.interval_s, "In seconds")
+        ->check(CLI::Range(0.0, 3600.0).description(""))
+        ->capture_default_str();
+
+    auto& capturing = with_timeout(
+        with_customer(add("capture", capture, "Write a customer's frames as pcapng, until Ctrl-C",
+                          "capture acme --circuit london | tshark -r -")));
+    capturing.add_option("-w,--write", arguments_.file, "In place of standard output")->type_name("FILE");
+    capturing.add_option("--circuit", arguments_.name, "Only this circuit's, or core");
+    capturing.add_option("-c,--count", arguments_.limit, "Stop after this many frames");
+  }
+
+  void add_patching() {
+    with_timeout(
+        with_nodes(add("refill", refill, "Give hosts their share of owners and shadows", "refill host-3")));
+
+    PatchArguments& options = arguments_.patch;
+    auto& patching =
+        with_timeout(add("patch", patch, "Take every node through drain, your command, return and refill",
+                         "patch --at-once 2 --run 'ssh {node} sudo upgrade-and-reboot'"));
+    patching
+        .add_option("--run", options.command,
+                    "For /bin/sh; it must restart {node}. Also {address}, {role} and {site}")
+        ->required()
+        ->type_name("COMMAND");
+    patching
+        .add_option("--at-once", options.at_once,
+                    "Hosts or I/O nodes at a time, at most; controllers go one by one")
+        ->check(CLI::PositiveNumber.description(""))
+        ->capture_default_str();
+    patching
+        .add_option("--sites-at-once", options.sites_at_once,
+                    "Sites at a time; trouble in one stops them all")
+        ->check(CLI::PositiveNumber.description(""))
+        ->capture_default_str();
+    patching.add_option("--only", options.roles, "Only nodes of these roles")
+        ->delimiter(',')
+        ->check(CLI::IsMember({"host", "io", "controller"}));
+    patching.add_option("--skip", options.skipped, "Nodes to leave out")->delimiter(',')->type_name("NODE");
+    patching.add_option("--allow-resets", options.allowed_resets,
+                        "Session resets to put down to the customers, in each site");
+    patching.add_option("--log", options.log, "Where it keeps its place")
+        ->type_name("FILE")
+        ->capture_default_str();
+    patching.add_flag("--resume", options.resume, "Go on from where it stopped");
+    patching.add_flag("--dry-run", arguments_.dry_run, "Only list the steps");
+  }
+
+  void add_operations() {
+    with_timeout(with_customer(add("move", move, "Move a customer without a reset, and wait for it",
+                                   "move acme --to host-2"),
+                               Intent::change))
+        .add_option("--to,to", arguments_.node,
+                    "A host, or an I/O node to move its gate; by default the best host");
+    auto& draining = with_timeout(
+        with_nodes(add("drain", drain, "Empty nodes; exits 0 only when they are safe to switch off",
+                       "drain host-3 --timeout 5m")));
+    draining.add_flag("--dry-run", arguments_.dry_run, "Only say what would block it");
+    draining.add_flag("--unprotected", arguments_.unprotected,
+                      "Go ahead even if customers are left without a shadow");
+    with_nodes(add("undrain", undrain, "Return nodes to service", "undrain host-3"));
+    with_nodes(add("fence", fence,
+                   "Declare silent nodes gone. Switch them off first, or a customer may get two owners",
+                   "fence host-3 io-1"));
+    with_customer(add("pardon", pardon, "Let a customer that crashed hosts share them again", "pardon acme"),
+                  Intent::change);
+  }
+
+  void add_keys() {
+    using enum security::NodeRole;
+    auto& first =
+        with_folder(add("init", init, "Make a new site's keys, its nodes' files and an admin token",
+                        "init ams --site ams --controller c0=192.0.2.1@r0 --io io-0=192.0.2.11@r0 --host "
+                        "host-0=192.0.2.21@r0"));
+    add_new_nodes(first, controller)->required();
+    auto& later = with_folder(add("add-node", add_node, "Make the key and file of another node",
+                                  "add-node ams --host host-9=192.0.2.30@r1"));
+    for (CLI::App* command : {&first, &later}) {
+      add_new_nodes(*command, io);
+      add_new_nodes(*command, host);
+    }
+    with_folder(add("renew", renew, "Give nodes new keys and certificates", "renew ams host-0"))
+        .add_option("node", arguments_.nodes)
+        ->required();
+    auto& revoking = with_folder(
+        add("revoke", revoke, "Take back nodes' certificates, in a list for all nodes", "revoke ams host-0"));
+    revoking.add_option("node", arguments_.nodes)->required();
+    revoking.add_flag("--earlier", arguments_.earlier, "Only those that `perch renew` has replaced");
+  }
+
+  void add_access() {
+    auto& token = add_group("token", "Say who may use the site");
+    auto& create = add(token, "create", create_token, "Make a token, and write it to a context file",
+                       "token create acme-noc --role customer --customer acme --out acme.yaml");
+    create.add_option("name", arguments_.name, "What the audit log will call its holder")->required();
+    create
+        .add_option("--role", arguments_.role,
+                    "An operator reads, drains, moves and fences; a customer reads its own sandbox")
+        ->required()
+        ->check(CLI::IsMember({"admin", "operator", "customer"}));
+    create.add_option("--customer", arguments_.customer, "For the role customer");
+    create.add_option("-o,--out", arguments_.file, "A new file")->required()->type_name("FILE");
+    add(token, "list", list_tokens, "The tokens that work", "token list");
+    add(token, "revoke", revoke_token, "End a token at once", "token revoke acme-noc")
+        .add_option("name", arguments_.name)
+        ->required();
+    add("whoami", who_am_i, "The name and role of your token", "whoami");
+    add("audit", audit, "Who changed what, and who was turned away", "audit");
+  }
+};
+
+}  // namespace
+
+bool run_command(int argc, char** argv) { return Syntax().run(argc, argv); }
+
+}  // namespace perch::cli
