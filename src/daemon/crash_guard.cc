@@ -31,7 +31,7 @@ struct Relaunch {
   size_t customer_at = 0;
   timespec delay{};
   pid_t thread = 0;
-  std::array<char, 256 << 10> stack{};  // handlers nest, and a Lineup is walked on it
+  alignas(16) std::array<char, 256 << 10> stack{};  // handlers nest, and a Lineup is walked on it
 };
 Relaunch* relaunch = nullptr;
 
