@@ -21,6 +21,12 @@ std::vector<std::span<const CustomerIndex>> batches_of(const Plan& plan,
   return batches;
 }
 
+bool is_in_effect(Api& api) {
+  const Answer status = api.get("/v1/status");
+  const Json customers = field<Json>(status.body, "customers");
+  return status.ok() && field<size_t>(customers, "in_effect") == field<size_t>(customers, "desired");
+}
+
 }  // namespace
 
 Configs::Configs(Desk& desk) : desk_(desk), added_(desk.scenario().groups.size()) {
@@ -79,10 +85,17 @@ Result<> Configs::apply_site(uint32_t site) {
 }
 
 Result<> Configs::release_holds(uint32_t site) {
-  return apply(select([&](const CustomerPlan& customer, const State& state) {
-                 return state.present && customer.name.site == site && !customer.preferred_host.empty();
-               }),
-               false);
+  const Customers held = select([&](const CustomerPlan& customer, const State& state) {
+    return state.present && customer.name.site == site && !customer.preferred_host.empty();
+  });
+  if (held.empty()) return Ok{};
+  if (Result<> applied = apply(held, false); !applied) return applied;
+  // Or the first routes of the load would wait behind a change to every customer.
+  for (const auto patient = patience_for(kPatience); !is_in_effect(desk_.apis[site]);) {
+    if (!patient()) return fail("the config did not come into effect");
+    std::this_thread::sleep_for(50ms);
+  }
+  return Ok{};
 }
 
 void Configs::start_changes() {
