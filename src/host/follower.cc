@@ -79,17 +79,12 @@ void Follower::on_closed(Time now, runtime::StreamId stream) {
 }
 
 void Follower::on_batch(Time now, const Batch& batch) {
-<<<<<<< Updated upstream
   if (batch.previous != received() || batch.position.index != batch.previous.index + 1)
     return retry(now, kAtOnce);
-  queue_.push_back({batch.position, batch.wanted_from, copy_of(batch.bytes)});
-=======
-  if (batch.previous != received() || batch.position.index != batch.previous.index + 1) return retry(now, {});
   Buffer bytes;
   make_room(bytes, batch.bytes.size());
   append(bytes, batch.bytes);
   queue_.push_back({batch.position, batch.wanted_from, std::move(bytes)});
->>>>>>> Stashed changes
 }
 
 void Follower::start_download() {
