@@ -40,6 +40,14 @@ of their ids, and the planner by size, so they could disagree even with no packi
 Every drain now pays for a rehearsal. With 2,500 customers on 34 hosts, a dry run took 6 ms of CPU for one host, 18 for four, and 29 to 44 for five to seventeen, which
 did not fit. That is one run each on a busy machine, with the scripted nodes' work included.
 
+## The scenario itself
+
+`perch-lab run scenarios/nearly-full.yaml --seed N --no-pin`, three or four at a time on a busy machine. Each seed from 1 to 12 was played once, and 3 and 4 twice.
+Eleven pass, with the first drain done in 0.4 to 1.0 s. Seeds 3, 4, 9 and 10 needed packing, which moved 1 to 19 other copies.
+
+**Seed 7 fails, and will.** It draws 3.92 million routes, where the others draw 3.33 to 3.61. Its copies come to 513 MB, and four hosts may be filled to 482. No arrangement fits, so the
+drain is blocked and says so; nobody is moved aside, and no packet is lost. By proportion, any seed that draws over about 3.68 million does not meet the file's premise. The file was left as it is.
+
 ## What else it found
 
 The test that changes the leader in mid-drain lost a shadow, and packing had nothing to do with it. A new leader charges each customer by its `expected_routes`, at a

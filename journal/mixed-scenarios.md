@@ -15,7 +15,7 @@ by hand. All ran on one shared machine, unpinned, so they show verdicts and not 
 | A move of the gate cancelled an acknowledged move of the owner | A customer's record holds one request. | The second waits, or is refused. `tests/controller/move_test.cc` |
 
 `nearly-full` also failed its first drain with some seeds, when the last free place ended up on the owner of the last shadow. A drain now
-[makes room](making-room.md).
+[makes room](making-room.md). One seed of twelve still fails, as it draws more routes than four hosts can hold.
 
 **Still open.**
 
