@@ -46,10 +46,10 @@ void Progress::show(uint64_t done, uint64_t total, const std::string& text) {
   if (on_terminal()) {
     const uint64_t filled = total == 0 ? 0 : std::min(done, total) * kBarWidth / total;
     const std::string line = fmt::format("[{:-<{}}] {:.0f}s {}", std::string(filled, '#'), kBarWidth,
-                                         to_seconds(elapsed()), state);
+                                         to_seconds(before_ + elapsed()), state);
     fmt::print(stderr, "{}{}", kEraseLine, line.substr(0, terminal_width() - 1));
   } else if (shown_.empty() || (state != shown_ && elapsed() >= shown_at_ + kLineInterval)) {
-    fmt::print(stderr, "{:.1f}s {}\n", to_seconds(elapsed()), state);
+    fmt::print(stderr, "{:.1f}s {}\n", to_seconds(before_ + elapsed()), state);
   } else {
     return;
   }

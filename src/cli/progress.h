@@ -14,6 +14,9 @@ class Progress {
  public:
   // A timeout of zero waits for ever.
   explicit Progress(double timeout_s) : timeout_(from_seconds(timeout_s)) {}
+  // One step of `whole`, whose time it shows.
+  Progress(double timeout_s, const Progress& whole)
+      : timeout_(from_seconds(timeout_s)), before_(whole.elapsed()) {}
   Progress(const Progress&) = delete;
   ~Progress() { clear(); }
 
@@ -29,6 +32,7 @@ class Progress {
 
   std::chrono::steady_clock::time_point start_ = std::chrono::steady_clock::now();
   Duration timeout_;
+  Duration before_{};
   std::string shown_;
   Duration shown_at_{};
 };

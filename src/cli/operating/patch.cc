@@ -144,12 +144,15 @@ class SitePatch {
     Json drains = begin_drains(client_, request, /*dry_run=*/false);
     wait_until_drained(nodes, drains);
     wait_until_all_is_well();
-    wait_until_drained(nodes, drains);  // a drained host is used again by a customer that has no other
+    // A drained host is used again by a customer that has no other.
+    wait_until_drained(nodes, drains, /*again=*/true);
   }
 
-  void wait_until_drained(const Names& nodes, Json& drains) {
-    Progress progress(arguments_.timeout_s);
-    wait_for_drains(client_, progress, nodes, drains, [&] { watch(progress, "draining " + listed(nodes)); });
+  void wait_until_drained(const Names& nodes, Json& drains, bool again = false) {
+    Progress progress(arguments_.timeout_s, tally_.stopwatch);
+    wait_for_drains(client_, progress, nodes, drains, [&] {
+      if (!again || count_in(drains, "done") != drains.size()) watch(progress, "draining " + listed(nodes));
+    });
     if (count_in(drains, "done") != drains.size())
       give_up(Cause::failed, "the drain of {} did not finish{}", listed(nodes), blockers(drains));
   }
@@ -193,7 +196,7 @@ class SitePatch {
   // Sees them out even if a promise breaks meanwhile, and returns that.
   std::optional<Failure> wait_for_commands(const Names& nodes, std::deque<ShellCommand>& commands) {
     std::optional<Failure> broken;
-    Progress progress(arguments_.timeout_s);
+    Progress progress(arguments_.timeout_s, tally_.stopwatch);
     progress.wait([&] {
       try {
         broken ? claim_.renew_now_and_then() : watch(progress, "running the command for " + listed(nodes));
@@ -224,7 +227,7 @@ class SitePatch {
       if (node.at("role") == "host" && !client_.get(node_path(text_at(node, "name"))).contains("drain"))
         hosts.push_back(node.at("name"));
     }
-    Progress progress(arguments_.timeout_s);
+    Progress progress(arguments_.timeout_s, tally_.stopwatch);
     if (!hosts.empty())
       refill_hosts(client_, progress, hosts, [&] { watch(progress, "refilling the hosts"); });
     wait_until_all_is_well();
@@ -237,7 +240,7 @@ class SitePatch {
   }
 
   void wait_until(const std::string& what, const std::function<bool()>& done) {
-    Progress progress(arguments_.timeout_s);
+    Progress progress(arguments_.timeout_s, tally_.stopwatch);
     const bool in_time = progress.wait([&] {
       if (done()) return true;
       watch(progress, "waiting for " + what);

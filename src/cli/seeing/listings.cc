@@ -110,7 +110,9 @@ void check(const Arguments& arguments) {
   } else {
     for (const SharedTarget& each : shared) fmt::print("{} spans {}\n", each.target, each.holders());
     for (const std::string& collision : collisions) fmt::print("collision: {}\n", collision);
-    if (collisions.empty()) fmt::print("nothing collides between {} sites\n", fleet.size());
+    if (fleet.size() == 1) fmt::print("{} has no other site to be compared with\n", fleet.begin()->first);
+    if (fleet.size() > 1 && collisions.empty())
+      fmt::print("nothing collides between {} sites\n", fleet.size());
   }
   if (!collisions.empty()) give_up(Cause::failed, "collisions: {}{}", collisions.size(), answers.excuses());
   answers.insist_on_all();
