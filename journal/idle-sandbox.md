@@ -18,7 +18,19 @@ the table's peers (9).
 | each peer is one allocation of 512 bytes | 71; but 62 by the bench, when the machine was calmer |
 
 On a busy machine the figure includes keepalives that wait for the shadow. Three later runs of the bench gave 63.8, 63.3 and 63.7, so the goal
-was met with little to spare. At 2886437, on an idle machine, it is missed: 64.3, 66.1 and 65.7. The cause is not known.
+was met with little to spare. At 2886437, on an idle machine, it is missed: 64.3, 66.1 and 65.7.
+
+**A third look** found 10 MB of holes in a host with 1,100, a third of them among objects of 6 kB. A follower kept each batch at its exact size, and so did
+TCP's queues, among the tables' own objects. Both now grow by powers of two, as the owner's journal already did.
+
+| a host with 1,100, alternating runs on a shared machine | MB |
+| --- | --- |
+| before | 106.5, 106.7, 105.7 |
+| TCP's queues alone | 106.2, 105.4 |
+| both | 102.5, 103.5, 102.3 |
+
+The bench then gave 63.9, 63.9 and 63.1 at 4e9ce7c, so there is again little to spare. Packing a peer into the next smaller size of allocation would
+save 1.9 kB, but takes 64 of its 504 bytes, which is more than its padding. That was computed, not tried.
 
 **The config.** Its structs have room for every option: 232 bytes a neighbour, 392 a term. Interning the names and narrowing the lists was
 computed to save 6 kB, and would have touched every user of the config. Serialised, it takes 5 instead of 20, and owes nothing to customers being
