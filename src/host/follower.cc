@@ -12,6 +12,10 @@ constexpr Duration kAtOnce{};
 constexpr Duration kRetry = 100ms;
 constexpr Duration kRetryAfterError = 1s;
 
+// A source that is not the owner is given up if by then it has sent far less than a copy may take.
+constexpr Duration kSourceJudgedAfter = 3s;
+constexpr uint64_t kCrawlShare = 40;  // a fortieth; the leader starts 14 copies to a host at most
+
 }  // namespace
 
 Time Follower::poll(Time now, Epoch epoch, const ownership::Process& owner) {
@@ -21,7 +25,9 @@ Time Follower::poll(Time now, Epoch epoch, const ownership::Process& owner) {
     owner_ = owner;
     retry(now, kAtOnce);
   }
-  if (state_ == State::copying || state_ == State::following) return kNever;
+  if (download_ && now >= judge_source_at_) judge_source(now);
+  if (state_ == State::copying) return judge_source_at_;
+  if (state_ == State::following) return kNever;
   if (now < ask_at_) return ask_at_;
 
   state_ = State::asked;
@@ -48,7 +54,7 @@ void Follower::on_message(Time now, runtime::StreamId stream, const Message& mes
                    download_.reset();
                  },
                  [&](const CopyFirst& answer) {
-                   if (answers(answer.request)) start_download();
+                   if (answers(answer.request)) start_download(now);
                  },
                  [&](const NotServing& answer) {
                    if (answers(answer.request)) retry(now, kRetry);
@@ -87,7 +93,7 @@ void Follower::on_batch(Time now, const Batch& batch) {
   queue_.push_back({batch.position, batch.wanted_from, std::move(bytes)});
 }
 
-void Follower::start_download() {
+void Follower::start_download(Time now) {
   state_ = State::copying;
   if (download_) return;
   // The preferred source spares the owner, but gets one try.
@@ -97,6 +103,18 @@ void Follower::start_download() {
   spdlog::info("event=copying customer={} from={}", raw(customer_), source.node);
   download_ = std::make_unique<Download>(customer_, source, host_);
   bytes_copied_ = 0;
+  judge_source_at_ = source == owner_ ? kNever : now + kSourceJudgedAfter;
+}
+
+// The shadow may have no time to spare, while an owner that is being drained has more and more. This is asked
+// only once, as less would be thrown away now than later, and not if chunks are waiting for us.
+void Follower::judge_source(Time now) {
+  judge_source_at_ = kNever;
+  const uint64_t possible = host_.downloads.bytes_per_s() * (kSourceJudgedAfter / 1s);
+  if (bytes_copied_ >= possible / kCrawlShare || download_->due_at() != kNever) return;
+  spdlog::info("event=source_too_slow customer={} bytes={}", raw(customer_), bytes_copied_);
+  download_.reset();
+  retry(now, kAtOnce);
 }
 
 Time Follower::work_due_at() const {

@@ -51,7 +51,8 @@ class Follower {
     return queue_.empty() ? holding_.journal().head() : queue_.back().position;
   }
   void on_batch(Time now, const Batch& batch);
-  void start_download();
+  void start_download(Time now);
+  void judge_source(Time now);
   void add_chunk(Time now);
   void report_room(Time now);
   bool replay_one(Time now);
@@ -77,6 +78,7 @@ class Follower {
   Incarnation tried_source_{};
   std::unique_ptr<Download> download_;
   uint64_t bytes_copied_ = 0;
+  Time judge_source_at_ = kNever;
 };
 
 }  // namespace perch::host

@@ -11,6 +11,8 @@ class Pacer {
  public:
   explicit Pacer(const node::Settings& settings) : rate_{settings.copy_bytes_per_s, 2ms + settings.linger} {}
 
+  [[nodiscard]] uint64_t bytes_per_s() const { return rate_.per_s; }
+
   // When the copy that has just moved `bytes` may move more. Copies thus take turns.
   Time after(Time now, size_t bytes) {
     bucket_.charge(now, rate_, bytes);

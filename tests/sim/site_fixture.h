@@ -14,7 +14,8 @@ using Json = nlohmann::json;
 class SiteTest : public testing::Test {
  protected:
   explicit SiteTest(uint64_t pps = 300) : SiteTest(scenario(pps)) {}
-  explicit SiteTest(lab::Scenario scenario) : plan(std::move(scenario), 1) {
+  explicit SiteTest(lab::Scenario scenario, Shape shape = {})
+      : site(timeline, underlay, shape, 2), plan(std::move(scenario), 1) {
     spdlog::set_level(spdlog::level::off);
   }
 
@@ -74,7 +75,7 @@ class SiteTest : public testing::Test {
 
   Timeline timeline;
   Underlay underlay{timeline, 1};
-  Site site{timeline, underlay, {}, 2};
+  Site site;
   lab::Plan plan;
   Outside outside{timeline, underlay, site, plan};
   Operator admin{timeline, site, outside, plan, 3};
