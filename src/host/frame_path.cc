@@ -44,15 +44,18 @@ inline bool FramePath::read_arrival(Reader& in, Arrival& arrival) {
     const Lineup lineup(one_at_a_time);
     find_shortcuts(group, express_);
   }
-  for (const auto& [record, head, replica, shortcut] : group) {
-    const Suspect suspect(record.header.customer);
-    const Epoch epoch = record.header.epoch;
-    if (head) {
-      if (replica == nullptr || !replica->on_head(now, gate, epoch, *head, shortcut)) ++stale_frames_;
-    } else if (shortcut == nullptr || !replica->take(now, gate, epoch, *shortcut)) {
-      take_long_way(now, gate, record, replica);
-    }
+  for (const Arrival& arrival : group) {
+    const Suspect suspect(arrival.record.header.customer);
+    if (!take_shortcut(now, gate, arrival)) [[unlikely]]
+      take_long_way(now, gate, arrival);
   }
+}
+
+bool FramePath::take_shortcut(Time now, node::Link& gate, const Arrival& arrival) {
+  const auto& [record, head, replica, shortcut] = arrival;
+  if (shortcut == nullptr) return false;
+  return head ? replica->take(now, gate, record.header.epoch, *shortcut, *head)
+              : replica->take(now, gate, record.header.epoch, *shortcut);
 }
 
 void FramePath::find_shortcuts(std::span<Arrival> group, forwarding::Express& express) {
@@ -75,12 +78,18 @@ void FramePath::find_shortcuts(std::span<Arrival> group, forwarding::Express& ex
   }
 }
 
-[[gnu::noinline]] void FramePath::take_long_way(Time now, node::Link& gate, const wire::Record& record,
-                                                Replica* replica) {
-  const wire::RecordHeader& header = record.header;
-  if (replica == nullptr || !replica->on_frame(now, gate, header.epoch, {header.port, record.payload}))
+[[gnu::noinline]] void FramePath::take_long_way(Time now, node::Link& gate, const Arrival& arrival) {
+  const auto& [record, head, replica, shortcut] = arrival;
+  if (replica == nullptr) {
     ++stale_frames_;
-  if (replica != nullptr && replica->is_stirred()) agenda_.wake(header.customer);
+    return;
+  }
+  const Epoch epoch = record.header.epoch;
+  const wire::Frame frame{record.header.port, record.payload};
+  const bool agreed =
+      head ? replica->on_head(now, gate, epoch, *head, frame) : replica->on_frame(now, gate, epoch, frame);
+  if (!agreed) ++stale_frames_;
+  if (replica->is_stirred()) agenda_.wake(record.header.customer);
 }
 
 void FramePath::on_signal(Time now, const node::Link& gate, const wire::Record& record) {

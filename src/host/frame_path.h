@@ -35,7 +35,8 @@ class FramePath {
   static void find_shortcuts(std::span<Arrival> group, forwarding::Express& express);
   static void find_shortcuts_singly(std::span<const Arrival> group);
   void forward(Time now, node::Link& gate, std::span<Arrival> group);
-  void take_long_way(Time now, node::Link& gate, const wire::Record& record, Replica* replica);
+  static bool take_shortcut(Time now, node::Link& gate, const Arrival& arrival);
+  void take_long_way(Time now, node::Link& gate, const Arrival& arrival);
   void on_signal(Time now, const node::Link& gate, const wire::Record& record);
 
   Replicas& replicas_;

@@ -23,6 +23,12 @@ class GateSink final : public wire::FrameSink {
     return add(wire::RecordKind::frame, port, size);
   }
 
+  MutableBytes add_splice(wire::Port port, const wire::Splice& splice, size_t size) const {
+    Writer out(add(wire::RecordKind::splice, port, wire::Splice::kBytes + size));
+    wire::write(out, splice);
+    return out.extend(size);
+  }
+
   void add_segment(wire::RecordKind kind, const wire::Provenance& provenance, const wire::Frame& frame) {
     Writer out(add(kind, frame.port, wire::Provenance::kBytes + frame.bytes.size()));
     wire::write(out, provenance);
@@ -45,14 +51,33 @@ class SpliceSink final : public wire::FrameSink {
                 static_cast<uint16_t>(shortcut.packet_at + shortcut.packet_bytes)} {}
 
   [[gnu::flatten]] MutableBytes add_frame(wire::Port port, size_t size) override {
-    Writer out(gate_.add(wire::RecordKind::splice, port, wire::Splice::kBytes + size));
-    wire::write(out, splice_);
-    return out.extend(size);
+    return gate_.add_splice(port, splice_, size);
   }
 
  private:
   const GateSink& gate_;
   wire::Splice splice_;
+};
+
+// What comes of a parked frame that is here whole. The first frame leaves in its place, so it does not leave
+// if the gate has reclaimed the original.
+class AnswerSink final : public wire::FrameSink {
+ public:
+  AnswerSink(GateSink gate, wire::Ticket ticket) : gate_(std::move(gate)), ticket_(ticket) {}
+
+  MutableBytes add_frame(wire::Port port, size_t size) override {
+    if (std::exchange(has_answered_, true)) return gate_.add_frame(port, size);
+    return gate_.add_splice(port, {.ticket = ticket_}, size);
+  }
+
+  void finish() {
+    if (!has_answered_) add_frame({}, 0);
+  }
+
+ private:
+  GateSink gate_;
+  wire::Ticket ticket_;
+  bool has_answered_ = false;
 };
 
 }  // namespace perch::host

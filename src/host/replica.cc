@@ -24,7 +24,23 @@ Replica::Replica(ownership::Seat seat, ownership::Tenure& tenure, config::Router
   tenure_.attach(this);
 }
 
-bool Replica::stand_in(Time now, node::Link& gate, Epoch epoch, const wire::Frame& frame) {
+bool Replica::on_head(Time now, node::Link& gate, Epoch epoch, const wire::Head& head,
+                      const wire::Frame& start) {
+  const bool follows_refusal = refused_series_ == head.series && tenure_.serves(gate.incarnation(), epoch);
+  if (follows_refusal || start.bytes.size() < head.frame_bytes) return refuse(now, gate, epoch, head);
+  refused_series_.reset();
+  AnswerSink sink({host_.fabric, gate, seat_.customer, epoch}, head.ticket);
+  if (!take_long_way(now, gate, epoch, start, sink)) return false;
+  sink.finish();
+  return true;
+}
+
+bool Replica::take_long_way(Time now, node::Link& gate, Epoch epoch, const wire::Frame& frame,
+                            wire::FrameSink& sink) {
+  if (runs_for(gate, epoch)) [[likely]] {
+    holding_.sandbox()->on_frame(now, frame, {sink, outbox_.output().segments});
+    return true;
+  }
   // A stopped owner gets frames only if the word that the handover is off was lost. It forwards them as a
   // stand-in would.
   if (!tenure_.serves(gate.incarnation(), epoch) && !tenure_.may_stand_in(gate.incarnation(), epoch)) {
@@ -32,7 +48,6 @@ bool Replica::stand_in(Time now, node::Link& gate, Epoch epoch, const wire::Fram
     return false;
   }
   if (sandbox() == nullptr) return false;
-  GateSink sink(host_.fabric, gate, seat_.customer, epoch);
   const sandbox::Counts before = sandbox()->counts();
   holding_.sandbox()->stand_in(now, frame, sink);
   if (!tallied_) host_.tally.add(before, sandbox()->counts());

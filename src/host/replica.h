@@ -24,10 +24,8 @@ class Replica final : public ownership::Copy {
 
   // False if the gate and this host disagree on the epoch.
   bool on_frame(Time now, node::Link& gate, Epoch epoch, const wire::Frame& frame) {
-    if (!runs_for(gate, epoch)) [[unlikely]]
-      return stand_in(now, gate, epoch, frame);
-    holding_.sandbox()->on_frame(now, frame, outbox_.output());
-    return true;
+    GateSink sink(host_.fabric, gate, seat_.customer, epoch);
+    return take_long_way(now, gate, epoch, frame, sink);
   }
 
   // False if the frame needs on_frame() after all.
@@ -35,17 +33,19 @@ class Replica final : public ownership::Copy {
     return runs_for(gate, epoch) && holding_.sandbox()->take(now, shortcut, outbox_.output().frames);
   }
 
-  // Forwards the frame that is parked at the gate, or else asks for it. False as for on_frame().
-  bool on_head(Time now, node::Link& gate, Epoch epoch, const wire::Head& head,
-               const forwarding::Shortcut* shortcut) {
-    if (shortcut != nullptr && refused_series_ != head.series && runs_for(gate, epoch)) [[likely]] {
-      refused_series_.reset();
-      const GateSink to_gate(host_.fabric, gate, seat_.customer, epoch);
-      SpliceSink sink(to_gate, head.ticket, *shortcut);
-      if (holding_.sandbox()->take(now, *shortcut, sink)) return true;
-    }
-    return refuse(now, gate, epoch, head);
+  // The same for a frame that is parked at the gate. False if it needs on_head() after all.
+  bool take(Time now, node::Link& gate, Epoch epoch, const forwarding::Shortcut& shortcut,
+            const wire::Head& head) {
+    if (refused_series_ == head.series || !runs_for(gate, epoch)) [[unlikely]]
+      return false;
+    refused_series_.reset();
+    const GateSink to_gate(host_.fabric, gate, seat_.customer, epoch);
+    SpliceSink sink(to_gate, head.ticket, shortcut);
+    return holding_.sandbox()->take(now, shortcut, sink);
   }
+
+  // Deals with a parked frame if `start` is all of it, or else asks for it. False as for on_frame().
+  bool on_head(Time now, node::Link& gate, Epoch epoch, const wire::Head& head, const wire::Frame& start);
 
   // Whether on_frame() has left something for attend() to do.
   [[nodiscard]] bool is_stirred() const { return is_running() && holding_.sandbox()->has_journal(); }
@@ -113,7 +113,8 @@ class Replica final : public ownership::Copy {
   [[nodiscard]] bool runs_for(const node::Link& gate, Epoch epoch) const {
     return tenure_.serves(gate.incarnation(), epoch) && !tenure_.is_stopped();
   }
-  bool stand_in(Time now, node::Link& gate, Epoch epoch, const wire::Frame& frame);
+  bool take_long_way(Time now, node::Link& gate, Epoch epoch, const wire::Frame& frame,
+                     wire::FrameSink& sink);
   bool refuse(Time now, node::Link& gate, Epoch epoch, const wire::Head& head);
   void on_stale_frame(Time now, const node::Link& gate, Epoch epoch);
 

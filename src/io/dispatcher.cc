@@ -15,7 +15,6 @@ constexpr Duration kLongestHold = 1s;
 constexpr Duration kSweepInterval = 1s;
 static_assert(kSweepInterval > ownership::kExpiry, "no answer that would be let out may find its frame gone");
 
-// Neither a stand-in nor the next gate is sent heads.
 bool goes_to_owner(const Customer& customer) {
   return customer.steering == Kind::open && customer.data.link == customer.control.link;
 }
@@ -47,13 +46,15 @@ bool Dispatcher::pass_on(Time now, Customer& customer, Plane plane, const wire::
 }
 
 bool Dispatcher::park(Time now, Customer& customer, const wire::Frame& frame) {
-  if (!may_park_ || !goes_to_owner(customer) || !customer.parked.is_welcome(now)) return false;
+  if (customer.steering != Kind::open || !customer.parked.is_welcome(now)) return false;
+  const bool whole = !goes_to_owner(customer) || customer.parked.is_wanted_whole(now);
+  if (format_ < (whole ? kWholeHeadFormat : kParkingFormat)) return false;
   if (!customer.parked.is_in_use()) [[unlikely]]
     parking_.push_back(&customer);
   const auto head = customer.parked.park(now, lot_, frame);
   if (!head) return false;
-  const Bytes start =
-      frame.bytes.first(head_bytes(frame.bytes, frame.port.vni == customer.attachment.core().vni));
+  const bool from_core = frame.port.vni == customer.attachment.core().vni;
+  const Bytes start = whole ? frame.bytes : frame.bytes.first(head_bytes(frame.bytes, from_core));
   Writer out(fabric_.add(*customer.data.link,
                          {wire::RecordKind::head, customer.id, customer.data.epoch, frame.port},
                          wire::Head::kBytes + start.size()));

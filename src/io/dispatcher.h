@@ -16,8 +16,8 @@ class Dispatcher {
  public:
   Dispatcher(node::Fabric& fabric, Drops& drops) : fabric_(fabric), drops_(drops) {}
 
-  // Only while every host of the site understands heads.
-  void allow_parking(bool allowed) { may_park_ = allowed; }
+  // The site's, which says what heads every host understands.
+  void set_format(Format format) { format_ = format; }
 
   void steer(Time now, Customer& customer, Plane plane, const wire::Frame& frame);
   void hold(Time now, Customer& customer, const wire::Frame& frame);
@@ -53,7 +53,7 @@ class Dispatcher {
   std::vector<Customer*> waiting_;  // those with a backlog, in turn
   size_t held_bytes_ = 0;
 
-  bool may_park_ = false;
+  Format format_ = kFirstFormat;
   ParkingLot lot_;
   std::vector<Customer*> parking_;  // those that have had frames there of late
   Time sweep_at_{};

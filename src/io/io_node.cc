@@ -148,7 +148,7 @@ void IoNode::on_signal(Time now, const node::Bundle& bundle, const wire::Record&
 }
 
 void IoNode::on_order(Time now, const proto::FromController& order) {
-  dispatcher_.allow_parking(format() >= kParkingFormat);
+  dispatcher_.set_format(format());
   if (order.has_assign()) assign(now, order.assign());
   if (order.has_release()) release(now, order.release());
   if (order.has_query()) answer(order.query().id(), node::to_text(read_capture(now, order.query())));

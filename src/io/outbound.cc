@@ -73,7 +73,7 @@ void Outbound::splice(Time now, const Leaver& leaver) {
   const ParkingLot::Place* place = customer.parked.find(ticket);
   if (place == nullptr) return;  // it has been reclaimed
   if (to > place->size || in.remaining() + to - from > wire::kMaxPayloadBytes) return drop(Drop::malformed);
-  send(now, leaver, in.rest(), place->bytes().first(to).subspan(from));
+  if (!in.empty()) send(now, leaver, in.rest(), place->bytes().first(to).subspan(from));
   dispatcher_.unpark(customer, ticket);
 }
 

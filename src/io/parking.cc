@@ -13,7 +13,7 @@ constexpr size_t kSpareBlocks = 32;
 constexpr size_t kLeastPlaces = 8;
 constexpr size_t kMostPlaces = 16 << 10;  // bounds the work of a recall
 
-constexpr Duration kWholeWhenFull = 250ms;
+constexpr Duration kTurnedAway = 250ms;
 constexpr Duration kLongestAwaited = 50ms;  // the head or its answer may be lost
 
 constexpr Duration kWholeAfterRecall = 20ms;
@@ -63,11 +63,11 @@ void Parked::resize(size_t places) {
 }
 
 void Parked::turn_away(Time now) {
-  whole_until_ = now + kWholeWhenFull;
+  turned_away_until_ = now + kTurnedAway;
   awaited_until_ = now + kLongestAwaited;
 }
 
-void Parked::pause(Time now) {
+void Parked::want_whole(Time now) {
   const bool recurs = whole_until_ != Time{} && now < whole_until_ + kRecursWithin;
   recurrences_ = recurs ? std::min<uint8_t>(recurrences_ + 1, kMostDoublings) : 0;
   whole_until_ = now + kWholeAfterRecall * (1 << recurrences_);

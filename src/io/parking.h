@@ -6,15 +6,16 @@
 //
 // For some packets the host does need it all: to quote, answer, fragment or keep them. It then *refuses* the
 // head, and with it every later one of that series. The gate *recalls* the customer's frames from that one
-// on, and sends them again whole, so they keep their order. For a while it then parks none of that
-// customer's, and for longer each time that this recurs.
+// on, and sends them again, so they keep their order. Their heads are now the whole frame, and so are that
+// customer's next ones for a while, and for longer each time that this recurs. A stand-in is sent no others.
+// The answer to a whole head is whatever comes of the frame, or an empty splice if nothing does.
 //
 // When the customer's packets go to another host from now on, as when the owner falls silent, the gate
 // *reclaims* the frames that have had no answer, and sends them there first. A frame leaves the lot only
 // once, so a late answer finds nothing. That is why a host's crash delays packets and loses none.
 //
-// With no room left, frames travel whole for a while too. They first wait until the host has answered for
-// those that are parked, or they would overtake any that it refuses.
+// With no room left, frames travel without being parked for a while. They first wait until the host has
+// answered for those that are parked, or they would overtake any that it refuses.
 //
 // Tickets are counted by customer, so no answer can name another customer's frame.
 
@@ -90,10 +91,11 @@ class ParkingLot {
 // One customer's parked frames.
 class Parked {
  public:
-  [[nodiscard]] bool is_welcome(Time now) const { return now >= whole_until_; }
+  [[nodiscard]] bool is_welcome(Time now) const { return now >= turned_away_until_; }
+  [[nodiscard]] bool is_wanted_whole(Time now) const { return now < whole_until_; }
   [[nodiscard]] bool is_in_use() const { return !places_.empty(); }
 
-  // Whether a frame that travels whole must wait for the answer to the last head.
+  // Whether a frame that is not parked must wait for the answer to the last head.
   [[nodiscard]] bool awaits_answer(Time now) const {
     return now < awaited_until_ && find(wire::Ticket{next_ - 1}) != nullptr;
   }
@@ -132,7 +134,7 @@ class Parked {
   // Gives `visit` that frame and all later ones, in order, and begins a new series.
   void recall(Time now, ParkingLot& lot, wire::Ticket from, auto visit) {
     take(lot, raw(from), [&](const ParkingLot::Place& found) { visit(found.frame()); });
-    pause(now);
+    want_whole(now);
   }
 
   // The same for the frames behind the last that left, as any before it would now be out of order. Those that
@@ -165,10 +167,11 @@ class Parked {
   bool make_room(ParkingLot& lot);
   void resize(size_t places);
   void turn_away(Time now);
-  void pause(Time now);
+  void want_whole(Time now);
 
   std::vector<ParkingLot::Place> places_;  // a ring, by ticket; its size is a power of two
   Time whole_until_{};
+  Time turned_away_until_{};
   Time awaited_until_{};
   uint32_t first_ = 0;  // tickets wrap round
   uint32_t next_ = 0;

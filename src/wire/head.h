@@ -11,7 +11,7 @@ namespace perch::wire {
 // Counts one customer's parked frames at one gate.
 enum class Ticket : uint32_t {};
 
-// Gate to host. The first bytes of the frame follow.
+// Gate to host. The first bytes of the frame follow, or all of them.
 struct Head {
   static constexpr size_t kBytes = 7;
 
@@ -20,7 +20,8 @@ struct Head {
   uint16_t frame_bytes = 0;
 };
 
-// Host to gate: send the bytes that follow, and then those of the parked frame in [from, to).
+// Host to gate: send the bytes that follow, and then those of the parked frame in [from, to). If no bytes
+// follow, nothing is sent, and the frame is done with.
 struct Splice {
   static constexpr size_t kBytes = 7;
 

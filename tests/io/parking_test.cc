@@ -27,7 +27,7 @@ class Parking : public testing::Test {
 
   Duration whole_for() {
     const Time start = now;
-    while (!parked.is_welcome(now)) now += 1ms;
+    while (parked.is_wanted_whole(now)) now += 1ms;
     return now - start;
   }
 
@@ -73,7 +73,7 @@ TEST_F(Parking, ReclaimsOnceWhatIsBehindTheLastAnswer) {
   EXPECT_THAT(reclaim(), testing::ElementsAre(2, 3));
   EXPECT_EQ(parked.find(heads[2].ticket), nullptr);
   EXPECT_THAT(reclaim(), testing::IsEmpty());
-  EXPECT_TRUE(parked.is_welcome(now));
+  EXPECT_FALSE(parked.is_wanted_whole(now));
   EXPECT_NE(park(4)->series, heads[3].series);
 }
 

@@ -36,7 +36,8 @@ void FenceCheck::note_head(const wire::FabricHeader& header, const wire::Record&
 Buffer FenceCheck::spliced(Incarnation gate, const wire::Record& record) {
   Reader in(record.payload);
   const wire::Splice splice = wire::read_splice(in);
-  const Bytes head = heads_[{gate, record.header.customer, splice.ticket}];
+  Bytes head = heads_[{gate, record.header.customer, splice.ticket}];
+  head = head.first(std::min<size_t>(splice.to, head.size()));
   Buffer frame = copy_of(in.rest());
   append(frame, head.subspan(std::min<size_t>(splice.from, head.size())));
   return frame;

@@ -112,6 +112,18 @@ TEST_F(Parking, RecalledFramesKeepTheirOrderAndTheirHostSeesThemWhole) {
   EXPECT_EQ(expect_that_nobody_noticed().packets_reordered, 0u);
 }
 
+TEST_F(Parking, ACrashLosesNothingOfCustomersWhoseHostSeesTheirFramesWhole) {
+  start_customers();
+  const std::string owner = call("GET", customer)["owner"];
+  for (int i = 0; i < 40; ++i) {
+    timeline.run_for(10ms);
+    send_expiring_packets();
+    if (i == 20) (*std::ranges::find(site.hosts(), owner, &Machine::name))->kill();
+  }
+  timeline.run_for(1s);
+  EXPECT_EQ(expect_that_nobody_noticed().packets_reordered, 0u);
+}
+
 TEST_F(Parking, ARecallWhileTheOwnerChangesLosesNothing) {
   start_customers();
   move_during_a_recall("/owner", call("GET", customer)["shadow"], ownership::Ready{});

@@ -61,6 +61,19 @@ TEST_F(StandIn, LosesAndReordersNothingHoweverLongTheOwnerStalls) {
   EXPECT_EQ(expect_that_nobody_noticed().packets_reordered, 0u);
 }
 
+TEST_F(StandIn, IsNotOvertakenByTheOwnerWhenThatIsBack) {
+  start_customers();
+  Machine& owner = host("owner");
+  for (const Machine* gate : site.io_nodes())
+    underlay.set_delay(host("shadow").address(), gate->address(), 8ms);
+  timeline.run_for(1s);
+  owner.pause();
+  timeline.run_for(200ms);
+  owner.resume();
+  timeline.run_for(1s);
+  EXPECT_EQ(expect_that_nobody_noticed().packets_reordered, 0u);
+}
+
 TEST_F(StandIn, NeedsNoResetForANewCustomerWhoseHostDiesAsItsSessionsOpen) {
   for (Machine* one : site.hosts()) {
     for (Machine* other : site.hosts()) underlay.set_delay(one->address(), other->address(), 40ms);
