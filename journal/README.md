@@ -1,8 +1,8 @@
 # The journal
 
-One entry for each decision: the problem, the options, what was measured and what was only argued, and the wrong guesses.
-An entry tells how things stood when it was written. [docs/](../docs/README.md) tells how they are, and [its glossary](../docs/glossary.md)
-has the words that the entries use.
+One entry for each decision: the problem, the options, what was measured and what was only argued, and the wrong
+guesses. An entry tells how things stood when it was written. [docs/](../docs/README.md) tells how they are, and [its
+glossary](../docs/glossary.md) has the words that the entries use.
 
 To read only three, take [terms and gates](terms-and-gates.md), [the journal of inputs](input-journal.md) and
 [graceful restart](graceful-restart.md).

@@ -1,6 +1,7 @@
 # Auditing from outside
 
-**Problem.** The lab shares Perch's TCP and its authors' assumptions. [The audit](../docs/audit.md) had to share neither.
+**Problem.** The lab shares Perch's TCP and its authors' assumptions. [The audit](../docs/audit.md) had to share
+neither.
 
 | question | chosen | instead of (argued, not tried, unless it says so) |
 | --- | --- | --- |
@@ -17,11 +18,12 @@
 
 ## Wrong guesses
 
-- **That a clean verdict meant a clean run.** The worst finding sat in a run that passed. Its only trace was a recovery that took 29 s
-  when others took 1 to 7. FRR had frozen, and the checker asked how old its routes were only when it answered.
-- **That a capture sees every datagram.** Once I/O nodes sent batches, a veth passed each on whole, and the capture saw the
-  first frame only. The checker now fails a record in which a peer acknowledges bytes that it lacks.
+- **That a clean verdict meant a clean run.** The worst finding sat in a run that passed. Its only trace was a recovery
+  that took 29 s when others took 1 to 7. FRR had frozen, and the checker asked how old its routes were only when it
+  answered.
+- **That a capture sees every datagram.** Once I/O nodes sent batches, a veth passed each on whole, and the capture saw
+  the first frame only. The checker now fails a record in which a peer acknowledges bytes that it lacks.
 - **That a late request could be staged.** Cutting a follower off from the leader and pausing it with a request unread
   both failed to make one land late, in 12 tries. Plain starvation then did it twice in one batch of runs.
-- **That stepping every controller's clock would repeat the hang.** That test passed without the fix. It takes one controller
-  whose clock steps, and then the loss of the members that it talks to.
+- **That stepping every controller's clock would repeat the hang.** That test passed without the fix. It takes one
+  controller whose clock steps, and then the loss of the members that it talks to.

@@ -4,8 +4,9 @@ This entry was written afterwards. Its figures are from the pages that it links 
 
 ## The problem
 
-A site is to carry 2 million packets a second, and a host as many on one core, which is 500 ns a packet. Perch uses ordinary UDP sockets, so that it needs no
-root and no special card. But a bare relay takes [4.8 µs for a small datagram](packet-rates.md#a-datagram-costs-the-same-whatever-is-in-it), and only 5.8 for one of 8,900 bytes.
+A site is to carry 2 million packets a second, and a host as many on one core, which is 500 ns a packet. Perch uses
+ordinary UDP sockets, so that it needs no root and no special card. But a bare relay takes [4.8 µs for a small
+datagram](packet-rates.md#a-datagram-costs-the-same-whatever-is-in-it), and only 5.8 for one of 8,900 bytes.
 
 ## Options
 
@@ -17,16 +18,20 @@ root and no special card. But a bare relay takes [4.8 µs for a small datagram](
 
 The rates are from [three runs at 2886437](../docs/performance.md#packets), and are for the framing toward the switches.
 
-**Both of the first two were kept.** Between I/O nodes and hosts, where both ends are ours, everything is bundled. Toward a switch a circuit is standard VXLAN
-unless its config asks for bundles. They stand in for the batches that a packet card would hand over, and today only the lab sends them.
+**Both of the first two were kept.** Between I/O nodes and hosts, where both ends are ours, everything is bundled.
+Toward a switch a circuit is standard VXLAN unless its config asks for bundles. They stand in for the batches that a
+packet card would hand over, and today only the lab sends them.
 
 ## What it costs
 
-- **The headline rates need bundles.** With real switches a site needs several times as many I/O nodes: [24 for 2 million packets/s](../docs/performance.md#a-whole-site-on-one-machine), by arithmetic.
-- **A bundle fills only if frames gather.** So nodes linger, which took the median delay [from 0.38 to 1.15 ms](packet-rates.md#a-datagram-costs-the-same-whatever-is-in-it). Placement
-  also gives each host [few gates](placement.md#trials).
+- **The headline rates need bundles.** With real switches a site needs several times as many I/O nodes: [24 for 2
+  million packets/s](../docs/performance.md#a-whole-site-on-one-machine), by arithmetic.
+- **A bundle fills only if frames gather.** So nodes linger, which took the median delay [from 0.38 to
+  1.15 ms](packet-rates.md#a-datagram-costs-the-same-whatever-is-in-it). Placement also gives each host [few
+  gates](placement.md#trials).
 - A lost datagram is many lost packets, and full bundles want jumbo frames.
 
 ## Wrong guess
 
-That the number of datagrams was the whole cost. On one-core VMs [their bytes count too](a-busy-site.md#wrong-guesses), which is why gates came to [keep the payloads](parking.md).
+That the number of datagrams was the whole cost. On one-core VMs [their bytes count too](a-busy-site.md#wrong-guesses),
+which is why gates came to [keep the payloads](parking.md).

@@ -20,7 +20,8 @@ These were argued; only the last was built.
 
 ## The rules
 
-They are `decide()` in `src/daemon/etcd/standing.cc`, and apply whenever a member is to start, also after etcd alone crashed.
+They are `decide()` in `src/daemon/etcd/standing.cc`, and apply whenever a member is to start, also after etcd alone
+crashed.
 
 1. **If the others have a quorum, the disk is not used,** however good it looks. The member is removed, its log
    erased, and it joins as a learner under a new id. It is promoted when it has caught up.
@@ -33,7 +34,8 @@ They are `decide()` in `src/daemon/etcd/standing.cc`, and apply whenever a membe
    a charter that lists a random ticket from each process. A ticket is good for one start, so a controller that is
    wiped later cannot found again. No controller touches the store before its own disk names the cluster.
 
-The Raft index serves as the counter because it only grows, across rejoins too, and stands still when nothing is at stake.
+The Raft index serves as the counter because it only grows, across rejoins too, and stands still when nothing is at
+stake.
 
 ## Covered
 
@@ -58,9 +60,9 @@ were at least 2 s old. It ran before the fixes under "What went wrong".
   without the `record.json` beside it.
 - A majority of disks lost, or all of them (which is a first start). The first needs an operator: see
   [perchd](../docs/perchd.md). Changing the list of controllers is not supported.
-- **The price of rule 1:** from its removal to its promotion a controller's disk counts for nothing, though it may have been good.
-  If one of the other two is destroyed in that window, the third has every write but no quorum, and the operator
-  must declare it the sole survivor.
+- **The price of rule 1:** from its removal to its promotion a controller's disk counts for nothing, though it may have
+  been good. If one of the other two is destroyed in that window, the third has every write but no quorum, and the
+  operator must declare it the sole survivor.
 - The tests kill processes. They do not cut power, so they do not check that the right things were synced.
 
 ## Times
@@ -78,12 +80,13 @@ new leading controller after 1.0 to 1.8 s (8 runs, median 1.1 s).
 
 ## What went wrong
 
-- **A promotion could be forgotten.** Killing everyone just after a rejoin sometimes left two of three unable to elect until
-  the third started. Our reading is that etcd records a commit index only along with a later entry, so both came back
-  believing that one was still a learner. A member now commits an empty entry before it calls itself a voter. The stall was
-  seen in 2 of 5 runs before and 0 of 5 after.
-- **`--force-new-cluster` lost an acknowledged write** in the first run of its test. It drops what the survivor does not know to be
-  committed. We had expected it to keep the whole log. The test and the instructions now promise only that much.
+- **A promotion could be forgotten.** Killing everyone just after a rejoin sometimes left two of three unable to elect
+  until the third started. Our reading is that etcd records a commit index only along with a later entry, so both came
+  back believing that one was still a learner. A member now commits an empty entry before it calls itself a voter. The
+  stall was seen in 2 of 5 runs before and 0 of 5 after.
+- **`--force-new-cluster` lost an acknowledged write** in the first run of its test. It drops what the survivor does not
+  know to be committed. We had expected it to keep the whole log. The test and the instructions now promise only that
+  much.
 - **A first start took up to 4.5 s.** Each new member asks the others whether it has been seen before, while they are
   asking too and not yet answering. They now start 100 ms apart.
 - etcd's strict check of reconfigurations refuses even a learner while any voter is down, so one controller that stays
@@ -91,6 +94,6 @@ new leading controller after 1.0 to 1.8 s (8 runs, median 1.1 s).
 - etcd can apply a transaction and then answer "database space exceeded", so the store calls that an unknown
   outcome and not a refusal. (Also from its source.)
 - **The largest transaction (32 MB) can be lost on a starved machine:** in 3 runs of 6 with all three members on two
-  overloaded cores, seemingly to an election. Our first guess, that the store gave up on a busy member too soon, was wrong:
-  waiting longer changed nothing. The store rightly says "unknown" and the caller repeats it. We kept the short election
-  timeout, since customers wait for a takeover and only an operator waits for a huge change.
+  overloaded cores, seemingly to an election. Our first guess, that the store gave up on a busy member too soon, was
+  wrong: waiting longer changed nothing. The store rightly says "unknown" and the caller repeats it. We kept the short
+  election timeout, since customers wait for a takeover and only an operator waits for a huge change.

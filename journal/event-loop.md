@@ -7,8 +7,9 @@ host that was itself stalled must not conclude that its peers were silent.
 below are all about the order and size of work inside a round, which a general reactor decides for itself, and
 Asio has no batch calls for datagrams. io_uring was left out because containers often forbid it.
 
-- Each port first gave one batch of 64 a round; it is now read for a slice of time. Streams take turns for 300 µs, checked after every message: it is
-  applying a message that takes the time, not reading it, so a limit in bytes would not bound the delay.
+- Each port first gave one batch of 64 a round; it is now read for a slice of time. Streams take turns for 300 µs,
+  checked after every message: it is applying a message that takes the time, not reading it, so a limit in bytes would
+  not bound the delay.
 - A stream is read only when its whole messages are used up, and the kernel keeps at most 256 kB unsent. A slow
   receiver therefore shows in the sender's `backlog()`.
 - If 5 ms have passed since timers last ran, the ports are read until empty (for 10 ms at most) before they run

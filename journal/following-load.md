@@ -2,9 +2,10 @@
 
 ## The problem
 
-A customer is placed before its traffic is known. On 22 one-core VMs, with four I/O nodes at 125,000 packets/s each on average, three had
-10% of their time left or less, and the run lost 231,115 packets. With `fleet.yaml`'s skew the busiest customer alone sends 102,000 a second,
-and its gate had a full share of the others besides. Until now only a drain looked at load.
+A customer is placed before its traffic is known. On 22 one-core VMs, with four I/O nodes at 125,000 packets/s each on
+average, three had 10% of their time left or less, and the run lost 231,115 packets. With `fleet.yaml`'s skew the
+busiest customer alone sends 102,000 a second, and its gate had a full share of the others besides. Until now only a
+drain looked at load.
 
 ## The options
 
@@ -18,26 +19,32 @@ Only the last was built. The others were rejected on paper.
 | Move the busiest customer | It takes the problem along, and it may be a flood. |
 | **Move the other customers of its node, the largest first** | Chosen. |
 
-A node is too busy above 115% of the mean and above 50,000 packets/s. Gates are relieved after 3 s, as they need no copy, and hosts after 15.
-The planner picks the target as for any move, and declines if the higher of the two loads would not fall.
+A node is too busy above 115% of the mean and above 50,000 packets/s. Gates are relieved after 3 s, as they need no
+copy, and hosts after 15. The planner picks the target as for any move, and declines if the higher of the two loads
+would not fall.
 
 ## What it did
 
-At 2 million packets/s on 27 I/O nodes it made 224 moves while the load rose, and 11 in the next 30 s. The gates then sent 136 to 242 Mbit/s
-each. In `tests/controller`, with 400 customers and the same skew, the busiest gate goes from over 130% of the mean to under 120%, and nothing moves afterwards.
+At 2 million packets/s on 27 I/O nodes it made 224 moves while the load rose, and 11 in the next 30 s. The gates then
+sent 136 to 242 Mbit/s each. In `tests/controller`, with 400 customers and the same skew, the busiest gate goes from
+over 130% of the mean to under 120%, and nothing moves afterwards.
 
 ## What it needed
 
-- **A gate's move had to keep order.** Frames that the old gate relayed were overtaken by those sent straight to the new one
-  ([flooded-unicast](flooded-unicast.md)).
-- **A planned move must not become a takeover.** A next gate that could not hear the old one for 400 ms turned to the hosts, and they left a
-  gate that was working. The customer must then wait for the old gate's frames to expire ([rule 4](../docs/ownership.md#terms)). A host now refuses to leave a gate that it still hears. This was found by reading, not in a run.
-- **A customer's load vanished for a second after each move**, as its new owner had measured nothing yet, so a drain could pile more onto its
-  target. The higher of the owner's and the gate's figure now counts.
+- **A gate's move had to keep order.** Frames that the old gate relayed were overtaken by those sent straight to the new
+  one ([flooded-unicast](flooded-unicast.md)).
+- **A planned move must not become a takeover.** A next gate that could not hear the old one for 400 ms turned to the
+  hosts, and they left a gate that was working. The customer must then wait for the old gate's frames to expire ([rule
+  4](../docs/ownership.md#terms)). A host now refuses to leave a gate that it still hears. This was found by reading,
+  not in a run.
+- **A customer's load vanished for a second after each move**, as its new owner had measured nothing yet, so a drain
+  could pile more onto its target. The higher of the owner's and the gate's figure now counts.
 - **Refills had to take load into account**, or they would bring back what had just been moved away.
-- **Drains come first.** A move for load would compete with a drain for its targets' time, so hosts are not balanced while one is copying.
+- **Drains come first.** A move for load would compete with a drain for its targets' time, so hosts are not balanced
+  while one is copying.
 
 ## What is left
 
-Equal packets are not equal load. The VMs differed by a factor of 1.9 in speed, and one gate was 92% busy at 207 Mbit/s while another was 42% at 242.
-It is also not quite still: at 480,000 packets/s on eight gates and hosts it made 130 moves in 70 s, and not all in the first 25.
+Equal packets are not equal load. The VMs differed by a factor of 1.9 in speed, and one gate was 92% busy at 207 Mbit/s
+while another was 42% at 242. It is also not quite still: at 480,000 packets/s on eight gates and hosts it made 130
+moves in 70 s, and not all in the first 25.

@@ -1,10 +1,10 @@
 # Late retries
 
-**Problem.** Every change is declarative, and we took that to mean that repeating one is safe. The audit showed otherwise: a try
-that a client had given up on arrived after its repeat and after the next change, and undid that. The first answer was a
-`request_id` kept with the revision. It left out drains, moves, fences and deletes, an apply that changed nothing, and a try whose
-command had ended with "outcome unknown" and been typed again, under a new id. A late undrain is the worst of them: it refills a
-host that `perch drain` has called safe to switch off.
+**Problem.** Every change is declarative, and we took that to mean that repeating one is safe. The audit showed
+otherwise: a try that a client had given up on arrived after its repeat and after the next change, and undid that. The
+first answer was a `request_id` kept with the revision. It left out drains, moves, fences and deletes, an apply that
+changed nothing, and a try whose command had ended with "outcome unknown" and been typed again, under a new id. A late
+undrain is the worst of them: it refills a host that `perch drain` has called safe to switch off.
 
 ## Options
 
@@ -19,31 +19,33 @@ All were argued; only the last was built.
 | Tickets that die with their leader | Needs no storage. But a retry across an election needs a new ticket, and then can undo what came between. |
 | **Tickets from the leader, and receipts in etcd** | One more round trip and one more small key for each change. |
 
-A client fetches a *ticket* before each change, and sends it with every try. A ticket is the leader's generation and a counter, so giving one out writes nothing. Each change leaves a *receipt* in etcd, which holds
-its ticket, its answer and the things that it was about. A repeat finds its own receipt, and gets the same answer. A try that comes late finds a later ticket on one of its things, and is
-refused. That is timestamp ordering, with the leader as the clock. Only 4,000 receipts are kept, and a ticket from before those is
-refused too, so forgetting errs on the safe side.
+A client fetches a *ticket* before each change, and sends it with every try. A ticket is the leader's generation and a
+counter, so giving one out writes nothing. Each change leaves a *receipt* in etcd, which holds its ticket, its answer
+and the things that it was about. A repeat finds its own receipt, and gets the same answer. A try that comes late finds
+a later ticket on one of its things, and is refused. That is timestamp ordering, with the leader as the clock. Only
+4,000 receipts are kept, and a ticket from before those is refused too, so forgetting errs on the safe side.
 
-Two honest changes can cross, and the earlier ticket then loses. If none of its tries was in doubt the client takes a new one, so
-people never see this.
+Two honest changes can cross, and the earlier ticket then loses. If none of its tries was in doubt the client takes a
+new one, so people never see this.
 
-A receipt goes into the change's transaction unless that is full. The answer waits for both, and is "unknown", not "refused", if only
-the first went through.
+A receipt goes into the change's transaction unless that is full. The answer waits for both, and is "unknown", not
+"refused", if only the first went through.
 
 `tests/controller/late_request_test.cc` plays eleven pairs of changes both ways, before and after an election.
 
 ## One patch at a time
 
-Drains are safe against each other, but two patches could each stop a controller. A patch must now claim the site, and the leader grants one claim at a time. It is stored in etcd,
-because a patch restarts the leader too. Renewals are not stored, nor audited, since they would push everything else out of the
-log; a new leader starts the 30 s afresh. The claim's name comes from the boot id and the inode of the patch's log, which is locked.
-So `--resume` takes over a dead patch's claim at once, and a live one's never.
+Drains are safe against each other, but two patches could each stop a controller. A patch must now claim the site, and
+the leader grants one claim at a time. It is stored in etcd, because a patch restarts the leader too. Renewals are not
+stored, nor audited, since they would push everything else out of the log; a new leader starts the 30 s afresh. The
+claim's name comes from the boot id and the inode of the patch's log, which is locked. So `--resume` takes over a dead
+patch's claim at once, and a live one's never.
 
-The claim does not fence the operator's command. A patch that is stopped for over 30 s between its last renewal and the start of
-that command would still run it.
+The claim does not fence the operator's command. A patch that is stopped for over 30 s between its last renewal and the
+start of that command would still run it.
 
 ## A deposed leader's tokens
 
-The audit also caught a leader that had just been replaced answering 401 to a token made by its successor. Answers waited for proof
-of leadership, but the verdict on the token came before that, and `whoami` and `show` never waited. Now a leader whose last commit is
-a second old proves itself before it looks at a token.
+The audit also caught a leader that had just been replaced answering 401 to a token made by its successor. Answers
+waited for proof of leadership, but the verdict on the token came before that, and `whoami` and `show` never waited. Now
+a leader whose last commit is a second old proves itself before it looks at a token.

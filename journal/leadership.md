@@ -22,8 +22,8 @@ hiccup. A whole document is one transaction (etcd's limits are raised for that),
 
 ## Measured
 
-`perch-lab`, real etcd, 200 customers in 3 racks, on a shared 32-core machine at a load average of 50 to 60. Each figure is
-the worst gap in any customer's packets, in ms, in one run. No session was reset in any of them.
+`perch-lab`, real etcd, 200 customers in 3 racks, on a shared 32-core machine at a load average of 50 to 60. Each figure
+is the worst gap in any customer's packets, in ms, in one run. No session was reset in any of them.
 
 | fault | a new leader waits 400 ms for missing nodes | only 100 ms if the others miss them too |
 | --- | --- | --- |
@@ -32,7 +32,8 @@ the worst gap in any customer's packets, in ms, in one run. No session was reset
 | a gate paused | 892; 908; 939 | 914; 904; 931 |
 
 The first column is one seed at three commits, the second three seeds at one, so they compare only loosely. In virtual
-time, where nothing else differs, the shorter wait took the first fault from 1,380-1,500 ms to 1,100-1,200 over five seeds.
+time, where nothing else differs, the shorter wait took the first fault from 1,380-1,500 ms to 1,100-1,200 over five
+seeds.
 
 Taking the compare out of the chain fails three tests of `tests/controller`. Telling nodes of terms before they are
 committed fails thirty.
@@ -46,13 +47,13 @@ it, because they only asked whether all was well in the end. The wrong guess was
 start can be called off for free. Now one whose owner has a copy is left to run until it is overdue. The same log showed
 why it began: the leader trusted its own hearing over the gate's for a term that had not yet started.
 
-**A report from before a release.** Random faults found it at seed 789. A host was told to drop its copy of a customer (it was *released*), was wanted again, and then made
-shadow on the strength of an "in step" that it had sent before the release reached it. Now a released host is not
-assigned again until it has said that it holds nothing.
+**A report from before a release.** Random faults found it at seed 789. A host was told to drop its copy of a customer
+(it was *released*), was wanted again, and then made shadow on the strength of an "in step" that it had sent before the
+release reached it. Now a released host is not assigned again until it has said that it holds nothing.
 
-**Shadows that had been quiet too long.** A real drain's log showed copies that began and never ended. A shadow counts as
-stalled when it is out of step and has not changed for a minute. For a moment after each handover every shadow is out of
-step, and a healthy one has not changed for hours. No test had been idle for a minute first.
+**Shadows that had been quiet too long.** A real drain's log showed copies that began and never ended. A shadow counts
+as stalled when it is out of step and has not changed for a minute. For a moment after each handover every shadow is out
+of step, and a healthy one has not changed for hours. No test had been idle for a minute first.
 
 **A failed move promoted the shadow.** When a move's target died in the handover, the search for a successor began with
 the shadow, although the old owner was well. Harmless, but a needless move.

@@ -2,8 +2,8 @@
 
 ## The problem
 
-Each customer needs an owner, a shadow and a gate. Tables differ by a factor of 18,000 and traffic by as much, and the two
-are unrelated. Racks must differ, no host may run out of memory, bundles fill only if a host has few gates, and a
+Each customer needs an owner, a shadow and a gate. Tables differ by a factor of 18,000 and traffic by as much, and the
+two are unrelated. Racks must differ, no host may run out of memory, bundles fill only if a host has few gates, and a
 drain takes as long as its busiest target.
 
 ## The rule
@@ -33,8 +33,9 @@ constant or term changed.
 | 12 small and 1 large | 2,605 |
 | **12 small and 2 large** | 2,532 |
 
-Separate limits for small and large copies gain little over one limit of 12 here. They were kept because a single limit lets twelve full tables share one
-host's pace, so that all stay unfinished, and buffer their journals, for the longest time. That is argued, not measured.
+Separate limits for small and large copies gain little over one limit of 12 here. They were kept because a single limit
+lets twelve full tables share one host's pace, so that all stay unfinished, and buffer their journals, for the longest
+time. That is argued, not measured.
 
 | cost includes the bytes still to arrive | the drain above | a drain beside one empty host |
 | --- | --- | --- |
@@ -63,12 +64,13 @@ the third rack for everyone. Measured with `perch-lab` and 200 customers, one ru
 | the gate first, as it needs no copy | 1 | 199 | one I/O node carries the whole site |
 | **the gate until it has its share, then the shadow** | 133 | 67 | even gates |
 
-The second passed every test, and the lab's scenario too. It showed only because killing another I/O node then hurt nobody.
+The second passed every test, and the lab's scenario too. It showed only because killing another I/O node then hurt
+nobody.
 
-**The first host back got everything.** To prevent that, after a loss of power the leader waits 700 ms after each arrival, up to 3 s,
-while other nodes are still missing. The first version then rested for 3 s, to bound what a flapping node can cost.
-When I/O nodes came up five seconds before the hosts, the hosts arrived in the rest. Now each node counts as arriving
-only once in 10 s.
+**The first host back got everything.** To prevent that, after a loss of power the leader waits 700 ms after each
+arrival, up to 3 s, while other nodes are still missing. The first version then rested for 3 s, to bound what a flapping
+node can cost. When I/O nodes came up five seconds before the hosts, the hosts arrived in the rest. Now each node counts
+as arriving only once in 10 s.
 
 ## Later
 

@@ -17,14 +17,16 @@ The options were argued; only the last was built.
 | Write a file, and report it at the next start | Nothing may restart the process, and by then the site is gone. |
 | **Note the current customer; on a fatal signal, `exec` ourselves with that in the environment** | Two stores for each frame. `exec` is safe in a handler, and the new process reports through the ordinary Hello. |
 
-The forwarding shortcut came later, and looks up 32 packets of any customers in interleaved steps. For a while a crash in it blamed nobody, so
-a packet of death could not be quarantined. Naming the customer at each step would take about ten more stores for each packet, down in the route
-table's own loops; that was not built. As the shortcut only reads, the signal handler instead runs the group again, a packet at a time, and
-the packet that fails a second time is the culprit. That costs a few stores for each group.
+The forwarding shortcut came later, and looks up 32 packets of any customers in interleaved steps. For a while a crash
+in it blamed nobody, so a packet of death could not be quarantined. Naming the customer at each step would take about
+ten more stores for each packet, down in the route table's own loops; that was not built. As the shortcut only reads,
+the signal handler instead runs the group again, a packet at a time, and the packet that fails a second time is the
+culprit. That costs a few stores for each group.
 
 ## Where does it go?
 
-Into a *solo*, which is an ordinary host process that accepts only that customer. So terms, moves and drains needed no new cases.
+Into a *solo*, which is an ordinary host process that accepts only that customer. So terms, moves and drains needed no
+new cases.
 
 The first plan isolated a customer only after its second crash. That allows a third: the gate promotes the shadow
 long before any controller knows whose fault it was, and the shadow is in a shared process. So the shadow goes into a

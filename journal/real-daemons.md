@@ -10,8 +10,8 @@ OpenBGPD 7.7 on both sides of it.
 
 These choices were argued, not compared by trial.
 
-- **A site for each cell,** not one site for each daemon. A site with etcd starts in about a second (0.7 to 1.0 s in four
-  runs), a failure cannot spoil the next cell, and a cell can be run alone.
+- **A site for each cell,** not one site for each daemon. A site with etcd starts in about a second (0.7 to 1.0 s in
+  four runs), a failure cannot spoil the next cell, and a cell can be run alone.
 - **One process namespace for each test,** whose first process waits on a pipe from pytest. Nothing can be left running.
 - **A reset is a change of TCP connection,** as the router's kernel lists them. The daemons count flaps in four
   different ways, and none can reset a session and keep its ports.
@@ -59,9 +59,9 @@ policy set their next hop. Perch treats an unusable next hop as a withdrawal, an
 ## What surprised us
 
 - We expected GoBGP's slow reconnect and OpenBGPD's lack of the N bit and LLGR to drop live routes when owner and shadow
-  die together. Neither did. The replacement connects before OpenBGPD's hold timer fires, and GoBGP, which took 7 to 16 s
-  to let it in, kept the routes meanwhile. Only with no host left does
-  OpenBGPD flush at its hold time, and then the routes are dead anyway.
+  die together. Neither did. The replacement connects before OpenBGPD's hold timer fires, and GoBGP, which took 7 to
+  16 s to let it in, kept the routes meanwhile. Only with no host left does OpenBGPD flush at its hold time, and then
+  the routes are dead anyway.
 - With a 90 s hold time OpenBGPD drops what a replacement has not refreshed after some 17 s, not 100. The replacement
   offers what is left of the 110 s as hold plus restart time, and OpenBGPD uses the restart time as its wait for
   End-of-RIB. So a table that takes longer than that to come back would have a gap there (argued, not measured).

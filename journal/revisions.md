@@ -2,7 +2,8 @@
 
 ## What a revision keeps
 
-A site has 2,500 customers, about 5 MB as stored, and most changes touch one. Three ways to go back were weighed, on paper:
+A site has 2,500 customers, about 5 MB as stored, and most changes touch one. Three ways to go back were weighed, on
+paper:
 
 - etcd's own history. It is compacted after a minute, because the leader writes five times a second.
 - A whole config for each revision: 100 would be 500 MB.
@@ -31,8 +32,8 @@ by side, at a load of 86 (`scripts/bench --only apply_2500_s`, with timers added
 | the leader's thread, in CPU time | 120 to 240 ms | 130 to 282 ms |
 
 Neither lost the lead at that load, and the higher one was not tried again. So the smaller transaction is measured, but
-that it cures the failure is only likely. The leader's thread is still held for a quarter of a second, and was for 842 ms
-of real time once; at a second, another takes over. Slicing that is the next thing to do.
+that it cures the failure is only likely. The leader's thread is still held for a quarter of a second, and was for
+842 ms of real time once; at a second, another takes over. Slicing that is the next thing to do.
 
 ## A prefix list of 10,000 entries
 
@@ -42,11 +43,11 @@ the usual slice, but far from the 100 ms at which a host is doubted, so it was l
 
 ## Conflicts and retries
 
-Comparing the site's revision would make any two edits conflict, even of different customers. So `based_on` is compared with
-the revision of each thing that would change. A repeat changes nothing, and so does not conflict with itself.
+Comparing the site's revision would make any two edits conflict, even of different customers. So `based_on` is compared
+with the revision of each thing that would change. A repeat changes nothing, and so does not conflict with itself.
 
-That is not enough for a retry: if the answer is lost and someone else's change comes between, the retry undoes theirs, or
-with `based_on` reports a conflict for a change that was stored. Each revision therefore keeps the id of its request.
+That is not enough for a retry: if the answer is lost and someone else's change comes between, the retry undoes theirs,
+or with `based_on` reports a conflict for a change that was stored. Each revision therefore keeps the id of its request.
 That proved too little, and [tickets](late-retries.md) were added later.
 
 ## Confirming
@@ -55,8 +56,8 @@ A deadline by the wall clock would make a rollback depend on two machines' clock
 controller does. The leader writes the time left once a second instead, and its successor goes on from there: late by
 the election, but never early.
 
-Refusing only the edits that touch the same customers was the first plan. But another customer could take the VNI that the
-unconfirmed change gave up, and the rollback would fail when it is most needed. All edits wait.
+Refusing only the edits that touch the same customers was the first plan. But another customer could take the VNI that
+the unconfirmed change gave up, and the rollback would fail when it is most needed. All edits wait.
 
 ## What a backup needs
 

@@ -60,8 +60,9 @@ signals already bear. The same P-256 key signs in TLS; a second key in the certi
 Keys are bound to the pair of incarnations, so a restart needs no memory. Four traps were found by thinking it through,
 and `tests/node/seals_test.cc` has the last three:
 
-- A restarted process tells anyone who asks for its predecessor that this one is gone. That used to be sent in the dead process's name. Its key would have been the dead one's, with nonces used before.
-  It is now sent in the successor's name, and only for a question whose own seal is good.
+- A restarted process tells anyone who asks for its predecessor that this one is gone. That used to be sent in the dead
+  process's name. Its key would have been the dead one's, with nonces used before. It is now sent in the successor's
+  name, and only for a question whose own seal is good.
 - Links are forgotten after 10 s, and a replay window would have gone with them. Windows are kept apart from links.
 - A host could speak as a process that the gate had not yet heard of, then call it gone, and that would have stuck.
   A link is now wiped when the leader names another address for it.

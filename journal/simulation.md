@@ -32,13 +32,14 @@ owners; the rules held. They were all in what the rules leave open.
 | A new session was reset for the old one's BFD failure | Each end hears of the failure up to a second after the other | We wait for BFD before reconnecting, and ignore the peer's late word |
 
 The rest were the checker's faults: it took a packet that rightly followed a covering route for misdelivered, and a
-retransmitted NOTIFICATION for a second owner. [judging-a-run.md](judging-a-run.md) and [lab-model.md](lab-model.md) have
-the rules as they are now.
+retransmitted NOTIFICATION for a second owner. [judging-a-run.md](judging-a-run.md) and [lab-model.md](lab-model.md)
+have the rules as they are now.
 
 ## Every rule is needed
 
-`tests/sim/weaken_rules.py 2000` removes one rule at a time from a copy of the source. With all of them in place, the 2,000 seeds pass. The first
-column of counts was recorded in bbf5349. The second, and the examples, are from a run at 7d212de.
+`tests/sim/weaken_rules.py 2000` removes one rule at a time from a copy of the source. With all of them in place, the
+2,000 seeds pass. The first column of counts was recorded in bbf5349. The second, and the examples, are from a run at
+7d212de.
 
 | removed | seeds that failed, of 2,000: at first | later | the first of them |
 | --- | --- | --- | --- |
@@ -55,14 +56,15 @@ tests in `tests/ownership` and [the Spin model](../spec/README.md) guard those.
 
 ## The first 100,000 seeds
 
-Two failed, 53742 and 91414, and both lost packets after the site had recovered. Our guess was an unresolved gateway on the core, and
-asking for it sooner changed not one byte of the run. It was the IPv6 next hop of a customer's router. A sandbox that starts afresh learns
-that by neighbour discovery, which nothing waits for, and the bad weather had taken its first requests.
+Two failed, 53742 and 91414, and both lost packets after the site had recovered. Our guess was an unresolved gateway on
+the core, and asking for it sooner changed not one byte of the run. It was the IPv6 next hop of a customer's router. A
+sandbox that starts afresh learns that by neighbour discovery, which nothing waits for, and the bad weather had taken
+its first requests.
 
 | seed | what happened | what changed |
 | --- | --- | --- |
 | 53742 | the third request was answered, but only 32 packets could wait, however small | the bound is in bytes, as Linux's is: 128 kB, a packet counting for 1 kB at least |
 | 91414 | after three requests all waiting packets were refused, even one that had come 70 ms before | a packet that comes after the last request earns one more |
 
-Asking more often than once a second would go against RFC 4861's default, so we did not. At real rates a lost request therefore
-still costs that next hop most of a second's packets.
+Asking more often than once a second would go against RFC 4861's default, so we did not. At real rates a lost request
+therefore still costs that next hop most of a second's packets.

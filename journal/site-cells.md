@@ -27,7 +27,8 @@ sessions each on 44 hosts and 6 I/O nodes, 50 config changes a second, and a dra
 | each other controller | 0.02 |
 | each etcd member | 0.06 to 0.12 |
 
-All 1,000 changes were acknowledged, and the leader did not change while the 2,500 customers were applied. So one is enough.
+All 1,000 changes were acknowledged, and the leader did not change while the 2,500 customers were applied. So one is
+enough.
 
 ## What sites cannot check
 
@@ -37,7 +38,8 @@ no controller checks that, but [`perch` does](one-fleet.md).
 
 The obvious default target, `ASN:id`, was rejected on paper: `64500:7` is just what an operator writes by hand for some
 other customer, and the two VPNs would merge without any error. Ours have the top bit set. A target made from the
-sandbox's address was rejected too, since addresses are used again after a deletion and an extranet might still import it.
+sandbox's address was rejected too, since addresses are used again after a deletion and an extranet might still import
+it.
 
 ## Giving a VNI to someone else
 

@@ -1,7 +1,8 @@
 # The operator's record is left with the nodes' machines
 
-**Problem.** No machine of a run should leave more than 50 kB. The peers' did not, but on 333 VMs the operator's record was 1,142 kB. It
-tells where each of 10,000 customers was at every moment, from which the verdict learns whom a fault hit and who was moving.
+**Problem.** No machine of a run should leave more than 50 kB. The peers' did not, but on 333 VMs the operator's record
+was 1,142 kB. It tells where each of 10,000 customers was at every moment, from which the verdict learns whom a fault
+hit and who was moving.
 
 | option | |
 | --- | --- |
@@ -11,10 +12,13 @@ tells where each of 10,000 customers was at every moment, from which the verdict
 | Give each customer's history to its peers' machine | Argued. That adds some 15 kB to records of up to 45, which would then be abridged sooner. |
 | Cut it up, and leave it with the nodes' machines | Chosen. Their records were about 160 bytes, and there are more of them as the fleet grows. |
 
-The bytes are the same, so no check can have changed. But these are the machines that faults destroy, so each piece goes to two that saw the run
-out, and the operator keeps any piece that both did not confirm. `report` refuses to judge without every piece.
+The bytes are the same, so no check can have changed. But these are the machines that faults destroy, so each piece goes
+to two that saw the run out, and the operator keeps any piece that both did not confirm. `report` refuses to judge
+without every piece.
 
-**Measured.** The record above, cut afterwards, makes 29 pieces of 39.4 kB, and the report from them is the same to the byte. The handing out
-itself has run only between network namespaces, with 3,000 customers (`tests/scenarios/test_machines.py`).
+**Measured.** The record above, cut afterwards, makes 29 pieces of 39.4 kB, and the report from them is the same to the
+byte. The handing out itself has run only between network namespaces, with 3,000 customers
+(`tests/scenarios/test_machines.py`).
 
-**What it does not do.** Nothing got smaller: with the copies, there is twice as much of it to fetch. A long run on few machines makes pieces of over 50 kB.
+**What it does not do.** Nothing got smaller: with the copies, there is twice as much of it to fetch. A long run on few
+machines makes pieces of over 50 kB.

@@ -2,9 +2,9 @@
 
 ## The problem
 
-When a host dies, its customers can come back in two ways. A shadow on another host takes over their TCP connections. Or a
-fresh sandbox connects again, and the peers, who kept our routes meanwhile, send their tables (RFC 4724). Perch needs the
-second anyway, for when both copies die. Is the first worth a second copy of everything?
+When a host dies, its customers can come back in two ways. A shadow on another host takes over their TCP connections. Or
+a fresh sandbox connects again, and the peers, who kept our routes meanwhile, send their tables (RFC 4724). Perch needs
+the second anyway, for when both copies die. Is the first worth a second copy of everything?
 
 ## The trial
 
@@ -25,13 +25,14 @@ Ten seconds with no fault (`run with rest`, `run without rest`); alternating run
 | cold start, s | 33.1, 30.1, 31.2 | 23.4, 26.4, 24.7 | 1.26 |
 | I/O nodes' CPU seconds | 19.0, 20.9, 19.5 | 18.4, 19.2, 19.9 | no difference seen |
 
-So twice the memory, half as much CPU again on the hosts, and a millisecond. A shadow does all of its owner's BGP work: in
-passing a full table to 28 peers it used 2.5 s of CPU beside the owner's 2.9.
+So twice the memory, half as much CPU again on the hosts, and a millisecond. A shadow does all of its owner's BGP work:
+in passing a full table to 28 peers it used 2.5 s of CPU beside the owner's 2.9.
 
 ## What they buy
 
-Host-0 is killed, with 80 customers and 10 million routes (`run with crash`, `run without crash`). One run each, on a machine so
-overloaded that both lost packets for customers that no fault had hit. The counts stand; the times are only a guide.
+Host-0 is killed, with 80 customers and 10 million routes (`run with crash`, `run without crash`). One run each, on a
+machine so overloaded that both lost packets for customers that no fault had hit. The counts stand; the times are only a
+guide.
 
 | | with shadows | without |
 | --- | --- | --- |
@@ -47,9 +48,10 @@ The forwarding gap meant nothing in those runs, at 5.0 s with shadows and 2.4 s 
 
 ## The choice
 
-Shadows. Graceful restart keeps the routes in the peers, but nothing forwards until the replacement has learned the table
-again, and that takes longest for the largest customers. It also needs every customer's router to support it. Shadows have a
-second use as well, which was not measured here: a drain can copy from the shadow, or hand over to it with no copy at all.
+Shadows. Graceful restart keeps the routes in the peers, but nothing forwards until the replacement has learned the
+table again, and that takes longest for the largest customers. It also needs every customer's router to support it.
+Shadows have a second use as well, which was not measured here: a drain can copy from the shadow, or hand over to it
+with no copy at all.
 
-A choice for each customer was not built. Small customers cost the least to shadow and recover soonest without one, so it
-would save little; the memory is in the full tables, which need it most.
+A choice for each customer was not built. Small customers cost the least to shadow and recover soonest without one, so
+it would save little; the memory is in the full tables, which need it most.

@@ -22,8 +22,9 @@ TCP that is a pure function of its inputs is kept equal on the shadow by replayi
 
 ## The runner-up, built
 
-`experiments/tcp_repair/run` grafts a session from one network namespace to another with `TCP_REPAIR`. BIRD is the peer, with a
-hold time of 3 s, and 100,000 routes pass each way over 2 Mbit/s. Three runs on a busy machine; the prototype is Python.
+`experiments/tcp_repair/run` grafts a session from one network namespace to another with `TCP_REPAIR`. BIRD is the peer,
+with a hold time of 3 s, and 100,000 routes pass each way over 2 Mbit/s. Three runs on a busy machine; the prototype is
+Python.
 
 | | run 1 | run 2 | run 3 |
 | --- | --- | --- | --- |
@@ -34,17 +35,18 @@ hold time of 3 s, and 100,000 routes pass each way over 2 Mbit/s. Three runs on 
 | taking over from a checkpoint, with nothing sent since | survived | survived | survived |
 | from a checkpoint 400 ms old | lost | lost | lost |
 
-The transfer is timed in steps of 2 s, so the first two rows say only that the moves cost between nothing and 4 s.
-In four later runs the session from the 400 ms old checkpoint was lost twice, and twice still stood after 5 s. Why was not traced.
+The transfer is timed in steps of 2 s, so the first two rows say only that the moves cost between nothing and 4 s. In
+four later runs the session from the 400 ms old checkpoint was lost twice, and twice still stood after 5 s. Why was not
+traced.
 
 It works for a planned move. Two things count against it.
 
-- **The kernel does not hand over what it has learned of the path.** Our first version moved every 0.5 s. Its sending stopped
-  for good, and BIRD's hold timer ran out. We take the cause to be that a restored socket has no round-trip sample, and waits 1 s to
-  repeat what was lost in the move; with a move every 2 s it passes. Perch's own TCP keeps its timers, and passes 50 moves with the
-  same peer and hold time (`tests/interop/test_moves.py`).
-- **It is no help in a crash.** The kernel acknowledges bytes that no checkpoint has, and the peer never sends them again. To mend
-  that, every ACK would have to wait in netfilter for a checkpoint. That was not built.
+- **The kernel does not hand over what it has learned of the path.** Our first version moved every 0.5 s. Its sending
+  stopped for good, and BIRD's hold timer ran out. We take the cause to be that a restored socket has no round-trip
+  sample, and waits 1 s to repeat what was lost in the move; with a move every 2 s it passes. Perch's own TCP keeps its
+  timers, and passes 50 moves with the same peer and hold time (`tests/interop/test_moves.py`).
+- **It is no help in a crash.** The kernel acknowledges bytes that no checkpoint has, and the peer never sends them
+  again. To mend that, every ACK would have to wait in netfilter for a checkpoint. That was not built.
 
 ## How much TCP
 
@@ -93,5 +95,5 @@ MD5, across our sequence wrap (`tests/tcp/linux_test.cc`).
 
 ## Left out
 
-Timestamps, ECN, Nagle, delayed ACKs, path MTU discovery, undoing a needless window cut, and TCP-AO. Peers are one hop away.
-A round trip of more than 1 s is beyond the capped timeout: everything would be sent more than once.
+Timestamps, ECN, Nagle, delayed ACKs, path MTU discovery, undoing a needless window cut, and TCP-AO. Peers are one hop
+away. A round trip of more than 1 s is beyond the capped timeout: everything would be sent more than once.

@@ -17,8 +17,8 @@ These were compared on paper. Only the last was built.
 | Consensus among three hosts for each customer | Three copies instead of two, and it still cannot stop a deposed leader's packets: something on the way out has to. |
 | **One gate for each customer, and terms** | The thing on the way out is the arbiter. It decides alone, in one local step. The price is that the gate itself is hard to replace. |
 
-A customer's *gate* is the one I/O node that all its frames pass. A *term* names the gate, the owning host and a shadow host. [ownership.md](../docs/ownership.md) has the five rules
-that follow from this.
+A customer's *gate* is the one I/O node that all its frames pass. A *term* names the gate, the owning host and a shadow
+host. [ownership.md](../docs/ownership.md) has the five rules that follow from this.
 
 ## Decisions made while building it
 
@@ -27,15 +27,18 @@ leader, which then orders the start. That puts a controller, and perhaps an elec
 outage, and makes safety depend on the leader's view. As built, the leader only proposes. It can be stale or wrong,
 and the worst result is a term that never starts.
 
-**A host leaves one term at a time.** The first plan was a promise in the style of Paxos, "I will act in no term below this one", which is simpler. But suppose that a gate's move
-stalls because the new gate died. To kill that term its hosts must leave it, and with such a promise they would also leave the older term that is still serving. That costs the customer
-825 ms, the wait for old frames to expire, for nothing. For the same reason a new gate asks about the newest of the earlier terms first.
+**A host leaves one term at a time.** The first plan was a promise in the style of Paxos, "I will act in no term below
+this one", which is simpler. But suppose that a gate's move stalls because the new gate died. To kill that term its
+hosts must leave it, and with such a promise they would also leave the older term that is still serving. That costs the
+customer 825 ms, the wait for old frames to expire, for nothing. For the same reason a new gate asks about the newest of
+the earlier terms first.
 
 **One handover for everything.** Replacing only the shadow seems to need no marker. It does: the epoch changes, so
 frames in flight under the old one would be refused. The owner passes the marker to itself.
 
-**The gate waits for two answers.** In a handover the gate sends an end marker to the old owner, who passes it to the new one behind its journal, who returns it. That can overtake the
-old owner's last frames, which take another path. So the old owner also says `Stopped` behind them.
+**The gate waits for two answers.** In a handover the gate sends an end marker to the old owner, who passes it to the
+new one behind its journal, who returns it. That can overtake the old owner's last frames, which take another path. So
+the old owner also says `Stopped` behind them.
 
 **Proof of death needs no registry.** "A new incarnation has registered, so the old one is gone" is unsound: a late
 hello from the old one would declare the new one gone. Instead every bundle names the incarnation that it is for. A
@@ -51,6 +54,8 @@ and every copy keeps a short tail of the journal.
 
 ## How we know that the rules hold
 
-The options above were not measured against each other, but the result was checked in two ways. [A Spin model](../spec/README.md) explores every order of events over two and three
-terms. [The simulator](simulation.md#every-rule-is-needed) runs the real code, and fails when any one rule is taken out. Neither found two owners with the rules in place. The simulator did find
-[eight faults](simulation.md#what-it-found) in what the rules leave open.
+The options above were not measured against each other, but the result was checked in two ways. [A Spin
+model](../spec/README.md) explores every order of events over two and three terms. [The
+simulator](simulation.md#every-rule-is-needed) runs the real code, and fails when any one rule is taken out. Neither
+found two owners with the rules in place. The simulator did find [eight faults](simulation.md#what-it-found) in what the
+rules leave open.
