@@ -1,6 +1,5 @@
 #include "bgp/as_path.h"
 
-
 namespace perch::bgp {
 namespace {
 

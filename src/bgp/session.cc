@@ -107,7 +107,8 @@ void Session::retransmit_now() {
 // a collision never was a session, and is left to close in good order.
 bool Session::drop_old_connections() {
   if (channels_.size() < 2 || established() == nullptr) return false;
-  return drop_channels([](const Channel& old) { return old.phase() == Phase::closing && old.was_confirmed(); });
+  return drop_channels(
+      [](const Channel& old) { return old.phase() == Phase::closing && old.was_confirmed(); });
 }
 
 Session::Reception Session::on_segment(const SessionContext& context, const tcp::Segment& segment) {

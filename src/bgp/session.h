@@ -4,8 +4,8 @@
 
 #include <absl/container/inlined_vector.h>
 
-#include "base/random.h"
 #include "base/ids.h"
+#include "base/random.h"
 #include "bgp/channel.h"
 #include "routing/shared.h"
 

@@ -226,7 +226,7 @@ void Speaker::forget_retired_peers() {
 void Speaker::glance_at(size_t index) {
   const Peer& peer = peers_[index];
   const Glance after{peer.next_deadline(), static_cast<uint32_t>(peer.session().buffered_bytes()),
-                   peer.session().established() != nullptr};
+                     peer.session().established() != nullptr};
   const Glance before = std::exchange(glances_[index], after);
   buffered_bytes_ = buffered_bytes_ + after.buffered_bytes - before.buffered_bytes;
   established_ = established_ + after.established - before.established;

@@ -23,7 +23,7 @@ struct Shortcut {
   static constexpr size_t kRewrittenBytes = 12;  // of a packet; the TTL and its checksum lie within
 
   const Forwarder* forwarder = nullptr;  // null if it has come to nothing
-  uint64_t generation = 0;                    // the forwarder's; the shortcut is closed once that has moved on
+  uint64_t generation = 0;               // the forwarder's; the shortcut is closed once that has moved on
   const Interface* in = nullptr;
   Bytes packet;       // as much as is here
   uint64_t hash = 0;  // of its flow

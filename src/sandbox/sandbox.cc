@@ -82,7 +82,8 @@ Time Sandbox::next_deadline() const {
   return std::max(deadline, state_->control.progress().time) - state_->clock_offset;
 }
 
-uint32_t Sandbox::work(Time now, uint32_t backbone_allowance, Output out, Format format, bool room_for_feeds) {
+uint32_t Sandbox::work(Time now, uint32_t backbone_allowance, Output out, Format format,
+                       bool room_for_feeds) {
   if (!has_work(backbone_allowance > 0)) return 0;
   const input::Work work{.backbone_allowance = backbone_allowance,
                          .feeds_by_attributes = format >= kFeedFormat && room_for_feeds,

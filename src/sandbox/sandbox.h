@@ -67,7 +67,8 @@ class Sandbox {
   // One slice of long work, of at most a few hundred microseconds. While the sandbox is recovering it sends
   // the reflectors about `backbone_allowance` prefixes at most; it returns how many it sent them. It behaves
   // as every release that speaks `format` does. Without `room_for_feeds` it builds no index for a feed.
-  uint32_t work(Time now, uint32_t backbone_allowance, Output out, Format format = kFormats.newest, bool room_for_feeds = true);
+  uint32_t work(Time now, uint32_t backbone_allowance, Output out, Format format = kFormats.newest,
+                bool room_for_feeds = true);
   [[nodiscard]] bool has_work(bool with_backbone_allowance) const;
 
   // Takes over from an owner that failed, with TCP intact: retransmits at once, and gives peers a whole

@@ -141,7 +141,9 @@ TEST_P(Golden, ABatchWithEveryInputIsWrittenAndRead) {
 TEST_P(Golden, BundlesAndMessagesBetweenHostsAreWritten) {
   expect_as_filed("bundle", make_bundle(format));
   using Body = decltype(host::Message::body);
-  expect_as_filed("messages", format >= kCrampedFormat ? one_of_each(Body{}) : one_of_each(boost::mp11::mp_remove<Body, host::Cramped>{}));
+  expect_as_filed("messages", format >= kCrampedFormat
+                                  ? one_of_each(Body{})
+                                  : one_of_each(boost::mp11::mp_remove<Body, host::Cramped>{}));
 }
 
 INSTANTIATE_TEST_SUITE_P(Format, Golden, testing::Range<int>(raw(kFormats.oldest), raw(kFormats.newest) + 1));

@@ -125,7 +125,8 @@ size_t late_goodbyes(Format format) {
   size_t goodbyes = 0;
   vpn.tap = [&](const Sent& frame) {
     const auto packet = wire::parse_ip(frame.ethernet());
-    const auto segment = packet ? tcp::decode(packet->source, packet->destination, packet->payload) : std::nullopt;
+    const auto segment =
+        packet ? tcp::decode(packet->source, packet->destination, packet->payload) : std::nullopt;
     if (segment && segment->header.has(tcp::kFin)) ++goodbyes;
   };
   vpn.run_for(10s);

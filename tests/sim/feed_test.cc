@@ -10,15 +10,17 @@ class Feeding : public SiteTest {
  protected:
   Feeding() : SiteTest(one_large_customer()) {
     for (Machine* gate : site.io_nodes()) {
-      gate->set_tap([this](const Machine& /*machine*/, runtime::Socket socket, bool sent, const Datagram& datagram) {
-        if (sent && socket != runtime::Socket::fabric) bytes_sent_ += datagram.bytes.size();
-      });
+      gate->set_tap(
+          [this](const Machine& /*machine*/, runtime::Socket socket, bool sent, const Datagram& datagram) {
+            if (sent && socket != runtime::Socket::fabric) bytes_sent_ += datagram.bytes.size();
+          });
     }
   }
 
   static lab::Scenario one_large_customer() {
     lab::Scenario scenario{.name = "feeding", .seed = 1};
-    scenario.groups.push_back({.name = "c", .routes = {20'000, 20'000}, .sessions = {3, 3}, .from_backbone = 0});
+    scenario.groups.push_back(
+        {.name = "c", .routes = {20'000, 20'000}, .sessions = {3, 3}, .from_backbone = 0});
     return scenario;
   }
 
