@@ -54,6 +54,12 @@ def udp_socket(namespace, address):
     return udp
 
 
+def echo_request(payload):
+    """Of an even length."""
+    checksum = -int.from_bytes(b"\x08\x00" + payload) % 0xffff
+    return struct.pack("!BBHI", 8, 0, checksum, 0) + payload
+
+
 class Tap:
     """Every IP packet on one device, from now on."""
 

@@ -14,8 +14,9 @@ from contextlib import closing
 import pytest
 from backbone import CORE_VNI
 from hosts import Ping
-from intruder import (FABRIC_PORT, FRAME, GONE, HEAD, HEADER, REFUSAL, RELAYED, SIGNAL, SPLICE, FabricPeer, Tap, dribble, ethernet,
-                      field, header_of, hello, message, record, reply_to, tls_context, udp_packet, udp_socket)
+from intruder import (FABRIC_PORT, FRAME, GONE, HEAD, HEADER, REFUSAL, RELAYED, SIGNAL, SPLICE, FabricPeer, Tap, dribble,
+                      echo_request, ethernet, field, header_of, hello, message, record, reply_to, tls_context, udp_packet,
+                      udp_socket)
 from target import shared_target, target  # noqa: F401
 from world import eventually
 
@@ -179,9 +180,9 @@ def test_nobody_else_can_say_that_the_owner_is_gone(target):
 
 def test_a_replayed_bundle_delivers_nothing_twice(target):
     owner, wire = Owner(target, target.victim), Tap(target.world)
-    sender = target.victim.west.udp("ipv4")
-    sender.setsockopt(socket.IPPROTO_IP, socket.IP_OPTIONS, bytes([1, 1, 1, 1]))  # so that it travels whole
-    sender.sendto(POISON, (target.victim.east.address["ipv4"], 9))
+    # The sandbox's own answer is a whole frame with no ticket, so only the fabric can tell that it comes again.
+    west = target.victim.west
+    west.machine.socket(socket.AF_INET, socket.SOCK_RAW, socket.IPPROTO_ICMP).sendto(echo_request(POISON), (west.ours["ipv4"], 0))
     bundle = eventually(lambda: next((b for b in wire.bundles(owner.address, owner.gate_address) if POISON in b), False))
     time.sleep(0.2)
     with target.victim_never_sees(POISON), target.dropped(owner.gate, "replayed"):
