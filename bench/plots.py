@@ -47,7 +47,7 @@ def memory(all_axes):
 
 
 def drains(axes):
-    for name, label, color in [("four-sites", "four sites, 333 VMs", BLUE), ("site", "one site, 84 VMs", GREY)]:
+    for name, label, color in [("four-sites", "four sites, 333 VMs, before the fixes", GREY), ("site", "one site, 85 VMs", BLUE)]:
         patching = next(step for step in load(f"../scale/{name}")["steps"] if step["step"].startswith("patch_all"))
         axes.plot([drain["at_s"] - patching["at_s"] for drain in patching["drains"]],
                   [drain["drain_s"] for drain in patching["drains"]], "o", color=color, label=label)

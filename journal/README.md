@@ -25,6 +25,7 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 | --- | --- |
 | [graceful-restart](graceful-restart.md) | We keep the deadline for stale routes ourselves, as peers will not. One case stays open. |
 | [standing-shadows](standing-shadows.md) | Every customer has a shadow. Graceful restart alone was built too: it is cheaper, but resets every session. |
+| [reclaiming](reclaiming.md) | A gate sends a stand-in the frames that a silent owner has not answered, so that a crash or a stall loses no packet. |
 | [overload](overload.md) | Hosts that stall together set off no failover, and a full host takes in no new table. |
 | [quarantine](quarantine.md) | A crashed host names the customer at fault, which then gets processes of its own. |
 
@@ -65,6 +66,7 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 | [making-room](making-room.md) | A drain that is short of room is packed as a whole before it begins, and may move other customers aside. |
 | [following-load](following-load.md) | A node that stays too busy loses its busier customers, all but the busiest. |
 | [a-busy-site](a-busy-site.md) | Six reactions to a silent node each added to the load that had silenced it. Each now backs off. |
+| [patching-a-busy-site](patching-a-busy-site.md) | Placement spreads sessions too, a handover gets longer where hops are slow, and a copy leaves a shadow that crawls. |
 
 ## Operating
 

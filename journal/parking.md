@@ -49,7 +49,7 @@ behind that one, so that it counts and polices no packet twice.
 - A format. Below 3, or with `newest_format: 2` on a node that has customers, nothing is parked.
 
 A gate could now send a stand-in the frames that a dead owner never answered, and a crash would lose no packet. That was
-[built later](../docs/ownership.md#failover), and frames that are sent whole now stay parked too.
+[built later](reclaiming.md), and frames that are sent whole now stay parked too.
 
 ## Wrong guesses
 

@@ -75,3 +75,4 @@ as arriving only once in 10 s.
 ## Later
 
 At first nothing moved for the balance of load. [following-load](following-load.md) changed that.
+[patching-a-busy-site](patching-a-busy-site.md) added sessions to the cost.
