@@ -50,9 +50,7 @@ bool Parked::make_room(ParkingLot& lot) {
   }
   // If later frames have left, the oldest will not be asked for any more.
   if (!has_overtaken_frames()) return false;
-  const uint32_t latest = latest_left_;
   remove(lot, wire::Ticket{first_});
-  latest_left_ = latest;
   return true;
 }
 

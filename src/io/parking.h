@@ -127,7 +127,7 @@ class Parked {
   // Of a frame that find() finds.
   void remove(ParkingLot& lot, wire::Ticket ticket) {
     lot.vacate(place(raw(ticket)));
-    latest_left_ = raw(ticket);
+    if (static_cast<int32_t>(raw(ticket) - latest_left_) > 0) latest_left_ = raw(ticket);
     while (first_ != next_ && place(first_).block == nullptr) ++first_;
   }
 
@@ -175,7 +175,7 @@ class Parked {
   Time awaited_until_{};
   uint32_t first_ = 0;  // tickets wrap round
   uint32_t next_ = 0;
-  uint32_t latest_left_ = first_ - 1;
+  uint32_t latest_left_ = first_ - 1;  // the highest ticket that has left
   uint32_t swept_ = 0;  // next_ at the last sweep
   uint8_t series_ = 0;
   uint8_t recurrences_ = 0;

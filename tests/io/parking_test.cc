@@ -77,6 +77,17 @@ TEST_F(Parking, ReclaimsOnceWhatIsBehindTheLastAnswer) {
   EXPECT_NE(park(4)->series, heads[3].series);
 }
 
+TEST_F(Parking, ReclaimsNoOvertakenFrameAfterASweepOrALateAnswer) {
+  park(0);
+  parked.sweep(lot);
+  std::vector<wire::Head> heads;
+  for (uint8_t i = 1; i < 6; ++i) heads.push_back(park(i).value());
+  parked.remove(lot, heads[3].ticket);
+  parked.remove(lot, heads[1].ticket);
+  parked.sweep(lot);
+  EXPECT_THAT(reclaim(), testing::ElementsAre(5));
+}
+
 TEST_F(Parking, ReclaimsFromTheFirstFrameOnButNothingOld) {
   park(0);
   EXPECT_THAT(reclaim(), testing::ElementsAre(0));
