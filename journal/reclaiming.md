@@ -56,6 +56,12 @@ The columns differ in [other changes](patching-a-busy-site.md) too, which also m
 - Counters and policers may see a packet at both hosts.
 - A frame that found no room in the lot is lost as before, and so is one that waited there for over a second.
 
+## A bug that took 68,135 seeds
+
+"Behind the last answer" was kept as the ticket that left the lot last. But the sweep for lost frames also takes frames out, and
+so set it back. A handover just after a sweep then sent frames again that the network had lost a second earlier, out of order. The
+simulator complained when one of them left by a route that had changed since. It is now the highest ticket that has left.
+
 ## Wrong guesses
 
 - **That the gaps were queues overflowing on full machines.** Each was a promotion, and the logs that showed it had been there all along.
