@@ -38,12 +38,18 @@ class Faults:
         """Leaves out an episode unless the site has recovered from the last, so that no fault hides another's harm."""
         for episode in self._part.schedule.episodes:
             at = self._part.start + episode.at
-            if time.time() < at and wait_for(self._api.is_well, at - AIMING_S - time.time()):
-                sleep_until(at - AIMING_S)
-                if self._aim(episode) and time.time() < at + AIMING_S:
-                    sleep_until(at)
-                    self._play_episode(episode)
-                    sleep_until(self._part.start + latest_end(episode) + 1)  # the leader's view is a little behind
+            if time.time() < at and self._is_to_be_played(episode, at):
+                sleep_until(at)
+                self._play_episode(episode)
+                sleep_until(self._part.start + latest_end(episode) + 1)  # the leader's view is a little behind
+
+    def _is_to_be_played(self, episode, at):
+        if episode.faults == ["kill_all_hosts"]:  # one host that thought otherwise would spoil it
+            return True
+        if not wait_for(self._api.is_well, at - AIMING_S - time.time()):
+            return False
+        sleep_until(at - AIMING_S)
+        return self._aim(episode) and time.time() < at + AIMING_S
 
     def _aim(self, episode):
         self._customer = self._part.schedule.random("customer", episode.number).choice(self._layout.customers)
