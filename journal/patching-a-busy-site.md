@@ -61,6 +61,24 @@ shadow, on the one host that was full. The owner, which we were sparing, had bee
 
 In the next such run that happened once, and the longest drain took 14.8 s. A source that slows down later is not given up.
 
+## What it cost
+
+The benchmark's one drain, of two hosts onto six, [became slower](../docs/performance.md#since-then). Shortened runs of `drain-150.yaml` in turn, with the
+same lab, on a machine that had other work:
+
+| drain, s; seeds 621 to 625 | runs | median |
+| --- | --- | --- |
+| before all this, ee01e91 | 2.60, 2.29, 2.39, 2.75, 2.37 | 2.39 |
+| 26567d6 | 3.21, 2.78, 2.91, 2.69, 2.41 | 2.78 |
+| the same, with placement's old cost | 2.74, 2.12, 2.24, 2.19, 2.54 | 2.24 |
+
+So it is probably the new cost, though the full tables go to as many hosts as before. Why they then arrive later is not known. One site
+with tiny tables also takes longer to patch on one machine, 15.6 s against 13.6, though it makes 2,649 moves and not 4,401. **This is open.**
+
+Looking for it showed something older. If both of a customer's hosts are drained, both new copies may come from its shadow. When the new shadow is ready first, the
+old one is released, and the other copy begins again. That copies 10 MB more, in about half of all runs. [Holding the shadow back](../experiments/keep_the_source/keep_the_source.patch)
+ended that, but not the slowness: 2.22, 1.69 and 2.50 s against 2.22, 2.31 and 2.09. It is not applied.
+
 ## Wrong guesses
 
 - **That the cut-off site was slow because it was cut off.** Its worst drain began 36 s after the cut had ended. With the fixes, a site
