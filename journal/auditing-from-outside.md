@@ -23,6 +23,9 @@ neither.
   answered.
 - **That a capture sees every datagram.** Once I/O nodes sent batches, a veth passed each on whole, and the capture saw
   the first frame only. The checker now fails a record in which a peer acknowledges bytes that it lacks.
+- **That a load which is light on one machine is light on thirty.** On one-core VMs the I/O nodes waited for their core
+  so often that losses were excused for 65% of a half-hour run, and for 45% with a quarter of the lab's packets. Both
+  runs passed. Judged without that excuse, they had 97 and 35 gaps.
 - **That a late request could be staged.** Cutting a follower off from the leader and pausing it with a request unread
   both failed to make one land late, in 12 tries. Plain starvation then did it twice in one batch of runs.
 - **That stepping every controller's clock would repeat the hang.** That test passed without the fix. It takes one

@@ -13,8 +13,8 @@ def scenario(layout, length_s):
             "fleet": {"controllers": len(layout.controllers), "io_nodes": len(layout.io_nodes), "hosts": len(layout.hosts)},
             "customers": [{"group": "load", "count": 20 * scale, "routes": {"min": 50, "max": 20000, "skew": 0.6},
                            "sessions": 6, "ipv6": 0.2}],
-            # The core circuit has one framing, and the edges' switches are Linux. More packets would starve I/O nodes of
-            # one core, and a starved node excuses losses.
+            # The core circuit has one framing, and the edges' switches are Linux. The packets do not grow with the site,
+            # as they starve I/O nodes of one core, and a starved node excuses losses.
             "load": {"pps": 4000, "framing": "plain", "customer_skew": 1.0, "churn_per_s": 50 * scale},
             "run_s": length_s + 600}
 
