@@ -176,7 +176,7 @@ class Parked {
   uint32_t first_ = 0;  // tickets wrap round
   uint32_t next_ = 0;
   uint32_t latest_left_ = first_ - 1;  // the highest ticket that has left
-  uint32_t swept_ = 0;  // next_ at the last sweep
+  uint32_t swept_ = 0;                 // next_ at the last sweep
   uint8_t series_ = 0;
   uint8_t recurrences_ = 0;
 };
