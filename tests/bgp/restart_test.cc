@@ -178,6 +178,17 @@ class Restart : public ::testing::TestWithParam<bool> {
  protected:
   void crash(Duration outage) { sim.crash(outage, GetParam()); }
 
+  // The customer has sent its table again, and the reflectors have had none of it.
+  void restart_with_no_allowance(const std::vector<Prefix>& table) {
+    start_with_routes(sim);
+    sim.ce(0).announce(table, via_ases({65001}));
+    sim.run_for(1s);
+    sim.backbone_allowance = 0;
+    crash(1s);
+    sim.ce(0).announce(table, via_ases({65001}));
+    feed_again_but_for(sim, nullptr);
+  }
+
   Sim sim;
 };
 INSTANTIATE_TEST_SUITE_P(WithAndWithoutACopy, Restart, ::testing::Bool());
@@ -267,14 +278,7 @@ TEST_P(Restart, KeepsKnockingAtAPeerThatRefuses) {
 }
 
 TEST_P(Restart, SendsTheReflectorsNoMoreThanItIsAllowed) {
-  const auto table = many_prefixes(5000, 100);
-  start_with_routes(sim);
-  sim.ce(0).announce(table, via_ases({65001}));
-  sim.run_for(1s);
-  sim.backbone_allowance = 0;
-  crash(1s);
-  sim.ce(0).announce(table, via_ases({65001}));
-  feed_again_but_for(sim, nullptr);
+  restart_with_no_allowance(many_prefixes(5000, 100));
   sim.run_for(1s);
   EXPECT_TRUE(sim.ce(1).has_end_of_rib(AfiSafi::ipv4));
   EXPECT_EQ(sim.reflector(0).announced, 5002);
@@ -291,13 +295,7 @@ TEST_P(Restart, SendsTheReflectorsNoMoreThanItIsAllowed) {
 
 TEST_P(Restart, LeavesNoRouteBehindThatIsWithdrawnDuringAFeedTooSlowToFinish) {
   const auto table = many_prefixes(5000, 100);
-  start_with_routes(sim);
-  sim.ce(0).announce(table, via_ases({65001}));
-  sim.run_for(1s);
-  sim.backbone_allowance = 0;
-  crash(1s);
-  sim.ce(0).announce(table, via_ases({65001}));
-  feed_again_but_for(sim, nullptr);
+  restart_with_no_allowance(table);
   const auto trickle = [&] {
     sim.backbone_allowance = 100;
     sim.run_for(20ms);

@@ -32,6 +32,14 @@ void insist_on_protection(TestSite& site, int count) {
   });
 }
 
+// Moves acme-0 to a host that never takes over.
+bool hangs_in_handover(TestSite& site) {
+  const std::string target = spare_host(site, "acme-0");
+  site.stage.hung_targets.insert(target);
+  site.move("acme-0", target);
+  return reaches_phase(site, "handover");
+}
+
 TEST(Move, OfTheGateDoesNotCancelOneOfTheOwner) {
   TestSite site;
   site.provision("acme", 1, kFullTable);
@@ -160,10 +168,7 @@ TEST(Move, IsSupersededWhenAPromotionOvertakesIt) {
   TestSite site;
   site.provision("acme", 1, kFullTable);
   const std::string shadow = site.customer("acme-0")["shadow"];
-  const std::string target = spare_host(site, "acme-0");
-  site.stage.hung_targets.insert(target);
-  site.move("acme-0", target);
-  ASSERT_TRUE(reaches_phase(site, "handover"));
+  ASSERT_TRUE(hangs_in_handover(site));
   site.machine("host-0").kill();
   ASSERT_TRUE(site.settles(2s));
   EXPECT_EQ(site.customer("acme-0")["owner"], shadow);
@@ -269,10 +274,7 @@ TEST(Drain, IsNotForetoldToBlockOnACustomerThatIsMerelyHandingOver) {
   TestSite site;
   site.provision("acme", 1, kFullTable);
   const std::string shadow = site.customer("acme-0")["shadow"];
-  const std::string target = spare_host(site, "acme-0");
-  site.stage.hung_targets.insert(target);
-  site.move("acme-0", target);
-  ASSERT_TRUE(reaches_phase(site, "handover"));
+  ASSERT_TRUE(hangs_in_handover(site));
   const Json rehearsal = site.call("POST", "/v1/drain?dry_run=true", {{"nodes", {shadow}}}).body["drains"][0];
   EXPECT_EQ(rehearsal["state"], "draining") << rehearsal;
 
