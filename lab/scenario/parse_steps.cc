@@ -155,7 +155,7 @@ class ActionParser {
     const Fields fields(value, {"customer", "pps", "kind"});
     step::Flood flood{customer(fields), fields.required("pps").integer(1, 1'000'000'000)};
     if (const Value* kind = fields.find("kind")) {
-      flood.kind = kind->choice<FloodKind>({"data", "bgp", "garbage", "spoof"});
+      flood.kind = kind->choice<FloodKind>({"data", "bgp", "heavy", "storm", "queries", "garbage", "spoof"});
       say("with " + kind->text());
     }
     return flood;

@@ -11,7 +11,7 @@ namespace perch::lab {
 using Selectors = std::vector<Selector>;
 
 enum class Disk : uint8_t { kept, empty, old };
-enum class FloodKind : uint8_t { data, bgp, garbage, spoof };
+enum class FloodKind : uint8_t { data, bgp, heavy, storm, queries, garbage, spoof };
 
 namespace step {
 
