@@ -3,7 +3,7 @@
 namespace perch::sim {
 namespace {
 
-Endpoint endpoint_of(lab::SwitchRole role) { return {{0x7f010901u + raw(role)}, kOutsidePort}; }
+Endpoint endpoint_of(lab::SwitchRole role) { return {switch_address(role), kOutsidePort}; }
 
 lab::Underlay addresses_for(const Site& site) {
   using enum lab::SwitchRole;
@@ -16,16 +16,27 @@ lab::Underlay addresses_for(const Site& site) {
 
 }  // namespace
 
+Ipv4Address switch_address(lab::SwitchRole role) { return {0x7f010901u + raw(role)}; }
+
 Outside::Outside(Timeline& timeline, Underlay& underlay, const Site& site, const lab::Plan& plan)
     : timeline_(timeline),
       addresses_(addresses_for(site)),
-      shard_(plan, addresses_, 0, [&underlay](lab::SwitchId from, std::span<const Datagram> datagrams) {
-        for (const Datagram& datagram : datagrams) underlay.send(endpoint_of(from.role), datagram);
+      bfd_(plan),
+      shard_(plan, addresses_, 0, [this, &underlay](lab::SwitchId from, std::span<const Datagram> datagrams) {
+        for (const Datagram& datagram : datagrams) {
+          bfd_.observe(timeline_.now(), BfdWatch::Sender::router, datagram.bytes);
+          underlay.send(endpoint_of(from.role), datagram);
+        }
       }) {
   for (uint8_t number = 0; number < lab::kSwitchesPerSite; ++number) {
     const lab::SwitchRole role{number};
     underlay.plug(endpoint_of(role).address, switches_.emplace_back(*this, lab::SwitchId{0, role}));
   }
+}
+
+bool Outside::has_recovered() {
+  const lab::Progress progress = shard().progress();
+  return progress.converged() && progress.configs_awaited == 0 && bfd_.all_up();
 }
 
 void Outside::run_at(Time when) {

@@ -2,14 +2,20 @@
 
 // The lab's customer routers, reflectors and traffic, on a simulated machine that never fails.
 
+#include "bfd_watch.h"
 #include "lab/model/config.h"
 #include "lab/world/shard.h"
 #include "site.h"
 
 namespace perch::sim {
 
+Ipv4Address switch_address(lab::SwitchRole role);
+
 class Outside {
  public:
+  // No fault delays a datagram for longer.
+  static constexpr Duration kLongestTransit = 200ms;
+
   Outside(Timeline& timeline, Underlay& underlay, const Site& site, const lab::Plan& plan);
 
   // For a command; the shard runs straight afterwards.
@@ -20,6 +26,12 @@ class Outside {
 
   [[nodiscard]] const lab::Underlay& addresses() const { return addresses_; }
 
+  void on_faults_ended() { bfd_.distrust_until(timeline_.now() + kLongestTransit); }
+
+  // Every session is up with its whole table, every acknowledged change is in effect, and no BFD session can
+  // still fail for what happened before the faults ended.
+  bool has_recovered();
+
  private:
   class Switch final : public Station {
    public:
@@ -28,6 +40,7 @@ class Outside {
    private:
     [[nodiscard]] Presence presence() const override { return Presence::refusing; }
     void receive(Endpoint from, uint16_t /*port*/, Buffer datagram) override {
+      outside_.bfd_.observe(outside_.timeline_.now(), BfdWatch::Sender::sandbox, datagram);
       outside_.shard().on_datagram(outside_.timeline_.now(), id_, from, datagram);
     }
     void receive(runtime::StreamId /*stream*/, Buffer /*message*/) override {}
@@ -41,6 +54,7 @@ class Outside {
 
   Timeline& timeline_;
   lab::Underlay addresses_;
+  BfdWatch bfd_;
   lab::Shard shard_;
   std::deque<Switch> switches_;
   Time run_at_ = kNever;

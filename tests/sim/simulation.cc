@@ -75,6 +75,7 @@ class Simulation {
     timeline_.run_until(1h, [this] { return saboteur_.is_done(); });
     site_.etcd().unknown_chance = 0;
     operator_.stop();
+    outside_.on_faults_ended();
     if (settle(kRecoveryLimit, "recover")) check_that_packets_flow();
 
     outside_.shard().stop_load(timeline_.now());
@@ -100,8 +101,8 @@ class Simulation {
 
   bool settle(Duration limit, std::string_view aim) {
     const auto settled = [this] {
-      const lab::Progress progress = outside_.shard().progress();
-      return operator_.is_content() && progress.converged() && progress.configs_awaited == 0;
+      const bool recovered = outside_.has_recovered();
+      return operator_.is_content() && recovered;
     };
     if (timeline_.run_until(limit, settled, 100ms)) return true;
     violate(fmt::format("the site did not {}: {} {}", aim, outside_.shard().progress().example,
@@ -141,6 +142,7 @@ class Simulation {
   }
 
   void check_that_packets_flow() {
+    resets_when_recovered_ = outside_.shard().progress().session_resets;
     flowing_from_ = timeline_.now() + 200ms;
     timeline_.run_for(700ms);
   }
@@ -164,6 +166,8 @@ class Simulation {
       if (zero_ + loss.last > flowing_from_)
         forbid(loss.packets, "packets were lost after the site had recovered");
     }
+    forbid(total.session_resets - resets_when_recovered_.value_or(total.session_resets),
+           "sessions were reset after the site had recovered");
     if (outcome_.ordeal == Ordeal::controllers) forbid(total.packets_lost, "packets were lost");
     if (outcome_.ordeal == Ordeal::controllers || outcome_.ordeal == Ordeal::one_fault) {
       forbid(total.session_resets, "sessions were reset");
@@ -197,6 +201,7 @@ class Simulation {
   FenceCheck fence_;
   Time zero_;
   Time flowing_from_ = kNever;
+  std::optional<uint64_t> resets_when_recovered_;
 };
 
 }  // namespace
