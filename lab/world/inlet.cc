@@ -2,6 +2,7 @@
 
 #include "base/prefetch.h"
 #include "lab/traffic/packet.h"
+#include "lab/world/path_probes.h"
 #include "wire/arp.h"
 #include "wire/mpls.h"
 
@@ -65,9 +66,17 @@ Customer* Inlet::sender_of(const wire::EthernetFrame& frame) const {
   return index && *index < customers_.size() ? customers_[*index] : nullptr;
 }
 
+Customer* Inlet::any_customer_in(uint32_t site) const {
+  const auto found = std::ranges::find_if(
+      customers_, [site](const Customer* c) { return c != nullptr && c->plan().name.site == site; });
+  return found == customers_.end() ? nullptr : *found;
+}
+
 void Inlet::on_circuit_frame(const Delivery& delivery, Exit circuit, const wire::EthernetFrame& frame) {
   const Time now = delivery.now;
   Customer* customer = customers_[circuit.customer];
+  if (const auto probe = parse_path_probe(frame))
+    return answer_path_probe(*probe, customer, circuit.peer, delivery.from);
   const bool from_its_sandbox = customer != nullptr && customer == sender_of(frame);
   if (from_its_sandbox) customer->learn(now, circuit.peer, delivery.from, is_announcement(frame));
   const auto packet = wire::parse_ip(frame);
@@ -89,6 +98,8 @@ void Inlet::on_circuit_frame(const Delivery& delivery, Exit circuit, const wire:
 void Inlet::on_core_frame(const Delivery& delivery, const wire::EthernetFrame& frame) {
   const auto& [now, arrived, at, from] = delivery;
   const PeerIndex reflector = raw(at.role);
+  if (const auto probe = parse_path_probe(frame))
+    return answer_path_probe(*probe, any_customer_in(at.site), reflector, from);
   Customer* customer = sender_of(frame);
   if (customer != nullptr && customer->plan().name.site != at.site) customer = nullptr;
   if (customer != nullptr) customer->learn(now, reflector, from, is_announcement(frame));

@@ -25,6 +25,7 @@ class Inlet {
   void on_labelled(Time now, SwitchId at, const wire::IpPacket& outer, Bytes labelled);
   void send_over_backbone(PeerIndex reflector, CustomerIndex to, const wire::IpPacket& packet);
   void on_backbone_frame(const Delivery& delivery, Bytes bytes);
+  [[nodiscard]] Customer* any_customer_in(uint32_t site) const;
   [[nodiscard]] Customer* sender_of(const wire::EthernetFrame& frame) const;
 
   const Plan& plan_;

@@ -154,6 +154,7 @@ void Leader::tick(Time now) {
   budget_.tick(cell);
   queries.tick();
   review_format();
+  send_switches(cell);
   if (now >= lead_at_) {
     lead_at_ = now + kLeadInterval - kTick / 2;
     for (const auto& [stream, caller] : callers_) greet(stream, caller.hello);

@@ -10,14 +10,20 @@
 
 #include "io/classifier.h"
 #include "io/dispatcher.h"
+#include "io/reachability.h"
 #include "io/twins.h"
 
 namespace perch::io {
 
 class Inbound {
  public:
-  Inbound(node::Fabric& fabric, const Classifier& classifier, Dispatcher& dispatcher, Drops& drops)
-      : fabric_(fabric), classifier_(classifier), dispatcher_(dispatcher), drops_(drops) {}
+  Inbound(node::Fabric& fabric, const Classifier& classifier, Dispatcher& dispatcher,
+          Reachability& reachability, Drops& drops)
+      : fabric_(fabric),
+        classifier_(classifier),
+        dispatcher_(dispatcher),
+        reachability_(reachability),
+        drops_(drops) {}
 
   void on_datagram(Time now, const Datagram& datagram);
   void on_relayed(Time now, Customer& customer, const wire::Frame& frame, Ipv4Address by);
@@ -52,6 +58,7 @@ class Inbound {
   node::Fabric& fabric_;
   const Classifier& classifier_;
   Dispatcher& dispatcher_;
+  Reachability& reachability_;
   Drops& drops_;
   std::array<Arrival, kGroup> arrivals_{};
   Twins twins_;

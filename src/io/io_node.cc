@@ -64,7 +64,8 @@ class IoNode final : public node::Member {
   Drops drops_;
   Classifier classifier_;
   Dispatcher dispatcher_{fabric(), drops_};
-  Inbound inbound_{fabric(), classifier_, dispatcher_, drops_};
+  Reachability reachability_{settings().self.node, network()};
+  Inbound inbound_{fabric(), classifier_, dispatcher_, reachability_, drops_};
   Outbound outbound_;
   std::array<Outbound::Leaver, Outbound::kGroup> leavers_{};
   Captures captures_;
@@ -151,6 +152,7 @@ void IoNode::on_order(Time now, const proto::FromController& order) {
   dispatcher_.set_format(format());
   if (order.has_assign()) assign(now, order.assign());
   if (order.has_release()) release(now, order.release());
+  if (order.has_switches()) reachability_.set_switches(now, order.switches());
   if (order.has_query()) answer(order.query().id(), node::to_text(read_capture(now, order.query())));
 }
 
@@ -201,9 +203,10 @@ Result<nlohmann::json> IoNode::read_capture(Time now, const proto::Query& query)
 
 Time IoNode::work(Time now, bool liveness_changed) {
   outbound_.flush();
+  const Time probe_at = reachability_.poll(now);
   if (liveness_changed) agenda_.wake(held_);
   for (const CustomerId id : agenda_.take_due(now)) attend(now, *customers_.at(id));
-  return std::min({inbound_.poll(now), dispatcher_.poll(now), agenda_.next(), captures_.poll(now)});
+  return std::min({inbound_.poll(now), dispatcher_.poll(now), agenda_.next(), captures_.poll(now), probe_at});
 }
 
 void IoNode::attend(Time now, Customer& customer) {

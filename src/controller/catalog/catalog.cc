@@ -279,6 +279,7 @@ void Catalog::store(const Edit& edit, Plan& plan) {
   const auto site = cell_.site ? std::optional(*cell_.site) : std::nullopt;
   cell_.ledger.put(keys::kCatalog, CatalogRecord{revision_, last_id_, site, cell_.site_revision});
   if (!plan.changes_site) return;
+  cell_.switches.set_site(cell_.site.get());
   for (const auto& [name, id] : cell_.ids) cell_.publish(cell_.customers.at(id));
 }
 
@@ -294,6 +295,7 @@ void Catalog::store(Change& change) {
   cell_.ids[config.name] = customer.id = change.id;
   last_id_ = std::max(last_id_, change.id);
   customer.stored = change.record;
+  cell_.switches.set_customer(change.id, config);
   cell_.ledger.write(keys::customer(change.id), std::move(change.encoded));
   if (prefers_anew) customer.record.left_preferred = false;
   prefers_anew ? cell_.save(customer) : cell_.publish(customer);
@@ -305,6 +307,7 @@ void Catalog::remove(Customer& customer) {
   claims_.remove(customer.config());
   cell_.ids.erase(customer.name());
   customer.deleted = true;
+  cell_.switches.remove_customer(customer.id);
   cell_.ledger.erase(keys::customer(customer.id));
   cell_.ledger.erase(keys::term(customer.id));
 

@@ -31,6 +31,7 @@ Cell::Cell(runtime::Network& network, Ledger& ledger, const Stored& stored)
       totals(stored.totals),
       site(stored.catalog.site ? std::make_shared<config::Site>(*stored.catalog.site) : nullptr),
       site_revision(stored.catalog.site_revision) {
+  switches.set_site(site.get());
   for (const auto& [id, record] : stored.customers) {
     Customer& customer = customers[id] = {.id = id, .stored = std::make_shared<CustomerRecord>(record)};
     if (const auto found = stored.terms.find(id); found != stored.terms.end())
@@ -40,6 +41,7 @@ Cell::Cell(runtime::Network& network, Ledger& ledger, const Stored& stored)
     customer.committed = snapshot(*this, customer);
     resume_moves(customer, now());
     recharge(customer, fleet);
+    switches.set_customer(id, customer.config());
     ids[customer.name()] = id;
     to_plan.insert(id);
   }

@@ -8,6 +8,7 @@
 // answered only behind the ledger.
 
 #include "controller/site/events.h"
+#include "controller/site/switches.h"
 #include "controller/store/ledger.h"
 
 namespace perch::controller {
@@ -35,6 +36,7 @@ struct Cell {
   runtime::Network& network;
   Ledger& ledger;
   Fleet fleet;
+  Switches switches;
   Events events;
   Totals totals;
   Histogram outages;

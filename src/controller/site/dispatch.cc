@@ -145,6 +145,17 @@ bool dispatch(Cell& cell, Customer& customer) {
   return customer.deleted || !customer.committed.term || Dispatcher(cell, customer).run();
 }
 
+void send_switches(Cell& cell) {
+  proto::FromController message;
+  for (auto& [name, node] : cell.fleet.nodes()) {
+    if (node.record.role != Role::io || node.switches_sent == cell.switches.version()) continue;
+    if (node.stream == runtime::StreamId{} || cell.network.backlog(node.stream) >= kMaxBacklogBytes) continue;
+    if (!message.has_switches()) *message.mutable_switches() = cell.switches.to_proto();
+    send(cell, node.stream, message);
+    node.switches_sent = cell.switches.version();
+  }
+}
+
 void send_deletion(Cell& cell, const Node& node, CustomerId id) {
   proto::FromController message;
   message.mutable_release()->set_customer(raw(id));

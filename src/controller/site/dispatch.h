@@ -13,6 +13,9 @@ void send(Cell& cell, runtime::StreamId stream, const proto::FromController& mes
 [[nodiscard]] bool dispatch(Cell& cell, Customer& customer);
 
 // For a customer whose deletion has been committed.
+// To each I/O node that lacks the present list.
+void send_switches(Cell& cell);
+
 void send_deletion(Cell& cell, const Node& node, CustomerId id);
 
 }  // namespace perch::controller

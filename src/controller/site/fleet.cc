@@ -134,6 +134,7 @@ Node& Fleet::admit(const proto::Hello& hello, runtime::StreamId stream, Time now
                  .refill = node.record.refill,
                  .newest_format = format_or(hello.newest_format(), Format{})};
   node.stream = stream;
+  node.switches_sent = 0;
   return node;
 }
 

@@ -43,6 +43,7 @@ struct Node {
   Time arrived_at = Time::min();
   std::map<Incarnation, Duration> silences;
   std::map<std::string, uint64_t> counters;
+  uint64_t switches_sent = 0;  // the version of the list that `stream` has carried
 
   std::set<CustomerId> customers;  // whose terms or moves name it, or which it holds
   bool full = false;               // by its own word

@@ -1,0 +1,38 @@
+#include "lab/world/path_probes.h"
+
+#include "wire/arp.h"
+#include "wire/nd.h"
+
+namespace perch::lab {
+
+std::optional<PathProbe> parse_path_probe(const wire::EthernetFrame& frame) {
+  if (!frame.destination.is_multicast() || customer_with_mac(frame.source)) return std::nullopt;
+  if (frame.type == wire::EtherType::arp) {
+    const auto arp = wire::parse_arp(frame.payload);
+    if (!arp || arp->operation != wire::ArpOperation::request || arp->sender != Ipv4Address{})
+      return std::nullopt;
+    return PathProbe{arp->sender_mac, {}, IpAddress::from(arp->target)};
+  }
+  const auto packet = wire::parse_ip(frame);
+  const auto message = packet ? wire::parse_nd(*packet) : std::nullopt;
+  if (!message || message->type != wire::NdType::solicitation || !message->mac) return std::nullopt;
+  return PathProbe{*message->mac, packet->source, message->target};
+}
+
+void answer_path_probe(const PathProbe& probe, Customer* customer, PeerIndex peer, Endpoint io_node) {
+  if (customer == nullptr) return;
+  if (probe.target != address_of(customer->plan(), peer, End::peer, probe.target.family)) return;
+  Link link = customer->peer(peer).link();
+  link.learn(io_node);
+  const wire::Hop hop{link.hop().port, link.hop().from, probe.from};
+  if (probe.target.family == Family::ipv4) {
+    Writer out(link.add_frame(hop.port, wire::kArpFrameBytes));
+    wire::write_arp_frame(out, hop.to, {wire::ArpOperation::reply, hop.from, probe.target.v4(), hop.to, {}});
+    return;
+  }
+  wire::add_nd_frame(link, hop, probe.target, probe.source,
+                     {wire::NdType::advertisement, wire::kNdRouter | wire::kNdSolicited | wire::kNdOverride,
+                      probe.target, hop.from});
+}
+
+}  // namespace perch::lab

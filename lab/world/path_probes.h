@@ -1,0 +1,22 @@
+#pragma once
+
+// Answers the frames with which I/O nodes test their paths to the switches, as a router's kernel would: an
+// ARP probe (RFC 5227) or a neighbour solicitation for the router's address, from a MAC address that is no
+// sandbox's. The switch has just learned that address, so the reply goes to the node that asked.
+
+#include "lab/speakers/customer.h"
+
+namespace perch::lab {
+
+struct PathProbe {
+  MacAddress from;
+  IpAddress source;  // unspecified in an ARP probe
+  IpAddress target;
+};
+
+std::optional<PathProbe> parse_path_probe(const wire::EthernetFrame& frame);
+
+// Does nothing unless the customer is this shard's and the probe asks for this peer of its.
+void answer_path_probe(const PathProbe& probe, Customer* customer, PeerIndex peer, Endpoint io_node);
+
+}  // namespace perch::lab

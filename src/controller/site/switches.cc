@@ -1,0 +1,125 @@
+#include "controller/site/switches.h"
+
+#include <set>
+
+namespace perch::controller {
+namespace {
+
+// The neighbours and the next hops of static routes.
+std::set<IpAddress> routers_of(const config::Customer& config) {
+  std::set<IpAddress> routers;
+  for (const config::Neighbour& neighbour : config.neighbours) routers.insert(neighbour.address);
+  for (const config::StaticRoute& route : config.static_routes)
+    routers.insert(route.via.begin(), route.via.end());
+  return routers;
+}
+
+std::vector<IpAddress> routers_on(const config::Circuit& circuit, const std::set<IpAddress>& routers) {
+  std::vector<IpAddress> found;
+  for (const Prefix& subnet : circuit.addresses) {
+    auto router = routers.lower_bound(subnet.network().address);
+    for (; router != routers.end() && subnet.contains(*router); ++router) found.push_back(*router);
+  }
+  return found;
+}
+
+// A reflector that is not on the core circuit is reached through a gateway.
+std::set<Ipv4Address> routers_on_core(const config::Site& site) {
+  std::set<Ipv4Address> routers(site.core.gateways.begin(), site.core.gateways.end());
+  for (const Ipv4Address reflector : site.reflectors) {
+    if (site.core.subnet.contains(IpAddress::from(reflector))) routers.insert(reflector);
+  }
+  return routers;
+}
+
+}  // namespace
+
+void Switches::set_site(const config::Site* site) {
+  const std::vector<Ipv4Address> before = std::exchange(of_core_, {});
+  for (const Ipv4Address address : before) switches_[address].on_core.clear();
+  if (site != nullptr) {
+    for (const Endpoint its_switch : site->core.switches) {
+      of_core_.push_back(its_switch.address);
+      for (const Ipv4Address router : routers_on_core(*site))
+        switches_[its_switch.address].on_core.push_back(
+            {its_switch.port, site->core.vni, IpAddress::from(router)});
+    }
+  }
+  for (const Ipv4Address address : before) choose_routers(address);
+  for (const Ipv4Address address : of_core_) choose_routers(address);
+}
+
+void Switches::set_customer(CustomerId id, const config::Customer& config) {
+  const std::vector<Ipv4Address> before = remove_routers(id);
+  const std::set<IpAddress> routers = routers_of(config);
+  std::map<Ipv4Address, uint32_t> counts;
+  for (const config::Circuit& circuit : config.circuits) {
+    const std::vector<IpAddress> on_circuit = routers_on(circuit, routers);
+    for (const Endpoint its_switch : circuit.switches) {
+      uint32_t& count = counts[its_switch.address];
+      for (const IpAddress& router : on_circuit)
+        switches_[its_switch.address].on_circuits[{count++, id}] = {its_switch.port, circuit.vni, router};
+    }
+  }
+  for (const auto& [address, count] : counts) {
+    of_customer_[id].push_back(address);
+    choose_routers(address);
+  }
+  for (const Ipv4Address address : before) choose_routers(address);
+}
+
+void Switches::remove_customer(CustomerId id) {
+  for (const Ipv4Address address : remove_routers(id)) choose_routers(address);
+}
+
+// Returns the switches that the customer had.
+std::vector<Ipv4Address> Switches::remove_routers(CustomerId id) {
+  auto entry = of_customer_.extract(id);
+  if (!entry) return {};
+  for (const Ipv4Address address : entry.mapped()) {
+    auto& routers = switches_[address].on_circuits;
+    for (Rank rank{0, id}; routers.erase(rank) != 0;) ++rank.within_customer;
+  }
+  return std::move(entry.mapped());
+}
+
+void Switches::probe_other_routers(Ipv4Address address) {
+  Switch& its_switch = switches_.at(address);
+  const auto& routers = its_switch.on_circuits;
+  if (routers.size() <= kProbedRouters) return;
+  auto next = routers.lower_bound(its_switch.first_probed);
+  for (size_t n = 0; n < kProbedRouters && next != routers.end(); ++n) ++next;
+  its_switch.first_probed = next == routers.end() ? Rank{} : next->first;
+  choose_routers(address);
+}
+
+void Switches::choose_routers(Ipv4Address address) {
+  Switch& its_switch = switches_[address];
+  const auto& routers = its_switch.on_circuits;
+  std::vector<Router> probed = its_switch.on_core;
+  auto next = routers.lower_bound(its_switch.first_probed);
+  for (size_t n = std::min(kProbedRouters, routers.size()); n > 0; --n, ++next) {
+    if (next == routers.end()) next = routers.begin();
+    probed.push_back(next->second);
+  }
+  if (probed != its_switch.probed) ++version_;
+  its_switch.probed = std::move(probed);
+  if (its_switch.probed.empty()) switches_.erase(address);
+}
+
+proto::Switches Switches::to_proto() const {
+  proto::Switches message;
+  for (const auto& [address, its_switch] : switches_) {
+    proto::Switch& entry = *message.add_switches();
+    entry.set_address(address.value);
+    for (const Router& router : its_switch.probed) {
+      proto::Switch::Router& probed = *entry.add_routers();
+      probed.set_switch_port(router.switch_port);
+      probed.set_vni(raw(router.vni));
+      probed.set_address(router.address.bytes().data(), router.address.bytes().size());
+    }
+  }
+  return message;
+}
+
+}  // namespace perch::controller

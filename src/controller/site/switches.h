@@ -1,0 +1,61 @@
+#pragma once
+
+// The site's switches, the routers behind each, and the few of those routers that the I/O nodes probe to test
+// their paths (docs/paths.md). Every node is told the same routers, so a dead router looks the same to all.
+
+#include <map>
+
+#include "config/site.h"
+#include "proto/control.pb.h"
+
+namespace perch::controller {
+
+class Switches {
+ public:
+  static constexpr size_t kProbedRouters = 4;  // of customers, for each switch
+
+  void set_site(const config::Site* site);
+  void set_customer(CustomerId id, const config::Customer& config);
+  void remove_customer(CustomerId id);
+
+  // For a switch that answers no node: the routers that were probed may all be dead.
+  void probe_other_routers(Ipv4Address address);
+
+  // Rises whenever to_proto() may have changed.
+  [[nodiscard]] uint64_t version() const { return version_; }
+  [[nodiscard]] proto::Switches to_proto() const;
+
+ private:
+  struct Router {
+    uint16_t switch_port = 0;
+    Vni vni{};
+    IpAddress address;
+
+    bool operator==(const Router&) const = default;
+  };
+
+  // Every customer's first router comes before any customer's second, so that no one customer is relied on.
+  struct Rank {
+    uint32_t within_customer = 0;
+    CustomerId customer{};
+
+    auto operator<=>(const Rank&) const = default;
+  };
+
+  struct Switch {
+    std::vector<Router> on_core;  // all are probed, as the config does not say which is behind which switch
+    std::map<Rank, Router> on_circuits;
+    Rank first_probed;
+    std::vector<Router> probed;
+  };
+
+  std::vector<Ipv4Address> remove_routers(CustomerId id);
+  void choose_routers(Ipv4Address address);
+
+  std::map<Ipv4Address, Switch> switches_;
+  std::map<CustomerId, std::vector<Ipv4Address>> of_customer_;
+  std::vector<Ipv4Address> of_core_;
+  uint64_t version_ = 1;
+};
+
+}  // namespace perch::controller

@@ -1,0 +1,78 @@
+#include "io/reachability.h"
+
+#include <spdlog/spdlog.h>
+
+namespace perch::io {
+namespace {
+
+std::vector<ProbeTarget> targets_of(const proto::Switch& its_switch) {
+  std::vector<ProbeTarget> targets;
+  for (const proto::Switch::Router& router : its_switch.routers()) {
+    const Family family =
+        router.address().size() == address_bytes(Family::ipv4) ? Family::ipv4 : Family::ipv6;
+    targets.push_back({{{its_switch.address()}, static_cast<uint16_t>(router.switch_port())},
+                       Vni{router.vni()},
+                       IpAddress::from(family, bytes_of(router.address()))});
+  }
+  return targets;
+}
+
+}  // namespace
+
+Reachability::Reachability(std::string node, runtime::Network& network)
+    : node_(std::move(node)), probes_(0, [&network](std::span<const Datagram> datagrams) {
+        network.send(runtime::Socket::outside, datagrams);
+      }) {}
+
+void Reachability::set_switches(Time now, const proto::Switches& switches) {
+  std::map<Ipv4Address, SwitchPath> before = std::exchange(paths_, {});
+  for (const proto::Switch& its_switch : switches.switches()) {
+    const Ipv4Address address{its_switch.address()};
+    if (its_switch.routers().empty()) continue;
+    paths_.insert(before.extract(address));
+    SwitchPath& path = paths_.try_emplace(address, probe_mac(node_, address)).first->second;
+    path.set_targets(targets_of(its_switch));
+  }
+  poll_at_ = now;
+  ++version_;
+}
+
+bool Reachability::on_reply(Time now, const wire::Frame& frame) {
+  const auto found = paths_.find(frame.port.via);
+  if (found == paths_.end()) return false;
+  SwitchPath& path = found->second;
+  const PathState before = path.state();
+  if (!path.take_reply(now, frame)) return false;
+  note_change(found->first, before, path.state());
+  poll_at_ = std::min(poll_at_, path.next_deadline());
+  return true;
+}
+
+Time Reachability::poll(Time now) {
+  if (now < poll_at_) return poll_at_;
+  poll_at_ = kNever;
+  for (auto& [address, path] : paths_) {
+    const PathState before = path.state();
+    path.poll(now, probes_);
+    note_change(address, before, path.state());
+    poll_at_ = std::min(poll_at_, path.next_deadline());
+  }
+  probes_.flush();
+  return poll_at_;
+}
+
+PathState Reachability::state(Ipv4Address its_switch) const {
+  const auto found = paths_.find(its_switch);
+  return found == paths_.end() ? PathState::unknown : found->second.state();
+}
+
+void Reachability::note_change(Ipv4Address its_switch, PathState from, PathState to) {
+  if (from == to) return;
+  ++version_;
+  if (to == PathState::down && from != PathState::recovering)
+    spdlog::warn("event=path_down switch={}", its_switch);
+  if (to == PathState::up && from == PathState::recovering)
+    spdlog::info("event=path_up switch={}", its_switch);
+}
+
+}  // namespace perch::io

@@ -1,0 +1,57 @@
+#pragma once
+
+// Tests an I/O node's path to each switch of the site, both ways, whether or not the node is the gate of any
+// customer there. docs/paths.md has the design.
+//
+// A VXLAN switch answers nothing itself, so a probe asks a router behind the switch for its MAC address. The
+// leader names a few such routers for each switch, the same ones to every node. Probes have a source MAC
+// address of their own, so what the switch has learned about sandboxes is not disturbed.
+
+#include <map>
+
+#include "io/switch_path.h"
+#include "proto/control.pb.h"
+#include "runtime/node.h"
+
+namespace perch::io {
+
+class Reachability {
+ public:
+  Reachability(std::string node, runtime::Network& network);
+
+  // Replaces the list of switches. A switch that was in the last list keeps its state.
+  void set_switches(Time now, const proto::Switches& switches);
+
+  // Consumes a frame from outside if it is addressed to one of this node's probes.
+  [[nodiscard]] bool take_reply(Time now, const wire::Frame& frame) {
+    return has_probe_destination(frame.bytes) && on_reply(now, frame);
+  }
+
+  // Sends the probes that are due. Returns when to call it again.
+  Time poll(Time now);
+
+  // `unknown` for a switch that the leader has not named.
+  [[nodiscard]] PathState state(Ipv4Address its_switch) const;
+
+  // For a while neither holds. So when a switch dies or returns, no node has lost it while another reaches
+  // it.
+  [[nodiscard]] bool reaches(Ipv4Address its_switch) const { return state(its_switch) == PathState::up; }
+  [[nodiscard]] bool has_lost(Ipv4Address its_switch) const { return state(its_switch) == PathState::down; }
+
+  // Rises whenever state() changes for any switch, and when the list of switches does.
+  [[nodiscard]] uint64_t version() const { return version_; }
+
+  [[nodiscard]] const std::map<Ipv4Address, SwitchPath>& paths() const { return paths_; }
+
+ private:
+  bool on_reply(Time now, const wire::Frame& frame);
+  void note_change(Ipv4Address its_switch, PathState from, PathState to);
+
+  std::string node_;
+  wire::Batcher probes_;
+  std::map<Ipv4Address, SwitchPath> paths_;
+  Time poll_at_ = kNever;
+  uint64_t version_ = 0;
+};
+
+}  // namespace perch::io

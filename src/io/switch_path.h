@@ -1,0 +1,74 @@
+#pragma once
+
+// The state of the path between one I/O node and one switch, and the probes that measure it.
+//
+// One router behind the switch is probed at each interval, the routers in turn. While a probe is unanswered,
+// all of them are probed at a shorter interval, so a dead router or a lost frame costs one retry.
+//
+//     unknown <--- 6 retries --- up <--- replies for 1 s --- recovering
+//      |   |                     ^                            ^     |
+//      |   +------- reply -------+                          reply  17 retries
+//      |                                                      |     v
+//      +----------------------- 17 retries ----------------->  down
+//
+// Retries are counted and not timed, so a stall of this node costs one retry at most.
+
+#include <vector>
+
+#include "base/time.h"
+#include "io/path_probe.h"
+
+namespace perch::io {
+
+enum class PathState : uint8_t {
+  unknown,  // not yet tested, or replies are overdue
+  up,
+  down,
+  recovering,  // answers again, but has not done so for long
+};
+
+class SwitchPath {
+ public:
+  static constexpr Duration kInterval = 50ms;
+  static constexpr Duration kRetryInterval = 10ms;
+  static constexpr Duration kIntervalWhenDown = 100ms;
+  static constexpr int kRetriesUntilUnknown = 6;
+  static constexpr int kRetriesUntilDown = 17;
+  static constexpr Duration kHoldDown = 1s;
+
+  // When a switch dies, every node has stopped saying `up`, and has had time to tell the others, before the
+  // first says `down`. When it returns, every node has stopped saying `down` before the first says `up`.
+  static_assert(kInterval + kRetriesUntilUnknown * kRetryInterval + 50ms <=
+                kRetriesUntilDown * kRetryInterval);
+  static_assert(kHoldDown >= 10 * kIntervalWhenDown);
+
+  explicit SwitchPath(MacAddress mac) : mac_(mac) {}
+
+  void set_targets(std::vector<ProbeTarget> targets);
+
+  // False if the frame is not addressed to this path's probes.
+  [[nodiscard]] bool take_reply(Time now, const wire::Frame& frame);
+
+  void poll(Time now, wire::Batcher& out);
+  [[nodiscard]] Time next_deadline() const { return probe_at_; }
+  [[nodiscard]] PathState state() const { return state_; }
+
+ private:
+  void on_answered(Time now);
+  void count_retry();
+  void probe_one(wire::Batcher& out);
+  void probe_all(wire::Batcher& out);
+  void probe(size_t target, wire::Batcher& out);
+
+  MacAddress mac_;
+  std::vector<ProbeTarget> targets_;
+  std::vector<bool> has_answered_;  // each target, to its latest probe
+  size_t turn_ = 0;
+  PathState state_ = PathState::unknown;
+  bool awaits_reply_ = false;
+  int retries_ = 0;
+  Time probe_at_{};
+  Time hold_down_until_{};
+};
+
+}  // namespace perch::io

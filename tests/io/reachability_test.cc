@@ -1,0 +1,182 @@
+#include "io/reachability.h"
+
+#include <set>
+
+#include <gtest/gtest.h>
+
+#include "base/random.h"
+#include "wire/arp.h"
+#include "wire/nd.h"
+#include "wire/vxlan.h"
+
+namespace perch::io {
+namespace {
+
+constexpr Ipv4Address kSwitch{0xc0000201};
+constexpr Ipv4Address kRouter{0x0a000002};
+constexpr MacAddress kRouterMac{{2, 0, 0, 0, 0, 1}};
+
+// One node, and one switch with a router on each of the VNIs 1, 2, ...
+class Path final : public runtime::Network, wire::FrameSink {
+ public:
+  explicit Path(uint32_t routers = 1, Duration phase = {}, IpAddress router = IpAddress::from(kRouter))
+      : now_(1000s + phase), router_(router) {
+    proto::Switch& its_switch = *list.add_switches();
+    its_switch.set_address(kSwitch.value);
+    for (uint32_t vni = 1; vni <= routers; ++vni) {
+      proto::Switch::Router& entry = *its_switch.add_routers();
+      entry.set_vni(vni);
+      entry.set_switch_port(4789);
+      entry.set_address(router.bytes().data(), router.bytes().size());
+    }
+    node.set_switches(now_, list);
+  }
+
+  void run_for(Duration time) {
+    for (const Time end = now_ + time; now_ < end; now_ += 1ms) {
+      for (const auto& [port, bytes] : std::exchange(replies_, {}))
+        EXPECT_TRUE(node.take_reply(now_, {port, bytes}));
+      node.poll(now_);
+    }
+  }
+  void stall(Duration time) { now_ += time; }
+  [[nodiscard]] PathState state() const { return node.state(kSwitch); }
+
+  proto::Switches list;
+  Reachability node{"io-0", *this};
+  double loss_out = 0;
+  double loss_back = 0;
+  std::set<Vni> dead_routers;
+  size_t probes = 0;
+
+ private:
+  void send(runtime::Socket /*socket*/, std::span<const Datagram> datagrams) override {
+    for (const Datagram& datagram : datagrams) {
+      ++probes;
+      if (random_.chance(loss_out) || random_.chance(loss_back)) continue;
+      EXPECT_TRUE(wire::for_each_frame(datagram.bytes, [&](Vni vni, Bytes bytes) {
+        if (!dead_routers.contains(vni)) answer({vni, kSwitch}, *wire::parse_ethernet(bytes));
+      }));
+    }
+  }
+
+  void answer(wire::Port port, const wire::EthernetFrame& probe) {
+    if (const auto packet = wire::parse_ip(probe)) {
+      ASSERT_EQ(wire::parse_nd(*packet).value().target, router_);
+      return wire::add_nd_frame(*this, {port, kRouterMac, probe.source}, router_, packet->source,
+                                {wire::NdType::advertisement, wire::kNdSolicited, router_, kRouterMac});
+    }
+    const wire::Arp arp = wire::parse_arp(probe.payload).value();
+    ASSERT_EQ(arp.sender, Ipv4Address{});
+    Writer out(add_frame(port, wire::kArpFrameBytes));
+    wire::write_arp_frame(out, probe.source, {wire::ArpOperation::reply, kRouterMac, arp.target});
+  }
+
+  MutableBytes add_frame(wire::Port port, size_t size) override {
+    return replies_.emplace_back(port, Buffer(size)).second;
+  }
+
+  [[nodiscard]] Time now() const override { return now_; }
+  runtime::StreamId connect(Endpoint /*to*/) override { return {}; }
+  void send(runtime::StreamId /*stream*/, Bytes /*message*/) override {}
+  void close(runtime::StreamId /*stream*/) override {}
+  [[nodiscard]] size_t backlog(runtime::StreamId /*stream*/) const override { return 0; }
+
+  Time now_;
+  IpAddress router_;
+  Random random_{1};
+  std::vector<std::pair<wire::Port, Buffer>> replies_;
+};
+
+TEST(Reachability, ASwitchIsReachedOnceARouterOfEitherFamilyAnswers) {
+  for (const IpAddress& router : {IpAddress::from(kRouter), *IpAddress::parse("fd00::2")}) {
+    Path path(1, {}, router);
+    EXPECT_EQ(path.state(), PathState::unknown);
+    path.run_for(2ms);
+    EXPECT_TRUE(path.node.reaches(kSwitch));
+    EXPECT_FALSE(path.node.reaches({kSwitch.value + 1}));
+    EXPECT_FALSE(path.node.has_lost({kSwitch.value + 1}));
+  }
+}
+
+TEST(Reachability, ALostPathIsKnownWithin225Milliseconds) {
+  for (Duration phase{}; phase < 50ms; phase += 1ms) {
+    Path path;
+    path.run_for(1s + phase);
+    const uint64_t version = path.node.version();
+    path.loss_out = 1;
+    path.run_for(225ms);
+    EXPECT_TRUE(path.node.has_lost(kSwitch));
+    EXPECT_GT(path.node.version(), version);
+  }
+}
+
+TEST(Reachability, FivePercentLossEachWayChangesNothingInAnHour) {
+  Path path;
+  path.run_for(1s);
+  const uint64_t version = path.node.version();
+  path.loss_out = path.loss_back = 0.05;
+  path.run_for(1h);
+  EXPECT_EQ(path.node.version(), version);
+}
+
+TEST(Reachability, RoutersThatDieChangeNothingWhileOneAnswers) {
+  Path path(4);
+  path.run_for(1s);
+  const uint64_t version = path.node.version();
+  path.dead_routers = {Vni{1}, Vni{2}, Vni{4}};
+  path.run_for(1s);
+  path.probes = 0;
+  path.run_for(10s);
+  EXPECT_EQ(path.probes, 200);
+  path.dead_routers = {Vni{1}, Vni{2}, Vni{3}};
+  path.run_for(1s);
+  EXPECT_EQ(path.node.version(), version);
+}
+
+TEST(Reachability, TheNodesOwnStallsAreNotCounted) {
+  Path path;
+  path.run_for(1s);
+  const uint64_t version = path.node.version();
+  path.loss_back = 1;
+  for (int i = 0; i < 3; ++i) {
+    path.run_for(1ms);
+    path.stall(2s);
+  }
+  path.loss_back = 0;
+  path.run_for(1s);
+  EXPECT_EQ(path.node.version(), version);
+}
+
+TEST(Reachability, NoNodeReachesASwitchThatDiesOrReturnsWhileAnotherHasLostIt) {
+  for (Duration phase{}; phase < 100ms; phase += 7ms) {
+    Path one;
+    Path other(1, phase);
+    for (const double loss : {0, 1, 0}) {
+      one.loss_out = other.loss_out = loss;
+      for (int ms = 0; ms < 2003; ++ms) {
+        one.run_for(1ms);
+        other.run_for(1ms);
+        ASSERT_NE((std::set{one.state(), other.state()}), (std::set{PathState::up, PathState::down}));
+      }
+      EXPECT_EQ(one.state(), loss == 1 ? PathState::down : PathState::up);
+    }
+  }
+}
+
+TEST(Reachability, ANewListKeepsTheStateOfItsSwitchesAndForgetsTheRest) {
+  Path path;
+  path.loss_out = 1;
+  path.run_for(1s);
+  path.list.mutable_switches(0)->mutable_routers(0)->set_vni(9);
+  path.node.set_switches({}, path.list);
+  EXPECT_TRUE(path.node.has_lost(kSwitch));
+  path.node.set_switches({}, {});
+  path.probes = 0;
+  path.run_for(1s);
+  EXPECT_EQ(path.state(), PathState::unknown);
+  EXPECT_EQ(path.probes, 0);
+}
+
+}  // namespace
+}  // namespace perch::io
