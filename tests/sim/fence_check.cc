@@ -2,6 +2,8 @@
 
 #include "bundles.h"
 #include "io/parking.h"
+#include "io/path_probe.h"
+#include "lab/world/path_probes.h"
 #include "ownership/term.h"
 #include "wire/vxlan.h"
 
@@ -9,6 +11,12 @@ namespace perch::sim {
 namespace {
 
 size_t digest(Bytes frame) { return std::hash<std::string_view>{}(text_of(frame)); }
+
+// The only frames that an I/O node sends of its own accord.
+bool is_path_probe(const Machine& gate, Endpoint to, Bytes bytes) {
+  const auto frame = wire::parse_ethernet(bytes);
+  return frame && lab::parse_path_probe(*frame) && frame->source == io::probe_mac(gate.name(), to.address);
+}
 
 }  // namespace
 
@@ -19,7 +27,10 @@ void FenceCheck::observe(const Machine& gate, runtime::Socket socket, bool sent,
     });
   }
   if (socket == runtime::Socket::outside && sent) {
-    if (!wire::for_each_frame(datagram.bytes, [&](Vni, Bytes frame) { on_let_out(gate, frame); })) {
+    const auto on_frame = [&](Vni, Bytes frame) {
+      if (!is_path_probe(gate, datagram.peer, frame)) on_let_out(gate, frame);
+    };
+    if (!wire::for_each_frame(datagram.bytes, on_frame)) {
       complain_(fmt::format("{} sent a malformed datagram", gate.name()));
     }
   }
