@@ -62,6 +62,7 @@ void pool_histograms(Record& record, const Plan& plan) {
 
 void abridge(Record& record, Duration resolution) {
   record.losses = join(std::move(record.losses), resolution);
+  record.gaps = join(std::move(record.gaps), resolution);
   record.incidents = thin(std::move(record.incidents), resolution);
   record.lab.abridged_to = resolution;
 }

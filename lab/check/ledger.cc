@@ -158,6 +158,7 @@ void Ledger::close_counted(const Entry& entry) {
   if (entry.arrived == kNever) {
     flow.lost_since = std::min(flow.lost_since, entry.at);
     recorder_.loss(entry.customer, entry.direction(), entry.at);
+    recorder_.gap(entry.customer, entry.direction(), flow.lost_since, entry.at);
     recorder_.note_even_if_flooding(entry.customer, entry.at, [](Figures& figures) {
       ++figures.packets_sent;
       ++figures.packets_lost;
@@ -166,7 +167,7 @@ void Ledger::close_counted(const Entry& entry) {
     for (const Time at : {flow.lost_since, entry.at}) {
       recorder_.note_even_if_flooding(entry.customer, at, [&](Figures& figures) {
         raise(figures.worst_gap, entry.at - flow.lost_since);
-        raise(figures.worst_stall, entry.at - stalled_since);
+        recorder_.stall(figures, stalled_since, entry.at);
       });
     }
     return;
@@ -175,7 +176,7 @@ void Ledger::close_counted(const Entry& entry) {
     ++figures.packets_sent;
     figures.packets_reordered += entry.reordered;
     figures.delay.add(entry.arrived - entry.at);
-    raise(figures.worst_stall, entry.arrived - stalled_since);
+    recorder_.stall(figures, stalled_since, entry.arrived);
   });
   flow.lost_since = flow.waiting_since = kNever;
   flow.last_arrival = std::max(flow.last_arrival, entry.arrived);

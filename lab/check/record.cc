@@ -53,6 +53,7 @@ void Record::merge(const Record& other) {
   for (const auto& [key, figures] : other.site_windows) site_windows[key].merge(figures);
   flooding.merge(other.flooding);
   extend(losses, other.losses);
+  extend(gaps, other.gaps);
   extend(outages, other.outages);
   extend(incidents, other.incidents);
   std::ranges::stable_sort(incidents, {}, &Incident::at);

@@ -33,6 +33,7 @@ struct Figures {
   uint64_t crossing_arrived = 0;
   Duration worst_gap{};
   Duration worst_stall{};
+  Duration excess_stall{};  // the most that a stall lasted beyond the bare relay's
   Histogram delay;
   Histogram probe_interval;
 
@@ -120,6 +121,7 @@ struct Record {
   std::map<std::pair<uint32_t, uint32_t>, Figures> site_windows;  // by window and site, if there are several
   Figures flooding;  // what befell customers while they flooded, and is in neither
   std::vector<LossRun> losses;
+  std::vector<LossRun> gaps;  // long stretches in which all was lost; their packets are not counted
   std::vector<Outage> outages;
   std::vector<Incident> incidents;
   LabFaults lab;

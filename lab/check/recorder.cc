@@ -9,6 +9,7 @@ using Kind = Incident::Kind;
 
 constexpr uint32_t kIncidentsKept = 4;
 constexpr Duration kSameLossRun = 5ms;
+constexpr Duration kShortestGapKept = 100ms;
 constexpr size_t kMaxLossRuns = 1 << 20;
 
 // A flood's own packets take a moment to drain from the queues that they filled.
@@ -119,6 +120,22 @@ void Recorder::loss(CustomerIndex customer, Direction direction, Time sent) {
   }
   record_.losses[*last].last = at;
   ++record_.losses[*last].packets;
+}
+
+void Recorder::gap(CustomerIndex customer, Direction direction, Time from, Time until) {
+  if (until - from < kShortestGapKept) return;
+  auto& last = entry(customer).last_gap[raw(direction)];
+  if (!last || record_.gaps[*last].first != since_zero(from)) {
+    last = record_.gaps.size();
+    record_.gaps.push_back({customer, direction, since_zero(from)});
+  }
+  record_.gaps[*last].last = since_zero(until);
+}
+
+void Recorder::long_stall(Figures& figures, Time from, Time until) const {
+  const Duration shared = relay_ != nullptr ? relay_->stalled_between(from, until) : Duration{};
+  figures.worst_stall = std::max(figures.worst_stall, until - from);
+  figures.excess_stall = std::max(figures.excess_stall, until - from - shared);
 }
 
 void Recorder::begin_outage(CustomerIndex customer, Time at) {

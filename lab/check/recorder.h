@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "lab/check/record.h"
+#include "lab/check/relay_stalls.h"
 
 namespace perch::lab {
 
@@ -13,6 +14,7 @@ class Recorder {
   explicit Recorder(const Plan& plan) : plan_(plan), customers_(plan.customers().size()) {}
 
   void start(Time zero);
+  void compare_with(const RelayStalls& relay) { relay_ = &relay; }
   void begin_window(Time from);
   void set_flooding(CustomerIndex customer, Time now, bool flooding);
   [[nodiscard]] Record take();
@@ -48,6 +50,12 @@ class Recorder {
 
   void unexplained_updates(CustomerIndex customer, PeerIndex peer, Time at, uint64_t count, bool withdrawals);
   void loss(CustomerIndex customer, Direction direction, Time sent);
+  // All that was sent from `from` to `until` was lost. A gap is told again each time that it grows.
+  void gap(CustomerIndex customer, Direction direction, Time from, Time until);
+  void stall(Figures& figures, Time from, Time until) const {
+    if (until - from > figures.excess_stall) [[unlikely]]
+      long_stall(figures, from, until);
+  }
   void begin_outage(CustomerIndex customer, Time at);
   void end_outage(CustomerIndex customer, Time at);
 
@@ -60,6 +68,7 @@ class Recorder {
     Figures figures;
     std::vector<std::pair<Time, Time>> floods;
     std::array<std::optional<size_t>, 2> last_loss;  // by direction; these index the record's lists
+    std::array<std::optional<size_t>, 2> last_gap;
     std::optional<size_t> open_outage;
     std::map<Incident::Kind, uint32_t> incidents_kept;
   };
@@ -74,9 +83,11 @@ class Recorder {
     while (window > 0 && at < window_starts_[window]) --window;
     return window;
   }
+  void long_stall(Figures& figures, Time from, Time until) const;
   bool count_incident(Incident::Kind kind, CustomerIndex customer, Time at, uint64_t count);
 
   const Plan& plan_;
+  const RelayStalls* relay_ = nullptr;
   Time zero_ = kNever;
   std::vector<Time> window_starts_;
   std::vector<std::vector<Figures>> windows_;  // each by site

@@ -74,7 +74,7 @@ Result<Fault> outside_fault(const Step& step, const FleetSpec& fleet, const Hist
     }
   }
   std::optional<Fault> fault = fault_of(step.action, sides);
-  if (!fault) return fail("{}: only kill, pause, partition and loss are faults", step.text);
+  if (!fault) return fail("{}: only kill, pause, partition, loss and slow are faults", step.text);
   fault->span.from = step.at > kLongestRun ? step.at - history.zero_since_1970 : step.at;
   if (step.lasts) fault->span.until = fault->span.from + *step.lasts;
   return *fault;

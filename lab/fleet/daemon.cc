@@ -85,11 +85,17 @@ Result<> Daemon::start() {
                       machine_.cores.of(name_),
                       network_.get()});
   if (!process) return process.error();
-  process_ = *std::move(process);
+  set_process(*std::move(process));
   alive_ = true;
   earlier_ = usage_;
-  if (pauses_ > 0) process_->signal(SIGSTOP);
   return Ok{};
+}
+
+// The old process is waited for after the lock has been released.
+void Daemon::set_process(std::unique_ptr<Process> process) {
+  const std::lock_guard lock(signal_mutex_);
+  process_.swap(process);
+  if (process_ && pauses_ > 0) process_->signal(SIGSTOP);
 }
 
 void Daemon::kill() {
@@ -102,7 +108,7 @@ void Daemon::kill() {
 
 Result<> Daemon::release(Disk disk) {
   --kills_;
-  process_.reset();
+  set_process(nullptr);
   if (on_ && name_.role == Role::controller) {
     if (Result<> replaced = replace_disk(disk); !replaced) return replaced;
   }
@@ -110,12 +116,14 @@ Result<> Daemon::release(Disk disk) {
 }
 
 void Daemon::pause() {
+  const std::lock_guard lock(signal_mutex_);
   ++pauses_;
-  if (alive_) process_->signal(SIGSTOP);
+  if (process_) process_->signal(SIGSTOP);
 }
 
 void Daemon::resume() {
-  if (--pauses_ == 0 && alive_) process_->signal(SIGCONT);
+  const std::lock_guard lock(signal_mutex_);
+  if (--pauses_ == 0 && process_) process_->signal(SIGCONT);
 }
 
 Result<> Daemon::keep_disk() {
@@ -142,7 +150,7 @@ std::optional<std::string> Daemon::find_crash() {
   std::optional<std::string> ending = alive_ ? process_->ending() : std::nullopt;
   if (!ending) return std::nullopt;
   alive_ = false;
-  process_.reset();
+  set_process(nullptr);
   return ending->empty() ? "exit code 0" : *ending;
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <mutex>
+
 #include "lab/fleet/cores.h"
 #include "lab/fleet/keys.h"
 #include "lab/fleet/process.h"
@@ -29,6 +31,8 @@ class Daemon {
 
   void kill();
   Result<> release(Disk disk);
+
+  // These two may be called at any time by any thread, and the others only in turn.
   void pause();
   void resume();
 
@@ -50,19 +54,22 @@ class Daemon {
   [[nodiscard]] std::string node_file() const;
   [[nodiscard]] std::string write_keys() const;
   Result<> start();
+  void set_process(std::unique_ptr<Process> process);
   Result<> replace_disk(Disk disk);
 
   NodeName name_;
   const Layout& layout_;
   const Machine& machine_;
   runtime::Descriptor network_;
-  std::unique_ptr<Process> process_;
   bool on_ = false;
   bool alive_ = false;
   int kills_ = 0;
-  int pauses_ = 0;
   Usage usage_;
   Usage earlier_;
+
+  std::mutex signal_mutex_;  // for pausing, and for replacing the process
+  std::unique_ptr<Process> process_;
+  int pauses_ = 0;
 };
 
 }  // namespace perch::lab

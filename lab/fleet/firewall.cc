@@ -30,14 +30,16 @@ std::vector<std::string> Firewall::conditions(const Side& side, char s_or_d) con
   return conditions;
 }
 
-Result<> Firewall::partition(uint32_t step, const std::vector<Side>& sides, bool one_way) {
-  std::string rules;
+Result<> Firewall::partition(uint32_t step, const std::vector<Side>& sides, const step::Partition& how) {
+  // The refusal itself must get back across the cut.
+  std::string rules = how.reject ? "icmp type destination-unreachable accept\n" : "";
+  const std::string_view verdict = how.reject ? "reject with icmp type port-unreachable" : "drop";
   for (size_t from = 0; from < sides.size(); ++from) {
-    for (size_t to = one_way ? from : 0; to < sides.size(); ++to) {
+    for (size_t to = how.one_way ? from : 0; to < sides.size(); ++to) {
       if (to == from) continue;
       for (const std::string& source : conditions(sides[from], 's')) {
         for (const std::string& destination : conditions(sides[to], 'd')) {
-          rules += fmt::format("{} {} drop\n", source, destination);
+          rules += fmt::format("{} {} {}\n", source, destination, verdict);
         }
       }
     }

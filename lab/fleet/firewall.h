@@ -1,7 +1,8 @@
 #pragma once
 
 // Network faults as nftables rules, one table for each step. Packets are dropped as they arrive, so that
-// their sender is told nothing. The same rules are right on one machine and on each of many.
+// their sender is told nothing unless the step rejects them. The same rules are right on one machine and on
+// each of many.
 
 #include "lab/fleet/layout.h"
 #include "lab/fleet/workspace.h"
@@ -14,7 +15,7 @@ class Firewall {
  public:
   Firewall(const Layout& layout, const Workspace& workspace) : layout_(layout), workspace_(workspace) {}
 
-  Result<> partition(uint32_t step, const std::vector<Side>& sides, bool one_way);
+  Result<> partition(uint32_t step, const std::vector<Side>& sides, const step::Partition& how);
   Result<> lose(uint32_t step, const Side& nodes, double percent);
   Result<> heal(uint32_t step);  // also if there is nothing to heal
 

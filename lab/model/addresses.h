@@ -101,7 +101,6 @@ inline std::string md5_password(const CustomerPlan& customer, PeerIndex router) 
   return fmt::format("secret-{}-{}", customer.index, router);
 }
 
-inline constexpr Duration kBfdInterval = 300ms;
 inline constexpr uint8_t kBfdMultiplier = 3;
 
 // --- Config markers: 198.18.0.0/15 (RFC 2544) holds one host route for each version.

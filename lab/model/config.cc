@@ -50,7 +50,8 @@ json neighbour(const CustomerPlan& customer, PeerIndex router) {
   if (!traits.full_feed) neighbour["default_originate"] = true;
   if (customer.overrides_as()) neighbour["as_override"] = true;
   if (traits.md5) neighbour["md5_password"] = md5_password(customer, router);
-  if (traits.bfd) neighbour["bfd"] = {{"interval_ms", kBfdInterval / 1ms}, {"multiplier", kBfdMultiplier}};
+  if (traits.bfd)
+    neighbour["bfd"] = {{"interval_ms", customer.bfd_interval / 1ms}, {"multiplier", kBfdMultiplier}};
   return neighbour;
 }
 

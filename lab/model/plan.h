@@ -32,6 +32,7 @@ struct CustomerPlan {
   double ipv6 = 0;
   uint32_t policy_terms = 0;
   uint16_t hold_s = 0;
+  Duration bfd_interval{};
   std::string preferred_host;
 
   // How many of the routers have each trait; see RouterTraits.

@@ -16,8 +16,18 @@ bool strikes(const Fault& fault, const Nodes& members) {
 
 }  // namespace
 
+std::vector<Span> united(std::vector<Span> spans) {
+  std::ranges::sort(spans, {}, &Span::from);
+  std::vector<Span> result;
+  for (const Span span : spans) {
+    if (result.empty() || result.back().until < span.from) result.push_back(span);
+    result.back().until = std::max(result.back().until, span.until);
+  }
+  return result;
+}
+
 bool Placement::uses(NodeName node) const {
-  return gate == node || owner == node || shadow == node || has(holders, node);
+  return gate == node || owner == node || shadow == node || standby == node || has(holders, node);
 }
 
 bool Placement::uses_any(const Nodes& nodes) const {
@@ -29,6 +39,7 @@ std::optional<Fault> fault_of(const Action& action, const std::vector<Nodes>& si
   if (std::holds_alternative<step::Pause>(action)) return Fault{Fault::Kind::pause, sides};
   if (std::holds_alternative<step::Partition>(action)) return Fault{Fault::Kind::partition, sides};
   if (std::holds_alternative<step::Loss>(action)) return Fault{Fault::Kind::loss, sides};
+  if (std::holds_alternative<step::Slow>(action)) return Fault{Fault::Kind::slow, sides};
   return std::nullopt;
 }
 
@@ -46,9 +57,7 @@ MoveTotals sum_of(const std::vector<MoveTotals>& by_site, std::optional<uint32_t
   MoveTotals sum;
   for (uint32_t number = 0; number < by_site.size(); ++number) {
     if (site.value_or(number) != number) continue;
-    sum.moves += by_site[number].moves;
-    sum.moves_failed += by_site[number].moves_failed;
-    sum.bytes_copied += by_site[number].bytes_copied;
+    for (const auto& [name, counter] : kMoveCounters) sum.*counter += by_site[number].*counter;
   }
   return sum;
 }
@@ -63,6 +72,7 @@ Harm Fault::harm(uint32_t site, const Placement& placement) const {
   if (placement.owner) members.push_back(*placement.owner);
   if (strikes(*this, members)) return Harm::service;
   if (placement.shadow) members.push_back(*placement.shadow);
+  if (placement.standby) members.push_back(*placement.standby);
   return strikes(*this, members) ? Harm::backup : Harm::none;
 }
 

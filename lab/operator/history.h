@@ -24,6 +24,9 @@ struct Span {
   [[nodiscard]] Duration length() const { return until - from; }
 };
 
+// In order, with those that meet made one.
+std::vector<Span> united(std::vector<Span> spans);
+
 // Where a customer's sandbox is.
 struct Placement {
   std::optional<NodeName> gate;
@@ -33,6 +36,7 @@ struct Placement {
   uint64_t epoch = 0;
   bool serving = false;
   bool is_protected = false;
+  std::optional<NodeName> standby;  // the gate that would take over
 
   [[nodiscard]] bool uses(NodeName node) const;
   [[nodiscard]] bool uses_any(const Nodes& nodes) const;
@@ -46,18 +50,19 @@ struct Sighting {
 
 enum class Harm : uint8_t {
   none,
-  backup,   // only its shadow is hit
+  backup,   // only its shadow or its standby gate is hit
   service,  // its gate, its owner, a host that it is moving to, or its peers
 };
 
 struct Fault {
-  enum class Kind : uint8_t { kill, pause, partition, loss };
+  enum class Kind : uint8_t { kill, pause, partition, loss, slow };
 
   Kind kind{};
   std::vector<Nodes> sides;  // one, but in a partition
   Span span;
 
   [[nodiscard]] bool stops_nodes() const { return kind == Kind::kill || kind == Kind::pause; }
+  [[nodiscard]] bool leaves_nodes_working() const { return kind == Kind::loss || kind == Kind::slow; }
   [[nodiscard]] bool names(NodeName node) const;
   [[nodiscard]] bool reaches(uint32_t site) const;  // false if it can harm nobody there
   [[nodiscard]] Harm harm(uint32_t site, const Placement& placement) const;
@@ -70,7 +75,17 @@ struct MoveTotals {
   uint64_t moves = 0;
   uint64_t moves_failed = 0;
   uint64_t bytes_copied = 0;
+  uint64_t repairs = 0;
+  uint64_t gate_failovers = 0;
 };
+
+// Each has the same name in the API and in the report.
+inline constexpr std::pair<const char*, uint64_t MoveTotals::*> kMoveCounters[]{
+    {"moves", &MoveTotals::moves},
+    {"moves_failed", &MoveTotals::moves_failed},
+    {"bytes_copied", &MoveTotals::bytes_copied},
+    {"repairs", &MoveTotals::repairs},
+    {"gate_failovers", &MoveTotals::gate_failovers}};
 
 // Of one site, or of all.
 MoveTotals sum_of(const std::vector<MoveTotals>& by_site, std::optional<uint32_t> site = std::nullopt);
@@ -120,7 +135,8 @@ struct History {
   std::vector<std::vector<Sighting>> sightings;  // by customer; one for each change
   std::vector<std::vector<Span>> moving;         // by customer; when the API listed a move of it
   std::vector<std::vector<Span>> unanswered;     // by site; when its API did not say where the customers were
-  Customers not_stored;  // whose last acknowledged config the API no longer had at the end
+  std::vector<std::vector<Span>> healthy;  // by site; from the first to the last of answers that all said so
+  Customers not_stored;                    // whose last acknowledged config the API no longer had at the end
 };
 
 }  // namespace perch::lab

@@ -6,6 +6,7 @@ namespace perch::lab {
 namespace {
 
 constexpr Duration kCustomersInterval = 100ms;
+constexpr Duration kHealthInterval = 200ms;
 constexpr Duration kLongestInterval = 1s;
 constexpr Duration kMovesInterval = 20ms;
 constexpr Duration kMovesIntervalPerSite = 5ms;  // one core may have to watch them all
@@ -28,7 +29,13 @@ Placement placement_of(const Json& customer, uint32_t site) {
   placement.epoch = field<uint64_t>(customer, "epoch");
   placement.serving = field<std::string>(customer, "state") == "serving";
   placement.is_protected = field<bool>(customer, "protected");
+  placement.standby = node_at(customer, "standby", site);
   return placement;
+}
+
+bool is_called_healthy(Api& api) {
+  const Answer status = api.ask({.path = "/v1/status", .timeout = 1s});
+  return status.ok() && field<std::string>(status.body, "verdict") == "healthy";
 }
 
 }  // namespace
@@ -46,6 +53,7 @@ Observer::Observer(const Plan& plan, std::deque<Api>& apis, const Clock& clock)
   for (uint32_t site = 0; site < sites_.size(); ++site) {
     threads_.emplace_back([this, site](const std::stop_token& stop) { watch_customers(site, stop); });
     threads_.emplace_back([this, site](const std::stop_token& stop) { watch_moves(site, stop); });
+    threads_.emplace_back([this, site](const std::stop_token& stop) { watch_health(site, stop); });
   }
 }
 
@@ -56,6 +64,21 @@ void Observer::watch_customers(uint32_t site, const std::stop_token& stop) {
     // Watching a large site must not take more than a tenth of its leader's time.
     const Duration rest = refresh(site) ? (runtime::monotonic_now() - began) * 9 : Duration{};
     std::this_thread::sleep_for(std::clamp(rest, kCustomersInterval, kLongestInterval));
+  }
+}
+
+void Observer::watch_health(uint32_t site, const std::stop_token& stop) {
+  for (bool was_healthy = false; !stop.stop_requested();) {
+    const Duration asked = clock_.now();
+    const bool healthy = clock_.started() && is_called_healthy(apis_[site]);
+    const Duration answered = clock_.now();
+    if (healthy) {
+      const std::lock_guard lock(mutex_);
+      if (!was_healthy) sites_[site].healthy.push_back({answered});
+      sites_[site].healthy.back().until = answered;
+    }
+    was_healthy = healthy;
+    std::this_thread::sleep_for(std::clamp((answered - asked) * 19, kHealthInterval, kLongestInterval));
   }
 }
 
@@ -141,9 +164,8 @@ void Observer::catch_up_on_phases(uint32_t site, uint64_t& last_event) {
 void Observer::note_moves(uint32_t site, const Json& answer, Span asked) {
   const std::lock_guard lock(mutex_);
   MoveTotals& totals = sites_[site].totals;
-  totals.moves = std::max(totals.moves, field<uint64_t>(answer, "moves"));
-  totals.moves_failed = std::max(totals.moves_failed, field<uint64_t>(answer, "moves_failed"));
-  totals.bytes_copied = std::max(totals.bytes_copied, field<uint64_t>(answer, "bytes_copied"));
+  for (const auto& [name, counter] : kMoveCounters)
+    totals.*counter = std::max(totals.*counter, field<uint64_t>(answer, name));
   if (!clock_.started()) return;
   for (const Json& move : list(answer, "in_progress")) {
     const auto phase = field<std::string>(move, "phase");
@@ -219,7 +241,10 @@ void Observer::write_to(History& history) const {
   const std::lock_guard lock(mutex_);
   history.sightings = sightings_;
   history.moving = moving_;
-  for (const Site& site : sites_) history.unanswered.push_back(site.unanswered);
+  for (const Site& site : sites_) {
+    history.unanswered.push_back(site.unanswered);
+    history.healthy.push_back(site.healthy);
+  }
 }
 
 }  // namespace perch::lab

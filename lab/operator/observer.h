@@ -12,7 +12,8 @@
 
 namespace perch::lab {
 
-// Polls every site's API for where its customers are and which of them are moving, and remembers the changes.
+// Polls every site's API for its health, where its customers are and which of them are moving, and remembers
+// the changes.
 class Observer {
  public:
   Observer(const Plan& plan, std::deque<Api>& apis, const Clock& clock);
@@ -41,6 +42,7 @@ class Observer {
     std::map<When, Duration> phase_seen;
     Duration answered{};
     std::vector<Span> unanswered;
+    std::vector<Span> healthy;
     std::mutex cursor_mutex;  // held through a request, since each answer builds on the last
     std::string cursor;
 
@@ -49,6 +51,7 @@ class Observer {
 
   void watch_customers(uint32_t site, const std::stop_token& stop);
   void watch_moves(uint32_t site, const std::stop_token& stop);
+  void watch_health(uint32_t site, const std::stop_token& stop);
   void find_leader(uint32_t site);
   void catch_up_on_phases(uint32_t site, uint64_t& last_event);
   void note_moves(uint32_t site, const Json& answer, Span asked);

@@ -133,25 +133,25 @@ void Part::follow(const cue::StepBegan& cue, Time at) {
   const std::lock_guard lock(mutex_);
   steps_in_force_[cue.step] = cue.sides;
   if (world_) world_->begin_window(at);
-  std::visit(
-      Overloaded{
-          [&](const step::Kill&) {
-            for_daemons(cue.sides[0], &Daemon::kill);
-            stop_peers(cue.sides[0], Running::killed, +1);
-          },
-          [&](const step::Pause&) {
-            for_daemons(cue.sides[0], &Daemon::pause);
-            stop_peers(cue.sides[0], Running::paused, +1);
-          },
-          [&](const step::Partition& cut) { note(firewall_.partition(cue.step, cue.sides, cut.one_way)); },
-          [&](const step::Loss& loss) { note(firewall_.lose(cue.step, cue.sides[0], loss.percent)); },
-          [&](const step::Flap& flap) {
-            if (world_) world_->flap(plan_.index_of(flap.customer), flap.share, flap.away);
-          },
-          [&](const step::Flood&) { flood(cue.step); },
-          [](const auto&) {},
-      },
-      plan_.scenario().steps[cue.step].action);
+  std::visit(Overloaded{
+                 [&](const step::Kill&) {
+                   for_daemons(cue.sides[0], &Daemon::kill);
+                   stop_peers(cue.sides[0], Running::killed, +1);
+                 },
+                 [&](const step::Pause&) { set_paused(cue.sides[0], true); },
+                 [&](const step::Slow& slow) {
+                   throttles_.try_emplace(cue.step, slow.percent,
+                                          std::bind_front(&Part::set_paused, this, cue.sides[0]));
+                 },
+                 [&](const step::Partition& cut) { note(firewall_.partition(cue.step, cue.sides, cut)); },
+                 [&](const step::Loss& loss) { note(firewall_.lose(cue.step, cue.sides[0], loss.percent)); },
+                 [&](const step::Flap& flap) {
+                   if (world_) world_->flap(plan_.index_of(flap.customer), flap.share, flap.away);
+                 },
+                 [&](const step::Flood&) { flood(cue.step); },
+                 [](const auto&) {},
+             },
+             plan_.scenario().steps[cue.step].action);
   mark_usage();
 }
 
@@ -167,10 +167,8 @@ void Part::follow(const cue::StepEnded& cue, Time /*at*/) {
                    for_daemons(sides[0], [&](Daemon& daemon) { note(daemon.release(kill.disk)); });
                    stop_peers(sides[0], Running::killed, -1);
                  },
-                 [&](const step::Pause&) {
-                   for_daemons(sides[0], &Daemon::resume);
-                   stop_peers(sides[0], Running::paused, -1);
-                 },
+                 [&](const step::Pause&) { set_paused(sides[0], false); },
+                 [&](const step::Slow&) { throttles_.erase(cue.step); },
                  [&](const step::Flood&) { flood(cue.step); },
                  [](const auto&) {},
              },
@@ -209,7 +207,14 @@ void Part::for_daemons(const Nodes& nodes, const std::function<void(Daemon&)>& w
   }
 }
 
+// Needs no lock, so that nothing else the part does can lengthen a throttle's stop.
+void Part::set_paused(const Nodes& nodes, bool paused) {
+  for_daemons(nodes, paused ? &Daemon::pause : &Daemon::resume);
+  stop_peers(nodes, Running::paused, paused ? +1 : -1);
+}
+
 void Part::stop_peers(const Nodes& nodes, Running how, int change) {
+  const std::lock_guard lock(peer_faults_mutex_);
   for (const NodeName node : nodes) {
     if (is_perchd(node.role) || !world_) continue;
     peer_faults_[{node, how}] += change;

@@ -6,6 +6,7 @@
 
 #include "lab/fleet/daemon.h"
 #include "lab/fleet/firewall.h"
+#include "lab/fleet/throttle.h"
 #include "lab/operator/clock.h"
 #include "lab/operator/cue.h"
 #include "lab/part/part_record.h"
@@ -41,6 +42,7 @@ class Part : public Stage {
   void follow(const cue::ConfigChanged& cue, Time at);
 
   void for_daemons(const Nodes& nodes, const std::function<void(Daemon&)>& work);
+  void set_paused(const Nodes& nodes, bool paused);
   void stop_peers(const Nodes& nodes, Running how, int change);
   void flood(uint32_t step);
   void mark_usage();
@@ -51,11 +53,14 @@ class Part : public Stage {
   std::unique_ptr<World> world_;
   Clock clock_;
 
+  std::mutex peer_faults_mutex_;
+  std::map<std::pair<NodeName, Running>, int> peer_faults_;
+
   std::mutex mutex_;  // for all below
   std::deque<Daemon> daemons_;
   Firewall firewall_;
   std::map<uint32_t, std::vector<Nodes>> steps_in_force_;
-  std::map<std::pair<NodeName, Running>, int> peer_faults_;
+  std::map<uint32_t, Throttle> throttles_;  // by step
   PartRecord record_;
 
   std::jthread watcher_;

@@ -7,13 +7,21 @@ namespace {
 
 constexpr double kBytesPerMb = 1 << 20;
 
+// Rounded up, so that no loss reads as none.
+double loss_percent(const Figures& figures) {
+  if (figures.packets_sent == 0) return 0;
+  return std::ceil(1e8 * figures.packets_lost / figures.packets_sent) / 1e6;
+}
+
 void add_packets(const Figures& figures, Report& report) {
   report["worst_gap_ms"] = rounded_ms(figures.worst_gap);
   report["worst_stall_ms"] = rounded_ms(figures.worst_stall);
+  report["excess_stall_ms"] = rounded_ms(figures.excess_stall);
   report["probe_interval_ms"] = rounded_ms(figures.probe_interval.quantile(0.99));
   report["probe_interval_max_ms"] = rounded_ms(figures.probe_interval.max);
   report["packets_sent"] = figures.packets_sent;
   report["packets_lost"] = figures.packets_lost;
+  report["loss_percent"] = loss_percent(figures);
   report["packets_duplicated"] = figures.packets_duplicated;
   report["packets_reordered"] = figures.packets_reordered;
   report["packets_misdelivered"] = figures.packets_misdelivered;
@@ -72,6 +80,7 @@ class Tally {
     report["patch_all_s"] = rounded_s(longest_patching());
     report["recovery_s"] = rounded_s(longest_recovery());
     report["worst_loss_window_ms"] = rounded_ms(worst_loss_window());
+    report["false_health_s"] = rounded_s(longest_false_health());
     add_packets(figures, report);
     add_rates(figures, report);
     add_routes(figures, report);
@@ -162,6 +171,22 @@ class Tally {
     return worst;
   }
 
+  // Gaps that overlap are one stretch, whichever customers of the site had them.
+  [[nodiscard]] Duration longest_false_health() const {
+    std::map<uint32_t, std::vector<Span>> gaps;  // by site
+    for (const LossRun& gap : evidence_.peers.gaps) {
+      if (has(gap.customer)) gaps[plan_.customer(gap.customer).name.site].push_back({gap.first, gap.last});
+    }
+    Duration longest{};
+    for (uint32_t site = 0; site < history_.healthy.size(); ++site) {
+      for (const Span gap : united(gaps[site])) {
+        for (const Span healthy : history_.healthy[site])
+          longest = std::max(longest, gap.within(healthy).within(span_).length());
+      }
+    }
+    return longest;
+  }
+
   void add_rates(const Figures& figures, Report& report) const {
     std::set<uint32_t> sites;
     for (const CustomerIndex customer : members_) sites.insert(plan_.customer(customer).name.site);
@@ -186,9 +211,8 @@ class Tally {
     const MoveTotals after = sum_of(history_.totals[end_window_], scope_.site);
     uint64_t seen = 0;
     for (const CustomerIndex customer : members_) seen += stories_[customer].relocations;
-    report["moves"] = scope_.site || has_everyone() ? after.moves - before.moves : seen;
-    report["moves_failed"] = after.moves_failed - before.moves_failed;
-    report["bytes_copied"] = after.bytes_copied - before.bytes_copied;
+    for (const auto& [name, counter] : kMoveCounters) report[name] = after.*counter - before.*counter;
+    if (!scope_.site && !has_everyone()) report["moves"] = seen;
   }
 
   void add_size(Report& report) const {

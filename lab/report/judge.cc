@@ -42,7 +42,8 @@ void check_memory(const Plan& plan, const Evidence& evidence, Violations& violat
 void check_load(const Plan& plan, const Evidence& evidence, Violations& violations) {
   const History& history = evidence.history;
   const bool senders_were_down = std::ranges::any_of(history.faults, [](const Fault& fault) {
-    return fault.stops_nodes() && std::ranges::count(fault.sides[0], Role::customers, &NodeName::role) > 0;
+    return (fault.stops_nodes() || fault.kind == Fault::Kind::slow) &&
+           std::ranges::count(fault.sides[0], Role::customers, &NodeName::role) > 0;
   });
   const double seconds = plan.scenario().load.full_seconds(history.load_end);
   std::vector<double> packets(plan.scenario().fleet.sites);

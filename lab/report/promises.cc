@@ -141,7 +141,7 @@ class PromiseChecks {
     std::set<CustomerIndex> named;
     for (const Incident& reset : evidence_.peers.incidents) {
       const Story& story = stories_[reset.customer];
-      if (reset.kind != Kind::session_reset || story.is_excused(reset.at) ||
+      if (reset.kind != Kind::session_reset || story.is_reset_excused(reset.at) ||
           !named.insert(reset.customer).second)
         continue;
       const std::string_view promise = story.is_moving(reset.at)                       ? "moves"

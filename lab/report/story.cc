@@ -126,7 +126,7 @@ class Teller {
     });
   }
 
-  // A lossy node still works, so a customer need not leave it to have recovered.
+  // A lossy or slow node still works, so a customer need not leave it to have recovered.
   [[nodiscard]] Duration recovered_from_loss(const Fault& fault) const {
     const std::vector<Span> spans = unwell(scenario_.fleet.hosts > 1);
     Duration end = fault.span.from;
@@ -141,7 +141,7 @@ class Teller {
     if (!fault.reaches(customer_.name.site)) return;
     const std::vector<Span> exposed = exposure(fault, Harm::backup);
     if (exposed.empty()) return;
-    const Duration recovered = fault.kind == Fault::Kind::loss
+    const Duration recovered = fault.leaves_nodes_working()
                                    ? recovered_from_loss(fault)
                                    : end_of_trouble(exposed.front().from, exposed, scenario_.fleet.hosts > 1);
     story_.recoveries[number] = recovered - fault.span.from;
@@ -150,8 +150,11 @@ class Teller {
     const std::vector<Span> hit = exposure(fault, was_moving(fault.span.from) ? Harm::backup : Harm::service);
     if (hit.empty()) return;
     const Duration from = hit.front().from;
+    if (fault.kind == Fault::Kind::slow)
+      return story_.excuses.push_back({from - kInFlight, hit.back().until + kSlack});
     story_.excuses.push_back(
         {from - kInFlight, std::max(hit.back().until, end_of_trouble(from, hit, false)) + kSlack});
+    story_.reset_excuses.push_back(story_.excuses.back());
   }
 
   void find_floods() {
@@ -162,6 +165,7 @@ class Teller {
       if (flood == nullptr || flood->customer != customer_.name || !log.window) continue;
       story_.excuses.push_back(
           {log.span.from - kInFlight, (step.lasts ? log.span.until : history_.load_end) + kSlack});
+      story_.reset_excuses.push_back(story_.excuses.back());
     }
   }
 
@@ -215,6 +219,10 @@ class Teller {
 
 bool Story::is_excused(Duration moment) const {
   return std::ranges::any_of(excuses, [&](Span excuse) { return excuse.holds(moment); });
+}
+
+bool Story::is_reset_excused(Duration moment) const {
+  return std::ranges::any_of(reset_excuses, [&](Span excuse) { return excuse.holds(moment); });
 }
 
 bool Story::is_moving(Duration moment) const {

@@ -20,12 +20,14 @@ struct PlannedMove {
 struct Story {
   // For each fault that hit it: the time until sessions, routes and protection were back.
   std::map<uint32_t, Duration> recoveries;
-  std::vector<Span> excuses;  // by faults, and by its own floods
+  std::vector<Span> excuses;  // for lost packets: by faults, and by its own floods
+  std::vector<Span> reset_excuses;
   std::vector<PlannedMove> moves;
   std::vector<LossRun> other_losses;  // with no excuse, and no move near
   uint64_t relocations = 0;           // changes of owner or gate that no fault forced
 
   [[nodiscard]] bool is_excused(Duration moment) const;
+  [[nodiscard]] bool is_reset_excused(Duration moment) const;
   [[nodiscard]] bool is_moving(Duration moment) const;
 };
 

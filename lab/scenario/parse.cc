@@ -19,8 +19,8 @@ constexpr uint64_t kMaxSessions = 1000;
 constexpr uint64_t kMinHoldS = 3;  // RFC 4271, 4.2
 
 FleetSpec parse_fleet(const Value& value) {
-  const Fields fields(
-      value, {"sites", "controllers", "io_nodes", "hosts", "host_memory_mb", "racks", "cores_per_node"});
+  const Fields fields(value, {"sites", "controllers", "io_nodes", "hosts", "host_memory_mb", "racks", "port",
+                              "cores_per_node"});
   FleetSpec fleet;
   fields.read("sites", fleet.sites, 1, kMaxSites);
   fields.read("controllers", fleet.controllers, 1, 9);
@@ -29,6 +29,7 @@ FleetSpec parse_fleet(const Value& value) {
   fields.read("host_memory_mb", fleet.host_memory_mb, 1, 1 << 24);
   fields.read("racks", fleet.racks, 1, 1000);
   fields.read("cores_per_node", fleet.cores_per_node, 1, 1024);
+  if (const Value* port = fields.find("port")) fleet.port = port->choice<IoPort>({"udp", "xdp"});
   return fleet;
 }
 
@@ -56,7 +57,7 @@ std::string parse_group_name(const Value& value, const Scenario& scenario) {
 Group parse_group(const Value& value, const Scenario& scenario) {
   const Fields fields(value, {"group", "count", "routes", "sessions", "full_feeds", "from_backbone", "ipv6",
                               "graceful_restart", "slow_readers", "weight", "policy_terms", "md5", "bfd",
-                              "hold_s", "span_sites", "start_on"});
+                              "bfd_ms", "hold_s", "span_sites", "start_on"});
   Group group{.name = parse_group_name(fields.required("group"), scenario), .hold_s = scenario.hold_s};
   fields.read("count", group.count, 0, 100'000);
   if (const Value* routes = fields.find("routes")) group.routes = parse_spread(*routes, 1, kMaxRoutes);
@@ -72,6 +73,7 @@ Group parse_group(const Value& value, const Scenario& scenario) {
   fields.read("policy_terms", group.policy_terms, 0, 10'000);
   fields.read("md5", group.md5, 0, 1);
   fields.read("bfd", group.bfd, 0, 1);
+  fields.read("bfd_ms", group.bfd_ms, 10, 60'000);
   fields.read("hold_s", group.hold_s, kMinHoldS, UINT16_MAX);
   fields.read("span_sites", group.span_sites, 1, kMaxSites);
   group.span_sites = std::min(group.span_sites, scenario.fleet.sites);

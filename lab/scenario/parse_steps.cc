@@ -29,7 +29,8 @@ class ActionParser {
     if (verb == "kill") return kill(value);
     if (verb == "pause") return step::Pause{nodes(value)};
     if (verb == "partition") return partition(value);
-    if (verb == "loss") return loss(value);
+    if (verb == "loss") return share_of_nodes<step::Loss>(value);
+    if (verb == "slow") return share_of_nodes<step::Slow>(value);
     if (verb == "flap") return flap(value);
     return flood(value);
   }
@@ -133,14 +134,16 @@ class ActionParser {
     }
     if (partition.sides.size() < 2) value.reject("expected two sides or more, as in [[host-0], [others]]");
     step_.read("one_way", partition.one_way);
+    step_.read("reject", partition.reject);
     return partition;
   }
 
-  step::Loss loss(const Value& value) {
+  template <class Fault>
+  Fault share_of_nodes(const Value& value) {
     const Fields fields(value, {"nodes", "percent"});
-    step::Loss loss{nodes(fields.required("nodes")), fields.required("percent").number(0, 100)};
-    say(fmt::format("{}%", loss.percent));
-    return loss;
+    Fault fault{nodes(fields.required("nodes")), fields.required("percent").number(0, 100)};
+    say(fmt::format("{}%", fault.percent));
+    return fault;
   }
 
   step::Flap flap(const Value& value) {
@@ -183,7 +186,8 @@ const std::vector<Verb> kVerbs{
     {"kill", {"for_s", "disk"}},
     {"pause", {"for_s"}},
     {"loss", {"for_s"}},
-    {"partition", {"for_s", "one_way"}},
+    {"slow", {"for_s"}},
+    {"partition", {"for_s", "one_way", "reject"}},
 };
 
 const Verb& verb_of(const Value& step) {
@@ -194,7 +198,7 @@ const Verb& verb_of(const Value& step) {
     }
     names.push_back(verb.name);
   }
-  names.insert(names.end(), {"at_s", "when", "may_be_refused", "for_s", "disk", "one_way"});
+  names.insert(names.end(), {"at_s", "when", "may_be_refused", "for_s", "disk", "one_way", "reject"});
   const Fields known(step, names);
   step.reject("the step does not say what to do");
 }

@@ -29,7 +29,8 @@ const std::vector<std::string>& figure_keys() {
       "backbone_withdrawals backbone_peak_per_s wrong_routes stale_accepted late_frames longest_stale_s "
       "config_acked config_lost config_delay_max_ms moves moves_failed bytes_copied customers converge_s "
       "start_sessions_s start_resets start_hold_expiries routes_total bytes_per_route crossing_sent "
-      "crossing_lost mesh_expiries mesh_withdrawals",
+      "crossing_lost mesh_expiries mesh_withdrawals loss_percent excess_stall_ms repairs gate_failovers "
+      "false_health_s",
       ' ');
   return keys;
 }

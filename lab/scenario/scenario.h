@@ -11,6 +11,8 @@
 
 namespace perch::lab {
 
+enum class IoPort : uint8_t { udp, xdp };
+
 struct FleetSpec {
   uint32_t sites = 1;
   uint32_t controllers = 3;
@@ -19,6 +21,7 @@ struct FleetSpec {
   uint32_t host_memory_mb = 4096;
   uint32_t racks = 0;  // zero puts each node in its own
   uint32_t cores_per_node = 1;
+  IoPort port = IoPort::udp;
 };
 
 inline constexpr uint32_t kReflectors = 2;  // in each site
@@ -61,6 +64,7 @@ struct Group {
   uint32_t policy_terms = 4;
   double md5 = 0;
   double bfd = 0;
+  uint32_t bfd_ms = 300;
   uint16_t hold_s = 9;  // the parser has filled in bgp.hold_s where the file gives none
   uint32_t span_sites = 1;
   std::vector<NodeName> start_on;  // hosts, in turn; their site is ignored

@@ -56,11 +56,17 @@ struct Pause {
 struct Partition {
   std::vector<Selectors> sides;
   bool one_way = false;  // drops only what a side sends to the sides after it
+  bool reject = false;   // answers with ICMP port unreachable
 };
 
 struct Loss {
   Selectors nodes;
   double percent = 0;
+};
+
+struct Slow {
+  Selectors nodes;
+  double percent = 0;  // of the time, for which they are stopped
 };
 
 struct Flap {
@@ -79,7 +85,7 @@ struct Flood {
 
 using Action =
     std::variant<step::Drain, step::Undrain, step::Move, step::PatchAll, step::Fence, step::Provision,
-                 step::Kill, step::Pause, step::Partition, step::Loss, step::Flap, step::Flood>;
+                 step::Kill, step::Pause, step::Partition, step::Loss, step::Slow, step::Flap, step::Flood>;
 
 // One list, or one for each side of a partition; none if it names no nodes.
 std::vector<Selectors> selectors_of(const Action& action);

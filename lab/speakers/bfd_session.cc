@@ -11,7 +11,7 @@ void BfdSession::on_packet(Time now, const wire::BfdPacket& packet) {
   their_discriminator_ = packet.my_discriminator;
   their_required_interval_ = std::chrono::microseconds(packet.required_rx_us);
   detect_at_ = now + packet.multiplier *
-                         std::max<Duration>(kBfdInterval, std::chrono::microseconds(packet.desired_tx_us));
+                         std::max<Duration>(interval_, std::chrono::microseconds(packet.desired_tx_us));
   if (packet.final) polling_ = false;
   if (packet.poll) final_due_ = true;
   if (send_at_ == kNever) send_at_ = now;
@@ -56,7 +56,9 @@ Time BfdSession::next_deadline() const {
   return final_due_ || failed_ ? Time{} : std::min(send_at_, detect_at_);
 }
 
-Duration BfdSession::desired_interval() const { return state_ == BfdState::up ? kBfdInterval : 1s; }
+Duration BfdSession::desired_interval() const {
+  return state_ == BfdState::up ? interval_ : std::max<Duration>(interval_, 1s);
+}
 
 void BfdSession::send(Link& link, bool final) {
   wire::add_bfd_frame(link, link.hop(), local_, remote_,
@@ -68,7 +70,7 @@ void BfdSession::send(Link& link, bool final) {
                        .my_discriminator = discriminator_,
                        .your_discriminator = their_discriminator_,
                        .desired_tx_us = static_cast<uint32_t>(desired_interval() / 1us),
-                       .required_rx_us = static_cast<uint32_t>(kBfdInterval / 1us)});
+                       .required_rx_us = static_cast<uint32_t>(interval_ / 1us)});
 }
 
 }  // namespace perch::lab

@@ -10,8 +10,12 @@ namespace perch::lab {
 
 class BfdSession {
  public:
-  BfdSession(const IpAddress& local, const IpAddress& remote, uint64_t seed)
-      : local_(local), remote_(remote), random_{seed}, discriminator_(static_cast<uint32_t>(seed) | 1) {}
+  BfdSession(const IpAddress& local, const IpAddress& remote, Duration interval, uint64_t seed)
+      : local_(local),
+        remote_(remote),
+        interval_(interval),
+        random_{seed},
+        discriminator_(static_cast<uint32_t>(seed) | 1) {}
 
   void on_packet(Time now, const wire::BfdPacket& packet);
 
@@ -27,6 +31,7 @@ class BfdSession {
 
   IpAddress local_;
   IpAddress remote_;
+  Duration interval_;
   Random random_;
   uint32_t discriminator_;
   uint32_t their_discriminator_ = 0;

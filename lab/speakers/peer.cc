@@ -54,11 +54,13 @@ void Peer::on_control_packet(Time now, const wire::IpPacket& packet) {
   if (packet.protocol == wire::Protocol::icmpv6) return on_solicitation(packet);
   if (!has_address(packet.destination)) return;
   if (packet.protocol == wire::Protocol::tcp) on_segment(now, packet);
-  if (packet.protocol == wire::Protocol::udp && running_ == Running::yes &&
+  if (packet.protocol == wire::Protocol::udp && running_ != Running::killed &&
       traits_of_peer(plan_, index_).bfd) {
     const auto control = wire::parse_bfd(packet);
     if (!control) return;
-    if (!bfd_) bfd_ = std::make_unique<BfdSession>(packet.destination, packet.source, random_.next());
+    if (!bfd_)
+      bfd_ =
+          std::make_unique<BfdSession>(packet.destination, packet.source, plan_.bfd_interval, random_.next());
     bfd_->on_packet(now, *control);
     return context_.bfd_schedule.wake(bfd_turns_);
   }

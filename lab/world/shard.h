@@ -27,6 +27,7 @@ class Shard {
   [[nodiscard]] Progress progress() const;
   [[nodiscard]] bool is_loading() const { return loading_; }
   void start_load(Time zero);
+  void compare_with(const RelayStalls& relay) { recorder_.compare_with(relay); }
   void begin_window(Time from) { recorder_.begin_window(from); }
   void stop_load(Time now);
   [[nodiscard]] Record finish(Time now);

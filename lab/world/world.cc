@@ -1,9 +1,12 @@
 #include "lab/world/world.h"
 
+#include "lab/world/bare_relay.h"
 #include "lab/world/shard_thread.h"
 
 namespace perch::lab {
 namespace {
+
+constexpr Duration kRelayProbeInterval = 1ms;
 
 // Asks all the shards at once.
 template <class Answer, class Question>
@@ -19,12 +22,15 @@ Answer gather(const std::map<uint32_t, std::unique_ptr<ShardThread>>& shards, co
 
 }  // namespace
 
-World::World(const Plan& plan) : plan_(plan) {}
+World::World(const Plan& plan, std::unique_ptr<BareRelay> relay, Duration linger)
+    : plan_(plan), relay_(std::move(relay)), linger_(linger) {}
 World::~World() = default;
 
 Result<std::unique_ptr<World>> World::open(const Plan& plan, const Underlay& underlay,
                                            std::optional<std::vector<uint32_t>> shards, Duration linger) {
-  std::unique_ptr<World> world(new World(plan));
+  Result<std::unique_ptr<BareRelay>> relay = BareRelay::open();
+  if (!relay) return relay.error();
+  std::unique_ptr<World> world(new World(plan, *std::move(relay), linger));
   for (uint32_t number = 0; number < plan.shards(); ++number) {
     if (shards && std::ranges::find(*shards, number) == shards->end()) continue;
     auto thread = ShardThread::start(plan, underlay, number, linger);
@@ -49,10 +55,12 @@ Progress World::progress() {
 
 // Drops before time 0 are no part of the record, so the count starts that far below zero.
 void World::start_load(Time zero) {
+  relay_->start_probing(std::max(kRelayProbeInterval, linger_));
   for (const auto& [number, thread] : shards_) {
-    thread->tell([zero, &thread = *thread](Shard& shard, Time) {
+    thread->tell([this, zero, &thread = *thread](Shard& shard, Time) {
       const LabFaults before = thread.drops();
       shard.faults() = {.receive_drops = -before.receive_drops, .send_drops = -before.send_drops};
+      shard.compare_with(relay_->stalls());
       shard.start_load(zero);
     });
   }

@@ -18,6 +18,7 @@
 
 namespace perch::lab {
 
+class BareRelay;
 class Shard;
 class ShardThread;
 
@@ -62,13 +63,15 @@ class World {
   void config_acknowledged(CustomerIndex customer, ConfigVersion version);
 
  private:
-  explicit World(const Plan& plan);
+  World(const Plan& plan, std::unique_ptr<BareRelay> relay, Duration linger);
   using Command = std::function<void(Shard&, Time)>;
   void tell_all(const Command& command);
   void tell_shard_of(CustomerIndex customer, Command command);
   void await_shard_of(CustomerIndex customer);
 
   const Plan& plan_;
+  std::unique_ptr<BareRelay> relay_;
+  Duration linger_;
   std::map<uint32_t, std::unique_ptr<ShardThread>> shards_;
 };
 

@@ -75,6 +75,8 @@ void measure_site(const Leader& leader, Metrics& metrics) {
               cell.totals.moves);
   metrics.add({"moves_failed_total", "Moves that were given up, in the life of the site."},
               cell.totals.moves_failed);
+  metrics.add({"repairs_total", "Terms made because a node was taken for failed, in the life of the site."},
+              cell.totals.repairs);
   metrics.add({"copied_bytes_total", "Bytes of sandboxes copied, in the life of the site."},
               cell.totals.bytes_copied);
   metrics.add(

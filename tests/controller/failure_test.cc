@@ -22,6 +22,22 @@ TEST(Failure, ADeadHostsCustomersGetNewShadowsAndKeepTheirState) {
   }
 }
 
+TEST(Failure, RepairsCountTheTermsThatAFaultForcedAndNoOthers) {
+  TestSite site({.hosts = 5});
+  site.provision("acme", 1);
+  const auto repairs = [&] { return site.get("/v1/moves")["repairs"]; };
+  site.post("drain", seats(site, "acme-0", {"owner"}));
+  site.run_for(5s);
+  EXPECT_EQ(site.get("/v1/moves")["moves"], 1);
+  EXPECT_EQ(repairs(), 0);
+  int faults = 0;
+  for (const char* seat : {"shadow", "owner", "gate"}) {
+    site.machine(site.customer("acme-0")[seat]).kill();
+    site.run_for(5s);
+    EXPECT_EQ(repairs(), ++faults) << seat;
+  }
+}
+
 TEST(Failure, AShortPauseOfAShadowCostsNoCopy) {
   TestSite site;
   site.provision("acme", 1);

@@ -119,6 +119,36 @@ TEST_F(Checker, ReportsAStallThatLosesNothing) {
   for (const Frame& frame : held) rig.deliver(frame);
   EXPECT_EQ(faults(), "");
   EXPECT_EQ(record.customers[0].worst_stall, 40ms);
+  EXPECT_EQ(record.customers[0].excess_stall, 40ms);
+}
+
+TEST_F(Checker, TakesFromAStallOnlyThePartThatTheBareRelayShared) {
+  RelayStalls relay;
+  rig.shard().compare_with(relay);
+  for (const auto& [from, until] : {std::pair(-50ms, -20ms), {10ms, 25ms}, {35ms, 90ms}}) {
+    relay.probe_due(rig.now() + from);
+    relay.probe_returned(rig.now() + until);
+  }
+  std::vector<Frame> held;
+  rig.shard().probe(0, true);
+  rig.doctor = [&](const Frame& frame) { held.push_back(frame); };
+  rig.run_for(40ms);
+  rig.doctor = nullptr;
+  for (const Frame& frame : held) rig.deliver(frame);
+  EXPECT_EQ(faults(), "");
+  EXPECT_EQ(record.customers[0].worst_stall, 40ms);
+  EXPECT_EQ(record.customers[0].excess_stall, 20ms);
+}
+
+TEST_F(Checker, KeepsALongGapAsOne) {
+  rig.shard().probe(0, true);
+  rig.doctor = [](const Frame&) {};
+  rig.run_for(300ms);
+  rig.doctor = nullptr;
+  rig.run_for(3s);
+  faults();
+  ASSERT_EQ(record.gaps.size(), 2) << "one each way";
+  EXPECT_THAT(record.gaps[0].longest(), AllOf(Ge(294ms), Le(300ms)));
 }
 
 TEST_F(Checker, FilesALossUnderTheWindowInWhichItWasSent) {

@@ -203,6 +203,33 @@ TEST_F(Verdict, WantsRoutesRightInTheEndIfAHostIsLeft) {
   EXPECT_THAT(broken(), ElementsAre("routes", "crashes"));
 }
 
+TEST_F(Verdict, ExcusesLossAtASlowNodeButNoReset) {
+  history.faults.push_back({Fault::Kind::slow, {{io(0)}}, {20s, 40s}});
+  lose(25s, 1s);
+  EXPECT_THAT(broken(), IsEmpty());
+  reset(26s);
+  EXPECT_THAT(broken(), ElementsAre("sessions"));
+  lose(25s, 1s, 1);
+  EXPECT_THAT(broken(), ElementsAre("forwarding", "sessions"));
+}
+
+TEST_F(Verdict, TimesFalseHealthWhileAnyCustomerLosesAllItsPackets) {
+  seen.gaps = {{0, Direction::up, 5s, 14s}, {1, Direction::down, 13s, 30s}};
+  history.healthy = {{{0s, 17s}, {29s, 200s}}};
+  EXPECT_EQ(report()["false_health_s"], 12);
+  EXPECT_EQ(report()["steps"][0]["false_health_s"], 7);
+  EXPECT_EQ(report()["bystanders"]["false_health_s"], 4);
+}
+
+TEST_F(Verdict, NeverRoundsALossToNone) {
+  seen.customers[0].packets_sent = 1'000'000'000;
+  seen.customers[0].packets_lost = 1;
+  seen.customers[1].packets_sent = 200;
+  seen.customers[1].packets_lost = 1;
+  EXPECT_GT(report()["loss_percent"], 0);
+  EXPECT_EQ(report()["bystanders"]["loss_percent"], 0.5);
+}
+
 TEST_F(Verdict, AllowsLateFramesOnlyAsAPausedGateWakes) {
   history.faults.push_back({Fault::Kind::pause, {{io(0)}}, {20s, 30s}});
   seen.customers[0].late_frames = 60;

@@ -96,3 +96,9 @@ def test_a_phase_is_not_missed_however_short(tmp_path):
 
 def test_floods_harm_nobody_else(tmp_path):
     assert held(tmp_path, "floods")["flood_sent"] > 40_000
+
+
+def test_slow_nodes_and_a_firewall_that_rejects(tmp_path):
+    report = held(tmp_path, "slow-and-rejected")
+    assert outcomes(report) == ["done"] * 4
+    assert report["steps"][0]["delay_p99_us"] > 3000, "some packets waited for a stopped node"

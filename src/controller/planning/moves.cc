@@ -325,6 +325,10 @@ bool may_move(const Customer& customer, const Fleet& fleet) {
          fleet.up(customer.running()->gate);
 }
 
+bool has_lost_a_host(const Customer& customer, const Fleet& fleet) {
+  return customer.running()->shadow && !sound_shadow(customer, fleet);
+}
+
 void review_moves(Cell& cell, Customer& customer) { Review(cell, customer).run(); }
 
 std::optional<Members> members_after_moves(const Cell& cell, const Customer& customer) {

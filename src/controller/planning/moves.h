@@ -12,6 +12,9 @@ namespace perch::controller {
 // Moves need a customer that is well, and an owner and a gate that take our orders.
 bool may_move(const Customer& customer, const Fleet& fleet);
 
+// Whether one of the two hosts of the running term is taken for failed.
+bool has_lost_a_host(const Customer& customer, const Fleet& fleet);
+
 // Adds moves, queued, and drops those that are no longer wanted or possible. Handovers are left alone.
 void review_moves(Cell& cell, Customer& customer);
 

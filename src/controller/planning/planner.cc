@@ -136,12 +136,14 @@ void repair(Cell& cell, Customer& customer, const Members& members) {
     if (customer.record.move_to == target) customer.record.move_to.clear();
   }
   const bool first = !customer.latest();
+  if (!first) ++cell.totals.repairs;
   propose(cell, customer, members, /*planned=*/false);
   cell.log({first ? "placed" : "repaired", customer.name(), std::nullopt, describe(*customer.latest())});
 }
 
 void hand_over(Cell& cell, Customer& customer, const Members& members) {
   if (!missing_witnesses(*customer.record.term, members.gate, cell.fleet).empty()) return;
+  if (has_lost_a_host(customer, cell.fleet)) ++cell.totals.repairs;
   propose(cell, customer, members, /*planned=*/true);
   for (auto& [seat, move] : customer.moves) {
     const Process* next = holder(members, seat);

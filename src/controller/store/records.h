@@ -109,6 +109,7 @@ struct Totals {
   uint64_t moves = 0;
   uint64_t moves_failed = 0;
   uint64_t bytes_copied = 0;
+  uint64_t repairs = 0;  // terms made because a member was taken for failed
 
   bool operator==(const Totals&) const = default;
 };
