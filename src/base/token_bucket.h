@@ -28,8 +28,8 @@ struct TokenBucket {
       paid_until = std::max(paid_until, now) + Duration(tokens * 1'000'000'000 / rate.per_s);
   }
 
-  void refund(Rate rate) {
-    if (rate.per_s != 0) paid_until -= Duration(1'000'000'000 / rate.per_s);
+  void refund(Rate rate, uint64_t tokens = 1) {
+    if (rate.per_s != 0) paid_until -= Duration(tokens * 1'000'000'000 / rate.per_s);
   }
 
   [[nodiscard]] bool is_ready(Time now, Rate rate) const { return rate.per_s == 0 || now >= ready_at(rate); }

@@ -68,8 +68,7 @@ void Forwarder::count_control_sent(Vni circuit, size_t size) {
   const Interface* on = interfaces_->find(circuit);
   if (on == nullptr) return;
   meters_.circuits[on->index].sent.count(size);
-  if (size >= kBulkFrameBytes)
-    (on->core ? meters_.core_control : meters_.customer_control).refund(control_rate());
+  if (size >= kBulkFrameBytes) share_of(*on, &ControlBuckets::frames, control_rate()).refund();
 }
 
 bool Forwarder::set_meters(Meters meters) {
@@ -81,6 +80,12 @@ bool Forwarder::set_meters(Meters meters) {
 // The burst takes the windows of several peers that all send a table at once.
 Rate Forwarder::control_rate() const {
   return {interfaces_->config().outline().customer.limits.control_pps, 250ms};
+}
+
+SharedRate Forwarder::share_of(const Interface& interface, TokenBucket ControlBuckets::*bucket, Rate rate) {
+  TokenBucket& own = meters_.circuits[interface.index].control.*bucket;
+  if (interface.core) return {rate, 1, own, nullptr};
+  return {rate, meters_.circuits.size() - 1, own, &(meters_.control.*bucket)};
 }
 
 }  // namespace perch::forwarding

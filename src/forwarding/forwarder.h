@@ -4,6 +4,7 @@
 // referred to the caller, who journals it.
 
 #include "base/result.h"
+#include "base/shared_rate.h"
 #include "forwarding/express.h"
 #include "forwarding/links.h"
 #include "forwarding/meters.h"
@@ -86,6 +87,7 @@ class Forwarder {
 
   bool has_room_to_wait_for(const IpAddress& neighbour);
   [[nodiscard]] Rate control_rate() const;
+  SharedRate share_of(const Interface& interface, TokenBucket ControlBuckets::*bucket, Rate rate);
 
   void prefetch(const Interface& interface) const {
     prefetch_object(interface);

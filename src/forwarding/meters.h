@@ -24,11 +24,19 @@ struct Traffic {
 
 using DropCounts = boost::container::flat_map<Drop, uint64_t>;
 
+// What a circuit may ask of the control plane.
+struct ControlBuckets {
+  TokenBucket frames;
+  TokenBucket strangers;    // frames from senders that the config does not name
+  TokenBucket resolutions;  // of neighbours on the circuit
+};
+
 struct CircuitMeters {
   Traffic received;
   Traffic sent;
   TokenBucket policer;
-  DropCounts drops;  // of what it received
+  DropCounts drops;        // of what it received
+  ControlBuckets control;  // its guaranteed share
 };
 
 struct Meters {
@@ -38,11 +46,8 @@ struct Meters {
 
   TokenBucket data;
 
-  // A flood from the customer cannot crowd out the reflectors, nor one from its hosts its routers.
-  TokenBucket core_control;
-  TokenBucket customer_control;
-  TokenBucket stranger_control;
-  TokenBucket resolutions;
+  // What the customer's circuits borrow from. The core circuit has a whole limit to itself.
+  ControlBuckets control;
 
   // Path MTU discovery keeps working while other errors are being limited.
   TokenBucket errors;

@@ -1,5 +1,7 @@
 #include "forwarding/neighbours.h"
 
+#include <numeric>
+
 namespace perch::forwarding {
 namespace {
 
@@ -29,7 +31,10 @@ bool Neighbour::is_silent() const { return unanswered > kTries; }
 bool Neighbour::is_past_asking() const { return !configured && !resolved && unanswered >= kTries; }
 
 Neighbours::Neighbours(const Interfaces& interfaces, uint64_t seed)
-    : interfaces_(&interfaces), tables_(interfaces.all().size()), random_{seed} {}
+    : interfaces_(&interfaces),
+      tables_(interfaces.all().size()),
+      learned_on_(tables_.size()),
+      random_{seed} {}
 
 void Neighbours::configure(Time now, const Interfaces& interfaces) {
   interfaces.carry_over(*std::exchange(interfaces_, &interfaces), tables_);
@@ -48,9 +53,10 @@ void Neighbours::configure(Time now, const Interfaces& interfaces) {
     for (const IpAddress& via : route.via) add_configured(now, interfaces.facing(via), via);
   }
 
-  learned_ = 0;
+  learned_on_.clear();
   for (const auto& table : tables_)
-    learned_ += static_cast<size_t>(std::ranges::count(table, false, &Neighbour::configured));
+    learned_on_.push_back(static_cast<uint32_t>(std::ranges::count(table, false, &Neighbour::configured)));
+  learned_ = std::reduce(learned_on_.begin(), learned_on_.end(), size_t{0});
 }
 
 // Brings a table into line with a new config.
@@ -90,9 +96,21 @@ Neighbour& Neighbours::add(const Interface& on, const IpAddress& address) {
                        {address});
 }
 
+// The customer's circuits share a pool, and each may hold as many entries as the pool has left (the dynamic
+// threshold of a shared-buffer switch). So one circuit gets at most half of it, and a second half of the
+// rest.
+bool Neighbours::has_room_on(const Interface& on) const {
+  constexpr size_t kPool = 2 * kMaxLearned;
+  const size_t own = learned_on_[on.index];
+  if (on.core) return own < kMaxLearned;
+  const size_t used = learned_ - learned_on_[interfaces_->core().index];
+  return own < kAlwaysLearned || own + used < kPool;
+}
+
 Neighbour* Neighbours::find_or_learn(const Interface& on, const IpAddress& address) {
   if (Neighbour* known = find_mutable(on, address)) return known;
-  if (learned_ >= kMaxLearned || !can_be_neighbour(on, address)) return nullptr;
+  if (!has_room_on(on) || !can_be_neighbour(on, address)) return nullptr;
+  ++learned_on_[on.index];
   ++learned_;
   return &add(on, address);
 }
@@ -189,10 +207,12 @@ void Neighbours::ask_those_due(Time now, wire::FrameSink& out) {
   size_t asked = 0;
   ask_at_ = kNever;
   for (const Interface& interface : interfaces_->all()) {
-    learned_ -= std::erase_if(tables_[interface.index], [&](const Neighbour& neighbour) {
+    const size_t forgotten = std::erase_if(tables_[interface.index], [&](const Neighbour& neighbour) {
       const int tries = neighbour.resolved ? 2 * kTries : kTries;
       return !neighbour.configured && neighbour.ask_at <= now && neighbour.unanswered >= tries;
     });
+    learned_on_[interface.index] -= static_cast<uint32_t>(forgotten);
+    learned_ -= forgotten;
     for (Neighbour& neighbour : tables_[interface.index]) {
       if (neighbour.ask_at <= now && asked++ < kMaxAskedPerPoll) {
         ask(interface, neighbour, out);

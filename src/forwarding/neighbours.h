@@ -31,7 +31,9 @@ struct Neighbour {
 
 class Neighbours {
  public:
-  static constexpr size_t kMaxLearned = 4096;  // beside the configured ones
+  // Learned entries, on one circuit; configured ones come on top. See has_room_on().
+  static constexpr size_t kMaxLearned = 4096;
+  static constexpr size_t kAlwaysLearned = 16;
   static constexpr size_t kMaxAskedPerPoll = 128;
 
   Neighbours(const Interfaces& interfaces, uint64_t seed);
@@ -91,14 +93,15 @@ class Neighbours {
 
   template <class Archive>
   void fields(Archive& a) {
-    a(tables_, learned_, ask_at_, announce_at_, announcements_, random_);
-    a.require(tables_.size() == interfaces_->all().size());
+    a(tables_, learned_on_, learned_, ask_at_, announce_at_, announcements_, random_);
+    a.require(tables_.size() == interfaces_->all().size() && learned_on_.size() == tables_.size());
   }
 
  private:
   Neighbour* find_mutable(const Interface& on, const IpAddress& address);
   Neighbour& add(const Interface& on, const IpAddress& address);
   Neighbour* find_or_learn(const Interface& on, const IpAddress& address);
+  [[nodiscard]] bool has_room_on(const Interface& on) const;
   [[nodiscard]] bool can_be_neighbour(const Interface& on, const IpAddress& address) const;
   void add_configured(Time now, const Interface* on, const IpAddress& address);
   void review(Time now, const Interface& interface);
@@ -111,8 +114,9 @@ class Neighbours {
 
   const Interfaces* interfaces_;
   std::vector<std::vector<Neighbour>> tables_;  // for each interface, in AddressOrder
-  size_t learned_ = 0;
-  Time ask_at_ = kNever;  // no later than any neighbour's
+  std::vector<uint32_t> learned_on_;            // for each interface
+  size_t learned_ = 0;                          // their sum
+  Time ask_at_ = kNever;                        // no later than any neighbour's
   Time announce_at_ = kNever;
   uint8_t announcements_ = 0;
   Random random_;

@@ -147,9 +147,10 @@ Passage::Outcome Passage::refer_to_control(const IpAddress& sender) {
   if (mode_ != Mode::owner) return Drop::standing_in;
   const Neighbour* known = forwarder_.links_.neighbours().find(*in_, sender);
   const bool stranger = known == nullptr || !known->configured;
-  if (stranger && !meters_.stranger_control.take(now_, kStrangerRate)) return Drop::control_limit;
-  TokenBucket& bucket = in_->core ? meters_.core_control : meters_.customer_control;
-  if (!bucket.take(now_, forwarder_.control_rate())) return Drop::control_limit;
+  if (stranger && !forwarder_.share_of(*in_, &ControlBuckets::strangers, kStrangerRate).take(now_))
+    return Drop::control_limit;
+  if (!forwarder_.share_of(*in_, &ControlBuckets::frames, forwarder_.control_rate()).take(now_))
+    return Drop::control_limit;
   referral_.kind = Referral::Kind::control;
   return std::nullopt;
 }

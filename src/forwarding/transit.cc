@@ -109,7 +109,8 @@ Passage::Outcome Passage::wait_for(const Exit& exit) {
   const Vni circuit = exit.interface->vni;
   const Neighbour* known = forwarder_.links_.neighbours().find(*exit.interface, exit.neighbour);
   if (known == nullptr || known->is_past_asking()) {
-    if (!meters_.resolutions.take(now_, kResolutionRate)) return Drop::unresolved;
+    if (!forwarder_.share_of(*exit.interface, &ControlBuckets::resolutions, kResolutionRate).take(now_))
+      return Drop::unresolved;
     referral_ = {Referral::Kind::resolve, circuit, exit.neighbour};
   }
   if (!forwarder_.has_room_to_wait_for(exit.neighbour)) return Drop::unresolved;

@@ -4,6 +4,7 @@
 #include "io/attachment.h"
 #include "io/backlog.h"
 #include "io/capture.h"
+#include "io/control_policer.h"
 #include "io/interruptions.h"
 #include "io/merge.h"
 #include "io/parking.h"
@@ -46,8 +47,8 @@ struct Customer {
   Time twins_until{};  // an earlier gate may be relaying
   std::unique_ptr<Capture> capture;
   TokenBucket data_bucket;
-  TokenBucket control_bucket;
   Attachment attachment;
+  ControlPolicer control_policer;
   ownership::Gate gate;
 
   std::vector<node::Watch> watches;

@@ -9,9 +9,6 @@ using Kind = ownership::Steering::Kind;
 
 constexpr Duration kRelayMayResume = 3s;  // outlasts the quiet after which an old gate stops
 
-// The sandbox enforces its control limit exactly. This one only keeps a flood off the fabric.
-Rate control_rate(const config::Limits& limits) { return {uint64_t{2} * limits.control_pps, 500ms}; }
-
 // By the group bit of its destination.
 bool is_flooded(const wire::Frame& frame) { return (frame.bytes[0] & 1) != 0; }
 
@@ -54,10 +51,10 @@ void Inbound::admit(Time now, Customer& customer, const Circuit& circuit, const 
     customer.capture->add(now, Capture::Direction::in, frame);
   const auto plane = customer.attachment.admit(circuit, frame);
   if (!plane) return drop(plane.error());
-  const config::Limits& limits = customer.attachment.limits();
   if (*plane == Plane::control) {
-    if (!customer.control_bucket.take(now, control_rate(limits))) return drop(Drop::control_limit);
-  } else if (!customer.data_bucket.take(now, {limits.data_pps})) {
+    if (!customer.control_policer.admit(now, customer.attachment, circuit, is_flooded(frame)))
+      return drop(Drop::control_limit);
+  } else if (!customer.data_bucket.take(now, {customer.attachment.limits().data_pps})) {
     return drop(Drop::data_limit);
   }
   ++customer.packets;

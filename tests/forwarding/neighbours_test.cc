@@ -140,6 +140,49 @@ TEST(Neighbours, TheTableIsBoundedAndKeepsRoomForConfiguredOnes) {
   EXPECT_THAT(eastward(edge, "10.3.0.1"), ElementsAre(StartsWith("east to 198.51.100.3:")));
 }
 
+TEST(Neighbours, OneCircuitCannotFillTheTableOfAnother) {
+  Edge edge;
+  for (int host = 1; host <= 10'000; ++host, edge.run_for(200us))
+    edge.send(solicitation(fmt::format("fe80::9:{:x}", host).c_str(), "2001:db8:a::1", mac(0x99)));
+  for (int host = 1; host <= 3000; ++host, edge.run_for(1ms))
+    edge.send(solicitation(fmt::format("fe80::8:{:x}", host).c_str(), "2001:db8:a::1", mac(0x99)));
+  ASSERT_GE(edge.links.neighbours().learned(), forwarding::Neighbours::kMaxLearned);
+  for (int host = 100; host < 200; ++host) {
+    const std::string address = fmt::format("198.51.100.{}", host);
+    edge.stations[ip(address.c_str())] = {mac(0x77)};
+    EXPECT_THAT(eastward(edge, address.c_str()), Contains(StartsWith("east to " + address + ":")));
+    edge.run_for(20ms);
+  }
+}
+
+// Whether a request for our address on `circuit` is answered.
+bool is_answered(Edge& edge, Vni circuit, const char* from, const char* ours) {
+  return !edge.send(arp(Edge::hop_on(circuit), wire::ArpOperation::request, ip(from), ip(ours))).empty();
+}
+
+TEST(ControlPackets, AFloodOnOneCircuitLeavesTheOthersTheirShare) {
+  config::Router config = edge_config();
+  config.customer.limits.control_pps = 500;
+  for (const char* flooder : {"192.0.2.2", "192.0.2.99"}) {  // the config names the first
+    Edge edge(config);
+    int passed = 0;
+    for (int tick = 0; tick < 200; ++tick, edge.run_for(20ms)) {
+      for (int i = 0; i < 2000; ++i) passed += is_answered(edge, kWest, flooder, "192.0.2.1");
+      ASSERT_TRUE(is_answered(edge, kEast, "198.51.100.2", "198.51.100.1")) << flooder;
+      ASSERT_TRUE(is_answered(edge, kEast, "198.51.100.99", "198.51.100.1")) << flooder;
+      ASSERT_TRUE(is_answered(edge, kCore, "100.64.0.99", "100.64.0.10")) << flooder;
+    }
+    EXPECT_NEAR(passed, 4 * (500 - 100), 200) << "it borrows what the others leave, and no more";
+  }
+}
+
+TEST(ControlPackets, AScanOfOneSubnetDoesNotKeepAnotherFromResolving) {
+  Edge edge;
+  for (int host = 1; host <= 3000; ++host)
+    edge.send(kEast, udp({"2001:db8:b::2", fmt::format("2001:db8:a::1:{:x}", host).c_str()}));
+  EXPECT_THAT(eastward(edge, "198.51.100.77"), Contains("east to all: arp 1 198.51.100.1 > 198.51.100.77"));
+}
+
 TEST(Neighbours, AnnouncementsAreRepeatedOnEveryCircuit) {
   Edge edge;
   edge.links.announce(edge.now);

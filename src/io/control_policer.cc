@@ -1,0 +1,25 @@
+#include "io/control_policer.h"
+
+#include "base/shared_rate.h"
+
+namespace perch::io {
+namespace {
+
+// Of flooded frames a sandbox uses only ARP and ND, and of those at most 1,000 a second from hosts that the
+// config does not name. The rest of this rate is for the broadcasts that it ignores.
+constexpr Rate kFloodedRate{5000, 1s};
+
+Rate unicast_rate(const config::Limits& limits) { return {uint64_t{2} * limits.control_pps, 500ms}; }
+
+}  // namespace
+
+bool ControlPolicer::admit(Time now, const Attachment& attachment, const Circuit& circuit, bool is_flooded) {
+  const Rate rate = is_flooded ? kFloodedRate : unicast_rate(attachment.limits());
+  const auto bucket = is_flooded ? &Buckets::flooded : &Buckets::unicast;
+  if (circuit.is_core) return (core_.*bucket).take(now, rate);
+  circuits_.resize(attachment.circuits().size());
+  Buckets& own = circuits_[static_cast<size_t>(&circuit - attachment.circuits().data())];
+  return SharedRate{rate, circuits_.size(), own.*bucket, &(common_.*bucket)}.take(now);
+}
+
+}  // namespace perch::io
