@@ -14,8 +14,7 @@ class ForgedRefusals : public SiteTest {
     for (const Machine* from : nodes) {
       for (const Machine* to : nodes) {
         if (names.contains(from->name()) == names.contains(to->name())) continue;
-        underlay.cut(from->address(), to->address());
-        underlay.forge_refusals(from->address(), to->address());
+        underlay.cut(from->address(), to->address(), Underlay::Cut::rejects);
       }
     }
   }

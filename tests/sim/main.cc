@@ -15,16 +15,21 @@ int main(int argc, char** argv) {
   uint64_t count = 0;
   app.add_option("first", first, "The first seed")->required();
   app.add_option("count", count, "How many seeds; with none, one is run with its log");
+  std::map<std::string, const Ordeal*> by_name;
+  for (const Ordeal& ordeal : ordeals()) by_name.emplace(ordeal.name, &ordeal);
+  std::string chosen;
+  app.add_option("--ordeal", chosen, "Give every seed this one")->check(CLI::IsMember(by_name));
   CLI11_PARSE(app, argc, argv);
   spdlog::set_level(count == 0 ? spdlog::level::info : spdlog::level::off);
 
   bool passed = true;
   for (uint64_t seed = first; seed < first + std::max<uint64_t>(count, 1); ++seed) {
-    const Outcome outcome = simulate(seed);
+    const Ordeal& ordeal = chosen.empty() ? draw_ordeal(seed) : *by_name.at(chosen);
+    const Outcome outcome = simulate(seed, ordeal);
     passed = passed && outcome.violations.empty();
     std::cout << fmt::format("{} seed={} ordeal={} terms={} packets={} resets={} digest={:016x} {}",
-                             outcome.violations.empty() ? "ok" : "FAILED", seed, to_string(outcome.ordeal),
-                             outcome.terms, outcome.packets, outcome.resets, outcome.digest,
+                             outcome.violations.empty() ? "ok" : "FAILED", seed, ordeal.name, outcome.terms,
+                             outcome.packets, outcome.resets, outcome.digest,
                              fmt::join(outcome.violations, "; "))
               << std::endl;
   }

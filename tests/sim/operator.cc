@@ -23,26 +23,34 @@ void Operator::apply_all() {
   insist("/v1/apply", std::move(document));
 }
 
-void Operator::start(Duration mean_gap) {
-  timeline_.after(from_seconds(2 * to_seconds(mean_gap) * random_.unit()), [=, this] {
+void Operator::start(Habits habits) {
+  habits_ = habits;
+  make_next_change();
+}
+
+Machine& Operator::any_node() {
+  const Site::Machines& nodes = random_.chance(habits_.gate_moves) ? site_.io_nodes() : site_.hosts();
+  return *nodes[random_.below(nodes.size())];
+}
+
+void Operator::make_next_change() {
+  timeline_.after(from_seconds(2 * to_seconds(habits_.mean_gap) * random_.unit()), [this] {
     if (stopped_) return;
     const double choice = random_.unit();
     choice < 0.5 ? move() : choice < 0.75 ? drain_or_undrain() : change_config();
-    start(mean_gap);
+    make_next_change();
   });
 }
 
 void Operator::move() {
   const std::string& customer = plan_.customer(random_.below(configs_.size())).local_name;
-  const Site::Machines& targets = random_.chance(0.35) ? site_.io_nodes() : site_.hosts();
-  const std::string& to = targets[random_.below(targets.size())]->name();
+  const std::string& to = any_node().name();
   narrate(timeline_, fmt::format("move {} to {}", customer, to));
   site_.call("POST", fmt::format("/v1/customers/{}/move", customer), {{"to", to}});
 }
 
 void Operator::drain_or_undrain() {
-  const Site::Machines& nodes = random_.chance(0.35) ? site_.io_nodes() : site_.hosts();
-  const std::string node = drained_.empty() ? nodes[random_.below(nodes.size())]->name() : *drained_.begin();
+  const std::string node = drained_.empty() ? any_node().name() : *drained_.begin();
   const bool drain = drained_.erase(node) == 0 && drained_.insert(node).second;
   narrate(timeline_, fmt::format("{} {}", drain ? "drain" : "undrain", node));
   site_.call("POST", drain ? "/v1/drain" : "/v1/undrain", {{"nodes", {node}}});

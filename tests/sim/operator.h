@@ -17,7 +17,13 @@ class Operator {
         configs_(plan.customers().size()) {}
 
   void apply_all();
-  void start(Duration mean_gap);
+
+  struct Habits {
+    Duration mean_gap;  // between two changes
+    double gate_moves;  // the share of the moves and drains that concern I/O nodes
+  };
+  void start(Habits habits);
+  void set_mean_gap(Duration gap) { habits_.mean_gap = gap; }
 
   // Makes no more changes, and takes the drain marks off.
   void stop();
@@ -32,6 +38,8 @@ class Operator {
     bool in_flight = false;
   };
 
+  void make_next_change();
+  Machine& any_node();
   void move();
   void drain_or_undrain();
   void change_config();
@@ -44,6 +52,7 @@ class Operator {
   Outside& outside_;
   const lab::Plan& plan_;
   Random random_;
+  Habits habits_{};
   std::vector<Config> configs_;
   std::set<std::string> drained_;
   bool stopped_ = false;

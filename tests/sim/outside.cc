@@ -34,8 +34,8 @@ Outside::Outside(Timeline& timeline, Underlay& underlay, const Site& site, const
   }
 }
 
-bool Outside::has_recovered() {
-  const lab::Progress progress = shard().progress();
+bool Outside::has_recovered() const {
+  const lab::Progress progress = shard_.progress();
   return progress.converged() && progress.configs_awaited == 0 && bfd_.all_up();
 }
 

@@ -30,7 +30,7 @@ class Outside {
 
   // Every session is up with its whole table, every acknowledged change is in effect, and no BFD session can
   // still fail for what happened before the faults ended.
-  bool has_recovered();
+  [[nodiscard]] bool has_recovered() const;
 
  private:
   class Switch final : public Station {

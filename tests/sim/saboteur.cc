@@ -4,28 +4,62 @@
 
 #include "base/archive.h"
 #include "bundles.h"
+#include "outside.h"
 #include "ownership/signals.h"
 
 namespace perch::sim {
 namespace {
 
-std::string names_of(const Site::Machines& machines) {
+using Machines = Site::Machines;
+
+std::string names_of(const Machines& machines) {
   std::string names;
   for (const Machine* machine : machines) names += (names.empty() ? "" : ",") + machine->name();
   return names;
 }
 
+Machines without(Machines machines, const Machines& some) {
+  std::erase_if(machines, [&](Machine* machine) { return std::ranges::count(some, machine) != 0; });
+  return machines;
+}
+
 }  // namespace
+
+Saboteur::Side::Side(const Machines& machines) : name(names_of(machines)) {
+  for (const Machine* machine : machines) addresses.push_back(machine->address());
+}
+
+void Saboteur::sometime(Fault fault) {
+  const Duration delay = from_seconds(to_seconds(times_.begin_within) * random_.unit());
+  timeline_.after(delay, [this, fault = std::move(fault), at_signal = random_.chance(0.7)] {
+    at_signal ? ambush(1s, fault) : fault(any_member());
+  });
+}
+
+void Saboteur::several_times(const Fault& fault) {
+  for (uint64_t faults = 2 + random_.below(5); faults > 0; --faults) sometime(fault);
+}
 
 // From 10 ms up, evenly on a logarithmic scale half of the time, so that every timeout is straddled.
 Duration Saboteur::draw_span() {
-  const double longest = to_seconds(kLongestFault);
+  const double longest = to_seconds(times_.longest);
   return from_seconds(random_.chance(0.5) ? 0.01 * std::pow(longest / 0.01, random_.unit())
                                           : longest * random_.unit());
 }
 
+Machines Saboteur::some_of(const Machines& machines, double share) {
+  Machines some;
+  std::ranges::copy_if(machines, std::back_inserter(some), [&](auto*) { return random_.chance(share); });
+  return some;
+}
+
+bool Saboteur::is_io_node(const Machine& machine) const {
+  return std::ranges::count(site_.io_nodes(), &machine) != 0;
+}
+
 void Saboteur::until(Duration span, std::string what, std::function<void()> undo) {
   narrate(timeline_, fmt::format("{} for {:.3f} s", what, to_seconds(span)));
+  first_fault_at_ = std::min(first_fault_at_, timeline_.now());
   ++active_;
   timeline_.after(span, [this, what = std::move(what), undo = std::move(undo)] {
     narrate(timeline_, fmt::format("over: {}", what));
@@ -44,24 +78,40 @@ void Saboteur::take_out(Machine& victim) {
     case 2:
       victim.pause();
       return until(draw_span(), "pause " + victim.name(), [&victim] { victim.resume(); });
-    case 3:
-      return partition({&victim}, all_but({&victim}), true);
-    case 4:
-      return partition({&victim}, all_but({&victim}), false);
     default:
-      return partition(all_but({&victim}), {&victim}, false);
+      return cut_any_way(Machines{&victim}, without(site_.all(), {&victim}));
   }
 }
 
+void Saboteur::cut_one_link(Machine& victim) {
+  const Machines others = without(site_.all(), {&victim});
+  cut_any_way(Machines{&victim},
+              Machines{&any(random_.chance(0.8) ? without(others, site_.controllers()) : others)});
+}
+
+void Saboteur::cut_from_its_kind(Machine& victim) {
+  const Machines others = without(is_io_node(victim) ? site_.io_nodes() : site_.hosts(), {&victim});
+  cut_any_way(Machines{&victim}, random_.chance(0.5) ? others : Machines{&any(others)});
+}
+
+void Saboteur::cut_uplink(Machine& io_node) {
+  using enum lab::SwitchRole;
+  const Side routers("the customers' switch", {switch_address(customers)});
+  const Side core("the core switches", {switch_address(reflector_0), switch_address(reflector_1)});
+  const Side all("the switches", {routers.addresses[0], core.addresses[0], core.addresses[1]});
+  cut_any_way(Machines{&io_node}, std::array{all, all, routers, core}[random_.below(4)]);
+}
+
 void Saboteur::harass(Machine& victim) {
-  if (random_.chance(0.5)) return take_out(victim);
-  if (random_.chance(0.7)) {
-    Machine& other = any_member();
-    if (&other == &victim) return partition({&victim}, site_.hosts(), true);
-    const bool both_ways = random_.chance(0.5);
-    return random_.chance(0.5) ? partition({&victim}, {&other}, both_ways)
-                               : partition({&other}, {&victim}, both_ways);
-  }
+  const double draw = random_.unit();
+  if (draw < 0.5) return take_out(victim);
+  if (draw < 0.75) return cut_one_link(victim);
+  if (draw < 0.8) return cut_any_way(Machines{&victim}, without(site_.hosts(), {&victim}));
+  if (draw < 0.9 && is_io_node(victim)) return cut_uplink(victim);
+  spoil_weather(victim);
+}
+
+void Saboteur::spoil_weather(Machine& victim) {
   const Weather weather{0.4 * random_.unit(), 0.2 * random_.unit(),
                         from_seconds(0.1 * std::pow(random_.unit(), 3))};
   underlay_.set_weather(victim.address(), weather);
@@ -69,7 +119,47 @@ void Saboteur::harass(Machine& victim) {
         [this, &victim] { underlay_.set_weather(victim.address(), {}); });
 }
 
-void Saboteur::switch_off(const Site::Machines& machines, Duration span) {
+void Saboteur::harm_controllers() {
+  const double draw = random_.unit();
+  if (draw < 0.55) return take_out(any(site_.controllers()));
+  if (draw < 0.75) {
+    Machine& one = any(site_.controllers());
+    const Machines& others = random_.chance(0.5) ? site_.controllers() : site_.all();
+    return cut_any_way(Machines{&one}, Machines{&any(without(others, {&one}))});
+  }
+  const Machines side = some_of(site_.controllers(), 0.6);
+  cut(side, without(site_.all(), side), true, draw_span());
+}
+
+void Saboteur::split_site() {
+  const Machines side = some_of(site_.all(), 0.4);
+  cut(side, without(site_.all(), side), random_.chance(0.7), draw_span());
+}
+
+void Saboteur::switch_off_site(Duration longest) {
+  const std::array choices{site_.hosts(), without(site_.all(), site_.controllers()), site_.all()};
+  const Machines& machines = choices[random_.below(choices.size())];
+  switch_off(machines, from_seconds(to_seconds(longest) * random_.unit()));
+}
+
+void Saboteur::cut_off_routers(Duration span) {
+  cut({"the customers' switch", {switch_address(lab::SwitchRole::customers)}}, site_.io_nodes(), true, span);
+}
+
+void Saboteur::lose_etcd_answers() { site_.etcd().unknown_chance = random_.chance(0.3) ? 0.03 : 0; }
+
+void Saboteur::slow_down_handovers() {
+  for (const auto& [machines, longest] :
+       {std::pair(site_.hosts(), 0.03), std::pair(site_.io_nodes(), 0.005)}) {
+    for (const Machine* from : machines) {
+      for (const Machine* to : machines)
+        underlay_.set_delay(from->address(), to->address(),
+                            150us + from_seconds(longest * std::pow(random_.unit(), 2)));
+    }
+  }
+}
+
+void Saboteur::switch_off(const Machines& machines, Duration span) {
   const bool fence = random_.chance(0.5);
   for (Machine* machine : machines) {
     machine->power_off();
@@ -84,59 +174,52 @@ void Saboteur::switch_off(const Site::Machines& machines, Duration span) {
   });
 }
 
-void Saboteur::split_site() {
-  Site::Machines side;
-  std::ranges::copy_if(site_.all(), std::back_inserter(side), [this](auto*) { return random_.chance(0.4); });
-  partition(side, all_but(side), random_.chance(0.7));
+void Saboteur::cut_any_way(const Side& one, const Side& other) {
+  const uint64_t way = random_.below(3);
+  way == 0 ? cut(other, one, false, draw_span()) : cut(one, other, way > 1, draw_span());
 }
 
-void Saboteur::cut_off_controllers() {
-  Site::Machines side;
-  std::ranges::copy_if(site_.controllers(), std::back_inserter(side),
-                       [this](auto*) { return random_.chance(0.6); });
-  partition(side, all_but(side), true);
-}
-
-void Saboteur::partition(const Site::Machines& from, const Site::Machines& to, bool both_ways) {
-  const auto each_path = [=, this](auto change) {
-    for (const Machine* a : from) {
-      for (const Machine* b : to) {
-        if (a == b) continue;
-        (underlay_.*change)(a->address(), b->address());
-        if (both_ways) (underlay_.*change)(b->address(), a->address());
+void Saboteur::cut(const Side& from, const Side& to, bool both_ways, Duration span) {
+  const auto each_path = [=, this, kind = cut_kind_](auto change) {
+    for (const Ipv4Address a : from.addresses) {
+      for (const Ipv4Address b : to.addresses) {
+        (underlay_.*change)(a, b, kind);
+        if (both_ways) (underlay_.*change)(b, a, kind);
       }
     }
   };
   each_path(&Underlay::cut);
-  until(draw_span(), fmt::format("cut {} {} {}", names_of(from), both_ways ? "<->" : "->", names_of(to)),
+  until(span,
+        fmt::format("{} {} {} {}", cut_kind_ == Underlay::Cut::rejects ? "reject" : "cut", from.name,
+                    both_ways ? "<->" : "->", to.name),
         [=] { each_path(&Underlay::mend); });
 }
 
-Site::Machines Saboteur::all_but(const Site::Machines& some) const {
-  Site::Machines rest = site_.all();
-  std::erase_if(rest, [&](Machine* machine) { return std::ranges::count(some, machine) != 0; });
-  return rest;
-}
-
-void Saboteur::ambush(Duration limit, std::function<void(Machine&)> strike) {
+void Saboteur::ambush(Duration limit, Fault strike) {
   ambushes_.push_back(
       {++last_ambush_, random_.below(std::variant_size_v<ownership::Signal>), std::move(strike)});
   timeline_.after(limit, [this, id = last_ambush_] { spring(id, any_member()); });
 }
 
 void Saboteur::observe(Machine& sender, const Datagram& bundle) {
-  if (ambushes_.empty()) return;
+  const bool is_newly_cut =
+      underlay_.cut_since(sender.address(), bundle.peer.address) > timeline_.now() - 50ms;
+  if (ambushes_.empty() && !is_newly_cut) return;
   for_each_record(bundle.bytes, [&](const wire::FabricHeader& /*header*/, const wire::Record& record) {
-    if (record.header.kind != wire::RecordKind::signal) return;
-    const auto found =
-        std::ranges::find(ambushes_, load<ownership::Signal>(record.payload)->index(), &Ambush::signal);
-    if (found == ambushes_.end()) return;
-    found->signal = std::variant_npos;
-    const uint64_t whom = random_.below(3);
-    Machine& victim = whom == 0 ? sender : whom == 1 ? *site_.at(bundle.peer.address) : any_member();
-    timeline_.after(from_seconds(0.0005 * random_.unit()),
-                    [this, id = found->id, &victim] { spring(id, victim); });
+    if (record.header.kind == wire::RecordKind::relayed && is_newly_cut) ++relayed_frames_destroyed_;
+    if (record.header.kind == wire::RecordKind::signal)
+      on_signal(sender, *site_.at(bundle.peer.address), record.payload);
   });
+}
+
+void Saboteur::on_signal(Machine& sender, Machine& receiver, Bytes signal) {
+  const auto found = std::ranges::find(ambushes_, load<ownership::Signal>(signal)->index(), &Ambush::signal);
+  if (found == ambushes_.end()) return;
+  found->signal = std::variant_npos;
+  const uint64_t whom = random_.below(3);
+  Machine& victim = whom == 0 ? sender : whom == 1 ? receiver : any_member();
+  timeline_.after(from_seconds(0.0005 * random_.unit()),
+                  [this, id = found->id, &victim] { spring(id, victim); });
 }
 
 void Saboteur::spring(uint64_t id, Machine& victim) {

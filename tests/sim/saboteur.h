@@ -8,29 +8,66 @@ namespace perch::sim {
 
 class Saboteur {
  public:
-  Saboteur(Timeline& timeline, Underlay& underlay, Site& site, uint64_t seed)
-      : timeline_(timeline), underlay_(underlay), site_(site), random_{seed} {}
+  struct Times {
+    Duration begin_within;
+    Duration longest;  // for a fault that is given no time of its own
+  };
 
-  // Each fault is undone within kLongestFault.
-  static constexpr Duration kLongestFault = 6s;
+  Saboteur(Timeline& timeline, Underlay& underlay, Site& site, uint64_t seed, Times times)
+      : timeline_(timeline), underlay_(underlay), site_(site), random_{seed}, times_(times) {}
 
-  // Stops `victim`, or cuts it off from everyone, one way or both.
+  // --- When.
+
+  // Is given a host or an I/O node.
+  using Fault = std::function<void(Machine&)>;
+
+  // Runs `fault` at a random time, or at a step of a change of term.
+  void sometime(Fault fault);
+  void several_times(const Fault& fault);
+
+  // --- Faults. Each is undone after a while.
+
+  // Stops `victim`, or cuts it off from the other nodes, one way or both.
   void take_out(Machine& victim);
 
-  // Anything at all: that, or a single link cut, or bad weather.
+  // Between `victim` and any other node, one way or both.
+  void cut_one_link(Machine& victim);
+
+  // A host from some other hosts, or an I/O node from some other I/O nodes.
+  void cut_from_its_kind(Machine& victim);
+
+  // From all of the switches or from one, one way or both. The other nodes still reach it.
+  void cut_uplink(Machine& io_node);
+
+  // Any fault that concerns one node: those above, or loss, duplication and reordering.
   void harass(Machine& victim);
 
+  void harm_controllers();
   void split_site();
-  void cut_off_controllers();
-  void switch_off(const Site::Machines& machines, Duration span);
 
-  // Calls `strike` on one of the parties to the next signal of a random kind, just before or after it
-  // arrives. If there is none within `limit`, on any host or I/O node.
-  void ambush(Duration limit, std::function<void(Machine&)> strike);
+  // The hosts, the hosts and I/O nodes, or every machine.
+  void switch_off_site(Duration longest);
+  void cut_off_routers(Duration span);
+
+  // --- Conditions, for the whole run.
+
+  // In some runs only.
+  void lose_etcd_answers();
+
+  // Delays the paths that a handover takes, so that its gate holds many frames, and at times calls it off.
+  void slow_down_handovers();
+
+  // A connection over a cut path is refused, as by a firewall that rejects. Its other end is none the wiser.
+  void reject_at_cuts() { cut_kind_ = Underlay::Cut::rejects; }
+
   void observe(Machine& sender, const Datagram& bundle);
 
-  Machine& any(const Site::Machines& machines) { return *machines[random_.below(machines.size())]; }
-  Machine& any_member() { return any(random_.chance(0.4) ? site_.io_nodes() : site_.hosts()); }
+  bool chance(double probability) { return random_.chance(probability); }
+  [[nodiscard]] Time first_fault_at() const { return first_fault_at_; }
+
+  // Frames that an old gate was relaying to a new one when their path was cut. Neither gate could have known,
+  // and promise 3 gives them 50 ms to find out.
+  [[nodiscard]] uint64_t relayed_frames_destroyed() const { return relayed_frames_destroyed_; }
 
   [[nodiscard]] bool is_done() const { return active_ == 0 && ambushes_.empty(); }
 
@@ -38,19 +75,45 @@ class Saboteur {
   struct Ambush {
     uint64_t id = 0;
     size_t signal = 0;
-    std::function<void(Machine&)> strike;
+    Fault strike;
+  };
+
+  // One side of a cut.
+  struct Side {
+    Side(const Site::Machines& machines);  // NOLINT(google-explicit-constructor)
+    Side(std::string name, std::vector<Ipv4Address> addresses)
+        : name(std::move(name)), addresses(std::move(addresses)) {}
+
+    std::string name;
+    std::vector<Ipv4Address> addresses;
   };
 
   Duration draw_span();
+  Machine& any(const Site::Machines& machines) { return *machines[random_.below(machines.size())]; }
+  Machine& any_member() { return any(random_.chance(0.4) ? site_.io_nodes() : site_.hosts()); }
+  Site::Machines some_of(const Site::Machines& machines, double share);
+  [[nodiscard]] bool is_io_node(const Machine& machine) const;
+
   void until(Duration span, std::string what, std::function<void()> undo);
-  void partition(const Site::Machines& from, const Site::Machines& to, bool both_ways);
-  [[nodiscard]] Site::Machines all_but(const Site::Machines& some) const;
+  void switch_off(const Site::Machines& machines, Duration span);
+  void cut(const Side& from, const Side& to, bool both_ways, Duration span);
+  void cut_any_way(const Side& one, const Side& other);
+  void spoil_weather(Machine& victim);
+
+  // Calls `strike` on one of the parties to the next signal of a random kind, just before or after it
+  // arrives. If there is none within `limit`, on any host or I/O node.
+  void ambush(Duration limit, Fault strike);
+  void on_signal(Machine& sender, Machine& receiver, Bytes signal);
   void spring(uint64_t id, Machine& victim);
 
   Timeline& timeline_;
   Underlay& underlay_;
   Site& site_;
   Random random_;
+  Times times_;
+  Underlay::Cut cut_kind_ = Underlay::Cut::drops;
+  Time first_fault_at_ = kNever;
+  uint64_t relayed_frames_destroyed_ = 0;
   int active_ = 0;
   std::vector<Ambush> ambushes_;
   uint64_t last_ambush_ = 0;

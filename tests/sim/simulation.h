@@ -3,20 +3,11 @@
 #include <string>
 #include <vector>
 
+#include "ordeals.h"
+
 namespace perch::sim {
 
-// What a seed throws at its site, and so what the site must live up to.
-enum class Ordeal : uint8_t {
-  controllers,  // only the controllers suffer: no packet may be lost and no session reset
-  one_fault,    // one host or I/O node is taken out: no session may reset
-  chaos,        // anything, overlapping: every answer must still be right
-  blackout,     // every host, or every machine, loses power: stale routes must go by 120 s
-};
-
-std::string_view to_string(Ordeal ordeal);
-
 struct Outcome {
-  Ordeal ordeal{};
   std::vector<std::string> violations;
   uint64_t digest = 0;  // of every datagram that a node sent
   uint64_t terms = 0;
@@ -24,7 +15,10 @@ struct Outcome {
   uint64_t resets = 0;
 };
 
+// The one that `seed` has unless another is asked for.
+const Ordeal& draw_ordeal(uint64_t seed);
+
 // A site starts, is worked and harmed for a while, and must then recover in full.
-Outcome simulate(uint64_t seed);
+Outcome simulate(uint64_t seed, const Ordeal& ordeal);
 
 }  // namespace perch::sim

@@ -10,9 +10,9 @@ namespace {
 TEST(Simulation, KeepsThePromisesAndReplaysExactly) {
   spdlog::set_level(spdlog::level::off);
   for (uint64_t seed = 1; seed <= 4; ++seed) {
-    const Outcome outcome = simulate(seed);
+    const Outcome outcome = simulate(seed, draw_ordeal(seed));
     EXPECT_THAT(outcome.violations, testing::IsEmpty()) << "scripts/simulate --replay " << seed;
-    EXPECT_EQ(simulate(seed).digest, outcome.digest) << seed;
+    EXPECT_EQ(simulate(seed, draw_ordeal(seed)).digest, outcome.digest) << seed;
   }
 }
 

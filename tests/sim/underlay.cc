@@ -17,6 +17,21 @@ constexpr Duration kRetransmit = 200ms;
 
 StreamId Underlay::other_end(StreamId stream) { return StreamId{raw(stream) ^ 1}; }
 
+void Underlay::cut(Ipv4Address from, Ipv4Address to, Cut kind) {
+  cuts_.try_emplace({from, to}, timeline_.now()).first->second.kinds.insert(kind);
+}
+
+void Underlay::mend(Ipv4Address from, Ipv4Address to, Cut kind) {
+  auto& kinds = cuts_.at({from, to}).kinds;
+  kinds.erase(kinds.find(kind));
+  if (kinds.empty()) cuts_.erase({from, to});
+}
+
+std::optional<Time> Underlay::cut_since(Ipv4Address from, Ipv4Address to) const {
+  const auto found = cuts_.find({from, to});
+  return found == cuts_.end() ? std::nullopt : std::optional(found->second.since);
+}
+
 Duration Underlay::latency(Ipv4Address from, Ipv4Address to) {
   const Duration jitter = stations_[from].weather.jitter + stations_[to].weather.jitter;
   const auto delay = delays_.find({from, to});
@@ -88,7 +103,8 @@ void Underlay::pump(StreamId stream) {
   if (found == ends_.end()) return;
   End& end = found->second;
   end.pumping = false;
-  if (!end.established && forgeries_.contains({end.local, end.remote}))
+  const auto cut = cuts_.find({end.local, end.remote});
+  if (!end.established && cut != cuts_.end() && cut->second.kinds.contains(Cut::rejects))
     return fail(stream, CloseReason::refused);
   Station& remote = *stations_.at(end.remote).station;
   if (remote.presence() == Station::Presence::absent || is_lost(end.local, end.remote) ||

@@ -43,13 +43,14 @@ class Underlay {
 
   void set_delay(Ipv4Address from, Ipv4Address to, Duration delay) { delays_[{from, to}] = delay; }
 
-  // Cuts nest.
-  void cut(Ipv4Address from, Ipv4Address to) { cuts_.emplace(from, to); }
-  void mend(Ipv4Address from, Ipv4Address to) { cuts_.erase(cuts_.find({from, to})); }
-  [[nodiscard]] bool is_cut(Ipv4Address from, Ipv4Address to) const { return cuts_.contains({from, to}); }
+  // Nothing passes a cut. One that `rejects` also refuses connections, whatever is behind it.
+  enum class Cut : uint8_t { drops, rejects };
 
-  // From now on someone answers with a reset whenever `from` connects to `to`.
-  void forge_refusals(Ipv4Address from, Ipv4Address to) { forgeries_.emplace(from, to); }
+  // Cuts nest.
+  void cut(Ipv4Address from, Ipv4Address to, Cut kind = Cut::drops);
+  void mend(Ipv4Address from, Ipv4Address to, Cut kind = Cut::drops);
+  [[nodiscard]] bool is_cut(Ipv4Address from, Ipv4Address to) const { return cuts_.contains({from, to}); }
+  [[nodiscard]] std::optional<Time> cut_since(Ipv4Address from, Ipv4Address to) const;
 
   void send(Endpoint from, const Datagram& datagram);
 
@@ -65,6 +66,11 @@ class Underlay {
   struct Socket {
     Station* station = nullptr;
     Weather weather;
+  };
+
+  struct CutPath {
+    Time since;
+    std::multiset<Cut> kinds;
   };
 
   // One end of a stream. The two ends have consecutive ids, the one that connected first.
@@ -88,8 +94,7 @@ class Underlay {
   Timeline& timeline_;
   Random random_;
   std::map<Ipv4Address, Socket> stations_;
-  std::multiset<std::pair<Ipv4Address, Ipv4Address>> cuts_;
-  std::set<std::pair<Ipv4Address, Ipv4Address>> forgeries_;
+  std::map<std::pair<Ipv4Address, Ipv4Address>, CutPath> cuts_;
   std::map<std::pair<Ipv4Address, Ipv4Address>, Duration> delays_;
   std::map<runtime::StreamId, End> ends_;
   uint64_t next_stream_ = 2;

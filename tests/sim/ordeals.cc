@@ -1,0 +1,102 @@
+#include "ordeals.h"
+
+#include "saboteur.h"
+
+namespace perch::sim {
+namespace {
+
+// Longer than any peer keeps a stale route for, so that only Perch can have withdrawn it in time.
+constexpr Duration kRoutersAway = 190s;
+
+void harm_controllers(Saboteur& saboteur) {
+  saboteur.lose_etcd_answers();
+  saboteur.several_times([&](Machine&) { saboteur.harm_controllers(); });
+}
+
+// A customer's frames take none of these paths, unless a move has chosen to send them there.
+void hinder_moves(Saboteur& saboteur) {
+  saboteur.slow_down_handovers();
+  saboteur.several_times([&](Machine& party) {
+    saboteur.chance(0.25) ? saboteur.harm_controllers() : saboteur.cut_from_its_kind(party);
+  });
+}
+
+void take_out_one_node(Saboteur& saboteur) {
+  saboteur.sometime([&](Machine& victim) { saboteur.take_out(victim); });
+}
+
+void cut_one_link(Saboteur& saboteur) {
+  saboteur.sometime([&](Machine& victim) { saboteur.cut_one_link(victim); });
+}
+
+void cause_chaos(Saboteur& saboteur) {
+  saboteur.lose_etcd_answers();
+  saboteur.several_times([&](Machine& victim) {
+    if (saboteur.chance(0.15)) return saboteur.harm_controllers();
+    saboteur.chance(0.12) ? saboteur.split_site() : saboteur.harass(victim);
+  });
+}
+
+void misconfigure_firewalls(Saboteur& saboteur) {
+  saboteur.reject_at_cuts();
+  saboteur.sometime([&](Machine&) { saboteur.split_site(); });
+  if (saboteur.chance(0.5)) cause_chaos(saboteur);
+}
+
+void restart_site(Saboteur& saboteur) {
+  saboteur.sometime([&](Machine&) { saboteur.switch_off_site(30s); });
+}
+
+void black_out(Saboteur& saboteur) {
+  saboteur.sometime([&](Machine&) { saboteur.switch_off_site(140s); });
+}
+
+void black_out_with_routers(Saboteur& saboteur) {
+  saboteur.sometime([&](Machine&) {
+    saboteur.switch_off_site(140s);
+    saboteur.cut_off_routers(kRoutersAway);
+  });
+}
+
+constexpr Limits kUnnoticed{.loss_window = kNoLoss, .keeps_sessions = true};
+
+constexpr std::array kOrdeals{
+    Ordeal{"controllers", 8, harm_controllers, kUnnoticed},
+    Ordeal{.name = "moves",
+           .weight = 0,
+           .plan_faults = hinder_moves,
+           .limits = kUnnoticed,
+           .gate_moves = 0.6,
+           .pps = 1000},
+    // BFD's 900 ms are too short to replace a silent gate in.
+    Ordeal{.name = "one_fault",
+           .weight = 22,
+           .plan_faults = take_out_one_node,
+           .limits = {.keeps_sessions = true},
+           .bfd = 0},
+    Ordeal{.name = "one_link",
+           .weight = 8,
+           .plan_faults = cut_one_link,
+           .limits = {.keeps_sessions = true},
+           .bfd = 0},
+    Ordeal{"chaos", 40, cause_chaos},
+    Ordeal{"firewall", 0, misconfigure_firewalls},
+    Ordeal{.name = "restart",
+           .weight = 0,
+           .plan_faults = restart_site,
+           .limits = {.keeps_routes = true},
+           .old_leader = 0.5,
+           .pps = 20},
+    Ordeal{.name = "blackout", .weight = 1, .plan_faults = black_out, .old_leader = 0.3, .pps = 20},
+    Ordeal{.name = "routers_away",
+           .weight = 0,
+           .plan_faults = black_out_with_routers,
+           .old_leader = 0.3,
+           .pps = 20},
+};
+
+}  // namespace
+
+std::span<const Ordeal> ordeals() { return kOrdeals; }
+
+}  // namespace perch::sim
