@@ -33,7 +33,7 @@ struct Options {
   PowerStatus power_status;                               // optional
   std::function<bool()> is_voting = [] { return true; };  // its own etcd member
 
-  // Seconds since 1970. Only for people to read: nothing is decided by it.
+  // Seconds since 1970. For people to read, and to date a fault that no living process saw (site/outages.h).
   std::function<int64_t()> wall_clock = [] { return 0; };
 };
 

@@ -46,6 +46,7 @@ Leader::Leader(const Options& options, uint64_t generation, runtime::Network& ne
       patch(cell, stored),
       callers_(callers),
       probes_(network, cell.fleet),
+      outage_log_(cell, options.wall_clock, stored.outages),
       stored_totals_(stored.totals),
       polled_at_(network.now()),
       tick_at_(polled_at_),
@@ -59,6 +60,7 @@ void Leader::greet(runtime::StreamId stream, const proto::Hello& hello) {
   proto::FromController message;
   proto::Lead& lead = *message.mutable_lead();
   lead.set_generation(generation);
+  lead.set_sent_at_ns(cell.now().time_since_epoch() / 1ns);
   lead.set_format(raw(cell.fleet.site_format().format));
   for (const Incarnation fenced : fences.committed()) lead.add_fenced(raw(fenced));
   for (const Incarnation alive : cell.fleet.wrongly_refused()) lead.add_alive(raw(alive));
@@ -165,6 +167,7 @@ void Leader::tick(Time now) {
   replan_the_doubted();
   if (may_start_another(cell)) cell.to_plan.merge(std::exchange(cell.in_line, {}));
   sweep();
+  outage_log_.tick();
   quarantine.tick();
   drains.tick();
   errands.tick();

@@ -14,6 +14,7 @@
 #include "controller/planning/quarantine.h"
 #include "controller/planning/refills.h"
 #include "controller/site/fences.h"
+#include "controller/site/outages.h"
 #include "controller/site/probes.h"
 #include "controller/site/recovery_budget.h"
 
@@ -72,6 +73,7 @@ class Leader {
 
   Callers& callers_;
   Probes probes_;
+  OutageLog outage_log_;
   Balance balance_{cell};
   RecoveryBudget budget_;
   Totals stored_totals_;

@@ -19,6 +19,12 @@ constexpr Duration kSteady = 10s;
 
 constexpr size_t kMaxBacklogBytes = 4 << 20;
 
+void update_outage(Time now, proto::Assign& order) {
+  if (!order.has_outage_ms()) return;
+  const Duration since = now - std::clamp(Time{order.outage_at_ns() * 1ns}, now - 24h, now);
+  order.set_outage_ms(static_cast<uint32_t>(std::min<int64_t>(order.outage_ms() + since / 1ms, UINT32_MAX)));
+}
+
 }  // namespace
 
 ControllerLink::ControllerLink(proto::Hello hello, const std::vector<Endpoint>& controllers,
@@ -48,11 +54,13 @@ std::optional<proto::FromController> ControllerLink::on_message(runtime::StreamI
   if (parsed.has_lead() && parsed.lead().generation() >= generation_) {
     new_leader_ |= stream != leader_ || parsed.lead().generation() > generation_;
     generation_ = parsed.lead().generation();
+    lead_sent_at_ns_ = parsed.lead().sent_at_ns();
     leader_ = stream;
   }
   if (stream != leader_) return std::nullopt;
   if (silent_ticks_ >= kTicksUntilRefresh * patience_) patience_ = std::min(2 * patience_, kMostPatience);
   silent_ticks_ = 0;
+  if (parsed.has_assign()) update_outage(network_.now(), *parsed.mutable_assign());
   return parsed;
 }
 
@@ -93,6 +101,14 @@ bool ControllerLink::can_send() const {
 
 void ControllerLink::send(const proto::FromNode& message) {
   if (can_send()) network_.send(leader_, bytes_of(message.SerializeAsString()));
+}
+
+void ControllerLink::send_report(proto::Report report) {
+  report.set_sent_at_ns(network_.now().time_since_epoch() / 1ns);
+  report.set_lead_sent_at_ns(lead_sent_at_ns_);
+  proto::FromNode message;
+  *message.mutable_report() = std::move(report);
+  send(message);
 }
 
 }  // namespace perch::node

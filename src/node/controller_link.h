@@ -15,7 +15,7 @@ class ControllerLink {
 
   [[nodiscard]] bool owns(runtime::StreamId stream) const;
 
-  // Nothing unless it is from the leader.
+  // Nothing unless it is from the leader. The outage in an Assign is brought up to the present.
   std::optional<proto::FromController> on_message(runtime::StreamId stream, Bytes message);
   void on_closed(Time now, runtime::StreamId stream);
   Time poll(Time now);
@@ -26,6 +26,7 @@ class ControllerLink {
   [[nodiscard]] bool has_leader() const { return leader_ != runtime::StreamId{}; }
   [[nodiscard]] bool can_send() const;
   void send(const proto::FromNode& message);
+  void send_report(proto::Report report);
 
  private:
   struct Controller {
@@ -43,6 +44,7 @@ class ControllerLink {
   std::vector<Controller> controllers_;
   runtime::StreamId leader_{};
   uint64_t generation_ = 0;
+  int64_t lead_sent_at_ns_ = 0;
   bool new_leader_ = false;
   int silent_ticks_ = 0;  // ticks, not time, so that a stall of our own does not count
   int patience_ = 1;

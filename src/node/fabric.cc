@@ -50,7 +50,7 @@ const Watch& Fabric::link_to(const ownership::Process& peer) {
     link = std::make_shared<Link>();
     link->peer_ = peer;
     link->used_at_ = network_.now();
-    link->heard_at_ = link->used_at_ - doubt_after();
+    link->heard_at_ = link->last_heard_at_ = link->used_at_ - doubt_after();
   }
   return link;
 }
@@ -105,7 +105,8 @@ std::optional<Bundle> Fabric::receive(Time now, const Datagram& datagram) {
 
 void Fabric::note_heard(Time now, Link& link, const wire::FabricHeader& header) {
   link.used_at_ = now;
-  link.heard_at_ = std::max(link.heard_at_, std::min(now, header.echo + kEchoSlack));
+  link.last_heard_at_ = std::max(link.last_heard_at_, std::min(now, header.echo + kEchoSlack));
+  link.heard_at_ = std::max(link.heard_at_, link.last_heard_at_);
   link.echo_ = std::max(link.echo_, header.echo);
   if (header.echo >= link.window_at_) {
     link.unread_older_ = std::exchange(link.unread_newer_, 0);
@@ -231,6 +232,11 @@ Liveness Fabric::liveness(Incarnation peer) const {
 }
 
 Duration Fabric::silence(Incarnation peer) const {
+  const Link* link = find(peer);
+  return link == nullptr ? Duration{} : network_.now() - link->last_heard_at_;
+}
+
+Duration Fabric::observed_silence(Incarnation peer) const {
   const Link* link = find(peer);
   return link == nullptr ? Duration{} : network_.now() - link->heard_at_;
 }

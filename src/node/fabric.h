@@ -74,6 +74,8 @@ class Fabric final : public ownership::Peers {
 
   [[nodiscard]] ownership::Liveness liveness(Incarnation peer) const override;
   [[nodiscard]] Duration silence(Incarnation peer) const override;
+  // The part of the silence during which this node was running, and so could have heard the peer.
+  [[nodiscard]] Duration observed_silence(Incarnation peer) const;
   [[nodiscard]] Duration stamp_age(Incarnation peer) const override;
   [[nodiscard]] Duration stretched(Duration time) const override;
   [[nodiscard]] bool is_hearsay(Incarnation peer) const override;

@@ -14,6 +14,7 @@ class Link {
  public:
   [[nodiscard]] const ownership::Process& peer() const { return peer_; }
   [[nodiscard]] Incarnation incarnation() const { return peer_.incarnation; }
+  [[nodiscard]] Time last_heard_at() const { return last_heard_at_; }
 
   // So much is still unread at the peer that more might overflow its socket.
   [[nodiscard]] bool is_congested() const { return unread_older_ + unread_newer_ > kWindowBytes; }
@@ -38,9 +39,10 @@ class Link {
   uint64_t header_round_ = 0;
   bool watched_ = false;
 
-  Time heard_at_{};  // moved forward by our own stalls
-  Time stamp_{};     // the peer's latest, by its clock
-  Time echo_{};      // our latest that it has echoed
+  Time heard_at_{};       // moved forward by our own stalls
+  Time last_heard_at_{};  // never moved
+  Time stamp_{};          // the peer's latest, by its clock
+  Time echo_{};           // our latest that it has echoed
   std::optional<Time> stamped_at_;
   Time sent_at_{};
   Time heartbeat_at_{};

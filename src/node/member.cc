@@ -48,13 +48,16 @@ void vouch_for_all_in(const proto::Assign& order, Fabric& fabric) {
   vouch(order.copy_from());
 }
 
+uint32_t whole_millis(Duration span) { return static_cast<uint32_t>(std::min(to_millis(span), 1e9)); }
+
 void add_silences(const Fabric& fabric, proto::Report& report) {
   fabric.for_each_watched([&](Incarnation peer) {
     const ownership::Liveness liveness = fabric.liveness(peer);
     if (liveness < ownership::Liveness::down) return;
     proto::Silence& silence = *report.add_silences();
     silence.set_incarnation(raw(peer));
-    silence.set_for_ms(static_cast<uint32_t>(std::min(to_millis(fabric.silence(peer)), 1e9)));
+    silence.set_for_ms(whole_millis(fabric.observed_silence(peer)));
+    silence.set_last_heard_ms_ago(whole_millis(fabric.silence(peer)));
     silence.set_gone(liveness == ownership::Liveness::gone);
   });
 }
@@ -145,8 +148,7 @@ Time Member::send_report(Time now) {
   const Time due = reported_at_ + (report_wanted_ ? kReportGap : kReportInterval);
   if (!complete && now < due) return due;
 
-  proto::FromNode message;
-  proto::Report& body = *message.mutable_report();
+  proto::Report body;
   const bool all = complete || now >= figures_at_;
   if (all) figures_at_ = now + kFiguresInterval;
   body.set_complete(complete);
@@ -156,7 +158,7 @@ Time Member::send_report(Time now) {
   for (size_t i = 0; all && i < kRejectionNames.size(); ++i)
     (*body.mutable_counters())[fmt::format("dropped_{}", kRejectionNames[i])] = fabric_.rejections()[i];
   add_silences(fabric_, body);
-  controllers_.send(message);
+  controllers_.send_report(std::move(body));
   report_wanted_ = false;
   reported_at_ = now;
   return now + kReportInterval;

@@ -61,6 +61,7 @@ class Gate {
   [[nodiscard]] Epoch epoch() const { return reign_ ? reign_->epoch() : Epoch{}; }
   [[nodiscard]] Epoch latest_term() const { return latest_ ? latest_->members.epoch : Epoch{}; }
   [[nodiscard]] bool has_speaker() const { return reign_ && !reign_->is_over(); }
+  [[nodiscard]] bool is_recovering() const { return reign_ && reign_->is_recovering(); }
   [[nodiscard]] Duration last_pause() const { return last_pause_; }
   [[nodiscard]] Duration last_failover() const { return last_failover_; }
   [[nodiscard]] std::vector<std::string> waiting_for() const;

@@ -41,6 +41,7 @@ class Reign {
 
   // Since the first fault from which the customer has not recovered.
   [[nodiscard]] Duration outage(Time now) const;
+  [[nodiscard]] bool is_recovering() const { return fault_at_.has_value(); }
 
  private:
   struct Host {

@@ -146,12 +146,13 @@ void ScriptedNode::step() {
 void ScriptedNode::act_as_host(CustomerId id, Holding& holding, double copy_bytes) {
   const auto found = stage_.running.find(id);
   if (found == stage_.running.end()) return;
-  const Stage::Running& running = found->second;
+  Stage::Running& running = found->second;
   if (running.owner() == self_) {
     if (!holding.has_copy && running.outage) {
       holding.recovering_until = machine_.now() + stage_.recovery_takes;
       ++stage_.cold_starts;
     }
+    running.recovering = machine_.now() < holding.recovering_until;
     holding.has_copy = true;
     holding.follows.reset();
     holding.bytes_to_copy.reset();
@@ -191,7 +192,7 @@ void ScriptedNode::act_as_gate(CustomerId id, const Holding& holding) {
   const auto found = stage_.running.find(id);
   const bool started = found != stage_.running.end() && found->second.members.epoch >= members.epoch;
   if (!started && members.gate == self_ && may_start(id, holding.term)) {
-    stage_.running[id] = {members, members.epoch, holding.outage};
+    stage_.running[id] = {members, members.epoch, holding.outage, holding.outage.has_value()};
     return;
   }
   if (found == stage_.running.end()) return;
@@ -237,6 +238,7 @@ proto::GateReport ScriptedNode::gate_report(CustomerId id, const Holding& holdin
   if (running != stage_.running.end() && running->second.members.gate == self_) {
     report.set_state(proto::GateReport::STATE_OPEN);
     report.set_epoch(raw(running->second.epoch));
+    report.set_recovering(running->second.recovering);
   }
   return report;
 }
@@ -245,8 +247,7 @@ void ScriptedNode::report(bool complete) {
   const Time now = machine_.now();
   const bool all = complete || now >= figures_at_;
   if (all) figures_at_ = now + 1s;
-  proto::FromNode message;
-  proto::Report& report = *message.mutable_report();
+  proto::Report report;
   report.set_complete(complete);
   report.set_leaving(departure_.has_value());
   const auto add_if_changed = [all](Holding& holding, auto entry, auto* list) {
@@ -269,11 +270,12 @@ void ScriptedNode::report(bool complete) {
     proto::Silence& silence = *report.add_silences();
     silence.set_incarnation(raw(incarnation));
     silence.set_for_ms(static_cast<uint32_t>(silence_of(other) / 1ms));
+    silence.set_last_heard_ms_ago(silence.for_ms());
     silence.set_gone(knows_gone(other));
   }
   if (!all && now < report_at_ && report.replicas().empty() && report.gates().empty()) return;
   report_at_ = now + 100ms;
-  link_.send(message);
+  link_.send_report(std::move(report));
 }
 
 }  // namespace perch::controller::test

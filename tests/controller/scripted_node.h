@@ -23,6 +23,7 @@ struct Stage {
     Members members;
     Epoch epoch{};
     std::optional<Duration> outage;  // as its gate was told
+    bool recovering = false;
     [[nodiscard]] const Process& owner() const { return *members.host_at(epoch); }
   };
 

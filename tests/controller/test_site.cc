@@ -79,6 +79,7 @@ std::unique_ptr<runtime::Node> TestSite::boot_controller(sim::Machine& machine) 
                   .incarnation = Incarnation{random_.next()},
                   .seed = random_.next(),
                   .controllers = peers_};
+  options.wall_clock = [this] { return (timeline.now() + wall_clock_error).time_since_epoch() / 1s; };
   if (has_power_hook) {
     options.power_status = [this, &machine](const std::string& node, const std::function<void(bool)>& done) {
       machine.post([done, off = stage.unpowered.contains(node)] { done(off); });

@@ -98,6 +98,7 @@ class TestSite {
   support::MemoryEtcd etcd;
   Stage stage;
   bool has_power_hook = false;  // for controllers that start from now on
+  Duration wall_clock_error{};  // of every controller
 
  private:
   void add_machine(const std::string& role, int index, sim::Machine::Boot boot);

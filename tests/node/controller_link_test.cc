@@ -41,5 +41,14 @@ TEST_F(Following, GrowsPatientWithALeaderThatKeepsFallingSilent) {
   EXPECT_EQ(hear_nothing_for(2s), 1);
 }
 
+TEST_F(Following, AddsToAnOutageTheTimeForWhichTheOrderWaited) {
+  proto::FromController order;
+  order.mutable_assign()->set_outage_ms(2000);
+  order.mutable_assign()->set_outage_at_ns(network.time.time_since_epoch() / 1ns);
+  network.time += 60s;
+  const auto read = link.on_message(runtime::StreamId{network.streams}, bytes_of(order.SerializeAsString()));
+  EXPECT_EQ(read.value().assign().outage_ms(), 62'000);
+}
+
 }  // namespace
 }  // namespace perch::node

@@ -25,6 +25,13 @@ TEST_F(FabricTest, NobodyIsBlamedForOurOwnStall) {
   EXPECT_EQ(host_liveness(), Liveness::up);
 }
 
+TEST_F(FabricTest, OurOwnStallCountsTowardAnOutage) {
+  gate.network.time += 5s;
+  gate.poll();
+  EXPECT_GE(gate.fabric.silence(host.self.incarnation), 5s);
+  EXPECT_LT(gate.fabric.observed_silence(host.self.incarnation), 100ms);
+}
+
 TEST_F(FabricTest, WhatWaitedOutAPauseHasExpired) {
   host.fabric.send(gate.self, CustomerId{1}, ownership::Stopped{});
   host.fabric.flush();

@@ -100,6 +100,7 @@ std::unique_ptr<runtime::Node> Site::boot_controller(Machine& machine) {
                               .self = {machine.address(), kFabricPort},
                               .incarnation = Incarnation{random_.next()},
                               .seed = random_.next()};
+  options.wall_clock = [this] { return timeline_.now().time_since_epoch() / 1s; };
   for (const Machine* peer : controllers_) options.controllers.push_back({peer->name(), peer->address()});
   auto process = std::make_unique<ControllerProcess>(std::move(options), machine, etcd_,
                                                      [this, &machine] { return has_quorum(machine); });

@@ -2,6 +2,7 @@
 
 #include "controller/planning/moves.h"
 #include "controller/planning/repair.h"
+#include "controller/site/outages.h"
 #include "controller/site/reports.h"
 #include "controller/site/usage.h"
 
@@ -63,15 +64,6 @@ void note_start(Cell& cell, Customer& customer) {
   cell.save(customer);
 }
 
-// How long ago the fault was, by the best witness that there is.
-Duration fault_age(const Cell& cell, const Customer& customer) {
-  const Process& owner = *customer.serving();
-  const Process& gate = customer.running()->gate;
-  if (const Duration testified = cell.fleet.silence_between(gate, owner); testified > 0s) return testified;
-  if (cell.fleet.up(gate)) return 0s;
-  return cell.fleet.unheard_for(cell.fleet.up(owner) ? gate : owner, cell.now());
-}
-
 void note_health(Cell& cell, Customer& customer) {
   const bool served = is_served(customer, cell.fleet);
   if (served && !customer.pending()) {
@@ -88,15 +80,13 @@ void note_health(Cell& cell, Customer& customer) {
               .cause = std::exchange(customer.down_cause, {}),
               .duration = cell.now() - *customer.down_since});
     customer.down_since.reset();
-    if (customer.record.outage_ms != 0) cell.save(customer);
   } else if (!served && customer.serving()) {
     // Being out of our hearing is not being down, and a handover is no fault.
     const Process& gate = customer.running()->gate;
     const Process& owner = *customer.serving();
     if (cell.fleet.gone(gate) || cell.fleet.gone(owner) || cell.fleet.cut(gate, owner)) {
       if (!customer.down_since) customer.down_cause = describe_fault(cell.fleet, gate, owner);
-      customer.down_since =
-          std::min(customer.down_since.value_or(kNever), cell.now() - fault_age(cell, customer));
+      customer.down_since = cell.now() - longest_outage(customer, cell.now());
     }
   }
 }
@@ -193,6 +183,7 @@ void plan(Cell& cell, Customer& customer) {
   });
   note_departure(cell, customer);
   note_start(cell, customer);
+  advance_healthy_at(customer, cell.fleet);
   note_health(cell, customer);
   decide(cell, customer);
   recharge(customer, cell.fleet);

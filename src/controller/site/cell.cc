@@ -37,7 +37,6 @@ Cell::Cell(runtime::Network& network, Ledger& ledger, const Stored& stored)
     if (const auto found = stored.terms.find(id); found != stored.terms.end())
       customer.record = found->second;
     customer.active = std::max(customer.record.started, customer.record.proposed_over);
-    if (customer.record.outage_ms != 0) customer.down_since = now() - customer.record.outage_ms * 1ms;
     customer.committed = snapshot(*this, customer);
     resume_moves(customer, now());
     recharge(customer, fleet);
@@ -62,8 +61,6 @@ Revision Cell::revision_of(const Customer& customer) const {
 }
 
 void Cell::save(Customer& customer) {
-  const Duration outage = customer.down_since ? now() - *customer.down_since : 0s;
-  customer.record.outage_ms = static_cast<uint32_t>(std::min<Duration>(outage, 24h) / 1ms);
   ledger.put(keys::term(customer.id), customer.record);
   publish(customer);
 }

@@ -100,6 +100,7 @@ struct Customer {
   Revision revision_in_effect{};
   std::optional<Time> stuck_since;  // its latest term has not been running; each new term starts afresh
   std::optional<Time> down_since;   // the first fault from which it has not fully recovered
+  Time healthy_at = Time::min();    // no later than that fault; see outages.h
 
   Time promoted_at = Time::min();
   Epoch promotion_told{};  // in an event

@@ -1,5 +1,7 @@
 #include "controller/site/dispatch.h"
 
+#include "controller/site/outages.h"
+
 namespace perch::controller {
 namespace {
 
@@ -80,7 +82,7 @@ class Dispatcher {
     assign.set_customer(raw(customer_.id));
     if (reported_revision(link) != orders.revision) add_config(assign);
     to_proto(term_, *assign.mutable_term());
-    node->record.role == Role::io ? fill_for_gate(assign) : fill_for_host(assign, process);
+    node->record.role == Role::io ? fill_for_gate(assign, *node) : fill_for_host(assign, process);
     send(cell_, node->stream, message);
 
     link.process = process;
@@ -95,12 +97,12 @@ class Dispatcher {
     assign.set_serving_epoch(raw(customer_.active));
   }
 
-  void fill_for_gate(proto::Assign& assign) const {
+  void fill_for_gate(proto::Assign& assign, const Node& gate) const {
     assign.set_captured(cell_.now() < customer_.captured_until);
     // Any term but the first may follow one that served unseen.
     if (term_.members.epoch == ownership::kFirstEpoch && customer_.committed.started == Epoch{}) return;
-    const Duration outage = customer_.down_since ? cell_.now() - *customer_.down_since : 0s;
-    assign.set_outage_ms(static_cast<uint32_t>(std::min<Duration>(outage, 24h) / 1ms));
+    assign.set_outage_ms(static_cast<uint32_t>(longest_outage(customer_, gate.heard_at) / 1ms));
+    assign.set_outage_at_ns(gate.report_sent_at_ns);
   }
 
   void add_config(proto::Assign& assign) {

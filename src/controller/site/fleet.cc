@@ -148,9 +148,14 @@ void Fleet::heard(Node& node, const proto::Report& report, Time now) {
   if (proven_gone_.erase(node.process().incarnation) != 0)
     wrongly_refused_.insert(node.process().incarnation);
   node.writes = report.format() == 0 ? std::nullopt : std::optional(format_or(report.format(), kFirstFormat));
+  node.reported_after = std::clamp(Time{report.lead_sent_at_ns() * 1ns}, now - kLongestOutage, now);
+  node.report_sent_at_ns = report.sent_at_ns();
   node.silences.clear();
+  node.last_heard.clear();
   for (const auto& silence : report.silences()) {
     node.silences[Incarnation{silence.incarnation()}] = std::chrono::milliseconds(silence.for_ms());
+    node.last_heard[Incarnation{silence.incarnation()}] =
+        node.reported_after - silence.last_heard_ms_ago() * 1ms;
     if (silence.gone()) prove_gone(Incarnation{silence.incarnation()});
   }
   node.full = report.full();

@@ -41,7 +41,10 @@ struct Node {
   Time heard_at{};               // or when we began to listen
   Time up_since{};
   Time arrived_at = Time::min();
+  Time reported_after = Time::min();  // its latest report was written no earlier
+  int64_t report_sent_at_ns = 0;      // by its own clock
   std::map<Incarnation, Duration> silences;
+  std::map<Incarnation, Time> last_heard;  // of the same processes; no later than the truth
   std::map<std::string, uint64_t> counters;
   uint64_t switches_sent = 0;  // the version of the list that `stream` has carried
 

@@ -45,6 +45,7 @@ bool decode_entry(const Entry& entry, Stored& stored) {
   if (key == keys::kCatalog) return decode_into(entry.value, stored.catalog);
   if (key == keys::kFenced) return decode_into(entry.value, stored.fenced);
   if (key == keys::kTotals) return decode_into(entry.value, stored.totals);
+  if (key == keys::kOutages) return decode_into(entry.value, stored.outages);
   if (key == keys::kTrial) return decode_into(entry.value, stored.trial_left_ms);
   if (key == keys::kPatch) return decode_into(entry.value, stored.patch.emplace());
   if (key == keys::kForgottenTicket) return decode_into(entry.value, stored.forgotten_ticket);

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "base/archive.h"
+#include "base/time.h"
 #include "config/site.h"
 #include "controller/api/api.h"
 #include "controller/store/store.h"
@@ -40,12 +41,21 @@ struct TermRecord {
   Epoch started{};                // the highest at which a host has been seen serving
   Epoch proposed_over{};          // the epoch that was let out when the term was made
   bool planned = false;           // the term is a move, not a repair
-  uint32_t outage_ms = 0;         // when the term was made
   std::string move_to;            // the operator's request, until it is met or has failed
   std::string chosen_gate;        // by the operator, so not to be changed for the sake of racks
   bool left_preferred = false;    // for good: by a drain, a move or that host's death
   std::set<Incarnation> crashes;  // of hosts that were working for it
   size_t pardoned = 0;            // so many of them no longer count
+};
+
+// An outage is counted up to this, which also stands for one whose beginning nobody knows.
+inline constexpr Duration kLongestOutage = 24h;
+
+// For how long at most each customer had been out when the record was written; see outages.h.
+struct OutagesRecord {
+  int64_t unix_s = 0;
+  Duration of_others = kLongestOutage;
+  std::map<CustomerId, Duration> longer;
 };
 
 enum class Role : uint8_t { host, io };
@@ -158,6 +168,7 @@ inline constexpr char kState[] = "perch/state/";  // the prefix of all the other
 inline constexpr char kCatalog[] = "perch/state/catalog";
 inline constexpr char kFenced[] = "perch/state/fenced";
 inline constexpr char kTotals[] = "perch/state/totals";
+inline constexpr char kOutages[] = "perch/state/outages";
 inline constexpr char kTrial[] = "perch/state/trial";
 inline constexpr char kPatch[] = "perch/state/patch";
 inline constexpr char kForgottenTicket[] = "perch/state/forgotten-ticket";
@@ -197,6 +208,7 @@ struct Stored {
   CatalogRecord catalog;
   std::set<Incarnation> fenced;
   Totals totals;
+  OutagesRecord outages;
   std::map<CustomerId, CustomerRecord> customers;
   std::map<CustomerId, TermRecord> terms;
   std::map<CustomerId, VacatedRecord> vacated;

@@ -1,0 +1,83 @@
+#include "controller/site/outages.h"
+
+namespace perch::controller {
+namespace {
+
+constexpr Duration kWriteInterval = 1s;
+
+// The planner looks at each customer once a second, so evidence on a healthy one is younger than this.
+constexpr Duration kUsualAge = 2s;
+
+// Between the wall clocks of two controllers, rounding to seconds included.
+constexpr Duration kClockError = 3s;
+
+// When `witness` last heard `subject`, if it says that it has ceased to.
+std::optional<Time> last_heard(const Node& witness, const Process& subject) {
+  const auto found = witness.last_heard.find(subject.incarnation);
+  return found == witness.last_heard.end() ? std::nullopt : std::optional(found->second);
+}
+
+Time healthy_by_owner(const Customer& customer, const Fleet& fleet) {
+  const Node* owner = fleet.running(*customer.serving());
+  const proto::ReplicaReport* report = customer.owner_report();
+  if (!owner || !report || report->state() != proto::ReplicaReport::STATE_SERVING ||
+      Epoch{report->epoch()} != customer.active || report->recovering()) {
+    return Time::min();
+  }
+  const Process& gate = customer.running()->gate;
+  // The owner goes on hearing a gate that cannot hear the owner.
+  const Duration unheard = fleet.silence(gate, *customer.serving());
+  return std::min(last_heard(*owner, gate).value_or(kNever), owner->reported_after - unheard);
+}
+
+// A gate that has just woken from a pause reports no silence yet, so the lack of one is not evidence.
+Time healthy_by_gate(const Customer& customer, const Fleet& fleet) {
+  const Node* gate = fleet.running(customer.running()->gate);
+  const proto::GateReport* report = customer.gate_report(customer.running()->gate);
+  if (!gate || !report || report->state() != proto::GateReport::STATE_OPEN ||
+      Epoch{report->epoch()} != customer.active || report->recovering()) {
+    return Time::min();
+  }
+  return last_heard(*gate, *customer.serving()).value_or(Time::min());
+}
+
+// A clock that is behind the record is wrong by an unknown amount.
+Duration age_of(const OutagesRecord& record, int64_t unix_s) {
+  if (record.unix_s > unix_s + kClockError / 1s || record.unix_s < unix_s - kLongestOutage / 1s)
+    return kLongestOutage;
+  return (unix_s - record.unix_s) * 1s + kClockError;
+}
+
+}  // namespace
+
+void advance_healthy_at(Customer& customer, const Fleet& fleet) {
+  if (!customer.serving()) return;
+  customer.healthy_at =
+      std::max({customer.healthy_at, healthy_by_owner(customer, fleet), healthy_by_gate(customer, fleet)});
+}
+
+Duration longest_outage(const Customer& customer, Time time) {
+  return time - std::clamp(customer.healthy_at, time - kLongestOutage, time);
+}
+
+OutageLog::OutageLog(Cell& cell, std::function<int64_t()> wall_clock, const OutagesRecord& stored)
+    : cell_(cell), wall_clock_(std::move(wall_clock)), write_at_(cell.now()) {
+  const Time written_at = cell.now() - age_of(stored, wall_clock_());
+  for (auto& [id, customer] : cell.customers) {
+    const auto longer = stored.longer.find(id);
+    customer.healthy_at = written_at - (longer == stored.longer.end() ? stored.of_others : longer->second);
+  }
+}
+
+void OutageLog::tick() {
+  const Time now = cell_.now();
+  if (now < write_at_) return;
+  write_at_ = now + kWriteInterval;
+  OutagesRecord record{.unix_s = wall_clock_(), .of_others = kUsualAge};
+  for (const auto& [id, customer] : cell_.customers) {
+    if (const Duration outage = longest_outage(customer, now); outage > kUsualAge) record.longer[id] = outage;
+  }
+  cell_.ledger.put(keys::kOutages, record);
+}
+
+}  // namespace perch::controller

@@ -1,0 +1,34 @@
+#pragma once
+
+// When a customer's outage began. A replacement sandbox counts the 120 s of promise 4 from then.
+//
+// The leader does not estimate when a fault happened. It keeps `Customer::healthy_at`, the latest time at
+// which it has evidence that the customer was served and had recovered from every earlier fault. Missing or
+// late evidence makes an outage look longer, never shorter. See journal/dating-a-fault.md.
+
+#include "controller/site/cell.h"
+
+namespace perch::controller {
+
+// Takes the evidence in the latest reports of the customer's owner and gate.
+void advance_healthy_at(Customer& customer, const Fleet& fleet);
+
+// The longest that the customer can have been out at `time`.
+Duration longest_outage(const Customer& customer, Time time);
+
+// Passes every `healthy_at` on to the next leader, through etcd. That leader needs it only for customers
+// whose gate and owner can no longer report.
+class OutageLog {
+ public:
+  // Gives the cell's customers what the last leader stored. `wall_clock` is in seconds since 1970.
+  OutageLog(Cell& cell, std::function<int64_t()> wall_clock, const OutagesRecord& stored);
+
+  void tick();
+
+ private:
+  Cell& cell_;
+  std::function<int64_t()> wall_clock_;
+  Time write_at_;
+};
+
+}  // namespace perch::controller
