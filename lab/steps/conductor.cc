@@ -152,7 +152,8 @@ class Conductor {
       const Answer answer = desk_.apis[site].get("/v1/nodes");
       for (const Json& node : list(answer.body, "nodes")) {
         const std::optional<NodeName> name = parse_local_name(field<std::string>(node, "name"), site);
-        if (name && field<std::string>(node, "state") == "up") missing.erase(*name);
+        if (name && field<std::string>(node, "state") == "up" && node.value("voting", true))
+          missing.erase(*name);
       }
     }
     if (missing.empty()) return {};

@@ -140,6 +140,8 @@ void check_place_among_controllers(const Value& root, const NodeConfig& config, 
   if (listed->address != config.address) {
     root.member("address").reject(fmt::format("is {} in the list of controllers", listed->address));
   }
+  if (std::ranges::count(config.controllers, config.replaces, &controller::Peer::address) != 0)
+    root.member("replaces").reject("is still in the list of controllers");
 }
 
 void check_ports_differ(const Value& root, const NodeConfig& config, Role role) {
@@ -180,6 +182,7 @@ NodeConfig read_config(const Value& root, Role role) {
             {"drain_timeout_s", number(config.drain_timeout_s, 0, 86'400)},
             {"data_dir", text(config.data_dir)},
             {"power_status_command", text(config.power_status_command)},
+            {"replaces", address(config.replaces)},
             {"insecure", flag(config.insecure)},
             {"key_file", text(config.key_file)},
             {"ca_file", text(config.ca_file)},

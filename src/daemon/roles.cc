@@ -134,9 +134,8 @@ Result<> run_controller(const NodeConfig& config, Incarnation incarnation, Event
   if (!started) return started.error();
   const etcd::Supervisor& supervisor = **started;
 
-  // Nothing may be acknowledged while the controllers could still decide to found the cluster afresh.
   etcd::EtcdStore store(controllers_at(config, config.etcd_client_port), config.credentials.get(), loop,
-                        [&] { return is_established(supervisor.standing().record); });
+                        [&] { return supervisor.has_enough_voters(); });
   PowerHook hook(config.power_status_command, loop);
   controller::Options options = options_for(config, incarnation, hook);
   options.is_voting = [&] { return supervisor.standing().state == etcd::State::voting; };

@@ -7,6 +7,6 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   const auto standing = parse_standing(perch::text_of({data, size}));
   if (!standing) return 0;
   PERCH_CHECK(parse_record(to_json(standing->record)) == standing->record);
-  decide({.others = {*standing}, .controllers = 3});
+  (void)start_without_quorum({.others = {*standing}, .controllers = 3});
   return 0;
 }

@@ -2,48 +2,36 @@
 
 #include <gtest/gtest.h>
 
+#include "daemon/etcd/membership.h"
+
 namespace perch::daemon::etcd {
 namespace {
 
-using Step = Decision::Step;
+constexpr std::optional<Start> kWait;
 
-Standing blank(const std::string& name) { return {.name = name, .ticket = static_cast<uint64_t>(name[0])}; }
+Standing blank(const std::string& name) { return {.name = name}; }
 
-Standing member(const std::string& name, State state = State::waiting) {
-  Standing standing = blank(name);
-  standing.state = state;
-  standing.record = {.cluster = 7, .progress = 100};
-  standing.has_log = true;
-  return standing;
+Standing member(const std::string& name) {
+  return {.name = name, .record = {.cluster = 7, .progress = 100}, .has_log = true};
 }
 
-// For the founder, once it has waited as long as it ever does, while the others have no quorum.
-Step step_for(const Standing& self, const std::vector<Standing>& others, size_t controllers = 3) {
-  return decide(
-             {.self = self, .others = others, .controllers = controllers, .is_founder = true, .waited = 1h})
-      .step;
+std::optional<Start> start_in(const Situation& situation) {
+  const Result<Start> start = start_without_quorum(situation);
+  return start ? std::optional(*start) : kWait;
+}
+
+// For the founder, once it has waited as long as it ever does.
+std::optional<Start> start_of(const Standing& self, const std::vector<Standing>& others,
+                              size_t controllers = 3) {
+  return start_in(
+      {.self = self, .others = others, .controllers = controllers, .is_founder = true, .waited = 1h});
 }
 
 TEST(Standing, OnlyEveryControllerTogetherCanFoundACluster) {
-  EXPECT_EQ(step_for(blank("a"), {blank("b"), blank("c")}), Step::write_charter);
-  EXPECT_EQ(step_for(blank("a"), {blank("b")}), Step::wait);
-  EXPECT_EQ(step_for(blank("a"), {blank("b"), member("c")}), Step::wait);
-}
-
-TEST(Standing, ACharterIsGoodOnlyForTheProcessesThatItNames) {
-  Standing founder = member("a", State::voting);
-  Standing self = blank("b");
-  founder.charter = {.token = 1, .tickets = {self.ticket}};
-  EXPECT_EQ(step_for(self, {founder}), Step::found);
-
-  ++self.ticket;  // wiped and restarted
-  EXPECT_EQ(step_for(self, {founder}), Step::wait);
-}
-
-TEST(Standing, NoDiskIsTrustedWhenTheOthersCanDoWithoutIt) {
-  for (const Standing& self : {blank("a"), member("a")}) {
-    EXPECT_EQ(decide({.self = self, .controllers = 3, .others_have_quorum = true}).step, Step::rejoin);
-  }
+  EXPECT_EQ(start_of(blank("a"), {blank("b"), blank("c")}), Start::found);
+  EXPECT_EQ(start_of(blank("a"), {blank("b")}), kWait);
+  EXPECT_EQ(start_of(blank("a"), {blank("b"), member("c")}), kWait);
+  EXPECT_EQ(start_in({.self = blank("b"), .others = {blank("a"), blank("c")}, .controllers = 3}), kWait);
 }
 
 TEST(Standing, ResumingTakesAMajorityOfDisksFromTheSameCluster) {
@@ -52,21 +40,25 @@ TEST(Standing, ResumingTakesAMajorityOfDisksFromTheSameCluster) {
   Standing wiped = blank("b");
   remember(wiped.record, member("a"));
 
-  EXPECT_EQ(step_for(member("a"), {member("b")}), Step::resume);
-  EXPECT_EQ(step_for(member("a"), {}), Step::wait);
-  EXPECT_EQ(step_for(member("a"), {stranger}), Step::wait);
-  EXPECT_EQ(step_for(member("a"), {wiped}), Step::wait);
-  EXPECT_EQ(step_for(member("a"), {member("b")}, 5), Step::wait);
-  EXPECT_EQ(step_for(member("a"), {}, 1), Step::resume);
+  EXPECT_EQ(start_of(member("a"), {member("b")}), Start::resume);
+  EXPECT_EQ(start_of(member("a"), {}), kWait);
+  EXPECT_EQ(start_of(member("a"), {stranger}), kWait);
+  EXPECT_EQ(start_of(member("a"), {stranger, blank("c")}), kWait);
+  EXPECT_EQ(start_of(member("a"), {wiped}), kWait);
+  EXPECT_EQ(start_of(member("a"), {member("b")}, 5), kWait);
+  EXPECT_EQ(start_of(member("a"), {}, 1), Start::resume);
 }
 
-TEST(Standing, ResumingWaitsAMomentForMissingWitnessesOrAnElection) {
+TEST(Standing, AFounderThatNobodyHasJoinedYetResumes) {
+  EXPECT_EQ(start_of(member("a"), {blank("b"), blank("c")}), Start::resume);
+}
+
+TEST(Standing, ResumingWaitsAMomentForMissingWitnesses) {
   const auto at_once = [](const std::vector<Standing>& others) {
-    return decide({.self = member("a"), .others = others, .controllers = 3}).step;
+    return start_in({.self = member("a"), .others = others, .controllers = 3});
   };
-  EXPECT_EQ(at_once({member("b"), member("c")}), Step::resume);
-  EXPECT_EQ(at_once({member("b")}), Step::wait);
-  EXPECT_EQ(at_once({member("b", State::voting), member("c", State::voting)}), Step::wait);
+  EXPECT_EQ(at_once({member("b"), member("c")}), Start::resume);
+  EXPECT_EQ(at_once({member("b")}), kWait);
 }
 
 TEST(Standing, AWitnessKeepsTheMostThatItEverHeard) {
@@ -80,7 +72,18 @@ TEST(Standing, AWitnessKeepsTheMostThatItEverHeard) {
   EXPECT_TRUE(remembers_more(witness, "a", old.record));
 
   old.record.outdated = true;
-  EXPECT_EQ(step_for(old, {witness, member("c")}), Step::wait);
+  EXPECT_EQ(start_of(old, {witness, member("c")}), kWait);
+}
+
+TEST(Membership, VotersAreEnoughWhenTheirQuorumIsAMajorityOfTheControllers) {
+  const std::array<size_t, 7> fewest{1, 2, 2, 4, 4, 6, 6};
+  for (size_t controllers = 1; controllers <= fewest.size(); ++controllers) {
+    std::vector<Member> members{{.address = {1}, .is_learner = true}, {/*retired*/}};
+    members.resize(2 + fewest[controllers - 1], {.address = {2}});
+    EXPECT_TRUE(has_enough_voters(members, controllers));
+    members.pop_back();
+    EXPECT_FALSE(has_enough_voters(members, controllers)) << controllers;
+  }
 }
 
 }  // namespace

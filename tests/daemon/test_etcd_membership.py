@@ -4,6 +4,7 @@ import json
 import os
 import shutil
 import signal
+import socket
 import ssl
 import subprocess
 import time
@@ -49,10 +50,13 @@ class Controller:
         os.killpg(self.process.pid, signal.SIGCONT)
 
     def swap_disk(self, disk):
-        if disk != "good":
+        if disk in ("old", "empty"):
             shutil.rmtree(self.data)
         if disk == "old":
             self.data.with_suffix(".old").rename(self.data)
+        if disk == "unreadable":
+            for log in self.data.glob("etcd/member/wal/*.wal"):
+                log.write_bytes(b"garbage" * 1000)
 
     def standing(self):
         tls = ssl.create_default_context(cafile=self.keys / "ca.pem")
@@ -77,6 +81,9 @@ class Controller:
     def member_id(self):
         return eventually(lambda: self.etcdctl("member", "list"))["header"]["member_id"]
 
+    def voters(self):
+        return [member for member in eventually(lambda: self.etcdctl("member", "list"))["members"] if "isLearner" not in member]
+
 
 class Site(list):
     writes = 0
@@ -85,16 +92,23 @@ class Site(list):
         self.writes += 1
         eventually(lambda: through.etcdctl("put", f"test/{self.writes}", "acknowledged"))
 
+    def perch(self, *arguments, check=True):
+        command = [PERCHD.with_name("perch"), "--config", self.keys / "admin.yaml", *arguments]
+        output = subprocess.run(command, check=check, stdout=subprocess.PIPE, text=True).stdout
+        return json.loads(output or "{}") if "--json" in arguments else output
+
+    def await_voting(self, controller):
+        eventually(lambda: controller.standing()["state"] == "voting")
+
     def await_whole(self, controllers=None):
         """They all vote, and each holds every write that was acknowledged."""
         for controller in controllers or self:
-            eventually(lambda: controller.standing()["state"] == "voting")
+            self.await_voting(controller)
         for controller in controllers or self:
             found = eventually(lambda: controller.etcdctl("get", "--prefix", "test/"))
             assert found.get("count", 0) == self.writes
         if not controllers:
-            members = self[0].etcdctl("member", "list")["members"]
-            assert sorted(member["name"] for member in members if "isLearner" not in member) == [c.name for c in self]
+            assert sorted(member["name"] for member in self[0].voters()) == [c.name for c in self]
 
     def age_disks(self, controllers):
         """Copies their disks, and goes on until everyone knows that they have got further."""
@@ -127,6 +141,7 @@ def stays_out(controller, reason):
 @pytest.fixture
 def site(request, tmp_path):
     site = Site(Controller(index, tmp_path) for index in range(getattr(request, "param", 3)))
+    site.keys = tmp_path / "keys"
     try:
         subprocess.run([PERCHD.with_name("perch"), "init", tmp_path / "keys", "--site", "test",
                         *(f"--controller={controller.name}={controller.address}" for controller in site)], check=True)
@@ -141,8 +156,8 @@ def site(request, tmp_path):
         shutil.rmtree(tmp_path)
 
 
-@pytest.mark.parametrize("disk", ["good", "old", "empty"])
-def test_a_returning_controller_is_a_new_member(site, disk):
+@pytest.mark.parametrize("disk", ["good", "old", "empty", "unreadable"])
+def test_a_returning_controller_is_a_new_member_unless_its_disk_is_good(site, disk):
     before = site[0].member_id()
     site.age_disks([site[0]])
     kill(site[0])
@@ -150,7 +165,7 @@ def test_a_returning_controller_is_a_new_member(site, disk):
     site[0].swap_disk(disk)
     start(site[0])
     site.await_whole()
-    assert site[0].member_id() != before
+    assert (site[0].member_id() == before) == (disk == "good")
 
 
 @pytest.mark.parametrize("site", [5], indirect=True)
@@ -220,11 +235,62 @@ def test_a_controller_that_dies_while_rejoining_does_not_block_the_next(site):
     site.await_whole()
 
 
-def test_a_member_that_crashes_by_itself_is_replaced(site):
+@pytest.mark.parametrize("site", [5], indirect=True)
+def test_two_unfinished_joins_leave_a_quorum_of_three(site):
+    kill(*site[:2])
+    with socket.create_server((site[0].address, 7478)), socket.create_server((site[1].address, 7478)):  # etcd cannot start
+        for controller in site[:2]:
+            controller.swap_disk("empty")
+            start(controller)
+            eventually(lambda: controller.standing().get("record", {}).get("progress"))  # it has been added as a learner
+            site.write(site[4])
+            assert len(site[4].voters()) >= 4
+    site.await_whole()
+
+
+def test_a_member_that_crashes_by_itself_resumes(site):
     before = site[1].member_id()
     os.kill(site[1].etcd_pid(), signal.SIGKILL)
-    assert site[1].member_id() != before
+    site.write(site[1])
+    assert site[1].member_id() == before
     site.await_whole()
+
+
+@pytest.mark.parametrize("site", [5], indirect=True)
+def test_a_good_disk_resumes_although_all_other_members_are_new(site):
+    kill(site[0])
+    for controller in site[1:]:
+        kill(controller)
+        controller.swap_disk("empty")
+        start(controller)
+        site.await_whole(site[1:])
+    start(site[0])
+    site.await_whole()
+
+
+def test_a_sole_survivor_acknowledges_nothing_until_a_majority_holds_it(site):
+    kill(*site)
+    site[0].swap_disk("empty")
+    (site[2].data / "sole-survivor").touch()
+    start(site[2])
+    site.await_voting(site[2])
+    time.sleep(LONGER_THAN_PATIENCE_S)
+    assert site.perch("status", "--json", check=False)["verdict"] == "no_leader"
+    start(site[0])
+    eventually(lambda: site.perch("status", "--json", check=False).get("leader"))
+
+
+def test_a_sole_survivor_waits_while_another_controller_has_a_disk(site):
+    kill(*site)
+    (site[2].data / "sole-survivor").touch()
+    start(site[1])
+    eventually(lambda: site[1].standing()["state"] == "waiting")
+    start(site[2])
+    stays_out(site[2], "controller-1 has a disk too")
+
+    start(site[0])  # these two have a quorum, so the mark was a mistake
+    site.await_whole()
+    assert not (site[2].data / "sole-survivor").exists()
 
 
 @pytest.mark.parametrize("how, status", [(signal.SIGTERM, 0), (signal.SIGKILL, -signal.SIGKILL)])

@@ -121,9 +121,11 @@ void add_nodes(const Leader& leader, Json& status) {
   Json& problems = status["problems"];
   Count controllers;
   for (const Peer& peer : leader.options.controllers) {
-    controllers.add(leader.hears(peer));
-    if (!leader.hears(peer))
-      problems.push_back(node_problem("node_down", peer.name, peer.name + " is silent"));
+    const std::optional<ControllerState> state = leader.heard_from(peer);
+    controllers.add(state && state->voting);
+    if (state && state->voting) continue;
+    const char* trouble = state ? " does not vote in etcd; its log says why" : " is silent";
+    problems.push_back(node_problem("node_down", peer.name, peer.name + trouble));
   }
   std::map<Role, Count> counts;
   for (const auto& [name, node] : leader.cell.fleet.nodes()) {

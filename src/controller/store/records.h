@@ -171,6 +171,7 @@ inline constexpr char kTotals[] = "perch/state/totals";
 inline constexpr char kOutages[] = "perch/state/outages";
 inline constexpr char kTrial[] = "perch/state/trial";
 inline constexpr char kPatch[] = "perch/state/patch";
+inline constexpr char kHistoryLost[] = "perch/state/history-lost";  // put by whoever set etcd back
 inline constexpr char kForgottenTicket[] = "perch/state/forgotten-ticket";
 
 std::string revision(Revision revision);
@@ -221,6 +222,7 @@ struct Stored {
   std::vector<ReceiptRecord> receipts;
   Ticket forgotten_ticket;
   std::optional<PatchRecord> patch;
+  bool history_lost = false;
 };
 
 // Fails on anything that it cannot read: a leader that overlooked a customer would have it deleted.

@@ -53,14 +53,16 @@ Result<Response> Client::call(grpc::Status (Stub::*method)(grpc::ClientContext*,
   return fail("etcd at {}: {}", member_, status.error_message());
 }
 
-bool Client::has_quorum() {
-  return static_cast<bool>(call(&pb::KV::Stub::Range, quorum_probe(), kReadTimeout));
-}
-
 bool Client::commit_nothing() {
   pb::DeleteRangeRequest request;
   request.set_key(quorum_probe().key());
   return static_cast<bool>(call(&pb::KV::Stub::DeleteRange, request, kChangeTimeout));
+}
+
+Result<pb::PutResponse> Client::put(const std::string& key) {
+  pb::PutRequest request;
+  request.set_key(key);
+  return call(&pb::KV::Stub::Put, request, kChangeTimeout);
 }
 
 Result<pb::StatusResponse> Client::status() {
@@ -82,6 +84,13 @@ Result<pb::MemberPromoteResponse> Client::promote(uint64_t id) {
   pb::MemberPromoteRequest request;
   request.set_id(id);
   return call(&pb::Cluster::Stub::MemberPromote, request, kChangeTimeout);
+}
+
+Result<pb::MemberUpdateResponse> Client::set_peer_url(uint64_t id, const std::string& peer_url) {
+  pb::MemberUpdateRequest request;
+  request.set_id(id);
+  request.add_peerurls(peer_url);
+  return call(&pb::Cluster::Stub::MemberUpdate, request, kChangeTimeout);
 }
 
 Result<pb::MemberRemoveResponse> Client::remove(uint64_t id) {

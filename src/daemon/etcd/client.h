@@ -34,14 +34,13 @@ class Client {
   Client(Endpoint member, const security::Credentials* credentials)
       : member_(member), credentials_(credentials) {}
 
-  [[nodiscard]] Endpoint member() const { return member_; }
-
-  bool has_quorum();
   bool commit_nothing();  // an entry in the log that changes no key
+  Result<pb::PutResponse> put(const std::string& key);
   Result<pb::StatusResponse> status();
   Result<pb::MemberListResponse> members();
   Result<pb::MemberAddResponse> add_learner(const std::string& peer_url);
   Result<pb::MemberPromoteResponse> promote(uint64_t id);
+  Result<pb::MemberUpdateResponse> set_peer_url(uint64_t id, const std::string& peer_url);
   Result<pb::MemberRemoveResponse> remove(uint64_t id);
 
  private:

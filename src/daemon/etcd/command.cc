@@ -63,8 +63,7 @@ Command etcd_command(const NodeConfig& config, std::filesystem::path program,
       "--pre-vote",
       fmt::format("--heartbeat-interval={}", kHeartbeatMillis),
       fmt::format("--election-timeout={}", kElectionMillis),
-      // The check would refuse a learner while any voter is down. We remove only members that are not running
-      // and promote only those that are, which never costs a quorum.
+      // The check would refuse a learner while any voter is down. membership.h has our own rule.
       "--strict-reconfig-check=false",
       "--auto-compaction-mode=periodic",
       "--auto-compaction-retention=1m",

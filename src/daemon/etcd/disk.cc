@@ -55,9 +55,14 @@ Result<> Disk::erase_log() {
   return Ok{};
 }
 
-bool Disk::take_sole_survivor_mark() {
+bool Disk::has_sole_survivor_mark() const {
   std::error_code error;
-  return std::filesystem::remove(folder_ / kSoleSurvivorFile, error);
+  return std::filesystem::exists(folder_ / kSoleSurvivorFile, error);
+}
+
+void Disk::remove_sole_survivor_mark() {
+  std::error_code error;
+  std::filesystem::remove(folder_ / kSoleSurvivorFile, error);
 }
 
 }  // namespace perch::daemon::etcd

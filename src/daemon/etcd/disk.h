@@ -17,8 +17,9 @@ class Disk {
   [[nodiscard]] bool has_log() const;
   Result<> erase_log();
 
-  // Whether the operator has declared this the only disk left. Says so once.
-  bool take_sole_survivor_mark();
+  // Whether the operator has declared this the only disk left.
+  [[nodiscard]] bool has_sole_survivor_mark() const;
+  void remove_sole_survivor_mark();
 
  private:
   Disk() = default;

@@ -12,28 +12,26 @@ namespace perch::daemon::etcd {
 // Where on the API's port a controller gives its Standing.
 inline constexpr const char* kStandingPath = "/v1/etcd";
 
-// The site's other controllers. Each call asks them all at once, and returns within a second or so.
+// The site's other controllers, at the addresses that `record` has for them or else node.yaml.
 class Others {
  public:
-  explicit Others(const NodeConfig& config);
+  Others(const NodeConfig& config, const Record& record)
+      : config_(config), record_(record), api_(config.address, config.credentials) {}
 
   // Of those that answer.
   std::vector<Standing> standings();
 
-  // A member that is part of a quorum, or null.
-  Client* find_quorum();
+  // A member that has just committed an entry. So every earlier write is now on a quorum of the members that
+  // are running, and its list of members is up to date.
+  [[nodiscard]] std::optional<Client> find_quorum(const std::vector<Standing>& standings) const;
 
  private:
-  struct Other {
-    controller::Peer peer;
-    Client etcd;
-  };
-
-  [[nodiscard]] std::optional<Standing> standing_of(const controller::Peer& peer);
+  [[nodiscard]] Ipv4Address address_of(const std::string& name) const;
+  std::optional<Standing> standing_of(const std::string& name);
 
   const NodeConfig& config_;
+  const Record& record_;
   security::ApiConnections api_;
-  std::vector<Other> others_;
 };
 
 }  // namespace perch::daemon::etcd

@@ -2,9 +2,9 @@
 
 #include <csignal>
 
-#include <absl/strings/str_join.h>
 #include <spdlog/spdlog.h>
 
+#include "controller/store/records.h"
 #include "daemon/etcd/command.h"
 #include "daemon/pause.h"
 #include "runtime/system.h"
@@ -16,39 +16,22 @@ using runtime::monotonic_now;
 
 constexpr Duration kEagerInterval = 50ms;  // until the member votes
 constexpr Duration kRecordInterval = 500ms;
-constexpr Duration kFoundingStagger = 100ms;
 constexpr Duration kRestartPause = 500ms;
-constexpr Duration kLeaderlessPatience = 20s;
-constexpr Duration kSilentLearnerPatience = 5s;
+constexpr Duration kAbandonedLearnerPatience = 5s;
 constexpr Duration kLearnerPatience = 60s;
 constexpr Duration kExitPatience = 2s;
+constexpr int kKilledBySignal = 128;  // and above, as an exit status
 
-bool is_at(const pb::Member& member, const std::string& url) {
-  return std::ranges::count(member.peerurls(), url) > 0;
-}
-
-std::string initial_cluster(const NodeConfig& config) {
-  std::vector<std::string> members;
-  for (const auto& [name, address] : config.controllers)
-    members.push_back(name + "=" + peer_url(config, address));
-  return "--initial-cluster=" + absl::StrJoin(members, ",");
-}
-
-// etcd matches the others by URL, so their names do not matter.
-std::string initial_cluster(const NodeConfig& config, const pb::MemberAddResponse& added) {
-  std::vector<std::string> members;
-  for (const pb::Member& member : added.members()) {
-    const std::string name = member.id() == added.member().id() ? config.name : std::to_string(member.id());
-    for (const std::string& url : member.peerurls()) members.push_back(fmt::format("{}={}", name, url));
-  }
-  return "--initial-cluster=" + absl::StrJoin(members, ",");
-}
-
-bool answers(const NodeConfig& config, const pb::Member& member) {
-  const std::string_view scheme = url_scheme(config);
-  if (member.clienturls().empty() || !member.clienturls(0).starts_with(scheme)) return false;
-  const auto endpoint = Endpoint::parse(member.clienturls(0).substr(scheme.size()));
-  return endpoint && Client(*endpoint, config.credentials.get()).status();
+// etcd 3.4 has room for one learner, so one that does not finish must make way.
+Result<> evict_learner(Client& quorum, const Member& learner, const std::vector<Standing>& others,
+                       Duration waited) {
+  const bool is_running = std::ranges::any_of(others, [&](const Standing& other) {
+    return other.record.member == learner.id && other.state != State::waiting;
+  });
+  if (waited < (is_running ? kLearnerPatience : kAbandonedLearnerPatience))
+    return fail("another controller is joining");
+  spdlog::warn("event=etcd_learner_evicted address={}", learner.address);
+  return retire(quorum, learner);
 }
 
 }  // namespace
@@ -65,9 +48,9 @@ Supervisor::Supervisor(const NodeConfig& config, std::filesystem::path program, 
     : config_(config),
       program_(std::move(program)),
       disk_(std::move(disk)),
-      others_(config),
       record_(disk_.record()),
-      ticket_(runtime::random_bits()) {
+      others_(config, record_),
+      is_sole_survivor_(disk_.has_sole_survivor_mark()) {
   publish(State::waiting);
   thread_ = std::jthread([this](std::stop_token stop) {
     stop_ = std::move(stop);
@@ -81,171 +64,176 @@ Standing Supervisor::standing() const {
 }
 
 void Supervisor::run() {
-  while (const auto flags = find_way_to_start()) {
-    ticket_ = runtime::random_bits();
-    publish(State::starting);
-    std::string why;
-    if (const auto etcd = Child::start(etcd_command(config_, program_, *flags))) {
-      why = watch(**etcd);
-      (*etcd)->signal(SIGTERM);  // as the leader it hands over first
-      (*etcd)->wait(kExitPatience);
-    } else {
-      why = etcd.error().message;
+  for (Time since = monotonic_now(); !stop_.stop_requested();) {
+    const auto flags = try_to_start(monotonic_now() - since);
+    const auto etcd = flags ? Child::start(etcd_command(config_, program_, *flags)) : flags.error();
+    if (!etcd) {
+      publish(State::waiting, etcd.error().message);
+      pause(stop_, kEagerInterval);
+      continue;
     }
-    publish(State::waiting, why);
-    if (!pause(stop_, kRestartPause)) return;
+    publish(State::starting);
+    std::string why = watch(**etcd);
+    (*etcd)->signal(SIGTERM);  // as the leader it hands over first
+    (*etcd)->wait(kExitPatience);
+    publish(State::waiting, std::move(why));
+    pause(stop_, kRestartPause);
+    since = monotonic_now();
   }
-}
-
-std::optional<Supervisor::Flags> Supervisor::find_way_to_start() {
-  const Time since = monotonic_now();
-  do {
-    auto flags = try_to_start(monotonic_now() - since);
-    if (flags) return *std::move(flags);
-    publish(State::waiting, flags.error().message);
-  } while (pause(stop_, kEagerInterval));
-  return std::nullopt;
 }
 
 Result<Supervisor::Flags> Supervisor::try_to_start(Duration waited) {
-  if (disk_.has_log() && disk_.take_sole_survivor_mark()) {
-    spdlog::warn("event=etcd_start how=sole_survivor");
-    record_.outdated = false;
-    return Flags{"--force-new-cluster", initial_cluster(config_)};
-  }
-
   const std::vector<Standing> others = others_.standings();
   for (const Standing& other : others) {
     remember(record_, other);
     record_.outdated |= remembers_more(other, config_.name, record_);
   }
-  if (const auto kept = keep_record(others); !kept) return kept.error();
+  if (const auto saved = disk_.save(record_); !saved) return saved.error();
+  std::optional<Client> quorum = others_.find_quorum(others);
+  if (!quorum) return start_alone(others, waited);
 
-  // A member that is still starting takes connections and leaves them unanswered.
-  const bool any_votes = std::ranges::count(others, State::voting, &Standing::state) > 0;
-  Client* quorum = any_votes ? others_.find_quorum() : nullptr;
-  const auto& founder = std::ranges::min_element(config_.controllers, {}, &controller::Peer::name)->name;
-  const Decision decision = decide({.self = standing(),
-                                    .others = others,
-                                    .controllers = config_.controllers.size(),
-                                    .is_founder = founder == config_.name,
-                                    .others_have_quorum = quorum != nullptr,
-                                    .waited = waited});
-  switch (decision.step) {
-    case Decision::Step::write_charter:
-      return found(write_charter(others));
-    case Decision::Step::found:
-      return found(decision.charter);
-    case Decision::Step::rejoin:
-      return rejoin(*quorum);
-    case Decision::Step::resume:
-      return resume();
-    case Decision::Step::wait:
-      break;
+  if (std::exchange(is_sole_survivor_, false)) {
+    spdlog::error("event=sole_survivor_refused cause=\"the other controllers have a quorum\"");
+    disk_.remove_sole_survivor_mark();
   }
-  return Error{decision.reason};
+  const auto members = read_members(*quorum);
+  if (!members) return members.error();
+  if (disk_.has_log() && !record_.outdated && !has_failed_on_disk_ && find_own(*members) != nullptr) {
+    spdlog::info("event=etcd_start how=resume progress={}", record_.progress);
+    return Flags{"--initial-cluster-state=existing"};
+  }
+  for (const Member& member : *members) {
+    if (!member.is_learner || member.is_retired() || member.address == config_.address) continue;
+    if (const auto evicted = evict_learner(*quorum, member, others, waited); !evicted) return evicted.error();
+  }
+  return rejoin(*quorum, *members);
 }
 
-Charter Supervisor::write_charter(const std::vector<Standing>& others) const {
-  Charter charter{runtime::random_bits(), {ticket_}};
-  for (const Standing& other : others) charter.tickets.push_back(other.ticket);
-  return charter;
-}
-
-Result<Supervisor::Flags> Supervisor::found(const Charter& charter) {
+Result<Supervisor::Flags> Supervisor::start_alone(const std::vector<Standing>& others, Duration waited) {
+  const auto& founder = std::ranges::min_element(config_.controllers, {}, &controller::Peer::name)->name;
+  const Result<Start> start = start_without_quorum({{.record = record_, .has_log = disk_.has_log()},
+                                                    others,
+                                                    config_.controllers.size(),
+                                                    founder == config_.name,
+                                                    is_sole_survivor_,
+                                                    waited});
+  if (!start) return start.error();
+  spdlog::info("event=etcd_start how={}", std::array{"found", "resume", "sole_survivor"}[raw(*start)]);
+  if (*start == Start::resume) return Flags{"--initial-cluster-state=existing"};
+  if (*start == Start::force) {
+    record_ = {.cluster = record_.cluster, .member = record_.member};
+    return Flags{"--force-new-cluster"};
+  }
   if (const auto erased = disk_.erase_log(); !erased) return erased.error();
-  charter_ = charter;
-  publish(State::waiting, "founding the cluster");
-  // Members that start at the same instant each wait a second for every other's answer.
-  pause(stop_, kFoundingStagger * (std::ranges::find(charter.tickets, ticket_) - charter.tickets.begin()));
-  spdlog::info("event=etcd_start how=found");
-  return Flags{"--initial-cluster-state=new", fmt::format("--initial-cluster-token={}", charter.token),
-               initial_cluster(config_)};
+  return Flags{fmt::format("--initial-cluster-token={}", runtime::random_bits())};
 }
 
-// The log is erased only after a quorum has committed that it no longer counts on it.
-Result<Supervisor::Flags> Supervisor::rejoin(Client& quorum) {
-  if (const auto room = make_room_for_learner(quorum); !room) return room.error();
+// The log is erased only after a quorum has committed entries without it.
+Result<Supervisor::Flags> Supervisor::rejoin(Client& quorum, const std::vector<Member>& members) {
+  record_.outdated = true;
+  if (const auto saved = disk_.save(record_); !saved) return saved.error();
+  for (const Member& member : members) {
+    if (member.is_retired() || (member.address != config_.address && member.address != config_.replaces))
+      continue;
+    if (const auto retired = retire(quorum, member); !retired) return retired.error();
+  }
+  if (const auto removed = remove_retired(quorum, config_.controllers.size()); !removed)
+    return removed.error();
   const auto added = quorum.add_learner(peer_url(config_, config_.address));
   if (!added) return added.error();
   const auto status = quorum.status();
   if (!status) return status.error();
   if (const auto erased = disk_.erase_log(); !erased) return erased.error();
 
-  // The index of our addition is past any progress that we ever reported.
-  record_ = {.cluster = status->header().cluster_id(), .progress = status->raftindex()};
-  if (const auto kept = keep_record(others_.standings()); !kept) return kept.error();
-  spdlog::info("event=etcd_start how=rejoin through={}", quorum.member());
-  return Flags{"--initial-cluster-state=existing", initial_cluster(config_, *added)};
-}
+  // The index of the addition is past any progress that this controller ever reported.
+  record_ = {.cluster = status->header().cluster_id(),
+             .member = added->member().id(),
+             .progress = status->raftindex(),
+             .moved = record_.moved};
+  if (const auto saved = disk_.save(record_); !saved) return saved.error();
+  spdlog::info("event=etcd_start how=join");
 
-// etcd 3.4 has room for one learner. Until it is free we stay a member, and our disk still counts.
-Result<> Supervisor::make_room_for_learner(Client& quorum) {
-  const auto list = quorum.members();
-  if (!list) return list.error();
-  const std::string url = peer_url(config_, config_.address);
-  for (const pb::Member& member : list->members()) {
-    if (!member.islearner() || is_at(member, url)) continue;
-    if (std::exchange(blocking_learner_, member.id()) != member.id()) blocked_since_ = monotonic_now();
-    const Duration blocked = monotonic_now() - blocked_since_;
-    if (blocked < kSilentLearnerPatience || (blocked < kLearnerPatience && answers(config_, member))) {
-      return fail("another controller is rejoining");
-    }
-    spdlog::warn("event=etcd_learner_evicted member={}", absl::StrJoin(member.peerurls(), ","));
-    if (const auto removed = quorum.remove(member.id()); !removed) return removed.error();
+  // etcd matches the others by URL, so their names do not matter.
+  std::string cluster = "--initial-cluster=" + config_.name + "=" + peer_url(config_, config_.address);
+  for (const pb::Member& member : added->members()) {
+    if (member.id() != record_.member) cluster += fmt::format(",{}={}", member.id(), member.peerurls(0));
   }
-  for (const pb::Member& member : list->members()) {
-    if (!is_at(member, url)) continue;
-    if (const auto removed = quorum.remove(member.id()); !removed) return removed.error();
-  }
-  return Ok{};
-}
-
-Supervisor::Flags Supervisor::resume() const {
-  spdlog::info("event=etcd_start how=resume progress={}", record_.progress);
-  return {"--initial-cluster-state=existing", initial_cluster(config_)};
+  return Flags{"--initial-cluster-state=existing", cluster};
 }
 
 // Returns why the member should stop.
 std::string Supervisor::watch(const Child& etcd) {
   Client member({config_.address, config_.etcd_client_port}, config_.credentials.get());
-  Time excused_at = monotonic_now();
-  while (pause(stop_, state_ == State::voting ? kRecordInterval : kEagerInterval)) {
-    if (const auto status = etcd.wait()) return fmt::format("etcd ended with status {}", *status);
-    const bool has_leader = check_member(member);
-    if (const auto kept = keep_record(others_.standings()); !kept) return kept.error().message;
+  has_failed_on_disk_ = false;
+  while (pause(stop_, state_ == State::voting && has_enough_voters_ ? kRecordInterval : kEagerInterval)) {
+    if (const auto status = etcd.wait()) {
+      has_failed_on_disk_ = state_ != State::voting && *status < kKilledBySignal;
+      return fmt::format("etcd ended with status {}", *status);
+    }
+    const std::vector<Standing> others = others_.standings();
+    for (const Standing& other : others) remember(record_, other);
+    if (const auto status = member.status(); status && status->leader() != 0) {
+      record_.cluster = status->header().cluster_id();
+      record_.member = status->header().member_id();
+      record_.progress = std::max(record_.progress, status->raftindex());
+    }
+    if (const auto saved = disk_.save(record_); !saved) return saved.error().message;
+    publish(state_);
 
-    // Without a quorum anywhere, starting over could only do harm.
-    if (has_leader || (is_established(record_) && others_.find_quorum() == nullptr))
-      excused_at = monotonic_now();
-    if (monotonic_now() - excused_at > kLeaderlessPatience) return "etcd finds no leader";
+    if (state_ != State::voting) {
+      if (const auto step = become_voter(member, others); !step) return step.error().message;
+    } else if (const auto members = read_members(member);
+               members && std::ranges::any_of(*members, &Member::is_retired)) {
+      (void)remove_retired(member, config_.controllers.size());
+    }
   }
   return "perchd is stopping";
 }
 
-// Returns whether the member follows a leader.
-bool Supervisor::check_member(Client& member) {
-  const auto status = member.status();
-  if (!status || status->leader() == 0) return false;
-  record_.cluster = status->header().cluster_id();
-  record_.progress = std::max(record_.progress, status->raftindex());
-  if (!status->islearner()) {
-    // etcd writes down that an entry is committed only along with a later one. Without that, a loss of power
-    // would bring the members back not knowing of our promotion.
-    if (state_ == State::voting || member.commit_nothing()) publish(State::voting);
-    return true;
+// Takes the next step, if it can. Fails if this member will never vote.
+Result<> Supervisor::become_voter(Client& member, const std::vector<Standing>& others) {
+  // etcd writes down that an entry is committed only along with a later one. Without this commit, a loss of
+  // power would bring the members back not knowing of the promotion.
+  if (const auto status = member.status(); status && !status->islearner()) {
+    if (record_.member == 0 || !remove_retired(member, config_.controllers.size())) return Ok{};
+    if (is_sole_survivor_ && !member.put(controller::keys::kHistoryLost)) return Ok{};
+    if (std::exchange(is_sole_survivor_, false)) disk_.remove_sole_survivor_mark();
+    publish(State::voting);
+    return Ok{};
   }
-  publish(State::learning);
-  // etcd refuses until the learner has caught up.
-  if (Client* quorum = others_.find_quorum()) (void)quorum->promote(status->header().member_id());
-  return true;
+  std::optional<Client> quorum = others_.find_quorum(others);
+  const auto members = quorum ? list_members(*quorum) : fail("no quorum");
+  if (!members) return Ok{};
+  const Member* own = find_own(*members);
+  if (own == nullptr) return fail("this member has been removed");
+  if (own->is_learner && !own->name.empty()) {
+    publish(State::learning);
+    (void)quorum->promote(own->id);  // etcd refuses until the learner has caught up
+  }
+  return Ok{};
 }
 
-Result<> Supervisor::keep_record(const std::vector<Standing>& others) {
-  for (const Standing& other : others) remember(record_, other);
-  auto saved = disk_.save(record_);
-  publish(state_, standing().reason);
-  return saved;
+// Notes what the list says of the cluster. Fails if another machine has taken this controller's name.
+Result<std::vector<Member>> Supervisor::read_members(Client& member) {
+  auto members = list_members(member);
+  if (!members) return members;
+  for (const Member& other : *members) {
+    const auto listed = std::ranges::find(config_.controllers, other.name, &controller::Peer::name);
+    if (other.is_retired() || other.address == config_.replaces || listed == config_.controllers.end())
+      continue;
+    record_.moved.erase(other.name);
+    if (other.address == listed->address) continue;
+    if (other.name == config_.name)
+      return fail("{} has been replaced, and is now at {}", other.name, other.address);
+    record_.moved[other.name] = other.address.value;
+  }
+  if (etcd::has_enough_voters(*members, config_.controllers.size())) has_enough_voters_ = true;
+  return members;
+}
+
+const Member* Supervisor::find_own(const std::vector<Member>& members) const {
+  const auto own = std::ranges::find(members, record_.member, &Member::id);
+  return own != members.end() && own->address == config_.address ? &*own : nullptr;
 }
 
 void Supervisor::publish(State state, std::string reason) {
@@ -253,8 +241,7 @@ void Supervisor::publish(State state, std::string reason) {
     spdlog::info("event=etcd_member state={} reason=\"{}\"", to_string(state), reason);
   }
   state_ = state;
-  Standing standing{config_.name,    state,   std::move(reason), disk_.record(),
-                    disk_.has_log(), ticket_, charter_};
+  Standing standing{config_.name, state, std::move(reason), disk_.record(), disk_.has_log()};
   const std::scoped_lock lock(mutex_);
   published_ = std::move(standing);
 }

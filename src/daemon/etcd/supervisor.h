@@ -1,14 +1,16 @@
 #pragma once
 
-// Keeps a controller's own etcd member running, from a thread of its own. It goes round two phases for ever:
-// finding a safe way to start (standing.h has the rules), and watching the member until it ends or is left
-// out.
+// Keeps a controller's own etcd member running, from a thread of its own. The member resumes on its disk
+// unless that is empty, unreadable or shown to be old; then it joins afresh as a learner (membership.h). A
+// member that runs is left alone, with a leader or without.
 
+#include <atomic>
 #include <mutex>
 #include <thread>
 
 #include "daemon/child.h"
 #include "daemon/etcd/disk.h"
+#include "daemon/etcd/membership.h"
 #include "daemon/etcd/others.h"
 
 namespace perch::daemon::etcd {
@@ -20,37 +22,34 @@ class Supervisor {
 
   Supervisor(const NodeConfig& config, std::filesystem::path program, Disk disk);
 
-  // From any thread.
+  // These two from any thread. A new cluster begins with one voter, and must not be used until it has enough.
   [[nodiscard]] Standing standing() const;
+  [[nodiscard]] bool has_enough_voters() const { return has_enough_voters_; }
 
  private:
   using Flags = std::vector<std::string>;
 
   void run();
-  std::optional<Flags> find_way_to_start();
   Result<Flags> try_to_start(Duration waited);
-  Charter write_charter(const std::vector<Standing>& others) const;
-  Result<Flags> found(const Charter& charter);
-  Result<Flags> rejoin(Client& quorum);
-  Result<> make_room_for_learner(Client& quorum);
-  [[nodiscard]] Flags resume() const;
+  Result<Flags> start_alone(const std::vector<Standing>& others, Duration waited);
+  Result<Flags> rejoin(Client& quorum, const std::vector<Member>& members);
 
   std::string watch(const Child& etcd);
-  bool check_member(Client& member);
-  Result<> keep_record(const std::vector<Standing>& others);
+  Result<> become_voter(Client& member, const std::vector<Standing>& others);
+  Result<std::vector<Member>> read_members(Client& member);
+  [[nodiscard]] const Member* find_own(const std::vector<Member>& members) const;
 
   void publish(State state, std::string reason = {});
 
   const NodeConfig& config_;
   std::filesystem::path program_;
   Disk disk_;
-  Others others_;
   Record record_;  // may be ahead of the disk's
-  uint64_t ticket_;
-  Charter charter_;
+  Others others_;
   State state_ = State::waiting;
-  uint64_t blocking_learner_ = 0;
-  Time blocked_since_{};
+  bool is_sole_survivor_;
+  bool has_failed_on_disk_ = false;
+  std::atomic<bool> has_enough_voters_ = false;
 
   mutable std::mutex mutex_;
   Standing published_;

@@ -1,0 +1,34 @@
+#pragma once
+
+// Changes to etcd's list of members, none of which makes the quorum less than a majority of the controllers.
+//
+// A voter whose disk is lost is first retired: its peer URL is changed to one that leads nowhere, which makes
+// room for a learner at that address while the voter still counts toward the size of the quorum. A retired
+// voter is removed only after a look at the list has shown enough voters that are not retired. Those can only
+// be removed after a later look, so controllers that act at once, or late, need no lock.
+
+#include "daemon/etcd/client.h"
+
+namespace perch::daemon::etcd {
+
+struct Member {
+  uint64_t id = 0;
+  std::string name;     // empty until it has started
+  Ipv4Address address;  // zero if it is retired
+  bool is_learner = false;
+
+  [[nodiscard]] bool is_retired() const { return address.value == 0; }
+};
+
+// As up to date as the latest entry that `member` has applied.
+Result<std::vector<Member>> list_members(Client& member);
+
+// Whether a quorum of the voters that are not retired is a majority of the controllers.
+bool has_enough_voters(const std::vector<Member>& members, size_t controllers);
+
+Result<> retire(Client& quorum, const Member& member);
+
+// Leaves them if there are not enough voters without them.
+Result<> remove_retired(Client& quorum, size_t controllers);
+
+}  // namespace perch::daemon::etcd
