@@ -28,6 +28,9 @@ customers:
     vpn:
       import_targets: ["64500:2000", "64500:9"]  # its own routes, and a shared service's
       export_targets: ["64500:2000"]
+      shared_targets:  # who else in this site may use a target; they must name acme too
+        - {target: "64500:9", with: ["*"]}
+      backbone_filter: {max_as_path_length: 50, pass_attributes: [200], pass_extended_communities: ["0x4004"]}
     circuits:
       - name: head-office
         vni: 2001

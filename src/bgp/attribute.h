@@ -29,6 +29,7 @@ enum class AttributeType : uint8_t {
   tunnel_encapsulation = 23,
   ipv6_extended_communities = 25,
   large_communities = 32,
+  only_to_customer = 35,
   prefix_sid = 40,
   attribute_set = 128,
 };
@@ -93,10 +94,8 @@ inline Writer add_attribute(Buffer& out, AttributeType type, size_t length) {
   return add_attribute(out, category_of(type), type, length);
 }
 
-// In any of its three forms, transitive or not (RFC 4360, 4; RFC 5668).
 constexpr bool is_route_target(config::ExtendedCommunity community) {
-  const auto type = static_cast<uint16_t>(raw(community) >> 48 & 0xbfff);
-  return type == 0x0002 || type == 0x0102 || type == 0x0202;
+  return config::is_route_target(config::type_of(community));
 }
 
 constexpr bool is_transitive(config::ExtendedCommunity community) { return (raw(community) >> 62 & 1) == 0; }

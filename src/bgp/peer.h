@@ -127,6 +127,7 @@ class Peer {
   void update_export(PeerContext& context, const PeerConfig& before);
   void send_memberships(Time now);
   void update_memberships(Time now, std::span<const config::ExtendedCommunity> before);
+  void update_import_targets(PeerContext& context, std::span<const config::ExtendedCommunity> before);
 
   [[nodiscard]] AdjRibIn routes(const PeerContext& context) const { return {context.table, id_}; }
 

@@ -122,6 +122,7 @@ routing::ExportView PeerConfig::export_view(const routing::Table& table, const C
   if (is_reflector()) {
     view.policy = vpn_policy(table, router().customer.vpn.export_policy);
     view.rewrite.targets = router().customer.vpn.export_targets;
+    view.rewrite.backbone_filter = router().customer.vpn.backbone_filter;
   } else {
     view.policy = table.policy(neighbour.export_policy);
   }

@@ -90,7 +90,7 @@ bool Peer::is_catching_up(const routing::Table& table, bool wait_for_slow_reader
 void Peer::update_export(PeerContext& context, const PeerConfig& before) {
   const Channel* channel = session_.established();
   if (channel == nullptr) return;
-  if (is_reflector()) update_memberships(context.now, before.router().customer.vpn.import_targets);
+  if (is_reflector()) update_import_targets(context, before.router().customer.vpn.import_targets);
   if (!exporting_) return;
   context.table.set_export_view(id_, config_.export_view(context.table, *channel));
   for (const Family family : kFamilies) {
@@ -122,14 +122,23 @@ void Peer::update_memberships(Time now, std::span<const config::ExtendedCommunit
     for (const auto target : before) {
       if (!contains(targets, target)) encode_membership_withdrawal(messages, settings.local_asn, target);
     }
-  } else if (channel.received().route_refresh &&
-             !std::ranges::all_of(targets, [&](auto target) { return contains(before, target); })) {
-    // The reflector filters for us, and may have been told of the new target already (RFC 4364, 4.3.2).
-    for (const Family family : kFamilies) {
-      if (channel.families().has(vpn(family))) encode_route_refresh(messages, vpn(family));
-    }
   }
   if (!messages.empty()) channel.write(now, messages);
+}
+
+// Routes of a new target may have been sent already, and discarded (RFC 4364, 4.3.2). A new membership alone
+// would not bring those back from a reflector that sends only what it has not sent before.
+void Peer::update_import_targets(PeerContext& context, std::span<const config::ExtendedCommunity> before) {
+  update_memberships(context.now, before);
+  const auto& targets = config_.router().customer.vpn.import_targets;
+  if (std::ranges::all_of(targets, [&](auto target) { return contains(before, target); })) return;
+  Channel& channel = *session_.established();
+  if (!channel.received().route_refresh) return stop(context, {ErrorCode::config_change}, context.now);
+  Buffer messages;
+  for (const Family family : kFamilies) {
+    if (channel.families().has(vpn(family))) encode_route_refresh(messages, vpn(family));
+  }
+  channel.write(context.now, messages);
 }
 
 }  // namespace perch::bgp

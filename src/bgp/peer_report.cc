@@ -135,11 +135,13 @@ Advertisement Peer::explain(const Prefix& prefix, const routing::Table& table) c
   if (!report.offer) return row;
   const routing::Offer offer{prefix.family(), report.offer->learned_by, report.offer->attributes,
                              report.offer->edit};
-  const char* obstacle = why_withheld(report.offer->rewrite, offer);
-  Buffer rendered;
-  render(report.offer->rewrite, offer, rendered);
-  if (rendered.empty()) row.reason = obstacle != nullptr ? obstacle : "its attributes do not fit an UPDATE";
-  if (!rendered.empty()) row.attributes = offer.attributes;
+  const auto [refusal, removed] = explain_rendering(report.offer->rewrite, offer);
+  if (!refusal.empty()) {
+    row.reason = refusal;
+    return row;
+  }
+  if (!removed.empty()) row.reason += "; vpn.backbone_filter removes " + removed;
+  row.attributes = offer.attributes;
   return row;
 }
 

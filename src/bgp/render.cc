@@ -1,6 +1,7 @@
 #include "bgp/render.h"
 
 #include "bgp/as_path.h"
+#include "bgp/backbone_filter.h"
 #include "bgp/update_writer.h"
 
 namespace perch::bgp {
@@ -44,6 +45,7 @@ void prepare_for_customer(const Rewrite& rewrite, const config::Set& edit, Attri
 
 void prepare_for_backbone(const Rewrite& rewrite, const config::Set& edit, Attributes& attributes) {
   attributes.apply(edit);
+  remove_unknown(rewrite.backbone_filter, attributes);
   if (!attributes.local_pref) attributes.local_pref = routing::kDefaultLocalPref;
   for (const config::ExtendedCommunity target : rewrite.targets) attributes.add(target);
 }
@@ -73,8 +75,6 @@ void encode_for_old_speaker(Buffer& out, const Attributes& attributes) {
   }
 }
 
-}  // namespace
-
 // Judged before the export policy's edits, so that a policy can add NO_EXPORT for the peer to obey.
 const char* why_withheld(const Rewrite& rewrite, const routing::Offer& offer) {
   const Attributes& attributes = offer.attributes;
@@ -88,8 +88,17 @@ const char* why_withheld(const Rewrite& rewrite, const routing::Offer& offer) {
   return attributes.has(routing::kNoExportSubconfed) ? "it carries NO_EXPORT_SUBCONFED" : nullptr;
 }
 
-void render(const Rewrite& rewrite, const routing::Offer& offer, Buffer& out) {
-  if (why_withheld(rewrite, offer) != nullptr) return;
+// Empty if attributes of that size may be sent.
+std::string why_too_large(const Rewrite& rewrite, const Attributes& attributes, size_t encoded_bytes) {
+  std::string reason =
+      rewrite.internal ? why_over_limit(rewrite.backbone_filter, attributes, encoded_bytes) : "";
+  if (!reason.empty() || encoded_bytes <= kMaxAttributeBytes) return reason;
+  return "its attributes do not fit an UPDATE";  // RFC 4271, 9.2
+}
+
+// Appends the attributes and returns nothing, or appends nothing and returns why.
+std::string render_or_refuse(const Rewrite& rewrite, const routing::Offer& offer, Buffer& out) {
+  if (const char* reason = why_withheld(rewrite, offer)) return reason;
   if (rewrite.internal) {
     prepare_for_backbone(rewrite, offer.edit, offer.attributes);
   } else {
@@ -97,7 +106,23 @@ void render(const Rewrite& rewrite, const routing::Offer& offer, Buffer& out) {
   }
   const size_t start = out.size();
   encode_attributes(out, offer.attributes, rewrite.four_byte_as);
-  if (out.size() - start > kMaxAttributeBytes) out.resize(start);  // RFC 4271, 9.2
+  std::string refusal = why_too_large(rewrite, offer.attributes, out.size() - start);
+  if (!refusal.empty()) out.resize(start);
+  return refusal;
+}
+
+}  // namespace
+
+void render(const Rewrite& rewrite, const routing::Offer& offer, Buffer& out) {
+  render_or_refuse(rewrite, offer, out);
+}
+
+RenderReport explain_rendering(const Rewrite& rewrite, const routing::Offer& offer) {
+  Attributes edited = offer.attributes;
+  edited.apply(offer.edit);
+  Buffer rendered;
+  return {render_or_refuse(rewrite, offer, rendered),
+          rewrite.internal ? describe_unknown(rewrite.backbone_filter, edited) : ""};
 }
 
 void encode_attributes(Buffer& out, const Attributes& attributes, bool four_byte_as) {

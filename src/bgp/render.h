@@ -7,11 +7,15 @@
 
 namespace perch::bgp {
 
-// Null if BGP's rules let the route be sent.
-const char* why_withheld(const routing::Rewrite& rewrite, const routing::Offer& offer);
-
 // A routing::Renderer. It leaves the offer's attributes as they are sent.
 void render(const routing::Rewrite& rewrite, const routing::Offer& offer, Buffer& out);
+
+// What render() does with a route, in words. It too leaves the offer's attributes as they are sent.
+struct RenderReport {
+  std::string refusal;  // empty if the route is sent
+  std::string removed;  // by the backbone filter
+};
+RenderReport explain_rendering(const routing::Rewrite& rewrite, const routing::Offer& offer);
 
 // In order of type, but for those that we only pass on.
 void encode_attributes(Buffer& out, const routing::Attributes& attributes, bool four_byte_as);

@@ -63,5 +63,7 @@ struct Filters {
 };
 
 Filters check_filters(Checker& check, const Customer& customer);
+void check_shared_targets(Checker& check, const Customer& customer);
+void check_backbone_filter(Checker& check, const BackboneFilter& filter);
 
 }  // namespace perch::config

@@ -2,6 +2,7 @@
 
 // The customer model. Fields are named as their keys in YAML and JSON, and hold the defaults.
 
+#include "config/backbone_filter.h"
 #include "config/circuit.h"
 #include "config/policy.h"
 
@@ -68,12 +69,22 @@ struct Identity {
   bool operator==(const Identity&) const = default;
 };
 
+// Consent to other customers of the site using a route target that this one uses.
+struct SharedTarget {
+  ExtendedCommunity target{};
+  std::vector<std::string> with;  // names; one that ends in * stands for all that begin so
+
+  bool operator==(const SharedTarget&) const = default;
+};
+
 struct Vpn {
   std::vector<ExtendedCommunity> import_targets;  // with neither list, the controller gives it a target of
   std::vector<ExtendedCommunity> export_targets;  // its own
   std::string import_policy;                      // by name; with none, all routes
   std::string export_policy;
   uint16_t hold_s = 0;  // toward the reflectors; zero is the site's
+  std::vector<SharedTarget> shared_targets;
+  BackboneFilter backbone_filter;
 
   bool operator==(const Vpn&) const = default;
 };

@@ -21,6 +21,19 @@ enum class Community : uint32_t {};
 // route target or a site of origin take the short form "64500:7".
 enum class ExtendedCommunity : uint64_t {};
 
+// The type and subtype of an extended community, which are its first two bytes. Written "0x030b".
+enum class ExtendedType : uint16_t {};
+
+constexpr ExtendedType type_of(ExtendedCommunity community) {
+  return static_cast<ExtendedType>(static_cast<uint64_t>(community) >> 48);
+}
+
+// In any of its three forms, transitive or not (RFC 4360, 4; RFC 5668).
+constexpr bool is_route_target(ExtendedType type) {
+  const int transitive = static_cast<uint16_t>(type) & 0xbfff;
+  return transitive == 0x0002 || transitive == 0x0102 || transitive == 0x0202;
+}
+
 // RFC 8092. Written "64500:1:2".
 struct LargeCommunity {
   uint32_t global = 0;

@@ -131,6 +131,14 @@ std::string to_string(ExtendedCommunity community) {
   return fmt::format("{:#018x}", value);
 }
 
+std::optional<ExtendedType> parse_extended_type(std::string_view text) {
+  if (text.size() != 6 || !text.starts_with("0x")) return std::nullopt;
+  const auto value = parse_digits(text.substr(2), 16);
+  return value ? std::optional(static_cast<ExtendedType>(*value)) : std::nullopt;
+}
+
+std::string to_string(ExtendedType type) { return fmt::format("{:#06x}", raw(type)); }
+
 std::optional<LargeCommunity> parse_large_community(std::string_view text) {
   const auto [left, rest] = cut(text, ':');
   const auto [middle, right] = cut(rest, ':');

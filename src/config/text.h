@@ -16,6 +16,7 @@ std::optional<uint64_t> parse_number(std::string_view text, uint64_t max);
 
 std::optional<Community> parse_community(std::string_view text);
 std::optional<ExtendedCommunity> parse_extended_community(std::string_view text);
+std::optional<ExtendedType> parse_extended_type(std::string_view text);
 std::optional<LargeCommunity> parse_large_community(std::string_view text);
 std::optional<RouteDistinguisher> parse_route_distinguisher(std::string_view text);
 std::optional<PrefixRange> parse_prefix_range(std::string_view text);
@@ -24,6 +25,7 @@ std::optional<PortRange> parse_port_range(std::string_view text);
 // "64500L:7" has a four-byte AS field although two would do. Unknown types are written in hexadecimal.
 std::string to_string(Community community);
 std::string to_string(ExtendedCommunity community);
+std::string to_string(ExtendedType type);
 std::string to_string(const LargeCommunity& community);
 std::string to_string(RouteDistinguisher rd);
 std::string to_string(const PrefixRange& range);

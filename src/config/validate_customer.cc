@@ -55,6 +55,8 @@ class CustomerChecker {
     check_targets("export_targets", vpn.export_targets);
     check_policies(vpn);
     check_.hold_time("hold_s", vpn.hold_s);
+    check_shared_targets(check_, customer_);
+    check_.within("backbone_filter", [&] { check_backbone_filter(check_, vpn.backbone_filter); });
   }
 
   void check_targets(std::string_view key, const std::vector<ExtendedCommunity>& targets) {

@@ -4,6 +4,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include "config/backbone_filter.h"
 #include "routing/packed_prefixes.h"
 #include "routing/policy.h"
 #include "routing/route.h"
@@ -22,6 +23,7 @@ struct Rewrite {
   std::optional<Asn> local_as;
   std::optional<Asn> as_override;  // the peer's AS, to be replaced by ours
   std::vector<ExtendedCommunity> targets;
+  config::BackboneFilter backbone_filter;  // applies if `internal`
 
   bool operator==(const Rewrite&) const = default;
 };

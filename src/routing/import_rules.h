@@ -5,7 +5,7 @@
 namespace perch::routing {
 
 // How a peer's routes are taken in. Routes that fail are kept, as filtered, so that a change of rules needs
-// nothing from the peer.
+// nothing from the peer. The exception is a route of another VPN, which is discarded (RFC 4364, 4.3.2).
 struct ImportRules {
   Policy policy;
   std::vector<Asn> own_asns;  // a path that has one of these more than `allowas_in` times is a loop
@@ -15,6 +15,10 @@ struct ImportRules {
   std::optional<ExtendedCommunity> site_of_origin;        // added to every route
   std::optional<std::vector<ExtendedCommunity>> targets;  // a VPN route must carry one of them
 
+  [[nodiscard]] bool discards(const Attributes& attributes) const {
+    const auto is_carried = [&](ExtendedCommunity target) { return attributes.has(target); };
+    return targets && std::ranges::none_of(*targets, is_carried);
+  }
   bool operator==(const ImportRules&) const = default;
 };
 

@@ -5,22 +5,18 @@ namespace perch::routing {
 Importer::Importer(Paths& paths, const ImportRules& rules, Family family, SourceId source,
                    AttributesId received, const Attributes& attributes)
     : paths_(paths), rules_(rules), source_(source), received_(received), attributes_(attributes) {
-  if (const auto refusal = screen()) {
-    fixed_ = *outcomes_.emplace_back(Outcome{{}, reject({*refusal})}).path;
+  if (has_as_loop()) {
+    fixed_ = *outcomes_.emplace_back(Outcome{{}, reject({Verdict::Kind::as_loop})}).path;
     return;
   }
   narrowed_ = rules.policy.narrow(family, attributes);
   if (!rules.policy.depends_on_prefix(narrowed_)) fixed_ = decide({});
 }
 
-std::optional<Verdict::Kind> Importer::screen() const {
+bool Importer::has_as_loop() const {
   size_t own = 0;
   for (const Asn asn : rules_.own_asns) own = std::max(own, attributes_.as_path.count(asn));
-  if (own > rules_.allowas_in) return Verdict::Kind::as_loop;
-
-  const auto is_carried = [&](ExtendedCommunity target) { return attributes_.has(target); };
-  if (rules_.targets && std::ranges::none_of(*rules_.targets, is_carried)) return Verdict::Kind::no_target;
-  return std::nullopt;
+  return own > rules_.allowas_in;
 }
 
 PathId Importer::decide(const Prefix& prefix) {

@@ -20,7 +20,7 @@ class Importer {
     Held<PathId> path;
   };
 
-  [[nodiscard]] std::optional<Verdict::Kind> screen() const;
+  [[nodiscard]] bool has_as_loop() const;
   PathId decide(const Prefix& prefix);
   Held<PathId> accept(config::Set edit);
   Held<PathId> reject(Verdict verdict);

@@ -66,7 +66,7 @@ struct Edit {
 };
 
 struct Verdict {
-  enum class Kind : uint8_t { accepted, blackholed, as_loop, no_target, rejected_by_term, no_term_accepts };
+  enum class Kind : uint8_t { accepted, blackholed, as_loop, rejected_by_term, no_term_accepts };
 
   Kind kind = Kind::accepted;
   uint16_t term = 0;

@@ -27,8 +27,6 @@ std::string why_filtered(Verdict verdict, const Peer& peer) {
   switch (verdict.kind) {
     case Verdict::Kind::as_loop:
       return "our own AS is in the path";
-    case Verdict::Kind::no_target:
-      return "it has none of the import targets";
     case Verdict::Kind::rejected_by_term:
       if (peer.revisit || verdict.term >= terms.size() || terms[verdict.term].name.empty()) {
         return fmt::format("rejected by term {} of the import policy", verdict.term + 1);

@@ -100,6 +100,7 @@ PeerCounts Table::counts(PeerId id, Family family) const {
 void Table::announce(PeerId id, const Via& via, const Attributes& attributes,
                      std::span<const Prefix> prefixes) {
   if (prefixes.empty()) return;
+  if (state_->peer(id).rules->discards(attributes)) return withdraw(id, via.rd, prefixes);
   prefetch_all(*state_, prefixes);
   const Family family = prefixes.front().family();
   const Peer& peer = state_->peer(id);

@@ -47,7 +47,7 @@ class Table {
   void announce(PeerId peer, const Via& via, const Attributes& attributes, std::span<const Prefix> prefixes);
   void withdraw(PeerId peer, config::RouteDistinguisher rd, std::span<const Prefix> prefixes);
 
-  // Runs the peer's routes through the rules again, if they differ.
+  // Runs the peer's routes through the rules again, if they differ. Those of a new target must come again.
   void set_import_rules(PeerId peer, ImportRules rules);
 
   // The peer may go on announcing at once after any of these; what it announces then is not touched.

@@ -33,6 +33,7 @@ Held<PathId> revisit(TableState& table, const Prefix& prefix, PathId id) {
   const Path path = paths[id];
   const Peer& peer = table.peer(paths[path.source].peer);
   Attributes attributes = paths.received(id);
+  if (peer.rules->discards(attributes)) return {};
   Held<AttributesId> received = paths.hold(path.received);
 
   if (paths[path.source].generation < peer.in[prefix.family()].tag_below) {  // RFC 9494, 4.2

@@ -144,7 +144,7 @@ TEST(Configure, AsksEachReflectorForNewTargetsInTheWayThatItKnows) {
   sim.reconfigure();
   EXPECT_THAT(sim.reflector(0).updates,
               ElementsAre(membership(true, "00000008"), membership(false, "00000007")));
-  EXPECT_TRUE(sim.reflector(0).refreshes.empty());
+  EXPECT_THAT(sim.reflector(0).refreshes, ElementsAre(AfiSafi::vpnv4, AfiSafi::vpnv6));
   EXPECT_THAT(sim.reflector(1).refreshes, ElementsAre(AfiSafi::vpnv4, AfiSafi::vpnv6));
   EXPECT_FALSE(sim.routes("20.0.0.1"));
 }

@@ -76,6 +76,13 @@ def with_subnets(addresses):
     return [f"{addresses['ipv4']}/24", f"{addresses['ipv6']}/64"]
 
 
+def sharing_targets(config):
+    """Unless a test says otherwise, the customers to which it gives one target are meant to be one VPN."""
+    vpn = config["vpn"]
+    targets = dict.fromkeys(vpn.get("import_targets", []) + vpn.get("export_targets", []))
+    return config | {"vpn": {"shared_targets": [{"target": target, "with": ["*"]} for target in targets]} | vpn}
+
+
 class Backbone:
     def __init__(self, world, daemon, moving=False, hold_s=9, hosts=3, reflector=None, controllers=1):
         if daemon.needs_root and not REAL_ROOT:
@@ -104,7 +111,7 @@ class Backbone:
         core = {"vni": CORE_VNI, "switches": self.core_switches, "subnet": "100.64.0.0/16",
                 "sandbox_addresses": "100.64.128.0/17", "gateways": [REFLECTOR]}
         site = {"name": "interop", "asn": ASN, "core": core, "reflectors": [REFLECTOR], "hold_s": self.hold_s}
-        self.site.apply({"site": site | self.site_config, "customers": [customer.config for customer in self.customers]})
+        self.site.apply({"site": site | self.site_config, "customers": [sharing_targets(customer.config) for customer in self.customers]})
 
     def configure_reflector(self):
         self.reflector.reflect(self.site.perch(f"reflector-config {self.reflector.name}"))

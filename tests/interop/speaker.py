@@ -25,7 +25,7 @@ def update(attributes=b"", announced=b"", withdrawn=b""):
 def attribute(kind, value, flags=None):
     if flags is None:
         optional = (MED, ORIGINATOR_ID, CLUSTER_LIST, MP_REACH, MP_UNREACH)
-        flags = OPTIONAL if kind in optional else WELL_KNOWN if kind <= ATOMIC_AGGREGATE else OPTIONAL_TRANSITIVE
+        flags = OPTIONAL if kind in optional else WELL_KNOWN if ORIGIN <= kind <= ATOMIC_AGGREGATE else OPTIONAL_TRANSITIVE
     long = len(value) > 255
     return bytes([flags | 0x10 * long, kind]) + len(value).to_bytes(1 + long) + value
 
@@ -34,13 +34,18 @@ def encode_attributes(attributes):
     return b"".join(attribute(kind, value) for kind, value in sorted(attributes.items()))
 
 
-def decode_attributes(data):
-    attributes, at = {}, 0
+def split_attributes(data):
+    """Each as its type, its bytes with the header, and its value."""
+    at = 0
     while at < len(data):
         start = at + 3 + (data[at] >> 4 & 1)
         end = start + int.from_bytes(data[at + 2:start])
-        attributes[data[at + 1]], at = data[start:end], end
-    return attributes
+        yield data[at + 1], data[at:end], data[start:end]
+        at = end
+
+
+def decode_attributes(data):
+    return {kind: value for kind, _, value in split_attributes(data)}
 
 
 def numbers(*values):

@@ -214,6 +214,7 @@ void Exercise::announce(PeerId peer) {
   const std::vector<Prefix> prefixes = some_prefixes();
   on_all([&](Table& table) { table.announce(peer, via, attributes, prefixes); });
   for (const Prefix& prefix : prefixes) model_.stored[{prefix, peer, via.rd}] = {via, attributes};
+  model_.discard_foreign_routes(peer);
 }
 
 void Exercise::withdraw(PeerId peer) {
@@ -224,8 +225,15 @@ void Exercise::withdraw(PeerId peer) {
 }
 
 void Exercise::change_rules(PeerId peer) {
+  // The table discards routes a slice at a time, so the new rules could spare any that it has not reached.
+  for (const Model::Key& key : std::exchange(being_discarded_[peer], {})) {
+    if (model_.stored.contains(key)) continue;
+    const std::array prefixes{std::get<Prefix>(key)};
+    on_all([&](Table& table) { table.withdraw(peer, std::get<RouteDistinguisher>(key), prefixes); });
+  }
   const ImportRules& rules = model_.peers[peer].rules = some_rules();
   on_all([&](Table& table) { table.set_import_rules(peer, rules); });
+  being_discarded_[peer] = model_.discard_foreign_routes(peer);
 }
 
 void Exercise::change_view(PeerId peer) {

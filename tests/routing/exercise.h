@@ -65,6 +65,7 @@ class Exercise {
   Dice dice_;
   std::list<Table> tables_;
   Model model_;
+  std::map<PeerId, std::vector<Model::Key>> being_discarded_;
   std::map<PeerId, Session> sessions_;
   ByFamily<std::vector<Prefix>> prefixes_;
   std::vector<Policy> policies_;

@@ -121,6 +121,19 @@ void Model::sift(PeerId peer, Family family, absl::FunctionRef<bool(Stored&)> ke
   }
 }
 
+std::vector<Model::Key> Model::discard_foreign_routes(PeerId peer) {
+  const auto& targets = peers.at(peer).rules.targets;
+  std::vector<Key> foreign;
+  for (const auto& [key, kept] : stored) {
+    if (!targets || std::get<PeerId>(key) != peer) continue;
+    if (std::ranges::find_first_of(kept.attributes.extended_communities, *targets) ==
+        kept.attributes.extended_communities.end())
+      foreign.push_back(key);
+  }
+  for (const Key& key : foreign) stored.erase(key);
+  return foreign;
+}
+
 std::optional<Route> Model::import(const Key& key, const Stored& kept) const {
   const auto& [prefix, id, rd] = key;
   const Peer& peer = peers.at(id);
@@ -128,8 +141,6 @@ std::optional<Route> Model::import(const Key& key, const Stored& kept) const {
   for (const Asn asn : rules.own_asns) {
     if (kept.attributes.as_path.count(asn) > rules.allowas_in) return std::nullopt;
   }
-  const auto is_carried = [&](ExtendedCommunity target) { return kept.attributes.has(target); };
-  if (rules.targets && std::ranges::none_of(*rules.targets, is_carried)) return std::nullopt;
   const auto edits = run_policy(rules.policy.definition(), prefix, kept.attributes);
   if (!edits) return std::nullopt;
 

@@ -50,6 +50,8 @@ struct Model {
 
   // Keeps those of the peer's routes for which `keep(stored)` is true, and lets it change them.
   void sift(PeerId peer, Family family, absl::FunctionRef<bool(Stored&)> keep);
+  // Those with no import target. Returns what it has removed.
+  std::vector<Key> discard_foreign_routes(PeerId peer);
 
   [[nodiscard]] std::optional<Route> import(const Key& key, const Stored& route) const;
   [[nodiscard]] std::map<Prefix, Decision> decide() const;

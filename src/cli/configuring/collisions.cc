@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "config/numbering.h"
+#include "config/route_targets.h"
 #include "config/text.h"
 
 namespace perch::cli {
@@ -83,9 +84,7 @@ Json identity_in(const config::Customer& customer) {
   if (identity.mac) view["mac"] = to_string(*identity.mac);
   if (identity.rd) view["rd"] = config::to_string(*identity.rd);
   std::set<std::string> targets;
-  for (const auto* list : {&customer.vpn.import_targets, &customer.vpn.export_targets}) {
-    for (const config::ExtendedCommunity target : *list) targets.insert(config::to_string(target));
-  }
+  for (const auto& use : config::targets_used_by(customer)) targets.insert(config::to_string(use.target));
   if (!targets.empty()) view["targets"] = targets;
   return view;
 }

@@ -1,5 +1,6 @@
 #include "controller/api/views.h"
 
+#include "config/route_targets.h"
 #include "config/secrets.h"
 #include "config/text.h"
 #include "controller/planning/placement.h"
@@ -133,9 +134,7 @@ Json numbering_view(const config::Site& site) {
 
 Json identity_view(const config::Customer& customer) {
   std::set<std::string> targets;
-  for (const auto* list : {&customer.vpn.import_targets, &customer.vpn.export_targets}) {
-    for (const config::ExtendedCommunity target : *list) targets.insert(config::to_string(target));
-  }
+  for (const auto& use : config::targets_used_by(customer)) targets.insert(config::to_string(use.target));
   const config::Identity& identity = customer.identity;
   return {{"name", customer.name},
           {"address", to_string(identity.address.value_or(Ipv4Address{}))},

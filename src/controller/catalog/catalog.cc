@@ -47,7 +47,23 @@ Catalog::Catalog(Cell& cell, const Stored& stored)
       last_id_(stored.catalog.last_id),
       vacated_(cell, stored.vacated),
       history_(cell, stored) {
-  for (const auto& [id, record] : stored.customers) claims_.add(record.config);
+  for (const auto& [id, record] : stored.customers) {
+    claims_.add(record.config);
+    target_users_.add(record.config.name, config::targets_used_by(record.config));
+  }
+}
+
+std::vector<CustomerEdit> Catalog::Plan::customer_edits() const {
+  std::vector<CustomerEdit> edits;
+  for (const Change& change : changes)
+    edits.push_back({change.before ? &change.before->config() : nullptr, &change.record->config});
+  for (const Customer* customer : deletions) edits.push_back({&customer->config(), nullptr});
+  return edits;
+}
+
+Problem Catalog::Plan::locate(const TargetConflict& conflict) const {
+  const auto is_it = [&](const Change& change) { return &change.record->config == conflict.customer; };
+  return conflict.problem.under(path_of(std::ranges::find_if(changes, is_it)->index));
 }
 
 Result<Applied, Rejection> Catalog::apply(const Edit& edit) {
@@ -87,6 +103,7 @@ Result<Catalog::Plan, Problem> Catalog::plan_for(const Edit& edit) {
   if (auto problem = check_site(edit, plan)) return *problem;
   if (auto problem = claim(plan.changes, *plan.site)) return *problem;
   if (auto problem = check_ranges(edit, plan)) return *problem;
+  if (auto conflict = target_users_.check(plan.customer_edits())) return plan.locate(*conflict);
   return plan;
 }
 
@@ -211,19 +228,23 @@ std::optional<Rejection> Catalog::check_turn(const Edit& edit, const Plan& plan)
 
 // Encodes what is to be written, and makes room for it in one transaction.
 std::optional<Rejection> Catalog::prepare(Plan& plan) {
-  if (plan.site && (!cell_.site || cell_.site->core.vni != plan.site->core.vni) &&
-      !vacated_.records().empty()) {
-    const std::string& gate = vacated_.records().begin()->second.gates.front().node;
+  if (plan.site && (!cell_.site || cell_.site->core.vni != plan.site->core.vni) && vacated_.awaited_gate()) {
+    const std::string& gate = vacated_.awaited_gate()->node;
     return Rejection{
         {"site.core.vni", fmt::format("cannot change until {} has confirmed letting its customers go", gate)},
         Rejection::Kind::not_free_yet};
   }
+  if (const auto conflict = vacated_.check_targets(plan.customer_edits()))
+    return Rejection{plan.locate(*conflict), Rejection::Kind::conflict};
   size_t bytes = (plan.site ? encode(*plan.site).size() : 0) + History::kMaxWrites * kSlackBytes;
   size_t writes = 1 + History::kMaxWrites + plan.deletions.size() * kWritesPerChange;
   bytes += plan.deletions.size() * kSlackBytes;
   UndoRecord undo{.has_site = plan.changes_site};
   if (plan.changes_site && cell_.site) undo.site = *cell_.site;
   for (const Customer* customer : plan.deletions) undo.customers[customer->name()] = *customer->stored;
+  for (const auto& [before, after] : plan.customer_edits()) {
+    if (before) bytes += save(config::targets_used_by(*before)).size();  // what it may vacate
+  }
   for (Change& change : plan.changes) {
     if (const auto free = vacated_.check(change.record->config, change.id); !free) {
       return Rejection{{path_of(change.index), free.error().message}, Rejection::Kind::not_free_yet};
@@ -290,8 +311,10 @@ void Catalog::store(Change& change) {
   if (change.before) {
     vacated_.note(customer, &config, revision_);
     claims_.remove(customer.config());
+    target_users_.remove(customer.config());
   }
   claims_.add(config);
+  target_users_.add(config.name, config::targets_used_by(config));
   cell_.ids[config.name] = customer.id = change.id;
   last_id_ = std::max(last_id_, change.id);
   customer.stored = change.record;
@@ -305,6 +328,7 @@ void Catalog::store(Change& change) {
 void Catalog::remove(Customer& customer) {
   vacated_.note(customer, nullptr, revision_);
   claims_.remove(customer.config());
+  target_users_.remove(customer.config());
   cell_.ids.erase(customer.name());
   customer.deleted = true;
   cell_.switches.remove_customer(customer.id);

@@ -6,6 +6,7 @@
 #include "config/document.h"
 #include "controller/catalog/claims.h"
 #include "controller/catalog/history.h"
+#include "controller/catalog/target_users.h"
 #include "controller/catalog/vacated.h"
 
 namespace perch::controller {
@@ -63,6 +64,8 @@ class Catalog {
     std::string undo;
 
     [[nodiscard]] bool empty() const { return !changes_site && changes.empty() && deletions.empty(); }
+    [[nodiscard]] std::vector<CustomerEdit> customer_edits() const;
+    [[nodiscard]] config::Problem locate(const TargetConflict& conflict) const;
   };
 
   Result<Plan, config::Problem> plan_for(const Edit& edit);
@@ -82,6 +85,7 @@ class Catalog {
   Revision revision_;
   CustomerId last_id_;
   Claims claims_;
+  TargetUsers target_users_;
   Vacated vacated_;
   History history_;
 };

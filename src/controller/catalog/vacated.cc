@@ -1,6 +1,23 @@
 #include "controller/catalog/vacated.h"
 
 namespace perch::controller {
+namespace {
+
+// The longest that a peer keeps a route which no sandbox sends any more (docs/guarantees.md).
+constexpr std::chrono::seconds kStaleRouteLifetime = 120s;
+
+std::vector<config::SharedTarget> targets_given_up(const config::Customer& before,
+                                                   const config::Customer* next) {
+  std::vector<config::SharedTarget> targets = config::targets_used_by(before);
+  if (!next) return targets;
+  const std::vector<config::SharedTarget> kept = config::targets_used_by(*next);
+  std::erase_if(targets, [&](const config::SharedTarget& use) {
+    return std::ranges::binary_search(kept, use.target, {}, &config::SharedTarget::target);
+  });
+  return targets;
+}
+
+}  // namespace
 
 void Vacated::note(const Customer& customer, const config::Customer* next, Revision revision) {
   if (!customer.record.term) return;
@@ -9,12 +26,18 @@ void Vacated::note(const Customer& customer, const config::Customer* next, Revis
     if (!next || std::ranges::count(next->circuits, circuit.vni, &config::Circuit::vni) == 0)
       vnis.insert(circuit.vni);
   }
-  if (next && vnis.empty()) return;
+  const std::vector<config::SharedTarget> targets = targets_given_up(customer.config(), next);
+  if (next && vnis.empty() && targets.empty()) return;
 
   VacatedRecord& record = records_[customer.id];
   record.customer = customer.name();
   record.revision = revision;
   record.vnis.merge(vnis);
+  for (const config::SharedTarget& use : targets) {
+    std::erase_if(record.targets, [&](const auto& earlier) { return earlier.target == use.target; });
+    record.targets.push_back(use);
+  }
+  targets_free_at_.erase(customer.id);
   if (!next) record.address = customer.config().identity.address;
   const auto add_gate = [&](const Members& members) {
     if (std::ranges::count(record.gates, members.gate) == 0) record.gates.push_back(members.gate);
@@ -27,7 +50,7 @@ void Vacated::note(const Customer& customer, const config::Customer* next, Revis
 Result<> Vacated::check(const config::Customer& customer, CustomerId id) const {
   for (const auto& entry : records_) {
     const VacatedRecord& record = entry.second;
-    if (entry.first == id) continue;
+    if (entry.first == id || record.gates.empty()) continue;
     const auto held = [&](const std::string& what) {
       return fail("{} was customer {}'s, and {} has not yet confirmed letting it go", what, record.customer,
                   record.gates.front().node);
@@ -40,6 +63,25 @@ Result<> Vacated::check(const config::Customer& customer, CustomerId id) const {
   return Ok{};
 }
 
+std::optional<TargetConflict> Vacated::check_targets(std::span<const CustomerEdit> edits) const {
+  TargetUsers former;
+  for (const auto& [id, record] : records_) former.add(record.customer, record.targets);
+  auto conflict = former.check_as_former(edits);
+  if (conflict) {
+    conflict->problem.message += fmt::format(
+        "; it is free {} s after that customer's sandbox has let it go, when no reflector has its routes",
+        kStaleRouteLifetime.count());
+  }
+  return conflict;
+}
+
+const Process* Vacated::awaited_gate() const {
+  for (const auto& [id, record] : records_) {
+    if (!record.gates.empty()) return &record.gates.front();
+  }
+  return nullptr;
+}
+
 bool Vacated::has_heard(const Process& gate, CustomerId id, Revision revision) const {
   if (cell_.fleet.gone(gate)) return true;
   if (!cell_.fleet.up(gate)) return false;
@@ -50,13 +92,28 @@ bool Vacated::has_heard(const Process& gate, CustomerId id, Revision revision) c
   return report ? Revision{report->assigned_revision()} >= revision : !customer->link(gate);
 }
 
+// A deleted customer sends no route once its gates have heard. Any other must be running the new config.
+bool Vacated::has_expired(CustomerId id, const VacatedRecord& record) {
+  if (!record.gates.empty()) return false;
+  if (record.targets.empty()) return true;
+  const Customer* customer = cell_.find(id);
+  if (customer && customer->revision_in_effect < record.revision) return false;
+  return cell_.now() >= targets_free_at_.try_emplace(id, cell_.now() + kStaleRouteLifetime).first->second;
+}
+
 void Vacated::tick() {
   for (auto it = records_.begin(); it != records_.end();) {
     const CustomerId id = it->first;
     VacatedRecord& record = it->second;
     std::erase_if(record.gates, [&](const Process& gate) { return has_heard(gate, id, record.revision); });
-    if (record.gates.empty()) cell_.ledger.erase(keys::vacated(id));
-    it = record.gates.empty() ? records_.erase(it) : std::next(it);
+    if (record.gates.empty()) record.vnis.clear();
+    if (!has_expired(id, record)) {
+      ++it;
+      continue;
+    }
+    cell_.ledger.erase(keys::vacated(id));
+    targets_free_at_.erase(id);
+    it = records_.erase(it);
   }
 }
 

@@ -2,7 +2,11 @@
 
 // VNIs and addresses that a customer has given up. A gate that has not heard so would still take their frames
 // for that customer, so no other may have them until every gate of its terms has heard, or is gone.
+//
+// Route targets are held too, and for longer: the reflectors may keep the customer's routes for 120 s after
+// its sandbox has stopped sending them, and another customer that took the target would import those.
 
+#include "controller/catalog/target_users.h"
 #include "controller/site/cell.h"
 
 namespace perch::controller {
@@ -18,15 +22,23 @@ class Vacated {
   // Fails if `customer` wants something that is not free yet.
   Result<> check(const config::Customer& customer, CustomerId id) const;
 
+  // Fails if an edited customer takes a route target that is not free yet.
+  [[nodiscard]] std::optional<TargetConflict> check_targets(std::span<const CustomerEdit> edits) const;
+
+  // Null if every gate has heard.
+  [[nodiscard]] const Process* awaited_gate() const;
+
   void tick();
 
   [[nodiscard]] const std::map<CustomerId, VacatedRecord>& records() const { return records_; }
 
  private:
   [[nodiscard]] bool has_heard(const Process& gate, CustomerId id, Revision revision) const;
+  [[nodiscard]] bool has_expired(CustomerId id, const VacatedRecord& record);
 
   Cell& cell_;
   std::map<CustomerId, VacatedRecord> records_;
+  std::map<CustomerId, Time> targets_free_at_;  // not stored, so a new leader waits the whole time again
 };
 
 }  // namespace perch::controller

@@ -82,7 +82,8 @@ struct VacatedRecord {
   Revision revision{};  // the first without it
   std::set<Vni> vnis;
   std::optional<Ipv4Address> address;
-  std::vector<Process> gates;
+  std::vector<Process> gates;                 // those that have not heard
+  std::vector<config::SharedTarget> targets;  // held for longer; see catalog/vacated.h
 };
 
 // Where a revision stands that is to be rolled back unless it is confirmed.

@@ -1,0 +1,33 @@
+#include "config/route_targets.h"
+
+#include <algorithm>
+#include <set>
+
+namespace perch::config {
+
+std::vector<SharedTarget> targets_used_by(const Customer& customer) {
+  const Vpn& vpn = customer.vpn;
+  std::set<ExtendedCommunity> targets(vpn.import_targets.begin(), vpn.import_targets.end());
+  targets.insert(vpn.export_targets.begin(), vpn.export_targets.end());
+  for (const Policy& policy : customer.policies) {
+    for (const Term& term : policy.terms) {
+      for (const ExtendedCommunity added : term.set.add_communities.extended) {
+        if (is_route_target(type_of(added))) targets.insert(added);
+      }
+    }
+  }
+  std::vector<SharedTarget> used;
+  for (const ExtendedCommunity target : targets) {
+    const auto shared = std::ranges::find(vpn.shared_targets, target, &SharedTarget::target);
+    used.push_back(shared != vpn.shared_targets.end() ? *shared : SharedTarget{target});
+  }
+  return used;
+}
+
+bool names_customer(const std::vector<std::string>& with, std::string_view name) {
+  return std::ranges::any_of(with, [&](std::string_view pattern) {
+    return pattern.ends_with('*') ? name.starts_with(pattern.substr(0, pattern.size() - 1)) : name == pattern;
+  });
+}
+
+}  // namespace perch::config

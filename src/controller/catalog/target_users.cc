@@ -1,0 +1,129 @@
+#include "controller/catalog/target_users.h"
+
+#include <set>
+
+#include "config/text.h"
+
+namespace perch::controller {
+namespace {
+
+using config::ExtendedCommunity;
+using With = std::vector<std::string>;
+using Users = std::map<std::string, With>;  // of one target
+
+// Who uses one target after the edits, among the customers that they change.
+struct EditedUsers {
+  Users all;
+  Users changed;  // the target is new to them, or their `with` differs
+  Users joining;  // the target is new to them
+};
+
+std::map<ExtendedCommunity, EditedUsers> edited_users(std::span<const CustomerEdit> edits) {
+  std::map<ExtendedCommunity, EditedUsers> by_target;
+  for (const auto& [before, after] : edits) {
+    if (!after) continue;
+    const auto old_uses = before ? config::targets_used_by(*before) : std::vector<config::SharedTarget>();
+    for (const config::SharedTarget& use : config::targets_used_by(*after)) {
+      const auto old_use = std::ranges::lower_bound(old_uses, use.target, {}, &config::SharedTarget::target);
+      const bool joins = old_use == old_uses.end() || old_use->target != use.target;
+      EditedUsers& users = by_target[use.target];
+      users.all[after->name] = use.with;
+      if (joins || old_use->with != use.with) users.changed[after->name] = use.with;
+      if (joins) users.joining[after->name] = use.with;
+    }
+  }
+  return by_target;
+}
+
+struct MissingConsent {
+  std::string from;
+  std::string to;
+};
+
+// Each distinct list is tried once, as the thousands of spokes of a hub have the same one.
+std::optional<MissingConsent> find_missing_consent(const Users& givers, const Users& receivers) {
+  std::map<With, std::vector<const std::string*>> givers_by_list;
+  for (const auto& [name, with] : givers) givers_by_list[with].push_back(&name);
+  for (const auto& [with, names] : givers_by_list) {
+    for (const auto& [receiver, unused] : receivers) {
+      const std::string& giver = *names.front() != receiver ? *names.front() : *names.back();
+      if (giver != receiver && !config::names_customer(with, receiver)) return {{giver, receiver}};
+    }
+  }
+  return std::nullopt;
+}
+
+std::string key_of(const config::Customer& customer, ExtendedCommunity target) {
+  for (const auto& [key, list] : {std::pair{"import_targets", &customer.vpn.import_targets},
+                                  {"export_targets", &customer.vpn.export_targets}}) {
+    const auto found = std::ranges::find(*list, target);
+    if (found != list->end()) return fmt::format("vpn.{}[{}]", key, found - list->begin());
+  }
+  return "policies";
+}
+
+// `edited` are customers of `edits`. `tense` says how `others` use the target, as in "is used".
+std::optional<TargetConflict> find_conflict(std::span<const CustomerEdit> edits, ExtendedCommunity target,
+                                            const Users& edited, const Users& others,
+                                            std::string_view tense) {
+  if (edited.empty()) return std::nullopt;
+  const auto withheld_by_other = find_missing_consent(others, edited);
+  const auto missing = withheld_by_other ? withheld_by_other : find_missing_consent(edited, others);
+  if (!missing) return std::nullopt;
+  const std::string& name = withheld_by_other ? missing->to : missing->from;
+  const std::string& other = withheld_by_other ? missing->from : missing->to;
+  const auto edit =
+      std::ranges::find_if(edits, [&](const auto& each) { return each.after && each.after->name == name; });
+  return {{edit->after,
+           {key_of(*edit->after, target),
+            fmt::format("{} {} by customer {}, and {} does not name {} for it in vpn.shared_targets",
+                        config::to_string(target), tense, other, missing->from, missing->to)}}};
+}
+
+}  // namespace
+
+void TargetUsers::add(const std::string& customer, const std::vector<config::SharedTarget>& targets) {
+  for (const auto& [target, with] : targets) users_[target][customer] = with;
+}
+
+void TargetUsers::remove(const config::Customer& customer) {
+  for (const config::SharedTarget& use : config::targets_used_by(customer)) {
+    Users& users = users_[use.target];
+    users.erase(customer.name);
+    if (users.empty()) users_.erase(use.target);
+  }
+}
+
+std::optional<TargetConflict> TargetUsers::check(std::span<const CustomerEdit> edits) const {
+  std::set<std::string_view> replaced;
+  for (const CustomerEdit& edit : edits) {
+    if (edit.before) replaced.insert(edit.before->name);
+  }
+  for (const auto& [target, edited] : edited_users(edits)) {
+    if (edited.changed.empty()) continue;
+    Users staying = edited.all;
+    Users leaving;
+    if (const auto stored = users_.find(target); stored != users_.end()) {
+      for (const auto& user : stored->second) {
+        if (!edited.all.contains(user.first))
+          (replaced.contains(user.first) ? leaving : staying).insert(user);
+      }
+    }
+    if (auto conflict = find_conflict(edits, target, edited.changed, staying, "is used")) return conflict;
+    if (auto conflict = find_conflict(edits, target, edited.joining, leaving, "is still used"))
+      return conflict;
+  }
+  return std::nullopt;
+}
+
+std::optional<TargetConflict> TargetUsers::check_as_former(std::span<const CustomerEdit> edits) const {
+  for (const auto& [target, edited] : edited_users(edits)) {
+    const auto former = users_.find(target);
+    if (former == users_.end()) continue;
+    if (auto conflict = find_conflict(edits, target, edited.joining, former->second, "was used"))
+      return conflict;
+  }
+  return std::nullopt;
+}
+
+}  // namespace perch::controller

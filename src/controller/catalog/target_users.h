@@ -1,0 +1,41 @@
+#pragma once
+
+// Customers that use one route target exchange routes, so each of them must name every other under that
+// target in `vpn.shared_targets`. This is the index by which the catalog checks that.
+
+#include <map>
+
+#include "config/problem.h"
+#include "config/route_targets.h"
+
+namespace perch::controller {
+
+// A customer before and after an edit. `before` is null if it is created, and `after` if it is deleted.
+struct CustomerEdit {
+  const config::Customer* before = nullptr;
+  const config::Customer* after = nullptr;
+};
+
+struct TargetConflict {
+  const config::Customer* customer = nullptr;  // the `after` of an edit
+  config::Problem problem;
+};
+
+class TargetUsers {
+ public:
+  void add(const std::string& customer, const std::vector<config::SharedTarget>& targets);
+  void remove(const config::Customer& customer);
+
+  // Whether the edits, made together, leave two customers on one target without the consent of both. A
+  // customer that gives a target up in them still counts against one that takes it.
+  [[nodiscard]] std::optional<TargetConflict> check(std::span<const CustomerEdit> edits) const;
+
+  // The same for an index of former users, who count only against customers that take a target.
+  [[nodiscard]] std::optional<TargetConflict> check_as_former(std::span<const CustomerEdit> edits) const;
+
+ private:
+  // By target and by customer, its `with`.
+  std::map<config::ExtendedCommunity, std::map<std::string, std::vector<std::string>>> users_;
+};
+
+}  // namespace perch::controller

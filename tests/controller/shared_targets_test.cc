@@ -1,0 +1,179 @@
+// Customers use one route target only if each has named the others in `vpn.shared_targets`.
+
+#include <gmock/gmock.h>
+
+#include "test_site.h"
+
+namespace perch::controller::test {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr auto kTarget = "64500:7";
+
+// A customer without circuits that imports and exports `target`, and shares it with `with`.
+Json member(const std::string& name, const Names& with = {}, const std::string& target = kTarget) {
+  Json vpn{{"import_targets", {target}}, {"export_targets", {target}}};
+  if (!with.empty()) vpn["shared_targets"] = Json::array({{{"target", target}, {"with", with}}});
+  return {{"name", name}, {"vpn", vpn}};
+}
+
+Json outsider(const std::string& name) { return {{"name", name}}; }
+
+class SharedTargets : public testing::Test, protected TestSite {
+ protected:
+  // Returns the revision.
+  Json store(const std::vector<Json>& customers) {
+    const Answer answer = apply(customers);
+    EXPECT_EQ(answer.status, 200) << answer.body;
+    EXPECT_TRUE(settles());
+    return answer.body.value("revision", Json());
+  }
+
+  void expect_refusal(const std::vector<Json>& customers, const std::string& text, int status = 400) {
+    const Json before = get("/v1/config");
+    const Answer answer = apply(customers);
+    ASSERT_EQ(answer.status, status) << answer.body;
+    EXPECT_THAT(answer.message(), HasSubstr(text));
+    EXPECT_EQ(get("/v1/config"), before);
+  }
+
+  void remove(const std::string& name) { EXPECT_EQ(call("DELETE", "/v1/customers/" + name).status, 200); }
+};
+
+TEST_F(SharedTargets, APastedTargetIsRefusedWhereverItStands) {
+  store({member("bank")});
+  expect_refusal({member("florist")},
+                 "customers[0].vpn.import_targets[0]: target:64500:7 is used by customer bank, and bank does "
+                 "not name florist for it in vpn.shared_targets");
+  Json florist = outsider("florist");
+  florist["vpn"]["export_targets"] = {"64500:8", kTarget};
+  expect_refusal({florist}, "vpn.export_targets[1]: target:64500:7 is used by customer bank");
+  florist = outsider("florist");
+  florist["policies"] =
+      Json::parse(R"([{"name": "p", "terms": [{"set": {"add_communities": ["target:64500:7"]}}]}])");
+  expect_refusal({florist}, "policies: target:64500:7 is used by customer bank");
+}
+
+TEST_F(SharedTargets, ATargetThatTheControllerHandedOutIsProtectedToo) {
+  store({outsider("bank")});
+  const std::string own = get("/v1/customers/bank")["config"]["vpn"]["export_targets"][0];
+  expect_refusal({member("florist", {"bank"}, own)}, "is used by customer bank");
+}
+
+TEST_F(SharedTargets, BothSidesMustConsent) {
+  expect_refusal({member("bank"), member("florist")}, "florist does not name bank");
+  expect_refusal({member("bank"), member("florist", {"bank"})}, "bank does not name florist");
+  store({member("bank", {"florist"})});
+  expect_refusal({member("florist")}, "florist does not name bank");
+  store({member("florist", {"bank"})});
+  expect_refusal({member("stranger", {"bank", "florist"})}, "does not name stranger");
+}
+
+TEST_F(SharedTargets, ConsentIsForOneTargetOnly) {
+  Json bank = member("bank", {"*"}, "64500:9");
+  bank["vpn"]["import_targets"].push_back(kTarget);
+  store({bank, member("service", {"*"}, "64500:9")});
+  expect_refusal({member("florist", {"*"})}, "bank does not name florist");
+}
+
+TEST_F(SharedTargets, APatternAdmitsTheSpokesOfAHub) {
+  std::vector<Json> customers{member("bank-hub", {"bank-*"})};
+  for (int n = 0; n < 20; ++n) customers.push_back(member(fmt::format("bank-{}", n), {"bank-*"}));
+  store(customers);
+  store({member("bank-new", {"bank-*"})});
+  expect_refusal({member("banker", {"bank-*"})}, "does not name banker");
+}
+
+TEST_F(SharedTargets, ConsentCannotBeTakenBackWhileTheOtherUsesTheTarget) {
+  store({member("bank", {"florist"}), member("florist", {"bank"})});
+  expect_refusal({member("bank")}, "is used by customer florist, and bank does not name florist");
+  store({member("bank"), outsider("florist")});
+}
+
+TEST_F(SharedTargets, ANewLeaderKnowsWhoUsesWhat) {
+  store({member("bank")});
+  replace_leader();
+  expect_refusal({member("florist")}, "is used by customer bank");
+}
+
+TEST_F(SharedTargets, ATargetCannotChangeHandsInOneEdit) {
+  store({member("bank")});
+  expect_refusal({outsider("bank"), member("florist")}, "is still used by customer bank");
+}
+
+TEST_F(SharedTargets, ADeletedCustomersTargetIsHeldWhileReflectorsMayHaveItsRoutes) {
+  store({member("bank")});
+  remove("bank");
+  replace_leader();
+  run_for(100s);
+  expect_refusal({member("florist")}, "was used by customer bank", 409);
+  run_for(25s);
+  store({member("florist")});
+  EXPECT_TRUE(etcd.list("perch/state/vacated/").entries.empty());
+}
+
+TEST_F(SharedTargets, ATargetIsHeldForAsLongAsTheOwnerHasNotHeardThatItIsGivenUp) {
+  store({member("bank")});
+  const Json bank = customer("bank");
+  cut(names("controller"), {bank["owner"], bank["shadow"]});
+  ASSERT_EQ(apply({outsider("bank")}).status, 200);
+  run_for(130s);
+  expect_refusal({member("florist")}, "was used by customer bank", 409);
+  heal();
+  run_for(130s);
+  store({member("florist")});
+}
+
+TEST_F(SharedTargets, TheSameCustomerOrANamedSuccessorNeedNotWait) {
+  const Json revision = store({member("bank", {"successor"})});
+  remove("bank");
+  EXPECT_EQ(call("POST", "/v1/rollback", {{"to", revision}}).status, 200);
+  remove("bank");
+  store({member("successor", {"bank"})});
+}
+
+TEST_F(SharedTargets, ARollbackUndoesASharingButDoesNotHandATargetOver) {
+  const Json alone = store({member("bank")});
+  store({member("bank", {"florist"}), member("florist", {"bank"})});
+  EXPECT_EQ(call("POST", "/v1/rollback", {{"to", alone}}).status, 200);
+
+  remove("bank");
+  run_for(125s);
+  store({member("stranger")});
+  const Answer answer = call("POST", "/v1/rollback", {{"to", alone}});
+  ASSERT_EQ(answer.status, 409);
+  EXPECT_THAT(answer.message(), HasSubstr("is still used by customer stranger"));
+}
+
+TEST_F(SharedTargets, ARestoreIsCheckedLikeAnApply) {
+  store({member("bank", {"florist"}), member("florist", {"bank"})});
+  Json backup = get("/v1/backup");
+  TestSite other;
+  Json edited = backup;
+  edited["customers"][0]["vpn"].erase("shared_targets");
+  const Answer answer = other.call("POST", "/v1/restore", edited);
+  ASSERT_EQ(answer.status, 400);
+  EXPECT_THAT(answer.message(), HasSubstr("bank does not name florist"));
+  EXPECT_EQ(other.call("POST", "/v1/restore", backup).status, 200);
+}
+
+// The first apply is not committed yet when the leader judges the second.
+TEST_F(SharedTargets, OfTwoAppliesAtOnceOnlyOneGetsTheTarget) {
+  ASSERT_TRUE(settles());
+  std::multiset<int> statuses;
+  const std::string leading = leader();
+  machine(leading).post([&] {
+    for (const char* name : {"bank", "florist"}) {
+      const Json document{{"customers", {member(name)}}};
+      dynamic_cast<Controller&>(process(leading))
+          .handle({.method = "POST", .path = "/v1/apply", .body = document.dump()},
+                  [&](const Response& response) { statuses.insert(response.status); });
+    }
+  });
+  run_for(1s);
+  EXPECT_EQ(statuses, (std::multiset{200, 400}));
+}
+
+}  // namespace
+}  // namespace perch::controller::test
