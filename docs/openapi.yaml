@@ -545,6 +545,7 @@ components:
         controllers: &ready {type: object, required: [ready, desired], properties: {ready: *count, desired: *count}}
         hosts: *ready
         io_nodes: *ready
+        switches: *ready
         customers:
           type: object
           required: [ready, desired, protected, in_effect]

@@ -108,6 +108,16 @@ groups:
         for: 1m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.site }}: {{ $labels.node }} runs, but cannot hear the leader"}
+      - alert: PerchSwitchPathLost
+        expr: max by (site, switch) (perch_switch_paths_lost) > 0
+        for: 30s
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.site }}: {{ $value }} I/O nodes cannot reach switch {{ $labels.switch }}, which others do"}
+      - alert: PerchSwitchSilent
+        expr: max by (site, switch) (perch_switches_silent) > 0
+        for: 30s
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.site }}: no I/O node gets an answer through switch {{ $labels.switch }}"}
       - alert: PerchNotScraped
         expr: up{job=~"perch.*"} == 0
         for: 15m

@@ -81,6 +81,7 @@ void Leader::on_report(runtime::StreamId stream, const proto::Hello& hello, cons
   if (!node || node->stream != stream) node = report.complete() ? admit(stream, hello) : nullptr;
   if (!node) return;
   take_report(cell, *node, report);
+  if (report.complete() && node->record.role == Role::io) paths.review();
   if (report.leaving()) drains.note_leaving(*node);
 }
 
@@ -156,6 +157,7 @@ void Leader::tick(Time now) {
   budget_.tick(cell);
   queries.tick();
   review_format();
+  paths.tick();
   send_switches(cell);
   if (now >= lead_at_) {
     lead_at_ = now + kLeadInterval - kTick / 2;

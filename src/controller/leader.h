@@ -15,6 +15,7 @@
 #include "controller/planning/refills.h"
 #include "controller/site/fences.h"
 #include "controller/site/outages.h"
+#include "controller/site/path_review.h"
 #include "controller/site/probes.h"
 #include "controller/site/recovery_budget.h"
 
@@ -49,6 +50,7 @@ class Leader {
   const uint64_t generation;
   Cell cell;
   Catalog catalog;
+  PathReview paths{cell};
   Errands errands{cell};
   Drains drains;
   Refills refills;

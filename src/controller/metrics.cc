@@ -62,6 +62,24 @@ void measure_nodes(const Leader& leader, Metrics& metrics) {
   drains.add_to(metrics, {"drains", "Nodes that are marked to be drained."}, "state");
 }
 
+// The series of a fault name its switch, and exist only while it lasts.
+void measure_paths(const Leader& leader, Metrics& metrics) {
+  std::map<Ipv4Address, size_t> lost_by;
+  for (const auto& [name, node] : leader.cell.fleet.nodes()) {
+    for (const Ipv4Address address : node.paths.lost.addresses()) ++lost_by[address];
+  }
+  constexpr Metrics::Family kLost{"switch_paths_lost",
+                                  "I/O nodes that cannot reach a switch which others do."};
+  if (lost_by.empty()) metrics.add(kLost, 0);
+  for (const auto& [address, nodes] : lost_by) metrics.add(kLost, nodes, "switch", to_string(address));
+
+  constexpr Metrics::Family kSilent{"switches_silent",
+                                    "Switches that once answered, and now answer no node."};
+  if (leader.paths.silent().empty()) metrics.add(kSilent, 0);
+  for (const Ipv4Address address : leader.paths.silent())
+    metrics.add(kSilent, 1, "switch", to_string(address));
+}
+
 }  // namespace
 
 void measure_site(const Leader& leader, Metrics& metrics) {
@@ -69,6 +87,7 @@ void measure_site(const Leader& leader, Metrics& metrics) {
   if (cell.fleet.warming(cell.now())) return;
   measure_customers(cell, metrics);
   measure_nodes(leader, metrics);
+  measure_paths(leader, metrics);
   metrics.add({"config_revision", "The latest that is stored."}, raw(leader.catalog.revision()));
   metrics.add({"customers_moving", "Customers with a move that is queued or under way."}, cell.moving.size());
   metrics.add({"moves_total", "Planned changes of owner or gate, in the life of the site."},

@@ -277,6 +277,7 @@ void IoNode::measure(Metrics& metrics) {
   Member::measure(metrics);
   interruptions_.measure(metrics);
   dispatcher_.measure(metrics);
+  reachability_.measure(metrics);
   metrics.add_each(node::kPacketsDropped, drops_.counts(), "reason", kDropNames);
   metrics.add({"frames_admitted_total", "Frames that came from outside for a customer."},
               inbound_.admitted());
@@ -284,6 +285,7 @@ void IoNode::measure(Metrics& metrics) {
 }
 
 void IoNode::report(Time now, proto::Report& report, bool all) {
+  reachability_.report(report);
   std::set<CustomerId> customers = take_changed();
   if (all) {
     customers.insert(held_.begin(), held_.end());

@@ -66,6 +66,25 @@ PathState Reachability::state(Ipv4Address its_switch) const {
   return found == paths_.end() ? PathState::unknown : found->second.state();
 }
 
+void Reachability::report(proto::Report& report) {
+  if (reported_version_ == version_ && !report.complete()) return;
+  reported_version_ = version_;
+  proto::SwitchPaths& entries = *report.mutable_switch_paths();
+  for (const auto& [address, path] : paths_) {
+    proto::SwitchPath& entry = *entries.add_paths();
+    entry.set_address(address.value);
+    entry.set_state(static_cast<proto::SwitchPath::State>(path.state()));
+    entry.set_has_answered(path.has_ever_answered());
+  }
+}
+
+void Reachability::measure(Metrics& metrics) const {
+  constexpr std::array<std::string_view, 4> kNames{"unknown", "up", "down", "recovering"};
+  std::array<size_t, kNames.size()> counts{};
+  for (const auto& [address, path] : paths_) ++counts[raw(path.state())];
+  metrics.add_each({"switch_paths", "This node's paths to the switches, by state."}, counts, "state", kNames);
+}
+
 void Reachability::note_change(Ipv4Address its_switch, PathState from, PathState to) {
   if (from == to) return;
   ++version_;

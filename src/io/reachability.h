@@ -43,6 +43,10 @@ class Reachability {
 
   [[nodiscard]] const std::map<Ipv4Address, SwitchPath>& paths() const { return paths_; }
 
+  // Adds the paths if they have changed since the last report, or if this one is to be complete.
+  void report(proto::Report& report);
+  void measure(Metrics& metrics) const;
+
  private:
   bool on_reply(Time now, const wire::Frame& frame);
   void note_change(Ipv4Address its_switch, PathState from, PathState to);
@@ -52,6 +56,7 @@ class Reachability {
   std::map<Ipv4Address, SwitchPath> paths_;
   Time poll_at_ = kNever;
   uint64_t version_ = 0;
+  uint64_t reported_version_ = 0;
 };
 
 }  // namespace perch::io

@@ -30,6 +30,7 @@ bool SwitchPath::take_reply(Time now, const wire::Frame& frame) {
 }
 
 void SwitchPath::on_answered(Time now) {
+  has_ever_answered_ = true;
   awaits_reply_ = false;
   retries_ = 0;
   probe_at_ = next_multiple(now, kInterval);

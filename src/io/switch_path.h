@@ -20,6 +20,7 @@
 
 namespace perch::io {
 
+// In the order of proto::SwitchPath::State.
 enum class PathState : uint8_t {
   unknown,  // not yet tested, or replies are overdue
   up,
@@ -52,6 +53,7 @@ class SwitchPath {
   void poll(Time now, wire::Batcher& out);
   [[nodiscard]] Time next_deadline() const { return probe_at_; }
   [[nodiscard]] PathState state() const { return state_; }
+  [[nodiscard]] bool has_ever_answered() const { return has_ever_answered_; }
 
  private:
   void on_answered(Time now);
@@ -65,6 +67,7 @@ class SwitchPath {
   std::vector<bool> has_answered_;  // each target, to its latest probe
   size_t turn_ = 0;
   PathState state_ = PathState::unknown;
+  bool has_ever_answered_ = false;
   bool awaits_reply_ = false;
   int retries_ = 0;
   Time probe_at_{};

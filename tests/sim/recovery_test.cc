@@ -20,8 +20,6 @@ class Recovery : public SiteTest {
   void SetUp() override {
     start_customers();
     ASSERT_TRUE(recovers());
-    const std::string name = call("GET", customer)["gate"];
-    gate = (*std::ranges::find(site.io_nodes(), name, &Machine::name))->address();
   }
 
   bool recovers() {
@@ -31,18 +29,20 @@ class Recovery : public SiteTest {
   }
 
   const Ipv4Address routers = switch_address(lab::SwitchRole::customers);
-  Ipv4Address gate;
 };
 
 // The sandbox's BFD times out 600 to 900 ms into the fault, and the packet that says so is lost. The router
-// then has its session and its routes for a while after the fault has ended.
+// then has its session and its routes for a while after the fault has ended. Every I/O node is cut off, or
+// the customer would move to one that is not.
 TEST_F(Recovery, IsNotDeclaredWhileOneEndOfBfdIsDownAndTheOtherHasNotHeard) {
-  underlay.cut(routers, gate);
+  for (const Machine* io : site.io_nodes()) underlay.cut(routers, io->address());
   timeline.run_for(590ms);
-  underlay.cut(gate, routers);
+  for (const Machine* io : site.io_nodes()) underlay.cut(io->address(), routers);
   timeline.run_for(320ms);
-  underlay.mend(routers, gate);
-  underlay.mend(gate, routers);
+  for (const Machine* io : site.io_nodes()) {
+    underlay.mend(routers, io->address());
+    underlay.mend(io->address(), routers);
+  }
   ASSERT_TRUE(outside.shard().progress().converged());
   ASSERT_EQ(outside.shard().progress().session_resets, 0u);
 

@@ -1,5 +1,7 @@
 #include "site.h"
 
+#include <absl/strings/str_split.h>
+
 #include "cheap_credentials.h"
 #include "host/host.h"
 #include "io/io_node.h"
@@ -116,12 +118,15 @@ bool Site::has_quorum(const Machine& controller) const {
   return 2 * reached > shape_.controllers;
 }
 
-void Site::call(std::string method, std::string path, const nlohmann::json& body, Answer answer) {
+void Site::call(std::string method, const std::string& path, const nlohmann::json& body, Answer answer) {
   const auto shared = std::make_shared<Answer>(std::move(answer));
   timeline_.after(kPatience, [shared] { answer_once(*shared, 504, {}); });
-  ask(*controllers_[random_.below(controllers_.size())],
-      {.method = std::move(method), .path = std::move(path), .body = body.is_null() ? "" : body.dump()},
-      shared);
+  const std::pair<std::string, std::string> target = absl::StrSplit(path, '?');
+  controller::Request request{
+      .method = std::move(method), .path = target.first, .body = body.is_null() ? "" : body.dump()};
+  if (!target.second.empty())
+    request.query.insert(std::pair<std::string, std::string>(absl::StrSplit(target.second, '=')));
+  ask(*controllers_[random_.below(controllers_.size())], std::move(request), shared);
 }
 
 void Site::ask(Machine& controller, controller::Request request, const std::shared_ptr<Answer>& answer) {

@@ -40,7 +40,7 @@ class Site {
 
   // As an operator would: asks any controller, and gives up after a while with status 504.
   using Answer = std::function<void(int status, const nlohmann::json& body)>;
-  void call(std::string method, std::string path, const nlohmann::json& body, Answer answer = {});
+  void call(std::string method, const std::string& path, const nlohmann::json& body, Answer answer = {});
 
  private:
   Machine& add(std::string name, Ipv4Address address, Machine::Boot boot);

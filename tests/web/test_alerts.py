@@ -47,6 +47,8 @@ FAULTS = [
     ("PerchNoLeader", "perch_leading{}", "0x20"),
     ("PerchNoLeader", "perch_leading{}", "1x10 stale"),
     ("PerchNodeCutOff", "perch_hears_leader{}", "0x20"),
+    ("PerchSwitchPathLost", 'perch_switch_paths_lost{switch="192.0.2.1"}', "1x20"),
+    ("PerchSwitchSilent", 'perch_switches_silent{switch="192.0.2.1"}', "1x20"),
     ("PerchNotScraped", "up{}", "0x20"),
 ]
 

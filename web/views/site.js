@@ -28,6 +28,7 @@ const counts = (status) => status.customers && figures({
   "Config in effect": share(status.customers.in_effect, status.customers.desired),
   Hosts: share(status.hosts.ready, status.hosts.desired),
   "I/O nodes": share(status.io_nodes.ready, status.io_nodes.desired),
+  Switches: share(status.switches.ready, status.switches.desired),
   Controllers: share(status.controllers.ready, status.controllers.desired),
   Routes: scaled(status.routes),
 });

@@ -15,6 +15,7 @@ void print_counts(const Json& status) {
   for (const auto& [title, key] : {std::pair{"Controllers", "controllers"},
                                    {"Hosts", "hosts"},
                                    {"I/O nodes", "io_nodes"},
+                                   {"Switches", "switches"},
                                    {"Customers", "customers"}}) {
     if (!status.contains(key)) continue;
     const Json& count = status[key];

@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include "controller/api/path_problems.h"
 #include "controller/api/views.h"
 
 namespace perch::controller {
@@ -178,6 +179,7 @@ Json status_view(const Leader& leader) {
   if (const auto& patch = leader.patch.holder()) status["patch"] = {{"by", patch->by}, {"note", patch->note}};
   add_customers(cell, status);
   add_nodes(leader, status);
+  add_paths(leader, status);
   add_trial(leader.catalog.history(), status);
   if (!status.contains("verdict")) status["verdict"] = status["problems"].empty() ? "healthy" : "degraded";
   return status;

@@ -19,7 +19,7 @@ constexpr Duration kShunFor = 10s;
 constexpr Duration kSettled = 3s;
 
 BOOST_DEFINE_FIXED_ENUM_CLASS(Reason, uint8_t, none, requested, drain, unprotected, crowded, preferred, racks,
-                              idle_gate, refill, load, room)
+                              idle_gate, refill, load, room, lost_path)
 
 bool is_stalled(const Customer& customer, const Process& host, Time since, Time now) {
   if (customer.in_step(host)) return false;
@@ -139,7 +139,13 @@ class Review {
     return node && (node->draining() || (seat != Seat::gate && !customer_.belongs(*node, seat)));
   }
 
+  [[nodiscard]] bool has_lost_a_switch(const Process& io_node) const {
+    const Node* node = fleet_.running(io_node);
+    return node && node->paths.lost_switch_of(customer_.config());
+  }
+
   [[nodiscard]] Reason reason_for_gate() const {
+    if (has_lost_a_switch(gate_)) return Reason::lost_path;
     if (gate_.node == customer_.record.chosen_gate) return Reason::none;
     if (racks_could_improve(Seat::gate)) return Reason::racks;
     if (is_asked_to_relieve(Seat::gate)) return Reason::load;
@@ -214,6 +220,7 @@ class Review {
     const Move& move = *customer_.move(seat);
     if (fleet_.gone(move.to)) return "it is gone";
     if (fleet_.unheard_for(move.to, now_) >= kHostLost) return "it is silent";
+    if (has_lost_a_switch(move.to)) return "it cannot reach one of the switches";
     if (move.phase != Phase::copying || !is_stalled(customer_, move.to, move.since, now_))
       return std::nullopt;
     customer_.shunned[move.to.node] = now_ + kShunFor;
@@ -277,7 +284,7 @@ class Review {
   void on_no_target(Seat seat, Reason reason, const std::string& obstacle) {
     const bool must_go = reason == Reason::crowded && seat == Seat::shadow &&
                          would_burst(*fleet_.running(*shadow_), customer_);
-    if (reason == Reason::drain || reason == Reason::unprotected || must_go) {
+    if (reason == Reason::drain || reason == Reason::unprotected || reason == Reason::lost_path || must_go) {
       if (customer_.obstacle.empty()) customer_.obstacle = obstacle;
     } else if (reason == Reason::requested) {
       ++cell_.totals.moves_failed;
@@ -303,6 +310,7 @@ class Review {
 const Process* ready_target(const Cell& cell, const Customer& customer, Seat seat) {
   const Move* move = customer.move(seat);
   if (!move || move->phase != Phase::copying || !cell.fleet.up(move->to)) return nullptr;
+  if (!cell.fleet.running(move->to)->paths.has_passed_for(customer.config())) return nullptr;
   return seat == Seat::gate || customer.in_step(move->to) ? &move->to : nullptr;
 }
 

@@ -41,6 +41,7 @@ enum class Misfit : uint8_t {
   format,
   switching,
   unreachable,
+  paths,
   memory,
   none
 };
@@ -56,6 +57,15 @@ std::string format_mismatch(const Node& node, const Fleet& fleet) {
                      node.name(), to_string(node.formats()), raw(format), to_string(possible));
 }
 
+std::string lost_path(const Customer& customer, const Node& node) {
+  return fmt::format("{} cannot reach switch {}", node.name(), *node.paths.lost_switch_of(customer.config()));
+}
+
+// An I/O node that has lost a switch is empty for a reason, and is not refilled.
+bool is_sound_gate(const Node& node) {
+  return node.record.role == Role::io && node.in_service() && node.paths.lost.empty();
+}
+
 // Of the customers on the gates in service.
 struct Census {
   double mean = 0;
@@ -66,7 +76,7 @@ Census census_of_gates(const Fleet& fleet) {
   Census census;
   int gates = 0;
   for (const auto& [name, node] : fleet.nodes()) {
-    if (node.record.role != Role::io || !node.in_service()) continue;
+    if (!is_sound_gate(node)) continue;
     census.mean += static_cast<double>(node.usage.customers);
     census.fewest = std::min(census.fewest, node.usage.customers);
     ++gates;
@@ -80,7 +90,7 @@ const Node* emptiest_quiet_gate(const Fleet& fleet) {
   const int64_t mean_load = LoadSpread::of(Seat::gate, fleet).mean;
   const Node* emptiest = nullptr;
   for (const auto& [name, node] : fleet.nodes()) {
-    if (node.record.role != Role::io || !node.in_service() || node.usage.load > mean_load) continue;
+    if (!is_sound_gate(node) || node.usage.load > mean_load) continue;
     if (!emptiest || node.usage.customers < emptiest->usage.customers) emptiest = &node;
   }
   return emptiest;
@@ -112,6 +122,7 @@ class Search {
       if (other->up && other->writes && !node.formats().has(*other->writes)) return Misfit::switching;
       if (fleet_.cut(other->process(), node.process())) return Misfit::unreachable;
     }
+    if (!vacancy_.may_lack_paths && node.paths.lost_switch_of(customer_.config())) return Misfit::paths;
     const bool needs_room = host && !vacancy_.may_overcommit && !customer_.has_copy(node.process());
     return needs_room && (node.full || node.usage.memory + footprint_ > capacity(node)) ? Misfit::memory
                                                                                         : Misfit::none;
@@ -133,8 +144,9 @@ class Search {
     const auto rank = [&](const Node* node) {
       Company company = vacancy_.company;
       company[vacancy_.seat] = &node->process();
-      return std::tuple(rack_risk(company, fleet_), !is_familiar(*node, means), !is_favoured(*node, means),
-                        !is_partner(*node, means), cost(*node, means));
+      return std::tuple(!node->paths.has_passed_for(customer_.config()), rack_risk(company, fleet_),
+                        !is_familiar(*node, means), !is_favoured(*node, means), !is_partner(*node, means),
+                        cost(*node, means));
     };
     return std::ranges::min(fitting, {}, rank)->process();
   }
@@ -224,6 +236,8 @@ class Search {
         return fail("no host has {} MB free for its {}", (footprint_ >> 20) + 1, to_string(vacancy_.seat));
       case Misfit::unreachable:
         return fail("no other {} can reach the rest of its term", kind);
+      case Misfit::paths:
+        return fail("no other {} will do: {}", kind, lost_path(customer_, *node));
       case Misfit::format:
         return fail("no other {} will do: {}", kind, format_mismatch(*node, fleet_));
       case Misfit::switching:
@@ -289,10 +303,12 @@ Result<> check_fit(const Customer& customer, const Vacancy& vacancy, const Node&
                                        "does not speak the site's format",
                                        "must wait for the rest of its term to change format",
                                        "cannot reach the rest of its term",
+                                       "cannot reach a switch",
                                        "has too little memory free"};
   const Misfit misfit = Search(customer, vacancy, fleet).misfit(node);
   if (misfit == Misfit::none) return Ok{};
   if (misfit == Misfit::format) return Error{format_mismatch(node, fleet)};
+  if (misfit == Misfit::paths) return Error{lost_path(customer, node)};
   return fail("{} {}", node.name(), kReasons[raw(misfit)]);
 }
 

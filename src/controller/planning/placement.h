@@ -2,7 +2,8 @@
 
 // Chooses a node for one seat of one customer. journal/placement.md gives the reasons.
 //
-// A node must be up, undrained, speak the site's format and have room. Of those, racks decide first; then a
+// A node must be up, undrained, speak the site's format and have room, and an I/O node must not have lost
+// a switch of the customer's. Of those, a passed test of the paths decides first; then racks; then a
 // copy that is there already; then the cost, which is how much the customer would add to the unevenness of
 // memory and load. The customer must be discharged, so that it is not counted against itself.
 
@@ -28,6 +29,7 @@ struct Vacancy {
   std::vector<std::string> excluded;
   bool may_use_drained = false;
   bool may_overcommit = false;
+  bool may_lack_paths = false;
 };
 
 // The load of the nodes in service that could have a seat of one kind.

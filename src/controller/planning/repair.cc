@@ -118,8 +118,11 @@ class Repairer {
   [[nodiscard]] Result<Process> new_gate(const Company& hosts, std::vector<std::string> excluded) const {
     Vacancy vacancy{.seat = Seat::gate, .company = hosts, .excluded = std::move(excluded)};
     auto gate = choose(customer_, vacancy, fleet_);
-    if (gate || !latest_) return gate;
-    vacancy.may_use_drained = true;
+    if (gate) return gate;
+    vacancy.may_use_drained = latest_ != nullptr;
+    if (auto drained = choose(customer_, vacancy, fleet_)) return drained;
+    // Every node has lost some switch of the customer's. Part of its circuits is better than none.
+    vacancy.may_lack_paths = true;
     return choose(customer_, vacancy, fleet_);
   }
 

@@ -122,6 +122,7 @@ Node& Fleet::admit(const proto::Hello& hello, runtime::StreamId stream, Time now
   if (node.process() != process) {
     lose(node);
     node.leaving = false;
+    node.paths = {};
     note_arrival(node, now);
   }
   node.record = {.process = process,
@@ -157,6 +158,11 @@ void Fleet::heard(Node& node, const proto::Report& report, Time now) {
     node.last_heard[Incarnation{silence.incarnation()}] =
         node.reported_after - silence.last_heard_ms_ago() * 1ms;
     if (silence.gone()) prove_gone(Incarnation{silence.incarnation()});
+  }
+  if (report.has_switch_paths()) {
+    node.paths.reported.clear();
+    for (const auto& path : report.switch_paths().paths()) node.paths.reported[{path.address()}] = path;
+    node.paths.has_news = true;
   }
   node.full = report.full();
   if (!report.counters().empty()) node.counters = {report.counters().begin(), report.counters().end()};

@@ -8,6 +8,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "base/time.h"
+#include "controller/site/paths.h"
 #include "controller/store/records.h"
 #include "proto/control.pb.h"
 #include "runtime/node.h"
@@ -46,6 +47,7 @@ struct Node {
   std::map<Incarnation, Duration> silences;
   std::map<Incarnation, Time> last_heard;  // of the same processes; no later than the truth
   std::map<std::string, uint64_t> counters;
+  NodePaths paths;
   uint64_t switches_sent = 0;  // the version of the list that `stream` has carried
 
   std::set<CustomerId> customers;  // whose terms or moves name it, or which it holds

@@ -84,6 +84,7 @@ std::vector<Ipv4Address> Switches::remove_routers(CustomerId id) {
 }
 
 void Switches::probe_other_routers(Ipv4Address address) {
+  if (!contains(address)) return;
   Switch& its_switch = switches_.at(address);
   const auto& routers = its_switch.on_circuits;
   if (routers.size() <= kProbedRouters) return;

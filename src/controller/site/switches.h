@@ -21,6 +21,16 @@ class Switches {
   // For a switch that answers no node: the routers that were probed may all be dead.
   void probe_other_routers(Ipv4Address address);
 
+  // These know only the switches that can be tested, which are those with a router in the config.
+  [[nodiscard]] size_t size() const { return switches_.size(); }
+  [[nodiscard]] bool contains(Ipv4Address address) const { return switches_.contains(address); }
+  [[nodiscard]] bool is_core(Ipv4Address address) const { return std::ranges::count(of_core_, address) != 0; }
+
+  // As the operator is told of it.
+  [[nodiscard]] std::string name_of(Ipv4Address address) const {
+    return fmt::format("{}switch {}", is_core(address) ? "core " : "", address);
+  }
+
   // Rises whenever to_proto() may have changed.
   [[nodiscard]] uint64_t version() const { return version_; }
   [[nodiscard]] proto::Switches to_proto() const;

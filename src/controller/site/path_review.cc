@@ -1,0 +1,126 @@
+#include "controller/site/path_review.h"
+
+namespace perch::controller {
+namespace {
+
+using Path = proto::SwitchPath;
+
+// Each choice of other routers sends the list of switches to every I/O node.
+constexpr uint64_t kTicksPerChoiceOfRouters = 40;
+
+bool is_io(const Node& node) { return node.record.role == Role::io; }
+
+Path::State state_of(const Node& node, Ipv4Address address) {
+  const auto found = node.paths.reported.find(address);
+  return found == node.paths.reported.end() ? Path::STATE_UNKNOWN : found->second.state();
+}
+
+}  // namespace
+
+void PathReview::tick() {
+  ++ticks_;
+  if (take_news() || awaits_confirmation_) review();
+  if (ticks_ % kTicksPerChoiceOfRouters != 0) return;
+  for (const Ipv4Address address : unanswered_) cell_.switches.probe_other_routers(address);
+}
+
+bool PathReview::take_news() {
+  bool news = std::exchange(switches_version_, cell_.switches.version()) != cell_.switches.version();
+  std::vector<Incarnation> witnesses;
+  for (auto& [name, node] : cell_.fleet.nodes()) {
+    news |= std::exchange(node.paths.has_news, false);
+    if (is_io(node) && node.up) witnesses.push_back(node.process().incarnation);
+  }
+  news |= witnesses != witnesses_;
+  witnesses_ = std::move(witnesses);
+  return news;
+}
+
+void PathReview::review() {
+  survey();
+  seen_before_ = std::exchange(seen_since_, {});
+  awaits_confirmation_ = false;
+  for (auto& [name, node] : cell_.fleet.nodes()) {
+    if (is_io(node)) review_node(node);
+  }
+  review_unanswered();
+}
+
+void PathReview::survey() {
+  reached_.clear();
+  unanswered_.clear();
+  std::set<Ipv4Address> answering;
+  std::erase_if(has_answered_, [this](Ipv4Address address) { return !cell_.switches.contains(address); });
+  for (const auto& [name, node] : cell_.fleet.nodes()) {
+    if (!node.up) continue;
+    for (const auto& [address, path] : node.paths.reported) {
+      if (!cell_.switches.contains(address)) continue;
+      if (path.has_answered()) has_answered_.insert(address);
+      if (path.state() == Path::STATE_UP) reached_.insert(address);
+      if (path.state() == Path::STATE_DOWN) unanswered_.insert(address);
+      if (path.state() == Path::STATE_UP || path.state() == Path::STATE_RECOVERING) answering.insert(address);
+    }
+  }
+  for (const Ipv4Address address : answering) unanswered_.erase(address);
+}
+
+// Notes that the fault is seen now, and returns whether it has lasted.
+bool PathReview::confirm(Fault fault) {
+  const auto before = seen_before_.find(fault);
+  const uint64_t since = before == seen_before_.end() ? ticks_ : before->second;
+  seen_since_.emplace(std::move(fault), since);
+  const bool has_lasted = ticks_ - since >= kTicksToConfirm;
+  awaits_confirmation_ |= !has_lasted;
+  return has_lasted;
+}
+
+void PathReview::review_node(Node& node) {
+  SwitchSet unproven;
+  SwitchSet lost;
+  for (const Ipv4Address address : reached_) {
+    const Path::State state = state_of(node, address);
+    if (state == Path::STATE_UP) continue;
+    unproven.insert(address, cell_.switches.is_core(address));
+    if (node.up && state != Path::STATE_UNKNOWN && confirm({node.name(), address}))
+      lost.insert(address, cell_.switches.is_core(address));
+  }
+  if (unproven != node.paths.unproven) cell_.to_plan.insert(cell_.moving.begin(), cell_.moving.end());
+  if (lost != node.paths.lost) {
+    cell_.replan_customers_of(node);
+    log_changes(node, lost);
+  }
+  node.paths.unproven = std::move(unproven);
+  node.paths.lost = std::move(lost);
+}
+
+void PathReview::log_changes(const Node& node, const SwitchSet& lost) {
+  const std::set<Ipv4Address>& before = node.paths.lost.addresses();
+  for (const Ipv4Address address : lost.addresses()) {
+    if (before.contains(address)) continue;
+    cell_.log({.kind = "path_lost",
+               .message = fmt::format("{} cannot reach {}", node.name(), cell_.switches.name_of(address))});
+  }
+  for (const Ipv4Address address : before) {
+    if (state_of(node, address) != Path::STATE_UP) continue;
+    cell_.log({.kind = "path_restored",
+               .message = fmt::format("{} reaches {} again", node.name(), cell_.switches.name_of(address))});
+  }
+}
+
+// A switch that has never answered is not a fault: it may not have been set up yet.
+void PathReview::review_unanswered() {
+  for (const Ipv4Address address : unanswered_) {
+    if (!has_answered_.contains(address) || !confirm({"", address}) || !silent_.insert(address).second)
+      continue;
+    cell_.log({.kind = "switch_silent",
+               .message = fmt::format("{} answers no I/O node", cell_.switches.name_of(address))});
+  }
+  std::erase_if(silent_, [this](Ipv4Address address) {
+    if (!reached_.contains(address)) return !cell_.switches.contains(address);
+    cell_.log({.kind = "path_restored",
+               .message = fmt::format("{} answers again", cell_.switches.name_of(address))});
+    return true;
+  });
+}
+
+}  // namespace perch::controller

@@ -1,0 +1,50 @@
+#pragma once
+
+// Compares the I/O nodes' reports of their paths to the switches, and keeps each node's NodePaths.
+
+#include "controller/site/cell.h"
+
+namespace perch::controller {
+
+class PathReview {
+ public:
+  // The nodes' reports do not arrive together, so a fault counts once it has been seen in this many of the
+  // leader's ticks. That is as long as a report is believed, and a stall of the leader adds one tick at most.
+  static constexpr int kTicksToConfirm = 10;
+
+  explicit PathReview(Cell& cell) : cell_(cell) {}
+
+  void tick();
+
+  // For a node that has just joined, which must not count as tested until the next tick.
+  void review();
+
+  // Switches that have answered before, and now answer no node.
+  [[nodiscard]] const std::set<Ipv4Address>& silent() const { return silent_; }
+  [[nodiscard]] size_t reached() const { return reached_.size(); }
+
+ private:
+  // A node and a switch. With no node, the switch answers none.
+  using Fault = std::pair<std::string, Ipv4Address>;
+
+  bool take_news();
+  void survey();
+  bool confirm(Fault fault);
+  void review_node(Node& node);
+  void review_unanswered();
+  void log_changes(const Node& node, const SwitchSet& lost);
+
+  Cell& cell_;
+  std::set<Ipv4Address> reached_;     // by some node that is up
+  std::set<Ipv4Address> unanswered_;  // by every node that is up and has tested them
+  std::set<Ipv4Address> has_answered_;
+  std::set<Ipv4Address> silent_;
+  std::map<Fault, uint64_t> seen_since_;  // in ticks
+  std::map<Fault, uint64_t> seen_before_;
+  std::vector<Incarnation> witnesses_;
+  uint64_t switches_version_ = 0;
+  uint64_t ticks_ = 0;
+  bool awaits_confirmation_ = false;
+};
+
+}  // namespace perch::controller

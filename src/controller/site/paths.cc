@@ -1,0 +1,20 @@
+#include "controller/site/paths.h"
+
+namespace perch::controller {
+
+void SwitchSet::insert(Ipv4Address address, bool is_core) {
+  addresses_.insert(address);
+  if (is_core && !of_core_) of_core_ = address;
+}
+
+std::optional<Ipv4Address> SwitchSet::used_by(const config::Customer& customer) const {
+  if (of_core_ || addresses_.empty()) return of_core_;
+  for (const config::Circuit& circuit : customer.circuits) {
+    for (const Endpoint its_switch : circuit.switches) {
+      if (addresses_.contains(its_switch.address)) return its_switch.address;
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace perch::controller

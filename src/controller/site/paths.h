@@ -1,0 +1,49 @@
+#pragma once
+
+// What one I/O node has found of its paths to the switches, and how that compares with the other nodes.
+// A switch that no node reaches counts against none of them.
+
+#include <map>
+#include <set>
+
+#include "config/customer.h"
+#include "proto/control.pb.h"
+
+namespace perch::controller {
+
+class SwitchSet {
+ public:
+  void insert(Ipv4Address address, bool is_core);
+
+  // One of these that the customer uses. Every customer uses the core's.
+  [[nodiscard]] std::optional<Ipv4Address> used_by(const config::Customer& customer) const;
+
+  [[nodiscard]] const std::set<Ipv4Address>& addresses() const { return addresses_; }
+  [[nodiscard]] bool empty() const { return addresses_.empty(); }
+  bool operator==(const SwitchSet&) const = default;
+
+ private:
+  std::set<Ipv4Address> addresses_;
+  std::optional<Ipv4Address> of_core_;
+};
+
+struct NodePaths {
+  std::map<Ipv4Address, proto::SwitchPath> reported;
+  bool has_news = false;  // for PathReview, which keeps the rest
+
+  SwitchSet unproven;  // another node reaches them, and this one has not said that it does
+  SwitchSet lost;      // those of them that this one has failed to reach for a while
+
+  // Whether the node may become the customer's gate now. This fails for a moment when a node has just
+  // started, or a switch has just died or returned, so wait for it and do not give up.
+  [[nodiscard]] bool has_passed_for(const config::Customer& customer) const {
+    return !unproven.used_by(customer);
+  }
+
+  // The switch for which the customer must leave this node, or may not be sent to it.
+  [[nodiscard]] std::optional<Ipv4Address> lost_switch_of(const config::Customer& customer) const {
+    return lost.used_by(customer);
+  }
+};
+
+}  // namespace perch::controller

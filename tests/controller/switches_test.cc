@@ -1,0 +1,69 @@
+#include "controller/site/switches.h"
+
+#include <gmock/gmock.h>
+
+namespace perch::controller {
+namespace {
+
+using testing::ElementsAre;
+
+constexpr Endpoint kSwitch{{0xc0000201}, 4789};
+
+// Each circuit has one neighbour, and VNIs from `first_vni` on.
+config::Customer customer_with(uint32_t circuits, uint32_t first_vni) {
+  config::Customer customer;
+  for (uint32_t i = 0; i < circuits; ++i) {
+    customer.circuits.push_back({.vni = Vni{first_vni + i},
+                                 .switches = {kSwitch},
+                                 .addresses = {*Prefix::parse(fmt::format("10.0.{}.1/24", i))}});
+    customer.neighbours.push_back({.address = *IpAddress::parse(fmt::format("10.0.{}.2", i))});
+  }
+  return customer;
+}
+
+std::vector<uint32_t> probed_vnis(const Switches& switches) {
+  std::vector<uint32_t> vnis;
+  const proto::Switches message = switches.to_proto();
+  for (const proto::Switch& its_switch : message.switches()) {
+    for (const auto& router : its_switch.routers()) vnis.push_back(router.vni());
+  }
+  return vnis;
+}
+
+TEST(Switches, AFewRoutersAreProbedAndOfDifferentCustomersHoweverManyThereAre) {
+  Switches switches;
+  for (uint32_t id = 1; id <= 4; ++id) switches.set_customer(CustomerId{id}, customer_with(50, 100 * id));
+  const uint64_t version = switches.version();
+  for (uint32_t id = 5; id <= 100; ++id) switches.set_customer(CustomerId{id}, customer_with(50, 100 * id));
+  switches.set_customer(CustomerId{1}, customer_with(60, 100));
+  EXPECT_THAT(probed_vnis(switches), ElementsAre(100, 200, 300, 400));
+  EXPECT_EQ(switches.version(), version);
+
+  switches.remove_customer(CustomerId{2});
+  EXPECT_THAT(probed_vnis(switches), ElementsAre(100, 300, 400, 500));
+  EXPECT_GT(switches.version(), version);
+}
+
+TEST(Switches, EveryRouterGetsItsTurnWhileTheSwitchDoesNotAnswer) {
+  Switches switches;
+  switches.set_customer(CustomerId{1}, customer_with(6, 100));
+  switches.probe_other_routers(kSwitch.address);
+  EXPECT_THAT(probed_vnis(switches), ElementsAre(104, 105, 100, 101));
+  switches.probe_other_routers(kSwitch.address);
+  EXPECT_THAT(probed_vnis(switches), ElementsAre(100, 101, 102, 103));
+}
+
+TEST(Switches, AStaticRoutesNextHopIsProbedAndASwitchWithNoRouterIsNot) {
+  Switches switches;
+  config::Customer customer = customer_with(2, 100);
+  customer.static_routes.push_back({.via = {customer.neighbours[1].address}});
+  customer.neighbours.clear();
+  switches.set_customer(CustomerId{1}, customer);
+  EXPECT_THAT(probed_vnis(switches), ElementsAre(101));
+  customer.static_routes.clear();
+  switches.set_customer(CustomerId{1}, customer);
+  EXPECT_EQ(switches.size(), 0);
+}
+
+}  // namespace
+}  // namespace perch::controller
