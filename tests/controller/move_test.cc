@@ -191,6 +191,20 @@ TEST(Move, IsFinishedByTheNextLeaderWithoutASecondCopy) {
   }
 }
 
+TEST(Move, ThatTheNextLeaderFinishesIsTimedByThatLeader) {
+  TestSite site;
+  site.provision("acme", 1, kFullTable);
+  site.move("acme-0", spare_host(site, "acme-0"));
+  ASSERT_TRUE(reaches_phase(site, "handover"));
+  const Time died_at = site.timeline.now();
+  site.power_off(site.leader());
+  ASSERT_TRUE(move_ends(site, "acme-0"));
+  const Json events = site.get("/v1/events")["events"];
+  const auto moved = std::ranges::find_if(events, [](const Json& event) { return event["kind"] == "moved"; });
+  ASSERT_NE(moved, events.end());
+  EXPECT_LE(moved->at("duration_s").get<double>(), to_seconds(site.timeline.now() - died_at));
+}
+
 TEST(Drain, EmptiesTwoHostsOfTenFullTablesWithEveryoneProtectedThroughout) {
   TestSite site({.io_nodes = 4, .hosts = 8});
   for (const char* host : {"host-0", "host-1"}) {

@@ -18,7 +18,7 @@ void resume_moves(Customer& customer, Time now) {
     const Process* to = holder(*customer.latest(), seat);
     if (!to || (from && *from == *to)) continue;
     customer.moves[seat] = {
-        .from = from ? from->node : "", .to = *to, .phase = Phase::handover, .since = now};
+        .from = from ? from->node : "", .to = *to, .phase = Phase::handover, .since = now, .began_at = now};
   }
 }
 
