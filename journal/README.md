@@ -98,6 +98,7 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 | [lab-model](lab-model.md) | The lab computes every table from a seed, and keeps only a few bits a route. |
 | [judging-a-run](judging-a-run.md) | A fault excuses only the customers that it hit, until they are served again. |
 | [simulation](simulation.md) | A whole site runs in virtual time, with faults that lie in wait for the protocol's signals. |
+| [planted-faults](planted-faults.md) | Faults are kept as patches, and each must be caught for the reason that it names. |
 | [auditing-from-outside](auditing-from-outside.md) | A checker that shares no code judges a capture and the clients' records. |
 | [real-daemons](real-daemons.md) | Four BGP daemons stand on both sides of Perch. OpenBGPD proved unfit as a reflector. |
 | [testing-against-linux](testing-against-linux.md) | Bad links, sequence wrap and full tables are reached from outside, with no switch in the product. |

@@ -37,7 +37,7 @@ have the rules as they are now.
 
 ## Every rule is needed
 
-`tests/sim/weaken_rules.py 2000` removes one rule at a time from a copy of the source. With all of them in place, the
+A script, since replaced by [`scripts/mutate`](planted-faults.md), removed one rule at a time. With all in place, the
 2,000 seeds pass. The first column of counts was recorded in bbf5349. The second, and the examples, are from a run at
 7d212de.
 
@@ -68,3 +68,50 @@ its first requests.
 
 Asking more often than once a second would go against RFC 4861's default, so we did not. At real rates a lost request
 therefore still costs that next hop most of a second's packets.
+
+## Seed 87124, and when a site has recovered
+
+At 26567d6 one seed of 100,000 lost a packet after the site counted as recovered. BFD at the switch shows why. Under 40%
+loss, the sandbox's end timed out at about 1005.6 s, while BGP was still opening, and the packet that said so was lost.
+BGP came up at 1005.65. RFC 5880 allows an end that is down one packet a second, so the router's timer ran out first, at
+1006.33, and it reset BGP. The simulator had called the site recovered at 1006.3. Both ends did as the RFC says, so the
+oracle was wrong.
+
+| option | |
+| --- | --- |
+| Wait a fixed second more | It would hide as much of any other slow recovery, and depends on the BFD interval. |
+| Ask the router whether its BFD is up | It was. Only the sandbox knew better. |
+| **Wait until both ends have said "Up" since the faults ended** | It is read from the wire, takes one interval when all is well, and never ends if BFD stays down. |
+
+The oracle is stricter than before in two ways: BFD that never comes back fails a seed, and so does a reset after
+recovery. At 8099331, seed 87124 has the same story and passes. With the BFD condition taken out it fails again with
+the old digest, and so do two tests of `tests/sim/recovery_test.cc`. Later commits draw other faults from each seed.
+
+## What 100,000 seeds had not found
+
+Scenarios written from outside broke three promises that the simulator had passed. It had never drawn those faults, or
+had drawn them only in `chaos`, where any loss is allowed. Its faults lasted 6 s, its leaders were 3 s old, its routers
+always came back, and its firewalls only dropped. With new ordeals it finds all three, on the product of 8099331:
+
+| fault in the product | ordeal | seeds that failed | the first |
+| --- | --- | --- | --- |
+| A gate's move over a bad path between I/O nodes loses packets and sessions | `moves` | 21 of 400 | 10: 1,197 packets lost, 1 reset |
+| A refused connection is taken for proof of death | `firewall` | 64 of 400 | 5: io-1 let out epoch 6 after io-0 had started term 12 |
+| A fault is dated from the leader's start: routes are withdrawn too soon | `restart` | 65 of 400, all under an old leader | 5: 130 routes withdrawn |
+| The same: routes are kept too long | `routers_away` | 16 of 100 | 10: stale for 190 s |
+
+`moves` also found what the scenario had not. The old gate could leave up to 84 ms after its path to the new one had
+been cut, and the customer then had no gate for as long as the cut lasted. And a move that a new leader finished was
+reported as having taken 494,898 s.
+
+The simulator had also passed a gate that dropped one in five held frames. A handover of 0.3 ms at 300 packets a second
+seldom holds one. Raising the rate a hundredfold would cost as much CPU. `moves` instead delays the paths that a marker
+takes by up to 30 ms, which is free in virtual time, and also makes gates call handovers off.
+
+Two first drafts of ours were wrong:
+
+- `moves` allowed no loss at all, and 48 of 400 seeds failed. In 27, all that was lost was frames that the old gate had
+  relayed into a path at the moment of its cut. Promise 3 allows 50 ms of that. Excusing those 50 ms would have hidden
+  dropped held frames too, so the simulator counts the relayed frames that it destroyed, and excuses that many.
+- Three more seeds of `restart` failed, under young leaders. In each, churn announced a withdrawn route again under a
+  millisecond before End-of-RIB reached the reflector, which rightly flushed it. That ordeal now has no churn.

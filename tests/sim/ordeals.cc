@@ -29,6 +29,18 @@ void cut_one_link(Saboteur& saboteur) {
   saboteur.sometime([&](Machine& victim) { saboteur.cut_one_link(victim); });
 }
 
+void take_out_io_node(Saboteur& saboteur) {
+  saboteur.sometime_at_io_node([&](Machine& victim) { saboteur.take_out(victim); });
+}
+
+void stall_io_node(Saboteur& saboteur) {
+  saboteur.sometime_at_io_node([&](Machine& victim) { saboteur.pause(victim, 120ms); });
+}
+
+void cut_one_uplink(Saboteur& saboteur) {
+  saboteur.sometime_at_io_node([&](Machine& victim) { saboteur.cut_uplink(victim); });
+}
+
 void cause_chaos(Saboteur& saboteur) {
   saboteur.lose_etcd_answers();
   saboteur.several_times([&](Machine& victim) {
@@ -60,6 +72,19 @@ void black_out_with_routers(Saboteur& saboteur) {
 
 constexpr Limits kUnnoticed{.loss_window = kNoLoss, .keeps_sessions = true};
 
+// With a third I/O node, every customer has a standby gate even while the operator drains one.
+constexpr Ordeal with_standby(std::string_view name, double weight, void (*plan_faults)(Saboteur&),
+                              Duration loss_window) {
+  return {.name = name,
+          .weight = weight,
+          .plan_faults = plan_faults,
+          .limits = {.loss_window = loss_window, .keeps_sessions = true},
+          .bfd = 0.5,
+          .bfd_ms = 100,
+          .least_io_nodes = 3,
+          .pps = 1000};
+}
+
 constexpr std::array kOrdeals{
     Ordeal{"controllers", 8, harm_controllers, kUnnoticed},
     Ordeal{.name = "moves",
@@ -79,14 +104,19 @@ constexpr std::array kOrdeals{
            .plan_faults = cut_one_link,
            .limits = {.keeps_sessions = true},
            .bfd = 0},
+    with_standby("gate_down", 0, take_out_io_node, 100ms),
+    with_standby("gate_stall", 0, stall_io_node, kNoLoss),
+    with_standby("uplink", 0, cut_one_uplink, 500ms),
     Ordeal{"chaos", 40, cause_chaos},
     Ordeal{"firewall", 0, misconfigure_firewalls},
+    // A route that churn brings back just as End-of-RIB passes would rightly be withdrawn.
     Ordeal{.name = "restart",
            .weight = 0,
            .plan_faults = restart_site,
            .limits = {.keeps_routes = true},
            .old_leader = 0.5,
-           .pps = 20},
+           .pps = 20,
+           .churn_per_s = 0},
     Ordeal{.name = "blackout", .weight = 1, .plan_faults = black_out, .old_leader = 0.3, .pps = 20},
     Ordeal{.name = "routers_away",
            .weight = 0,

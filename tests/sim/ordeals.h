@@ -32,7 +32,10 @@ struct Ordeal {
 
   double gate_moves = 0.35;  // of the operator's moves and drains, the share that concern I/O nodes
   double bfd = 0.3;          // of the customers' routers
+  uint32_t bfd_ms = 300;
+  int least_io_nodes = 2;
   uint64_t pps = 300;
+  double churn_per_s = 30;
 };
 
 std::span<const Ordeal> ordeals();

@@ -40,6 +40,14 @@ void Saboteur::several_times(const Fault& fault) {
   for (uint64_t faults = 2 + random_.below(5); faults > 0; --faults) sometime(fault);
 }
 
+void Saboteur::sometime_at_io_node(Fault fault) {
+  sometime([this, fault = std::move(fault)](Machine& party) {
+    if (random_.chance(0.5))
+      cut(site_.controllers(), without(site_.all(), site_.controllers()), true, 1s + draw_span());
+    fault(is_io_node(party) ? party : any(site_.io_nodes()));
+  });
+}
+
 // From 10 ms up, evenly on a logarithmic scale half of the time, so that every timeout is straddled.
 Duration Saboteur::draw_span() {
   const double longest = to_seconds(times_.longest);
@@ -76,11 +84,15 @@ void Saboteur::take_out(Machine& victim) {
     case 1:
       return switch_off({&victim}, draw_span());
     case 2:
-      victim.pause();
-      return until(draw_span(), "pause " + victim.name(), [&victim] { victim.resume(); });
+      return pause(victim, draw_span());
     default:
       return cut_any_way(Machines{&victim}, without(site_.all(), {&victim}));
   }
+}
+
+void Saboteur::pause(Machine& victim, Duration span) {
+  victim.pause();
+  until(span, "pause " + victim.name(), [&victim] { victim.resume(); });
 }
 
 void Saboteur::cut_one_link(Machine& victim) {

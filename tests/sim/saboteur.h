@@ -25,10 +25,15 @@ class Saboteur {
   void sometime(Fault fault);
   void several_times(const Fault& fault);
 
+  // As sometime(), but the victim is an I/O node, and in half of the runs no controller can help.
+  void sometime_at_io_node(Fault fault);
+
   // --- Faults. Each is undone after a while.
 
   // Stops `victim`, or cuts it off from the other nodes, one way or both.
   void take_out(Machine& victim);
+
+  void pause(Machine& victim, Duration span);
 
   // Between `victim` and any other node, one way or both.
   void cut_one_link(Machine& victim);

@@ -18,9 +18,9 @@ constexpr size_t kMaxViolations = 5;
 constexpr Duration kLongestShortFault = 6s;
 constexpr Duration kLongestLongFault = 4min;
 
-Shape draw_shape(Random& random) {
+Shape draw_shape(Random& random, const Ordeal& ordeal) {
   return {.controllers = random.chance(0.25) ? 5 : 3,
-          .io_nodes = static_cast<int>(2 + random.below(2)),
+          .io_nodes = ordeal.least_io_nodes + static_cast<int>(random.below(2)),
           .hosts = static_cast<int>(3 + random.below(2)),
           .drift = 0.04,
           .copy_bytes_per_s = random.chance(0.5) ? 50'000u : 5'000'000u};
@@ -35,10 +35,11 @@ lab::Scenario draw_scenario(Random& random, const Ordeal& ordeal, bool long_faul
                              .ipv6 = 0.2,
                              .graceful_restart = 0.8,
                              .md5 = 0.3,
-                             .bfd = ordeal.bfd});
+                             .bfd = ordeal.bfd,
+                             .bfd_ms = ordeal.bfd_ms});
   scenario.load = {.pps = long_faults ? std::min<uint64_t>(ordeal.pps, 50) : ordeal.pps,
                    .size_bytes = 128,
-                   .churn_per_s = 30};
+                   .churn_per_s = ordeal.churn_per_s};
   return scenario;
 }
 
@@ -49,7 +50,7 @@ class Simulation {
         random_{seed},
         long_faults_(random_.chance(ordeal.long_faults)),
         underlay_(timeline_, random_.next()),
-        shape_(draw_shape(random_)),
+        shape_(draw_shape(random_, ordeal)),
         site_(timeline_, underlay_, shape_, random_.next()),
         plan_(draw_scenario(random_, ordeal, long_faults_), 1),
         outside_(timeline_, underlay_, site_, plan_),

@@ -1,0 +1,23 @@
+# Planted faults
+
+## The problem
+
+At ab2c139, nine faults were planted in the product by hand. The lab's verdict, with no `expect`, caught four. It passed
+5% steady loss, a reset at every failover, an acknowledgement before the commit, and lost journal inputs. The simulator
+passed a gate that dropped one in five held frames. Our only standing test of a checker removed the rules of ownership,
+which are what the simulator had been written for.
+
+## The choice
+
+| option | |
+| --- | --- |
+| A switch in the product for each fault | One build would do, but a carrier would run a router that can be told to lose packets. |
+| Replacing strings, from a table in a script | We had this. It served the simulator only, took any failure for a catch, and nothing said when a string had gone. |
+| Random mutation of operators | Not tried. Each mutant costs a link and a run of a whole site, and most would be for unit tests to catch. |
+| **Patch files** | Each reads as a bug report, and `patch --dry-run` lets CI say that it still applies. |
+
+A failure alone is weak evidence, as a patch can crash the program or the checker can be failing anyway. So each patch
+names its reason, and the same run must pass without it.
+
+For the simulator, a fixed seed for each patch would be fastest. But any change to the product's timing gives a seed
+another story. So the script runs seeds until one fails for the reason, and replays just that one without the patch.
