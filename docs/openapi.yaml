@@ -591,12 +591,13 @@ components:
         pause_s: *number
     Moves:
       type: object
-      required: [moves, moves_failed, bytes_copied, repairs, queued, in_progress]
+      required: [moves, moves_failed, bytes_copied, repairs, copies_diverged, queued, in_progress]
       properties:
         moves: *count
         moves_failed: *count
         bytes_copied: *count
         repairs: *count
+        copies_diverged: *count
         queued: *count
         in_progress: {type: array, items: {$ref: "#/components/schemas/Move"}}
     Move:

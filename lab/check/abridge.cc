@@ -18,7 +18,6 @@ std::vector<LossRun> join(std::vector<LossRun> runs, Duration resolution) {
       joined.push_back(run);
       continue;
     }
-    before->longest_part = std::max(before->longest(), run.longest());
     before->last = run.last;
     before->packets += run.packets;
   }

@@ -31,9 +31,13 @@ bool ConfigWatch::on_withdrawn(PeerIndex number, ConfigVersion version) {
          version < requested_;
 }
 
-// A version is built on all those before it, so it shows them in effect too.
+// A version replaces all those before it. The verdict decides whether they had time to be seen.
 void ConfigWatch::on_effect(Time now, ConfigVersion version) {
   in_effect_ = std::max(in_effect_, version);
+  for (size_t i = 0; i < awaited_.size() && awaited_[i].version < version; ++i) {
+    const Time replaced = i + 1 < awaited_.size() ? awaited_[i + 1].since : now;
+    recorder_.skipped_change(customer_, awaited_[i].version, awaited_[i].since, replaced);
+  }
   std::erase_if(awaited_, [&](const Awaited& change) {
     if (change.version > version) return false;
     recorder_.note(customer_, change.since, [&](Figures& figures) {

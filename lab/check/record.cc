@@ -55,6 +55,7 @@ void Record::merge(const Record& other) {
   extend(losses, other.losses);
   extend(gaps, other.gaps);
   extend(outages, other.outages);
+  extend(skipped_changes, other.skipped_changes);
   extend(incidents, other.incidents);
   std::ranges::stable_sort(incidents, {}, &Incident::at);
   lab.merge(other.lab);

@@ -7,6 +7,7 @@
 #include <string>
 
 #include "lab/check/histogram.h"
+#include "lab/model/config.h"
 #include "lab/model/plan.h"
 
 namespace perch::lab {
@@ -68,9 +69,6 @@ struct LossRun {
   Duration first{};
   Duration last{};
   uint64_t packets = 0;
-  Duration longest_part = Duration::max();  // if abridge() has made it of several
-
-  [[nodiscard]] Duration longest() const { return std::min(last - first, longest_part); }
 };
 
 // From a customer's first session reset until all its sessions were up and their tables whole again.
@@ -79,6 +77,17 @@ struct Outage {
   Duration from{};
   std::optional<Duration> until;  // nothing if it never ended
 };
+
+// An acknowledged change of which nothing was seen before the next one to its customer replaced it.
+struct CoveredChange {
+  CustomerIndex customer = 0;
+  ConfigVersion version = 0;
+  Duration acknowledged{};
+  Duration replaced{};
+};
+
+// A change that is replaced sooner may rightly be skipped.
+inline constexpr Duration kLongestConfigDelay = 5s;
 
 // Evidence for the counters. Only the first few of each kind are kept for each customer, but for resets,
 // which are kept up to one for each of its sessions and second.
@@ -123,6 +132,7 @@ struct Record {
   std::vector<LossRun> losses;
   std::vector<LossRun> gaps;  // long stretches in which all was lost; their packets are not counted
   std::vector<Outage> outages;
+  std::vector<CoveredChange> skipped_changes;
   std::vector<Incident> incidents;
   LabFaults lab;
   Duration load_time{};  // for how long load was offered

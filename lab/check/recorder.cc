@@ -138,6 +138,12 @@ void Recorder::long_stall(Figures& figures, Time from, Time until) const {
   figures.excess_stall = std::max(figures.excess_stall, until - from - shared);
 }
 
+void Recorder::skipped_change(CustomerIndex customer, ConfigVersion version, Time acknowledged,
+                              Time replaced) {
+  if (acknowledged < zero_ || replaced - acknowledged < kLongestConfigDelay) return;
+  record_.skipped_changes.push_back({customer, version, since_zero(acknowledged), since_zero(replaced)});
+}
+
 void Recorder::begin_outage(CustomerIndex customer, Time at) {
   if (at < zero_ || entry(customer).open_outage || flooding(customer, at)) return;
   entry(customer).open_outage = record_.outages.size();

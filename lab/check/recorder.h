@@ -56,6 +56,7 @@ class Recorder {
     if (until - from > figures.excess_stall) [[unlikely]]
       long_stall(figures, from, until);
   }
+  void skipped_change(CustomerIndex customer, ConfigVersion version, Time acknowledged, Time replaced);
   void begin_outage(CustomerIndex customer, Time at);
   void end_outage(CustomerIndex customer, Time at);
 

@@ -73,6 +73,10 @@ json policies(const CustomerPlan& customer, ConfigVersion version) {
 
 }  // namespace
 
+std::string marker_prefix(ConfigVersion version) {
+  return fmt::format("{}/32", Ipv4Address{kFirstMarker + version % kMarkers});
+}
+
 json site_config(const Plan& plan, const Underlay& underlay, uint32_t site) {
   json switches = json::array();
   json reflectors = json::array();
@@ -105,7 +109,6 @@ json customer_config(const Plan& plan, const Underlay& underlay, CustomerIndex i
                      bool held) {
   const CustomerPlan& customer = plan.customer(index);
   const json targets = json::array({provider_number(target_number(customer))});
-  const auto marker = fmt::format("{}/32", Ipv4Address{kFirstMarker + version % kMarkers});
   json config{{"name", customer.local_name},
               {"identity",
                {{"address", to_string(sandbox_address(customer))},
@@ -118,7 +121,7 @@ json customer_config(const Plan& plan, const Underlay& underlay, CustomerIndex i
                 {"import_policy", "import"},
                 {"export_policy", "to-backbone"},
                 {"hold_s", customer.hold_s}}},
-              {"static_routes", json::array({json{{"prefix", marker}}})},
+              {"static_routes", json::array({json{{"prefix", marker_prefix(version)}}})},
               {"policies", policies(customer, version)},
               {"expected_routes", customer.routes}};
   const Endpoint its_switch = underlay[customer.name.site].shards[customer.shard].customers;

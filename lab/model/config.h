@@ -19,4 +19,7 @@ nlohmann::json site_config(const Plan& plan, const Underlay& underlay, uint32_t 
 nlohmann::json customer_config(const Plan& plan, const Underlay& underlay, CustomerIndex customer,
                                ConfigVersion version, bool held);
 
+// The static route by which that version of a customer's config is known.
+std::string marker_prefix(ConfigVersion version);
+
 }  // namespace perch::lab

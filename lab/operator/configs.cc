@@ -29,7 +29,8 @@ bool is_in_effect(Api& api) {
 
 }  // namespace
 
-Configs::Configs(Desk& desk) : desk_(desk), added_(desk.scenario().groups.size()) {
+Configs::Configs(Desk& desk)
+    : desk_(desk), acknowledgements_(desk.apis.size()), added_(desk.scenario().groups.size()) {
   for (const CustomerPlan& customer : desk.plan.customers())
     states_.push_back({.present = !customer.provisioned});
   for (uint32_t site = 0; site < desk.apis.size(); ++site) {
@@ -65,10 +66,21 @@ Request Configs::document(std::string path, std::span<const CustomerIndex> custo
   return post_text(std::move(path), fmt::format(R"({{"customers":[{}]}})", fmt::join(entries, ",")));
 }
 
+Answer Configs::submit(CustomerIndex first, const Request& request, const std::function<bool()>& patient) {
+  const uint32_t site = desk_.plan.customer(first).name.site;
+  const uint64_t highest = acknowledgements_[site].highest_revision();
+  Answer answer = desk_.apis[site].insist(request, patient);
+  if (answer.ok()) acknowledgements_[site].check_revision(desk_.clock.now(), first, answer.body, highest);
+  return answer;
+}
+
+void Configs::write_to(History& history) const {
+  for (const Acknowledgements& site : acknowledgements_) site.write_to(history);
+}
+
 Result<> Configs::apply(const Customers& customers, bool held) {
   for (const auto batch : batches_of(desk_.plan, customers)) {
-    Api& api = desk_.apis[desk_.plan.customer(batch.front()).name.site];
-    const Answer answer = api.insist(document("/v1/apply", batch, held), patience_for(kPatience));
+    const Answer answer = submit(batch.front(), document("/v1/apply", batch, held), patience_for(kPatience));
     if (!answer.ok()) return fail("the config was not accepted: {}", answer.problem);
   }
   return Ok{};
@@ -134,7 +146,7 @@ std::optional<CustomerIndex> Configs::take_due_change(uint32_t site) {
                                  desk_.any_fault_in({now - kDoubtOutlastsFaultsBy, now}))) {
       continue;
     }
-    state = {.present = true, .spoken_for = true, .unsure = true, .version = state.version + 1};
+    state = {.present = true, .spoken_for = true, .unsure = state.unsure, .version = state.version + 1};
     ++stream.issued;
     return customer;
   }
@@ -142,13 +154,17 @@ std::optional<CustomerIndex> Configs::take_due_change(uint32_t site) {
 }
 
 void Configs::change(CustomerIndex customer) {
-  const ConfigVersion version = state_of(customer).version;
+  const State state = state_of(customer);
+  const ConfigVersion version = state.version;
   desk_.give(cue::ConfigChanged{customer, version, false});
-  Api& api = desk_.apis[desk_.plan.customer(customer).name.site];
-  Request request = document("/v1/apply", {&customer, 1}, false);
+  Request request = document("/v1/apply?diff=true", {&customer, 1}, false);
   request.frequent = true;
-  const Answer answer = api.insist(request, [&] { return !desk_.load_ended; });
+  const Answer answer = submit(customer, request, [&] { return !desk_.load_ended; });
   if (answer.ok()) desk_.give(cue::ConfigChanged{customer, version, true});
+  if (answer.ok() && !state.unsure) {
+    acknowledgements_[desk_.plan.customer(customer).name.site].check_replaced(desk_.clock.now(), customer,
+                                                                              answer.body, version - 1);
+  }
 
   const std::lock_guard lock(mutex_);
   states_[customer].spoken_for = false;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/random.h"
+#include "lab/operator/acknowledgements.h"
 #include "lab/operator/desk.h"
 
 namespace perch::lab {
@@ -32,6 +33,8 @@ class Configs {
   // Those whose last acknowledged change is not what the controllers now hold.
   Result<Customers> not_stored(uint32_t site);
 
+  void write_to(History& history) const;
+
  private:
   struct State {
     bool present = false;
@@ -51,12 +54,14 @@ class Configs {
   [[nodiscard]] State state_of(CustomerIndex customer) const;
   [[nodiscard]] Customers select(const Wanted& wanted) const;
   [[nodiscard]] Request document(std::string path, std::span<const CustomerIndex> customers, bool held) const;
+  Answer submit(CustomerIndex first, const Request& request, const std::function<bool()>& patient);
   Result<> apply(const Customers& customers, bool held);
   void change_in_turn(uint32_t site);
   std::optional<CustomerIndex> take_due_change(uint32_t site);
   void change(CustomerIndex customer);
 
   Desk& desk_;
+  std::deque<Acknowledgements> acknowledgements_;  // by site
   mutable std::mutex mutex_;
   std::vector<State> states_;
   std::vector<Stream> streams_;  // by site

@@ -5,7 +5,7 @@
 
 #include <map>
 
-#include "lab/model/plan.h"
+#include "lab/check/record.h"
 
 namespace perch::lab {
 
@@ -77,6 +77,7 @@ struct MoveTotals {
   uint64_t bytes_copied = 0;
   uint64_t repairs = 0;
   uint64_t gate_failovers = 0;
+  uint64_t copies_diverged = 0;
 };
 
 // Each has the same name in the API and in the report.
@@ -85,7 +86,8 @@ inline constexpr std::pair<const char*, uint64_t MoveTotals::*> kMoveCounters[]{
     {"moves_failed", &MoveTotals::moves_failed},
     {"bytes_copied", &MoveTotals::bytes_copied},
     {"repairs", &MoveTotals::repairs},
-    {"gate_failovers", &MoveTotals::gate_failovers}};
+    {"gate_failovers", &MoveTotals::gate_failovers},
+    {"copies_diverged", &MoveTotals::copies_diverged}};
 
 // Of one site, or of all.
 MoveTotals sum_of(const std::vector<MoveTotals>& by_site, std::optional<uint32_t> site = std::nullopt);
@@ -109,6 +111,14 @@ struct StepLog {
   Customers touched;
   std::vector<DrainLog> drains;
   std::vector<Duration> patched_in;  // by site, for a patch_all
+};
+
+// Of an acknowledged change.
+struct BadRevision {
+  Duration at{};
+  CustomerIndex customer = 0;
+  uint64_t revision = 0;
+  bool repeated = false;  // otherwise it is below an earlier change's
 };
 
 // Before time 0.
@@ -136,7 +146,9 @@ struct History {
   std::vector<std::vector<Span>> moving;         // by customer; when the API listed a move of it
   std::vector<std::vector<Span>> unanswered;     // by site; when its API did not say where the customers were
   std::vector<std::vector<Span>> healthy;  // by site; from the first to the last of answers that all said so
-  Customers not_stored;                    // whose last acknowledged config the API no longer had at the end
+  std::vector<BadRevision> bad_revisions;
+  std::vector<CoveredChange> never_stored;  // the next change found that the controllers did not hold it
+  Customers not_stored;                     // whose last acknowledged config the API no longer had at the end
 };
 
 }  // namespace perch::lab

@@ -127,7 +127,21 @@ class Tally {
       const bool counted = seen != peers.customers.end() && seen->second.config_lost > 0;
       figures.config_lost += has(customer) && !counted;
     }
+    figures.config_lost += covered_changes();
     return figures;
+  }
+
+  // Lost, though a later change to the customer is in effect.
+  [[nodiscard]] size_t covered_changes() const {
+    std::set<std::pair<CustomerIndex, ConfigVersion>> lost;
+    for (const CoveredChange& change : history_.never_stored) {
+      if (has(change.customer)) lost.emplace(change.customer, change.version);
+    }
+    for (const CustomerIndex customer : members_) {
+      for (const auto& [version, acknowledged] : stories_[customer].changes_skipped)
+        lost.emplace(customer, version);
+    }
+    return lost.size();
   }
 
   [[nodiscard]] Duration longest_drain() const {

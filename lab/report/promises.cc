@@ -30,6 +30,8 @@ class PromiseChecks {
       check_forwarding(customer, figures);
       check_routes(customer, figures);
     }
+    check_acknowledgements();
+    check_copies();
     check_flooders();
     check_sessions();
     check_late_frames();
@@ -87,6 +89,33 @@ class PromiseChecks {
   void check_config(CustomerIndex customer, const Figures& figures) {
     if (is_stranded(customer)) return;
     forbid("config", customer, figures.config_lost, "acknowledged changes not in effect", Kind::config_lost);
+    for (const auto& [version, acknowledged] : stories_[customer].changes_skipped) {
+      violations_.add(
+          "config", customer, acknowledged,
+          fmt::format("config version {} was acknowledged, and never in effect before the next replaced it",
+                      version));
+    }
+  }
+
+  void check_acknowledgements() {
+    for (const BadRevision& bad : history_.bad_revisions) {
+      violations_.add("config", bad.customer, bad.at,
+                      fmt::format("its change was acknowledged as revision {}, {}", bad.revision,
+                                  bad.repeated ? "and so was another" : "after a higher one had been"));
+    }
+    for (const CoveredChange& change : history_.never_stored) {
+      violations_.add(
+          "config", change.customer, change.replaced,
+          fmt::format("config version {} was acknowledged, but the next change found another stored",
+                      change.version));
+    }
+  }
+
+  // Each leaves a customer without a shadow that could resume its sessions.
+  void check_copies() {
+    const uint64_t diverged = sum_of(history_.totals.back()).copies_diverged;
+    if (diverged == 0) return;
+    violations_.add("crashes", {}, {}, fmt::format("copies that diverged from their owner: {}", diverged));
   }
 
   void check_one_owner(CustomerIndex customer, const Figures& figures) {
@@ -114,17 +143,23 @@ class PromiseChecks {
                              fmt::format("lost {} packets over {:.0f} ms around a move", move.packets_lost,
                                          to_millis(move.lost->length())));
     }
+    check_other_losses(customer, story.other_losses);
+  }
 
-    // Outside moves and faults, forwarding is held to what a move may cost.
-    const auto worst = std::ranges::max_element(story.other_losses, {}, &LossRun::longest);
-    if (worst == story.other_losses.end()) return;
-    const Duration gap = std::max(worst->longest(), story.excuses.empty() ? figures.worst_gap : Duration{});
-    if (gap <= kLongestLossInMove) return;
+  void check_other_losses(CustomerIndex customer, const std::vector<LossRun>& runs) {
+    if (runs.empty()) return;
+    uint64_t packets = 0;
+    Span span{runs.front().first, runs.front().last};
+    for (const LossRun& run : runs) {
+      packets += run.packets;
+      span = {std::min(span.from, run.first), std::max(span.until, run.last)};
+    }
+    const LabFaults& lab = evidence_.peers.lab;
     violations_.add(
-        fault_holds(Fault::Kind::partition, worst->first) ? "partitions" : "forwarding", customer,
-        worst->first,
-        fmt::format("lost packets for {:.0f} ms, though no fault had hit its gate, its owner or its peers",
-                    to_millis(gap)));
+        fault_holds(Fault::Kind::partition, span.from) ? "partitions" : "forwarding", customer, span.from,
+        fmt::format("lost {} packets over {:.0f} ms that no fault or move accounts for{}", packets,
+                    to_millis(span.length()),
+                    lab.receive_drops + lab.send_drops > 0 ? " (the lab's own sockets dropped some)" : ""));
   }
 
   void check_routes(CustomerIndex customer, const Figures& figures) {
@@ -144,6 +179,12 @@ class PromiseChecks {
       if (reset.kind != Kind::session_reset || story.is_reset_excused(reset.at) ||
           !named.insert(reset.customer).second)
         continue;
+      if (story.is_failing_over(reset.at)) {
+        violations_.add(
+            "crashes", reset.customer, reset.at,
+            "a session was reset at a failover, though the API had called it protected: " + reset.evidence);
+        continue;
+      }
       const std::string_view promise = story.is_moving(reset.at)                       ? "moves"
                                        : fault_holds(Fault::Kind::partition, reset.at) ? "partitions"
                                                                                        : "sessions";

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "lab/report/failover.h"
+
 namespace perch::lab {
 namespace {
 
@@ -14,6 +16,11 @@ constexpr Duration kSlack = 1s;
 
 // Packets that were sent this long before a fault may still have been waiting in the node that it hit.
 constexpr Duration kInFlight = 250ms;
+
+// Several times what a shadow or a standby gate should take, for the sake of busy machines.
+constexpr Duration kLongestFailover = 2s;
+
+constexpr Duration kLongestRecovery = 120s;  // promise 4
 
 struct Stay {
   Span span;
@@ -30,6 +37,10 @@ Duration end_of_chain(Duration from, std::vector<Span> spans) {
   return end;
 }
 
+bool any_holds(const std::vector<Span>& spans, Duration moment) {
+  return std::ranges::any_of(spans, [&](Span span) { return span.holds(moment); });
+}
+
 class Teller {
  public:
   Teller(const CustomerPlan& customer, const Scenario& scenario, const History& history)
@@ -43,6 +54,8 @@ class Teller {
 
   void add(const Outage& outage) { outages_.push_back({outage.from, outage.until.value_or(history_.end)}); }
   void add(const LossRun& run) { losses_.push_back(run); }
+  void add_gap(const LossRun& gap) { gaps_.push_back(gap); }
+  void add(const CoveredChange& change) { skipped_.push_back(change); }
 
   Story tell() {
     for (uint32_t fault = 0; fault < history_.faults.size(); ++fault) follow_fault(fault);
@@ -50,6 +63,7 @@ class Teller {
     std::ranges::sort(story_.excuses, {}, &Span::from);
     find_moves();
     for (const LossRun& run : losses_) place(run);
+    for (const CoveredChange& change : skipped_) judge(change);
     return story_;
   }
 
@@ -95,20 +109,38 @@ class Teller {
     return spans;
   }
 
-  // When it was not known to be well.
-  [[nodiscard]] std::vector<Span> unwell(bool protection_too) const {
-    std::vector<Span> spans = out_of_sight();
-    spans.insert(spans.end(), outages_.begin(), outages_.end());
+  // By the word of its peers or of the API.
+  [[nodiscard]] std::vector<Span> known_unwell(bool protection_too) const {
+    std::vector<Span> spans = outages_;
     for (const auto& [span, placement] : stays_) {
       if (!placement.serving || (protection_too && !placement.is_protected)) spans.push_back(span);
     }
     return spans;
   }
 
+  // When it was not known to be well.
+  [[nodiscard]] std::vector<Span> unwell(bool protection_too) const {
+    std::vector<Span> spans = known_unwell(protection_too);
+    std::ranges::copy(out_of_sight(), std::back_inserter(spans));
+    return spans;
+  }
+
+  // While the controllers cannot say, its packets show whether it is served.
+  [[nodiscard]] std::vector<Span> not_served() const {
+    std::vector<Span> spans = known_unwell(false);
+    for (const Span unseen : out_of_sight()) {
+      for (const std::vector<LossRun>* runs : {&losses_, &gaps_}) {
+        for (const LossRun& run : *runs) {
+          if (unseen.meets({run.first, run.last})) spans.push_back(unseen.within({run.first, run.last}));
+        }
+      }
+    }
+    return spans;
+  }
+
   // A session may outlive what broke it by up to its hold time.
   [[nodiscard]] Duration end_of_trouble(Duration from, const std::vector<Span>& exposed,
-                                        bool protection_too) const {
-    std::vector<Span> spans = unwell(protection_too);
+                                        std::vector<Span> spans) const {
     spans.insert(spans.end(), exposed.begin(), exposed.end());
     const Duration end = end_of_chain(from, spans);
     for (const Span outage : outages_) {
@@ -141,20 +173,96 @@ class Teller {
     if (!fault.reaches(customer_.name.site)) return;
     const std::vector<Span> exposed = exposure(fault, Harm::backup);
     if (exposed.empty()) return;
-    const Duration recovered = fault.leaves_nodes_working()
-                                   ? recovered_from_loss(fault)
-                                   : end_of_trouble(exposed.front().from, exposed, scenario_.fleet.hosts > 1);
+    const Duration recovered =
+        fault.leaves_nodes_working()
+            ? recovered_from_loss(fault)
+            : end_of_trouble(exposed.front().from, exposed, unwell(scenario_.fleet.hosts > 1));
     story_.recoveries[number] = recovered - fault.span.from;
 
-    // In a move the shadow may be about to become the owner.
-    const std::vector<Span> hit = exposure(fault, was_moving(fault.span.from) ? Harm::backup : Harm::service);
+    excuse(fault);
+  }
+
+  void excuse(const Fault& fault) {
+    // The shadow may be about to become the owner, or have done so unseen.
+    const bool roles_in_doubt = was_moving(fault.span.from) || follows_unseen_failover(fault);
+    const std::vector<Span> hit = exposure(fault, roles_in_doubt ? Harm::backup : Harm::service);
     if (hit.empty()) return;
-    const Duration from = hit.front().from;
-    if (fault.kind == Fault::Kind::slow)
-      return story_.excuses.push_back({from - kInFlight, hit.back().until + kSlack});
-    story_.excuses.push_back(
-        {from - kInFlight, std::max(hit.back().until, end_of_trouble(from, hit, false)) + kSlack});
-    story_.reset_excuses.push_back(story_.excuses.back());
+    Span span{hit.front().from - kInFlight, hit.back().until + kSlack};
+    if (fault.kind == Fault::Kind::slow) return story_.excuses.push_back(span);
+
+    span.until = std::max(span.until, end_of_trouble(hit.front().from, hit, not_served()) + kSlack);
+    span.until = std::min(span.until, latest_recovery(fault));
+    if (hit.front().from == fault.span.from && must_fail_over(fault)) {
+      story_.failovers.push_back({span.from, span.until + customer_.slowest_notice()});
+      return story_.excuses.push_back({span.from, std::min(span.until, fault.span.from + kLongestFailover)});
+    }
+    story_.excuses.push_back(span);
+    story_.reset_excuses.push_back(span);
+  }
+
+  // Counted from the first moment after the fault at which none is in force.
+  [[nodiscard]] Duration latest_recovery(const Fault& fault) const {
+    std::vector<Span> spans;
+    for (const Fault& any : history_.faults) spans.push_back(any.span.within({0s, history_.end}));
+    return end_of_chain(fault.span.from, spans) + kLongestRecovery;
+  }
+
+  // From when the API's last word on the customer may have been out of date.
+  [[nodiscard]] Duration last_known(Duration moment) const {
+    for (const Span unseen : united(out_of_sight())) {
+      if (unseen.holds(moment)) return unseen.from - kSlack;
+    }
+    return moment - kSlack;
+  }
+
+  [[nodiscard]] std::vector<Placement> placements_in(Span span) const {
+    std::vector<Placement> placements;
+    for (const Stay& stay : stays_) {
+      if (stay.span.meets(span)) placements.push_back(stay.placement);
+    }
+    return placements;
+  }
+
+  [[nodiscard]] bool follows_unseen_failover(const Fault& fault) const {
+    const Duration began = fault.span.from;
+    const std::vector<Placement> placements = placements_in({began, began});
+    return !placements.empty() && std::ranges::any_of(history_.faults, [&](const Fault& other) {
+      return &other != &fault && other.span.meets({last_known(began), began}) &&
+             other.harm(customer_.name.site, placements.front()) == Harm::service;
+    });
+  }
+
+  [[nodiscard]] bool must_fail_over(const Fault& fault) const {
+    const Duration began = fault.span.from;
+    const std::vector<Placement> placements = placements_in({began, began + kSightingLag});
+    if (placements.empty() || !placements.front().serving || !placements.front().is_protected) return false;
+    const auto interferes = [&](const Fault& other) {
+      return &other != &fault && other.span.meets({last_known(began), began + kLongestFailover}) &&
+             strikes_any(other, customer_.name.site, placements);
+    };
+    return takes_one_replaceable_node(fault, customer_.name.site, placements) &&
+           std::ranges::none_of(history_.faults, interferes);
+  }
+
+  // When config may have been unable to reach its owner, or the effect to reach its reflectors.
+  [[nodiscard]] std::vector<Span> config_held_up() const {
+    std::vector<Span> spans = unwell(false);
+    spans.insert(spans.end(), story_.excuses.begin(), story_.excuses.end());
+    for (const Fault& fault : history_.faults) {
+      const Duration until = fault.kind == Fault::Kind::kill ? fault.span.from : fault.span.until;
+      if (fault.reaches(customer_.name.site))
+        spans.push_back({fault.span.from, std::min(until, history_.end) + kLongestConfigDelay});
+    }
+    return united(spans);
+  }
+
+  void judge(const CoveredChange& change) {
+    Duration clear_from = change.acknowledged;
+    for (const Span span : config_held_up()) {
+      if (span.from < clear_from + kLongestConfigDelay) clear_from = std::max(clear_from, span.until);
+    }
+    if (clear_from + kLongestConfigDelay <= change.replaced)
+      story_.changes_skipped[change.version] = change.acknowledged;
   }
 
   void find_floods() {
@@ -169,7 +277,7 @@ class Teller {
     }
   }
 
-  // A move may be over between two polls, so every change of term counts as one too.
+  // A move may be over between two polls, so every change of term counts as one too. A promotion is none.
   void find_moves() {
     std::vector<Span> spans = history_.moving[customer_.index];
     for (size_t i = 1; i < stays_.size(); ++i) {
@@ -177,6 +285,8 @@ class Teller {
       const auto& [span, after] = stays_[i];
       const bool relocated =
           before.owner && before.gate && (after.owner != before.owner || after.gate != before.gate);
+      const bool promoted = after.epoch == before.epoch + 1 && after.epoch % 2 == 1;
+      if (promoted) continue;
       if (relocated || after.epoch != before.epoch) spans.push_back({span.from - kSightingLag, span.from});
       if (relocated && !story_.is_excused(span.from)) ++story_.relocations;
     }
@@ -212,18 +322,18 @@ class Teller {
   std::vector<Stay> stays_;
   std::vector<Span> outages_;
   std::vector<LossRun> losses_;
+  std::vector<LossRun> gaps_;
+  std::vector<CoveredChange> skipped_;
   Story story_;
 };
 
 }  // namespace
 
-bool Story::is_excused(Duration moment) const {
-  return std::ranges::any_of(excuses, [&](Span excuse) { return excuse.holds(moment); });
-}
+bool Story::is_excused(Duration moment) const { return any_holds(excuses, moment); }
 
-bool Story::is_reset_excused(Duration moment) const {
-  return std::ranges::any_of(reset_excuses, [&](Span excuse) { return excuse.holds(moment); });
-}
+bool Story::is_reset_excused(Duration moment) const { return any_holds(reset_excuses, moment); }
+
+bool Story::is_failing_over(Duration moment) const { return any_holds(failovers, moment); }
 
 bool Story::is_moving(Duration moment) const {
   return std::ranges::any_of(moves, [&](const PlannedMove& move) { return move.span.holds(moment); });
@@ -235,6 +345,8 @@ std::vector<Story> tell_stories(const Plan& plan, const Evidence& evidence) {
     tellers.emplace_back(customer, plan.scenario(), evidence.history);
   for (const Outage& outage : evidence.peers.outages) tellers[outage.customer].add(outage);
   for (const LossRun& run : evidence.peers.losses) tellers[run.customer].add(run);
+  for (const LossRun& gap : evidence.peers.gaps) tellers[gap.customer].add_gap(gap);
+  for (const CoveredChange& change : evidence.peers.skipped_changes) tellers[change.customer].add(change);
 
   std::vector<Story> stories;
   for (Teller& teller : tellers) stories.push_back(teller.tell());

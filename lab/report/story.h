@@ -5,7 +5,8 @@
 //
 // A fault excuses losses and resets only for the customers whose gate, owner, peers or move it hit, and only
 // until they were served again by nodes that it had not hit. The loss of a shadow or a controller excuses
-// nothing.
+// nothing. Where the API had called the customer protected and one node was lost, a failover is due: no reset
+// is excused, and losses only briefly.
 
 #include "lab/report/evidence.h"
 
@@ -22,12 +23,15 @@ struct Story {
   std::map<uint32_t, Duration> recoveries;
   std::vector<Span> excuses;  // for lost packets: by faults, and by its own floods
   std::vector<Span> reset_excuses;
+  std::vector<Span> failovers;                        // in which a reset would be put down to one
+  std::map<ConfigVersion, Duration> changes_skipped;  // for no reason; with when each was acknowledged
   std::vector<PlannedMove> moves;
   std::vector<LossRun> other_losses;  // with no excuse, and no move near
   uint64_t relocations = 0;           // changes of owner or gate that no fault forced
 
   [[nodiscard]] bool is_excused(Duration moment) const;
   [[nodiscard]] bool is_reset_excused(Duration moment) const;
+  [[nodiscard]] bool is_failing_over(Duration moment) const;
   [[nodiscard]] bool is_moving(Duration moment) const;
 };
 

@@ -30,7 +30,7 @@ const std::vector<std::string>& figure_keys() {
       "config_acked config_lost config_delay_max_ms moves moves_failed bytes_copied customers converge_s "
       "start_sessions_s start_resets start_hold_expiries routes_total bytes_per_route crossing_sent "
       "crossing_lost mesh_expiries mesh_withdrawals loss_percent excess_stall_ms repairs gate_failovers "
-      "false_health_s",
+      "false_health_s copies_diverged",
       ' ');
   return keys;
 }

@@ -43,6 +43,7 @@ class Conductor {
     desk_.load_ended = true;
     history_.end = desk_.clock.now();
     desk_.write_to(history_);
+    configs_.write_to(history_);
     desk_.give(cue::Phase::finished);
     return history_;
   }

@@ -96,6 +96,9 @@ void measure_site(const Leader& leader, Metrics& metrics) {
               cell.totals.moves_failed);
   metrics.add({"repairs_total", "Terms made because a node was taken for failed, in the life of the site."},
               cell.totals.repairs);
+  metrics.add(
+      {"copies_diverged_total", "Copies that no longer matched their owner, in the life of the site."},
+      cell.totals.copies_diverged);
   metrics.add({"copied_bytes_total", "Bytes of sandboxes copied, in the life of the site."},
               cell.totals.bytes_copied);
   metrics.add(

@@ -145,6 +145,8 @@ bool Follower::replay_one(Time now) {
   if (const auto replayed = holding_.sandbox()->replay(now, batch.bytes, host_.spoken); !replayed) {
     spdlog::error("event=replay_failed customer={} epoch={} index={} cause=\"{}\"", raw(customer_),
                   raw(batch.position.epoch), batch.position.index, replayed.error().message);
+    ++host_.tally.copies_diverged;
+    host_.tally.last_diverged = customer_;
     holding_.mark_astray();
     queue_.clear();
     retry(now, kRetryAfterError);

@@ -245,6 +245,8 @@ void Host::measure(Metrics& metrics) {
 
 void Host::report(Time now, proto::Report& report, bool all) {
   report.set_full(surroundings_.room.is_full(now));
+  report.set_copies_diverged(surroundings_.tally.copies_diverged);
+  report.set_last_diverged(raw(surroundings_.tally.last_diverged));
   std::set<CustomerId> customers = take_changed();
   if (all) {
     customers.insert(replicas_.ids().begin(), replicas_.ids().end());

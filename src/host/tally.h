@@ -15,6 +15,8 @@ struct Tally {
 
   sandbox::Counts counts;
   std::array<uint64_t, 4> takeovers{};
+  uint64_t copies_diverged = 0;
+  CustomerId last_diverged{};
 };
 
 }  // namespace perch::host

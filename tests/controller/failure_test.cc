@@ -38,6 +38,35 @@ TEST(Failure, RepairsCountTheTermsThatAFaultForcedAndNoOthers) {
   }
 }
 
+TEST(Failure, EachCopyThatDivergedIsCountedOnceThroughNewLeadersAndRestarts) {
+  TestSite site;
+  site.provision("acme", 1);
+  const std::string host = site.customer("acme-0")["shadow"];
+  const CustomerId id{site.customer("acme-0")["id"]};
+  const auto diverge = [&] {
+    for (const auto& [incarnation, node] : site.stage.nodes) {
+      if (node->self().node == host) node->diverge(id);
+    }
+  };
+  const auto count = [&] {
+    site.run_for(2s);
+    return site.get("/v1/moves")["copies_diverged"];
+  };
+  diverge();
+  EXPECT_EQ(count(), 1);
+  const Json event = site.get("/v1/events")["events"].back();
+  EXPECT_EQ(event["kind"], "diverged");
+  EXPECT_EQ(event["customer"], "acme-0");
+
+  site.replace_leader();
+  EXPECT_EQ(count(), 1);
+  site.machine(host).kill();
+  site.machine(host).start();
+  site.run_for(2s);
+  diverge();
+  EXPECT_EQ(count(), 2);
+}
+
 TEST(Failure, AShortPauseOfAShadowCostsNoCopy) {
   TestSite site;
   site.provision("acme", 1);

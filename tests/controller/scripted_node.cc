@@ -250,6 +250,8 @@ void ScriptedNode::report(bool complete) {
   proto::Report report;
   report.set_complete(complete);
   report.set_leaving(departure_.has_value());
+  report.set_copies_diverged(diverged_.size());
+  if (!diverged_.empty()) report.set_last_diverged(raw(diverged_.back()));
   const auto add_if_changed = [all](Holding& holding, auto entry, auto* list) {
     std::string state = entry.SerializeAsString();
     if (std::exchange(holding.reported, state) != state || all) list->Add(std::move(entry));

@@ -69,6 +69,8 @@ class ScriptedNode final : public runtime::Node {
   void leave() override { departure_.emplace(machine_.now()); }
   [[nodiscard]] bool has_left() const override { return departure_ && departure_->is_over(); }
 
+  void diverge(CustomerId id) { diverged_.push_back(id); }
+
   [[nodiscard]] const Process& self() const { return self_; }
   [[nodiscard]] const std::map<CustomerId, Holding>& held() const { return held_; }
   [[nodiscard]] uint32_t recovery_share() const { return recovery_share_; }
@@ -97,6 +99,7 @@ class ScriptedNode final : public runtime::Node {
   std::optional<node::Departure> departure_;
   std::map<CustomerId, Holding> held_;
   std::set<CustomerId> dropped_;
+  std::vector<CustomerId> diverged_;
   std::map<Incarnation, Process> watched_;
   std::map<Incarnation, Time> heard_at_;
   std::set<Incarnation> fenced_;

@@ -147,8 +147,9 @@ TEST_F(Checker, KeepsALongGapAsOne) {
   rig.doctor = nullptr;
   rig.run_for(3s);
   faults();
+  std::erase_if(record.gaps, [](const LossRun& gap) { return gap.customer != 0; });
   ASSERT_EQ(record.gaps.size(), 2) << "one each way";
-  EXPECT_THAT(record.gaps[0].longest(), AllOf(Ge(294ms), Le(300ms)));
+  EXPECT_THAT(record.gaps[0].last - record.gaps[0].first, AllOf(Ge(294ms), Le(300ms)));
 }
 
 TEST_F(Checker, FilesALossUnderTheWindowInWhichItWasSent) {
@@ -271,6 +272,19 @@ TEST_F(Checker, ReportsAConfigChangeThatNeverTookEffect) {
   rig.shard().config_of(0).requested(1);
   rig.shard().config_of(0).acknowledged(rig.now(), 1);
   EXPECT_EQ(faults(), "wrong_routes=2 config_lost=1");
+}
+
+TEST_F(Checker, RecordsAConfigChangeThatALaterOneCoveredOnlyIfItHadTime) {
+  for (const auto& [version, wait] : {std::pair(1u, 6s), {2u, 1s}, {3u, 6s}}) {
+    rig.shard().config_of(0).requested(version);
+    rig.shard().config_of(0).acknowledged(rig.now(), version);
+    rig.run_for(wait);
+  }
+  rig.configure(0, 3);
+  rig.run_for(1s);
+  EXPECT_EQ(faults(), "");
+  ASSERT_EQ(record.skipped_changes.size(), 1);
+  EXPECT_EQ(record.skipped_changes[0].version, 1);
 }
 
 TEST_F(Checker, ReportsAConfigChangeThatWasUndoneForAWhile) {

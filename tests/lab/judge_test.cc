@@ -4,6 +4,7 @@
 
 #include <gmock/gmock.h>
 
+#include "lab/operator/acknowledgements.h"
 #include "lab/scenario/parse.h"
 #include "lab/scenario/report_keys.h"
 
@@ -45,6 +46,9 @@ class Verdict : public testing::Test {
   }
 
   void place(Duration at, const Placement& placement) { history.sightings[0].push_back({at, placement}); }
+
+  // Its shadow is behind, so no failover is due.
+  void unprotect(CustomerIndex customer) { history.sightings[customer][0].placement->is_protected = false; }
 
   void move(Duration at) {
     history.moving[0].push_back({at - 1s, at});
@@ -144,6 +148,7 @@ TEST_F(Verdict, KnowsOfAMoveThatWasOverBetweenTwoPolls) {
 }
 
 TEST_F(Verdict, ExcusesACrashOnlyForItsOwnCustomersAndOnlyUntilTheyAreBack) {
+  unprotect(0);
   kill(20s, {host(0)});
   lose(20s, 3s);
   reset(22s);
@@ -160,6 +165,7 @@ TEST_F(Verdict, ExcusesACrashOnlyForItsOwnCustomersAndOnlyUntilTheyAreBack) {
 }
 
 TEST_F(Verdict, DoesNotTakeACustomerForRecoveredWhileTheControllersAreSilent) {
+  unprotect(0);
   history.faults.push_back({Fault::Kind::kill, {{host(0)}}, {20s, 21s}});
   lose(20s, 10s);
   EXPECT_THAT(broken(), ElementsAre("forwarding"));
@@ -177,6 +183,7 @@ TEST_F(Verdict, ExcusesNothingForTheLossOfAShadowOrOfControllers) {
 }
 
 TEST_F(Verdict, WantsForwardingToGoOnWhereAPartitionLeavesGateOwnerAndPeersTogether) {
+  unprotect(1);
   history.faults.push_back(
       {Fault::Kind::partition, {{io(0), host(0), io(1), kCustomers}, {host(1), host(2)}}, {20s, 40s}});
   lose(25s, 1s, 1);
@@ -201,6 +208,135 @@ TEST_F(Verdict, WantsRoutesRightInTheEndIfAHostIsLeft) {
   seen.customers[0].wrong_routes = 5;
   seen.outages.push_back({0, 21s, std::nullopt});
   EXPECT_THAT(broken(), ElementsAre("routes", "crashes"));
+}
+
+TEST_F(Verdict, FailsOnSteadyLossAndOnOneLostPacket) {
+  for (Duration at = 30s; at < 40s; at += 60ms) lose(at, 0ms);
+  EXPECT_THAT(broken(), ElementsAre("forwarding"));
+  seen.losses = {{1, Direction::down, 50s, 50s, 1}};
+  EXPECT_THAT(broken(), ElementsAre("forwarding"));
+}
+
+TEST_F(Verdict, DoesNotTakeAPromotionForAPlannedMove) {
+  Placement promoted = on(io(0), host(1), std::nullopt);
+  promoted.epoch = 3;
+  place(30s, promoted);
+  lose(29'950ms, 1ms);
+  EXPECT_THAT(broken(), ElementsAre("forwarding"));
+}
+
+TEST_F(Verdict, ExcusesNoResetAtAFailoverWhoseShadowWasReportedInStep) {
+  kill(20s, {host(0)});
+  place(20'500ms, on(io(0), host(1), std::nullopt));
+  lose(20s, 400ms);
+  EXPECT_THAT(broken(), IsEmpty());
+  reset(20'500ms);
+  EXPECT_THAT(broken(), ElementsAre("crashes"));
+  unprotect(0);
+  EXPECT_THAT(broken(), IsEmpty());
+}
+
+TEST_F(Verdict, ExpectsAFailoverWhenOnlyTheOwnerIsCutOff) {
+  history.faults.push_back({Fault::Kind::partition, {{host(0)}, {io(0), host(1), kCustomers}}, {20s, 40s}});
+  lose(20s, 5s);
+  reset(29s);
+  EXPECT_THAT(broken(), ElementsAre("partitions", "crashes"));
+  history.faults[0].sides = {{host(0), host(1)}, {io(0), kCustomers}};
+  EXPECT_THAT(broken(), IsEmpty());
+}
+
+TEST_F(Verdict, ExpectsAGateToFailOverOnlyIfItHasAStandby) {
+  kill(20s, {io(0)});
+  place(22s, on(io(1), host(0), host(1)));
+  reset(21s);
+  EXPECT_THAT(broken(), IsEmpty());
+  history.sightings[0][0].placement->standby = io(1);
+  EXPECT_THAT(broken(), ElementsAre("crashes"));
+}
+
+TEST_F(Verdict, ExpectsNoFailoverToAShadowThatAnotherFaultHasJustHit) {
+  history.faults.push_back({Fault::Kind::pause, {{host(1)}}, {19'900ms, 25s}});
+  kill(20s, {host(0)});
+  reset(22s);
+  EXPECT_THAT(broken(), IsEmpty());
+}
+
+TEST_F(Verdict, ExpectsAFailoverWithoutControllersButNoSecondOne) {
+  history.unanswered = {{{15s, 150s}}};
+  kill(20s, {host(0)});
+  lose(60s, 30s);
+  reset(69s);
+  EXPECT_THAT(broken(), ElementsAre("forwarding", "crashes"));
+  kill(60s, {host(1)});
+  EXPECT_THAT(broken(), IsEmpty());
+}
+
+TEST_F(Verdict, EndsAnExcuseWhenPacketsFlowAgainThoughTheControllersAreSilent) {
+  history.unanswered = {{{15s, 150s}}};
+  history.faults.push_back({Fault::Kind::pause, {{host(0), host(1)}}, {20s, 23s}});
+  lose(20s, 5s);
+  EXPECT_THAT(broken(), IsEmpty());
+  lose(60s, 1s);
+  reset(70s);
+  EXPECT_THAT(broken(), ElementsAre("forwarding", "sessions"));
+}
+
+TEST_F(Verdict, ExcusesNothingTwoMinutesAfterTheFaultsHaveEnded) {
+  history.faults.push_back({Fault::Kind::kill, {{host(0), host(1)}}, {20s, 30s}});
+  seen.outages.push_back({0, 21s, 160s});
+  lose(20s, 129s);
+  EXPECT_THAT(broken(), IsEmpty());
+  lose(151s, 1s);
+  EXPECT_THAT(broken(), ElementsAre("forwarding"));
+}
+
+TEST_F(Verdict, FailsOnACopyThatDiverged) {
+  history.totals.back() = {{.copies_diverged = 1}};
+  EXPECT_THAT(broken(), ElementsAre("crashes"));
+  EXPECT_EQ(report()["copies_diverged"], 1);
+}
+
+TEST_F(Verdict, FailsOnAChangeThatWasSkippedThoughNothingHeldItUp) {
+  seen.skipped_changes = {{0, 3, 30s, 50s}};
+  EXPECT_THAT(broken(), ElementsAre("config"));
+  EXPECT_EQ(report()["config_lost"], 1);
+  history.faults.push_back({Fault::Kind::partition, {{controller(0)}, {host(0)}}, {29s, 45s}});
+  EXPECT_THAT(broken(), IsEmpty());
+  history.faults[0].span.until = 35s;
+  EXPECT_THAT(broken(), ElementsAre("config"));
+}
+
+TEST_F(Verdict, FailsOnARevisionThatIsGivenTwiceOrGoesBack) {
+  Acknowledgements site;
+  const auto acknowledge = [&](uint64_t revision, uint64_t highest_before, const Json& changed = {"c-0"}) {
+    site.check_revision(1s, 0, {{"revision", revision}, {"changed", changed}}, highest_before);
+    history.bad_revisions.clear();
+    site.write_to(history);
+  };
+  acknowledge(8, 0);
+  acknowledge(7, 0);  // the two were in flight together
+  acknowledge(8, 8, Json::array());
+  EXPECT_THAT(broken(), IsEmpty());
+  acknowledge(8, 0);
+  EXPECT_THAT(broken(), ElementsAre("config"));
+  acknowledge(5, site.highest_revision());
+  EXPECT_THAT(broken(), ElementsAre("config", "config"));
+}
+
+TEST_F(Verdict, FailsOnAChangeThatTheNextOneDidNotFindStored) {
+  const auto replacing = [](ConfigVersion version) {
+    const Json difference{{"path", "static_routes[0].prefix"}, {"before", marker_prefix(version)}};
+    return Json{{"diff", Json::array({{{"differences", Json::array({difference})}}})}};
+  };
+  Acknowledgements site;
+  site.check_replaced(1s, 0, replacing(3), 3);
+  site.check_replaced(2s, 0, Json::object(), 4);
+  site.write_to(history);
+  EXPECT_THAT(broken(), IsEmpty());
+  site.check_replaced(3s, 0, replacing(4), 5);
+  site.write_to(history);
+  EXPECT_THAT(broken(), ElementsAre("config"));
+  EXPECT_EQ(report()["config_lost"], 1);
 }
 
 TEST_F(Verdict, ExcusesLossAtASlowNodeButNoReset) {

@@ -125,7 +125,7 @@ TEST(Pieces, DoNotJoinIfOneIsMissingOrOfAnotherRun) {
   EXPECT_FALSE(join_pieces(pieces));
 }
 
-TEST(Abridging, KeepsTheEndsOfWhatItJoinsAndItsLongestPart) {
+TEST(Abridging, KeepsTheEndsOfWhatItJoins) {
   Record record{.losses = {{0, Direction::up, 1s, 1010ms, 3},
                            {1, Direction::up, 1020ms, 1020ms, 1},
                            {0, Direction::up, 1050ms, 1080ms, 9},
@@ -135,7 +135,7 @@ TEST(Abridging, KeepsTheEndsOfWhatItJoinsAndItsLongestPart) {
   abridge(record, 100ms);
   ASSERT_EQ(record.losses.size(), 3);
   EXPECT_EQ(record.losses[0].last - record.losses[0].first, 80ms);
-  EXPECT_EQ(record.losses[0].longest(), 30ms);
+  EXPECT_EQ(record.losses[0].packets, 12);
   ASSERT_EQ(record.incidents.size(), 3);
   EXPECT_EQ(record.incidents[1].at, 1020ms);
 }

@@ -217,6 +217,7 @@ Json moves_view(const Cell& cell) {
           {"moves_failed", cell.totals.moves_failed},
           {"bytes_copied", cell.totals.bytes_copied},
           {"repairs", cell.totals.repairs},
+          {"copies_diverged", cell.totals.copies_diverged},
           {"queued", queued},
           {"in_progress", std::move(in_progress)}};
 }

@@ -123,6 +123,7 @@ Node& Fleet::admit(const proto::Hello& hello, runtime::StreamId stream, Time now
     lose(node);
     node.leaving = false;
     node.paths = {};
+    node.record.copies_diverged = 0;
     note_arrival(node, now);
   }
   node.record = {.process = process,
@@ -133,6 +134,7 @@ Node& Fleet::admit(const proto::Hello& hello, runtime::StreamId stream, Time now
                  .drain = node.record.drain,
                  .solo_for = CustomerId{hello.solo_for()},
                  .refill = node.record.refill,
+                 .copies_diverged = node.record.copies_diverged,
                  .newest_format = format_or(hello.newest_format(), Format{})};
   node.stream = stream;
   node.switches_sent = 0;

@@ -113,6 +113,21 @@ class Intake {
   bool complete_;
 };
 
+// The host's count is stored with the total, so that a change of leader neither loses nor repeats any.
+void count_divergences(Cell& cell, Node& host, const proto::Report& report) {
+  if (report.copies_diverged() <= host.record.copies_diverged) return;
+  const uint64_t added = report.copies_diverged() - host.record.copies_diverged;
+  cell.totals.copies_diverged += added;
+  host.record.copies_diverged += added;
+  cell.save(host);
+  const Customer* customer = cell.find(CustomerId{report.last_diverged()});
+  cell.log(
+      {.kind = "diverged",
+       .customer = customer ? customer->name() : "",
+       .message = fmt::format("the copy on {} no longer matched its owner, and is made again{}", host.name(),
+                              added > 1 ? fmt::format(" (and {} more there)", added - 1) : "")});
+}
+
 }  // namespace
 
 void count_bytes(Cell& cell, Link& link) {
@@ -125,6 +140,7 @@ void take_report(Cell& cell, Node& node, const proto::Report& report) {
   Intake intake(cell, node, report.complete());
   if (!node.up) cell.replan_customers_of(node);
   cell.fleet.heard(node, report, cell.now());
+  count_divergences(cell, node, report);
   if (report.complete()) intake.start_afresh();
   for (const Replica& replica : report.replicas()) intake.take(replica);
   for (const Gate& gate : report.gates()) intake.take(gate);

@@ -69,8 +69,9 @@ struct NodeRecord {
   Format oldest_format{};
   DrainMark drain = DrainMark::none;
   CustomerId solo_for{};
-  bool refill = false;     // a host is to be given its share; see refills.h
-  Format newest_format{};  // unset by a release that spoke only one
+  bool refill = false;           // a host is to be given its share; see refills.h
+  uint64_t copies_diverged = 0;  // of this process, and already in the totals
+  Format newest_format{};        // unset by a release that spoke only one
 
   Format since(const void* field) const { return field == &newest_format ? kMonitoringFormat : kFirstFormat; }
   bool operator==(const NodeRecord&) const = default;
@@ -121,6 +122,7 @@ struct Totals {
   uint64_t moves_failed = 0;
   uint64_t bytes_copied = 0;
   uint64_t repairs = 0;  // terms made because a member was taken for failed
+  uint64_t copies_diverged = 0;
 
   bool operator==(const Totals&) const = default;
 };
