@@ -1,6 +1,7 @@
 #include "lab/check/view.h"
 
 #include "lab/model/addresses.h"
+#include "lab/model/heavy_routes.h"
 
 namespace perch::lab {
 namespace {
@@ -138,7 +139,7 @@ bool View::announce(Time now, const Path& path, const Destination& destination) 
   const auto slot = slot_of(destination.prefix);
   if (!slot) {
     if (strays_.size() < kMaxStrays) strays_.insert(destination.prefix);
-    return false;
+    return expects_heavy_ && is_heavy(destination.prefix);
   }
   if (audience_ != Audience::default_only) return announce_route(now, *slot, path, destination);
   const bool from_us = attributes.as_path.size() == 1 && attributes.as_path[0] == kProviderAs;
@@ -168,7 +169,7 @@ bool View::withdraw(Time now, const Destination& destination) {
   const auto slot = slot_of(destination.prefix);
   if (!slot) {
     strays_.erase(destination.prefix);
-    return false;
+    return expects_heavy_ && is_heavy(destination.prefix);
   }
   const bool due = audience_ != Audience::default_only && holds(*slot) && routes_.state_of(*slot).withdrawn;
   if (store(now, *slot, false, false) || due) return true;

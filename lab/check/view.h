@@ -33,6 +33,8 @@ class View {
 
   // --- From the model.
 
+  // The routes of a `heavy` flood may come and go from now on. Any that is left at the end is wrong.
+  void expect_heavy_routes() { expects_heavy_ = true; }
   void on_route_changed(RouteIndex route, const AttributeSet& set);
   // Forgets what the peer should hold, and works it out again. An absent customer's peers should hold
   // nothing.
@@ -78,6 +80,7 @@ class View {
   Origin self_;
   Audience audience_;
   bool slow_;  // nobody waits for it
+  bool expects_heavy_ = false;
   bool present_ = false;
   bool listening_ = false;
   bool first_session_ = true;

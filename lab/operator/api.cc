@@ -38,6 +38,12 @@ Answer Api::ask_controller(uint32_t number, const Request& request) const {
   return {result->status, std::move(body), std::move(problem), result->status == kOutcomeUnknown};
 }
 
+int Api::status_at(uint32_t number, const Request& request) const {
+  const httplib::Result result =
+      connections_->send(controllers_[number], http_form(request), {kConnectTimeout, request.timeout});
+  return result ? result->status : 0;
+}
+
 Answer Api::ask(const Request& request) {
   uint32_t number = current_;
   Answer answer = ask_controller(number, request);

@@ -24,7 +24,7 @@ struct Answer {
   bool left_in_doubt = false;  // some attempt may yet take effect
 
   [[nodiscard]] bool ok() const { return status == 200; }
-  [[nodiscard]] bool worth_repeating() const { return status == 0 || status >= 500; }
+  [[nodiscard]] bool worth_repeating() const { return status == 0 || status == 429 || status >= 500; }
 };
 
 struct Request {
@@ -51,6 +51,9 @@ class Api {
 
   // Of one controller, whatever it is worth.
   [[nodiscard]] Answer ask_controller(uint32_t number, const Request& request) const;
+
+  // The same, without the cost of parsing the answer. Zero if none came.
+  [[nodiscard]] int status_at(uint32_t number, const Request& request) const;
 
   void prefer(uint32_t controller) { current_ = controller; }
 

@@ -15,6 +15,7 @@ Desk::Desk(const Plan& plan, const Layout& layout, const Contexts& sites, Stage&
     : plan(plan),
       layout(layout),
       stage(stage),
+      sites(sites),
       apis(sites.begin(), sites.end()),
       observer(plan, apis, clock),
       probes_(plan.customers().size()) {}

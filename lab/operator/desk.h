@@ -17,6 +17,7 @@ class Desk {
   const Layout& layout;
   Stage& stage;
   Clock clock;
+  const Contexts sites;  // with the admin's tokens
   std::deque<Api> apis;  // by site
   Observer observer;
   std::atomic<bool> load_ended = false;

@@ -1,6 +1,7 @@
 #include "lab/speakers/feed.h"
 
 #include "lab/model/addresses.h"
+#include "lab/model/heavy_routes.h"
 
 namespace perch::lab {
 namespace {
@@ -83,6 +84,7 @@ void Feed::stop() {
   running_ = false;
   walks_.clear();
   changes_.reset();
+  heavy_ = {};
 }
 
 void Feed::changed(RouteIndex route) {
@@ -106,6 +108,33 @@ void Feed::write(Buffer& out, size_t bytes) {
     walks_.pop_back();
   }
   packer.flush();
+  write_heavy(out, enough);
+}
+
+bool Feed::add_heavy_update() {
+  constexpr uint32_t kMaxWaiting = 64;
+  if (!running_ || heavy_.waiting == kMaxWaiting) return false;
+  ++heavy_.waiting;
+  return true;
+}
+
+void Feed::withdraw_heavy_routes() {
+  heavy_ = {.to_withdraw = std::max(heavy_.to_withdraw, std::min(heavy_.sent, heavy_share()))};
+}
+
+uint32_t Feed::heavy_share() const { return kHeavyPrefixes / customer_.routers; }
+
+void Feed::write_heavy(Buffer& out, size_t enough) {
+  const auto own = [&](uint32_t number) {
+    return std::array{Destination{heavy_prefix((self_.peer - kReflectors) * heavy_share() + number)}};
+  };
+  while (heavy_.to_withdraw != 0 && out.size() < enough)
+    encode_withdrawal(out, Safi::unicast, Family::ipv4, own(--heavy_.to_withdraw));
+  for (; heavy_.waiting != 0 && out.size() < enough; --heavy_.waiting, ++heavy_.sent) {
+    const Path path{heavy_attributes(peer_as(self_.peer), heavy_.sent),
+                    address_of(customer_, self_.peer, End::peer, Family::ipv4)};
+    encode_announcement(out, Safi::unicast, path, std::nullopt, own(heavy_.sent % heavy_share()));
+  }
 }
 
 void Feed::add(Packer& packer, RouteIndex route, bool with_withdrawal) const {

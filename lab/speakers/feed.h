@@ -19,8 +19,13 @@ class Feed {
   void stop();
   void changed(RouteIndex route);
 
+  // For a `heavy` flood: one more UPDATE for one of this router's share of its prefixes, which fails while
+  // many are waiting; and the withdrawal of them all.
+  bool add_heavy_update();
+  void withdraw_heavy_routes();
+
   [[nodiscard]] bool sending_table() const { return !walks_.empty(); }
-  [[nodiscard]] bool empty() const { return walks_.empty() && backlog() == 0; }
+  [[nodiscard]] bool empty() const { return walks_.empty() && backlog() == 0 && heavy_.is_idle(); }
   [[nodiscard]] size_t backlog() const { return changes_ ? changes_->size() : 0; }
 
   // Appends whole UPDATEs until there are about `bytes` of them.
@@ -32,7 +37,17 @@ class Feed {
     RouteRange rest;
     bool ends_family = false;
   };
+  struct Heavy {
+    uint32_t waiting = 0;
+    uint32_t sent = 0;
+    uint32_t to_withdraw = 0;
+
+    [[nodiscard]] bool is_idle() const { return waiting == 0 && to_withdraw == 0; }
+  };
   class Packer;
+
+  void write_heavy(Buffer& out, size_t enough);
+  [[nodiscard]] uint32_t heavy_share() const;
 
   void add(Packer& packer, RouteIndex route, bool with_withdrawal) const;
   [[nodiscard]] const CustomerPlan* remote_member(Origin origin) const;
@@ -46,6 +61,7 @@ class Feed {
   bool running_ = false;
   std::vector<Walk> walks_;  // the next one last
   std::unique_ptr<std::deque<RouteIndex>> changes_;
+  Heavy heavy_;
 };
 
 }  // namespace perch::lab

@@ -180,8 +180,9 @@ Result<std::bitset<256>> read_attributes(Reader in, Safi safi, Update& update) {
 // --- Encoding.
 
 template <class Fill>
-void write_attribute(Buffer& out, Code code, Fill&& fill) {
-  const bool may_be_long = code == Code::mp_reach || code == Code::mp_unreach;
+void write_attribute(Buffer& out, Code code, Fill&& fill, size_t numbers = 0) {
+  constexpr size_t kMostShortNumbers = 63;  // of four bytes, in a length of one byte
+  const bool may_be_long = code == Code::mp_reach || code == Code::mp_unreach || numbers > kMostShortNumbers;
   out.insert(out.end(),
              {static_cast<uint8_t>(flags_of(code) | (may_be_long ? kExtendedLength : 0)), raw(code)});
   may_be_long ? with_length<uint16_t>(out, fill) : with_length<uint8_t>(out, fill);
@@ -222,23 +223,33 @@ void write_mp_reach(Buffer& buffer, Safi safi, const IpAddress& next_hop,
   write_destinations(buffer, safi, destinations, false);
 }
 
+void write_as_path(Appender& out, const Attributes& attributes) {
+  const size_t length = attributes.as_path.size();
+  for (size_t i = 0; i < length; ++i) {
+    if (i % UINT8_MAX == 0) {
+      out.u8(kAsSequence);
+      out.u8(static_cast<uint8_t>(std::min<size_t>(length - i, UINT8_MAX)));
+    }
+    out.u32(attributes.as_path[i]);
+  }
+}
+
 void write_path(Buffer& buffer, const Path& path, bool with_next_hop) {
   Appender out(buffer);
   const Attributes& attributes = path.attributes;
   write_attribute(buffer, Code::origin, [&] { out.u8(attributes.origin); });
-  write_attribute(buffer, Code::as_path, [&] {
-    if (attributes.as_path.empty()) return;
-    out.u8(kAsSequence);
-    out.u8(static_cast<uint8_t>(attributes.as_path.size()));
-    for (const uint32_t asn : attributes.as_path) out.u32(asn);
-  });
+  write_attribute(
+      buffer, Code::as_path, [&] { write_as_path(out, attributes); }, attributes.as_path.size());
   if (with_next_hop) write_number(buffer, Code::next_hop, path.next_hop.v4().value);
   if (attributes.med) write_number(buffer, Code::med, *attributes.med);
   if (attributes.local_pref) write_number(buffer, Code::local_pref, *attributes.local_pref);
   if (attributes.communities.empty()) return;
-  write_attribute(buffer, Code::communities, [&] {
-    for (const uint32_t community : attributes.communities) out.u32(community);
-  });
+  write_attribute(
+      buffer, Code::communities,
+      [&] {
+        for (const uint32_t community : attributes.communities) out.u32(community);
+      },
+      attributes.communities.size());
 }
 
 }  // namespace

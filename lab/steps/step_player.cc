@@ -68,6 +68,7 @@ void StepPlayer::play() {
   if (await_turn()) conclude(await_phase() ? fire() : fail("no move came to that phase"));
   state_ = State::finished;
   linger();
+  queries_.reset();
   probing_.set({});
 }
 
@@ -136,14 +137,31 @@ Result<> StepPlayer::act() {
                           return move(desk_, desk_.plan.index_of(action.customer),
                                       nodes.empty() ? std::nullopt : std::optional(nodes.front()));
                         },
+                        [&](const step::Flood& action) { return flood(action); },
                         [&](const auto&) -> Result<> {
-                          if (!step_.lasts) return Ok{};
-                          hold_until(log_.span.from + *step_.lasts);
-                          end_fault();
+                          last_its_time();
                           return Ok{};
                         },
                     },
                     step_.action);
+}
+
+void StepPlayer::last_its_time() {
+  if (!step_.lasts) return;
+  hold_until(log_.span.from + *step_.lasts);
+  end_fault();
+}
+
+Result<> StepPlayer::flood(const step::Flood& flood) {
+  if (flood.kind != FloodKind::queries) {
+    last_its_time();
+    return Ok{};
+  }
+  auto started = QueryFlood::start(desk_, flood);
+  if (started) queries_ = *std::move(started);
+  last_its_time();
+  if (!started) return started.error();
+  return step_.lasts ? queries_->stop() : Ok{};
 }
 
 Result<> StepPlayer::provision(const step::Provision& provision) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "lab/operator/configs.h"
+#include "lab/steps/query_flood.h"
 
 namespace perch::lab {
 
@@ -31,6 +32,8 @@ class StepPlayer {
   Result<> fire();
   Result<> act();
   Result<> provision(const step::Provision& provision);
+  Result<> flood(const step::Flood& flood);
+  void last_its_time();
   void hold_until(Duration moment);
   void end_fault();
   void conclude(const Result<>& result);
@@ -44,6 +47,7 @@ class StepPlayer {
   std::atomic<State> state_ = State::waiting_for_time;
   StepLog log_;
   Probing probing_;
+  std::unique_ptr<QueryFlood> queries_;
   std::jthread thread_;
 };
 

@@ -1,7 +1,9 @@
 #include "lab/traffic/floods.h"
 
 #include "lab/traffic/packet.h"
+#include "wire/arp.h"
 #include "wire/mpls.h"
+#include "wire/nd.h"
 
 namespace perch::lab {
 namespace {
@@ -12,6 +14,9 @@ constexpr uint32_t kPacketsPerAim = 8;  // aiming is most of the cost of a packe
 // A flood takes its four forms in turn. Garbage gets ever deeper into the sandbox before it is found out.
 constexpr uint32_t kForms = 4;
 enum class Garbage : uint8_t { frame, packet, payload, bgp_segment };
+
+// The first two are for the sandbox, and would each make it learn a neighbour.
+enum class Storm : uint8_t { arp_for_sandbox, solicitation, arp_for_another, broadcast };
 
 // The first two come from a switch that is configured for nothing, the others over the flooder's circuit.
 enum class Spoof : uint8_t { victims_circuit, core_circuit, mpls_in_udp, bare_mpls };
@@ -34,9 +39,19 @@ void write_labelled_bait(Writer& out, CustomerIndex flooder, const CustomerPlan&
 void Floods::set(Time now, Customer& customer, FloodKind kind, uint64_t pps) {
   std::erase_if(floods_,
                 [&](const Flood& flood) { return flood.customer == &customer && flood.kind == kind; });
-  if (pps != 0) floods_.emplace_back(Flood{&customer, kind}).pacer.set_rate(now, static_cast<double>(pps));
+  const double frames_per_s = kind == FloodKind::queries ? 0 : static_cast<double>(pps);
+  if (pps != 0) floods_.emplace_back(Flood{&customer, kind}).pacer.set_rate(now, frames_per_s);
+  if (kind == FloodKind::heavy) mark_heavy(customer, pps != 0);
   const bool flooding = std::ranges::find(floods_, &customer, &Flood::customer) != floods_.end();
   context_.recorder.set_flooding(customer.plan().index, now, flooding);
+}
+
+void Floods::mark_heavy(Customer& customer, bool flooding) {
+  for (const auto& peer : customer.peers()) {
+    peer->view().expect_heavy_routes();
+    if (!flooding) peer->feed().withdraw_heavy_routes();
+    context_.schedule.wake(*peer);
+  }
 }
 
 void Floods::stop(Time now) {
@@ -66,6 +81,8 @@ bool Floods::send(Time now, Flood& flood) {
   if (!customer.in_service()) return false;
   if (flood.kind == FloodKind::data) return send_data(now, flood, turn);
   if (flood.kind == FloodKind::bgp) return send_update(now, customer, turn);
+  if (flood.kind == FloodKind::heavy) return send_heavy_update(customer, turn);
+  if (flood.kind == FloodKind::storm) return send_storm(customer, turn);
   const PeerIndex router = kReflectors + static_cast<uint32_t>(random_.below(customer.plan().routers));
   Link& link = customer.peer(router).link();
   if (!link.knows_gate()) return false;
@@ -99,6 +116,43 @@ bool Floods::send_update(Time now, Customer& customer, uint32_t turn) {
       last != nullptr && (last->withdrawn || (last->toggled && !routes.may_change(now, route)));
   if (churning || !customer.may_speak(now, routes.table().set_of(route).origin)) return false;
   customer.change(now, route, routes.state_of(route).announced_anew(), false);
+  return true;
+}
+
+bool Floods::send_heavy_update(Customer& customer, uint32_t turn) {
+  Peer& router = customer.peer(kReflectors + turn % customer.plan().routers);
+  if (!router.speaking() || !router.feed().add_heavy_update()) return false;
+  context_.schedule.wake(router);
+  return true;
+}
+
+// On the first router's circuit, from ever other addresses.
+bool Floods::send_storm(Customer& customer, uint32_t turn) {
+  constexpr uint32_t kOtherHosts = 250;  // on a /24, after the sandbox and the router
+  Link& link = customer.peer(kReflectors).link();
+  if (!link.knows_gate()) return false;
+  const MacAddress mac = peer_mac(kReflectors);
+  const auto form = static_cast<Storm>(turn % kForms);
+  if (form == Storm::broadcast) {
+    fill_at_random(wire::add_ethernet_frame(link, {link.hop().port, mac, MacAddress::broadcast()},
+                                            wire::EtherType::ipv4, kSmallestPacketBytes));
+  } else if (form == Storm::solicitation) {
+    IpAddress source{Family::ipv6, {0xfe, 0x80}};
+    store_be(&source.octets[12], turn);
+    const IpAddress target = circuit_address(Family::ipv6, kReflectors, End::sandbox);
+    const IpAddress group = wire::solicited_node(target);
+    wire::add_nd_frame(link, {link.hop().port, mac, wire::multicast_mac(group)}, source, group,
+                       {.target = target, .mac = mac});
+  } else {
+    const Ipv4Address sandbox = circuit_address(Family::ipv4, kReflectors, End::sandbox).v4();
+    const auto host = [&] {
+      return Ipv4Address{sandbox.value + 2 + static_cast<uint32_t>(random_.below(kOtherHosts))};
+    };
+    Writer out(link.add_frame(link.hop().port, wire::kArpFrameBytes));
+    wire::write_arp_frame(
+        out, MacAddress::broadcast(),
+        {.sender_mac = mac, .sender = host(), .target = form == Storm::arp_for_sandbox ? sandbox : host()});
+  }
   return true;
 }
 

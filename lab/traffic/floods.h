@@ -1,6 +1,6 @@
 #pragma once
 
-// Customers that misbehave.
+// Customers that misbehave. The requests of a `queries` flood are sent by lab/steps/query_flood.h.
 
 #include "lab/traffic/aim.h"
 #include "lab/traffic/pacing.h"
@@ -30,6 +30,9 @@ class Floods {
   bool send(Time now, Flood& flood);
   bool send_data(Time now, Flood& flood, uint32_t turn);
   bool send_update(Time now, Customer& customer, uint32_t turn);
+  bool send_heavy_update(Customer& customer, uint32_t turn);
+  bool send_storm(Customer& customer, uint32_t turn);
+  void mark_heavy(Customer& customer, bool flooding);
   void send_garbage(Link& link, PeerIndex router, uint32_t turn);
   bool send_spoof(const CustomerPlan& customer, Link& link, uint32_t turn);
   void fill_at_random(MutableBytes room);

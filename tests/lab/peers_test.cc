@@ -135,6 +135,18 @@ TEST(Peers, CountWhatBefallsAFlooderApart) {
   EXPECT_GT(record.customers.at(1).packets_sent, 1000);
 }
 
+TEST(Peers, AreLeftWithNothingOfAHeavyFloodOrAStorm) {
+  Rig rig("[{group: a, count: 2, routes: 200, sessions: 6, ipv6: 0.2, slow_readers: 0.5}]", kBusy);
+  rig.begin();
+  rig.shard().flood(rig.now(), 0, FloodKind::heavy, 400);
+  rig.shard().flood(rig.now(), 0, FloodKind::storm, 5000);
+  rig.run_for(2s);
+  EXPECT_GT(rig.shard().progress().routes_awaited, 1000) << "the other routers are sent the heavy routes";
+  const Record record = rig.finish();
+  EXPECT_EQ(faults_in(record), "") << evidence_in(record);
+  EXPECT_GT(record.customers.at(0).flood_sent, 10'700);
+}
+
 TEST(Peers, SendBfdOnTimeHoweverManyTablesWaitToBeRead) {
   Rig rig("[{group: a, routes: 1000, sessions: 200, bfd: 1, from_backbone: 0}]", "{}");
   rig.begin();

@@ -94,6 +94,12 @@ def test_a_phase_is_not_missed_however_short(tmp_path):
     assert outcomes(report) == ["done"] * 3
 
 
+def test_heavy_routes_storms_and_queries_harm_nobody_else(tmp_path):
+    report = held(tmp_path, "hostile")
+    assert outcomes(report) == ["done"] * 4
+    assert report["flood_sent"] > 25_000
+
+
 def test_floods_harm_nobody_else(tmp_path):
     assert held(tmp_path, "floods")["flood_sent"] > 40_000
 
