@@ -219,6 +219,10 @@ paths:
     get:
       summary: BGP sessions
       x-role: customer
+      parameters:
+        - {name: peer, in: query, schema: *text}
+        - &long_limit {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 500, default: 500}}
+        - *after
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Peers"}}}}
         default: *error
@@ -278,6 +282,8 @@ paths:
       x-role: customer
       parameters:
         - {name: prefix, in: query, required: true, schema: *text}
+        - *long_limit
+        - *after
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Explanation"}}}}
         default: *error
@@ -485,7 +491,7 @@ components:
           type: object
           required: [code, message]
           properties:
-            code: {enum: [invalid, unauthenticated, forbidden, not_found, conflict, overtaken, refused, outcome_unknown]}
+            code: {enum: [invalid, unauthenticated, forbidden, not_found, conflict, overtaken, rate_limited, refused, outcome_unknown]}
             message: *text
             path: *text
             line: *count
@@ -705,11 +711,14 @@ components:
         blocked:
           type: array
           items: {type: object, required: [customer, reason], properties: {customer: *text, reason: *text}}
+        lost_sessions:
+          type: array
+          items: {type: object, required: [customer, before, now], properties: {customer: *text, before: *count, now: *count}}
 
     Peers:
       type: object
       required: [peers]
-      properties: {peers: {type: array, items: {$ref: "#/components/schemas/Peer"}}}
+      properties: {peers: {type: array, items: {$ref: "#/components/schemas/Peer"}}, next: *text}
     Peer:
       type: object
       required: [peer, role, vni, asn, local_address, local_asn, state, since_s, resets, received, accepted, stale,
@@ -789,6 +798,7 @@ components:
       type: object
       required: [prefix, paths, peers]
       properties:
+        next: *text
         prefix: *text
         paths: {type: array, items: {$ref: "#/components/schemas/Path"}}
         peers:

@@ -77,6 +77,9 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 | [patching](patching.md) | Racks take turns, drains favour patched hosts, and refilling comes last. |
 | [releases](releases.md) | A site has one format, which the leader chooses from what its nodes speak. |
 | [seeing](seeing.md) | Traces run the real forwarder, captures are taken at the gate, and pages are made in slices. |
+| [bounded-queries](bounded-queries.md) | Pages are cut by bytes, made as the customer's own long work, and cancelled; each token has a rate limit. Every assertion was checked against outside sizes. |
+| [shares-of-circuits](shares-of-circuits.md) | Each circuit is guaranteed a part of the control rate, and borrows the rest; neighbours have a dynamic threshold. |
+| [lost-sessions-in-a-drain](lost-sessions-in-a-drain.md) | A drain waits 10 s for lost sessions, and then ends and names the customers. |
 | [bmp](bmp.md) | Each sandbox has its own connection to the collector, with a bounded queue. |
 | [metrics-off-the-packet-thread](metrics-off-the-packet-thread.md) | The loop copies its figures out, and never waits for a scrape. |
 | [one-page-for-all-sites](one-page-for-all-sites.md) | The browser asks each site itself; no controller relays. |

@@ -13,7 +13,8 @@ test passed, but the thread's CPU clock showed what each page did to every custo
 | 500 | 4,262 µs | 4,763 µs | 6,103 µs |
 | 20 | 105 µs | 192 µs | 515 µs |
 
-Smaller pages would have cost 25 times the round trips. So `host::Pages` keeps the page and makes it 20 rows to a round.
+Smaller pages would have cost 25 times the round trips. So the host keeps the page and makes it 20 rows to a round.
+[Rows later proved to be the wrong unit](bounded-queries.md).
 
 Pings every 2 ms could not show the gain on that machine. While a million routes were paged through (25 s before, 27 s
 after), none of about 10,000 was lost; the median went from 0.40 ms at rest to 0.53 before, and from 0.51 to 0.57 after;

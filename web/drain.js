@@ -7,11 +7,21 @@ import { badge, customerLink, mayOperate, nodeLink } from "./parts.js";
 const blockers = (site, drain) => html`<ul>${
   drain.blocked.map(({ customer, reason }) => html`<li>${customerLink(site, customer)}: ${reason}</li>`)}</ul>`;
 
+const lostSessions = (site, drain) => html`<ul>${drain.lost_sessions.map((lost) => html`
+  <li>${customerLink(site, lost.customer)} had ${lost.before} sessions before the drain, and has ${lost.now}</li>`)}</ul>`;
+
+function verdict(drain) {
+  if (drain.state === "done") return drain.lost_sessions ? "Drained, but customers have lost sessions" : "Safe to switch off";
+  if (drain.remaining === 0 && drain.lost_sessions) return "Waiting for sessions to return";
+  return `${number(drain.remaining)} of ${number(drain.total)} customers left`;
+}
+
 export const drainProgress = (site, drain) => html`<div class="drain">
   <b>${nodeLink(site, drain.node)}</b>${badge(drain.state)}
   <progress max="${drain.total || 1}" value="${drain.state === "done" ? drain.total || 1 : drain.total - drain.remaining}"></progress>
-  <span>${drain.state === "done" ? "Safe to switch off" : `${number(drain.remaining)} of ${number(drain.total)} customers left`}</span>
-  ${drain.blocked.length > 0 && blockers(site, drain)}</div>`;
+  <span>${verdict(drain)}</span>
+  ${drain.blocked.length > 0 && blockers(site, drain)}
+  ${drain.lost_sessions && lostSessions(site, drain)}</div>`;
 
 export function drainButton(site, node) {
   if (node.role === "controller" || !mayOperate(site)) return "";

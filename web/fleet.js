@@ -2,6 +2,7 @@
 
 const PATIENCE_MS = 2500;
 const HEAD_START_MS = 150;
+const RATE_LIMIT_PAUSE_MS = 1000;
 const CHANGE_PATIENCE_MS = 15000;
 
 export class ApiError extends Error {
@@ -49,6 +50,10 @@ class Site {
     const choice = this.#choice ??= this.#choose();
     const origin = await choice;
     const answer = origin && await this.#send(origin, path, PATIENCE_MS).catch(() => null);
+    if (answer?.error?.code === "rate_limited" && tries > 1) {
+      await new Promise((resolve) => setTimeout(resolve, RATE_LIMIT_PAUSE_MS));
+      return this.get(path, tries - 1);
+    }
     const failed = !answer || answer.error?.code === "refused" || answer.verdict === "no_leader";
     if (failed && this.#choice === choice) this.#choice = null;
     if (failed && origin && tries > 1) return this.get(path, tries - 1);

@@ -41,6 +41,13 @@ struct Summary {
   bool recovering = false;     // from a restart after an outage until every peer has been sent End-of-RIB
 };
 
+// Which peers to describe. If there are more, the answer's `next` is the place of the first of them.
+struct PeerSelection {
+  size_t first = 0;
+  size_t count = SIZE_MAX;
+  std::optional<IpAddress> address;
+};
+
 class Speaker {
  public:
   // Says nothing, and leaves `table` alone, until restart(). The table is given each config before the
@@ -93,11 +100,12 @@ class Speaker {
   [[nodiscard]] uint32_t resets() const;  // of all its sessions
 
   // For `perch show peers` and `perch show bmp`; see docs/bgp.md.
-  [[nodiscard]] nlohmann::json describe_peers(Time now) const;
+  [[nodiscard]] nlohmann::json describe_peers(Time now, const PeerSelection& selection = {}) const;
   [[nodiscard]] nlohmann::json describe_monitor() const;
 
-  // For `perch explain`: one for each peer.
-  [[nodiscard]] std::vector<Advertisement> explain(const Prefix& prefix) const;
+  // For `perch explain`: what the peer at one place is sent. Nothing for a peer that is being removed.
+  [[nodiscard]] std::optional<Advertisement> explain(const Prefix& prefix, size_t place) const;
+  [[nodiscard]] size_t peer_places() const { return peers_.size(); }
 
   // Everything but the config and the routing table. To load, construct a speaker with the config that the
   // saved one had and a complete copy of its table.

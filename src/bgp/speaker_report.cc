@@ -24,12 +24,18 @@ Summary Speaker::summary() const {
           .recovering = recovery_.active()};
 }
 
-nlohmann::json Speaker::describe_peers(Time now) const {
-  auto rows = nlohmann::json::array();
-  for (const Peer& peer : peers_) {
-    if (!peer.retired()) rows.push_back(peer.describe(now, table_));
+nlohmann::json Speaker::describe_peers(Time now, const PeerSelection& selection) const {
+  nlohmann::json page{{"peers", nlohmann::json::array()}};
+  for (size_t place = selection.first; place < peers_.size(); ++place) {
+    const Peer& peer = peers_[place];
+    if (peer.retired() || (selection.address && peer.key().address != selection.address)) continue;
+    if (page["peers"].size() == selection.count) {
+      page["next"] = std::to_string(place);
+      break;
+    }
+    page["peers"].push_back(peer.describe(now, table_));
   }
-  return {{"peers", std::move(rows)}};
+  return page;
 }
 
 nlohmann::json Speaker::describe_monitor() const {
@@ -40,12 +46,9 @@ nlohmann::json Speaker::describe_monitor() const {
   return view;
 }
 
-std::vector<Advertisement> Speaker::explain(const Prefix& prefix) const {
-  std::vector<Advertisement> rows;
-  for (const Peer& peer : peers_) {
-    if (!peer.retired()) rows.push_back(peer.explain(prefix, table_));
-  }
-  return rows;
+std::optional<Advertisement> Speaker::explain(const Prefix& prefix, size_t place) const {
+  if (place >= peers_.size() || peers_[place].retired()) return std::nullopt;
+  return peers_[place].explain(prefix, table_);
 }
 
 }  // namespace perch::bgp

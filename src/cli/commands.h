@@ -25,6 +25,7 @@ struct Arguments {
   bool dry_run = false;
   bool wait = false;
   bool unprotected = false;
+  bool allow_lost_sessions = false;
   double timeout_s = 900;
   double confirm_within_s = 0;
   bool force = false;

@@ -238,6 +238,8 @@ class Syntax : public CommandLine {
         with_nodes(add("drain", drain, "Empty nodes; exits 0 only when they are safe to switch off",
                        "drain host-3 --timeout 5m")));
     draining.add_flag("--dry-run", arguments_.dry_run, "Only say what would block it");
+    draining.add_flag("--allow-lost-sessions", arguments_.allow_lost_sessions,
+                      "Exit 0 though customers have fewer BGP sessions than before the drain");
     draining.add_flag("--unprotected", arguments_.unprotected,
                       "Go ahead even if customers are left without a shadow");
     with_nodes(add("undrain", undrain, "Return nodes to service", "undrain host-3"));

@@ -69,7 +69,7 @@ class Controller::State {
     if (caller == callers_.end() || caller->second.hello.role() == proto::ROLE_CONTROLLER)
       return hang_up(stream);
     if (leader_ && message.has_report()) leader_->on_report(stream, caller->second.hello, message.report());
-    if (leader_ && message.has_answer()) leader_->queries.on_answer(message.answer());
+    if (leader_ && message.has_answer()) leader_->queries.on_answer(stream, message.answer());
   }
 
   void on_closed(StreamId stream, runtime::CloseReason reason) {

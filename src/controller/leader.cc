@@ -39,7 +39,7 @@ Leader::Leader(const Options& options, uint64_t generation, runtime::Network& ne
       refills(cell),
       fences(cell, catalog.vacated(), options.power_status),
       quarantine(cell, drains),
-      queries(cell),
+      queries(cell, rate_limits, generation),
       tokens(cell, stored, options.admin_token_hash),
       audit(ledger, stored),
       receipts(ledger, generation, stored),

@@ -56,6 +56,7 @@ class Leader {
   Refills refills;
   Fences fences;
   Quarantine quarantine;
+  RateLimits rate_limits;
   Queries queries;
   Tokens tokens;
   Audit audit;

@@ -76,6 +76,7 @@ void respond(httplib::Response& http, Response response) {
   http.body = response.render ? response.render() : std::move(response.body);
   http.set_header("Content-Type", kJson);
   if (http.status == 401) http.set_header("WWW-Authenticate", "Bearer");
+  if (http.status == 429) http.set_header("Retry-After", "1");
 }
 
 }  // namespace
@@ -131,7 +132,10 @@ Response ApiServer::serve(const httplib::Request& http, const httplib::ContentRe
     std::move(body_left_unread).Cancel();
   }
   connection.admit(0);
-  return answer(std::move(request), http);
+  const size_t client = std::hash<std::string>{}(request.token);
+  Response response = answer(std::move(request), http);
+  connection.begin_answer(client);
+  return response;
 }
 
 // It is counted as it arrives, since a chunked or compressed body does not say how long it is.
@@ -169,12 +173,15 @@ Response ApiServer::answer(controller::Request request, const httplib::Request& 
   return forward(http, std::move(request), *response.forward_to);
 }
 
-Response ApiServer::ask_handler(const controller::Request& request) {
+Response ApiServer::ask_handler(controller::Request& request) {
+  const auto abandoned = std::make_shared<std::atomic<bool>>();
+  request.abandoned = abandoned;
   const auto promise = std::make_shared<std::promise<Response>>();
   std::future<Response> response = promise->get_future();
   handler_(request, [promise](Response reply) { promise->set_value(std::move(reply)); });
   while (response.wait_for(kStopCheck) != std::future_status::ready) {
     if (stopping_) return unanswered(request.method, "the controller is shutting down");
+    *abandoned = HttpConnection::current().has_hung_up();
   }
   return response.get();
 }
@@ -187,8 +194,11 @@ Response ApiServer::forward(const httplib::Request& http, controller::Request re
                                             {"Authorization", kBearer + request.token},
                                             {"Content-Type", kJson}},
                                 .body = std::move(request.body)};
+  const auto give_up = [&] {
+    return stopping_ || (passed.method == "GET" && HttpConnection::current().has_hung_up());
+  };
   httplib::Result result =
-      to_leader_.send({leader, local_.port}, passed, {kLeaderConnectTimeout, patience, &stopping_});
+      to_leader_.send({leader, local_.port}, passed, {kLeaderConnectTimeout, patience, give_up});
   if (result) return {result->status, std::move(result->body)};
   if (security::nothing_was_sent(result.error()))
     return controller::refused(fmt::format("the leader at {} cannot be reached", leader));

@@ -36,7 +36,7 @@ class ApiServer {
   std::optional<controller::Response> read_body(const httplib::ContentReader& content, std::string& body,
                                                 size_t& received);
   controller::Response answer(controller::Request request, const httplib::Request& http);
-  controller::Response ask_handler(const controller::Request& request);
+  controller::Response ask_handler(controller::Request& request);
   controller::Response forward(const httplib::Request& http, controller::Request request, Ipv4Address leader);
 
   Endpoint local_;

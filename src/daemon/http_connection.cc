@@ -54,6 +54,7 @@ HttpConnection::~HttpConnection() {
 
 bool HttpConnection::await_request() {
   admitted_ = answering_ = false;
+  waits_for_ = kStranger;
   allowance_ = kStrangersBytes;
   deadline_ = monotonic_now() + kIdleTime;
   if (closing_ || !fill()) return false;
@@ -63,8 +64,14 @@ bool HttpConnection::await_request() {
 
 void HttpConnection::admit(size_t body_bytes) {
   admitted_ = true;
+  waits_for_ = kNobody;
   allowance_ += body_bytes;
   deadline_ = monotonic_now() + kPatience;
+}
+
+bool HttpConnection::has_hung_up() const {
+  pollfd wanted{socket_, POLLRDHUP};
+  return poll(&wanted, 1, 0) > 0;
 }
 
 bool HttpConnection::is_controller() const {

@@ -24,7 +24,17 @@ class HttpConnection final : public httplib::Stream {
 
   // Until this is called a request gets little room and time, and its connection may be closed to make way.
   void admit(size_t body_bytes);
-  [[nodiscard]] bool admitted() const { return admitted_; }
+
+  // The rest depends on how fast the client reads, so the connection may be closed to make way again.
+  // `client` is any number that is the same for all of one client's requests.
+  void begin_answer(size_t client) { waits_for_ = client; }
+
+  // The client that the connection is waiting for, which is kStranger before admit(); or kNobody.
+  static constexpr size_t kNobody = 0;
+  static constexpr size_t kStranger = 1;
+  [[nodiscard]] size_t waits_for() const { return waits_for_; }
+
+  [[nodiscard]] bool has_hung_up() const;
 
   // For a request whose body has not been read to its end.
   void close_after_answer() { closing_ = true; }
@@ -51,7 +61,8 @@ class HttpConnection final : public httplib::Stream {
   Time deadline_;
   bool answering_ = false;
   bool closing_ = false;
-  std::atomic<bool> admitted_ = false;
+  bool admitted_ = false;
+  std::atomic<size_t> waits_for_ = kStranger;
 };
 
 }  // namespace perch::daemon

@@ -17,7 +17,7 @@ class HttpServer::Threads final : public httplib::TaskQueue {
   void enqueue(std::function<void()> serve) override {
     std::unique_lock lock(server_.mutex_);
     while (server_.threads_ >= kMaxConnections) {
-      server_.dismiss_a_stranger();
+      server_.make_way();
       server_.ended_.wait_for(lock, 100ms);
     }
     ++server_.threads_;
@@ -85,8 +85,15 @@ void set_uncompressed(httplib::Response& response, std::string text, const char*
       });
 }
 
-void HttpServer::dismiss_a_stranger() {
-  const auto oldest = std::ranges::find_if_not(connections_, &HttpConnection::admitted);
+// Closes the oldest connection of the client that keeps the most waiting. All strangers count as one client.
+void HttpServer::make_way() {
+  std::map<size_t, size_t> held;
+  for (const HttpConnection* connection : connections_) ++held[connection->waits_for()];
+  held.erase(HttpConnection::kNobody);
+  if (held.empty()) return;
+  const size_t client =
+      std::ranges::max_element(held, {}, [](const auto& entry) { return entry.second; })->first;
+  const auto oldest = std::ranges::find(connections_, client, &HttpConnection::waits_for);
   if (oldest == connections_.end()) return;
   shutdown((*oldest)->socket(), SHUT_RDWR);
   connections_.splice(connections_.end(), connections_, oldest);

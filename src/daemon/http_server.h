@@ -26,7 +26,7 @@ class HttpServer final : public httplib::Server {
   class Threads;
 
   bool process_and_close_socket(int socket) override;
-  void dismiss_a_stranger();
+  void make_way();
 
   security::Owned<SSL_CTX, SSL_CTX_free> tls_;
   std::mutex mutex_;

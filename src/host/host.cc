@@ -2,11 +2,12 @@
 //
 //   1. frames are forwarded as they are read (frame_path.h), and messages reach their replicas;
 //   2. each customer that was stirred or is due is attended to, which is quick;
-//   3. long work gets a short turn: parsing, walks, replays and copies, a slice at a time.
+//   3. long work gets a short turn: parsing, walks, replays, copies and queries, a slice at a time.
 
 #include "host/host.h"
 
 #include "host/frame_path.h"
+#include "host/pings.h"
 #include "host/queries.h"
 #include "host/recovery_budget.h"
 #include "host/scheduler.h"
@@ -31,7 +32,9 @@ class Host final : public node::Member {
         surroundings_{fabric(),        channels_,       format(),      settings.formats,
                       Pacer(settings), Pacer(settings), Room(settings)},
         replicas_(settings.self.incarnation, surroundings_),
-        queries_(settings.self.node, replicas_, agenda_, network, std::bind_front(&Host::answer, this)) {}
+        pings_(replicas_, agenda_, std::bind_front(&Host::answer, this)),
+        queries_(settings.self.node, std::bind_front(&Host::sandbox_of, this),
+                 std::bind_front(&Host::answer, this)) {}
 
  private:
   void on_bundle(Time now, const node::Bundle& bundle) override;
@@ -49,6 +52,8 @@ class Host final : public node::Member {
   void assign(Time now, const proto::Assign& order);
   void release(Time now, const proto::Release& order);
   void forget(CustomerId id);
+  void start_query(Time now, const proto::Query& query);
+  [[nodiscard]] const sandbox::Sandbox* sandbox_of(CustomerId id) const;
 
   void attend_to_due(Time now);
   void attend(Time now, CustomerId id, Replica& replica);
@@ -64,6 +69,7 @@ class Host final : public node::Member {
   Replicas replicas_;
   node::Agenda agenda_;
   FramePath path_{replicas_, agenda_};
+  Pings pings_;
   Queries queries_;
   Scheduler scheduler_;
   RecoveryBudget recovery_;
@@ -112,7 +118,8 @@ void Host::on_order(Time now, const proto::FromController& order) {
   if (order.has_lead()) follow_lead(order.lead());
   if (order.has_assign()) assign(now, order.assign());
   if (order.has_release()) release(now, order.release());
-  if (order.has_query()) queries_.start(now, order.query());
+  if (order.has_query()) start_query(now, order.query());
+  if (order.has_cancel()) queries_.cancel(order.cancel());
 }
 
 void Host::follow_lead(const proto::Lead& lead) {
@@ -153,19 +160,31 @@ void Host::forget(CustomerId id) {
   report_soon(id);
   replicas_.remove(id);
   scheduler_.forget(id);
+  queries_.forget(id);
   recovery_.set_waiting(id, std::nullopt);
+}
+
+void Host::start_query(Time now, const proto::Query& query) {
+  if (query.what() == "ping") return pings_.start(now, query);
+  queries_.start(now, query);
+  agenda_.wake(CustomerId{query.customer()});
+}
+
+const sandbox::Sandbox* Host::sandbox_of(CustomerId id) const {
+  const Replica* replica = replicas_.find(id);
+  return replica == nullptr ? nullptr : replica->sandbox();
 }
 
 Time Host::work(Time now, bool liveness_changed) {
   if (liveness_changed) agenda_.wake(replicas_.ids());
-  const Time queries_at = queries_.poll(now);
+  const Time pings_at = pings_.poll(now);
   attend_to_due(now);
   if (has_long_work() || now >= recovery_.due_at()) {
     fabric().flush();  // packets do not wait for long work
     take_turn(now);
   }
   const Time channels_at = channels_.poll(now);
-  return has_long_work() ? now : std::min({queries_at, channels_at, agenda_.next(), recovery_.due_at()});
+  return has_long_work() ? now : std::min({pings_at, channels_at, agenda_.next(), recovery_.due_at()});
 }
 
 void Host::attend_to_due(Time now) {
@@ -184,6 +203,7 @@ void Host::attend(Time now, CustomerId id, Replica& replica) {
   agenda_.set(id, replica.attend(now));
   if (replica.may_go(now)) agenda_.wake(id);
   replica.has_work(now) ? scheduler_.add(id) : scheduler_.on_idle(id);
+  if (queries_.has_work(id)) scheduler_.add(id);
   recovery_.set_waiting(
       id, replica.wants_allowance(now) ? std::optional(replica.sandbox()->summary().routes) : std::nullopt);
   if (replica.take_change()) report_soon(id);
@@ -217,6 +237,7 @@ int Host::work_for(Time now, CustomerId id, int most_slices) {
   const Suspect suspect(id);
   int slices = 0;
   Time done_at = now;
+  queries_.work(now, id);
   do {
     replica.work(now, 0);
     attend(now, id, replica);

@@ -1,33 +1,54 @@
 #include "host/queries.h"
 
-#include "host/suspect.h"
-
 namespace perch::host {
+namespace {
 
-using nlohmann::json;
+// For one customer. The leader keeps below this, but its cancellations end with its stream.
+constexpr size_t kMaxOpen = 64;
 
-Queries::Queries(std::string host_name, Replicas& replicas, node::Agenda& agenda,
-                 const runtime::Network& network, node::Reply reply)
-    : host_name_(std::move(host_name)),
-      replicas_(replicas),
-      network_(network),
-      reply_(std::move(reply)),
-      pings_(replicas, agenda, reply_),
-      pages_(std::bind_front(&Queries::ask, this), reply_) {}
+}  // namespace
 
 void Queries::start(Time now, const proto::Query& query) {
-  if (query.what() == "ping") return pings_.start(now, query);
-  const json arguments = node::arguments_of(query);
-  if (!pages_.start(query, arguments))
-    reply_(query.id(), node::to_text(ask(CustomerId{query.customer()}, query.what(), arguments)));
+  const CustomerId customer{query.customer()};
+  if (sandbox_of_(customer) == nullptr) return reply_(query.id(), no_copy());
+  std::deque<Open>& open = open_[customer];
+  if (open.size() == kMaxOpen) open.erase(std::ranges::min_element(open, {}, &Open::query));
+  open.push_back({query.id(), Page(now, query.what(), node::arguments_of(query))});
 }
 
-Result<json> Queries::ask(CustomerId id, const std::string& what, const json& arguments) const {
-  const Suspect suspect(id);
-  const Replica* replica = replicas_.find(id);
-  if (replica == nullptr || replica->sandbox() == nullptr)
-    return fail("{} holds no copy of this customer", host_name_);
-  return replica->sandbox()->query(network_.now(), what, arguments);
+void Queries::cancel(const proto::Cancel& order) {
+  const auto found = open_.find(CustomerId{order.customer()});
+  if (found == open_.end()) return;
+  std::erase_if(found->second, [&](const Open& each) { return each.query == order.query(); });
+  if (found->second.empty()) open_.erase(found);
 }
+
+void Queries::forget(CustomerId customer) {
+  const auto open = open_.extract(customer);
+  if (!open) return;
+  for (const Open& each : open.mapped()) reply_(each.query, no_copy());
+}
+
+void Queries::work(Time now, CustomerId customer) {
+  const auto found = open_.find(customer);
+  if (found == open_.end()) return;
+  const sandbox::Sandbox* sandbox = sandbox_of_(customer);
+  if (sandbox == nullptr) return forget(customer);
+
+  std::deque<Open>& open = found->second;
+  auto [query, page] = std::move(open.front());
+  open.pop_front();
+  auto slice = sandbox->query(now, page.what(), page.arguments());
+  if (!slice) {
+    reply_(query, slice.error());
+  } else if (page.add(now, *std::move(slice))) {
+    reply_(query, page.text());
+  } else {
+    open.push_back({query, std::move(page)});
+  }
+  if (open.empty()) open_.erase(found);
+}
+
+Error Queries::no_copy() const { return fail("{} holds no copy of this customer", host_name_); }
 
 }  // namespace perch::host

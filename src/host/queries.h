@@ -1,33 +1,50 @@
 #pragma once
 
-// What operators ask of a host's sandboxes, by way of the leader: `perch show` and `perch ping`.
+// The `perch show` queries that the leader has passed to this host.
+//
+// Making a page is long work of the customer that it is about, so it takes turns with that customer's routing
+// and counts against its CPU limit.
 
-#include "host/pages.h"
-#include "host/pings.h"
+#include <deque>
+
+#include <absl/container/flat_hash_map.h>
+
+#include "host/page.h"
+#include "node/query.h"
+#include "sandbox/sandbox.h"
 
 namespace perch::host {
 
 class Queries {
  public:
-  Queries(std::string host_name, Replicas& replicas, node::Agenda& agenda, const runtime::Network& network,
-          node::Reply reply);
-  Queries(const Queries&) = delete;
+  using SandboxOf = std::function<const sandbox::Sandbox*(CustomerId)>;  // null if there is none
+
+  Queries(std::string host_name, SandboxOf sandbox_of, node::Reply reply)
+      : host_name_(std::move(host_name)), sandbox_of_(std::move(sandbox_of)), reply_(std::move(reply)) {}
 
   void start(Time now, const proto::Query& query);
+  void cancel(const proto::Cancel& order);
 
-  // Call once a round. Returns when to call it again.
-  Time poll(Time now) { return std::min(pings_.poll(now), pages_.poll(now)); }
+  // The host holds the customer no longer.
+  void forget(CustomerId customer);
+
+  [[nodiscard]] bool has_work(CustomerId customer) const { return open_.contains(customer); }
+
+  // One slice of one of its pages, which take turns.
+  void work(Time now, CustomerId customer);
 
  private:
-  [[nodiscard]] Result<nlohmann::json> ask(CustomerId id, const std::string& what,
-                                           const nlohmann::json& arguments) const;
+  struct Open {
+    uint64_t query = 0;
+    Page page;
+  };
+
+  [[nodiscard]] Error no_copy() const;
 
   std::string host_name_;
-  const Replicas& replicas_;
-  const runtime::Network& network_;
+  SandboxOf sandbox_of_;
   node::Reply reply_;
-  Pings pings_;
-  Pages pages_;
+  absl::flat_hash_map<CustomerId, std::deque<Open>> open_;  // none is empty
 };
 
 }  // namespace perch::host

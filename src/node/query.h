@@ -20,9 +20,13 @@ inline nlohmann::json arguments_of(const proto::Query& query) {
 }
 
 // What a peer has sent, such as its reason for a shutdown, need not be UTF-8.
+inline std::string dump(const nlohmann::json& value) {
+  return value.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+}
+
 inline Result<std::string> to_text(const Result<nlohmann::json>& answer) {
   if (!answer) return answer.error();
-  return answer->dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+  return dump(*answer);
 }
 
 }  // namespace perch::node

@@ -1,3 +1,5 @@
+#include <numeric>
+
 #include "routing/best_path.h"
 #include "routing/state.h"
 
@@ -5,6 +7,10 @@ namespace perch::routing {
 namespace {
 
 using Status = PathReport::Status;
+
+// What it takes to report a path, and to rank one, in the bytes of attributes that take as long.
+constexpr size_t kBytesPerReport = 160;
+constexpr size_t kBytesPerCandidate = 16;
 
 std::string_view name_of(Step step) {
   constexpr std::array<std::string_view, raw(Step::won)> kNames{"import",
@@ -62,27 +68,55 @@ PathReport report_path(TableState& table, Family family, PathId path, const Choi
 
   const Step step = choice.lost_at[index];
   if (step == Step::filtered) {
-    report.status = Status::filtered;
     report.reason = why_filtered(table.paths[path].verdict, table.peer(source.peer));
   } else if (step == Step::won) {
-    report.status = Status::best;
     report.reason = why_best(choice);
   } else {
-    report.status = choice.forwards[index] ? Status::multipath : Status::candidate;
     report.reason = fmt::format("lost on {}", name_of(step));
   }
   return report;
 }
 
-RouteReport report_route(TableState& table, const Prefix& prefix, Entry entry) {
+Status status_of(const Choice& choice, size_t index) {
+  if (choice.lost_at[index] == Step::filtered) return Status::filtered;
+  if (choice.lost_at[index] == Step::won) return Status::best;
+  return choice.forwards[index] ? Status::multipath : Status::candidate;
+}
+
+size_t list_bytes(const Attributes& attributes) {
+  size_t bytes = std::span(attributes.communities).size_bytes() +
+                 std::span(attributes.extended_communities).size_bytes() +
+                 std::span(attributes.large_communities).size_bytes();
+  for (const AsSegment& segment : attributes.as_path.segments) bytes += std::span(segment.asns).size_bytes();
+  return bytes;
+}
+
+bool is_from(const Source& source, const std::optional<IpAddress>& peer) {
+  return !peer || (source.peer != kNoPeer && source.peer_address == peer);
+}
+
+RoutePart report_route(TableState& table, const Prefix& prefix, Entry entry, const PathSelection& selection) {
   const PathIds paths = table.paths.paths_of(entry);
   const Choice choice = choose(table.paths, paths, entry.is_list() ? table.paths[entry.list()].max_paths : 1);
-  RouteReport report{.prefix = prefix, .next_hops = {choice.hops.begin(), choice.hops.end()}};
-  for (size_t i = 0; i < paths.size(); ++i) {
-    report.paths.push_back(report_path(table, prefix.family(), paths[i], choice, i));
+  std::vector<size_t> order(paths.size());
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::stable_sort(order, {}, [&](size_t index) { return status_of(choice, index); });
+
+  RoutePart part{{.prefix = prefix, .next_hops = {choice.hops.begin(), choice.hops.end()}}};
+  for (size_t place = selection.first; place < order.size() && !part.next_path; ++place) {
+    const size_t index = order[place];
+    if (!is_from(table.paths.source_of(paths[index]), selection.peer)) continue;
+    if (part.bytes >= selection.bytes) {
+      part.next_path = place;
+    } else {
+      PathReport& path =
+          part.route.paths.emplace_back(report_path(table, prefix.family(), paths[index], choice, index));
+      path.status = status_of(choice, index);
+      part.bytes += kBytesPerReport + std::max(list_bytes(path.received), list_bytes(path.attributes));
+    }
   }
-  std::ranges::stable_sort(report.paths, {}, &PathReport::status);
-  return report;
+  part.bytes += kBytesPerCandidate * paths.size();
+  return part;
 }
 
 }  // namespace
@@ -91,8 +125,18 @@ RoutePage Table::read(const Prefix& from, size_t limit) const {
   const PrefixMap::Slice slice = state_->entries.read(from, std::nullopt, limit);
   RoutePage page{.next = slice.end};
   for (const auto& [prefix, value] : slice.items)
-    page.routes.push_back(report_route(*state_, prefix, Entry(value)));
+    page.routes.push_back(report_route(*state_, prefix, Entry(value), {}).route);
   return page;
+}
+
+std::optional<RoutePart> Table::read_part(const Prefix& from, PathSelection selection) const {
+  const PrefixMap::Slice slice = state_->entries.read(from, std::nullopt, 1);
+  if (slice.items.empty()) return std::nullopt;
+  const auto& [prefix, value] = slice.items.front();
+  if (prefix != from) selection.first = 0;
+  RoutePart part = report_route(*state_, prefix, Entry(value), selection);
+  part.next = slice.end;
+  return part;
 }
 
 std::optional<Prefix> Table::longest_match(const IpAddress& destination) const {

@@ -34,6 +34,20 @@ struct RoutePage {
   std::optional<Prefix> next;  // where the next page starts
 };
 
+// Which paths of a route to report. One route can have megabytes of attributes.
+struct PathSelection {
+  size_t first = 0;               // by its place in RouteReport::paths
+  std::optional<IpAddress> peer;  // only those from this peer
+  size_t bytes = SIZE_MAX;        // ends the selection once it has so many, counted as RoutePart::bytes
+};
+
+struct RoutePart {
+  RouteReport route;
+  std::optional<size_t> next_path;  // the first that did not fit
+  std::optional<Prefix> next;       // the route after this one
+  size_t bytes = 0;  // a measure of the work: the lists of the reported paths, and a little for every path
+};
+
 // Whether a peer is due a prefix, as far as the table decides that.
 struct ExportReport {
   struct Accepted {

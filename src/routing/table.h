@@ -93,6 +93,8 @@ class Table {
 
   // In order, IPv4 first. Prefix{} is the start.
   [[nodiscard]] RoutePage read(const Prefix& from, size_t limit) const;
+  // The first route that read() would give. `selection.first` counts only if that is `from` itself.
+  [[nodiscard]] std::optional<RoutePart> read_part(const Prefix& from, PathSelection selection) const;
   [[nodiscard]] std::optional<Prefix> longest_match(const IpAddress& destination) const;
 
   // The terms that match the path, by name or else by number.

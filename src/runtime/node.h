@@ -18,6 +18,7 @@ enum class Socket : uint8_t { fabric, outside };
 // A reliable, ordered connection that carries whole messages. Never reused; zero is none.
 enum class StreamId : uint64_t {};
 
+// Sending or receiving a longer one ends the stream.
 inline constexpr size_t kMaxMessageBytes = 64 << 20;
 
 enum class CloseReason : uint8_t {

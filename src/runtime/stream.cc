@@ -5,7 +5,6 @@
 
 #include <sys/socket.h>
 
-#include "base/check.h"
 #include "base/reader.h"
 #include "runtime/node.h"
 
@@ -42,7 +41,6 @@ void MessageReader::trim() {
 }
 
 void Stream::queue(Bytes message) {
-  PERCH_CHECK(message.size() <= kMaxMessageBytes);
   std::array<uint8_t, kLengthBytes> length{};
   store_be(length.data(), static_cast<uint32_t>(message.size()));
   append_output(length);

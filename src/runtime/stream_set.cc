@@ -80,7 +80,8 @@ void StreamSet::send(StreamId id, Bytes message) {
   Connection* connection = find(id);
   if (connection == nullptr || connection->ended) return;
   const size_t backlog = connection->stream.backlog();
-  if (backlog > kMaxBacklogBytes) return end(id, *connection, CloseReason::lost);
+  if (backlog > kMaxBacklogBytes || message.size() > kMaxMessageBytes)
+    return end(id, *connection, CloseReason::lost);
   if (backlog == 0 && !connection->awaits_room) unflushed_.push_back(id);
   connection->stream.queue(message);
 }

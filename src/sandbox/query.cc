@@ -1,3 +1,5 @@
+#include <absl/strings/numbers.h>
+
 #include "sandbox/show.h"
 #include "sandbox/state.h"
 
@@ -33,7 +35,7 @@ Result<Question> read_question(const json& arguments) {
   for (const auto& [key, value] : arguments.items()) {
     if (key == "limit") {
       if (!value.is_number_integer() || value < 1) return fail("limit: must be a number above zero");
-      question.limit = std::min(value.get<size_t>(), Question::kMaxLimit);
+      question.limit = std::min(value.get<size_t>(), Question::kSliceRows);
     } else if (!value.is_string()) {
       return fail("{}: must be a string", key);
     } else if (const auto read = read_argument(question, key, value.get<std::string>()); !read) {
@@ -45,9 +47,16 @@ Result<Question> read_question(const json& arguments) {
 
 }  // namespace
 
+Result<size_t> Question::first_row() const {
+  size_t first = 0;
+  if (!after.empty() && !absl::SimpleAtoi(after, &first)) return bad_cursor();
+  return first;
+}
+
+Error Question::bad_cursor() const { return fail("after: '{}' is not the `next` of a page", after); }
+
 Result<json> Sandbox::query(Time now, std::string_view what, const json& arguments) const {
   const ControlPlane& control = state_->control;
-  if (what == "peers") return control.speaker().describe_peers(state_->clock(now));
   if (what == "bmp") return control.speaker().describe_monitor();
   const forwarding::Interfaces& interfaces = *control.links().interfaces();
   if (what == "trace")
@@ -55,6 +64,7 @@ Result<json> Sandbox::query(Time now, std::string_view what, const json& argumen
   const auto question = read_question(arguments);
   if (!question) return question.error();
 
+  if (what == "peers") return show_peers(state_->clock(now), control.speaker(), *question);
   if (what == "routes") return show_routes(control.table(), interfaces, *question);
   if (what == "explain") return show_explanation(control.table(), interfaces, control.speaker(), *question);
   if (what == "fib") return show_fib(control.table(), interfaces, *question);

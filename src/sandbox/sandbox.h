@@ -125,7 +125,7 @@ class Sandbox {
   [[nodiscard]] uint32_t resets() const;  // of all its sessions
   [[nodiscard]] Counts counts() const;
 
-  // Answers `perch show`; see docs/api.md. Long answers come a page at a time.
+  // Answers `perch show`, a short slice at a time; see sandbox/show.h.
   [[nodiscard]] Result<nlohmann::json> query(Time now, std::string_view what,
                                              const nlohmann::json& arguments) const;
 

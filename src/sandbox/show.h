@@ -1,6 +1,9 @@
 #pragma once
 
 // The answers to `perch show`, as docs/api.md describes them.
+//
+// Each function answers one slice, which takes a few hundred microseconds at most, whatever the customer's
+// routes and config. If there is more, the slice has a `next`. The host joins slices into a page.
 
 #include <nlohmann/json.hpp>
 
@@ -11,15 +14,24 @@
 namespace perch::sandbox {
 
 struct Question {
-  static constexpr size_t kMaxLimit = 500;
+  static constexpr size_t kMaxLimit = 500;  // rows in a page
+  static constexpr size_t kDefaultLimit = 100;
+  static constexpr size_t kSliceRows = 20;
+  static constexpr char kPathMark = '~';  // in a cursor that points among the paths of one prefix
 
   std::optional<Prefix> within;      // "prefix", if it has a length
   std::optional<IpAddress> address;  // "prefix", if it has none
   std::optional<IpAddress> peer;
   bool as_received = false;
   std::string after;  // the `next` of the page before
-  size_t limit = 100;
+  size_t limit = kSliceRows;
+
+  // For lists whose cursor is a place in them.
+  [[nodiscard]] Result<size_t> first_row() const;
+  [[nodiscard]] Error bad_cursor() const;
 };
+
+Result<nlohmann::json> show_peers(Time now, const bgp::Speaker& speaker, const Question& question);
 
 Result<nlohmann::json> show_routes(const routing::Table& table, const forwarding::Interfaces& interfaces,
                                    const Question& question);

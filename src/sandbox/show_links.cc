@@ -1,5 +1,3 @@
-#include <absl/strings/numbers.h>
-
 #include "sandbox/show.h"
 
 namespace perch::sandbox {
@@ -12,11 +10,9 @@ using nlohmann::json;
 class Page {
  public:
   static Result<Page> open(const Question& question) {
-    size_t first = 0;
-    if (!question.after.empty() && !absl::SimpleAtoi(question.after, &first)) {
-      return fail("after: '{}' is not the `next` of a page", question.after);
-    }
-    return Page(first, question.limit);
+    const auto first = question.first_row();
+    if (!first) return first.error();
+    return Page(*first, question.limit);
   }
 
   void offer(const auto& make_row) {
@@ -87,6 +83,13 @@ json neighbour_json(const forwarding::Links& links, const Interface& on,
 }
 
 }  // namespace
+
+Result<json> show_peers(Time now, const bgp::Speaker& speaker, const Question& question) {
+  constexpr size_t kSlicePeers = 8;  // their rows are long
+  const auto first = question.first_row();
+  if (!first) return first.error();
+  return speaker.describe_peers(now, {*first, std::min(question.limit, kSlicePeers), question.peer});
+}
 
 Result<json> show_circuits(const forwarding::Interfaces& interfaces, const forwarding::Meters& meters,
                            const Question& question) {

@@ -1,3 +1,5 @@
+#include <absl/strings/numbers.h>
+
 #include "config/text.h"
 #include "sandbox/show.h"
 
@@ -6,6 +8,8 @@ namespace {
 
 using nlohmann::json;
 using routing::NextHop;
+
+constexpr size_t kSliceBytes = 4096;  // counted as routing::RoutePart::bytes
 
 constexpr std::array kKinds{"discard", "connected", "neighbour", "backbone"};
 constexpr std::array kStatuses{"best", "multipath", "candidate", "filtered"};
@@ -54,36 +58,61 @@ json path_json(const forwarding::Interfaces& interfaces, const routing::PathRepo
   return row;
 }
 
-Result<routing::RoutePage> read_page(const routing::Table& table, const Question& question) {
-  if (question.address) {
-    const auto match = table.longest_match(*question.address);
-    return match ? routing::RoutePage{table.read(*match, 1).routes} : routing::RoutePage{};
+// Where a slice of the table starts. As text it is the prefix, and "~N" if N of its paths have been shown.
+struct Cursor {
+  Prefix prefix;
+  size_t path = 0;
+
+  static std::optional<Cursor> parse(const std::string& text) {
+    const size_t mark = text.find(Question::kPathMark);
+    const auto prefix = Prefix::parse(text.substr(0, mark));
+    size_t path = 0;
+    if (!prefix || (mark != std::string::npos && !absl::SimpleAtoi(text.substr(mark + 1), &path)))
+      return std::nullopt;
+    return Cursor{prefix->network(), path};
   }
-  const auto from =
-      question.after.empty() ? question.within.value_or(Prefix{}) : Prefix::parse(question.after);
-  if (!from) return fail("after: '{}' is not the `next` of a page", question.after);
-  routing::RoutePage page = table.read(from->network(), question.limit);
-  if (question.within) {
-    std::erase_if(page.routes, [&](const auto& route) { return !question.within->contains(route.prefix); });
-    if (page.next && !question.within->contains(*page.next)) page.next.reset();
+
+  [[nodiscard]] std::string text() const {
+    return path == 0 ? to_string(prefix) : fmt::format("{}{}{}", prefix, Question::kPathMark, path);
   }
-  return page;
+};
+
+std::optional<Cursor> cursor_after(const routing::RoutePart& part, bool with_paths) {
+  if (with_paths && part.next_path) return Cursor{part.route.prefix, *part.next_path};
+  return part.next ? std::optional(Cursor{*part.next}) : std::nullopt;
 }
 
-// A row for each prefix of the page for which `describe` has something to list under `key`.
-Result<json> show_page(const routing::Table& table, const Question& question, const char* name,
-                       const char* key, const auto& describe) {
-  const auto page = read_page(table, question);
-  if (!page) return page.error();
-  json rows = json::array();
-  for (const routing::RouteReport& route : page->routes) {
-    json list = json::array();
-    describe(route, list);
-    if (!list.empty()) rows.push_back({{"prefix", to_string(route.prefix)}, {key, std::move(list)}});
+// A row for each prefix of the slice for which `describe` has something to list under `key`.
+Result<json> show_slice(const routing::Table& table, const Question& question, const char* name,
+                        const char* key, bool with_paths, const auto& describe) {
+  const auto match = question.address ? table.longest_match(*question.address) : std::nullopt;
+  const auto is_wanted = [&](const Prefix& prefix) {
+    return question.address ? prefix == match : !question.within || question.within->contains(prefix);
+  };
+  std::optional<Cursor> cursor = question.after.empty()
+                                     ? Cursor{match.value_or(question.within.value_or(Prefix{}))}
+                                     : Cursor::parse(question.after);
+  if (!cursor) return question.bad_cursor();
+
+  json answer{{name, json::array()}};
+  for (size_t rows = 0, bytes = 0; cursor && rows < question.limit && bytes < kSliceBytes; ++rows) {
+    const auto part =
+        table.read_part(cursor->prefix, {cursor->path, question.peer, with_paths ? kSliceBytes - bytes : 0});
+    if (!part || !is_wanted(part->route.prefix)) return answer;
+    json list = describe(part->route);
+    if (!list.empty())
+      answer[name].push_back({{"prefix", to_string(part->route.prefix)}, {key, std::move(list)}});
+    bytes += part->bytes;
+    cursor = cursor_after(*part, with_paths);
   }
-  json answer{{name, std::move(rows)}};
-  if (page->next) answer["next"] = to_string(*page->next);
+  if (cursor && is_wanted(cursor->prefix)) answer["next"] = cursor->text();
   return answer;
+}
+
+Prefix prefix_to_explain(const routing::Table& table, const Question& question) {
+  if (question.within) return *question.within;
+  const Prefix host{*question.address, static_cast<uint8_t>(address_bits(question.address->family))};
+  return table.longest_match(*question.address).value_or(host);
 }
 
 }  // namespace
@@ -102,38 +131,44 @@ json next_hop_json(const forwarding::Interfaces& interfaces, const NextHop& next
 
 Result<json> show_routes(const routing::Table& table, const forwarding::Interfaces& interfaces,
                          const Question& question) {
-  return show_page(table, question, "routes", "paths", [&](const routing::RouteReport& route, json& paths) {
-    for (const routing::PathReport& path : route.paths) {
-      if (!question.peer || path.peer == question.peer)
-        paths.push_back(path_json(interfaces, path, question.as_received));
-    }
+  return show_slice(table, question, "routes", "paths", true, [&](const routing::RouteReport& route) {
+    json paths = json::array();
+    for (const routing::PathReport& path : route.paths)
+      paths.push_back(path_json(interfaces, path, question.as_received));
+    return paths;
   });
 }
 
 Result<json> show_fib(const routing::Table& table, const forwarding::Interfaces& interfaces,
                       const Question& question) {
-  return show_page(table, question, "fib", "next_hops", [&](const routing::RouteReport& route, json& hops) {
+  return show_slice(table, question, "fib", "next_hops", false, [&](const routing::RouteReport& route) {
+    json hops = json::array();
     for (const NextHop& next : route.next_hops) hops.push_back(next_hop_json(interfaces, next));
+    return hops;
   });
 }
 
+// Each row runs a policy, so a slice has one. The cursor counts the peers, and then the paths.
 Result<json> show_explanation(const routing::Table& table, const forwarding::Interfaces& interfaces,
                               const bgp::Speaker& speaker, const Question& question) {
   if (!question.within && !question.address) return fail("prefix: is missing");
-  const IpAddress address = question.within ? question.within->address : *question.address;
-  const Prefix host{address, static_cast<uint8_t>(address_bits(address.family))};
-  const Prefix prefix = question.within ? *question.within : table.longest_match(address).value_or(host);
+  const auto place = question.first_row();
+  if (!place) return place.error();
+  const Prefix prefix = prefix_to_explain(table, question);
   json answer{{"prefix", to_string(prefix)}, {"paths", json::array()}, {"peers", json::array()}};
-  for (const routing::RouteReport& route : table.read(prefix, 1).routes) {
-    if (route.prefix != prefix) continue;
-    for (const routing::PathReport& path : route.paths) {
-      json& row = answer["paths"].emplace_back(path_json(interfaces, path, false));
-      row["terms"] = table.import_terms(prefix, path);
-      row["received"] = attributes_json(path.received);
-    }
+  if (*place < speaker.peer_places()) {
+    if (const auto row = speaker.explain(prefix, *place)) answer["peers"].push_back(advertisement_json(*row));
+    answer["next"] = std::to_string(*place + 1);
+    return answer;
   }
-  for (const bgp::Advertisement& each : speaker.explain(prefix))
-    answer["peers"].push_back(advertisement_json(each));
+  const auto part = table.read_part(prefix, {.first = *place - speaker.peer_places(), .bytes = 1});
+  if (!part || part->route.prefix != prefix) return answer;
+  for (const routing::PathReport& path : part->route.paths) {
+    json& row = answer["paths"].emplace_back(path_json(interfaces, path, false));
+    row["terms"] = table.import_terms(prefix, path);
+    row["received"] = attributes_json(path.received);
+  }
+  if (part->next_path) answer["next"] = std::to_string(*place + 1);
   return answer;
 }
 

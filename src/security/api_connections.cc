@@ -27,11 +27,11 @@ httplib::Result exchange(httplib::ClientImpl& connection, const httplib::Request
   return result;
 }
 
-httplib::Result exchange_unless(const std::atomic<bool>& give_up, httplib::ClientImpl& connection,
+httplib::Result exchange_unless(const std::function<bool()>& give_up, httplib::ClientImpl& connection,
                                 const httplib::Request& request) {
   auto pending = std::async(std::launch::async, [&] { return exchange(connection, request); });
   while (pending.wait_for(kGiveUpCheck) != std::future_status::ready) {
-    if (give_up) connection.stop();
+    if (give_up()) connection.stop();
   }
   return pending.get();
 }
@@ -85,7 +85,7 @@ httplib::Result ApiConnections::send(Endpoint to, const httplib::Request& reques
 
   httplib::Result result = patience.give_up == nullptr
                                ? exchange(*connection, request)
-                               : exchange_unless(*patience.give_up, *connection, request);
+                               : exchange_unless(patience.give_up, *connection, request);
   if (result && shares) {
     const std::scoped_lock lock(mutex_);
     idle_.emplace(to, Idle{std::move(connection), std::chrono::steady_clock::now()});

@@ -26,8 +26,8 @@ class ApiConnections {
   struct Patience {
     std::chrono::nanoseconds connect;  // the handshake too, so a paused controller is found out by it
     std::chrono::nanoseconds answer;
-    const std::atomic<bool>* give_up = nullptr;
-    bool needs_no_proof = false;  // so a change may share too
+    std::function<bool()> give_up;  // optional; asked now and then, on the calling thread
+    bool needs_no_proof = false;    // so a change may share too
   };
 
   httplib::Result send(Endpoint to, const httplib::Request& request, const Patience& patience);

@@ -39,15 +39,19 @@ void ScriptedNode::on_message(runtime::StreamId stream, Bytes message) {
   if (order->has_lead() && departure_) departure_->on_lead(machine_.now(), order->lead().drain());
   if (order->has_assign()) assign(order->assign());
   if (order->has_release()) release(order->release());
+  if (order->has_cancel()) stage_.cancelled_queries.push_back(order->cancel().query());
   if (order->has_query()) {
     proto::FromNode answer;
     answer.mutable_answer()->set_id(order->query().id());
     const nlohmann::json echo{{"host", self_.node},
                               {"what", order->query().what()},
                               {"arguments", nlohmann::json::parse(order->query().arguments_json())}};
-    answer.mutable_answer()->set_json(echo.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
-    link_.send(answer);
+    answer.mutable_answer()->set_json(echo.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) +
+                                      std::string(stage_.answer_padding, ' '));
+    held_answers_.push_back(answer);
   }
+  if (stage_.holds_answers) return;
+  for (const proto::FromNode& answer : std::exchange(held_answers_, {})) link_.send(answer);
 }
 
 void ScriptedNode::on_closed(runtime::StreamId stream, runtime::CloseReason) {
@@ -223,6 +227,8 @@ Replica ScriptedNode::replica_report(CustomerId id, const Holding& holding) cons
   report.set_revision_in_effect(raw(holding.config.revision));
   report.set_routes(holding.config.customer.expected_routes);
   report.set_memory_bytes(size_of(holding.config));
+  report.set_sessions(holding.config.customer.neighbours.size() + 2);
+  report.set_established(report.sessions() - stage_.sessions_down[holding.config.customer.name]);
   report.set_recovering(machine_.now() < holding.recovering_until);
   if (serves && stage_.packets_per_s.contains(holding.config.customer.name)) {
     report.set_packets_per_s(stage_.packets_per_s.at(holding.config.customer.name));

@@ -37,6 +37,10 @@ struct Stage {
   std::set<std::string> stuck_copies;  // hosts whose copies never finish
   std::set<std::string> unpowered;
   std::map<std::string, uint32_t> packets_per_s;  // by customer
+  std::map<std::string, uint32_t> sessions_down;  // by customer
+  bool holds_answers = false;
+  std::vector<uint64_t> cancelled_queries;
+  size_t answer_padding = 0;
   Duration recovery_takes = 2s;
   int copies = 0;
   int cold_starts = 0;  // of customers that had been served before
@@ -100,6 +104,7 @@ class ScriptedNode final : public runtime::Node {
   std::map<CustomerId, Holding> held_;
   std::set<CustomerId> dropped_;
   std::vector<CustomerId> diverged_;
+  std::vector<proto::FromNode> held_answers_;
   std::map<Incarnation, Process> watched_;
   std::map<Incarnation, Time> heard_at_;
   std::set<Incarnation> fenced_;

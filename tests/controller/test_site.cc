@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "controller/store/records.h"
+#include "security/token.h"
 
 namespace perch::controller::test {
 
@@ -80,6 +81,8 @@ std::unique_ptr<runtime::Node> TestSite::boot_controller(sim::Machine& machine) 
                   .seed = random_.next(),
                   .controllers = peers_};
   options.wall_clock = [this] { return (timeline.now() + wall_clock_error).time_since_epoch() / 1s; };
+  if (!shape_.admin_token.empty())
+    options.admin_token_hash = security::hash_token(token = shape_.admin_token);
   if (has_power_hook) {
     options.power_status = [this, &machine](const std::string& node, const std::function<void(bool)>& done) {
       machine.post([done, off = stage.unpowered.contains(node)] { done(off); });
@@ -141,7 +144,7 @@ Answer TestSite::call_at(const std::string& controller, const std::string& metho
 Answer TestSite::call_with_text(const std::string& controller, const std::string& method,
                                 const std::string& target, const std::string& body) {
   const std::pair<std::string, std::string> parts = absl::StrSplit(target, '?');
-  Request request{.method = method, .path = parts.first, .body = body};
+  Request request{.method = method, .path = parts.first, .body = body, .token = token};
   for (const auto argument : absl::StrSplit(parts.second, '&', absl::SkipEmpty())) {
     const std::pair<std::string, std::string> pair = absl::StrSplit(argument, '=');
     request.query.insert(pair);

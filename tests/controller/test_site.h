@@ -22,6 +22,7 @@ struct Shape {
   int racks = 0;  // node N is in rack N mod racks; with none, each is in its own
   uint64_t host_memory_mb = 4096;
   Names newer_format;
+  std::string admin_token;  // without one, the API asks for none
 };
 
 struct Answer {
@@ -97,6 +98,7 @@ class TestSite {
   sim::Underlay underlay;
   support::MemoryEtcd etcd;
   Stage stage;
+  std::string token;            // that the operator shows
   bool has_power_hook = false;  // for controllers that start from now on
   Duration wall_clock_error{};  // of every controller
 

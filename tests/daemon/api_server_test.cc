@@ -4,6 +4,7 @@
 
 #include <gtest/gtest.h>
 #include <httplib.h>
+#include <poll.h>
 
 #include "../credentials.h"
 #include "../loopback.h"
@@ -110,6 +111,41 @@ TEST_F(Api, ShuttingDownEndsRequestsThatAreStillWaiting) {
   follower.reset();
   EXPECT_EQ(result.get()->status, 504);
   leader.reset();
+}
+
+TEST_F(Api, TheLeaderLearnsThroughAFollowerThatAClientHasHungUp) {
+  std::promise<std::shared_ptr<const std::atomic<bool>>> arrived;
+  start_leader([&](const Request& request, const Reply&) { arrived.set_value(request.abandoned); });
+  auto result = std::async([&] { return client.Get("/v1/customers/acme/show/routes"); });
+  const auto abandoned = arrived.get_future().get();
+  EXPECT_FALSE(*abandoned);
+  client.stop();
+  for (int tries = 0; tries < 800 && !*abandoned; ++tries) std::this_thread::sleep_for(10ms);
+  EXPECT_TRUE(*abandoned);
+}
+
+TEST_F(Api, AClientThatDoesNotReadItsAnswersKeepsNobodyElseOut) {
+  constexpr int kReaders = 260;  // more than the server has threads
+  std::atomic<int> served = 0;
+  leader = *ApiServer::open(leader_at, nullptr, [&](const Request& request, const Reply& reply) {
+    ++served;
+    // The handler blocks in place of a write, which would take megabytes for each reader.
+    reply({.render = [slow = request.token == "slow"] {
+      while (slow && !HttpConnection::current().has_hung_up()) std::this_thread::sleep_for(20ms);
+      return "{}";
+    }});
+  });
+  std::vector<runtime::Descriptor> readers;
+  const std::string request = "GET /v1/x HTTP/1.1\r\nAuthorization: Bearer slow\r\n\r\n";
+  for (int reader = 1; reader <= kReaders; ++reader) {
+    const int socket = readers.emplace_back(*runtime::connect_tcp(follower_at.address, leader_at)).get();
+    pollfd connected{socket, POLLOUT};
+    poll(&connected, 1, -1);
+    ASSERT_EQ(write(socket, request.data(), request.size()), std::ssize(request));
+    for (int tries = 0; tries < 10'000 && served < reader; ++tries) std::this_thread::sleep_for(1ms);
+    ASSERT_EQ(served, reader);
+  }
+  EXPECT_EQ(httplib::Client(to_string(leader_at.address), kPort).Get("/v1/status")->status, 200);
 }
 
 TEST_F(Api, ASmallBodyThatInflatesPastTheLimitIsTurnedAway) {

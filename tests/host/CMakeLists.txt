@@ -1,1 +1,1 @@
-perch_tests(host USES host)
+perch_tests(host USES host sandbox_net)

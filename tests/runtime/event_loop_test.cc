@@ -79,6 +79,12 @@ TEST_F(Loop, DeliversMessagesOfEverySizeWholeAndInOrder) {
   EXPECT_EQ(loop->backlog(stream), 0);
 }
 
+TEST_F(Loop, AMessageThatIsTooLongEndsItsStreamAndNotTheProcess) {
+  loop->send(loop->connect(fabric), Buffer(kMaxMessageBytes + 1));
+  run_until([&] { return !closures.empty(); });
+  EXPECT_THAT(messages, ElementsAre());
+}
+
 TEST_F(Loop, SaysRefusedWhenNothingListens) {
   loop->connect({test::own_address(1), 7400});
   run_until([&] { return !closures.empty(); });

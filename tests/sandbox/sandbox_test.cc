@@ -232,6 +232,29 @@ TEST_F(Sandbox, ShowsEveryRouteOnceAcrossPages) {
   EXPECT_EQ(shown, expected);
 }
 
+TEST_F(Sandbox, TracesAnyPacketThatAQueryCanDescribe) {
+  const std::vector<std::vector<const char*>> families{
+      {"21.0.0.1", "20.0.0.1", "192.168.1.1", "192.168.1.2", "192.168.1.9", "100.64.2.1", "0.0.0.0",
+       "224.0.0.5", "255.255.255.255", "9.9.9.9"},
+      {"2001:db8:f1::1", "2001:db8:f0::1", "2001:db8:1::1", "2001:db8:1::2", "::", "ff02::1",
+       "fe80::ff:fe00:2", "2001:db8:bad::1"}};
+  const auto any = [&](const auto& list) { return *(list.begin() + vpn.random.below(list.size())); };
+  for (int i = 0; i < 100'000; ++i) {
+    const std::vector<const char*> addresses = any(families);
+    const json arguments{
+        {"source", any(addresses)},
+        {"destination", any(addresses)},
+        {"circuit", any(std::array{"core", "branch-1", "branch-2"})},
+        {"protocol", any(std::array{0, 1, 6, 17, 41, 43, 44, 50, 51, 58, 59, 60, 135, 137, 255})},
+        {"source_port", any(std::array{0, 0x0600, 0x1101, 0x3a00, 0x3aff, 0x8000, 0x8700, 65535})},
+        {"port", any(std::array{0, 1, 179, 3784, 6635, 65535})},
+        {"ttl", any(std::array{0, 1, 2, 255})},
+        {"size", any(std::array{60, 1500, 1501, 9000})},
+        {"may_fragment", any(std::array{"true", "false"})}};
+    ASSERT_EQ(error_of("trace", arguments), "") << arguments;
+  }
+}
+
 TEST_F(Sandbox, ShowsWhereAPacketWouldGo) {
   EXPECT_EQ(vpn.west.show(vpn.now, "fib", {{"prefix", "20.0.0.17"}}), R"({"fib": [{"prefix": "20.0.0.16/28",
       "next_hops": [{"kind": "backbone", "address": "100.64.1.1", "label": 101}]}]})"_json);

@@ -12,7 +12,7 @@ const EVENTS_SHOWN = 100;
 
 const code = (text) => html`<code>${text}</code>`;
 
-const sessions = ({ site, api }) => panel("BGP sessions", feed(site, `${api}/show/peers`, { interval: 2000 }), (data) => table(data.peers, {
+const peerTable = (peers) => table(peers, {
   Peer: (peer) => code(peer.peer),
   "#AS": (peer) => peer.asn,
   Role: (peer) => peer.role,
@@ -23,7 +23,12 @@ const sessions = ({ site, api }) => panel("BGP sessions", feed(site, `${api}/sho
   "#Accepted": (peer) => number(peer.accepted),
   "#Advertised": (peer) => number(peer.advertised),
   "Last error": (peer) => peer.last_error,
-}));
+});
+
+function sessions({ site, api, view }) {
+  const page = feed(site, `${api}/show/peers` + query({ after: view.arguments.after }), { interval: 2000 });
+  return panel("BGP sessions", page, (data) => [peerTable(data.peers), pager(view, data.next)]);
+}
 
 function counters(data) {
   const own = data.circuits.filter((circuit) => circuit.name !== "core");

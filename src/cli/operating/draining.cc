@@ -40,6 +40,17 @@ std::string blockers(const Json& drains) {
   return text;
 }
 
+std::string lost_sessions(const Json& drains) {
+  std::string text;
+  for (const Json& drain : drains) {
+    for (const Json& lost : drain.value("lost_sessions", Json::array())) {
+      text += fmt::format("\n  {}: {} had {} sessions before the drain, and has {}", text_at(drain, "node"),
+                          text_at(lost, "customer"), text_at(lost, "before"), text_at(lost, "now"));
+    }
+  }
+  return text;
+}
+
 Json begin_drains(Client& client, const Json& request, bool dry_run) {
   return drains_of(client.post("/v1/drain", request.dump(), dry_run), request.at("nodes"));
 }

@@ -19,6 +19,9 @@ size_t count_in(const Json& drains, std::string_view state);
 // A line for each, after a line break.
 std::string blockers(const Json& drains);
 
+// The same, for each customer that has fewer sessions than before the drain.
+std::string lost_sessions(const Json& drains);
+
 void refill_hosts(Client& client, Progress& progress, const std::vector<std::string>& hosts,
                   const std::function<void()>& on_news);
 

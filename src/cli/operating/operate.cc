@@ -107,12 +107,21 @@ void drain_site(const Arguments& arguments, Client& client, const Nodes& nodes, 
             "It goes on as far as it can. `perch drain {0}` waits again; `perch undrain {0}` calls it off.",
             nodes.listed(),
             in_time ? "is blocked" : fmt::format("is not done after {} s", arguments.timeout_s),
-            blockers(drains));
+            blockers(drains) + lost_sessions(drains));
   }
+  const std::string lost = lost_sessions(drains);
+  if (!lost.empty() && !arguments.allow_lost_sessions) {
+    give_up(Cause::failed,
+            "{0} is drained, but customers that were on it have lost sessions{1}\n"
+            "`perch show peers CUSTOMER` says why. If their own routers are at fault, go on with "
+            "`perch drain {0} --allow-lost-sessions`; otherwise `perch undrain {0}`.",
+            nodes.listed(), lost);
+  }
+  if (!lost.empty()) fmt::print(stderr, "customers have lost sessions{}\n", lost);
   if (arguments.json) return;
   for (const std::string& node : nodes.names)
-    fmt::print("{}{} is drained and safe to switch off ({:.1f} s)\n", nodes.prefix, node,
-               to_seconds(progress.elapsed()));
+    fmt::print("{}{} is drained{} ({:.1f} s)\n", nodes.prefix, node,
+               lost.empty() ? " and safe to switch off" : "", to_seconds(progress.elapsed()));
 }
 
 }  // namespace

@@ -155,6 +155,9 @@ class SitePatch {
     });
     if (count_in(drains, "done") != drains.size())
       give_up(Cause::failed, "the drain of {} did not finish{}", listed(nodes), blockers(drains));
+    // Whether a lost session stops the patch is for the promises to say, by --allow-resets.
+    if (const std::string lost = lost_sessions(drains); again && !lost.empty())
+      fmt::print(stderr, "customers have lost sessions{}\n", lost);
   }
 
   void wait_for_other_controllers(const Names& nodes) {

@@ -64,9 +64,22 @@ void print_summary(size_t sent, const std::vector<double>& times_ms) {
   fmt::print("\n");
 }
 
+// Joins the lists of all the answer's pages.
 Json look(const Arguments& arguments, const char* what) {
-  return Client(arguments.api)
-      .get(fmt::format("{}/show/{}", customer_path(arguments.customer), what), arguments.filters);
+  Client client(arguments.api);
+  const std::string path = fmt::format("{}/show/{}", customer_path(arguments.customer), what);
+  Query query = arguments.filters;
+  Json answer = client.get(path, query);
+  while (answer.contains("next")) {
+    query["after"] = answer["next"];
+    answer.erase("next");
+    const Json page = client.get(path, query);
+    for (const auto& [key, value] : page.items()) {
+      if (value.is_array()) answer[key].insert(answer[key].end(), value.begin(), value.end());
+    }
+    if (page.contains("next")) answer["next"] = page["next"];
+  }
+  return answer;
 }
 
 }  // namespace

@@ -19,6 +19,18 @@ Json flattened(const Json& rows, const char* key) {
   return flat;
 }
 
+// A route whose paths span two pages becomes one row again.
+void append_rows(Json& all, const Json& rows) {
+  for (const Json& row : rows) {
+    if (!all.empty() && row.contains("paths") && row.at("prefix") == all.back().at("prefix")) {
+      Json& paths = all.back().at("paths");
+      paths.insert(paths.end(), row.at("paths").begin(), row.at("paths").end());
+    } else {
+      all.push_back(row);
+    }
+  }
+}
+
 // Prints the pages as they come, and returns the last.
 Json show(const Arguments& arguments, const char* what, std::vector<Column> columns,
           const char* list = nullptr) {
@@ -34,8 +46,7 @@ Json show(const Arguments& arguments, const char* what, std::vector<Column> colu
     page = client.get(fmt::format("{}/show/{}", customer_path(arguments.customer), what), query);
     const Json& rows = page.at(what);
     left -= std::min<uint64_t>(left, rows.size());
-    arguments.json ? void(all.insert(all.end(), rows.begin(), rows.end()))
-                   : table.print(list ? flattened(rows, list) : rows);
+    arguments.json ? append_rows(all, rows) : table.print(list ? flattened(rows, list) : rows);
   } while (page.contains("next") && left != 0);
 
   if (arguments.json) {
@@ -61,12 +72,11 @@ void print_tree(const Json& object, size_t indent = 0) {
 void show_peer(const Arguments& arguments) {
   const auto address = IpAddress::parse(arguments.peer);
   if (!address) give_up(Cause::bad_input, "'{}' is not an address", arguments.peer);
-  const Json answer = Client(arguments.api).get(customer_path(arguments.customer) + "/show/peers");
-  // A customer's router may have the address of a reflector.
-  Json found = Json::array();
-  for (const Json& peer : answer.at("peers")) {
-    if (peer.at("peer") == to_string(*address)) found.push_back(peer);
-  }
+  // There may be two, as a customer's router may have the address of a reflector.
+  const Json found =
+      Client(arguments.api)
+          .get(customer_path(arguments.customer) + "/show/peers", {{"peer", to_string(*address)}})
+          .at("peers");
   if (found.empty())
     give_up(Cause::failed, "{0} has no peer {1}; try `perch show peers {0}`", arguments.customer,
             arguments.peer);

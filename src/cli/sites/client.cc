@@ -12,6 +12,7 @@ constexpr auto kConnectTimeout = 1s;
 constexpr auto kAnswerTimeout = 10s;
 constexpr size_t kBytesForEachExtraSecond = 1 << 20;
 constexpr auto kElectionTime = 5s;
+constexpr auto kRateLimitPatience = 5s;
 constexpr auto kPauseBetweenRounds = 250ms;
 constexpr auto kHeadStart = 100ms;  // of each controller over the next, in a hurry
 constexpr int kMostTickets = 10;
@@ -144,7 +145,7 @@ std::optional<std::string> Client::take_ticket() {
 Json Client::status() {
   std::optional<Json> leaderless;
   for (size_t tried = 0; tried < controllers_.size(); ++tried, next_controller()) {
-    const Attempt attempt = try_once({"GET", "/v1/status"});
+    const Attempt attempt = try_within_limit({"GET", "/v1/status"});
     if (!attempt.answer) continue;
     if (attempt.answer->at("verdict") != "no_leader") return *attempt.answer;
     leaderless = attempt.answer;
@@ -159,7 +160,7 @@ Json Client::call(const Request& request) {
   do {
     if (!excuses.empty()) std::this_thread::sleep_for(kPauseBetweenRounds);
     for (size_t tried = 0; tried < controllers_.size(); ++tried, next_controller()) {
-      auto [answer, failure] = try_once(request);
+      auto [answer, failure] = try_within_limit(request);
       if (answer) return std::move(*answer);
       if (failure.cause == Cause::bad_input || failure.cause == Cause::failed) {
         if (!in_doubt) throw failure;
@@ -182,6 +183,15 @@ Json Client::call(const Request& request) {
   }
   give_up(Cause::refused, "no controller could answer{}; check `perch status` and try again{}",
           request.changes ? ", and nothing was changed" : "", detail);
+}
+
+// The rate limit is the leader's, so waiting helps and another controller does not.
+Client::Attempt Client::try_within_limit(const Request& request) const {
+  const auto end = std::chrono::steady_clock::now() + kRateLimitPatience;
+  for (;; std::this_thread::sleep_for(kPauseBetweenRounds)) {
+    Attempt attempt = try_once(request);
+    if (attempt.failure.code != "rate_limited" || std::chrono::steady_clock::now() >= end) return attempt;
+  }
 }
 
 Client::Attempt Client::try_once(const Request& request) const {

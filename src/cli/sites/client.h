@@ -58,6 +58,7 @@ class Client {
   std::optional<std::string> take_ticket();
   Json call(const Request& request);
   [[nodiscard]] Attempt try_once(const Request& request) const;
+  [[nodiscard]] Attempt try_within_limit(const Request& request) const;
   void next_controller() { current_ = (current_ + 1) % controllers_.size(); }
 
   security::SiteContext site_;

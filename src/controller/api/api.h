@@ -2,6 +2,7 @@
 
 // Requests and responses of the API, apart from how they travel. docs/api.md describes them.
 
+#include <atomic>
 #include <functional>
 #include <map>
 #include <memory>
@@ -42,6 +43,9 @@ struct Request {
   std::string token;  // a secret: never to be logged or answered
   std::string from;   // the client's address
   Principal caller;   // set by the leader before any handler runs
+
+  // If there is one, the server raises it, on its own thread, when the client has hung up.
+  std::shared_ptr<const std::atomic<bool>> abandoned;
 };
 
 // Parses and checks a config document ahead of Controller::handle(), which would otherwise do so itself.
@@ -64,6 +68,9 @@ using Reply = std::function<void(Response)>;
 // There is no such token, or its role does not allow the request.
 Response unauthenticated();
 Response forbidden(std::string_view message);
+
+// The token has asked for too much. Nothing was done.
+Response rate_limited(std::string_view message);
 
 // Nothing was stored, nor will be.
 Response refused(std::string_view message);

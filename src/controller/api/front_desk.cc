@@ -123,6 +123,8 @@ void FrontDesk::handle(Request request, Reply reply) {
 void FrontDesk::admit(Request request, Reply reply) {
   const auto caller = leader_.tokens.authenticate(request.token);
   if (!caller) return turn_away(leader_, request, unauthenticated(), reply);
+  if (auto refusal = leader_.rate_limits.admit(leader_.cell.now(), *caller))
+    return reply(*std::move(refusal));
   request.caller = *caller;
   if (request.method == "GET" && request.path == "/v1/whoami") return reply(who_am_i(leader_.cell, *caller));
   parse_body(request);

@@ -1,3 +1,4 @@
+#include "base/archive.h"
 #include "config/text.h"
 #include "controller/api/handlers.h"
 #include "controller/api/search.h"
@@ -70,7 +71,10 @@ Answer list_placements(const Call& call) {
 Answer get_customer(const Call& call) {
   const Customer* customer = call.cell().find(call.names[0]);
   if (!customer) return no_such_customer(call.names[0]);
-  return deferred(customer_view(call.cell(), *customer, call.argument("config") != "false"));
+  const bool with_config = call.argument("config") != "false";
+  if (with_config)
+    call.leader.rate_limits.charge(call.cell().now(), call.request.caller, save(customer->config()).size());
+  return deferred(customer_view(call.cell(), *customer, with_config));
 }
 
 Answer pardon_customer(const Call& call) {

@@ -50,7 +50,7 @@ void show(const Call& call, Reply reply) {
     if (!limit) return reply(invalid({"limit", "must be a number"}));
     arguments["limit"] = *limit;
   }
-  call.leader.queries.ask(*customer, call.names[1], to_text(arguments), std::move(reply));
+  call.leader.queries.ask(call.request, *customer, call.names[1], to_text(arguments), std::move(reply));
 }
 
 void ping(const Call& call, Reply reply) {
@@ -60,7 +60,7 @@ void ping(const Call& call, Reply reply) {
     return reply(conflict("ping " + usable.error().message));
   const auto body = object_in(call.request, {"to", "source", "size", "ttl", "timeout_ms"});
   if (!body) return reply(body.error());
-  call.leader.queries.ask(*customer, "ping", to_text(*body), std::move(reply));
+  call.leader.queries.ask(call.request, *customer, "ping", to_text(*body), std::move(reply));
 }
 
 void capture(const Call& call, Reply reply) {
@@ -88,7 +88,7 @@ void capture(const Call& call, Reply reply) {
   if (!node || !node->up || node->record.role != Role::io) {
     return reply(ok({{"gates", gates}, {"frames", Json::array()}, {"lost", true}}));
   }
-  call.leader.queries.ask(*node, *customer, "capture", to_text(*body),
+  call.leader.queries.ask(call.request, *node, *customer, "capture", to_text(*body),
                           [gates = to_text(gates), reply = std::move(reply)](Response page) {
                             // Spliced in, as a page is too long to parse on the leader's thread.
                             if (page.status == 200 && page.body.starts_with('{'))

@@ -7,25 +7,39 @@ namespace perch::controller {
 namespace {
 
 constexpr Duration kTimeout = 3s;
-constexpr size_t kMaxOpen = 256;
+
+// Each open query holds one of the API's 256 connections. Customers' tokens have limits of their own, so they
+// cannot keep an operator waiting.
+struct OpenLimits {
+  size_t for_one_token;
+  size_t for_all;
+};
+constexpr OpenLimits kCustomerLimits{8, 96};
+constexpr OpenLimits kStaffLimits{48, 96};
+
+bool is_customer(const Principal& caller) { return caller.access == Access::customer; }
 
 }  // namespace
+
+// A node may answer an earlier leader's query to this one, so no two leaders use the same ids.
+Queries::Queries(Cell& cell, RateLimits& rate_limits, uint64_t generation)
+    : cell_(cell), rate_limits_(rate_limits), last_id_(generation << 32) {}
 
 Queries::~Queries() {
   for (const auto& [id, query] : open_) query.reply(refused("the leader is changing; try again"));
 }
 
-void Queries::ask(const Customer& customer, const std::string& what, std::string arguments_json,
-                  Reply reply) {
+void Queries::ask(const Request& request, const Customer& customer, const std::string& what,
+                  std::string arguments_json, Reply reply) {
   const Process* owner = customer.serving();
   if (!owner || !cell_.fleet.up(*owner))
     return reply(conflict(customer.name() + " has no owner that can be asked"));
-  ask(*cell_.fleet.running(*owner), customer, what, std::move(arguments_json), std::move(reply));
+  ask(request, *cell_.fleet.running(*owner), customer, what, std::move(arguments_json), std::move(reply));
 }
 
-void Queries::ask(const Node& node, const Customer& customer, const std::string& what,
+void Queries::ask(const Request& request, const Node& node, const Customer& customer, const std::string& what,
                   std::string arguments_json, Reply reply) {
-  if (open_.size() >= kMaxOpen) return reply(refused("too many queries are open; try again"));
+  if (auto refusal = check_room(request.caller)) return reply(*std::move(refusal));
 
   proto::FromController message;
   proto::Query& query = *message.mutable_query();
@@ -34,20 +48,50 @@ void Queries::ask(const Node& node, const Customer& customer, const std::string&
   query.set_what(what);
   query.set_arguments_json(std::move(arguments_json));
   send(cell_, node.stream, message);
-  open_[last_id_] = {node.name(), cell_.now() + kTimeout, std::move(reply)};
+  open_[last_id_] = {node.name(),       customer.id,     request.caller, cell_.now() + kTimeout,
+                     request.abandoned, std::move(reply)};
 }
 
-void Queries::on_answer(const proto::Answer& answer) {
-  const auto query = open_.extract(answer.id());
-  if (query)
-    query.mapped().reply(answer.has_json() ? Response{.body = answer.json()} : invalid({"", answer.error()}));
+std::optional<Response> Queries::check_room(const Principal& caller) const {
+  size_t own = 0;
+  size_t alike = 0;
+  for (const auto& [id, query] : open_) {
+    own += query.caller == caller;
+    alike += is_customer(query.caller) == is_customer(caller);
+  }
+  const OpenLimits limits = is_customer(caller) ? kCustomerLimits : kStaffLimits;
+  if (own >= limits.for_one_token) {
+    return rate_limited(fmt::format("token {} may have {} queries open; wait for their answers and try again",
+                                    caller.name, limits.for_one_token));
+  }
+  if (alike >= limits.for_all) return refused("too many queries are open; try again");
+  return std::nullopt;
+}
+
+void Queries::on_answer(runtime::StreamId stream, const proto::Answer& answer) {
+  const auto found = open_.find(answer.id());
+  const Node* node = found == open_.end() ? nullptr : cell_.fleet.find(found->second.node);
+  if (node == nullptr || node->stream != stream) return;
+  const Open query = std::move(open_.extract(found).mapped());
+  rate_limits_.charge(cell_.now(), query.caller, answer.json().size());
+  query.reply(answer.has_json() ? Response{.body = answer.json()} : invalid({"", answer.error()}));
 }
 
 void Queries::tick() {
-  while (!open_.empty() && open_.begin()->second.deadline <= cell_.now()) {
-    const Open query = std::move(open_.extract(open_.begin()).mapped());
-    query.reply(refused(query.node + " did not answer; try again"));
+  std::vector<uint64_t> ended;
+  for (const auto& [id, query] : open_) {
+    if (query.deadline <= cell_.now() || (query.abandoned && *query.abandoned)) ended.push_back(id);
   }
+  for (const uint64_t id : ended) cancel(id);
+}
+
+void Queries::cancel(uint64_t id) {
+  const Open query = std::move(open_.extract(id).mapped());
+  proto::FromController message;
+  message.mutable_cancel()->set_query(id);
+  message.mutable_cancel()->set_customer(raw(query.customer));
+  if (const Node* node = cell_.fleet.find(query.node)) send(cell_, node->stream, message);
+  query.reply(refused(query.node + " did not answer; try again"));
 }
 
 }  // namespace perch::controller

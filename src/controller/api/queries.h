@@ -1,33 +1,42 @@
 #pragma once
 
-// Passes `perch show` to a customer's owner, or a capture to its gate, and its answer back.
+// Passes `perch show` to a customer's owner, or a capture to its gate, and its answer back. A query that has
+// timed out, or whose client has hung up, is cancelled at the node.
 
-#include "controller/api/api.h"
+#include "controller/api/rate_limits.h"
 #include "controller/site/cell.h"
 
 namespace perch::controller {
 
 class Queries {
  public:
-  explicit Queries(Cell& cell) : cell_(cell) {}
+  Queries(Cell& cell, RateLimits& rate_limits, uint64_t generation);
   ~Queries();
 
-  void ask(const Customer& customer, const std::string& what, std::string arguments_json, Reply reply);
-  void ask(const Node& node, const Customer& customer, const std::string& what, std::string arguments_json,
-           Reply reply);
-  void on_answer(const proto::Answer& answer);
+  void ask(const Request& request, const Customer& customer, const std::string& what,
+           std::string arguments_json, Reply reply);
+  void ask(const Request& request, const Node& node, const Customer& customer, const std::string& what,
+           std::string arguments_json, Reply reply);
+  void on_answer(runtime::StreamId stream, const proto::Answer& answer);
   void tick();
 
  private:
   struct Open {
     std::string node;
+    CustomerId customer{};
+    Principal caller;
     Time deadline{};
+    std::shared_ptr<const std::atomic<bool>> abandoned;
     Reply reply;
   };
 
+  [[nodiscard]] std::optional<Response> check_room(const Principal& caller) const;
+  void cancel(uint64_t id);
+
   Cell& cell_;
+  RateLimits& rate_limits_;
   std::map<uint64_t, Open> open_;
-  uint64_t last_id_ = 0;
+  uint64_t last_id_;
 };
 
 }  // namespace perch::controller

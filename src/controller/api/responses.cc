@@ -40,6 +40,7 @@ Response forbidden(std::string_view message) { return error(403, "forbidden", me
 Response not_found(std::string_view message) { return error(404, "not_found", message); }
 Response conflict(std::string_view message) { return error(409, "conflict", message); }
 Response overtaken(std::string_view message) { return error(409, "overtaken", message); }
+Response rate_limited(std::string_view message) { return error(429, "rate_limited", message); }
 Response refused(std::string_view message) { return error(503, "refused", message); }
 Response outcome_unknown(std::string_view message) { return error(504, "outcome_unknown", message); }
 

@@ -200,6 +200,9 @@ Json drain_view(const Cell& cell, const Node& node, const DrainProgress& progres
   Json view{{"node", node.name()},        {"state", to_string(progress.state)},
             {"total", progress.total},    {"remaining", progress.remaining},
             {"holds", holds(cell, node)}, {"blocked", std::move(blocked)}};
+  for (const LostSessions& lost : progress.lost_sessions)
+    view["lost_sessions"].push_back(
+        {{"customer", lost.customer}, {"before", lost.before}, {"now", lost.now}});
   if (progress.moved_aside != 0) view["moved_aside"] = progress.moved_aside;
   return view;
 }

@@ -21,6 +21,12 @@ DrainProgress outcome_for(const Node& node, const Forecast& forecast, const Cell
   return outcome;
 }
 
+std::string describe(const std::vector<LostSessions>& losses) {
+  if (losses.empty()) return "";
+  return fmt::format(", but {} lost sessions{}", losses.front().customer,
+                     losses.size() > 1 ? fmt::format(", as did {} other customers", losses.size() - 1) : "");
+}
+
 }  // namespace
 
 void Drains::mark(Node& node, DrainMark mark) {
@@ -67,12 +73,16 @@ void Drains::tick() {
       if (drain.customers.contains(id)) continue;
       const Customer& customer = cell_.customers.at(id);
       drain.customers[id] = customer.running() && customer.running()->shadow;
+      drain.sessions.add(customer);
       ++drain.total;
     }
     std::erase_if(drain.customers,
                   [&](const auto& each) { return is_through(node, each.first, each.second); });
-    const bool done = drain.customers.empty() && progress(node).state == State::done;
-    if (done && !drain.announced) cell_.log({.kind = "drained", .message = node.name()});
+    const bool emptied = drain.customers.empty() && progress_of_moves(node).state == State::done;
+    drain.sessions.tick(cell_, emptied);
+    const bool done = emptied && !drain.sessions.is_waiting(cell_);
+    if (done && !drain.announced)
+      cell_.log({.kind = "drained", .message = node.name() + describe(drain.sessions.losses(cell_))});
     drain.announced = done;
   }
   if (std::ranges::all_of(drains_, [](const auto& entry) { return entry.second.announced; })) {
@@ -81,6 +91,16 @@ void Drains::tick() {
 }
 
 DrainProgress Drains::progress(const Node& node) const {
+  DrainProgress progress = progress_of_moves(node);
+  const auto found = drains_.find(node.name());
+  if (found == drains_.end()) return progress;
+  progress.lost_sessions = found->second.sessions.losses(cell_);
+  if (progress.state == State::done && found->second.sessions.is_waiting(cell_))
+    progress.state = State::draining;
+  return progress;
+}
+
+DrainProgress Drains::progress_of_moves(const Node& node) const {
   std::set<CustomerId> remaining = node.customers;
   for (const auto& [name, solo] : cell_.fleet.nodes()) {
     if (solo.is_solo() && ownership::host_of(name) == node.name())

@@ -4,6 +4,7 @@
 // far each drain has come.
 
 #include "controller/planning/errands.h"
+#include "controller/planning/session_watch.h"
 
 namespace perch::controller {
 
@@ -19,6 +20,7 @@ struct DrainProgress {
   size_t remaining = 0;
   size_t moved_aside = 0;  // in a rehearsal: seats on other nodes that would make room
   std::vector<Blocker> blocked;
+  std::vector<LostSessions> lost_sessions;
 };
 
 inline std::string_view to_string(DrainProgress::State state) {
@@ -42,11 +44,13 @@ class Drains {
   struct Drain {
     // Those that are still to be seen through, and whether each was protected.
     std::map<CustomerId, bool> customers;
+    SessionWatch sessions;
     size_t total = 0;
     bool announced = false;
   };
 
   void on_marked(const Node& node);
+  [[nodiscard]] DrainProgress progress_of_moves(const Node& node) const;
   [[nodiscard]] bool is_through(const Node& node, CustomerId id, bool was_protected) const;
 
   Cell& cell_;
