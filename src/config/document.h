@@ -10,10 +10,12 @@
 
 namespace perch::config {
 
-// What only a backup has: enough to keep a restored site from handing out any route target a second time.
+// What only a backup has: enough to keep a restored site from handing out any route target a second time,
+// and to recognize the customers that its nodes are still serving.
 struct Backup {
   uint32_t last_id = 0;
   std::vector<ExtendedCommunity> own_targets;  // one for each customer
+  std::vector<uint32_t> ids;                   // likewise
 
   bool operator==(const Backup&) const = default;
 };

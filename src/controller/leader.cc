@@ -35,6 +35,7 @@ Leader::Leader(const Options& options, uint64_t generation, runtime::Network& ne
       generation(generation),
       cell(network, ledger, stored),
       catalog(cell, stored),
+      eras(cell, catalog, generation, stored),
       drains(cell, errands),
       refills(cell),
       fences(cell, catalog.vacated(), options.power_status),
@@ -57,6 +58,7 @@ Leader::Leader(const Options& options, uint64_t generation, runtime::Network& ne
 
 void Leader::greet(runtime::StreamId stream, const proto::Hello& hello) {
   if (hello.role() == proto::ROLE_CONTROLLER) return;
+  eras.check(hello);
   proto::FromController message;
   proto::Lead& lead = *message.mutable_lead();
   lead.set_generation(generation);
@@ -80,6 +82,7 @@ void Leader::on_report(runtime::StreamId stream, const proto::Hello& hello, cons
   Node* node = cell.fleet.find(hello.process().node());
   if (!node || node->stream != stream) node = report.complete() ? admit(stream, hello) : nullptr;
   if (!node) return;
+  eras.check(*node, report);
   take_report(cell, *node, report);
   if (report.complete() && node->record.role == Role::io) paths.review();
   if (report.leaving()) drains.note_leaving(*node);
@@ -134,6 +137,8 @@ Time Leader::poll() {
   const Time now = cell.now();
   if (now - polled_at_ > kStall) cell.fleet.excuse(now - polled_at_);
   polled_at_ = now;
+  if (cell.ledger.is_resigning()) return kNever;
+  eras.poll();
   if (now >= tick_at_) tick(now);
   if (cell.fleet.warming(now)) return tick_at_;
 

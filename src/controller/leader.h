@@ -8,7 +8,7 @@
 #include "controller/api/queries.h"
 #include "controller/api/receipts.h"
 #include "controller/api/tokens.h"
-#include "controller/catalog/catalog.h"
+#include "controller/catalog/eras.h"
 #include "controller/planning/balance.h"
 #include "controller/planning/drains.h"
 #include "controller/planning/quarantine.h"
@@ -51,6 +51,7 @@ class Leader {
   Cell cell;
   Catalog catalog;
   PathReview paths{cell};
+  Eras eras;
   Errands errands{cell};
   Drains drains;
   Refills refills;

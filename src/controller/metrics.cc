@@ -33,7 +33,7 @@ void measure_customers(const Cell& cell, Metrics& metrics) {
     const std::string_view state = state_of(customer, cell.fleet);
     states.count(state);
     unprotected += state == "serving" && !is_protected(customer, cell.fleet) ? 1 : 0;
-    behind += customer.revision_in_effect < cell.revision_of(customer) ? 1 : 0;
+    behind += customer.revision_in_effect() < cell.revision_of(customer) ? 1 : 0;
     quarantined += customer.strikes() >= kStrikesUntilQuarantine ? 1 : 0;
     down_since = std::min(down_since, customer.down_since.value_or(kNever));
   }

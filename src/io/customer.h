@@ -60,6 +60,7 @@ struct Customer {
 
   Interruptions::Seen seen;
   node::RateMeter meter;
+  std::string term;      // the latest Assign's, serialized
   std::string reported;  // the last report's bytes, less the figures
 };
 

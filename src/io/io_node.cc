@@ -171,6 +171,7 @@ void IoNode::assign(Time now, const proto::Assign& order) {
     return report_soon(customer.id);
   }
   customer.state = State::assigned;
+  customer.term = order.term().SerializeAsString();
   held_.insert(customer.id);
   if (order.captured()) captures_.keep(now, customer);
   customer.gate.assign(
@@ -298,6 +299,8 @@ void IoNode::report(Time now, proto::Report& report, bool all) {
   for (const CustomerId id : customers) {
     Customer& customer = *customers_.at(id);
     proto::GateReport& entry = *report.add_gates() = report_of(customer);
+    if (report.complete() && customer.state == State::assigned)
+      entry.mutable_term()->ParseFromString(customer.term);
     entry.set_packets_per_s(customer.meter.per_s(now, customer.packets));
   }
 }

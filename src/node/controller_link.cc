@@ -30,9 +30,7 @@ void update_outage(Time now, proto::Assign& order) {
 ControllerLink::ControllerLink(proto::Hello hello, const std::vector<Endpoint>& controllers,
                                runtime::Network& network)
     : network_(network) {
-  proto::FromNode message;
-  *message.mutable_hello() = std::move(hello);
-  hello_ = message.SerializeAsString();
+  *hello_.mutable_hello() = std::move(hello);
   for (const Endpoint endpoint : controllers) controllers_.push_back({endpoint});
 }
 
@@ -92,7 +90,8 @@ void ControllerLink::reconnect(Time now, Controller& controller) {
   if (controller.stream == leader_) leader_ = {};
   controller.stream = network_.connect(controller.endpoint);
   controller.connected_at = now;
-  network_.send(controller.stream, bytes_of(hello_));
+  hello_.mutable_hello()->set_generation(generation_);
+  network_.send(controller.stream, bytes_of(hello_.SerializeAsString()));
 }
 
 bool ControllerLink::can_send() const {

@@ -40,7 +40,7 @@ class ControllerLink {
   void reconnect(Time now, Controller& controller);
 
   runtime::Network& network_;
-  std::string hello_;
+  proto::FromNode hello_;
   std::vector<Controller> controllers_;
   runtime::StreamId leader_{};
   uint64_t generation_ = 0;

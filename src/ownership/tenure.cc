@@ -40,7 +40,7 @@ bool Tenure::release(Time now, Epoch started) {
 
 void Tenure::resign(Time now) {
   step_down(now);
-  leave_below(Epoch{~0u});
+  leave_below(next_term(latest_term()));
   if (current_) correct(current_->gate, current_->epoch);
 }
 

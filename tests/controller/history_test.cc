@@ -17,6 +17,7 @@ Json stored(TestSite& site) {
   Json document = site.get("/v1/backup");
   document.erase("based_on");
   document["backup"].erase("last_id");
+  document["backup"].erase("ids");  // a customer that comes back has a new one
   return document;
 }
 

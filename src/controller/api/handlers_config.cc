@@ -120,6 +120,15 @@ Response whole_config(const Call& call, config::Document document) {
   });
 }
 
+bool is_backup(const config::Document& document) {
+  if (!document.site || !document.backup || !document.based_on) return false;
+  const config::Backup& backup = *document.backup;
+  const size_t customers = document.customers.size();
+  return backup.own_targets.size() == customers && backup.ids.size() == customers &&
+         std::set(backup.ids.begin(), backup.ids.end()).size() == customers &&
+         backup.last_id <= raw(kMaxCustomerId) && *document.based_on / kRevisionsPerEra < kLastEra;
+}
+
 }  // namespace
 
 Answer apply(const Call& call) {
@@ -147,7 +156,7 @@ Answer get_site(const Call& call) {
   const Cell& cell = call.cell();
   if (!cell.site) return not_found("no site is stored yet");
   const auto behind = std::ranges::count_if(cell.customers, [&](const auto& entry) {
-    return !entry.second.deleted && entry.second.revision_in_effect < cell.site_revision;
+    return !entry.second.deleted && entry.second.revision_in_effect() < cell.site_revision;
   });
   return ok({{"revision", raw(cell.site_revision)},
              {"customers_behind", behind},
@@ -221,7 +230,9 @@ Answer confirm(const Call& call) {
 
 Answer get_backup(const Call& call) {
   if (!call.cell().site) return not_found("no site is stored yet");
-  Response response = whole_config(call, {.backup = config::Backup{raw(call.leader.catalog.last_id())}});
+  config::Backup backup{raw(call.leader.catalog.last_id())};
+  for (const auto& [name, id] : call.cell().ids) backup.ids.push_back(raw(id));
+  Response response = whole_config(call, {.backup = std::move(backup)});
   response.summary = "with passwords";
   return response;
 }
@@ -230,11 +241,7 @@ Answer restore(const Call& call) {
   auto edit = edit_in(call, "replace");
   if (!edit) return edit.error();
   const config::Document& document = *edit->document;
-  if (!document.site || !document.backup ||
-      document.backup->own_targets.size() != document.customers.size() ||
-      document.backup->last_id > raw(kMaxCustomerId)) {
-    return invalid({"backup", "this is not what `perch backup` wrote"});
-  }
+  if (!is_backup(document)) return invalid({"backup", "this is not what `perch backup` wrote"});
   const Cell& cell = call.cell();
   if (cell.site && cell.site->name != document.site->name) {
     return conflict(
@@ -246,6 +253,9 @@ Answer restore(const Call& call) {
         fmt::format("the site has {} customers; with --replace, those that the backup lacks are deleted",
                     cell.ids.size()));
   }
+  if (!call.flag("dry_run")) call.leader.eras.check_backup(Revision{*document.based_on});
+  if (cell.ledger.is_resigning()) return std::nullopt;  // the next leader gets the client's next try
+
   std::map<std::string, CustomerId> others = cell.ids;
   for (const config::Customer& customer : document.customers) others.erase(customer.name);
   for (const auto& [name, id] : others) edit->deletions.push_back(name);

@@ -9,6 +9,7 @@ namespace perch::controller {
 namespace {
 
 constexpr size_t kMaxCustomersShown = 20;
+constexpr Duration kTimeToTakeEffect = 2s;  // before which a change is not called a problem
 
 struct Count {
   size_t ready = 0;
@@ -23,7 +24,7 @@ struct Count {
 
 // Customers with equal troubles are shown together. In this order, the worst first.
 struct Trouble {
-  enum class Kind : uint8_t { waiting_for_fence, not_serving, unplaced, recovering, unprotected };
+  enum class Kind : uint8_t { waiting_for_fence, not_serving, unplaced, recovering, behind, unprotected };
 
   Kind kind{};
   std::set<std::string> nodes;
@@ -32,13 +33,16 @@ struct Trouble {
   auto operator<=>(const Trouble&) const = default;
 };
 
-std::optional<Trouble> trouble_of(const Customer& customer, std::string_view state, const Fleet& fleet) {
+std::optional<Trouble> trouble_of(const Customer& customer, std::string_view state, const Cell& cell) {
   using Kind = Trouble::Kind;
   if (state == "waiting") return Trouble{Kind::waiting_for_fence, awaited_nodes(customer)};
   if (state == "unplaced") return Trouble{.kind = Kind::unplaced, .cause = customer.obstacle};
   if (state == "recovering") return Trouble{Kind::recovering};
   if (state == "serving") {
-    if (is_protected(customer, fleet) || (customer.pending() && customer.standing_shadow()))
+    if (customer.revision_in_effect() < customer.committed.revision &&
+        cell.now() > customer.revised_at + kTimeToTakeEffect)
+      return Trouble{Kind::behind};
+    if (is_protected(customer, cell.fleet) || (customer.pending() && customer.standing_shadow()))
       return std::nullopt;
     return Trouble{.kind = Kind::unprotected, .cause = customer.obstacle};
   }
@@ -53,10 +57,11 @@ std::optional<Trouble> trouble_of(const Customer& customer, std::string_view sta
 }
 
 Json problem_view(const Trouble& trouble, std::vector<std::string> customers) {
-  static constexpr std::array kKinds{"waiting_for_fence", "not_serving", "unplaced", "recovering",
-                                     "unprotected"};
-  static constexpr std::array kPhrases{"waiting for word of", "not being served", "not placed",
-                                       "recovering from a restart", "without a shadow in step"};
+  static constexpr std::array kKinds{"waiting_for_fence", "not_serving",          "unplaced",
+                                     "recovering",        "config_not_in_effect", "unprotected"};
+  static constexpr std::array kPhrases{
+      "waiting for word of",           "not being served",        "not placed", "recovering from a restart",
+      "not running the stored config", "without a shadow in step"};
   const size_t count = customers.size();
   customers.resize(std::min(count, kMaxCustomersShown));
   std::string message = fmt::format("{} {} {}", count, count == 1 ? "customer is" : "customers are",
@@ -104,9 +109,9 @@ void add_customers(const Cell& cell, Json& status) {
     const std::string_view state = state_of(customer, cell.fleet);
     served.add(state == "serving" || state == "recovering");
     with_shadow += is_protected(customer, cell.fleet) ? 1 : 0;
-    in_effect += customer.revision_in_effect >= cell.revision_of(customer) ? 1 : 0;
+    in_effect += customer.revision_in_effect() >= cell.revision_of(customer) ? 1 : 0;
     if (const proto::ReplicaReport* report = customer.owner_report()) routes += report->routes();
-    if (const auto trouble = trouble_of(customer, state, cell.fleet)) troubles[*trouble].push_back(name);
+    if (const auto trouble = trouble_of(customer, state, cell)) troubles[*trouble].push_back(name);
     if (customer.strikes() > 0) status["problems"].push_back(quarantine_problem(customer));
   }
   for (auto& [trouble, names] : troubles)
@@ -149,6 +154,26 @@ void add_nodes(const Leader& leader, Json& status) {
   status["io_nodes"] = counts[Role::io].view();
 }
 
+void add_era(const Cell& cell, Json& status) {
+  if (cell.is_blank() && !cell.reported_terms.empty()) {
+    status["problems"].push_back(
+        node_problem("config_lost", status["leader"],
+                     fmt::format("etcd has no config, but the nodes still serve {} customers",
+                                 cell.reported_terms.size())));
+    status["problems"].back()["command"] = "perch restore FILE";
+  }
+  for (const Process& gate : cell.era.awaited_gates) {
+    if (cell.fleet.up(gate)) continue;
+    status["problems"].push_back(node_problem(
+        "waiting_for_fence", gate.node,
+        fmt::format(
+            "etcd has lost writes, and no customer can be placed, moved or repaired until {} says what "
+            "it holds; if it is switched off, fence it",
+            gate.node)));
+    status["problems"].back()["command"] = "perch fence " + gate.node;
+  }
+}
+
 void add_trial(const History& history, Json& status) {
   const RevisionRecord* trial = history.open_trial();
   if (!trial) return;
@@ -180,6 +205,7 @@ Json status_view(const Leader& leader) {
   add_customers(cell, status);
   add_nodes(leader, status);
   add_paths(leader, status);
+  add_era(cell, status);
   add_trial(leader.catalog.history(), status);
   if (!status.contains("verdict")) status["verdict"] = status["problems"].empty() ? "healthy" : "degraded";
   return status;

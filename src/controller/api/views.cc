@@ -117,7 +117,7 @@ Deferred customer_view(const Cell& cell, const Customer& customer, bool with_con
   CustomerFacts facts{.id = customer.id,
                       .stored = customer.stored,
                       .revision = cell.revision_of(customer),
-                      .revision_in_effect = customer.revision_in_effect,
+                      .revision_in_effect = customer.revision_in_effect(),
                       .whereabouts = whereabouts_of(cell, customer),
                       .move = first_move(cell, customer),
                       .problem = customer.obstacle};

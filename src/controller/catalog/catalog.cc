@@ -29,6 +29,12 @@ std::optional<Problem> inherit_identity(config::Identity& identity, const config
   return problem;
 }
 
+bool adds_vni(const config::Customer& before, const config::Customer& after) {
+  return std::ranges::any_of(after.circuits, [&](const config::Circuit& circuit) {
+    return std::ranges::count(before.circuits, circuit.vni, &config::Circuit::vni) == 0;
+  });
+}
+
 // Fills in everything that a document may leave out, but for a new customer's identity.
 std::optional<Problem> inherit(CustomerRecord& record, const Customer* before) {
   config::Customer& config = record.config;
@@ -110,13 +116,15 @@ Result<Catalog::Plan, Problem> Catalog::plan_for(const Edit& edit) {
 std::optional<Problem> Catalog::find_changes(const Edit& edit, Plan& plan) const {
   const config::Document& document = *edit.document;
   const std::optional<config::Backup>& backup = document.backup;
-  CustomerId last_id = std::max(last_id_, CustomerId{backup ? backup->last_id : 0});
+  CustomerId last_id = last_id_before(document);
   for (size_t i = 0; i < document.customers.size(); ++i) {
     const Customer* before = cell_.find(document.customers[i].name);
-    if (!before && last_id >= kMaxCustomerId)
-      return Problem{path_of(i), "the site has run out of customer ids"};
-    if (!before) last_id = CustomerId{raw(last_id) + 1};
-    const CustomerId id = before ? before->id : last_id;
+    // A restored customer that is still running under the id in its backup goes on undisturbed.
+    CustomerId id = before ? before->id : CustomerId{backup && !backup->ids.empty() ? backup->ids.at(i) : 0};
+    if (!before && !(cell_.is_blank() && cell_.reported_terms.contains(id))) {
+      if (last_id >= kMaxCustomerId) return Problem{path_of(i), "the site has run out of customer ids"};
+      id = last_id = CustomerId{raw(last_id) + 1};
+    }
     const auto record =
         std::make_shared<CustomerRecord>(CustomerRecord{.revision = Revision{raw(revision_) + 1},
                                                         .own_target = backup   ? backup->own_targets.at(i)
@@ -127,6 +135,13 @@ std::optional<Problem> Catalog::find_changes(const Edit& edit, Plan& plan) const
     if (!before || record->config != before->config()) plan.changes.push_back({id, i, before, record});
   }
   return std::nullopt;
+}
+
+// The era of a backup may have gone on giving out ids.
+CustomerId Catalog::last_id_before(const config::Document& document) const {
+  if (!document.backup) return last_id_;
+  const uint64_t era = std::min(document.based_on.value_or(0) / kRevisionsPerEra, cell_.era.number);
+  return std::max(last_id_, id_after_eras(CustomerId{document.backup->last_id}, cell_.era.number - era));
 }
 
 std::optional<Problem> Catalog::check_site(const Edit& edit, const Plan& plan) const {
@@ -249,6 +264,14 @@ std::optional<Rejection> Catalog::prepare(Plan& plan) {
     if (const auto free = vacated_.check(change.record->config, change.id); !free) {
       return Rejection{{path_of(change.index), free.error().message}, Rejection::Kind::not_free_yet};
     }
+    if (!cell_.era.awaited_gates.empty() && change.before &&
+        adds_vni(change.before->config(), change.record->config)) {
+      return Rejection{
+          {path_of(change.index),
+           fmt::format("etcd has lost writes, so no VNI is free until {} has said which it holds",
+                       cell_.era.awaited_gates.front().node)},
+          Rejection::Kind::not_free_yet};
+    }
     undo.customers[change.record->config.name] =
         change.before ? std::optional(*change.before->stored) : std::nullopt;
     change.encoded = encode(*change.record);
@@ -292,14 +315,26 @@ std::optional<Problem> Catalog::claim(std::vector<Change>& changes, const config
 
 void Catalog::store(const Edit& edit, Plan& plan) {
   revision_ = Revision{raw(revision_) + 1};
-  if (const auto& backup = edit.document->backup) last_id_ = std::max(last_id_, CustomerId{backup->last_id});
+  last_id_ = last_id_before(*edit.document);
   cell_.site = plan.site;
   if (plan.changes_site) cell_.site_revision = revision_;
   for (Customer* customer : plan.deletions) remove(*customer);
   for (Change& change : plan.changes) store(change);
+  store_catalog(plan.changes_site);
+}
+
+void Catalog::skip_to(Revision revision, CustomerId last_id) {
+  const bool changes_site = revision > revision_ && !cell_.is_blank();
+  revision_ = std::max(revision_, revision);
+  last_id_ = std::max(last_id_, last_id);
+  if (changes_site) cell_.site_revision = revision_;
+  store_catalog(changes_site);
+}
+
+void Catalog::store_catalog(bool changes_site) {
   const auto site = cell_.site ? std::optional(*cell_.site) : std::nullopt;
   cell_.ledger.put(keys::kCatalog, CatalogRecord{revision_, last_id_, site, cell_.site_revision});
-  if (!plan.changes_site) return;
+  if (!changes_site) return;
   cell_.switches.set_site(cell_.site.get());
   for (const auto& [name, id] : cell_.ids) cell_.publish(cell_.customers.at(id));
 }

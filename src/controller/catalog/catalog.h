@@ -41,6 +41,10 @@ class Catalog {
 
   Result<Applied, Rejection> apply(const Edit& edit);
 
+  // Gives out only later revisions and ids from now on. A new revision is one of the site, and so of
+  // everyone.
+  void skip_to(Revision revision, CustomerId last_id);
+
   [[nodiscard]] Revision revision() const { return revision_; }
   [[nodiscard]] CustomerId last_id() const { return last_id_; }
   Vacated& vacated() { return vacated_; }
@@ -70,6 +74,7 @@ class Catalog {
 
   Result<Plan, config::Problem> plan_for(const Edit& edit);
   std::optional<config::Problem> find_changes(const Edit& edit, Plan& plan) const;
+  [[nodiscard]] CustomerId last_id_before(const config::Document& document) const;
   [[nodiscard]] std::optional<config::Problem> check_site(const Edit& edit, const Plan& plan) const;
   static std::optional<config::Problem> check_ranges(const Edit& edit, const Plan& plan);
   std::optional<config::Problem> claim(std::vector<Change>& changes, const config::Site& site);
@@ -77,6 +82,7 @@ class Catalog {
   [[nodiscard]] std::optional<Rejection> check_turn(const Edit& edit, const Plan& plan) const;
   std::optional<Rejection> prepare(Plan& plan);
   void store(const Edit& edit, Plan& plan);
+  void store_catalog(bool changes_site);
   void store(Change& change);
   void remove(Customer& customer);
   void forget(CustomerId id);

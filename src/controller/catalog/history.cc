@@ -71,8 +71,12 @@ Result<UndoRecord> History::undo_to(Revision revision) const {
   const Revision latest = revisions_.empty() ? Revision{} : revisions_.rbegin()->first;
   if (revision > latest) return fail("there is no revision {}; the latest is {}", raw(revision), raw(latest));
   UndoRecord all;
-  for (uint64_t next = raw(revision) + 1; next <= raw(latest); ++next) {
-    const auto found = undos_.find(Revision{next});
+  // Numbers are skipped between eras. Otherwise a gap before the oldest record is what trim() has erased.
+  const auto first = revisions_.upper_bound(revision);
+  const bool is_trimmed =
+      first == revisions_.begin() && first != revisions_.end() && raw(first->first) != raw(revision) + 1;
+  for (auto next = first; next != revisions_.end(); ++next) {
+    const auto found = is_trimmed ? undos_.end() : undos_.find(next->first);
     auto undo = found == undos_.end() ? std::nullopt : decode<UndoRecord>(found->second);
     if (!undo) return fail("the config of revision {} is no longer kept; see `perch history`", raw(revision));
     if (!all.has_site) all.site = std::move(undo->site);

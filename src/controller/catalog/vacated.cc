@@ -97,7 +97,7 @@ bool Vacated::has_expired(CustomerId id, const VacatedRecord& record) {
   if (!record.gates.empty()) return false;
   if (record.targets.empty()) return true;
   const Customer* customer = cell_.find(id);
-  if (customer && customer->revision_in_effect < record.revision) return false;
+  if (customer && customer->revision_at_owner < record.revision) return false;
   return cell_.now() >= targets_free_at_.try_emplace(id, cell_.now() + kStaleRouteLifetime).first->second;
 }
 

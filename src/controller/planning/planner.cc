@@ -102,13 +102,17 @@ void note_departure(Cell& cell, Customer& customer) {
   cell.save(customer);
 }
 
+Epoch next_epoch(const Cell& cell, const Customer& customer) {
+  const Epoch first = cell.era.first_epoch_of(customer.id);
+  return customer.latest() ? std::max(first, ownership::next_term(customer.latest()->epoch)) : first;
+}
+
 void propose(Cell& cell, Customer& customer, Members members, bool planned) {
   TermRecord& record = customer.record;
+  members.epoch = next_epoch(cell, customer);
   if (record.term) {
-    members.epoch = ownership::next_term(record.term->members.epoch);
     record.term->earlier.push_back(std::exchange(record.term->members, std::move(members)));
   } else {
-    members.epoch = ownership::kFirstEpoch;
     record.term = Term{.members = std::move(members)};
   }
   record.planned = planned;
@@ -145,6 +149,10 @@ void hand_over(Cell& cell, Customer& customer, const Members& members) {
 }
 
 void decide(Cell& cell, Customer& customer) {
+  if (!cell.era.awaited_gates.empty()) {
+    customer.obstacle = cell.era.awaited_gates.front().node + " may hold a term that etcd has lost";
+    return;
+  }
   if (!customer.latest() && !may_start_another(cell)) {
     cell.in_line.insert(customer.id);
     return;

@@ -30,7 +30,8 @@ Cell::Cell(runtime::Network& network, Ledger& ledger, const Stored& stored)
       fleet(stored.nodes, stored.fenced, network.now()),
       totals(stored.totals),
       site(stored.catalog.site ? std::make_shared<config::Site>(*stored.catalog.site) : nullptr),
-      site_revision(stored.catalog.site_revision) {
+      site_revision(stored.catalog.site_revision),
+      era(stored.era) {
   switches.set_site(site.get());
   for (const auto& [id, record] : stored.customers) {
     Customer& customer = customers[id] = {.id = id, .stored = std::make_shared<CustomerRecord>(record)};
@@ -38,6 +39,7 @@ Cell::Cell(runtime::Network& network, Ledger& ledger, const Stored& stored)
       customer.record = found->second;
     customer.active = std::max(customer.record.started, customer.record.proposed_over);
     customer.committed = snapshot(*this, customer);
+    customer.revised_at = now();
     resume_moves(customer, now());
     recharge(customer, fleet);
     switches.set_customer(id, customer.config());
@@ -69,6 +71,7 @@ void Cell::publish(Customer& customer) {
   ledger.then([this, id = customer.id, committed = snapshot(*this, customer)](Outcome outcome) {
     Customer* current = find(id);
     if (outcome != Outcome::committed || !current) return;
+    if (committed.revision != current->committed.revision) current->revised_at = now();
     current->committed = committed;
     to_dispatch.insert(id);
   });

@@ -20,6 +20,9 @@ struct Cell {
   Customer* find(CustomerId id);
   Customer* find(const std::string& name);
 
+  // No config has ever been stored. Nodes that hold customers all the same are waiting for `perch restore`.
+  [[nodiscard]] bool is_blank() const { return site_revision == Revision{}; }
+
   // Counts the site's changes too.
   [[nodiscard]] Revision revision_of(const Customer& customer) const;
 
@@ -45,6 +48,9 @@ struct Cell {
   Revision site_revision{};
   std::map<CustomerId, Customer> customers;
   std::map<std::string, CustomerId> ids;  // of those that are not deleted
+
+  EraRecord era;
+  std::map<CustomerId, Term> reported_terms;  // of earlier eras, by their gates; see catalog/eras.h
 
   std::set<CustomerId> to_plan;
   std::set<CustomerId> to_dispatch;

@@ -93,11 +93,13 @@ struct Customer {
     std::optional<Term> term;
     Epoch started{};
   } committed;
+  Time revised_at{};  // when `committed.revision` last changed, or this leader began
 
   // As reported.
   std::map<std::string, Link> links;
   Epoch active{};  // the highest that a gate has let out
-  Revision revision_in_effect{};
+  Revision revision_at_owner{};
+  Revision revision_at_gate{};
   std::optional<Time> stuck_since;  // its latest term has not been running; each new term starts afresh
   std::optional<Time> down_since;   // the first fault from which it has not fully recovered
   Time healthy_at = Time::min();    // no later than that fault; see outages.h
@@ -118,6 +120,8 @@ struct Customer {
   [[nodiscard]] const config::Customer& config() const { return stored->config; }
   [[nodiscard]] const std::string& name() const { return config().name; }
   [[nodiscard]] const Members* latest() const { return record.term ? &record.term->members : nullptr; }
+
+  [[nodiscard]] Revision revision_in_effect() const { return std::min(revision_at_owner, revision_at_gate); }
 
   // Host crashes that count against it, and where they leave it free to sit; see quarantine.h.
   [[nodiscard]] size_t strikes() const { return record.crashes.size() - record.pardoned; }

@@ -43,8 +43,8 @@ class Intake {
     if (is_first) recharge(*customer, cell_.fleet);
     if (report.state() != Replica::STATE_SERVING) return;
     note_epoch(*customer, Epoch{report.epoch()});
-    customer->revision_in_effect =
-        std::max(customer->revision_in_effect, Revision{report.revision_in_effect()});
+    customer->revision_at_owner =
+        std::max(customer->revision_at_owner, Revision{report.revision_in_effect()});
   }
 
   void take(const Gate& report) {
@@ -61,6 +61,7 @@ class Intake {
     link.gate = report;
     if (report.state() != Gate::STATE_OPEN) return;
     note_epoch(*customer, Epoch{report.epoch()});
+    customer->revision_at_gate = std::max(customer->revision_at_gate, Revision{report.assigned_revision()});
     tell_of_promotion(*customer, report);
   }
 
@@ -70,7 +71,8 @@ class Intake {
     const CustomerId id{number};
     Customer* customer = cell_.find(id);
     if (!customer && dropped) node_.strays.erase(id);
-    if (!customer && !dropped && node_.strays.insert(id).second) send_deletion(cell_, node_, id);
+    if (!customer && !dropped && node_.strays.insert(id).second && !cell_.is_blank())
+      send_deletion(cell_, node_, id);
     if (!customer || !dropped) return customer;
     if (auto link = customer->links.extract(node_.name())) count_bytes(cell_, link.mapped());
     cell_.to_plan.insert(id);

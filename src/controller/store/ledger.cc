@@ -90,7 +90,7 @@ void Ledger::resign(const LeaderRecord& vacancy) {
   if (std::exchange(resigning_, true)) return;
   leader_ = encode(vacancy);
   then([this](Outcome outcome) {
-    if (outcome == Outcome::committed) broken_ = "this controller is stopping";
+    if (outcome == Outcome::committed) broken_ = "this controller has resigned";
   });
 }
 

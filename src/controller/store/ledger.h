@@ -43,6 +43,7 @@ class Ledger {
   void abandon();
 
   [[nodiscard]] const std::optional<std::string>& broken() const { return broken_; }
+  [[nodiscard]] bool is_resigning() const { return resigning_; }
   [[nodiscard]] bool idle() const { return queue_.empty() && !in_flight_; }
   [[nodiscard]] bool congested() const;
   [[nodiscard]] const Histogram& commit_times() const { return commit_times_; }

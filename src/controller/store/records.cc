@@ -48,6 +48,7 @@ bool decode_entry(const Entry& entry, Stored& stored) {
   if (key == keys::kOutages) return decode_into(entry.value, stored.outages);
   if (key == keys::kTrial) return decode_into(entry.value, stored.trial_left_ms);
   if (key == keys::kPatch) return decode_into(entry.value, stored.patch.emplace());
+  if (key == keys::kEra) return decode_into(entry.value, stored.era);
   if (key == keys::kHistoryLost) return stored.history_lost = true;
   if (key == keys::kForgottenTicket) return decode_into(entry.value, stored.forgotten_ticket);
   if (key.starts_with(kReceipts)) return decode_into(entry.value, stored.receipts.emplace_back());

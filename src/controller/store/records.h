@@ -9,6 +9,7 @@
 #include "base/time.h"
 #include "config/site.h"
 #include "controller/api/api.h"
+#include "controller/store/era.h"
 #include "controller/store/store.h"
 #include "ownership/term.h"
 
@@ -174,6 +175,7 @@ inline constexpr char kTotals[] = "perch/state/totals";
 inline constexpr char kOutages[] = "perch/state/outages";
 inline constexpr char kTrial[] = "perch/state/trial";
 inline constexpr char kPatch[] = "perch/state/patch";
+inline constexpr char kEra[] = "perch/state/era";
 inline constexpr char kHistoryLost[] = "perch/state/history-lost";  // put by whoever set etcd back
 inline constexpr char kForgottenTicket[] = "perch/state/forgotten-ticket";
 
@@ -225,6 +227,7 @@ struct Stored {
   std::vector<ReceiptRecord> receipts;
   Ticket forgotten_ticket;
   std::optional<PatchRecord> patch;
+  EraRecord era;
   bool history_lost = false;
 };
 
