@@ -70,6 +70,14 @@ void black_out_with_routers(Saboteur& saboteur) {
   });
 }
 
+// While the routers are away, the first replacements can send no End-of-RIB.
+void black_out_twice(Saboteur& saboteur) {
+  saboteur.sometime([&](Machine&) {
+    if (saboteur.chance(0.7)) saboteur.cut_off_routers(kRoutersAway);
+    saboteur.follow_up(saboteur.switch_off_site(100s), 100s, [&] { saboteur.switch_off_site(140s); });
+  });
+}
+
 constexpr Limits kUnnoticed{.loss_window = kNoLoss, .keeps_sessions = true};
 
 // With a third I/O node, every customer has a standby gate even while the operator drains one.
@@ -111,7 +119,7 @@ constexpr std::array kOrdeals{
     Ordeal{"firewall", 0, misconfigure_firewalls},
     // A route that churn brings back just as End-of-RIB passes would rightly be withdrawn.
     Ordeal{.name = "restart",
-           .weight = 0,
+           .weight = 2,
            .plan_faults = restart_site,
            .limits = {.keeps_routes = true},
            .old_leader = 0.5,
@@ -119,10 +127,12 @@ constexpr std::array kOrdeals{
            .churn_per_s = 0},
     Ordeal{.name = "blackout", .weight = 1, .plan_faults = black_out, .old_leader = 0.3, .pps = 20},
     Ordeal{.name = "routers_away",
-           .weight = 0,
+           .weight = 0.5,
            .plan_faults = black_out_with_routers,
            .old_leader = 0.3,
            .pps = 20},
+    Ordeal{
+        .name = "two_blackouts", .weight = 0, .plan_faults = black_out_twice, .old_leader = 0.3, .pps = 20},
 };
 
 }  // namespace

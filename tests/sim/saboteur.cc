@@ -40,6 +40,10 @@ void Saboteur::several_times(const Fault& fault) {
   for (uint64_t faults = 2 + random_.below(5); faults > 0; --faults) sometime(fault);
 }
 
+void Saboteur::follow_up(Duration delay, Duration longest_gap, std::function<void()> fault) {
+  until(delay + draw_span(longest_gap), "no further fault", std::move(fault));
+}
+
 void Saboteur::sometime_at_io_node(Fault fault) {
   sometime([this, fault = std::move(fault)](Machine& party) {
     if (random_.chance(0.5))
@@ -49,10 +53,10 @@ void Saboteur::sometime_at_io_node(Fault fault) {
 }
 
 // From 10 ms up, evenly on a logarithmic scale half of the time, so that every timeout is straddled.
-Duration Saboteur::draw_span() {
-  const double longest = to_seconds(times_.longest);
-  return from_seconds(random_.chance(0.5) ? 0.01 * std::pow(longest / 0.01, random_.unit())
-                                          : longest * random_.unit());
+Duration Saboteur::draw_span(Duration longest) {
+  const double longest_s = to_seconds(longest);
+  return from_seconds(random_.chance(0.5) ? 0.01 * std::pow(longest_s / 0.01, random_.unit())
+                                          : longest_s * random_.unit());
 }
 
 Machines Saboteur::some_of(const Machines& machines, double share) {
@@ -148,10 +152,12 @@ void Saboteur::split_site() {
   cut(side, without(site_.all(), side), random_.chance(0.7), draw_span());
 }
 
-void Saboteur::switch_off_site(Duration longest) {
+Duration Saboteur::switch_off_site(Duration longest) {
   const std::array choices{site_.hosts(), without(site_.all(), site_.controllers()), site_.all()};
   const Machines& machines = choices[random_.below(choices.size())];
-  switch_off(machines, from_seconds(to_seconds(longest) * random_.unit()));
+  const Duration span = from_seconds(to_seconds(longest) * random_.unit());
+  switch_off(machines, span);
+  return span;
 }
 
 void Saboteur::cut_off_routers(Duration span) {

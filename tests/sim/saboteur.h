@@ -25,6 +25,9 @@ class Saboteur {
   void sometime(Fault fault);
   void several_times(const Fault& fault);
 
+  // Runs `fault` between 10 ms and `longest_gap` after `delay` has passed.
+  void follow_up(Duration delay, Duration longest_gap, std::function<void()> fault);
+
   // As sometime(), but the victim is an I/O node, and in half of the runs no controller can help.
   void sometime_at_io_node(Fault fault);
 
@@ -50,8 +53,8 @@ class Saboteur {
   void harm_controllers();
   void split_site();
 
-  // The hosts, the hosts and I/O nodes, or every machine.
-  void switch_off_site(Duration longest);
+  // The hosts, the hosts and I/O nodes, or every machine. Returns for how long.
+  Duration switch_off_site(Duration longest);
   void cut_off_routers(Duration span);
 
   // --- Conditions, for the whole run.
@@ -93,7 +96,8 @@ class Saboteur {
     std::vector<Ipv4Address> addresses;
   };
 
-  Duration draw_span();
+  Duration draw_span(Duration longest);
+  Duration draw_span() { return draw_span(times_.longest); }
   Machine& any(const Site::Machines& machines) { return *machines[random_.below(machines.size())]; }
   Machine& any_member() { return any(random_.chance(0.4) ? site_.io_nodes() : site_.hosts()); }
   Site::Machines some_of(const Site::Machines& machines, double share);

@@ -75,6 +75,7 @@ class Simulation {
     work_under_faults();
     if (settle(kRecoveryLimit, "recover")) {
       harm_.recovered = timeline_.now() - zero_;
+      check_that_no_copy_diverged();
       timeline_.run_for(700ms);
     }
     outside_.shard().stop_load(timeline_.now());
@@ -117,6 +118,14 @@ class Simulation {
     site_.etcd().unknown_chance = 0;
     operator_.stop();
     outside_.on_faults_ended();
+  }
+
+  // A copy that diverges is made again, so no peer may ever notice.
+  void check_that_no_copy_diverged() {
+    site_.call("GET", "/v1/moves", {}, [this](int status, const nlohmann::json& answer) {
+      if (status == 200 && answer.at("copies_diverged") != 0)
+        violate(fmt::format("{} copies diverged from their owners", answer.at("copies_diverged").dump()));
+    });
   }
 
   void judge(const lab::Record& record) {
