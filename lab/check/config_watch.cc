@@ -19,6 +19,7 @@ bool ConfigWatch::on_announced(Time now, PeerIndex number, ConfigVersion version
   }
   if (marker == reflector.markers.end()) marker = reflector.markers.emplace(marker);
   *marker = {version, exact};
+  if (version > in_effect_ && version <= requested_) announced_.insert(version);
   if (!exact) return explained;
   reflector.newest = std::max(reflector.newest.value_or(0), version);
   on_effect(now, version);
@@ -35,9 +36,12 @@ bool ConfigWatch::on_withdrawn(PeerIndex number, ConfigVersion version) {
 void ConfigWatch::on_effect(Time now, ConfigVersion version) {
   in_effect_ = std::max(in_effect_, version);
   for (size_t i = 0; i < awaited_.size() && awaited_[i].version < version; ++i) {
+    // Its owner ran it, though a large table's new policy had not yet reached the marker.
+    if (announced_.contains(awaited_[i].version)) continue;
     const Time replaced = i + 1 < awaited_.size() ? awaited_[i + 1].since : now;
     recorder_.skipped_change(customer_, awaited_[i].version, awaited_[i].since, replaced);
   }
+  announced_.erase(announced_.begin(), announced_.upper_bound(version));
   std::erase_if(awaited_, [&](const Awaited& change) {
     if (change.version > version) return false;
     recorder_.note(customer_, change.since, [&](Figures& figures) {

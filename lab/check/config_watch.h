@@ -2,6 +2,8 @@
 
 // Follows one customer's config changes by the marker routes that its reflectors are sent.
 
+#include <set>
+
 #include "lab/check/recorder.h"
 #include "lab/model/config.h"
 
@@ -59,7 +61,8 @@ class ConfigWatch {
   ConfigVersion requested_ = 0;
   ConfigVersion acknowledged_ = 0;
   ConfigVersion in_effect_ = 0;
-  ConfigVersion undone_ = 0;  // the newest that has been counted as undone
+  std::set<ConfigVersion> announced_;  // after `in_effect_`, and perhaps with an earlier policy's community
+  ConfigVersion undone_ = 0;           // the newest that has been counted as undone
   std::vector<Awaited> awaited_;
   std::array<Reflector, kReflectors> reflectors_;
 };

@@ -287,6 +287,21 @@ TEST_F(Checker, RecordsAConfigChangeThatALaterOneCoveredOnlyIfItHadTime) {
   EXPECT_EQ(record.skipped_changes[0].version, 1);
 }
 
+TEST_F(Checker, DoesNotCallAChangeSkippedWhoseRouteCameBeforeItsPolicy) {
+  ConfigWatch& watch = rig.shard().config_of(0);
+  for (const ConfigVersion version : {4u, 5u}) {
+    watch.requested(version);
+    watch.acknowledged(rig.now(), version);
+    rig.configure(0, version == 4 ? 0 : 5, [&](nlohmann::json& config) {
+      config["static_routes"][0]["prefix"] = marker_prefix(version);
+    });
+    rig.run_for(6s);
+  }
+  faults();
+  EXPECT_EQ(record.customers[0].config_delay_max / 1s, 6);
+  EXPECT_TRUE(record.skipped_changes.empty());
+}
+
 TEST_F(Checker, ReportsAConfigChangeThatWasUndoneForAWhile) {
   rig.shard().config_of(0).requested(1);
   rig.shard().config_of(0).acknowledged(rig.now(), 1);
