@@ -17,6 +17,11 @@ constexpr size_t kMostDebt = 512 << 10;
 
 bool CopyProgress::is_in_debt() const { return debt_bytes_ > kToleratedDebt; }
 
+// Twice what they take to send, less what the debt of the change covers.
+void CopyProgress::note_attributes(size_t bytes) {
+  debt_bytes_ = std::min(debt_bytes_ + std::max(2 * bytes, kDebtOfAChange) - kDebtOfAChange, kMostDebt);
+}
+
 void CopyProgress::note(MapName name, const Prefix& prefix, bool existed, bool exists) {
   debt_bytes_ = std::min(debt_bytes_ + kDebtOfAChange, kMostDebt);
   const auto found = maps_.find(name);

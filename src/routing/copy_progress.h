@@ -29,6 +29,7 @@ class CopyProgress {
   Map& operator[](MapName name) { return maps_[name]; }
   [[nodiscard]] bool has_begun(MapName name) const { return maps_.contains(name); }
   void note(MapName name, const Prefix& prefix, bool existed, bool exists);
+  void note_attributes(size_t bytes);  // of an announcement, whose prefixes are noted too
 
   // Each change runs up a debt of more bytes than it takes to send, and chunks pay it off.
   [[nodiscard]] bool is_in_debt() const;

@@ -111,6 +111,7 @@ void Table::announce(PeerId id, const Via& via, const Attributes& attributes,
                                                     .generation = peer.in[family].generation,
                                                     .via = via});
   const Held<AttributesId> received = paths.intern(PackedAttributes(attributes));
+  for (CopyProgress* copy : state_->copies) copy->note_attributes(paths[*received].bytes().size());
   Importer importer(paths, *peer.rules, family, *source, *received, attributes);
   RouteWriter writer(*state_);
   for (const Prefix& prefix : prefixes) writer.put(prefix, {id, via.rd}, importer.path_for(prefix));

@@ -307,6 +307,25 @@ TEST_F(TableTest, ACopyEndsUnderAFloodIfChunksGoFirstWhileItIsOutpaced) {
   EXPECT_TRUE(copy_ends(true));
 }
 
+TEST_F(TableTest, ACopyIsOutpacedByTheBytesOfAFloodAndNotOnlyByItsPrefixes) {
+  const PeerId peer = add_peer();
+  uint32_t updates = 0;
+  const auto announce_heavy_route = [&] {
+    Attributes attributes = through({2, ++updates});
+    for (uint32_t i = 0; i < 900; ++i) attributes.communities.push_back(Community{i});
+    announce(peer, attributes, {slash24(updates * 7919 % 500)});
+  };
+  while (updates < 500) announce_heavy_route();
+  TableSender sender(table);
+  bool ended = false;
+  for (int chunks = 0; chunks < 1000 && !ended; ++chunks) {
+    for (int i = 0; i < 100 && !sender.is_outpaced(); ++i) announce_heavy_route();
+    Buffer chunk;
+    ended = sender.next(16 * 1024, chunk);
+  }
+  EXPECT_TRUE(ended);
+}
+
 TEST_F(TableTest, ACopyWithAChunkMissingIsRefused) {
   feed(add_peer(), 1000);
   std::vector<Buffer> chunks;
