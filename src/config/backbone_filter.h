@@ -21,7 +21,7 @@ struct BackboneFilter {
   bool operator==(const BackboneFilter&) const = default;
 };
 
-// The most that the limits may be raised to. BIRD passes on no more than 3,053 bytes of attributes, and
+// The most that the limits may be raised to. BIRD passes on no more than 3,072 bytes of attributes, and
 // reflectors add to ours: ORIGINATOR_ID, CLUSTER_LIST and LLGR_STALE.
 inline constexpr uint16_t kMostAsPathLength = 255;
 inline constexpr uint16_t kMostAttributeBytes = 3000;
