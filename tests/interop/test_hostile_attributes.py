@@ -22,6 +22,8 @@ OPAQUE_ATTRIBUTES = [kind for kind in range(42, 241) if kind != 128]
 PLAIN_EXTENDED_TYPES = [high << 8 | low for high in (0, 1, 2, 3, 0x40, 0x41, 0x42, 0x43) for low in range(256)
                         if (high & 3, low) not in ((0, 2), (1, 2), (2, 2))]
 SIX_BYTES = [bytes(6), b"\xff" * 6, b"\0\0\x7f\xc0\0\0", b"\0\0\x7f\x80\0\0", b"\0\1\0\0\0\1"]  # with a float's NaN and infinity
+# LLGR_STALE, BLACKHOLE, NO_EXPORT, NO_ADVERTISE and NO_EXPORT_SUBCONFED, with which a route may stop on purpose.
+STOPPING = [0xffff0006, 0xffff029a, 0xffffff01, 0xffffff02, 0xffffff03]
 MARTIANS = ["0.0.0.0/0", "0.0.0.0/32", "127.0.0.1/32", "169.254.0.0/16", "224.0.0.0/4", "240.0.0.0/4", "255.255.255.255/32",
             "::/0", "::/128", "::1/128", "::ffff:10.0.0.1/128", "fe80::/10", "ff02::1/128"]
 
@@ -64,8 +66,7 @@ def odd_values():
 
 
 def reserved_communities():
-    """But for NO_EXPORT, NO_ADVERTISE and their like, with which a route stops on purpose."""
-    values = [value for value in range(0xffff0000, 2**32) if value not in (0xffff0006, 0xffff029a, *range(0xffffff01, 0xffffff04))]
+    values = [value for value in range(0xffff0000, 2**32) if value not in STOPPING]
     return [{COMMUNITIES: numbers(*some)} for some in chunks(values, 400)]
 
 
@@ -124,6 +125,13 @@ class Scene:
         self.expect_through([{}])
         assert not any(key in self.witness.routes for key in keys)
 
+    def withdraw_all(self):
+        """But for a route that follows the withdrawals, to show that the reflector has read them."""
+        self.sender.config["policies"].append({"name": "last", "terms": [{"match": {"communities": ["0:9999"]}}]})
+        self.sender.config["vpn"]["export_policy"] = "last"
+        self.backbone.apply()
+        self.expect_through([{COMMUNITIES: numbers(9999)}])
+
     def assert_unharmed(self):
         assert all(process.running() for process in self.backbone.reflector.processes), "the reflector has died"
         sessions = [customer.peer() for customer in self.backbone.customers]
@@ -146,6 +154,7 @@ def test_the_default_filter_keeps_the_reflector_unharmed(scene):
         assert heard.keys() == {ORIGIN, AS_PATH, NEXT_HOP}
     scene.expect_through(extended_communities(range(2**16) if FULL else [*range(0x800), *range(0x8000, 0x8300)]))
     scene.expect_through(odd_values() + reserved_communities())
+    scene.announce([{COMMUNITIES: numbers(value) + communities(count)} for value in STOPPING for count in (0, 502)])
     for prefix in MARTIANS:
         scene.send(prefix, {})
     scene.announce(sizes_around(2048))
@@ -153,6 +162,7 @@ def test_the_default_filter_keeps_the_reflector_unharmed(scene):
                          + [{COMMUNITIES: communities(count)} for count in (512, *range(980, 1000))])
     scene.send("198.51.100.0/24", {COMMUNITIES: communities(600)})
     eventually(lambda: "max_attribute_bytes is 2048" in scene.backbone.site.perch("explain culprit 198.51.100.0/24"))
+    scene.withdraw_all()
 
 
 def test_the_widest_filter_keeps_the_reflector_unharmed(scene):
@@ -168,3 +178,4 @@ def test_the_widest_filter_keeps_the_reflector_unharmed(scene):
         scene.set_filter(**WIDEST, pass_attributes=kinds, pass_extended_communities=[f"{kind:#06x}" for kind in types])
         heard = scene.expect_through(unknown_attributes(kinds) + extended_communities(types))
         assert kinds[0] in heard[2]
+    scene.withdraw_all()
