@@ -49,6 +49,9 @@ paths:
   /v1/apply:
     post:
       summary: Stores all of a document or nothing
+      description: >-
+        A route target that another customer uses is refused with 400 unless each names the other in
+        `vpn.shared_targets`. One that another gave up within the last 120 s is refused with 409.
       x-role: admin
       parameters:
         - &dry_run {name: dry_run, in: query, schema: &flag {type: boolean}}

@@ -27,9 +27,11 @@ class Backbone : public ::testing::Test, protected Sim {
   const routing::Attributes& sent() { return reflector(0).route(kPrefix).attributes; }
   config::BackboneFilter& filter() { return config.customer.vpn.backbone_filter; }
 
+  // Peers are in the order of their VNIs, and the core's is the lowest.
   std::string explanation() {
-    const std::vector<Advertisement> rows = speaker().explain(prefix(kPrefix));
-    return std::ranges::find(rows, true, &Advertisement::reflector)->reason;
+    const Advertisement row = speaker().explain(prefix(kPrefix), 0).value();
+    EXPECT_TRUE(row.reflector);
+    return row.reason;
   }
 };
 
