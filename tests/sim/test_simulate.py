@@ -7,8 +7,23 @@ import pytest
 ROOT = Path(__file__).resolve().parents[2]
 
 
+def simulate(*arguments):
+    return subprocess.run(["scripts/simulate", "--jobs", "1", *arguments], cwd=ROOT,
+                          env={"PERCH_BIN": "build/bin", **os.environ}, capture_output=True, text=True)
+
+
 @pytest.mark.parametrize("first", [1, 201, 401])
 def test_sites_keep_their_promises_under_random_faults(first):
-    done = subprocess.run(["scripts/simulate", "--first", str(first), "--seeds", "200", "--jobs", "1"], cwd=ROOT,
-                          env={"PERCH_BIN": "build/bin", **os.environ}, capture_output=True, text=True)
+    done = simulate("--first", str(first), "--seeds", "200")
     assert done.stdout.endswith("200 passed, 0 failed\n"), done.stdout + done.stderr
+
+
+@pytest.mark.parametrize("ordeal", ["restart", "blackout", "routers_away"])
+def test_the_ordeals_that_few_seeds_draw(ordeal):
+    done = simulate("--ordeal", ordeal, "--seeds", "25")
+    assert done.stdout.startswith(f"{ordeal}: 25, ") and done.returncode == 0, done.stdout + done.stderr
+
+
+def test_an_unknown_ordeal_is_an_error_that_names_the_known_ones():
+    done = simulate("--ordeal", "earthquake", "--seeds", "25")
+    assert (done.returncode, done.stdout) == (2, "") and "chaos" in done.stderr
