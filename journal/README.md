@@ -23,7 +23,9 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 
 | entry | decided |
 | --- | --- |
-| [graceful-restart](graceful-restart.md) | We keep the deadline for stale routes ourselves, as peers will not. One case stays open. |
+| [graceful-restart](graceful-restart.md) | We keep the deadline for stale routes ourselves, as peers will not. |
+| [dating-a-fault](dating-a-fault.md) | An outage runs from the last evidence of health, which each leader stores for the next. |
+| [second-loss](second-loss.md) | A replacement offers 30 s and sends End-of-RIB by 80 s, so that its own loss cannot break the 120 s. Also stale routes under a prefix limit, and FRR's restart. |
 | [standing-shadows](standing-shadows.md) | Every customer has a shadow. Graceful restart alone was built too: it is cheaper, but resets every session. |
 | [reclaiming](reclaiming.md) | A gate sends a stand-in the frames that a silent owner has not answered, so that a crash or a stall loses no packet. |
 | [overload](overload.md) | Hosts that stall together set off no failover, and a full host takes in no new table. |

@@ -38,7 +38,8 @@ Closing that needs offer plus time to End-of-RIB to fit in 120 s, which leaves t
 another replacement, it keeps the first deadline: from its copy, or from the outage that it is told.
 
 We looked again for a way round. Reopening the session every so often with a shorter offer makes the peer wait for the
-whole table once more. A short offer for life (20 s) is less than GoBGP took to let a replacement in. It stays open.
+whole table once more. A short offer for life (20 s) is less than GoBGP took to let a replacement in. It stayed open
+until [a later entry](second-loss.md), which also changes the times given here.
 
 ## Holes in the deadline
 

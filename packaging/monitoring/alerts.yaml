@@ -65,7 +65,7 @@ groups:
         labels: {severity: page}
         annotations: {summary: "{{ $labels.site }}: {{ $value }} customers are not served"}
       - alert: PerchOutageNearDeadline
-        expr: max by (site) (perch_longest_outage_seconds) > 90
+        expr: max by (site) (perch_longest_outage_seconds) > 60
         labels: {severity: page}
         annotations: {summary: "{{ $labels.site }}: a customer has not recovered, and its routes are withdrawn by 120 s"}
       - alert: PerchFailoverSlow

@@ -31,7 +31,6 @@ void Channel::confirm(Time now, const Open& received, Duration beat_offset) {
   phase_ = Phase::open_confirm;
   restart_hold_timer(now);
   send_keepalive(now);
-  if (hold_time() == 0s) return;
   // All of a sandbox's keepalives fall on one beat, so that they share a journal batch and a bundle.
   const Duration interval = keepalive_interval();
   const Duration since_beat = ((now.time_since_epoch() + beat_offset) % interval + interval) % interval;
@@ -74,10 +73,20 @@ void Channel::write(Time now, Bytes messages) {
   tcp_.write(messages);
 }
 
+void Channel::write_end_of_rib(Time now, Bytes messages) {
+  write(now, messages);
+  bytes_to_end_of_rib_ = static_cast<uint32_t>(tcp_.unacknowledged());
+}
+
 tcp::Verdict Channel::on_segment(Time now, const tcp::Segment& segment) {
   const size_t before = tcp_.unacknowledged();
   const tcp::Verdict verdict = tcp_.on_segment(now, segment);
-  if (tcp_.unacknowledged() < before) last_progress_ = now;
+  if (!tcp_.closed() && tcp_.unacknowledged() < before) {
+    last_progress_ = now;
+    const auto acknowledged = static_cast<uint32_t>(before - tcp_.unacknowledged());
+    if (bytes_to_end_of_rib_ != kUnwritten)
+      bytes_to_end_of_rib_ -= std::min(bytes_to_end_of_rib_, acknowledged);
+  }
   if (phase_ == Phase::closing) tcp_.consume(tcp_.readable().size());
   return verdict;
 }
@@ -111,14 +120,12 @@ void Channel::resume(Time now) {
   last_progress_ = now;
 }
 
+Duration Channel::own_silence(Time now) const {
+  return now - std::max(last_progress_, next_keepalive_ - keepalive_interval());
+}
+
 void Channel::restart_hold_timer(Time now) {
-  if (phase_ == Phase::open_sent) {
-    hold_deadline_ = now + kOpenTimeout;
-  } else if (hold_time() != 0s) {
-    hold_deadline_ = now + hold_time();
-  } else {
-    hold_deadline_ = kNever;
-  }
+  hold_deadline_ = now + (phase_ == Phase::open_sent ? kOpenTimeout : hold_time());
 }
 
 void Channel::send_keepalive(Time now) {

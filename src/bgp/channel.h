@@ -35,6 +35,8 @@ class Channel {
   void consume(Time now, const Message& message);
 
   void write(Time now, Bytes messages);
+  void write_end_of_rib(Time now, Bytes messages);
+  [[nodiscard]] bool has_delivered_end_of_rib() const { return bytes_to_end_of_rib_ == 0; }
   tcp::Verdict on_segment(Time now, const tcp::Segment& segment);
 
   // Sends a KEEPALIVE if one is due. Returns the timer that has run out, if any.
@@ -43,6 +45,8 @@ class Channel {
 
   // It was we who were deaf: the peer gets its whole hold time again.
   void resume(Time now);
+  // Since the peer last had a message from us, as far as we can tell.
+  [[nodiscard]] Duration own_silence(Time now) const;
 
   [[nodiscard]] Phase phase() const { return phase_; }
   [[nodiscard]] bool was_confirmed() const { return received_.asn != 0; }
@@ -64,12 +68,16 @@ class Channel {
 
   template <class Archive>
   void fields(Archive& archive) {
-    archive(tcp_, hold_deadline_, next_keepalive_, last_progress_, sent_, received_, phase_, outbound_);
-    archive.require(phase_ <= Phase::closing && (next_keepalive_ == kNever || hold_time() != 0s));
+    archive(tcp_, hold_deadline_, next_keepalive_, last_progress_, bytes_to_end_of_rib_, sent_, received_,
+            phase_, outbound_);
+    archive.require(phase_ <= Phase::closing &&
+                    (hold_time() != 0s || (next_keepalive_ == kNever && phase_ != Phase::established)));
     archive.require(std::min(hold_deadline_, next_keepalive_) >= Time{});
   }
 
  private:
+  static constexpr uint32_t kUnwritten = UINT32_MAX;
+
   void restart_hold_timer(Time now);
   void send_keepalive(Time now);
   [[nodiscard]] Duration keepalive_interval() const;
@@ -78,7 +86,8 @@ class Channel {
   tcp::Connection tcp_;
   Time hold_deadline_ = kNever;
   Time next_keepalive_ = kNever;
-  Time last_progress_{};  // when the peer last took some of what we had for it
+  Time last_progress_{};                       // when the peer last took some of what we had for it
+  uint32_t bytes_to_end_of_rib_ = kUnwritten;  // that the peer has yet to acknowledge
   Open sent_;
   Open received_;
   Phase phase_ = Phase::connecting;

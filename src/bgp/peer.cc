@@ -66,8 +66,6 @@ void Peer::restart(PeerContext& context) {
   stop_export(context.table);
   awaited_ = {};
   has_sent_table_ = told_ = false;
-  if (context.now >= stale_there_until_) stale_there_until_ = kNever;
-  stale_there_until_ = std::min(stale_there_until_, context.recovery.end_of_rib_deadline());
   if (context.recovery.stale_deadline() > context.now) {
     stale_.inherit(routes(context), context.recovery.stale_deadline());
   } else {
@@ -102,8 +100,10 @@ bool Peer::on_segment(PeerContext& context, const tcp::Segment& segment, uint8_t
   if (reception == Session::Reception::bad_signature) ++counters_.bad_signatures;
   // An End-of-RIB counts once it has arrived: the connection may yet be lost with it.
   if (const Channel* channel = session_.established();
-      channel != nullptr && !owes_end_of_rib_ && channel->tcp().unacknowledged() == 0) {
+      channel != nullptr && channel->has_delivered_end_of_rib()) {
     stale_there_until_ = kNever;
+    context.eventful |= !told_ && context.recovery.active();
+    told_ = true;
   }
   return reception != Session::Reception::unwanted;
 }
@@ -115,23 +115,24 @@ void Peer::poll(PeerContext& context, tcp::SegmentSink& out) {
   }
   if (context.now >= quiet_deadline()) on_quiet(context);
   // From a timer, as long work waits its turn, for an allowance, and for a shadow that is behind.
-  if (context.now >= end_of_rib_deadline()) {
+  if (context.now >= end_of_rib_deadline(context.recovery)) {
     send_end_of_rib(context);
     context.eventful = true;
   }
   Listener listener(*this, context);
+  if (context.now >= delivery_deadline(context.recovery)) session_.abort(listener.lend(), out);
   session_.poll(listener.lend(), out);
 }
 
-Time Peer::next_deadline() const {
-  return std::min({session_.next_deadline(), stale_.deadline(), quiet_deadline(), end_of_rib_deadline()});
+Time Peer::next_deadline(const Recovery& recovery) const {
+  return std::min({session_.next_deadline(), stale_.deadline(), quiet_deadline(),
+                   end_of_rib_deadline(recovery), delivery_deadline(recovery)});
 }
 
 void Peer::report_to(Recovery::Progress& progress, const routing::Table& table) const {
   if (retired() || session_.settings().shutdown) return;
   const bool connected = session_.established() != nullptr;
   if (!told_) progress.told = false;
-  if (!told_ && connected) progress.owing = true;
   if (is_reflector() && exporting_ && table.has_updates(id_)) progress.sending = true;
   if (has_sent_table_) return;
   progress.feeding |= connected;

@@ -63,7 +63,7 @@ class Peer {
   // False if the segment belongs to no connection, and deserves a reset.
   bool on_segment(PeerContext& context, const tcp::Segment& segment, uint8_t ttl);
   void poll(PeerContext& context, tcp::SegmentSink& out);
-  [[nodiscard]] Time next_deadline() const;
+  [[nodiscard]] Time next_deadline(const Recovery& recovery) const;
 
   // peer_input.cc
   [[nodiscard]] bool has_input() const { return session_.has_input(); }
@@ -119,11 +119,12 @@ class Peer {
   [[nodiscard]] Time quiet_deadline() const;
   void on_quiet(PeerContext& context);
   void enforce_max_prefix(PeerContext& context);
+  [[nodiscard]] bool awaits_flush(const routing::Table& table) const;
+  [[nodiscard]] uint32_t received_routes(const routing::Table& table) const;  // stale ones included
 
   // peer_output.cc
-  [[nodiscard]] Time end_of_rib_deadline() const {
-    return owes_end_of_rib_ && exporting_ ? stale_there_until_ : kNever;
-  }
+  [[nodiscard]] Time end_of_rib_deadline(const Recovery& recovery) const;
+  [[nodiscard]] Time delivery_deadline(const Recovery& recovery) const;
   void update_export(PeerContext& context, const PeerConfig& before);
   void send_memberships(Time now);
   void update_memberships(Time now, std::span<const config::ExtendedCommunity> before);
@@ -138,14 +139,14 @@ class Peer {
   StaleRoutes stale_;
   PeerCounters counters_;
   Time last_update_{};
-  Time stale_there_until_ = kNever;  // while the peer may hold routes from an earlier session of ours
+  Time stale_there_until_ = kNever;  // while a reflector may hold routes from a session that was reset
   AfiSafiSet awaited_;               // the End-of-RIBs that have yet to come in this session
   bool exporting_ = false;
   bool owes_end_of_rib_ = false;
   bool view_changed_ = false;
   bool awaits_bfd_ = false;
   bool has_sent_table_ = false;  // since our restart
-  bool told_ = false;            // we have sent it End-of-RIB since our restart
+  bool told_ = false;            // it has acknowledged an End-of-RIB since our restart
 };
 
 // One allocation for each, as the allocator would round a single large one up by a fifth.

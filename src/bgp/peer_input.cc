@@ -57,6 +57,7 @@ Peer::Effort Peer::read(PeerContext& context, size_t budget) {
     // Routes that are on their way out may be all that is over the limit.
     const bool settling = context.table.has_work();
     if (settling && usage.exceeds(allowed)) break;
+    if (settling && awaits_flush(context.table)) break;
     if (!session_.read(lent)) break;
     effort = {listener.prefixes_read() + messages * kMessageCost, listener.prefixes_read()};
     enforce_max_prefix(context);
@@ -159,20 +160,32 @@ void Peer::on_quiet(PeerContext& context) {
   for (const AfiSafi kind : kAfiSafis) on_end_of_rib(context, kind);
 }
 
+// Stale routes count, but a router that has restarted may have changed its prefixes in good faith. So they go
+// before the session does.
 void Peer::enforce_max_prefix(PeerContext& context) {
-  if (!config_.limits_prefixes() || fresh_routes(context.table) <= config_.prefix_limit()) return;
+  if (!config_.limits_prefixes() || received_routes(context.table) <= config_.prefix_limit()) return;
+  stale_.flush_stale(routes(context));
+  context.eventful = true;
+  if (received_routes(context.table) <= config_.prefix_limit()) return;
   const uint32_t retry_s = config_.neighbour().max_prefix->retry_s;
   stop(context, prefix_limit(session_.settings().families, config_.prefix_limit()),
        retry_s == 0 ? kNever : context.now + std::chrono::seconds(retry_s));
 }
 
+// Flushed routes are still advertised until the table has got round to them.
+bool Peer::awaits_flush(const routing::Table& table) const {
+  if (!config_.limits_prefixes()) return false;
+  const uint32_t flushed = table.flushed_routes(id_);
+  return flushed != 0 && received_routes(table) + flushed >= config_.prefix_limit();
+}
+
+uint32_t Peer::received_routes(const routing::Table& table) const {
+  return table.counts(id_, Family::ipv4).received + table.counts(id_, Family::ipv6).received;
+}
+
 uint32_t Peer::fresh_routes(const routing::Table& table) const {
-  uint32_t total = 0;
-  for (const Family family : kFamilies) {
-    const routing::PeerCounts counts = table.counts(id_, family);
-    total += counts.received - counts.stale;
-  }
-  return total;
+  return received_routes(table) - table.counts(id_, Family::ipv4).stale -
+         table.counts(id_, Family::ipv6).stale;
 }
 
 }  // namespace perch::bgp

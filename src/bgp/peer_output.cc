@@ -13,6 +13,9 @@ constexpr size_t kPullCost = 8;
 
 constexpr size_t kUsualBytesOfAPrefix = 16;  // with its share of an UPDATE
 
+// For a forced End-of-RIB to get past what was queued before it.
+constexpr Duration kDeliveryTime = 5s;
+
 bool contains(std::span<const config::ExtendedCommunity> targets, config::ExtendedCommunity target) {
   return std::ranges::find(targets, target) != targets.end();
 }
@@ -67,9 +70,23 @@ void Peer::send_end_of_rib(PeerContext& context) {
   Channel& channel = *session_.established();
   Buffer messages;
   encode_ends_of_rib(messages, channel.families());
-  channel.write(context.now, messages);
+  channel.write_end_of_rib(context.now, messages);
   owes_end_of_rib_ = false;
-  told_ = true;
+}
+
+Time Peer::end_of_rib_deadline(const Recovery& recovery) const {
+  if (!owes_end_of_rib_ || !exporting_) return kNever;
+  return std::min(stale_there_until_, told_ ? kNever : recovery.end_of_rib_deadline());
+}
+
+// A peer that reads too slowly would keep a predecessor's routes for as long as the session lasts. A reset
+// overtakes the queue and starts the peer's timers, and the next session begins with End-of-RIB.
+Time Peer::delivery_deadline(const Recovery& recovery) const {
+  if (told_ || !recovery.active()) return kNever;
+  const Channel* channel = session_.established();
+  if (channel == nullptr || !channel->graceful() || channel->sent().graceful_restart->forwarding.empty())
+    return kNever;
+  return recovery.end_of_rib_deadline() + kDeliveryTime;
 }
 
 void Peer::Listener::on_route_refresh(AfiSafi kind) {

@@ -117,7 +117,7 @@ json Peer::describe(Time now, const routing::Table& table) const {
     row["retry_in_s"] = to_seconds(until - now);
   }
   if (const auto max_prefix = config_.neighbour().max_prefix) {
-    row["max_prefix"] = describe_max_prefix(*max_prefix, fresh_routes(table));
+    row["max_prefix"] = describe_max_prefix(*max_prefix, received_routes(table));
   }
   return row;
 }

@@ -3,91 +3,94 @@
 namespace perch::bgp {
 namespace {
 
+using std::chrono::seconds;
+
+// For how long a peer is asked to keep the routes of a sandbox that falls silent.
+struct Retention {
+  seconds total;  // hold time and restart time together
+  seconds longest_hold;
+};
+
 constexpr Duration kPromise = 120s;
-// The rest is for peers' timers to be late and for withdrawals to spread.
-constexpr Duration kBudget = 110s;
+// The rest of the promise is for peers' timers to be late and for withdrawals to spread.
+constexpr Retention kWholeRetention{110s, 90s};
+// While the peer still holds a predecessor's routes. An OPEN cannot be amended, so the session keeps it.
+constexpr Retention kShortRetention{30s, 15s};
+
+constexpr Duration kEndOfRibAfter = kWholeRetention.total - kShortRetention.total;
 // Leaves time to send our own withdrawals before End-of-RIB is forced.
-constexpr Duration kGiveUpAfter = 100s;
-// A session keeps what it was offered for life. Rather than offer less than this, we let the old routes go.
-constexpr Duration kLeastOffer = 30s;
+constexpr Duration kGiveUpAfter = kEndOfRibAfter - 5s;
 // One peer that stays away holds back End-of-RIB, but not for long what the others have to say.
 constexpr Duration kWaitForMissingPeers = 5s;
-// BIRD keeps routes past its hold timer only for a peer that offers long-lived restart, however short.
-constexpr uint32_t kLongLivedS = 2;
 
-// Hold time, restart time and long-lived time add up to how long a silent sandbox's routes are kept.
-void offer_restart(Open& open, Duration budget, bool internal, bool restarted, bool forwarding) {
-  const auto budget_s = static_cast<int>(budget / 1s - kLongLivedS);
-  // A customer router's hold time is the operator's choice, even if it leaves no time to restart.
-  const int longest_hold_s = internal || budget < kBudget ? budget_s * 5 / 6 : open.hold_s;
-  open.hold_s = static_cast<uint16_t>(std::min<int>(open.hold_s, longest_hold_s));
+void offer_restart(Open& open, Retention retention, bool restarted, bool forwarding) {
   const AfiSafiSet preserved = forwarding ? open.families : AfiSafiSet{};
   open.graceful_restart = {.restarted = restarted,
                            .notification = true,
-                           .restart_s = static_cast<uint16_t>(std::max(budget_s - open.hold_s, 0)),
+                           .restart_s = static_cast<uint16_t>(retention.total.count() - open.hold_s),
                            .families = open.families,
                            .forwarding = preserved};
-  open.long_lived = {.families = open.families, .forwarding = preserved, .stale_s = kLongLivedS};
+  // BIRD keeps routes past its hold timer only for a peer that has this capability. With a time of zero no
+  // peer tags our routes as long-lived, which takes FRR 8.4 time quadratic in their number.
+  open.long_lived = {.families = open.families, .forwarding = preserved, .stale_s = 0};
 }
 
 }  // namespace
 
 void Recovery::begin(Time now, std::optional<Duration> outage) {
-  const std::optional<Time> earlier_fault = active() ? fault_ : std::nullopt;
+  const Time fault = std::min(outage ? now - *outage : kNever, active() ? fault_ : kNever);
   *this = {};
-  origin_ = began_ = now;
-  if (!outage && !earlier_fault) return;
-  fault_ = std::min(now - outage.value_or(0s), earlier_fault.value_or(kNever));
-  if (now - *fault_ <= kBudget - kLeastOffer) origin_ = *fault_;
+  if (fault == kNever) return;
+  fault_ = fault;
+  began_ = now;
   stage_ = Stage::deferring;
 }
 
 void Recovery::advance(Time now, const Progress& progress) {
   if (!active()) return;
-  const bool given_up = now >= origin_ + kGiveUpAfter;
+  const bool given_up = now >= stale_deadline();
   customers_ = progress.customers || given_up;
   backbone_ = progress.backbone || given_up;
   const bool waiting = progress.feeding || (progress.missing && now < began_ + kWaitForMissingPeers);
   if (deferring() && (!waiting || now >= deferral_deadline())) stage_ = Stage::advertising;
-  if (now >= end_of_rib_deadline()) stage_ = Stage::overdue;
+  if (now >= began_ + kEndOfRibAfter) stage_ = Stage::unpaced;
   // An End-of-RIB that was forced soon after a late start must not end the pacing.
-  const bool pacing = overdue() && !given_up && (progress.feeding || progress.sending);
-  if ((progress.told && !pacing) || (given_up && !progress.owing)) stage_ = Stage::over;
+  const bool pacing = given_up && paced() && (progress.feeding || progress.sending);
+  // A peer that stays away drops the routes of every earlier session by its own timers.
+  if ((progress.told && !pacing) || now >= began_ + kPromise) stage_ = Stage::over;
 }
 
 Time Recovery::next_deadline(Time now) const {
-  Time next = kNever;
+  if (!active()) return kNever;
+  Time next = began_ + kPromise;
   for (const Time time :
-       {began_ + kWaitForMissingPeers, deferral_deadline(), origin_ + kGiveUpAfter, end_of_rib_deadline()}) {
-    if (active() && time > now) next = std::min(next, time);
+       {began_ + kWaitForMissingPeers, deferral_deadline(), stale_deadline(), began_ + kEndOfRibAfter}) {
+    if (time > now) next = std::min(next, time);
   }
   return next;
 }
 
 Open Recovery::offer(Time now, const SessionSettings& settings, bool told) const {
+  const bool restarted = active() && !told;
+  const bool continues_predecessor = restarted && now < end_of_rib_deadline();
+  const Retention retention = continues_predecessor ? kShortRetention : kWholeRetention;
+  const seconds longest_hold = (settings.graceful_restart ? retention : kWholeRetention).longest_hold;
   Open open{.asn = settings.local_asn,
-            .hold_s = settings.hold_s,
+            .hold_s = static_cast<uint16_t>(std::min(seconds(settings.hold_s), longest_hold).count()),
             .router_id = settings.router_id,
             .families = settings.families,
             .four_byte_as = true,
             .route_refresh = true};
-  if (!settings.graceful_restart) return open;
-  const Duration left = fault_ ? *fault_ + kBudget - now : 0s;
-  const bool continues_predecessor = !told && left >= kLeastOffer;
-  offer_restart(open, continues_predecessor ? left : kBudget, settings.internal(), active() && !told,
-                told || continues_predecessor);
+  if (settings.graceful_restart) offer_restart(open, retention, restarted, told || continues_predecessor);
   return open;
 }
 
-// GoBGP keeps old routes even when the F bits are clear, so a late start does not put this off.
-Time Recovery::end_of_rib_deadline() const {
-  if (!fault_) return kNever;
-  return (began_ < *fault_ + kPromise ? *fault_ : origin_) + kBudget;
-}
+// GoBGP keeps old routes even when the F bits are clear, so after a late start End-of-RIB is due at once.
+Time Recovery::end_of_rib_deadline() const { return active() ? fault_ + kEndOfRibAfter : kNever; }
 
-Time Recovery::stale_deadline() const { return origin_ == fault_ ? origin_ + kGiveUpAfter : began_; }
+Time Recovery::stale_deadline() const { return active() ? fault_ + kGiveUpAfter : Time::min(); }
 
 // Half of the time is left for sending.
-Time Recovery::deferral_deadline() const { return began_ + (origin_ + kGiveUpAfter - began_) / 2; }
+Time Recovery::deferral_deadline() const { return began_ + (stale_deadline() - began_) / 2; }
 
 }  // namespace perch::bgp

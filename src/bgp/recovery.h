@@ -3,10 +3,12 @@
 // Graceful restart as the restarting side: what we offer, and when we may speak again. All deadlines run
 // from the fault, as the promise does. journal/graceful-restart.md has the reasons.
 //
-//   fault    restart                                                   +100 s      +110 s   +120 s
-//     |         | deferring | advertising, without End-of-RIB            | given up  | overdue |
+//   fault    restart                                      +75 s        +80 s                  +110 s
+//     |         | deferring | advertising                   | given up   | End-of-RIB is forced  |
 //
-// Each step comes early if the peers allow, and normally they all do within seconds.
+// Each step comes early if the peers allow, and normally they all do within seconds. Until a peer has had
+// End-of-RIB, the loss of this sandbox too would start the peer's timers again. So those that we offer after
+// a restart add up to only 30 s.
 
 #include "bgp/session.h"
 
@@ -20,8 +22,7 @@ class Recovery {
     bool missing = false;   // one has not come back
     bool customers = true;  // every customer router has sent its table
     bool backbone = true;   // a reflector has, and no other is in the middle of it
-    bool told = true;       // every peer has been sent End-of-RIB
-    bool owing = false;     // one that is connected has not
+    bool told = true;       // every peer has acknowledged our End-of-RIB
     bool sending = false;   // a reflector has yet to be sent some routes
   };
 
@@ -30,32 +31,33 @@ class Recovery {
   void advance(Time now, const Progress& progress);
   [[nodiscard]] Time next_deadline(Time now) const;
 
-  // `told` is whether this peer has been sent End-of-RIB since the restart.
+  // `told` is whether this peer has acknowledged an End-of-RIB since the restart.
   [[nodiscard]] Open offer(Time now, const SessionSettings& settings, bool told) const;
 
+  // It lasts for as long as some peer may hold routes from before the fault.
   [[nodiscard]] bool active() const { return stage_ != Stage::over; }
   [[nodiscard]] bool deferring() const { return stage_ == Stage::deferring; }
-  [[nodiscard]] bool overdue() const { return stage_ == Stage::overdue; }
+  // Whether what is sent to the reflectors counts against the site's budget.
+  [[nodiscard]] bool paced() const { return stage_ < Stage::unpaced; }
   // Whether the table holds all that such a peer is ever going to be sent of what was there before.
   [[nodiscard]] bool whole_for(bool reflector) const { return customers_ && (reflector || backbone_); }
-  // When routes from before the restart must go.
+  // When we stop waiting for tables, and our own routes from before the restart must go.
   [[nodiscard]] Time stale_deadline() const;
   // When the peers must be told to drop theirs, however little they have been sent.
   [[nodiscard]] Time end_of_rib_deadline() const;
 
   template <class Archive>
   void fields(Archive& archive) {
-    archive(fault_, origin_, began_, stage_, customers_, backbone_);
+    archive(fault_, began_, stage_, customers_, backbone_);
     archive.require(stage_ <= Stage::over);
   }
 
  private:
-  enum class Stage : uint8_t { deferring, advertising, overdue, over };
+  enum class Stage : uint8_t { deferring, advertising, unpaced, over };
 
   [[nodiscard]] Time deferral_deadline() const;
 
-  std::optional<Time> fault_;
-  Time origin_{};  // of the deadlines: the fault, unless that is too long ago to matter
+  Time fault_{};
   Time began_{};
   Stage stage_ = Stage::over;
   bool customers_ = false;

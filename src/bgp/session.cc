@@ -77,6 +77,12 @@ void Session::stop(const SessionContext& context, const Notification& why, Time 
   idle_until_ = until;
 }
 
+void Session::abort(const SessionContext& context, tcp::SegmentSink& out) {
+  Channel& channel = *established();
+  channel.tcp().abort(out);
+  end(context, channel, {Ending::Cause::timed_out});
+}
+
 void Session::configure(const SessionContext& context, SessionSettings settings) {
   const bool retry_at_once = settings_.shutdown || needs_reset(settings_, settings);
   if (settings.shutdown) {
@@ -157,6 +163,13 @@ SessionState Session::state(Time now) const {
   if (any_in(Phase::open_sent)) return SessionState::open_sent;
   if (any_in(Phase::connecting)) return SessionState::connect;
   return settings_.shutdown || now < idle_until_ ? SessionState::idle : SessionState::active;
+}
+
+Duration Session::overdue_silence(Time now) const {
+  const Channel* channel = established();
+  if (channel == nullptr) return 0s;
+  const Duration silence = channel->own_silence(now);
+  return silence > channel->hold_time() ? silence : 0s;
 }
 
 bool Session::has_said_all() const {

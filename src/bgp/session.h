@@ -80,6 +80,8 @@ class Session {
   void start(Time now);
   // Tells the peer why, and not to keep our routes. No connection is made or accepted before `until`.
   void stop(const SessionContext& context, const Notification& why, Time until);
+  // Ends the established session by a TCP reset, which does not wait behind what the peer has not read.
+  void abort(const SessionContext& context, tcp::SegmentSink& out);
   // Resets the session only for what cannot change under it. A new hold time waits for the next OPEN.
   void configure(const SessionContext& context, SessionSettings settings);
   // Ends the wait that stop() began.
@@ -102,6 +104,8 @@ class Session {
   [[nodiscard]] Channel* established();
   [[nodiscard]] const Channel* established() const;
   [[nodiscard]] SessionState state(Time now) const;
+  // For how long we have been silent, if that is so long that the peer's hold timer has expired; else zero.
+  [[nodiscard]] Duration overdue_silence(Time now) const;
   [[nodiscard]] Time idle_until() const { return idle_until_; }
   [[nodiscard]] bool has_connections() const { return !channels_.empty(); }
   [[nodiscard]] bool has_said_all() const;

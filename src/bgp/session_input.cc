@@ -85,8 +85,8 @@ std::optional<Notification> Session::check(const Open& open) const {
   if (settings_.internal() && open.router_id == settings_.router_id) {
     return Notification{ErrorCode::bad_identifier};
   }
-  // A reflector with no hold timer would keep a dead sandbox's routes for ever.
-  if (settings_.internal() && open.hold_s == 0) return Notification{ErrorCode::unacceptable_hold_time};
+  // A peer with no hold timer would keep a dead sandbox's routes for ever. RFC 4271, 6.2, lets us refuse it.
+  if (open.hold_s == 0) return Notification{ErrorCode::unacceptable_hold_time};
   if (((open.families & settings_.families) - AfiSafiSet{AfiSafi::rt_constraint}).empty()) {
     return Notification{ErrorCode::unsupported_capability, encode_family_capabilities(settings_.families)};
   }

@@ -116,7 +116,19 @@ void Speaker::drop_old_connections() {
 }
 
 void Speaker::resume(Time now) {
-  for (Peer& peer : peers_) peer.resume(now);
+  // The peers that have ended their sessions meanwhile hold stale routes, as after a restart.
+  Duration outage{};
+  for (const Peer& peer : peers_) outage = std::max(outage, peer.session().overdue_silence(now));
+  if (outage != 0s) recovery_.begin(now, outage);
+  PeerContext context = context_at(now);
+  for (Peer& peer : peers_) {
+    if (peer.session().overdue_silence(now) != 0s) {
+      peer.restart(context);
+    } else {
+      peer.resume(now);
+    }
+  }
+  if (outage != 0s) review(context);
   if (monitor_) monitor_->retransmit_now();
   glance_at_all();
 }
@@ -225,7 +237,7 @@ void Speaker::forget_retired_peers() {
 
 void Speaker::glance_at(size_t index) {
   const Peer& peer = peers_[index];
-  const Glance after{peer.next_deadline(), static_cast<uint32_t>(peer.session().buffered_bytes()),
+  const Glance after{peer.next_deadline(recovery_), static_cast<uint32_t>(peer.session().buffered_bytes()),
                      peer.session().established() != nullptr};
   const Glance before = std::exchange(glances_[index], after);
   buffered_bytes_ = buffered_bytes_ + after.buffered_bytes - before.buffered_bytes;

@@ -38,7 +38,7 @@ struct Summary {
   uint32_t established = 0;
   uint32_t sessions_lost = 0;  // by this copy; not part of its state
   uint64_t memory_bytes = 0;   // without the routing table's
-  bool recovering = false;     // from a restart after an outage until every peer has been sent End-of-RIB
+  bool recovering = false;     // from a restart after an outage until no peer can hold routes from before it
 };
 
 // Which peers to describe. If there are more, the answer's `next` is the place of the first of them.
@@ -154,7 +154,7 @@ class Speaker {
   void review(PeerContext& context);
   [[nodiscard]] Recovery::Progress recovery_progress() const;
   void note_work_of(const Peer& peer);
-  [[nodiscard]] bool is_paced(const Peer& peer) const { return recovery_.active() && peer.is_reflector(); }
+  [[nodiscard]] bool is_paced(const Peer& peer) const { return recovery_.paced() && peer.is_reflector(); }
 
   routing::Table& table_;
   std::shared_ptr<const config::Packed> config_;

@@ -27,6 +27,7 @@ class StaleRoutes {
   // The session on `channel` has ended in a way that lets routes be kept.
   void keep(Time now, AdjRibIn routes, const Channel& channel);
   void inherit(AdjRibIn routes, Time until);
+  void flush_stale(AdjRibIn routes) { narrow(routes, {}); }
   // Removes every route, stale or not.
   void flush_all(AdjRibIn routes);
 

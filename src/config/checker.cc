@@ -34,9 +34,10 @@ void Checker::asn(std::string_view key, Asn asn) {
   require(asn != 0 && asn != kAsTrans && asn != UINT32_MAX, key, "AS {} is reserved", asn);
 }
 
-// RFC 4271, 4.2.
+// RFC 4271, 4.2, allows zero too.
 void Checker::hold_time(std::string_view key, uint16_t hold_s) {
-  require(hold_s == 0 || hold_s >= 3, key, "must be 0, or 3 or more, not {}", hold_s);
+  require(hold_s >= 3, key, "must be 3 or more, not {}{}", hold_s,
+          hold_s == 0 ? ": with no hold timer, a router would keep a dead sandbox's routes for ever" : "");
 }
 
 void Checker::unicast(std::string_view key, const IpAddress& address) {

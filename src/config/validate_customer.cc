@@ -54,7 +54,7 @@ class CustomerChecker {
     check_targets("import_targets", vpn.import_targets);
     check_targets("export_targets", vpn.export_targets);
     check_policies(vpn);
-    check_.hold_time("hold_s", vpn.hold_s);
+    if (vpn.hold_s != 0) check_.hold_time("hold_s", vpn.hold_s);
     check_shared_targets(check_, customer_);
     check_.within("backbone_filter", [&] { check_backbone_filter(check_, vpn.backbone_filter); });
   }

@@ -94,11 +94,14 @@ void FramePath::find_shortcuts(std::span<Arrival> group, forwarding::Express& ex
 
 void FramePath::on_signal(Time now, const node::Link& gate, const wire::Record& record) {
   const Suspect suspect(record.header.customer);
-  const auto signal = load<ownership::Signal>(record.payload);
+  auto signal = load<ownership::Signal>(record.payload);
   if (!signal || record.header.kind != wire::RecordKind::signal) {
     ++malformed_;
     return;
   }
+  // The signal has waited in the socket for as long as this host was paused.
+  if (auto* serve = std::get_if<ownership::Serve>(&*signal); serve != nullptr && serve->outage)
+    *serve->outage += now - gate.last_heard_at();
   replicas_.tenure(record.header.customer).on_signal(now, gate.peer(), *signal);
   agenda_.wake(record.header.customer);
 }

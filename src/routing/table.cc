@@ -97,6 +97,11 @@ PeerCounts Table::counts(PeerId id, Family family) const {
           .advertised = peer.out.advertised[family]};
 }
 
+uint32_t Table::flushed_routes(PeerId id) const {
+  const Peer& peer = state_->peer(id);
+  return peer.in.ipv4.flushed.received + peer.in.ipv6.flushed.received;
+}
+
 void Table::announce(PeerId id, const Via& via, const Attributes& attributes,
                      std::span<const Prefix> prefixes) {
   if (prefixes.empty()) return;

@@ -41,6 +41,7 @@ class Table {
   void remove_peer(PeerId peer);  // flushes its routes; the id must not be used again
   [[nodiscard]] bool has_peer(PeerId peer) const;
   [[nodiscard]] PeerCounts counts(PeerId peer, Family family) const;
+  [[nodiscard]] uint32_t flushed_routes(PeerId peer) const;  // that work() has yet to remove
 
   // --- Routes in. The prefixes of a call are of one family, and have no host bits.
 

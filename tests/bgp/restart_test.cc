@@ -174,6 +174,26 @@ TEST(Offer, NeverLetsRoutesOutliveTheFaultBy120Seconds) {
   }
 }
 
+TEST(Offer, CapsTheHoldTimeOfACustomersRouterWithOrWithoutGracefulRestart) {
+  Sim sim;
+  sim.neighbour(0).hold_s = sim.neighbour(1).hold_s = 180;
+  sim.neighbour(1).graceful_restart = false;
+  sim.start();
+  EXPECT_EQ(total_offered_s(sim.ce(0).received_open), 110);
+  EXPECT_EQ(sim.ce(0).received_open.hold_s, 90);
+  EXPECT_EQ(sim.ce(1).received_open.hold_s, 90);
+}
+
+TEST(Offer, HasLongLivedRestartWithNoTimeInWhichRoutesCouldBeTagged) {
+  Sim sim;
+  sim.start();
+  EXPECT_EQ(sim.reflector(0).received_open.long_lived.value().stale_s, 0);
+}
+
+bool holds_stale_routes(const FakeRouter& router) {
+  return std::ranges::any_of(router.routes, [](const auto& entry) { return entry.second.stale; });
+}
+
 class Restart : public ::testing::TestWithParam<bool> {
  protected:
   void crash(Duration outage) { sim.crash(outage, GetParam()); }
@@ -223,11 +243,14 @@ TEST_P(Restart, HoldsBackOnlyEndOfRibForARouterThatStaysAwayAndOnlyUntilTheDeadl
   sim.ce(1).announce("20.0.9.0/24");
   sim.run_for(6s);
   EXPECT_TRUE(sim.reflector(0).has("20.0.9.0/24"));
-  sim.run_for(83s);
+  sim.run_for(58s);
   EXPECT_TRUE(sim.reflector(0).has(kKept));
   sim.run_for(2s);
   EXPECT_FALSE(sim.reflector(0).has(kKept));
   EXPECT_FALSE(sim.routes("20.0.0.1"));
+  sim.run_for(53s);
+  EXPECT_TRUE(sim.speaker().summary().recovering) << "the absent router may still hold routes of ours";
+  sim.run_for(2s);
   EXPECT_FALSE(sim.speaker().summary().recovering);
 }
 
@@ -313,8 +336,8 @@ TEST_P(Restart, LeavesNoRouteBehindThatIsWithdrawnDuringAFeedTooSlowToFinish) {
   trickle();
   EXPECT_FALSE(reflector.has(fed)) << "it overtakes the feed";
   EXPECT_TRUE(reflector.end_of_ribs.empty());
-  sim.run_for(109s);
-  EXPECT_FALSE(reflector.has(not_fed)) << "End-of-RIB removes it, 110 s after the fault at the latest";
+  sim.run_for(79s);
+  EXPECT_FALSE(reflector.has(not_fed)) << "End-of-RIB removes it, 80 s after the fault at the latest";
 }
 
 TEST_P(Restart, SendsEndOfRibByTheDeadlineEvenWithNoAllowance) {
@@ -322,7 +345,7 @@ TEST_P(Restart, SendsEndOfRibByTheDeadlineEvenWithNoAllowance) {
   sim.backbone_allowance = 0;
   crash(1s);
   feed_again_but_for(sim, nullptr);
-  sim.run_for(108s);
+  sim.run_for(78s);
   EXPECT_TRUE(sim.reflector(0).has(kGone));
   sim.run_for(2s);
   EXPECT_FALSE(sim.reflector(0).has(kGone));
@@ -333,21 +356,88 @@ TEST_P(Restart, SendsEndOfRibByTheDeadlineEvenWithNoTurnAtLongWork) {
   start_with_routes(sim);
   sim.works = false;
   crash(1s);
-  sim.run_for(108s);
+  sim.run_for(78s);
   EXPECT_TRUE(sim.reflector(0).has(kGone));
   sim.run_for(2s);
   EXPECT_FALSE(sim.reflector(0).has(kGone));
 }
 
-TEST_P(Restart, KeepsTheDeadlineWhenItStartsTooLateToSetTheFBits) {
+TEST_P(Restart, SendsEndOfRibAtOnceWhenItStartsTooLateToSetTheFBits) {
   start_with_routes(sim);
   sim.ce(0).silent = true;
-  crash(95s);
+  for (const Duration outage : {95s, 200s}) {
+    crash(outage);
+    EXPECT_TRUE(sim.reflector(0).has_end_of_rib(AfiSafi::vpnv4));
+    sim.run_for(121s);
+  }
+}
+
+// A peer that follows RFC 8538 starts its timers again whenever a session ends, and keeps what is stale.
+TEST_P(Restart, KeepsThePromiseIfItIsLostTooAtAnyMoment) {
+  for (const Duration outage : {1s, 40s, 79s, 81s}) {
+    Sim site;
+    site.neighbour(1).hold_s = site.ce(1).open.hold_s = 90;
+    start_with_routes(site);
+    site.ce(0).silent = true;
+    const Time fault = site.now;
+    site.crash(outage, GetParam());
+    feed_again_but_for(site, &site.ce(0));
+    for (; site.now < fault + 120s; site.run_for(500ms)) {
+      for (const FakeRouter* peer : {&site.ce(1), &site.reflector(0)}) {
+        if (!holds_stale_routes(*peer)) continue;
+        ASSERT_LE(site.now - fault + total_offered_s(peer->received_open) * 1s, 110s) << outage / 1s;
+      }
+    }
+    EXPECT_FALSE(site.reflector(0).has(kKept));
+  }
+}
+
+TEST_P(Restart, IsNotOverUntilEndOfRibHasBeenAcknowledged) {
+  start_with_routes(sim);
+  crash(1s);
   feed_again_but_for(sim, &sim.ce(0));
-  sim.run_for(14s);
-  EXPECT_TRUE(sim.reflector(0).end_of_ribs.empty());
+  sim.reflector(1).silent = true;
+  feed_again(sim, sim.ce(0));
+  sim.run_for(1s);
+  EXPECT_TRUE(sim.speaker().summary().recovering);
+  sim.reflector(1).silent = false;
+  sim.run_for(3s);
+  EXPECT_FALSE(sim.speaker().summary().recovering);
+}
+
+TEST_P(Restart, ResetsASessionWhosePeerDoesNotReadItsWayToEndOfRib) {
+  const auto table = many_prefixes(200'000, 100);
+  FakeRouter& reflector = sim.reflector(0);
+  start_with_routes(sim);
+  crash(1s);
+  reflector.reads = false;
+  sim.ce(0).announce(table, via_ases({65001}));
+  feed_again_but_for(sim, nullptr);
+  sim.run_for(83s);
+  ASSERT_TRUE(reflector.has(kGone));
+  ASSERT_EQ(sim.peer(reflector)["state"], "Established");
   sim.run_for(2s);
+  EXPECT_EQ(sim.peer(reflector)["last_error"], "connection timed out");
+
+  reflector.reads = true;
+  sim.run_for(1s);
+  EXPECT_FALSE(reflector.has(kGone));
+}
+
+// A shadow in step is promoted late, as when its gate died with the owner and had to be fenced.
+TEST(Resume, AfterThePeersHoldTimeKeepsTheDeadlineOfARestart) {
+  Sim sim;
+  sim.neighbour(1).hold_s = sim.ce(1).open.hold_s = 90;
+  start_with_routes(sim);
+  sim.move();
+  sim.now += 60s;
+  sim.reflector(0).close();
+  sim.works = false;
+  sim.speaker().resume(sim.now);
+  sim.run_for(21s);
+  EXPECT_EQ(sim.reflector(0).sessions, 2);
   EXPECT_TRUE(sim.reflector(0).has_end_of_rib(AfiSafi::vpnv4));
+  EXPECT_EQ(sim.ce(1).sessions, 1) << "its hold time had not run out";
 }
 
 TEST(Reset, EndsAReflectorsWaitForEndOfRibInTimeEvenWithNoCrash) {

@@ -339,6 +339,41 @@ TEST(Limits, MaxPrefixWithNoRetryWaitsForThatNeighboursConfig) {
   EXPECT_TRUE(sim.ce(0).established);
 }
 
+TEST(Limits, MaxPrefixHoldsThroughOneGracefulRestartAfterAnother) {
+  Sim sim;
+  sim.neighbour(0).max_prefix = {.limit = 100};
+  sim.ce(0).open.graceful_restart->notification = true;
+  sim.start();
+  sim.ce(1).announce(many_prefixes(50'000, 100'000), via_ases({65002}));  // makes a flush take many slices
+  sim.run_for(2s);
+  size_t most = 0;
+  sim.before_step = [&] { most = std::max(most, sim.reflector(0).routes.size() - 50'000); };
+  for (uint32_t restart = 0; restart < 20; ++restart) {
+    sim.ce(0).connect();
+    sim.run_for(10ms);
+    for (const Prefix& prefix : many_prefixes(100, 100 * restart))
+      sim.ce(0).announce(std::array{prefix}, via_ases({65001}));
+    sim.run_for(500ms);
+  }
+  EXPECT_EQ(sim.reflector(0).routes.size() - 50'000, 100);
+  EXPECT_LE(most, 101) << "the UPDATE that breaks a limit is taken whole";
+  EXPECT_THAT(sim.ce(0).notifications, ::testing::IsEmpty()) << "it never had too many in one session";
+}
+
+TEST(Limits, MaxPrefixKeepsStaleRoutesThatFitAndWarnsOfThem) {
+  Sim sim;
+  sim.neighbour(0).max_prefix = {.limit = 10};
+  sim.start();
+  sim.ce(0).announce(many_prefixes(9), via_ases({65001}));
+  sim.settle();
+  sim.ce(0).connect();
+  sim.settle();
+  sim.ce(0).announce(many_prefixes(2, 8), via_ases({65001}));
+  sim.settle();
+  EXPECT_EQ(sim.reflector(0).routes.size(), 10);
+  EXPECT_EQ(sim.peer(sim.ce(0))["max_prefix"]["state"], "warning");
+}
+
 TEST(Limits, OfTheCustomerEndOnlyTheSessionThatBreaksThem) {
   for (const config::Limits limits : {config::Limits{.routes = 5000}, config::Limits{.memory_mb = 1}}) {
     Sim sim;

@@ -77,13 +77,12 @@ TEST(Session, SaysNoMoreOnAnOldConnectionOnceTheNextIsEstablished) {
   EXPECT_EQ(sim.peer(router)["resets"], 1);
 }
 
-TEST(Session, HasNoTimersWithAHoldTimeOfZero) {
+TEST(Session, RefusesACustomersRouterThatOffersAHoldTimeOfZero) {
   Sim sim;
   sim.ce(0).open.hold_s = 0;
   sim.start();
-  sim.ce(0).silent = true;
-  sim.run_for(600s);
-  EXPECT_EQ(sim.peer(sim.ce(0))["state"], "Established");
+  EXPECT_EQ(sim.ce(0).last_notification(), "unacceptable hold time");
+  EXPECT_EQ(sim.ce(0).sessions, 0);
 }
 
 TEST(Session, GivesThePeerAWholeHoldTimeAfterAFailover) {

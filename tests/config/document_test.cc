@@ -89,7 +89,8 @@ TEST(Document, NamesTheLineAndKeyOfEachMistake) {
   };
   const std::vector<Case> cases{
       {"hold_s: 9", "hold: 9", "neighbours[0].hold", "unknown key"},
-      {"hold_s: 9", "hold_s: 2", "neighbours[0].hold_s", "0, or 3 or more"},
+      {"hold_s: 9", "hold_s: 2", "neighbours[0].hold_s", "3 or more"},
+      {"hold_s: 9", "hold_s: 0", "neighbours[0].hold_s", "no hold timer"},
       {"hold_s: 9", "hold_s: 65536", "hold_s", "up to 65535"},
       {"hold_s: 9", "hold_s: -1", "hold_s", "whole number"},
       {"hold_s: 9", "send_hold_s: 90", "send_hold_s", "more than hold_s"},

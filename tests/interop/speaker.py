@@ -3,7 +3,7 @@
 import socket
 import struct
 import threading
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 
 OPEN, UPDATE, NOTIFICATION, KEEPALIVE = 1, 2, 3, 4
 (ORIGIN, AS_PATH, NEXT_HOP, MED, LOCAL_PREF, ATOMIC_AGGREGATE, AGGREGATOR, COMMUNITIES, ORIGINATOR_ID,
@@ -112,6 +112,23 @@ class Speaker:
     def wait(self, condition, within_s=30):
         with self._changed:
             assert self._changed.wait_for(condition, within_s), f"{self.machine.name}: {len(self.routes)} routes"
+
+    @contextmanager
+    def not_reading(self):
+        """Meanwhile it sends a keepalive every second."""
+        done = threading.Event()
+
+        def keep_alive():
+            with suppress(OSError):
+                while not done.wait(1):
+                    self.send(message(KEEPALIVE))
+
+        with self._changed:  # the listener waits for this lock after each message
+            threading.Thread(target=keep_alive, daemon=True).start()
+            try:
+                yield
+            finally:
+                done.set()
 
     def _listen(self):
         with self._stream, self._stream.makefile("rb") as reader, suppress(OSError):

@@ -14,6 +14,7 @@ from world import eventually
 ROUTES = 20_000
 KILLS = 3
 PROMISE_S = 120
+SECOND_LOSS_S = 70
 LIVE, DEAD = ["10.1.0.0/16", "2001:db8:1::/48"], ["10.2.0.0/16", "2001:db8:2::/48"]
 
 each_daemon = pytest.mark.parametrize("daemon", DAEMONS, ids=lambda daemon: daemon.name)
@@ -172,3 +173,23 @@ def test_no_dead_route_outlives_the_promise(world, daemon, loss, hosts_left, rec
         assert max(dead_s.values()) < PROMISE_S
         for role, router in watchers.items():
             assert watch.tables[router] == live and not live & watch.first_missing[router].keys(), role
+
+
+@full_form_only
+@each_daemon
+def test_no_dead_route_outlives_the_promise_when_the_replacement_is_lost_too(world, daemon, record_property):
+    """The replacement is still waiting for the dead supplier's table, so it has sent no End-of-RIB."""
+    with closing(Backbone(world, daemon, hosts=4)) as backbone:
+        supplier, watchers = start_watched_customer(backbone)
+        watch = lose_both_copies(backbone.site, watchers, "killed")
+        supplier.kill()
+        watch.until(lambda: watch.elapsed() > SECOND_LOSS_S)
+        replacement = protected(backbone.site, "near")
+        backbone.site.kill(replacement["owner"], replacement["shadow"], silently=True)
+        watch.until(lambda: not any(held & set(DEAD) for held in watch.tables.values()))
+
+        dead_s = {role: max(watch.last_held[router][prefix] for prefix in DEAD) for role, router in watchers.items()}
+        for role in watchers:
+            table = f"The replacement lost too, at {SECOND_LOSS_S} s"
+            record_property("cell", f"{table}|{role}|{daemon.name}|{dead_s[role]:.0f} s")
+        assert max(dead_s.values()) < PROMISE_S

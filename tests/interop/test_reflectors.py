@@ -1,6 +1,7 @@
 """Each daemon as the site's reflector, on the config that `perch reflector-config` prints for it."""
 
 import re
+import time
 from dataclasses import replace
 
 import pytest
@@ -178,7 +179,7 @@ def kill_the_reflector(backbone):
     return near, far
 
 
-@as_reflector("graceful restart helper (RFC 4724)", needs="restart")
+@as_reflector("graceful restart helper (RFC 4724)", needs="restart", short=2)
 def test_routes_outlive_the_reflector(backbone):
     near, far = kill_the_reflector(backbone)
     before = far.router.updates_from(far.session.address)
@@ -186,6 +187,19 @@ def test_routes_outlive_the_reflector(backbone):
     backbone.reflector.start(restarted=True)
     backbone.expect(lambda: far.router.prefixes() == {A, A6} and backbone.customers[1].peer()["stale"] == 0)
     assert far.router.updates_from(far.session.address) == before + 1
+
+
+@as_reflector("a restart waits for a late sandbox", needs="restart", short=0)
+def test_a_reflector_that_restarts_waits_for_every_sandbox(backbone):
+    _, far = kill_the_reflector(backbone)
+    before = far.router.updates_from(far.session.address)
+    backbone.reflector.run(f"ip route add blackhole {backbone.customers[0].address}")
+    backbone.reflector.start(restarted=True)
+    eventually(lambda: bool(backbone.reflector.established()))
+    time.sleep(3)
+    backbone.reflector.run(f"ip route del blackhole {backbone.customers[0].address}")
+    backbone.expect(lambda: backbone.customers[1].peer()["stale"] == 0)
+    assert far.router.updates_from(far.session.address) == before
 
 
 @as_reflector("long-lived restart (RFC 9494)", needs="llgr", short=0)

@@ -3,7 +3,10 @@
 import re
 import signal
 import time
+from contextlib import closing
 
+import speaker
+from backbone import Backbone
 from cells import as_customer
 from routers import Bird, Route
 from tables import random_table
@@ -118,26 +121,28 @@ def test_ttl_security(backbone):
     admits_only(backbone, {"ttl_security": True}, {"ttl_security": True}, {}, "bad_ttls")
 
 
-@as_customer("send hold timer (RFC 9687)", needs="hold_time_zero")
-def test_a_router_that_stops_reading_is_dropped(backbone):
-    """With no hold timer, nothing else would end the session."""
-    customer = backbone.add_customer("near")
-    deaf = customer.add_router(65001, [Route(A)], hold_s=0, send_hold_s=5, graceful_restart=False,
-                               session={"hold_s": 90})
-    talker = customer.add_router(65002, daemon=Bird)
-    customer.config["policies"].append({"name": "nothing"})
-    customer.config["vpn"]["export_policy"] = "nothing"
-    deaf.router.run("echo 4096 16384 16384 > /proc/sys/net/ipv4/tcp_rmem")
-    backbone.start()
-    backbone.expect_prefixes(talker.router, A)
-    before = deaf.router.connections()
-    deaf.router.signal(signal.SIGSTOP)
-    talker.router.announce(*random_table(1, 10_000))
-    backbone.expect_prefixes(talker.router)
-    assert "send hold" in customer.peer(deaf)["last_error"].lower()
-    deaf.router.signal(signal.SIGCONT)
-    backbone.expect(lambda: len(deaf.router.prefixes()) == 10_000 and not before & deaf.router.connections(),
-                    within_s=120)
+def test_a_router_that_stops_reading_is_dropped(world):
+    """RFC 9687. It goes on sending keepalives, as no stopped daemon does, so nothing else would end the session."""
+    with closing(Backbone(world, Bird)) as backbone:
+        customer = backbone.add_customer("near")
+        deaf = customer.add_router(65001, daemon=speaker.Speaker, hold_s=9, send_hold_s=10)
+        talker = customer.add_router(65002)
+        deaf.router.machine.run("echo 4096 16384 16384 > /proc/sys/net/ipv4/tcp_rmem")
+        backbone.apply()
+        talker.router.serve(65002, [talker.session], talker.theirs)
+        eventually(lambda: deaf.router.join(deaf))
+        path = {speaker.ORIGIN: b"\0", speaker.AS_PATH: speaker.segment([65001]),
+                speaker.NEXT_HOP: speaker.packed(deaf.theirs["ipv4"])}
+        deaf.router.send(speaker.update(speaker.encode_attributes(path), speaker.nlri(A)))
+        backbone.expect_prefixes(talker.router, A)
+
+        with deaf.router.not_reading():
+            talker.router.announce(*random_table(1, 10_000))
+            backbone.expect_prefixes(talker.router)
+            assert "send hold" in customer.peer(deaf)["last_error"].lower()
+        deaf.router.wait(lambda: deaf.router.ended)
+        eventually(lambda: deaf.router.join(deaf))
+        deaf.router.wait(lambda: len(deaf.router.routes) == 10_000)
 
 
 @as_customer("BFD", needs="bfd", short=2)

@@ -72,8 +72,9 @@ protocol bgp perch_{0} from perch {{
   return out;
 }
 
-// Without long-lived restart. The N bit is enough for FRR, and version 8.4 takes time quadratic in the table
-// to tag routes as long-lived: it froze for 50 s over 20,000, and so kept them past the 120 s.
+// A sandbox keeps FRR's routes through FRR's restart only if FRR then sets an F bit. It does so for
+// long-lived restart; with `preserve-fw-state`, version 8.4 may never select a VPN route. `update-delay`
+// holds back its End-of-RIB until the other sandboxes have sent their routes again.
 std::string for_frr(const Reflector& reflector) {
   std::string filters;
   std::string neighbours;
@@ -93,12 +94,14 @@ std::string for_frr(const Reflector& reflector) {
  bgp router-id {2}
  no bgp default ipv4-unicast
  bgp graceful-restart
+ bgp long-lived-graceful-restart stale-time {4}
+ update-delay 60 15
  neighbor perch peer-group
  neighbor perch remote-as {1}
  neighbor perch update-source {2}
  neighbor perch passive
 {3})",
-                                filters, reflector.asn, reflector.address, neighbours);
+                                filters, reflector.asn, reflector.address, neighbours, kStaleS);
   for (const Family family : kFamilies) {
     out += fmt::format(R"( address-family {} vpn
   neighbor perch activate

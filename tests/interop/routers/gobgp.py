@@ -25,7 +25,7 @@ def parse_path(path):
 
 class Gobgp(Router):
     name = "gobgp"
-    lacks = {"bfd", "asking_for_refresh", "hold_time_zero", "reflecting_own_as"}
+    lacks = {"bfd", "asking_for_refresh", "reflecting_own_as"}
 
     def customer_config(self):
         config = f'[global]\nconfig = {{as = {self.asn}, router-id = "{self.machine.address}"}}\n'
