@@ -17,6 +17,7 @@ UNKNOWN = 504, {"error": {"code": "outcome_unknown", "message": "etcd did not an
 CONFLICT = 409, {"error": {"code": "conflict", "message": "the site has customers"}}
 OVERTAKEN = 409, {"error": {"code": "overtaken", "message": "a later request has dealt with the site"}}
 NOT_FOUND = 404, {"error": {"code": "not_found", "message": "there is no such path"}}
+RATE_LIMITED = 429, {"error": {"code": "rate_limited", "message": "token noc may make 50 requests a second"}}
 DELETED = 200, {"deleted": True}
 
 
@@ -157,3 +158,24 @@ def test_a_drain_that_is_not_done_never_exits_0(perch_for, controller, then, why
 def test_bad_input_exits_2(arguments):
     result = Perch()(*arguments, exits=2)
     assert result.stderr and not result.stdout
+
+
+def test_pages_go_on_after_a_rate_limit_and_a_split_route_is_joined(perch_for, controller):
+    first = {"routes": [{"prefix": "10.0.0.0/8", "paths": [{"peer": "a"}]}], "next": "10.0.0.0/8~1"}
+    second = {"routes": [{"prefix": "10.0.0.0/8", "paths": [{"peer": "b"}]}]}
+    perch = perch_for(controller((200, first), RATE_LIMITED, RATE_LIMITED, (200, second)))
+    assert json.loads(perch("show", "routes", "acme", "--json").stdout) == {
+        "routes": [{"prefix": "10.0.0.0/8", "paths": [{"peer": "a"}, {"peer": "b"}]}]}
+
+
+def test_a_rate_limit_that_lasts_is_reported(perch_for, controller):
+    assert "token noc may make 50" in perch_for(controller(RATE_LIMITED))("show", "routes", "acme", exits=1).stderr
+
+
+def test_a_drain_that_cost_sessions_is_not_called_safe(perch_for, controller):
+    answer = drains("done")
+    answer[1]["drains"][0]["lost_sessions"] = [{"customer": "acme", "before": 4, "now": 1}]
+    perch = perch_for(controller(answer))
+    for result in perch("drain", "host-0", exits=1), perch("drain", "host-0", "--allow-lost-sessions"):
+        assert "acme had 4 sessions before the drain, and has 1" in result.stderr
+        assert "safe" not in result.stdout

@@ -126,6 +126,18 @@ def test_a_customer_sees_its_sessions_and_traffic_and_nothing_else(page, fleet):
     assert page.texts("[data-node], .sites") == []
 
 
+def test_a_request_that_is_over_the_rate_limit_is_repeated(page, fleet):
+    page.driver.execute_script("""
+        const real = fetch;
+        window.fetch = async (url, options) => {
+          if (!url.endsWith("/v1/status")) return real(url, options);
+          window.fetch = real;
+          return new Response('{"error": {"code": "rate_limited", "message": "wait"}}', {status: 429});
+        };""")
+    page.type("token", fleet.sites[0].new_token("patient", "operator"))
+    page.sees("Sign out")
+
+
 def test_what_a_site_or_a_link_says_is_never_markup(page, fleet):
     page.sign_in(fleet.file)
     page.go("/site/site-0/customer/%3Cimg%20src=x%20id=planted%3E")

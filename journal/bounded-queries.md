@@ -1,0 +1,81 @@
+# Bounded queries
+
+A customer's read-only token could kill every host of a site. Eleven routers announced 500 prefixes with 950 communities
+each, and `perch show routes` asked for a page of 500 rows. The page passed 64 MiB, which the stream to the leader
+asserts against. The customer failed over, the CLI tried again, and the next host died. With smaller pages, 300 clients
+grew one host from 31 MB to 3.9 GB and failed half of the admin's requests.
+
+The cause was one wrong unit. [Pages were already made in slices](seeing.md), but of rows, and a row is a prefix with all
+its paths: up to 1,024 peers' worth, at 13 kB of JSON each. `peers` and `explain` were not sliced at all.
+
+## Pages
+
+| option | verdict |
+| --- | --- |
+| Refuse a page that is too large | Nobody could see the very routes that cause trouble, and the host would find out only after the work. |
+| Cut the lists of a long path short | It hides what an operator is looking for, and a prefix can still have 1,024 paths. |
+| **Let the cursor point among the paths of a prefix** | The unit of work is one path, which an UPDATE bounds. Clients must join a route that spans two pages. |
+
+A slice now ends at 4 kB of attributes, 20 rows, 8 peers, or one run of a policy. A page ends at 256 kB, 128 slices or
+one second. The last of those makes a busy host answer with a short page where it used to time out. CPU time of a slice,
+for 30 routers that announce the same prefixes with 900 communities (100 pages each, on a busy machine):
+
+| | median | 99% |
+| --- | --- | --- |
+| `routes` | 262 µs | 736 µs |
+| `explain` | 132 µs | 681 µs |
+| `peers` | 99 µs | 168 µs |
+| `circuits`, `fib`, `neighbours` | 46 to 86 µs | 73 to 141 µs |
+
+Pages had a queue of their own in each round of the host. That is gone: a slice is now long work of the customer that it
+is about, so the scheduler's turns and `cpu_percent` apply.
+
+## The leader
+
+The leader forgot a query after 3 s and let another in, while the host kept it for ever. It now sends a cancellation then,
+and also when the client hangs up, which a follower passes on by hanging up in turn. A page needs no timer on the host,
+as its work is bounded.
+
+A rate alone was not enough, as three other things are shared:
+
+- **Open queries.** One table of 256 served all. Each token now has a part, and customers' tokens are kept apart from
+  the staff's.
+- **Bytes.** Fifty full pages a second would be 13 MB/s through the leader, so each 64 kB counts as a request. The price
+  is that the 5,500 heavy paths above take a customer's token about 25 s to list.
+- **The API's 256 connections.** A client that reads slowly holds one after the leader is done with it. A cap for each
+  token would have been one more number, and a few tokens would have beaten it. Instead the client that keeps the most
+  connections waiting loses one when they run out.
+
+With 300 clients on one token the host now peaks at 35 MB, from 32 MB. The flood got 189 pages and 7,090 answers of 429.
+The admin's 262 requests all succeeded, the slowest in 84 ms.
+
+**Found on the way:** every leader numbered its queries from 1. A host could answer an old leader's query to the new one,
+which would hand the page to whoever had the same number, possibly another customer. Numbers now begin with the leader's
+generation, and only the node that was asked may answer.
+
+## Every assertion
+
+We listed each check, abort, throw, `.at()`, `.value()` and JSON `get` in `src/`, outside `routing`, `bgp`, `tcp` and
+the copy and the journal, and asked whether anything from outside can reach it.
+
+| where | outcome |
+| --- | --- |
+| `runtime/stream.cc`: a message over 64 MiB | **Reachable**, by a page. The check is gone: such a message now ends its stream, as it does at the receiver. |
+| `host/pages.cc` | Replaced. `host/page.cc` reads only the sandbox's own slices, and checks the type of `limit`. |
+| `sandbox/show_trace.cc`: four `.value()` on the frames that a trace makes | A customer chooses these. None fired for 100,000 combinations of awkward addresses, protocols, ports and sizes, which are now a test. |
+| `base/writer.h`, `wire/batcher.cc`: room for a frame or a datagram | The gate and the sandbox drop frames over 9,216 bytes first. Echoes and errors are compared with the MTU before they are written, and `bundle_bytes` is clamped. |
+| `forwarding/express.cc`, `node/seals.cc` | They parse again what has just been parsed or written. The size of a group is the host's own. |
+| `forwarding/interfaces.cc`, `links.cc` | The controller always fills in an identity, and a copy's config is checked for one. The interface was found by the subnet that is then asked for. |
+| `sandbox/query.cc`, `arguments.h`, `io/captures.cc`, `controller/api/*`: JSON `get` and `at` | Each follows a test of the type or the key. Bodies are cut off at 64 kB and at a depth of two. |
+| `catalog.cc`, `handlers_config.cc`, `history.cc`: places in a backup, a document or the history | A restore checks that its lists have one length, and apply refuses a backup. The other places come from our own loops and look-ups. |
+| `controller/planning`, `controller/site`, `api/views.cc`, `status.cc`, `host/scheduler.cc`, `io/io_node.cc`: `.at(id)` | The ids come from the process's own indexes. An id in a request or a report is looked up with `find` first. |
+| names of enumerators (`tokens.cc`, `identity.h`, `forms.h`, `controller.cc`, `replicas.cc`) | The values come from a parser of those same names, or from our own state. |
+| `config/diff.cc`, `print.cc` | They work on checked config, and each `at` follows a `contains`. |
+| `security/authority.cc`: a name in a certificate | X.509 allows 64 bytes, and `perch init` takes 63. |
+| `security/api_connections.cc` | The context file's certificates were checked when it was read. |
+| the rest of `security`, `runtime/poller.cc`, `system.cc`, `event_loop.cc`, `store/records.cc`, `config/tree.cc` | Failures of a library or of the kernel, on no size from outside. A stored record's size is checked before it is inflated. |
+| `daemon/node_config.cc`, `etcd/standing.cc`, `manual` | Exceptions that their callers catch and report. |
+| `cli` | `.at()` on a controller's answer throws, and `perch` reports that it cannot understand the answer. |
+
+This was done by reading, but for the first three rows. It does not cover a `Result` or an `optional` that is
+dereferenced unchecked; the fuzzers look for those.
