@@ -104,6 +104,7 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 | --- | --- |
 | [lab-model](lab-model.md) | The lab computes every table from a seed, and keeps only a few bits a route. |
 | [judging-a-run](judging-a-run.md) | A fault excuses only the customers that it hit, until they are served again. |
+| [a-verdict-that-can-fail](a-verdict-that-can-fail.md) | One unexcused packet fails a run, a protected customer must ride out the loss of a node, and Perch reports a copy that diverged. |
 | [simulation](simulation.md) | A whole site runs in virtual time, with faults that lie in wait for the protocol's signals. |
 | [planted-faults](planted-faults.md) | Faults are kept as patches, and each must be caught for the reason that it names. |
 | [auditing-from-outside](auditing-from-outside.md) | A checker that shares no code judges a capture and the clients' records. |

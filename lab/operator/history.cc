@@ -70,7 +70,10 @@ Harm Fault::harm(uint32_t site, const Placement& placement) const {
     members.push_back({site, Role::reflector, number});
   if (placement.gate) members.push_back(*placement.gate);
   if (placement.owner) members.push_back(*placement.owner);
-  if (strikes(*this, members)) return Harm::service;
+  // Every packet passes through the gate, so only a cut of one of the gate's links can lose it.
+  const auto is_cut_from_gate = [&](NodeName node) { return strikes(*this, {*placement.gate, node}); };
+  if (placement.gate ? std::ranges::any_of(members, is_cut_from_gate) : strikes(*this, members))
+    return Harm::service;
   if (placement.shadow) members.push_back(*placement.shadow);
   if (placement.standby) members.push_back(*placement.standby);
   return strikes(*this, members) ? Harm::backup : Harm::none;

@@ -50,7 +50,7 @@ struct Sighting {
 
 enum class Harm : uint8_t {
   none,
-  backup,   // only its shadow or its standby gate is hit
+  backup,   // only its shadow, its standby gate or a link that its packets do not use is hit
   service,  // its gate, its owner, a host that it is moving to, or its peers
 };
 

@@ -245,6 +245,15 @@ TEST_F(Verdict, ExpectsAFailoverWhenOnlyTheOwnerIsCutOff) {
   EXPECT_THAT(broken(), IsEmpty());
 }
 
+TEST_F(Verdict, ExcusesNothingForACutThatNoPacketCrosses) {
+  unprotect(0);
+  history.faults.push_back({Fault::Kind::partition, {{host(0)}, {kCustomers}}, {20s, 40s}});
+  lose(21s, 1ms);
+  EXPECT_THAT(broken(), ElementsAre("partitions"));
+  history.faults[0].sides[0] = {io(0)};
+  EXPECT_THAT(broken(), IsEmpty());
+}
+
 TEST_F(Verdict, ExpectsAGateToFailOverOnlyIfItHasAStandby) {
   kill(20s, {io(0)});
   place(22s, on(io(1), host(0), host(1)));

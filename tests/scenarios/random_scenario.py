@@ -16,7 +16,8 @@ def group(draw, name, fleet):
     return {"group": name, "count": draw.randint(2, 5)} | some(
         draw, routes=[1, 50, 6000, {"min": 5, "max": 3000, "skew": 0.7}], sessions=[3, 8, {"min": 3, "max": 12}],
         full_feeds=[0, 1, 40], from_backbone=[0, 0.5, 1], ipv6=[0.3, 1], graceful_restart=[0, 0.5], slow_readers=[0.3, 1],
-        weight=[0.1, 5], policy_terms=[0, 1, 20], md5=[0.5, 1], bfd=[0.5], hold_s=[3, 30], span_sites=[fleet["sites"]],
+        weight=[0.1, 5], policy_terms=[0, 1, 20], md5=[0.5, 1], bfd=[0.5], bfd_ms=[100, 1000],
+        hold_s=[3, 30], span_sites=[fleet["sites"]],
         start_on=[["host-0"], ["host-1", "host-2"]])
 
 
@@ -38,7 +39,8 @@ def step(draw, fleet):
         {"kill": nodes} | lasting,
         {"kill": [f"{site}/leader"]} | lasting | some(draw, disk=["empty", "old"] if fleet["controllers"] > 1 else ["kept"]),
         {"pause": nodes} | lasting,
-        {"partition": [nodes, ["others"]]} | lasting | some(draw, one_way=[True]),
+        {"partition": [nodes, ["others"]]} | lasting | some(draw, one_way=[True], reject=[True]),
+        {"slow": {"nodes": nodes, "percent": draw.choice([30, 85])}} | lasting,
         {"loss": {"nodes": nodes, "percent": draw.choice([1, 20, 100])}} | lasting,
         {"flap": {"customer": customer, "share": draw.choice([0.3, 1])}},
         {"flood": {"customer": customer, "pps": 2000, "kind": draw.choice(["data", "bgp", "garbage", "spoof"])}} | lasting,

@@ -51,6 +51,12 @@ def test_a_short_blackhole_is_measured(tmp_path):
     assert "forwarding" in broken(report)
 
 
+def test_thin_loss_is_caught(tmp_path):
+    report = meddle(tmp_path, f"ip saddr {IO_NODE} ip daddr {CUSTOMERS} numgen inc mod 20 == 0 drop", 2)
+    assert report["loss_percent"] > 0
+    assert broken(report) == {"forwarding"}
+
+
 def test_a_long_blackhole_resets_sessions(tmp_path):
     report = meddle(tmp_path, f"ip saddr {IO_NODE} ip daddr {CUSTOMERS} drop", 3.5)
     assert report["session_resets"] >= 2
