@@ -28,7 +28,5 @@ An entry cannot be taken back as a token can, so a circuit must not borrow all t
 as the pool has left, which is the dynamic threshold of shared-buffer switches. With a pool of 8,192, a lone circuit
 still gets 4,096, a second storm 2,048, and so on; 16 are always granted.
 
-## Left as it is
-
-Packets that wait for a neighbour still share 256 kB for the whole customer. During a scan of one subnet, the first packet
-to a new host on another can be dropped, though that host is resolved.
+The 512 kB in which packets wait for a neighbour are shared by the same rule, so that a scan of one subnet does not cost
+another its first packets.

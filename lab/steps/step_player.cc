@@ -158,7 +158,7 @@ Result<> StepPlayer::flood(const step::Flood& flood) {
     return Ok{};
   }
   auto started = QueryFlood::start(desk_, flood);
-  if (started) queries_ = *std::move(started);
+  if (started) queries_.swap(*started);
   last_its_time();
   if (!started) return started.error();
   return step_.lasts ? queries_->stop() : Ok{};

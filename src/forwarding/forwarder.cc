@@ -7,7 +7,7 @@ namespace {
 
 // Of packets whose neighbour is being asked for.
 constexpr Duration kMaxWait = 3s;
-constexpr size_t kMaxWaitingBytes = 256 << 10;
+constexpr size_t kMaxWaitingBytes = 512 << 10;  // a circuit may have as many as are free, so half at most
 constexpr size_t kMaxWaitingBytesForOne = 128 << 10;
 constexpr size_t kLeastWaitingBytes = 1024;  // what a small frame counts for, so that the list stays short
 
@@ -36,18 +36,24 @@ void Forwarder::stand_in(Time now, const wire::Frame& frame, wire::FrameSink& ou
   Passage(*this, now, frame, Passage::Mode::stand_in, out).run();
 }
 
-bool Forwarder::has_room_to_wait_for(const IpAddress& neighbour) {
-  if (no_room_.for_any || no_room_.for_one == neighbour) return false;
+bool Forwarder::has_room_to_wait_for(Vni circuit, const IpAddress& neighbour) {
+  if (std::ranges::count(no_room_.on_circuits, circuit) != 0 ||
+      std::ranges::count(no_room_.for_neighbours, neighbour) != 0)
+    return false;
   size_t all = 0;
-  size_t alike = 0;
+  size_t on_circuit = 0;
+  size_t for_neighbour = 0;
   for (const Waiting& each : waiting_) {
     const size_t bytes = std::max(each.frame.size(), kLeastWaitingBytes);
     all += bytes;
-    if (each.neighbour == neighbour) alike += bytes;
+    if (each.circuit == circuit) on_circuit += bytes;
+    if (each.neighbour == neighbour) for_neighbour += bytes;
   }
-  no_room_.for_any = all >= kMaxWaitingBytes;
-  if (alike >= kMaxWaitingBytesForOne) no_room_.for_one = neighbour;
-  return !no_room_.for_any && alike < kMaxWaitingBytesForOne;
+  const bool circuit_is_full = on_circuit + all >= kMaxWaitingBytes;
+  const bool neighbour_is_full = for_neighbour >= kMaxWaitingBytesForOne;
+  if (circuit_is_full) no_room_.on_circuits.push_back(circuit);
+  if (neighbour_is_full) no_room_.for_neighbours.push_back(neighbour);
+  return !circuit_is_full && !neighbour_is_full;
 }
 
 void Forwarder::release_waiting(Time now, wire::FrameSink& out) {

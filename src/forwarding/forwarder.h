@@ -75,8 +75,8 @@ class Forwarder {
 
   // What the last count of the waiting packets showed, so that a flood does not count them over and over.
   struct NoRoom {
-    bool for_any = false;
-    std::optional<IpAddress> for_one;  // two at their limit fill it all
+    std::vector<Vni> on_circuits;
+    std::vector<IpAddress> for_neighbours;
   };
 
   struct Awaited {
@@ -85,7 +85,7 @@ class Forwarder {
     std::optional<EchoAnswer> answer;
   };
 
-  bool has_room_to_wait_for(const IpAddress& neighbour);
+  bool has_room_to_wait_for(Vni circuit, const IpAddress& neighbour);
   [[nodiscard]] Rate control_rate() const;
   SharedRate share_of(const Interface& interface, TokenBucket ControlBuckets::*bucket, Rate rate);
 

@@ -113,7 +113,7 @@ Passage::Outcome Passage::wait_for(const Exit& exit) {
       return Drop::unresolved;
     referral_ = {Referral::Kind::resolve, circuit, exit.neighbour};
   }
-  if (!forwarder_.has_room_to_wait_for(exit.neighbour)) return Drop::unresolved;
+  if (!forwarder_.has_room_to_wait_for(circuit, exit.neighbour)) return Drop::unresolved;
   forwarder_.waiting_.push_back({now_, circuit, exit.neighbour, frame_.port, copy_of(frame_.bytes)});
   return std::nullopt;
 }
