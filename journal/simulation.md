@@ -115,3 +115,6 @@ Two first drafts of ours were wrong:
   dropped held frames too, so the simulator counts the relayed frames that it destroyed, and excuses that many.
 - Three more seeds of `restart` failed, under young leaders. In each, churn announced a withdrawn route again under a
   millisecond before End-of-RIB reached the reflector, which rightly flushed it. That ordeal now has no churn.
+
+`two_blackouts` was written for the second total loss, which docs/guarantees.md then excused. It failed 22 of 200 seeds
+at 1cbe39a, and none of 600 after 8f61bcd, with one reflector in two runs keeping stale routes as GoBGP does.

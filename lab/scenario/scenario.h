@@ -97,6 +97,7 @@ struct LabSpec {
   Duration linger{};                    // `linger_us`, of the nodes and the lab; zero leaves each its default
   Duration probe_interval = 3ms;        // `probe_ms`
   uint32_t sites_at_once = UINT16_MAX;  // that start, or are patched
+  bool reflector_like_gobgp = false;    // reflector 1; it has no key, and only the simulator sets it
 };
 
 // A limit on a report key such as "groups.quiet.packets_lost".

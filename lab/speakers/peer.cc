@@ -15,7 +15,8 @@ RouterTraits traits_of_peer(const CustomerPlan& customer, PeerIndex peer) {
   return is_reflector(peer) ? RouterTraits{.graceful = true} : traits_of(customer, peer);
 }
 
-Manner manner_of(const CustomerPlan& customer, PeerIndex peer) {
+Manner manner_of(const LabSpec& lab, const CustomerPlan& customer, PeerIndex peer) {
+  if (peer == 1 && lab.reflector_like_gobgp) return Manner::like_gobgp;
   if (!traits_of_peer(customer, peer).graceful) return Manner::no_restart;
   return peer % 2 == 0 ? Manner::like_bird : Manner::like_frr;
 }
@@ -33,7 +34,7 @@ Peer::Peer(ShardContext& context, Customer& customer, PeerIndex index)
                 traits_of_peer(plan_, index).md5 ? md5_password(plan_, index) : "", random_.next()),
       view_(plan_, index, customer.routes(), customer.config(), context.recorder),
       feed_(context.plan, plan_, index, customer.routes()),
-      helper_(manner_of(plan_, index), view_),
+      helper_(manner_of(context.plan.scenario().lab, plan_, index), view_),
       slow_(traits_of_peer(plan_, index).slow_reader) {}
 
 bool Peer::has_address(const IpAddress& address) const {

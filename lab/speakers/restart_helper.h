@@ -1,8 +1,8 @@
 #pragma once
 
-// Keeps a lost session's routes for a graceful restart (RFC 4724, 8538, 9494), exactly as grudgingly as two
-// real daemons were measured to. Neither keeps them through silence on plain graceful restart, both drop
-// what is still stale when the session is lost again, and neither will keep Perch's deadline for it.
+// Keeps a lost session's routes for a graceful restart (RFC 4724, 8538, 9494), exactly as grudgingly as
+// real daemons were measured to. BIRD and FRR do not keep them through silence on plain graceful restart, and
+// drop what is still stale when the session is lost again. None will keep Perch's deadline for it.
 
 #include "lab/check/view.h"
 #include "lab/speakers/messages.h"
@@ -11,8 +11,9 @@ namespace perch::lab {
 
 enum class Manner : uint8_t {
   no_restart,
-  like_bird,  // no N bit; keeps routes through silence only with LLGR; waits for End-of-RIB for ever
-  like_frr,   // keeps routes through silence and notifications only with the N bit; waits 360 s
+  like_bird,   // no N bit; keeps routes through silence only with LLGR; waits for End-of-RIB for ever
+  like_frr,    // keeps routes through silence and notifications only with the N bit; waits 360 s
+  like_gobgp,  // keeps stale routes through a second loss, with a new timer, and whatever the F bit says
 };
 
 enum class Ending : uint8_t { connection_lost, silence, notification, hard_reset, own_crash };

@@ -132,7 +132,7 @@ constexpr std::array kOrdeals{
            .old_leader = 0.3,
            .pps = 20},
     Ordeal{
-        .name = "two_blackouts", .weight = 0, .plan_faults = black_out_twice, .old_leader = 0.3, .pps = 20},
+        .name = "two_blackouts", .weight = 0.5, .plan_faults = black_out_twice, .old_leader = 0.3, .pps = 20},
 };
 
 }  // namespace

@@ -40,6 +40,7 @@ lab::Scenario draw_scenario(Random& random, const Ordeal& ordeal, bool long_faul
   scenario.load = {.pps = long_faults ? std::min<uint64_t>(ordeal.pps, 50) : ordeal.pps,
                    .size_bytes = 128,
                    .churn_per_s = ordeal.churn_per_s};
+  scenario.lab.reflector_like_gobgp = mix(scenario.seed) % 2 == 0;
   return scenario;
 }
 

@@ -18,7 +18,7 @@ def test_sites_keep_their_promises_under_random_faults(first):
     assert done.stdout.endswith("200 passed, 0 failed\n"), done.stdout + done.stderr
 
 
-@pytest.mark.parametrize("ordeal", ["restart", "blackout", "routers_away"])
+@pytest.mark.parametrize("ordeal", ["restart", "blackout", "routers_away", "two_blackouts"])
 def test_the_ordeals_that_few_seeds_draw(ordeal):
     done = simulate("--ordeal", ordeal, "--seeds", "25")
     assert done.stdout.startswith(f"{ordeal}: 25, ") and done.returncode == 0, done.stdout + done.stderr
