@@ -118,6 +118,11 @@ groups:
         for: 30s
         labels: {severity: page}
         annotations: {summary: "{{ $labels.site }}: no I/O node gets an answer through switch {{ $labels.switch }}"}
+      - alert: PerchPathMtuTooSmall
+        expr: max by (site, to) (perch_paths_too_narrow) > 0
+        for: 1m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.site }}: the underlay's MTU toward {{ $labels.to }} is less than the config needs"}
       - alert: PerchNotScraped
         expr: up{job=~"perch.*"} == 0
         for: 15m

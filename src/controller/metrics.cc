@@ -78,6 +78,17 @@ void measure_paths(const Leader& leader, Metrics& metrics) {
   if (leader.paths.silent().empty()) metrics.add(kSilent, 0);
   for (const Ipv4Address address : leader.paths.silent())
     metrics.add(kSilent, 1, "switch", to_string(address));
+
+  constexpr Metrics::Family kNarrow{"paths_too_narrow",
+                                    "Nodes whose path has a smaller MTU than the config needs."};
+  size_t between_nodes = 0;
+  std::map<Ipv4Address, size_t> to_switches;
+  for (const NarrowPaths& narrow : leader.paths.narrow()) {
+    if (narrow.switches.empty()) between_nodes += narrow.nodes.size();
+    for (const auto& [address, nodes] : narrow.switches) to_switches[address] += nodes;
+  }
+  metrics.add(kNarrow, between_nodes, "to", "nodes");
+  for (const auto& [address, nodes] : to_switches) metrics.add(kNarrow, nodes, "to", to_string(address));
 }
 
 }  // namespace

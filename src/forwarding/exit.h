@@ -18,6 +18,11 @@ struct Exit {
 
   [[nodiscard]] size_t overhead() const { return tunnel != nullptr ? wire::kMplsInUdpBytes : 0; }
   [[nodiscard]] size_t mtu() const { return interface->mtu - overhead(); }
+
+  // The same, unless the underlay carries less to that switch.
+  [[nodiscard]] size_t mtu(const wire::FrameSink& out, Ipv4Address its_switch) const {
+    return std::min<size_t>(interface->mtu, out.path_mtu(its_switch)) - overhead();
+  }
 };
 
 // Maps 32 bits of a hash onto [0, n).

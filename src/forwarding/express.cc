@@ -151,8 +151,11 @@ inline void Express::prefetch_neighbours(std::span<const Shortcut> shortcuts) {
       in.urpf != config::Urpf::off || in.acl_in != nullptr || exit.interface->acl_out != nullptr;
   if (shortcut.packet_bytes > exit.mtu() || (filtered && !passes_filters(table_, shortcut))) return false;
   const auto hop = links_.neighbours().hop_to(*exit.interface, exit.neighbour);
+  if (!hop) return false;
+  const bool is_large = shortcut.packet_bytes + wire::kMplsInUdpBytes > wire::kLeastPathMtu;
+  if (is_large && shortcut.packet_bytes > exit.mtu(out, hop->port.via)) return false;
   CircuitMeters& circuit = meters_.circuits[in.index];
-  if (!hop || !circuit.policer.is_ready(now, in.rate()) || !meters_.data.take(now, {data_pps_})) return false;
+  if (!circuit.policer.is_ready(now, in.rate()) || !meters_.data.take(now, {data_pps_})) return false;
 
   circuit.policer.charge(now, in.rate(), shortcut.frame_bytes);
   circuit.received.count(shortcut.frame_bytes);

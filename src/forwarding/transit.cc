@@ -58,12 +58,12 @@ Passage::Outcome Passage::transit(const wire::IpPacket& packet) {
     if (!permits(*acl, packet)) return refuse(packet, Drop::acl_out, wire::kProhibited);
   }
   enter(Stage::mtu);
-  const bool fits = packet.bytes.size() <= exit.mtu();
-  if (!fits && !may_fragment(packet, exit.mtu()))
-    return refuse(packet, Drop::too_big, wire::kTooBig, exit.mtu());
+  const auto hop = forwarder_.links_.neighbours().hop_to(*exit.interface, exit.neighbour);
+  const size_t mtu = hop ? exit.mtu(out_, hop->port.via) : exit.mtu();
+  const bool fits = packet.bytes.size() <= mtu;
+  if (!fits && !may_fragment(packet, mtu)) return refuse(packet, Drop::too_big, wire::kTooBig, mtu);
 
   enter(Stage::neighbour);
-  const auto hop = forwarder_.links_.neighbours().hop_to(*exit.interface, exit.neighbour);
   if (!hop) [[unlikely]] {
     return mode_ == Mode::second_try ? refuse(packet, Drop::unresolved, wire::kHostUnreachable)
                                      : wait_for(exit);
@@ -126,7 +126,7 @@ MutableBytes Passage::add_packet(const Exit& exit, const wire::Hop& hop, const w
 // Before the label goes on, so that no PE has to reassemble (RFC 7510, 4).
 void Passage::send_in_fragments(const Exit& exit, const wire::Hop& hop, const wire::IpPacket& packet) {
   const size_t header_size = packet.bytes.size() - packet.payload.size();
-  const size_t step = (exit.mtu() - header_size) / 8 * 8;
+  const size_t step = (exit.mtu(out_, hop.port.via) - header_size) / 8 * 8;
   for (size_t offset = 0; offset < packet.payload.size(); offset += step) {
     const Bytes piece = packet.payload.subspan(offset, std::min(step, packet.payload.size() - offset));
     write_fragment(add_packet(exit, hop, packet, header_size + piece.size()), packet, offset, piece);

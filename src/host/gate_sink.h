@@ -4,6 +4,7 @@
 
 #include "forwarding/express.h"
 #include "node/fabric.h"
+#include "tcp/mss_clamp.h"
 #include "wire/head.h"
 
 namespace perch::host {
@@ -23,6 +24,10 @@ class GateSink final : public wire::FrameSink {
     return add(wire::RecordKind::frame, port, size);
   }
 
+  [[nodiscard]] size_t path_mtu(Ipv4Address its_switch) const override {
+    return gate_->switch_mtus().toward(its_switch);
+  }
+
   MutableBytes add_splice(wire::Port port, const wire::Splice& splice, size_t size) const {
     Writer out(add(wire::RecordKind::splice, port, wire::Splice::kBytes + size));
     wire::write(out, splice);
@@ -33,6 +38,7 @@ class GateSink final : public wire::FrameSink {
     Writer out(add(kind, frame.port, wire::Provenance::kBytes + frame.bytes.size()));
     wire::write(out, provenance);
     out.bytes(frame.bytes);
+    tcp::clamp_mss(out.written().subspan(wire::Provenance::kBytes), path_mtu(frame.port.via));
   }
 
  private:
@@ -54,6 +60,8 @@ class SpliceSink final : public wire::FrameSink {
     return gate_.add_splice(port, splice_, size);
   }
 
+  [[nodiscard]] size_t path_mtu(Ipv4Address its_switch) const override { return gate_.path_mtu(its_switch); }
+
  private:
   const GateSink& gate_;
   wire::Splice splice_;
@@ -69,6 +77,8 @@ class AnswerSink final : public wire::FrameSink {
     if (std::exchange(has_answered_, true)) return gate_.add_frame(port, size);
     return gate_.add_splice(port, {.ticket = ticket_}, size);
   }
+
+  [[nodiscard]] size_t path_mtu(Ipv4Address its_switch) const override { return gate_.path_mtu(its_switch); }
 
   void finish() {
     if (!has_answered_) add_frame({}, 0);

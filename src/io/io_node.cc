@@ -34,7 +34,7 @@ class IoNode final : public node::Member {
  public:
   IoNode(const node::Settings& settings, runtime::Network& network)
       : Member(settings, proto::ROLE_IO, network),
-        outbound_(network, settings.bundle_bytes, dispatcher_, drops_) {}
+        outbound_(network, settings.bundle_bytes, reachability_.mtus(), dispatcher_, drops_) {}
 
  private:
   void on_outside(Time now, const Datagram& datagram) override { inbound_.on_datagram(now, datagram); }
@@ -205,6 +205,7 @@ Result<nlohmann::json> IoNode::read_capture(Time now, const proto::Query& query)
 Time IoNode::work(Time now, bool liveness_changed) {
   outbound_.flush();
   const Time probe_at = reachability_.poll(now);
+  if (reachability_.take_change_of_mtus()) fabric().set_switch_mtus(reachability_.mtus());
   if (liveness_changed) agenda_.wake(held_);
   for (const CustomerId id : agenda_.take_due(now)) attend(now, *customers_.at(id));
   return std::min({inbound_.poll(now), dispatcher_.poll(now), agenda_.next(), captures_.poll(now), probe_at});

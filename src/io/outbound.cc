@@ -1,5 +1,6 @@
 #include "io/outbound.h"
 
+#include "wire/ethernet.h"
 #include "wire/vxlan.h"
 
 namespace perch::io {
@@ -20,11 +21,13 @@ std::optional<wire::Ticket> ticket_in(const wire::Record& record) {
 
 }  // namespace
 
-Outbound::Outbound(runtime::Network& network, size_t bundle_bytes, Dispatcher& dispatcher, Drops& drops)
+Outbound::Outbound(runtime::Network& network, size_t bundle_bytes, const wire::SwitchMtus& mtus,
+                   Dispatcher& dispatcher, Drops& drops)
     : outside_(bundle_bytes,
                [&network](std::span<const Datagram> datagrams) {
                  network.send(runtime::Socket::outside, datagrams);
                }),
+      mtus_(mtus),
       dispatcher_(dispatcher),
       drops_(drops) {}
 
@@ -92,8 +95,11 @@ void Outbound::send(Time now, const Leaver& leaver, Bytes start, Bytes rest) {
 
 void Outbound::transmit(const Circuit& circuit, Endpoint to, Bytes start, Bytes rest) {
   const size_t size = start.size() + rest.size();
+  const size_t mtu = mtus_.toward(to.address);
+  const size_t limit =
+      mtu == wire::kMaxFrameBytes ? SIZE_MAX : wire::kVxlanHeaderBytes + wire::kEthernetHeaderBytes + mtu;
   Writer out(circuit.framing == config::Framing::bundled
-                 ? wire::add_bundled_frame(outside_, to, circuit.vni, size)
+                 ? wire::add_bundled_frame_within(limit, outside_, to, circuit.vni, size)
                  : wire::add_plain_frame(outside_, to, circuit.vni, size));
   out.bytes(start);
   out.bytes(rest);

@@ -14,7 +14,8 @@ class Outbound {
  public:
   static constexpr size_t kGroup = 32;
 
-  Outbound(runtime::Network& network, size_t bundle_bytes, Dispatcher& dispatcher, Drops& drops);
+  Outbound(runtime::Network& network, size_t bundle_bytes, const wire::SwitchMtus& mtus,
+           Dispatcher& dispatcher, Drops& drops);
 
   // A host's record, and whose it is. The circuit is found here.
   struct Leaver {
@@ -35,6 +36,7 @@ class Outbound {
   void drop(Drop reason) { drops_.count(reason); }
 
   wire::Batcher outside_;
+  const wire::SwitchMtus& mtus_;
   Dispatcher& dispatcher_;
   Drops& drops_;
 };

@@ -8,19 +8,31 @@
 namespace perch::io {
 namespace {
 
-// Every switch takes plain VXLAN, even one that takes bundles too.
-class VxlanSink final : public wire::FrameSink {
- public:
-  VxlanSink(wire::Batcher& out, Endpoint to) : out_(out), to_(to) {}
-
+// Holds one frame, in its VXLAN datagram.
+struct ProbeDatagram final : wire::FrameSink {
   MutableBytes add_frame(wire::Port port, size_t size) override {
-    return wire::add_plain_frame(out_, to_, port.vni, size);
+    Writer out(room);
+    wire::write_vxlan(out, port.vni);
+    const MutableBytes frame = out.extend(size);
+    bytes = out.written();
+    return frame;
   }
 
- private:
-  wire::Batcher& out_;
-  Endpoint to_;
+  std::array<uint8_t, 128> room{};
+  Bytes bytes;
 };
+
+void write_probe(ProbeDatagram& datagram, const ProbeTarget& target, MacAddress from) {
+  const wire::Port port{target.vni};
+  if (target.router.family == Family::ipv4) {
+    Writer frame(datagram.add_frame(port, wire::kArpFrameBytes));
+    wire::write_arp_frame(frame, MacAddress::broadcast(), {.sender_mac = from, .target = target.router.v4()});
+    return;
+  }
+  const IpAddress group = wire::solicited_node(target.router);
+  wire::add_nd_frame(datagram, {port, from, wire::multicast_mac(group)}, wire::link_local_of(from), group,
+                     {.target = target.router, .mac = from});
+}
 
 }  // namespace
 
@@ -29,21 +41,27 @@ MacAddress probe_mac(std::string_view node, Ipv4Address its_switch) {
   for (const uint8_t byte : bytes_of(node)) hash = mix(hash) + byte;
   MacAddress mac;
   store_be(&mac.octets[0], kProbeMacPrefix);
-  store_be(&mac.octets[2], static_cast<uint32_t>(mix(hash)));
+  store_be(&mac.octets[2], static_cast<uint32_t>(mix(hash)) << 1);
   return mac;
 }
 
-void add_probe(wire::Batcher& out, const ProbeTarget& target, MacAddress from) {
-  VxlanSink sink(out, target.its_switch);
-  const wire::Port port{target.vni};
-  if (target.router.family == Family::ipv4) {
-    Writer frame(sink.add_frame(port, wire::kArpFrameBytes));
-    wire::write_arp_frame(frame, MacAddress::broadcast(), {.sender_mac = from, .target = target.router.v4()});
-    return;
-  }
-  const IpAddress group = wire::solicited_node(target.router);
-  wire::add_nd_frame(sink, {port, from, wire::multicast_mac(group)}, wire::link_local_of(from), group,
-                     {.target = target.router, .mac = from});
+ProbeSender::ProbeSender(runtime::Network& network)
+    : network_(network), batcher_(0, [&network](std::span<const Datagram> datagrams) {
+        network.send(runtime::Socket::outside, datagrams);
+      }) {}
+
+void ProbeSender::send(const ProbeTarget& target, MacAddress from) {
+  ProbeDatagram probe;
+  write_probe(probe, target, from);
+  std::ranges::copy(probe.bytes, batcher_.add_datagram(target.its_switch, probe.bytes.size()).begin());
+}
+
+void ProbeSender::send_padded(const ProbeTarget& target, MacAddress from, size_t mtu) {
+  ProbeDatagram probe;
+  write_probe(probe, target, from);
+  Buffer padded = copy_of(probe.bytes);
+  padded.resize(wire::kVxlanHeaderBytes + wire::kEthernetHeaderBytes + mtu);
+  network_.send_unfragmented(runtime::Socket::outside, {target.its_switch, padded});
 }
 
 std::optional<IpAddress> sender_of_reply(const wire::EthernetFrame& frame) {

@@ -12,7 +12,8 @@ std::vector<ProbeTarget> targets_of(const proto::Switch& its_switch) {
         router.address().size() == address_bytes(Family::ipv4) ? Family::ipv4 : Family::ipv6;
     targets.push_back({{{its_switch.address()}, static_cast<uint16_t>(router.switch_port())},
                        Vni{router.vni()},
-                       IpAddress::from(family, bytes_of(router.address()))});
+                       IpAddress::from(family, bytes_of(router.address())),
+                       std::clamp<size_t>(router.mtu(), SwitchPath::kSmallestMtu, wire::kMaxFrameBytes)});
   }
   return targets;
 }
@@ -20,9 +21,7 @@ std::vector<ProbeTarget> targets_of(const proto::Switch& its_switch) {
 }  // namespace
 
 Reachability::Reachability(std::string node, runtime::Network& network)
-    : node_(std::move(node)), probes_(0, [&network](std::span<const Datagram> datagrams) {
-        network.send(runtime::Socket::outside, datagrams);
-      }) {}
+    : node_(std::move(node)), probes_(network) {}
 
 void Reachability::set_switches(Time now, const proto::Switches& switches) {
   std::map<Ipv4Address, SwitchPath> before = std::exchange(paths_, {});
@@ -34,7 +33,7 @@ void Reachability::set_switches(Time now, const proto::Switches& switches) {
     path.set_targets(targets_of(its_switch));
   }
   poll_at_ = now;
-  ++version_;
+  gather_mtus();
 }
 
 bool Reachability::on_reply(Time now, const wire::Frame& frame) {
@@ -42,7 +41,13 @@ bool Reachability::on_reply(Time now, const wire::Frame& frame) {
   if (found == paths_.end()) return false;
   SwitchPath& path = found->second;
   const PathState before = path.state();
+  const std::optional<size_t> mtu_before = path.mtu();
   if (!path.take_reply(now, frame)) return false;
+  if (path.mtu() != mtu_before) {
+    spdlog::warn("event=path_mtu switch={} mtu={}", found->first,
+                 path.mtu() ? std::to_string(*path.mtu()) : "enough");
+    gather_mtus();
+  }
   note_change(found->first, before, path.state());
   poll_at_ = std::min(poll_at_, path.next_deadline());
   return true;
@@ -74,6 +79,7 @@ void Reachability::report(proto::Report& report) {
     proto::SwitchPath& entry = *entries.add_paths();
     entry.set_address(address.value);
     entry.set_state(static_cast<proto::SwitchPath::State>(path.state()));
+    entry.set_mtu(static_cast<uint32_t>(path.mtu().value_or(0)));
     entry.set_has_answered(path.has_ever_answered());
   }
 }
@@ -83,6 +89,15 @@ void Reachability::measure(Metrics& metrics) const {
   std::array<size_t, kNames.size()> counts{};
   for (const auto& [address, path] : paths_) ++counts[raw(path.state())];
   metrics.add_each({"switch_paths", "This node's paths to the switches, by state."}, counts, "state", kNames);
+}
+
+void Reachability::gather_mtus() {
+  mtus_ = {};
+  for (const auto& [address, path] : paths_) {
+    if (path.mtu()) mtus_.set(address, *path.mtu());
+  }
+  mtus_have_changed_ = true;
+  ++version_;
 }
 
 void Reachability::note_change(Ipv4Address its_switch, PathState from, PathState to) {

@@ -11,7 +11,7 @@
 
 #include "io/switch_path.h"
 #include "proto/control.pb.h"
-#include "runtime/node.h"
+#include "wire/switch_mtus.h"
 
 namespace perch::io {
 
@@ -38,7 +38,10 @@ class Reachability {
   [[nodiscard]] bool reaches(Ipv4Address its_switch) const { return state(its_switch) == PathState::up; }
   [[nodiscard]] bool has_lost(Ipv4Address its_switch) const { return state(its_switch) == PathState::down; }
 
-  // Rises whenever state() changes for any switch, and when the list of switches does.
+  [[nodiscard]] const wire::SwitchMtus& mtus() const { return mtus_; }
+  [[nodiscard]] bool take_change_of_mtus() { return std::exchange(mtus_have_changed_, false); }
+
+  // Rises whenever state() or mtus() changes for any switch, and when the list of switches does.
   [[nodiscard]] uint64_t version() const { return version_; }
 
   [[nodiscard]] const std::map<Ipv4Address, SwitchPath>& paths() const { return paths_; }
@@ -49,10 +52,13 @@ class Reachability {
 
  private:
   bool on_reply(Time now, const wire::Frame& frame);
+  void gather_mtus();
   void note_change(Ipv4Address its_switch, PathState from, PathState to);
 
   std::string node_;
-  wire::Batcher probes_;
+  ProbeSender probes_;
+  wire::SwitchMtus mtus_;
+  bool mtus_have_changed_ = false;
   std::map<Ipv4Address, SwitchPath> paths_;
   Time poll_at_ = kNever;
   uint64_t version_ = 0;

@@ -10,21 +10,29 @@ Time next_multiple(Time now, Duration interval) { return now + interval - now.ti
 
 }  // namespace
 
-void SwitchPath::set_targets(std::vector<ProbeTarget> targets) {
+void SwitchPath::set_targets(const std::vector<ProbeTarget>& targets) {
   PERCH_CHECK(!targets.empty());
-  if (targets == targets_) return;
-  targets_ = std::move(targets);
-  has_answered_.assign(targets_.size(), false);
+  const std::vector<Router> before = std::exchange(routers_, {});
+  for (const ProbeTarget& target : targets) {
+    const auto known = std::ranges::find(before, target, &Router::target);
+    routers_.push_back(known != before.end() ? *known : Router{target, {kSmallestMtu, target.mtu}});
+  }
 }
 
 bool SwitchPath::take_reply(Time now, const wire::Frame& frame) {
   const auto ethernet = wire::parse_ethernet(frame.bytes);
-  if (!ethernet || ethernet->destination != mac_) return false;
-  const std::optional<IpAddress> router = sender_of_reply(*ethernet);
-  for (size_t i = 0; i < targets_.size(); ++i) {
-    if (targets_[i].vni != frame.port.vni || targets_[i].router != router) continue;
-    has_answered_[i] = true;
-    on_answered(now);
+  const bool is_padded = ethernet && ethernet->destination == padded_probe_mac(mac_);
+  if (!ethernet || (ethernet->destination != mac_ && !is_padded)) return false;
+  const std::optional<IpAddress> sender = sender_of_reply(*ethernet);
+  for (Router& router : routers_) {
+    if (router.target.vni != frame.port.vni || router.target.router != sender) continue;
+    if (is_padded) {
+      router.mtu.on_acknowledged(router.mtu.last_probe().value_or(0));
+    } else {
+      router.unanswered = 0;
+      review_mtu();
+      on_answered(now);
+    }
   }
   return true;
 }
@@ -33,7 +41,7 @@ void SwitchPath::on_answered(Time now) {
   has_ever_answered_ = true;
   awaits_reply_ = false;
   retries_ = 0;
-  probe_at_ = next_multiple(now, kInterval);
+  probe_at_ = next_multiple(now, is_searching() ? node::MtuSearch::kProbeGap : kInterval);
   if (state_ == PathState::down) {
     state_ = PathState::recovering;
     hold_down_until_ = now + kHoldDown;
@@ -42,13 +50,33 @@ void SwitchPath::on_answered(Time now) {
   }
 }
 
-void SwitchPath::poll(Time now, wire::Batcher& out) {
+bool SwitchPath::is_searching() const {
+  return std::ranges::any_of(routers_, [](const Router& r) { return r.is_alive() && r.mtu.is_searching(); });
+}
+
+// A limit that only some routers have is their own, or their circuit's, and not the path's.
+void SwitchPath::review_mtu() {
+  size_t largest = 0;
+  size_t largest_that_falls_short = 0;
+  for (const Router& router : routers_) {
+    const size_t passes = router.is_alive() ? router.mtu.passes().value_or(0) : 0;
+    largest = std::max(largest, passes);
+    if (router.mtu.falls_short()) largest_that_falls_short = std::max(largest_that_falls_short, passes);
+  }
+  if (largest > 0 && largest == largest_that_falls_short) {
+    mtu_ = largest;
+  } else if (!is_searching()) {
+    mtu_.reset();
+  }
+}
+
+void SwitchPath::poll(Time now, ProbeSender& out) {
   if (now < probe_at_) return;
   if (awaits_reply_) {
     count_retry();
     probe_all(out);
   } else {
-    probe_one(out);
+    probe_one(now, out);
   }
   awaits_reply_ = true;
   probe_at_ = now + (state_ == PathState::down ? kIntervalWhenDown : kRetryInterval);
@@ -61,22 +89,27 @@ void SwitchPath::count_retry() {
   if (retries_ == kRetriesUntilDown) state_ = PathState::down;
 }
 
-// Probes the next router that answered its latest probe.
-void SwitchPath::probe_one(wire::Batcher& out) {
-  for (size_t tried = 0; tried < targets_.size(); ++tried) {
-    turn_ = (turn_ + 1) % targets_.size();
-    if (has_answered_[turn_]) return probe(turn_, out);
+// Probes the next router that answered its latest probe. A padded probe goes first, so that its reply, if it
+// has one, has come by the time of the other's.
+void SwitchPath::probe_one(Time now, ProbeSender& out) {
+  for (size_t tried = 0; tried < routers_.size(); ++tried) {
+    turn_ = (turn_ + 1) % routers_.size();
+    Router& router = routers_[turn_];
+    if (router.unanswered > 0) continue;
+    if (const auto mtu = router.mtu.next_probe(now))
+      out.send_padded(router.target, padded_probe_mac(mac_), *mtu);
+    return probe(router, out);
   }
   probe_all(out);
 }
 
-void SwitchPath::probe_all(wire::Batcher& out) {
-  for (size_t i = 0; i < targets_.size(); ++i) probe(i, out);
+void SwitchPath::probe_all(ProbeSender& out) {
+  for (Router& router : routers_) probe(router, out);
 }
 
-void SwitchPath::probe(size_t target, wire::Batcher& out) {
-  has_answered_[target] = false;
-  add_probe(out, targets_[target], mac_);
+void SwitchPath::probe(Router& router, ProbeSender& out) const {
+  router.unanswered = std::min(router.unanswered + 1, Router::kUnansweredIfDead);
+  out.send(router.target, mac_);
 }
 
 }  // namespace perch::io

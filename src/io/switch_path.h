@@ -12,11 +12,14 @@
 //      +----------------------- 17 retries ----------------->  down
 //
 // Retries are counted and not timed, so a stall of this node costs one retry at most.
+//
+// Now and then a probe has a padded one before it, by which the MTU toward that router is found.
 
 #include <vector>
 
 #include "base/time.h"
 #include "io/path_probe.h"
+#include "node/mtu_search.h"
 
 namespace perch::io {
 
@@ -36,6 +39,7 @@ class SwitchPath {
   static constexpr int kRetriesUntilUnknown = 6;
   static constexpr int kRetriesUntilDown = 17;
   static constexpr Duration kHoldDown = 1s;
+  static constexpr size_t kSmallestMtu = 576;  // a router that answers no probe this long tells nothing
 
   // When a switch dies, every node has stopped saying `up`, and has had time to tell the others, before the
   // first says `down`. When it returns, every node has stopped saying `down` before the first says `up`.
@@ -45,26 +49,41 @@ class SwitchPath {
 
   explicit SwitchPath(MacAddress mac) : mac_(mac) {}
 
-  void set_targets(std::vector<ProbeTarget> targets);
+  void set_targets(const std::vector<ProbeTarget>& targets);
 
   // False if the frame is not addressed to this path's probes.
   [[nodiscard]] bool take_reply(Time now, const wire::Frame& frame);
 
-  void poll(Time now, wire::Batcher& out);
+  void poll(Time now, ProbeSender& out);
   [[nodiscard]] Time next_deadline() const { return probe_at_; }
   [[nodiscard]] PathState state() const { return state_; }
   [[nodiscard]] bool has_ever_answered() const { return has_ever_answered_; }
 
+  // The largest IP packet that the path carries in a frame, if that is less than a circuit's MTU.
+  [[nodiscard]] std::optional<size_t> mtu() const { return mtu_; }
+
  private:
+  struct Router {
+    static constexpr int kUnansweredIfDead = 2;  // one may be under way
+
+    [[nodiscard]] bool is_alive() const { return unanswered < kUnansweredIfDead; }
+
+    ProbeTarget target;
+    node::MtuSearch mtu;
+    int unanswered = 0;  // probes since its last reply
+  };
+
   void on_answered(Time now);
   void count_retry();
-  void probe_one(wire::Batcher& out);
-  void probe_all(wire::Batcher& out);
-  void probe(size_t target, wire::Batcher& out);
+  [[nodiscard]] bool is_searching() const;
+  void review_mtu();
+  void probe_one(Time now, ProbeSender& out);
+  void probe_all(ProbeSender& out);
+  void probe(Router& router, ProbeSender& out) const;
 
   MacAddress mac_;
-  std::vector<ProbeTarget> targets_;
-  std::vector<bool> has_answered_;  // each target, to its latest probe
+  std::vector<Router> routers_;
+  std::optional<size_t> mtu_;
   size_t turn_ = 0;
   PathState state_ = PathState::unknown;
   bool has_ever_answered_ = false;

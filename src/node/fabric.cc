@@ -75,11 +75,11 @@ const Link* Fabric::find(Incarnation peer) const {
 
 std::optional<Bundle> Fabric::receive(Time now, const Datagram& datagram) {
   Reader in(datagram.bytes);
-  const auto header = wire::read_fabric_header(in);
+  auto header = wire::read_fabric_header(in);
   if (!header) return std::nullopt;
   const auto role = seals_ ? authenticate(now, datagram, *header) : security::NodeRole::io;
   if (!role) return std::nullopt;
-  if (!header->has_records()) {
+  if (!header->needs_link()) {
     if (header->kind == wire::BundleKind::gone && header->to == self_) on_gone(datagram.peer.address, in);
     return std::nullopt;
   }
@@ -98,6 +98,7 @@ std::optional<Bundle> Fabric::receive(Time now, const Datagram& datagram) {
     if (header->echo <= link.refused_at_) return std::nullopt;
     disbelieve_refusal(link);
   }
+  if (!header->has_records() && !unwrap(link, *header, in)) return std::nullopt;
   note_heard(now, link, *header);
   const bool expired = header->echo == Time{} || now - header->echo > ownership::kExpiry;
   return Bundle{&link, expired, in.rest(), role == security::NodeRole::host};
@@ -208,6 +209,7 @@ Time Fabric::tend(Time now, Link& link) {
   }
 
   if (!link.watched_ && now >= link.wanted_until_) return kNever;
+  probe_mtu(now, link);
   // Heartbeats that are nearly due go now, so that they leave together.
   if (now + kQuickAnswer / 2 >= link.heartbeat_at_ && link.header_round_ != round_) room(link, 0);
   const Time heartbeat_at = std::max(link.heartbeat_at_, now + kQuickAnswer / 2);

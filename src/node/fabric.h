@@ -7,7 +7,8 @@
 // (rule 4 of docs/ownership.md).
 //
 // A peer that someone holds a Watch on is sent heartbeats, and is judged by its silence: up, doubted, down,
-// long down. Only proof makes it gone; see fabric_proof.cc. fabric_trust.cc decides whose datagrams count.
+// long down. Only proof makes it gone; see fabric_proof.cc. fabric_trust.cc decides whose datagrams count,
+// and fabric_mtu.cc how long they may be.
 
 #include <map>
 #include <memory>
@@ -18,6 +19,7 @@
 #include "node/seals.h"
 #include "ownership/signals.h"
 #include "ownership/timing.h"
+#include "proto/control.pb.h"
 #include "runtime/node.h"
 #include "wire/batcher.h"
 #include "wire/fabric.h"
@@ -47,7 +49,8 @@ class Fabric final : public ownership::Peers {
   void vouch(Incarnation process, Endpoint at);
   [[nodiscard]] bool may_be(Incarnation process, Ipv4Address at) const;
 
-  // Nothing if the datagram is malformed, forged, replayed or meant for another process.
+  // Nothing if the datagram has no records, or is malformed, forged, replayed or meant for another process.
+  // The records last until the next call.
   std::optional<Bundle> receive(Time now, const Datagram& datagram);
 
   // The room for a record's payload, to be filled before the next call.
@@ -58,6 +61,12 @@ class Fabric final : public ownership::Peers {
 
   void send(const ownership::Process& to, CustomerId customer, const ownership::Signal& signal) override;
   void flush();
+
+  // For an I/O node to tell its hosts.
+  void set_switch_mtus(const wire::SwitchMtus& mtus);
+
+  // Adds the peers to which the path carries less than `bundle_bytes`.
+  void report_mtus(proto::PeerMtus& report) const;
 
   // Sends heartbeats and judges silences.
   Time poll(Time now);
@@ -92,13 +101,14 @@ class Fabric final : public ownership::Peers {
     if (to.header_round_ != round_) [[unlikely]]
       write_header(to);
     to.unread_newer_ += size;
-    return batcher_.add_to_bundle(to.peer_.endpoint, to.header_, size);
+    return batcher_.add_to_bundle(to.peer_.endpoint, to.header_, size, to.mtu_.datagram_bytes);
   }
 
   [[nodiscard]] Duration heartbeat() const { return stretched(ownership::kHeartbeat); }
   [[nodiscard]] Duration doubt_after() const { return stretched(ownership::kDoubtAfter); }
   void write_header(Link& to);
   void transmit(std::span<const Datagram> datagrams);
+  void seal(Time now, Endpoint to, MutableBytes datagram);
   void introduce(Time now, Endpoint to, wire::BundleKind kind);
   std::optional<security::NodeRole> authenticate(Time now, const Datagram& datagram,
                                                  const wire::FabricHeader& header);
@@ -114,12 +124,25 @@ class Fabric final : public ownership::Peers {
   void disbelieve_refusal(Link& link);
   void end_probe(Link& link);
 
+  // fabric_mtu.cc
+  [[nodiscard]] wire::FabricHeader header_for(const Link& to, wire::BundleKind kind) const;
+  void probe_mtu(Time now, Link& link);
+  void follow_mtu_search(Link& link);
+  void acknowledge_probe(const Link& to, size_t size);
+  void on_probe_acknowledged(Link& from, Reader body);
+  bool unwrap(Link& from, wire::FabricHeader& header, Reader& body);
+  std::vector<Buffer> split_if_too_long(Bytes datagram);
+
   Incarnation self_;
   uint16_t port_;
   runtime::Network& network_;
   wire::Batcher batcher_;
   std::optional<Seals> seals_;
   std::vector<Datagram> sealed_;
+  std::vector<Buffer> parts_;  // that `sealed_` points into
+  uint32_t bundles_split_ = 0;
+  Buffer reassembled_;
+  wire::SwitchMtus switch_mtus_;
   absl::flat_hash_map<Incarnation, Ipv4Address> vouched_;  // grows by one for each restart in the site
   std::array<uint64_t, kRejectionNames.size()> rejections_{};
   std::map<Incarnation, Watch> links_;

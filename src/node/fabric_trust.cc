@@ -25,17 +25,20 @@ bool Fabric::may_be(Incarnation process, Ipv4Address at) const {
 }
 
 void Fabric::transmit(std::span<const Datagram> datagrams) {
-  if (!seals_) return network_.send(runtime::Socket::fabric, datagrams);
   const Time now = network_.now();
-  sealed_.clear();
   for (const Datagram& datagram : datagrams) {
-    if (seals_->seal(now, datagram.peer.address, batcher_.writable(datagram))) {
-      sealed_.push_back(datagram);
-    } else {
-      introduce(now, datagram.peer, BundleKind::hello);
-    }
+    std::vector<Buffer> parts = split_if_too_long(datagram.bytes);
+    if (parts.empty()) seal(now, datagram.peer, batcher_.writable(datagram));
+    for (Buffer& part : parts) seal(now, datagram.peer, parts_.emplace_back(std::move(part)));
   }
   if (!sealed_.empty()) network_.send(runtime::Socket::fabric, sealed_);
+  sealed_.clear();
+  parts_.clear();
+}
+
+void Fabric::seal(Time now, Endpoint to, MutableBytes datagram) {
+  if (seals_ && !seals_->seal(now, to.address, datagram)) return introduce(now, to, BundleKind::hello);
+  sealed_.push_back({to, datagram});
 }
 
 void Fabric::introduce(Time now, Endpoint to, BundleKind kind) {

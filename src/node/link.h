@@ -3,11 +3,23 @@
 #include <memory>
 
 #include "base/token_bucket.h"
+#include "node/mtu_search.h"
 #include "ownership/signals.h"
 #include "runtime/node.h"
-#include "wire/fabric.h"
+#include "wire/bundle_parts.h"
+#include "wire/switch_mtus.h"
 
 namespace perch::node {
+
+// See fabric_mtu.cc.
+struct PathMtu {
+  size_t datagram_bytes = wire::kBaseDatagramBytes;  // the longest that may be sent
+  wire::SwitchMtus to_switches;                      // the peer's, if it is a gate
+  bool is_too_small = false;                         // for `bundle_bytes`, by the last search that ended
+  std::optional<MtuSearch> search;
+  Time probed_at{};
+  wire::Reassembly parts;
+};
 
 // What the Fabric knows of one other process.
 class Link {
@@ -15,6 +27,7 @@ class Link {
   [[nodiscard]] const ownership::Process& peer() const { return peer_; }
   [[nodiscard]] Incarnation incarnation() const { return peer_.incarnation; }
   [[nodiscard]] Time last_heard_at() const { return last_heard_at_; }
+  [[nodiscard]] const wire::SwitchMtus& switch_mtus() const { return mtu_.to_switches; }
 
   // So much is still unread at the peer that more might overflow its socket.
   [[nodiscard]] bool is_congested() const { return unread_older_ + unread_newer_ > kWindowBytes; }
@@ -38,6 +51,7 @@ class Link {
   std::array<uint8_t, wire::FabricHeader::kBytes> header_{};
   uint64_t header_round_ = 0;
   bool watched_ = false;
+  PathMtu mtu_;
 
   Time heard_at_{};       // moved forward by our own stalls
   Time last_heard_at_{};  // never moved

@@ -157,6 +157,7 @@ Time Member::send_report(Time now) {
   report(now, body, all);
   for (size_t i = 0; all && i < kRejectionNames.size(); ++i)
     (*body.mutable_counters())[fmt::format("dropped_{}", kRejectionNames[i])] = fabric_.rejections()[i];
+  if (all) fabric_.report_mtus(*body.mutable_peer_mtus());
   add_silences(fabric_, body);
   controllers_.send_report(std::move(body));
   report_wanted_ = false;

@@ -193,6 +193,11 @@ void EventLoop::send(Socket socket, std::span<const Datagram> datagrams) {
   ports_[raw(socket)]->send(datagrams);
 }
 
+void EventLoop::send_unfragmented(Socket socket, const Datagram& datagram) {
+  PERCH_CHECK(ports_[raw(socket)] != nullptr);
+  ports_[raw(socket)]->send_unfragmented(datagram);
+}
+
 void EventLoop::measure(Metrics& metrics) const {
   for (const Socket socket : kSockets) {
     const auto& port = ports_[raw(socket)];

@@ -54,6 +54,7 @@ class EventLoop final : public Network {
 
   [[nodiscard]] Time now() const override;
   void send(Socket socket, std::span<const Datagram> datagrams) override;
+  void send_unfragmented(Socket socket, const Datagram& datagram) override;
   StreamId connect(Endpoint to) override { return streams_.connect(to); }
   void send(StreamId stream, Bytes message) override { streams_.send(stream, message); }
   void close(StreamId stream) override { streams_.close(stream); }

@@ -36,6 +36,9 @@ class Network {
   // Sends at once, or drops.
   virtual void send(Socket socket, std::span<const Datagram> datagrams) = 0;
 
+  // For a probe of the path's MTU, which neither this machine nor a router may fragment.
+  virtual void send_unfragmented(Socket socket, const Datagram& datagram) { send(socket, {&datagram, 1}); }
+
   // Messages may be sent before the connection is up. A node listens at the port of its fabric socket.
   virtual StreamId connect(Endpoint to) = 0;
   virtual void send(StreamId stream, Bytes message) = 0;  // ignored on a closed stream

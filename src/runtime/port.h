@@ -23,6 +23,9 @@ class Port {
   // Never blocks. Returns how many were sent; the others are dropped.
   virtual size_t send(std::span<const Datagram> datagrams) = 0;
 
+  // With DF set, whatever the kernel believes of the path. One that is too long is not counted as a drop.
+  virtual void send_unfragmented(const Datagram& datagram) { send({&datagram, 1}); }
+
   // Arrivals that found no room, since the port was opened. A run of datagrams that came as one counts once.
   [[nodiscard]] virtual uint64_t receive_drops() const = 0;
   [[nodiscard]] virtual uint64_t send_drops() const = 0;

@@ -128,6 +128,12 @@ size_t UdpSocket::send(std::span<const Datagram> datagrams) {
   return sent;
 }
 
+void UdpSocket::send_unfragmented(const Datagram& datagram) {
+  set_option(socket_, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_PROBE);
+  send_batch({&datagram, 1});
+  set_option(socket_, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_WANT);
+}
+
 size_t UdpSocket::send_batch(std::span<const Datagram> datagrams) {
   const size_t messages = compose_messages(datagrams);
   size_t sent = 0;

@@ -33,6 +33,7 @@ class UdpSocket final : public Port {
   std::span<const Datagram> receive() override;
   [[nodiscard]] bool drained() const override { return drained_; }
   size_t send(std::span<const Datagram> datagrams) override;
+  void send_unfragmented(const Datagram& datagram) override;
   [[nodiscard]] uint64_t receive_drops() const override;
   [[nodiscard]] uint64_t send_drops() const override { return send_drops_; }
 

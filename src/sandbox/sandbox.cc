@@ -2,6 +2,7 @@
 
 #include "sandbox/copy.h"
 #include "sandbox/state.h"
+#include "tcp/mss_clamp.h"
 
 namespace perch::sandbox {
 namespace {
@@ -61,7 +62,12 @@ void Sandbox::on_frame(Time now, const wire::Frame& frame, Output out) {
   using Kind = forwarding::Referral::Kind;
   const forwarding::Referral referral = state_->forwarder.on_frame(state_->clock(now), frame, out.frames);
   if (referral.kind == Kind::control) {
-    state_->journal_and_apply(now, frame, out);
+    // Our TCP knows only the configured MTU. The host clamps our own SYNs as they leave.
+    const size_t mtu = out.frames.path_mtu(frame.port.via);
+    Buffer clamped = tcp::exceeds_mss(frame.bytes, mtu) ? copy_of(frame.bytes) : Buffer();
+    tcp::clamp_mss(clamped, mtu);
+    state_->journal_and_apply(now, wire::Frame{frame.port, clamped.empty() ? frame.bytes : Bytes(clamped)},
+                              out);
   } else if (referral.kind == Kind::resolve) {
     state_->journal_and_apply(now, input::Resolve{referral.circuit, referral.address}, out);
   }

@@ -41,20 +41,25 @@ void Batcher::flush() {
   used_ = 0;
 }
 
-Datagram& Batcher::bundle_with_room(Endpoint to, Bytes header, size_t size) {
+void Batcher::close_bundle(Endpoint to) {
+  open_bundles_.erase(to);
+  recent_[slot_of(to)] = nullptr;
+}
+
+Datagram& Batcher::bundle_with_room(Endpoint to, Bytes header, size_t size, size_t limit) {
   const auto open = open_bundles_.find(to);
-  if (open != open_bundles_.end() && open->second->bytes.size() + size <= bundle_bytes_) return *open->second;
-  if (open != open_bundles_.end()) pad(*open->second);
+  if (open != open_bundles_.end() && open->second->bytes.size() + size <= limit) return *open->second;
+  if (open != open_bundles_.end()) pad(*open->second, limit);
   const MutableBytes room = begin_datagram(to, header.size(), std::max(bundle_bytes_, header.size() + size));
   std::ranges::copy(header, room.begin());
   open_bundles_[to] = &datagrams_.back();
   return datagrams_.back();
 }
 
-void Batcher::pad(Datagram& bundle) {
+void Batcher::pad(Datagram& bundle, size_t limit) {
   const size_t used = bundle.bytes.size();
-  if (used >= bundle_bytes_ || used < bundle_bytes_ / 4 * 3) return;
-  bundle.bytes = {bundle.bytes.data(), bundle_bytes_};
+  if (used >= limit || used < limit / 4 * 3) return;
+  bundle.bytes = {bundle.bytes.data(), limit};
   std::ranges::fill(writable(bundle).subspan(used), 0);
 }
 

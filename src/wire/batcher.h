@@ -26,16 +26,22 @@ class Batcher {
   // A datagram of its own.
   MutableBytes add_datagram(Endpoint to, size_t size);
 
-  // A place in the open bundle for `to`. If there is none, or it would pass `bundle_bytes`, a new one is
-  // begun with `header`. An entry too large for any bundle travels in one of its own.
-  MutableBytes add_to_bundle(Endpoint to, Bytes header, size_t size) {
+  // A place in the open bundle for `to`. If there is none, or it would pass `bundle_bytes` or `limit`, a
+  // new one is begun with `header`. An entry too large for any bundle travels in one of its own.
+  MutableBytes add_to_bundle(Endpoint to, Bytes header, size_t size, size_t limit = kMaxDatagramBytes) {
+    limit = std::min(limit, bundle_bytes_);
     Datagram*& bundle = recent_[slot_of(to)];
-    if (bundle == nullptr || bundle->peer != to || bundle->bytes.size() + size > bundle_bytes_) [[unlikely]]
-      bundle = &bundle_with_room(to, header, size);
+    if (bundle == nullptr || bundle->peer != to || bundle->bytes.size() + size > limit) [[unlikely]]
+      bundle = &bundle_with_room(to, header, size, limit);
     const size_t used = bundle->bytes.size();
     bundle->bytes = {bundle->bytes.data(), used + size};
     return writable(*bundle).subspan(used);
   }
+
+  // What is added for `to` from now on leaves after all that has been.
+  void close_bundle(Endpoint to);
+
+  [[nodiscard]] size_t bundle_bytes() const { return bundle_bytes_; }
 
   // For Send to put the last touches to a datagram.
   MutableBytes writable(const Datagram& datagram) {
@@ -51,8 +57,8 @@ class Batcher {
 
   static size_t slot_of(Endpoint to) { return (to.address.value + to.port * 7u) % kRecent; }
 
-  Datagram& bundle_with_room(Endpoint to, Bytes header, size_t size);
-  void pad(Datagram& bundle);
+  Datagram& bundle_with_room(Endpoint to, Bytes header, size_t size, size_t limit);
+  void pad(Datagram& bundle, size_t limit);
   MutableBytes begin_datagram(Endpoint to, size_t size, size_t capacity);
 
   size_t bundle_bytes_;

@@ -24,6 +24,9 @@ enum class BundleKind : uint8_t {
   gone,   // in place of records, the incarnation that was at the sender's port, and that port
   hello,  // not sealed; in place of records, the sender's certificate
   hello_back,
+  mtu_probe,  // zeros, up to the size that is being tried
+  mtu_ack,    // the size of a probe that has come, or zero; then the sender's SwitchMtus
+  part,       // see wire/bundle_parts.h
 };
 
 struct FabricHeader {
@@ -40,6 +43,7 @@ struct FabricHeader {
   uint64_t sequence = 0;
 
   [[nodiscard]] bool has_records() const { return kind < BundleKind::gone; }
+  [[nodiscard]] bool needs_link() const { return has_records() || kind >= BundleKind::mtu_probe; }
 };
 
 enum class RecordKind : uint8_t {
@@ -101,7 +105,7 @@ inline std::optional<FabricHeader> read_fabric_header(Reader& in) {
   const uint64_t sequence = in.u64();
   const FabricHeader header{
       BundleKind{in.u8()}, Incarnation{in.u64()}, Incarnation{in.u64()}, time(), time(), sequence};
-  if (!in.ok() || header.kind > BundleKind::hello_back) return std::nullopt;
+  if (!in.ok() || header.kind > BundleKind::part) return std::nullopt;
   return header;
 }
 

@@ -8,6 +8,9 @@ namespace perch::wire {
 // The longest Ethernet frame that Perch carries: a 9,000-byte MTU with MPLS in UDP around it, and some slack.
 inline constexpr size_t kMaxFrameBytes = 9216;
 
+// No path is taken to carry less: IPv6 needs 1,280 bytes (RFC 8200, 5), also under a label.
+inline constexpr size_t kLeastPathMtu = 1280 + 32;
+
 // Where a frame came from or goes to.
 struct Port {
   Vni vni{};
@@ -27,6 +30,9 @@ class FrameSink {
  public:
   virtual ~FrameSink() = default;
   virtual MutableBytes add_frame(Port port, size_t size) = 0;
+
+  // The largest IP packet that the underlay carries to the switch, if that is known to be a limit.
+  [[nodiscard]] virtual size_t path_mtu(Ipv4Address /*its_switch*/) const { return kMaxFrameBytes; }
 };
 
 }  // namespace perch::wire

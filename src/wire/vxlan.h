@@ -62,11 +62,22 @@ inline MutableBytes add_plain_frame(Batcher& batcher, Endpoint to, Vni vni, size
   return out.extend(size);
 }
 
-inline MutableBytes add_bundled_frame(Batcher& batcher, Endpoint to, Vni vni, size_t size) {
-  Writer out(batcher.add_to_bundle(to, kBundleHeader, kBundleEntryBytes + size));
+// No bundle is longer than `limit`. A frame that fits in none goes as plain VXLAN, in its turn.
+inline MutableBytes add_bundled_frame_within(size_t limit, Batcher& batcher, Endpoint to, Vni vni,
+                                             size_t size) {
+  if (kBundleHeader.size() + kBundleEntryBytes + size > std::min(limit, batcher.bundle_bytes()))
+      [[unlikely]] {
+    batcher.close_bundle(to);
+    return add_plain_frame(batcher, to, vni, size);
+  }
+  Writer out(batcher.add_to_bundle(to, kBundleHeader, kBundleEntryBytes + size, limit));
   out.u32(raw(vni));
   out.u16(static_cast<uint16_t>(size));
   return out.extend(size);
+}
+
+inline MutableBytes add_bundled_frame(Batcher& batcher, Endpoint to, Vni vni, size_t size) {
+  return add_bundled_frame_within(Batcher::kMaxDatagramBytes, batcher, to, vni, size);
 }
 
 }  // namespace perch::wire

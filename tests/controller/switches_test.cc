@@ -44,6 +44,17 @@ TEST(Switches, AFewRoutersAreProbedAndOfDifferentCustomersHoweverManyThereAre) {
   EXPECT_GT(switches.version(), version);
 }
 
+TEST(Switches, TheLargestMtuIsProbedToo) {
+  Switches switches;
+  for (uint32_t id = 1; id <= 4; ++id) switches.set_customer(CustomerId{id}, customer_with(1, 100 * id));
+  config::Customer jumbo = customer_with(3, 500);
+  jumbo.circuits[2].mtu = 9000;
+  switches.set_customer(CustomerId{5}, jumbo);
+  EXPECT_THAT(probed_vnis(switches), ElementsAre(100, 200, 300, 400, 502));
+  switches.remove_customer(CustomerId{5});
+  EXPECT_THAT(probed_vnis(switches), ElementsAre(100, 200, 300, 400));
+}
+
 TEST(Switches, EveryRouterGetsItsTurnWhileTheSwitchDoesNotAnswer) {
   Switches switches;
   switches.set_customer(CustomerId{1}, customer_with(6, 100));

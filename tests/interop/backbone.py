@@ -84,11 +84,11 @@ def sharing_targets(config):
 
 
 class Backbone:
-    def __init__(self, world, daemon, moving=False, hold_s=9, hosts=3, reflector=None, controllers=1):
+    def __init__(self, world, daemon, moving=False, hold_s=9, hosts=3, reflector=None, controllers=1, **site):
         if daemon.needs_root and not REAL_ROOT:
             pytest.skip(f"{daemon.name} needs root")
         self.world, self.daemon, self.moving, self.hold_s = world, daemon, moving, hold_s
-        self.site = Site(world, hosts=hosts, controllers=controllers)
+        self.site = Site(world, hosts=hosts, controllers=controllers, **site)
         self.customers = []
         self.mover = None
         machine = world.machine("reflector")
@@ -97,7 +97,7 @@ class Backbone:
         machine.run("cd /proc/sys/net/ipv4; echo 1 > ip_forward; echo 0 | tee conf/*/send_redirects")
         self.reflector = (reflector or daemon)(machine)
         self.core_switches = [machine.address]
-        self.site_config = {}
+        self.site_config, self.core_config = {}, {}
 
     @property
     def links(self):
@@ -109,7 +109,7 @@ class Backbone:
 
     def apply(self):
         core = {"vni": CORE_VNI, "switches": self.core_switches, "subnet": "100.64.0.0/16",
-                "sandbox_addresses": "100.64.128.0/17", "gateways": [REFLECTOR]}
+                "sandbox_addresses": "100.64.128.0/17", "gateways": [REFLECTOR], **self.core_config}
         site = {"name": "interop", "asn": ASN, "core": core, "reflectors": [REFLECTOR], "hold_s": self.hold_s}
         self.site.apply({"site": site | self.site_config, "customers": [sharing_targets(customer.config) for customer in self.customers]})
 

@@ -8,16 +8,21 @@ from world import eventually
 
 
 class Site:
-    def __init__(self, world, hosts=3, io_nodes=2, controllers=1):
+    def __init__(self, world, hosts=3, io_nodes=2, controllers=1, io_apart=False, node_settings=None):
+        """With `io_apart`, each I/O node has a machine of its own. `node_settings` is a line for theirs and the hosts' files."""
         self.world = world
         counts = {"controller": controllers, "io": io_nodes, "host": hosts}
         names = [f"{role}-{i}" for role, count in counts.items() for i in range(count)]
-        self.addresses = {name: world.new_local_address() for name in names}
+        self.machines = {name: world.machine(name) for name in names if io_apart and name.startswith("io")}
+        self.addresses = {name: self.machines[name].address if name in self.machines else world.new_local_address()
+                          for name in names}
         self.processes = {}
         nodes = " ".join(f"--{name.split('-')[0]} {name}={address}" for name, address in self.addresses.items())
         world.run(f"perch init site --site test {nodes}")
         for name in self.names("controller"):
             world.run(f"echo 'data_dir: /run/{name}' >>site/{name}/node.yaml")
+        for name in self.names("io") + self.names("host") if node_settings else []:
+            world.run(f"echo '{node_settings}' >>site/{name}/node.yaml")
         for name in names:
             self.start(name)
         eventually(lambda: sum(node["state"] == "up" for node in self.json("nodes")["nodes"]) == len(names))
@@ -31,7 +36,8 @@ class Site:
 
     def start(self, name):
         role = name.split("-")[0]
-        self.processes[name] = self.world.start(name, f"perchd {role} --config site/{name}/node.yaml")
+        self.processes[name] = self.machines.get(name, self.world).start(
+            name, f"perchd {role} --config {self.world.folder}/site/{name}/node.yaml")
 
     def kill(self, *names, silently=False):
         """A silent loss is that of the whole machine: nothing is left to refuse a connection."""

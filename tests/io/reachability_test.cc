@@ -26,6 +26,7 @@ class Path final : public runtime::Network, wire::FrameSink {
     for (uint32_t vni = 1; vni <= routers; ++vni) {
       proto::Switch::Router& entry = *its_switch.add_routers();
       entry.set_vni(vni);
+      entry.set_mtu(9000);
       entry.set_switch_port(4789);
       entry.set_address(router.bytes().data(), router.bytes().size());
     }
@@ -40,6 +41,7 @@ class Path final : public runtime::Network, wire::FrameSink {
     }
   }
   void stall(Duration time) { now_ += time; }
+  [[nodiscard]] size_t mtu() const { return node.mtus().toward(kSwitch); }
   [[nodiscard]] PathState state() const { return node.state(kSwitch); }
 
   proto::Switches list;
@@ -47,17 +49,27 @@ class Path final : public runtime::Network, wire::FrameSink {
   double loss_out = 0;
   double loss_back = 0;
   std::set<Vni> dead_routers;
-  size_t probes = 0;
+  size_t probes = 0;  // not counting padded ones
+  size_t underlay_mtu = 9216;
+  std::map<Vni, size_t> router_mtus;  // of those that ignore longer frames
 
  private:
   void send(runtime::Socket /*socket*/, std::span<const Datagram> datagrams) override {
-    for (const Datagram& datagram : datagrams) {
-      ++probes;
-      if (random_.chance(loss_out) || random_.chance(loss_back)) continue;
-      EXPECT_TRUE(wire::for_each_frame(datagram.bytes, [&](Vni vni, Bytes bytes) {
-        if (!dead_routers.contains(vni)) answer({vni, kSwitch}, *wire::parse_ethernet(bytes));
-      }));
-    }
+    probes += datagrams.size();
+    for (const Datagram& datagram : datagrams) deliver(datagram);
+  }
+
+  void send_unfragmented(runtime::Socket /*socket*/, const Datagram& datagram) override {
+    if (datagram.bytes.size() + 28 <= underlay_mtu) deliver(datagram);
+  }
+
+  void deliver(const Datagram& datagram) {
+    if (random_.chance(loss_out) || random_.chance(loss_back)) return;
+    EXPECT_TRUE(wire::for_each_frame(datagram.bytes, [&](Vni vni, Bytes bytes) {
+      const wire::EthernetFrame frame = wire::parse_ethernet(bytes).value();
+      const bool is_too_long = router_mtus.contains(vni) && frame.payload.size() > router_mtus[vni];
+      if (!dead_routers.contains(vni) && !is_too_long) answer({vni, kSwitch}, frame);
+    }));
   }
 
   void answer(wire::Port port, const wire::EthernetFrame& probe) {
@@ -176,6 +188,51 @@ TEST(Reachability, ANewListKeepsTheStateOfItsSwitchesAndForgetsTheRest) {
   path.run_for(1s);
   EXPECT_EQ(path.state(), PathState::unknown);
   EXPECT_EQ(path.probes, 0);
+}
+
+TEST(PathMtu, IsFoundToTheByteAndFollowedBothWaysDespiteLoss) {
+  for (const IpAddress& router : {IpAddress::from(kRouter), *IpAddress::parse("fd00::2")}) {
+    Path path(4, {}, router);
+    path.loss_out = path.loss_back = 0.05;
+    for (const size_t underlay : {1500, 9049, 4470, 1400, 9050}) {
+      path.underlay_mtu = underlay;
+      path.run_for(15s);
+      EXPECT_EQ(path.mtu(), underlay < 9050 ? underlay - 50 : wire::kMaxFrameBytes);
+      EXPECT_TRUE(path.node.reaches(kSwitch));
+    }
+  }
+}
+
+TEST(PathMtu, OneRouterThatIgnoresLongFramesLowersNobodysMtu) {
+  Path path(2);
+  path.router_mtus[Vni{1}] = 1400;
+  path.run_for(1s);
+  const uint64_t version = path.node.version();
+  path.run_for(10s);
+  EXPECT_EQ(path.mtu(), wire::kMaxFrameBytes);
+  EXPECT_EQ(path.node.version(), version);
+}
+
+TEST(PathMtu, NothingIsConcludedFromRoutersThatAnswerNoPaddedProbeOrFromAnOutage) {
+  Path path;
+  path.router_mtus[Vni{1}] = 100;
+  path.run_for(10s);
+  EXPECT_EQ(path.mtu(), wire::kMaxFrameBytes);
+  path.router_mtus.clear();
+  for (const double loss : {0, 1, 0}) {
+    path.loss_out = loss;
+    path.run_for(5s);
+    EXPECT_EQ(path.mtu(), wire::kMaxFrameBytes);
+  }
+}
+
+TEST(PathMtu, ADeadRoutersOldResultHidesNoNewLimit) {
+  Path path(2);
+  path.run_for(1s);
+  path.dead_routers = {Vni{1}};
+  path.underlay_mtu = 1500;
+  path.run_for(10s);
+  EXPECT_EQ(path.mtu(), 1450);
 }
 
 }  // namespace

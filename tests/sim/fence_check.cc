@@ -1,6 +1,5 @@
 #include "fence_check.h"
 
-#include "bundles.h"
 #include "io/parking.h"
 #include "io/path_probe.h"
 #include "lab/world/path_probes.h"
@@ -15,16 +14,18 @@ size_t digest(Bytes frame) { return std::hash<std::string_view>{}(text_of(frame)
 // The only frames that an I/O node sends of its own accord.
 bool is_path_probe(const Machine& gate, Endpoint to, Bytes bytes) {
   const auto frame = wire::parse_ethernet(bytes);
-  return frame && lab::parse_path_probe(*frame) && frame->source == io::probe_mac(gate.name(), to.address);
+  return frame && lab::parse_path_probe(*frame) &&
+         io::padded_probe_mac(frame->source) == io::padded_probe_mac(io::probe_mac(gate.name(), to.address));
 }
 
 }  // namespace
 
 void FenceCheck::observe(const Machine& gate, runtime::Socket socket, bool sent, const Datagram& datagram) {
   if (socket == runtime::Socket::fabric) {
-    for_each_record(datagram.bytes, [&](const wire::FabricHeader& header, const wire::Record& record) {
-      sent ? note_head(header, record) : note_origin(gate, header, record);
-    });
+    bundles_.for_each_record(datagram.bytes,
+                             [&](const wire::FabricHeader& header, const wire::Record& record) {
+                               sent ? note_head(header, record) : note_origin(gate, header, record);
+                             });
   }
   if (socket == runtime::Socket::outside && sent) {
     const auto on_frame = [&](Vni, Bytes frame) {

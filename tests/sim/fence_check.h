@@ -6,6 +6,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "base/ids.h"
+#include "bundles.h"
 #include "machine.h"
 #include "wire/fabric.h"
 #include "wire/head.h"
@@ -49,6 +50,7 @@ class FenceCheck {
   };
 
   Complain complain_;
+  BundleReader bundles_;
   uint64_t terms_ = 0;
   std::map<Ipv4Address, Round> rounds_;
   absl::flat_hash_map<std::tuple<Incarnation, CustomerId, wire::Ticket>, Buffer> heads_;  // by gate

@@ -49,6 +49,7 @@ FAULTS = [
     ("PerchNodeCutOff", "perch_hears_leader{}", "0x20"),
     ("PerchSwitchPathLost", 'perch_switch_paths_lost{switch="192.0.2.1"}', "1x20"),
     ("PerchSwitchSilent", 'perch_switches_silent{switch="192.0.2.1"}', "1x20"),
+    ("PerchPathMtuTooSmall", 'perch_paths_too_narrow{to="nodes"}', "2x20"),
     ("PerchNotScraped", "up{}", "0x20"),
 ]
 

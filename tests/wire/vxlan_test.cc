@@ -70,5 +70,22 @@ TEST(Batcher, HandsOverEachPeersBundlesAsARunOfOneSize) {
   EXPECT_EQ(sent, (decltype(sent){{0, 1000}, {0, 1000}, {0, 304}, {1, 1000}, {1, 1000}, {1, 304}}));
 }
 
+TEST(Bundles, NoneIsLongerThanTheLimitAndAFrameThatFitsInNoneKeepsItsTurn) {
+  std::vector<size_t> frames;
+  std::vector<size_t> datagrams;
+  Batcher batcher(8900, [&](std::span<const Datagram> sent) {
+    for (const Datagram& datagram : sent) {
+      datagrams.push_back(datagram.bytes.size());
+      EXPECT_TRUE(for_each_frame(datagram.bytes, [&](Vni, Bytes frame) { frames.push_back(frame.size()); }));
+    }
+  });
+  const std::vector<size_t> sizes{100, 1464, 200, 1000, 1462, 60};
+  for (const size_t size : sizes)
+    std::ranges::fill(add_bundled_frame_within(1472, batcher, {}, Vni{1}, size), 1);
+  batcher.flush();
+  EXPECT_EQ(frames, sizes);
+  EXPECT_EQ(std::ranges::max(datagrams), 1472);
+}
+
 }  // namespace
 }  // namespace perch::wire

@@ -166,6 +166,13 @@ void Fleet::heard(Node& node, const proto::Report& report, Time now) {
     for (const auto& path : report.switch_paths().paths()) node.paths.reported[{path.address()}] = path;
     node.paths.has_news = true;
   }
+  if (report.has_peer_mtus()) {
+    std::map<Incarnation, size_t> narrow;
+    for (const auto& entry : report.peer_mtus().entries())
+      narrow[Incarnation{entry.incarnation()}] = entry.datagram_bytes();
+    node.paths.has_news |= narrow != node.paths.narrow_peers;
+    node.paths.narrow_peers = std::move(narrow);
+  }
   node.full = report.full();
   if (!report.counters().empty()) node.counters = {report.counters().begin(), report.counters().end()};
 }

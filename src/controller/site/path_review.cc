@@ -29,7 +29,7 @@ bool PathReview::take_news() {
   std::vector<Incarnation> witnesses;
   for (auto& [name, node] : cell_.fleet.nodes()) {
     news |= std::exchange(node.paths.has_news, false);
-    if (is_io(node) && node.up) witnesses.push_back(node.process().incarnation);
+    if (node.up) witnesses.push_back(node.process().incarnation);
   }
   news |= witnesses != witnesses_;
   witnesses_ = std::move(witnesses);
@@ -44,6 +44,7 @@ void PathReview::review() {
     if (is_io(node)) review_node(node);
   }
   review_unanswered();
+  review_mtus();
 }
 
 void PathReview::survey() {
@@ -121,6 +122,14 @@ void PathReview::review_unanswered() {
                .message = fmt::format("{} answers again", cell_.switches.name_of(address))});
     return true;
   });
+}
+
+void PathReview::review_mtus() {
+  const std::vector<NarrowPaths> before = std::exchange(narrow_, find_narrow_paths(cell_));
+  for (const NarrowPaths& paths : narrow_) {
+    if (std::ranges::none_of(before, [&](const NarrowPaths& known) { return known.is_same_fault(paths); }))
+      cell_.log({.kind = "path_mtu", .message = paths.message});
+  }
 }
 
 }  // namespace perch::controller

@@ -2,7 +2,7 @@
 
 // Compares the I/O nodes' reports of their paths to the switches, and keeps each node's NodePaths.
 
-#include "controller/site/cell.h"
+#include "controller/site/narrow_paths.h"
 
 namespace perch::controller {
 
@@ -21,6 +21,7 @@ class PathReview {
 
   // Switches that have answered before, and now answer no node.
   [[nodiscard]] const std::set<Ipv4Address>& silent() const { return silent_; }
+  [[nodiscard]] const std::vector<NarrowPaths>& narrow() const { return narrow_; }
   [[nodiscard]] size_t reached() const { return reached_.size(); }
 
  private:
@@ -32,6 +33,7 @@ class PathReview {
   bool confirm(Fault fault);
   void review_node(Node& node);
   void review_unanswered();
+  void review_mtus();
   void log_changes(const Node& node, const SwitchSet& lost);
 
   Cell& cell_;
@@ -39,6 +41,7 @@ class PathReview {
   std::set<Ipv4Address> unanswered_;  // by every node that is up and has tested them
   std::set<Ipv4Address> has_answered_;
   std::set<Ipv4Address> silent_;
+  std::vector<NarrowPaths> narrow_;
   std::map<Fault, uint64_t> seen_since_;  // in ticks
   std::map<Fault, uint64_t> seen_before_;
   std::vector<Incarnation> witnesses_;

@@ -1,11 +1,12 @@
 #pragma once
 
-// What one I/O node has found of its paths to the switches, and how that compares with the other nodes.
+// What one node has found of its paths, and how those to the switches compare with the other I/O nodes'.
 // A switch that no node reaches counts against none of them.
 
 #include <map>
 #include <set>
 
+#include "base/ids.h"
 #include "config/customer.h"
 #include "proto/control.pb.h"
 
@@ -29,7 +30,8 @@ class SwitchSet {
 
 struct NodePaths {
   std::map<Ipv4Address, proto::SwitchPath> reported;
-  bool has_news = false;  // for PathReview, which keeps the rest
+  std::map<Incarnation, size_t> narrow_peers;  // the longest datagram, where that is less than a bundle
+  bool has_news = false;                       // for PathReview, which keeps the rest
 
   SwitchSet unproven;  // another node reaches them, and this one has not said that it does
   SwitchSet lost;      // those of them that this one has failed to reach for a while

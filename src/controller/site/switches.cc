@@ -1,6 +1,6 @@
 #include "controller/site/switches.h"
 
-#include <set>
+#include <fmt/ranges.h>
 
 namespace perch::controller {
 namespace {
@@ -42,7 +42,7 @@ void Switches::set_site(const config::Site* site) {
       of_core_.push_back(its_switch.address);
       for (const Ipv4Address router : routers_on_core(*site))
         switches_[its_switch.address].on_core.push_back(
-            {its_switch.port, site->core.vni, IpAddress::from(router)});
+            {its_switch.port, site->core.vni, IpAddress::from(router), site->core.mtu});
     }
   }
   for (const Ipv4Address address : before) choose_routers(address);
@@ -57,8 +57,12 @@ void Switches::set_customer(CustomerId id, const config::Customer& config) {
     const std::vector<IpAddress> on_circuit = routers_on(circuit, routers);
     for (const Endpoint its_switch : circuit.switches) {
       uint32_t& count = counts[its_switch.address];
-      for (const IpAddress& router : on_circuit)
-        switches_[its_switch.address].on_circuits[{count++, id}] = {its_switch.port, circuit.vni, router};
+      for (const IpAddress& router : on_circuit) {
+        const Rank rank{count++, id};
+        Switch& entry = switches_[its_switch.address];
+        entry.on_circuits[rank] = {its_switch.port, circuit.vni, router, circuit.mtu};
+        entry.widest_first.emplace(-circuit.mtu, rank);
+      }
     }
   }
   for (const auto& [address, count] : counts) {
@@ -77,8 +81,9 @@ std::vector<Ipv4Address> Switches::remove_routers(CustomerId id) {
   auto entry = of_customer_.extract(id);
   if (!entry) return {};
   for (const Ipv4Address address : entry.mapped()) {
-    auto& routers = switches_[address].on_circuits;
-    for (Rank rank{0, id}; routers.erase(rank) != 0;) ++rank.within_customer;
+    Switch& its_switch = switches_[address];
+    for (Rank rank{0, id}; const auto router = its_switch.on_circuits.extract(rank); ++rank.within_customer)
+      its_switch.widest_first.erase({-router.mapped().mtu, rank});
   }
   return std::move(entry.mapped());
 }
@@ -103,6 +108,11 @@ void Switches::choose_routers(Ipv4Address address) {
     if (next == routers.end()) next = routers.begin();
     probed.push_back(next->second);
   }
+  const uint16_t widest = probed.empty() ? 0 : std::ranges::max(probed, {}, &Router::mtu).mtu;
+  for (size_t n = 0; const auto& [negated_mtu, rank] : its_switch.widest_first) {
+    if (n++ == kWidestRouters || -negated_mtu <= widest) break;
+    probed.push_back(routers.at(rank));
+  }
   if (probed != its_switch.probed) ++version_;
   its_switch.probed = std::move(probed);
   if (its_switch.probed.empty()) switches_.erase(address);
@@ -116,11 +126,25 @@ proto::Switches Switches::to_proto() const {
     for (const Router& router : its_switch.probed) {
       proto::Switch::Router& probed = *entry.add_routers();
       probed.set_switch_port(router.switch_port);
+      probed.set_mtu(router.mtu);
       probed.set_vni(raw(router.vni));
       probed.set_address(router.address.bytes().data(), router.address.bytes().size());
     }
   }
   return message;
+}
+
+std::string Switches::names_of(const std::set<Ipv4Address>& addresses) const {
+  std::vector<std::string> names;
+  for (const Ipv4Address address : addresses) names.push_back(name_of(address));
+  return list_some(std::move(names));
+}
+
+std::string list_some(std::vector<std::string> names) {
+  constexpr size_t kMostNamed = 5;
+  const size_t more = names.size() - std::min(names.size(), kMostNamed);
+  names.resize(names.size() - more);
+  return fmt::format("{}{}", fmt::join(names, ", "), more > 0 ? fmt::format(" and {} more", more) : "");
 }
 
 }  // namespace perch::controller

@@ -4,6 +4,7 @@
 // their paths (docs/paths.md). Every node is told the same routers, so a dead router looks the same to all.
 
 #include <map>
+#include <set>
 
 #include "config/site.h"
 #include "proto/control.pb.h"
@@ -13,6 +14,7 @@ namespace perch::controller {
 class Switches {
  public:
   static constexpr size_t kProbedRouters = 4;  // of customers, for each switch
+  static constexpr size_t kWidestRouters = 2;  // more, if their circuits have a larger MTU than those
 
   void set_site(const config::Site* site);
   void set_customer(CustomerId id, const config::Customer& config);
@@ -30,6 +32,7 @@ class Switches {
   [[nodiscard]] std::string name_of(Ipv4Address address) const {
     return fmt::format("{}switch {}", is_core(address) ? "core " : "", address);
   }
+  [[nodiscard]] std::string names_of(const std::set<Ipv4Address>& addresses) const;
 
   // Rises whenever to_proto() may have changed.
   [[nodiscard]] uint64_t version() const { return version_; }
@@ -40,6 +43,7 @@ class Switches {
     uint16_t switch_port = 0;
     Vni vni{};
     IpAddress address;
+    uint16_t mtu = 0;
 
     bool operator==(const Router&) const = default;
   };
@@ -55,6 +59,7 @@ class Switches {
   struct Switch {
     std::vector<Router> on_core;  // all are probed, as the config does not say which is behind which switch
     std::map<Rank, Router> on_circuits;
+    std::set<std::pair<int, Rank>> widest_first;  // by the negated MTU
     Rank first_probed;
     std::vector<Router> probed;
   };
@@ -67,5 +72,8 @@ class Switches {
   std::vector<Ipv4Address> of_core_;
   uint64_t version_ = 1;
 };
+
+// The first few, and how many more there are.
+std::string list_some(std::vector<std::string> names);
 
 }  // namespace perch::controller

@@ -1,0 +1,26 @@
+#pragma once
+
+// The paths of the underlay that carry less than the config needs, as the nodes have measured them.
+
+#include <ranges>
+
+#include "controller/site/cell.h"
+
+namespace perch::controller {
+
+// Either those to switches that have one MTU, or all those between nodes.
+struct NarrowPaths {
+  [[nodiscard]] bool is_same_fault(const NarrowPaths& other) const {
+    return mtu == other.mtu &&
+           std::ranges::equal(std::views::keys(switches), std::views::keys(other.switches));
+  }
+
+  size_t mtu = 0;  // of the underlay; the least of them
+  std::set<std::string> nodes;
+  std::map<Ipv4Address, size_t> switches;  // and from how many nodes; none if the paths are between nodes
+  std::string message;
+};
+
+std::vector<NarrowPaths> find_narrow_paths(const Cell& cell);
+
+}  // namespace perch::controller
