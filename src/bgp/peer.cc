@@ -73,7 +73,11 @@ void Peer::restart(PeerContext& context) {
   }
 }
 
-void Peer::resume(Time now) {
+// The peer may have ended the session all the same: some shorten their hold timers, and the clock of a copy
+// misses the time for which a batch waited at a paused host. The peer's next segment will tell.
+void Peer::resume(Time now, Duration outage) {
+  if (session_.established() != nullptr)
+    stale_there_until_ = std::min(stale_there_until_, now - outage + kLongestRefresh);
   session_.resume(now);
   last_update_ = now;
 }

@@ -54,7 +54,7 @@ class Peer {
   // It lingers until its connections have closed.
   void retire(PeerContext& context);
   void restart(PeerContext& context);
-  void resume(Time now);
+  void resume(Time now, Duration outage);
   void on_bfd_down(PeerContext& context, bool by_packet);
   void on_bfd_up(Time now);
   void retransmit_now() { session_.retransmit_now(); }
@@ -139,7 +139,7 @@ class Peer {
   StaleRoutes stale_;
   PeerCounters counters_;
   Time last_update_{};
-  Time stale_there_until_ = kNever;  // while a reflector may hold routes from a session that was reset
+  Time stale_there_until_ = kNever;  // while the peer may hold routes from a session that was reset
   AfiSafiSet awaited_;               // the End-of-RIBs that have yet to come in this session
   bool exporting_ = false;
   bool owes_end_of_rib_ = false;

@@ -115,20 +115,20 @@ void Speaker::drop_old_connections() {
   }
 }
 
-void Speaker::resume(Time now) {
+void Speaker::resume(Time now, Duration outage) {
   // The peers that have ended their sessions meanwhile hold stale routes, as after a restart.
-  Duration outage{};
-  for (const Peer& peer : peers_) outage = std::max(outage, peer.session().overdue_silence(now));
-  if (outage != 0s) recovery_.begin(now, outage);
+  Duration silence{};
+  for (const Peer& peer : peers_) silence = std::max(silence, peer.session().overdue_silence(now));
+  if (silence != 0s) recovery_.begin(now, silence);
   PeerContext context = context_at(now);
   for (Peer& peer : peers_) {
     if (peer.session().overdue_silence(now) != 0s) {
       peer.restart(context);
     } else {
-      peer.resume(now);
+      peer.resume(now, outage);
     }
   }
-  if (outage != 0s) review(context);
+  if (silence != 0s) review(context);
   if (monitor_) monitor_->retransmit_now();
   glance_at_all();
 }

@@ -85,7 +85,7 @@ class Speaker {
   void drop_old_connections();
 
   // As in sandbox::Sandbox. Each leaves something to send, so poll() next.
-  void resume(Time now);
+  void resume(Time now, Duration outage);
   void restart(Time now, std::optional<Duration> outage);
   void shut_down(Time now);
 

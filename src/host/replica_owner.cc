@@ -39,7 +39,7 @@ void Replica::take_over(Time now, const ownership::Serve& serve) {
   if (!resumes) {
     sandbox.restart(now, serve.outage, outbox_.output());
   } else if (!serve.handed_over) {
-    sandbox.resume(now, outbox_.output());
+    sandbox.resume(now, serve.outage.value_or(0s), outbox_.output());
   }
   if (serve.new_gate) sandbox.announce(now, outbox_.output());
   apply_config(now);
@@ -95,7 +95,8 @@ bool Replica::mind_gate(Time now) {
     return false;
   }
   const Time since = std::exchange(deaf_since_, std::nullopt).value_or(now);
-  if (is_running() && now - since >= kLongDeafness) holding_.sandbox()->resume(now, outbox_.output());
+  if (is_running() && now - since >= kLongDeafness)
+    holding_.sandbox()->resume(now, now - since, outbox_.output());
   return true;
 }
 

@@ -46,9 +46,9 @@ class ControlPlane::Step final : wire::FrameSink, bgp::SegmentSink, forwarding::
     poll();
   }
 
-  void on(input::Resume /*unused*/) {
+  void on(input::Resume resume) {
     links_.resume(now_);
-    speaker_.resume(now_);
+    speaker_.resume(now_, resume.outage);
     poll();
   }
 

@@ -56,7 +56,10 @@ struct Restart {
   std::optional<Duration> outage;
 };
 
-struct Resume {};
+struct Resume {
+  Duration outage{};
+};
+
 struct Announce {};
 struct ShutDown {};
 

@@ -101,7 +101,9 @@ bool Sandbox::has_work(bool with_backbone_allowance) const {
   return state_->control.speaker().has_work(with_backbone_allowance);
 }
 
-void Sandbox::resume(Time now, Output out) { state_->journal_and_apply(now, input::Resume{}, out); }
+void Sandbox::resume(Time now, Duration outage, Output out) {
+  state_->journal_and_apply(now, input::Resume{outage}, out);
+}
 
 void Sandbox::restart(Time now, std::optional<Duration> outage, Output out) {
   state_->diverged = false;

@@ -72,8 +72,9 @@ class Sandbox {
   [[nodiscard]] bool has_work(bool with_backbone_allowance) const;
 
   // Takes over from an owner that failed, with TCP intact: retransmits at once, and gives peers a whole
-  // hold and BFD detection time from now, as it was we who were deaf. A planned move needs no call.
-  void resume(Time now, Output out);
+  // hold and BFD detection time from now, as it was we who were deaf. A planned move needs no call. `outage`
+  // is at least as long as the peers have heard nothing.
+  void resume(Time now, Duration outage, Output out);
 
   // Drops all TCP state without a word and opens the sessions anew, keeping the routes as stale. `outage` is
   // how long ago the last owner was known to work, or nothing for a customer that has never had one.

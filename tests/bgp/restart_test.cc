@@ -433,11 +433,23 @@ TEST(Resume, AfterThePeersHoldTimeKeepsTheDeadlineOfARestart) {
   sim.now += 60s;
   sim.reflector(0).close();
   sim.works = false;
-  sim.speaker().resume(sim.now);
+  sim.speaker().resume(sim.now, 60s);
   sim.run_for(21s);
   EXPECT_EQ(sim.reflector(0).sessions, 2);
   EXPECT_TRUE(sim.reflector(0).has_end_of_rib(AfiSafi::vpnv4));
   EXPECT_EQ(sim.ce(1).sessions, 1) << "its hold time had not run out";
+}
+
+TEST(Resume, CountsFromTheOutageIfASessionTurnsOutToHaveEnded) {
+  Sim sim;
+  start_with_routes(sim);
+  sim.works = false;
+  sim.reflector(0).close();
+  sim.speaker().resume(sim.now, 60s);
+  sim.run_for(39s);
+  EXPECT_TRUE(sim.reflector(0).end_of_ribs.empty());
+  sim.run_for(2s);
+  EXPECT_TRUE(sim.reflector(0).has_end_of_rib(AfiSafi::vpnv4));
 }
 
 TEST(Reset, EndsAReflectorsWaitForEndOfRibInTimeEvenWithNoCrash) {

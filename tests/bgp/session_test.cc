@@ -90,7 +90,7 @@ TEST(Session, GivesThePeerAWholeHoldTimeAfterAFailover) {
   sim.start();
   sim.ce(0).silent = true;
   sim.run_for(7s);
-  sim.speaker().resume(sim.now);
+  sim.speaker().resume(sim.now, 0s);
   sim.run_for(8s);
   EXPECT_EQ(sim.peer(sim.ce(0))["resets"], 0);
 }

@@ -63,7 +63,7 @@ Buffer make_batch(Format format, const config::Router& config) {
   for (const sandbox::Input& each : std::initializer_list<sandbox::Input>{
            wire::Frame{{Vni{9}, {10}}, kFrame}, input::Poll{}, input::Work{11},
            input::Resolve{Vni{12}, ip("192.0.2.1")},
-           input::Configure{std::make_shared<config::Packed>(config)}, input::Restart{13s}, input::Resume{},
+           input::Configure{std::make_shared<config::Packed>(config)}, input::Restart{13s}, input::Resume{7s},
            input::Announce{}, input::ShutDown{}, input::HostMemory{true}}) {
     batch.inputs.emplace_back(sandbox::kBirth + batch.inputs.size() * 1ms, each);
   }

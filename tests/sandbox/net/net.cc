@@ -88,7 +88,7 @@ void Router::hand_over(Time now) {
 
 void Router::resume_shadow(Time now) {
   promote();
-  owner_->resume(now + skew_, out());
+  owner_->resume(now + skew_, 0s, out());
 }
 
 void Router::restart_shadow(Time now, Duration outage) {
