@@ -95,6 +95,18 @@ TEST_F(QueryLimits, AQueryIsCancelledWhenItTimesOutOrItsClientHangsUp) {
   EXPECT_EQ(site.stage.cancelled_queries.size(), 2u);
 }
 
+TEST_F(QueryLimits, AQueryThatAMoveCutsShortMayBeRepeated) {
+  site.stage.holds_answers = true;
+  const Response& response = show("acme-0", "acme-0");
+  const std::string owner = site.customer("acme-0")["owner"];
+  site.post("drain", {owner});
+  ASSERT_TRUE(site.drain_becomes("done", {owner}, 2s));
+  site.stage.holds_answers = false;
+  site.run_for(200ms);
+  EXPECT_EQ(response.status, 503);
+  EXPECT_THAT(response.body, HasSubstr("has just moved"));
+}
+
 TEST_F(QueryLimits, AnAnswerForAnEarlierLeaderReachesNobodyElse) {
   site.stage.holds_answers = true;
   show("admin", "acme-0", "secrets");

@@ -51,7 +51,10 @@ void ScriptedNode::on_message(runtime::StreamId stream, Bytes message) {
     held_answers_.push_back(answer);
   }
   if (stage_.holds_answers) return;
-  for (const proto::FromNode& answer : std::exchange(held_answers_, {})) link_.send(answer);
+  for (proto::FromNode& answer : std::exchange(held_answers_, {})) {
+    if (held_.empty()) answer.mutable_answer()->set_error("no copy");
+    link_.send(answer);
+  }
 }
 
 void ScriptedNode::on_closed(runtime::StreamId stream, runtime::CloseReason) {

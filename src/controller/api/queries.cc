@@ -73,8 +73,16 @@ void Queries::on_answer(runtime::StreamId stream, const proto::Answer& answer) {
   const Node* node = found == open_.end() ? nullptr : cell_.fleet.find(found->second.node);
   if (node == nullptr || node->stream != stream) return;
   const Open query = std::move(open_.extract(found).mapped());
+  if (answer.has_error() && has_moved_from(*node, query.customer))
+    return query.reply(refused("the customer has just moved; try again"));
   rate_limits_.charge(cell_.now(), query.caller, answer.json().size());
   query.reply(answer.has_json() ? Response{.body = answer.json()} : invalid({"", answer.error()}));
+}
+
+bool Queries::has_moved_from(const Node& node, CustomerId id) const {
+  const Customer* customer = cell_.find(id);
+  const Process* owner = customer != nullptr ? customer->serving() : nullptr;
+  return node.record.role == Role::host && owner != nullptr && owner->node != node.name();
 }
 
 void Queries::tick() {

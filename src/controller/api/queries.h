@@ -31,6 +31,7 @@ class Queries {
   };
 
   [[nodiscard]] std::optional<Response> check_room(const Principal& caller) const;
+  [[nodiscard]] bool has_moved_from(const Node& node, CustomerId id) const;
   void cancel(uint64_t id);
 
   Cell& cell_;
