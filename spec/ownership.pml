@@ -1,19 +1,39 @@
 /*
- * One customer's ownership, as src/ownership builds it: see docs/ownership.md for the rules.
+ * One customer's ownership, as src/ownership builds it. docs/ownership.md has the rules, and each step below names the
+ * function that takes it.
  *
- * Two gates, and two or three hosts. Controllers commit terms with any members at any time, so the model covers every
- * opinion that stale or competing leaders could hold; compare-and-set is what puts the terms in one order.
- * Nodes learn of terms late or never, and may suspect anyone. A Serve or a segment may arrive late, twice or
- * never, so each stays readable once it has been sent. A follower may have any state that any owner ever wrote.
+ * Controllers commit terms with any members at any time, so the model covers every opinion that stale or competing
+ * leaders could hold; compare-and-set is what puts the terms in one order. Nodes learn of terms late or never, and may
+ * suspect anyone. A Serve or a segment may arrive late, twice or never, so each stays readable once it has been sent.
+ * A follower may have any state that any owner ever wrote.
  *
- * Left out: data packets and stand-ins, which have no voice; config revisions; and the marker, which only
- * makes a change of term lossless. A gate may here leave its term whenever asked, which includes that moment.
+ * Left out: data packets and stand-ins; config revisions; all failure detection; and the marker, which only makes a
+ * change of term lossless. A member may here leave a term whenever it is asked, which includes those moments.
  *
- * -DWEAKEN=n breaks rule n, to show that the checks notice.
+ * -DWEAKEN=n breaks one rule, to show that the checks notice:
+ *    1  a gate lets the owner out after it has promoted the shadow
+ *    2  a term counts as dead when its owner alone has left
+ *    3  a host that is gone counts as having written nothing
+ *    4  nobody waits for the expiry
+ *    5  a successor resumes TCP below the high-water mark
+ *    6  the veto of a term's gate alone bars its standby
+ *    7  the veto of one host alone bars the standby
+ *    8  a standby starts on leave that was given to another successor
+ *    9  a standby counts a member that is gone as having consented
+ *   10  the next owner skips the expiry because it was the last term's owner by name
+ *   11  a gate promotes before the expiry that it skipped has run out
+ *   12  a gate's LeaveAck leaves out the expiry that it skipped
+ *   13  a gate that is gone spares its successor the expiry
  */
 
 #ifndef TERMS
-#define TERMS 3
+#define TERMS 2 /* that controllers commit; each may bring a standby term */
+#endif
+#ifndef STANDBYS
+#define STANDBYS TERMS /* so many of the first terms may have one */
+#endif
+#ifndef GATES
+#define GATES 3
 #endif
 #ifndef HOSTS
 #define HOSTS 3
@@ -28,41 +48,57 @@
 #define WEAKEN 0
 #endif
 
-#define GATES 2
-
 #define NONE HOSTS
-#define EPOCHS (2 * TERMS + 2)
+#define SLOTS (TERMS + STANDBYS)
+#define EPOCHS (2 * SLOTS + 2)
 
 /* Term t, from 1, has epochs 2t and 2t+1. A position is an epoch and a count of its batches, in one byte. */
 #define term_of(e) ((e) / 2)
 #define position(e, batches) ((e) * 4 + (batches))
 #define epoch_of(p) ((p) / 4)
+#define is_written(p) ((p) % 4 != 0)
 #define bit(n) (1 << (n))
+#define below(n) (bit(n) - 2)
 #define higher(a, b) ((a) > (b) -> (a) : (b))
 #define host_at(e) ((e) % 2 -> term[term_of(e)].shadow : term[term_of(e)].owner)
 
 typedef Term {
   byte gate_id, owner, shadow;
+  bool is_standby;   /* of the term before it */
   byte first_earlier /* it lists the terms from this one on as not known to be dead */
 };
 
+/* LeftTerms: a bit for each term that a member has left, and for each that it left in favour of the standby. */
+#define LEFT_TERMS byte left; byte consented
+#define has_left(m, t) ((m.left & bit(t)) != 0)
+#define has_consented(m, t) ((m.consented & bit(t)) != 0)
+#define has_vetoed(m, t) (has_left(m, t) && !has_consented(m, t))
+#define leave(m, t, successor) \
+  m.consented = m.consented | (!has_left(m, t) && term[successor].is_standby && (successor) == (t) + 1 -> bit(t) : 0); \
+  m.left = m.left | bit(t); \
+  m.running = (term_of(m.running) == (t) -> 0 : m.running)
+#define leave_below(m, t) \
+  m.left = m.left | below(t); \
+  m.consented = (m.consented & ~below(t)) | (term[t].is_standby -> bit((t) - 1) : 0)
+
 typedef Gate {
+  LEFT_TERMS;
   bool gone;
   byte running; /* the epoch that it lets out; 0 if none */
   byte started; /* the latest term that it started */
-  byte left;    /* it starts no term up to this one */
   byte mark;
+  byte owed;    /* terms whose frames must expire before it lets another host out */
 
-  /* Its succession: the term to start, the earlier one that it is asking about, and what it has learned. */
+  /* TermFencing: the term to start, the earlier one that it is asking about, and what it has learned. */
   byte next, asking, found;
-  byte awaited /* terms whose frames must expire first */
+  byte awaited
 };
 
 typedef Host {
+  LEFT_TERMS;
   bool gone;
-  byte serving; /* at this epoch; 0 if at none */
+  byte running; /* the epoch at which it serves; 0 if none */
   byte latest;  /* that it has served at */
-  byte left;    /* a bit for each term */
   byte wrote
 };
 
@@ -74,24 +110,26 @@ typedef Epoch {
   bool expired
 };
 
-Term term[TERMS + 1];
+Term term[SLOTS + 1];
 Gate gate[GATES];
 Host host[HOSTS + 1];
 Epoch epoch[EPOCHS];
-byte terms, seen_serving = 1, writes, crashes;
+byte terms, commits, seen_serving = 1, writes, crashes;
 
-byte heard; /* the latest position that the peers have seen */
+byte heard;             /* the latest position that the peers have seen */
+byte heard_from[HOSTS]; /* the latest epoch at which they have heard each host */
 
-hidden byte older, each;
+hidden byte each, first, back;
 byte walk;
 
 /* ---- Controllers */
 
-inline commit_term(new_gate, new_owner, new_shadow) {
+inline add_term(new_gate, new_owner, new_shadow, standby) {
   terms++;
   term[terms].gate_id = new_gate;
   term[terms].owner = new_owner;
   term[terms].shadow = new_shadow;
+  term[terms].is_standby = standby;
   term[terms].first_earlier = seen_serving
 }
 
@@ -99,15 +137,25 @@ inline commit_term(new_gate, new_owner, new_shadow) {
 
 active proctype controllers() {
   byte g, o, s;
-  d_step { commit_term(0, 0, 1) } /* gates are alike and so are hosts, so the first term needs no choice */
+  d_step { /* gates are alike and so are hosts, so the first term needs no choice */
+    commits++;
+    add_term(0, 0, 1, false);
+    if :: STANDBYS > 0 -> add_term(1, 0, 1, true) :: else fi
+  }
   do
   :: atomic {
-       terms < TERMS;
+       commits < TERMS;
+       commits++;
        select (g : 0 .. GATES - 1);
        select (o : 0 .. HOSTS - 1);
        if :: s = (o + 1) % HOSTS :: HOSTS == 3 -> s = (o + 2) % HOSTS :: s = NONE fi;
        if :: hear_of(0) :: hear_of(1) :: hear_of(2) :: skip fi;
-       commit_term(g, o, s);
+       add_term(g, o, s, false);
+       if
+       :: commits <= STANDBYS -> add_term((g + 1) % GATES, o, s, true)
+       :: commits <= STANDBYS && GATES == 3 -> add_term((g + 2) % GATES, o, s, true)
+       :: commits > STANDBYS
+       fi;
        g = 0; o = 0; s = 0
      }
   od
@@ -117,89 +165,141 @@ active proctype controllers() {
 
 #define self gate[me]
 #define asked term[self.asking]
-#define has_left(h, t) ((host[h].left & bit(t)) != 0)
-#define is_out(h) ((h) == NONE || host[h].gone || has_left(h, self.asking))
+#define old_gate gate[asked.gate_id]
+#define parent (self.asking - 1) /* if the term that is asked about is a standby term */
+#define parents_gate gate[term[parent].gate_id]
+#define is_failover (term[self.next].is_standby && self.asking == self.next - 1)
+#define is_out(h) ((h) == NONE || host[h].gone || has_left(host[h], self.asking))
+#define agrees(m) ((WEAKEN == 8 -> has_left(m, self.asking) : has_consented(m, self.asking)) || (WEAKEN == 9 && m.gone))
 #define serve(e) self.running = e; epoch[self.running].served = true; epoch[self.running].mark = self.mark
-#define forget_succession self.next = 0; self.asking = 0; self.found = 0; self.awaited = 0
+#define forget_fencing self.next = 0; self.asking = 0; self.found = 0; self.awaited = 0
 
-/* On to the next older term of another gate, unless the mark shows that the one just settled had started. */
-inline ask_next() {
-  older = (self.found % 4 != 0 && term_of(epoch_of(self.found)) >= self.asking -> 0 : self.asking - 1);
-  do
-  :: older > 0 && term[older].gate_id == me -> older--
-  :: else -> break
-  od;
-  self.asking = (older >= term[self.next].first_earlier && older > self.started -> older : 0)
-}
-
-/* A host leaves when it is asked. One that is gone has left, but says nothing of what it did (rule 3). */
-#define ask_host(h) \
-  d_step { \
-    self.asking != 0 && !is_out(h); \
-    host[h].left = host[h].left | bit(self.asking); \
-    host[h].serving = (term_of(host[h].serving) == self.asking -> 0 : host[h].serving) \
-  }
-#define crash_host(h) d_step { self.asking != 0 && crashes < CRASHES && !is_out(h); crashes++; host[h].gone = true; host[h].serving = 0 }
-#define take_testimony(h) \
-  self.found = ((h) == NONE || has_left(h, self.asking) -> higher(self.found, host[h].wrote) \
-                                                        : (WEAKEN == 3 -> self.found : position(2 * self.next, 0)))
-
-#define begin_succession(t) \
-  d_step { \
-    (t) <= terms && term[((t) <= TERMS -> (t) : 0)].gate_id == me && (t) > self.left && (t) > self.next; \
-    forget_succession; self.next = t; self.asking = t; ask_next() \
+/* Time passes for all, so to wait out a term is to wait out the older ones too. */
+#define expire(terms) \
+  for (each : 2 .. EPOCHS - 1) { \
+    epoch[each].expired = epoch[each].expired || (epoch[each].batches != 0 && (terms) >= bit(term_of(each))) \
   }
 
-/* Promise 2: the peers never hear an old owner after a newer one. */
+/* TermFencing::poll: on to the next older term, unless the mark shows that the one just settled had started. */
+#define ask_next \
+  self.asking = (is_written(self.found) && term_of(epoch_of(self.found)) >= self.asking -> 0 : self.asking - 1); \
+  self.asking = (self.asking >= term[self.next].first_earlier && self.asking >= self.started -> self.asking : 0)
+
+/* GateFsm::on_ready */
+#define begin_fencing(t) \
+  d_step { \
+    (t) <= terms && term[((t) <= SLOTS -> (t) : 0)].gate_id == me && (t) > self.started && (t) != self.next && \
+      !has_left(self, t); \
+    forget_fencing; self.next = t; self.asking = t; ask_next \
+  }
+
+/* HostFsm::on_leave_request and GateFsm::on_leave_request, for the term that is asked about or for its parent. */
+#define ask(m, t) d_step { self.asking != 0 && !m.gone && !has_left(m, t); leave(m, t, self.next) }
+#define ask_host(h, t) d_step { self.asking != 0 && (h) != NONE && !host[h].gone && !has_left(host[h], t); leave(host[h], t, self.next) }
+
+/* A process that is gone has forgotten what it left. A crash is like a long pause until someone asks, so it need not
+   be modelled before then. */
+#define end(m) crashes++; m.gone = true; m.running = 0; m.left = 0; m.consented = 0
+#define crash(m) d_step { self.asking != 0 && crashes < CRASHES && !m.gone; end(m) }
+#define crash_host(h) d_step { self.asking != 0 && crashes < CRASHES && (h) != NONE && !host[h].gone; end(host[h]) }
+
+/* TermFencing::take_hosts_evidence. A host that is gone says nothing of what it wrote (rule 3). */
+#define wrote_here(h) ((h) != NONE && has_left(host[h], self.asking) && term_of(epoch_of(host[h].wrote)) >= self.asking)
+#define is_mute(h) ((h) != NONE && !has_left(host[h], self.asking) && WEAKEN != 3)
+#define take_evidence(h) \
+  if \
+  :: wrote_here(h) -> self.found = higher(self.found, host[h].wrote); self.awaited = self.awaited | unexpired \
+  :: else \
+  fi
+#define unexpired (WEAKEN == 4 || (WEAKEN == 13 && old_gate.gone) -> 0 : bit(self.asking))
+#define is_mark_lost (is_mute(asked.shadow) || (is_mute(asked.owner) && !wrote_here(asked.shadow)))
+
+/* Outbound::let_out, and promise 2: the peers never hear an owner after one that replaced it. They may hear the
+   present owner's frames late through its old gate, if those are of the history that it continues. */
 #define let_out(e) \
   d_step { \
     self.running != 0 && epoch[e].batches != 0 && !epoch[e].expired; \
-    assert((e) >= epoch_of(heard)); \
-    heard = position(e, epoch[e].batches); \
-    self.mark = higher(self.mark, heard) \
+    for (each : 0 .. HOSTS - 1) { assert(each == host_at(e) || heard_from[each] < (e)) }; \
+    back = heard; \
+    do \
+    :: epoch_of(back) > (e) && epoch[epoch_of(back)].base != 0 -> back = epoch[epoch_of(back)].base \
+    :: else -> break \
+    od; \
+    assert((e) >= epoch_of(heard) || back >= position(e, epoch[e].batches)); \
+    heard_from[host_at(e)] = higher(heard_from[host_at(e)], e); \
+    heard = higher(heard, position(e, epoch[e].batches)); \
+    self.mark = higher(self.mark, position(e, epoch[e].batches)) \
   }
 
 active [GATES] proctype gates() provided (!gate[_pid - 1].gone) {
   byte me = _pid - 1;
   do
-  :: begin_succession(1) :: begin_succession(2) :: begin_succession(3) :: begin_succession(4)
+  :: begin_fencing(1) :: begin_fencing(2) :: begin_fencing(3) :: begin_fencing(4) :: begin_fencing(5) :: begin_fencing(6)
 
-  /* Rule 2: a term is dead when its gate has left it... */
+  :: ask(old_gate, self.asking) :: ask_host(asked.owner, self.asking) :: ask_host(asked.shadow, self.asking)
+  :: d_step { asked.is_standby && !parents_gate.gone && !has_left(parents_gate, parent); leave(parents_gate, parent, self.next) }
+  :: ask_host((asked.is_standby -> asked.owner : NONE), parent) :: ask_host((asked.is_standby -> asked.shadow : NONE), parent)
+  :: crash(old_gate) :: crash_host(asked.owner) :: crash_host(asked.shadow)
+
+  /* TermFencing::settle. Rule 2: a term is dead when its gate has left it... */
   :: d_step {
-       self.asking != 0 && !gate[asked.gate_id].gone;
-       gate[asked.gate_id].left = higher(gate[asked.gate_id].left, self.asking);
-       gate[asked.gate_id].running = (term_of(gate[asked.gate_id].running) == self.asking -> 0 : gate[asked.gate_id].running);
-       self.found = higher(self.found, gate[asked.gate_id].mark);
-       ask_next()
+       self.asking != 0 && has_left(old_gate, self.asking) && (!is_failover || agrees(old_gate));
+       if
+       :: old_gate.started >= self.asking ->
+            self.found = higher(self.found, old_gate.mark);
+            self.awaited = self.awaited | (WEAKEN == 12 -> 0 : old_gate.owed)
+       :: else
+       fi;
+       ask_next
      }
-  /* A crash is like a long pause until someone asks, so it need not be modelled before then. */
-  :: d_step { self.asking != 0 && crashes < CRASHES && !gate[asked.gate_id].gone; crashes++; gate[asked.gate_id].gone = true }
-  :: crash_host(asked.owner) :: crash_host(asked.shadow)
-  /* ...or all its hosts have. */
-  :: ask_host(asked.owner) :: ask_host(asked.shadow)
+  /* ...or all its hosts have. Rule 6: a standby takes only their consent. */
   :: d_step {
-       self.asking != 0 && (gate[asked.gate_id].gone || (is_out(asked.owner) && (WEAKEN == 2 || is_out(asked.shadow))));
-       take_testimony(asked.owner);
-       if :: WEAKEN != 2 || is_out(asked.shadow) -> take_testimony(asked.shadow) :: else fi;
-       self.awaited = self.awaited | (gate[asked.gate_id].gone || WEAKEN == 4 -> 0 : bit(self.asking));
-       ask_next()
+       self.asking != 0 &&
+         (is_failover -> agrees(host[asked.owner]) && (asked.shadow == NONE || agrees(host[asked.shadow]))
+                       : old_gate.gone || (is_out(asked.owner) && (WEAKEN == 2 || is_out(asked.shadow))));
+       take_evidence(asked.owner);
+       take_evidence(asked.shadow);
+       if
+       :: is_mark_lost -> self.found = higher(self.found, position(2 * self.next, 0)); self.awaited = self.awaited | unexpired
+       :: else
+       fi;
+       ask_next
+     }
+  /* TermFencing::is_vetoed. Rule 6: a standby term that its parent's gate and one host have vetoed never starts. */
+  :: d_step {
+       asked.is_standby && (WEAKEN == 7 || has_vetoed(parents_gate, parent)) &&
+         (WEAKEN == 6 || has_vetoed(host[asked.owner], parent) || has_vetoed(host[asked.shadow], parent));
+       ask_next
      }
 
-  /* Rule 4: it waits until what those hosts sent has expired, and then leaves its own term for the next. */
+  /* GateFsm::try_to_start. Rule 4: only the host that wrote the mark may go on before the old frames have expired. */
   :: d_step {
-       self.next > self.left && self.asking == 0;
-       for (each : 2 .. EPOCHS - 1) {
-         epoch[each].expired = epoch[each].expired || (epoch[each].batches != 0 && (self.awaited & bit(term_of(each))) != 0)
-       }
+       self.next != 0 && self.asking == 0 && !has_left(self, self.next) && self.next > self.started;
+       first = 0;
+       if
+       :: WEAKEN == 10 && self.next > 1 && term[self.next].owner == term[self.next - 1].owner -> first = 2 * self.next
+       :: is_written(self.found) && host_at(epoch_of(self.found)) == term[self.next].owner -> first = 2 * self.next
+       :: is_written(self.found) && host_at(epoch_of(self.found)) == term[self.next].shadow -> first = 2 * self.next + 1
+       :: else
+       fi;
+       self.owed = self.owed | self.awaited;
+       if
+       :: first == 0 -> expire(self.owed); self.owed = 0; first = 2 * self.next
+       :: else
+       fi;
        self.mark = higher(self.mark, self.found);
        self.started = self.next;
-       self.left = self.next;
-       serve(2 * self.next);
-       forget_succession
+       leave_below(self, self.next);
+       serve(first);
+       forget_fencing
      }
+  :: d_step { self.owed != 0; expire(self.owed); self.owed = 0 }
 
-  /* Rule 1. A host whose copy is the only one that can resume is promoted in the same way. */
-  :: d_step { self.running != 0 && self.running % 2 == 0 && host_at(self.running + 1) != NONE; serve(self.running + 1) }
+  /* ActiveTerm::try_to_promote: rule 1. */
+  :: d_step {
+       (self.owed == 0 || WEAKEN == 11) && self.running != 0 && self.running % 2 == 0 && host_at(self.running + 1) != NONE;
+       serve(self.running + 1)
+     }
 
   :: let_out(self.running)
 #if WEAKEN == 1
@@ -210,7 +310,7 @@ active [GATES] proctype gates() provided (!gate[_pid - 1].gone) {
 
 /* ---- Hosts */
 
-#define write epoch[host[me].serving].batches++; host[me].wrote = position(host[me].serving, epoch[host[me].serving].batches)
+#define write epoch[host[me].running].batches++; host[me].wrote = position(host[me].running, epoch[host[me].running].batches)
 
 /* Rule 5: a copy that resumes has all that the peers have heard, from the same history, or has connections of its
    own that they have yet to hear of. Nothing is asked of a host that has been overtaken and will never be heard. */
@@ -223,26 +323,38 @@ inline check_resume() {
   assert(e < epoch_of(heard) || walk >= heard)
 }
 
-#define may_serve(n) ((n) < EPOCHS && epoch[(n) % EPOCHS].served && host_at((n) % EPOCHS) == me && (n) > host[me].latest && !has_left(me, term_of(n)))
+#define may_serve(n) \
+  ((n) < EPOCHS && epoch[(n) % EPOCHS].served && host_at((n) % EPOCHS) == me && (n) > host[me].latest && \
+   !has_left(host[me], term_of(n))) -> e = n
 
 active [HOSTS] proctype hosts() provided (!host[_pid - 1 - GATES].gone) {
   byte me = _pid - 1 - GATES, e, copy;
   do
-  :: d_step { host[me].serving != 0 && writes < WRITES; writes++; write }
+  :: d_step { host[me].running != 0 && writes < WRITES; writes++; write }
+
+  /* HostFsm::on_serve, and Replica::take_over */
   :: atomic {
        if
-       :: may_serve(2) -> e = 2 :: may_serve(3) -> e = 3 :: may_serve(4) -> e = 4 :: may_serve(5) -> e = 5
-       :: may_serve(6) -> e = 6 :: may_serve(7) -> e = 7 :: may_serve(8) -> e = 8 :: may_serve(9) -> e = 9
+       :: may_serve(2) :: may_serve(3) :: may_serve(4) :: may_serve(5) :: may_serve(6) :: may_serve(7)
+       :: may_serve(8) :: may_serve(9) :: may_serve(10) :: may_serve(11) :: may_serve(12) :: may_serve(13)
        fi;
-       do /* it has a copy from some earlier position and resumes, or else it restarts */
-       :: copy + 1 < position(e, 0) -> copy++
-       :: copy % 4 != 0 && copy % 4 <= epoch[epoch_of(copy)].batches && (WEAKEN == 5 || copy >= epoch[e].mark) ->
+       if
+       :: host[me].wrote != 0 && host[me].wrote >= epoch[e].mark -> /* it goes on from what it wrote itself */
+            copy = host[me].wrote;
             check_resume();
-            epoch[e].base = copy;
-            break
-       :: copy + 1 == position(e, 0) -> break
-       od;
-       host[me].serving = e;
+            epoch[e].base = copy
+       :: else ->
+            do /* it has a copy from some earlier position and resumes, or else it restarts */
+            :: copy + 1 < position(e, 0) -> copy++
+            :: is_written(copy) && copy % 4 <= epoch[epoch_of(copy)].batches && (WEAKEN == 5 || copy >= epoch[e].mark) ->
+                 check_resume();
+                 epoch[e].base = copy;
+                 break
+            :: copy + 1 == position(e, 0) -> break
+            od
+       fi;
+       leave_below(host[me], term_of(e));
+       host[me].running = e;
        host[me].latest = e;
        write;
        e = 0; copy = 0; walk = 0

@@ -65,7 +65,6 @@ void Leader::greet(runtime::StreamId stream, const proto::Hello& hello) {
   lead.set_sent_at_ns(cell.now().time_since_epoch() / 1ns);
   lead.set_format(raw(cell.fleet.site_format().format));
   for (const Incarnation fenced : fences.committed()) lead.add_fenced(raw(fenced));
-  for (const Incarnation alive : cell.fleet.wrongly_refused()) lead.add_alive(raw(alive));
   lead.set_recovery_updates_per_s(std::max(budget_.share_of(hello.process().node()), 1u));
   quarantine.add_orders(hello.process().node(), lead);
   const Node* node = cell.fleet.find(hello.process().node());

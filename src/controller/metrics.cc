@@ -105,6 +105,9 @@ void measure_site(const Leader& leader, Metrics& metrics) {
               cell.totals.moves);
   metrics.add({"moves_failed_total", "Moves that were given up, in the life of the site."},
               cell.totals.moves_failed);
+  metrics.add(
+      {"gate_failovers_total", "Times that a standby gate took over unasked, in the life of the site."},
+      cell.totals.gate_failovers);
   metrics.add({"repairs_total", "Terms made because a node was taken for failed, in the life of the site."},
               cell.totals.repairs);
   metrics.add(

@@ -57,7 +57,7 @@ Time Feed::poll(Time now, Epoch epoch, Incarnation shadow) {
   }
   trim(now, shadow);
   if (blocked) return now + 1ms;
-  return journal_.first_index() <= journal_.head().index ? now + ownership::kAloneAfter : kNever;
+  return journal_.first_index() <= journal_.head().index ? now + ownership::kSyncAckTimeout : kNever;
 }
 
 void Feed::answer(Time now, Subscriber& subscriber) {
@@ -127,7 +127,7 @@ bool Feed::is_crowded(Time now) const {
     const Journal::Entry* next = journal_.find(subscriber.applied + 1);
     return subscriber.state == State::following && next != nullptr &&
            journal_.head().index - subscriber.applied > kCrowdedBatches &&
-           now - subscriber.progress_at < ownership::kAloneAfter && now - next->at < kLongestLag;
+           now - subscriber.progress_at < ownership::kSyncAckTimeout && now - next->at < kLongestLag;
   });
 }
 

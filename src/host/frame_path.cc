@@ -102,7 +102,7 @@ void FramePath::on_signal(Time now, const node::Link& gate, const wire::Record& 
   // The signal has waited in the socket for as long as this host was paused.
   if (auto* serve = std::get_if<ownership::Serve>(&*signal); serve != nullptr && serve->outage)
     *serve->outage += now - gate.last_heard_at();
-  replicas_.tenure(record.header.customer).on_signal(now, gate.peer(), *signal);
+  replicas_.fsm(record.header.customer).on_signal(now, gate.peer(), *signal);
   agenda_.wake(record.header.customer);
 }
 

@@ -150,8 +150,8 @@ void Host::release(Time now, const proto::Release& order) {
     replica->dismiss(now);
     agenda_.wake(id);
   } else if (order.deleted()) {
-    replicas_.tenure(id).resign(now);
-  } else if (replicas_.tenure(id).release(now, Epoch{order.started_epoch()})) {
+    replicas_.fsm(id).resign(now);
+  } else if (replicas_.fsm(id).release(now, Epoch{order.started_epoch()})) {
     forget(id);
   }
 }
@@ -193,7 +193,7 @@ void Host::attend_to_due(Time now) {
     if (replica == nullptr) continue;
     attend(now, id, *replica);
     if (!replica->may_go(now)) continue;
-    replicas_.tenure(id).resign(now);
+    replicas_.fsm(id).resign(now);
     forget(id);
   }
 }

@@ -45,8 +45,8 @@ Time Outbox::release(Time now, Feed::Status shadow, uint64_t head, bool hears_ga
   if (!hears_gate) return kNever;
   const auto overdue_at = [&] {
     if (held_.empty()) return kNever;
-    const bool slow = shadow.progress_at > held_.front().at + ownership::kAloneAfter / 2;
-    return held_.front().at + (slow ? ownership::kAloneAfter : ownership::kAloneAfterSilence);
+    const bool slow = shadow.progress_at > held_.front().at + ownership::kSyncAckTimeout / 2;
+    return held_.front().at + (slow ? ownership::kSyncAckTimeout : ownership::kSilentShadowTimeout);
   };
   alone_ =
       alone_ || now >= overdue_at() || (shadow.progress == Feed::Progress::absent && !awaits_first_copy_);

@@ -6,30 +6,31 @@
 namespace perch::host {
 namespace {
 
-constexpr Duration kAnnounceGap = 1s;
+constexpr Duration kCorrectionGap = ownership::kRepeat;
 constexpr uint32_t kBatchesPerChunk = 64;
 
 constexpr uint32_t kNoLimit = ~uint32_t{0};
 
 }  // namespace
 
-Replica::Replica(ownership::Seat seat, ownership::Tenure& tenure, config::Router config, Surroundings& host)
-    : seat_(seat),
-      tenure_(tenure),
+Replica::Replica(ownership::SignalPort port, ownership::HostFsm& fsm, config::Router config,
+                 Surroundings& host)
+    : port_(port),
+      fsm_(fsm),
       host_(host),
-      holding_(seat.customer, host),
-      feed_(seat.customer, holding_.journal(), host.channels),
-      follower_(seat.customer, holding_, host) {
+      holding_(port.customer, host),
+      feed_(port.customer, holding_.journal(), host.channels),
+      follower_(port.customer, holding_, host) {
   holding_.assign(std::move(config));
-  tenure_.attach(this);
+  fsm_.attach(this);
 }
 
 bool Replica::on_head(Time now, node::Link& gate, Epoch epoch, const wire::Head& head,
                       const wire::Frame& start) {
-  const bool follows_refusal = refused_series_ == head.series && tenure_.serves(gate.incarnation(), epoch);
+  const bool follows_refusal = refused_series_ == head.series && fsm_.owns(gate.incarnation(), epoch);
   if (follows_refusal || start.bytes.size() < head.frame_bytes) return refuse(now, gate, epoch, head);
   refused_series_.reset();
-  AnswerSink sink({host_.fabric, gate, seat_.customer, epoch}, head.ticket);
+  AnswerSink sink({host_.fabric, gate, port_.customer, epoch}, head.ticket);
   if (!take_long_way(now, gate, epoch, start, sink)) return false;
   sink.finish();
   return true;
@@ -43,7 +44,7 @@ bool Replica::take_long_way(Time now, node::Link& gate, Epoch epoch, const wire:
   }
   // A stopped owner gets frames only if the word that the handover is off was lost. It forwards them as a
   // stand-in would.
-  if (!tenure_.serves(gate.incarnation(), epoch) && !tenure_.may_stand_in(gate.incarnation(), epoch)) {
+  if (!fsm_.owns(gate.incarnation(), epoch) && !fsm_.may_stand_in(gate.incarnation(), epoch)) {
     on_stale_frame(now, gate, epoch);
     return false;
   }
@@ -55,43 +56,40 @@ bool Replica::take_long_way(Time now, node::Link& gate, Epoch epoch, const wire:
 }
 
 bool Replica::refuse(Time now, node::Link& gate, Epoch epoch, const wire::Head& head) {
-  if (!tenure_.serves(gate.incarnation(), epoch)) {
+  if (!fsm_.owns(gate.incarnation(), epoch)) {
     on_stale_frame(now, gate, epoch);
     return false;
   }
   refused_series_ = head.series;
-  const GateSink sink(host_.fabric, gate, seat_.customer, epoch);
+  const GateSink sink(host_.fabric, gate, port_.customer, epoch);
   Writer(sink.add(wire::RecordKind::refusal, {}, sizeof head.ticket)).u32(raw(head.ticket));
   return true;
 }
 
 void Replica::on_stale_frame(Time now, const node::Link& gate, Epoch epoch) {
-  if (now - announced_at_ < kAnnounceGap) return;
-  announced_at_ = now;
-  tenure_.correct(gate.peer(), epoch);
-  // A replaced gate has woken, and may have drawn the switches back with the last batch that it let out.
-  if (is_running() && gate.incarnation() != tenure_.gate().incarnation) {
-    holding_.sandbox()->announce(now, outbox_.output());
-  }
+  if (now - corrected_at_ < kCorrectionGap) return;
+  corrected_at_ = now;
+  fsm_.tell_if_left(now, gate.peer(), epoch);
 }
 
 void Replica::on_assign(Time now, const proto::Assign& order, std::optional<config::Router> config) {
   if (config) holding_.assign(*std::move(config));
 
-  tenure_.assign(ownership::from_proto(order.term()));
+  fsm_.assign(ownership::from_proto(order.term()));
   if (order.has_serving())
-    tenure_.learn_of_owner(now, Epoch{order.serving_epoch()}, ownership::from_proto(order.serving()));
+    fsm_.learn_of_owner(now, Epoch{order.serving_epoch()}, ownership::from_proto(order.serving()));
 
   const ownership::Process source = ownership::from_proto(order.copy_from());
-  follower_.prefer_source(order.has_copy_from() && !seat_.is(source) ? std::optional(source) : std::nullopt);
+  follower_.prefer_source(order.has_copy_from() && !port_.is_self(source) ? std::optional(source)
+                                                                          : std::nullopt);
   watch_gates();
 }
 
 void Replica::watch_gates() {
   std::vector<node::Watch> gates;
-  for (const ownership::Process& gate : tenure_.gates()) gates.push_back(host_.fabric.watch(gate));
+  fsm_.for_each_gate([&](const ownership::Process& gate) { gates.push_back(host_.fabric.watch(gate)); });
   gates_ = std::move(gates);
-  watched_for_ = tenure_.epoch();
+  watched_version_ = fsm_.gates_version();
 }
 
 void Replica::on_message(Time now, runtime::StreamId stream, Incarnation from, const Message& message) {
@@ -113,26 +111,27 @@ void Replica::on_closed(Time now, runtime::StreamId stream) {
   follower_.on_closed(now, stream);
 }
 
-void Replica::dismiss(Time now) { go_by_ = std::min(go_by_, now + ownership::kLeaveTaking); }
+void Replica::dismiss(Time now) { go_by_ = std::min(go_by_, now + ownership::kShutdownGrace); }
 
 bool Replica::may_go(Time now) const {
   return go_by_ != kNever && (now >= go_by_ || sandbox() == nullptr || sandbox()->has_taken_leave());
 }
 
 Time Replica::attend(Time now) {
-  if (tenure_.epoch() != watched_for_) watch_gates();
+  if (fsm_.gates_version() != watched_version_) watch_gates();
   Time deadline = kNever;
-  if (tenure_.is_serving()) {
+  if (fsm_.is_owner()) {
     deadline = serve(now);
   } else if (is_following()) {
     (void)holding_.unapplied_config();  // lets go of what the journal has brought
-    deadline = follower_.poll(now, tenure_.epoch(), tenure_.owner());
+    deadline = follower_.poll(now, fsm_.epoch(), fsm_.owner());
   }
   // Work that is due already is the scheduler's.
   for (const Time due : {holding_.upload_due_at(), follower_.work_due_at()}) {
     if (due > now) deadline = std::min(deadline, due);
   }
-  return std::min({deadline, go_by_, tenure_.poll(now)});
+  deadline = std::min({deadline, go_by_, fsm_.poll(now)});
+  return is_stirred() ? now : deadline;
 }
 
 bool Replica::has_own_work(Time now, bool with_allowance) const {
@@ -156,7 +155,7 @@ uint32_t Replica::work(Time now, uint32_t allowance) {
     if (!is_recovering()) allowance = kNoLimit;
     if (has_own_work(now, allowance > 0)) return run_sandbox(now, allowance);
     if (follower_.work_due_at() <= now) {
-      if (const auto marker = follower_.work(now)) tenure_.on_caught_up(*marker);
+      if (const auto marker = follower_.work(now)) fsm_.on_caught_up(*marker);
       return 0;
     }
   }
@@ -180,7 +179,7 @@ uint32_t Replica::run_sandbox(Time now, uint32_t allowance) {
   return holding_.sandbox()->work(now, allowance, outbox_.output(), host_.format, room_for_feeds);
 }
 
-ownership::Fitness Replica::fitness() const {
+ownership::ReplicaStatus Replica::status() const {
   return {.in_step = is_following() ? follower_.is_in_step() : holding_.journal().has_history(),
           .recovering = is_recovering(),
           .applied = sandbox() != nullptr ? sandbox()->config().outline().revision : Revision{},
@@ -188,7 +187,7 @@ ownership::Fitness Replica::fitness() const {
 }
 
 proto::ReplicaReport::State Replica::state() const {
-  if (tenure_.is_serving()) return proto::ReplicaReport::STATE_SERVING;
+  if (fsm_.is_owner()) return proto::ReplicaReport::STATE_SERVING;
   if (follower_.is_in_step()) return proto::ReplicaReport::STATE_IN_STEP;
   if (follower_.is_copying()) return proto::ReplicaReport::STATE_COPYING;
   return sandbox() != nullptr ? proto::ReplicaReport::STATE_BEHIND : proto::ReplicaReport::STATE_EMPTY;
@@ -203,17 +202,18 @@ void Replica::tally() {
 bool Replica::take_change() {
   const sandbox::Summary summary = sandbox() != nullptr ? sandbox()->summary() : sandbox::Summary{};
   const News current{
-      state(),          tenure_.epoch(),   tenure_.latest_term(), holding_.latest_outline().revision,
-      summary.revision, summary.recovering};
+      state(),          fsm_.epoch(),       fsm_.latest_term(),         holding_.latest_outline().revision,
+      summary.revision, summary.recovering, fsm_.has_left_latest_term()};
   return std::exchange(reported_, current) != current;
 }
 
 void Replica::report(Time now, proto::ReplicaReport& report) {
-  report.set_customer(raw(seat_.customer));
+  report.set_customer(raw(port_.customer));
   report.set_state(state());
-  report.set_epoch(raw(tenure_.epoch()));
-  report.set_term_epoch(raw(tenure_.latest_term()));
+  report.set_epoch(raw(fsm_.epoch()));
+  report.set_term_epoch(raw(fsm_.latest_term()));
   report.set_assigned_revision(raw(holding_.latest_outline().revision));
+  report.set_has_left_term(fsm_.has_left_latest_term());
   report.set_bytes_copied(follower_.bytes_copied());
   if (sandbox() == nullptr) return;
   const sandbox::Summary summary = sandbox()->summary();
@@ -225,7 +225,7 @@ void Replica::report(Time now, proto::ReplicaReport& report) {
   report.set_resets(sandbox()->resets());
   report.set_recovering(summary.recovering);
   // A follower's count jumps with each batch of counters.
-  if (!tenure_.is_serving()) meter_ = {};
+  if (!fsm_.is_owner()) meter_ = {};
   report.set_packets_per_s(meter_.per_s(now, summary.packets));
 }
 

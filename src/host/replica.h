@@ -1,6 +1,6 @@
 #pragma once
 
-// One customer on one host, as its owner or as a follower. Which of the two is decided by its Tenure, which
+// One customer on one host, as its owner or as a follower. Which of the two is decided by its HostFsm, which
 // calls take_over(), stop() and step_down(). Either way its Holding has the sandbox and the journal's tail.
 //
 //   owner:     frames -> sandbox -> journal -> Feed -> followers;  TCP segments -> Outbox -> gate
@@ -11,20 +11,20 @@
 #include "host/follower.h"
 #include "host/outbox.h"
 #include "node/rate_meter.h"
-#include "ownership/tenure.h"
+#include "ownership/host_fsm.h"
 #include "proto/control.pb.h"
 
 namespace perch::host {
 
-class Replica final : public ownership::Copy {
+class Replica final : public ownership::ReplicaControl {
  public:
-  Replica(ownership::Seat seat, ownership::Tenure& tenure, config::Router config, Surroundings& host);
-  ~Replica() override { tenure_.attach(nullptr); }
+  Replica(ownership::SignalPort port, ownership::HostFsm& fsm, config::Router config, Surroundings& host);
+  ~Replica() override { fsm_.attach(nullptr); }
   Replica(const Replica&) = delete;
 
   // False if the gate and this host disagree on the epoch.
   bool on_frame(Time now, node::Link& gate, Epoch epoch, const wire::Frame& frame) {
-    GateSink sink(host_.fabric, gate, seat_.customer, epoch);
+    GateSink sink(host_.fabric, gate, port_.customer, epoch);
     return take_long_way(now, gate, epoch, frame, sink);
   }
 
@@ -39,7 +39,7 @@ class Replica final : public ownership::Copy {
     if (refused_series_ == head.series || !runs_for(gate, epoch)) [[unlikely]]
       return false;
     refused_series_.reset();
-    const GateSink to_gate(host_.fabric, gate, seat_.customer, epoch);
+    const GateSink to_gate(host_.fabric, gate, port_.customer, epoch);
     SpliceSink sink(to_gate, head.ticket, shortcut);
     return holding_.sandbox()->take(now, shortcut, sink);
   }
@@ -71,7 +71,7 @@ class Replica final : public ownership::Copy {
   [[nodiscard]] const sandbox::Sandbox* sandbox() const { return holding_.sandbox(); }
   [[nodiscard]] const config::Limits& limits() const { return holding_.latest_outline().customer.limits; }
 
-  [[nodiscard]] bool is_running() const { return tenure_.is_serving() && !tenure_.is_stopped(); }
+  [[nodiscard]] bool is_running() const { return fsm_.state() == ownership::HostFsm::State::serving; }
 
   // As in sandbox::Sandbox; the first only while it is running.
   Result<bool> send_echo(Time now, const forwarding::Echo& echo) {
@@ -100,25 +100,27 @@ class Replica final : public ownership::Copy {
     Revision assigned{};
     Revision in_effect{};
     bool recovering = false;
+    bool has_left_term = false;
 
     bool operator==(const News&) const = default;
   };
 
-  [[nodiscard]] ownership::Fitness fitness() const override;
+  [[nodiscard]] ownership::ReplicaStatus status() const override;
   void take_over(Time now, const ownership::Serve& serve) override;
   void stop(Time now, const ownership::Marker& marker, Incarnation next_owner, bool first) override;
   [[nodiscard]] bool has_sent_all() const override { return outbox_.empty(); }
   void step_down(Time now) override;
+  void announce(Time now) override { holding_.sandbox()->announce(now, outbox_.output()); }
 
   [[nodiscard]] bool runs_for(const node::Link& gate, Epoch epoch) const {
-    return tenure_.serves(gate.incarnation(), epoch) && !tenure_.is_stopped();
+    return is_running() && fsm_.owns(gate.incarnation(), epoch);
   }
   bool take_long_way(Time now, node::Link& gate, Epoch epoch, const wire::Frame& frame,
                      wire::FrameSink& sink);
   bool refuse(Time now, node::Link& gate, Epoch epoch, const wire::Head& head);
   void on_stale_frame(Time now, const node::Link& gate, Epoch epoch);
 
-  [[nodiscard]] bool is_following() const { return tenure_.epoch() != Epoch{} && !seat_.is(tenure_.owner()); }
+  [[nodiscard]] bool is_following() const { return fsm_.epoch() != Epoch{} && !port_.is_self(fsm_.owner()); }
   [[nodiscard]] bool has_own_work(Time now, bool with_allowance) const;
   bool upload_may_wait(Time now);
   uint32_t run_sandbox(Time now, uint32_t allowance);
@@ -129,8 +131,8 @@ class Replica final : public ownership::Copy {
   void write_journal(Time now, bool with_counters);
   void watch_gates();
 
-  ownership::Seat seat_;
-  ownership::Tenure& tenure_;
+  ownership::SignalPort port_;
+  ownership::HostFsm& fsm_;
   Surroundings& host_;
   std::optional<uint8_t> refused_series_;  // the gate is about to send all these again
   Holding holding_;
@@ -139,10 +141,10 @@ class Replica final : public ownership::Copy {
   Follower follower_;
 
   std::vector<node::Watch> gates_;
-  Epoch watched_for_{};
+  uint64_t watched_version_ = 0;
   std::optional<Time> deaf_since_;
   Time counters_at_{};
-  Time announced_at_{};
+  Time corrected_at_{};
   Time go_by_ = kNever;
   bool shut_down_ = false;
   bool has_worked_ = false;  // since the last batch

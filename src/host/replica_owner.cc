@@ -4,12 +4,13 @@
 
 #include "base/random.h"
 #include "host/replica.h"
+#include "ownership/timing.h"
 
 namespace perch::host {
 namespace {
 
 constexpr Duration kCountersInterval = 5s;
-constexpr Duration kLongDeafness = 200ms;
+constexpr Duration kLongDeafness = ownership::kFailOverAfter;
 
 // A peer that sends this much at once may be waiting for the ACK to send more.
 constexpr size_t kBulkBytes = 2800;
@@ -27,10 +28,10 @@ void Replica::take_over(Time now, const ownership::Serve& serve) {
   deaf_since_.reset();
   refused_series_.reset();
   shut_down_ = false;
-  outbox_.open(host_.fabric, host_.fabric.watch(tenure_.gate()), seat_.customer, serve.epoch);
+  outbox_.open(host_.fabric, host_.fabric.watch(fsm_.gate()), port_.customer, serve.epoch);
 
   // Rule 5: TCP goes on only from a copy that has everything that the gate let out.
-  const bool resumes = holding_.journal().has_history() && holding_.journal().head() >= serve.mark;
+  const bool resumes = holding_.journal().has_history() && holding_.journal().head() >= serve.high_water_mark;
   if (sandbox() == nullptr) start_from_config(now, serve);
   sandbox::Sandbox& sandbox = *holding_.sandbox();
   ++host_.tally.takeovers[raw(kind_of(serve, resumes))];
@@ -41,7 +42,7 @@ void Replica::take_over(Time now, const ownership::Serve& serve) {
   } else if (!serve.handed_over) {
     sandbox.resume(now, serve.outage.value_or(0s), outbox_.output());
   }
-  if (serve.new_gate) sandbox.announce(now, outbox_.output());
+  if (serve.new_gate) announce(now);
   apply_config(now);
   write_journal(now, /*with_counters=*/true);
 
@@ -51,9 +52,9 @@ void Replica::take_over(Time now, const ownership::Serve& serve) {
 }
 
 void Replica::start_from_config(Time now, const ownership::Serve& serve) {
-  const uint64_t seed = mix(raw(seat_.self) ^ mix(uint64_t{raw(seat_.customer)} << 32 | raw(serve.epoch)));
+  const uint64_t seed = mix(raw(port_.self) ^ mix(uint64_t{raw(port_.customer)} << 32 | raw(serve.epoch)));
   holding_.replace(std::make_unique<sandbox::Sandbox>(now, holding_.latest_config(), seed), {});
-  if (!serve.outage && tenure_.shadow() != Incarnation{}) outbox_.await_first_copy();
+  if (!serve.outage && fsm_.shadow() != Incarnation{}) outbox_.await_first_copy();
 }
 
 void Replica::apply_config(Time now) {
@@ -64,7 +65,7 @@ void Replica::apply_config(Time now) {
 void Replica::stop(Time now, const ownership::Marker& marker, Incarnation next_owner, bool first) {
   if (first) write_journal(now, /*with_counters=*/true);
   feed_.pass(marker, next_owner);
-  feed_.poll(now, tenure_.epoch(), tenure_.shadow());
+  feed_.poll(now, fsm_.epoch(), fsm_.shadow());
 }
 
 void Replica::step_down(Time now) {
@@ -73,24 +74,24 @@ void Replica::step_down(Time now) {
   // Inputs of this round have changed the sandbox, so its position must show them.
   if (holding_.sandbox()->has_journal()) write_journal(now, /*with_counters=*/false);
   outbox_.close();
-  feed_.end(tenure_.epoch());
+  feed_.end(fsm_.epoch());
 }
 
 void Replica::write_journal(Time now, bool with_counters) {
   if (with_counters) counters_at_ = now + kCountersInterval;
-  const Position position{tenure_.epoch(), holding_.journal().head().index + 1};
+  const Position position{fsm_.epoch(), holding_.journal().head().index + 1};
   Buffer inputs = holding_.sandbox()->take_journal(now, with_counters, host_.format);
   // An ACK that comes of long work opens a window.
   const bool bulk = std::exchange(has_worked_, false) || inputs.size() >= kBulkBytes;
   holding_.journal().append(now, position, std::move(inputs));
   const wire::Provenance batch{position, sandbox()->config().outline().revision};
   if (!outbox_.on_written(now, batch) && !bulk) feed_.let_head_wait();
-  tenure_.on_wrote(batch);
+  fsm_.on_wrote(batch);
 }
 
 // While the gate is silent so is every peer, through no fault of theirs: their timers must not run out.
 bool Replica::mind_gate(Time now) {
-  if (seat_.liveness(tenure_.gate()) != ownership::Liveness::up) {
+  if (port_.liveness(fsm_.gate()) != ownership::Liveness::up) {
     deaf_since_ = deaf_since_.value_or(now);
     return false;
   }
@@ -109,8 +110,8 @@ Time Replica::serve(Time now) {
     if (hears_gate && sandbox.next_deadline() <= now) sandbox.poll(now, outbox_.output());
     if (sandbox.has_journal()) write_journal(now, now >= counters_at_);
   }
-  const Incarnation shadow = tenure_.shadow();
-  const Time feed_at = feed_.poll(now, tenure_.epoch(), shadow);
+  const Incarnation shadow = fsm_.shadow();
+  const Time feed_at = feed_.poll(now, fsm_.epoch(), shadow);
   const Time release_at = outbox_.release(
       now, shadow == Incarnation{} ? Feed::Status{Feed::Progress::absent} : feed_.status_of(shadow),
       holding_.journal().head().index, hears_gate);

@@ -4,7 +4,7 @@ namespace perch::host {
 
 Replica& Replicas::add(CustomerId id, config::Router config) {
   ids_.insert(id);
-  return *(replicas_[id] = std::make_unique<Replica>(seat(id), tenure(id), std::move(config), host_));
+  return *(replicas_[id] = std::make_unique<Replica>(port(id), fsm(id), std::move(config), host_));
 }
 
 void Replicas::remove(CustomerId id) {

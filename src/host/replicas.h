@@ -22,16 +22,16 @@ class Replicas {
   void remove(CustomerId id);
 
   // It outlives the replica, so that a host which has left a term can say so for good.
-  ownership::Tenure& tenure(CustomerId id) { return tenures_.try_emplace(id, seat(id)).first->second; }
+  ownership::HostFsm& fsm(CustomerId id) { return fsms_.try_emplace(id, port(id)).first->second; }
 
   void measure(Metrics& metrics);
 
  private:
-  ownership::Seat seat(CustomerId id) { return {self_, id, &host_.fabric}; }
+  ownership::SignalPort port(CustomerId id) { return {self_, id, &host_.fabric}; }
 
   Incarnation self_;
   Surroundings& host_;
-  std::map<CustomerId, ownership::Tenure> tenures_;
+  std::map<CustomerId, ownership::HostFsm> fsms_;
   absl::flat_hash_map<CustomerId, std::unique_ptr<Replica>> replicas_;
   std::set<CustomerId> ids_;  // of replicas_, so that no walk depends on the order of a hash table
 };

@@ -10,13 +10,13 @@
 #include "io/parking.h"
 #include "node/fabric.h"
 #include "node/rate_meter.h"
-#include "ownership/gate.h"
+#include "ownership/gate_fsm.h"
 
 namespace perch::io {
 
 // A customer at an I/O node. What every frame needs comes first.
 struct Customer {
-  explicit Customer(ownership::Seat seat) : id(seat.customer), gate(seat) {}
+  explicit Customer(ownership::SignalPort port) : id(port.customer), gate(port) {}
 
   // Where frames of one plane go, and under which epoch.
   struct Target {
@@ -49,12 +49,14 @@ struct Customer {
   TokenBucket data_bucket;
   Attachment attachment;
   ControlPolicer control_policer;
-  ownership::Gate gate;
+  ownership::GateFsm gate;
 
   std::vector<node::Watch> watches;
 
   std::unique_ptr<Merge> merge;
-  uint32_t openings = 0;  // how often this has become its gate
+  Epoch opened_in{};  // the term in which this node last became its gate
+  Epoch logged_epoch{};
+  uint64_t paths_version = 0;  // of the Reachability, when the gate was last given its paths
   Time drop_at{};
   Time drop_by{};
 

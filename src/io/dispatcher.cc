@@ -8,6 +8,8 @@ namespace {
 using Kind = ownership::Steering::Kind;
 
 constexpr size_t kMaxHeldBytes = 256 << 20;
+constexpr size_t kMaxQueuedBytes = kMaxHeldBytes / 8 * 5;
+constexpr size_t kPlentyBytes = kMaxHeldBytes / 2;
 constexpr size_t kMaxHeldBytesEach = 32 << 20;
 constexpr size_t kModestBytes = 256 << 10;
 constexpr int kBlocksInRound = 32;
@@ -65,12 +67,18 @@ bool Dispatcher::park(Time now, Customer& customer, const wire::Frame& frame) {
 
 [[gnu::noinline]] void Dispatcher::hold(Time now, Customer& customer, const wire::Frame& frame) {
   const size_t before = customer.backlog.bytes();
-  // The second half of the room is kept for those who use little of it.
-  const size_t limit = held_bytes_ < kMaxHeldBytes / 2 ? kMaxHeldBytesEach : kModestBytes;
-  if (before >= limit || held_bytes_ >= kMaxHeldBytes) return drop(Drop::hold_overflow);
+  // Part of the room is kept for customers that use little of it, and the last part for handovers.
+  const bool is_handover = customer.steering == Kind::hold;
+  const size_t limit = is_handover || held_bytes_ < kPlentyBytes ? kMaxHeldBytesEach : kModestBytes;
+  if (before >= limit || held_bytes_ >= (is_handover ? kMaxHeldBytes : kMaxQueuedBytes))
+    return drop(Drop::hold_overflow);
   if (before == 0) waiting_.push_back(&customer);
   customer.backlog.push(now, frame);
   held_bytes_ += customer.backlog.bytes() - before;
+}
+
+bool Dispatcher::can_hold(const Customer& customer) const {
+  return customer.backlog.bytes() < kMaxHeldBytesEach / 2 && held_bytes_ < kMaxHeldBytes / 4 * 3;
 }
 
 void Dispatcher::recall(Time now, Customer& customer, wire::Ticket from) {

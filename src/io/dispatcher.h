@@ -22,6 +22,10 @@ class Dispatcher {
   void steer(Time now, Customer& customer, Plane plane, const wire::Frame& frame);
   void hold(Time now, Customer& customer, const wire::Frame& frame);
 
+  // Whether a handover could go on holding the customer's frames, with room to spare for those that arrive
+  // before it ends.
+  [[nodiscard]] bool can_hold(const Customer& customer) const;
+
   // A parked frame has left for its switch.
   void unpark(Customer& customer, wire::Ticket ticket) { customer.parked.remove(lot_, ticket); }
 

@@ -59,8 +59,9 @@ void Inbound::admit(Time now, Customer& customer, const Circuit& circuit, const 
   }
   ++customer.packets;
   ++admitted_;
-  // A flooded copy reaches the next gate by itself.
-  if (customer.steering == Kind::relay && is_flooded(frame)) return drop(Drop::not_our_customer);
+  // A flooded copy reaches the gate by itself, and counts only there.
+  if (customer.steering == Kind::closed || (customer.steering == Kind::relay && is_flooded(frame)))
+    return drop(customer.gate.is_awaiting_term() ? Drop::no_term : Drop::not_our_customer);
   if (now < customer.twins_until) [[unlikely]]
     return admit_after_move(now, customer, *plane, frame);
   dispatcher_.steer(now, customer, *plane, frame);
@@ -90,22 +91,23 @@ void Inbound::on_relayed(Time now, Customer& customer, const wire::Frame& frame,
 bool Inbound::is_twin(Time now, const Customer& customer, const wire::Frame& frame,
                       std::optional<Ipv4Address> relay) {
   return customer.steering != Kind::closed &&
-         twins_.is_second(now, uint64_t{raw(customer.id)} << 32 | customer.openings, frame, relay);
+         twins_.is_second(now, uint64_t{raw(customer.id)} << 32 | raw(customer.opened_in), frame, relay);
 }
 
 void Inbound::on_opened(Time now, Customer& customer) {
-  ++customer.openings;
   // A customer's first gate has no forerunner.
   if (ownership::term_of(customer.gate.epoch()) != ownership::kFirstEpoch)
     customer.twins_until = now + kRelayMayResume;
 }
 
-void Inbound::on_left(Time now, Customer& customer, const ownership::Process& gate,
-                      const ownership::Left& left) {
+void Inbound::on_leave_ack(Time now, Customer& customer, const ownership::LeaveAck& ack) {
   if (customer.merge) {
-    if (left.term == Epoch{}) customer.merge->on_answer();
-  } else if (left.handed_over && left.term != Epoch{} && customer.steering == Kind::closed) {
-    customer.merge = std::make_unique<Merge>(now, fabric_.watch(gate));
+    if (ack.term == Epoch{}) customer.merge->on_answer();
+    return;
+  }
+  if (!ack.handed_over || customer.gate.epoch() != Epoch{}) return;
+  if (const auto old_gate = customer.gate.other_gate_of(ack.term)) {
+    customer.merge = std::make_unique<Merge>(now, fabric_.watch(*old_gate));
     merging_.push_back(&customer);
   }
 }
@@ -126,7 +128,7 @@ Time Inbound::merge(Time now) {
       return true;
     }
     // A gate answers at once for a term that it does not run, and this one is no term at all.
-    if (merge.take_question()) fabric_.send(merge.old_gate(), customer->id, ownership::Yield{});
+    if (merge.take_question()) fabric_.send(merge.old_gate(), customer->id, ownership::LeaveRequest{});
     next = std::min(next, merge.ends_at());
     return false;
   });

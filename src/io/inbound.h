@@ -31,8 +31,8 @@ class Inbound {
   // This has just become the customer's gate.
   static void on_opened(Time now, Customer& customer);
 
-  // Another gate has left a term, or answered a Merge's question.
-  void on_left(Time now, Customer& customer, const ownership::Process& gate, const ownership::Left& left);
+  // Another gate has handed over, by its own word or its owner's, or has answered a Merge's question.
+  void on_leave_ack(Time now, Customer& customer, const ownership::LeaveAck& ack);
 
   // Ends a round. Returns when to call it again.
   Time poll(Time now);

@@ -4,7 +4,7 @@
 
 #include "base/metrics.h"
 #include "node/fabric.h"
-#include "ownership/gate.h"
+#include "ownership/gate_fsm.h"
 
 namespace perch::io {
 

@@ -1,15 +1,16 @@
-// An I/O node is the gate of some customers. Their frames go
+// An I/O node is the gate of some customers, and the standby of others. Their frames go
 //
 //   switch -> Inbound -> Dispatcher -> host,   and   host -> Outbound -> switch.
 //
-// What is here takes the leader's orders and the hosts' signals to each customer's ownership::Gate, and keeps
-// the steering that those three go by in step with what it decides.
+// What is here takes the leader's orders and the hosts' signals to each customer's ownership::GateFsm, and
+// keeps the steering that those three go by in step with what it decides.
 
 #include "io/io_node.h"
 
 #include <spdlog/spdlog.h>
 
 #include "base/archive.h"
+#include "config/bfd_timers.h"
 #include "io/captures.h"
 #include "io/inbound.h"
 #include "io/outbound.h"
@@ -26,9 +27,8 @@ namespace {
 using Kind = ownership::Steering::Kind;
 using State = Customer::State;
 
-// A gate that has left relays until no frame has come for a while, or a switch has had ample time to learn.
+// A gate that has been released relays until no frame has come for this long.
 constexpr Duration kQuiet = 1s;
-constexpr Duration kLongestRelay = 10s;
 
 class IoNode final : public node::Member {
  public:
@@ -57,7 +57,8 @@ class IoNode final : public node::Member {
 
   Customer& find_or_add(CustomerId id);
   void attend(Time now, Customer& customer);
-  void watch_peers(Customer& customer);
+  void update_paths(Customer& customer);
+  void watch_peers(Time now, Customer& customer);
   void follow_steering(Time now, Customer& customer);
   Time retire(Time now, Customer& customer);
 
@@ -73,10 +74,11 @@ class IoNode final : public node::Member {
   absl::flat_hash_map<CustomerId, std::unique_ptr<Customer>> customers_;  // never forgotten
   std::set<CustomerId> held_;                                             // those that are not dropped
   node::Agenda agenda_;
+  uint64_t paths_version_ = 0;
 };
 
-void log_new_epoch(const Customer& customer) {
-  const Epoch epoch = customer.gate.epoch();
+void log_new_epoch(Customer& customer) {
+  const Epoch epoch = customer.logged_epoch = customer.gate.epoch();
   const bool promoted = epoch != ownership::term_of(epoch);
   const char* usual = epoch == Epoch{} ? "left" : "started";
   spdlog::log(promoted ? spdlog::level::warn : spdlog::level::info,
@@ -87,7 +89,7 @@ void log_new_epoch(const Customer& customer) {
 Customer& IoNode::find_or_add(CustomerId id) {
   auto& customer = customers_[id];
   if (!customer)
-    customer = std::make_unique<Customer>(ownership::Seat{settings().self.incarnation, id, &fabric()});
+    customer = std::make_unique<Customer>(ownership::SignalPort{settings().self.incarnation, id, &fabric()});
   return *customer;
 }
 
@@ -121,7 +123,7 @@ void IoNode::on_bundle(Time now, const node::Bundle& bundle) {
 void IoNode::let_out(Time now, const node::Bundle& bundle, std::span<Outbound::Leaver> group) {
   outbound_.let_out_group(now, bundle, group);
   for (const auto& [record, customer, circuit] : group) {
-    if (wire::is_segment(record.header.kind) && customer->gate.take_stir()) agenda_.wake(customer->id);
+    if (wire::is_segment(record.header.kind) && customer->gate.needs_poll()) agenda_.wake(customer->id);
   }
 }
 
@@ -130,20 +132,26 @@ void IoNode::on_relayed(Time now, const node::Bundle& bundle, const wire::Record
   if (found == customers_.end() || found->second->state == State::dropped)
     return drops_.count(Drop::stale_epoch);
   if (bundle.from_host) return fabric().reject(node::Rejection::wrong_role);
-  inbound_.on_relayed(now, *found->second, {record.header.port, record.payload},
+  Customer& customer = *found->second;
+  if (customer.steering == Kind::relay && record.header.epoch > customer.data.epoch) {
+    customer.gate.note_successor(record.header.epoch);
+    attend(now, customer);
+  }
+  inbound_.on_relayed(now, customer, {record.header.port, record.payload},
                       bundle.from->peer().endpoint.address);
 }
 
 void IoNode::on_signal(Time now, const node::Bundle& bundle, const wire::Record& record) {
   const auto signal = load<ownership::Signal>(record.payload);
   if (!signal) return drops_.count(Drop::malformed);
-  if (bundle.from_host && std::holds_alternative<ownership::Yield>(*signal))
-    return fabric().reject(node::Rejection::wrong_role);
+  const bool is_only_for_gates = std::holds_alternative<ownership::LeaveRequest>(*signal) ||
+                                 std::holds_alternative<ownership::StandbyCheck>(*signal);
+  if (bundle.from_host && is_only_for_gates) return fabric().reject(node::Rejection::wrong_role);
   // Frames that were let out before this must really have left before the gate can say that it has.
   outbound_.flush();
   Customer& customer = find_or_add(record.header.customer);
-  if (const auto* left = std::get_if<ownership::Left>(&*signal); left != nullptr && !bundle.from_host)
-    inbound_.on_left(now, customer, bundle.from->peer(), *left);
+  if (const auto* ack = std::get_if<ownership::LeaveAck>(&*signal))
+    inbound_.on_leave_ack(now, customer, *ack);
   customer.gate.on_signal(now, bundle.from->peer(), *signal);
   attend(now, customer);
 }
@@ -166,6 +174,8 @@ void IoNode::assign(Time now, const proto::Assign& order) {
     if (customer.state != State::dropped) classifier_.remove(customer);
     customer.attachment = Attachment(*config);
     classifier_.add(customer);
+    customer.gate.set_bfd_silence(config::bfd_silence(config->customer));
+    update_paths(customer);
   } else if (customer.state == State::dropped) {
     // The leader takes this for the answer to an Assign that it sent without config, and sends that.
     return report_soon(customer.id);
@@ -176,7 +186,6 @@ void IoNode::assign(Time now, const proto::Assign& order) {
   if (order.captured()) captures_.keep(now, customer);
   customer.gate.assign(
       now, term, order.has_outage_ms() ? std::optional<Duration>(order.outage_ms() * 1ms) : std::nullopt);
-  watch_peers(customer);
   attend(now, customer);
 }
 
@@ -186,10 +195,10 @@ void IoNode::release(Time now, const proto::Release& order) {
   if (customer.state == State::dropped || customer.state == State::deleted) return;
   if (order.deleted()) {
     customer.state = State::deleted;
-    customer.drop_by = now + ownership::kLeaveTaking;
-  } else if (customer.state == State::assigned && customer.gate.release(Epoch{order.started_epoch()})) {
+    customer.drop_by = now + ownership::kShutdownGrace;
+  } else if (customer.state == State::assigned && customer.gate.release(now, Epoch{order.started_epoch()})) {
     customer.state = State::released;
-    customer.drop_by = now + kLongestRelay;
+    customer.drop_by = now + ownership::kLongestRelay;
     customer.drop_at = {};
   }
   attend(now, customer);
@@ -206,20 +215,19 @@ Time IoNode::work(Time now, bool liveness_changed) {
   outbound_.flush();
   const Time probe_at = reachability_.poll(now);
   if (reachability_.take_change_of_mtus()) fabric().set_switch_mtus(reachability_.mtus());
-  if (liveness_changed) agenda_.wake(held_);
+  if (liveness_changed || reachability_.version() != paths_version_) agenda_.wake(held_);
+  paths_version_ = reachability_.version();
   for (const CustomerId id : agenda_.take_due(now)) attend(now, *customers_.at(id));
   return std::min({inbound_.poll(now), dispatcher_.poll(now), agenda_.next(), captures_.poll(now), probe_at});
 }
 
 void IoNode::attend(Time now, Customer& customer) {
-  const Epoch epoch = customer.gate.epoch();
   const Time retire_at = retire(now, customer);
-  const Time gate_at = customer.gate.poll(now);
+  if (customer.paths_version != reachability_.version()) update_paths(customer);
+  const Time gate_at = customer.gate.poll(now, dispatcher_.can_hold(customer));
   interruptions_.note(now, customer.id, customer.gate.steering(), fabric(), customer.seen);
-  if (customer.gate.epoch() != epoch) {
-    log_new_epoch(customer);
-    watch_peers(customer);
-  }
+  if (customer.gate.epoch() != customer.logged_epoch) log_new_epoch(customer);
+  watch_peers(now, customer);
   follow_steering(now, customer);
 
   agenda_.set(customer.id, std::min(gate_at, retire_at));
@@ -230,23 +238,43 @@ void IoNode::attend(Time now, Customer& customer) {
   }
 }
 
-void IoNode::watch_peers(Customer& customer) {
+void IoNode::update_paths(Customer& customer) {
+  std::set<Ipv4Address> switches;
+  const auto add = [&](const Circuit& circuit) {
+    for (const Endpoint& each : circuit.switches) switches.insert(each.address);
+  };
+  add(customer.attachment.core());
+  std::ranges::for_each(customer.attachment.circuits(), add);
+
+  ownership::SwitchPaths paths;
+  for (const Ipv4Address address : switches) {
+    if (reachability_.reaches(address)) paths.reached.push_back(address);
+    if (reachability_.has_lost(address)) paths.lost.push_back(address);
+  }
+  customer.gate.set_paths(std::move(paths));
+  customer.paths_version = reachability_.version();
+}
+
+void IoNode::watch_peers(Time now, Customer& customer) {
   std::vector<node::Watch> watches;
-  for (const ownership::Process& peer : customer.gate.peers()) watches.push_back(fabric().watch(peer));
+  if (customer.state != State::dropped)
+    customer.gate.for_each_peer(
+        now, [&](const ownership::Process& peer) { watches.push_back(fabric().watch(peer)); });
   customer.watches = std::move(watches);
 }
 
 void IoNode::follow_steering(Time now, Customer& customer) {
   const ownership::Steering steering = customer.gate.steering();
-  if (customer.steering == Kind::closed && steering.kind == Kind::open) Inbound::on_opened(now, customer);
+  if (customer.steering != Kind::open && steering.kind == Kind::open && customer.gate.is_new_gate() &&
+      customer.opened_in != ownership::term_of(steering.epoch)) {
+    customer.opened_in = ownership::term_of(steering.epoch);
+    Inbound::on_opened(now, customer);
+  }
   customer.steering = customer.state == State::dropped ? Kind::closed : steering.kind;
   if (customer.steering == Kind::closed || customer.steering == Kind::hold) return;
 
-  const auto link_to = [&](const ownership::Process& peer) {
-    node::Watch watch = fabric().watch(peer);
-    if (std::ranges::count(customer.watches, watch) == 0) customer.watches.push_back(watch);
-    return watch.get();
-  };
+  // The gate lists each of these among its peers, so the link outlives this Watch.
+  const auto link_to = [&](const ownership::Process& peer) { return fabric().watch(peer).get(); };
   const Customer::Target before = customer.data;
   customer.data = customer.control = {link_to(*steering.owner), steering.epoch};
   if (steering.stand_in != nullptr)
@@ -258,15 +286,15 @@ void IoNode::follow_steering(Time now, Customer& customer) {
 Time IoNode::retire(Time now, Customer& customer) {
   if (customer.state == State::assigned || customer.state == State::dropped) return kNever;
   if (customer.state == State::deleted) {
-    customer.drop_at = customer.gate.has_speaker() ? customer.drop_by : now;
-  } else if (now >= customer.drop_at && customer.steering == Kind::relay) {
+    customer.drop_at = customer.gate.has_live_host() ? customer.drop_by : now;
+  } else if (now >= customer.drop_at && customer.gate.state() == ownership::GateFsm::State::left) {
     const bool quiet = customer.drop_at != Time{} && customer.packets == 0;
     if (!quiet) customer.drop_at = std::min(now + kQuiet, customer.drop_by);
     customer.packets = 0;
   }
   if (now < customer.drop_at) return customer.drop_at;
 
-  if (customer.state == State::deleted) customer.gate.release(Epoch{~0u});
+  if (customer.state == State::deleted) customer.gate.release(now, Epoch{~0u});
   classifier_.remove(customer);
   customer.attachment = {};
   customer.state = State::dropped;
@@ -283,7 +311,7 @@ void IoNode::measure(Metrics& metrics) {
   metrics.add_each(node::kPacketsDropped, drops_.counts(), "reason", kDropNames);
   metrics.add({"frames_admitted_total", "Frames that came from outside for a customer."},
               inbound_.admitted());
-  metrics.add({"gates", "Customers that this I/O node holds."}, held_.size());
+  metrics.add({"gates", "Customers that this I/O node holds, as their gate or their standby."}, held_.size());
 }
 
 void IoNode::report(Time now, proto::Report& report, bool all) {

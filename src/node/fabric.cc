@@ -11,9 +11,6 @@ using ownership::Liveness;
 
 namespace {
 
-// An echo is a round trip and a heartbeat old at best, so only age beyond this counts as silence.
-constexpr Duration kEchoSlack = 100ms;
-
 constexpr Duration kQuickAnswer = 1ms;
 constexpr Duration kForgetAfter = 10s;
 constexpr size_t kMaxLinks = 4096;
@@ -94,9 +91,9 @@ std::optional<Bundle> Fabric::receive(Time now, const Datagram& datagram) {
     reject(Rejection::impostor);
     return std::nullopt;
   }
-  if (link.liveness_ == Liveness::gone) [[unlikely]] {
-    if (header->echo <= link.refused_at_) return std::nullopt;
-    disbelieve_refusal(link);
+  if (link.liveness_ >= Liveness::refused) [[unlikely]] {
+    if (link.liveness_ == Liveness::gone) return std::nullopt;
+    if (header->echo > link.refused_at_) judge(link, Liveness::doubted);
   }
   if (!header->has_records() && !unwrap(link, *header, in)) return std::nullopt;
   note_heard(now, link, *header);
@@ -106,7 +103,11 @@ std::optional<Bundle> Fabric::receive(Time now, const Datagram& datagram) {
 
 void Fabric::note_heard(Time now, Link& link, const wire::FabricHeader& header) {
   link.used_at_ = now;
-  link.last_heard_at_ = std::max(link.last_heard_at_, std::min(now, header.echo + kEchoSlack));
+  // A peer counts as heard only while it hears us: its echo must advance, and must not lag far behind.
+  if (header.echo > link.echo_) link.echo_advanced_at_ = now;
+  const Time heard_at =
+      std::min({now, link.echo_advanced_at_ + heartbeat(), header.echo + ownership::kEchoSlack});
+  link.last_heard_at_ = std::max(link.last_heard_at_, heard_at);
   link.heard_at_ = std::max(link.heard_at_, link.last_heard_at_);
   link.echo_ = std::max(link.echo_, header.echo);
   if (header.echo >= link.window_at_) {
@@ -169,11 +170,16 @@ void Fabric::flush() {
   ++round_;
 }
 
+// No peer is blamed for time in which this node was not listening.
+Duration Fabric::own_stall(Time now) const {
+  const Duration late = now - std::min(now, promised_at_);
+  return late > kQuickAnswer + linger_ ? late : Duration{};
+}
+
 Time Fabric::poll(Time now) {
   if (now < tend_at_) return tend_at_;
 
-  // Nobody is blamed for time in which we were not listening.
-  const Duration stall = promised_at_ == kNever ? Duration{} : std::max(now - promised_at_, Duration{});
+  const Duration stall = own_stall(now);
   tend_at_ = kNever;
   for (auto entry = links_.begin(); entry != links_.end();) {
     Link& link = *entry->second;
@@ -184,26 +190,26 @@ Time Fabric::poll(Time now) {
       entry = links_.erase(entry);
       continue;
     }
-    if (stall > kQuickAnswer + linger_) {
-      link.heard_at_ = std::min(now, link.heard_at_ + stall);
-      if (tended_at_ < link.refusal_stands_at_) link.refusal_stands_at_ += stall;
-    }
+    link.heard_at_ = std::min(now, link.heard_at_ + stall);
     tend_at_ = std::min({tend_at_, tend(now, link), now + kForgetAfter});
     ++entry;
   }
-  tended_at_ = now;
   return promised_at_ = tend_at_;
 }
 
 Time Fabric::tend(Time now, Link& link) {
-  if (link.is_gone_for_good()) return kNever;
+  if (link.liveness_ == Liveness::gone) return kNever;
 
-  const std::array thresholds{Threshold{doubt_after(), Liveness::up},
-                              Threshold{ownership::kDownAfter, Liveness::doubted},
-                              Threshold{ownership::kDownAfterIfBehind, Liveness::down}};
+  const Duration silent_after =
+      now < link.false_alarm_until_ ? ownership::kFailOverAfterFalseAlarm : ownership::kFailOverAfter;
+  const std::array thresholds{
+      Threshold{doubt_after(), Liveness::up},
+      Threshold{std::min(stretched(silent_after), ownership::kDownAfter), Liveness::doubted},
+      Threshold{ownership::kDownAfter, Liveness::silent},
+      Threshold{ownership::kLongDownAfter, Liveness::down}};
   const auto* const threshold =
       std::ranges::find_if(thresholds, [&](Threshold t) { return now - link.heard_at_ < t.silence; });
-  if (link.liveness_ != Liveness::gone) {
+  if (link.liveness_ != Liveness::refused) {
     judge(link, threshold == thresholds.end() ? Liveness::long_down : threshold->liveness);
     probe(now, link);
   }
@@ -221,8 +227,10 @@ void Fabric::judge(Link& link, Liveness liveness) {
   const Liveness before = std::exchange(link.liveness_, liveness);
   if (before == liveness || !link.watched_) return;
   changed_ = true;
-  if (liveness == Liveness::gone) {
-    spdlog::warn("event=peer_gone peer={}", link.peer_.node);
+  if (before == Liveness::silent && liveness == Liveness::up && link.echo_ != Time{})
+    link.false_alarm_until_ = network_.now() + ownership::kFalseAlarmRemembered;
+  if (liveness >= Liveness::refused) {
+    spdlog::warn("event=peer_{} peer={}", liveness == Liveness::gone ? "gone" : "refused", link.peer_.node);
   } else if ((before >= Liveness::down) != (liveness >= Liveness::down)) {
     spdlog::warn("event=peer_{} peer={}", liveness >= Liveness::down ? "silent" : "heard", link.peer_.node);
   }
@@ -240,7 +248,8 @@ Duration Fabric::silence(Incarnation peer) const {
 
 Duration Fabric::observed_silence(Incarnation peer) const {
   const Link* link = find(peer);
-  return link == nullptr ? Duration{} : network_.now() - link->heard_at_;
+  const Time now = network_.now();
+  return link == nullptr ? Duration{} : std::max(now - link->heard_at_ - own_stall(now), Duration{});
 }
 
 bool Fabric::has_answered(Incarnation peer, Time until) const {

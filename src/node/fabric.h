@@ -6,9 +6,9 @@
 // recent echo proves that the path works both ways, and an old one marks frames that must no longer leave
 // (rule 4 of docs/ownership.md).
 //
-// A peer that someone holds a Watch on is sent heartbeats, and is judged by its silence: up, doubted, down,
-// long down. Only proof makes it gone; see fabric_proof.cc. fabric_trust.cc decides whose datagrams count,
-// and fabric_mtu.cc how long they may be.
+// A peer that someone holds a Watch on is sent heartbeats, and is judged by its silence: up, doubted, silent,
+// down, long down. Only proof makes it gone; see fabric_proof.cc. fabric_trust.cc decides whose datagrams
+// count, and fabric_mtu.cc how long they may be.
 
 #include <map>
 #include <memory>
@@ -17,7 +17,7 @@
 
 #include "node/link.h"
 #include "node/seals.h"
-#include "ownership/signals.h"
+#include "ownership/signal_port.h"
 #include "ownership/timing.h"
 #include "proto/control.pb.h"
 #include "runtime/node.h"
@@ -78,16 +78,13 @@ class Fabric final : public ownership::Peers {
   [[nodiscard]] const auto& rejections() const { return rejections_; }
 
   void declare_gone(Incarnation peer);
-  void declare_alive(Time now, Incarnation peer);
   void on_closed(runtime::StreamId stream, runtime::CloseReason reason);
 
   [[nodiscard]] ownership::Liveness liveness(Incarnation peer) const override;
   [[nodiscard]] Duration silence(Incarnation peer) const override;
-  // The part of the silence during which this node was running, and so could have heard the peer.
-  [[nodiscard]] Duration observed_silence(Incarnation peer) const;
+  [[nodiscard]] Duration observed_silence(Incarnation peer) const override;
   [[nodiscard]] Duration stamp_age(Incarnation peer) const override;
   [[nodiscard]] Duration stretched(Duration time) const override;
-  [[nodiscard]] bool is_hearsay(Incarnation peer) const override;
   [[nodiscard]] bool has_answered(Incarnation peer, Time until) const override;
 
   void for_each_watched(auto visit) const {
@@ -106,6 +103,7 @@ class Fabric final : public ownership::Peers {
 
   [[nodiscard]] Duration heartbeat() const { return stretched(ownership::kHeartbeat); }
   [[nodiscard]] Duration doubt_after() const { return stretched(ownership::kDoubtAfter); }
+  [[nodiscard]] Duration own_stall(Time now) const;
   void write_header(Link& to);
   void transmit(std::span<const Datagram> datagrams);
   void seal(Time now, Endpoint to, MutableBytes datagram);
@@ -120,8 +118,6 @@ class Fabric final : public ownership::Peers {
   Time tend(Time now, Link& link);
   void judge(Link& link, ownership::Liveness liveness);
   void probe(Time now, Link& link);
-  void on_refused(Link& link);
-  void disbelieve_refusal(Link& link);
   void end_probe(Link& link);
 
   // fabric_mtu.cc
@@ -148,7 +144,6 @@ class Fabric final : public ownership::Peers {
   std::map<Incarnation, Watch> links_;
   absl::flat_hash_map<Endpoint, Link*> writing_;  // this round
   uint64_t round_ = 1;
-  Time tended_at_{};
   Duration linger_{};
   Time tend_at_{};
   Time promised_at_ = kNever;

@@ -1,10 +1,8 @@
-// The part of the Fabric that turns silence into proof that a process is gone.
+// The part of the Fabric that finds out whether a silent process has ended.
 //
-// A fence and a successor at its address are authenticated, and final. A refused connection is neither, as
-// anyone on the underlay can send a reset. It is believed at once where a mistake costs only a failover. But
-// heartbeats go on, and it is withdrawn if the process answers one, or if the leader still hears it.
-
-#include <spdlog/spdlog.h>
+// A fence and a successor at its address are authenticated, and are proof. A refused connection is only a
+// hint, as a firewall or a forger can refuse for a process that still serves. The hint hastens a promotion or
+// a failover, which are safe anyway. Heartbeats go on, and the hint is withdrawn if the process answers one.
 
 #include "node/fabric.h"
 #include "ownership/timing.h"
@@ -19,14 +17,12 @@ constexpr Duration kProbeInterval = 100ms;
 
 // A peer that is often in doubt is overloaded, and probes from all its peers would keep it so.
 constexpr Rate kProbesInDoubt{1, 3s};
-constexpr Duration kAttestedFor = 500ms;  // the leader repeats itself five times meanwhile
 
 }  // namespace
 
 void Fabric::probe(Time now, Link& link) {
   if (link.liveness_ == Liveness::up || !link.watched_) return end_probe(link);
-  if (now < link.probe_at_ ||
-      (link.liveness_ == Liveness::doubted && !link.probes_.take(now, kProbesInDoubt)))
+  if (now < link.probe_at_ || (link.liveness_ < Liveness::down && !link.probes_.take(now, kProbesInDoubt)))
     return;
   end_probe(link);
   link.probe_ = network_.connect(link.peer_.endpoint);
@@ -41,49 +37,20 @@ void Fabric::on_closed(runtime::StreamId stream, runtime::CloseReason reason) {
   for (const auto& [incarnation, link] : links_) {
     if (link->probe_ != stream) continue;
     link->probe_ = {};
-    if (reason == runtime::CloseReason::refused) return on_refused(*link);
+    if (reason == runtime::CloseReason::refused) {
+      link->refused_at_ = network_.now();
+      return judge(*link, Liveness::refused);
+    }
     // A process that is dying accepts the connection and then resets it.
     link->probe_at_ = std::min(link->probe_at_, network_.now() + ownership::kHeartbeat);
   }
 }
 
-void Fabric::on_refused(Link& link) {
-  if (network_.now() < link.attested_until_) return;
-  link.refused_at_ = network_.now();
-  link.refusal_stands_at_ = link.refused_at_ + ownership::kRefusalStands;
-  judge(link, Liveness::gone);
-}
-
-void Fabric::disbelieve_refusal(Link& link) {
-  spdlog::warn("event=false_refusal peer={}", link.peer_.node);
-  link.refused_at_ = kNever;
-  link.refusal_stands_at_ = {};
-  link.liveness_ = Liveness::doubted;
-  changed_ = true;
-  tend_at_ = {};
-}
-
 void Fabric::declare_gone(Incarnation peer) {
   const auto found = links_.find(peer);
   if (found == links_.end()) return;
-  Link& link = *found->second;
-  end_probe(link);
-  link.refused_at_ = kNever;
-  link.refusal_stands_at_ = {};
-  judge(link, Liveness::gone);
-}
-
-void Fabric::declare_alive(Time now, Incarnation peer) {
-  const auto found = links_.find(peer);
-  if (found == links_.end()) return;
-  Link& link = *found->second;
-  link.attested_until_ = now + kAttestedFor;
-  if (link.refused_at_ != kNever) disbelieve_refusal(link);
-}
-
-bool Fabric::is_hearsay(Incarnation peer) const {
-  const Link* link = find(peer);
-  return link != nullptr && tended_at_ < link->refusal_stands_at_;
+  end_probe(*found->second);
+  judge(*found->second, Liveness::gone);
 }
 
 }  // namespace perch::node

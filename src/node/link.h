@@ -4,7 +4,7 @@
 
 #include "base/token_bucket.h"
 #include "node/mtu_search.h"
-#include "ownership/signals.h"
+#include "ownership/signal_port.h"
 #include "runtime/node.h"
 #include "wire/bundle_parts.h"
 #include "wire/switch_mtus.h"
@@ -37,10 +37,6 @@ class Link {
 
   static constexpr size_t kWindowBytes = 2 << 20;
 
-  [[nodiscard]] bool is_gone_for_good() const {
-    return liveness_ == ownership::Liveness::gone && refused_at_ == kNever;
-  }
-
   // Bytes sent before and after `window_at_`. An echo of a later stamp shows that the former have been read.
   size_t unread_older_ = 0;
   size_t unread_newer_ = 0;
@@ -57,6 +53,7 @@ class Link {
   Time last_heard_at_{};  // never moved
   Time stamp_{};          // the peer's latest, by its clock
   Time echo_{};           // our latest that it has echoed
+  Time echo_advanced_at_{};
   std::optional<Time> stamped_at_;
   Time sent_at_{};
   Time heartbeat_at_{};
@@ -66,9 +63,8 @@ class Link {
   runtime::StreamId probe_{};
   Time probe_at_{};
   TokenBucket probes_;
-  Time refused_at_ = kNever;  // if that is all the proof that it is gone
-  Time refusal_stands_at_{};  // moved forward by our own stalls
-  Time attested_until_{};     // by the leader; refusals are false meanwhile
+  Time refused_at_{};
+  Time false_alarm_until_{};  // it was silent and came back, and is given longer until then
 };
 
 // Heartbeats flow to a peer for as long as someone holds one of these.

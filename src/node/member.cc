@@ -7,7 +7,7 @@ namespace perch::node {
 namespace {
 
 constexpr Duration kReportGap = 2ms;
-constexpr Duration kReportInterval = 100ms;
+using ownership::kReportInterval;
 constexpr Duration kFiguresInterval = 1s;
 
 // A host's resident memory is about 43 MB more than 1.1 times what its sandboxes count. The controller plans
@@ -39,7 +39,8 @@ void vouch_for_all_in(const proto::Assign& order, Fabric& fabric) {
     fabric.vouch(process.incarnation, process.endpoint);
   };
   const auto vouch_for_members = [&](const proto::Members& members) {
-    for (const proto::Process* process : {&members.gate(), &members.owner(), &members.shadow()})
+    for (const proto::Process* process :
+         {&members.gate(), &members.owner(), &members.shadow(), &members.standby()})
       vouch(*process);
   };
   vouch_for_members(order.term().members());
@@ -59,6 +60,7 @@ void add_silences(const Fabric& fabric, proto::Report& report) {
     silence.set_for_ms(whole_millis(fabric.observed_silence(peer)));
     silence.set_last_heard_ms_ago(whole_millis(fabric.silence(peer)));
     silence.set_gone(liveness == ownership::Liveness::gone);
+    silence.set_refused(liveness == ownership::Liveness::refused);
   });
 }
 
@@ -101,7 +103,6 @@ void Member::on_lead(Time now, const proto::Lead& lead) {
     fenced_ |= Incarnation{fenced} == settings_.self.incarnation;
     fabric_.declare_gone(Incarnation{fenced});
   }
-  for (const uint64_t alive : lead.alive()) fabric_.declare_alive(now, Incarnation{alive});
   if (departure_) departure_->on_lead(now, lead.drain());
   const Format format =
       std::clamp(format_or(lead.format(), kFirstFormat), settings_.formats.oldest, settings_.formats.newest);

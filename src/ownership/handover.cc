@@ -4,16 +4,32 @@
 
 namespace perch::ownership {
 
-Handover::Outcome Handover::poll(Time now, const Seat& seat) {
-  // The marker can come back through the journal before the owner's last frames arrive, hence both.
-  if (stopped_ && caught_up_) return Outcome::done;
-  if (now >= ends_at_) return Outcome::failed;
-  if (now >= repeat_at_) {
-    seat.send(owner_, marker_);
-    // Ever less often. Each marker costs the owner a write, and it may be late because it is busy.
-    repeat_at_ = now + std::max(seat.stretched(kRepeatUrgent), (now - began_at_) / 2);
-  }
-  return Outcome::pending;
+Handover::Handover(Time now, Duration limit, Marker marker, Process owner, Incarnation next_owner)
+    : state_(owner.incarnation == next_owner ? State::next_caught_up : State::marker_sent),
+      marker_(marker),
+      owner_(std::move(owner)),
+      next_owner_(next_owner),
+      began_at_(now),
+      ends_at_(now + limit),
+      repeat_at_(now) {}
+
+void Handover::on_stopped(const Process& from, const Stopped& stopped) {
+  if (from.incarnation != owner_.incarnation || stopped.attempt != marker_.attempt) return;
+  if (state_ == State::marker_sent) state_ = State::owner_stopped;
+  if (state_ == State::next_caught_up) state_ = State::complete;
+}
+
+void Handover::on_caught_up(const Process& from, const CaughtUp& caught_up) {
+  if (from.incarnation != next_owner_ || caught_up.attempt != marker_.attempt) return;
+  if (state_ == State::marker_sent) state_ = State::next_caught_up;
+  if (state_ == State::owner_stopped) state_ = State::complete;
+}
+
+void Handover::poll(Time now, const SignalPort& port) {
+  if (now < repeat_at_) return;
+  port.send(owner_, marker_);
+  // The repeats slow down. Each marker costs the owner a write, and the owner may be late because it is busy.
+  repeat_at_ = now + std::max(port.stretched(kRepeatUrgent), (now - began_at_) / 2);
 }
 
 }  // namespace perch::ownership

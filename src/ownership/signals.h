@@ -3,6 +3,7 @@
 // What gates and hosts tell each other about one customer. Signals travel in bundles, in order with the
 // frames. Any of them may be lost, repeated or late.
 
+#include <algorithm>
 #include <variant>
 
 #include "base/time.h"
@@ -13,19 +14,59 @@ namespace perch::ownership {
 // Counts a gate's handovers of one customer.
 enum class Attempt : uint32_t {};
 
-// Host to the gate of `term`: I hold this term, and wait for it to start.
+// An I/O node's paths to one customer's switches, sorted. A switch whose test is undecided is in neither
+// list.
+struct SwitchPaths {
+  std::vector<Ipv4Address> reached;
+  std::vector<Ipv4Address> lost;
+
+  // These have every path that `other` has, and one that `other` has lost.
+  [[nodiscard]] bool are_better_than(const SwitchPaths& other) const {
+    const auto is_reached = [this](Ipv4Address address) {
+      return std::ranges::binary_search(reached, address);
+    };
+    return std::ranges::all_of(other.reached, is_reached) && std::ranges::any_of(other.lost, is_reached);
+  }
+};
+
+// To the gate of `term`: I hold this term, and wait for it to start. A host says this of a standby term only
+// when it has lost its gate.
 struct Ready {
   Epoch term{};
   bool in_step = false;
-  Revision assigned{};
+  Revision assigned{};  // the config that the host would apply on taking over
+  Epoch served{};       // the latest epoch at which the host was the owner
 };
 
-// The gate of `next` to a member of `term`: leave it.
-struct Yield {
+// To a member of `term`: leave it, in favour of `next`. The gate of `next` asks this, and so does the gate of
+// `term` once it has itself left.
+struct LeaveRequest {
   Epoch term{};
   Epoch next{};
-  Incarnation gate{};    // of `term`
-  bool in_step = false;  // the next owner could take a handover now
+
+  // For a gate that runs `term`.
+  bool in_step = false;  // the members of `next` could take a handover now
+  Revision assigned{};   // to the owner of `next`
+  SwitchPaths paths;     // of the asker, if it has lost any
+
+  // For a host. Present if the gate of `term` has left it, and then the `unexpired` of that gate's LeaveAck.
+  std::optional<Duration> gate_unexpired;
+};
+
+// I will never again act in `term`.
+struct LeaveAck {
+  Epoch term{};
+  Epoch successor{};    // in whose favour I first left it
+  Revision revision{};  // the latest config by which I know an owner to have acted
+  Revision assigned{};  // from a host, as in Ready
+
+  // The rest is empty unless the sender has run this term or a later one.
+  Epoch last_epoch{};        // from a gate: the last that it let out
+  Position high_water_mark;  // from a host: the last position that it wrote as an owner
+  Incarnation holder{};      // the host that is known to have the journal up to the mark
+  Duration unexpired{};  // for this long, a gate that has not left could still let the holder's frames out
+  Duration outage{};     // since the first fault from which the customer has not recovered
+  bool handed_over = false;  // from a gate: the marker came back. From the owner: its gate has said so.
 };
 
 // Gate to owner, behind the last frame.
@@ -45,81 +86,41 @@ struct CaughtUp {
   Attempt attempt{};
 };
 
-// I will never again act in `term`.
-struct Left {
-  Epoch term{};
-  Position mark;             // a gate's mark, or the last position that a host wrote as an owner
-  Duration stamp_age{};      // from a host: since it last had a stamp from the gate of `term`
-  bool handed_over = false;  // from a gate: the marker came back
-  Revision revision{};       // the latest config that it knows an owner to have acted on
-};
-
 // Gate to hosts: `epoch` is the one that I let out, and attempts up to `settled` are over.
 struct Serve {
   Epoch epoch{};
   Attempt settled{};
-  Position mark;
+  Position high_water_mark;
   bool handed_over = false;
   bool new_gate = false;
   std::optional<Duration> outage;  // nothing if the customer has never been served
 };
 
-// What a host's copy is good for.
-struct Fitness {
-  bool in_step = false;  // it serves, or follows whoever does closely enough to take over
+// What a host's replica is good for.
+struct ReplicaStatus {
+  bool in_step = false;  // it serves, or follows the owner closely enough to take over
   bool recovering = false;
   Revision applied{};   // the config by which it would forward
   Revision assigned{};  // the config that it would apply on taking over
 
-  bool operator==(const Fitness&) const = default;
+  bool operator==(const ReplicaStatus&) const = default;
 };
 
-// Host to gate, for a Serve and whenever its fitness changes.
-struct Heard {
+// Host to gate, for a Serve and whenever the status of its replica changes.
+struct ServeAck {
   Epoch epoch{};
   Attempt settled{};
-  Fitness fitness;
+  ReplicaStatus status;
 };
 
-using Signal = std::variant<Ready, Yield, Marker, Stopped, CaughtUp, Left, Serve, Heard>;
-
-enum class Liveness : uint8_t {
-  up,
-  doubted,
-  down,
-  long_down,
-  gone,  // fenced, succeeded at its address, or its port refuses connections
+// The gate of `term` to its standby, which answers with Ready if it holds that term. A standby that has the
+// better paths then asks the gate to leave.
+struct StandbyCheck {
+  Epoch term{};
+  SwitchPaths paths;
 };
 
-// All that the rules need of the network.
-class Peers {
- public:
-  virtual ~Peers() = default;
-  virtual void send(const Process& to, CustomerId customer, const Signal& signal) = 0;
-  [[nodiscard]] virtual Liveness liveness(Incarnation peer) const = 0;
-  [[nodiscard]] virtual Duration silence(Incarnation peer) const = 0;
-  [[nodiscard]] virtual Duration stamp_age(Incarnation peer) const = 0;
-
-  // One of the short times of timing.h, made as much longer as hops here are slower.
-  [[nodiscard]] virtual Duration stretched(Duration time) const = 0;
-
-  // It is gone only by a refusal, which anyone can forge, and others have not had the time to contradict it.
-  [[nodiscard]] virtual bool is_hearsay(Incarnation peer) const = 0;
-
-  // The peer has read, and answered, all that we sent it up to then.
-  [[nodiscard]] virtual bool has_answered(Incarnation peer, Time until) const = 0;
-};
-
-// One process's place in the dealings over one customer.
-struct Seat {
-  Incarnation self{};
-  CustomerId customer{};
-  Peers* peers = nullptr;
-
-  void send(const Process& to, const Signal& signal) const { peers->send(to, customer, signal); }
-  [[nodiscard]] Liveness liveness(const Process& peer) const { return peers->liveness(peer.incarnation); }
-  [[nodiscard]] Duration stretched(Duration time) const { return peers->stretched(time); }
-  [[nodiscard]] bool is(const Process& process) const { return process.incarnation == self; }
-};
+using Signal =
+    std::variant<Ready, LeaveRequest, Marker, Stopped, CaughtUp, LeaveAck, Serve, ServeAck, StandbyCheck>;
 
 }  // namespace perch::ownership

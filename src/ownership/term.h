@@ -34,6 +34,14 @@ struct Members {
   Process gate;
   Process owner;
   std::optional<Process> shadow;
+  std::optional<Process> standby;
+
+  // The term in which the standby is the gate of the same hosts. It has the next two epochs (rule 6).
+  [[nodiscard]] Members standby_term() const { return {next_term(epoch), standby.value(), owner, shadow}; }
+  [[nodiscard]] bool has_standby_term(Epoch term) const { return standby && term == next_term(epoch); }
+
+  // The first epoch that neither this term nor its standby term has.
+  [[nodiscard]] Epoch end() const { return next_term(standby ? next_term(epoch) : epoch); }
 
   [[nodiscard]] bool has_host(Incarnation host) const {
     return owner.incarnation == host || (shadow && shadow->incarnation == host);
@@ -50,6 +58,11 @@ struct Members {
     if (shadow) visit(*shadow);
   }
 
+  void for_each_io_node(auto visit) const {
+    visit(gate);
+    if (standby) visit(*standby);
+  }
+
   bool operator==(const Members&) const = default;
 };
 
@@ -62,6 +75,21 @@ struct Term {
 
   // The term, this or an earlier one, that holds `epoch`.
   [[nodiscard]] const Members* find(Epoch epoch) const;
+
+  // The term whose standby term holds `epoch`.
+  [[nodiscard]] const Members* find_parent(Epoch epoch) const;
+
+  // As find(), but standby terms count too.
+  [[nodiscard]] std::optional<Members> resolve(Epoch epoch) const;
+
+  // Lists the standby term that holds `epoch` as a term of its own, now that it has started. False if there
+  // is no such term, or if it is listed already.
+  bool adopt_standby_term(Epoch epoch);
+
+  void for_each_term(auto visit) const {
+    for (const Members& each : earlier) visit(each);
+    visit(members);
+  }
 
   bool operator==(const Term&) const = default;
 };

@@ -1,50 +1,96 @@
 #pragma once
 
-// Only kExpiry and kRefusalStands bear on safety. The rest trade the length of an outage against false
-// alarms.
+// Every time by which one process takes another for failed, and the other timers of the ownership protocol.
+// Only kExpiry bears on safety. The others trade the length of an outage against false alarms.
+
+#include <algorithm>
 
 #include "base/time.h"
 
 namespace perch::ownership {
 
+// ---- Between gates and hosts. A node does not count the time for which it was itself stalled.
+
 inline constexpr Duration kHeartbeat = 10ms;
 
-// Standing in costs at most some reordering, so doubt comes early.
+// A peer's echo of our stamp is a round trip and a heartbeat old at best. Only age beyond this is silence.
+inline constexpr Duration kEchoSlack = 100ms;
+
+// The gate sends data packets to the shadow. That costs nothing if the owner returns, so it comes early.
 inline constexpr Duration kDoubtAfter = 30ms;
 
-// Idle machines have been seen to stall for 142 ms. BFD at 3 x 300 ms leaves 600 ms at worst.
+// The hosts turn to the standby gate. A gate that was only stalled gets the longer time for a while.
+inline constexpr Duration kFailOverAfter = 50ms;
+inline constexpr Duration kFailOverAfterFalseAlarm = 125ms;
+inline constexpr Duration kFalseAlarmRemembered = 10s;
+
+// The gate promotes the shadow, which costs a copy. Idle machines have been seen to stall for 142 ms.
 inline constexpr Duration kDownAfter = 400ms;
 
-// Promoting a shadow that is behind costs the sessions, so the owner is given longer.
-inline constexpr Duration kDownAfterIfBehind = 1500ms;
+// The gate promotes a shadow that is behind, which costs the sessions.
+inline constexpr Duration kLongDownAfter = 1500ms;
 
+// The shortest silence that a customer's BFD may have to allow for, if its sessions are to outlive a
+// failover.
+inline constexpr Duration kShortestBfdSilence = 150ms;
+
+// For a customer whose BFD allows that much silence, a promotion comes sooner than kDownAfter if it must.
+constexpr Duration promote_after(Duration bfd_silence) {
+  return std::min(std::max(bfd_silence, kShortestBfdSilence) / 3 * 2, kDownAfter);
+}
+
+// An owner releases TCP segments that a slow shadow has not acknowledged after the first of these, and those
+// of a silent shadow after the second. Silence may be the start of a partition that is about to cut off the
+// owner too, and then the shadow must not have been left behind.
+inline constexpr Duration kSyncAckTimeout = 250ms;
+inline constexpr Duration kSilentShadowTimeout = 700ms;
+
+// ---- At the leader, which acts only on what the members of a term could not mend by themselves.
+
+inline constexpr Duration kReportInterval = 100ms;
+inline constexpr Duration kNodeUpFor = 500ms;  // after a report
+
+// By what one member reports of another. Members report a silence once it has lasted kDownAfter.
+inline constexpr Duration kCutAfter = 300ms;   // no new term pairs the two
+inline constexpr Duration kGateLost = 500ms;   // and the leader does not hear the gate either
+inline constexpr Duration kOwnerLost = 700ms;  // and another host has a copy
+inline constexpr Duration kGateCutOff = 1s;    // though the leader hears the gate
+inline constexpr Duration kHostLost = 1500ms;
+
+static_assert(2 * kHeartbeat < kDoubtAfter, "one lost heartbeat must raise no doubt");
+static_assert(kDoubtAfter < kFailOverAfter && kFailOverAfter < kFailOverAfterFalseAlarm);
+static_assert(kFailOverAfterFalseAlarm < kShortestBfdSilence, "a failover must fit inside BFD's time");
+static_assert(kDoubtAfter < promote_after(Duration{}) && promote_after(Duration{}) < kShortestBfdSilence);
+static_assert(kFailOverAfterFalseAlarm < kDownAfter, "a standby acts before any later term's gate does");
+static_assert(kDownAfter < kSilentShadowTimeout, "a cut-off owner is replaced before it outruns its shadow");
+static_assert(kSyncAckTimeout < kSilentShadowTimeout);
+static_assert(kCutAfter <= kDownAfter, "the first report of a silence must count");
+static_assert(kDownAfter < kGateLost && kGateLost < kGateCutOff, "the members act before the leader");
+static_assert(kDownAfter < kOwnerLost && kOwnerLost < kHostLost && kLongDownAfter <= kHostLost);
+static_assert(2 * kReportInterval < kNodeUpFor, "one late report must not take a node for silent");
+
+// ---- Rule 4.
+
+// A gate lets a bundle out only this long after the stamp that the bundle echoes.
 inline constexpr Duration kExpiry = 750ms;
 
 // kExpiry by a clock that may run a tenth faster than the old gate's.
 inline constexpr Duration kExpiryWait = kExpiry + kExpiry / 10;
 
-// A refused connection is proof once it has stood for this long. The leader needs 200 ms to contradict it.
-inline constexpr Duration kRefusalStands = 400ms;
+// ---- Signals.
 
-// An owner goes on without a shadow that is slow after the first of these, and without one that is silent
-// after the second. Silence may be the start of a partition that is about to cut off the owner too, and then
-// the shadow must not have been left behind.
-inline constexpr Duration kAloneAfter = 250ms;
-inline constexpr Duration kAloneAfterSilence = 700ms;
-
-// For this long a host does not leave a gate that it hears, though the next gate cannot hear it. By then the
-// path between the two has come up, or the controller has called the move off.
-inline constexpr Duration kStandByGate = 5s;
-
-// The members of a deleted customer's term stay at most this long, for its peers to be told.
-inline constexpr Duration kLeaveTaking = 10s;
-
-// Signals are repeated until they have had their effect.
+// A signal is repeated until it has had its effect.
 inline constexpr Duration kRepeatUrgent = 5ms;
 inline constexpr Duration kRepeat = 50ms;
 
 // A handover is called off after the first of these, which doubles with each failure up to the second.
 inline constexpr Duration kHandoverLimit = 25ms;
 inline constexpr Duration kLongestHandover = 400ms;
+
+// A gate that has left passes frames on to its successor for this long, while the switches learn.
+inline constexpr Duration kLongestRelay = 10s;
+
+// The members of a deleted customer's term stay at most this long, for its peers to be told.
+inline constexpr Duration kShutdownGrace = 10s;
 
 }  // namespace perch::ownership

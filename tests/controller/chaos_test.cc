@@ -76,7 +76,7 @@ std::string play(uint64_t seed) {
   const Json customers = site.customers();
   size_t held = 0;
   for (const auto& [incarnation, node] : site.stage.nodes) held += node->held().size();
-  EXPECT_EQ(held, 3 * customers.size()) << "some node was never released";
+  EXPECT_EQ(held, 4 * customers.size()) << "some node was never released";
   EXPECT_EQ(site.get("/v1/status")["verdict"], "healthy");
   return customers.dump();
 }

@@ -31,11 +31,24 @@ TEST(Failure, RepairsCountTheTermsThatAFaultForcedAndNoOthers) {
   EXPECT_EQ(site.get("/v1/moves")["moves"], 1);
   EXPECT_EQ(repairs(), 0);
   int faults = 0;
-  for (const char* seat : {"shadow", "owner", "gate"}) {
+  for (const char* seat : {"shadow", "owner"}) {
     site.machine(site.customer("acme-0")[seat]).kill();
     site.run_for(5s);
     EXPECT_EQ(repairs(), ++faults) << seat;
   }
+
+  // The standby needs no term from the leader.
+  const std::string first_gate = site.customer("acme-0")["gate"];
+  site.machine(first_gate).kill();
+  site.run_for(5s);
+  EXPECT_EQ(site.get("/v1/moves")["gate_failovers"], 1);
+  EXPECT_EQ(repairs(), faults);
+
+  // A gate that has no standby does.
+  site.machine(site.customer("acme-0")["gate"]).kill();
+  site.start(first_gate);
+  site.run_for(5s);
+  EXPECT_EQ(repairs(), ++faults);
 }
 
 TEST(Failure, EachCopyThatDivergedIsCountedOnceThroughNewLeadersAndRestarts) {
@@ -148,7 +161,7 @@ TEST(Failure, AnOwnerThatComesBackAsItIsBeingReplacedStartsNoTugOfWar) {
     site.stage.hung_targets.clear();
     site.run_for(5s);
     EXPECT_TRUE(site.settles());
-    EXPECT_LE(site.customer("acme-0")["epoch"], 8) << late_ms;
+    EXPECT_LE(site.customer("acme-0")["epoch"], 14) << late_ms;  // the fourth term
   }
 }
 
@@ -166,7 +179,7 @@ TEST(Failure, ANewOwnerThatOnlyTheLeaderCannotHearIsLeftAlone) {
 }
 
 TEST(Failure, AGateAndAHostThatAreBothSilentWaitForAFence) {
-  TestSite site;
+  TestSite site({.io_nodes = 3});
   site.provision("acme", 1);
   const Names silent = seats(site, "acme-0", {"owner", "gate"});
   const std::string shadow = site.customer("acme-0")["shadow"];
@@ -187,7 +200,7 @@ TEST(Failure, AGateAndAHostThatAreBothSilentWaitForAFence) {
 }
 
 TEST(Failure, ThePowerHookFencesWhatIsOffAndNothingElse) {
-  TestSite site({.controllers = 1});
+  TestSite site({.controllers = 1, .io_nodes = 3});
   site.has_power_hook = true;
   site.machine("controller-0").kill();
   site.start("controller-0");

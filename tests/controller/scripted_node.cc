@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/archive.h"
+#include "ownership/timing.h"
 
 namespace perch::controller::test {
 namespace {
@@ -130,7 +131,7 @@ Time ScriptedNode::poll() {
 void ScriptedNode::step() {
   watched_.clear();
   const auto watch = [this](const Members& members) {
-    watched_.try_emplace(members.gate.incarnation, members.gate);
+    members.for_each_io_node([this](const Process& node) { watched_.try_emplace(node.incarnation, node); });
     members.for_each_host([this](const Process& host) { watched_.try_emplace(host.incarnation, host); });
   };
   int copying = 0;
@@ -189,9 +190,19 @@ bool ScriptedNode::may_start(CustomerId id, const Term& term) const {
   }
   const auto has_left = [&](const Process& member) { return knows_gone(member) || reach(member); };
   return std::ranges::all_of(term.earlier, [&](const Members& members) {
-    return has_left(members.gate) ||
-           (has_left(members.owner) && (!members.shadow || has_left(*members.shadow)));
+    if (has_left(members.owner) && (!members.shadow || has_left(*members.shadow))) return true;
+    const bool is_vetoed =
+        reach(members.gate) && (reach(members.owner) || (members.shadow && reach(*members.shadow)));
+    return has_left(members.gate) && (!members.standby || is_vetoed || has_left(*members.standby));
   });
+}
+
+bool ScriptedNode::may_fail_over(const Members& members) const {
+  const auto consents = [&](const Process& host) {
+    const ScriptedNode* node = reach(host);
+    return node && node->silence_of(members.gate) >= ownership::kFailOverAfter;
+  };
+  return consents(members.owner) && (!members.shadow || consents(*members.shadow));
 }
 
 void ScriptedNode::act_as_gate(CustomerId id, const Holding& holding) {
@@ -204,6 +215,11 @@ void ScriptedNode::act_as_gate(CustomerId id, const Holding& holding) {
   }
   if (found == stage_.running.end()) return;
   Stage::Running& running = found->second;
+  if (running.members.standby == self_ && may_fail_over(running.members)) {
+    running.members = running.members.standby_term();
+    running.epoch = Epoch{raw(running.epoch) + 2};
+    return;
+  }
   if (running.members.gate != self_ || running.epoch != running.members.epoch || !running.members.shadow)
     return;
   if (silence_of(running.owner()) < kDown && !knows_gone(running.owner())) return;
@@ -244,6 +260,7 @@ proto::GateReport ScriptedNode::gate_report(CustomerId id, const Holding& holdin
   proto::GateReport report;
   report.set_customer(raw(id));
   report.set_assigned_revision(raw(holding.config.revision));
+  report.set_term_epoch(raw(holding.term.members.epoch));
   if (running != stage_.running.end() && running->second.members.gate == self_) {
     report.set_state(proto::GateReport::STATE_OPEN);
     report.set_epoch(raw(running->second.epoch));

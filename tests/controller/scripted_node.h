@@ -86,6 +86,7 @@ class ScriptedNode final : public runtime::Node {
   void act_as_host(CustomerId id, Holding& holding, double copy_bytes);
   void act_as_gate(CustomerId id, const Holding& holding);
   [[nodiscard]] bool may_start(CustomerId id, const Term& term) const;
+  [[nodiscard]] bool may_fail_over(const Members& members) const;
   void report(bool complete);
   [[nodiscard]] proto::ReplicaReport replica_report(CustomerId id, const Holding& holding) const;
   [[nodiscard]] proto::GateReport gate_report(CustomerId id, const Holding& holding) const;

@@ -9,6 +9,8 @@ TEST_F(FabricTest, SilenceTurnsToDoubtAndThenToDown) {
   EXPECT_EQ(host_liveness(), Liveness::up);
   run_for(ownership::kDoubtAfter + 1ms, true, false);
   EXPECT_EQ(host_liveness(), Liveness::doubted);
+  run_for(ownership::kFailOverAfter - ownership::kDoubtAfter, true, false);
+  EXPECT_EQ(host_liveness(), Liveness::silent);
   run_for(ownership::kDownAfter, true, false);
   EXPECT_EQ(host_liveness(), Liveness::down);
 }
@@ -51,13 +53,13 @@ TEST_F(FabricTest, ASuccessorAtTheSameAddressProvesAProcessGone) {
   EXPECT_EQ(host_liveness(), Liveness::gone);
 }
 
-TEST_F(FabricTest, OnlyARefusedProbeProvesAProcessGone) {
+TEST_F(FabricTest, OnlyARefusedProbeSuggestsThatAProcessHasEnded) {
   run_for(50ms, true, false);
   gate.fabric.on_closed(runtime::StreamId{gate.network.streams}, runtime::CloseReason::lost);
   run_for(50ms, true, false);
-  EXPECT_EQ(host_liveness(), Liveness::doubted);
+  EXPECT_EQ(host_liveness(), Liveness::silent);
   gate.fabric.on_closed(runtime::StreamId{gate.network.streams}, runtime::CloseReason::refused);
-  EXPECT_EQ(host_liveness(), Liveness::gone);
+  EXPECT_EQ(host_liveness(), Liveness::refused);
 }
 
 TEST_F(FabricTest, APeerThatIsOftenInDoubtIsSeldomProbedButOneThatIsDownIs) {
@@ -74,20 +76,29 @@ TEST_F(FabricTest, APeerThatIsOftenInDoubtIsSeldomProbedButOneThatIsDownIs) {
 TEST_F(FabricTest, AProcessThatAnswersAfterARefusalIsNotGone) {
   run_for(100ms, true, false);
   gate.fabric.on_closed(runtime::StreamId{gate.network.streams}, runtime::CloseReason::refused);
-  EXPECT_TRUE(gate.fabric.is_hearsay(host.self.incarnation));
+  EXPECT_EQ(host_liveness(), Liveness::refused);
   run_for(50ms);
   EXPECT_EQ(host_liveness(), Liveness::up);
 }
 
-TEST_F(FabricTest, ARefusalBecomesProofOnlyWhileWeListen) {
+TEST_F(FabricTest, ARefusalNeverBecomesProof) {
   run_for(100ms, true, false);
   gate.fabric.on_closed(runtime::StreamId{gate.network.streams}, runtime::CloseReason::refused);
-  gate.network.time += 5s;
-  gate.poll();
-  EXPECT_TRUE(gate.fabric.is_hearsay(host.self.incarnation));
-  run_for(ownership::kRefusalStands + ownership::kHeartbeat, true, false);
-  EXPECT_FALSE(gate.fabric.is_hearsay(host.self.incarnation));
-  EXPECT_EQ(host_liveness(), Liveness::gone);
+  run_for(1min, true, false);
+  EXPECT_EQ(host_liveness(), Liveness::refused);
+}
+
+TEST_F(FabricTest, APeerIsGivenLongerForAWhileAfterAFalseAlarm) {
+  const auto stall = [this] {
+    run_for(ownership::kFailOverAfter + 2 * ownership::kHeartbeat, true, false);
+    const Liveness at_worst = host_liveness();
+    run_for(50ms);
+    return at_worst;
+  };
+  EXPECT_EQ(stall(), Liveness::silent);
+  EXPECT_EQ(stall(), Liveness::doubted);
+  run_for(ownership::kFalseAlarmRemembered);
+  EXPECT_EQ(stall(), Liveness::silent);
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 #include "io/path_probe.h"
 #include "lab/world/path_probes.h"
 #include "ownership/term.h"
+#include "ownership/timing.h"
 #include "wire/vxlan.h"
 
 namespace perch::sim {
@@ -80,10 +81,20 @@ void FenceCheck::on_let_out(const Machine& gate, Bytes frame) {
 
   // Customers may send equal frames only by chance; their MACs differ.
   const History& history = histories_[found->second.front().customer];
-  const auto in_order = std::ranges::find_if(found->second, [&](const Origin& origin) {
-    return origin.epoch >= history.voice && ownership::term_of(origin.epoch) >= history.term;
-  });
+  const auto in_order = std::ranges::find_if(
+      found->second, [&](const Origin& origin) { return is_in_order(gate.true_time(), history, origin); });
   check(gate, in_order == found->second.end() ? found->second.front() : *in_order);
+}
+
+// A gate that has been replaced may let out what it had queued, for a moment, as long as the owner that it
+// served is still the owner: that owner's own frames, and its stand-in's data packets (rule 4).
+bool FenceCheck::is_in_order(Time now, const History& history, const Origin& origin) {
+  if (ownership::term_of(origin.epoch) >= history.term) return origin.epoch >= history.voice;
+  const bool is_stand_in = !origin.is_segment && origin.epoch == ownership::promoted(origin.epoch);
+  const bool is_for_owner = origin.host == history.owner ? origin.epoch > history.predecessors_epoch
+                                                         : is_stand_in && ownership::term_of(origin.epoch) >
+                                                                              history.predecessors_epoch;
+  return is_for_owner && now < history.term_began_at + ownership::kExpiryWait;
 }
 
 void FenceCheck::check(const Machine& gate, const Origin& origin) {
@@ -93,14 +104,30 @@ void FenceCheck::check(const Machine& gate, const Origin& origin) {
     complain_(fmt::format("customer {}: {} let out epoch {} {}", raw(origin.customer), gate.name(),
                           raw(origin.epoch), what));
   };
-  if (term < history.term)
-    return complain(fmt::format("after {} had started term {}", history.gate, raw(history.term)));
-  if (origin.epoch < history.voice) return complain("after its shadow had spoken");
+  if (!is_in_order(gate.true_time(), history, origin)) {
+    return complain(term < history.term
+                        ? fmt::format("after {} had started term {}", history.gate, raw(history.term))
+                        : "after its shadow had spoken");
+  }
   if (term == history.term && gate.name() != history.gate) return complain("as did another gate");
   if (history.senders.emplace(origin.epoch, origin.host).first->second != origin.host)
     return complain("from two hosts");
-  terms_ += std::exchange(history.term, term) != term ? 1 : 0;
-  history.gate = gate.name();
+  if (term < history.term) return;
+
+  const bool is_new_term = term != history.term;
+  const bool is_owner = origin.is_segment || origin.epoch == term;
+  // A term that starts at the shadow's epoch begins with that host's announcements.
+  if (is_owner || is_new_term) {
+    if (origin.host != history.owner) history.predecessors_epoch = history.owners_epoch;
+    history.owner = origin.host;
+    history.owners_epoch = origin.epoch;
+  }
+  if (is_new_term) {
+    ++terms_;
+    history.term = term;
+    history.term_began_at = gate.true_time();
+    history.gate = gate.name();
+  }
   if (origin.is_segment) history.voice = origin.epoch;
 }
 

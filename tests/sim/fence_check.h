@@ -34,6 +34,10 @@ class FenceCheck {
     Epoch term{};   // the latest in which a frame left
     Epoch voice{};  // the latest epoch in which a segment did
     std::string gate;
+    Time term_began_at{};
+    Incarnation owner{};  // of `voice`, or of the latest even epoch
+    Epoch owners_epoch{};
+    Epoch predecessors_epoch{};  // the latest at which another host was the owner
     std::map<Epoch, Incarnation> senders;
   };
 
@@ -41,6 +45,7 @@ class FenceCheck {
   Buffer spliced(Incarnation gate, const wire::Record& record);
   void note_origin(const Machine& gate, const wire::FabricHeader& header, const wire::Record& record);
   void on_let_out(const Machine& gate, Bytes frame);
+  [[nodiscard]] static bool is_in_order(Time now, const History& history, const Origin& origin);
   void check(const Machine& gate, const Origin& origin);
 
   // Equal frames can come from two epochs, one of them refused; any origin that is in order will do.

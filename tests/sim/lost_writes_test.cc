@@ -155,15 +155,21 @@ TEST_F(LostWrites, NoTermIsMadeWhileASilentGateMayRunALostOne) {
     underlay.cut((*gate)->address(), controller->address());
   lose_writes(/*says_so=*/true);
   timeline.run_for(20s);
-  EXPECT_LT(call("GET", customer)["epoch"], lost_epoch_) << "a second owner was started";
+  EXPECT_LE(call("GET", customer)["epoch"], lost_epoch_) << "a second owner was started";
   Json config = call("GET", customer)["config"];
   config["circuits"][0]["vni"] = 999'999;
   EXPECT_EQ(call("POST", "apply", {{"customers", {config}}})["error"]["code"], "conflict");
 
   (*gate)->power_off();
   insist("fence", {{"nodes", {running["gate"]}}});
-  EXPECT_TRUE(becomes("status", "/customers/protected", 3)) << call("GET", "status");
+  EXPECT_TRUE(becomes("status", "/customers/ready", 3)) << call("GET", "status");
   EXPECT_GT(call("GET", customer)["epoch"], lost_epoch_);
+
+  for (const Machine* controller : site.controllers())
+    underlay.mend((*gate)->address(), controller->address());
+  (*gate)->start();  // to be the standby
+  EXPECT_TRUE(becomes("status", "/customers/protected", 3)) << call("GET", "status");
+  EXPECT_GT(call("GET", customer)["epoch"], lost_epoch_ + 1'000'000) << "no term of the new era was made";
 }
 
 TEST_F(LostWrites, ARestoreTakesOverTheRunningCustomers) {

@@ -44,6 +44,7 @@ class Machine final : public Station, public runtime::Network {
   [[nodiscard]] uint32_t life() const { return life_; }
 
   [[nodiscard]] Time now() const override;
+  [[nodiscard]] Time true_time() const { return timeline_.now(); }
   void send(runtime::Socket socket, std::span<const Datagram> datagrams) override;
   runtime::StreamId connect(Endpoint to) override { return underlay_.connect(address_, to.address); }
   void send(runtime::StreamId stream, Bytes message) override { underlay_.send(stream, message); }

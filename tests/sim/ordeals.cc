@@ -82,13 +82,13 @@ constexpr Limits kUnnoticed{.loss_window = kNoLoss, .keeps_sessions = true};
 
 // With a third I/O node, every customer has a standby gate even while the operator drains one.
 constexpr Ordeal with_standby(std::string_view name, double weight, void (*plan_faults)(Saboteur&),
-                              Duration loss_window) {
+                              Duration loss_window, uint32_t bfd_ms = 100) {
   return {.name = name,
           .weight = weight,
           .plan_faults = plan_faults,
           .limits = {.loss_window = loss_window, .keeps_sessions = true},
           .bfd = 0.5,
-          .bfd_ms = 100,
+          .bfd_ms = bfd_ms,
           .least_io_nodes = 3,
           .pps = 1000};
 }
@@ -114,7 +114,7 @@ constexpr std::array kOrdeals{
            .bfd = 0},
     with_standby("gate_down", 0, take_out_io_node, 100ms),
     with_standby("gate_stall", 0, stall_io_node, kNoLoss),
-    with_standby("uplink", 0, cut_one_uplink, 500ms),
+    with_standby("uplink", 0, cut_one_uplink, 500ms, /*bfd_ms=*/300),
     Ordeal{"chaos", 40, cause_chaos},
     Ordeal{"firewall", 0, misconfigure_firewalls},
     // A route that churn brings back just as End-of-RIB passes would rightly be withdrawn.

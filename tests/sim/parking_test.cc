@@ -80,7 +80,11 @@ class Parking : public SiteTest {
 
   void on_signal(bool sent, CustomerId id, const ownership::Signal& signal) {
     using namespace ownership;
-    if (sent && signal.index() == expire_at_signal) send_expiring_packets();
+    // The standby's Ready is the last that a gate waits for. It alone names no config.
+    const auto* ready = std::get_if<Ready>(&signal);
+    const auto* request = std::get_if<LeaveRequest>(&signal);
+    const bool brings_marker = (ready && ready->assigned == Revision{}) || (request && request->in_step);
+    if (sent && brings_marker && signal.index() == expire_at_signal) send_expiring_packets();
     if (sent && std::holds_alternative<Marker>(signal)) handing_over_ = id;
     if (!sent && std::holds_alternative<Stopped>(signal)) handing_over_ = {};
   }
@@ -132,7 +136,7 @@ TEST_F(Parking, ARecallWhileTheOwnerChangesLosesNothing) {
 TEST_F(Parking, ARecallWhileTheGateChangesLosesNothing) {
   start_customers();
   move_during_a_recall("/gate", call("GET", customer)["gate"] == "io-0" ? "io-1" : "io-0",
-                       ownership::Yield{});
+                       ownership::LeaveRequest{});
 }
 
 // More frames are under way than one customer may park.

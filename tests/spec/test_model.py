@@ -4,15 +4,16 @@ from pathlib import Path
 import pytest
 
 CHECK = Path(__file__).parents[2] / "spec/check"
+WITH_STANDBY = "-DSTANDBYS=1 -DHOSTS=2 -DWRITES=0"
 
 
-@pytest.mark.parametrize("options", ["-DTERMS=2", "-DTERMS=3 -DHOSTS=2 -DWRITES=0"])
+@pytest.mark.parametrize("options", ["-DSTANDBYS=0", "-DTERMS=3 -DSTANDBYS=0 -DGATES=2 -DHOSTS=2 -DWRITES=0", WITH_STANDBY])
 def test_the_protocol_keeps_its_promises(options):
     done = subprocess.run([CHECK, *options.split()], capture_output=True, text=True)
     assert done.returncode == 0, done.stdout + done.stderr
 
 
-@pytest.mark.parametrize("rule", range(1, 6))
-def test_every_rule_is_needed(rule):
-    done = subprocess.run([CHECK, "-DTERMS=2", f"-DWEAKEN={rule}"], capture_output=True, text=True)
+@pytest.mark.parametrize("weakening", range(1, 14))
+def test_every_rule_is_needed(weakening):
+    done = subprocess.run([CHECK, *WITH_STANDBY.split(), f"-DWEAKEN={weakening}"], capture_output=True, text=True)
     assert "assertion violated" in done.stdout, done.stdout + done.stderr

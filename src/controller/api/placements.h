@@ -13,7 +13,7 @@ struct Whereabouts {
   std::string_view state;
   bool is_protected = false;
   Epoch epoch{};
-  std::string gate, owner, shadow;
+  std::string gate, owner, shadow, standby;
   std::vector<std::string> holders;
 
   bool operator==(const Whereabouts&) const = default;

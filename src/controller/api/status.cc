@@ -24,7 +24,15 @@ struct Count {
 
 // Customers with equal troubles are shown together. In this order, the worst first.
 struct Trouble {
-  enum class Kind : uint8_t { waiting_for_fence, not_serving, unplaced, recovering, behind, unprotected };
+  enum class Kind : uint8_t {
+    waiting_for_fence,
+    not_serving,
+    unplaced,
+    recovering,
+    behind,
+    unprotected,
+    no_standby
+  };
 
   Kind kind{};
   std::set<std::string> nodes;
@@ -44,6 +52,7 @@ std::optional<Trouble> trouble_of(const Customer& customer, std::string_view sta
       return Trouble{Kind::behind};
     if (is_protected(customer, cell.fleet) || (customer.pending() && customer.standing_shadow()))
       return std::nullopt;
+    if (has_shadow_in_step(customer, cell.fleet)) return Trouble{Kind::no_standby};
     return Trouble{.kind = Kind::unprotected, .cause = customer.obstacle};
   }
   Trouble trouble{.kind = Kind::not_serving, .cause = customer.obstacle};
@@ -57,11 +66,15 @@ std::optional<Trouble> trouble_of(const Customer& customer, std::string_view sta
 }
 
 Json problem_view(const Trouble& trouble, std::vector<std::string> customers) {
-  static constexpr std::array kKinds{"waiting_for_fence", "not_serving",          "unplaced",
-                                     "recovering",        "config_not_in_effect", "unprotected"};
-  static constexpr std::array kPhrases{
-      "waiting for word of",           "not being served",        "not placed", "recovering from a restart",
-      "not running the stored config", "without a shadow in step"};
+  static constexpr std::array kKinds{"waiting_for_fence",    "not_serving", "unplaced",  "recovering",
+                                     "config_not_in_effect", "unprotected", "no_standby"};
+  static constexpr std::array kPhrases{"waiting for word of",
+                                       "not being served",
+                                       "not placed",
+                                       "recovering from a restart",
+                                       "not running the stored config",
+                                       "without a shadow in step",
+                                       "without a standby gate"};
   const size_t count = customers.size();
   customers.resize(std::min(count, kMaxCustomersShown));
   std::string message = fmt::format("{} {} {}", count, count == 1 ? "customer is" : "customers are",
@@ -152,6 +165,9 @@ void add_nodes(const Leader& leader, Json& status) {
   status["controllers"] = controllers.view();
   status["hosts"] = counts[Role::host].view();
   status["io_nodes"] = counts[Role::io].view();
+  if (!leader.cell.fleet.allows_standbys() && !leader.cell.ids.empty()) {
+    status["lacks"] = "no customer has a standby gate, as the site has only one I/O node that is not drained";
+  }
 }
 
 void add_era(const Cell& cell, Json& status) {

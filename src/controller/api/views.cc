@@ -42,6 +42,11 @@ Company seated(const Customer& customer) {
   return latest ? Company{&latest->owner, holder(*latest, Seat::shadow), &latest->gate} : Company{};
 }
 
+const Process* standby_of(const Customer& customer) {
+  const Members* members = customer.running() ? customer.running() : customer.latest();
+  return members && members->standby ? &*members->standby : nullptr;
+}
+
 struct CustomerFacts {
   CustomerId id{};
   std::shared_ptr<const CustomerRecord> stored;
@@ -95,7 +100,8 @@ Whereabouts whereabouts_of(const Cell& cell, const Customer& customer) {
                           .epoch = customer.active,
                           .gate = name_of(company.gate),
                           .owner = name_of(company.owner),
-                          .shadow = name_of(company.shadow)};
+                          .shadow = name_of(company.shadow),
+                          .standby = name_of(standby_of(customer))};
   for (const auto& [name, link] : customer.links) {
     if (link.replica && name != whereabouts.owner) whereabouts.holders.push_back(name);
   }
@@ -110,6 +116,7 @@ Json whereabouts_view(const Whereabouts& whereabouts) {
           {"gate", name_or_null(whereabouts.gate)},
           {"owner", name_or_null(whereabouts.owner)},
           {"shadow", name_or_null(whereabouts.shadow)},
+          {"standby", name_or_null(whereabouts.standby)},
           {"holders", whereabouts.holders}};
 }
 
@@ -146,12 +153,14 @@ Json identity_view(const config::Customer& customer) {
 Json node_view(const Leader& leader, const Node& node) {
   const Cell& cell = leader.cell;
   std::map<Seat, size_t> seats;
+  size_t standbys = 0;
   uint64_t routes = 0;
   uint64_t packets_per_s = 0;
   for (const CustomerId id : node.customers) {
     const Customer& customer = cell.customers.at(id);
     Company company = seated(customer);
     for (const Seat seat : kSeats) seats[seat] += company[seat] && *company[seat] == node.process() ? 1 : 0;
+    if (const Process* standby = standby_of(customer); standby && *standby == node.process()) ++standbys;
     const Link* link = customer.link(node.process());
     if (link && link->replica) routes += link->replica->routes();
     if (link && link->replica) packets_per_s += link->replica->packets_per_s();
@@ -168,6 +177,7 @@ Json node_view(const Leader& leader, const Node& node) {
             {"owners", seats[Seat::owner]},
             {"shadows", seats[Seat::shadow]},
             {"gates", seats[Seat::gate]},
+            {"standbys", standbys},
             {"holds", holds(cell, node)},
             {"routes", routes},
             {"packets_per_s", packets_per_s},
@@ -219,6 +229,7 @@ Json moves_view(const Cell& cell) {
   return {{"moves", cell.totals.moves},
           {"moves_failed", cell.totals.moves_failed},
           {"bytes_copied", cell.totals.bytes_copied},
+          {"gate_failovers", cell.totals.gate_failovers},
           {"repairs", cell.totals.repairs},
           {"copies_diverged", cell.totals.copies_diverged},
           {"queued", queued},

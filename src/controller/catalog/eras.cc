@@ -101,7 +101,8 @@ void Eras::poll() {
   }
   // A customer that the config lacks must leave its gate before another can be given its VNIs.
   const auto has_settled = [this](const Process& gate) {
-    return cell_.fleet.gone(gate) || (cell_.fleet.up(gate) && cell_.fleet.running(gate)->strays.empty());
+    return cell_.fleet.proven_gone(gate) ||
+           (cell_.fleet.up(gate) && cell_.fleet.running(gate)->strays.empty());
   };
   if (std::erase_if(cell_.era.awaited_gates, has_settled) > 0) cell_.ledger.put(keys::kEra, cell_.era);
 }

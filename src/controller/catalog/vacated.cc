@@ -39,11 +39,10 @@ void Vacated::note(const Customer& customer, const config::Customer* next, Revis
   }
   targets_free_at_.erase(customer.id);
   if (!next) record.address = customer.config().identity.address;
-  const auto add_gate = [&](const Members& members) {
-    if (std::ranges::count(record.gates, members.gate) == 0) record.gates.push_back(members.gate);
+  const auto add_gate = [&](const Process& gate) {
+    if (std::ranges::count(record.gates, gate) == 0) record.gates.push_back(gate);
   };
-  std::ranges::for_each(customer.record.term->earlier, add_gate);
-  add_gate(customer.record.term->members);
+  customer.record.term->for_each_term([&](const Members& members) { members.for_each_io_node(add_gate); });
   cell_.ledger.put(keys::vacated(customer.id), record);
 }
 
@@ -83,7 +82,7 @@ const Process* Vacated::awaited_gate() const {
 }
 
 bool Vacated::has_heard(const Process& gate, CustomerId id, Revision revision) const {
-  if (cell_.fleet.gone(gate)) return true;
+  if (cell_.fleet.proven_gone(gate)) return true;
   if (!cell_.fleet.up(gate)) return false;
   const Customer* customer = cell_.find(id);
   if (!customer) return !cell_.fleet.running(gate)->strays.contains(id);

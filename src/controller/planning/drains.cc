@@ -1,12 +1,20 @@
 #include "controller/planning/drains.h"
 
 #include "controller/planning/repair.h"
+#include "controller/planning/standby.h"
 #include "ownership/solo.h"
 
 namespace perch::controller {
 namespace {
 
 using State = DrainProgress::State;
+
+// The customer is about to get a standby, or has one that has yet to report.
+bool awaits_standby(const Customer& customer, const Fleet& fleet) {
+  const std::optional<Process>& standby = customer.running()->standby;
+  return needs_new_standby(customer, fleet) ||
+         (standby && fleet.up(*standby) && !customer.gate_report(*standby));
+}
 
 DrainProgress outcome_for(const Node& node, const Forecast& forecast, const Cell& cell) {
   DrainProgress outcome{.total = node.customers.size(),
@@ -56,7 +64,8 @@ bool Drains::is_through(const Node& node, CustomerId id, bool was_protected) con
   const Customer* customer = cell_.find(id);
   if (!customer) return true;
   if (node.customers.contains(id) || !is_served(*customer, cell_.fleet)) return false;
-  return is_protected(*customer, cell_.fleet) ||
+  if (customer->pending() || awaits_standby(*customer, cell_.fleet)) return false;
+  return has_shadow_in_step(*customer, cell_.fleet) ||
          (!customer->move(Seat::shadow) && (!was_protected || node.mark() == DrainMark::allow_unprotected));
 }
 

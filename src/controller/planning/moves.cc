@@ -28,15 +28,6 @@ bool is_stalled(const Customer& customer, const Process& host, Time since, Time 
   return now - progress_at > (customer.has_copy(host) ? kCopyLagging : kCopyStalled);
 }
 
-// The standing shadow, unless it is lost to the gate or to the owner.
-const Process* sound_shadow(const Customer& customer, const Fleet& fleet) {
-  const Process* shadow = customer.standing_shadow();
-  if (!shadow || fleet.gone(*shadow)) return nullptr;
-  const Duration silence =
-      std::max(fleet.silence(customer.running()->gate, *shadow), fleet.silence(*customer.serving(), *shadow));
-  return silence < kHostLost ? shadow : nullptr;
-}
-
 // Once those that are leaving have left, with the customer, which is discharged.
 int64_t planned_memory(const Node& host, const Customer& customer) {
   return host.usage.memory - host.usage.leaving + customer.footprint();
@@ -331,6 +322,14 @@ bool should_drop_second_host(const Cell& cell, const Customer& customer) {
 bool may_move(const Customer& customer, const Fleet& fleet) {
   return !customer.stuck_since && customer.serving() && fleet.up(*customer.serving()) &&
          fleet.up(customer.running()->gate);
+}
+
+const Process* sound_shadow(const Customer& customer, const Fleet& fleet) {
+  const Process* shadow = customer.standing_shadow();
+  if (!shadow || fleet.gone(*shadow)) return nullptr;
+  const Duration silence =
+      std::max(fleet.silence(customer.running()->gate, *shadow), fleet.silence(*customer.serving(), *shadow));
+  return silence < kHostLost ? shadow : nullptr;
 }
 
 bool has_lost_a_host(const Customer& customer, const Fleet& fleet) {

@@ -12,6 +12,9 @@ namespace perch::controller {
 // Moves need a customer that is well, and an owner and a gate that take our orders.
 bool may_move(const Customer& customer, const Fleet& fleet);
 
+// The standing shadow, unless it is lost to the gate or to the owner.
+const Process* sound_shadow(const Customer& customer, const Fleet& fleet);
+
 // Whether one of the two hosts of the running term is taken for failed.
 bool has_lost_a_host(const Customer& customer, const Fleet& fleet);
 

@@ -46,11 +46,6 @@ enum class Misfit : uint8_t {
   none
 };
 
-int64_t load_with(const Node& host, const std::string& partner) {
-  const auto found = host.usage.load_with.find(partner);
-  return found == host.usage.load_with.end() ? 0 : found->second;
-}
-
 std::string format_mismatch(const Node& node, const Fleet& fleet) {
   const auto [format, possible] = fleet.site_format();
   return fmt::format("{} speaks formats {}, but the site is at {}, and its config and busy nodes allow {}",
@@ -275,6 +270,11 @@ bool LoadSpread::is_excessive(int64_t load) const {
 
 bool would_overload(const Customer& customer, Seat seat, const Node& node, const Fleet& fleet) {
   return seat != Seat::shadow && LoadSpread::of(seat, fleet).is_excessive(node.usage.load + customer.load());
+}
+
+int64_t load_with(const Node& node, const std::string& partner) {
+  const auto found = node.usage.load_with.find(partner);
+  return found == node.usage.load_with.end() ? 0 : found->second;
 }
 
 int64_t capacity(const Node& host) {

@@ -46,6 +46,9 @@ struct LoadSpread {
 // Whether the customer, which is discharged, would make the node's load excessive. A shadow adds none.
 bool would_overload(const Customer& customer, Seat seat, const Node& node, const Fleet& fleet);
 
+// The part of a node's load that it shares with that partner; see Usage.
+int64_t load_with(const Node& node, const std::string& partner);
+
 // The memory that placement may fill.
 int64_t capacity(const Node& host);
 

@@ -2,6 +2,7 @@
 
 #include "controller/planning/moves.h"
 #include "controller/planning/repair.h"
+#include "controller/planning/standby.h"
 #include "controller/site/outages.h"
 #include "controller/site/reports.h"
 #include "controller/site/usage.h"
@@ -12,8 +13,9 @@ namespace {
 constexpr size_t kMostStarting = 96;
 
 std::string describe(const Members& members) {
-  return fmt::format("epoch {}: gate {}, owner {}, shadow {}", raw(members.epoch), members.gate.node,
-                     members.owner.node, members.shadow ? members.shadow->node : "none");
+  return fmt::format("epoch {}: gate {}, owner {}, shadow {}, standby {}", raw(members.epoch),
+                     members.gate.node, members.owner.node, members.shadow ? members.shadow->node : "none",
+                     members.standby ? members.standby->node : "none");
 }
 
 std::string describe(Seat seat, const Move& move) {
@@ -104,10 +106,11 @@ void note_departure(Cell& cell, Customer& customer) {
 
 Epoch next_epoch(const Cell& cell, const Customer& customer) {
   const Epoch first = cell.era.first_epoch_of(customer.id);
-  return customer.latest() ? std::max(first, ownership::next_term(customer.latest()->epoch)) : first;
+  return customer.latest() ? std::max(first, customer.latest()->end()) : first;
 }
 
 void propose(Cell& cell, Customer& customer, Members members, bool planned) {
+  members.standby = choose_standby(customer, members, cell.fleet);
   TermRecord& record = customer.record;
   members.epoch = next_epoch(cell, customer);
   if (record.term) {
@@ -148,6 +151,18 @@ void hand_over(Cell& cell, Customer& customer, const Members& members) {
   }
 }
 
+void renew_standby(Cell& cell, Customer& customer) {
+  if (cell.fleet.gathering(cell.now()) || !may_start_another(cell)) {
+    cell.in_line.insert(customer.id);
+    return;
+  }
+  const Process* shadow = sound_shadow(customer, cell.fleet);
+  hand_over(cell, customer,
+            {.gate = customer.running()->gate,
+             .owner = *customer.serving(),
+             .shadow = shadow ? std::optional(*shadow) : std::nullopt});
+}
+
 void decide(Cell& cell, Customer& customer) {
   if (!cell.era.awaited_gates.empty()) {
     customer.obstacle = cell.era.awaited_gates.front().node + " may hold a term that etcd has lost";
@@ -164,13 +179,16 @@ void decide(Cell& cell, Customer& customer) {
 
   if (!may_move(customer, cell.fleet)) return;
   review_moves(cell, customer);
-  if (const auto members = members_after_moves(cell, customer)) hand_over(cell, customer, *members);
+  if (const auto members = members_after_moves(cell, customer)) return hand_over(cell, customer, *members);
+  if (needs_new_standby(customer, cell.fleet)) renew_standby(cell, customer);
 }
 
 // One that waits for a fence or for room may wait for long, and must not keep others in line.
 bool is_starting(const Customer& customer) {
-  return customer.pending() && customer.latest()->epoch == ownership::kFirstEpoch &&
-         customer.obstacle.empty();
+  if (!customer.pending() || !customer.obstacle.empty()) return false;
+  const auto has_handover = [&](Seat seat) { return is_handing_over(customer, seat); };
+  const bool is_for_standby = customer.record.planned && std::ranges::none_of(kSeats, has_handover);
+  return is_for_standby || customer.latest()->epoch == ownership::kFirstEpoch;
 }
 
 void keep_in(std::set<CustomerId>& set, CustomerId id, bool wanted) {

@@ -135,7 +135,8 @@ class Inventory {
     const auto host = std::ranges::find(hosts_, fleet_.running(held.host()));
     const bool is_owner = held.seat == Seat::owner;
     const bool pinned = is_owner && held.host().node == customer.config().preferred_host;
-    if (host == hosts_.end() || pinned || !customer.moves.empty() || !is_protected(customer, fleet_)) return;
+    if (host == hosts_.end() || pinned || !customer.moves.empty() || !has_shadow_in_step(customer, fleet_))
+      return;
     seats_.push_back(held);
     const int64_t bytes = customer.footprint();
     problem_.copies.push_back({.bytes = bytes,

@@ -5,12 +5,9 @@
 namespace perch::controller {
 namespace {
 
-// How long the hosts must have missed their gate: when we miss it too, and when we do not.
-constexpr Duration kGateLost = 500ms;
-constexpr Duration kGateCutOff = 1s;
-
-// An owner is given up sooner than kHostLost when another host has a copy, but later than a gate would do it.
-constexpr Duration kOwnerLost = 700ms;
+using ownership::kGateCutOff;
+using ownership::kGateLost;
+using ownership::kOwnerLost;
 
 // For the members to finish what they may be doing by themselves.
 constexpr Duration kGrace = 1s;
@@ -56,7 +53,7 @@ class Repairer {
     if (!fleet_.up(*gate)) return {};  // its hosts still hear it
     const Process* keeper = surviving_owner(*gate);
     if (*gate == latest_->gate && keeper && *keeper == expected_owner() && !overdue()) return {};
-    if (awaits_promotion(*gate)) return {};
+    if (awaits_promotion(*gate) || awaits_failover(*gate)) return {};
 
     auto missing = missing_witnesses(*customer_.record.term, *gate, fleet_);
     if (!missing.empty()) return {.obstacle = "it waits for a fence", .waiting_for = std::move(missing)};
@@ -197,6 +194,13 @@ class Repairer {
            customer_.has_copy(*shadow) && !lost(*shadow, gate, kOwnerLost);
   }
 
+  // Nor does the standby need one to replace the gate.
+  [[nodiscard]] bool awaits_failover(const Process& gate) const {
+    return running_ && gate != running_->gate && running_->standby && fleet_.up(*running_->standby) &&
+           fleet_.up(running_->owner) && (!running_->shadow || fleet_.up(*running_->shadow)) &&
+           stuck_for_ < kGrace;
+  }
+
   // ---- Hosts that start from config
 
   [[nodiscard]] Result<Process> fresh_owner(const Process* gate) const {
@@ -239,19 +243,22 @@ Repair plan_repair(const Customer& customer, const Fleet& fleet, Time now) {
 }
 
 std::vector<Process> missing_witnesses(const Term& term, const Process& gate, const Fleet& fleet) {
-  const auto speaks = [&](const Process& p) { return fleet.gone(p) || (fleet.up(p) && !fleet.cut(gate, p)); };
+  const auto answers = [&](const Process& p) { return p == gate || (fleet.up(p) && !fleet.cut(gate, p)); };
+  const auto is_out = [&](const Process& p) { return answers(p) || fleet.proven_gone(p); };
   std::vector<Process> missing;
   const auto add_if_silent = [&](const Process& p) {
-    if (!speaks(p) && std::ranges::count(missing, p) == 0) missing.push_back(p);
+    if (!is_out(p) && std::ranges::count(missing, p) == 0) missing.push_back(p);
   };
-  const auto examine = [&](const Members& members) {
-    const bool hosts_speak = speaks(members.owner) && (!members.shadow || speaks(*members.shadow));
-    if (members.gate == gate || speaks(members.gate) || hosts_speak) return;
-    add_if_silent(members.gate);
-    members.for_each_host(add_if_silent);
-  };
-  std::ranges::for_each(term.earlier, examine);
-  examine(term.members);
+  term.for_each_term([&](const Members& members) {
+    if (is_out(members.owner) && (!members.shadow || is_out(*members.shadow))) return;
+    const bool can_veto =
+        answers(members.gate) && (answers(members.owner) || (members.shadow && answers(*members.shadow)));
+    const bool misses_gate = !is_out(members.gate);
+    const bool misses_standby = members.standby && !can_veto && !is_out(*members.standby);
+    if (misses_gate) add_if_silent(members.gate);
+    if (misses_standby) add_if_silent(*members.standby);
+    if (misses_gate || misses_standby) members.for_each_host(add_if_silent);
+  });
   return missing;
 }
 

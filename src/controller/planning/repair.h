@@ -5,11 +5,11 @@
 // what has been reported.
 
 #include "controller/site/customer.h"
+#include "ownership/timing.h"
 
 namespace perch::controller {
 
-// A host that its gate has not heard for this long is replaced. One that is gone is replaced at once.
-inline constexpr Duration kHostLost = 1500ms;
+using ownership::kHostLost;
 
 struct Repair {
   std::optional<Members> next;  // without its epoch

@@ -144,10 +144,33 @@ bool awaits_blame(const Customer& customer, const Fleet& fleet, Time fault_at, T
   return missing && now < fault_at + kBlameWait;
 }
 
-bool is_protected(const Customer& customer, const Fleet& fleet) {
+bool has_shadow_in_step(const Customer& customer, const Fleet& fleet) {
   const Process* shadow = customer.standing_shadow();
   return shadow && customer.in_step(*shadow) && !fleet.gone(*shadow) &&
          !fleet.cut(customer.running()->gate, *shadow) && is_served(customer, fleet);
+}
+
+bool has_ready_standby(const Customer& customer, const Fleet& fleet) {
+  const Members* running = customer.running();
+  if (!running || !running->standby || !fleet.up(*running->standby) || has_begun_failover(customer))
+    return false;
+  const Process& standby = *running->standby;
+  const proto::GateReport* report = customer.gate_report(standby);
+  bool is_cut_off = false;
+  running->for_each_host([&](const Process& host) { is_cut_off = is_cut_off || fleet.cut(standby, host); });
+  return report && Epoch{report->term_epoch()} >= running->epoch && !is_cut_off &&
+         !fleet.running(standby)->paths.lost_switch_of(customer.config());
+}
+
+bool has_begun_failover(const Customer& customer) {
+  const Process* shadow = customer.standing_shadow();
+  const Replica* report = shadow ? customer.replica(*shadow) : nullptr;
+  return report && report->has_left_term() && Epoch{report->term_epoch()} == customer.running()->epoch;
+}
+
+bool is_protected(const Customer& customer, const Fleet& fleet) {
+  return has_shadow_in_step(customer, fleet) &&
+         (has_ready_standby(customer, fleet) || !fleet.allows_standbys());
 }
 
 }  // namespace perch::controller

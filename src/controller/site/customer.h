@@ -8,7 +8,7 @@
 
 namespace perch::controller {
 
-// The three places in a term.
+// The places in a term that a move can change. For the standby, see planning/standby.h.
 enum class Seat : uint8_t { owner, shadow, gate };
 inline constexpr std::array kSeats{Seat::owner, Seat::shadow, Seat::gate};
 
@@ -161,12 +161,10 @@ struct Customer {
 
 // Visits every member of every term, repeating those that are in several.
 void for_each_member(const Term& term, auto visit) {
-  for (const Members& members : term.earlier) {
-    visit(members.gate);
+  term.for_each_term([&](const Members& members) {
+    members.for_each_io_node(visit);
     members.for_each_host(visit);
-  }
-  visit(term.members.gate);
-  term.members.for_each_host(visit);
+  });
 }
 
 // As far as anyone has told us, frames pass through its gate and an owner answers.
@@ -177,6 +175,16 @@ bool is_served(const Customer& customer, const Fleet& fleet);
 bool awaits_blame(const Customer& customer, const Fleet& fleet, Time fault_at, Time now);
 
 // It is served, and would stay so if the owner died.
+bool has_shadow_in_step(const Customer& customer, const Fleet& fleet);
+
+// Its standby holds the running term, and reaches the hosts and the switches.
+bool has_ready_standby(const Customer& customer, const Fleet& fleet);
+
+// A host has left the running term for the standby, which has not taken over.
+bool has_begun_failover(const Customer& customer);
+
+// It has both. A site with one undrained I/O node can give no customer a standby, and there a shadow is
+// enough.
 bool is_protected(const Customer& customer, const Fleet& fleet);
 
 }  // namespace perch::controller

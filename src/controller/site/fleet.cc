@@ -1,10 +1,10 @@
 #include "controller/site/fleet.h"
 
+#include "ownership/timing.h"
+
 namespace perch::controller {
 namespace {
 
-constexpr Duration kUpFor = 500ms;  // after a report; five are due in that time
-constexpr Duration kCut = 300ms;
 constexpr Duration kWarmUp = 400ms;
 constexpr Duration kShortWarmUp = 100ms;
 constexpr Duration kGatherAfterArrival = 700ms;
@@ -40,10 +40,14 @@ const Node* Fleet::running(const Process& process) const {
 
 bool Fleet::up(const Process& process) const {
   const Node* node = running(process);
-  return node && node->up && !gone(process);
+  return node && node->up && !proven_gone(process);
 }
 
 bool Fleet::gone(const Process& process) const {
+  return proven_gone(process) || (refused_.contains(process.incarnation) && !up(process));
+}
+
+bool Fleet::proven_gone(const Process& process) const {
   if (fenced_.contains(process.incarnation) || proven_gone_.contains(process.incarnation)) return true;
   // A node that came back at another address may still be running at the old one.
   const Node* node = find(process.node);
@@ -72,13 +76,21 @@ Duration Fleet::silence_between(const Process& a, const Process& b) const {
   return std::max(silence(a, b), silence(b, a));
 }
 
-bool Fleet::cut(const Process& a, const Process& b) const { return silence_between(a, b) >= kCut; }
+bool Fleet::cut(const Process& a, const Process& b) const {
+  return silence_between(a, b) >= ownership::kCutAfter;
+}
+
+bool Fleet::allows_standbys() const {
+  return std::ranges::count_if(nodes_, [](const auto& entry) {
+           return entry.second.record.role == Role::io && !entry.second.draining();
+         }) >= 2;
+}
 
 std::set<Incarnation> Fleet::accused() const {
   std::set<Incarnation> accused;
   for (const auto& [name, node] : nodes_) {
     for (const auto& [subject, length] : node.silences) {
-      if (node.up && length >= kCut) accused.insert(subject);
+      if (node.up && length >= ownership::kCutAfter) accused.insert(subject);
     }
   }
   return accused;
@@ -120,7 +132,7 @@ Node& Fleet::admit(const proto::Hello& hello, runtime::StreamId stream, Time now
   const Process process = ownership::from_proto(hello.process());
   Node& node = add(process.node);
   if (node.process() != process) {
-    lose(node);
+    node.up = false;
     node.leaving = false;
     node.paths = {};
     node.record.copies_diverged = 0;
@@ -148,8 +160,8 @@ void Fleet::heard(Node& node, const proto::Report& report, Time now) {
     node.up_since = now;
   }
   node.heard_at = now;
-  if (proven_gone_.erase(node.process().incarnation) != 0)
-    wrongly_refused_.insert(node.process().incarnation);
+  refused_.erase(node.process().incarnation);
+  proven_gone_.erase(node.process().incarnation);
   node.writes = report.format() == 0 ? std::nullopt : std::optional(format_or(report.format(), kFirstFormat));
   node.reported_after = std::clamp(Time{report.lead_sent_at_ns() * 1ns}, now - kLongestOutage, now);
   node.report_sent_at_ns = report.sent_at_ns();
@@ -159,7 +171,8 @@ void Fleet::heard(Node& node, const proto::Report& report, Time now) {
     node.silences[Incarnation{silence.incarnation()}] = std::chrono::milliseconds(silence.for_ms());
     node.last_heard[Incarnation{silence.incarnation()}] =
         node.reported_after - silence.last_heard_ms_ago() * 1ms;
-    if (silence.gone()) prove_gone(Incarnation{silence.incarnation()});
+    if (silence.gone()) proven_gone_.insert(Incarnation{silence.incarnation()});
+    if (silence.refused()) note_refusal(Incarnation{silence.incarnation()});
   }
   if (report.has_switch_paths()) {
     node.paths.reported.clear();
@@ -187,22 +200,13 @@ void Fleet::note_arrival(Node& node, Time now) {
 
 void Fleet::disconnect(Node& node) {
   node.stream = {};
-  lose(node);
+  node.up = false;
 }
 
 void Fleet::expire(Time now) {
   for (auto& [name, node] : nodes_) {
-    if (node.up && now - node.heard_at > kUpFor) lose(node);
+    if (node.up && now - node.heard_at > ownership::kNodeUpFor) node.up = false;
   }
-}
-
-void Fleet::lose(Node& node) {
-  node.up = false;
-  wrongly_refused_.erase(node.process().incarnation);
-}
-
-void Fleet::prove_gone(Incarnation incarnation) {
-  if (!wrongly_refused_.contains(incarnation)) proven_gone_.insert(incarnation);
 }
 
 void Fleet::excuse(Duration stall) {
@@ -214,6 +218,7 @@ void Fleet::forget_all_but(const std::set<Incarnation>& named) {
   const auto unnamed = [&](Incarnation incarnation) { return !named.contains(incarnation); };
   std::erase_if(fenced_, unnamed);
   std::erase_if(proven_gone_, unnamed);
+  std::erase_if(refused_, unnamed);
 }
 
 }  // namespace perch::controller

@@ -3,7 +3,7 @@
 // The site's hosts and I/O nodes, and all the evidence on which of them are alive.
 //
 // There are three kinds, and they are kept apart: our own hearing (`up`), which says whom we can give orders;
-// the nodes' testimony about each other (`silence`); and proof that a process has ended (`gone`).
+// the nodes' testimony about each other (`silence`); and signs that a process has ended (`gone`).
 
 #include <absl/container/flat_hash_map.h>
 
@@ -23,8 +23,9 @@ struct Usage {
   int64_t load = 0;
   int64_t customers = 0;  // that make up `load`
   int64_t shadows = 0;
-  int64_t sessions = 0;                      // of owners and shadows alike, as both work on every keepalive
-  std::map<std::string, int64_t> load_with;  // a host's load, by the node that is its gate or its shadow
+  int64_t sessions = 0;  // of owners and shadows alike, as both work on every keepalive
+  std::map<std::string, int64_t>
+      load_with;  // a host's load, by the node that is its gate or its shadow; a gate's, by its standby
 };
 
 struct SiteFormat {
@@ -90,7 +91,13 @@ class Fleet {
   [[nodiscard]] const Node* running(const Process& process) const;
 
   [[nodiscard]] bool up(const Process& process) const;
+
+  // It has been fenced, or another process has its address. Only this lets a term start without its word.
+  [[nodiscard]] bool proven_gone(const Process& process) const;
+
+  // That, or its port refuses connections and we do not hear it. A firewall can make this wrong.
   [[nodiscard]] bool gone(const Process& process) const;
+
   [[nodiscard]] bool draining(const Process& process) const;
   [[nodiscard]] Duration unheard_for(const Process& process, Time now) const;
 
@@ -100,6 +107,9 @@ class Fleet {
 
   // Either says that it cannot hear the other, for longer than a busy machine stalls.
   [[nodiscard]] bool cut(const Process& a, const Process& b) const;
+
+  // The site has two I/O nodes that are not drained.
+  [[nodiscard]] bool allows_standbys() const;
 
   // The nodes that are not up, or that somebody cannot hear.
   [[nodiscard]] std::vector<const Node*> in_doubt() const;
@@ -122,11 +132,7 @@ class Fleet {
   // We did not run for this long, which is no node's fault.
   void excuse(Duration stall);
 
-  void prove_gone(Incarnation incarnation);
-
-  // Were said to be gone, have reported since, and are still up: a firewall or a forger refused the
-  // connection.
-  [[nodiscard]] const std::set<Incarnation>& wrongly_refused() const { return wrongly_refused_; }
+  void note_refusal(Incarnation incarnation) { refused_.insert(incarnation); }
 
   void fence(Incarnation incarnation) { fenced_.insert(incarnation); }
   [[nodiscard]] const std::set<Incarnation>& fenced() const { return fenced_; }
@@ -140,7 +146,6 @@ class Fleet {
   Node& add(const std::string& name);
 
   [[nodiscard]] std::set<Incarnation> accused() const;
-  void lose(Node& node);
   void note_arrival(Node& node, Time now);
 
   Nodes nodes_;
@@ -148,7 +153,7 @@ class Fleet {
   SiteFormat site_format_;
   std::set<Incarnation> fenced_;
   std::set<Incarnation> proven_gone_;
-  std::set<Incarnation> wrongly_refused_;
+  std::set<Incarnation> refused_;
   Time listening_since_;
   Time first_arrival_ = Time::min();
   Time gathering_until_ = Time::min();

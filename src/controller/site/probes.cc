@@ -27,7 +27,7 @@ void Probes::tick() {
 void Probes::on_closed(runtime::StreamId stream, runtime::CloseReason reason) {
   if (reason != runtime::CloseReason::refused) return;
   for (const auto& [incarnation, probe] : probes_) {
-    if (probe.stream == stream) fleet_.prove_gone(incarnation);
+    if (probe.stream == stream) fleet_.note_refusal(incarnation);
   }
 }
 

@@ -1,7 +1,7 @@
 #pragma once
 
-// Knocks at the port of every node that is not up. A refusal proves the process gone even when no member is
-// left to say so, as after a loss of power.
+// Connects to the port of every node that is not up. A refusal suggests that the process has ended even when
+// no member is left to say so, and lets the leader act sooner.
 
 #include "controller/site/fleet.h"
 

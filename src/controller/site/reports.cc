@@ -28,7 +28,7 @@ class Intake {
     const bool changed =
         !link.replica || before.state() != report.state() || before.epoch() != report.epoch();
     if (changed || before.bytes_copied() != report.bytes_copied()) link.progress_at = cell_.now();
-    if (changed || before.recovering() != report.recovering() ||
+    if (changed || before.recovering() != report.recovering() || report.has_left_term() ||
         before.revision_in_effect() != report.revision_in_effect()) {
       cell_.to_plan.insert(customer->id);
     }
@@ -86,7 +86,30 @@ class Intake {
     return link;
   }
 
+  // The standby has taken over, so its term is recorded like any that the leader has made.
+  void note_failover(Customer& customer, Epoch epoch) {
+    std::optional<Term>& term = customer.record.term;
+    if (epoch <= customer.active || !term || !term->adopt_standby_term(epoch)) return;
+    if (term->members.epoch == ownership::term_of(epoch)) {
+      customer.record.planned = true;
+      customer.record.proposed_over = epoch;
+    }
+    ++cell_.totals.gate_failovers;
+    cell_.save(customer);
+    const Members& parent = *term->find_parent(epoch);
+    const Node* old_gate = cell_.fleet.running(parent.gate);
+    const bool lost_path = old_gate && old_gate->up && !old_gate->paths.has_passed_for(customer.config());
+    const char* cause = lost_path                       ? " cannot reach a switch"
+                        : cell_.fleet.gone(parent.gate) ? " is gone"
+                                                        : " fell silent";
+    cell_.log(
+        {"failed_over", customer.name(), Seat::gate,
+         fmt::format("{} takes over from {} at epoch {}", parent.standby->node, parent.gate.node, raw(epoch)),
+         parent.gate.node, parent.standby->node, parent.gate.node + cause});
+  }
+
   void note_epoch(Customer& customer, Epoch epoch) {
+    note_failover(customer, epoch);
     const Members* members = customer.record.term ? customer.record.term->find(epoch) : nullptr;
     if (epoch <= customer.active || !members || !members->host_at(epoch)) return;
     customer.active = epoch;

@@ -48,6 +48,8 @@ std::vector<Charge> charges_of(const Customer& customer, Fleet& fleet) {
     if (is(owner, *node) || is(gate, *node)) charge.load = customer.load();
     if (is(owner, *node) && gate) charge.partners.push_back(gate->node);
     if (is(owner, *node) && shadow) charge.partners.push_back(shadow->node);
+    if (is(gate, *node) && customer.latest()->standby)
+      charge.partners.push_back(customer.latest()->standby->node);
   };
   if (customer.record.term) for_each_member(*customer.record.term, involve);
   for (const auto& [seat, move] : customer.moves) involve(move.to);

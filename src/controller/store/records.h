@@ -71,6 +71,7 @@ struct NodeRecord {
   DrainMark drain = DrainMark::none;
   CustomerId solo_for{};
   bool refill = false;           // a host is to be given its share; see refills.h
+  uint64_t gate_failovers = 0;   // times that a standby took over unasked
   uint64_t copies_diverged = 0;  // of this process, and already in the totals
   Format newest_format{};        // unset by a release that spoke only one
 
@@ -122,7 +123,8 @@ struct Totals {
   uint64_t moves = 0;
   uint64_t moves_failed = 0;
   uint64_t bytes_copied = 0;
-  uint64_t repairs = 0;  // terms made because a member was taken for failed
+  uint64_t repairs = 0;         // terms made because a member was taken for failed
+  uint64_t gate_failovers = 0;  // times that a standby took over unasked
   uint64_t copies_diverged = 0;
 
   bool operator==(const Totals&) const = default;

@@ -1,42 +1,13 @@
-#include "ownership/gate.h"
-
-#include <gtest/gtest.h>
-
-#include "cast.h"
-#include "ownership/timing.h"
+#include "gate_fixture.h"
 
 namespace perch::ownership {
 namespace {
-
-using Kind = Steering::Kind;
-
-class GateTest : public testing::Test {
- protected:
-  explicit GateTest(const Process& self) : gate(post.seat(self)) {}
-
-  void tell(const Process& from, const Signal& signal) {
-    gate.on_signal(now, from, signal);
-    gate.poll(now);
-  }
-
-  void propose(const Term& term, bool in_step = true) {
-    gate.assign(now, term, Duration{});
-    tell(*term.members.shadow, Ready{term.members.epoch, in_step});
-    tell(term.members.owner, Ready{term.members.epoch, in_step});
-  }
-
-  void wait(Duration span) { gate.poll(now += span); }
-
-  Time now{100s};
-  Postbox post;
-  Gate gate;
-};
 
 class RunningGate : public GateTest {
  protected:
   RunningGate() : GateTest(kGate) {
     propose({kFirst}, false);
-    tell(kShadow, Heard{Epoch{2}, {}, {.in_step = true}});
+    tell(kShadow, ServeAck{Epoch{2}, {}, {.in_step = true}});
   }
 };
 
@@ -48,10 +19,10 @@ TEST_F(RunningGate, LetsOutOnlyTheHostToWhichAnEpochBelongs) {
 }
 
 TEST_F(RunningGate, StandsTheShadowInOnlyWhileTheOwnerIsInDoubt) {
-  post.set(kOwner, Liveness::doubted);
+  peers.set(kOwner, Liveness::doubted);
   wait(1ms);
   EXPECT_EQ(*gate.steering().stand_in, kShadow);
-  post.set(kOwner, Liveness::up);
+  peers.set(kOwner, Liveness::up);
   wait(1ms);
   EXPECT_EQ(gate.steering().stand_in, nullptr);
   EXPECT_EQ(gate.epoch(), Epoch{2});
@@ -59,19 +30,19 @@ TEST_F(RunningGate, StandsTheShadowInOnlyWhileTheOwnerIsInDoubt) {
 
 TEST_F(RunningGate, PromotesForGoodAndPassesOnTheMark) {
   ASSERT_TRUE(gate.lets_segment_out(kOwner.incarnation, Epoch{2}, {{Epoch{2}, 17}}, false));
-  post.set(kOwner, Liveness::down);
+  peers.set(kOwner, Liveness::down);
   wait(1ms);
-  EXPECT_EQ(post.take<Serve>(kShadow)->mark, (Position{Epoch{2}, 17}));
-  post.set(kOwner, Liveness::up);
+  EXPECT_EQ(peers.take<Serve>(kShadow)->high_water_mark, (Position{Epoch{2}, 17}));
+  peers.set(kOwner, Liveness::up);
   wait(1ms);
   EXPECT_FALSE(gate.lets_out(kOwner.incarnation, Epoch{2}));
 }
 
 TEST_F(RunningGate, GivesAnOwnerThatStalledWithItsShadowAMomentToWakeToo) {
-  for (const Process& host : {kOwner, kShadow}) post.set(host, Liveness::down);
+  for (const Process& host : {kOwner, kShadow}) peers.set(host, Liveness::down);
   wait(1ms);
   wait(1s);
-  post.set(kShadow, Liveness::up);
+  peers.set(kShadow, Liveness::up);
   wait(1ms);
   EXPECT_EQ(*gate.steering().stand_in, kShadow);
   wait(kDownAfter - 1ms);
@@ -80,29 +51,54 @@ TEST_F(RunningGate, GivesAnOwnerThatStalledWithItsShadowAMomentToWakeToo) {
   EXPECT_EQ(gate.epoch(), Epoch{3});
 }
 
+TEST_F(RunningGate, PromotesInsideTheCustomersBfdTime) {
+  gate.set_bfd_silence(200ms);
+  peers.set(kOwner, Liveness::silent, 130ms);
+  EXPECT_LE(gate.poll(now), now + 10ms);
+  EXPECT_EQ(gate.epoch(), Epoch{2});
+  peers.set(kOwner, Liveness::silent, 140ms);
+  wait(10ms);
+  EXPECT_EQ(gate.epoch(), Epoch{3});
+}
+
+TEST_F(RunningGate, CallsOffAHandoverBeforeItsFramesWouldOverflow) {
+  propose(kMove);
+  const Attempt attempt = peers.take<Marker>(kOwner)->attempt;
+  gate.poll(now, /*can_hold=*/false);
+  EXPECT_EQ(*gate.steering().owner, kOwner);
+  EXPECT_EQ(peers.take<Serve>(kOwner)->settled, attempt);
+
+  now += 100ms;
+  gate.on_signal(now, kTarget, Ready{Epoch{4}, true});
+  gate.poll(now, /*can_hold=*/false);
+  EXPECT_FALSE(peers.take<Marker>(kOwner));
+  wait(1ms);
+  EXPECT_TRUE(peers.take<Marker>(kOwner));
+}
+
 TEST_F(RunningGate, IsSlowerToPromoteAShadowThatIsBehind) {
-  ASSERT_TRUE(gate.lets_segment_out(kOwner.incarnation, Epoch{2}, {{Epoch{2}, 17}}, /*lone=*/true));
-  post.set(kOwner, Liveness::down);
+  ASSERT_TRUE(gate.lets_segment_out(kOwner.incarnation, Epoch{2}, {{Epoch{2}, 17}}, /*is_async=*/true));
+  peers.set(kOwner, Liveness::down);
   wait(1ms);
   EXPECT_EQ(gate.epoch(), Epoch{2});
-  post.set(kOwner, Liveness::long_down);
+  peers.set(kOwner, Liveness::long_down);
   wait(1ms);
   EXPECT_EQ(gate.epoch(), Epoch{3});
 }
 
 TEST_F(RunningGate, HasNoUseForAShadowThatWouldUndoConfig) {
   ASSERT_TRUE(gate.lets_segment_out(kOwner.incarnation, Epoch{2}, {{Epoch{2}, 17}, Revision{5}}, true));
-  post.set(kOwner, Liveness::gone);
+  peers.set(kOwner, Liveness::gone);
   wait(1ms);
   EXPECT_EQ(gate.steering().stand_in, nullptr);
   EXPECT_EQ(gate.epoch(), Epoch{2});
-  tell(kShadow, Heard{Epoch{2}, {}, {.assigned = Revision{5}}});
+  tell(kShadow, ServeAck{Epoch{2}, {}, {.assigned = Revision{5}}});
   EXPECT_EQ(gate.epoch(), Epoch{3});
 }
 
 TEST_F(RunningGate, HoldsFramesUntilTheOwnersLastFrameAndTheMarkerAreBothIn) {
   propose(kMove);
-  const Attempt attempt = post.take<Marker>(kOwner)->attempt;
+  const Attempt attempt = peers.take<Marker>(kOwner)->attempt;
   tell(kTarget, CaughtUp{attempt});
   EXPECT_EQ(gate.steering().kind, Kind::hold);
   EXPECT_TRUE(gate.lets_out(kOwner.incarnation, Epoch{2}));
@@ -112,33 +108,33 @@ TEST_F(RunningGate, HoldsFramesUntilTheOwnersLastFrameAndTheMarkerAreBothIn) {
 }
 
 TEST_F(RunningGate, ChangesNoTermWhileAStandInMayStillHaveFrames) {
-  post.answered_until = now;
-  post.set(kOwner, Liveness::doubted);
+  peers.answered_until = now;
+  peers.set(kOwner, Liveness::doubted);
   wait(1ms);
-  post.set(kOwner, Liveness::up);
+  peers.set(kOwner, Liveness::up);
   wait(300ms);
   wait(300ms);
   propose(kMove);
-  EXPECT_FALSE(post.take<Marker>(kOwner));
-  post.answered_until = now;
+  EXPECT_FALSE(peers.take<Marker>(kOwner));
+  peers.answered_until = now;
   wait(1ms);
-  EXPECT_TRUE(post.take<Marker>(kOwner));
+  EXPECT_TRUE(peers.take<Marker>(kOwner));
 }
 
 TEST_F(RunningGate, CallsOffAHandoverWhoseMarkerIsLate) {
   propose(kMove);
-  const Attempt attempt = post.take<Marker>(kOwner)->attempt;
+  const Attempt attempt = peers.take<Marker>(kOwner)->attempt;
   tell(kOwner, Stopped{attempt});
   wait(kHandoverLimit);
-  EXPECT_EQ(post.take<Serve>(kOwner)->settled, attempt);
+  EXPECT_EQ(peers.take<Serve>(kOwner)->settled, attempt);
   tell(kTarget, CaughtUp{attempt});
   EXPECT_EQ(*gate.steering().owner, kOwner);
 }
 
 TEST_F(RunningGate, WaitsLongerForTheMarkerWhereHopsAreSlower) {
-  post.slowness = 3;
+  peers.slowness = 3;
   propose(kMove);
-  const Attempt attempt = post.take<Marker>(kOwner)->attempt;
+  const Attempt attempt = peers.take<Marker>(kOwner)->attempt;
   wait(2 * kHandoverLimit);
   tell(kOwner, Stopped{attempt});
   tell(kTarget, CaughtUp{attempt});
@@ -152,19 +148,19 @@ TEST_F(RunningGate, KeepsAWorkingOwnerRatherThanStartOneWithNoCopy) {
 }
 
 TEST_F(RunningGate, YieldsOnlyToAGateThatItCanReach) {
-  post.set(kOtherGate, Liveness::doubted);
+  peers.set(kOtherGate, Liveness::doubted);
   gate.assign(now, kNewGate, Duration{});
-  tell(kOtherGate, Yield{Epoch{2}, Epoch{4}, kGate.incarnation, true});
+  tell(kOtherGate, LeaveRequest{Epoch{2}, Epoch{4}, true});
   EXPECT_EQ(gate.steering().kind, Kind::open);
-  post.set(kOtherGate, Liveness::up);
+  peers.set(kOtherGate, Liveness::up);
   wait(1ms);
   EXPECT_EQ(gate.steering().kind, Kind::hold);
 }
 
 TEST_F(RunningGate, NeverStartsATermThatItHasLeft) {
-  tell(kOtherGate, Yield{.term = Epoch{4}, .next = Epoch{6}});
+  tell(kOtherGate, LeaveRequest{.term = Epoch{4}, .next = Epoch{6}});
   propose(kMove);
-  EXPECT_FALSE(post.take<Marker>(kOwner));
+  EXPECT_FALSE(peers.take<Marker>(kOwner));
 }
 
 class NextGate : public GateTest {
@@ -172,42 +168,51 @@ class NextGate : public GateTest {
   NextGate() : GateTest(kOtherGate) {}
 };
 
-TEST_F(NextGate, AsksTheOwnerLastAndWaitsOutTheExpiry) {
-  post.set(kGate, Liveness::down);
-  propose(kNewGate);
-  EXPECT_FALSE(post.take<Yield>(kOwner));
-  tell(kShadow, Left{Epoch{2}});
-  EXPECT_TRUE(post.take<Yield>(kOwner));
-  tell(kOwner, Left{Epoch{2}, {Epoch{2}, 9}, 0s});
-  now += kExpiry;
-  tell(kOwner, Ready{Epoch{4}, true});
+TEST_F(NextGate, AsksTheOwnerLastAndWaitsOutTheExpiryForAnotherHost) {
+  peers.set(kGate, Liveness::down);
+  propose({{Epoch{4}, kOtherGate, kTarget, kShadow}, {kFirst}});
+  EXPECT_FALSE(peers.take<LeaveRequest>(kOwner));
+  tell(kShadow, left_for(2, 4));
+  EXPECT_TRUE(peers.take<LeaveRequest>(kOwner));
+  tell(kOwner, left_as_owner(kOwner, {Epoch{2}, 9}, 4));
+  wait(kExpiry);
   EXPECT_EQ(gate.steering().kind, Kind::closed);
   wait(kExpiryWait - kExpiry);
-  EXPECT_EQ(post.take<Serve>(kOwner)->mark, (Position{Epoch{2}, 9}));
+  EXPECT_EQ(peers.take<Serve>(kTarget)->high_water_mark, (Position{Epoch{2}, 9}));
+}
+
+TEST_F(NextGate, DoesNotTakeARefusedConnectionForLeaving) {
+  for (const Process& member : {kGate, kOwner}) peers.set(member, Liveness::refused, 1h);
+  propose({{Epoch{4}, kOtherGate, kShadow, kTarget}, {kFirst}});
+  tell(kShadow, left_for(2, 4));
+  now += 1h;
+  tell(kShadow, Ready{Epoch{4}, true});
+  EXPECT_EQ(gate.steering().kind, Kind::closed);
 }
 
 TEST_F(NextGate, DoesNotTakeSilenceForLeaving) {
-  post.set(kGate, Liveness::long_down);
-  post.set(kShadow, Liveness::long_down);
+  peers.set(kGate, Liveness::long_down);
+  peers.set(kShadow, Liveness::long_down);
   now += 1h;
   propose(kNewGate);
-  EXPECT_FALSE(post.take<Yield>(kOwner));
+  EXPECT_FALSE(peers.take<LeaveRequest>(kOwner));
   EXPECT_EQ(gate.waiting_for(), (std::vector<std::string>{"io-0", "host-1"}));
 }
 
 TEST_F(NextGate, LetsNobodyResumeWhenAGateAndAHostAreBothGone) {
-  post.set(kGate, Liveness::gone);
-  post.set(kShadow, Liveness::gone);
+  peers.set(kGate, Liveness::gone);
+  peers.set(kShadow, Liveness::gone);
   propose(kNewGate);
-  tell(kOwner, Left{Epoch{2}, {Epoch{2}, 9}});
-  EXPECT_GT(post.take<Serve>(kOwner)->mark, (Position{Epoch{3}, ~uint64_t{0}}));
+  tell(kOwner, left_as_owner(kOwner, {Epoch{2}, 9}, 4));
+  wait(kExpiryWait);
+  EXPECT_GT(peers.take<Serve>(kOwner)->high_water_mark, (Position{Epoch{3}, ~uint64_t{0}}));
 }
 
 TEST_F(NextGate, KeepsAPromotionThatNobodyHadHeardOf) {
-  post.set(kGate, Liveness::gone);
+  peers.set(kGate, Liveness::gone);
   propose(kNewGate);
-  tell(kShadow, Left{Epoch{2}, {Epoch{3}, 12}});
-  tell(kOwner, Left{Epoch{2}, {Epoch{2}, 40}});
+  tell(kShadow, left_as_owner(kShadow, {Epoch{3}, 12}, 4));
+  tell(kOwner, left_as_owner(kOwner, {Epoch{2}, 40}, 4));
   EXPECT_EQ(*gate.steering().owner, kShadow);
 }
 

@@ -1,0 +1,21 @@
+#pragma once
+
+#include "base/time.h"
+#include "config/customer.h"
+
+namespace perch::config {
+
+// For how long the sandbox can fall silent before the neighbour's BFD declares it down. The silence may begin
+// just before a packet is due, which uses up one interval (RFC 5880, 6.8.4).
+inline Duration bfd_silence(const Bfd& bfd) { return (bfd.multiplier - 1) * bfd.interval_ms * 1ms; }
+
+// The least among the customer's neighbours.
+inline Duration bfd_silence(const Customer& customer) {
+  Duration least = Duration::max();
+  for (const Neighbour& neighbour : customer.neighbours) {
+    if (neighbour.bfd && !neighbour.shutdown) least = std::min(least, bfd_silence(*neighbour.bfd));
+  }
+  return least;
+}
+
+}  // namespace perch::config

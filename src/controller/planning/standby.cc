@@ -1,0 +1,70 @@
+#include "controller/planning/standby.h"
+
+#include "base/random.h"
+#include "controller/planning/placement.h"
+#include "ownership/timing.h"
+
+namespace perch::controller {
+namespace {
+
+bool shares_rack(const Node& node, const Node* gate) {
+  return gate != nullptr && !node.record.rack.empty() && node.record.rack == gate->record.rack;
+}
+
+// Each gate's load is spread evenly over the other nodes, so that a failover overloads none of them, and so
+// that they share the work of announcing the circuits.
+const Node* best_standby(const Customer& customer, const Members& members, const Fleet& fleet) {
+  const Vacancy vacancy{.seat = Seat::gate,
+                        .company = {.owner = &members.owner, .shadow = holder(members, Seat::shadow)},
+                        .excluded = {members.gate.node}};
+  const Node* gate = fleet.running(members.gate);
+  const auto rank = [&](const Node* node) {
+    return std::tuple(shares_rack(*node, gate), gate != nullptr ? load_with(*gate, node->name()) : 0,
+                      mix(raw(node->process().incarnation) + raw(customer.id)));
+  };
+  const Node* best = nullptr;
+  for (const auto& [name, node] : fleet.nodes()) {
+    if (node.record.role != Role::io || !node.paths.has_passed_for(customer.config())) continue;
+    if ((best == nullptr || rank(&node) < rank(best)) && check_fit(customer, vacancy, node, fleet))
+      best = &node;
+  }
+  return best;
+}
+
+// Another node is to be preferred, if there is one.
+bool is_impaired(const Customer& customer, const Node& standby, const Members& members, const Fleet& fleet) {
+  bool is_cut_off = false;
+  bool is_heard = standby.up;
+  members.for_each_host([&](const Process& host) {
+    const bool is_witness = fleet.up(host);
+    is_cut_off = is_cut_off ||
+                 (is_witness && fleet.silence_between(host, standby.process()) >= ownership::kGateCutOff);
+    is_heard = is_heard || is_witness;
+  });
+  return is_cut_off || !is_heard || standby.paths.lost_switch_of(customer.config());
+}
+
+}  // namespace
+
+std::optional<Process> choose_standby(const Customer& customer, const Members& members, const Fleet& fleet) {
+  const Members* latest = customer.latest();
+  const Node* present = latest && latest->standby ? fleet.running(*latest->standby) : nullptr;
+  if (present &&
+      (present->process() == members.gate || present->draining() || fleet.gone(present->process())))
+    present = nullptr;
+  const Node* gate = fleet.running(members.gate);
+  const bool is_sound = present && !is_impaired(customer, *present, members, fleet);
+  if (is_sound && !shares_rack(*present, gate)) return present->process();
+
+  const Node* best = best_standby(customer, members, fleet);
+  const bool is_no_better = best == nullptr || (is_sound && shares_rack(*best, gate));
+  const Node* chosen = present && is_no_better ? present : best;
+  return chosen ? std::optional(chosen->process()) : std::nullopt;
+}
+
+bool needs_new_standby(const Customer& customer, const Fleet& fleet) {
+  const Members& running = *customer.running();
+  return choose_standby(customer, running, fleet) != running.standby || has_begun_failover(customer);
+}
+
+}  // namespace perch::controller

@@ -1,0 +1,16 @@
+#pragma once
+
+// Chooses the standby gate of a term. A standby holds only config, so it needs no move: the leader chooses
+// one whenever it makes a term, and makes a term for nothing else if the present standby will not do.
+
+#include "controller/site/customer.h"
+
+namespace perch::controller {
+
+// For a term with these members. The standby of the customer's latest term stays while it will do.
+std::optional<Process> choose_standby(const Customer& customer, const Members& members, const Fleet& fleet);
+
+// The running term should be replaced by one with the same gate and hosts.
+bool needs_new_standby(const Customer& customer, const Fleet& fleet);
+
+}  // namespace perch::controller

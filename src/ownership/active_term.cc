@@ -1,0 +1,158 @@
+#include "ownership/active_term.h"
+
+#include "ownership/timing.h"
+#include "ownership/transitions.h"
+
+namespace perch::ownership {
+
+using enum ActiveTerm::State;
+
+ActiveTerm::ActiveTerm(Time now, SignalPort port, Members members, const Serve& serve, Revision revision)
+    : port_(port),
+      members_(std::move(members)),
+      serve_(serve),
+      state_(serve.epoch == members_.epoch ? owner_serves : shadow_promoted),
+      revision_(revision),
+      repeat_at_(now) {
+  PERCH_CHECK(members_.host_at(serve.epoch) != nullptr);
+  if (serve.outage && *serve.outage > Duration{}) fault_at_ = now - *serve.outage;
+}
+
+void ActiveTerm::enter(State next) {
+  static constexpr std::array kAllowed{
+      std::pair{owner_serves, shadow_stands_in},
+      std::pair{owner_serves, shadow_promoted},
+      std::pair{shadow_stands_in, owner_serves},
+      std::pair{shadow_stands_in, shadow_promoted},
+  };
+  transition(state_, next, kAllowed);
+}
+
+void ActiveTerm::on_serve_ack(const Process& from, const ServeAck& ack) {
+  if (!members_.has_host(from.incarnation) || ack.epoch != serve_.epoch) return;
+  if (from.incarnation == owner().incarnation) {
+    if (ack.settled == serve_.settled) owner_progress_ = Progress::answered;
+    if (!ack.status.recovering) fault_at_.reset();
+    return;
+  }
+  shadow_status_ = {.in_step = shadow_status_.in_step || ack.status.in_step,
+                    .applied = std::max(shadow_status_.applied, ack.status.applied),
+                    .assigned = std::max(shadow_status_.assigned, ack.status.assigned)};
+  review_shadow_progress();
+}
+
+// The gate repeats Serve to a shadow until it can stand in, as the ServeAck that says so may be lost.
+void ActiveTerm::review_shadow_progress() {
+  if (shadow_progress_ == Progress::left) return;
+  const bool is_settled = state_ == shadow_promoted || shadow_has_config();
+  shadow_progress_ = is_settled ? Progress::answered : Progress::unanswered;
+}
+
+bool ActiveTerm::on_segment(Revision revision, bool is_async) {
+  const Replication before = replication_;
+  replication_ = is_async ? Replication::async : Replication::sync;
+  if (revision <= revision_) return replication_ != before;
+  revision_ = revision;
+  if (state_ != shadow_promoted) review_shadow_progress();
+  return true;
+}
+
+void ActiveTerm::call_off(Time now, Attempt attempt) {
+  serve_.settled = attempt;
+  owner_progress_ = Progress::unanswered;
+  repeat_at_ = now;
+}
+
+Liveness ActiveTerm::shadow_liveness() const {
+  const bool has_shadow = members_.shadow && state_ != shadow_promoted && shadow_progress_ != Progress::left;
+  return has_shadow ? port_.liveness(*members_.shadow) : Liveness::gone;
+}
+
+// Hosts that stall together, as under overload, wake in any order. To promote whichever wakes first would
+// cost a copy for every other customer, and so bring on the next stall.
+void ActiveTerm::track_common_silence(Time now, Duration longest_grace) {
+  auto& [since, granted, grace_until] = common_silence_;
+  if (port_.liveness(owner()) == Liveness::up) {
+    common_silence_ = {};
+  } else if (shadow_liveness() != Liveness::up) {
+    since = std::min(since, now);
+  } else if (since != kNever) {
+    const Duration grace = std::clamp(longest_grace - granted, Duration{}, now - since);
+    since = kNever;
+    granted += grace;
+    grace_until = std::max(grace_until, now) + grace;
+  }
+}
+
+Time ActiveTerm::promotion_due_at(Time now, const PromotionInputs& inputs) const {
+  const Liveness liveness = port_.liveness(owner());
+  if (liveness == Liveness::up || shadow_liveness() != Liveness::up) return kNever;
+  // To have no owner for a while is better than to have one that undoes a change of config.
+  if (shadow_status_.assigned < revision_) return kNever;
+  if (liveness >= Liveness::refused) return inputs.not_before;
+  const Duration patience = is_shadow_current() ? inputs.after : kLongDownAfter;
+  return std::max(
+      {now + patience - port_.observed_silence(owner()), common_silence_.grace_until, inputs.not_before});
+}
+
+bool ActiveTerm::try_to_promote(Time now, const PromotionInputs& inputs) {
+  track_common_silence(now, inputs.after);
+  promote_at_ = promotion_due_at(now, inputs);
+  if (now < promote_at_) return false;
+
+  fault_at_ = now - outage(now);
+  enter(shadow_promoted);
+  serve_ = {.epoch = promoted(members_.epoch),
+            .settled = inputs.settled,
+            .high_water_mark = inputs.high_water_mark,
+            .new_gate = serve_.new_gate,
+            .outage = Duration{}};
+  owner_progress_ = shadow_progress_ = Progress::unanswered;
+  promote_at_ = kNever;
+  repeat_at_ = now;
+  return true;
+}
+
+Time ActiveTerm::poll(Time now) {
+  const bool should_stand_in =
+      port_.liveness(owner()) != Liveness::up && shadow_liveness() == Liveness::up && is_shadow_current();
+  if (state_ == owner_serves && should_stand_in) enter(shadow_stands_in);
+  if (state_ == shadow_stands_in && !should_stand_in) {
+    enter(owner_serves);
+    stood_in_until_ = now;
+  }
+  return std::min(promote_at_, repeat_serve(now));
+}
+
+Time ActiveTerm::repeat_serve(Time now) {
+  const bool is_due = now >= repeat_at_;
+  if (is_due && serve_.outage && fault_at_) serve_.outage = now - *fault_at_;
+  Duration interval = Duration::max();
+  members_.for_each_host([&](const Process& host) {
+    const bool is_owner = &host == &owner();
+    const Progress progress = is_owner ? owner_progress_ : shadow_progress_;
+    if (progress != Progress::unanswered || port_.liveness(host) >= Liveness::down) return;
+    if (is_due) port_.send(host, serve_);
+    interval = std::min(interval, is_owner ? port_.stretched(kRepeatUrgent) : kRepeat);
+  });
+  if (interval == Duration::max()) return kNever;
+  if (is_due) repeat_at_ = now + interval;
+  return repeat_at_;
+}
+
+bool ActiveTerm::is_quiescent() const {
+  if (port_.liveness(owner()) != Liveness::up || state_ == shadow_stands_in) return false;
+  return !stood_in_until_ || shadow_liveness() >= Liveness::down ||
+         port_.peers->has_answered(members_.shadow->incarnation, *stood_in_until_);
+}
+
+bool ActiveTerm::all_hosts_are(Liveness liveness) const {
+  return port_.liveness(owner()) >= liveness && shadow_liveness() >= liveness;
+}
+
+Duration ActiveTerm::outage(Time now) const {
+  if (fault_at_) return now - *fault_at_;
+  return port_.liveness(owner()) == Liveness::up ? Duration{} : port_.silence(owner());
+}
+
+}  // namespace perch::ownership

@@ -1,0 +1,105 @@
+#pragma once
+
+// A term while its gate runs it: which host is let out, when the shadow stands in, and when the shadow is
+// promoted (rule 1).
+
+#include "ownership/signal_port.h"
+
+namespace perch::ownership {
+
+class ActiveTerm {
+ public:
+  enum class State : uint8_t {
+    owner_serves,
+    shadow_stands_in,  // the owner is in doubt, so data packets go to the shadow
+    shadow_promoted,
+  };
+
+  // What a promotion needs to know of the gate.
+  struct PromotionInputs {
+    Duration after;   // this much silence of the owner's
+    Time not_before;  // rule 4
+    Position high_water_mark;
+    Attempt settled{};
+  };
+
+  // `serve.epoch` is one of the two epochs of `members`.
+  ActiveTerm(Time now, SignalPort port, Members members, const Serve& serve, Revision revision);
+
+  void on_serve_ack(const Process& from, const ServeAck& ack);
+  void on_shadow_left() { shadow_progress_ = Progress::left; }
+
+  // Returns whether poll() now has something to do.
+  bool on_segment(Revision revision, bool is_async);
+
+  // Tells the owner that the handovers up to `attempt` are off.
+  void call_off(Time now, Attempt attempt);
+
+  // Returns whether it promoted the shadow.
+  bool try_to_promote(Time now, const PromotionInputs& inputs);
+
+  // Starts and ends a stand-in, and repeats Serve to hosts that have not answered.
+  Time poll(Time now);
+
+  [[nodiscard]] State state() const { return state_; }
+  [[nodiscard]] const Members& members() const { return members_; }
+  [[nodiscard]] bool is_new_gate() const { return serve_.new_gate; }
+  [[nodiscard]] Epoch epoch() const { return serve_.epoch; }
+
+  // The host that is let out: the shadow, once it has been promoted.
+  [[nodiscard]] const Process& owner() const { return *members_.host_at(serve_.epoch); }
+
+  // The owner is up, and no frame that was sent to a stand-in is still on its way back.
+  [[nodiscard]] bool is_quiescent() const;
+
+  // No host that could serve in this term has fared better than `liveness`.
+  [[nodiscard]] bool all_hosts_are(Liveness liveness) const;
+
+  // Since the first fault from which the customer has not recovered.
+  [[nodiscard]] Duration outage(Time now) const;
+  [[nodiscard]] bool is_recovering() const { return fault_at_.has_value(); }
+
+ private:
+  // How far a host has come with the present Serve.
+  enum class Progress : uint8_t { unanswered, answered, left };
+
+  // Whether the owner's segments wait for the shadow (rule 5).
+  enum class Replication : uint8_t { sync, async };
+
+  // Within one silence of the owner's.
+  struct CommonSilence {
+    Time since = kNever;  // the shadow has been silent too
+    Duration granted{};
+    Time grace_until{};
+  };
+
+  void enter(State next);
+  [[nodiscard]] Liveness shadow_liveness() const;
+  [[nodiscard]] bool shadow_has_config() const {
+    return shadow_status_.in_step && shadow_status_.applied >= revision_;
+  }
+  [[nodiscard]] bool is_shadow_current() const {
+    return shadow_has_config() && replication_ == Replication::sync;
+  }
+  void review_shadow_progress();
+  void track_common_silence(Time now, Duration longest_grace);
+  [[nodiscard]] Time promotion_due_at(Time now, const PromotionInputs& inputs) const;
+  Time repeat_serve(Time now);
+
+  SignalPort port_;
+  Members members_;
+  Serve serve_;
+  State state_;
+  Progress owner_progress_ = Progress::unanswered;   // of owner()
+  Progress shadow_progress_ = Progress::unanswered;  // of the term's other host
+  Replication replication_ = Replication::sync;
+  Revision revision_{};          // the latest by which the owner has acted
+  ReplicaStatus shadow_status_;  // the best that the shadow has reported
+  CommonSilence common_silence_;
+  std::optional<Time> fault_at_;
+  std::optional<Time> stood_in_until_;
+  Time promote_at_ = kNever;
+  Time repeat_at_;
+};
+
+}  // namespace perch::ownership

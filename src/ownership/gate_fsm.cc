@@ -1,0 +1,169 @@
+// Every change of term takes the same three steps, whether the gate stays, moves or has failed:
+//
+//   1. A host says that it is Ready for the next term, and that term's gate fences the earlier terms.
+//   2. The gate that runs the old term, which may be the same node, hands over and leaves
+//   (gate_fsm_leave.cc).
+//      If that gate is silent, its hosts leave instead.
+//   3. The next gate starts its term (gate_fsm_start.cc).
+//
+// A signal only records what is known, and poll() takes the steps. So a signal may be lost or come twice.
+
+#include "ownership/gate_fsm.h"
+
+#include "base/overloaded.h"
+#include "ownership/transitions.h"
+
+namespace perch::ownership {
+
+using enum GateFsm::State;
+
+void GateFsm::enter(State next) {
+  static constexpr std::array kAllowed{
+      std::pair{idle, active},         std::pair{active, handing_over}, std::pair{active, left},
+      std::pair{handing_over, active}, std::pair{handing_over, left},   std::pair{left, active},
+      std::pair{left, idle},
+  };
+  transition(state_, next, kAllowed);
+  PERCH_CHECK(active_.has_value() == (next == active || next == handing_over));
+  PERCH_CHECK(handover_.has_value() == (next == handing_over));
+}
+
+void GateFsm::assign(Time now, const Term& term, std::optional<Duration> outage) {
+  const Epoch epoch = term.members.epoch;
+  if (epoch < latest_term()) return;
+  const bool is_new = epoch > latest_term();
+  latest_ = term;
+  if (term.earlier.empty()) note_successor(epoch);
+  if (!is_new) return;
+
+  if (state_ == handing_over) call_off(now);
+  request_.reset();
+  retries_ = {};
+  if (outage) assigned_fault_at_ = now - *outage;
+  prepare_latest();
+}
+
+bool GateFsm::release(Time now, Epoch started) {
+  const auto is_needed_in = [&](const Members& term) {
+    return term.epoch >= started && !left_.contains(term.epoch) && port_.is_self(term.gate);
+  };
+  bool is_needed = active_ && is_needed_in(active_->members());
+  if (latest_) {
+    const Members& latest = latest_->members;
+    is_needed = is_needed || is_needed_in(latest) || (latest.standby && is_needed_in(latest.standby_term()));
+  }
+  if (is_needed) return false;
+  started = std::min(started, latest_ ? latest_->members.end() : Epoch{});
+  if (active_) leave(now, started);
+  left_.leave_below(started);
+  pending_.reset();
+  failover_.reset();
+  return true;
+}
+
+void GateFsm::on_signal(Time now, const Process& from, const Signal& signal) {
+  std::visit(Overloaded{
+                 [&](const Ready& ready) { on_ready(now, from, ready); },
+                 [&](const StandbyCheck& check) { on_standby_check(now, from, check); },
+                 [&](const LeaveRequest& request) { on_leave_request(now, from, request); },
+                 [&](const LeaveAck& ack) { on_leave_ack(now, from, ack); },
+                 [&](const Stopped& stopped) { on_stopped(now, from, stopped); },
+                 [&](const CaughtUp& caught_up) {
+                   if (handover_) handover_->on_caught_up(from, caught_up);
+                 },
+                 [&](const ServeAck& ack) {
+                   if (active_) active_->on_serve_ack(from, ack);
+                 },
+                 [](const auto& /*for hosts*/) {},
+             },
+             signal);
+}
+
+Time GateFsm::poll(Time now, bool can_hold) {
+  if (active_ && active_->try_to_promote(now, {promote_after_, inheritance_.expires_at,
+                                               inheritance_.high_water_mark, attempt_})) {
+    last_failover_ = active_->outage(now);
+    handover_.reset();
+    if (state_ == handing_over) enter(active);
+  }
+  for (;;) {
+    try_to_start(now, failover_);
+    try_to_start(now, pending_);
+    try_to_leave(now, can_hold);
+    if (loopback_.empty()) break;
+    for (const auto& [self, signal] : std::exchange(loopback_, {})) on_signal(now, self, signal);
+  }
+  if (state_ == left && now >= left_at_ + kLongestRelay) enter(idle);
+
+  poll_at_ = active_ ? std::min(active_->poll(now), report_lost_paths(now)) : kNever;
+  if (state_ == left) poll_at_ = left_at_ + kLongestRelay;
+  const auto is_wanted = [now](const std::optional<PendingTerm>& term) {
+    return term && term->is_wanted(now);
+  };
+  if (request_ || is_wanted(pending_) || is_wanted(failover_))
+    poll_at_ = std::min(poll_at_, now + port_.stretched(kRepeatUrgent));
+  return poll_at_;
+}
+
+Steering GateFsm::steering() const {
+  switch (state_) {
+    case idle:
+      return {};
+    case active: {
+      const bool stands_in = active_->state() == ActiveTerm::State::shadow_stands_in;
+      return {Steering::Kind::open, active_->epoch(), &active_->owner(),
+              stands_in ? &*active_->members().shadow : nullptr};
+    }
+    case handing_over:
+      return {Steering::Kind::hold};
+    case left:
+      break;
+  }
+  const Process& next = next_gate();
+  // The customer is coming back to this gate, after another has had it.
+  if (port_.is_self(next) && successor_ != left_.successor_of(started_)) return {};
+  if (port_.is_self(next) || port_.liveness(next) != Liveness::up) return {Steering::Kind::hold};
+  return {Steering::Kind::relay, successor_, &next};
+}
+
+bool GateFsm::lets_segment_out(Incarnation sender, Epoch epoch, const wire::Provenance& provenance,
+                               bool is_async) {
+  if (!lets_out(sender, epoch) || epoch != active_->epoch()) return false;
+  inheritance_.high_water_mark = std::max(inheritance_.high_water_mark, provenance.position);
+  revision_ = std::max(revision_, provenance.revision);
+  if (active_->on_segment(provenance.revision, is_async)) poll_at_ = Time{};
+  return true;
+}
+
+// In the steady state a gate and its standby each exchange heartbeats with the hosts, but not with each
+// other.
+void GateFsm::for_each_peer(Time now, absl::FunctionRef<void(const Process&)> visit) const {
+  const auto visit_other = [&](const Process& process) {
+    if (!port_.is_self(process)) visit(process);
+  };
+  if (active_) active_->members().for_each_host(visit);
+  if (active_ && active_->members().standby && !paths_.lost.empty()) visit(*active_->members().standby);
+  if (request_) visit_other(request_->from);
+  if (state_ == left) visit_other(next_gate());
+  if (!latest_) return;
+
+  const bool is_fencing = pending_ || (failover_ && failover_->is_wanted(now));
+  if (active_) visit_other(latest_->members.gate);
+  latest_->for_each_term([&](const Members& term) {
+    const bool is_standby =
+        term.standby && port_.is_self(*term.standby) && !left_.contains(next_term(term.epoch));
+    if (is_fencing || is_standby) term.for_each_host(visit);
+    if (is_fencing) term.for_each_io_node(visit_other);
+  });
+}
+
+std::optional<Process> GateFsm::other_gate_of(Epoch term) const {
+  const std::optional<Members> members = latest_ ? latest_->resolve(term) : std::nullopt;
+  return members && !port_.is_self(members->gate) ? std::optional(members->gate) : std::nullopt;
+}
+
+std::vector<std::string> GateFsm::waiting_for() const {
+  return pending_ ? pending_->waiting_for() : std::vector<std::string>();
+}
+
+}  // namespace perch::ownership

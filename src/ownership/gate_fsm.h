@@ -1,0 +1,165 @@
+#pragma once
+
+// An I/O node's part in one customer's ownership, as its gate or its standby. The node runs at most one term,
+// and decides where inbound frames go and whose frames leave. docs/ownership.md has the rules and the
+// diagrams. A GateFsm lasts as long as its process, as it must remember which terms it has left.
+
+#include <absl/functional/function_ref.h>
+
+#include "ownership/active_term.h"
+#include "ownership/handover.h"
+#include "ownership/left_terms.h"
+#include "ownership/pending_term.h"
+#include "ownership/timing.h"
+#include "wire/fabric.h"
+
+namespace perch::ownership {
+
+struct Steering {
+  enum class Kind : uint8_t {
+    closed,
+    open,   // to `owner` at `epoch`; data packets to `stand_in` instead, if there is one
+    hold,   // until the steering changes
+    relay,  // to the next gate, which is `owner`
+  };
+  Kind kind = Kind::closed;
+  Epoch epoch{};
+  const Process* owner = nullptr;
+  const Process* stand_in = nullptr;
+};
+
+class GateFsm {
+ public:
+  enum class State : uint8_t {
+    idle,          // runs no term; a standby waits here
+    active,        // runs a term
+    handing_over,  // runs a term, and holds the frames while the marker goes round
+    left,          // has left its term, and holds or relays the frames for the next
+  };
+
+  explicit GateFsm(SignalPort port) : port_(port) { port_.loopback = &loopback_; }
+  GateFsm(const GateFsm&) = delete;
+
+  // `outage` is nothing for a customer that has never been served.
+  void assign(Time now, const Term& term, std::optional<Duration> outage);
+
+  // The silence that the customer's fastest BFD session allows.
+  void set_bfd_silence(Duration silence) { promote_after_ = promote_after(silence); }
+  void set_paths(SwitchPaths paths) { paths_ = std::move(paths); }
+
+  // Leaves every term below `started`. False, with nothing changed, if this gate has a later one.
+  bool release(Time now, Epoch started);
+
+  void on_signal(Time now, const Process& from, const Signal& signal);
+
+  // Some gate has left in favour of `term`, or has relayed a frame for it.
+  void note_successor(Epoch term) { successor_ = std::max(successor_, term); }
+
+  // Call after anything else, and when the liveness of a member has changed. Returns when to call again.
+  // Without room to hold more frames, the gate begins no handover and calls off one that has begun.
+  Time poll(Time now, bool can_hold = true);
+
+  // Valid until the next call that is not const.
+  [[nodiscard]] Steering steering() const;
+
+  [[nodiscard]] bool lets_out(Incarnation sender, Epoch epoch) const {
+    if (!active_) return false;
+    // Before a promotion the shadow sends only what it was given to forward as a stand-in.
+    const Process* host = epoch >= active_->epoch() ? active_->members().host_at(epoch) : nullptr;
+    return host != nullptr && host->incarnation == sender;
+  }
+
+  // As lets_out(), for the owner alone; raises the high-water mark (rule 5).
+  bool lets_segment_out(Incarnation sender, Epoch epoch, const wire::Provenance& provenance, bool is_async);
+
+  // A segment has given poll() something to do.
+  [[nodiscard]] bool needs_poll() const { return poll_at_ == Time{}; }
+
+  // Visits every process whose liveness matters now, some more than once.
+  void for_each_peer(Time now, absl::FunctionRef<void(const Process&)> visit) const;
+
+  [[nodiscard]] State state() const { return state_; }
+  [[nodiscard]] Epoch epoch() const { return active_ ? active_->epoch() : Epoch{}; }
+  [[nodiscard]] Epoch latest_term() const { return latest_ ? latest_->members.epoch : Epoch{}; }
+  [[nodiscard]] std::optional<Process> other_gate_of(Epoch term) const;
+  [[nodiscard]] bool has_live_host() const { return active_ && !active_->all_hosts_are(Liveness::refused); }
+  [[nodiscard]] bool is_awaiting_term() const { return pending_.has_value(); }
+  [[nodiscard]] bool is_new_gate() const { return active_ && active_->is_new_gate(); }
+  [[nodiscard]] bool is_recovering() const { return active_ && active_->is_recovering(); }
+  [[nodiscard]] Duration last_pause() const { return last_pause_; }
+  [[nodiscard]] Duration last_failover() const { return last_failover_; }
+  [[nodiscard]] std::vector<std::string> waiting_for() const;
+
+ private:
+  // A request to leave the active term. Its sender repeats it for as long as it holds.
+  struct Request {
+    Process from;
+    LeaveRequest signal;
+    Time holds_until{};
+  };
+
+  // The handovers of the active term that were called off, since the latest term came.
+  struct Retries {
+    int failures = 0;
+    Time not_before{};
+  };
+
+  void enter(State next);
+  void on_ready(Time now, const Process& from, const Ready& ready);
+  void on_standby_check(Time now, const Process& from, const StandbyCheck& check);
+  void on_leave_request(Time now, const Process& from, const LeaveRequest& request);
+  void on_stopped(Time now, const Process& from, const Stopped& stopped);
+  void on_leave_ack(Time now, const Process& from, const LeaveAck& ack);
+
+  // gate_fsm_start.cc
+  [[nodiscard]] bool may_start(const Members& term) const;
+  void prepare_latest();
+  PendingTerm* prepare_failover(Epoch term);
+  void try_to_start(Time now, std::optional<PendingTerm>& pending);
+  void start(Time now, Members members, Epoch epoch, Inheritance inherited);
+
+  // gate_fsm_leave.cc
+  Time report_lost_paths(Time now);
+  void try_to_leave(Time now, bool can_hold);
+  [[nodiscard]] const Process& next_owner() const;
+  [[nodiscard]] bool may_begin_handover(Time now) const;
+  void begin_handover(Time now);
+  void call_off(Time now);
+  void leave(Time now, Epoch successor);
+  [[nodiscard]] const Process& next_gate() const;
+  void tell_owner_of_leaving(Time now, const Process& owner);
+  [[nodiscard]] LeaveAck leave_ack(Time now, Epoch term) const;
+
+  State state_ = State::idle;
+  std::optional<ActiveTerm> active_;  // in the states `active` and `handing_over`
+  std::optional<Handover> handover_;  // in `handing_over`
+  Inheritance inheritance_;           // that the latest term which this gate started will hand down
+  Revision revision_{};               // the latest config by which an owner has acted
+  Time poll_at_ = kNever;
+
+  SignalPort port_;
+  SignalPort::Loopback loopback_;
+
+  std::optional<Term> latest_;
+  std::optional<Time> assigned_fault_at_;  // by the leader; nothing if the customer has never been served
+  std::optional<PendingTerm> pending_;     // the latest term, if this is to be its gate
+  std::optional<PendingTerm> failover_;    // a standby term that a member has asked for
+  std::optional<Request> request_;
+  Retries retries_;
+
+  LeftTerms left_;
+  Epoch started_{};     // the latest term that this gate has started
+  Epoch successor_{};   // the term whose gate is to have the frames that still come here
+  Epoch last_epoch_{};  // that it let out before it left
+  Time held_since_{};
+  Time left_at_{};
+  Attempt attempt_{};
+
+  Duration promote_after_ = kDownAfter;
+  SwitchPaths paths_;
+  Time report_paths_at_{};
+  Duration last_pause_{};
+  Duration last_failover_{};
+};
+
+}  // namespace perch::ownership

@@ -1,0 +1,159 @@
+// How a GateFsm leaves a term: by a handover if it runs that term and a host is left to hand over, and
+// otherwise at once.
+
+#include "ownership/gate_fsm.h"
+
+namespace perch::ownership {
+
+void GateFsm::on_leave_request(Time now, const Process& from, const LeaveRequest& request) {
+  if (!active_ || active_->members().epoch != request.term) {
+    left_.leave(request.term, request.next);
+    // The term in whose favour this gate left will never start, or has ended.
+    if (request.term == successor_) note_successor(request.next);
+    return port_.send(from, leave_ack(now, request.term));
+  }
+  const Members& running = active_->members();
+  const bool is_from_standby =
+      running.has_standby_term(request.next) && from.incarnation == running.standby->incarnation;
+  const bool is_from_latest =
+      request.next == latest_term() && from.incarnation == latest_->members.gate.incarnation;
+  if (!is_from_standby && !is_from_latest) return;
+  // The standby asks because the customer is suffering, so it goes before a planned change.
+  const bool has_other = request_ && request_->signal.next != request.next;
+  if (has_other && (state_ == State::handing_over || !is_from_standby)) return;
+  request_ = {is_from_standby ? *running.standby : latest_->members.gate, request, now + kRepeat};
+}
+
+void GateFsm::on_leave_ack(Time now, const Process& from, const LeaveAck& ack) {
+  revision_ = std::max(revision_, ack.revision);
+  if (pending_) pending_->on_leave_ack(now, from, ack);
+  if (failover_) failover_->on_leave_ack(now, from, ack);
+  // This gate has left for a later term, but its owner had left for the standby, which now has the customer.
+  const Members* parent = state_ == State::left ? latest_->find_parent(ack.successor) : nullptr;
+  if (parent != nullptr && parent->epoch == started_ && ack.term == started_ && ack.holder != Incarnation{} &&
+      successor_ == left_.successor_of(started_)) {
+    successor_ = ack.successor;
+  }
+  if (!active_ || active_->members().epoch != ack.term) return;
+  if (from.incarnation == active_->owner().incarnation) {
+    leave(now, ack.successor);
+  } else if (active_->members().has_host(from.incarnation)) {
+    active_->on_shadow_left();
+  }
+}
+
+void GateFsm::on_stopped(Time now, const Process& from, const Stopped& stopped) {
+  if (handover_) handover_->on_stopped(from, stopped);
+  if (state_ == State::left && inheritance_.handed_over && stopped.attempt == attempt_)
+    tell_owner_of_leaving(now, from);
+}
+
+Time GateFsm::report_lost_paths(Time now) {
+  const Members& members = active_->members();
+  if (paths_.lost.empty() || !members.standby) return kNever;
+  if (now >= report_paths_at_) {
+    // The first ones may be spent on an exchange of keys.
+    const bool is_heard = port_.liveness(*members.standby) != Liveness::doubted;
+    report_paths_at_ = now + (is_heard ? kRepeat : port_.stretched(kRepeatUrgent));
+    port_.send(*members.standby, StandbyCheck{members.epoch, paths_});
+  }
+  return report_paths_at_;
+}
+
+void GateFsm::try_to_leave(Time now, bool can_hold) {
+  if (state_ == State::active && request_ && now >= request_->holds_until) request_.reset();
+  if (!request_) return;
+  const Request request = *request_;
+  const Process owner = active_->owner();
+
+  if (!active_->all_hosts_are(Liveness::down)) {
+    if (state_ == State::active && can_hold && may_begin_handover(now)) begin_handover(now);
+    if (state_ != State::handing_over) return;
+    if (!handover_->is_complete()) {
+      if (handover_->is_overdue(now) || !can_hold) return call_off(now);
+      return handover_->poll(now, port_);
+    }
+  }
+  leave(now, request.signal.next);
+  port_.send(request.from, leave_ack(now, request.signal.term));
+  if (inheritance_.handed_over) tell_owner_of_leaving(now, owner);
+}
+
+const Process& GateFsm::next_owner() const {
+  const bool is_for_standby = active_->members().has_standby_term(request_->signal.next);
+  return is_for_standby ? active_->owner() : latest_->members.owner;
+}
+
+bool GateFsm::may_begin_handover(Time now) const {
+  if (!request_->signal.in_step || now < retries_.not_before || !active_->is_quiescent()) return false;
+  if (paths_.are_better_than(request_->signal.paths)) return false;
+  // The held frames would be lost on the way to a gate that does not hear this one.
+  const Process& next = request_->from;
+  if (!port_.is_self(next) &&
+      !port_.peers->has_answered(next.incarnation, now - port_.stretched(kDoubtAfter)))
+    return false;
+  // Another host must not undo a change of config, and must wait out the expiry (rule 4).
+  return next_owner().incarnation == active_->owner().incarnation ||
+         (request_->signal.assigned >= revision_ && now >= inheritance_.expires_at);
+}
+
+void GateFsm::begin_handover(Time now) {
+  attempt_ = Attempt{raw(attempt_) + 1};
+  const Duration limit =
+      std::min(port_.stretched(kHandoverLimit) * (1 << std::min(retries_.failures, 8)), kLongestHandover);
+  handover_.emplace(now, limit, Marker{active_->epoch(), request_->signal.next, attempt_}, active_->owner(),
+                    next_owner().incarnation);
+  enter(State::handing_over);
+}
+
+void GateFsm::call_off(Time now) {
+  // The customer runs for a good deal longer than it was held before it is held again.
+  retries_ = {retries_.failures + 1, now + std::max(4 * (now - handover_->began_at()), kRepeat)};
+  handover_.reset();
+  active_->call_off(now, attempt_);
+  enter(State::active);
+}
+
+void GateFsm::leave(Time now, Epoch successor) {
+  const bool handed_over = handover_ && handover_->is_complete() && successor == request_->signal.next;
+  const Duration outage = active_->outage(now);
+  inheritance_.holder = handed_over ? handover_->next_owner() : active_->owner().incarnation;
+  inheritance_.handed_over = handed_over;
+  inheritance_.fault_at = outage > Duration{} ? now - outage : kNever;
+  held_since_ = handover_ ? handover_->began_at() : now;
+  if (handed_over) last_pause_ = now - held_since_;
+
+  left_.leave(active_->members().epoch, successor);
+  note_successor(successor);
+  last_epoch_ = active_->epoch();
+  left_at_ = now;
+  request_.reset();
+  handover_.reset();
+  active_.reset();
+  enter(State::left);
+}
+
+const Process& GateFsm::next_gate() const {
+  if (const Members* term = latest_->find(successor_)) return term->gate;
+  if (const Members* parent = latest_->find_parent(successor_)) return *parent->standby;
+  return latest_->members.gate;
+}
+
+void GateFsm::tell_owner_of_leaving(Time now, const Process& owner) {
+  const LeaveAck ack = leave_ack(now, started_);
+  port_.send(owner, LeaveRequest{.term = ack.term, .next = ack.successor, .gate_unexpired = ack.unexpired});
+}
+
+LeaveAck GateFsm::leave_ack(Time now, Epoch term) const {
+  LeaveAck ack{.term = term, .successor = left_.successor_of(term), .revision = revision_};
+  if (started_ == Epoch{} || started_ < term) return ack;
+  ack.last_epoch = last_epoch_;
+  ack.high_water_mark = inheritance_.high_water_mark;
+  ack.holder = active_ ? active_->owner().incarnation : inheritance_.holder;
+  ack.unexpired = std::max(inheritance_.expires_at - now, Duration{});
+  ack.outage = now - std::min(now, inheritance_.fault_at);
+  ack.handed_over = inheritance_.handed_over && term == started_;
+  return ack;
+}
+
+}  // namespace perch::ownership

@@ -1,0 +1,86 @@
+// How a GateFsm comes to start a term: the latest that the leader has committed, or a standby term.
+
+#include "ownership/gate_fsm.h"
+
+namespace perch::ownership {
+
+bool GateFsm::may_start(const Members& term) const {
+  return port_.is_self(term.gate) && term.epoch > started_ && !left_.contains(term.epoch);
+}
+
+void GateFsm::prepare_latest() {
+  pending_.reset();
+  if (may_start(latest_->members)) pending_.emplace(port_, *latest_, latest_->members, started_);
+}
+
+// Null unless `term` is a standby term that this node may still start.
+PendingTerm* GateFsm::prepare_failover(Epoch term) {
+  if (failover_ && failover_->members().epoch == term) return &*failover_;
+  const Members* parent = latest_ && term == term_of(term) ? latest_->find_parent(term) : nullptr;
+  if (parent == nullptr || !may_start(parent->standby_term())) return nullptr;
+  // A host asks for the later of two standby terms only once the parent of the earlier one has ended.
+  if (failover_ && failover_->members().epoch > term) return nullptr;
+  return &failover_.emplace(port_, *latest_, parent->standby_term(), started_);
+}
+
+void GateFsm::on_ready(Time now, const Process& from, const Ready& ready) {
+  const bool is_latest = pending_ && ready.term == pending_->members().epoch;
+  if (PendingTerm* term = is_latest ? &*pending_ : prepare_failover(ready.term))
+    term->on_ready(now, from, ready);
+}
+
+void GateFsm::on_standby_check(Time now, const Process& from, const StandbyCheck& check) {
+  const Members* term = latest_ ? latest_->find(check.term) : nullptr;
+  if (term == nullptr || term->gate.incarnation != from.incarnation || !term->standby ||
+      !port_.is_self(*term->standby)) {
+    return;
+  }
+  port_.send(from, Ready{term->epoch});
+  if (!paths_.are_better_than(check.paths)) return;
+  if (PendingTerm* failover = prepare_failover(next_term(term->epoch))) failover->on_gate_wants_to_leave(now);
+}
+
+void GateFsm::try_to_start(Time now, std::optional<PendingTerm>& pending) {
+  if (pending && !may_start(pending->members())) pending.reset();
+  if (!pending) return;
+  if (const auto epoch = pending->poll(now, revision_, paths_))
+    start(now, pending->members(), *epoch, pending->inheritance());
+}
+
+void GateFsm::start(Time now, Members members, Epoch epoch, Inheritance inherited) {
+  // The fencing has ended at a later term than the one that this gate runs, which is therefore dead.
+  if (active_) leave(now, members.epoch);
+  const bool was_gate = state_ == State::left && left_.successor_of(started_) == members.epoch &&
+                        term_of(inherited.high_water_mark.epoch) <= started_;
+  const Incarnation owner = members.host_at(epoch)->incarnation;
+  Serve serve{.epoch = epoch,
+              .settled = attempt_,
+              .high_water_mark = std::max(inheritance_.high_water_mark, inherited.high_water_mark),
+              .handed_over = inherited.handed_over && inherited.holder == owner,
+              .new_gate = !was_gate};
+
+  // A standby term was assigned long ago, so only its parent's members know when the fault was.
+  const bool is_failover = latest_->find_parent(members.epoch) != nullptr;
+  if (is_failover || assigned_fault_at_ || started_ != Epoch{}) {
+    const Time assigned = is_failover ? kNever : assigned_fault_at_.value_or(kNever);
+    serve.outage = now - std::min({now, assigned, inherited.fault_at});
+  }
+  if (is_failover) last_failover_ = *serve.outage;
+  if (was_gate && serve.handed_over) last_pause_ = now - held_since_;
+
+  latest_->for_each_term([&](const Members& earlier) {
+    earlier.for_each_host([&](const Process& host) {
+      if (earlier.epoch < members.epoch && !members.has_host(host.incarnation)) port_.send(host, serve);
+    });
+  });
+  inheritance_ = {serve.high_water_mark, owner, std::max(inheritance_.expires_at, inherited.expires_at)};
+  started_ = members.epoch;
+  left_.leave_below(started_);
+  retries_ = {};
+  active_.emplace(now, port_, std::move(members), serve, revision_);
+  enter(State::active);
+  failover_.reset();
+  prepare_latest();
+}
+
+}  // namespace perch::ownership

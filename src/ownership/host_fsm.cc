@@ -1,0 +1,196 @@
+// Only a Serve from a term's own gate makes a host the owner. A Marker stops the owner, until a later Serve
+// calls the handover off or names its successor. News of a later owner deposes it, whoever brings that news.
+
+#include "ownership/host_fsm.h"
+
+#include "base/overloaded.h"
+#include "ownership/timing.h"
+#include "ownership/transitions.h"
+
+namespace perch::ownership {
+
+using enum HostFsm::State;
+
+void HostFsm::enter(State next) {
+  static constexpr std::array kAllowed{
+      std::pair{following, serving}, std::pair{serving, flushing}, std::pair{serving, deposed},
+      std::pair{flushing, serving},  std::pair{flushing, stopped}, std::pair{flushing, deposed},
+      std::pair{stopped, serving},   std::pair{stopped, deposed},  std::pair{deposed, serving},
+      std::pair{deposed, following},
+  };
+  transition(state_, next, kAllowed);
+  PERCH_CHECK(!is_owner() || (replica_ != nullptr && current_ && port_.is_self(owner_)));
+  PERCH_CHECK(next != serving || !left_.contains(current_->epoch));
+}
+
+void HostFsm::assign(const Term& term) {
+  if (term.members.epoch < latest_term()) return;
+  if (term.members.epoch > latest_term()) repeat_ready_at_ = {};
+  latest_ = term;
+  ++gates_version_;
+}
+
+void HostFsm::learn_of_owner(Time now, Epoch epoch, const Process& owner) {
+  if (epoch <= epoch_ || port_.is_self(owner)) return;
+  step_down(now);
+  left_.leave_below(term_of(epoch));
+  epoch_ = epoch;
+  owner_ = owner;
+  old_gate_.reset();
+  ++gates_version_;
+}
+
+bool HostFsm::release(Time now, Epoch started) {
+  const auto is_needed_in = [&](const Members& term) { return term.epoch >= started && is_in(term); };
+  bool is_needed = current_ && is_needed_in(*current_);
+  if (latest_)
+    latest_->for_each_term([&](const Members& term) { is_needed = is_needed || is_needed_in(term); });
+  if (is_needed) return false;
+  step_down(now);
+  if (state_ == deposed) enter(following);
+  left_.leave_below(started);
+  return true;
+}
+
+void HostFsm::resign(Time now) {
+  if (latest_) release(now, latest_->members.end());
+  if (current_) tell_if_left(now, current_->gate, current_->epoch);
+}
+
+void HostFsm::step_down(Time now) {
+  if (!is_owner()) return;
+  if (!left_.contains(current_->epoch)) note_end_of_ownership(now);
+  enter(deposed);
+  replica_->step_down(now);
+}
+
+std::optional<Members> HostFsm::resolve(Epoch epoch) const {
+  if (current_ && current_->epoch == term_of(epoch)) return current_;
+  if (current_ && current_->has_standby_term(term_of(epoch))) return current_->standby_term();
+  return latest_ ? latest_->resolve(epoch) : std::nullopt;
+}
+
+void HostFsm::on_signal(Time now, const Process& from, const Signal& signal) {
+  std::visit(Overloaded{
+                 [&](const Serve& serve) { on_serve(now, from, serve); },
+                 [&](const Marker& marker) { on_marker(now, from, marker); },
+                 [&](const LeaveRequest& request) { on_leave_request(now, from, request); },
+                 [](const auto& /*for gates*/) {},
+             },
+             signal);
+}
+
+void HostFsm::on_serve(Time now, const Process& from, const Serve& serve) {
+  if (left_.contains(term_of(serve.epoch))) return tell_if_left(now, from, serve.epoch);
+  std::optional<Members> term = resolve(serve.epoch);
+  if (replica_ == nullptr || !term || term->gate.incarnation != from.incarnation) return;
+  if (serve.epoch < epoch_ || term->host_at(serve.epoch) == nullptr) return;
+
+  const Process owner = *term->host_at(serve.epoch);
+  const bool continues = port_.is_self(owner) && (serve.epoch == epoch_ || state_ == stopped);
+  if (!continues) step_down(now);
+  if (!current_ || current_->epoch != term->epoch) {
+    current_ = std::move(term);
+    settled_ = {};
+    marker_ = {};
+    ++gates_version_;
+  }
+  settled_ = std::max(settled_, serve.settled);
+  reported_.reset();
+
+  if (!port_.is_self(owner)) return learn_of_owner(now, serve.epoch, owner);
+  if (serve.epoch > epoch_) return take_over(now, serve);
+  if ((state_ == flushing || state_ == stopped) && settled_ >= marker_.attempt) enter(serving);
+}
+
+void HostFsm::take_over(Time now, const Serve& serve) {
+  left_.leave_below(current_->epoch);
+  epoch_ = serve.epoch;
+  owner_ = *current_->host_at(serve.epoch);
+  ownership_ = {.fault_at = now - serve.outage.value_or(Duration{})};
+  enter(serving);
+  replica_->take_over(now, serve);
+}
+
+void HostFsm::on_marker(Time now, const Process& from, const Marker& marker) {
+  if (left_.contains(term_of(marker.epoch))) return tell_if_left(now, from, marker.epoch);
+  if (!owns(from.incarnation, marker.epoch)) return;
+  if (marker.attempt <= settled_ || marker.attempt < marker_.attempt) return;
+  const bool is_for_standby = current_->has_standby_term(marker.next);
+  if (!is_for_standby && marker.next != latest_term()) return;
+
+  const bool first = state_ == serving;
+  if (first) enter(flushing);
+  marker_ = marker;
+  repeat_stopped_at_ = now;
+  replica_->stop(now, marker, is_for_standby ? port_.self : latest_->members.owner.incarnation, first);
+}
+
+void HostFsm::on_caught_up(const Marker& marker) {
+  const std::optional<Members> term = resolve(marker.epoch);
+  if (term && marker.next == latest_term() && is_in(latest_->members))
+    port_.send(term->gate, CaughtUp{marker.attempt});
+}
+
+Time HostFsm::poll(Time now) {
+  if (replica_ == nullptr || !latest_) return kNever;
+  const ReplicaStatus status = replica_->status();
+  if (state_ == deposed && !port_.is_self(owner_) && status.in_step) enter(following);
+  check_old_gate(now);
+  report_status(status);
+  const Ready ready{.in_step = status.in_step, .assigned = status.assigned, .served = wrote_.position.epoch};
+  return std::min({report_stop(now), ask_for_latest(now, ready), ask_for_failover(now, ready)});
+}
+
+// The owner's last segments wait for the shadow like any others, as the handover may yet be called off.
+Time HostFsm::report_stop(Time now) {
+  if (state_ == flushing && replica_->has_sent_all()) enter(stopped);
+  if (state_ != stopped || left_.contains(current_->epoch)) return kNever;
+  if (now >= repeat_stopped_at_) {
+    repeat_stopped_at_ = now + port_.stretched(2 * kRepeatUrgent);
+    port_.send(gate(), Stopped{marker_.attempt});
+  }
+  return repeat_stopped_at_;
+}
+
+void HostFsm::report_status(const ReplicaStatus& status) {
+  if (reported_ == status) return;
+  reported_ = status;
+  repeat_ready_at_ = {};
+  if (current_ && is_in(*current_)) port_.send(current_->gate, ServeAck{epoch_, settled_, status});
+}
+
+Time HostFsm::ask_for_latest(Time now, Ready ready) {
+  const Members& next = latest_->members;
+  if (next.epoch <= epoch_ || !is_in(next)) return kNever;
+  if (now >= repeat_ready_at_) {
+    // The first Ready may outrun the gate's copy of the term.
+    repeat_ready_at_ = now + (repeat_ready_at_ == Time{} ? kRepeatUrgent : kRepeat);
+    ready.term = next.epoch;
+    port_.send(next.gate, ready);
+  }
+  return repeat_ready_at_;
+}
+
+bool HostFsm::may_stand_in(Incarnation gate, Epoch epoch) const {
+  return !is_owner() && current_ && epoch == promoted(current_->epoch) && epoch > epoch_ &&
+         current_->shadow && port_.is_self(*current_->shadow) && gate == current_->gate.incarnation &&
+         !left_.contains(current_->epoch);
+}
+
+Incarnation HostFsm::shadow() const {
+  return epoch_ == current_->epoch && current_->shadow ? current_->shadow->incarnation : Incarnation{};
+}
+
+void HostFsm::for_each_gate(absl::FunctionRef<void(const Process&)> visit) const {
+  if (old_gate_) visit(*old_gate_);
+  if (current_ && current_->has_host(port_.self) && current_->epoch >= term_of(epoch_))
+    current_->for_each_io_node(visit);
+  if (!latest_) return;
+  // An owner answers for the term that it hands over to, until that term has an owner of its own.
+  latest_->for_each_term([&](const Members& term) {
+    if (is_in(term) || (state_ != following && !left_.contains(term.epoch))) term.for_each_io_node(visit);
+  });
+}
+
+}  // namespace perch::ownership

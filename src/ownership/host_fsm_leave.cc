@@ -1,0 +1,119 @@
+// How a HostFsm leaves a term, and when it asks for the standby. Once a host has left a term, it answers
+// whatever mentions that term with a LeaveAck, so it may be asked any number of times.
+
+#include "ownership/host_fsm.h"
+#include "ownership/timing.h"
+
+namespace perch::ownership {
+
+void HostFsm::on_leave_request(Time now, const Process& from, const LeaveRequest& request) {
+  if (!left_.contains(request.term)) {
+    if (!may_leave(from, request)) return;
+    leave(now, from, request);
+  }
+  port_.send(from, leave_ack(now, request.term));
+}
+
+bool HostFsm::may_leave(const Process& asker, const LeaveRequest& request) const {
+  const bool is_running = current_ && current_->epoch == request.term;
+  if (!is_running || request.gate_unexpired) return true;
+  // A host never leaves a gate that it hears, nor for a gate that it does not.
+  if (port_.liveness(current_->gate) < Liveness::silent || port_.liveness(asker) != Liveness::up)
+    return false;
+  // The owner leaves only with the next term in hand.
+  return !is_owner() || (resolve(request.next) &&
+                         (request.next >= latest_term() || current_->has_standby_term(request.next)));
+}
+
+void HostFsm::leave(Time now, const Process& asker, const LeaveRequest& request) {
+  const std::optional<Members> term = resolve(request.term);
+  const bool is_by_own_gate = term && term->gate.incarnation == asker.incarnation && request.gate_unexpired;
+  if (is_owner() && current_->epoch == request.term) {
+    note_end_of_ownership(now);
+    if (request.gate_unexpired) {
+      ownership_.expires_at = now + std::clamp(*request.gate_unexpired, Duration{}, kExpiryWait);
+    } else {
+      old_gate_ = current_->gate;
+    }
+    if (is_by_own_gate && state_ == State::stopped && request.next == marker_.next)
+      ownership_.handed_over_to = request.next;
+    // A stopped owner stays as it is. Its followers still read its journal, and the next term may be its own.
+    if (state_ != State::stopped) step_down(now);
+  }
+  left_.leave(request.term, request.next);
+  ++gates_version_;
+
+  // The asker is answered in any case. The gates of both terms must know too.
+  for (const std::optional<Members>& each : {term, resolve(request.next)}) {
+    if (each && each->gate.incarnation != asker.incarnation) tell_if_left(now, each->gate, request.term);
+  }
+}
+
+void HostFsm::note_end_of_ownership(Time now) {
+  if (ownership_.expires_at) return;
+  const Process& gate = current_->gate;
+  ownership_.expires_at = now + kExpiryWait - std::min(port_.peers->stamp_age(gate.incarnation), kExpiryWait);
+  if (!replica_->status().recovering)
+    ownership_.fault_at = port_.liveness(gate) == Liveness::up ? kNever : now - port_.silence(gate);
+}
+
+void HostFsm::tell_if_left(Time now, const Process& gate, Epoch epoch) {
+  if (left_.contains(term_of(epoch))) port_.send(gate, leave_ack(now, term_of(epoch)));
+}
+
+LeaveAck HostFsm::leave_ack(Time now, Epoch term) const {
+  LeaveAck ack{.term = term, .successor = left_.successor_of(term), .revision = wrote_.revision};
+  if (replica_ != nullptr) ack.assigned = replica_->status().assigned;
+  if (wrote_.position.epoch == Epoch{} || wrote_.position.epoch < term) return ack;
+  ack.high_water_mark = wrote_.position;
+  ack.holder = port_.self;
+  ack.unexpired = ownership_.expires_at ? std::max(*ownership_.expires_at - now, Duration{}) : kExpiryWait;
+  ack.outage = now - std::min(now, ownership_.fault_at);
+  ack.handed_over = term == term_of(wrote_.position.epoch) && ack.successor == ownership_.handed_over_to;
+  return ack;
+}
+
+// The owner asks for the standby when the gate on which the customer depends is silent. That is the gate of
+// its own term, or of the term in whose favour it has left. A host that has consented keeps asking until the
+// standby term has started, as there is no way back.
+std::optional<Members> HostFsm::wanted_standby_term() const {
+  if (!current_ || current_->epoch < term_of(epoch_)) return std::nullopt;
+  const bool has_left = left_.contains(current_->epoch);
+  if (!has_left && (state_ == State::following || port_.liveness(current_->gate) < Liveness::silent))
+    return std::nullopt;
+  const Epoch awaited = has_left ? left_.successor_of(current_->epoch) : current_->epoch;
+  const std::optional<Members> term = resolve(awaited);
+  if (!term || left_.contains(awaited)) return std::nullopt;
+  if (current_->has_standby_term(awaited)) return term;
+  if (state_ == State::following || !term->standby || port_.liveness(term->gate) < Liveness::silent)
+    return std::nullopt;
+  return left_.contains(next_term(awaited)) ? std::nullopt : std::optional(term->standby_term());
+}
+
+Time HostFsm::ask_for_failover(Time now, Ready ready) {
+  const std::optional<Members> term = wanted_standby_term();
+  if (!term) {
+    failover_wanted_since_ = kNever;
+    return kNever;
+  }
+  if (failover_wanted_since_ == kNever) failover_wanted_since_ = repeat_failover_at_ = now;
+  if (now >= repeat_failover_at_) {
+    // The repeats slow down, as the other host may go on hearing the gate.
+    repeat_failover_at_ = now + std::clamp((now - failover_wanted_since_) / 4, kRepeatUrgent, kRepeat);
+    ready.term = term->epoch;
+    port_.send(term->gate, ready);
+  }
+  return repeat_failover_at_;
+}
+
+// A gate that was only stalled lets out what it had queued when it wakes, and so draws the switches back.
+void HostFsm::check_old_gate(Time now) {
+  if (!old_gate_ || state_ != State::serving) return;
+  const Liveness liveness = port_.liveness(*old_gate_);
+  if (liveness != Liveness::up && liveness != Liveness::gone) return;
+  if (liveness == Liveness::up) replica_->announce(now);
+  old_gate_.reset();
+  ++gates_version_;
+}
+
+}  // namespace perch::ownership

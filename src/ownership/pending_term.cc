@@ -1,0 +1,110 @@
+#include "ownership/pending_term.h"
+
+#include "ownership/timing.h"
+
+namespace perch::ownership {
+namespace {
+
+constexpr Duration kWantedFor = 4 * kRepeat;
+
+}  // namespace
+
+PendingTerm::PendingTerm(SignalPort port, const Term& terms, Members members, Epoch started)
+    : port_(port),
+      members_(std::move(members)),
+      kind_(terms.find_parent(members_.epoch) != nullptr ? Kind::standby : Kind::committed),
+      fencing_(port, terms, members_.epoch, started) {
+  terms.for_each_term([this](const Members& term) {
+    if (term.epoch <= members_.epoch)
+      term.for_each_host([this](const Process& host) { hosts_.push_back(host.incarnation); });
+  });
+}
+
+void PendingTerm::on_ready(Time now, const Process& from, const Ready& ready) {
+  const bool is_host = std::ranges::count(hosts_, from.incarnation) != 0;
+  const bool is_standby = members_.standby && members_.standby->incarnation == from.incarnation;
+  if (ready.term != members_.epoch || (!is_host && !is_standby)) return;
+  ready_[from.incarnation] = ready;
+  assigned_[from.incarnation] = ready.assigned;
+  const bool is_owner = from.incarnation == members_.owner.incarnation;
+  if (is_owner || kind_ == Kind::standby) wanted_until_ = now + kWantedFor;
+}
+
+void PendingTerm::on_leave_ack(Time now, const Process& from, const LeaveAck& ack) {
+  if (members_.has_host(from.incarnation))
+    assigned_[from.incarnation] = std::max(assigned_to(from), ack.assigned);
+  fencing_.on_leave_ack(now, from, ack);
+}
+
+void PendingTerm::on_gate_wants_to_leave(Time now) {
+  wanted_until_ = gate_wants_to_leave_until_ = now + kWantedFor;
+}
+
+const Ready* PendingTerm::ready_of(const Process& member) const {
+  const auto found = ready_.find(member.incarnation);
+  return found == ready_.end() ? nullptr : &found->second;
+}
+
+bool PendingTerm::is_ready_or_down(const std::optional<Process>& member) const {
+  return !member || ready_of(*member) != nullptr || port_.liveness(*member) >= Liveness::down;
+}
+
+Revision PendingTerm::assigned_to(const Process& host) const {
+  const auto found = assigned_.find(host.incarnation);
+  return found == assigned_.end() ? Revision{} : found->second;
+}
+
+TermFencing::Approach PendingTerm::approach(Time now) const {
+  if (kind_ == Kind::standby) {
+    const auto latest =
+        std::ranges::max_element(ready_, {}, [](const auto& entry) { return entry.second.served; });
+    return {.in_step = true,
+            .likely_owner =
+                latest != ready_.end() && latest->second.served != Epoch{} ? latest->first : Incarnation{},
+            .gate_wants_to_leave = now < gate_wants_to_leave_until_};
+  }
+  // A planned change waits until the shadow and the standby hold the term too, so that it leaves no gap in
+  // the customer's protection.
+  const Ready* owner = ready_of(members_.owner);
+  return {.in_step = owner != nullptr && owner->in_step && is_ready_or_down(members_.shadow) &&
+                     is_ready_or_down(members_.standby),
+          .assigned = assigned_to(members_.owner),
+          .likely_owner = members_.owner.incarnation};
+}
+
+void PendingTerm::check_standby(Time now) {
+  if (is_ready_or_down(members_.standby) || now < check_standby_at_) return;
+  check_standby_at_ = now + port_.stretched(kRepeatUrgent);
+  port_.send(*members_.standby, StandbyCheck{members_.epoch});
+}
+
+std::optional<Epoch> PendingTerm::poll(Time now, Revision revision, const SwitchPaths& paths) {
+  if (!is_wanted(now)) return std::nullopt;
+  // No working term is given up for an owner that this gate cannot reach.
+  const bool reaches_owner = port_.liveness(members_.owner) == Liveness::up;
+  if (kind_ == Kind::committed && !reaches_owner && !fencing_.is_committed()) return std::nullopt;
+  check_standby(now);
+  TermFencing::Approach how = approach(now);
+  if (!paths.lost.empty()) how.paths = paths;
+  return fencing_.poll(now, how) ? first_epoch(now, revision) : std::nullopt;
+}
+
+// Rule 4: the host that holds the journal goes on at once, as the old gate's late frames can only be its own.
+// That host is the shadow if the old gate had promoted it. Any other host waits until those frames have
+// expired.
+std::optional<Epoch> PendingTerm::first_epoch(Time now, Revision revision) const {
+  const Inheritance& inherited = inheritance();
+  const auto& shadow = members_.shadow;
+  if (shadow && shadow->incarnation == inherited.holder && port_.liveness(*shadow) == Liveness::up)
+    return promoted(members_.epoch);
+  if (members_.owner.incarnation == inherited.holder) return members_.epoch;
+  if (now < inherited.expires_at || assigned_to(members_.owner) < revision) return std::nullopt;
+  return members_.epoch;
+}
+
+std::vector<std::string> PendingTerm::waiting_for() const {
+  if (ready_of(members_.owner) == nullptr) return {members_.owner.node};
+  return fencing_.waiting_for();
+}
+
+}  // namespace perch::ownership

@@ -1,0 +1,221 @@
+#include "ownership/term_fencing.h"
+
+#include "ownership/timing.h"
+
+namespace perch::ownership {
+namespace {
+
+bool all_hosts(const Members& term, auto test) {
+  return test(term.owner) && (!term.shadow || test(*term.shadow));
+}
+bool any_host(const Members& term, auto test) {
+  return test(term.owner) || (term.shadow && test(*term.shadow));
+}
+
+}  // namespace
+
+TermFencing::TermFencing(SignalPort port, const Term& terms, Epoch next, Epoch started)
+    : port_(port), next_(next) {
+  const auto is_earlier = [&](Epoch term) { return started <= term && term < next; };
+  terms.for_each_term([&](const Members& term) {
+    if (is_earlier(term.epoch)) remaining_.push_back({term});
+    if (term.has_standby_term(next)) parent_ = term.epoch;
+    const Epoch standby = next_term(term.epoch);
+    if (term.standby && is_earlier(standby) && terms.find(standby) == nullptr)
+      remaining_.push_back({term.standby_term(), standby == started ? std::nullopt : std::optional(term)});
+  });
+}
+
+void TermFencing::on_leave_ack(Time now, const Process& from, const LeaveAck& ack) {
+  const auto is_member = [&](const Earlier& each) {
+    const Members& term = each.members;
+    return term.epoch == ack.term &&
+           (term.gate.incarnation == from.incarnation || term.has_host(from.incarnation));
+  };
+  const auto term = std::ranges::find_if(remaining_, is_member);
+  if (term == remaining_.end()) return;
+  const Answer answer{ack, now + std::clamp(ack.unexpired, Duration{}, kExpiryWait),
+                      now - std::clamp<Duration>(ack.outage, {}, 24h)};
+  if (!answers_.try_emplace({ack.term, from.incarnation}, answer).second) return;
+  ask_at_ = now;
+  // An owner that has handed over speaks for its gate too, whose own answer a cut link may keep from us.
+  if (ack.handed_over) answers_.try_emplace({ack.term, term->members.gate.incarnation}, answer);
+}
+
+bool TermFencing::poll(Time now, const Approach& approach) {
+  while (!remaining_.empty() && settle(now, remaining_.back())) {
+    const Epoch dead = remaining_.back().members.epoch;
+    remaining_.pop_back();
+    if (term_of(inheritance_.high_water_mark.epoch) >= dead) remaining_.clear();
+    ask_at_ = now;
+  }
+  if (remaining_.empty()) return true;
+  if (now >= ask_at_ || approach.in_step != asked_in_step_) {
+    asked_in_step_ = approach.in_step;
+    ask_at_ = now + kRepeatUrgent;
+    ask(remaining_.back(), approach);
+  }
+  return false;
+}
+
+bool TermFencing::is_committed() const {
+  return std::ranges::any_of(answers_, [this](const auto& entry) {
+    return entry.second.ack.successor == next_ && entry.second.ack.holder != Incarnation{};
+  });
+}
+
+// ---- The evidence
+
+const TermFencing::Answer* TermFencing::answer(const Members& term, const Process& member) const {
+  const auto found = answers_.find({term.epoch, member.incarnation});
+  return found == answers_.end() ? nullptr : &found->second;
+}
+
+bool TermFencing::is_out(const Members& term, const Process& member) const {
+  return answer(term, member) != nullptr || port_.liveness(member) == Liveness::gone;
+}
+
+bool TermFencing::has_consented(const Members& term, const Process& member) const {
+  const Answer* found = answer(term, member);
+  return found != nullptr && term.has_standby_term(found->ack.successor);
+}
+
+bool TermFencing::has_vetoed(const Members& term, const Process& member) const {
+  return answer(term, member) != nullptr && !has_consented(term, member);
+}
+
+// A standby needs the consent of the gate or of every host, so the gate and any one host can bar it.
+bool TermFencing::is_vetoed(const Members& parent) const {
+  return has_vetoed(parent, parent.gate) &&
+         any_host(parent, [&](const Process& host) { return has_vetoed(parent, host); });
+}
+
+// Returns whether the term is dead, and if so takes in what it hands down.
+bool TermFencing::settle(Time now, const Earlier& term) {
+  const Members& members = term.members;
+  const Answer* from_gate = answer(members, members.gate);
+  if (from_gate != nullptr && (members.epoch != parent_ || has_consented(members, members.gate))) {
+    take_evidence(*from_gate);
+    return true;
+  }
+  if (term.parent && is_vetoed(*term.parent)) return true;
+  if (!is_dead_by_hosts(members)) return false;
+  take_hosts_evidence(now, members);
+  return true;
+}
+
+bool TermFencing::is_dead_by_hosts(const Members& term) const {
+  // A member that is gone may have vetoed this standby, and forgotten that it did.
+  if (term.epoch == parent_)
+    return all_hosts(term, [&](const Process& host) { return has_consented(term, host); });
+  if (all_hosts(term, [&](const Process& host) { return answer(term, host) != nullptr; })) return true;
+
+  // Without some host's answer the mark is lost, so a gate that is up is waited for. So are the hosts of a
+  // gate that is gone, for a while.
+  const Liveness gate = port_.liveness(term.gate);
+  return gate >= Liveness::silent && all_hosts(term, [&](const Process& host) {
+           return is_out(term, host) ||
+                  (gate == Liveness::gone && port_.liveness(host) >= Liveness::long_down);
+         });
+}
+
+void TermFencing::take_evidence(const Answer& answer) {
+  const LeaveAck& ack = answer.ack;
+  if (ack.holder == Incarnation{}) return;
+  inheritance_.expires_at = std::max(inheritance_.expires_at, answer.expires_at);
+  if (ack.high_water_mark < inheritance_.high_water_mark) return;
+  inheritance_.high_water_mark = ack.high_water_mark;
+  inheritance_.holder = ack.holder;
+  inheritance_.fault_at = ack.outage > Duration{} ? answer.fault_at : kNever;
+  inheritance_.handed_over = ack.handed_over && ack.successor == next_;
+}
+
+void TermFencing::take_hosts_evidence(Time now, const Members& term) {
+  const Answer* owner = answer(term, term.owner);
+  const Answer* shadow = term.shadow ? answer(term, *term.shadow) : nullptr;
+  if (owner != nullptr) take_evidence(*owner);
+  if (shadow != nullptr) take_evidence(*shadow);
+
+  // Rule 3: a host that is gone says nothing of what it wrote. Only a promoted shadow is known to have more.
+  const bool was_promoted = shadow != nullptr && shadow->ack.holder != Incarnation{};
+  if ((term.shadow && shadow == nullptr) || (owner == nullptr && !was_promoted))
+    inheritance_ = {.high_water_mark = {next_, 0}, .expires_at = now + kExpiryWait};
+}
+
+// ---- The questions
+
+void TermFencing::ask(const Earlier& term, const Approach& approach) {
+  if (term.members.epoch == parent_) return ask_for_consent(term.members, approach);
+  if (!term.parent) return ask_members(term.members, approach);
+
+  const Members& parent = *term.parent;
+  if (const Process* owner = stopped_owner(parent)) return send(parent, *owner, approach);
+  ask_members(parent, approach);
+  // A standby term protects its parent, so the standby is not asked while the parent may still be running.
+  const auto has_left = [&](const Process& member) { return answer(parent, member) != nullptr; };
+  if (has_left(parent.gate) || any_host(parent, has_left) || is_dead_by_hosts(parent))
+    ask_members(term.members, approach);
+}
+
+// After a handover, the old owner is the only one to be asked for the second veto. The owner so learns that
+// its frames have all left, and can tell a standby so if the next gate fails before it has started its term.
+const Process* TermFencing::stopped_owner(const Members& term) const {
+  const Answer* from_gate = answer(term, term.gate);
+  if (from_gate == nullptr || !from_gate->ack.handed_over || has_consented(term, term.gate)) return nullptr;
+  const Process* owner = term.host_at(from_gate->ack.last_epoch);
+  return owner != nullptr && port_.liveness(*owner) == Liveness::up && !is_out(term, *owner) ? owner
+                                                                                             : nullptr;
+}
+
+// The hosts judge for themselves whether the gate has failed. If one has left and the other still hears the
+// gate, only the gate's handover can complete the change.
+void TermFencing::ask_for_consent(const Members& parent, const Approach& approach) {
+  const bool has_begun = any_host(parent, [&](const Process& host) { return has_consented(parent, host); });
+  if (has_begun || approach.gate_wants_to_leave) send(parent, parent.gate, approach);
+  ask_hosts(parent, approach);
+}
+
+void TermFencing::ask_members(const Members& term, const Approach& approach) {
+  send(term, term.gate, approach);
+  if (may_ask_hosts(term)) ask_hosts(term, approach);
+}
+
+bool TermFencing::may_ask_hosts(const Members& term) const {
+  if (answer(term, term.gate) != nullptr || parent_ != Epoch{}) return true;
+  if (port_.liveness(term.gate) < Liveness::down) return false;
+  // A hint that the gate has ended does not take the standby's turn away.
+  const bool has_standby = term.standby && port_.liveness(*term.standby) == Liveness::up;
+  return !has_standby || port_.observed_silence(term.gate) >= kDownAfter;
+}
+
+// The host that is likely to be serving leaves last, unless it has no gate left to serve through.
+void TermFencing::ask_hosts(const Members& term, const Approach& approach) {
+  const bool shadow_is_last = term.shadow && term.shadow->incarnation == approach.likely_owner;
+  const Process& last = shadow_is_last ? *term.shadow : term.owner;
+  const Process* first = shadow_is_last ? &term.owner : term.shadow ? &*term.shadow : nullptr;
+  if (first != nullptr) send(term, *first, approach);
+  const bool is_first_done =
+      first == nullptr || (term.epoch == parent_ ? has_consented(term, *first) : is_out(term, *first));
+  if (is_first_done || (term.epoch != parent_ && is_out(term, term.gate))) send(term, last, approach);
+}
+
+void TermFencing::send(const Members& term, const Process& member, const Approach& approach) {
+  if (is_out(term, member)) return;
+  LeaveRequest request{term.epoch, next_, approach.in_step, approach.assigned, approach.paths};
+  if (const Answer* from_gate = answer(term, term.gate)) request.gate_unexpired = from_gate->ack.unexpired;
+  port_.send(member, request);
+}
+
+std::vector<std::string> TermFencing::waiting_for() const {
+  if (remaining_.empty()) return {};
+  const Earlier& term = remaining_.back();
+  const bool awaits_parent = term.parent && answer(*term.parent, term.parent->gate) == nullptr;
+  const Members& members = awaits_parent ? *term.parent : term.members;
+  std::vector<std::string> names{members.gate.node};
+  members.for_each_host([&](const Process& host) {
+    if (!is_out(members, host) && port_.liveness(host) >= Liveness::down) names.push_back(host.node);
+  });
+  return names;
+}
+
+}  // namespace perch::ownership

@@ -1,0 +1,91 @@
+#pragma once
+
+// A gate's proof that all earlier terms are dead, so that it may start the next (rules 2 to 4, and 6).
+//
+// The terms are taken newest first. To leave a term that never started harms nobody, and a term that did
+// start had outlived all before it. So the term that serves the customer is always the last to be asked, and
+// an attempt that stalls leaves that term alone. A gate asks itself as it would ask any other gate.
+
+#include <map>
+
+#include "ownership/signal_port.h"
+
+namespace perch::ownership {
+
+// What the dead terms hand down to the next.
+struct Inheritance {
+  Position high_water_mark;  // the highest position that can have left the site
+  Incarnation holder{};      // the host that is known to have the journal up to there, if any is
+  Time expires_at{};         // until then an old gate could still let the holder's frames out
+  Time fault_at = kNever;    // the first fault from which the customer has not recovered
+  bool handed_over = false;  // the holder had the marker, for this very term
+};
+
+class TermFencing {
+ public:
+  // `started` is the latest term that this gate has itself started.
+  TermFencing(SignalPort port, const Term& terms, Epoch next, Epoch started);
+
+  void on_leave_ack(Time now, const Process& from, const LeaveAck& ack);
+
+  // How to ask the members of the earlier terms.
+  struct Approach {
+    bool in_step = false;  // as in LeaveRequest
+    Revision assigned{};
+    SwitchPaths paths;
+    Incarnation likely_owner{};  // is asked after the other host
+    bool gate_wants_to_leave = false;
+  };
+
+  // Asks whoever has still to answer. Returns true once every earlier term is dead.
+  bool poll(Time now, const Approach& approach);
+
+  [[nodiscard]] const Inheritance& inheritance() const { return inheritance_; }
+
+  // The term that served the customer has lost its gate or its owner to this one, so there is no way back.
+  [[nodiscard]] bool is_committed() const;
+
+  [[nodiscard]] std::vector<std::string> waiting_for() const;
+
+ private:
+  struct Earlier {
+    Members members;
+    std::optional<Members> parent;  // of a standby term that may not have started
+  };
+
+  struct Answer {
+    LeaveAck ack;
+    Time expires_at;
+    Time fault_at;
+  };
+
+  [[nodiscard]] const Answer* answer(const Members& term, const Process& member) const;
+  [[nodiscard]] bool is_out(const Members& term, const Process& member) const;
+  [[nodiscard]] bool has_consented(const Members& term, const Process& member) const;
+  [[nodiscard]] bool has_vetoed(const Members& term, const Process& member) const;
+  [[nodiscard]] bool is_vetoed(const Members& parent) const;
+
+  bool settle(Time now, const Earlier& term);
+  [[nodiscard]] bool is_dead_by_hosts(const Members& term) const;
+  void take_evidence(const Answer& answer);
+  void take_hosts_evidence(Time now, const Members& term);
+
+  void ask(const Earlier& term, const Approach& approach);
+  [[nodiscard]] const Process* stopped_owner(const Members& term) const;
+  void ask_for_consent(const Members& parent, const Approach& approach);
+  void ask_members(const Members& term, const Approach& approach);
+  void ask_hosts(const Members& term, const Approach& approach);
+  [[nodiscard]] bool may_ask_hosts(const Members& term) const;
+  void send(const Members& term, const Process& member, const Approach& approach);
+
+  SignalPort port_;
+  Epoch next_;
+  Epoch parent_{};                  // if `next_` is a standby term
+  std::vector<Earlier> remaining_;  // oldest first
+  std::map<std::pair<Epoch, Incarnation>, Answer> answers_;
+  Inheritance inheritance_;
+  Time ask_at_{};
+  bool asked_in_step_ = false;
+};
+
+}  // namespace perch::ownership

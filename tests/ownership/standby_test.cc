@@ -1,0 +1,169 @@
+// Rule 6, and rule 4 as it bears on a failover.
+
+#include "gate_fixture.h"
+
+namespace perch::ownership {
+namespace {
+
+const Ipv4Address kSwitch{1};
+const Ipv4Address kOtherSwitch{2};
+
+class Standby : public GateTest {
+ protected:
+  Standby() : GateTest(kStandby) {
+    gate.assign(now, {kProtected}, Duration{});
+    wait(1h);
+  }
+
+  void fail_over() {
+    peers.set(kGate, Liveness::silent);
+    tell(kOwner, Ready{.term = Epoch{4}, .served = Epoch{2}});
+    tell(kShadow, left_for(2, 4));
+    tell(kOwner, left_as_owner(kOwner, {Epoch{2}, 9}, 4));
+  }
+};
+
+TEST_F(Standby, AsksNobodyUntilItIsAskedAndThenTheOwnerLast) {
+  EXPECT_FALSE(peers.take<LeaveRequest>(kShadow));
+  tell(kOwner, Ready{.term = Epoch{4}, .served = Epoch{2}});
+  EXPECT_TRUE(peers.take<LeaveRequest>(kShadow));
+  EXPECT_FALSE(peers.take<LeaveRequest>(kOwner));
+  EXPECT_FALSE(peers.take<LeaveRequest>(kGate));
+}
+
+TEST_F(Standby, GoesOnAtOnceWithTheHostThatWroteTheMark) {
+  fail_over();
+  const auto serve = peers.take<Serve>(kOwner);
+  ASSERT_TRUE(serve);
+  EXPECT_EQ(serve->epoch, Epoch{4});
+  EXPECT_EQ(serve->high_water_mark, (Position{Epoch{2}, 9}));
+  EXPECT_TRUE(serve->new_gate);
+  EXPECT_LT(serve->outage, 1s) << "the outage was dated from the Assign";
+}
+
+TEST_F(Standby, WaitsOutTheExpiryBeforeItPromotes) {
+  fail_over();
+  tell(kShadow, ServeAck{Epoch{4}, {}, {.in_step = true}});
+  peers.set(kOwner, Liveness::gone);
+  wait(kExpiryWait - 1ms);
+  EXPECT_EQ(gate.epoch(), Epoch{4});
+  wait(1ms);
+  EXPECT_EQ(gate.epoch(), Epoch{5});
+}
+
+TEST_F(Standby, PassesTheRestOfTheExpiryOnToTheNextGate) {
+  fail_over();
+  wait(100ms);
+  gate.assign(now, {{Epoch{6}, kOtherGate, kOwner, kShadow}, {kProtected}}, Duration{});
+  tell(kOtherGate, LeaveRequest{Epoch{4}, Epoch{6}, true});
+  tell(kOwner, Stopped{peers.take<Marker>(kOwner)->attempt});
+  EXPECT_EQ(peers.take<LeaveAck>(kOtherGate)->unexpired, kExpiryWait - 100ms);
+}
+
+TEST_F(Standby, HandsOverToNoOtherHostBeforeTheExpiry) {
+  fail_over();
+  const Term move{{Epoch{6}, kStandby, kTarget, kShadow}, {kProtected}};
+  propose(move);
+  EXPECT_FALSE(peers.take<Marker>(kOwner));
+  now += kExpiryWait;
+  propose(move);
+  EXPECT_TRUE(peers.take<Marker>(kOwner));
+}
+
+TEST_F(Standby, DoesNotStartOnLeaveThatWasGivenToAnotherTerm) {
+  tell(kOwner, Ready{.term = Epoch{4}, .served = Epoch{2}});
+  tell(kShadow, left_for(2, 4));
+  tell(kOwner, left_as_owner(kOwner, {Epoch{2}, 9}, 6));
+  tell(kGate, left_for(2, 6));
+  wait(kExpiryWait);
+  tell(kShadow, Ready{Epoch{4}});
+  EXPECT_EQ(gate.epoch(), Epoch{});
+}
+
+TEST_F(Standby, DoesNotTakeAMemberThatIsGoneForOneThatConsented) {
+  for (const Process& member : {kGate, kShadow}) peers.set(member, Liveness::gone);
+  tell(kOwner, Ready{.term = Epoch{4}, .served = Epoch{2}});
+  tell(kOwner, left_as_owner(kOwner, {Epoch{2}, 9}, 4));
+  wait(kExpiryWait);
+  EXPECT_EQ(gate.epoch(), Epoch{});
+}
+
+TEST_F(Standby, AsksTheGateToHandOverIfOnlyTheShadowHasLeft) {
+  tell(kOwner, Ready{.term = Epoch{4}, .served = Epoch{2}});
+  tell(kShadow, left_for(2, 4));
+  EXPECT_EQ(peers.take<LeaveRequest>(kGate)->next, Epoch{4});
+}
+
+TEST_F(Standby, TakesOverOnlyIfItHasEveryPathOfTheGatesAndMore) {
+  const StandbyCheck check{Epoch{2}, {.reached = {kOtherSwitch}, .lost = {kSwitch}}};
+  for (const SwitchPaths& no_better : {check.paths, SwitchPaths{.reached = {kSwitch}}}) {
+    gate.set_paths(no_better);
+    tell(kGate, check);
+    EXPECT_FALSE(peers.take<LeaveRequest>(kGate));
+  }
+  gate.set_paths({.reached = {kSwitch, kOtherSwitch}});
+  tell(kGate, check);
+  EXPECT_TRUE(peers.take<LeaveRequest>(kGate));
+}
+
+class GateWithStandby : public GateTest {
+ protected:
+  GateWithStandby() : GateTest(kGate) {
+    propose({kProtected}, false);
+    tell(kShadow, ServeAck{Epoch{2}, {}, {.in_step = true}});
+  }
+
+  void hand_over() {
+    const Attempt attempt = peers.take<Marker>(kOwner)->attempt;
+    tell(kTarget, CaughtUp{attempt});
+    tell(kOwner, Stopped{attempt});
+  }
+};
+
+TEST_F(GateWithStandby, StartsTheNextTermOnlyOnceAHostHasVetoedTheStandbyToo) {
+  propose(kProtectedMove);
+  hand_over();
+  EXPECT_EQ(gate.steering().kind, Kind::hold);
+  EXPECT_FALSE(peers.take<LeaveRequest>(kStandby));
+  tell(kOwner, left_for(2, 6));
+  EXPECT_EQ(*gate.steering().owner, kTarget);
+}
+
+TEST_F(GateWithStandby, MovesNothingUntilTheNextStandbyHoldsItsTerm) {
+  gate.assign(now, kProtectedMove, Duration{});
+  for (const Process& host : {kShadow, kTarget}) tell(host, Ready{Epoch{6}, true});
+  EXPECT_FALSE(peers.take<Marker>(kOwner));
+  EXPECT_EQ(peers.take<StandbyCheck>(kStandby)->term, Epoch{6});
+  tell(kStandby, Ready{Epoch{6}});
+  wait(kRepeatUrgent);
+  EXPECT_TRUE(peers.take<Marker>(kOwner));
+}
+
+TEST_F(GateWithStandby, NeedsNoWordFromAStandbyThatIsSilent) {
+  peers.set(kStandby, Liveness::long_down);
+  propose({{Epoch{6}, kGate, kTarget, kShadow}, {kProtected}});
+  hand_over();
+  tell(kOwner, left_for(2, 6));
+  EXPECT_EQ(gate.epoch(), Epoch{6});
+}
+
+TEST_F(GateWithStandby, StartsNoTermWhileItsSilentHostsMayBeServingThroughTheStandby) {
+  for (const Process& member : {kOwner, kShadow, kStandby}) peers.set(member, Liveness::long_down);
+  const Term repair{{Epoch{6}, kGate, kTarget}, {kProtected}};
+  gate.assign(now, repair, Duration{});
+  tell(kTarget, Ready{Epoch{6}});
+  wait(kExpiryWait);
+  EXPECT_EQ(gate.epoch(), Epoch{});
+  tell(kStandby, left_for(4, 6));
+  EXPECT_EQ(gate.epoch(), Epoch{6});
+}
+
+TEST_F(GateWithStandby, RelaysToTheStandbyWhenItWakesToFindThatItsOwnerHasLeft) {
+  tell(kOwner, left_as_owner(kOwner, {Epoch{2}, 9}, 4));
+  EXPECT_FALSE(gate.lets_out(kOwner.incarnation, Epoch{2}));
+  EXPECT_EQ(gate.steering().kind, Kind::relay);
+  EXPECT_EQ(*gate.steering().owner, kStandby);
+}
+
+}  // namespace
+}  // namespace perch::ownership
