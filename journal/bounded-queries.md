@@ -49,9 +49,23 @@ A rate alone was not enough, as three other things are shared:
 With 300 clients on one token the host now peaks at 35 MB, from 32 MB. The flood got 189 pages and 7,090 answers of 429.
 The admin's 262 requests all succeeded, the slowest in 84 ms.
 
+A harsher trial put the controllers and their etcd on one core of a busy machine, and gave them 480 clients that each
+opened a new connection for every request. That is a flood of TLS handshakes, which needs no token. The admin waited up
+to 13 s, and about one request in 15 was closed in mid-handshake as the oldest stranger. Strangers now count by their
+address, which spares an admin elsewhere, though not in that trial, where all share one. The leader's loop stalled for up
+to 575 ms. Running the connections' threads at `nice` 10 did not help (484 and 710 ms, against 575 and 181), and was
+dropped. A flood of handshakes remains a matter for the firewall in front of the API.
+
 **Found on the way:** every leader numbered its queries from 1. A host could answer an old leader's query to the new one,
 which would hand the page to whoever had the same number, possibly another customer. Numbers now begin with the leader's
 generation, and only the node that was asked may answer.
+
+## A copy under heavy routes
+
+With the lab's `heavy` flood a drain took 26 s, and ended only when the flood did: a sandbox of 43 MB had been copied for
+236 MB. A copy goes before other work when it is outpaced, but its debt grew by 128 bytes for each changed prefix,
+whatever the attributes. The debt now counts their bytes. That alone did not help while slices of routing took 50 ms; with
+those bounded too, the copy is about as large as the sandbox.
 
 ## Every assertion
 

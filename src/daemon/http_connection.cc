@@ -19,6 +19,13 @@ constexpr Duration kLinger = 500ms;
 
 thread_local HttpConnection* current_connection = nullptr;
 
+Endpoint remote_end_of(int socket) {
+  sockaddr_in address{};
+  socklen_t size = sizeof address;
+  getpeername(socket, reinterpret_cast<sockaddr*>(&address), &size);
+  return runtime::to_endpoint(address);
+}
+
 bool wait_for(int socket, short event, Time deadline) {
   pollfd wanted{socket, event};
   const auto left =
@@ -32,7 +39,8 @@ bool wait_for(int socket, short event, Time deadline) {
 
 HttpConnection& HttpConnection::current() { return *current_connection; }
 
-HttpConnection::HttpConnection(int socket, SSL_CTX* tls) : socket_(socket) {
+HttpConnection::HttpConnection(int socket, SSL_CTX* tls)
+    : socket_(socket), remote_(remote_end_of(socket)), waits_for_(remote_.address.value) {
   current_connection = this;
   fcntl(socket, F_SETFL, O_NONBLOCK);
   if (tls == nullptr) return;
@@ -54,7 +62,7 @@ HttpConnection::~HttpConnection() {
 
 bool HttpConnection::await_request() {
   admitted_ = answering_ = false;
-  waits_for_ = kStranger;
+  waits_for_ = remote_.address.value;
   allowance_ = kStrangersBytes;
   deadline_ = monotonic_now() + kIdleTime;
   if (closing_ || !fill()) return false;
@@ -132,11 +140,8 @@ ssize_t HttpConnection::write(const char* from, size_t size) {
 }
 
 void HttpConnection::get_remote_ip_and_port(std::string& ip, int& port) const {
-  sockaddr_in address{};
-  socklen_t size = sizeof address;
-  getpeername(socket_, reinterpret_cast<sockaddr*>(&address), &size);
-  ip = to_string(runtime::to_endpoint(address).address);
-  port = runtime::to_endpoint(address).port;
+  ip = to_string(remote_.address);
+  port = remote_.port;
 }
 
 }  // namespace perch::daemon

@@ -29,9 +29,8 @@ class HttpConnection final : public httplib::Stream {
   // `client` is any number that is the same for all of one client's requests.
   void begin_answer(size_t client) { waits_for_ = client; }
 
-  // The client that the connection is waiting for, which is kStranger before admit(); or kNobody.
+  // The client that the connection is waiting for, or kNobody. Before admit() that is its address.
   static constexpr size_t kNobody = 0;
-  static constexpr size_t kStranger = 1;
   [[nodiscard]] size_t waits_for() const { return waits_for_; }
 
   [[nodiscard]] bool has_hung_up() const;
@@ -54,6 +53,7 @@ class HttpConnection final : public httplib::Stream {
   ssize_t transfer(short event, auto plain, auto encrypted);
 
   int socket_;
+  Endpoint remote_;
   security::Owned<SSL, SSL_free> tls_;
   std::array<char, 16 << 10> buffer_{};
   std::span<char> unread_;
@@ -62,7 +62,7 @@ class HttpConnection final : public httplib::Stream {
   bool answering_ = false;
   bool closing_ = false;
   bool admitted_ = false;
-  std::atomic<size_t> waits_for_ = kStranger;
+  std::atomic<size_t> waits_for_;
 };
 
 }  // namespace perch::daemon

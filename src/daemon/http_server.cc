@@ -85,7 +85,7 @@ void set_uncompressed(httplib::Response& response, std::string text, const char*
       });
 }
 
-// Closes the oldest connection of the client that keeps the most waiting. All strangers count as one client.
+// Closes the oldest connection of the client that keeps the most waiting.
 void HttpServer::make_way() {
   std::map<size_t, size_t> held;
   for (const HttpConnection* connection : connections_) ++held[connection->waits_for()];

@@ -148,6 +148,28 @@ TEST_F(Api, AClientThatDoesNotReadItsAnswersKeepsNobodyElseOut) {
   EXPECT_EQ(httplib::Client(to_string(leader_at.address), kPort).Get("/v1/status")->status, 200);
 }
 
+TEST_F(Api, StrangersFromOneAddressDoNotPushOutOneFromAnother) {
+  leader = *ApiServer::open(leader_at, nullptr, [](const Request&, const Reply& reply) { reply({}); });
+  const auto send = [](const runtime::Descriptor& socket, std::string_view text) {
+    pollfd connected{socket.get(), POLLOUT};
+    poll(&connected, 1, -1);
+    ::send(socket.get(), text.data(), text.size(), MSG_NOSIGNAL);
+  };
+  const runtime::Descriptor admin = *runtime::connect_tcp(test::own_address(2), leader_at);
+  send(admin, "GET /v1/status HTTP/1.1\r\n");
+  std::vector<runtime::Descriptor> flood;
+  while (flood.size() < 260)
+    send(flood.emplace_back(*runtime::connect_tcp(follower_at.address, leader_at)), "G");
+  ASSERT_TRUE(httplib::Client(to_string(leader_at.address), kPort).Get("/v1/status"))
+      << "all have been accepted";
+  send(admin, "\r\n");
+  pollfd answered{admin.get(), POLLIN};
+  poll(&answered, 1, -1);
+  std::string answer(12, ' ');
+  recv(admin.get(), answer.data(), answer.size(), 0);
+  EXPECT_EQ(answer, "HTTP/1.1 200");
+}
+
 TEST_F(Api, ASmallBodyThatInflatesPastTheLimitIsTurnedAway) {
   start_leader({});
   client.set_compress(true);
