@@ -28,6 +28,8 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 | [second-loss](second-loss.md) | A replacement offers 30 s and sends End-of-RIB by 80 s, so that its own loss cannot break the 120 s. Also stale routes under a prefix limit, and FRR's restart. |
 | [standing-shadows](standing-shadows.md) | Every customer has a shadow. Graceful restart alone was built too: it is cheaper, but resets every session. |
 | [reclaiming](reclaiming.md) | A gate sends a stand-in the frames that a silent owner has not answered, so that a crash or a stall loses no packet. |
+| [testing-paths](testing-paths.md) | Every I/O node probes a few routers behind each switch, and "reached" and "lost" have a gap between them. |
+| [path-mtu](path-mtu.md) | Nodes measure the underlay's MTU with padded probes. Hosts answer with ICMP, and the fabric splits its own bundles. |
 | [overload](overload.md) | Hosts that stall together set off no failover, and a full host takes in no new table. |
 | [quarantine](quarantine.md) | A crashed host names the customer at fault, which then gets processes of its own. |
 

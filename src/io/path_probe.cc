@@ -11,27 +11,27 @@ namespace {
 // Holds one frame, in its VXLAN datagram.
 struct ProbeDatagram final : wire::FrameSink {
   MutableBytes add_frame(wire::Port port, size_t size) override {
-    Writer out(room);
+    bytes.resize(wire::kVxlanHeaderBytes + size);
+    Writer out(bytes);
     wire::write_vxlan(out, port.vni);
-    const MutableBytes frame = out.extend(size);
-    bytes = out.written();
-    return frame;
+    return out.extend(size);
   }
 
-  std::array<uint8_t, 128> room{};
-  Bytes bytes;
+  Buffer bytes;
 };
 
-void write_probe(ProbeDatagram& datagram, const ProbeTarget& target, MacAddress from) {
+Buffer make_probe(const ProbeTarget& target, MacAddress from) {
+  ProbeDatagram datagram;
   const wire::Port port{target.vni};
   if (target.router.family == Family::ipv4) {
     Writer frame(datagram.add_frame(port, wire::kArpFrameBytes));
     wire::write_arp_frame(frame, MacAddress::broadcast(), {.sender_mac = from, .target = target.router.v4()});
-    return;
+  } else {
+    const IpAddress group = wire::solicited_node(target.router);
+    wire::add_nd_frame(datagram, {port, from, wire::multicast_mac(group)}, wire::link_local_of(from), group,
+                       {.target = target.router, .mac = from});
   }
-  const IpAddress group = wire::solicited_node(target.router);
-  wire::add_nd_frame(datagram, {port, from, wire::multicast_mac(group)}, wire::link_local_of(from), group,
-                     {.target = target.router, .mac = from});
+  return std::move(datagram.bytes);
 }
 
 }  // namespace
@@ -45,21 +45,19 @@ MacAddress probe_mac(std::string_view node, Ipv4Address its_switch) {
   return mac;
 }
 
-ProbeSender::ProbeSender(runtime::Network& network)
-    : network_(network), batcher_(0, [&network](std::span<const Datagram> datagrams) {
-        network.send(runtime::Socket::outside, datagrams);
-      }) {}
-
 void ProbeSender::send(const ProbeTarget& target, MacAddress from) {
-  ProbeDatagram probe;
-  write_probe(probe, target, from);
-  std::ranges::copy(probe.bytes, batcher_.add_datagram(target.its_switch, probe.bytes.size()).begin());
+  unsent_.emplace_back(target.its_switch, make_probe(target, from));
+}
+
+void ProbeSender::flush() {
+  std::vector<Datagram> datagrams;
+  for (const auto& [to, bytes] : unsent_) datagrams.push_back({to, bytes});
+  if (!datagrams.empty()) network_.send(runtime::Socket::outside, datagrams);
+  unsent_.clear();
 }
 
 void ProbeSender::send_padded(const ProbeTarget& target, MacAddress from, size_t mtu) {
-  ProbeDatagram probe;
-  write_probe(probe, target, from);
-  Buffer padded = copy_of(probe.bytes);
+  Buffer padded = make_probe(target, from);
   padded.resize(wire::kVxlanHeaderBytes + wire::kEthernetHeaderBytes + mtu);
   network_.send_unfragmented(runtime::Socket::outside, {target.its_switch, padded});
 }

@@ -4,7 +4,6 @@
 // an ARP probe (RFC 5227, 2.1.1) has none, and a neighbour solicitation (RFC 4861) a link-local one.
 
 #include "runtime/node.h"
-#include "wire/batcher.h"
 #include "wire/ethernet.h"
 #include "wire/frame.h"
 
@@ -39,18 +38,18 @@ inline bool has_probe_destination(Bytes frame) {
 // Sends plain VXLAN, which every switch takes, even one that takes bundles too.
 class ProbeSender {
  public:
-  explicit ProbeSender(runtime::Network& network);
+  explicit ProbeSender(runtime::Network& network) : network_(network) {}
 
   // At the next flush().
   void send(const ProbeTarget& target, MacAddress from);
-  void flush() { batcher_.flush(); }
+  void flush();
 
   // At once, in a frame as long as that of an IP packet of `mtu` bytes.
   void send_padded(const ProbeTarget& target, MacAddress from, size_t mtu);
 
  private:
   runtime::Network& network_;
-  wire::Batcher batcher_;
+  std::vector<std::pair<Endpoint, Buffer>> unsent_;
 };
 
 // The router that sent this ARP reply or neighbour advertisement. Nothing for any other frame.

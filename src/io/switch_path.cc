@@ -5,8 +5,10 @@
 namespace perch::io {
 namespace {
 
-// Paths share their deadlines, so that a node with many switches wakes no more often than a node with one.
-Time next_multiple(Time now, Duration interval) { return now + interval - now.time_since_epoch() % interval; }
+// The first time after `now` that is `phase` past a multiple of `interval`.
+Time next_tick(Time now, Duration interval, Duration phase) {
+  return now + interval - (now.time_since_epoch() + interval - phase % interval) % interval;
+}
 
 }  // namespace
 
@@ -41,7 +43,10 @@ void SwitchPath::on_answered(Time now) {
   has_ever_answered_ = true;
   awaits_reply_ = false;
   retries_ = 0;
-  probe_at_ = next_multiple(now, is_searching() ? node::MtuSearch::kProbeGap : kInterval);
+  // Paths share a few deadlines, so that a node with many switches neither wakes often nor probes all at
+  // once.
+  const Duration phase = mac_.octets[4] % (kInterval / kRetryInterval) * kRetryInterval;
+  probe_at_ = next_tick(now, is_searching() ? node::MtuSearch::kProbeGap : kInterval, phase);
   if (state_ == PathState::down) {
     state_ = PathState::recovering;
     hold_down_until_ = now + kHoldDown;
