@@ -42,5 +42,4 @@ We have not measured what that costs a table's transfer.
 
 - A test expected one MTU between the nodes and got two, 1,500 one way and 1,504 the other. Both were true: a veth lets four bytes
   more through, for a VLAN tag. Status now gives the least, which is the one that the operator needs.
-- The first search between nodes took 30 ms for each probe where 10 was meant, as it waited for the echo of a later heartbeat than
-  it had to.
+- The first search between nodes was too slow for its own test, as each probe waited for the echo of a later heartbeat than it had to.

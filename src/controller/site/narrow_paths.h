@@ -2,8 +2,6 @@
 
 // The paths of the underlay that carry less than the config needs, as the nodes have measured them.
 
-#include <ranges>
-
 #include "controller/site/cell.h"
 
 namespace perch::controller {
@@ -11,8 +9,8 @@ namespace perch::controller {
 // Either those to switches that have one MTU, or all those between nodes.
 struct NarrowPaths {
   [[nodiscard]] bool is_same_fault(const NarrowPaths& other) const {
-    return mtu == other.mtu &&
-           std::ranges::equal(std::views::keys(switches), std::views::keys(other.switches));
+    const auto address = [](const auto& entry) { return entry.first; };
+    return mtu == other.mtu && std::ranges::equal(switches, other.switches, {}, address, address);
   }
 
   size_t mtu = 0;  // of the underlay; the least of them
