@@ -160,7 +160,7 @@ paths:
       parameters:
         - {name: node, in: query, schema: *text, description: With any part on this node}
         - {name: search, in: query, schema: *text, description: "Part of a name, a VNI, or an address or prefix on a circuit"}
-        - {name: troubled, in: query, schema: *flag, description: "Only those that lack an owner, a shadow or a session"}
+        - {name: troubled, in: query, schema: *flag, description: "Only those that lack an owner, a shadow, a standby gate or a session"}
         - {name: limit, in: query, schema: {type: integer, minimum: 1}, description: All unless given}
         - &after {name: after, in: query, schema: *text, description: The `next` of the page before}
       responses:
@@ -547,6 +547,7 @@ components:
       properties:
         site: {type: [string, "null"]}
         verdict: {enum: [healthy, degraded, down, no_leader]}
+        lacks: {type: string, description: "The protection that a site with one I/O node cannot give"}
         leader: *node
         generation: *count
         format: *count
@@ -600,12 +601,13 @@ components:
         pause_s: *number
     Moves:
       type: object
-      required: [moves, moves_failed, bytes_copied, repairs, copies_diverged, queued, in_progress]
+      required: [moves, moves_failed, bytes_copied, repairs, gate_failovers, copies_diverged, queued, in_progress]
       properties:
         moves: *count
         moves_failed: *count
         bytes_copied: *count
         repairs: *count
+        gate_failovers: *count
         copies_diverged: *count
         queued: *count
         in_progress: {type: array, items: {$ref: "#/components/schemas/Move"}}
@@ -629,7 +631,7 @@ components:
         next: *text
     Customer:
       type: object
-      required: [name, id, revision, revision_in_effect, state, protected, epoch, gate, owner, shadow, holders, routes,
+      required: [name, id, revision, revision_in_effect, state, protected, epoch, gate, owner, shadow, standby, holders, routes,
                  memory_bytes, packets_per_s, sessions, established]
       properties:
         name: *text
@@ -642,6 +644,7 @@ components:
         gate: *node
         owner: *node
         shadow: *node
+        standby: *node
         holders: *names
         routes: *count
         memory_bytes: *count
@@ -663,9 +666,9 @@ components:
           type: array
           items:
             type: object
-            required: [name, state, protected, epoch, gate, owner, shadow, holders]
+            required: [name, state, protected, epoch, gate, owner, shadow, standby, holders]
             properties: {name: *text, state: *text, protected: *flag, epoch: *count, gate: *node, owner: *node,
-                         shadow: *node, holders: *names}
+                         shadow: *node, standby: *node, holders: *names}
 
     Nodes:
       type: object
@@ -689,6 +692,7 @@ components:
         newest_format: *count
         owners: *count
         shadows: *count
+        standbys: *count
         gates: *count
         holds: *count
         routes: *count

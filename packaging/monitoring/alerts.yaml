@@ -78,7 +78,7 @@ groups:
         expr: max by (site) (perch_customers_unprotected) > 0
         for: 5m
         labels: {severity: ticket}
-        annotations: {summary: "{{ $labels.site }}: {{ $value }} customers have no shadow in step"}
+        annotations: {summary: "{{ $labels.site }}: {{ $value }} customers lack a shadow in step or a standby gate"}
       - alert: PerchCustomerQuarantined
         expr: max by (site) (perch_customers_quarantined) > 0
         labels: {severity: ticket}

@@ -104,7 +104,7 @@ class Syntax : public CommandLine {
     add_filter(listing, "--node", "Only those with a part on this node");
     listing.add_flag_callback(
         "--troubled", [this] { arguments_.filters["troubled"] = "true"; },
-        "Only those that lack an owner, a shadow or a session");
+        "Only those that lack an owner, a shadow, a standby gate or a session");
     with_customer(
         add(get, "customer", get_customer, "One customer's config", "get customer acme > acme.yaml"));
     add(get, "site", get_site, "The site's config", "get site");

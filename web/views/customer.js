@@ -99,6 +99,7 @@ function summary(site, customer) {
     Owner: node(customer.owner),
     Shadow: node(customer.shadow),
     Gate: node(customer.gate),
+    Standby: node(customer.standby),
     "Revision in effect": html`${customer.revision_in_effect}<small> of ${customer.revision} stored</small>`,
   })}${customer.problem && note(customer.problem)}${customer.move && moveTable(site, [customer.move])}`;
 }

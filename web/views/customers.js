@@ -22,6 +22,7 @@ export const customerColumns = {
   Owner: (row) => nodeLink(row.site, row.owner),
   Shadow: (row) => nodeLink(row.site, row.shadow),
   Gate: (row) => nodeLink(row.site, row.gate),
+  Standby: (row) => nodeLink(row.site, row.standby),
 };
 
 function merge(answers) {

@@ -9,7 +9,7 @@ import { customerColumns, PAGE } from "./customers.js";
 const facts = (node) => figures({
   Address: node.address,
   ...(node.role !== "controller" && { Rack: node.rack }),
-  ...(node.role === "io" && { Gates: number(node.gates) }),
+  ...(node.role === "io" && { Gates: number(node.gates), Standbys: number(node.standbys) }),
   ...(node.role === "host" && {
     Owners: number(node.owners),
     Shadows: number(node.shadows),
@@ -20,7 +20,7 @@ const facts = (node) => figures({
 
 function sandboxes(view, site, name) {
   const page = feed(site, "/v1/customers" + query({ node: name, limit: PAGE, after: view.arguments.after, config: "false" }));
-  const partOf = (customer) => ["owner", "shadow", "gate"].find((seat) => customer[seat] === name) ?? "copy";
+  const partOf = (customer) => ["owner", "shadow", "gate", "standby"].find((seat) => customer[seat] === name) ?? "copy";
   const { Customer, ...others } = customerColumns;
   return panel(`Customers${page.data ? `: ${number(page.data.total)}` : ""}`, page, (data) => [
     table(data.customers.map((customer) => ({ ...customer, site })), { Customer, Here: partOf, ...others }, "It holds nothing."),

@@ -38,7 +38,7 @@ function health(site) {
   return html`<section id="health" class="panel edge ${toneOf(verdictOf(site))} ${status.data && !status.fresh && "stale"}">
     <header><h1>${site.name}</h1>${badge(verdictOf(site))}
       ${status.data?.leader && html`<small>led by ${status.data.leader}, at revision ${status.data.revision}</small>`}${age(status)}</header>
-    <div class="body">${status.data ? [counts(status.data), patchNote(status.data), problemList(site, status.data.problems)] : absence(status)}</div>
+    <div class="body">${status.data ? [counts(status.data), patchNote(status.data), status.data.lacks && note(`The site lacks ${status.data.lacks}.`), problemList(site, status.data.problems)] : absence(status)}</div>
   </section>`;
 }
 
@@ -57,7 +57,7 @@ function tile(site, node, each) {
   return html`<article id="node-${node.name}" class="tile ${toneOf(state)}">
     <header><b>${nodeLink(site, node.name)}</b><small>${node.rack}</small>${badge(state)}</header>
     <div class="squares" aria-hidden="true">${squares("owner", node.owners, each)}${squares("shadow", node.shadows, each)}${squares("gate", node.gates, each)}</div>
-    <p>${isHost ? `${number(node.owners)} owners · ${number(node.shadows)} shadows` : `${number(node.gates)} gates`}</p>
+    <p>${isHost ? `${number(node.owners)} owners · ${number(node.shadows)} shadows` : `${number(node.gates)} gates · ${number(node.standbys)} standbys`}</p>
     <footer><small>${scaled(node.packets_per_s, "pps")}${isHost && ` · ${Math.round(100 * node.memory_planned_bytes / node.memory_bytes)}% full`}</small>
       ${drainButton(site, node)}</footer>
   </article>`;

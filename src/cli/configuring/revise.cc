@@ -6,6 +6,7 @@
 
 #include "cli/access/secret_file.h"
 #include "cli/commands.h"
+#include "cli/configuring/bfd_warning.h"
 #include "cli/configuring/delivery.h"
 #include "cli/configuring/in_effect.h"
 #include "cli/output.h"
@@ -133,6 +134,7 @@ void deliver(const Arguments& arguments, const std::vector<std::string>& files, 
                                  client.site().name));
   }
   check_against_fleet(arguments, deliveries);
+  for (const Delivery& delivery : deliveries) warn_of_fast_bfd(delivery.file);
   if (is_fleet(arguments.api)) return deliver_to_fleet(arguments, deliveries, path, query);
   auto& [file, client] = deliveries.front();
   report(client, arguments, submit_file(client, arguments, path, file, query), file.document);

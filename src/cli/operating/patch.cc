@@ -96,10 +96,20 @@ class SitePatch {
     return names;
   }
 
+  // Two I/O nodes stay in service if the site has more, so that every customer keeps a standby gate.
+  size_t most_at_once(const std::string& role) {
+    if (role != "io") return role == "controller" ? 1 : options_.at_once;
+    const Json nodes = client_.get("/v1/nodes").at("nodes");
+    const auto in_service = std::ranges::count_if(nodes, [](const Json& node) {
+      return node.at("role") == "io" && node.at("state") == "up" && !node.contains("drain");
+    });
+    return std::min<size_t>(options_.at_once, std::max<ptrdiff_t>(in_service - 2, 1));
+  }
+
   // As many as the others can stand in for.
   Names next_batch(const std::string& role, Names names) {
     wait_until_all_is_well();
-    names.resize(std::min(names.size(), role == "controller" ? 1 : options_.at_once));
+    names.resize(std::min(names.size(), most_at_once(role)));
     while (role != "controller") {
       const Json drains = begin_drains(client_, {{"nodes", names}}, /*dry_run=*/true);
       if (count_in(drains, "blocked") == 0) break;

@@ -31,6 +31,7 @@ void print_counts(const Json& status) {
   if (status.contains("routes")) fmt::print("  {:<12} {}\n", "Routes", text_at(status, "routes"));
   if (status.contains("revision"))
     fmt::print("  {:<12} revision {}\n", "Config", text_at(status, "revision"));
+  if (status.contains("lacks")) fmt::print("  {:<12} {}\n", "Lacks", text_at(status, "lacks"));
 }
 
 void print_problem(const Json& problem) {

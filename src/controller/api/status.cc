@@ -166,7 +166,7 @@ void add_nodes(const Leader& leader, Json& status) {
   status["hosts"] = counts[Role::host].view();
   status["io_nodes"] = counts[Role::io].view();
   if (!leader.cell.fleet.allows_standbys() && !leader.cell.ids.empty()) {
-    status["lacks"] = "no customer has a standby gate, as the site has only one I/O node that is not drained";
+    status["lacks"] = "standby gates, which need a second I/O node that is not drained";
   }
 }
 
