@@ -17,7 +17,8 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 | [tcp-in-the-sandbox](tcp-in-the-sandbox.md) | TCP is our own and plain data; the kernel's `TCP_REPAIR` was the runner-up. |
 | [copying-tables](copying-tables.md) | A copy sends routes while they change, and the target rebuilds the table. There is no snapshot. |
 | [flooded-unicast](flooded-unicast.md) | A new gate drops the second copy of a flooded frame, and lets through whatever it is unsure of. |
-| [forged-refusals](forged-refusals.md) | A refused connection is proof only until someone hears the process, and only after 400 ms. |
+| [forged-refusals](forged-refusals.md) | A refused connection is only a hint. To count it as proof gave two owners behind a firewall. |
+| [standby-gate](standby-gate.md) | A term has a second gate, which takes over by the consent of the gate or of both hosts. The gate and one host can veto it. |
 
 ## When things fail
 

@@ -35,7 +35,7 @@ over 130% of the mean to under 120%, and nothing moves afterwards.
   one ([flooded-unicast](flooded-unicast.md)).
 - **A planned move must not become a takeover.** A next gate that could not hear the old one for 400 ms turned to the
   hosts, and they left a gate that was working. The customer must then wait for the old gate's frames to expire ([rule
-  4](../docs/ownership.md#terms)). A host now refuses to leave a gate that it still hears. This was found by reading,
+  4](../docs/ownership.md#the-rules)). A host now refuses to leave a gate that it still hears. This was found by reading,
   not in a run.
 - **A customer's load vanished for a second after each move**, as its new owner had measured nothing yet, so a drain
   could pile more onto its target. The higher of the owner's and the gate's figure now counts.

@@ -28,3 +28,19 @@ as a list of those that it does would be the whole site.
 **A wrong guess.** The first test (`tests/sim/forged_refusal_test.cc`) looked for frames of two owners, and passed with
 the fix taken out. Presumably a leader that hears the old gate releases it too soon for that to show. The test now asks
 that no term starts at all, which fails without the fix.
+
+## Later: a refusal is never proof
+
+The bound above did not hold. A firewall that rejects, as iptables does by default, parted a gate and an owner from the
+other nodes and from the leader. Nobody was left to contradict the refusals, so after 400 ms a second gate started: two
+owners for 15 s, and 116 resets (`rejecting-firewall.yaml`). The simulator, once taught such firewalls, found two gates
+in 64 of 400 seeds.
+
+We took the first option after all. A refusal now only hastens what is safe anyway: a promotion, a failover, and the
+leader's proposal of a term. That removed the 400 ms, the leader's list of processes that were wrongly refused, and the
+message that carried it. The price is the one foreseen. A gate and a host that are both killed, and not restarted, wait
+for `perch fence` or the power-status hook. Under systemd they are restarted, and the successor is the proof.
+
+The same review removed a second timer. A host left a gate that it could hear once the next gate had asked for 5 s, so
+that a move over a bad path between gates would finish. It finished by way of rule 4's wait: 829 ms lost, and BFD reset
+(`gate-move-cut.yaml`). A host now never leaves a gate that it hears, and the move waits for the path.

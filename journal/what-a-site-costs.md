@@ -29,7 +29,7 @@ answer, and often a bare TCP ACK.
 | a batch that holds back only bare ACKs to the peer waits up to 25 ms, to travel with an urgent one; only idle streams are pinged | 84,000 |
 | **and an owner's small customers keep their shadows to eight hosts** | 45,000 |
 
-A batch with an UPDATE behind it leaves at once, so routes are no later. [Rule 5](../docs/ownership.md#terms) still
+A batch with an UPDATE behind it leaves at once, so routes are no later. [Rule 5](../docs/ownership.md#the-rules) still
 holds, since the ACK waits as long as its batch does. Delaying every batch by a tick was rejected on paper, as it would
 add to every route's delay, and with 32 connections two batches would still seldom share one. Eight partners share a
 dead host's load less evenly than 32. Large tables still go anywhere, as they decide how long a drain takes.

@@ -8,7 +8,7 @@ const TONES = {
   good: ["healthy", "up", "serving", "Established", "best", "multipath", "done", "moved", "recovered", "drained"],
   busy: ["draining", "copying", "handover", "queued", "starting", "drain", "patching"],
   warning: ["degraded", "config_not_in_effect", "config_lost",
-            "recovering", "unprotected", "silent", "blocked", "stale", "promoted", "repaired", "diverged", "filtered",
+            "recovering", "unprotected", "silent", "blocked", "stale", "promoted", "failed_over", "no_standby", "repaired", "diverged", "filtered",
             "node_down", "path_lost", "switch_silent", "path_mtu", "drain_blocked", "unconfirmed", "crashed_host", "move_failed"],
   bad: ["down", "no_leader", "unreachable", "gone", "fenced", "waiting", "unplaced", "not_serving", "waiting_for_fence",
         "quarantined", "collision", "unauthenticated", "forbidden", "refused", "Idle", "Connect", "Active", "OpenSent", "OpenConfirm"],

@@ -38,7 +38,9 @@ void measure_customers(const Cell& cell, Metrics& metrics) {
     down_since = std::min(down_since, customer.down_since.value_or(kNever));
   }
   states.add_to(metrics, {"customers", "Customers, by state."}, "state");
-  metrics.add({"customers_unprotected", "Customers that are served without a shadow in step or a standby gate."}, unprotected);
+  metrics.add(
+      {"customers_unprotected", "Customers that are served without a shadow in step or a standby gate."},
+      unprotected);
   metrics.add({"customers_behind_config", "Customers whose stored config is not yet in effect."}, behind);
   metrics.add({"customers_quarantined", "Customers that have crashed two hosts."}, quarantined);
   metrics.add({"longest_outage_seconds", "Since the oldest fault from which a customer has not recovered."},

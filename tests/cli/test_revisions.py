@@ -44,6 +44,13 @@ def test_diff_and_check_show_a_change_without_making_it(perch):
     assert perch("history").stdout == before
 
 
+@pytest.mark.parametrize("interval_ms, is_too_fast", [(50, True), (100, False)])
+def test_apply_warns_of_bfd_that_a_failover_would_break(perch, interval_ms, is_too_fast):
+    neighbours = [{"address": "10.0.0.2", "asn": 65001, "bfd": {"interval_ms": interval_ms}}]
+    done = perch("apply", "-f", "-", "--check", stdin=document(bakery(neighbours=neighbours)))
+    assert ("the BFD timers of bakery are too fast" in done.stderr) == is_too_fast
+
+
 def test_a_change_is_in_the_history_and_can_be_rolled_back(perch):
     changed = document(bakery("10.9.0.0/17"))
     diff = perch("diff", "-f", "-", stdin=changed).stdout

@@ -16,11 +16,12 @@ void warn_of_fast_bfd(const ConfigFile& file) {
   if (names.empty()) return;
   const size_t unnamed = names.size() - std::min(names.size(), kMostNamed);
   names.resize(names.size() - unnamed);
-  fmt::print(stderr,
-             "warning: {}: the BFD timers of {}{} are too fast to outlast the failure of a host or an I/O node.\n"
-             "A failover needs (multiplier - 1) x interval_ms to be {} ms or more, as in 3 x 100 ms.\n",
-             file.name, fmt::join(names, ", "), unnamed == 0 ? "" : fmt::format(" and {} more", unnamed),
-             ownership::kShortestBfdSilence / 1ms);
+  fmt::print(
+      stderr,
+      "warning: {}: the BFD timers of {}{} are too fast to outlast the failure of a host or an I/O node.\n"
+      "A failover needs (multiplier - 1) x interval_ms to be {} ms or more, as in 3 x 100 ms.\n",
+      file.name, fmt::join(names, ", "), unnamed == 0 ? "" : fmt::format(" and {} more", unnamed),
+      ownership::kShortestBfdSilence / 1ms);
 }
 
 }  // namespace perch::cli

@@ -38,7 +38,8 @@ class Bird(Router):
     def customer_config(self):
         config = f"router id {self.machine.address};\nlog stderr all;\nprotocol device {{}}\n"
         if any(session.bfd for session in self.sessions):
-            config += 'protocol bfd { interface "*" { interval 300 ms; }; }\n'
+            interval = min(session.bfd_ms for session in self.sessions)
+            config += f'protocol bfd {{ interface "*" {{ interval {interval} ms; multiplier 3; }}; }}\n'
         for family in ("ipv4", "ipv6"):
             routes = "".join(static_route(route) for route in self.announced.values() if route.family == family)
             config += f"protocol static own_{family} {{\n{family};\n{routes}}}\n"

@@ -50,7 +50,7 @@ class Frr(Router):
         for session in self.sessions:
             options = [f"remote-as {session.asn}", f"timers {session.hold_s // 3} {session.hold_s}", "timers connect 2"]
             options += [f"password {session.password}"] * bool(session.password)
-            options += ["ttl-security hops 1"] * session.ttl_security + ["bfd"] * session.bfd
+            options += ["ttl-security hops 1"] * session.ttl_security + ["bfd", "bfd profile timers"] * session.bfd
             lines += [f"neighbor {session.address} {option}" for option in options]
         for family in ("ipv4", "ipv6"):
             lines.append(f"address-family {family} unicast")
@@ -60,12 +60,18 @@ class Frr(Router):
             lines.append("exit-address-family")
         return "".join(map(route_map, self.announced.values())) + "\n ".join(lines) + "\nexit\n"
 
+    def _bfd_config(self):
+        interval = min((session.bfd_ms for session in self.sessions), default=300)
+        path = f"{self._run_folder}/bfdd.conf"
+        self.run(f"printf 'bfd\\n profile timers\\n  receive-interval {interval}\\n  transmit-interval {interval}\\n' >{path}")
+        return path
+
     def launch(self, restarted):
         self._run_folder = f"/run/{self.machine.name}"
         self.run(f"mkdir -p {self._run_folder}; touch {self._run_folder}/vtysh.conf; {JOIN_GROUP}")
         zebra = self._start("zebra", "/dev/null")
         eventually(lambda: self.run(f"test -S {self._run_folder}/zebra"))
-        return [self._start("bfdd", f"/dev/null --bfdctl {self._run_folder}/bfd"),
+        return [self._start("bfdd", f"{self._bfd_config()} --bfdctl {self._run_folder}/bfd"),
                 self._start("bgpd", "$PWD/config"), zebra]
 
     def _start(self, daemon, config):

@@ -38,6 +38,7 @@ class Session:
     password: str = None
     ttl_security: bool = False
     bfd: bool = False
+    bfd_ms: int = 300
     restart_s: int = 60
     long_lived_s: int = None
 
