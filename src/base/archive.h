@@ -16,6 +16,7 @@
 #include <array>
 #include <chrono>
 #include <concepts>
+#include <deque>
 #include <limits>
 #include <memory>
 #include <optional>
@@ -71,6 +72,9 @@ void each_field(Archive& archive, T& aggregate) {
 
 }  // namespace archive_detail
 
+// Long runs of bytes that travel beside an archive, in order, so that saving does not have to copy them.
+using Attachments = std::deque<SharedBytes>;
+
 class Saver {
  public:
   static constexpr bool kLoading = false;
@@ -88,6 +92,16 @@ class Saver {
   }
 
   [[nodiscard]] Format format() const { return format_; }
+
+  // Without this, attach() saves the bytes in place.
+  void collect_attachments(Attachments& attachments) { attachments_ = &attachments; }
+  void attach(const SharedBytes& content) {
+    constexpr size_t kShortBytes = 256;
+    const bool apart = attachments_ != nullptr && content.bytes().size() > kShortBytes;
+    save(apart);
+    if (!apart) return save(content.bytes());
+    attachments_->push_back(content);
+  }
 
   // Later than format() if something had to be left out that was not empty.
   [[nodiscard]] Format needed() const { return needed_; }
@@ -141,6 +155,7 @@ class Saver {
   Appender out_;
   Format format_;
   Format needed_ = format_;
+  Attachments* attachments_ = nullptr;
 };
 
 class Loader {
@@ -161,6 +176,19 @@ class Loader {
   }
 
   [[nodiscard]] Format format() const { return format_; }
+  void use_attachments(Attachments& attachments) { attachments_ = &attachments; }
+  void attach(SharedBytes& content) {
+    if (!get<bool>()) {
+      const auto bytes = get<Bytes>();
+      content = {bytes.empty() ? nullptr : std::make_shared<Buffer>(copy_of(bytes))};
+    } else if (attachments_ == nullptr || attachments_->empty()) {
+      in_.fail();
+    } else {
+      content = std::move(attachments_->front());
+      attachments_->pop_front();
+    }
+  }
+
   Reader& in() { return in_; }
   [[nodiscard]] bool ok() const { return in_.ok(); }
   [[nodiscard]] bool empty() const { return in_.empty(); }
@@ -263,6 +291,7 @@ class Loader {
 
   Reader in_;
   Format format_;
+  Attachments* attachments_ = nullptr;
 };
 
 Buffer save(const auto& value) {

@@ -4,6 +4,7 @@
 #include <concepts>
 #include <cstddef>
 #include <cstdint>
+#include <memory>
 #include <span>
 #include <string_view>
 #include <vector>
@@ -15,6 +16,14 @@ namespace perch {
 using Bytes = std::span<const uint8_t>;
 using MutableBytes = std::span<uint8_t>;
 using Buffer = std::vector<uint8_t>;
+
+// The bytes of `buffer` from `offset` on. Nobody changes a buffer while another holds it too.
+struct SharedBytes {
+  std::shared_ptr<Buffer> buffer;
+  size_t offset = 0;
+
+  [[nodiscard]] Bytes bytes() const { return buffer ? Bytes(*buffer).subspan(offset) : Bytes(); }
+};
 
 // Network byte order at any alignment. The caller has checked the bounds; see Reader and Writer otherwise.
 template <std::unsigned_integral T>

@@ -34,6 +34,9 @@ class Channel {
   [[nodiscard]] bool has_input() const;
   void consume(Time now, const Message& message);
 
+  // Of the UPDATE at the head of the input, if that takes more than one slice.
+  [[nodiscard]] size_t prefixes_read() const { return prefixes_read_; }
+  void set_prefixes_read(size_t prefixes) { prefixes_read_ = static_cast<uint16_t>(prefixes); }
   void write(Time now, Bytes messages);
   void write_end_of_rib(Time now, Bytes messages);
   [[nodiscard]] bool has_delivered_end_of_rib() const { return bytes_to_end_of_rib_ == 0; }
@@ -69,9 +72,10 @@ class Channel {
   template <class Archive>
   void fields(Archive& archive) {
     archive(tcp_, hold_deadline_, next_keepalive_, last_progress_, bytes_to_end_of_rib_, sent_, received_,
-            phase_, outbound_);
+            phase_, outbound_, prefixes_read_);
     archive.require(phase_ <= Phase::closing &&
                     (hold_time() != 0s || (next_keepalive_ == kNever && phase_ != Phase::established)));
+
     archive.require(std::min(hold_deadline_, next_keepalive_) >= Time{});
   }
 
@@ -92,6 +96,7 @@ class Channel {
   Open received_;
   Phase phase_ = Phase::connecting;
   bool outbound_ = false;
+  uint16_t prefixes_read_ = 0;
 };
 
 }  // namespace perch::bgp

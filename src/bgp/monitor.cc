@@ -83,7 +83,7 @@ Time Monitor::next_deadline() const {
 }
 
 size_t Monitor::memory_bytes() const {
-  return sizeof(Monitor) + watches_.size() * sizeof(Watch) + tcp_.buffered_bytes();
+  return sizeof(Monitor) + watches_.size() * sizeof(Watch) + tcp_.allocated_bytes();
 }
 
 nlohmann::json Monitor::describe() const {

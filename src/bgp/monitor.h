@@ -74,7 +74,7 @@ class Monitor {
   std::optional<CollectorPath> wanted_;
   tcp::Connection tcp_;
   std::vector<Watch> watches_;  // in order of key
-  std::optional<Prefix> walk_;
+  std::optional<routing::PathPosition> walk_;
   Time connect_at_{};
   Time report_at_ = kNever;
   uint32_t connections_ = 0;

@@ -8,7 +8,7 @@ namespace perch::bgp {
 namespace {
 
 constexpr size_t kMaxQueuedBytes = 512 << 10;
-constexpr size_t kWalkSlice = 64;  // prefixes
+constexpr Cost kWalkCost = 150 * kMicrosecond;
 
 // Statistics are also how we find out that a collector has lost the connection without a word.
 constexpr Duration kReportEvery = 30s;
@@ -53,7 +53,8 @@ void Monitor::on_routes(const Peer& peer, const routing::Via& via, const routing
   Buffer packed;
   Appender packer(packed);
   for (const Prefix& prefix : prefixes) {
-    if (!watch->walking || prefix < walk_) routing::pack(packer, prefix);
+    if (!watch->walking || routing::PathPosition{prefix, peer.id(), via.rd} < walk_)
+      routing::pack(packer, prefix);
   }
   if (packed.empty()) return;
   Buffer messages;
@@ -109,25 +110,23 @@ void Monitor::report_beginnings(Buffer& out, const config::Router& config, const
                                  peer.key().address, channel->received().asn, channel->received().router_id};
     bmp::encode_peer_up(out, header, *channel);
     watches_.insert(place, {peer.key(), session.changed_at(), session.resets(), header, has_routes});
-    if (has_routes) walk_ = Prefix{};
+    if (has_routes) walk_.emplace();
   }
 }
 
 // Stale routes are of an earlier session, for which the collector has had a Peer Down.
 void Monitor::walk(Buffer& out, const routing::Table& table) {
-  const routing::RoutePage page = table.read(*walk_, kWalkSlice);
-  for (const routing::RouteReport& route : page.routes) {
-    for (const routing::PathReport& path : route.paths) {
-      const auto watch = std::ranges::find_if(watches_, [&](const Watch& each) {
-        return each.walking && each.key.address == path.peer &&
-               each.header.instance.has_value() == (path.protocol == routing::Protocol::ebgp);
+  walk_ =
+      table.visit_received(*walk_, kWalkCost, [&](const Prefix& prefix, const routing::ReceivedPath& path) {
+        const auto watch = std::ranges::find_if(watches_, [&](const Watch& each) {
+          return each.walking && each.key.address == path.peer &&
+                 each.header.instance.has_value() == (path.protocol == routing::Protocol::ebgp);
+        });
+        if (watch == watches_.end()) return true;
+        report_routes(out, watch->header, path.via, &path.attributes, prefix.family(),
+                      routing::packed({&prefix, 1}));
+        return out.size() < tcp_.writable();
       });
-      if (watch == watches_.end() || path.stale) continue;
-      report_routes(out, watch->header, path.via, &path.received, route.prefix.family(),
-                    routing::packed({&route.prefix, 1}));
-    }
-  }
-  walk_ = page.next;
   for (Watch& watch : watches_) watch.walking &= walk_.has_value();
 }
 

@@ -10,6 +10,7 @@
 #include "bgp/recovery.h"
 #include "bgp/stale_routes.h"
 #include "bgp/update.h"
+#include "bgp/update_slice.h"
 
 namespace perch::bgp {
 
@@ -23,9 +24,17 @@ struct PeerContext {
   Random& random;
   Duration beat_offset;
   bool host_is_full = false;
-  Monitor* monitor = nullptr;  // if there is a collector
-  bool eventful = false;       // set by a peer when something has happened that may concern the others
+  int64_t other_memory_bytes = 0;  // what the sandbox has allocated beyond Table::memory_bytes()
+  Monitor* monitor = nullptr;      // if there is a collector
+  bool eventful = false;           // set by a peer when something has happened that may concern the others
+
+  [[nodiscard]] uint64_t memory_bytes() const {
+    return std::max<int64_t>(static_cast<int64_t>(table.memory_bytes()) + other_memory_bytes, 0);
+  }
 };
+
+// Reading, sending and the table's own work each end after this much in a slice.
+inline constexpr Cost kPhaseCost = 600 * kMicrosecond;
 
 struct PeerCounters {
   uint32_t updates_received = 0;
@@ -75,6 +84,10 @@ class Peer {
   [[nodiscard]] bool can_send_end_of_rib(const routing::Table& table, const Recovery& recovery) const;
   Effort send_updates(PeerContext& context, size_t limit);
   void send_end_of_rib(PeerContext& context);
+  [[nodiscard]] size_t backlog_size(const routing::Table& table) const {
+    return exporting_ ? table.backlog_size(id_) : 0;
+  }
+  void stop_for_memory(PeerContext& context);
   // Whether the last change of config has yet to be worked through the routes that it is sent.
   bool is_catching_up(const routing::Table& table, bool wait_for_slow_reader);
 
@@ -83,6 +96,7 @@ class Peer {
   [[nodiscard]] Advertisement explain(const Prefix& prefix, const routing::Table& table) const;
 
   [[nodiscard]] PeerKey key() const { return {circuit_, session_.settings().remote}; }
+  [[nodiscard]] routing::PeerId id() const { return id_; }
   [[nodiscard]] const Session& session() const { return session_; }
   [[nodiscard]] bool is_reflector() const { return config_.exists() && config_.is_reflector(); }
   [[nodiscard]] bool has_sent_table() const { return has_sent_table_; }
@@ -110,10 +124,10 @@ class Peer {
   void stop_export(routing::Table& table);
 
   // peer_input.cc
-  void import(PeerContext& context, const Channel& channel, Update& update);
+  void import(PeerContext& context, const Channel& channel, Update& update, UpdateSlice& slice);
   void announce(PeerContext& context, const Channel& channel, const Update& update,
-                const Announcement& routes);
-  void withdraw(PeerContext& context, const NlriList& nlri);
+                const Announcement& routes, UpdateSlice& slice);
+  void withdraw(PeerContext& context, const NlriList& nlri, UpdateSlice& slice);
   [[nodiscard]] std::optional<IpAddress> usable_next_hop(const Announcement& routes) const;
   void on_end_of_rib(PeerContext& context, AfiSafi kind);
   [[nodiscard]] Time quiet_deadline() const;
@@ -155,7 +169,9 @@ using Peers = boost::container::stable_vector<Peer>;
 // Hands a session's events to its peer.
 class Peer::Listener final : public SessionListener {
  public:
-  Listener(Peer& peer, PeerContext& context) : peer_(peer), context_(context) {}
+  // UPDATEs are taken in until the table has spent `until`.
+  Listener(Peer& peer, PeerContext& context, Cost until = kUnlimited)
+      : peer_(peer), context_(context), until_(until) {}
 
   SessionContext lend() {
     return {context_.now, *this, context_.random, context_.beat_offset, context_.recovery.active()};
@@ -167,12 +183,13 @@ class Peer::Listener final : public SessionListener {
   }
   void on_established(const Channel& channel) override { peer_.on_established(context_, channel); }
   void on_down(const Channel& channel, bool graceful) override { peer_.on_down(context_, channel, graceful); }
-  std::optional<Notification> on_update(const Channel& channel, Bytes body) override;
+  std::optional<Notification> on_update(Channel& channel, Bytes body) override;
   void on_route_refresh(AfiSafi kind) override;
 
  private:
   Peer& peer_;
   PeerContext& context_;
+  Cost until_;
   std::optional<Update> update_;  // one for a whole slice
   size_t prefixes_read_ = 0;
 };

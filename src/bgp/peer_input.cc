@@ -7,6 +7,7 @@ namespace {
 
 // A message costs about as much as this many prefixes, for its attributes.
 constexpr size_t kMessageCost = 3;
+constexpr size_t kBytesForAPrefix = 64;  // to parse this much costs as much as one prefix
 
 // A peer that does not do graceful restart owes us no End-of-RIB. This much silence stands for one.
 constexpr Duration kQuiet = 5s;
@@ -19,7 +20,7 @@ struct Usage {
   uint64_t routes = 0;
   uint64_t memory_bytes = 0;
 
-  static Usage of(const routing::Table& table) { return {table.routes(), table.memory_bytes()}; }
+  static Usage of(const PeerContext& context) { return {context.table.routes(), context.memory_bytes()}; }
   static Usage allowed(const config::Limits& limits) {
     return {limits.routes, uint64_t{limits.memory_mb} << 20};
   }
@@ -31,6 +32,11 @@ struct Usage {
     return {std::max(routes, other.routes), std::max(memory_bytes, other.memory_bytes)};
   }
 };
+
+size_t unread_bytes(const Session& session) {
+  const Channel* channel = session.established();
+  return channel != nullptr ? channel->tcp().readable().size() : 0;
+}
 
 // RFC 4486, 4.
 Notification prefix_limit(AfiSafiSet families, uint32_t limit) {
@@ -48,40 +54,51 @@ Notification prefix_limit(AfiSafiSet families, uint32_t limit) {
 Peer::Effort Peer::read(PeerContext& context, size_t budget) {
   Usage allowed = Usage::allowed(config_.router().customer.limits);
   // A host that is out of memory takes in no new table but a tiny one. Sessions that have sent theirs go on.
-  if (context.host_is_full && !awaited_.empty()) allowed.memory_bytes = kMemoryOnAFullHost;
-  Listener listener(*this, context);
+  if (context.host_is_full && !awaited_.empty()) {
+    allowed.memory_bytes = kMemoryOnAFullHost + std::max<int64_t>(context.other_memory_bytes, 0);
+  }
+  const Cost until = context.table.spent() + kPhaseCost;
+  Listener listener(*this, context, until);
   const SessionContext lent = listener.lend();
   Effort effort;
-  Usage usage = Usage::of(context.table);
+  Usage usage = Usage::of(context);
+  const size_t unread_before = unread_bytes(session_);
   for (size_t messages = 1; effort.cost < budget; ++messages) {
+    if (context.table.spent() >= until || context.table.is_congested()) break;
     // Routes that are on their way out may be all that is over the limit.
     const bool settling = context.table.has_work();
     if (settling && usage.exceeds(allowed)) break;
     if (settling && awaits_flush(context.table)) break;
     if (!session_.read(lent)) break;
-    effort = {listener.prefixes_read() + messages * kMessageCost, listener.prefixes_read()};
+    const size_t parsed = (unread_before - unread_bytes(session_)) / kBytesForAPrefix;
+    effort = {std::max(listener.prefixes_read() + messages * kMessageCost, parsed), listener.prefixes_read()};
     enforce_max_prefix(context);
-    const Usage before = std::exchange(usage, Usage::of(context.table));
-    if (!settling && usage.exceeds(allowed.at_least(before))) {
-      stop(context, {ErrorCode::out_of_resources}, context.now + kRetryAfterLimit);
-    }
+    const Usage before = std::exchange(usage, Usage::of(context));
+    if (!settling && usage.exceeds(allowed.at_least(before))) stop_for_memory(context);
   }
   return effort;
 }
 
-std::optional<Notification> Peer::Listener::on_update(const Channel& channel, Bytes body) {
+void Peer::stop_for_memory(PeerContext& context) {
+  stop(context, {ErrorCode::out_of_resources}, context.now + kRetryAfterLimit);
+}
+
+std::optional<Notification> Peer::Listener::on_update(Channel& channel, Bytes body) {
   if (!update_) update_.emplace();
   const Dialect dialect{channel.families(), channel.received().four_byte_as, peer_.is_reflector()};
   if (auto error = decode_update(body, dialect, *update_)) return error;
-  prefixes_read_ += update_->prefixes();
-  peer_.import(context_, channel, *update_);
+  UpdateSlice slice(context_.table, channel.prefixes_read(), until_);
+  peer_.import(context_, channel, *update_, slice);
+  prefixes_read_ += slice.taken();
+  channel.set_prefixes_read(slice.is_cut_short() ? channel.prefixes_read() + slice.taken() : 0);
   return std::nullopt;
 }
 
-void Peer::import(PeerContext& context, const Channel& channel, Update& update) {
-  ++counters_.updates_received;
+void Peer::import(PeerContext& context, const Channel& channel, Update& update, UpdateSlice& slice) {
+  const bool is_new = channel.prefixes_read() == 0;
+  if (is_new) ++counters_.updates_received;
   last_update_ = context.now;
-  if (update.damage == Damage::attribute_discarded) ++counters_.attributes_discarded;
+  if (is_new && update.damage == Damage::attribute_discarded) ++counters_.attributes_discarded;
   if (update.damage != Damage::none) counters_.last_damaged = update.damaged;
   if (update.end_of_rib) return on_end_of_rib(context, *update.end_of_rib);
 
@@ -91,21 +108,21 @@ void Peer::import(PeerContext& context, const Channel& channel, Update& update) 
     communities.erase(std::remove_if(communities.begin(), communities.end(), is_route_target),
                       communities.end());
   }
-  for (const NlriList& nlri : update.withdrawn) withdraw(context, nlri);
+  for (const NlriList& nlri : update.withdrawn) withdraw(context, nlri, slice);
   for (const Announcement& routes : update.announced) {
-    if (!routes.nlri.empty()) announce(context, channel, update, routes);
+    if (!routes.nlri.empty()) announce(context, channel, update, routes, slice);
   }
 }
 
 void Peer::announce(PeerContext& context, const Channel& channel, const Update& update,
-                    const Announcement& routes) {
+                    const Announcement& routes, UpdateSlice& slice) {
   // Our own route, reflected back (RFC 4456, 8).
-  if (update.originator_id == session_.settings().router_id) return withdraw(context, routes.nlri);
+  if (update.originator_id == session_.settings().router_id) return withdraw(context, routes.nlri, slice);
   const auto next_hop = usable_next_hop(routes);
   if (!next_hop || update.damage == Damage::treat_as_withdraw) {
-    ++counters_.treated_as_withdrawn;
+    if (channel.prefixes_read() == 0) ++counters_.treated_as_withdrawn;
     if (update.damage != Damage::treat_as_withdraw) counters_.last_damaged = AttributeType::next_hop;
-    return withdraw(context, routes.nlri);
+    return withdraw(context, routes.nlri, slice);
   }
 
   using Kind = routing::NextHop::Kind;
@@ -116,14 +133,18 @@ void Peer::announce(PeerContext& context, const Channel& channel, const Update& 
   routes.nlri.for_each_run([&](VpnTag tag, std::span<const Prefix> prefixes) {
     via.rd = tag.rd;
     via.next_hop.label = tag.label;
-    context.table.announce(id_, via, update.attributes, prefixes);
+    prefixes = slice.take(prefixes, [&](std::span<const Prefix> rest, Cost allowance) {
+      return context.table.announce(id_, via, update.attributes, rest, allowance);
+    });
     if (context.monitor != nullptr) context.monitor->on_routes(*this, via, &update.attributes, prefixes);
   });
 }
 
-void Peer::withdraw(PeerContext& context, const NlriList& nlri) {
+void Peer::withdraw(PeerContext& context, const NlriList& nlri, UpdateSlice& slice) {
   nlri.for_each_run([&](VpnTag tag, std::span<const Prefix> prefixes) {
-    context.table.withdraw(id_, tag.rd, prefixes);
+    prefixes = slice.take(prefixes, [&](std::span<const Prefix> rest, Cost allowance) {
+      return context.table.withdraw(id_, tag.rd, rest, allowance);
+    });
     if (context.monitor != nullptr) context.monitor->on_routes(*this, {.rd = tag.rd}, nullptr, prefixes);
   });
 }

@@ -10,6 +10,7 @@ namespace {
 
 // Of asking the table at all, in prefixes.
 constexpr size_t kPullCost = 8;
+constexpr size_t kBytesForAPrefix = 128;  // to send this much costs as much as one prefix
 
 constexpr size_t kUsualBytesOfAPrefix = 16;  // with its share of an UPDATE
 
@@ -41,10 +42,15 @@ Peer::Effort Peer::send_updates(PeerContext& context, size_t limit) {
   const routing::ByFamily<IpAddress> next_hops{
       config_.own_next_hop(key().address, Family::ipv4).value_or(IpAddress{}),
       config_.own_next_hop(key().address, Family::ipv6).value_or(IpAddress{})};
+  // Half a send buffer at least, so that UPDATEs are well packed though the window opens a little at a time.
+  routing::PullLimit pull_limit(limit);
+  pull_limit.bytes =
+      std::max(session_.established()->tcp().writable(), size_t{session_.settings().buffer_kb} << 8);
+  pull_limit.cost = kPhaseCost;
   Buffer messages;
   messages.reserve(limit * kUsualBytesOfAPrefix);
   size_t prefixes = 0;
-  context.table.pull(id_, limit, render, [&](const routing::Batch& batch) {
+  context.table.pull(id_, pull_limit, render, [&](const routing::Batch& batch) {
     UpdateWriter writer(messages, is_reflector() ? vpn(batch.family) : unicast(batch.family),
                         next_hops[batch.family], tag);
     if (batch.attributes.empty()) {
@@ -56,7 +62,8 @@ Peer::Effort Peer::send_updates(PeerContext& context, size_t limit) {
   });
   if (!messages.empty()) session_.established()->write(context.now, messages);
   // A walk that finds nothing to send has still been work.
-  return {kPullCost + std::max(prefixes, context.table.has_updates(id_) ? limit : 0), prefixes};
+  const size_t worth = std::max(prefixes, messages.size() / kBytesForAPrefix);
+  return {kPullCost + std::max(worth, context.table.has_updates(id_) ? limit : 0), prefixes};
 }
 
 bool Peer::can_send_end_of_rib(const routing::Table& table, const Recovery& recovery) const {

@@ -178,9 +178,9 @@ bool Session::has_said_all() const {
   });
 }
 
-size_t Session::buffered_bytes() const {
-  size_t bytes = 0;
-  for (const Channel& channel : channels_) bytes += channel.tcp().buffered_bytes();
+size_t Session::allocated_bytes() const {
+  size_t bytes = channels_.capacity() > 1 ? allocated_size_of(channels_) : 0;
+  for (const Channel& channel : channels_) bytes += channel.tcp().allocated_bytes();
   return bytes;
 }
 

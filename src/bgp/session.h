@@ -53,8 +53,9 @@ class SessionListener {
 
   [[nodiscard]] virtual Open offer() const = 0;
   virtual void on_established(const Channel& channel) = 0;
-  // Returns the error, if the UPDATE is one that ends the session.
-  virtual std::optional<Notification> on_update(const Channel& channel, Bytes body) = 0;
+  // Returns the error, if the UPDATE is one that ends the session. If it leaves the channel with
+  // prefixes_read(), the rest of the UPDATE is for another slice.
+  virtual std::optional<Notification> on_update(Channel& channel, Bytes body) = 0;
   virtual void on_route_refresh(AfiSafi kind) = 0;
   // With `graceful`, the peer expects its routes to be kept for a while.
   virtual void on_down(const Channel& channel, bool graceful) = 0;
@@ -92,7 +93,7 @@ class Session {
   // While Established, forgets the connections of earlier sessions. False if there were none.
   bool drop_old_connections();
 
-  // Acts on all but UPDATEs, which are left for read().
+  // Acts on all but UPDATEs and ROUTE-REFRESHes, which are left for read().
   Reception on_segment(const SessionContext& context, const tcp::Segment& segment);
   // Acts on the next message. False if there was none.
   bool read(const SessionContext& context);
@@ -109,7 +110,7 @@ class Session {
   [[nodiscard]] Time idle_until() const { return idle_until_; }
   [[nodiscard]] bool has_connections() const { return !channels_.empty(); }
   [[nodiscard]] bool has_said_all() const;
-  [[nodiscard]] size_t buffered_bytes() const;
+  [[nodiscard]] size_t allocated_bytes() const;
   [[nodiscard]] const SessionSettings& settings() const { return settings_; }
   [[nodiscard]] const Ending* last_ending() const { return last_ending_.get(); }
   [[nodiscard]] Time changed_at() const { return changed_at_; }

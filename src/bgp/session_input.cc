@@ -36,7 +36,7 @@ bool Session::has_input() const {
   return channel != nullptr && channel->has_input();
 }
 
-// Leaves the channel closing, waiting for bytes, or established with an UPDATE at the head of its input.
+// Leaves the channel closing, waiting for bytes, or established with long work at the head of its input.
 void Session::advance(const SessionContext& context, Channel& channel) {
   if (channel.phase() == Phase::connecting && channel.tcp().connected()) {
     channel.send_open(context.now, context.listener.offer());
@@ -48,7 +48,9 @@ void Session::advance(const SessionContext& context, Channel& channel) {
       if (channel.tcp().peer_closed()) end(context, channel, {cause_of(channel.tcp().failure())});
       return;
     }
-    if (channel.phase() == Phase::established && (*next)->type == MessageType::update) return;
+    const bool is_long_work =
+        (*next)->type == MessageType::update || (*next)->type == MessageType::route_refresh;
+    if (channel.phase() == Phase::established && is_long_work) return;
     on_message(context, channel, **next);
   }
 }
@@ -70,7 +72,8 @@ void Session::on_message(const SessionContext& context, Channel& channel, const 
     const auto kind = decode_route_refresh(message.body);
     if (kind && channel.families().has(*kind)) context.listener.on_route_refresh(*kind);
   }
-  if (channel.phase() != Phase::closing) channel.consume(context.now, message);
+  if (channel.phase() != Phase::closing && channel.prefixes_read() == 0)
+    channel.consume(context.now, message);
 }
 
 void Session::on_open(const SessionContext& context, Channel& channel, const Decoded<Open>& open) {

@@ -5,17 +5,27 @@ namespace {
 
 constexpr size_t kMaxRefusals = 64;
 
+// One poll() ends after this much, and the peers that are still due go first in the next.
+constexpr Cost kPollCost = 1000 * kMicrosecond;
+constexpr Cost kPolledPeerCost = 500;
+constexpr Cost kSegmentCost = 500;
+constexpr Cost kSegmentByteCost = 2;  // with TCP-MD5
+
 class CircuitSink final : public tcp::SegmentSink {
  public:
   CircuitSink(Vni circuit, bgp::SegmentSink& out) : circuit_(circuit), out_(out) {}
 
   MutableBytes add_segment(const tcp::Tuple& tuple, size_t size) override {
+    cost_ += kSegmentCost + kSegmentByteCost * size;
     return out_.add_segment({circuit_, tuple.local, tuple.remote}, size);
   }
+
+  [[nodiscard]] Cost cost() const { return cost_; }
 
  private:
   Vni circuit_;
   bgp::SegmentSink& out_;
+  Cost cost_ = 0;
 };
 
 struct BufferSink final : tcp::SegmentSink {
@@ -83,13 +93,7 @@ void Speaker::poll(Time now, SegmentSink& out) {
     std::ranges::copy(refusal.segment, out.add_segment(envelope, refusal.segment.size()).begin());
   }
   PeerContext context = context_at(now);
-  bool retired = false;
-  for (size_t index = 0; index < peers_.size(); ++index) {
-    if (glances_[index].deadline > now) continue;
-    poll_peer(context, index, out);
-    retired |= peers_[index].retired();
-  }
-  if (retired) forget_retired_peers();
+  poll_peers(context, out);
   if (monitor_) poll_monitor(now, out);
   if (now >= review_at_) {
     review(context);
@@ -213,10 +217,24 @@ void Speaker::apply_config(PeerContext& context) {
   peers_.shrink_to_fit();
 }
 
-void Speaker::poll_peer(PeerContext& context, size_t index, SegmentSink& out) {
-  CircuitSink sink(peers_[index].key().circuit, out);
-  peers_[index].poll(context, sink);
-  glance_at(index);
+void Speaker::poll_peers(PeerContext& context, SegmentSink& out) {
+  const size_t first = std::min<size_t>(std::exchange(next_polled_, 0), peers_.size());
+  Cost cost = 0;
+  bool retired = false;
+  for (size_t turn = 0; turn < peers_.size(); ++turn) {
+    const size_t index = first + turn - (first + turn < peers_.size() ? 0 : peers_.size());
+    if (glances_[index].deadline > context.now) continue;
+    if (cost >= kPollCost) {
+      next_polled_ = static_cast<uint32_t>(index);
+      break;
+    }
+    CircuitSink sink(peers_[index].key().circuit, out);
+    peers_[index].poll(context, sink);
+    glance_at(index);
+    cost += kPolledPeerCost + sink.cost();
+    retired |= peers_[index].retired();
+  }
+  if (retired) forget_retired_peers();
 }
 
 void Speaker::configure_monitor(Time now) {
@@ -237,7 +255,9 @@ void Speaker::forget_retired_peers() {
 
 void Speaker::glance_at(size_t index) {
   const Peer& peer = peers_[index];
-  const Glance after{peer.next_deadline(recovery_), static_cast<uint32_t>(peer.session().buffered_bytes()),
+
+  const Glance after{peer.next_deadline(recovery_), static_cast<uint32_t>(peer.session().allocated_bytes()),
+
                      peer.session().established() != nullptr};
   const Glance before = std::exchange(glances_[index], after);
   buffered_bytes_ = buffered_bytes_ + after.buffered_bytes - before.buffered_bytes;

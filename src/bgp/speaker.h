@@ -96,6 +96,10 @@ class Speaker {
   void set_host_full(bool full) { host_is_full_ = full; }
   [[nodiscard]] bool is_host_full() const { return host_is_full_; }
 
+  // All that the sandbox has allocated, as its owner measured it before this slice. The customer's memory
+  // limit applies to that figure, plus what the table gains during the slice.
+  void set_memory_in_use(uint64_t bytes);
+
   [[nodiscard]] Summary summary() const;  // takes constant time
   [[nodiscard]] uint32_t resets() const;  // of all its sessions
 
@@ -129,17 +133,18 @@ class Speaker {
   template <class Archive>
   void saved_fields(Archive& archive) {
     archive(peers_, refusals_, recovery_, random_, beat_offset_, revision_, configured_at_, review_at_,
-            next_reader_, next_writer_, running_, host_is_full_);
+            next_reader_, next_writer_, next_polled_, running_, host_is_full_);
     archive.since(kMonitoringFormat, monitor_);
   }
 
   PeerContext context_at(Time now) {
-    return {now, table_, recovery_, random_, beat_offset_, host_is_full_, monitor_.get()};
+    return {now,          table_,        recovery_,           random_,
+            beat_offset_, host_is_full_, other_memory_bytes_, monitor_.get()};
   }
   [[nodiscard]] std::optional<size_t> find(const PeerKey& key) const;
   void refuse(const Envelope& envelope, const tcp::Segment& segment, std::string_view md5_key);
   void apply_config(PeerContext& context);
-  void poll_peer(PeerContext& context, size_t index, SegmentSink& out);
+  void poll_peers(PeerContext& context, SegmentSink& out);
   void forget_retired_peers();
   void configure_monitor(Time now);
   void poll_monitor(Time now, SegmentSink& out);
@@ -149,6 +154,7 @@ class Speaker {
   void find_next_deadline();
 
   // speaker_work.cc
+  void stop_slowest_reader(PeerContext& context);
   void read(PeerContext& context);
   uint32_t write(PeerContext& context, uint32_t backbone_allowance);
   void review(PeerContext& context);
@@ -169,9 +175,12 @@ class Speaker {
   Time review_at_ = kNever;
   uint32_t next_reader_ = 0;
   uint32_t next_writer_ = 0;
+  uint32_t next_polled_ = 0;
   bool running_ = false;
   bool host_is_full_ = false;
   std::unique_ptr<Monitor> monitor_;  // only while the site has a collector
+
+  int64_t other_memory_bytes_ = 0;  // set before each slice
 
   // Derived from the above.
   std::vector<Glance> glances_;

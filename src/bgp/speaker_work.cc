@@ -18,6 +18,7 @@ constexpr Duration kPatienceWithSlowReaders = 10s;
 uint32_t Speaker::work(Time now, uint32_t backbone_allowance, SegmentSink& out) {
   PeerContext context = context_at(now);
   if (table_.has_work()) table_.work();
+  stop_slowest_reader(context);
   read(context);
   review(context);
   const uint32_t paced = write(context, backbone_allowance);
@@ -31,9 +32,23 @@ uint32_t Speaker::work(Time now, uint32_t backbone_allowance, SegmentSink& out) 
   return paced;
 }
 
+void Speaker::set_memory_in_use(uint64_t bytes) {
+  other_memory_bytes_ = static_cast<int64_t>(bytes) - static_cast<int64_t>(table_.memory_bytes());
+}
+
+// Backlogs grow with withdrawals too, so closing the sessions that send routes would not bound them.
+void Speaker::stop_slowest_reader(PeerContext& context) {
+  const uint64_t limit = uint64_t{config_->outline().customer.limits.memory_mb} << 20;
+  if (context.memory_bytes() <= limit || table_.is_tidying() || peers_.empty()) return;
+  Peer& slowest =
+      *std::ranges::max_element(peers_, {}, [&](const Peer& peer) { return peer.backlog_size(table_); });
+  if (slowest.backlog_size(table_) > 0) slowest.stop_for_memory(context);
+}
+
 void Speaker::read(PeerContext& context) {
+  const Cost until = table_.spent() + kPhaseCost;
   size_t cost = 0;
-  for (size_t turn = 0; turn < peers_.size() && cost < kReadBudget; ++turn) {
+  for (size_t turn = 0; turn < peers_.size() && cost < kReadBudget && table_.spent() < until; ++turn) {
     next_reader_ = (next_reader_ + 1) % peers_.size();
     Peer& peer = peers_[next_reader_];
     if (peer.has_input()) cost += peer.read(context, kReadBudget - cost).cost;
@@ -41,9 +56,10 @@ void Speaker::read(PeerContext& context) {
 }
 
 uint32_t Speaker::write(PeerContext& context, uint32_t backbone_allowance) {
+  const Cost until = table_.spent() + kPhaseCost;
   size_t cost = 0;
   size_t paced = 0;
-  for (size_t turn = 0; turn < peers_.size() && cost < kWriteBudget; ++turn) {
+  for (size_t turn = 0; turn < peers_.size() && cost < kWriteBudget && table_.spent() < until; ++turn) {
     // With little allowance, the reflector that comes first must not always be the same one.
     if (paced != 0 && paced >= backbone_allowance) break;
     next_writer_ = (next_writer_ + 1) % peers_.size();

@@ -29,8 +29,9 @@ struct Document {
   bool operator==(const Document&) const = default;
 };
 
-// From YAML or JSON. The site and each customer have passed validate(), and no two customers share a name.
-// What depends on other customers, or on a customer and its site together, is the controller's to check.
+// From YAML or JSON. The site and each customer have passed validate() and check_cost(), and no two customers
+// share a name. What depends on other customers, or on a customer and its site together, is the controller's
+// to check.
 Result<Document, Problem> parse_document(std::string_view text);
 
 // The line of the key at `path`, or of the nearest one around it that the text has. Zero if there is none.

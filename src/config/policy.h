@@ -40,8 +40,8 @@ struct Match {
   std::optional<Family> family;
   std::string prefix_list;            // by name
   std::vector<PrefixRange> prefixes;  // any of them
-  std::string as_path;                // RE2, searched in "64500 64501 {1,2}"; `_` is a space or either end
-  Communities communities;            // any of them
+  std::string as_path;      // a regex, searched in "64500 64501 {1,2}"; `_` is a space or either end
+  Communities communities;  // any of them
 
   bool operator==(const Match&) const = default;
 };

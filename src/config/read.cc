@@ -1,5 +1,6 @@
 #include <set>
 
+#include "config/cost.h"
 #include "config/schema.h"
 #include "config/tree.h"
 #include "config/validate.h"
@@ -126,6 +127,7 @@ Outcome validate(const Document& document) {
   for (size_t i = 0; i < document.customers.size(); ++i) {
     const Customer& customer = document.customers[i];
     Outcome problem = validate(customer);
+    if (!problem) problem = check_cost(customer);
     if (!problem && !names.insert(customer.name).second)
       problem = {"name", fmt::format("{} is given twice", customer.name)};
     if (problem) return problem->under(fmt::format("customers[{}]", i));

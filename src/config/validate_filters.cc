@@ -35,8 +35,8 @@ void check_pattern(Checker& check, const std::string& pattern) {
   if (pattern.size() > kMaxPatternLength || !is_printable(pattern))
     return check.require(false, "as_path", "must be at most {} printable ASCII characters",
                          kMaxPatternLength);
-  const auto compiled = compile_as_path_pattern(pattern);
-  check.require(compiled->ok(), "as_path", "is not a valid RE2 expression: {}", abridged(compiled->error()));
+  if (const auto compiled = AsPathPattern::compile(pattern); !compiled)
+    check.require(false, "as_path", "is not a usable regular expression: {}", compiled.error().message);
 }
 
 void check_term(Checker& check, const Term& term, const std::set<std::string_view>& prefix_lists) {

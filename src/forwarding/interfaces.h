@@ -6,6 +6,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include "base/cost.h"
 #include "base/prefetch.h"
 #include "base/search.h"
 #include "base/token_bucket.h"
@@ -107,6 +108,11 @@ class Interfaces {
       if (same != nullptr) kept[interface.index] = std::move(each[same->index]);
     }
     each = std::move(kept);
+  }
+
+  [[nodiscard]] size_t memory_bytes() const {
+    return sizeof(Interfaces) + allocated_size_of(vnis_) + allocated_size_of(interfaces_) +
+           allocated_size_of(local_ipv4_) + allocated_size_of(local_);
   }
 
  private:

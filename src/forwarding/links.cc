@@ -1,5 +1,7 @@
 #include "forwarding/links.h"
 
+#include "forwarding/meters.h"
+
 namespace perch::forwarding {
 namespace {
 
@@ -136,9 +138,10 @@ const BfdSession* Links::bfd(const IpAddress& neighbour) const {
 }
 
 size_t Links::memory_bytes() const {
-  const config::Packed& config = interfaces_->config();
-  return config.memory_bytes() + interfaces_->all().size() * sizeof(Interface) +
-         config.neighbour_count() * sizeof(Neighbour) + neighbours_.learned() * sizeof(Neighbour) +
+  // A circuit also has meters and a table of neighbours, whose vector is about three quarters full.
+  const size_t circuit_bytes = sizeof(CircuitMeters) + sizeof(std::vector<Neighbour>);
+  return interfaces_->config().memory_bytes() + interfaces_->memory_bytes() +
+         interfaces_->all().size() * circuit_bytes + neighbours_.size() * sizeof(Neighbour) * 4 / 3 +
          bfd_.size() * sizeof(BfdPeer);
 }
 

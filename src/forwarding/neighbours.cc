@@ -57,6 +57,8 @@ void Neighbours::configure(Time now, const Interfaces& interfaces) {
   for (const auto& table : tables_)
     learned_on_.push_back(static_cast<uint32_t>(std::ranges::count(table, false, &Neighbour::configured)));
   learned_ = std::reduce(learned_on_.begin(), learned_on_.end(), size_t{0});
+  configured_ = 0;
+  for (const auto& table : tables_) configured_ += std::ranges::count(table, true, &Neighbour::configured);
 }
 
 // Brings a table into line with a new config.

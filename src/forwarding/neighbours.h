@@ -90,10 +90,11 @@ class Neighbours {
     return tables_[interface.index];
   }
   [[nodiscard]] size_t learned() const { return learned_; }
+  [[nodiscard]] size_t size() const { return learned_ + configured_; }
 
   template <class Archive>
   void fields(Archive& a) {
-    a(tables_, learned_on_, learned_, ask_at_, announce_at_, announcements_, random_);
+    a(tables_, learned_on_, learned_, configured_, ask_at_, announce_at_, announcements_, random_);
     a.require(tables_.size() == interfaces_->all().size() && learned_on_.size() == tables_.size());
   }
 
@@ -116,7 +117,8 @@ class Neighbours {
   std::vector<std::vector<Neighbour>> tables_;  // for each interface, in AddressOrder
   std::vector<uint32_t> learned_on_;            // for each interface
   size_t learned_ = 0;                          // their sum
-  Time ask_at_ = kNever;                        // no later than any neighbour's
+  size_t configured_ = 0;
+  Time ask_at_ = kNever;  // no later than any neighbour's
   Time announce_at_ = kNever;
   uint8_t announcements_ = 0;
   Random random_;

@@ -8,6 +8,9 @@ namespace {
 // These bound a follower's queue, and so the work that it has left to do when it is promoted.
 constexpr uint64_t kWindowBatches = 256;
 constexpr uint64_t kCrowdedBatches = 48;
+// The same for batches that take long to replay.
+constexpr Cost kWindowCost = 80 * kMillisecond;
+constexpr Cost kCrowdedCost = 40 * kMillisecond;
 constexpr size_t kMaxBacklogBytes = 1 << 20;
 
 // A follower that crawls may not set its owner's pace.
@@ -15,6 +18,8 @@ constexpr Duration kLongestLag = 2s;
 
 // For a host that is copying, or a shadow that may come back.
 constexpr Duration kSpareTail = 3s;
+// The TCP buffers of many slow peers are still on their way for a while after the snapshot.
+constexpr Duration kTailForACopy = 20s;
 
 }  // namespace
 
@@ -78,6 +83,7 @@ bool Feed::send_batches(Subscriber& subscriber) {
   const uint64_t last = std::min(journal_.head().index, subscriber.applied + kWindowBatches);
   const bool behind = subscriber.sent + 1 < journal_.head().index;
   for (; subscriber.sent < last; ++subscriber.sent) {
+    if (journal_.cost_between(subscriber.applied + 1, subscriber.sent) > kWindowCost) return true;
     if (channels_.backlog(subscriber.stream) > kMaxBacklogBytes) return false;
     const Journal::Entry* entry = journal_.find(subscriber.sent + 1);
     if (entry == nullptr) {
@@ -98,12 +104,14 @@ bool Feed::send_batches(Subscriber& subscriber) {
 
 void Feed::trim(Time now, Incarnation shadow) {
   uint64_t wanted_from = journal_.head().index + 1;
+  Duration tail = kSpareTail;
   bool spare = shadow != Incarnation{} && status_of(shadow).progress != Progress::following;
   for (const Subscriber& subscriber : subscribers_) {
     if (subscriber.state == State::following) wanted_from = std::min(wanted_from, subscriber.applied + 1);
     spare |= subscriber.state != State::following;
+    if (subscriber.state == State::copying) tail = kTailForACopy;
   }
-  journal_.trim_below(wanted_from, spare ? now - kSpareTail : kNever);
+  journal_.trim_below(wanted_from, spare ? now - tail : kNever);
 }
 
 void Feed::end(Epoch epoch) {
@@ -125,8 +133,10 @@ Feed::Status Feed::status_of(Incarnation host) const {
 bool Feed::is_crowded(Time now) const {
   return std::ranges::any_of(subscribers_, [&](const Subscriber& subscriber) {
     const Journal::Entry* next = journal_.find(subscriber.applied + 1);
-    return subscriber.state == State::following && next != nullptr &&
-           journal_.head().index - subscriber.applied > kCrowdedBatches &&
+    const bool is_far_behind =
+        journal_.head().index - subscriber.applied > kCrowdedBatches ||
+        journal_.cost_between(subscriber.applied + 1, journal_.head().index) > kCrowdedCost;
+    return subscriber.state == State::following && next != nullptr && is_far_behind &&
            now - subscriber.progress_at < ownership::kSyncAckTimeout && now - next->at < kLongestLag;
   });
 }

@@ -152,7 +152,7 @@ bool Follower::replay_one(Time now) {
     retry(now, kRetryAfterError);
     return false;
   }
-  holding_.journal().append(now, batch.position, std::move(batch.bytes));
+  holding_.journal().append(now, batch.position, std::move(batch.bytes), holding_.sandbox()->spent());
   holding_.journal().trim_below(batch.wanted_from);
   return true;
 }

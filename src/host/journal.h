@@ -5,6 +5,7 @@
 #include <boost/circular_buffer.hpp>
 
 #include "base/bytes.h"
+#include "base/cost.h"
 #include "base/ids.h"
 #include "base/time.h"
 
@@ -19,6 +20,7 @@ class Journal {
     Position position;
     Time at;
     Buffer bytes;
+    Cost spent = 0;  // by this copy of the sandbox, up to and including this batch
   };
 
   [[nodiscard]] Position head() const { return head_; }
@@ -31,10 +33,10 @@ class Journal {
     head_ = head;
   }
 
-  void append(Time now, Position position, Buffer bytes) {
+  void append(Time now, Position position, Buffer bytes, Cost spent = 0) {
     bytes_ += bytes.size();
     if (entries_.full()) entries_.set_capacity(std::max<size_t>(2 * entries_.size(), 2));
-    entries_.push_back({std::exchange(head_, position), position, now, std::move(bytes)});
+    entries_.push_back({std::exchange(head_, position), position, now, std::move(bytes), spent});
     while (bytes_ > kMaxBytes) pop();
   }
 
@@ -49,6 +51,14 @@ class Journal {
   [[nodiscard]] const Entry* find(uint64_t index) const {
     return index >= first_index() && index <= head_.index ? &entries_[index - first_index()] : nullptr;
   }
+
+  // About what it takes to replay the batches after `from`, up to and including `to`.
+  [[nodiscard]] Cost cost_between(uint64_t from, uint64_t to) const {
+    const Entry* first = find(from);
+    const Entry* last = find(to);
+    return first != nullptr && last != nullptr ? last->spent - std::min(first->spent, last->spent) : 0;
+  }
+  [[nodiscard]] size_t bytes() const { return bytes_; }
 
   // Drops the batches below `index`, but none written at `keep_since` or later.
   void trim_below(uint64_t index, Time keep_since = kNever) {

@@ -219,7 +219,7 @@ void Replica::report(Time now, proto::ReplicaReport& report) {
   const sandbox::Summary summary = sandbox()->summary();
   report.set_revision_in_effect(raw(summary.revision));
   report.set_routes(summary.routes);
-  report.set_memory_bytes(summary.memory_bytes);
+  report.set_memory_bytes(summary.memory_bytes + holding_.journal().bytes());
   report.set_sessions(summary.sessions);
   report.set_established(summary.established);
   report.set_resets(sandbox()->resets());

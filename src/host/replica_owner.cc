@@ -83,7 +83,7 @@ void Replica::write_journal(Time now, bool with_counters) {
   Buffer inputs = holding_.sandbox()->take_journal(now, with_counters, host_.format);
   // An ACK that comes of long work opens a window.
   const bool bulk = std::exchange(has_worked_, false) || inputs.size() >= kBulkBytes;
-  holding_.journal().append(now, position, std::move(inputs));
+  holding_.journal().append(now, position, std::move(inputs), sandbox()->spent());
   const wire::Provenance batch{position, sandbox()->config().outline().revision};
   if (!outbox_.on_written(now, batch) && !bulk) feed_.let_head_wait();
   fsm_.on_wrote(batch);

@@ -9,9 +9,10 @@ constexpr int kWindowChunks = 8;
 }  // namespace
 
 bool Upload::send_chunk(Time now, CustomerId customer, Position position, Surroundings& host) {
+  if (!sender_->has_snapshot()) snapshot_at_ = position;
   const auto [bytes, last] = sender_->next(now, kChunkBytes, host.format);
   host.channels.send(stream_,
-                     {customer, Chunk{request_, last ? std::optional(position) : std::nullopt, bytes}});
+                     {customer, Chunk{request_, last ? std::optional(snapshot_at_) : std::nullopt, bytes}});
   --credits_;
   paced_until_ = host.uploads.after(now, bytes.size());
   return last;

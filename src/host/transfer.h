@@ -28,6 +28,7 @@ class Upload {
   runtime::StreamId stream_;
   Request request_;
   std::unique_ptr<sandbox::CopySender> sender_;
+  Position snapshot_at_;
   int credits_ = 0;
   Time paced_until_{};
 };

@@ -1,1 +1,1 @@
-perch_library(routing USES base config PkgConfig::re2 PkgConfig::xxhash)
+perch_library(routing USES base config PkgConfig::xxhash)

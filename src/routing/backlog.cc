@@ -5,6 +5,9 @@ namespace {
 
 constexpr size_t kTrimSlice = 512;
 constexpr size_t kDropSlice = 512;
+constexpr Cost kPeerScanCost = 10;
+constexpr Cost kDeferCost = 200;  // of a prefix
+constexpr Cost kEvictionSlice = 300 * kMicrosecond;
 
 // A whole table's worth of well-packed UPDATEs fits, so a peer that is merely slower than the sender is still
 // sent them well packed.
@@ -12,15 +15,27 @@ uint64_t log_bound(const TableState& table) { return 32 * 1024 + 16 * table.entr
 
 PeerId id_of(const TableState& table, const Peer& peer) { return PeerId(&peer - table.peers.data()); }
 
-void evict_oldest(TableState& table) {
-  for (Peer& peer : table.peers) {
-    if (peer.out.active() && peer.out.cursor == table.log.begin()) spill(table, id_of(table, peer));
+// With many slow peers even one change takes several slices, so this may stop short and set `untidy`.
+void evict_down_to(TableState& table, uint64_t bytes) {
+  const Cost until = table.spent + kEvictionSlice;
+  while (table.log.memory_bytes() > bytes) {
+    for (Peer& peer : table.peers) {
+      if (table.spent >= until) {
+        table.untidy = true;
+        return;
+      }
+      table.spent += kPeerScanCost;
+      if (peer.out.active() && peer.out.cursor == table.log.begin()) spill(table, id_of(table, peer));
+    }
+    table.log.pop(table.paths);
   }
-  table.log.pop(table.paths);
 }
 
 void note_in_backlog(TableState& table, PeerId peer, const Prefix& prefix, PathId before, PathId after) {
-  uint64_t& value = table.peer(peer).backlog.insert(prefix);
+  PrefixMap& backlog = table.peer(peer).backlog;
+  table.backlog_bytes -= backlog.allocated_bytes();
+  uint64_t& value = backlog.insert(prefix);
+  table.backlog_bytes += backlog.allocated_bytes();
   if (value == 0) {
     value = backlog_value(before);
     table.paths.retain(before);
@@ -35,6 +50,7 @@ void note_in_backlog(TableState& table, PeerId peer, const Prefix& prefix, PathI
 }  // namespace
 
 void publish(TableState& table, Change change) {
+  table.spent += kPeerScanCost * table.peers.size();
   const uint64_t end = table.log.end();
   const auto has_use_for_it = [&](const Peer& peer) { return concerns(table, id_of(table, peer), change); };
   if (std::ranges::none_of(table.peers, has_use_for_it)) return;
@@ -47,7 +63,11 @@ void publish(TableState& table, Change change) {
   // The bound falls as the table shrinks, so the log must be able to lose more than it gains.
   const uint64_t least =
       table.log.memory_bytes() - std::min(table.log.memory_bytes(), 2 * table.log[end].memory_bytes());
-  while (table.log.memory_bytes() > std::max(least, log_bound(table))) evict_oldest(table);
+  evict_down_to(table, std::max(least, log_bound(table)));
+}
+
+bool is_log_full(const TableState& table) {
+  return table.untidy && table.log.memory_bytes() > log_bound(table);
 }
 
 PathId seen_by(const TableState& table, PeerId peer, PathId path) {
@@ -62,26 +82,32 @@ bool concerns(const TableState& table, PeerId peer, const Change& change) {
 void spill(TableState& table, PeerId peer) {
   const Change& change = table.log[table.peer(peer).out.cursor++];
   if (!concerns(table, peer, change)) return;
+  change.for_each_prefix([&](const Prefix& prefix) { defer(table, peer, prefix, change); });
+}
+
+void defer(TableState& table, PeerId peer, const Prefix& prefix, const Change& change) {
+  table.spent += kDeferCost;
+  if (prefix.length >= table.peer(peer).out.length_limit[change.family]) return;
   const PathId before = seen_by(table, peer, change.before);
   const PathId after = seen_by(table, peer, change.after);
-  const uint8_t length_limit = table.peer(peer).out.length_limit[change.family];
-  change.for_each_prefix([&](const Prefix& prefix) {
-    if (prefix.length >= length_limit) return;
+  if (before != after)
     note_in_backlog(table, peer, prefix, overtake_feed(table, peer, prefix, before, after), after);
-  });
 }
 
 std::optional<Held<PathId>> take_from_backlog(TableState& table, PeerId peer, const Prefix& prefix) {
   PrefixMap& backlog = table.peer(peer).backlog;
   const uint64_t value = backlog.get(prefix);
   if (value == 0) return std::nullopt;
+  table.backlog_bytes -= backlog.allocated_bytes();
   backlog.erase(prefix);
+  table.backlog_bytes += backlog.allocated_bytes();
   --table.backlogs;
   table.note_change({peer}, prefix, true, false);
   return Held<PathId>(table.paths, backlog_path(value));
 }
 
 void trim_log(TableState& table) {
+  table.spent += kPeerScanCost * table.peers.size();
   uint64_t needed = table.log.end();
   for (const Peer& peer : table.peers) {
     if (peer.out.active()) needed = std::min(needed, peer.out.cursor);
@@ -89,6 +115,8 @@ void trim_log(TableState& table) {
   for (size_t i = 0; i < kTrimSlice && table.log.begin() < needed; ++i) table.log.pop(table.paths);
   if (table.log.begin() < needed) table.untidy = true;
 }
+
+void evict_excess(TableState& table) { evict_down_to(table, log_bound(table)); }
 
 void drop_idle_backlogs(TableState& table) {
   const auto is_idle = [](const Peer& peer) { return !peer.out.active() && !peer.backlog.empty(); };

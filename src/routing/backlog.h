@@ -25,11 +25,19 @@ bool concerns(const TableState& table, PeerId peer, const Change& change);
 // Moves the peer's cursor past one change, noting it in the backlog.
 void spill(TableState& table, PeerId peer);
 
+// The same for one prefix of a change, which the peer is then to be sent later.
+void defer(TableState& table, PeerId peer, const Prefix& prefix, const Change& change);
+
+// The log is over its bound, and there was no time yet to move enough of it to backlogs.
+bool is_log_full(const TableState& table);
+
 // Removes the prefix from the peer's backlog, and gives the path that it last saw.
 std::optional<Held<PathId>> take_from_backlog(TableState& table, PeerId peer, const Prefix& prefix);
 
 // Each frees a slice of what nobody will read, and sets `untidy` if more is left.
 void trim_log(TableState& table);
 void drop_idle_backlogs(TableState& table);
+// Moves a slice of what is over the log's bound to backlogs, and sets `untidy` if more is left.
+void evict_excess(TableState& table);
 
 }  // namespace perch::routing

@@ -4,7 +4,18 @@
 
 namespace perch::routing {
 
+namespace {
+
+constexpr size_t kUpdateHeaderBytes = 40;
+
+}  // namespace
+
 void Batcher::add(const Batch& batch) {
+  bytes_ += kUpdateHeaderBytes + batch.attributes.size() + batch.prefixes.size() + tag_bytes_ * batch.count;
+  append_batch(batch);
+}
+
+void Batcher::append_batch(const Batch& batch) {
   if (batch.family != family_ || text_of(batch.attributes) != text_of(attributes_)) {
     emit();
     family_ = batch.family;
@@ -15,7 +26,10 @@ void Batcher::add(const Batch& batch) {
 }
 
 void Batcher::add_in_any_order(const Prefix& prefix, Bytes attributes) {
-  if (!loose_.empty() && text_of(attributes) == text_of(attributes_of(loose_.back()))) {
+  const bool repeats = !loose_.empty() && text_of(attributes) == text_of(attributes_of(loose_.back()));
+  bytes_ += 1 + leading_bytes(prefix.length) + tag_bytes_;
+  if (!repeats || attributes.size() > kLongAttributes) bytes_ += kUpdateHeaderBytes + attributes.size();
+  if (repeats) {
     loose_.emplace_back(loose_.back()).prefix = prefix;
     return;
   }
@@ -35,7 +49,7 @@ void Batcher::regroup() {
     std::array<uint8_t, kMostPackedBytes> room;
     Writer prefix(room);
     pack(prefix, loose.prefix);
-    add({loose.prefix.family(), attributes_of(loose), prefix.written(), 1});
+    append_batch({loose.prefix.family(), attributes_of(loose), prefix.written(), 1});
   }
   loose_.clear();
   loose_attributes_.clear();

@@ -7,7 +7,8 @@ namespace perch::routing {
 // Gathers prefixes into as few batches as their order allows.
 class Batcher {
  public:
-  explicit Batcher(BatchSink sink) : sink_(sink) {}
+  // `tag_bytes` is what an UPDATE adds to each prefix.
+  Batcher(BatchSink sink, size_t tag_bytes) : sink_(sink), tag_bytes_(tag_bytes) {}
 
   // It goes out after all that was added before.
   void add(const Batch& batch);
@@ -17,6 +18,11 @@ class Batcher {
   void regroup();
 
   void finish();
+
+  // About how long the UPDATEs will be, for all that was added.
+  [[nodiscard]] size_t bytes() const { return bytes_; }
+  // Longer attributes leave an UPDATE room for few prefixes, so each prefix counts as an UPDATE of its own.
+  static constexpr size_t kLongAttributes = 2048;
 
  private:
   struct Loose {
@@ -29,9 +35,12 @@ class Batcher {
   [[nodiscard]] Bytes attributes_of(const Loose& loose) const {
     return Bytes(loose_attributes_).subspan(loose.offset, loose.size);
   }
+  void append_batch(const Batch& batch);
   void emit();
 
   BatchSink sink_;
+  size_t tag_bytes_;
+  size_t bytes_ = 0;
   Family family_ = Family::ipv4;
   Buffer attributes_;
   Buffer prefixes_;

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "base/cost.h"
 #include "routing/packed_prefixes.h"
 #include "routing/paths.h"
 
@@ -20,7 +21,9 @@ struct Change {
 
   void for_each_prefix(auto&& action) const { for_each_packed(family, prefixes, action); }
 
-  [[nodiscard]] uint64_t memory_bytes() const { return 48 + prefixes.size(); }
+  [[nodiscard]] uint64_t memory_bytes() const {
+    return 56 + (prefixes.size() > 32 ? allocated_size(prefixes.size()) : 0);
+  }
 };
 
 // The changes that some peer has yet to read, numbered in the order in which they happened.

@@ -30,11 +30,13 @@ enum class Record : uint8_t {
   path,
   list,
 
-  select,     // a peer, for its backlog; or none, for the routes
-  log_begin,  // earlier changes are gone
-  change,     // the next in the log
-  forget,     // up to kForgetSlice more of the oldest names of each kind will not be used again
-  ledger,     // the Ledger, and three sums to check the rest by
+  select,       // a peer, for its backlog; or none, for the routes
+  log_begin,    // earlier changes are gone
+  change,       // the next in the log
+  forget,       // up to so many more of the oldest names of each kind will not be used again
+  prefix_list,  // a config::PrefixList
+  policy,       // its terms, and the digests of the lists that they name
+  ledger,       // the Ledger, and three sums to check the rest by
 
   // From kFeedFormat on, and only if there are feeds.
   select_early,  // a peer

@@ -28,9 +28,17 @@ void CopyProgress::note(MapName name, const Prefix& prefix, bool existed, bool e
   if (found == maps_.end()) return;
   Map& map = found->second;
   if (map.next && *map.next <= prefix) return;
+  changed_bytes_ -= map.changed.allocated_bytes();
   uint64_t& state = map.changed.insert(prefix);
   if (state == 0) state = existed ? kWasPresent : kWasAbsent;
   if (state == kWasAbsent && !exists) map.changed.erase(prefix);
+  changed_bytes_ += map.changed.allocated_bytes();
+}
+
+void CopyProgress::on_resent(Map& map, const Prefix& prefix) {
+  changed_bytes_ -= map.changed.allocated_bytes();
+  map.changed.erase(prefix);
+  changed_bytes_ += map.changed.allocated_bytes();
 }
 
 }  // namespace perch::routing

@@ -35,8 +35,15 @@ class CopyProgress {
   [[nodiscard]] bool is_in_debt() const;
   void pay(size_t bytes) { debt_bytes_ -= std::min(debt_bytes_, bytes); }
 
+  // What the sender holds, for the table to count.
+  [[nodiscard]] size_t allocated_bytes() const { return names_bytes_ + changed_bytes_; }
+  void set_names_bytes(size_t bytes) { names_bytes_ = bytes; }
+  void on_resent(Map& map, const Prefix& prefix);
+
  private:
   std::map<MapName, Map> maps_;
+  size_t names_bytes_ = 0;
+  size_t changed_bytes_ = 0;
   size_t debt_bytes_ = 0;
 };
 

@@ -93,7 +93,11 @@ class TableReceiver::Stream {
       case Record::change:
         return read_change();
       case Record::forget:
-        return forget(kForgetSlice);
+        return forget(in_.get<uint32_t>());
+      case Record::prefix_list:
+        return read_prefix_list();
+      case Record::policy:
+        return read_policy();
       case Record::ledger:
         return read_ledger();
     }
@@ -180,6 +184,22 @@ class TableReceiver::Stream {
     return list.paths.size() > 1 && list.max_paths > 0 ? paths().intern(std::move(list)) : Held<ListId>();
   }
 
+  void read_prefix_list() {
+    const PrefixList list(in_.get<config::PrefixList>());
+    prefix_lists_.emplace(list.digest(), list);
+  }
+
+  void read_policy() {
+    Policy::Definition definition{.terms = in_.get<std::vector<config::Term>>()};
+    for (const uint64_t digest : in_.get<std::vector<uint64_t>>()) {
+      const auto list = prefix_lists_.find(digest);
+      if (list == prefix_lists_.end()) return in_.require(false);
+      definition.prefix_lists.push_back(list->second);
+    }
+    const Policy policy(std::move(definition));
+    policies_.emplace(policy.digest(), policy);
+  }
+
   // --- The maps and the log
 
   void read_item(uint64_t name, bool flag) {
@@ -257,7 +277,10 @@ class TableReceiver::Stream {
   void read_ledger() {
     ended_ = true;
     forget(SIZE_MAX);
-    table_->load(in_);
+    table_->load(in_, policies_);
+    const bool had_old_policies = table_->has_old_policies;
+    table_->count_policies();
+    table_->has_old_policies = had_old_policies;
 
     // What we built must add up to what the sender has.
     in_.require(in_.get<uint64_t>() == table_->log.end());
@@ -296,6 +319,7 @@ class TableReceiver::Stream {
       if (raw(name.peer) >= table_->peers.size()) return false;
       if (map.empty()) continue;
       table_->backlogs += map.size();
+      table_->backlog_bytes += map.allocated_bytes();
       (name.early ? table_->feeds.of[name.peer].early : table_->peer(name.peer).backlog) = std::move(map);
     }
     return true;
@@ -305,7 +329,7 @@ class TableReceiver::Stream {
     Feeds& feeds = table_->feeds;
     for (const auto& [peer, next] : feeds_.feeding) {
       if (raw(peer) >= table_->peers.size() || !table_->peer(peer).out.active()) return false;
-      if (next.bucket >= FeedOrder::kBuckets) return false;
+      if (next.bucket > FeedOrder::kBuckets) return false;
       begin_feed(*table_, peer).next = next;
     }
     feeds.gathered = feeds_.gathered;
@@ -317,6 +341,8 @@ class TableReceiver::Stream {
 
   std::unique_ptr<TableState> table_ = std::make_unique<TableState>();
   FeedsRecord feeds_;
+  std::map<uint64_t, PrefixList> prefix_lists_;  // by digest
+  Policies policies_;
   std::map<MapName, PrefixMap> backlogs_;  // until the ledger brings the peers
   Tallies tallies_;
   std::optional<Attributes> unpacked_;

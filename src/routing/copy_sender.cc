@@ -1,3 +1,5 @@
+#include <set>
+
 #include "base/archive.h"
 #include "routing/backlog.h"
 #include "routing/copy.h"
@@ -9,6 +11,9 @@ namespace {
 constexpr size_t kItemsAtOnce = 64;
 constexpr size_t kNamesAtOnce = 16 << 10;
 constexpr size_t kGrowBy = 4 << 10;
+// A chunk is full sooner if its records take long to receive: this much counts as one more byte.
+constexpr Cost kByteCost = 50;
+constexpr uint64_t kChangesDroppedAtOnce = 2048;
 
 template <class Id>
 struct Names {
@@ -55,7 +60,10 @@ class TableSender::Stream {
     out_ = &out;
     written_ = out.size();
     full_at_ = written_ + std::max<size_t>(size, 1);
+    weight_ = 0;
     const bool last = send();
+    progress_.set_names_bytes(
+        std::apply([](auto&... kind) { return (allocated_size_of(kind.given) + ...); }, names_));
     out.resize(written_);
     return last;
   }
@@ -66,13 +74,15 @@ class TableSender::Stream {
       return false;
     if (!send_map(kRoutes, table_.entries)) return false;
     const bool forgot_enough = forget();
-    if (!send_backlogs() || !have_order_gathered() || !send_log() || !forgot_enough) return false;
+    if (!send_backlogs() || !have_order_gathered() || !send_log() || !forgot_enough || !send_policies())
+      return false;
     send_feeds();
     send_ledger();
     return true;
   }
 
-  [[nodiscard]] bool is_full() const { return written_ >= full_at_; }
+  [[nodiscard]] bool is_full() const { return written_ + weight_ >= full_at_; }
+  void charge(Cost cost) { weight_ += cost / kByteCost; }
 
   // Grows the chunk in large steps, and next() cuts it to what was written.
   MutableBytes room(size_t size) {
@@ -109,14 +119,19 @@ class TableSender::Stream {
       if (is_full()) return false;
       const PrefixMap::Slice slice = map.read(*progress.next, std::nullopt, kItemsAtOnce);
       if (name == kRoutes) prefetch(slice);
-      for (const auto& [prefix, value] : slice.items) send_item(name, prefix, value);
+      for (const auto& [prefix, value] : slice.items) {
+        if (send_item(name, prefix, value)) continue;
+        progress.next = prefix;
+        return false;
+      }
       progress.next = slice.end;
     }
     while (!progress.changed.empty()) {
       if (is_full()) return false;
       for (const auto& [prefix, state] : progress.changed.read({}, std::nullopt, kItemsAtOnce).items) {
-        send_item(name, prefix, map.get(prefix));
-        progress.changed.erase(prefix);
+        if (!send_item(name, prefix, map.get(prefix))) return false;
+        charge(5 * table_.peers.size());  // the receiver uncounts the paths that it had
+        progress_.on_resent(progress, prefix);
       }
     }
     return true;
@@ -147,6 +162,10 @@ class TableSender::Stream {
 
   bool send_log() {
     const ChangeLog& log = table_.log;
+    if (log_begin_ + kChangesDroppedAtOnce < std::min(log.begin(), log_end_)) {
+      put(Record::log_begin, log_begin_ += kChangesDroppedAtOnce);
+      return false;
+    }
     if (log_begin_ != log.begin()) put(Record::log_begin, log_begin_ = log.begin());
     for (log_end_ = std::max(log_end_, log_begin_); log_end_ < log.end(); ++log_end_) {
       if (is_full()) return false;
@@ -159,15 +178,46 @@ class TableSender::Stream {
     return true;
   }
 
+  // The receiver looks at every path of a list that it forgets, so the slice is smaller if lists are long.
   bool forget() {
-    const auto excess = [](const auto& names) { return names.newest - names.forgotten > 2 * kForgetSlice; };
-    if (!std::apply([&](auto&... kind) { return (excess(kind) || ...); }, names_)) return true;
-    put(Record::forget);
-    const auto advance = [](auto& names) {
-      names.forgotten = std::min(names.newest, names.forgotten + kForgetSlice);
+    const auto slice = static_cast<uint32_t>(std::max<size_t>(kForgetSlice / (1 + longest_list_ / 16), 1));
+    const auto excess = [&](const auto& names) { return names.newest - names.forgotten; };
+    const bool has_excess =
+        excess(names<ListId>()) > 2 * slice ||
+        std::apply([&](auto&... kind) { return ((excess(kind) > 2 * kForgetSlice) || ...); }, names_);
+    if (!has_excess) return true;
+    put(Record::forget, slice);
+    const auto advance = [&](auto& names) {
+      names.forgotten = std::min(names.newest, names.forgotten + slice);
     };
     std::apply([&](auto&... kind) { (advance(kind), ...); }, names_);
     return false;
+  }
+
+  bool send_policies() {
+    for (const auto& [digest, policy] : table_.policies_in_use()) {
+      if (sent_policies_.contains(digest)) continue;
+      std::vector<uint64_t> lists;
+      for (const PrefixList& list : policy.definition().prefix_lists) {
+        if (!send_prefix_list(list)) return false;
+        lists.push_back(list.digest());
+      }
+      if (is_full()) return false;
+      put(Record::policy, policy.definition().terms, lists);
+      charge(policy.compile_cost());
+      sent_policies_.insert(digest);
+    }
+    return written_ + weight_ <
+           full_at_ + kGrowBy;  // after a long record the ledger waits for the next chunk
+  }
+
+  bool send_prefix_list(const PrefixList& list) {
+    if (sent_lists_.contains(list.digest())) return true;
+    if (is_full()) return false;
+    put(Record::prefix_list);
+    put_bytes(list.archived());
+    sent_lists_.insert(list.digest());
+    return true;
   }
 
   void send_feeds() {
@@ -198,6 +248,7 @@ class TableSender::Stream {
       const Entry entry(value);
       if ((entry.is_list() ? names<ListId>()[entry.list()].name : names<PathId>()[entry.path()].name) != 0)
         continue;
+      if (unnamed.size() >= 4 * kItemsAtOnce) break;
       table_.paths.for_each_path(entry, [&](PathId path) { prefetch(unnamed.emplace_back(path)); });
     }
     for (const PathId path : unnamed) prefetch(table_.paths[path].received);
@@ -209,7 +260,22 @@ class TableSender::Stream {
     prefetch_line(&names<Id>()[id]);
   }
 
-  void send_item(MapName map, const Prefix& prefix, uint64_t value) {
+  // A list's paths may take many chunks. False if some are left.
+  bool define_paths_of(ListId list) {
+    const auto& given = names<ListId>()[list];
+    if (given.name > names<ListId>().forgotten && given.serial == table_.paths.serial(list)) return true;
+    const size_t start = written_;
+    return std::ranges::all_of(table_.paths[list].paths, [&](PathId path) {
+      if (written_ > start + kGrowBy && is_full()) return false;
+      define(path);
+      return true;
+    });
+  }
+
+  // False if the chunk is full.
+  bool send_item(MapName map, const Prefix& prefix, uint64_t value) {
+    if (is_full() || (map == kRoutes && Entry(value).is_list() && !define_paths_of(Entry(value).list())))
+      return false;
     if (std::exchange(selected_, map) != map)
       put(map.early ? Record::select_early : Record::select, map.peer);
     const Entry entry(value);
@@ -221,6 +287,7 @@ class TableSender::Stream {
     item.varint(name << 2 | (flag ? 2 : 0) | 1);
     codec_.write(item, prefix);
     written_ += item.size();
+    return true;
   }
 
   template <class Id>
@@ -255,10 +322,12 @@ class TableSender::Stream {
     put_bytes(attributes.bytes());
   }
   void send_definition(uint32_t reused, const Path& path) {
+    charge(2 * table_.paths[path.received].bytes().size());  // the receiver unpacks them
     put_numbers({head_of(Record::path), reused, refer_to(path.source), refer_to(path.received),
                  refer_to(path.edit), raw(path.verdict.kind), path.verdict.term});
   }
   void send_definition(uint32_t reused, const PathList& list) {
+    longest_list_ = std::max(longest_list_, list.paths.size());
     absl::InlinedVector<uint32_t, 4> parts;
     for (const PathId path : list.paths) parts.push_back(define(path));
     put_numbers({head_of(Record::list), reused, list.max_paths, parts.size()});
@@ -278,6 +347,10 @@ class TableSender::Stream {
   Buffer* out_ = nullptr;
   size_t written_ = 0;
   size_t full_at_ = 0;
+  size_t weight_ = 0;  // bytes that this chunk counts for beside its own
+  size_t longest_list_ = 0;
+  std::set<uint64_t> sent_lists_;  // by digest
+  std::set<uint64_t> sent_policies_;
   Buffer scratch_;
 };
 

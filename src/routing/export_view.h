@@ -4,6 +4,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include "base/cost.h"
 #include "config/backbone_filter.h"
 #include "routing/packed_prefixes.h"
 #include "routing/policy.h"
@@ -59,6 +60,16 @@ struct Batch {
   size_t count;
 
   void for_each_prefix(auto&& action) const { for_each_packed(family, prefixes, action); }
+};
+
+// How much one pull may do. It stops at the first convenient point after any of these is reached, and in any
+// case at the first prefix after twice the cost or the bytes.
+struct PullLimit {
+  PullLimit(size_t most_prefixes) : prefixes(most_prefixes) {}  // NOLINT(google-explicit-constructor)
+
+  size_t prefixes;
+  size_t bytes = 64 << 10;  // of UPDATEs, roughly
+  Cost cost = 600 * kMicrosecond;
 };
 
 // Must not call the table.

@@ -11,29 +11,38 @@ constexpr size_t kLogSlice = 2048;  // prefixes, with each change counting as kC
 constexpr size_t kChangeCost = 4;
 constexpr size_t kWalkSlice = 512;  // prefixes that are each rendered on their own
 
+constexpr size_t kVpnTagBytes = 11;  // a label and an RD
+constexpr Cost kReconcileCost = 60;
+
 constexpr size_t kLead = 6;  // prefixes between the steps of prefetching
 
 }  // namespace
 
-Exporter::Exporter(TableState& table, PeerId peer, Renderer render, BatchSink sink)
+Exporter::Exporter(TableState& table, PeerId peer, Renderer render, BatchSink sink, PullLimit limit)
     : table_(table),
       id_(peer),
       out_(table.peer(peer).out),
       backlog_(table.peer(peer).backlog),
       feed_(feed_of(table, peer)),
+      limit_(limit),
+      start_(table.spent),
       render_(render),
-      batcher_(sink) {}
+      batcher_(sink, table.peer(peer).protocol == Protocol::ibgp ? kVpnTagBytes : 0) {}
 
-void Exporter::run(size_t limit) {
-  limit = std::max<size_t>(limit, 1);
+void Exporter::run() {
+  const size_t limit = std::max<size_t>(limit_.prefixes, 1);
   if (is_due_a_feed()) turn_sweep_into_feed();
   backlog_.empty() ? read_log(limit) : spill_log();
-  if (out_.cursor == table_.log.end()) {
+  if (out_.cursor == table_.log.end() && !should_stop()) {
     size_t share = std::min(limit, kWalkSlice);
     if (out_.sweeping() && !backlog_.empty()) share = (share + 1) / 2;
     if (!backlog_.empty()) drain_backlog(share);
-    while (out_.sweeping() && share > 0) share -= std::min(share, sweep(share));
-    if (feed_ != nullptr && !out_.sweeping()) feed(limit);
+    while (out_.sweeping() && share > 0 && !must_stop()) share -= std::min(share, sweep(share));
+    if (has_fed_all_buckets()) {
+      if (backlog_.empty() || out_.backlog_from == Prefix{}) end_feed(table_, id_);
+    } else if (feed_ != nullptr && !out_.sweeping() && !should_stop()) {
+      feed(limit);
+    }
   }
   batcher_.finish();
 }
@@ -47,26 +56,36 @@ void Exporter::read_log(size_t limit) {
     send_change(change);
     prefixes += change.count;
     cost += change.count + kChangeCost;
+    if (should_stop()) return;
   }
 }
 
 void Exporter::send_change(const Change& change) {
   if (!out_.sweeping() && feed_ == nullptr && change.shortest > 0 && send_whole(change)) return;
+  send_one_by_one(change, false);
+}
+
+// What does not fit this pull goes to the backlog.
+void Exporter::send_one_by_one(const Change& change, bool is_from_feed) {
   change.for_each_prefix([&](const Prefix& prefix) {
+    if (must_stop()) return defer(table_, id_, prefix, change);
     const Stretch& stretch = stretch_of(prefix);
-    const PathId held = overtake_feed(table_, id_, prefix, change.before, change.after);
+    const PathId held =
+        is_from_feed ? kNoPath : overtake_feed(table_, id_, prefix, change.before, change.after);
     reconcile(prefix, {stretch, held}, {stretch, change.after}, false);
   });
   batcher_.regroup();
 }
 
-// Without unpacking its prefixes. False if the policy tells them apart.
+// Without unpacking its prefixes. False if the policy tells them apart, or if they may not all fit this pull.
 bool Exporter::send_whole(const Change& change) {
+  if (must_stop() || change.count * out_.stretches.front().view->policy.prefix_cost() > limit_.cost)
+    return false;
   const auto before = attributes_of_all(change.before, change);
   if (!before) return false;
   held_.assign(before->begin(), before->end());
   const auto after = attributes_of_all(change.after, change);
-  if (!after) return false;
+  if (!after || (after->size() > Batcher::kLongAttributes && change.count > 1)) return false;
   if (count_if_news(change.family, *after, false, change.count)) {
     batcher_.add({change.family, *after, change.prefixes, change.count});
   }
@@ -76,8 +95,8 @@ bool Exporter::send_whole(const Change& change) {
 std::optional<Bytes> Exporter::attributes_of_all(PathId path, const Change& change) {
   const Stretch& stretch = out_.stretches.front();
   if (!stretch.view->families[change.family] || seen_by(table_, id_, path) == kNoPath) return Bytes();
-  return table_.renderings.attributes_of_all({table_.paths, stretch, path, change.family, render_},
-                                             change.prefixes);
+  return table_.renderings.attributes_of_all(
+      {table_.paths, stretch, path, change.family, render_, table_.spent}, change.prefixes);
 }
 
 void Exporter::spill_log() {
@@ -91,6 +110,10 @@ void Exporter::drain_backlog(size_t limit) {
   const PrefixMap::Slice slice = backlog_.read(out_.backlog_from, std::nullopt, limit);
   out_.backlog_from = slice.end.value_or(Prefix{});
   for (const auto& [prefix, value] : slice.items) {
+    if (prefix != slice.items.front().first && should_stop()) {
+      out_.backlog_from = prefix;
+      break;
+    }
     const Stretch& stretch = stretch_of(prefix);
     const PathId offer = table_.paths.offer_of(Entry(table_.entries.get(prefix)));
     overtake_feed(table_, id_, prefix, kNoPath, offer);
@@ -129,17 +152,32 @@ size_t Exporter::sweep_range(Prefix from, std::optional<Prefix>& end, size_t lim
   const PrefixMap::Slice behind = backlog_.read(from, end, limit);
   const PrefixMap::Slice slice = table_.entries.read(from, behind.end, limit);
   end = slice.end;
+  table_.spent += kReconcileCost * (slice.items.size() + behind.items.size()) / 2;
+  size_t done = 0;
+  const auto take = [&](const Prefix& prefix, Entry entry) {
+    if (done++ > 0 && should_stop()) {
+      end = prefix;
+      return false;
+    }
+    if (prefix.length > 0) sweep_prefix(prefix, entry);
+    return true;
+  };
+
+  // The two are merged, as the backlog may have prefixes that the table has no longer.
+  auto next_behind = behind.items.begin();
+  const auto take_withdrawn = [&](const std::optional<Prefix>& until) {
+    for (; next_behind != behind.items.end() && (!until || next_behind->first < *until); ++next_behind) {
+      if (backlog_.get(next_behind->first) != 0 && !take(next_behind->first, Entry())) return false;
+    }
+    return true;
+  };
   for (size_t index = 0; index < slice.items.size() + 2 * kLead; ++index) {
     prefetch(slice, index);
     if (index < 2 * kLead) continue;
     const auto& [prefix, value] = slice.items[index - 2 * kLead];
-    if (prefix.length > 0) sweep_prefix(prefix, Entry(value));
+    if (!take_withdrawn(prefix) || !take(prefix, Entry(value))) return limit;
   }
-  // What is still in the backlog is not in the table any more.
-  for (const auto& [prefix, value] : behind.items) {
-    if ((!end || prefix < *end) && backlog_.get(prefix) != 0) sweep_prefix(prefix, Entry());
-  }
-  return slice.items.size() + behind.items.size();
+  return take_withdrawn(slice.end) ? done : limit;
 }
 
 // Paths lie in the order in which they came, not in that of their prefixes. So a sweep would wait for memory
@@ -169,6 +207,7 @@ void Exporter::sweep_prefix(const Prefix& prefix, Entry entry) {
 }
 
 void Exporter::reconcile(const Prefix& prefix, Sight held, Sight due, bool resend) {
+  table_.spent += kReconcileCost;
   const Bytes before = attributes(held, prefix);
   held_.assign(before.begin(), before.end());
   const Bytes after = attributes(due, prefix);
@@ -191,7 +230,8 @@ Bytes Exporter::attributes(Sight sight, const Prefix& prefix) {
     return table_.renderings.originated_default(view, family, render_);
   }
   if (seen_by(table_, id_, sight.path) == kNoPath) return {};
-  return table_.renderings.attributes({table_.paths, sight.stretch, sight.path, family, render_}, prefix);
+  return table_.renderings.attributes(
+      {table_.paths, sight.stretch, sight.path, family, render_, table_.spent}, prefix);
 }
 
 const Stretch& Exporter::stretch_of(const Prefix& prefix) const {

@@ -15,9 +15,9 @@ namespace perch::routing {
 // Lives for one pull.
 class Exporter {
  public:
-  Exporter(TableState& table, PeerId peer, Renderer render, BatchSink sink);
+  Exporter(TableState& table, PeerId peer, Renderer render, BatchSink sink, PullLimit limit);
 
-  void run(size_t limit);
+  void run();
 
  private:
   // A path through a view.
@@ -28,9 +28,18 @@ class Exporter {
 
   class Announcements;
 
+  // Whether the pull has used this many halves of its cost or of its bytes.
+  [[nodiscard]] bool has_used(size_t halves) const {
+    return 2 * (table_.spent - start_) >= halves * limit_.cost ||
+           2 * batcher_.bytes() >= halves * limit_.bytes;
+  }
+  [[nodiscard]] bool should_stop() const { return has_used(2); }
+  [[nodiscard]] bool must_stop() const { return has_used(4); }
+
   void read_log(size_t limit);
   void send_change(const Change& change);
   bool send_whole(const Change& change);
+  void send_one_by_one(const Change& change, bool is_from_feed);
   void spill_log();
   void drain_backlog(size_t limit);
   size_t sweep(size_t limit);
@@ -42,6 +51,7 @@ class Exporter {
   [[nodiscard]] bool is_due_a_feed() const;
   void turn_sweep_into_feed();
   void feed(size_t limit);
+  [[nodiscard]] bool has_fed_all_buckets() const;
   void send_announcements(std::span<const Change> changes);
   size_t take_bucket(Announcements& into, size_t limit);
 
@@ -56,6 +66,8 @@ class Exporter {
   Outbound& out_;
   const PrefixMap& backlog_;
   Feed* feed_;
+  PullLimit limit_;
+  Cost start_;
   Renderer render_;
   Batcher batcher_;
   Buffer held_;  // the attributes that the peer has, of the prefixes in hand

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "routing/backlog.h"
 #include "routing/exporter.h"
 #include "routing/stretches.h"
 
@@ -10,6 +11,7 @@ namespace {
 
 constexpr size_t kFeedFrom = 512;  // a sweep takes as many at once, and packs them as well
 constexpr size_t kFeedSlice = 1024;
+constexpr size_t kFeedGroup = 128;  // prefixes whose paths are fetched together
 
 }  // namespace
 
@@ -32,6 +34,11 @@ class Exporter::Announcements {
     for (size_t i = 0; i < leading_bytes(prefix.length); ++i)
       change.prefixes.push_back(prefix.address.octets[i]);
     ++change.count;
+  }
+
+  void clear() {
+    places_.erase(places_.begin(), places_.end());
+    changes_.clear();
   }
 
   [[nodiscard]] const std::vector<Change>& changes() const { return changes_; }
@@ -65,12 +72,26 @@ void Exporter::turn_sweep_into_feed() {
 void Exporter::feed(size_t limit) {
   if (!gather(table_)) return;
   limit = std::min(limit, kFeedSlice);
-  Announcements announcements(table_.paths, limit);
-  for (size_t taken = 0; taken < limit && feed_->next.bucket < FeedOrder::kBuckets;)
-    taken += take_bucket(announcements, limit < kFeedSlice ? limit - taken : kFeedSlice);
+  Announcements announcements(table_.paths, 2 * kFeedGroup);
+  size_t taken = 0;
+  const auto has_more_to_take = [&](size_t up_to) {
+    return taken < up_to && feed_->next.bucket < FeedOrder::kBuckets;
+  };
+  while (has_more_to_take(limit) && !should_stop()) {
+    for (const size_t group_end = std::min(limit, taken + kFeedGroup); has_more_to_take(group_end);)
+      taken += take_bucket(announcements, limit < kFeedSlice ? limit - taken : kFeedSlice);
+    send_announcements(announcements.changes());
+    announcements.clear();
+  }
+  if (!has_fed_all_buckets()) return;
+  // The backlog may have prefixes that the peer has never been sent, and End-of-RIB must not pass them. So
+  // the feed lasts until the backlog has been served once more from its start.
+  out_.backlog_from = {};
+  if (backlog_.empty()) end_feed(table_, id_);
+}
 
-  send_announcements(announcements.changes());
-  if (feed_->next.bucket == FeedOrder::kBuckets) end_feed(table_, id_);
+bool Exporter::has_fed_all_buckets() const {
+  return feed_ != nullptr && feed_->next.bucket == FeedOrder::kBuckets;
 }
 
 void Exporter::send_announcements(std::span<const Change> changes) {
@@ -80,11 +101,7 @@ void Exporter::send_announcements(std::span<const Change> changes) {
     table_.renderings.prefetch(table_.paths, stretch, change.after);
   }
   for (const Change& change : changes) {
-    if (send_whole(change)) continue;
-    change.for_each_prefix([&](const Prefix& prefix) {
-      reconcile(prefix, {stretch, kNoPath}, {stretch, change.after}, false);
-    });
-    batcher_.regroup();
+    if (!send_whole(change)) send_one_by_one(change, true);
   }
 }
 

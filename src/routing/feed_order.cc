@@ -7,7 +7,10 @@ namespace perch::routing {
 // XXH3 and not Abseil's hash, as it must be the same in every process.
 uint32_t FeedOrder::bucket_of(const Paths& paths, PathId path) {
   const Bytes attributes = paths[paths[path].received].bytes();
-  return XXH3_64bits(attributes.data(), attributes.size()) % kBuckets;
+  constexpr size_t kHashedBytes = 256;  // so that long attributes take no longer
+  return XXH3_64bits_withSeed(attributes.data(), std::min(attributes.size(), kHashedBytes),
+                              attributes.size()) %
+         kBuckets;
 }
 
 void FeedOrder::add(const Paths& paths, const PrefixMap::Slice& slice) {
@@ -28,30 +31,47 @@ void FeedOrder::add(const Paths& paths, const PrefixMap::Slice& slice) {
     Bucket& bucket = buckets_[bucket_of(paths, offer)];
     bucket.emplace_hint(bucket.end(), *prefix, offer);
   }
+  prefixes_ += offers.size();
   if (!slice.end || !covers(*slice.end)) next_ = slice.end;
 }
 
 void FeedOrder::move(const Paths& paths, const Prefix& prefix, PathId before, PathId after) {
   if (prefix.length == 0 || !covers(prefix)) return;
-  if (before != kNoPath) buckets_[bucket_of(paths, before)].erase(prefix);
-  if (after != kNoPath) buckets_[bucket_of(paths, after)].emplace(prefix, after);
+  if (before != kNoPath) prefixes_ -= buckets_[bucket_of(paths, before)].erase(prefix);
+  if (after != kNoPath) prefixes_ += buckets_[bucket_of(paths, after)].emplace(prefix, after).second ? 1 : 0;
+}
+
+size_t FeedOrder::allocated_bytes() const {
+  constexpr size_t kPrefixBytes = 30;  // with its share of a B-tree's nodes
+  return kPrefixBytes * (prefixes_ + retired_prefixes_) + allocated_size_of(buckets_) +
+         allocated_size_of(retired_);
 }
 
 void FeedOrder::retire() {
+  retired_prefixes_ += std::exchange(prefixes_, 0);
   std::ranges::move(buckets_, std::back_inserter(retired_));
   buckets_ = std::vector<Bucket>();
   next_ = Prefix{};
 }
 
-void FeedOrder::shed(size_t steps) {
-  retired_.resize(retired_.size() - retired_.size() / steps);
-  if (retired_.empty()) retired_.shrink_to_fit();
-}
+void FeedOrder::shed(size_t steps) { free_retired((retired_prefixes_ + steps - 1) / steps); }
 
 bool FeedOrder::dismantle() {
   if (!buckets_.empty()) retire();
-  retired_.resize(retired_.size() - std::min<size_t>(retired_.size(), kBuckets / 64));
+  free_retired(8 * kSlice);
   return retired_.empty();
+}
+
+// One bucket may hold the whole table.
+void FeedOrder::free_retired(size_t prefixes) {
+  for (; !retired_.empty() && retired_.back().size() <= prefixes; retired_.pop_back()) {
+    prefixes -= retired_.back().size();
+    retired_prefixes_ -= retired_.back().size();
+  }
+  if (retired_.empty()) return retired_.shrink_to_fit();
+  Bucket& bucket = retired_.back();
+  bucket.erase(std::prev(bucket.end(), static_cast<ptrdiff_t>(prefixes)), bucket.end());
+  retired_prefixes_ -= prefixes;
 }
 
 }  // namespace perch::routing

@@ -37,6 +37,8 @@ class FeedOrder {
   // Once it covers everything. Default routes are left out.
   const Bucket& operator[](uint32_t bucket) const { return buckets_[bucket]; }
 
+  [[nodiscard]] size_t allocated_bytes() const;
+
   // Starts afresh. What it held is freed by shed(), in so many more steps.
   void retire();
   void shed(size_t steps);
@@ -44,9 +46,12 @@ class FeedOrder {
 
  private:
   void move(const Paths& paths, const Prefix& prefix, PathId before, PathId after);
+  void free_retired(size_t prefixes);
 
   std::vector<Bucket> buckets_;
   std::vector<Bucket> retired_;
+  size_t prefixes_ = 0;  // in buckets_
+  size_t retired_prefixes_ = 0;
   std::optional<Prefix> next_ = Prefix{};
 };
 

@@ -6,6 +6,7 @@ namespace perch::routing {
 namespace {
 
 constexpr size_t kDropSlice = 512;
+constexpr Cost kGatherCost = 200;        // of a prefix
 constexpr size_t kShedSlice = 16 << 10;  // prefixes
 
 bool has_passed(const Paths& paths, const Feed& feed, const Prefix& prefix, PathId path) {
@@ -14,6 +15,7 @@ bool has_passed(const Paths& paths, const Feed& feed, const Prefix& prefix, Path
 }
 
 void set_early(TableState& table, PeerId peer, PrefixMap& early, const Prefix& prefix, bool wanted) {
+  table.backlog_bytes -= early.allocated_bytes();
   if (wanted) {
     early.insert(prefix) = backlog_value(kNoPath);
     ++table.backlogs;
@@ -21,6 +23,7 @@ void set_early(TableState& table, PeerId peer, PrefixMap& early, const Prefix& p
     early.erase(prefix);
     --table.backlogs;
   }
+  table.backlog_bytes += early.allocated_bytes();
   table.note_change({peer, true}, prefix, !wanted, wanted);
 }
 
@@ -56,6 +59,7 @@ bool gather(TableState& table) {
   const PrefixMap::Slice slice = table.entries.read(*feeds.gathered, std::nullopt, FeedOrder::kSlice);
   feeds.order.add(table.paths, slice);
   feeds.gathered = slice.end;
+  table.spent += kGatherCost * slice.items.size();
   return false;
 }
 

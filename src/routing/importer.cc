@@ -3,8 +3,16 @@
 namespace perch::routing {
 
 Importer::Importer(Paths& paths, const ImportRules& rules, Family family, SourceId source,
-                   AttributesId received, const Attributes& attributes)
-    : paths_(paths), rules_(rules), source_(source), received_(received), attributes_(attributes) {
+
+                   AttributesId received, const Attributes& attributes, Cost& spent)
+    : paths_(paths),
+      rules_(rules),
+      source_(source),
+      received_(received),
+      attributes_(attributes),
+      spent_(spent),
+      route_cost_(rules.policy.route_cost(paths[received].bytes().size())) {
+  spent_ += route_cost_;
   if (has_as_loop()) {
     fixed_ = *outcomes_.emplace_back(Outcome{{}, reject({Verdict::Kind::as_loop})}).path;
     return;
@@ -22,9 +30,11 @@ bool Importer::has_as_loop() const {
 PathId Importer::decide(const Prefix& prefix) {
   const Policy& policy = rules_.policy;
   Policy::Terms matched = policy.decide(narrowed_, prefix);
+  spent_ += policy.prefix_cost();
   const auto known = std::ranges::find(outcomes_, matched, &Outcome::matched);
   if (known != outcomes_.end()) return *known->path;
 
+  if (!outcomes_.empty()) spent_ += route_cost_;
   const auto term = policy.rejecting_term(matched);
   Held<PathId> path = policy.accepts(matched) ? accept(policy.edit(matched))
                       : term                  ? reject({Verdict::Kind::rejected_by_term, *term})

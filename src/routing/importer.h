@@ -9,7 +9,7 @@ namespace perch::routing {
 class Importer {
  public:
   Importer(Paths& paths, const ImportRules& rules, Family family, SourceId source, AttributesId received,
-           const Attributes& attributes);
+           const Attributes& attributes, Cost& spent);
 
   // Accepted or filtered. The importer keeps it alive.
   PathId path_for(const Prefix& prefix) { return fixed_ != kNoPath ? fixed_ : decide(prefix); }
@@ -30,6 +30,8 @@ class Importer {
   SourceId source_;
   AttributesId received_;
   const Attributes& attributes_;
+  Cost& spent_;
+  Cost route_cost_;
   Policy::Terms narrowed_;
   absl::InlinedVector<Outcome, 2> outcomes_;
   PathId fixed_ = kNoPath;  // if the prefix makes no difference

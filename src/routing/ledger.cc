@@ -1,14 +1,11 @@
 #include "routing/ledger.h"
 
-#include <map>
-
 namespace perch::routing {
 namespace {
 
-using Policies = std::map<uint64_t, Policy>;  // by digest
-
 void fields(Ledger& ledger, auto& archive) {
-  archive(ledger.peers, ledger.policies, ledger.local_routes, ledger.max_paths, ledger.upkeep, ledger.untidy);
+  archive(ledger.peers, ledger.policies, ledger.local_routes, ledger.max_paths, ledger.upkeep, ledger.untidy,
+          ledger.has_old_policies);
 }
 
 void for_each_user_of_a_policy(Ledger& ledger, auto&& action) {
@@ -35,29 +32,25 @@ Shared<ExportView> Ledger::share(ExportView view) const {
   return Shared(std::move(view));
 }
 
-void Ledger::save(Saver& out) {
+Policies Ledger::policies_in_use() {
   Policies used;
-  for (const auto& [name, policy] : policies) used.emplace(policy.digest(), policy);
+  for (const auto& [name, policy] : policies) used.try_emplace(policy.digest(), policy);
   for_each_user_of_a_policy(*this,
-                            [&](const auto& user) { used.emplace(user->policy.digest(), user->policy); });
+                            [&](const auto& user) { used.try_emplace(user->policy.digest(), user->policy); });
   used.erase(Policy().digest());
-  out(used.size());
-  for (const auto& [digest, policy] : used) out(policy.definition());
-  fields(*this, out);
+  return used;
 }
 
-void Ledger::load(Loader& in) {
-  Policies used{{Policy().digest(), Policy()}};
-  for (auto count = in.get<size_t>(); count > 0 && in.ok(); --count) {
-    const Policy policy(in.get<Policy::Definition>());
-    used.emplace(policy.digest(), policy);
-  }
+void Ledger::save(Saver& out) { fields(*this, out); }
+
+void Ledger::load(Loader& in, const Policies& known) {
   fields(*this, in);
   peers.shrink_to_fit();
 
   const auto link = [&](Policy& policy) {
-    in.require(used.contains(policy.digest()));
-    policy = used[policy.digest()];
+    const auto found = known.find(policy.digest());
+    in.require(found != known.end() || policy == Policy());
+    policy = found != known.end() ? found->second : Policy();
   };
   for (auto& [name, policy] : policies) link(policy);
   for_each_user_of_a_policy(*this, [&](auto& user) {

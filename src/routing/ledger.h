@@ -1,6 +1,9 @@
 #pragma once
 
+#include <map>
+
 #include "base/archive.h"
+#include "routing/paths.h"
 #include "routing/peer.h"
 
 namespace perch::routing {
@@ -11,7 +14,10 @@ struct Upkeep {
   Prefix end;
   bool wraps = true;      // it has yet to pass the end of the table
   bool thorough = false;  // it has more to do than flush, so it goes on when the last flushed route is gone
+  std::optional<PathName> next_path;  // at `position`, if that prefix takes several slices
 };
+
+using Policies = std::map<uint64_t, Policy>;  // by digest
 
 struct LocalRouteName {
   Prefix prefix;
@@ -27,7 +33,8 @@ struct Ledger {
   std::vector<LocalRouteName> local_routes;
   uint8_t max_paths = 1;
   std::optional<Upkeep> upkeep;
-  bool untidy = false;  // the log or a backlog may hold what nobody will read
+  bool untidy = false;            // the log or a backlog may hold what nobody will read
+  bool has_old_policies = false;  // when they were last counted
 
   Peer& peer(PeerId id) { return peers[raw(id)]; }
 
@@ -35,9 +42,12 @@ struct Ledger {
   [[nodiscard]] Shared<ImportRules> share(ImportRules rules) const;
   [[nodiscard]] Shared<ExportView> share(ExportView view) const;
 
-  // Each policy's definition is saved once, however many refer to it.
+  // Those of the config, and earlier ones that a peer has yet to be taken off.
+  [[nodiscard]] Policies policies_in_use();
+
+  // Only the digests of the policies are saved.
   void save(Saver& out);
-  void load(Loader& in);
+  void load(Loader& in, const Policies& known);
 };
 
 }  // namespace perch::routing

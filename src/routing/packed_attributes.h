@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/cost.h"
 #include "routing/attributes.h"
 
 namespace perch::routing {
@@ -13,6 +14,9 @@ class PackedAttributes {
   explicit PackedAttributes(Bytes bytes) : bytes_(bytes.begin(), bytes.end()) {}
 
   [[nodiscard]] Bytes bytes() const { return bytes_; }
+  [[nodiscard]] size_t allocated_bytes() const {
+    return bytes_.size() > kInline ? allocated_size_of(bytes_) : 0;
+  }
 
   // Into attributes that are empty. False if the bytes were not made by packing.
   bool unpack(Attributes& attributes) const;
@@ -24,7 +28,9 @@ class PackedAttributes {
   }
 
  private:
-  absl::InlinedVector<uint8_t, 40> bytes_;
+  static constexpr size_t kInline = 40;
+
+  absl::InlinedVector<uint8_t, kInline> bytes_;
 };
 
 }  // namespace perch::routing

@@ -1,5 +1,6 @@
 #include "routing/paths.h"
 
+#include "config/cost.h"
 #include "routing/best_path.h"
 
 namespace perch::routing {
@@ -12,6 +13,17 @@ uint64_t cost(const Edit& /*edit*/) { return 320; }
 uint64_t cost(const Hops& hops) { return 36 + 28 * hops.size(); }
 uint64_t cost(const Path& /*path*/) { return 56; }
 uint64_t cost(const PathList& list) { return 56 + 4 * list.paths.size(); }
+
+size_t heap_bytes(const Source& /*source*/) { return 0; }
+size_t heap_bytes(const PackedAttributes& attributes) { return attributes.allocated_bytes(); }
+size_t heap_bytes(const Edit& edit) { return config::allocated_bytes(edit.set); }
+size_t heap_bytes(const Hops& hops) {
+  return hops.capacity() > Hops().capacity() ? allocated_size_of(hops) : 0;
+}
+size_t heap_bytes(const Path& /*path*/) { return 0; }
+size_t heap_bytes(const PathList& list) {
+  return list.paths.capacity() > PathIds().capacity() ? allocated_size_of(list.paths) : 0;
+}
 
 // A route that came LLGR_STALE stays least preferred even if a policy takes the community off.
 Merit merit_of(const Attributes& received, const config::Set& edit) {
@@ -34,6 +46,7 @@ template <class Id, class T>
 Held<Id> Paths::add(T value, auto&& complete) {
   return {*this, pool<Id>().intern(std::move(value), [&](T& added) {
             memory_bytes_ += cost(added);
+            heap_bytes_ += heap_bytes(added);
             complete(added);
           })};
 }
@@ -77,20 +90,29 @@ Held<Entry> Paths::entry_of(PathIds paths, uint8_t max_paths) {
   return {*this, entry_of(intern(PathList{std::move(paths), max_paths}).leak())};
 }
 
-void Paths::on_free(const Source& source) { memory_bytes_ -= cost(source); }
-void Paths::on_free(const PackedAttributes& attributes) { memory_bytes_ -= cost(attributes); }
-void Paths::on_free(const Edit& edit) { memory_bytes_ -= cost(edit); }
-void Paths::on_free(const Hops& hops) { memory_bytes_ -= cost(hops); }
+uint64_t Paths::allocated_bytes() const {
+  return heap_bytes_ + std::apply([](const auto&... pool) { return (pool.allocated_bytes() + ...); }, pools_);
+}
+
+void Paths::uncount(const auto& value) {
+  memory_bytes_ -= cost(value);
+  heap_bytes_ -= heap_bytes(value);
+}
+
+void Paths::on_free(const Source& source) { uncount(source); }
+void Paths::on_free(const PackedAttributes& attributes) { uncount(attributes); }
+void Paths::on_free(const Edit& edit) { uncount(edit); }
+void Paths::on_free(const Hops& hops) { uncount(hops); }
 
 void Paths::on_free(const Path& path) {
-  memory_bytes_ -= cost(path);
+  uncount(path);
   release(path.source);
   release(path.received);
   release(path.edit);
 }
 
 void Paths::on_free(const PathList& list) {
-  memory_bytes_ -= cost(list);
+  uncount(list);
   for (const PathId path : list.paths) release(path);
   release(list.hops.several());
 }
@@ -116,6 +138,18 @@ Attributes Paths::imported(PathId path) const {
   Attributes attributes = received(path);
   if ((*this)[path].edit != EditId{}) attributes.apply(edit_of(path));
   return attributes;
+}
+
+// Each community of the edit is looked for among those received, which counts as more bytes.
+size_t Paths::imported_weight(PathId path) const {
+  const size_t received = (*this)[(*this)[path].received].bytes().size();
+  if ((*this)[path].edit == EditId{}) return received;
+  const config::Set& edit = edit_of(path);
+  const config::Communities& added = edit.add_communities;
+  const config::Communities& removed = edit.remove_communities;
+  const size_t communities = added.standard.size() + added.extended.size() + added.large.size() +
+                             removed.standard.size() + removed.extended.size() + removed.large.size();
+  return received + 4 * edit.prepend.size() + communities * (12 + received / 32);
 }
 
 PathId Paths::offer_of(Entry entry) const {

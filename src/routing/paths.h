@@ -60,6 +60,8 @@ struct Edit {
   friend H AbslHashValue(H h, const Edit& e) {
     const config::Communities& added = e.set.add_communities;
     for (const LargeCommunity& c : added.large) h = H::combine(std::move(h), c.global, c.first, c.second);
+    for (const LargeCommunity& c : e.set.remove_communities.large)
+      h = H::combine(std::move(h), c.global, c.first, c.second);
     return H::combine(std::move(h), e.set.local_pref, e.set.med, e.set.prepend, added.standard,
                       added.extended, e.set.remove_communities.standard, e.set.remove_communities.extended);
   }
@@ -269,6 +271,7 @@ class Paths {
   [[nodiscard]] const config::Set& edit_of(PathId path) const;
   [[nodiscard]] Attributes received(PathId path) const;
   [[nodiscard]] Attributes imported(PathId path) const;
+  [[nodiscard]] size_t imported_weight(PathId path) const;  // in bytes, for Policy::route_cost()
 
   [[nodiscard]] std::span<const NextHop> hops(HopsRef hops) const {
     static constexpr NextHop kDiscard;
@@ -284,6 +287,7 @@ class Paths {
   [[nodiscard]] bool same_offer(PathId a, PathId b) const;
 
   [[nodiscard]] uint64_t memory_bytes() const { return memory_bytes_; }
+  [[nodiscard]] uint64_t allocated_bytes() const;
   bool dismantle();
 
  private:
@@ -299,6 +303,7 @@ class Paths {
   template <class Id, class T>
   Held<Id> add(T value, auto&& complete);
 
+  void uncount(const auto& value);
   void on_free(const Source& source);
   void on_free(const PackedAttributes& attributes);
   void on_free(const Edit& edit);
@@ -308,6 +313,7 @@ class Paths {
 
   Pools pools_;
   uint64_t memory_bytes_ = 0;
+  uint64_t heap_bytes_ = 0;  // what the values point to
 };
 
 template <class Id>

@@ -1,12 +1,14 @@
 #include "routing/policy.h"
 
-#include <map>
-#include <mutex>
+#include <forward_list>
 
-#include <re2/re2.h>
+#include <absl/container/flat_hash_set.h>
 
+#include "base/random.h"
 #include "config/as_path_pattern.h"
+#include "config/cost.h"
 #include "routing/digest.h"
+#include "routing/interned.h"
 #include "routing/prefix_set.h"
 
 namespace perch::routing {
@@ -16,10 +18,21 @@ using config::Action;
 
 constexpr size_t kMostTerms = UINT16_MAX;
 
+constexpr Cost kRouteCost = 300;
+constexpr Cost kAttributeByteCost = 6;
+constexpr Cost kTermCost = 15;
+constexpr Cost kPrefixSetCost = 50;
+constexpr Cost kPatternByteCost = 6;  // a packed byte is up to four characters
+
+const PrefixSet& empty_set() {
+  static const PrefixSet set({});
+  return set;
+}
+
 // What a term's conditions become, where the config's own form will not do.
 struct Conditions {
-  std::unique_ptr<RE2> as_path;
-  absl::InlinedVector<uint32_t, 2> prefix_sets;  // each must contain the prefix
+  std::optional<config::AsPathPattern> as_path;
+  absl::InlinedVector<const PrefixSet*, 2> prefix_sets;  // each must contain the prefix
 };
 
 bool matches(const config::Communities& wanted, const Attributes& attributes) {
@@ -32,89 +45,85 @@ bool matches(const config::Communities& wanted, const Attributes& attributes) {
 }  // namespace
 
 struct Policy::Compiled {
-  explicit Compiled(Definition source) : definition(std::move(source)) {
-    for (const config::PrefixList& list : definition.prefix_lists) prefix_sets.emplace_back(list.prefixes);
-    prefix_sets.emplace_back(std::vector<config::PrefixRange>());  // stands for any unknown list
-    for (const config::Term& term : definition.terms) conditions.push_back(compile(term.match));
+  explicit Compiled(Definition definition)
+      : source(std::move(definition)), size(config::size_of(source.terms)) {
+    conditions.reserve(source.terms.size());
+    for (const config::Term& term : source.terms) conditions.push_back(compile(term.match));
     for (const Family family : kFamilies) {
       for (size_t term = 0; term < conditions.size(); ++term) {
         if (action(term) != Action::accept) continue;
         length_limit[family] = std::max(length_limit[family], length_limit_of(term, family));
       }
     }
+    allocated_bytes += allocated_size(sizeof(Compiled) + 16) + allocated_size_of(conditions) +
+                       allocated_size_of(source.prefix_lists) + config::allocated_bytes(source.terms);
   }
 
-  static std::shared_ptr<const Compiled> shared(Definition definition, uint64_t digest);
-
+  // A list that is unknown, or a pattern that is malformed, matches nothing.
   Conditions compile(const config::Match& match) {
     Conditions compiled;
-    if (!match.as_path.empty()) compiled.as_path = config::compile_as_path_pattern(match.as_path);
+    if (!match.as_path.empty()) compile_pattern(match.as_path, compiled);
     if (!match.prefix_list.empty()) {
-      const auto& lists = definition.prefix_lists;
-      const auto list = std::ranges::find(lists, match.prefix_list, &config::PrefixList::name);
-      compiled.prefix_sets.push_back(list - lists.begin());
+      const auto list = std::ranges::find(source.prefix_lists, match.prefix_list, &PrefixList::name);
+      compiled.prefix_sets.push_back(list != source.prefix_lists.end() ? &list->set() : &empty_set());
     }
     if (!match.prefixes.empty()) {
-      compiled.prefix_sets.push_back(prefix_sets.size());
-      prefix_sets.emplace_back(match.prefixes);
+      compiled.prefix_sets.push_back(&unnamed_sets.emplace_front(match.prefixes));
+      allocated_bytes += allocated_size(sizeof(PrefixSet) + 8) + unnamed_sets.front().allocated_bytes();
     }
+    prefix_cost += compiled.prefix_sets.size() * kPrefixSetCost;
     return compiled;
   }
 
-  [[nodiscard]] Action action(size_t term) const { return definition.terms[term].action; }
+  void compile_pattern(std::string_view text, Conditions& into) {
+    auto pattern = config::AsPathPattern::compile(text);
+    if (!pattern) return into.prefix_sets.push_back(&empty_set());
+    pattern_compile_cost += pattern->compile_cost();
+    allocated_bytes += pattern->allocated_bytes();
+    into.as_path = *std::move(pattern);
+  }
+
+  [[nodiscard]] Action action(size_t term) const { return source.terms[term].action; }
 
   [[nodiscard]] uint8_t length_limit_of(size_t term, Family family) const {
-    if (definition.terms[term].match.family.value_or(family) != family) return 0;
+    if (source.terms[term].match.family.value_or(family) != family) return 0;
     uint8_t limit = address_bits(family) + 1;
-    for (const uint32_t set : conditions[term].prefix_sets) {
-      limit = std::min(limit, prefix_sets[set].length_limit(family));
-    }
+    for (const PrefixSet* set : conditions[term].prefix_sets)
+      limit = std::min(limit, set->length_limit(family));
     return limit;
   }
 
-  Definition definition;
-  std::vector<PrefixSet> prefix_sets;  // the named lists first
+  Definition source;
+  config::PolicySize size;
+  std::forward_list<PrefixSet> unnamed_sets;
   std::vector<Conditions> conditions;  // for each term
   ByFamily<uint8_t> length_limit;
+  Cost prefix_cost = 0;
+  Cost pattern_compile_cost = 0;
+  size_t allocated_bytes = 0;
 };
 
 Policy::Definition Policy::Definition::of(const config::Policy& policy,
-                                          std::span<const config::PrefixList> prefix_lists) {
+                                          std::span<const PrefixList> prefix_lists) {
   Definition definition{.terms = policy.terms};
-  for (const config::PrefixList& list : prefix_lists) {
-    const auto names_it = [&](const config::Term& term) { return term.match.prefix_list == list.name; };
-    if (std::ranges::any_of(policy.terms, names_it)) definition.prefix_lists.push_back(list);
+  absl::flat_hash_set<std::string_view> named;
+  for (const config::Term& term : policy.terms) named.insert(term.match.prefix_list);
+  for (const PrefixList& list : prefix_lists) {
+    if (named.contains(list.name())) definition.prefix_lists.push_back(list);
   }
   return definition;
 }
 
-uint64_t Policy::Definition::digest() const { return digest_of(*this); }
-
-// The digest only finds a candidate: a customer who forges another's must not get that customer's policy.
-std::shared_ptr<const Policy::Compiled> Policy::Compiled::shared(Definition definition, uint64_t digest) {
-  struct Known {
-    std::mutex mutex;
-    std::map<uint64_t, std::weak_ptr<const Compiled>> by_digest;
-    size_t sweep_at = 0;
-  };
-  static Known known;
-  const std::scoped_lock lock(known.mutex);
-  if (known.by_digest.size() >= known.sweep_at) {
-    std::erase_if(known.by_digest, [](const auto& entry) { return entry.second.expired(); });
-    known.sweep_at = 2 * known.by_digest.size() + 16;
-  }
-  std::weak_ptr<const Compiled>& candidate = known.by_digest[digest];
-  auto compiled = candidate.lock();
-  if (!compiled || compiled->definition != definition) {
-    candidate = compiled = std::make_shared<const Compiled>(std::move(definition));
-  }
-  return compiled;
+uint64_t Policy::Definition::digest() const {
+  uint64_t digest = digest_of(terms);
+  for (const PrefixList& list : prefix_lists) digest = mix(digest + list.digest());
+  return digest;
 }
 
 Policy::Policy(Definition definition) {
   if (definition.terms.size() > kMostTerms) definition.terms.resize(kMostTerms);
   digest_ = definition.digest();
-  compiled_ = Compiled::shared(std::move(definition), digest_);
+  compiled_ = interned<Compiled>(std::move(definition), digest_);
 }
 
 Policy Policy::accept_all() {
@@ -129,10 +138,10 @@ Policy::Terms Policy::narrow(Family family, const Attributes& attributes) const 
   for (size_t term = 0; term < compiled_->conditions.size(); ++term) {
     const Conditions& conditions = compiled_->conditions[term];
     if (compiled_->length_limit_of(term, family) == 0) continue;
-    if (!matches(compiled_->definition.terms[term].match.communities, attributes)) continue;
+    if (!matches(compiled_->source.terms[term].match.communities, attributes)) continue;
     if (conditions.as_path) {
       if (!as_path) as_path = to_string(attributes.as_path);
-      if (!RE2::PartialMatch(*as_path, *conditions.as_path)) continue;
+      if (!conditions.as_path->is_found_in(*as_path)) continue;
     }
     narrowed.push_back(term);
     if (conditions.prefix_sets.empty() && compiled_->action(term) != Action::next) break;
@@ -146,7 +155,7 @@ bool Policy::depends_on_prefix(const Terms& narrowed) const {
 }
 
 Policy::Terms Policy::decide(const Terms& narrowed, const Prefix& prefix) const {
-  const auto contains_prefix = [&](uint32_t set) { return compiled_->prefix_sets[set].contains(prefix); };
+  const auto contains_prefix = [&](const PrefixSet* set) { return set->contains(prefix); };
   Terms matched;
   for (const uint16_t term : narrowed) {
     if (!std::ranges::all_of(compiled_->conditions[term].prefix_sets, contains_prefix)) continue;
@@ -167,15 +176,35 @@ std::optional<uint16_t> Policy::rejecting_term(const Terms& matched) const {
 
 config::Set Policy::edit(const Terms& matched) const {
   config::Set edit;
-  for (const uint16_t term : matched) compose(edit, compiled_->definition.terms[term].set);
+  for (const uint16_t term : matched) compose(edit, compiled_->source.terms[term].set);
   return edit;
 }
 
 uint8_t Policy::length_limit(Family family) const { return compiled_ ? compiled_->length_limit[family] : 0; }
 
+// A community is looked for by a scan of the route's, at about four bytes a nanosecond.
+Cost Policy::route_cost(size_t attribute_bytes) const {
+  const Cost plain = kRouteCost + kAttributeByteCost * attribute_bytes;
+  if (!compiled_) return plain;
+  const config::PolicySize& size = compiled_->size;
+  const Cost searches = (size.patterns + (size.patterns > 0 ? 2 : 0)) * kPatternByteCost * attribute_bytes;
+  const Cost scans = (size.matched_communities + size.edits) * (attribute_bytes / 4 + 4);
+  return plain + kTermCost * compiled_->conditions.size() + searches + scans +
+         size.edits * (40 + 3 * size.edits);
+}
+
+Cost Policy::prefix_cost() const {
+  if (!compiled_ || compiled_->prefix_cost == 0) return 0;
+  return compiled_->prefix_cost + kTermCost * compiled_->conditions.size();
+}
+
+Cost Policy::compile_cost() const { return compiled_ ? compiled_->pattern_compile_cost : 0; }
+
+size_t Policy::allocated_bytes() const { return compiled_ ? compiled_->allocated_bytes : 0; }
+
 const Policy::Definition& Policy::definition() const {
   static const Definition none;
-  return compiled_ ? compiled_->definition : none;
+  return compiled_ ? compiled_->source : none;
 }
 
 }  // namespace perch::routing

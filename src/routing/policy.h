@@ -7,8 +7,10 @@
 
 #include <memory>
 
+#include "base/cost.h"
 #include "config/customer.h"
 #include "routing/attributes.h"
+#include "routing/prefix_list.h"
 
 namespace perch::routing {
 
@@ -23,15 +25,13 @@ class Policy {
   // Stands alone, so that it can outlive the config that it came from.
   struct Definition {
     std::vector<config::Term> terms;
-    std::vector<config::PrefixList> prefix_lists;  // those that the terms name
+    std::vector<PrefixList> prefix_lists;  // those that the terms name
 
-    static Definition of(const config::Policy& policy, std::span<const config::PrefixList> prefix_lists);
+    static Definition of(const config::Policy& policy, std::span<const PrefixList> prefix_lists);
     [[nodiscard]] uint64_t digest() const;
     bool operator==(const Definition&) const = default;
   };
 
-  // Customers are made from a few templates, and a compiled pattern takes kilobytes. So equal definitions
-  // share one compiled form throughout the process.
   explicit Policy(Definition definition);
 
   // The terms that may match a route with these attributes.
@@ -46,6 +46,12 @@ class Policy {
 
   // No prefix of this length or longer is ever accepted.
   [[nodiscard]] uint8_t length_limit(Family family) const;
+
+  // The most that it takes to unpack attributes of this size, narrow, edit and encode them; and to decide.
+  [[nodiscard]] Cost route_cost(size_t attribute_bytes) const;
+  [[nodiscard]] Cost prefix_cost() const;
+  [[nodiscard]] Cost compile_cost() const;
+  [[nodiscard]] size_t allocated_bytes() const;  // without its named prefix lists
 
   [[nodiscard]] const Definition& definition() const;
   [[nodiscard]] uint64_t digest() const { return digest_; }

@@ -7,6 +7,7 @@
 #include <absl/hash/hash.h>
 
 #include "base/check.h"
+#include "base/cost.h"
 #include "base/ids.h"
 #include "base/prefetch.h"
 
@@ -21,6 +22,10 @@ template <class Id, class T>
 class Pool {
  public:
   [[nodiscard]] size_t size() const { return size_; }
+  // Its pages, with their free slots, and its index; not what the values point to.
+  [[nodiscard]] size_t allocated_bytes() const {
+    return page_bytes_ + allocated_size_of(pages_) + (is_indexed() ? kIndexBytes * size_ : 0);
+  }
 
   // No id is higher.
   [[nodiscard]] size_t highest_id() const {
@@ -66,6 +71,7 @@ class Pool {
   static constexpr uint32_t kPageSize = 2048;
   static constexpr size_t kIndexFrom = 96;
   static constexpr size_t kShards = 64;
+  static constexpr size_t kIndexBytes = 16;  // for a value, on average
   static constexpr size_t kShardFrom = 4096;
 
   struct Slot {
@@ -145,7 +151,7 @@ class Pool {
     const uint32_t hash = hash_of(slot(id).value);
     Shard& index = shard(hash);
     PERCH_CHECK(index.erase(Indexed{hash, id}) == 1);
-    if (index.capacity() > 15 && index.size() < index.capacity() / 8) index.rehash(0);
+    if (index.capacity() > 15 && index.size() < index.capacity() / 4) index.rehash(0);
     if (size_ < kShardFrom / 8 && shards_.size() > 1) reshard(1);
     if (size_ == 0) shards_.clear();
   }
@@ -175,7 +181,9 @@ class Pool {
   void extend(Page& page) {
     const size_t size = page.slots.size();
     if (size == page.slots.capacity()) {
+      page_bytes_ -= allocated_size_of(page.slots);
       page.slots.reserve(first_open_ > 0 ? kPageSize : std::min<size_t>(size + size / 16 + 2, kPageSize));
+      page_bytes_ += allocated_size_of(page.slots);
     }
     page.slots.emplace_back();
     if (size + 8 < page.slots.capacity()) prefetch_line(page.slots.data() + size + 8);
@@ -188,13 +196,14 @@ class Pool {
     Page& page = pages_[page_of(id)];
     std::destroy_at(&slot(id));
     std::construct_at(&slot(id))->serial = std::exchange(page.first_free, place_of(id) + 1);
-    if (--page.live == 0) page = {};
+    if (--page.live == 0) page_bytes_ -= allocated_size_of(std::exchange(page, {}).slots);
     first_open_ = std::min(first_open_, page_of(id));
   }
 
   std::vector<Page> pages_;
   std::vector<Shard> shards_;
   size_t size_ = 0;
+  size_t page_bytes_ = 0;
   uint32_t first_open_ = 0;  // the pages before it are full
   uint32_t last_serial_ = 0;
 };

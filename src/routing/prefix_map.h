@@ -19,6 +19,7 @@ class PrefixMap {
     return family == Family::ipv4 ? ipv4_.size() : ipv6_.size();
   }
   [[nodiscard]] bool empty() const { return size() == 0; }
+  [[nodiscard]] size_t allocated_bytes() const { return ipv4_.allocated_bytes() + ipv6_.allocated_bytes(); }
 
   // Pointers and references last until the next insertion or erasure.
   [[nodiscard]] uint64_t* find(const Prefix& prefix) const {

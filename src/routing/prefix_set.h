@@ -11,7 +11,7 @@ namespace perch::routing {
 // A prefix list, compiled so that a test is one longest match however long the list is.
 class PrefixSet {
  public:
-  explicit PrefixSet(std::vector<config::PrefixRange> ranges);
+  explicit PrefixSet(const std::vector<config::PrefixRange>& ranges);
 
   [[nodiscard]] bool contains(const Prefix& prefix) const {
     return prefix.length < length_limit(prefix.family()) &&
@@ -20,6 +20,9 @@ class PrefixSet {
 
   // It contains no prefix of this length or longer.
   [[nodiscard]] uint8_t length_limit(Family family) const { return length_limit_[family]; }
+  [[nodiscard]] size_t allocated_bytes() const {
+    return index_.allocated_bytes() + allocated_size_of(lengths_);
+  }
 
  private:
   PrefixMap index_;                        // into lengths_

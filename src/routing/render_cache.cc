@@ -43,14 +43,18 @@ RenderCache::Rendering& RenderCache::find(const Lookup& lookup) {
   const uint32_t serial = lookup.paths.serial(lookup.path);
   Rendering& slot = slot_for(serial, lookup.stretch);
   if (slot.serial == serial && slot.owner == owner_ && slot.view == lookup.stretch.digest &&
-      slot.family == lookup.family)
+      slot.family == lookup.family) {
+    lookup.spent += slot.cost;
     return slot;
+  }
 
   const Policy& policy = lookup.stretch.view->policy;
   Attributes attributes = lookup.paths.imported(lookup.path);
   slot.owner = owner_;
   slot.view = lookup.stretch.digest;
   slot.serial = serial;
+  slot.cost = static_cast<uint32_t>(policy.route_cost(lookup.paths.imported_weight(lookup.path)));
+  lookup.spent += slot.cost;
   slot.family = lookup.family;
   slot.narrowed = policy.narrow(lookup.family, attributes);
   slot.depends_on_prefix = policy.depends_on_prefix(slot.narrowed);
@@ -77,6 +81,7 @@ void RenderCache::render(const Lookup& lookup, Attributes& attributes, const Pol
 Bytes RenderCache::attributes(const Lookup& lookup, const Prefix& prefix) {
   Rendering& slot = find(lookup);
   if (!slot.depends_on_prefix) return attributes(lookup, slot, slot.narrowed);
+  lookup.spent += lookup.stretch.view->policy.prefix_cost();
   return attributes(lookup, slot, lookup.stretch.view->policy.decide(slot.narrowed, prefix));
 }
 
@@ -85,7 +90,9 @@ std::optional<Bytes> RenderCache::attributes_of_all(const Lookup& lookup, Bytes 
   if (!slot.depends_on_prefix) return attributes(lookup, slot, slot.narrowed);
   std::optional<Policy::Terms> first;
   bool alike = true;
+  const Cost prefix_cost = lookup.stretch.view->policy.prefix_cost();
   for_each_packed(lookup.family, prefixes, [&](const Prefix& prefix) {
+    lookup.spent += prefix_cost;
     Policy::Terms matched = lookup.stretch.view->policy.decide(slot.narrowed, prefix);
     if (first) {
       alike &= matched == *first;

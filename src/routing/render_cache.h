@@ -18,6 +18,7 @@ class RenderCache {
     PathId path;
     Family family;
     Renderer render;
+    Cost& spent;  // charged as for a miss, as the cache differs from copy to copy
   };
 
   // Empty if the route is not sent. Lasts until the next call.
@@ -35,6 +36,7 @@ class RenderCache {
     uint64_t owner = 0;
     uint64_t view = 0;
     uint32_t serial = 0;
+    uint32_t cost = 0;
     Family family = Family::ipv4;
     bool depends_on_prefix = false;
     Policy::Terms narrowed;

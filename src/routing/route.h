@@ -55,6 +55,15 @@ struct ByFamily {
   bool operator==(const ByFamily&) const = default;
 };
 
+// A place in the order of all paths: by prefix, then by peer and RD.
+struct PathPosition {
+  Prefix prefix;
+  PeerId peer{};
+  config::RouteDistinguisher rd{};
+
+  auto operator<=>(const PathPosition&) const = default;
+};
+
 struct PeerCounts {
   uint32_t received = 0;  // stale ones included, flushed ones not
   uint32_t accepted = 0;

@@ -3,8 +3,15 @@
 #include "routing/backlog.h"
 
 namespace perch::routing {
+namespace {
+
+constexpr Cost kPrefixCost = 150;
+constexpr Cost kListedPathCost = 60;  // to copy, hash and compare it with the others
+
+}  // namespace
 
 void RouteWriter::put(const Prefix& prefix, PathName name, PathId path) {
+  table_.spent += kPrefixCost;
   uint64_t* cell = path != kNoPath ? &table_.entries.insert(prefix) : table_.entries.find(prefix);
   if (cell == nullptr) return;
   const Entry from(*cell);
@@ -16,6 +23,7 @@ void RouteWriter::put(const Prefix& prefix, PathName name, PathId path) {
 }
 
 void RouteWriter::set(const Prefix& prefix, PathIds paths) {
+  table_.spent += kPrefixCost + kListedPathCost * paths.size();
   uint64_t& cell = *table_.entries.find(prefix);
   plan(Entry(cell), table_.paths.entry_of(std::move(paths), table_.max_paths));
   step_puts_.reset();
@@ -34,6 +42,7 @@ void RouteWriter::plan(Entry from, Held<Entry> to) {
 Held<Entry> RouteWriter::with_path(Entry entry, PathName name, PathId path) {
   const auto name_of = [&](PathId id) { return table_.paths.source_of(id).name(); };
   PathIds paths = table_.paths.paths_of(entry);
+  table_.spent += kListedPathCost * paths.size();
   auto place = std::ranges::lower_bound(paths, name, {}, name_of);
   if (place != paths.end() && name_of(*place) == name) place = paths.erase(place);
   if (path != kNoPath) paths.insert(place, path);
@@ -57,6 +66,7 @@ void RouteWriter::take_step(const Prefix& prefix, uint64_t& cell) {
 
 void RouteWriter::count(Entry entry, Family family, int sign) {
   table_.paths.for_each_path(entry, [&](PathId id) {
+    table_.spent += kListedPathCost / 6;
     const Path& path = table_.paths[id];
     const Source& source = table_.paths[path.source];
     if (source.peer == kNoPeer) return;

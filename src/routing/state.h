@@ -20,7 +20,11 @@ struct TableState : Ledger {
   uint64_t routes = 0;    // the sum of the peers' tallies
   uint64_t backlogs = 0;  // the sum of their backlogs' sizes, and of their early prefixes
 
+  Cost spent = 0;  // by this copy, so only differences may affect behaviour
+
   // These do not affect behaviour.
+  size_t backlog_bytes = 0;  // allocated for backlogs and early prefixes
+  size_t policy_bytes = 0;   // allocated for the policies and prefix lists that are in use
   RenderCache renderings;
   std::vector<CopyProgress*> copies;
 
@@ -28,6 +32,7 @@ struct TableState : Ledger {
     for (CopyProgress* copy : copies) copy->note(map, prefix, existed, exists);
   }
 
+  void count_policies();
   bool dismantle();
 };
 

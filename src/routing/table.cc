@@ -1,5 +1,7 @@
 #include "routing/table.h"
 
+#include <set>
+
 #include "routing/backlog.h"
 #include "routing/exporter.h"
 #include "routing/importer.h"
@@ -31,6 +33,13 @@ void prefetch_all(const TableState& table, std::span<const Prefix> prefixes) {
     table.entries.prefetch(prefix);
 }
 
+// Returns how many it took.
+size_t take_within(TableState& table, Cost until, std::span<const Prefix> prefixes, auto&& take) {
+  size_t taken = 0;
+  while (taken < prefixes.size() && (taken == 0 || table.spent < until)) take(prefixes[taken++]);
+  return taken;
+}
+
 void free_what_was_read(TableState& table) {
   trim_log(table);
   if (std::ranges::none_of(table.peers, [&](const Peer& peer) { return has_updates(table, peer); })) {
@@ -46,11 +55,14 @@ Table& Table::operator=(Table&&) noexcept = default;
 Table::~Table() = default;
 
 void Table::configure(const config::Customer& customer) {
+  const std::vector<PrefixList> lists(customer.prefix_lists.begin(), customer.prefix_lists.end());
   decltype(state_->policies) policies;
   for (const config::Policy& policy : customer.policies) {
-    policies.emplace_back(policy.name, Policy(Policy::Definition::of(policy, customer.prefix_lists)));
+    policies.emplace_back(policy.name, Policy(Policy::Definition::of(policy, lists)));
   }
   state_->policies = std::move(policies);
+  state_->count_policies();
+  state_->untidy |= state_->has_old_policies;
   state_->peers.reserve(customer.neighbours.size() + 2);  // and the reflectors
 
   const uint8_t max_paths = std::max<uint8_t>(customer.max_paths, 1);
@@ -102,10 +114,12 @@ uint32_t Table::flushed_routes(PeerId id) const {
   return peer.in.ipv4.flushed.received + peer.in.ipv6.flushed.received;
 }
 
-void Table::announce(PeerId id, const Via& via, const Attributes& attributes,
-                     std::span<const Prefix> prefixes) {
-  if (prefixes.empty()) return;
-  if (state_->peer(id).rules->discards(attributes)) return withdraw(id, via.rd, prefixes);
+size_t Table::announce(PeerId id, const Via& via, const Attributes& attributes,
+                       std::span<const Prefix> prefixes, Cost allowance) {
+  if (prefixes.empty()) return 0;
+  const Cost until = state_->spent + allowance;
+  if (state_->peer(id).rules->discards(attributes)) return withdraw(id, via.rd, prefixes, allowance);
+
   prefetch_all(*state_, prefixes);
   const Family family = prefixes.front().family();
   const Peer& peer = state_->peer(id);
@@ -116,17 +130,27 @@ void Table::announce(PeerId id, const Via& via, const Attributes& attributes,
                                                     .generation = peer.in[family].generation,
                                                     .via = via});
   const Held<AttributesId> received = paths.intern(PackedAttributes(attributes));
+
   for (CopyProgress* copy : state_->copies) copy->note_attributes(paths[*received].bytes().size());
-  Importer importer(paths, *peer.rules, family, *source, *received, attributes);
+
+  Importer importer(paths, *peer.rules, family, *source, *received, attributes, state_->spent);
+
   RouteWriter writer(*state_);
-  for (const Prefix& prefix : prefixes) writer.put(prefix, {id, via.rd}, importer.path_for(prefix));
+  return take_within(*state_, until, prefixes, [&](const Prefix& prefix) {
+    writer.put(prefix, {id, via.rd}, importer.path_for(prefix));
+  });
 }
 
-void Table::withdraw(PeerId peer, config::RouteDistinguisher rd, std::span<const Prefix> prefixes) {
+size_t Table::withdraw(PeerId peer, config::RouteDistinguisher rd, std::span<const Prefix> prefixes,
+                       Cost allowance) {
   prefetch_all(*state_, prefixes);
   RouteWriter writer(*state_);
-  for (const Prefix& prefix : prefixes) writer.put(prefix, {peer, rd}, kNoPath);
+  return take_within(*state_, state_->spent + allowance, prefixes, [&](const Prefix& prefix) {
+    writer.put(prefix, {peer, rd}, kNoPath);
+  });
 }
+
+bool Table::is_congested() const { return is_log_full(*state_); }
 
 void Table::set_import_rules(PeerId id, ImportRules rules) {
   Peer& peer = state_->peer(id);
@@ -185,15 +209,16 @@ void Table::stop_export(PeerId id) {
   // Its backlog may be large, and does no harm: a view that sends nothing makes every path look the same.
   peer.out = {};
   end_feed(*state_, id);
-  if (!peer.backlog.empty()) state_->untidy = true;
-  free_what_was_read(*state_);
+  if (!peer.backlog.empty() || state_->log.size() > 0 || state_->has_old_policies) state_->untidy = true;
 }
 
 void Table::set_feeds_by_attributes(bool allowed) { state_->feeds_by_attributes = allowed; }
 
-void Table::pull(PeerId peer, size_t limit, Renderer render, BatchSink sink) {
+void Table::pull(PeerId peer, PullLimit limit, Renderer render, BatchSink sink) {
   if (!has_updates(peer)) return;
-  Exporter(*state_, peer, render, sink).run(limit);
+  const bool was_sweeping = state_->peer(peer).out.sweeping();
+  Exporter(*state_, peer, render, sink, limit).run();
+  if (was_sweeping && !state_->peer(peer).out.sweeping()) state_->untidy |= state_->has_old_policies;
   free_what_was_read(*state_);
 }
 
@@ -203,14 +228,38 @@ bool Table::is_sweeping(PeerId peer) const {
   return state_->peer(peer).out.sweeping() || state_->peer(peer).feeding;
 }
 
+size_t Table::backlog_size(PeerId peer) const { return state_->peer(peer).backlog.size(); }
+
+Cost Table::spent() const { return state_->spent; }
+
 bool Table::has_work() const { return state_->upkeep || state_->untidy; }
 
+bool Table::is_tidying() const { return state_->untidy; }
+
+// Tidying goes first, as it frees what the walk would add to.
 void Table::work() {
-  if (state_->upkeep) return run_upkeep(*state_);
+  if (state_->upkeep && !state_->untidy) return run_upkeep(*state_);
   state_->untidy = false;
   trim_log(*state_);
+  evict_excess(*state_);
   drop_idle_backlogs(*state_);
   tidy_feeds(*state_);
+  if (!state_->untidy && state_->has_old_policies) state_->count_policies();
+}
+
+void TableState::count_policies() {
+  Policies used = policies_in_use();
+  std::set<uint64_t> lists;
+  policy_bytes = allocated_size_of(policies);
+  for (const auto& [digest, policy] : used) {
+    policy_bytes += policy.allocated_bytes();
+    for (const PrefixList& list : policy.definition().prefix_lists) {
+      if (lists.insert(list.digest()).second) policy_bytes += list.allocated_bytes();
+    }
+  }
+  for (const auto& [name, policy] : policies) used.erase(policy.digest());
+  used.erase(Policy::accept_all().digest());
+  has_old_policies = !used.empty();
 }
 
 bool Table::dismantle() { return state_->dismantle(); }
@@ -241,6 +290,16 @@ void Table::lookup(std::span<Lookup> lookups) {
 uint64_t Table::prefixes() const { return state_->entries.size(); }
 
 uint64_t Table::routes() const { return state_->routes; }
+
+uint64_t Table::allocated_bytes() const {
+  const TableState& table = *state_;
+  uint64_t bytes = allocated_size(sizeof(TableState)) + table.entries.allocated_bytes() +
+                   table.paths.allocated_bytes() + table.log.memory_bytes() + table.backlog_bytes +
+                   table.feeds.order.allocated_bytes() + table.policy_bytes + allocated_size_of(table.peers) +
+                   allocated_size_of(table.local_routes);
+  for (const CopyProgress* copy : table.copies) bytes += copy->allocated_bytes();
+  return bytes;
+}
 
 uint64_t Table::memory_bytes() const {
   uint64_t bytes = state_->paths.memory_bytes() + state_->log.memory_bytes() +

@@ -8,6 +8,7 @@
 
 #include "routing/export_view.h"
 #include "routing/import_rules.h"
+#include "routing/received_path.h"
 #include "routing/report.h"
 
 namespace perch::routing {
@@ -45,8 +46,13 @@ class Table {
 
   // --- Routes in. The prefixes of a call are of one family, and have no host bits.
 
-  void announce(PeerId peer, const Via& via, const Attributes& attributes, std::span<const Prefix> prefixes);
-  void withdraw(PeerId peer, config::RouteDistinguisher rd, std::span<const Prefix> prefixes);
+  // Each takes prefixes until `allowance` is spent, but one at least, and returns how many.
+  size_t announce(PeerId peer, const Via& via, const Attributes& attributes, std::span<const Prefix> prefixes,
+                  Cost allowance = kUnlimited);
+  size_t withdraw(PeerId peer, config::RouteDistinguisher rd, std::span<const Prefix> prefixes,
+                  Cost allowance = kUnlimited);
+  // Changes are coming faster than work() moves them to slow peers' backlogs, so the next ones should wait.
+  [[nodiscard]] bool is_congested() const;
 
   // Runs the peer's routes through the rules again, if they differ. Those of a new target must come again.
   void set_import_rules(PeerId peer, ImportRules rules);
@@ -68,17 +74,23 @@ class Table {
   // Earlier formats know only of feeds in the order of prefixes. This is not copied.
   void set_feeds_by_attributes(bool allowed);
 
-  // Gives `sink` the next batches, for about `limit` prefixes, which the peer is then taken to have. It looks
+  // Gives `sink` the next batches, up to `limit`, which the peer is then taken to have. It looks
   // at a bounded number of routes, so it may give none though has_updates() stays true.
-  void pull(PeerId peer, size_t limit, Renderer render, BatchSink sink);
+  void pull(PeerId peer, PullLimit limit, Renderer render, BatchSink sink);
   [[nodiscard]] bool has_updates(PeerId peer) const;
   [[nodiscard]] bool is_sweeping(PeerId peer) const;  // a first feed, refresh or change of view is unfinished
+
+  [[nodiscard]] size_t backlog_size(PeerId peer) const;  // prefixes that it was too slow to be sent
 
   // --- Long work
 
   // While there is any, some routes are yet to be flushed, tagged or run through new rules.
   [[nodiscard]] bool has_work() const;
   void work();
+  [[nodiscard]] bool is_tidying() const;  // some of that work will free memory
+
+  // The cost of all calls so far. A copy starts from zero, but each call adds the same to it.
+  [[nodiscard]] Cost spent() const;
 
   // Frees a slice; true when little is left. Nothing but this and the destructor may be called afterwards.
   bool dismantle();
@@ -98,6 +110,11 @@ class Table {
   [[nodiscard]] std::optional<RoutePart> read_part(const Prefix& from, PathSelection selection) const;
   [[nodiscard]] std::optional<Prefix> longest_match(const IpAddress& destination) const;
 
+  // Visits the paths that peers have sent, in order from `from` on, until `allowance` is spent or the visitor
+  // returns false. Returns where to go on, if anywhere. Stale paths are left out.
+  using ReceivedVisitor = absl::FunctionRef<bool(const Prefix&, const ReceivedPath&)>;
+  std::optional<PathPosition> visit_received(const PathPosition& from, Cost allowance,
+                                             ReceivedVisitor visitor) const;
   // The terms that match the path, by name or else by number.
   [[nodiscard]] std::vector<std::string> import_terms(const Prefix& prefix, const PathReport& path) const;
   // For a peer that has an export view.
@@ -108,6 +125,9 @@ class Table {
 
   // Worked out from what is held, not from how, so that it is equal in every copy. Takes constant time.
   [[nodiscard]] uint64_t memory_bytes() const;
+  // What this copy has allocated, for its policies, feeds and outgoing copies too. That depends on its
+  // history, so only the owner may act on it, through the journal. Takes constant time.
+  [[nodiscard]] uint64_t allocated_bytes() const;
 
  private:
   friend class TableSender;

@@ -20,6 +20,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/cost.h"
 #include "base/prefetch.h"
 #include "routing/ranked_bits.h"
 
@@ -40,15 +41,20 @@ class Trie {
   static constexpr Word mask(unsigned length) { return length == 0 ? 0 : ~Word{0} << (kBits - length); }
 
   Trie() = default;
-  Trie(Trie&& other) noexcept : root_(std::exchange(other.root_, 0)), size_(std::exchange(other.size_, 0)) {}
+  Trie(Trie&& other) noexcept
+      : root_(std::exchange(other.root_, 0)),
+        size_(std::exchange(other.size_, 0)),
+        allocated_(std::exchange(other.allocated_, 0)) {}
   Trie& operator=(Trie&& other) noexcept {
     std::swap(root_, other.root_);
     std::swap(size_, other.size_);
+    std::swap(allocated_, other.allocated_);
     return *this;
   }
   ~Trie() { dismantle(SIZE_MAX); }
 
   [[nodiscard]] size_t size() const { return size_; }
+  [[nodiscard]] size_t allocated_bytes() const { return size_t{allocated_} * kGranule; }
 
   [[nodiscard]] uint64_t* find(Key key) const {
     Link link = root_;
@@ -101,6 +107,7 @@ class Trie {
   static constexpr unsigned kSpreadShift = 48;
   static constexpr Link kAddressBits = (Link{1} << kSpreadShift) - 1 - kSizeBits;
   static constexpr size_t kBucketSize = 8;
+  static constexpr size_t kGranule = 16;  // of allocations
 
   struct Leaf {
     Word bits;
@@ -183,20 +190,26 @@ class Trie {
   }
   static size_t bucket_bytes(size_t leaves) { return std::bit_ceil(leaves) * sizeof(Leaf); }
 
-  static Link resize(Link link, size_t old_bytes, size_t new_bytes) {
+  Link resize(Link link, size_t old_bytes, size_t new_bytes) {
     link &= kAddressBits;
     if (link != 0 && old_bytes == new_bytes) return link;
+    if (link != 0) allocated_ -= allocated_size(old_bytes) / kGranule;
+    allocated_ += allocated_size(new_bytes) / kGranule;
     link = reinterpret_cast<Link>(std::realloc(reinterpret_cast<void*>(link), new_bytes));
     PERCH_CHECK(link != 0 && (link & kAddressBits) == link);
     return link;
   }
 
-  static void discard(Link& link) {
+  void discard(Link& link, size_t bytes) {
+    allocated_ -= allocated_size(bytes) / kGranule;
+    deallocate(link);
+  }
+  static void deallocate(Link& link) {
     std::free(reinterpret_cast<void*>(std::exchange(link, 0) & kAddressBits));
   }
 
   // The caller sets the cell's bit afterwards.
-  static uint64_t& open_cell(Link& link, size_t index) {
+  uint64_t& open_cell(Link& link, size_t index) {
     const size_t size = as_node(link)->size();
     link = resize(link, node_bytes(size), node_bytes(size + 1));
     uint64_t* cell = as_node(link)->cells() + index;
@@ -205,9 +218,9 @@ class Trie {
   }
 
   // The caller has cleared the cell's bit.
-  static void close_cell(Link& link, uint64_t* cell) {
+  void close_cell(Link& link, uint64_t* cell) {
     const size_t size = as_node(link)->size();
-    if (size == 0) return discard(link);
+    if (size == 0) return discard(link, node_bytes(1));
     std::memmove(cell, cell + 1, (as_node(link)->cells() + size - cell) * sizeof(uint64_t));
     link = resize(link, node_bytes(size + 1), node_bytes(size));
     note_spread(link);
@@ -252,7 +265,7 @@ class Trie {
     return value;
   }
 
-  static Link& insert_child(Link& link, unsigned octet) {
+  Link& insert_child(Link& link, unsigned octet) {
     const size_t index = as_node(link)->children.rank(octet);
     if (!as_node(link)->children.test(octet)) {
       open_cell(link, index);
@@ -267,7 +280,7 @@ class Trie {
     new (as_node(link)) Node();
     size_ -= kBucketSize;
     for (const Leaf& leaf : as_bucket(bucket)) insert(&link, depth, leaf.key()) = leaf.value;
-    discard(bucket);
+    discard(bucket, bucket_bytes(kBucketSize));
   }
 
   void erase(Link& link, unsigned depth, Key key) {
@@ -294,7 +307,7 @@ class Trie {
     const auto leaf = std::ranges::find(bucket, key, &Leaf::key);
     if (leaf == bucket.end()) return;
     --size_;
-    if (bucket.size() == 1) return discard(link);
+    if (bucket.size() == 1) return discard(link, bucket_bytes(1));
     std::copy(leaf + 1, bucket.end(), leaf);
     link = resize(link, bucket_bytes(bucket.size()), bucket_bytes(bucket.size() - 1)) | (bucket.size() - 1);
   }
@@ -337,12 +350,13 @@ class Trie {
       if (!dismantle(as_node(link)->cells()[i], budget)) return false;
     }
     budget -= std::min<size_t>(budget, 1);
-    discard(link);
+    deallocate(link);
     return true;
   }
 
   Link root_ = 0;
-  size_t size_ = 0;
+  uint32_t size_ = 0;
+  uint32_t allocated_ = 0;  // in granules
 };
 
 // A longest match in steps, so that several searches can take turns and wait for memory side by side. The

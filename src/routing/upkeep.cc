@@ -9,6 +9,8 @@ namespace {
 // A slice looks at so many paths, and a path that needs care counts as kCareCost of them.
 constexpr size_t kSlice = 4096;
 constexpr size_t kCareCost = 24;
+// With long attributes or policies it ends sooner, after this much.
+constexpr Cost kSliceCost = 500 * kMicrosecond;
 
 enum class Care : uint8_t { none, flush, revisit };
 
@@ -41,19 +43,48 @@ Held<PathId> revisit(TableState& table, const Prefix& prefix, PathId id) {
     attributes.add(kLlgrStale);
     received = paths.intern(PackedAttributes(attributes));
   }
-  Importer importer(paths, *peer.rules, prefix.family(), path.source, *received, attributes);
+  Importer importer(paths, *peer.rules, prefix.family(), path.source, *received, attributes, table.spent);
   return paths.hold(importer.path_for(prefix));
 }
 
-void take_care(TableState& table, RouteWriter& writer, const Prefix& prefix, Entry entry) {
+// Takes the paths from `from` on. Returns the one at which the slice ended, if it did.
+std::optional<PathName> take_care(TableState& table, RouteWriter& writer, const Prefix& prefix, Entry entry,
+                                  std::optional<PathName> from) {
+  const Cost until = table.spent + kSliceCost;
   absl::InlinedVector<Held<PathId>, 4> revisited;
   PathIds kept;
+  std::optional<PathName> next;
   for (PathId path : table.paths.paths_of(entry)) {
     const Care care = care_for(table, path, prefix.family());
-    if (care == Care::revisit) path = *revisited.emplace_back(revisit(table, prefix, path));
+    if (care == Care::revisit && !next) {
+      const PathName name = table.paths.source_of(path).name();
+      if (table.spent >= until) {
+        next = name;
+      } else if (name >= from) {
+        path = *revisited.emplace_back(revisit(table, prefix, path));
+      }
+    }
     if (care != Care::flush && path != kNoPath) kept.push_back(path);
   }
   writer.set(prefix, std::move(kept));
+  return next;
+}
+
+// False if the slice ended before they were all done; the walk then stands at what is next.
+bool take_care_of_all(TableState& table, std::span<const std::pair<Prefix, Entry>> due) {
+  Upkeep& walk = *table.upkeep;
+  const Cost until = table.spent + kSliceCost;
+  const std::optional<PathName> from = std::exchange(walk.next_path, std::nullopt);
+  RouteWriter writer(table);
+  for (const auto& [prefix, entry] : due) {
+    if (table.spent < until) {
+      walk.next_path = take_care(table, writer, prefix, entry, prefix == walk.position ? from : std::nullopt);
+      if (!walk.next_path) continue;
+    }
+    walk.position = prefix;
+    return false;
+  }
+  return true;
 }
 
 bool has_flushed_routes(const TableState& table) {
@@ -78,6 +109,7 @@ void request_flush(TableState& table) {
 void request_revisit(TableState& table) {
   request_flush(table);
   table.upkeep->thorough = true;
+  table.upkeep->next_path.reset();
 }
 
 void run_upkeep(TableState& table) {
@@ -94,8 +126,7 @@ void run_upkeep(TableState& table) {
     return true;
   });
 
-  RouteWriter writer(table);
-  for (const auto& [prefix, entry] : due) take_care(table, writer, prefix, entry);
+  if (!take_care_of_all(table, due)) return;
 
   if (!next && !walk.wraps) return finish(table);
   if (!next) walk.wraps = false;

@@ -5,20 +5,53 @@
 #include "sandbox/state.h"
 
 // A chunk is the format version and the size of a chunk of the table, four bytes each, and then that chunk.
-// The last goes on with the config, the clock, the meters and the rest of the control plane. Each is sealed.
+// Once the table has ended, a list of the snapshot's attachments follows. The last chunk goes on with the
+// config, the clock, the meters and the rest of the control plane. Each is sealed.
 
 namespace perch::sandbox {
 namespace {
 
 constexpr size_t kHeaderBytes = 8;
+constexpr size_t kAttachedBytesInAChunk = 128 << 10;  // they are only copied, so a chunk takes more
 
 }  // namespace
 
 struct CopySender::State {
-  explicit State(Sandbox::State& from) : source(from), table(from.control.table()) {}
+  struct Snapshot {
+    Format format{};
+    Buffer state;
+    Attachments attachments;  // those not yet sent
+  };
+
+  explicit State(Sandbox::State& from) : source(from), table(std::in_place, from.control.table()) {}
+
+  void take_snapshot(Time now, Format format) {
+    table.reset();
+    Snapshot& taken = snapshot.emplace();
+    taken.format = save_whole(taken.state, format, [&](Saver& out) {
+      taken.attachments.clear();
+      out.collect_attachments(taken.attachments);
+      out(input::Configure{source.control.config()}, source.clock(now), source.forwarder.meters(),
+          source.control);
+    });
+  }
+
+  // True if that was all of it.
+  bool send_snapshot(Buffer& chunk) {
+    Attachments& left = snapshot->attachments;
+    size_t count = 0;
+    for (size_t bytes = 0; count < left.size() && bytes < kAttachedBytesInAChunk;)
+      bytes += left[count++].bytes().size();
+    Saver out(chunk);
+    out(count);
+    for (; count > 0; --count, left.pop_front()) out(left.front().bytes());
+    if (left.empty()) append(chunk, snapshot->state);
+    return left.empty();
+  }
 
   Sandbox::State& source;
-  routing::TableSender table;
+  std::optional<routing::TableSender> table;  // until the snapshot
+  std::optional<Snapshot> snapshot;
 };
 
 CopySender::CopySender(Sandbox& source) : state_(std::make_unique<State>(*source.state_)) {}
@@ -26,17 +59,18 @@ CopySender::CopySender(Sandbox& source) : state_(std::make_unique<State>(*source
 CopySender::~CopySender() = default;
 
 CopySender::Chunk CopySender::next(Time now, size_t size, Format format) {
-  const Sandbox::State& source = state_->source;
-  PERCH_CHECK(source.journal.empty());
+  State& state = *state_;
+  PERCH_CHECK(state.source.journal.empty());
   Chunk chunk{Buffer(kHeaderBytes)};
-  chunk.last = state_->table.next(size, chunk.bytes);
-  format = std::max(format, state_->table.format());
+  if (state.table) {
+    const bool ended = state.table->next(size, chunk.bytes);
+    format = std::max(format, state.table->format());
+    if (ended) state.take_snapshot(now, format);
+  }
   const auto table_bytes = static_cast<uint32_t>(chunk.bytes.size() - kHeaderBytes);
-  if (chunk.last) {
-    format = save_whole(chunk.bytes, format, [&](Saver& out) {
-      out(input::Configure{source.control.config()}, source.clock(now), source.forwarder.meters(),
-          source.control);
-    });
+  if (state.snapshot) {
+    format = state.snapshot->format;
+    chunk.last = state.send_snapshot(chunk.bytes);
   }
   Writer header(chunk.bytes);
   header.u32(raw(format));
@@ -45,10 +79,14 @@ CopySender::Chunk CopySender::next(Time now, size_t size, Format format) {
   return chunk;
 }
 
-bool CopySender::is_outpaced() const { return state_->table.is_outpaced(); }
+bool CopySender::is_outpaced() const { return state_->table && state_->table->is_outpaced(); }
+
+bool CopySender::has_snapshot() const { return state_->snapshot.has_value(); }
 
 struct CopyReceiver::State {
-  routing::TableReceiver table;
+  routing::TableReceiver receiver;
+  std::optional<routing::Table> table;  // once it has ended
+  Attachments attachments;
 };
 
 CopyReceiver::CopyReceiver() : state_(std::make_unique<State>()) {}
@@ -63,16 +101,24 @@ Result<std::unique_ptr<Sandbox>> CopyReceiver::add(Time now, Bytes chunk, Format
   const Bytes table_chunk = header.take(header.u32());
   if (!header.ok()) return fail("a chunk of the copy is cut short");
   if (!spoken.has(format)) return fail("the copy has format {}, and we speak {}", format, to_string(spoken));
-  auto table = state_->table.add(table_chunk);
-  if (!table) return table.error();
-  if (!*table) return std::unique_ptr<Sandbox>();
+  if (!state_->table) {
+    auto table = state_->receiver.add(table_chunk);
+    if (!table) return table.error();
+    if (!*table) return std::unique_ptr<Sandbox>();
+    state_->table = *std::move(table);
+  }
 
   Loader in(header.rest(), Format(format));
+  for (const Bytes bytes : in.get<std::vector<Bytes>>())
+    state_->attachments.push_back({std::make_shared<Buffer>(copy_of(bytes))});
+  if (!in.ok()) return fail("the copy's buffers are malformed");
+  if (in.empty()) return std::unique_ptr<Sandbox>();
+  in.use_attachments(state_->attachments);
   const auto config = in.get<input::Configure>().config;
   const auto clock = in.get<Time>();
   auto meters = in.get<forwarding::Meters>();
   if (!in.ok()) return fail("the copy's config is malformed");
-  auto copy = std::make_unique<Sandbox::State>(config, std::move(**table), 0);
+  auto copy = std::make_unique<Sandbox::State>(config, *std::exchange(state_->table, std::nullopt), 0);
   in(copy->control);
   in.require(copy->control.progress().time <= clock && clock < kEndOfTime);
   in.require(in.empty() && copy->forwarder.set_meters(std::move(meters)));
@@ -81,6 +127,8 @@ Result<std::unique_ptr<Sandbox>> CopyReceiver::add(Time now, Bytes chunk, Format
   return std::unique_ptr<Sandbox>(new Sandbox(std::move(copy)));
 }
 
-bool CopyReceiver::dismantle() { return state_->table.dismantle(); }
+bool CopyReceiver::dismantle() {
+  return state_->table ? state_->table->dismantle() : state_->receiver.dismantle();
+}
 
 }  // namespace perch::sandbox

@@ -3,8 +3,9 @@
 // Copies a sandbox that keeps working.
 //
 // The tables are walked a chunk at a time, and changes behind the walk are sent after it. When nothing is
-// left, the last chunk adds all the small state in one step. The copy is then exact as of that moment, and
-// needs only the journal from there on.
+// left, the rest of the state is saved in one step, the *snapshot*. The copy will be exact as of that moment,
+// and needs only the journal from there on. The snapshot shares the TCP buffers instead of copying them, and
+// further chunks bring them if they are many.
 
 #include "sandbox/sandbox.h"
 
@@ -20,8 +21,11 @@ class CopySender {
     bool last = false;
   };
 
-  // About `size` bytes, but for the last. Call it between journal batches: has_journal() must be false.
+  // About `size` bytes, but for the last and for a long prefix list. Call it between journal batches:
+  // has_journal() must be false.
   Chunk next(Time now, size_t size, Format format = kFormats.newest);
+
+  [[nodiscard]] bool has_snapshot() const;
 
   // The routes change so fast that the copy may never end, unless chunks go before the sandbox's other work.
   [[nodiscard]] bool is_outpaced() const;

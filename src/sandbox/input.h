@@ -22,6 +22,7 @@ struct Poll {};
 // switch together, whatever their releases.
 struct Work {
   uint32_t backbone_allowance = 0;
+  uint32_t memory_kb = 0;  // allocated, which differs from copy to copy, so the owner's figure counts for all
   bool feeds_by_attributes = false;
   bool drops_old_connections = false;
 

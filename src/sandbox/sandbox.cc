@@ -91,7 +91,11 @@ Time Sandbox::next_deadline() const {
 uint32_t Sandbox::work(Time now, uint32_t backbone_allowance, Output out, Format format,
                        bool room_for_feeds) {
   if (!has_work(backbone_allowance > 0)) return 0;
+  const uint64_t memory_bytes = summary().memory_bytes;
+  // A feed's index adds up to two thirds to the table, and must not take the customer over its limit.
+  room_for_feeds &= memory_bytes <= uint64_t{config().outline().customer.limits.memory_mb} << 19;
   const input::Work work{.backbone_allowance = backbone_allowance,
+                         .memory_kb = static_cast<uint32_t>(memory_bytes >> 10),
                          .feeds_by_attributes = format >= kFeedFormat && room_for_feeds,
                          .drops_old_connections = format >= kSuccessorFormat};
   return state_->journal_and_apply(now, work, out);
@@ -187,13 +191,15 @@ Summary Sandbox::summary() const {
   const bgp::Summary bgp = control.speaker().summary();
   return {.revision = bgp.revision,
           .routes = control.table().routes(),
-          .memory_bytes = sizeof(State) + control.table().memory_bytes() + bgp.memory_bytes +
+          .memory_bytes = sizeof(State) + control.table().allocated_bytes() + bgp.memory_bytes +
                           control.links().memory_bytes(),
           .packets = state_->forwarder.meters().forwarded,
           .sessions = bgp.sessions,
           .established = bgp.established,
           .recovering = bgp.recovering};
 }
+
+Cost Sandbox::spent() const { return state_->control.table().spent(); }
 
 uint32_t Sandbox::resets() const { return state_->control.speaker().resets(); }
 

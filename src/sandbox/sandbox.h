@@ -12,6 +12,7 @@
 
 #include <nlohmann/json_fwd.hpp>
 
+#include "base/cost.h"
 #include "base/format.h"
 #include "base/result.h"
 #include "base/time.h"
@@ -64,9 +65,10 @@ class Sandbox {
   void poll(Time now, Output out);
   [[nodiscard]] Time next_deadline() const;
 
-  // One slice of long work, of at most a few hundred microseconds. While the sandbox is recovering it sends
-  // the reflectors about `backbone_allowance` prefixes at most; it returns how many it sent them. It behaves
-  // as every release that speaks `format` does. Without `room_for_feeds` it builds no index for a feed.
+  // One slice of long work, of a few hundred microseconds as a rule and a few milliseconds at worst. While
+  // the sandbox is recovering it sends the reflectors about `backbone_allowance` prefixes at most; it returns
+  // how many it sent them. It behaves as every release that speaks `format` does. Without `room_for_feeds` it
+  // builds no index for a feed.
   uint32_t work(Time now, uint32_t backbone_allowance, Output out, Format format = kFormats.newest,
                 bool room_for_feeds = true);
   [[nodiscard]] bool has_work(bool with_backbone_allowance) const;
@@ -125,6 +127,7 @@ class Sandbox {
   [[nodiscard]] Summary summary() const;  // takes constant time
   [[nodiscard]] uint32_t resets() const;  // of all its sessions
   [[nodiscard]] Counts counts() const;
+  [[nodiscard]] Cost spent() const;  // on routes, by this copy
 
   // Answers `perch show`, a short slice at a time; see sandbox/show.h.
   [[nodiscard]] Result<nlohmann::json> query(Time now, std::string_view what,

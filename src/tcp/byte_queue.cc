@@ -5,19 +5,32 @@
 #include "base/check.h"
 
 namespace perch::tcp {
+namespace {
+
+constexpr size_t kDoublesUpTo = 64 << 10;
+
+}  // namespace
 
 void ByteQueue::put(size_t offset, Bytes bytes) {
-  // Moving no more than was dropped keeps the cost constant for each byte.
-  if (head_ != 0 && head_ >= size()) {
-    buffer_.erase(buffer_.begin(), buffer_.begin() + static_cast<ptrdiff_t>(head_));
+  if (!buffer_ || buffer_.use_count() > 1) {
+    buffer_ = std::make_shared<Buffer>(copy_of(this->bytes()));
     head_ = 0;
   }
-  if (offset > size()) buffer_.resize(head_ + offset);
+  Buffer& buffer = *buffer_;
+  // Moving no more than was dropped keeps the cost constant for each byte.
+  if (head_ != 0 && head_ >= size()) {
+    buffer.erase(buffer.begin(), buffer.begin() + static_cast<ptrdiff_t>(head_));
+    head_ = 0;
+  }
+  if (offset > size()) buffer.resize(head_ + offset);
   const size_t overlap = std::min(bytes.size(), size() - offset);
-  std::ranges::copy(bytes.first(overlap), buffer_.data() + head_ + offset);
+  std::ranges::copy(bytes.first(overlap), buffer.data() + head_ + offset);
   const Bytes added = bytes.subspan(overlap);
-  make_room(buffer_, added.size());
-  append(buffer_, added);
+  // A long queue does not double, as a slow reader may keep it for minutes.
+  const size_t needed = buffer.size() + added.size();
+  if (needed > kDoublesUpTo) buffer.reserve(allocated_size(needed));
+  make_room(buffer, added.size());
+  append(buffer, added);
 }
 
 void ByteQueue::drop(size_t n) {

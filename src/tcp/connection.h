@@ -94,6 +94,9 @@ class Connection {
   [[nodiscard]] bool closed() const { return state_ == State::closed; }
 
   [[nodiscard]] size_t buffered_bytes() const { return sender_.queued() + receiver_.buffered(); }
+  [[nodiscard]] size_t allocated_bytes() const {
+    return sender_.allocated_bytes() + receiver_.allocated_bytes();
+  }
   [[nodiscard]] Duration round_trip() const { return sender_.round_trip().smoothed(); }
   [[nodiscard]] uint32_t retransmissions() const { return sender_.retransmissions(); }
 

@@ -3,6 +3,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/cost.h"
 #include "tcp/round_trip.h"
 #include "tcp/segment.h"
 
@@ -18,6 +19,7 @@ class Flight {
 
   [[nodiscard]] bool empty() const { return segments_.empty(); }
   [[nodiscard]] size_t size() const { return segments_.size(); }
+  [[nodiscard]] size_t allocated_bytes() const { return allocated_size_of(segments_); }
   [[nodiscard]] uint64_t transmissions() const { return transmissions_; }
   [[nodiscard]] bool has_lost() const { return lost_bytes_ != 0; }
   [[nodiscard]] uint32_t bytes_in_network() const { return in_network_bytes_; }

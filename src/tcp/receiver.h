@@ -43,6 +43,9 @@ class Receiver {
   [[nodiscard]] bool window_reopened() const;
 
   [[nodiscard]] size_t buffered() const { return pending_ ? pending_->bytes.size() : 0; }
+  [[nodiscard]] size_t allocated_bytes() const {
+    return pending_ ? sizeof(Pending) + pending_->bytes.allocated_bytes() : 0;
+  }
 
   template <class Archive>
   void fields(Archive& a) {

@@ -28,6 +28,10 @@ class Sender {
 
   [[nodiscard]] size_t writable() const { return capacity_ - std::min<size_t>(capacity_, queued()); }
   [[nodiscard]] size_t queued() const { return backlog_ ? backlog_->bytes.size() : 0; }
+  [[nodiscard]] size_t allocated_bytes() const {
+    return backlog_ ? sizeof(Backlog) + backlog_->bytes.allocated_bytes() + backlog_->flight.allocated_bytes()
+                    : 0;
+  }
   void write(Bytes bytes);
   void finish();
   // Everything has been acknowledged, the FIN too.

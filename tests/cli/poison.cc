@@ -1,12 +1,11 @@
-// A bug, planted from outside with LD_PRELOAD: a host that compiles one particular AS-path pattern crashes,
-// and with another it hangs. Controllers, which compile them too, are spared.
+// A bug, planted from outside with LD_PRELOAD: a host that hashes one particular AS-path pattern, as it does
+// to compile it, crashes, and with another it hangs. Controllers are spared.
 
 #include <csignal>
 #include <fstream>
 #include <string>
 
 #include <dlfcn.h>
-#include <re2/re2.h>
 
 namespace {
 
@@ -18,14 +17,10 @@ bool is_host() {
 
 }  // namespace
 
-#define RE2_CONSTRUCTOR "_ZN3re23RE2C1ERKNS_11StringPieceERKNS0_7OptionsE"
-
-void construct(re2::RE2* self, const re2::StringPiece& pattern,
-               const re2::RE2::Options& options) asm(RE2_CONSTRUCTOR);
-
-void construct(re2::RE2* self, const re2::StringPiece& pattern, const re2::RE2::Options& options) {
-  if (pattern.find("666001") != re2::StringPiece::npos && is_host()) raise(SIGSEGV);
-  for (volatile bool spin = pattern.find("666002") != re2::StringPiece::npos && is_host(); spin;) {
+extern "C" uint64_t XXH3_64bits(const void* data, size_t size) {
+  const std::string_view bytes(static_cast<const char*>(data), size);
+  if (bytes.find("666001") != std::string_view::npos && is_host()) raise(SIGSEGV);
+  for (volatile bool spin = bytes.find("666002") != std::string_view::npos && is_host(); spin;) {
   }
-  reinterpret_cast<decltype(&construct)>(dlsym(RTLD_NEXT, RE2_CONSTRUCTOR))(self, pattern, options);
+  return reinterpret_cast<decltype(&XXH3_64bits)>(dlsym(RTLD_NEXT, "XXH3_64bits"))(data, size);
 }

@@ -1,1 +1,1 @@
-perch_tests(routing USES routing)
+perch_tests(routing USES routing PkgConfig::re2 absl::strings)

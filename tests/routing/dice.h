@@ -87,9 +87,10 @@ class Dice : public Random {
   }
 
   Policy::Definition policy() {
-    Policy::Definition policy{.prefix_lists = {{"a"}, {"b"}}};
-    for (config::PrefixList& list : policy.prefix_lists) {
+    Policy::Definition policy;
+    for (config::PrefixList list : {config::PrefixList{"a"}, config::PrefixList{"b"}}) {
       while (chance(0.9)) list.prefixes.push_back(range());
+      policy.prefix_lists.emplace_back(list);
     }
     while (chance(0.75)) policy.terms.push_back(term());
     if (chance(0.8)) policy.terms.push_back({});

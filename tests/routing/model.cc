@@ -1,6 +1,9 @@
 #include "model.h"
 
-#include "config/as_path_pattern.h"
+#include <absl/strings/str_replace.h>
+#include <re2/re2.h>
+
+#include "base/archive.h"
 #include "fixtures.h"
 
 namespace perch::routing::testing {
@@ -17,7 +20,8 @@ bool in_ranges(const std::vector<config::PrefixRange>& ranges, const Prefix& pre
 
 bool path_matches(const std::string& pattern, const AsPath& path) {
   static std::map<std::string, std::unique_ptr<RE2>> compiled;
-  if (!compiled[pattern]) compiled[pattern] = config::compile_as_path_pattern(pattern);
+  if (!compiled[pattern])
+    compiled[pattern] = std::make_unique<RE2>(absl::StrReplaceAll(pattern, {{"_", "(?:^| |$)"}}));
   return RE2::PartialMatch(to_string(path), *compiled[pattern]);
 }
 
@@ -25,8 +29,10 @@ bool matches(const Policy::Definition& policy, const config::Match& match, const
              const Attributes& attributes) {
   if (match.family && match.family != prefix.family()) return false;
   if (!match.prefixes.empty() && !in_ranges(match.prefixes, prefix)) return false;
-  for (const config::PrefixList& list : policy.prefix_lists) {
-    if (list.name == match.prefix_list && !in_ranges(list.prefixes, prefix)) return false;
+  for (const PrefixList& list : policy.prefix_lists) {
+    if (list.name() == match.prefix_list &&
+        !in_ranges(load<config::PrefixList>(list.archived())->prefixes, prefix))
+      return false;
   }
   if (!match.as_path.empty() && !path_matches(match.as_path, attributes.as_path)) return false;
   bool any = match.communities.empty();

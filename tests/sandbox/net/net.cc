@@ -57,6 +57,8 @@ void Router::ship_journal(Time now, bool with_counters) {
     divert_journal(std::move(batch));
   } else if (shadow_) {
     value_of(shadow_->replay(now + shadow_skew(), batch));
+  } else if (copy_ && copy_->sender->has_snapshot()) {
+    copy_->batches.push_back(std::move(batch));
   }
 }
 
@@ -71,7 +73,9 @@ void Router::copy_chunk(Time now) {
   const auto chunk = copy_->sender->next(now + skew_, copy_->chunk_bytes);
   shadow_ = value_of(copy_->receiver.add(now + shadow_skew(), chunk.bytes));
   PERCH_CHECK(chunk.last == has_shadow());
-  if (chunk.last) copy_.reset();
+  if (!chunk.last) return;
+  for (const Buffer& batch : copy_->batches) value_of(shadow_->replay(now + shadow_skew(), batch));
+  copy_.reset();
 }
 
 void Router::promote() {

@@ -54,6 +54,7 @@ class Router {
     std::unique_ptr<sandbox::CopySender> sender;
     sandbox::CopyReceiver receiver;
     size_t chunk_bytes = 0;
+    std::vector<Buffer> batches;  // since the snapshot
   };
 
   sandbox::Output out() { return {sent_, sent_}; }

@@ -1,0 +1,151 @@
+#include "config/cost.h"
+
+#include <algorithm>
+#include <array>
+
+#include "config/as_path_pattern.h"
+#include "config/checker.h"
+
+namespace perch::config {
+namespace {
+
+// Together they hold a route with 4 kB of attributes to about 2 ms.
+constexpr size_t kMaxPatterns = 64;
+constexpr size_t kMaxMatchedCommunities = 1024;
+constexpr size_t kMaxEdits = 256;
+
+// To receive, check, journal and apply a config. tests/cost measures whether these hold.
+constexpr Cost kMaxApplyCost = 10 * kMillisecond;
+constexpr Cost kCircuitCost = 4000;
+constexpr Cost kAddressCost = 2500;
+constexpr Cost kSwitchCost = 250;
+constexpr Cost kNeighbourCost = 10'000;
+constexpr Cost kStaticRouteCost = 2000;
+constexpr Cost kNextHopCost = 2500;
+constexpr Cost kFilterCost = 3000;  // a prefix list, policy or ACL
+constexpr Cost kIpv4RangeCost = 300;
+constexpr Cost kIpv6RangeCost = 600;
+constexpr Cost kTermCost = 2500;
+constexpr Cost kCommunityCost = 100;
+constexpr Cost kRuleCost = 300;
+
+size_t count_of(const Communities& communities) {
+  return communities.standard.size() + communities.extended.size() + communities.large.size();
+}
+
+size_t edits_of(const Set& set) {
+  return set.prepend.size() + count_of(set.remove_communities) + count_of(set.add_communities);
+}
+
+Cost sum(const auto& items, auto cost_of_one) {
+  Cost cost = 0;
+  for (const auto& item : items) cost += cost_of_one(item);
+  return cost;
+}
+
+Cost range_cost(const PrefixRange& range) {
+  return range.prefix.family() == Family::ipv4 ? kIpv4RangeCost : kIpv6RangeCost;
+}
+
+Cost list_cost(const PrefixList& list) { return kFilterCost + sum(list.prefixes, range_cost); }
+
+// A shadow compiles a pattern twice: to check the config, and to apply it.
+Cost pattern_cost(const std::string& text) {
+  if (text.empty()) return 0;
+  const auto pattern = AsPathPattern::compile(text);
+  return pattern ? 2 * pattern->compile_cost() : 0;
+}
+
+Cost term_cost(const Term& term) {
+  return kTermCost + sum(term.match.prefixes, range_cost) + pattern_cost(term.match.as_path) +
+         kCommunityCost * (count_of(term.match.communities) + edits_of(term.set));
+}
+
+Cost policy_cost(const Policy& policy) { return kFilterCost + sum(policy.terms, term_cost); }
+
+Cost circuit_cost(const Circuit& circuit) {
+  return kCircuitCost + kAddressCost * circuit.addresses.size() + kSwitchCost * circuit.switches.size();
+}
+
+Cost route_cost(const StaticRoute& route) { return kStaticRouteCost + kNextHopCost * route.via.size(); }
+
+Cost acl_cost(const Acl& acl) { return kFilterCost + kRuleCost * acl.rules.size(); }
+
+double in_ms(Cost cost) { return static_cast<double>(cost) / kMillisecond; }
+
+void check_apply_cost(Checker& check, const Customer& customer) {
+  using Part = std::pair<std::string_view, Cost>;
+  const std::array<Part, 6> parts{{{"circuits", sum(customer.circuits, circuit_cost)},
+                                   {"neighbours", kNeighbourCost * customer.neighbours.size()},
+                                   {"static_routes", sum(customer.static_routes, route_cost)},
+                                   {"prefix_lists", sum(customer.prefix_lists, list_cost)},
+                                   {"policies", sum(customer.policies, policy_cost)},
+                                   {"acls", sum(customer.acls, acl_cost)}}};
+  const Cost total = sum(parts, [](const Part& part) { return part.second; });
+  const auto [key, largest] = std::ranges::max(parts, {}, &Part::second);
+  check.require(total <= kMaxApplyCost, key,
+                "the config is too large: applying it would hold up a host for {:.1f} ms, {:.1f} of them for "
+                "these, and the most is {:.0f}",
+                in_ms(total), in_ms(largest), in_ms(kMaxApplyCost));
+}
+
+void check_route_cost(Checker& check, const Policy& policy) {
+  const PolicySize size = size_of(policy.terms);
+  check.require(
+      size.patterns <= kMaxPatterns, "terms",
+      "{} as_path patterns would take too long for one route; the most is {}, so join some with '|'",
+      size.patterns, kMaxPatterns);
+  check.require(size.matched_communities <= kMaxMatchedCommunities, "terms",
+                "matching {} communities would take too long for one route; the most is {}",
+                size.matched_communities, kMaxMatchedCommunities);
+  check.require(size.edits <= kMaxEdits, "terms",
+                "setting {} communities and prepends would take too long for one route; the most is {}",
+                size.edits, kMaxEdits);
+}
+
+size_t allocated_bytes(const std::string& text) {
+  return text.capacity() > std::string().capacity() ? allocated_size(text.capacity() + 1) : 0;
+}
+
+size_t allocated_bytes(const Communities& communities) {
+  return allocated_size_of(communities.standard) + allocated_size_of(communities.extended) +
+         allocated_size_of(communities.large);
+}
+
+}  // namespace
+
+PolicySize size_of(std::span<const Term> terms) {
+  PolicySize size;
+  size_t passed_on = 0;
+  for (const Term& term : terms) {
+    size.patterns += term.match.as_path.empty() ? 0 : 1;
+    size.matched_communities += count_of(term.match.communities);
+    size.edits = std::max(size.edits, passed_on + edits_of(term.set));
+    if (term.action == Action::next) passed_on += edits_of(term.set);
+  }
+  return size;
+}
+
+std::optional<Problem> check_cost(const Customer& customer) {
+  Checker check;
+  check.each("policies", customer.policies, SIZE_MAX,
+             [&](const Policy& policy) { check_route_cost(check, policy); });
+  check_apply_cost(check, customer);
+  return check.problem();
+}
+
+size_t allocated_bytes(const Set& set) {
+  return allocated_size_of(set.prepend) + allocated_bytes(set.remove_communities) +
+         allocated_bytes(set.add_communities);
+}
+
+size_t allocated_bytes(const std::vector<Term>& terms) {
+  return allocated_size_of(terms) + sum(terms, [](const Term& term) {
+           const Match& match = term.match;
+           return allocated_bytes(term.name) + allocated_bytes(match.prefix_list) +
+                  allocated_size_of(match.prefixes) + allocated_bytes(match.as_path) +
+                  allocated_bytes(match.communities) + allocated_bytes(term.set);
+         });
+}
+
+}  // namespace perch::config

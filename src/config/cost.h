@@ -1,0 +1,30 @@
+#pragma once
+
+// What a customer's config costs the hosts that run it. docs/isolation.md has the limits.
+
+#include <optional>
+#include <span>
+
+#include "base/cost.h"
+#include "config/customer.h"
+#include "config/problem.h"
+
+namespace perch::config {
+
+// What decides how long a policy takes for one route.
+struct PolicySize {
+  size_t patterns = 0;
+  size_t matched_communities = 0;
+  size_t edits = 0;  // the most communities and prepends that the terms can set on one route
+};
+PolicySize size_of(std::span<const Term> terms);
+
+// Refuses a valid customer if a host would take too long to apply its config, or to run one route through one
+// of its policies. A host does each of those in one step, while its other customers wait.
+[[nodiscard]] std::optional<Problem> check_cost(const Customer& customer);
+
+// What they hold on the heap.
+size_t allocated_bytes(const Set& set);
+size_t allocated_bytes(const std::vector<Term>& terms);
+
+}  // namespace perch::config

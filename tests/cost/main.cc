@@ -1,0 +1,95 @@
+// A fuzzer for cost. Each seed plays a hostile customer against a whole sandbox, and fails if one step of a
+// host takes too long, if the sandbox passes its memory limit, or if it counts its memory wrongly.
+
+#include <map>
+#include <random>
+
+#include <CLI/CLI.hpp>
+
+#include "actions.h"
+#include "rig.h"
+
+namespace perch::cost_fuzz {
+namespace {
+
+// A step is over its bound only if it is so in each of this many runs.
+constexpr int kRuns = 6;
+
+struct Options {
+  std::vector<uint64_t> seeds;
+  double seconds = 0;
+  double slower = 1;
+  bool verbose = false;
+};
+
+double in_ms(Duration duration) { return to_seconds(duration) * 1e3; }
+
+class Fuzzer {
+ public:
+  explicit Fuzzer(Options options) : options_(std::move(options)) {}
+
+  int run() {
+    for (const uint64_t seed : options_.seeds) try_seed(seed);
+    const auto end = std::chrono::steady_clock::now() + std::chrono::duration<double>(options_.seconds);
+    for (std::random_device random; std::chrono::steady_clock::now() < end;) try_seed(random());
+    for (const auto& [kind, took] : longest_) fmt::print("longest {}: {:.1f} ms\n", kind, in_ms(took));
+    fmt::print("Done: {} seeds, {} steps, {} failed\n", seeds_, steps_, failures_);
+    return failures_ == 0 && seeds_ > 0 ? 0 : 1;
+  }
+
+ private:
+  void try_seed(uint64_t seed) {
+    ++seeds_;
+    fmt::print(stderr, "# seed {}\n", seed);  // in case of a crash
+    try {
+      check(seed);
+    } catch (const Violation& violation) {
+      ++failures_;
+      fmt::print("seed {} FAILED: {}\n", seed, violation.what());
+      std::fflush(stdout);
+    }
+  }
+
+  void check(uint64_t seed) {
+    Stopwatch watch;
+    play(seed, watch, options_.verbose);
+    for (int runs = 1; is_over(watch.steps()[watch.worst()]); ++runs) {
+      if (runs == kRuns) throw Violation(describe(watch, watch.worst()));
+      Stopwatch again;
+      play(seed, again, false);
+      if (!watch.keep_shortest(again)) throw Violation("two runs took different steps");
+    }
+    steps_ += watch.steps().size();
+    for (const auto& [kind, took] : watch.steps()) longest_[kind.name] = std::max(longest_[kind.name], took);
+  }
+
+  [[nodiscard]] bool is_over(const Stopwatch::Step& step) const {
+    return in_ms(step.took) > in_ms(step.kind.bound) * options_.slower;
+  }
+
+  static std::string describe(const Stopwatch& watch, size_t index) {
+    const auto& [kind, took] = watch.steps()[index];
+    return fmt::format("step {} ({}) took {:.1f} ms, and may take {:.0f}", index, kind.name, in_ms(took),
+                       in_ms(kind.bound));
+  }
+
+  Options options_;
+  std::map<std::string_view, Duration> longest_;
+  size_t seeds_ = 0;
+  size_t steps_ = 0;
+  size_t failures_ = 0;
+};
+
+}  // namespace
+}  // namespace perch::cost_fuzz
+
+int main(int argc, char** argv) {
+  perch::cost_fuzz::Options options;
+  CLI::App app("Looks for inputs that cost a host too much time or memory.");
+  app.add_option("seeds", options.seeds, "Seeds to play");
+  app.add_option("--seconds", options.seconds, "Then play random seeds for this long");
+  app.add_option("--slower", options.slower, "Multiply the bounds on time by this");
+  app.add_flag("--verbose", options.verbose, "Say what each seed does");
+  CLI11_PARSE(app, argc, argv);
+  return perch::cost_fuzz::Fuzzer(std::move(options)).run();
+}
