@@ -154,7 +154,7 @@ class Speaker {
   void find_next_deadline();
 
   // speaker_work.cc
-  void stop_slowest_reader(PeerContext& context);
+  bool shed_backlogs(PeerContext& context);
   void read(PeerContext& context);
   uint32_t write(PeerContext& context, uint32_t backbone_allowance);
   void review(PeerContext& context);

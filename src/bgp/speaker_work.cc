@@ -17,11 +17,11 @@ constexpr Duration kPatienceWithSlowReaders = 10s;
 
 uint32_t Speaker::work(Time now, uint32_t backbone_allowance, SegmentSink& out) {
   PeerContext context = context_at(now);
+  const bool is_shedding = shed_backlogs(context);
   if (table_.has_work()) table_.work();
-  stop_slowest_reader(context);
   read(context);
   review(context);
-  const uint32_t paced = write(context, backbone_allowance);
+  const uint32_t paced = is_shedding ? 0 : write(context, backbone_allowance);
   review(context);
 
   if (monitor_) monitor_->work(now, config_->outline(), peers_, table_);
@@ -37,12 +37,16 @@ void Speaker::set_memory_in_use(uint64_t bytes) {
 }
 
 // Backlogs grow with withdrawals too, so closing the sessions that send routes would not bound them.
-void Speaker::stop_slowest_reader(PeerContext& context) {
+// So over the memory limit the session with the largest backlog is closed. Returns true while one is being
+// freed, and nothing that could add to the others may run.
+bool Speaker::shed_backlogs(PeerContext& context) {
   const uint64_t limit = uint64_t{config_->outline().customer.limits.memory_mb} << 20;
-  if (context.memory_bytes() <= limit || table_.is_tidying() || peers_.empty()) return;
-  Peer& slowest =
-      *std::ranges::max_element(peers_, {}, [&](const Peer& peer) { return peer.backlog_size(table_); });
-  if (slowest.backlog_size(table_) > 0) slowest.stop_for_memory(context);
+  if (context.memory_bytes() <= limit || peers_.empty()) return false;
+  if (table_.is_freeing_backlogs()) return true;
+  Peer& slowest = *std::ranges::max_element(peers_, {}, [&](const Peer& peer) { return peer.backlog_size(table_); });
+  if (slowest.backlog_size(table_) == 0) return false;
+  slowest.stop_for_memory(context);
+  return true;
 }
 
 void Speaker::read(PeerContext& context) {

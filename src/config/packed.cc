@@ -1,6 +1,7 @@
 #include "config/packed.h"
 
 #include "base/archive.h"
+#include "base/cost.h"
 
 namespace perch::config {
 namespace {
@@ -46,6 +47,10 @@ Packed::Packed(Router router) : outline_(std::move(router)) {
       std::exchange(customer.policies, {}));
   bytes_.shrink_to_fit();
   lay_out(circuits, ends);
+
+  memory_bytes_ = sizeof(Packed) + allocated_size_of(bytes_) + allocated_size_of(neighbours_at_) + allocated_size_of(circuits_) +
+                  allocated_size_of(addresses_) + allocated_size_of(switches_) + allocated_size_of(customer.acls);
+  for (const Acl& acl : customer.acls) memory_bytes_ += allocated_size_of(acl.rules);
 }
 
 void Packed::lay_out(const std::vector<config::Circuit>& circuits, std::span<const size_t> ends) {

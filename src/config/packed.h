@@ -39,7 +39,7 @@ class Packed {
   [[nodiscard]] std::vector<StaticRoute> static_routes() const;
   [[nodiscard]] Router unpack() const;
 
-  [[nodiscard]] size_t memory_bytes() const { return bytes_.size() + circuits_.size() * sizeof(Circuit); }
+  [[nodiscard]] size_t memory_bytes() const { return memory_bytes_; }
 
  private:
   void lay_out(const std::vector<config::Circuit>& circuits, std::span<const size_t> ends);
@@ -48,6 +48,7 @@ class Packed {
   Buffer bytes_;  // circuits, neighbours, static routes, prefix lists, policies
   std::vector<uint32_t> neighbours_at_;
   size_t static_routes_at_ = 0;
+  size_t memory_bytes_ = 0;
   std::vector<Circuit> circuits_;
   std::vector<Prefix> addresses_;
   std::vector<Endpoint> switches_;

@@ -119,8 +119,7 @@ void trim_log(TableState& table) {
 void evict_excess(TableState& table) { evict_down_to(table, log_bound(table)); }
 
 void drop_idle_backlogs(TableState& table) {
-  const auto is_idle = [](const Peer& peer) { return !peer.out.active() && !peer.backlog.empty(); };
-  const auto peer = std::ranges::find_if(table.peers, is_idle);
+  const auto peer = std::ranges::find_if(table.peers, has_idle_backlog);
   if (peer == table.peers.end()) return;
   for (const auto& [prefix, value] : peer->backlog.read({}, std::nullopt, kDropSlice).items) {
     take_from_backlog(table, id_of(table, *peer), prefix);

@@ -16,6 +16,8 @@ inline PathId backlog_path(uint64_t value) { return PathId{static_cast<uint32_t>
 
 void publish(TableState& table, Change change);
 
+inline bool has_idle_backlog(const Peer& peer) { return !peer.out.active() && !peer.backlog.empty(); }
+
 // Split horizon: to a peer, its own path is no path.
 PathId seen_by(const TableState& table, PeerId peer, PathId path);
 

@@ -228,20 +228,27 @@ bool Table::is_sweeping(PeerId peer) const {
   return state_->peer(peer).out.sweeping() || state_->peer(peer).feeding;
 }
 
-size_t Table::backlog_size(PeerId peer) const { return state_->peer(peer).backlog.size(); }
+size_t Table::backlog_size(PeerId peer) const {
+  const Feed* feed = feed_of(*state_, peer);
+  return state_->peer(peer).backlog.size() + (feed != nullptr ? feed->early.size() : 0);
+}
 
 Cost Table::spent() const { return state_->spent; }
 
 bool Table::has_work() const { return state_->upkeep || state_->untidy; }
 
-bool Table::is_tidying() const { return state_->untidy; }
+bool Table::is_freeing_backlogs() const {
+  const auto has_ended = [&](const auto& feed) { return !state_->peer(feed.first).feeding; };
+  return state_->untidy && (std::ranges::any_of(state_->peers, has_idle_backlog) || std::ranges::any_of(state_->feeds.of, has_ended));
+}
 
 // Tidying goes first, as it frees what the walk would add to.
 void Table::work() {
   if (state_->upkeep && !state_->untidy) return run_upkeep(*state_);
+  const bool is_freeing = is_freeing_backlogs();
   state_->untidy = false;
   trim_log(*state_);
-  evict_excess(*state_);
+  if (!is_freeing) evict_excess(*state_);
   drop_idle_backlogs(*state_);
   tidy_feeds(*state_);
   if (!state_->untidy && state_->has_old_policies) state_->count_policies();

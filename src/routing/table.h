@@ -87,7 +87,7 @@ class Table {
   // While there is any, some routes are yet to be flushed, tagged or run through new rules.
   [[nodiscard]] bool has_work() const;
   void work();
-  [[nodiscard]] bool is_tidying() const;  // some of that work will free memory
+  [[nodiscard]] bool is_freeing_backlogs() const;  // of sessions that have ended
 
   // The cost of all calls so far. A copy starts from zero, but each call adds the same to it.
   [[nodiscard]] Cost spent() const;
