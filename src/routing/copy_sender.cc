@@ -11,7 +11,7 @@ namespace {
 constexpr size_t kItemsAtOnce = 64;
 constexpr size_t kNamesAtOnce = 16 << 10;
 constexpr size_t kGrowBy = 4 << 10;
-constexpr size_t kUsualAttributeBytes = 64;
+
 // A chunk is full sooner if its records take long to receive: this much counts as one more byte.
 constexpr Cost kByteCost = 50;
 constexpr uint64_t kChangesDroppedAtOnce = 2048;
@@ -57,7 +57,7 @@ class TableSender::Stream {
   [[nodiscard]] Format format() const { return format_; }
 
   bool next(size_t size, Buffer& out) {
-    long_attribute_bytes_ = 0;
+    progress_.pay(size);
     out_ = &out;
     written_ = out.size();
     full_at_ = written_ + std::max<size_t>(size, 1);
@@ -65,8 +65,6 @@ class TableSender::Stream {
     const bool last = send();
     progress_.set_names_bytes(
         std::apply([](auto&... kind) { return (allocated_size_of(kind.given) + ...); }, names_));
-    // A chunk of long attributes carries few changes, and pays off no more than those.
-    progress_.pay(std::max(size - std::min(size, long_attribute_bytes_), 4 * kUsualAttributeBytes));
     out.resize(written_);
     return last;
   }
@@ -323,7 +321,6 @@ class TableSender::Stream {
   void send_definition(uint32_t reused, const PackedAttributes& attributes) {
     put_numbers({head_of(Record::attributes), reused, attributes.bytes().size()});
     put_bytes(attributes.bytes());
-    long_attribute_bytes_ += std::max(attributes.bytes().size(), kUsualAttributeBytes) - kUsualAttributeBytes;
   }
   void send_definition(uint32_t reused, const Path& path) {
     charge(2 * table_.paths[path.received].bytes().size());  // the receiver unpacks them
@@ -352,7 +349,7 @@ class TableSender::Stream {
   size_t written_ = 0;
   size_t full_at_ = 0;
   size_t weight_ = 0;  // bytes that this chunk counts for beside its own
-  size_t long_attribute_bytes_ = 0;  // in this chunk, beyond what is usual
+
   size_t longest_list_ = 0;
   std::set<uint64_t> sent_lists_;  // by digest
   std::set<uint64_t> sent_policies_;
