@@ -43,7 +43,8 @@ bool Speaker::shed_backlogs(PeerContext& context) {
   const uint64_t limit = uint64_t{config_->outline().customer.limits.memory_mb} << 20;
   if (context.memory_bytes() <= limit || peers_.empty()) return false;
   if (table_.is_freeing_backlogs()) return true;
-  Peer& slowest = *std::ranges::max_element(peers_, {}, [&](const Peer& peer) { return peer.backlog_size(table_); });
+  Peer& slowest =
+      *std::ranges::max_element(peers_, {}, [&](const Peer& peer) { return peer.backlog_size(table_); });
   if (slowest.backlog_size(table_) == 0) return false;
   slowest.stop_for_memory(context);
   return true;

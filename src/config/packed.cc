@@ -48,8 +48,9 @@ Packed::Packed(Router router) : outline_(std::move(router)) {
   bytes_.shrink_to_fit();
   lay_out(circuits, ends);
 
-  memory_bytes_ = sizeof(Packed) + allocated_size_of(bytes_) + allocated_size_of(neighbours_at_) + allocated_size_of(circuits_) +
-                  allocated_size_of(addresses_) + allocated_size_of(switches_) + allocated_size_of(customer.acls);
+  memory_bytes_ = sizeof(Packed) + allocated_size_of(bytes_) + allocated_size_of(neighbours_at_) +
+                  allocated_size_of(circuits_) + allocated_size_of(addresses_) +
+                  allocated_size_of(switches_) + allocated_size_of(customer.acls);
   for (const Acl& acl : customer.acls) memory_bytes_ += allocated_size_of(acl.rules);
 }
 

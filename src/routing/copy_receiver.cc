@@ -26,6 +26,13 @@ bool is_well_formed(const Source& source) {
          source.via.next_hop.kind <= NextHop::Kind::backbone;
 }
 
+bool is_well_formed(const LocalRoutes::value_type& route) {
+  const auto& [prefix, sources] = route;
+  const auto is_local = [](const Source& source) { return source.peer == kNoPeer && is_well_formed(source); };
+  return prefix == prefix.network() && std::ranges::all_of(sources, is_local) &&
+         std::ranges::adjacent_find(sources, std::greater_equal(), &Source::name) == sources.end();
+}
+
 bool is_well_formed(const Inbound& in) {
   return in.flush_below <= in.generation && in.tag_below <= in.generation && in.generation < kMostGenerations;
 }
@@ -288,6 +295,8 @@ class TableReceiver::Stream {
     in_.require(in_.get<uint64_t>() == paths().memory_bytes());
     in_.require(table_->peers.size() <= raw(kNoPeer) && table_->max_paths > 0);
     for (const Peer& peer : table_->peers) in_.require(is_well_formed(peer, table_->log));
+    for (const auto& route : table_->unwritten_routes) in_.require(is_well_formed(route));
+    for (const Prefix& prefix : table_->local_prefixes) in_.require(prefix == prefix.network());
     in_.require(tallies_agree() && hand_out_backlogs() && resume_feeds());
   }
 

@@ -11,6 +11,7 @@ namespace {
 
 constexpr size_t kFeedFrom = 512;  // a sweep takes as many at once, and packs them as well
 constexpr size_t kFeedSlice = 1024;
+constexpr Cost kBucketCost = 25;
 constexpr size_t kFeedGroup = 128;  // prefixes whose paths are fetched together
 
 }  // namespace
@@ -108,6 +109,7 @@ void Exporter::send_announcements(std::span<const Change> changes) {
 // Returns how many prefixes it has looked at.
 size_t Exporter::take_bucket(Announcements& into, size_t limit) {
   Feed::Place& next = feed_->next;
+  table_.spent += kBucketCost;
   const FeedOrder::Bucket& bucket = table_.feeds.order[next.bucket];
   size_t taken = 0;
   for (auto item = bucket.lower_bound(next.prefix); item != bucket.end(); ++item, ++taken) {

@@ -19,18 +19,15 @@ struct Upkeep {
 
 using Policies = std::map<uint64_t, Policy>;  // by digest
 
-struct LocalRouteName {
-  Prefix prefix;
-  uint32_t number = 0;
-
-  auto operator<=>(const LocalRouteName&) const = default;
-};
+// The connected and static paths of each prefix, in the order of their names.
+using LocalRoutes = std::map<Prefix, std::vector<Source>>;
 
 // The part of a table that is small enough to be saved in one step.
 struct Ledger {
   std::vector<Peer> peers;  // by PeerId
   std::vector<std::pair<std::string, Policy>> policies;
-  std::vector<LocalRouteName> local_routes;
+  std::vector<Prefix> local_prefixes;  // that the config has routes for
+  LocalRoutes unwritten_routes;        // yet to be put in the table; a prefix with none is to lose its own
   uint8_t max_paths = 1;
   std::optional<Upkeep> upkeep;
   bool untidy = false;            // the log or a backlog may hold what nobody will read

@@ -24,7 +24,8 @@ void RouteWriter::put(const Prefix& prefix, PathName name, PathId path) {
 
 void RouteWriter::set(const Prefix& prefix, PathIds paths) {
   table_.spent += kPrefixCost + kListedPathCost * paths.size();
-  uint64_t& cell = *table_.entries.find(prefix);
+  if (paths.empty() && table_.entries.find(prefix) == nullptr) return;
+  uint64_t& cell = table_.entries.insert(prefix);
   plan(Entry(cell), table_.paths.entry_of(std::move(paths), table_.max_paths));
   step_puts_.reset();
   take_step(prefix, cell);

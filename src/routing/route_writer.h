@@ -16,7 +16,7 @@ class RouteWriter {
   // Adds or replaces the path of that name; kNoPath removes it.
   void put(const Prefix& prefix, PathName name, PathId path);
 
-  // For a prefix that is in the table. `paths` are in the order of their names.
+  // `paths` are in the order of their names.
   void set(const Prefix& prefix, PathIds paths);
 
  private:

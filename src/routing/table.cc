@@ -17,6 +17,7 @@ namespace {
 constexpr ByFamily<uint64_t> kPrefixBytes{16, 40};
 constexpr uint64_t kBacklogBytes = 24;
 constexpr uint64_t kPeerBytes = 320;
+constexpr uint64_t kUnwrittenRouteBytes = 160;
 
 bool is_vacant(const Peer& peer) {
   return !peer.configured && peer.in.ipv4.held() == 0 && peer.in.ipv6.held() == 0 && peer.backlog.empty();
@@ -235,15 +236,17 @@ size_t Table::backlog_size(PeerId peer) const {
 
 Cost Table::spent() const { return state_->spent; }
 
-bool Table::has_work() const { return state_->upkeep || state_->untidy; }
+bool Table::has_work() const { return state_->upkeep || state_->untidy || !state_->unwritten_routes.empty(); }
 
 bool Table::is_freeing_backlogs() const {
   const auto has_ended = [&](const auto& feed) { return !state_->peer(feed.first).feeding; };
-  return state_->untidy && (std::ranges::any_of(state_->peers, has_idle_backlog) || std::ranges::any_of(state_->feeds.of, has_ended));
+  return state_->untidy && (std::ranges::any_of(state_->peers, has_idle_backlog) ||
+                            std::ranges::any_of(state_->feeds.of, has_ended));
 }
 
 // Tidying goes first, as it frees what the walk would add to.
 void Table::work() {
+  if (!state_->unwritten_routes.empty() && !state_->untidy) return write_local_routes(*state_);
   if (state_->upkeep && !state_->untidy) return run_upkeep(*state_);
   const bool is_freeing = is_freeing_backlogs();
   state_->untidy = false;
@@ -303,7 +306,8 @@ uint64_t Table::allocated_bytes() const {
   uint64_t bytes = allocated_size(sizeof(TableState)) + table.entries.allocated_bytes() +
                    table.paths.allocated_bytes() + table.log.memory_bytes() + table.backlog_bytes +
                    table.feeds.order.allocated_bytes() + table.policy_bytes + allocated_size_of(table.peers) +
-                   allocated_size_of(table.local_routes);
+                   allocated_size_of(table.local_prefixes) +
+                   kUnwrittenRouteBytes * table.unwritten_routes.size();
   for (const CopyProgress* copy : table.copies) bytes += copy->allocated_bytes();
   return bytes;
 }

@@ -1,1 +1,1 @@
-perch_tests(config USES config)
+perch_tests(config USES config PkgConfig::re2 absl::strings)

@@ -9,6 +9,10 @@
 #include "actions.h"
 #include "rig.h"
 
+// As in perchd, where another thread gives pages back to the system.
+extern "C" const char* const malloc_conf =
+    "background_thread:true,narenas:1,dirty_decay_ms:2000,muzzy_decay_ms:0,slab_sizes:1-256:1";
+
 namespace perch::cost_fuzz {
 namespace {
 

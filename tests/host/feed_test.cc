@@ -37,5 +37,30 @@ TEST(Feed, WaitsForAShadowThatIsBusyButNotForOneThatCrawlsOrHasStopped) {
   EXPECT_GT(batches_written(1h), 9700);
 }
 
+TEST(Feed, WaitsSoonerForAShadowWhoseBatchesTakeLong) {
+  node::Wiretap network;
+  Channels channels(Incarnation{1}, network, [](runtime::StreamId) {});
+  Journal journal;
+  journal.reset({kEpoch, 1});
+  Feed feed(CustomerId{1}, journal, channels);
+  feed.on_follow(kStream, kShadow, {.epoch = kEpoch, .have = journal.head()});
+  const Time now{1h};
+  feed.poll(now, kEpoch, kShadow);
+  const auto write = [&] {
+    const uint64_t index = journal.head().index + 1;
+    journal.append(now, {kEpoch, index}, {}, index * 4 * kMillisecond);
+  };
+  while (!feed.is_crowded(now)) write();
+  EXPECT_LT(journal.head().index, 16u);
+
+  // A promoted shadow replays all that it was sent in one step. It cannot acknowledge what it was not sent.
+  while (journal.head().index < 200) write();
+  feed.poll(now, kEpoch, kShadow);
+  feed.on_applied(now, kStream, {kEpoch, 30});
+  EXPECT_EQ(feed.status_of(kShadow).applied, 1u);
+  feed.on_applied(now, kStream, {kEpoch, 20});
+  EXPECT_EQ(feed.status_of(kShadow).applied, 20u);
+}
+
 }  // namespace
 }  // namespace perch::host
