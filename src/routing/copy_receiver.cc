@@ -66,8 +66,9 @@ class TableReceiver::Stream {
 
   bool dismantle() {
     ended_ = true;
+    size_t budget = PrefixMap::kDismantleBudget;
     return table_->dismantle() &&
-           std::ranges::all_of(backlogs_, [](auto& named) { return named.second.dismantle(); });
+           std::ranges::all_of(backlogs_, [&](auto& named) { return named.second.dismantle(budget); });
   }
 
  private:

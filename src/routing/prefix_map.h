@@ -102,12 +102,13 @@ class PrefixMap {
     return slice;
   }
 
-  // Frees a slice; true when nothing is left. Only for a map that will not be used again.
-  bool dismantle() { return ipv4_.dismantle(kSlice) && ipv6_.dismantle(kSlice); }
+  // Frees allocations while the budget lasts; true when none is left. Only for a map that will not be used
+  // again.
+  static constexpr size_t kDismantleBudget = 1024;  // for a slice
+  bool dismantle(size_t& budget) { return ipv4_.dismantle(budget) && ipv6_.dismantle(budget); }
 
  private:
   using Wide = __uint128_t;
-  static constexpr size_t kSlice = 1024;
 
   static bool is_ipv4(const Prefix& prefix) { return prefix.family() == Family::ipv4; }
 

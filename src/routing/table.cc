@@ -275,9 +275,10 @@ void TableState::count_policies() {
 bool Table::dismantle() { return state_->dismantle(); }
 
 bool TableState::dismantle() {
-  return entries.dismantle() && log.dismantle() && paths.dismantle() && feeds.order.dismantle() &&
-         std::ranges::all_of(feeds.of, [](auto& each) { return each.second.early.dismantle(); }) &&
-         std::ranges::all_of(peers, [](Peer& peer) { return peer.backlog.dismantle(); });
+  size_t budget = PrefixMap::kDismantleBudget;
+  return entries.dismantle(budget) && log.dismantle() && paths.dismantle() && feeds.order.dismantle() &&
+         std::ranges::all_of(feeds.of, [&](auto& each) { return each.second.early.dismantle(budget); }) &&
+         std::ranges::all_of(peers, [&](Peer& peer) { return peer.backlog.dismantle(budget); });
 }
 
 std::span<const NextHop> Table::lookup(const IpAddress& destination) const {

@@ -51,7 +51,10 @@ class Trie {
     std::swap(allocated_, other.allocated_);
     return *this;
   }
-  ~Trie() { dismantle(SIZE_MAX); }
+  ~Trie() {
+    size_t budget = SIZE_MAX;
+    dismantle(budget);
+  }
 
   [[nodiscard]] size_t size() const { return size_; }
   [[nodiscard]] size_t allocated_bytes() const { return size_t{allocated_} * kGranule; }
@@ -96,7 +99,7 @@ class Trie {
   bool visit(Key from, auto&& visitor) const { return visit(root_, 0, 0, &from, visitor); }
 
   // Frees about `budget` allocations; true when none is left. Only for a trie that will not be used again.
-  bool dismantle(size_t budget) { return dismantle(root_, budget); }
+  bool dismantle(size_t& budget) { return dismantle(root_, budget); }
 
  private:
   // Null, a node or a bucket. The low bits, which malloc() leaves clear, hold a bucket's size. The high bits,

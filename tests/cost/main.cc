@@ -45,36 +45,45 @@ class Fuzzer {
   void try_seed(uint64_t seed) {
     ++seeds_;
     fmt::print(stderr, "# seed {}\n", seed);  // in case of a crash
-    try {
-      check(seed);
-    } catch (const Violation& violation) {
-      ++failures_;
-      fmt::print("seed {} FAILED: {}\n", seed, violation.what());
-      std::fflush(stdout);
-    }
+    const std::vector<std::string> faults = faults_of(seed);
+    for (const std::string& fault : faults) fmt::print("seed {} FAILED: {}\n", seed, fault);
+    std::fflush(stdout);
+    failures_ += faults.empty() ? 0 : 1;
   }
 
-  void check(uint64_t seed) {
+  std::vector<std::string> faults_of(uint64_t seed) {
+    std::vector<std::string> faults;
     Stopwatch watch;
-    play(seed, watch, options_.verbose);
-    for (int runs = 1; is_over(watch.steps()[watch.worst()]); ++runs) {
-      if (runs == kRuns) throw Violation(describe(watch, watch.worst()));
+    if (auto violation = try_to_play(seed, watch, options_.verbose)) faults.push_back(*violation);
+    for (int runs = 1;
+         runs < kRuns && std::ranges::any_of(watch.steps(), std::bind_front(&Fuzzer::is_over, this));
+         ++runs) {
       Stopwatch again;
-      play(seed, again, false);
-      if (!watch.keep_shortest(again)) throw Violation("two runs took different steps");
+      try_to_play(seed, again, false);
+      if (!watch.keep_shortest(again)) return {"two runs took different steps"};
     }
     steps_ += watch.steps().size();
-    for (const auto& [kind, took] : watch.steps()) longest_[kind.name] = std::max(longest_[kind.name], took);
+    for (const auto& [name, index] : watch.longest_of_each_kind()) {
+      const Stopwatch::Step& step = watch.steps()[index];
+      longest_[name] = std::max(longest_[name], step.took);
+      if (!is_over(step)) continue;
+      faults.push_back(fmt::format("step {} ({}) took {:.1f} ms, and may take {:.0f}", index, name,
+                                   in_ms(step.took), in_ms(step.kind.bound)));
+    }
+    return faults;
+  }
+
+  static std::optional<std::string> try_to_play(uint64_t seed, Stopwatch& watch, bool verbose) {
+    try {
+      play(seed, watch, verbose);
+      return std::nullopt;
+    } catch (const Violation& violation) {
+      return violation.what();
+    }
   }
 
   [[nodiscard]] bool is_over(const Stopwatch::Step& step) const {
     return in_ms(step.took) > in_ms(step.kind.bound) * options_.slower;
-  }
-
-  static std::string describe(const Stopwatch& watch, size_t index) {
-    const auto& [kind, took] = watch.steps()[index];
-    return fmt::format("step {} ({}) took {:.1f} ms, and may take {:.0f}", index, kind.name, in_ms(took),
-                       in_ms(kind.bound));
   }
 
   Options options_;

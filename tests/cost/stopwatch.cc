@@ -11,9 +11,13 @@ bool Stopwatch::keep_shortest(const Stopwatch& other) {
   return true;
 }
 
-size_t Stopwatch::worst() const {
-  const auto share = [](const Step& step) { return to_seconds(step.took) / to_seconds(step.kind.bound); };
-  return std::ranges::max_element(steps_, {}, share) - steps_.begin();
+std::map<std::string_view, size_t> Stopwatch::longest_of_each_kind() const {
+  std::map<std::string_view, size_t> longest;
+  for (size_t i = 0; i < steps_.size(); ++i) {
+    size_t& index = longest.try_emplace(steps_[i].kind.name, i).first->second;
+    if (steps_[i].took > steps_[index].took) index = i;
+  }
+  return longest;
 }
 
 }  // namespace perch::cost_fuzz

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <string_view>
 #include <vector>
 
@@ -30,8 +31,7 @@ class Stopwatch {
 
   // False if the other run took other steps.
   [[nodiscard]] bool keep_shortest(const Stopwatch& other);
-  // The step that took the largest part of its bound.
-  [[nodiscard]] size_t worst() const;
+  [[nodiscard]] std::map<std::string_view, size_t> longest_of_each_kind() const;  // their indexes
   [[nodiscard]] const std::vector<Step>& steps() const { return steps_; }
 
  private:
