@@ -133,6 +133,7 @@ class Peer {
   [[nodiscard]] Time quiet_deadline() const;
   void on_quiet(PeerContext& context);
   void enforce_max_prefix(PeerContext& context);
+  [[nodiscard]] bool must_shed_backlogs(const PeerContext& context) const;
   [[nodiscard]] bool awaits_flush(const routing::Table& table) const;
   [[nodiscard]] uint32_t received_routes(const routing::Table& table) const;  // stale ones included
 

@@ -51,6 +51,12 @@ Notification prefix_limit(AfiSafiSet families, uint32_t limit) {
 
 }  // namespace
 
+// The slow readers go first, before the next slice (Speaker::shed_backlogs).
+bool Peer::must_shed_backlogs(const PeerContext& context) const {
+  return context.memory_bytes() > Usage::allowed(config_.router().customer.limits).memory_bytes &&
+         context.table.has_backlogs();
+}
+
 Peer::Effort Peer::read(PeerContext& context, size_t budget) {
   Usage allowed = Usage::allowed(config_.router().customer.limits);
   // A host that is out of memory takes in no new table but a tiny one. Sessions that have sent theirs go on.
@@ -67,14 +73,15 @@ Peer::Effort Peer::read(PeerContext& context, size_t budget) {
     if (context.table.spent() >= until || context.table.is_congested()) break;
     // Routes that are on their way out may be all that is over the limit.
     const bool settling = context.table.has_work();
-    if (settling && usage.exceeds(allowed)) break;
+    if (usage.exceeds(allowed) && (settling || must_shed_backlogs(context))) break;
     if (settling && awaits_flush(context.table)) break;
     if (!session_.read(lent)) break;
     const size_t parsed = (unread_before - unread_bytes(session_)) / kBytesForAPrefix;
     effort = {std::max(listener.prefixes_read() + messages * kMessageCost, parsed), listener.prefixes_read()};
     enforce_max_prefix(context);
     const Usage before = std::exchange(usage, Usage::of(context));
-    if (!settling && usage.exceeds(allowed.at_least(before))) stop_for_memory(context);
+    if (!settling && usage.exceeds(allowed.at_least(before)) && !must_shed_backlogs(context))
+      stop_for_memory(context);
   }
   return effort;
 }

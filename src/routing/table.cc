@@ -234,6 +234,8 @@ size_t Table::backlog_size(PeerId peer) const {
   return state_->peer(peer).backlog.size() + (feed != nullptr ? feed->early.size() : 0);
 }
 
+bool Table::has_backlogs() const { return state_->backlogs > 0; }
+
 Cost Table::spent() const { return state_->spent; }
 
 bool Table::has_work() const { return state_->upkeep || state_->untidy || !state_->unwritten_routes.empty(); }

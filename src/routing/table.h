@@ -80,6 +80,7 @@ class Table {
   [[nodiscard]] bool has_updates(PeerId peer) const;
   [[nodiscard]] bool is_sweeping(PeerId peer) const;  // a first feed, refresh or change of view is unfinished
 
+  [[nodiscard]] bool has_backlogs() const;
   [[nodiscard]] size_t backlog_size(PeerId peer) const;  // prefixes that it was too slow to be sent
 
   // --- Long work
