@@ -53,6 +53,7 @@ class Channel {
 
   [[nodiscard]] Phase phase() const { return phase_; }
   [[nodiscard]] bool was_confirmed() const { return received_.asn != 0; }
+  [[nodiscard]] Time last_progress() const { return last_progress_; }
   [[nodiscard]] bool outbound() const { return outbound_; }
   [[nodiscard]] const Open& sent() const { return sent_; }
   [[nodiscard]] const Open& received() const { return received_; }

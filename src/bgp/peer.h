@@ -84,8 +84,8 @@ class Peer {
   [[nodiscard]] bool can_send_end_of_rib(const routing::Table& table, const Recovery& recovery) const;
   Effort send_updates(PeerContext& context, size_t limit);
   void send_end_of_rib(PeerContext& context);
-  [[nodiscard]] size_t backlog_size(const routing::Table& table) const {
-    return exporting_ ? table.backlog_size(id_) : 0;
+  [[nodiscard]] bool has_backlog(const routing::Table& table) const {
+    return exporting_ && table.has_backlog(id_);
   }
   void stop_for_memory(PeerContext& context);
   // Whether the last change of config has yet to be worked through the routes that it is sent.

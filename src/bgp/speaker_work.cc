@@ -37,15 +37,17 @@ void Speaker::set_memory_in_use(uint64_t bytes) {
 }
 
 // Backlogs grow with withdrawals too, so closing the sessions that send routes would not bound them.
-// So over the memory limit the session with the largest backlog is closed. Returns true while one is being
-// freed, and nothing that could add to the others may run.
+// So over the memory limit one with a backlog is closed: the one that has not read for longest. Returns true
+// while one is being freed, and nothing that could add to the others may run.
 bool Speaker::shed_backlogs(PeerContext& context) {
   const uint64_t limit = uint64_t{config_->outline().customer.limits.memory_mb} << 20;
   if (context.memory_bytes() <= limit || peers_.empty()) return false;
   if (table_.is_freeing_backlogs()) return true;
-  Peer& slowest =
-      *std::ranges::max_element(peers_, {}, [&](const Peer& peer) { return peer.backlog_size(table_); });
-  if (slowest.backlog_size(table_) == 0) return false;
+  const auto last_read = [&](const Peer& peer) {
+    return peer.has_backlog(table_) ? peer.session().established()->last_progress() : kNever;
+  };
+  Peer& slowest = *std::ranges::min_element(peers_, {}, last_read);
+  if (!slowest.has_backlog(table_)) return false;
   slowest.stop_for_memory(context);
   return true;
 }

@@ -229,9 +229,9 @@ bool Table::is_sweeping(PeerId peer) const {
   return state_->peer(peer).out.sweeping() || state_->peer(peer).feeding;
 }
 
-size_t Table::backlog_size(PeerId peer) const {
+bool Table::has_backlog(PeerId peer) const {
   const Feed* feed = feed_of(*state_, peer);
-  return state_->peer(peer).backlog.size() + (feed != nullptr ? feed->early.size() : 0);
+  return !state_->peer(peer).backlog.empty() || (feed != nullptr && !feed->early.empty());
 }
 
 bool Table::has_backlogs() const { return state_->backlogs > 0; }

@@ -81,7 +81,7 @@ class Table {
   [[nodiscard]] bool is_sweeping(PeerId peer) const;  // a first feed, refresh or change of view is unfinished
 
   [[nodiscard]] bool has_backlogs() const;
-  [[nodiscard]] size_t backlog_size(PeerId peer) const;  // prefixes that it was too slow to be sent
+  [[nodiscard]] bool has_backlog(PeerId peer) const;  // it has been too slow for the change log or its feed
 
   // --- Long work
 
