@@ -155,6 +155,10 @@ class Speaker {
 
   // speaker_work.cc
   bool shed_backlogs(PeerContext& context);
+  [[nodiscard]] bool must_send_first(const PeerContext& context) const;
+  [[nodiscard]] uint64_t memory_limit() const {
+    return uint64_t{config_->outline().customer.limits.memory_mb} << 20;
+  }
   void read(PeerContext& context);
   uint32_t write(PeerContext& context, uint32_t backbone_allowance);
   void review(PeerContext& context);

@@ -6,7 +6,7 @@ namespace {
 constexpr size_t kTrimSlice = 512;
 constexpr size_t kDropSlice = 512;
 constexpr Cost kPeerScanCost = 10;
-constexpr Cost kDeferCost = 200;  // of a prefix
+
 constexpr Cost kEvictionSlice = 300 * kMicrosecond;
 
 // A whole table's worth of well-packed UPDATEs fits, so a peer that is merely slower than the sender is still
@@ -66,6 +66,10 @@ void publish(TableState& table, Change change) {
   evict_down_to(table, std::max(least, log_bound(table)));
 }
 
+bool is_log_nearly_full(const TableState& table) {
+  return table.log.memory_bytes() > log_bound(table) / 4 * 3;
+}
+
 bool is_log_full(const TableState& table) {
   return table.untidy && table.log.memory_bytes() > log_bound(table);
 }
@@ -86,7 +90,7 @@ void spill(TableState& table, PeerId peer) {
 }
 
 void defer(TableState& table, PeerId peer, const Prefix& prefix, const Change& change) {
-  table.spent += kDeferCost;
+  table.spent += trie_cost(prefix);
   if (prefix.length >= table.peer(peer).out.length_limit[change.family]) return;
   const PathId before = seen_by(table, peer, change.before);
   const PathId after = seen_by(table, peer, change.after);

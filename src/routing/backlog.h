@@ -30,6 +30,8 @@ void spill(TableState& table, PeerId peer);
 // The same for one prefix of a change, which the peer is then to be sent later.
 void defer(TableState& table, PeerId peer, const Prefix& prefix, const Change& change);
 
+// It is over three quarters of its bound.
+bool is_log_nearly_full(const TableState& table);
 // The log is over its bound, and there was no time yet to move enough of it to backlogs.
 bool is_log_full(const TableState& table);
 

@@ -100,7 +100,7 @@ std::optional<Bytes> Exporter::attributes_of_all(PathId path, const Change& chan
 }
 
 void Exporter::spill_log() {
-  for (size_t cost = 0; cost < kLogSlice && out_.cursor < table_.log.end();) {
+  for (size_t cost = 0; cost < kLogSlice && out_.cursor < table_.log.end() && !should_stop();) {
     cost += table_.log[out_.cursor].count + 1;
     spill(table_, id_);
   }
@@ -119,6 +119,7 @@ void Exporter::drain_backlog(size_t limit) {
     overtake_feed(table_, id_, prefix, kNoPath, offer);
     reconcile(prefix, {stretch, backlog_path(value)}, {stretch, offer}, false);
     take_from_backlog(table_, id_, prefix);
+    table_.spent += trie_cost(prefix);
   }
   batcher_.regroup();
 }

@@ -4,6 +4,7 @@
 // A change is packed once, when it is logged. Sending it to each of thirty peers is then one copy.
 
 #include "base/address.h"
+#include "base/cost.h"
 #include "base/reader.h"
 #include "base/writer.h"
 
@@ -12,6 +13,11 @@ namespace perch::routing {
 inline constexpr size_t kMostPackedBytes = 17;
 
 constexpr size_t leading_bytes(uint8_t prefix_length) { return (prefix_length + 7) / 8; }
+
+// To add it to a trie or take it out, which may make or free a node for each of its octets.
+inline Cost trie_cost(const Prefix& prefix) {
+  return (prefix.family() == Family::ipv4 ? 50 : 100) * (1 + leading_bytes(prefix.length));
+}
 
 void pack(auto& out, const Prefix& prefix) {
   const MutableBytes room = out.extend(1 + leading_bytes(prefix.length));

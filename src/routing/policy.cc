@@ -21,7 +21,6 @@ constexpr size_t kMostTerms = UINT16_MAX;
 constexpr Cost kRouteCost = 300;
 constexpr Cost kAttributeByteCost = 6;
 constexpr Cost kTermCost = 15;
-constexpr Cost kPrefixSetCost = 50;
 constexpr Cost kPatternByteCost = 6;  // a packed byte is up to four characters
 
 const PrefixSet& empty_set() {
@@ -71,7 +70,7 @@ struct Policy::Compiled {
       compiled.prefix_sets.push_back(&unnamed_sets.emplace_front(match.prefixes));
       allocated_bytes += allocated_size(sizeof(PrefixSet) + 8) + unnamed_sets.front().allocated_bytes();
     }
-    prefix_cost += compiled.prefix_sets.size() * kPrefixSetCost;
+    for (const PrefixSet* set : compiled.prefix_sets) prefix_cost += set->lookup_cost();
     return compiled;
   }
 

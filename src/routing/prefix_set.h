@@ -2,6 +2,7 @@
 
 #include <bitset>
 
+#include "base/cost.h"
 #include "config/policy.h"
 #include "routing/prefix_map.h"
 #include "routing/route.h"
@@ -20,6 +21,10 @@ class PrefixSet {
 
   // It contains no prefix of this length or longer.
   [[nodiscard]] uint8_t length_limit(Family family) const { return length_limit_[family]; }
+  // Of contains(), which may miss the cache at each octet unless the set fits one bucket of the trie.
+  [[nodiscard]] Cost lookup_cost() const {
+    return 40 * (1 + (index_.size() > 8 ? std::max(length_limit_.ipv4, length_limit_.ipv6) / 8 : 0));
+  }
   [[nodiscard]] size_t allocated_bytes() const {
     return index_.allocated_bytes() + allocated_size_of(lengths_);
   }

@@ -5,13 +5,12 @@
 namespace perch::routing {
 namespace {
 
-constexpr Cost kPrefixCost = 150;
 constexpr Cost kListedPathCost = 60;  // to copy, hash and compare it with the others
 
 }  // namespace
 
 void RouteWriter::put(const Prefix& prefix, PathName name, PathId path) {
-  table_.spent += kPrefixCost;
+  table_.spent += trie_cost(prefix);
   uint64_t* cell = path != kNoPath ? &table_.entries.insert(prefix) : table_.entries.find(prefix);
   if (cell == nullptr) return;
   const Entry from(*cell);
@@ -23,7 +22,7 @@ void RouteWriter::put(const Prefix& prefix, PathName name, PathId path) {
 }
 
 void RouteWriter::set(const Prefix& prefix, PathIds paths) {
-  table_.spent += kPrefixCost + kListedPathCost * paths.size();
+  table_.spent += trie_cost(prefix) + kListedPathCost * paths.size();
   if (paths.empty() && table_.entries.find(prefix) == nullptr) return;
   uint64_t& cell = table_.entries.insert(prefix);
   plan(Entry(cell), table_.paths.entry_of(std::move(paths), table_.max_paths));

@@ -234,6 +234,15 @@ bool Table::has_backlog(PeerId peer) const {
   return !state_->peer(peer).backlog.empty() || (feed != nullptr && !feed->early.empty());
 }
 
+uint64_t Table::impending_backlog_bytes() const {
+  if (!is_log_nearly_full(*state_)) return 0;
+  const PrefixMap& entries = state_->entries;
+  return state_->peers.size() *
+         (kBacklogBytes * entries.size(Family::ipv4) + kPrefixBytes.ipv6 * entries.size(Family::ipv6));
+}
+
+bool Table::is_tidying() const { return state_->untidy; }
+
 bool Table::has_backlogs() const { return state_->backlogs > 0; }
 
 Cost Table::spent() const { return state_->spent; }

@@ -132,7 +132,7 @@ TEST(Slices, SlowReadersWhoseBacklogsPassTheMemoryLimitAreClosedAndNotTheSender)
   sim.run_for(8s);
   EXPECT_LT(most, 5 << 20);
   EXPECT_EQ(sim.peer(sim.ce(0))["resets"], 0);
-  EXPECT_EQ(sim.ce(1).routes.size(), 30'000);
+  EXPECT_EQ(sim.ce(1).routes.size(), 30'000) << sim.peer(sim.ce(1))["last_error"];
 }
 
 }  // namespace
