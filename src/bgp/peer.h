@@ -34,7 +34,7 @@ struct PeerContext {
 };
 
 // Reading, sending and the table's own work each end after this much in a slice.
-inline constexpr Cost kPhaseCost = 600 * kMicrosecond;
+inline constexpr Cost kPhaseCost = 400 * kMicrosecond;
 
 struct PeerCounters {
   uint32_t updates_received = 0;

@@ -6,7 +6,7 @@ namespace {
 constexpr size_t kMaxRefusals = 64;
 
 // One poll() ends after this much, and the peers that are still due go first in the next.
-constexpr Cost kPollCost = 1000 * kMicrosecond;
+constexpr Cost kPollCost = 700 * kMicrosecond;
 constexpr Cost kPolledPeerCost = 500;
 constexpr Cost kSegmentCost = 500;
 constexpr Cost kSegmentByteCost = 2;  // with TCP-MD5

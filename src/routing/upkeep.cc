@@ -10,7 +10,7 @@ namespace {
 constexpr size_t kSlice = 4096;
 constexpr size_t kCareCost = 24;
 // With long attributes or policies it ends sooner, after this much.
-constexpr Cost kSliceCost = 500 * kMicrosecond;
+constexpr Cost kSliceCost = 400 * kMicrosecond;
 
 enum class Care : uint8_t { none, flush, revisit };
 
