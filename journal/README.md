@@ -68,7 +68,8 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 | --- | --- |
 | [site-cells](site-cells.md) | Each site has its own leader and etcd, and needs no other. |
 | [leadership](leadership.md) | Every write rewrites the leader key. On any doubt the leader forgets all and stands again. |
-| [etcd-membership](etcd-membership.md) | A restarted etcd member discards its disk if the others have a quorum. Otherwise the others must vouch that the disk is not old. |
+| [etcd-membership](etcd-membership.md) | An etcd member resumes on its disk unless that is empty, unreadable or shown to be old. A lost voter is removed only while enough others remain. |
+| [eras](eras.md) | When etcd loses writes, all numbers skip ahead, and lost terms are taken back from their gates. |
 | [placement](placement.md) | Greedy, the largest first, by a cost with no weights to tune. |
 | [making-room](making-room.md) | A drain that is short of room is packed as a whole before it begins, and may move other customers aside. |
 | [following-load](following-load.md) | A node that stays too busy loses its busier customers, all but the busiest. |

@@ -33,6 +33,32 @@ A receipt goes into the change's transaction unless that is full. The answer wai
 
 `tests/controller/late_request_test.cc` plays eleven pairs of changes both ways, before and after an election.
 
+## A change without a ticket
+
+At first a ticket was optional, and a change without one counted as the latest whenever it arrived. We wrote that under
+"Not promised", but it breaks the promise: the change that it undoes was acknowledged to someone who did use a ticket.
+
+| option | why not |
+| --- | --- |
+| Look whether the client's connection is still open | Its FIN can be as late as its request. |
+| Date the request by the last exchange on its connection | Followers have no tickets to date it with, and an idle connection would lose to every change made meanwhile. |
+| Refuse it with 428 | Safe, but every `curl` line needs a second one before it. |
+| **Answer 307, to the same URL with a new ticket** | Chosen. Only a client that is still there follows it. |
+
+It costs such a client one round trip and a second upload of its body. Python's `urllib` and a bare `curl` do not follow a
+307 for a POST; they get an error that holds the ticket.
+
+## What no design can promise
+
+**That an acknowledged change is in effect.** Cut an owner off from the controllers. Promise 5 has it go on forwarding,
+and it can hear of no change. So either it runs old config after an acknowledgement, or the acknowledgement waits for it.
+The second is `perch apply --wait`. As the only kind it would not do: the change must be stored before any node acts on
+it, so a client that was told nothing would have a stored change all the same, and could not tell it from a lost one.
+
+**That a request with an unknown outcome has had its effect, or never will.** Whichever message is the last of a protocol
+can be lost, and its sender cannot know (the two generals). What can be had is a way to settle it: repeat it with the
+same ticket, or overtake it with a later change.
+
 ## One patch at a time
 
 Drains are safe against each other, but two patches could each stop a controller. A patch must now claim the site, and

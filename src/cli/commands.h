@@ -50,6 +50,7 @@ struct Arguments {
   std::string reflector;
   std::string name;
   std::string role;
+  std::string command;
   std::map<security::NodeRole, std::vector<std::string>> new_nodes;
 };
 
@@ -102,6 +103,11 @@ void init(const Arguments& arguments);
 void add_node(const Arguments& arguments);
 void renew(const Arguments& arguments);
 void revoke(const Arguments& arguments);
+// Rewrites the site's folder for a new machine in a controller's place. Returns that machine's address.
+Ipv4Address reissue_controller(const Arguments& arguments);
+
+// operating/replace_controller.cc
+void replace_controller(const Arguments& arguments);
 
 // access/access.cc
 void create_token(const Arguments& arguments);

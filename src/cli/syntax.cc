@@ -270,6 +270,21 @@ class Syntax : public CommandLine {
         add("revoke", revoke, "Take back nodes' certificates, in a list for all nodes", "revoke ams host-0"));
     revoking.add_option("node", arguments_.nodes)->required();
     revoking.add_flag("--earlier", arguments_.earlier, "Only those that `perch renew` has replaced");
+
+    auto& replacing = with_timeout(
+        with_folder(add("replace-controller", replace_controller,
+                        "Put a new machine in the place of a controller that is down",
+                        "replace-controller ams c1=192.0.2.9 --run 'install-perch ams/{node} {address}'")));
+    replacing
+        .add_option("controller", arguments_.node, "Without an address, the new machine has the old one's")
+        ->type_name("NAME[=ADDRESS[@RACK]]")
+        ->required();
+    replacing
+        .add_option("--run", arguments_.command,
+                    "For /bin/sh; it must copy the node's folder to {address} and start perchd there. Then "
+                    "wait until "
+                    "{node} votes")
+        ->type_name("COMMAND");
   }
 
   void add_access() {

@@ -131,6 +131,15 @@ class Controller::State {
     if (earlier != callers_.end()) hang_up(earlier->first);
     callers_[stream] = {hello, network_.now()};
     if (leader_) leader_->greet(stream, hello);
+    if (!ledger_ && hello.role() != proto::ROLE_CONTROLLER) name_leader(stream);
+  }
+
+  void name_leader(StreamId stream) {
+    const Process* leader = election_.other_leader();
+    if (!leader) return;
+    proto::FromController message;
+    to_proto(*leader, *message.mutable_leader());
+    network_.send(stream, bytes_of(message.SerializeAsString()));
   }
 
   void hang_up(StreamId stream) {

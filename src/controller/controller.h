@@ -32,6 +32,7 @@ struct Options {
   std::string admin_token_hash;                           // without one, the API asks for no token
   PowerStatus power_status;                               // optional
   std::function<bool()> is_voting = [] { return true; };  // its own etcd member
+  std::function<std::string()> etcd_problem = [] { return ""; };  // for the operator, if one is known
 
   // Seconds since 1970. For people to read, and to date a fault that no living process saw (site/outages.h).
   std::function<int64_t()> wall_clock = [] { return 0; };

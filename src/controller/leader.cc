@@ -57,11 +57,15 @@ Leader::Leader(const Options& options, uint64_t generation, runtime::Network& ne
 }
 
 void Leader::greet(runtime::StreamId stream, const proto::Hello& hello) {
-  if (hello.role() == proto::ROLE_CONTROLLER) return;
+  if (hello.role() == proto::ROLE_CONTROLLER) {
+    followers_[hello.process().node()] = {hello.process().address()};
+    return;
+  }
   eras.check(hello);
   proto::FromController message;
   proto::Lead& lead = *message.mutable_lead();
   lead.set_generation(generation);
+  for (const auto& [name, address] : followers_) lead.add_controllers(address.value);
   lead.set_sent_at_ns(cell.now().time_since_epoch() / 1ns);
   lead.set_format(raw(cell.fleet.site_format().format));
   for (const Incarnation fenced : fences.committed()) lead.add_fenced(raw(fenced));
@@ -121,12 +125,14 @@ void Leader::on_closed(runtime::StreamId stream, runtime::CloseReason reason) {
 }
 
 std::optional<ControllerState> Leader::heard_from(const Peer& controller) const {
-  if (controller.name == options.name) return ControllerState{options.incarnation, options.is_voting()};
+  if (controller.name == options.name)
+    return ControllerState{options.incarnation, options.is_voting(), options.self.address};
   for (const auto& [stream, caller] : callers_) {
     const proto::Hello& hello = caller.hello;
     if (hello.role() == proto::ROLE_CONTROLLER && hello.process().node() == controller.name &&
         cell.now() - caller.hello_at < kControllerSilent) {
-      return ControllerState{Incarnation{hello.process().incarnation()}, hello.voting()};
+      return ControllerState{
+          Incarnation{hello.process().incarnation()}, hello.voting(), {hello.process().address()}};
     }
   }
   return std::nullopt;

@@ -31,6 +31,7 @@ using Callers = std::map<runtime::StreamId, Caller>;
 struct ControllerState {
   Incarnation incarnation{};
   bool voting = false;
+  Ipv4Address address;
 };
 
 class Leader {
@@ -76,6 +77,7 @@ class Leader {
   void dispatch_some();
 
   Callers& callers_;
+  std::map<std::string, Ipv4Address> followers_;
   Probes probes_;
   OutageLog outage_log_;
   Balance balance_{cell};

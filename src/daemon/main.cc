@@ -1,6 +1,7 @@
 #include <CLI/CLI.hpp>
 #include <spdlog/spdlog.h>
 
+#include "daemon/etcd/external.h"
 #include "daemon/roles.h"
 #include "manual/manual.h"
 #include "ownership/solo.h"
@@ -30,6 +31,10 @@ int run(Role role, const std::string& file, bool only_check, Solo solo) {
     return kBadInput;
   }
   if (only_check) {
+    if (const auto usable = config->etcd ? etcd::check_external(*config->etcd) : Ok{}; !usable) {
+      fmt::print(stderr, "perchd: {}\n", usable.error().message);
+      return kFailed;
+    }
     fmt::print("{} is valid\n", file);
     return 0;
   }

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <regex>
 #include <set>
 
 #include <absl/strings/numbers.h>
@@ -130,6 +131,31 @@ Setter controllers(std::vector<controller::Peer>& field) {
   };
 }
 
+Setter endpoints(std::vector<std::string>& field) {
+  return [&field](const Value& list) {
+    if (!list.node.IsSequence() || list.node.size() == 0) list.reject("must be a list of HOST:PORT");
+    for (const YAML::Node& node : list.node) {
+      const Value item{node, fmt::format("{}[{}]", list.key, field.size()), node.Mark()};
+      static const std::regex kEndpoint(R"(([\w.-]{1,253}|\[[0-9a-f:]{2,39}\]):\d{1,5})");
+      if (!std::regex_match(item.text(), kEndpoint)) item.reject("must be HOST:PORT, with no scheme");
+      field.push_back(item.text());
+    }
+  };
+}
+
+// It holds the BGP passwords, so only an insecure site may do without TLS.
+void read_etcd(const Value& map, NodeConfig& config) {
+  EtcdCluster& etcd = config.etcd.emplace();
+  const std::map<std::string, Setter> setters{{"endpoints", endpoints(etcd.endpoints)},
+                                              {"prefix", text(etcd.prefix)},
+                                              {"ca_file", text(etcd.ca_file)},
+                                              {"cert_file", text(etcd.cert_file)},
+                                              {"key_file", text(etcd.key_file)}};
+  const bool has_tls = !config.insecure || (map.node.IsMap() && map.node.size() > 2);
+  if (has_tls) return read_map(map, setters, {"endpoints", "prefix", "ca_file", "cert_file", "key_file"});
+  read_map(map, setters, {"endpoints", "prefix"});
+}
+
 void check_place_among_controllers(const Value& root, const NodeConfig& config, Role role) {
   const auto listed = std::ranges::find(config.controllers, config.name, &controller::Peer::name);
   if (role != Role::controller) {
@@ -182,6 +208,7 @@ NodeConfig read_config(const Value& root, Role role) {
             {"drain_timeout_s", number(config.drain_timeout_s, 0, 86'400)},
             {"data_dir", text(config.data_dir)},
             {"power_status_command", text(config.power_status_command)},
+            {"etcd", [](const Value& /*read below, as it depends on `insecure`*/) {}},
             {"replaces", address(config.replaces)},
             {"insecure", flag(config.insecure)},
             {"key_file", text(config.key_file)},
@@ -190,6 +217,8 @@ NodeConfig read_config(const Value& root, Role role) {
             {"admin_token_sha256", token_hash(config.admin_token_sha256)},
             {"log_level", log_level(config.log_level)}},
            {"name", "rack", "address", "controllers"});
+  if (root.node["etcd"] && role != Role::controller) root.member("etcd").reject("is only for controllers");
+  if (root.node["etcd"]) read_etcd(root.member("etcd"), config);
   check_place_among_controllers(root, config, role);
   check_ports_differ(root, config, role);
   if (config.oldest_format > config.newest_format)
@@ -209,6 +238,21 @@ Result<> load_revocations(const NodeConfig& config) {
     return fail("{} {}", config.revoked_file.string(), added.error().message);
   if (config.credentials->is_revoked())
     return fail("{} has been revoked; `perch renew` makes a new one", config.key_file.string());
+  return Ok{};
+}
+
+Result<> load_etcd_tls(EtcdCluster& etcd, const std::filesystem::path& folder) {
+  EtcdTls& tls = etcd.tls.emplace();
+  for (const auto& [name, file, pem, label] :
+       {std::tuple("ca_file", etcd.ca_file, &tls.authority, "CERTIFICATE"),
+        std::tuple("cert_file", etcd.cert_file, &tls.certificate, "CERTIFICATE"),
+        std::tuple("key_file", etcd.key_file, &tls.key, "PRIVATE KEY")}) {
+    const auto text = read_file(folder / file);
+    if (!text) return fail("etcd.{}: {}", name, text.error().message);
+    if (text->find(fmt::format("{}-----", label)) == std::string::npos)
+      return fail("etcd.{}: {} holds no {} in PEM", name, (folder / file).string(), label);
+    *pem = *text;
+  }
   return Ok{};
 }
 
@@ -249,8 +293,12 @@ Result<NodeConfig> read_node_config(const std::filesystem::path& file, Role role
   const auto text = read_file(file);
   if (!text) return text.error();
   auto config = parse_node_config(*text, file.string(), role);
-  if (!config || config->insecure) return config;
+  if (!config) return config;
   const std::filesystem::path folder = absolute(file).parent_path();
+  if (config->etcd && !config->etcd->ca_file.empty()) {
+    if (const Result<> loaded = load_etcd_tls(*config->etcd, folder); !loaded) return loaded.error();
+  }
+  if (config->insecure) return config;
   config->key_file = folder / config->key_file;
   config->ca_file = folder / config->ca_file;
   config->revoked_file = folder / config->revoked_file;

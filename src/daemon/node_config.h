@@ -17,6 +17,23 @@ namespace perch::daemon {
 
 using Role = security::NodeRole;
 
+struct EtcdTls {  // in PEM
+  std::string authority;
+  std::string certificate;
+  std::string key;
+};
+
+struct EtcdCluster {
+  std::vector<std::string> endpoints;  // HOST:PORT
+  std::optional<EtcdTls> tls;
+  std::string prefix;  // of every key
+
+  // Where `tls` comes from, if the operator runs the cluster. From the folder of node.yaml.
+  std::filesystem::path ca_file;
+  std::filesystem::path cert_file;
+  std::filesystem::path key_file;
+};
+
 struct NodeConfig {
   std::string name;
   std::string rack;
@@ -39,7 +56,8 @@ struct NodeConfig {
   uint32_t drain_timeout_s = 240;
   std::filesystem::path data_dir = "/var/lib/perch";
   std::string power_status_command;
-  Ipv4Address replaces;  // the address of the machine that had this controller's name before
+  std::optional<EtcdCluster> etcd;  // the operator's own, in place of a member on each controller
+  Ipv4Address replaces;             // the address of the machine that had this controller's name before
 
   bool insecure = false;
   std::filesystem::path key_file = "node.pem";  // these three from the folder of node.yaml

@@ -9,6 +9,7 @@
 #include "daemon/api_server.h"
 #include "daemon/crash_guard.h"
 #include "daemon/etcd/etcd_store.h"
+#include "daemon/etcd/external.h"
 #include "daemon/etcd/supervisor.h"
 #include "daemon/metrics_server.h"
 #include "daemon/power_hook.h"
@@ -129,22 +130,32 @@ Result<> run_host(const NodeConfig& config, Incarnation incarnation, EventLoop& 
   return Ok{};
 }
 
-Result<> run_controller(const NodeConfig& config, Incarnation incarnation, EventLoop& loop) {
-  const auto started = etcd::Supervisor::start(config);
-  if (!started) return started.error();
-  const etcd::Supervisor& supervisor = **started;
+EtcdCluster cluster_of_controllers(const NodeConfig& config) {
+  EtcdCluster cluster{.tls = etcd::own_tls(config)};
+  for (const Endpoint member : controllers_at(config, config.etcd_client_port))
+    cluster.endpoints.push_back(to_string(member));
+  return cluster;
+}
 
-  etcd::EtcdStore store(controllers_at(config, config.etcd_client_port), config.credentials.get(), loop,
-                        [&] { return supervisor.has_enough_voters(); });
+// How this controller stands with etcd, whoever runs that. Each may be called from any thread.
+struct EtcdState {
+  std::function<bool()> is_usable;
+  std::function<etcd::Standing()> standing;
+};
+
+Result<> run_controller(const NodeConfig& config, Incarnation incarnation, EventLoop& loop,
+                        const EtcdState& state) {
+  etcd::EtcdStore store(config.etcd.value_or(cluster_of_controllers(config)), loop, state.is_usable);
   PowerHook hook(config.power_status_command, loop);
   controller::Options options = options_for(config, incarnation, hook);
-  options.is_voting = [&] { return supervisor.standing().state == etcd::State::voting; };
+  options.is_voting = [&] { return state.standing().state == etcd::State::voting; };
+  options.etcd_problem = [&] { return state.standing().reason; };
   controller::Controller controller(std::move(options), loop, store);
 
   const auto api =
       ApiServer::open({config.address, config.api_port}, config.credentials, [&](auto request, auto reply) {
         if (request.path == etcd::kStandingPath) {
-          return reply(request.from_controller ? controller::Response{.body = to_json(supervisor.standing())}
+          return reply(request.from_controller ? controller::Response{.body = to_json(state.standing())}
                                                : controller::forbidden("only controllers may ask this"));
         }
         controller::parse_body(request);
@@ -155,8 +166,25 @@ Result<> run_controller(const NodeConfig& config, Incarnation incarnation, Event
   if (!api) return api.error();
   return MetricsServer::run(config, loop, controller, [&](Metrics& metrics) {
     metrics.add({"etcd_voting", "Whether this controller's etcd member votes."},
-                supervisor.standing().state == etcd::State::voting);
+                state.standing().state == etcd::State::voting);
   });
+}
+
+Result<> run_controller(const NodeConfig& config, Incarnation incarnation, EventLoop& loop) {
+  if (config.etcd) {
+    const etcd::ExternalCheck check(*config.etcd);
+    const auto standing = [&] {
+      const std::string problem = check.problem();
+      return etcd::Standing{config.name, problem.empty() ? etcd::State::voting : etcd::State::waiting,
+                            problem};
+    };
+    return run_controller(config, incarnation, loop, {[&] { return check.problem().empty(); }, standing});
+  }
+  const auto supervisor = etcd::Supervisor::start(config);
+  if (!supervisor) return supervisor.error();
+  return run_controller(
+      config, incarnation, loop,
+      {[&] { return (*supervisor)->has_enough_voters(); }, [&] { return (*supervisor)->standing(); }});
 }
 
 }  // namespace

@@ -17,6 +17,7 @@ constexpr Duration kYoungStream = 700ms;
 constexpr int kMostPatience = 4;
 constexpr Duration kSteady = 10s;
 
+constexpr size_t kMaxControllers = 64;  // with all that have been replaced while this node ran
 constexpr size_t kMaxBacklogBytes = 4 << 20;
 
 void update_outage(Time now, proto::Assign& order) {
@@ -49,6 +50,8 @@ std::optional<proto::FromController> ControllerLink::on_message(runtime::StreamI
   if (peer != nullptr && peer->role != security::NodeRole::controller) return std::nullopt;
   proto::FromController parsed;
   if (!parsed.ParseFromArray(message.data(), static_cast<int>(message.size()))) return std::nullopt;
+  if (parsed.has_leader()) learn_of({parsed.leader().address()});
+  for (const uint32_t address : parsed.lead().controllers()) learn_of({address});
   if (parsed.has_lead() && parsed.lead().generation() >= generation_) {
     new_leader_ |= stream != leader_ || parsed.lead().generation() > generation_;
     generation_ = parsed.lead().generation();
@@ -60,6 +63,14 @@ std::optional<proto::FromController> ControllerLink::on_message(runtime::StreamI
   silent_ticks_ = 0;
   if (parsed.has_assign()) update_outage(network_.now(), *parsed.mutable_assign());
   return parsed;
+}
+
+// A controller that has been replaced may be at a new address.
+void ControllerLink::learn_of(Ipv4Address address) {
+  const Endpoint endpoint{address, controllers_.front().endpoint.port};
+  if (controllers_.size() < kMaxControllers &&
+      std::ranges::count(controllers_, endpoint, &Controller::endpoint) == 0)
+    controllers_.push_back({endpoint});
 }
 
 void ControllerLink::on_closed(Time now, runtime::StreamId stream) {

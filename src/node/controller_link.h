@@ -37,6 +37,7 @@ class ControllerLink {
   };
 
   [[nodiscard]] bool is_stale(Time now, const Controller& controller) const;
+  void learn_of(Ipv4Address address);
   void reconnect(Time now, Controller& controller);
 
   runtime::Network& network_;

@@ -43,9 +43,10 @@ class Etcd : public testing::Test {
       EXPECT_TRUE(replace_file(config.ca_file, authority.certificate_pem()));
       members.push_back(*Child::start(etcd_command(config, *runtime::find_program("etcd"), {cluster})));
       endpoints.push_back({config.address, config.etcd_client_port});
+      cluster_.endpoints.push_back(to_string(endpoints.back()));
     }
     running.await<bool>([&](auto done) {
-      store.emplace(endpoints, credentials.get(), running.loop(), [] { return true; });
+      store.emplace(cluster_, running.loop(), [] { return true; });
       done(true);
     });
     wait_for_quorum();
@@ -73,7 +74,7 @@ class Etcd : public testing::Test {
 
   size_t leader() {
     for (size_t i = 0;; i = (i + 1) % 3) {
-      const auto status = Client(endpoints[i], credentials.get()).status();
+      const auto status = Client(endpoints[i].address, {.credentials = credentials}).status();
       if (status && status->leader() == status->header().member_id()) return i;
     }
   }
@@ -81,6 +82,7 @@ class Etcd : public testing::Test {
   const std::filesystem::path folder = testing::TempDir() + fmt::format("perch-etcd-{}", getpid());
   std::vector<std::unique_ptr<Child>> members;
   std::vector<Endpoint> endpoints;
+  EtcdCluster cluster_{.tls = own_tls({.credentials = credentials})};
   test::RunningLoop running;
   std::optional<EtcdStore> store;
 };

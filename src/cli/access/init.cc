@@ -1,8 +1,10 @@
 // The site's folder: its authority, the first admin's context, and a folder for each node to be copied to it.
 
 #include <fstream>
+#include <regex>
 #include <sstream>
 
+#include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 
 #include "cli/access/secret_file.h"
@@ -135,13 +137,47 @@ std::vector<security::Certificate> certificates_of(const Arguments& arguments) {
   return chosen;
 }
 
-void tell_admin(const fs::path& file, const Authority& authority, const std::string& list) {
+void tell_admin(const fs::path& file, const Authority& authority,
+                const std::function<void(security::SiteContext&)>& change) {
   auto sites = security::read_context(file);
   if (!sites) return;  // its owner has moved it
   for (security::SiteContext& site : *sites) {
-    if (site.name == authority.site()) site.revoked = list;
+    if (site.name == authority.site()) change(site);
   }
   replace_private_file(file, security::print_context(*sites));
+}
+
+void revoke_everywhere(const fs::path& folder, const Authority& authority,
+                       const std::vector<security::Certificate>& certificates) {
+  const fs::path file = folder / kRevokedFile;
+  const Result<std::string> list = authority.revoke(read_if_there(file), certificates);
+  if (!list) give_up(Cause::bad_input, "{} {}", file.string(), list.error().message);
+  replace_private_file(file, *list);
+  for (const fs::path& node : node_folders(folder)) replace_private_file(node / kRevokedFile, *list);
+  tell_admin(folder / kAdminFile, authority, [&](security::SiteContext& site) { site.revoked = *list; });
+}
+
+// Gives a key of node.yaml another value, and keeps whatever else the operator has written there.
+void set_key(const fs::path& file, const std::string& key, const std::string& value) {
+  const std::regex line("^" + key + ":.*\n", std::regex::multiline);
+  replace_private_file(file,
+                       fmt::format("{}: {}\n{}", key, value, std::regex_replace(read_text(file), line, "")));
+}
+
+void move_controller(const fs::path& folder, const Authority& authority, const security::Identity& old,
+                     Ipv4Address address) {
+  std::vector<fs::path> files{folder / kControllersFile};
+  for (const fs::path& node : node_folders(folder)) files.push_back(node / "node.yaml");
+  const std::regex mention("(address: )" + absl::StrReplaceAll(to_string(old.address), {{".", "\\."}}) +
+                           "\\b");
+  for (const fs::path& file : files)
+    replace_private_file(file, std::regex_replace(read_text(file), mention, "$01" + to_string(address)));
+  set_key(folder / old.name / "node.yaml", "replaces", to_string(old.address));
+  tell_admin(folder / kAdminFile, authority, [&](security::SiteContext& site) {
+    for (Endpoint& api : site.api) {
+      if (api.address == old.address) api.address = address;
+    }
+  });
 }
 
 }  // namespace
@@ -199,16 +235,32 @@ void renew(const Arguments& arguments) {
   }
 }
 
+Ipv4Address reissue_controller(const Arguments& arguments) {
+  const fs::path folder = arguments.file;
+  const Authority authority = read_authority(folder);
+  const std::string name = arguments.node.substr(0, arguments.node.find('='));
+  const security::Identity old = read_identity(folder / name);
+  const NewNode node =
+      name == arguments.node ? NewNode{old} : parse_node(NodeRole::controller, arguments.node);
+  for (const fs::path& each : node_folders(folder)) {
+    if (const auto other = read_identity(each); other.name != name && other.address == node.identity.address)
+      give_up(Cause::bad_input, "{}: the site has {} at {} already", arguments.node, other.name,
+              other.address);
+  }
+  revoke_everywhere(folder, authority, certificates_of({.file = folder, .nodes = {name}}));
+  if (node.identity.address != old.address) move_controller(folder, authority, old, node.identity.address);
+  if (arguments.node.find('@') != std::string::npos)
+    set_key(folder / name / "node.yaml", "rack", '"' + node.rack + '"');
+  replace_private_file(folder / name / kKeyFile, authority.issue(node.identity));
+  return node.identity.address;
+}
+
 void revoke(const Arguments& arguments) {
   const fs::path folder = arguments.file;
   const fs::path file = folder / kRevokedFile;
   const Authority authority = read_authority(folder);
   const std::vector<security::Certificate> certificates = certificates_of(arguments);
-  const Result<std::string> list = authority.revoke(read_if_there(file), certificates);
-  if (!list) give_up(Cause::bad_input, "{} {}", file.string(), list.error().message);
-  replace_private_file(file, *list);
-  for (const fs::path& node : node_folders(folder)) replace_private_file(node / kRevokedFile, *list);
-  tell_admin(folder / kAdminFile, authority, *list);
+  revoke_everywhere(folder, authority, certificates);
 
   fmt::print("{}: copy it to /etc/perch on EVERY node; each takes it up within a second\n", file.string());
   const auto is_controllers = [](const auto& certificate) {

@@ -228,10 +228,11 @@ Json status_view(const Leader& leader) {
 }
 
 Json leaderless_status_view(const Options& options, bool has_quorum) {
-  const std::string message = has_quorum ? "a leader is being elected"
-                                         : options.name +
-                                               " cannot reach a majority of the controllers; "
-                                               "forwarding goes on, but nothing can be changed here";
+  std::string message = has_quorum ? "a leader is being elected"
+                                   : options.name +
+                                         " cannot reach a majority of the controllers; "
+                                         "forwarding goes on, but nothing can be changed here";
+  if (const std::string problem = options.etcd_problem(); !problem.empty()) message += ": " + problem;
   return {{"verdict", "no_leader"},
           {"leader", nullptr},
           {"problems", Json::array({node_problem("no_leader", options.name, message)})}};

@@ -194,7 +194,7 @@ Json controller_view(const Leader& leader, const Peer& controller) {
   const auto heard = leader.heard_from(controller);
   return {{"name", controller.name},
           {"role", "controller"},
-          {"address", to_string(controller.address)},
+          {"address", to_string(heard ? heard->address : controller.address)},
           {"state", heard ? "up" : "silent"},
           {"incarnation", heard ? Json(fmt::format("{:016x}", raw(heard->incarnation))) : Json()},
           {"voting", heard && heard->voting},

@@ -4,11 +4,8 @@
 
 #include <grpcpp/channel.h>
 
-#include "base/address.h"
-#include "base/result.h"
-#include "base/time.h"
+#include "daemon/node_config.h"
 #include "etcd/rpc.grpc.pb.h"
-#include "security/credentials.h"
 
 namespace perch::daemon::etcd {
 
@@ -18,38 +15,44 @@ namespace pb = etcdserverpb;
 inline constexpr std::string_view kNoLeader = "etcdserver: no leader";
 
 // A connection of its own, made at the first call, and so free of any backoff that an earlier one ran into.
-std::shared_ptr<grpc::Channel> open_channel(Endpoint member, const security::Credentials* credentials);
+std::shared_ptr<grpc::Channel> open_channel(const std::string& endpoint, const std::optional<EtcdTls>& tls);
+
+// For the members that controllers run.
+std::optional<EtcdTls> own_tls(const NodeConfig& config);
 
 gpr_timespec deadline_in(Duration timeout);
 
-// Makes a call fail after `timeout`, and at once if the member has no leader and needs one.
-void limit_call(grpc::ClientContext& context, Duration timeout, bool needs_leader = true);
+// Makes a call fail after `timeout`, and at once if the member has no leader.
+void limit_call(grpc::ClientContext& context, Duration timeout);
 
 // A read of nothing. Only a voter that is in touch with a quorum, and up to date, can answer it.
-pb::RangeRequest quorum_probe();
+pb::RangeRequest quorum_probe(const std::string& prefix = "");
 
-// Blocking calls to one member, for looking after the membership.
+// Blocking calls to a controller's member, for looking after the membership.
 class Client {
  public:
-  Client(Endpoint member, const security::Credentials* credentials)
-      : member_(member), credentials_(credentials) {}
+  Client(Ipv4Address controller, const NodeConfig& config)
+      : member_(to_string(Endpoint{controller, config.etcd_client_port})), tls_(own_tls(config)) {}
 
   bool commit_nothing();  // an entry in the log that changes no key
-  Result<pb::PutResponse> put(const std::string& key);
-  Result<pb::StatusResponse> status();
-  Result<pb::MemberListResponse> members();
-  Result<pb::MemberAddResponse> add_learner(const std::string& peer_url);
-  Result<pb::MemberPromoteResponse> promote(uint64_t id);
-  Result<pb::MemberUpdateResponse> set_peer_url(uint64_t id, const std::string& peer_url);
-  Result<pb::MemberRemoveResponse> remove(uint64_t id);
+  Result<pb::StatusResponse> status() { return call(&pb::Maintenance::Stub::Status, {}); }
 
- private:
   template <class Stub, class Request, class Response>
   Result<Response> call(grpc::Status (Stub::*method)(grpc::ClientContext*, const Request&, Response*),
-                        const Request& request, Duration timeout, bool needs_leader = true);
+                        const std::type_identity_t<Request>& request) {
+    if (!channel_) channel_ = open_channel(member_, tls_);
+    grpc::ClientContext context;
+    limit_call(context, 2s);
+    Response response;
+    const grpc::Status status = (Stub(channel_).*method)(&context, request, &response);
+    if (status.ok()) return response;
+    channel_.reset();
+    return fail("etcd at {}: {}", member_, status.error_message());
+  }
 
-  Endpoint member_;
-  const security::Credentials* credentials_;
+ private:
+  std::string member_;
+  std::optional<EtcdTls> tls_;
   std::shared_ptr<grpc::Channel> channel_;
 };
 

@@ -1,6 +1,5 @@
 #include "daemon/etcd/command.h"
 
-#include "controller/store/store.h"
 #include "daemon/files.h"
 #include "security/authority.h"
 
@@ -10,8 +9,6 @@ namespace {
 // An election starts after one to two timeouts of silence. With pre-vote a needless one changes nothing.
 constexpr int kHeartbeatMillis = 50;
 constexpr int kElectionMillis = 500;
-
-constexpr size_t kEncodingBytesPerOp = 64;
 
 // etcd reads the list for each connection, and refuses them all while it is damaged. So it gets a copy that
 // is known to be good, if the disk takes one.
@@ -50,8 +47,6 @@ Command etcd_command(const NodeConfig& config, std::filesystem::path program,
                      std::vector<std::string> start) {
   const std::string client_url =
       fmt::format("{}{}:{}", url_scheme(config), config.address, config.etcd_client_port);
-  const size_t request_bytes =
-      controller::kMaxTransactionBytes + controller::kMaxTransactionOps * kEncodingBytesPerOp;
   std::vector<std::string> flags{
       "--name=" + config.name,
       "--data-dir=" + etcd_folder(config).string(),
@@ -69,7 +64,7 @@ Command etcd_command(const NodeConfig& config, std::filesystem::path program,
       "--auto-compaction-retention=1m",
       "--snapshot-count=10000",
       fmt::format("--max-txn-ops={}", controller::kMaxTransactionOps),
-      fmt::format("--max-request-bytes={}", request_bytes),
+      fmt::format("--max-request-bytes={}", kMaxRequestBytes),
       "--logger=zap",
       "--log-outputs=stderr",
       config.log_level <= spdlog::level::debug ? "--log-level=info" : "--log-level=error",

@@ -8,6 +8,10 @@
 
 namespace perch::daemon::etcd {
 
+// A transaction at its largest, with 64 bytes to encode each operation.
+inline constexpr size_t kMaxRequestBytes =
+    controller::kMaxTransactionBytes + controller::kMaxTransactionOps * 64;
+
 inline std::string_view url_scheme(const NodeConfig& config) {
   return config.insecure ? "http://" : "https://";
 }

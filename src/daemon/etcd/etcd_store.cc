@@ -33,33 +33,33 @@ pb::TxnRequest encode_read(std::string prefix) {
   return request;
 }
 
-controller::Listing decode_read(pb::TxnResponse& response) {
+controller::Listing decode_read(pb::TxnResponse& response, size_t prefix_size) {
   controller::Listing listing{StoreRevision{response.header().revision()}};
   for (pb::ResponseOp& part : *response.mutable_responses()) {
     for (mvccpb::KeyValue& entry : *part.mutable_response_range()->mutable_kvs()) {
-      listing.entries.push_back(
-          {entry.key(), std::move(*entry.mutable_value()), StoreRevision{entry.mod_revision()}});
+      listing.entries.push_back({entry.key().substr(prefix_size), std::move(*entry.mutable_value()),
+                                 StoreRevision{entry.mod_revision()}});
     }
   }
   return listing;
 }
 
-pb::TxnRequest encode(controller::Transaction transaction) {
+pb::TxnRequest encode(controller::Transaction transaction, const std::string& prefix) {
   pb::TxnRequest request;
   for (auto& [key, modified] : transaction.compares) {
     pb::Compare& compare = *request.add_compare();
-    compare.set_key(std::move(key));
+    compare.set_key(prefix + key);
     compare.set_target(pb::Compare::MOD);
     compare.set_result(pb::Compare::EQUAL);
     compare.set_mod_revision(raw(modified));
   }
   for (auto& [key, value] : transaction.puts) {
     pb::PutRequest& put = *request.add_success()->mutable_request_put();
-    put.set_key(std::move(key));
+    put.set_key(prefix + key);
     put.set_value(std::move(value));
   }
-  for (std::string& key : transaction.deletes) {
-    request.add_success()->mutable_request_delete_range()->set_key(std::move(key));
+  for (const std::string& key : transaction.deletes) {
+    request.add_success()->mutable_request_delete_range()->set_key(prefix + key);
   }
   return request;
 }
@@ -107,12 +107,11 @@ struct EtcdStore::Request {
   }
 };
 
-EtcdStore::EtcdStore(const std::vector<Endpoint>& members, const security::Credentials* credentials,
-                     runtime::EventLoop& loop, std::function<bool()> established)
-    : credentials_(credentials), loop_(loop), established_(std::move(established)), completions_(loop) {
+EtcdStore::EtcdStore(EtcdCluster cluster, runtime::EventLoop& loop, std::function<bool()> established)
+    : cluster_(std::move(cluster)), loop_(loop), established_(std::move(established)), completions_(loop) {
   // Debian's Abseil would otherwise keep a graph of every lock that gRPC takes.
   absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
-  for (const Endpoint endpoint : members) members_.push_back({endpoint});
+  for (const std::string& endpoint : cluster_.endpoints) members_.push_back({endpoint});
   tick();
 }
 
@@ -126,15 +125,15 @@ EtcdStore::~EtcdStore() {
 }
 
 void EtcdStore::read(std::string prefix, std::function<void(Result<controller::Listing>)> done) {
-  submit(encode_read(std::move(prefix)), [done = std::move(done)](Request& request) {
+  submit(encode_read(cluster_.prefix + prefix), [this, done = std::move(done)](Request& request) {
     const controller::Commit result = request.outcome();
     if (result.outcome != Outcome::committed) return done(Error{result.reason});
-    done(decode_read(request.response));
+    done(decode_read(request.response, cluster_.prefix.size()));
   });
 }
 
 void EtcdStore::commit(controller::Transaction transaction, std::function<void(controller::Commit)> done) {
-  submit(encode(std::move(transaction)),
+  submit(encode(std::move(transaction), cluster_.prefix),
          [done = std::move(done)](Request& request) { done(request.outcome()); });
 }
 
@@ -151,11 +150,11 @@ void EtcdStore::tick() {
 
 void EtcdStore::probe(Member& member) {
   if (member.probe) return;
-  if (!member.stub) member.stub = pb::KV::NewStub(open_channel(member.endpoint, credentials_));
+  if (!member.stub) member.stub = pb::KV::NewStub(open_channel(member.endpoint, cluster_.tls));
   const auto call = member.probe = std::make_shared<Call>();
   const auto response = std::make_shared<pb::RangeResponse>();
   limit_call(call->context, kProbeTimeout);
-  member.stub->AsyncRange(&call->context, quorum_probe(), completions_.queue())
+  member.stub->AsyncRange(&call->context, quorum_probe(cluster_.prefix), completions_.queue())
       ->Finish(response.get(), &call->status, Completions::then([this, &member, call, response] {
                  on_probed(member, call->status, response->header().raft_term());
                }));

@@ -22,8 +22,7 @@ class EtcdStore final : public controller::Store {
  public:
   // Sends nothing until `established` says yes. All calls are made on the loop's thread, and the loop must
   // have stopped before this is destroyed.
-  EtcdStore(const std::vector<Endpoint>& members, const security::Credentials* credentials,
-            runtime::EventLoop& loop, std::function<bool()> established);
+  EtcdStore(EtcdCluster cluster, runtime::EventLoop& loop, std::function<bool()> established);
   ~EtcdStore() override;
 
   void read(std::string prefix, std::function<void(Result<controller::Listing>)> done) override;
@@ -34,7 +33,7 @@ class EtcdStore final : public controller::Store {
   struct Request;
 
   struct Member {
-    Endpoint endpoint;
+    std::string endpoint;
     std::unique_ptr<pb::KV::Stub> stub;
     std::shared_ptr<Call> probe;
     int failed_probes = 0;      // in a row
@@ -53,7 +52,7 @@ class EtcdStore final : public controller::Store {
   void on_answered(const std::shared_ptr<Request>& request);
   void finish(const std::shared_ptr<Request>& request);
 
-  const security::Credentials* credentials_;
+  EtcdCluster cluster_;
   runtime::EventLoop& loop_;
   std::function<bool()> established_;
   std::vector<Member> members_;

@@ -3,7 +3,7 @@
 namespace perch::daemon::etcd {
 
 Result<std::vector<Member>> list_members(Client& member) {
-  const auto list = member.members();
+  const auto list = member.call(&pb::Cluster::Stub::MemberList, {});
   if (!list) return list.error();
   std::vector<Member> members;
   for (const pb::Member& entry : list->members()) {
@@ -21,7 +21,10 @@ bool has_enough_voters(const std::vector<Member>& members, size_t controllers) {
 }
 
 Result<> retire(Client& quorum, const Member& member) {
-  const auto updated = quorum.set_peer_url(member.id, fmt::format("unix://retired-{:x}:0", member.id));
+  pb::MemberUpdateRequest request;
+  request.set_id(member.id);
+  request.add_peerurls(fmt::format("unix://retired-{:x}:0", member.id));
+  const auto updated = quorum.call(&pb::Cluster::Stub::MemberUpdate, request);
   return updated ? Result<>(Ok{}) : updated.error();
 }
 
@@ -31,7 +34,10 @@ Result<> remove_retired(Client& quorum, size_t controllers) {
   if (!members) return members.error();
   for (const Member& member : *members) {
     if (!member.is_retired() || !(member.is_learner || has_enough_voters(*members, controllers))) continue;
-    if (const auto removed = quorum.remove(member.id); !removed) return removed.error();
+    pb::MemberRemoveRequest request;
+    request.set_id(member.id);
+    if (const auto removed = quorum.call(&pb::Cluster::Stub::MemberRemove, request); !removed)
+      return removed.error();
   }
   return Ok{};
 }

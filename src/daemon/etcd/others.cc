@@ -23,7 +23,7 @@ std::optional<Client> Others::find_quorum(const std::vector<Standing>& standings
   for (const Standing& other : standings) {
     // A member that is still starting takes connections and leaves them unanswered.
     if (other.state != State::voting) continue;
-    Client member({address_of(other.name), config_.etcd_client_port}, config_.credentials.get());
+    Client member(address_of(other.name), config_);
     if (member.commit_nothing()) return member;
   }
   return std::nullopt;

@@ -8,6 +8,7 @@
 #include "daemon/etcd/command.h"
 #include "daemon/pause.h"
 #include "runtime/system.h"
+#include "runtime/tcp_socket.h"
 
 namespace perch::daemon::etcd {
 namespace {
@@ -99,6 +100,10 @@ Result<Supervisor::Flags> Supervisor::try_to_start(Duration waited) {
   const auto members = read_members(*quorum);
   if (!members) return members.error();
   if (disk_.has_log() && !record_.outdated && !has_failed_on_disk_ && find_own(*members) != nullptr) {
+    // A killed etcd keeps its ports for a while, and a failure to bind them would be put down to the disk.
+    for (const uint16_t port : {config_.etcd_peer_port, config_.etcd_client_port}) {
+      if (const auto free = runtime::listen_tcp({config_.address, port}); !free) return free.error();
+    }
     spdlog::info("event=etcd_start how=resume progress={}", record_.progress);
     return Flags{"--initial-cluster-state=existing"};
   }
@@ -130,7 +135,9 @@ Result<Supervisor::Flags> Supervisor::start_alone(const std::vector<Standing>& o
 
 // The log is erased only after a quorum has committed entries without it.
 Result<Supervisor::Flags> Supervisor::rejoin(Client& quorum, const std::vector<Member>& members) {
-  record_.outdated = true;
+  if (!std::exchange(record_.outdated, true))
+    spdlog::warn("event=etcd_disk_given_up has_log={} etcd_failed_on_it={}", disk_.has_log(),
+                 has_failed_on_disk_);
   if (const auto saved = disk_.save(record_); !saved) return saved.error();
   for (const Member& member : members) {
     if (member.is_retired() || (member.address != config_.address && member.address != config_.replaces))
@@ -139,7 +146,10 @@ Result<Supervisor::Flags> Supervisor::rejoin(Client& quorum, const std::vector<M
   }
   if (const auto removed = remove_retired(quorum, config_.controllers.size()); !removed)
     return removed.error();
-  const auto added = quorum.add_learner(peer_url(config_, config_.address));
+  pb::MemberAddRequest learner;
+  learner.add_peerurls(peer_url(config_, config_.address));
+  learner.set_islearner(true);
+  const auto added = quorum.call(&pb::Cluster::Stub::MemberAdd, learner);
   if (!added) return added.error();
   const auto status = quorum.status();
   if (!status) return status.error();
@@ -154,7 +164,7 @@ Result<Supervisor::Flags> Supervisor::rejoin(Client& quorum, const std::vector<M
   spdlog::info("event=etcd_start how=join");
 
   // etcd matches the others by URL, so their names do not matter.
-  std::string cluster = "--initial-cluster=" + config_.name + "=" + peer_url(config_, config_.address);
+  std::string cluster = "--initial-cluster=" + config_.name + "=" + learner.peerurls(0);
   for (const pb::Member& member : added->members()) {
     if (member.id() != record_.member) cluster += fmt::format(",{}={}", member.id(), member.peerurls(0));
   }
@@ -163,7 +173,7 @@ Result<Supervisor::Flags> Supervisor::rejoin(Client& quorum, const std::vector<M
 
 // Returns why the member should stop.
 std::string Supervisor::watch(const Child& etcd) {
-  Client member({config_.address, config_.etcd_client_port}, config_.credentials.get());
+  Client member(config_.address, config_);
   has_failed_on_disk_ = false;
   while (pause(stop_, state_ == State::voting && has_enough_voters_ ? kRecordInterval : kEagerInterval)) {
     if (const auto status = etcd.wait()) {
@@ -180,12 +190,9 @@ std::string Supervisor::watch(const Child& etcd) {
     if (const auto saved = disk_.save(record_); !saved) return saved.error().message;
     publish(state_);
 
-    if (state_ != State::voting) {
-      if (const auto step = become_voter(member, others); !step) return step.error().message;
-    } else if (const auto members = read_members(member);
-               members && std::ranges::any_of(*members, &Member::is_retired)) {
-      (void)remove_retired(member, config_.controllers.size());
-    }
+    const Result<> step = state_ == State::voting ? Ok{} : become_voter(member, others);
+    if (!step) return step.error().message;
+    if (state_ == State::voting) (void)read_members(member);
   }
   return "perchd is stopping";
 }
@@ -196,7 +203,9 @@ Result<> Supervisor::become_voter(Client& member, const std::vector<Standing>& o
   // power would bring the members back not knowing of the promotion.
   if (const auto status = member.status(); status && !status->islearner()) {
     if (record_.member == 0 || !remove_retired(member, config_.controllers.size())) return Ok{};
-    if (is_sole_survivor_ && !member.put(controller::keys::kHistoryLost)) return Ok{};
+    pb::PutRequest history_lost;
+    history_lost.set_key(controller::keys::kHistoryLost);
+    if (is_sole_survivor_ && !member.call(&pb::KV::Stub::Put, history_lost)) return Ok{};
     if (std::exchange(is_sole_survivor_, false)) disk_.remove_sole_survivor_mark();
     publish(State::voting);
     return Ok{};
@@ -208,7 +217,9 @@ Result<> Supervisor::become_voter(Client& member, const std::vector<Standing>& o
   if (own == nullptr) return fail("this member has been removed");
   if (own->is_learner && !own->name.empty()) {
     publish(State::learning);
-    (void)quorum->promote(own->id);  // etcd refuses until the learner has caught up
+    pb::MemberPromoteRequest request;
+    request.set_id(own->id);
+    (void)quorum->call(&pb::Cluster::Stub::MemberPromote, request);  // refused until it has caught up
   }
   return Ok{};
 }

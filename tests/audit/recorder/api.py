@@ -18,7 +18,9 @@ class Api:
         return ssl.create_default_context(cadata=self._kit.admin["ca"])
 
     def ask(self, node, method, path, body=None, patience_s=3, token="admin", port=plan.API_PORT, trust=None):
-        """Sends one request, once. The status is 0 if it was never sent, and None if it got no answer."""
+        """Sends one request, once, but for the redirect that gives it a ticket.
+
+        The status is 0 if it was never sent, and None if it got no answer."""
         address, trust = self.layout.address[node], trust or self._trust
         connection = (http.client.HTTPConnection(address, port, timeout=patience_s) if trust == "no TLS" else
                       http.client.HTTPSConnection(address, port, timeout=patience_s, context=trust))
@@ -32,6 +34,8 @@ class Api:
             connection.request(method, path if path[0] == "/" else f"/v1/{path}", body and json.dumps(body), headers)
             response = connection.getresponse()
             text = response.read().decode(errors="replace")
+            if response.status == 307:
+                return self.ask(node, method, response.headers["Location"], body, patience_s, token, port, trust)
             return response.status, json.loads(text) if text.startswith("{") else text
         except (OSError, http.client.HTTPException):
             return None, None

@@ -1,0 +1,60 @@
+// `perch replace-controller`. The new machine takes the old one's place in etcd by itself, when it starts.
+
+#include <filesystem>
+
+#include "cli/commands.h"
+#include "cli/operating/shell.h"
+#include "cli/progress.h"
+
+namespace perch::cli {
+namespace {
+
+// Before any file is changed. Only a leader answers, so this also shows that the others have a quorum.
+void check_that_it_is_down(Client& client, const std::string& name, const Arguments& arguments) {
+  if (client.get(node_path(name)).at("role") != "controller")
+    give_up(Cause::bad_input, "{} is not a controller; for another node, run `perch add-node {}`", name,
+            arguments.file);
+  // One that has only just stopped still counts as up.
+  constexpr double kWaitForSilenceS = 3;
+  if (!Progress(kWaitForSilenceS).wait([&] { return client.get(node_path(name)).at("state") != "up"; }))
+    give_up(Cause::failed, "{} is running; switch it off first", name);
+}
+
+void start_and_wait(Client& client, const Arguments& arguments,
+                    const std::map<std::string, std::string>& values) {
+  ShellCommand command(arguments.command, values);
+  Progress progress(arguments.timeout_s);
+  if (!progress.wait([&] { return command.exit_status().has_value(); }) || command.exit_status() != 0)
+    give_up(Cause::failed, "the command did not succeed; it is safe to try again");
+  const std::string& name = values.at("node");
+  if (!progress.wait([&] { return client.get(node_path(name)).at("voting").get<bool>(); }))
+    give_up(Cause::failed, "{} does not vote yet; its log says why", name);
+}
+
+}  // namespace
+
+void replace_controller(const Arguments& arguments) {
+  const std::filesystem::path folder = arguments.file;
+  Target target = arguments.api;
+  if (target.config.empty() && exists(folder / "admin.yaml")) target.config = folder / "admin.yaml";
+  Client client(target);
+  const std::string name = arguments.node.substr(0, arguments.node.find('='));
+  check_that_it_is_down(client, name, arguments);
+
+  const std::string address = to_string(reissue_controller(arguments));
+  if (arguments.command.empty()) {
+    fmt::print(
+        "{}: copy it to /etc/perch on {}, and run there: perchd controller --config /etc/perch/node.yaml\n",
+        (folder / name).string(), address);
+  } else {
+    start_and_wait(client, arguments, {{"node", name}, {"address", address}});
+    fmt::print("{} votes, at {}\n", name, address);
+  }
+  fmt::print(
+      "No other node needs a restart. Copy each its revoked.pem, which has the old machine's certificate, "
+      "and its\n"
+      "node.yaml from {}.\n",
+      folder.string());
+}
+
+}  // namespace perch::cli

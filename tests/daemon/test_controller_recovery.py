@@ -1,0 +1,126 @@
+"""What an operator does about lost controllers, while a real host and I/O node keep running."""
+
+import os
+import signal
+import subprocess
+
+import pytest
+from controller_site import PERCHD, Controller, address_of, eventually, kill, site, start, stays_out  # noqa: F401
+
+
+def test_changes_take_effect_after_a_sole_survivor_that_lagged(site):
+    site.serve_customer()
+    kill(site[2])
+    lost = [site.name_circuit(f"lost-{number}") for number in range(3)]
+    kill(*site)
+    for controller in site[:2]:
+        controller.swap_disk("empty")
+
+    (site[2].data / "sole-survivor").touch()
+    start(*site)
+    site.await_leader()
+    assert site.name_circuit("later") > max(lost)
+
+
+def test_changes_take_effect_after_a_restore_to_empty_disks(site):
+    site.serve_customer()
+    site.perch("backup", site.folder / "backup")
+    lost = [site.name_circuit(f"lost-{number}") for number in range(3)]
+    before = site.perch("get", "customer", "bakery", "--json")
+    kill(*site)
+    for controller in site:
+        controller.swap_disk("empty")
+
+    start(*site)
+    eventually(lambda: "perch restore" in site.perch("status", check=False))
+    assert site.perch("restore", site.folder / "backup", "--wait", "--timeout=60", "--json")["revision"] > max(lost)
+    assert "first" in site.perch("show", "circuits", "bakery")
+    site.name_circuit("later")
+    after = site.perch("get", "customer", "bakery", "--json")
+    assert (after["id"], after["epoch"]) == (before["id"], before["epoch"]), "its sandbox was never restarted"
+
+
+def replace(site, old, address):
+    """By one command, whose --run asks this process to start the new machine."""
+    new = Controller(site.index(old), site.folder)
+    new.address, new.data = address, site.folder / "new-disk"
+    request = site.folder / "request"
+    command = subprocess.Popen([PERCHD.with_name("perch"), "replace-controller", site.keys, f"{old.name}={address}",
+                                "--timeout=90", "--run", f"echo {{node}} {{address}} > {request}"])
+    eventually(lambda: request.exists() and request.read_text().split() == [old.name, address])
+    new.file.write_text(new.file.read_text().replace(str(old.data), str(new.data)))
+    site[site.index(old)] = new
+    start(new)
+    assert command.wait() == 0
+    return new
+
+
+def give_each_machine_its_own_files(site):
+    """So that the command's changes to the site's folder do not reach them."""
+    kill(*site)
+    for node in [*site, *site.nodes]:
+        subprocess.run(["cp", "-a", node.keys, site.folder / f"etc-{node.name}"], check=True)
+        node.keys = site.folder / f"etc-{node.name}"
+        node.file = node.keys / "node.yaml"
+    start(*site)
+    site.await_whole()
+
+
+@pytest.mark.parametrize("address", ["same", "new"])
+def test_one_command_replaces_a_controller_and_no_other_node_is_touched(site, address):
+    give_each_machine_its_own_files(site)
+    site.serve_customer()
+    old = site[0]
+    kill(old)
+    new = replace(site, old, old.address if address == "same" else address_of(7))
+    site.await_whole()
+
+    for other in site[1:]:  # not their etcd members
+        os.kill(other.process.pid, signal.SIGSTOP)
+    os.environ["PERCH_API"] = new.address
+    try:
+        eventually(lambda: site.await_leader() == new.name)
+        site.name_circuit("later")
+    finally:
+        del os.environ["PERCH_API"]
+    for other in site[1:]:
+        os.kill(other.process.pid, signal.SIGCONT)
+
+    # A host that starts with the old node.yaml is told by the followers where the leader is.
+    kill(*site.nodes)
+    start(*site.nodes)
+    site.name_circuit("after-a-restart")
+
+    # After a loss of power, a controller with the old node.yaml finds the new machine.
+    kill(*site)
+    start(*site[:2])
+    site.await_whole(site[:2])
+
+
+def test_a_replaced_machine_that_comes_back_stays_out(site):
+    give_each_machine_its_own_files(site)
+    old = site[1]
+    kill(old)
+    replace(site, old, address_of(7))
+    start(old)
+    try:
+        stays_out(old, f"has been replaced, and is now at {address_of(7)}")
+        site.await_whole()
+    finally:
+        kill(old)
+
+
+@pytest.mark.parametrize("which, complaint", [("controller-0", "switch it off first"), ("controller-9", "controller-9"),
+                                              ("controller-2=nowhere", "is not NAME=ADDRESS"),
+                                              ("controller-2=IO", "has io-0 at")])
+def test_a_replacement_that_is_refused_changes_no_file(site, which, complaint):
+    def files():
+        return {file: file.read_bytes() for file in site.keys.rglob("*") if file.is_file()}
+
+    kill(site[2])
+    site.await_leader()
+    before = files()
+    result = subprocess.run([PERCHD.with_name("perch"), "replace-controller", site.keys, which.replace("IO", site.nodes[1].address)],
+                            capture_output=True, text=True)
+    assert result.returncode != 0 and complaint in result.stderr
+    assert files() == before
