@@ -59,6 +59,9 @@ How far the age that the gate is told is from the truth, in `tests/controller/ou
 
 The 3 s add up with each change of leader in one outage. We accept that.
 
+On real processes, with seeds 1 to 3, `blackout.yaml` now has routes stale for 71 to 72 s, and `old-leader.yaml`
+withdraws none.
+
 ## A wrong guess
 
 We first meant to count as evidence a gate's report that names no silence. But a node does not blame others for its own

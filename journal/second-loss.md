@@ -24,6 +24,10 @@ routes, where it had 100 s; the paced feed has 80 s, where it had 110; and a ses
 life, a hold time of 15 s at most and 30 s for the next crash. We do not reset it to get the longer offer back, as a
 customer would see that.
 
+With real daemons, and the replacement killed 70 s after the first loss, GoBGP now lets go of the first owner's routes
+at 98 to 99 s, and the other three by 82 s. In the simulator's `two_blackouts`, 22 of 200 seeds kept routes for over
+120 s before, and none of 200 does now.
+
 Three smaller holes belong to this one:
 
 - A session that opens after 80 s has its F bits clear, which GoBGP ignores. It now begins with End-of-RIB.
@@ -78,3 +82,9 @@ had the second's routes. `update-delay` makes it wait, and a new cell holds one 
 
 The freeze is cured at its cause. We offered 2 s of long-lived time only because BIRD keeps a silent peer's routes if it
 sees the capability. A time of zero does that as well, and then no peer tags or re-advertises anything.
+With no host left, FRR dropped 18,000 routes 109 s after the fault, and took 0.5 s at most to answer us meanwhile.
+
+The whole run then failed two other rows. FRR sends every route a second time when its route-map timer runs out, 5 s
+after it starts, and on a slow machine a test that counts updates saw that; the printed timer is now 1 s. And OpenBGPD
+7.7 answers a route refresh for a VPN family that it has negotiated by logging "not negotiated". That was hidden while
+sandboxes [kept routes that they did not import](backbone-filter.md). It is one more reason not to use it as a reflector.

@@ -116,7 +116,7 @@ def test_route_target_constraint(backbone):
     imports_another_target(backbone, lambda: None)
 
 
-@as_reflector("route refresh, when the filters came first")
+@as_reflector("route refresh, when the filters came first", needs="answering_vpn_refresh")
 def test_a_sandbox_asks_again_for_routes_that_it_had_no_use_for(backbone):
     add_site(backbone, "service", A, A6, imports=["64500:9"], exports=["64500:9"])
     far = add_site(backbone, "far", imports=[TARGET, "64500:9"])

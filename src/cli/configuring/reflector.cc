@@ -74,7 +74,9 @@ protocol bgp perch_{0} from perch {{
 
 // A sandbox keeps FRR's routes through FRR's restart only if FRR then sets an F bit. It does so for
 // long-lived restart; with `preserve-fw-state`, version 8.4 may never select a VPN route. `update-delay`
-// holds back its End-of-RIB until the other sandboxes have sent their routes again.
+// holds back its End-of-RIB until the other sandboxes have sent their routes again. FRR sends every route
+// anew when its route-map timer runs out, even after a start; a short timer gets that over before the first
+// feed.
 std::string for_frr(const Reflector& reflector) {
   std::string filters;
   std::string neighbours;
@@ -90,7 +92,8 @@ std::string for_frr(const Reflector& reflector) {
                               client.address, client.name);
     bindings += fmt::format("  neighbor {0} route-map to-{0} out\n", client.address);
   }
-  std::string out = fmt::format(R"({0}router bgp {1}
+  std::string out = fmt::format(R"(bgp route-map delay-timer 1
+{0}router bgp {1}
  bgp router-id {2}
  no bgp default ipv4-unicast
  bgp graceful-restart
@@ -122,7 +125,8 @@ std::string for_openbgpd(const Reflector& reflector) {
     for (const std::string& target : client.targets)
       filters += fmt::format("allow to {} ext-community rt {}\n", client.address, target);
   }
-  return fmt::format(R"(# WARNING: OpenBGPD 7.7, which Debian 12 has, ignores every withdrawal of a VPN route.
+  return fmt::format(R"(# WARNING: OpenBGPD 7.7, which Debian 12 has, ignores every withdrawal of a VPN route,
+# and every request to refresh those routes.
 AS {0}
 router-id {1}
 listen on {1}

@@ -29,7 +29,7 @@ def parse_path(path):
 
 class Openbgpd(Router):
     name = "openbgpd"
-    lacks = {"rt_constraint", "restart", "n_bit", "llgr", "bfd", "vpn_withdrawals"}
+    lacks = {"rt_constraint", "restart", "n_bit", "llgr", "bfd", "vpn_withdrawals", "answering_vpn_refresh"}
     needs_root = True  # it changes user
 
     def customer_config(self):
