@@ -46,5 +46,8 @@ Counting retries in place of timing them made the node's own stalls a matter of 
   is untested is chosen last, and the handover waits for its result.
 - A switch that answers no node was to be a fault. But where a customer's router is its own switch, that is so from the
   day of the config until the router is installed. It is a fault only once it has answered.
+- A path that was `recovering` counted toward the leader's 0.5 s. Behind a slow link with a full queue, replies
+  came late enough for paths to go `down` for a moment. One node's hold-down then outlasted the other's, and a move to it
+  was called off. Now only time spent `down` counts, and the move waits.
 - A simulator test cut one gate from the routers and expected BFD to fail slowly. The customer now moved away in the middle
   of it. The test cuts every I/O node now.

@@ -215,7 +215,8 @@ void Rig::copy_chunk() {
 void Rig::fail_over(bool restart) {
   if (!shadow_) return;
   dispose_of(std::exchange(owner_, std::move(shadow_)));
-  watch_.time(kTakeOver, [&] { restart ? owner_->restart(now_, 1s, out()) : owner_->resume(now_, {}, out()); });
+  watch_.time(kTakeOver,
+              [&] { restart ? owner_->restart(now_, 1s, out()) : owner_->resume(now_, {}, out()); });
   ship_journal(kTakeOver);
 }
 

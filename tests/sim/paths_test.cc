@@ -92,6 +92,18 @@ TEST_F(Paths, ANodeThatHasJustStartedGetsNoCustomerBeforeItHasPassedTheTest) {
   expect_that_nobody_noticed();
 }
 
+TEST_F(Paths, AMoveWaitsOutABriefLapseOfItsTargetsPath) {
+  start_customers();
+  const int number = call("GET", customer)["gate"] == "io-0" ? 1 : 0;
+  const std::string target = site.io_nodes()[number]->name();
+  underlay.cut(core(), io(number));
+  timeline.run_for(300ms);
+  underlay.mend(core(), io(number));
+  call("POST", customer + "/move", {{"to", target}});
+  EXPECT_TRUE(becomes(customer, "/gate", target));
+  EXPECT_THAT(events(), Not(HasSubstr("path_lost")));
+}
+
 TEST_F(Paths, ADeadSwitchIsReportedButMovesNobodyAndBlocksNoDrain) {
   start_customers();
   const Json moves_before = moves();

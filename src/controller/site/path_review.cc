@@ -82,7 +82,10 @@ void PathReview::review_node(Node& node) {
     const Path::State state = state_of(node, address);
     if (state == Path::STATE_UP) continue;
     unproven.insert(address, cell_.switches.is_core(address));
-    if (node.up && state != Path::STATE_UNKNOWN && confirm({node.name(), address}))
+    // A path that answers again stays lost until it is up, but does not become so: it may only be congested.
+    const bool is_failing = state == Path::STATE_DOWN || (state == Path::STATE_RECOVERING &&
+                                                          node.paths.lost.addresses().contains(address));
+    if (node.up && is_failing && confirm({node.name(), address}))
       lost.insert(address, cell_.switches.is_core(address));
   }
   if (unproven != node.paths.unproven) cell_.to_plan.insert(cell_.moving.begin(), cell_.moving.end());
