@@ -78,6 +78,10 @@ def update(family, next_hop, nlri, target=b""):
     return message(2, struct.pack("!HH", 0, len(attributes)) + attributes)
 
 
+def end_of_rib(family):
+    return message(2, struct.pack("!HHBBBHB", 0, 6, 0x80, 15, 3, *family))
+
+
 def routes_of(name):
     """One in each family: a route distinguisher and a prefix of 24 bits."""
     rd = struct.pack("!HHI", 0, ASN, list(CUSTOMERS).index(name) + 1)
@@ -107,6 +111,8 @@ def open_session(name, constrain):
     for family, route in routes_of(name).items():
         next_hop = bytes(8) + (address if family == VPNV4 else bytes(10) + b"\xff\xff" + address)
         session.sendall(update(family, next_hop, b"\x70\x00\x01\x01" + route, TARGETS[exported]))
+    for family in families:
+        session.sendall(end_of_rib(family))
     session.setblocking(False)
     return session
 

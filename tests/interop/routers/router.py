@@ -73,6 +73,7 @@ class Router:
     def __init__(self, machine):
         self.machine = machine
         self.run = machine.run
+        self.sessions = []
         self.announced = {}
         self.processes = []
 
