@@ -2,6 +2,7 @@
 
 import json
 import re
+import sys
 import time
 from contextlib import closing
 
@@ -16,6 +17,11 @@ from world import eventually
 def problems(site, kind):
     status = json.loads(site.perch("status --json", check=False))
     return [problem["message"] for problem in status["problems"] if problem["kind"] == kind]
+
+
+def leaders_metrics(site):
+    fetch = "import ssl, sys, urllib.request as r; print(r.urlopen(sys.argv[1], context=ssl._create_unverified_context()).read().decode())"
+    return site.world.run(f"{sys.executable} -c '{fetch}' https://{site.addresses['controller-0']}:7481/metrics", check=False)
 
 
 def firewall(machine, hook, rule):
@@ -39,6 +45,7 @@ def test_a_customer_leaves_an_io_node_that_loses_its_switch_one_way(world, daemo
         report = f"{broken} cannot reach switch {switch.address}"
         eventually(lambda: report in site.perch("status"))
         assert site.json("status")["verdict"] == "degraded" and report in site.perch("events")
+        eventually(lambda: bool(re.search(rf'perch_switch_paths_lost.*switch="{switch.address}".* 1', leaders_metrics(site))))
         assert report in site.perch(f"drain {sound} --dry-run 2>&1", check=False)
         assert report in site.perch(f"move acme --to {broken} 2>&1", check=False)
 
@@ -93,6 +100,7 @@ def test_the_default_core_mtu_on_an_underlay_of_1500_bytes_is_reported_and_answe
         assert f"core switch {core.address} has an MTU of 1500" in to_switch and "`mtu` there to 1450" in to_switch
         assert "has an MTU of 1500" in between_nodes and "`bundle_bytes` to 1472" in between_nodes
         assert to_switch in site.perch("events")
+        eventually(lambda: bool(re.search(rf'perch_paths_too_narrow.*to="{core.address}".* [12]', leaders_metrics(site))))
 
         backbone.core_config["mtu"] = 1450
         backbone.apply()
