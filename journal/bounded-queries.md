@@ -67,6 +67,18 @@ With the lab's `heavy` flood a drain took 26 s, and ended only when the flood di
 whatever the attributes. The debt now counts their bytes. That alone did not help while slices of routing took 50 ms; with
 those bounded too, the copy is about as large as the sandbox.
 
+## Open: a collapse into handshakes
+
+`hostile-customers.yaml` was run six times with slices bounded, unpinned, on a machine that had other work. It passed the
+one run in which a node waited for a core for 5 s of the 45. In the others a node waited for 21 to 40 s. Two of those
+missed only the limit on stalls, one lost 233 packets behind a starved I/O node, and two collapsed. In the worst, all
+harm began with the flood of queries: 87% of them failed, and the controllers took 95 s of CPU where the hosts got 11.
+
+We read that as follows, but have not shown it. Once a TLS handshake takes longer than a client waits (500 ms, for the
+lab and for a follower), each request opens a new connection, and hundreds of runnable threads take the cores from
+whatever shares them. The rate limit cannot help, since it comes after the handshake. Bounding the handshakes in progress
+is the next thing to try.
+
 ## Every assertion
 
 We listed each check, abort, throw, `.at()`, `.value()` and JSON `get` in `src/`, outside `routing`, `bgp`, `tcp` and
