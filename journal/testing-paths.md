@@ -36,7 +36,8 @@ Counting retries in place of timing them made the node's own stalls a matter of 
 - In virtual time a lost path is known within 225 ms at every phase, and an hour of 5% loss each way changes no state
   (`tests/io/reachability_test.cc`).
 - With the leader alone acting on it, `gate-uplink.yaml` has a gap of 764 ms and 21 resets, all at the cut. Its drains lose
-  nothing. The goal of 500 ms needs the gate to act without the leader.
+  nothing. With the standby gate, which needs no leader, the gap was 197 ms and no session was reset (one run of each, on
+  a busy machine).
 - The cost to a node with thousands of switches has not been measured.
 
 ## Wrong guesses
