@@ -2,6 +2,7 @@
 
 #include <numeric>
 
+#include "controller/store/records.h"
 #include "fence_check.h"
 #include "operator.h"
 #include "saboteur.h"
@@ -135,6 +136,7 @@ class Simulation {
     outcome_.resets = total.session_resets;
     outcome_.terms = fence_.terms();
     for (std::string& violation : violations_in(record, harm_, ordeal_.limits)) violate(std::move(violation));
+    if (site_.etcd().find(controller::keys::kEra)) violate("a new era began, though etcd lost nothing");
     if (!outcome_.violations.empty()) narrate_evidence(record);
   }
 
