@@ -61,7 +61,7 @@ two of five, the second stays until the first learner has been promoted. An even
 first.
 
 Rule 5 removed the founding charter, its tickets and its staggered start, and rule 1 the timer for a missing leader.
-The files of membership went only from 971 lines to 964, as they gained rule 4, a controller's new address, and checks
+The files of membership went only from 971 lines to 963, as they gained rule 4, a controller's new address, and checks
 on the sole survivor's mark. We had hoped for more. What remains is mostly rule 3, which no etcd offers.
 
 ## A controller at a new address

@@ -135,9 +135,8 @@ Result<Supervisor::Flags> Supervisor::start_alone(const std::vector<Standing>& o
 
 // The log is erased only after a quorum has committed entries without it.
 Result<Supervisor::Flags> Supervisor::rejoin(Client& quorum, const std::vector<Member>& members) {
-  if (!std::exchange(record_.outdated, true))
-    spdlog::warn("event=etcd_disk_given_up has_log={} etcd_failed_on_it={}", disk_.has_log(),
-                 has_failed_on_disk_);
+  if (has_failed_on_disk_ && !record_.outdated) spdlog::warn("event=etcd_disk_unreadable");
+  record_.outdated = true;
   if (const auto saved = disk_.save(record_); !saved) return saved.error();
   for (const Member& member : members) {
     if (member.is_retired() || (member.address != config_.address && member.address != config_.replaces))
