@@ -4,11 +4,13 @@
 #include "io/path_probe.h"
 #include "lab/world/path_probes.h"
 #include "ownership/term.h"
-#include "ownership/timing.h"
 #include "wire/vxlan.h"
 
 namespace perch::sim {
 namespace {
+
+// What rule 4 allows a replaced gate, whatever the product's own timers are.
+constexpr Duration kLateFramesFor = 825ms;
 
 size_t digest(Bytes frame) { return std::hash<std::string_view>{}(text_of(frame)); }
 
@@ -94,7 +96,8 @@ bool FenceCheck::is_in_order(Time now, const History& history, const Origin& ori
   const bool is_for_owner = origin.host == history.owner ? origin.epoch > history.predecessors_epoch
                                                          : is_stand_in && ownership::term_of(origin.epoch) >
                                                                               history.predecessors_epoch;
-  return is_for_owner && now < history.term_began_at + ownership::kExpiryWait;
+  const Time replaced_at = history.began_at.upper_bound(origin.epoch)->second;
+  return is_for_owner && now < replaced_at + kLateFramesFor;
 }
 
 void FenceCheck::check(const Machine& gate, const Origin& origin) {
@@ -125,7 +128,7 @@ void FenceCheck::check(const Machine& gate, const Origin& origin) {
   if (is_new_term) {
     ++terms_;
     history.term = term;
-    history.term_began_at = gate.true_time();
+    history.began_at[term] = gate.true_time();
     history.gate = gate.name();
   }
   if (origin.is_segment) history.voice = origin.epoch;

@@ -34,7 +34,7 @@ class FenceCheck {
     Epoch term{};   // the latest in which a frame left
     Epoch voice{};  // the latest epoch in which a segment did
     std::string gate;
-    Time term_began_at{};
+    std::map<Epoch, Time> began_at;  // of each term
     Incarnation owner{};  // of `voice`, or of the latest even epoch
     Epoch owners_epoch{};
     Epoch predecessors_epoch{};  // the latest at which another host was the owner
