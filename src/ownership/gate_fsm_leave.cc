@@ -4,6 +4,16 @@
 #include "ownership/gate_fsm.h"
 
 namespace perch::ownership {
+namespace {
+
+// The held frames would be lost on the way to a gate that does not hear this one. A handover can take long
+// enough for the path to fail, so the gate asks this before it begins one and again before it leaves.
+bool is_heard_by(const SignalPort& port, const Process& next_gate, Time now) {
+  return port.is_self(next_gate) ||
+         port.peers->has_answered(next_gate.incarnation, now - port.stretched(kDoubtAfter));
+}
+
+}  // namespace
 
 void GateFsm::on_leave_request(Time now, const Process& from, const LeaveRequest& request) {
   if (!active_ || active_->members().epoch != request.term) {
@@ -73,6 +83,7 @@ void GateFsm::try_to_leave(Time now, bool can_hold) {
       if (handover_->is_overdue(now) || !can_hold) return call_off(now);
       return handover_->poll(now, port_);
     }
+    if (!is_heard_by(port_, request.from, now)) return call_off(now);
   }
   leave(now, request.signal.next);
   port_.send(request.from, leave_ack(now, request.signal.term));
@@ -87,11 +98,7 @@ const Process& GateFsm::next_owner() const {
 bool GateFsm::may_begin_handover(Time now) const {
   if (!request_->signal.in_step || now < retries_.not_before || !active_->is_quiescent()) return false;
   if (paths_.are_better_than(request_->signal.paths)) return false;
-  // The held frames would be lost on the way to a gate that does not hear this one.
-  const Process& next = request_->from;
-  if (!port_.is_self(next) &&
-      !port_.peers->has_answered(next.incarnation, now - port_.stretched(kDoubtAfter)))
-    return false;
+  if (!is_heard_by(port_, request_->from, now)) return false;
   // Another host must not undo a change of config, and must wait out the expiry (rule 4).
   return next_owner().incarnation == active_->owner().incarnation ||
          (request_->signal.assigned >= revision_ && now >= inheritance_.expires_at);

@@ -157,6 +157,16 @@ TEST_F(RunningGate, YieldsOnlyToAGateThatItCanReach) {
   EXPECT_EQ(gate.steering().kind, Kind::hold);
 }
 
+TEST_F(RunningGate, CallsAHandoverOffIfItsPathToTheNextGateHasFailedMeanwhile) {
+  gate.assign(now, kNewGate, Duration{});
+  tell(kOtherGate, LeaveRequest{Epoch{2}, Epoch{4}, true});
+  const Attempt attempt = peers.take<Marker>(kOwner).value().attempt;
+  peers.set(kOtherGate, Liveness::doubted);
+  tell(kOwner, Stopped{attempt});
+  EXPECT_EQ(gate.steering().kind, Kind::open);
+  EXPECT_FALSE(peers.take<LeaveAck>(kOtherGate));
+}
+
 TEST_F(RunningGate, NeverStartsATermThatItHasLeft) {
   tell(kOtherGate, LeaveRequest{.term = Epoch{4}, .next = Epoch{6}});
   propose(kMove);
