@@ -35,7 +35,7 @@ class FenceCheck {
     Epoch voice{};  // the latest epoch in which a segment did
     std::string gate;
     std::map<Epoch, Time> began_at;  // of each term
-    Incarnation owner{};  // of `voice`, or of the latest even epoch
+    Incarnation owner{};             // of `voice`, or of the latest even epoch
     Epoch owners_epoch{};
     Epoch predecessors_epoch{};  // the latest at which another host was the owner
     std::map<Epoch, Incarnation> senders;

@@ -38,6 +38,12 @@ Time Machine::now() const {
   return Time(offset_ + since + std::chrono::duration_cast<Duration>(since * drift_));
 }
 
+std::string Machine::metrics() const {
+  Metrics metrics;
+  if (node_) node_->measure(metrics);
+  return metrics.print(name_);
+}
+
 void Machine::start() {
   if (node_) return;
   powered_ = true;

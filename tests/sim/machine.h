@@ -33,6 +33,9 @@ class Machine final : public Station, public runtime::Network {
   [[nodiscard]] bool is_paused() const { return paused_; }
   void set_tap(Tap tap) { tap_ = std::move(tap); }
 
+  // Of the present process, in Prometheus's text format.
+  [[nodiscard]] std::string metrics() const;
+
   void start();
   void kill() { stop(true); }
   void power_off() { stop(false); }

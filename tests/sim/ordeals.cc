@@ -29,16 +29,20 @@ void cut_one_link(Saboteur& saboteur) {
   saboteur.sometime([&](Machine& victim) { saboteur.cut_one_link(victim); });
 }
 
+void take_out_host(Saboteur& saboteur) {
+  saboteur.sometime_at(&Site::hosts, [&](Machine& victim) { saboteur.take_out(victim); });
+}
+
 void take_out_io_node(Saboteur& saboteur) {
-  saboteur.sometime_at_io_node([&](Machine& victim) { saboteur.take_out(victim); });
+  saboteur.sometime_at(&Site::io_nodes, [&](Machine& victim) { saboteur.take_out(victim); });
 }
 
 void stall_io_node(Saboteur& saboteur) {
-  saboteur.sometime_at_io_node([&](Machine& victim) { saboteur.pause(victim, 120ms); });
+  saboteur.sometime_at(&Site::io_nodes, [&](Machine& victim) { saboteur.pause(victim, 120ms); });
 }
 
 void cut_one_uplink(Saboteur& saboteur) {
-  saboteur.sometime_at_io_node([&](Machine& victim) { saboteur.cut_uplink(victim); });
+  saboteur.sometime_at(&Site::io_nodes, [&](Machine& victim) { saboteur.cut_uplink(victim); });
 }
 
 void cause_chaos(Saboteur& saboteur) {
@@ -96,27 +100,28 @@ constexpr Ordeal with_standby(std::string_view name, double weight, void (*plan_
 constexpr std::array kOrdeals{
     Ordeal{"controllers", 8, harm_controllers, kUnnoticed},
     Ordeal{.name = "moves",
-           .weight = 0,
+           .weight = 10,
            .plan_faults = hinder_moves,
            .limits = kUnnoticed,
            .gate_moves = 0.6,
            .pps = 1000},
-    // BFD's 900 ms are too short to replace a silent gate in.
+    // With two I/O nodes, one of them drained, there is no standby, and BFD would not outlast the repair.
     Ordeal{.name = "one_fault",
-           .weight = 22,
+           .weight = 12,
            .plan_faults = take_out_one_node,
            .limits = {.keeps_sessions = true},
            .bfd = 0},
     Ordeal{.name = "one_link",
-           .weight = 8,
+           .weight = 6,
            .plan_faults = cut_one_link,
            .limits = {.keeps_sessions = true},
            .bfd = 0},
-    with_standby("gate_down", 0, take_out_io_node, 100ms),
-    with_standby("gate_stall", 0, stall_io_node, kNoLoss),
-    with_standby("uplink", 0, cut_one_uplink, 500ms, /*bfd_ms=*/300),
-    Ordeal{"chaos", 40, cause_chaos},
-    Ordeal{"firewall", 0, misconfigure_firewalls},
+    with_standby("host_down", 4, take_out_host, 100ms),
+    with_standby("gate_down", 8, take_out_io_node, 100ms),
+    with_standby("gate_stall", 3, stall_io_node, kNoLoss),
+    with_standby("uplink", 4, cut_one_uplink, 500ms, /*bfd_ms=*/300),
+    Ordeal{"chaos", 33, cause_chaos},
+    Ordeal{"firewall", 8, misconfigure_firewalls},
     // A route that churn brings back just as End-of-RIB passes would rightly be withdrawn.
     Ordeal{.name = "restart",
            .weight = 2,

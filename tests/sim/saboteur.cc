@@ -44,11 +44,11 @@ void Saboteur::follow_up(Duration delay, Duration longest_gap, std::function<voi
   until(delay + draw_span(longest_gap), "no further fault", std::move(fault));
 }
 
-void Saboteur::sometime_at_io_node(Fault fault) {
-  sometime([this, fault = std::move(fault)](Machine& party) {
+void Saboteur::sometime_at(Role role, Fault fault) {
+  sometime([this, victims = (site_.*role)(), fault = std::move(fault)](Machine& party) {
     if (random_.chance(0.5))
       cut(site_.controllers(), without(site_.all(), site_.controllers()), true, 1s + draw_span());
-    fault(is_io_node(party) ? party : any(site_.io_nodes()));
+    fault(std::ranges::count(victims, &party) != 0 ? party : any(victims));
   });
 }
 

@@ -28,8 +28,9 @@ class Saboteur {
   // Runs `fault` between 10 ms and `longest_gap` after `delay` has passed.
   void follow_up(Duration delay, Duration longest_gap, std::function<void()> fault);
 
-  // As sometime(), but the victim is an I/O node, and in half of the runs no controller can help.
-  void sometime_at_io_node(Fault fault);
+  // As sometime(), but the victim has the given role, and in half of the runs no controller can help.
+  using Role = const Site::Machines& (Site::*)() const;
+  void sometime_at(Role role, Fault fault);
 
   // --- Faults. Each is undone after a while.
 

@@ -1,6 +1,7 @@
 #include "simulation.h"
 
 #include <numeric>
+#include <sstream>
 
 #include "controller/store/records.h"
 #include "fence_check.h"
@@ -137,7 +138,18 @@ class Simulation {
     outcome_.terms = fence_.terms();
     for (std::string& violation : violations_in(record, harm_, ordeal_.limits)) violate(std::move(violation));
     if (site_.etcd().find(controller::keys::kEra)) violate("a new era began, though etcd lost nothing");
-    if (!outcome_.violations.empty()) narrate_evidence(record);
+    if (outcome_.violations.empty()) return;
+    narrate_drops();
+    narrate_evidence(record);
+  }
+
+  void narrate_drops() {
+    for (const Machine* machine : site_.all()) {
+      std::istringstream lines(machine->metrics());
+      for (std::string line; std::getline(lines, line);) {
+        if (line.starts_with("perch_packets_dropped") && !line.ends_with(" 0")) narrate(timeline_, line);
+      }
+    }
   }
 
   void narrate_evidence(const lab::Record& record) {
