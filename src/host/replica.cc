@@ -186,6 +186,10 @@ ownership::ReplicaStatus Replica::status() const {
           .assigned = holding_.latest_outline().revision};
 }
 
+bool Replica::has_reached(Position high_water_mark) const {
+  return holding_.journal().has_history() && holding_.journal().head() >= high_water_mark;
+}
+
 proto::ReplicaReport::State Replica::state() const {
   if (fsm_.is_owner()) return proto::ReplicaReport::STATE_SERVING;
   if (follower_.is_in_step()) return proto::ReplicaReport::STATE_IN_STEP;

@@ -108,6 +108,7 @@ class Replica final : public ownership::ReplicaControl {
   [[nodiscard]] ownership::ReplicaStatus status() const override;
   void take_over(Time now, const ownership::Serve& serve) override;
   void stop(Time now, const ownership::Marker& marker, Incarnation next_owner, bool first) override;
+  [[nodiscard]] bool has_reached(Position high_water_mark) const override;
   [[nodiscard]] bool has_sent_all() const override { return outbox_.empty(); }
   void step_down(Time now) override;
   void announce(Time now) override { holding_.sandbox()->announce(now, outbox_.output()); }

@@ -31,7 +31,7 @@ void Replica::take_over(Time now, const ownership::Serve& serve) {
   outbox_.open(host_.fabric, host_.fabric.watch(fsm_.gate()), port_.customer, serve.epoch);
 
   // Rule 5: TCP goes on only from a copy that has everything that the gate let out.
-  const bool resumes = holding_.journal().has_history() && holding_.journal().head() >= serve.high_water_mark;
+  const bool resumes = has_reached(serve.high_water_mark);
   if (sandbox() == nullptr) start_from_config(now, serve);
   sandbox::Sandbox& sandbox = *holding_.sandbox();
   ++host_.tally.takeovers[raw(kind_of(serve, resumes))];

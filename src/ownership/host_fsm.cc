@@ -96,6 +96,7 @@ void HostFsm::on_serve(Time now, const Process& from, const Serve& serve) {
     ++gates_version_;
   }
   settled_ = std::max(settled_, serve.settled);
+  high_water_mark_ = serve.high_water_mark;
   reported_.reset();
 
   if (!port_.is_self(owner)) return learn_of_owner(now, serve.epoch, owner);
@@ -153,9 +154,13 @@ Time HostFsm::report_stop(Time now) {
   return repeat_stopped_at_;
 }
 
-void HostFsm::report_status(const ReplicaStatus& status) {
-  if (reported_ == status) return;
-  reported_ = status;
+// A shadow follows a new epoch only once the owner has answered it. If it has reached the gate's mark it can
+// take over without that answer, as it must if the owner fails just as the term starts.
+void HostFsm::report_status(ReplicaStatus status) {
+  const bool has_reached_mark = replica_->has_reached(high_water_mark_);
+  if (reported_ == std::pair(status, has_reached_mark)) return;
+  reported_ = {status, has_reached_mark};
+  status.in_step |= has_reached_mark;
   repeat_ready_at_ = {};
   if (current_ && is_in(*current_)) port_.send(current_->gate, ServeAck{epoch_, settled_, status});
 }

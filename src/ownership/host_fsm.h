@@ -18,6 +18,9 @@ class ReplicaControl {
 
   [[nodiscard]] virtual ReplicaStatus status() const = 0;
 
+  // It has everything that a gate with this high-water mark has let out (rule 5).
+  [[nodiscard]] virtual bool has_reached(Position high_water_mark) const = 0;
+
   virtual void take_over(Time now, const Serve& serve) = 0;
 
   // Passes the marker to `next_owner` behind the last journal batch. Called again whenever the gate repeats
@@ -121,7 +124,7 @@ class HostFsm {
   void check_old_gate(Time now);
 
   Time report_stop(Time now);
-  void report_status(const ReplicaStatus& status);
+  void report_status(ReplicaStatus status);
   Time ask_for_latest(Time now, Ready ready);
 
   [[nodiscard]] std::optional<Members> resolve(Epoch epoch) const;
@@ -137,9 +140,10 @@ class HostFsm {
   ReplicaControl* replica_ = nullptr;
   std::optional<Term> latest_;
 
-  Marker marker_;                          // the latest that stopped it
-  Attempt settled_{};                      // by the gate of the current term
-  std::optional<ReplicaStatus> reported_;  // to that gate, since its last Serve
+  Marker marker_;                                           // the latest that stopped it
+  Attempt settled_{};                                       // by the gate of the current term
+  Position high_water_mark_;                                // in its last Serve
+  std::optional<std::pair<ReplicaStatus, bool>> reported_;  // to it since, and whether that mark was reached
 
   LeftTerms left_;
   wire::Provenance wrote_;

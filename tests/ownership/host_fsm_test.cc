@@ -27,6 +27,7 @@ class Owner : public testing::Test, ReplicaControl {
   [[nodiscard]] ReplicaStatus status() const override { return {.in_step = true}; }
   void take_over(Time /*now*/, const Serve& /*serve*/) override { ++takeovers; }
   void stop(Time /*now*/, const Marker& /*marker*/, Incarnation /*next*/, bool /*first*/) override {}
+  [[nodiscard]] bool has_reached(Position /*high_water_mark*/) const override { return false; }
   [[nodiscard]] bool has_sent_all() const override { return true; }
   void step_down(Time /*now*/) override {}
   void announce(Time /*now*/) override { ++announcements; }

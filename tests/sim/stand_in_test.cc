@@ -1,3 +1,6 @@
+#include "base/archive.h"
+#include "bundles.h"
+#include "ownership/signals.h"
 #include "site_fixture.h"
 
 namespace perch::sim {
@@ -72,6 +75,25 @@ TEST_F(StandIn, IsNotOvertakenByTheOwnerWhenThatIsBack) {
   owner.resume();
   timeline.run_for(1s);
   EXPECT_EQ(expect_that_nobody_noticed().packets_reordered, 0u);
+}
+
+TEST_F(StandIn, IsReadyThoughTheOwnerFailsJustAsANewTermStarts) {
+  start_customers();
+  Machine& owner = host("owner");
+  // The new gate's Serve reaches the shadow, but the owner never answers it or the shadow.
+  for (Machine* gate : site.io_nodes()) {
+    gate->set_tap([&](const Machine&, runtime::Socket socket, bool sent, const Datagram& datagram) {
+      if (!sent || socket != runtime::Socket::fabric) return;
+      for_each_record(datagram.bytes, [&](const wire::FabricHeader&, const wire::Record& record) {
+        if (record.header.kind != wire::RecordKind::signal) return;
+        if (std::holds_alternative<ownership::Serve>(*load<ownership::Signal>(record.payload))) owner.pause();
+      });
+    });
+  }
+  call("POST", customer + "/move", {{"to", call("GET", customer)["gate"] == "io-0" ? "io-1" : "io-0"}});
+  timeline.run_for(3s);
+  ASSERT_TRUE(owner.is_paused());
+  EXPECT_LE(expect_that_nobody_noticed().worst_stall, 100ms);
 }
 
 TEST_F(StandIn, NeedsNoResetForANewCustomerWhoseHostDiesAsItsSessionsOpen) {
