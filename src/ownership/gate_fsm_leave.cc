@@ -106,8 +106,9 @@ bool GateFsm::may_begin_handover(Time now) const {
 
 void GateFsm::begin_handover(Time now) {
   attempt_ = Attempt{raw(attempt_) + 1};
-  const Duration limit =
-      std::min(port_.stretched(kHandoverLimit) * (1 << std::min(retries_.failures, 8)), kLongestHandover);
+  // BFD packets are held too, so the customer's BFD bounds a handover as it does a promotion.
+  const Duration limit = std::min({port_.stretched(kHandoverLimit) * (1 << std::min(retries_.failures, 8)),
+                                   kLongestHandover, promote_after_});
   handover_.emplace(now, limit, Marker{active_->epoch(), request_->signal.next, attempt_}, active_->owner(),
                     next_owner().incarnation);
   enter(State::handing_over);

@@ -167,6 +167,21 @@ TEST_F(RunningGate, CallsAHandoverOffIfItsPathToTheNextGateHasFailedMeanwhile) {
   EXPECT_FALSE(peers.take<LeaveAck>(kOtherGate));
 }
 
+TEST_F(RunningGate, NeverHoldsFramesForAsLongAsTheCustomersBfdAllows) {
+  gate.set_bfd_silence(200ms);
+  gate.assign(now, kNewGate, Duration{});
+  Duration held{};
+  Duration longest{};
+  for (int ms = 0; ms < 5000; ++ms) {
+    tell(kOtherGate, LeaveRequest{Epoch{2}, Epoch{4}, true});
+    wait(1ms);
+    held = gate.steering().kind == Kind::hold ? held + 1ms : 0ms;
+    longest = std::max(longest, held);
+  }
+  EXPECT_GT(longest, 100ms);
+  EXPECT_LT(longest, 150ms);
+}
+
 TEST_F(RunningGate, NeverStartsATermThatItHasLeft) {
   tell(kOtherGate, LeaveRequest{.term = Epoch{4}, .next = Epoch{6}});
   propose(kMove);
