@@ -118,11 +118,12 @@ void Ledger::convict(const Suspect& suspect) {
 }
 
 bool Ledger::close(Time now, size_t most) {
+  const Duration overtaking = std::max(kOvertaking, plan_.scenario().lab.longest_hold);
   // The model keeps only a route's last change, so it must be asked before there can be another.
   for (unexamined_ = std::max(unexamined_, first_open_); unexamined_ < seen_.size(); ++unexamined_) {
     Entry& entry = open_[unexamined_ - first_open_];
-    if (now < entry.at + kOvertaking) break;
-    if (entry.arrived == kNever && witness_.overtaken(entry, entry.at + kOvertaking)) entry.apart = true;
+    if (now < entry.at + overtaking) break;
+    if (entry.arrived == kNever && witness_.overtaken(entry, entry.at + overtaking)) entry.apart = true;
   }
   while (!open_.empty() && (open_.front().arrived != kNever || now >= open_.front().at + kPacketPatience)) {
     if (most-- == 0) return false;

@@ -98,6 +98,7 @@ struct LabSpec {
   Duration probe_interval = 3ms;        // `probe_ms`
   uint32_t sites_at_once = UINT16_MAX;  // that start, or are patched
   bool reflector_like_gobgp = false;    // reflector 1; it has no key, and only the simulator sets it
+  Duration longest_hold{};              // of a packet, where handovers are made slow; it has no key either
 };
 
 // A limit on a report key such as "groups.quiet.packets_lost".

@@ -104,6 +104,7 @@ constexpr std::array kOrdeals{
            .plan_faults = hinder_moves,
            .limits = kUnnoticed,
            .gate_moves = 0.6,
+           .longest_hold = 425ms,  // a handover's 400 ms, by a slow clock
            .pps = 1000},
     // With two I/O nodes, one of them drained, there is no standby, and BFD would not outlast the repair.
     Ordeal{.name = "one_fault",

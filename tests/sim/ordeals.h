@@ -34,6 +34,7 @@ struct Ordeal {
   double bfd = 0.3;          // of the customers' routers
   uint32_t bfd_ms = 300;
   int least_io_nodes = 2;
+  Duration longest_hold{};  // for which a route's withdrawal may overtake a packet, if over the lab's 250 ms
   uint64_t pps = 300;
   double churn_per_s = 30;
 };

@@ -43,6 +43,7 @@ lab::Scenario draw_scenario(Random& random, const Ordeal& ordeal, bool long_faul
                    .size_bytes = 128,
                    .churn_per_s = ordeal.churn_per_s};
   scenario.lab.reflector_like_gobgp = mix(scenario.seed) % 2 == 0;
+  scenario.lab.longest_hold = ordeal.longest_hold;
   return scenario;
 }
 
