@@ -21,3 +21,12 @@ names its reason, and the same run must pass without it.
 
 For the simulator, a fixed seed for each patch would be fastest. But any change to the product's timing gives a seed
 another story. So the script runs seeds until one fails for the reason, and replays just that one without the patch.
+
+## What it showed
+
+The script agreed with the trial by hand. Under the lab's verdict of 29a8d25 it reported `ack-before-commit`,
+`journal-inputs-lost` and `steady-loss` as missed, and under that of aac512e as caught, with `reset-at-every-failover`.
+The ordeal `moves` catches `held-frames-dropped` with its first seed. The hardest to catch is `gone-host-wrote-nothing`,
+which took 962 seeds of `chaos`.
+
+Patches do not last. Four of 17 stopped applying when the gate was rewritten.

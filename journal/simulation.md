@@ -118,3 +118,19 @@ Two first drafts of ours were wrong:
 
 `two_blackouts` was written for the second total loss, which docs/guarantees.md then excused. It failed 22 of 200 seeds
 at 1cbe39a, and none of 600 after 8f61bcd, with one reflector in two runs keeping stale routes as GoBGP does.
+
+## The standby gate
+
+At 35e47be, `gate_down`, `gate_stall`, `uplink` and `firewall` each passed 1,300 of 1,300 seeds. Before the standby,
+`gate_down` had failed 35 of 100 and `uplink` 40 of 100. `moves` still failed 2 of 1,300. `host_down`, which is new, is
+`one_fault` with BFD at 3 x 100 ms and a bound on loss, and it failed 49 of 600.
+
+| seed | cause | now |
+| --- | --- | --- |
+| `host_down` 6, and most of the 49 | The owner failed just as a term started. A shadow called itself in step only once the owner had answered it at the new epoch, so it did not stand in, and the promotion waited 1.5 s. | A shadow that has reached the gate's mark says so by itself. |
+| `host_down` 235 | A move could not finish, and each try held the frames twice as long. BFD packets are held too. | The customer's BFD bounds a handover. |
+| `moves` 288 | The path to the next gate failed during a handover of 95 ms. The gate had looked only before it began. | It looks again before it leaves. |
+| `moves` 1002 | A packet was held for 400 ms, and its route was withdrawn 294 ms after it was sent. The host rightly had no route for it. The lab allows a withdrawal 250 ms to overtake. | The oracle was wrong. `moves` allows 425 ms. |
+
+We had expected the new standby to be where seeds fail. Three of the four causes were in handovers and promotions, and
+showed only when a fast BFD or a bound on loss made a late recovery count as a failure.
