@@ -23,11 +23,11 @@ constexpr Cost kNeighbourCost = 14'000;
 constexpr Cost kStaticRouteCost = 2000;
 constexpr Cost kNextHopCost = 2500;
 constexpr Cost kFilterCost = 3000;  // a prefix list, policy or ACL
-constexpr Cost kIpv4RangeCost = 400;
+constexpr Cost kIpv4RangeCost = 500;
 constexpr Cost kIpv6RangeCost = 1200;
 constexpr Cost kTermCost = 2500;
 constexpr Cost kCommunityCost = 100;
-constexpr Cost kRuleCost = 300;
+constexpr Cost kRuleCost = 700;
 
 size_t count_of(const Communities& communities) {
   return communities.standard.size() + communities.extended.size() + communities.large.size();

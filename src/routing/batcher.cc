@@ -4,17 +4,6 @@
 
 namespace perch::routing {
 
-namespace {
-
-constexpr size_t kUpdateHeaderBytes = 40;
-
-}  // namespace
-
-void Batcher::add(const Batch& batch) {
-  bytes_ += kUpdateHeaderBytes + batch.attributes.size() + batch.prefixes.size() + tag_bytes_ * batch.count;
-  append_batch(batch);
-}
-
 void Batcher::append_batch(const Batch& batch) {
   if (batch.family != family_ || text_of(batch.attributes) != text_of(attributes_)) {
     emit();

@@ -11,7 +11,10 @@ class Batcher {
   Batcher(BatchSink sink, size_t tag_bytes) : sink_(sink), tag_bytes_(tag_bytes) {}
 
   // It goes out after all that was added before.
-  void add(const Batch& batch);
+  void add(const Batch& batch) {
+    bytes_ += kUpdateHeaderBytes + batch.attributes.size() + batch.prefixes.size() + tag_bytes_ * batch.count;
+    append_batch(batch);
+  }
 
   // For prefixes that all differ, whose order therefore does not matter, until regroup().
   void add_in_any_order(const Prefix& prefix, Bytes attributes);
@@ -25,6 +28,8 @@ class Batcher {
   static constexpr size_t kLongAttributes = 2048;
 
  private:
+  static constexpr size_t kUpdateHeaderBytes = 40;
+
   struct Loose {
     Prefix prefix;
     uint32_t offset;  // of its attributes in loose_attributes_

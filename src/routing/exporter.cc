@@ -25,7 +25,7 @@ Exporter::Exporter(TableState& table, PeerId peer, Renderer render, BatchSink si
       backlog_(table.peer(peer).backlog),
       feed_(feed_of(table, peer)),
       limit_(limit),
-      start_(table.spent),
+      stop_at_(table.spent + limit.cost),
       render_(render),
       batcher_(sink, table.peer(peer).protocol == Protocol::ibgp ? kVpnTagBytes : 0) {}
 
@@ -47,7 +47,12 @@ void Exporter::run() {
   batcher_.finish();
 }
 
+size_t Exporter::most_prefixes_at_once() const {
+  return limit_.cost / std::max<Cost>(out_.stretches.front().view->policy.prefix_cost(), 1);
+}
+
 void Exporter::read_log(size_t limit) {
+  most_at_once_ = most_prefixes_at_once();
   size_t cost = 0;
   for (size_t prefixes = 0; prefixes < limit && cost < kLogSlice && out_.cursor < table_.log.end();) {
     const Change& change = table_.log[out_.cursor++];
@@ -79,8 +84,7 @@ void Exporter::send_one_by_one(const Change& change, bool is_from_feed) {
 
 // Without unpacking its prefixes. False if the policy tells them apart, or if they may not all fit this pull.
 bool Exporter::send_whole(const Change& change) {
-  if (must_stop() || change.count * out_.stretches.front().view->policy.prefix_cost() > limit_.cost)
-    return false;
+  if (change.count > most_at_once_) return false;
   const auto before = attributes_of_all(change.before, change);
   if (!before) return false;
   held_.assign(before->begin(), before->end());

@@ -28,13 +28,14 @@ class Exporter {
 
   class Announcements;
 
-  // Whether the pull has used this many halves of its cost or of its bytes.
-  [[nodiscard]] bool has_used(size_t halves) const {
-    return 2 * (table_.spent - start_) >= halves * limit_.cost ||
-           2 * batcher_.bytes() >= halves * limit_.bytes;
+  // The pull has reached its limit; twice its limit.
+  [[nodiscard]] bool should_stop() const {
+    return table_.spent >= stop_at_ || batcher_.bytes() >= limit_.bytes;
   }
-  [[nodiscard]] bool should_stop() const { return has_used(2); }
-  [[nodiscard]] bool must_stop() const { return has_used(4); }
+  [[nodiscard]] bool must_stop() const {
+    return table_.spent >= stop_at_ + limit_.cost || batcher_.bytes() >= 2 * limit_.bytes;
+  }
+  [[nodiscard]] size_t most_prefixes_at_once() const;
 
   void read_log(size_t limit);
   void send_change(const Change& change);
@@ -67,7 +68,8 @@ class Exporter {
   const PrefixMap& backlog_;
   Feed* feed_;
   PullLimit limit_;
-  Cost start_;
+  Cost stop_at_;
+  size_t most_at_once_ = 0;  // prefixes that send_whole() may put through the policy
   Renderer render_;
   Batcher batcher_;
   Buffer held_;  // the attributes that the peer has, of the prefixes in hand

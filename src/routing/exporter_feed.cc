@@ -73,6 +73,7 @@ void Exporter::turn_sweep_into_feed() {
 void Exporter::feed(size_t limit) {
   if (!gather(table_)) return;
   limit = std::min(limit, kFeedSlice);
+  most_at_once_ = most_prefixes_at_once();
   Announcements announcements(table_.paths, 2 * kFeedGroup);
   size_t taken = 0;
   const auto has_more_to_take = [&](size_t up_to) {
@@ -102,7 +103,7 @@ void Exporter::send_announcements(std::span<const Change> changes) {
     table_.renderings.prefetch(table_.paths, stretch, change.after);
   }
   for (const Change& change : changes) {
-    if (!send_whole(change)) send_one_by_one(change, true);
+    if (must_stop() || !send_whole(change)) send_one_by_one(change, true);
   }
 }
 

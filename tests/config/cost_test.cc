@@ -28,7 +28,7 @@ PrefixList list_of(uint32_t prefixes) {
 }
 
 TEST(ConfigCost, AListCountsOnceHoweverManyPoliciesNameIt) {
-  Customer customer{.prefix_lists = {list_of(20'000)}};
+  Customer customer{.prefix_lists = {list_of(18'000)}};
   for (int i = 0; i < 100; ++i)
     customer.policies.push_back({fmt::format("in-{}", i), {{.match = {.prefix_list = "irr"}}}});
   EXPECT_EQ(refusal_of(customer), "");

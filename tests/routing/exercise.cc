@@ -287,9 +287,10 @@ void Exercise::restart_gracefully(PeerId peer) {
 void Exercise::pull(PeerId peer, size_t limit) {
   Session& session = sessions_[peer];
   std::set<Buffer> transcripts;
+  pull_limit.prefixes = limit;
   on_all([&](Table& table) {
     Buffer transcript;
-    table.pull(peer, limit, render, [&](const Batch& batch) {
+    table.pull(peer, pull_limit, render, [&](const Batch& batch) {
       Saver{transcript}(batch.family, batch.attributes, batch.prefixes);
       if (&table == &original()) receive(session, batch);
     });

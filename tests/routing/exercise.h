@@ -18,6 +18,8 @@ class Exercise {
 
   Table& original() { return tables_.front(); }
 
+  PullLimit pull_limit{0};  // its bytes and cost; the prefixes are drawn
+
   // From here on it must give the same answer as the original to every call.
   void add_copy(Table copy);
   // The newest copy becomes the original.

@@ -69,6 +69,19 @@ TEST_P(RandomTable, CopiesMadeUnderChangeBehaveAsTheOriginal) {
   exercise.settle();
 }
 
+// As with long attributes or costly policies: changes, sweeps and feeds are all cut short in the middle.
+TEST_P(RandomTable, PullsThatAreCutShortSendTheSame) {
+  for (int round = 0; round < 4 && !HasFailure(); ++round) {
+    exercise.pull_limit.bytes = dice.one_of({100, 1000, 100'000});
+    exercise.pull_limit.cost = dice.one_of({1, 5, 50}) * kMicrosecond;
+    run(700);
+    exercise.reconnect();
+    if (round == 1) copy_while_changing(1);
+    run(200);
+    exercise.settle();
+  }
+}
+
 // A copy holds only what can be reached, and the receiver refuses one whose size differs from the sender's.
 TEST_P(RandomTable, LeaksNothing) {
   run(1500);
