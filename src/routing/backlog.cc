@@ -13,6 +13,12 @@ constexpr Cost kEvictionSlice = 300 * kMicrosecond;
 // sent them well packed.
 uint64_t log_bound(const TableState& table) { return 32 * 1024 + 16 * table.entries.size(); }
 
+// Each peer has a trie of its own, so they soon outgrow the cache together.
+Cost backlog_cost(const TableState& table, const Prefix& prefix) {
+  constexpr uint64_t kCachedPrefixes = 32 << 10;
+  return (table.backlogs > kCachedPrefixes ? 4 : 1) * trie_cost(prefix);
+}
+
 PeerId id_of(const TableState& table, const Peer& peer) { return PeerId(&peer - table.peers.data()); }
 
 // With many slow peers even one change takes several slices, so this may stop short and set `untidy`.
@@ -61,6 +67,7 @@ void publish(TableState& table, Change change) {
   table.log.push(table.paths, std::move(change));
 
   // The bound falls as the table shrinks, so the log must be able to lose more than it gains.
+  if (table.log.memory_bytes() <= log_bound(table)) return;
   const uint64_t least =
       table.log.memory_bytes() - std::min(table.log.memory_bytes(), 2 * table.log[end].memory_bytes());
   evict_down_to(table, std::max(least, log_bound(table)));
@@ -90,7 +97,7 @@ void spill(TableState& table, PeerId peer) {
 }
 
 void defer(TableState& table, PeerId peer, const Prefix& prefix, const Change& change) {
-  table.spent += trie_cost(prefix);
+  table.spent += backlog_cost(table, prefix);
   if (prefix.length >= table.peer(peer).out.length_limit[change.family]) return;
   const PathId before = seen_by(table, peer, change.before);
   const PathId after = seen_by(table, peer, change.after);
@@ -102,6 +109,7 @@ std::optional<Held<PathId>> take_from_backlog(TableState& table, PeerId peer, co
   PrefixMap& backlog = table.peer(peer).backlog;
   const uint64_t value = backlog.get(prefix);
   if (value == 0) return std::nullopt;
+  table.spent += backlog_cost(table, prefix);
   table.backlog_bytes -= backlog.allocated_bytes();
   backlog.erase(prefix);
   table.backlog_bytes += backlog.allocated_bytes();

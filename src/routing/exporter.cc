@@ -40,7 +40,7 @@ void Exporter::run() {
     while (out_.sweeping() && share > 0 && !must_stop()) share -= std::min(share, sweep(share));
     if (has_fed_all_buckets()) {
       if (backlog_.empty() || out_.backlog_from == Prefix{}) end_feed(table_, id_);
-    } else if (feed_ != nullptr && !out_.sweeping() && !should_stop()) {
+    } else if (feed_ != nullptr && !out_.sweeping() && !must_stop()) {
       feed(limit);
     }
   }
@@ -123,7 +123,6 @@ void Exporter::drain_backlog(size_t limit) {
     overtake_feed(table_, id_, prefix, kNoPath, offer);
     reconcile(prefix, {stretch, backlog_path(value)}, {stretch, offer}, false);
     take_from_backlog(table_, id_, prefix);
-    table_.spent += trie_cost(prefix);
   }
   batcher_.regroup();
 }

@@ -79,7 +79,8 @@ void Exporter::feed(size_t limit) {
   const auto has_more_to_take = [&](size_t up_to) {
     return taken < up_to && feed_->next.bucket < FeedOrder::kBuckets;
   };
-  while (has_more_to_take(limit) && !should_stop()) {
+  // One group at least, or a backlog that never empties would keep the feed from ending.
+  while (has_more_to_take(limit) && (taken == 0 || !should_stop())) {
     for (const size_t group_end = std::min(limit, taken + kFeedGroup); has_more_to_take(group_end);)
       taken += take_bucket(announcements, limit < kFeedSlice ? limit - taken : kFeedSlice);
     send_announcements(announcements.changes());

@@ -65,8 +65,8 @@ void RouteWriter::take_step(const Prefix& prefix, uint64_t& cell) {
 }
 
 void RouteWriter::count(Entry entry, Family family, int sign) {
+  if (entry.is_list()) table_.spent += kListedPathCost / 6 * table_.paths[entry.list()].paths.size();
   table_.paths.for_each_path(entry, [&](PathId id) {
-    table_.spent += kListedPathCost / 6;
     const Path& path = table_.paths[id];
     const Source& source = table_.paths[path.source];
     if (source.peer == kNoPeer) return;

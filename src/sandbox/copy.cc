@@ -14,15 +14,15 @@ namespace {
 constexpr size_t kHeaderBytes = 8;
 constexpr size_t kAttachedBytesInAChunk = 128 << 10;  // they are only copied, so a chunk takes more
 
+struct Snapshot {
+  Format format{};
+  Buffer state;
+  Attachments attachments;  // those not yet sent
+};
+
 }  // namespace
 
 struct CopySender::State {
-  struct Snapshot {
-    Format format{};
-    Buffer state;
-    Attachments attachments;  // those not yet sent
-  };
-
   explicit State(Sandbox::State& from) : source(from), table(std::in_place, from.control.table()) {}
 
   void take_snapshot(Time now, Format format) {

@@ -205,6 +205,22 @@ TEST_F(TableTest, ASlowPeerGetsItsFirstFeedThroughAFlood) {
   EXPECT_EQ(sent.routes.size(), 1000u);
 }
 
+TEST_F(TableTest, AFirstFeedEndsThoughItsBacklogFillsEveryPull) {
+  const PeerId peer = add_peer();
+  feed(peer, 1000);
+  const PeerId reader = add_peer();
+  table.set_export_view(reader, view_of(Policy::accept_all()));
+  PullLimit limit(1024);
+  limit.bytes = 300;
+  AdjRibOut sent;
+  for (uint32_t round = 2; round < 2000 && table.is_sweeping(reader); ++round) {
+    feed(peer, 200, round);
+    table.pull(reader, limit, render, [&](const Batch& batch) { sent.take(batch); });
+  }
+  EXPECT_FALSE(table.is_sweeping(reader));
+  EXPECT_EQ(sent.routes.size(), 1000u);
+}
+
 TEST_F(TableTest, AChangeOfPolicySendsOnlyTheDifferenceAndInSlices) {
   AdjRibOut sent;
   const PeerId reader = add_reader(sent);
