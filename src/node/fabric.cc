@@ -227,13 +227,16 @@ void Fabric::judge(Link& link, Liveness liveness) {
   const Liveness before = std::exchange(link.liveness_, liveness);
   if (before == liveness || !link.watched_) return;
   changed_ = true;
-  if (before == Liveness::silent && liveness == Liveness::up && link.echo_ != Time{})
-    link.false_alarm_until_ = network_.now() + ownership::kFalseAlarmRemembered;
   if (liveness >= Liveness::refused) {
     spdlog::warn("event=peer_{} peer={}", liveness == Liveness::gone ? "gone" : "refused", link.peer_.node);
   } else if ((before >= Liveness::down) != (liveness >= Liveness::down)) {
     spdlog::warn("event=peer_{} peer={}", liveness >= Liveness::down ? "silent" : "heard", link.peer_.node);
   }
+}
+
+void Fabric::note_false_alarm(Incarnation peer) {
+  if (const auto found = links_.find(peer); found != links_.end())
+    found->second->false_alarm_until_ = network_.now() + ownership::kFalseAlarmRemembered;
 }
 
 Liveness Fabric::liveness(Incarnation peer) const {

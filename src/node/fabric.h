@@ -78,6 +78,7 @@ class Fabric final : public ownership::Peers {
   [[nodiscard]] const auto& rejections() const { return rejections_; }
 
   void declare_gone(Incarnation peer);
+  void note_false_alarm(Incarnation peer) override;
   void on_closed(runtime::StreamId stream, runtime::CloseReason reason);
 
   [[nodiscard]] ownership::Liveness liveness(Incarnation peer) const override;

@@ -64,7 +64,7 @@ class Link {
   Time probe_at_{};
   TokenBucket probes_;
   Time refused_at_{};
-  Time false_alarm_until_{};  // it was silent and came back, and is given longer until then
+  Time false_alarm_until_{};  // it is given longer until then
 };
 
 // Heartbeats flow to a peer for as long as someone holds one of these.

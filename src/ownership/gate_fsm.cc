@@ -33,7 +33,8 @@ void GateFsm::assign(Time now, const Term& term, std::optional<Duration> outage)
   if (epoch < latest_term()) return;
   const bool is_new = epoch > latest_term();
   latest_ = term;
-  if (term.earlier.empty()) note_successor(epoch);
+  // The leader forgets a term only when a later one has started.
+  note_successor(term.earlier.empty() ? epoch : term.earlier.front().epoch);
   if (!is_new) return;
 
   if (state_ == handing_over) call_off(now);

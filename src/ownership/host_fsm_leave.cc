@@ -111,7 +111,10 @@ void HostFsm::check_old_gate(Time now) {
   if (!old_gate_ || state_ != State::serving) return;
   const Liveness liveness = port_.liveness(*old_gate_);
   if (liveness != Liveness::up && liveness != Liveness::gone) return;
-  if (liveness == Liveness::up) replica_->announce(now);
+  if (liveness == Liveness::up) {
+    replica_->announce(now);
+    port_.peers->note_false_alarm(old_gate_->incarnation);
+  }
   old_gate_.reset();
   ++gates_version_;
 }

@@ -26,6 +26,9 @@ class Peers {
   [[nodiscard]] virtual Duration silence(Incarnation peer) const = 0;
   [[nodiscard]] virtual Duration observed_silence(Incarnation peer) const = 0;
 
+  // The peer was taken for silent, and has come back. For a while it is given longer.
+  virtual void note_false_alarm(Incarnation peer) = 0;
+
   // Since the latest stamp from that peer's clock arrived.
   [[nodiscard]] virtual Duration stamp_age(Incarnation peer) const = 0;
 

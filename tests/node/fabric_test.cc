@@ -96,6 +96,7 @@ TEST_F(FabricTest, APeerIsGivenLongerForAWhileAfterAFalseAlarm) {
     return at_worst;
   };
   EXPECT_EQ(stall(), Liveness::silent);
+  gate.fabric.note_false_alarm(host.self.incarnation);
   EXPECT_EQ(stall(), Liveness::doubted);
   run_for(ownership::kFalseAlarmRemembered);
   EXPECT_EQ(stall(), Liveness::silent);

@@ -53,6 +53,7 @@ class FakePeers final : public Peers {
 
   Time answered_until = kNever;
   int slowness = 1;
+  std::vector<Incarnation> false_alarms;
 
   // The latest signal of this kind that was sent to `to`, once.
   template <class T>
@@ -69,6 +70,7 @@ class FakePeers final : public Peers {
   void send(const Process& to, CustomerId /*customer*/, const Signal& signal) override {
     sent_[to.incarnation].push_back(signal);
   }
+  void note_false_alarm(Incarnation peer) override { false_alarms.push_back(peer); }
   [[nodiscard]] Duration stretched(Duration time) const override { return time * slowness; }
   [[nodiscard]] Liveness liveness(Incarnation peer) const override {
     return liveness_.contains(peer) ? liveness_.at(peer) : Liveness::up;

@@ -141,6 +141,7 @@ TEST_F(OwnerWithStandby, AnnouncesItselfAgainWhenTheOldGateWakes) {
   host.poll({});
   host.poll({});
   EXPECT_EQ(announcements, 1);
+  EXPECT_EQ(peers.false_alarms, std::vector{kGate.incarnation});
 }
 
 }  // namespace

@@ -41,6 +41,11 @@ void stall_io_node(Saboteur& saboteur) {
   saboteur.sometime_at(&Site::io_nodes, [&](Machine& victim) { saboteur.pause(victim, 120ms); });
 }
 
+// As on a busy machine. A stall may end at any moment of a failover.
+void stall_nodes(Saboteur& saboteur) {
+  saboteur.several_times([&](Machine& victim) { saboteur.pause_briefly(victim); });
+}
+
 void cut_one_uplink(Saboteur& saboteur) {
   saboteur.sometime_at(&Site::io_nodes, [&](Machine& victim) { saboteur.cut_uplink(victim); });
 }
@@ -120,6 +125,7 @@ constexpr std::array kOrdeals{
     with_standby("host_down", 4, take_out_host, 100ms),
     with_standby("gate_down", 8, take_out_io_node, 100ms),
     with_standby("gate_stall", 3, stall_io_node, kNoLoss),
+    with_standby("stalls", 4, stall_nodes, kNoLoss, /*bfd_ms=*/300),
     with_standby("uplink", 4, cut_one_uplink, 500ms, /*bfd_ms=*/300),
     Ordeal{"chaos", 33, cause_chaos},
     Ordeal{"firewall", 8, misconfigure_firewalls},

@@ -38,6 +38,7 @@ class Saboteur {
   void take_out(Machine& victim);
 
   void pause(Machine& victim, Duration span);
+  void pause_briefly(Machine& victim) { pause(victim, 35ms + random_.below(40'000) * 1us); }
 
   // Between `victim` and any other node, one way or both.
   void cut_one_link(Machine& victim);

@@ -133,7 +133,8 @@ void repair(Cell& cell, Customer& customer, const Members& members) {
     if (customer.record.move_to == target) customer.record.move_to.clear();
   }
   const bool first = !customer.latest();
-  if (!first) ++cell.totals.repairs;
+  // A term that only calls off a stalled move takes nobody for failed.
+  if (!first && !is_served(customer, cell.fleet)) ++cell.totals.repairs;
   propose(cell, customer, members, /*planned=*/false);
   cell.log({first ? "placed" : "repaired", customer.name(), std::nullopt, describe(*customer.latest())});
 }

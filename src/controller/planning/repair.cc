@@ -92,7 +92,8 @@ class Repairer {
       witnessed |= fleet_.up(host);
       shortest = std::min(shortest, fleet_.silence_between(host, gate));
     });
-    if (!witnessed) return fleet_.unheard_for(gate, now_) >= kHostLost;
+    // A leader that was cut off hears the nodes again one by one.
+    if (!witnessed) return fleet_.unheard_for(gate, now_) >= kHostLost && !fleet_.gathering(now_);
     return shortest >= (gate_up ? kGateCutOff : kGateLost);
   }
 
@@ -100,7 +101,7 @@ class Repairer {
     const Process& gate = latest_->gate;
     const bool inherited = running_ && running_->gate == gate;
     if (!gate_failed(*latest_) && (!overdue() || (inherited && fleet_.up(gate)))) return gate;
-    if (running_ && !inherited && fleet_.up(running_->gate) && !gate_failed(*running_)) return running_->gate;
+    if (running_ && !inherited && !gate_failed(*running_)) return running_->gate;
 
     const auto if_up = [this](const Process* host) { return host && fleet_.up(*host) ? host : nullptr; };
     const Process* owner = if_up(&expected_owner());
