@@ -631,7 +631,7 @@ components:
         next: *text
     Customer:
       type: object
-      required: [name, id, revision, revision_in_effect, state, protected, epoch, gate, owner, shadow, standby, holders, routes,
+      required: [name, id, revision, revision_in_effect, state, protected, shadow_in_step, epoch, gate, owner, shadow, standby, holders, routes,
                  memory_bytes, packets_per_s, sessions, established]
       properties:
         name: *text
@@ -640,6 +640,7 @@ components:
         revision_in_effect: *count
         state: {enum: [unplaced, starting, serving, recovering, down, waiting]}
         protected: *flag
+        shadow_in_step: *flag
         epoch: *count
         gate: *node
         owner: *node
@@ -666,8 +667,8 @@ components:
           type: array
           items:
             type: object
-            required: [name, state, protected, epoch, gate, owner, shadow, standby, holders]
-            properties: {name: *text, state: *text, protected: *flag, epoch: *count, gate: *node, owner: *node,
+            required: [name, state, protected, shadow_in_step, epoch, gate, owner, shadow, standby, holders]
+            properties: {name: *text, state: *text, protected: *flag, shadow_in_step: *flag, epoch: *count, gate: *node, owner: *node,
                          shadow: *node, standby: *node, holders: *names}
 
     Nodes:

@@ -80,19 +80,25 @@ bool Desk::is_down(NodeName node) const {
   });
 }
 
-bool Desk::can_protect(uint32_t site) const {
+bool Desk::has_two(uint32_t site, Role role, uint32_t count) const {
   uint32_t usable = 0;
-  for (NodeName host{site, Role::host}; host.number < layout.fleet().hosts; ++host.number) {
-    usable += !is_down(host) && !is_drained(host);
-  }
+  for (NodeName node{site, role}; node.number < count; ++node.number)
+    usable += !is_down(node) && !is_drained(node);
   return usable >= 2;
 }
 
+bool Desk::can_protect(uint32_t site) const { return has_two(site, Role::host, layout.fleet().hosts); }
+
 Customers Desk::unwell() const {
-  std::vector<bool> protectable;
-  for (uint32_t site = 0; site < apis.size(); ++site) protectable.push_back(can_protect(site));
+  std::vector<bool> allows_shadows;
+  std::vector<bool> allows_standbys;
+  for (uint32_t site = 0; site < apis.size(); ++site) {
+    allows_shadows.push_back(can_protect(site));
+    allows_standbys.push_back(has_two(site, Role::io, layout.fleet().io_nodes));
+  }
   return observer.find([&](uint32_t site, const Placement& placement) {
-    return !placement.serving || (protectable[site] && !placement.is_protected);
+    const bool is_protected = allows_standbys[site] ? placement.is_protected : placement.shadow_in_step;
+    return !placement.serving || (allows_shadows[site] && !is_protected);
   });
 }
 

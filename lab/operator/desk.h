@@ -49,6 +49,8 @@ class Desk {
   void write_to(History& history) const;
 
  private:
+  [[nodiscard]] bool has_two(uint32_t site, Role role, uint32_t count) const;
+
   std::mutex window_mutex_;  // held while the cue goes out, so that all parts number the windows alike
   std::mutex probe_mutex_;
   std::vector<uint32_t> probes_;
@@ -72,6 +74,8 @@ class Probing {
   void set(const Customers& customers);
 
  private:
+  [[nodiscard]] bool has_two(uint32_t site, Role role, uint32_t count) const;
+
   Desk& desk_;
   std::set<CustomerIndex> customers_;
 };

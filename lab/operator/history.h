@@ -37,6 +37,7 @@ struct Placement {
   bool serving = false;
   bool is_protected = false;
   std::optional<NodeName> standby;  // the gate that would take over
+  bool shadow_in_step = false;
 
   [[nodiscard]] bool uses(NodeName node) const;
   [[nodiscard]] bool uses_any(const Nodes& nodes) const;

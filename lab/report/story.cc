@@ -109,11 +109,26 @@ class Teller {
     return spans;
   }
 
+  // A site that has lost all but one of its I/O nodes for good has no standby gate to give.
+  [[nodiscard]] bool is_as_protected_as_can_be(Span span, const Placement& placement) const {
+    if (placement.is_protected || !placement.shadow_in_step || !placement.gate) return placement.is_protected;
+    uint32_t left = 0;
+    for (NodeName node{placement.gate->site, Role::io}; node.number < scenario_.fleet.io_nodes;
+         ++node.number) {
+      left += std::ranges::none_of(history_.faults, [&](const Fault& fault) {
+        return fault.stops_nodes() && fault.names(node) && fault.span.from < span.until &&
+               fault.span.until >= history_.end;
+      });
+    }
+    return left < 2;
+  }
+
   // By the word of its peers or of the API.
   [[nodiscard]] std::vector<Span> known_unwell(bool protection_too) const {
     std::vector<Span> spans = outages_;
     for (const auto& [span, placement] : stays_) {
-      if (!placement.serving || (protection_too && !placement.is_protected)) spans.push_back(span);
+      if (!placement.serving || (protection_too && !is_as_protected_as_can_be(span, placement)))
+        spans.push_back(span);
     }
     return spans;
   }

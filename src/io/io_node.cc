@@ -133,10 +133,7 @@ void IoNode::on_relayed(Time now, const node::Bundle& bundle, const wire::Record
     return drops_.count(Drop::stale_epoch);
   if (bundle.from_host) return fabric().reject(node::Rejection::wrong_role);
   Customer& customer = *found->second;
-  if (customer.steering == Kind::relay && record.header.epoch > customer.data.epoch) {
-    customer.gate.note_successor(record.header.epoch);
-    attend(now, customer);
-  }
+  if (customer.gate.note_successor(record.header.epoch)) attend(now, customer);
   inbound_.on_relayed(now, customer, {record.header.port, record.payload},
                       bundle.from->peer().endpoint.address);
 }

@@ -52,8 +52,8 @@ class GateFsm {
 
   void on_signal(Time now, const Process& from, const Signal& signal);
 
-  // Some gate has left in favour of `term`, or has relayed a frame for it.
-  void note_successor(Epoch term) { successor_ = std::max(successor_, term); }
+  // Some gate has left in favour of `term`, or has relayed a frame for it. Returns whether that is news.
+  bool note_successor(Epoch term) { return term > std::exchange(successor_, std::max(successor_, term)); }
 
   // Call after anything else, and when the liveness of a member has changed. Returns when to call again.
   // Without room to hold more frames, the gate begins no handover and calls off one that has begun.

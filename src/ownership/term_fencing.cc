@@ -53,7 +53,7 @@ bool TermFencing::poll(Time now, const Approach& approach) {
   if (now >= ask_at_ || approach.in_step != asked_in_step_) {
     asked_in_step_ = approach.in_step;
     ask_at_ = now + kRepeatUrgent;
-    ask(remaining_.back(), approach);
+    ask(now, remaining_.back(), approach);
   }
   return false;
 }
@@ -99,20 +99,24 @@ bool TermFencing::settle(Time now, const Earlier& term) {
     return true;
   }
   if (term.parent && is_vetoed(*term.parent)) return true;
-  if (!is_dead_by_hosts(members)) return false;
+  if (!is_dead_by_hosts(now, members)) return false;
   take_hosts_evidence(now, members);
   return true;
 }
 
-bool TermFencing::is_dead_by_hosts(const Members& term) const {
+bool TermFencing::is_dead_by_hosts(Time now, const Members& term) const {
   // A member that is gone may have vetoed this standby, and forgotten that it did.
   if (term.epoch == parent_)
     return all_hosts(term, [&](const Process& host) { return has_consented(term, host); });
-  if (all_hosts(term, [&](const Process& host) { return answer(term, host) != nullptr; })) return true;
 
-  // Without some host's answer the mark is lost, so a gate that is up is waited for. So are the hosts of a
-  // gate that is gone, for a while.
+  // A gate that is up is waited for: its answer spares the expiry, and it knows the mark if a host is gone.
+  // The hosts of a gate that is gone are waited for too, for a while.
   const Liveness gate = port_.liveness(term.gate);
+  const auto has_answered = [&](const Process& host) {
+    const Answer* found = answer(term, host);
+    return found != nullptr && (gate != Liveness::up || now >= found->expires_at);
+  };
+  if (all_hosts(term, has_answered)) return true;
   return gate >= Liveness::silent && all_hosts(term, [&](const Process& host) {
            return is_out(term, host) ||
                   (gate == Liveness::gone && port_.liveness(host) >= Liveness::long_down);
@@ -144,7 +148,7 @@ void TermFencing::take_hosts_evidence(Time now, const Members& term) {
 
 // ---- The questions
 
-void TermFencing::ask(const Earlier& term, const Approach& approach) {
+void TermFencing::ask(Time now, const Earlier& term, const Approach& approach) {
   if (term.members.epoch == parent_) return ask_for_consent(term.members, approach);
   if (!term.parent) return ask_members(term.members, approach);
 
@@ -153,7 +157,7 @@ void TermFencing::ask(const Earlier& term, const Approach& approach) {
   ask_members(parent, approach);
   // A standby term protects its parent, so the standby is not asked while the parent may still be running.
   const auto has_left = [&](const Process& member) { return answer(parent, member) != nullptr; };
-  if (has_left(parent.gate) || any_host(parent, has_left) || is_dead_by_hosts(parent))
+  if (has_left(parent.gate) || any_host(parent, has_left) || is_dead_by_hosts(now, parent))
     ask_members(term.members, approach);
 }
 

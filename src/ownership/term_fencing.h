@@ -66,11 +66,11 @@ class TermFencing {
   [[nodiscard]] bool is_vetoed(const Members& parent) const;
 
   bool settle(Time now, const Earlier& term);
-  [[nodiscard]] bool is_dead_by_hosts(const Members& term) const;
+  [[nodiscard]] bool is_dead_by_hosts(Time now, const Members& term) const;
   void take_evidence(const Answer& answer);
   void take_hosts_evidence(Time now, const Members& term);
 
-  void ask(const Earlier& term, const Approach& approach);
+  void ask(Time now, const Earlier& term, const Approach& approach);
   [[nodiscard]] const Process* stopped_owner(const Members& term) const;
   void ask_for_consent(const Members& parent, const Approach& approach);
   void ask_members(const Members& term, const Approach& approach);

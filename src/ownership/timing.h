@@ -19,7 +19,8 @@ inline constexpr Duration kEchoSlack = 100ms;
 // The gate sends data packets to the shadow. That costs nothing if the owner returns, so it comes early.
 inline constexpr Duration kDoubtAfter = 30ms;
 
-// The hosts turn to the standby gate. A gate that comes back after a failover gets the longer time for a while.
+// The hosts turn to the standby gate. A gate that comes back after a failover gets the longer time for a
+// while.
 inline constexpr Duration kFailOverAfter = 50ms;
 inline constexpr Duration kFailOverAfterFalseAlarm = 125ms;
 inline constexpr Duration kFalseAlarmRemembered = 10s;

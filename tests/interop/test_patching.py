@@ -167,7 +167,7 @@ def test_sigterm_drains_a_node_and_leaves_no_mark(backbone):
 
     leader = site.json("status")["leader"]
     stop(site, leader)
-    assert "this controller is stopping" in log_of(site, leader)
+    assert "perchd is stopping" in log_of(site, leader)
     backbone.assert_no_reset()
 
 

@@ -12,6 +12,7 @@ struct Whereabouts {
   std::string name;
   std::string_view state;
   bool is_protected = false;
+  bool shadow_in_step = false;
   Epoch epoch{};
   std::string gate, owner, shadow, standby;
   std::vector<std::string> holders;
