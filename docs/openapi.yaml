@@ -4,7 +4,7 @@ info:
   version: "1"
   description: >
     The API of one site. Any controller takes any request and passes it to the leader. A change is safe to
-    repeat if each try has the same `ticket`; one that has none is not made, and gets a 307 that adds one.
+    repeat if each try has the same `ticket`.
     api.md gives the meaning of each field, and config.md the
     keys of a site and a customer. `x-role` is the least role that may ask.
 servers:

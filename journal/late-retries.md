@@ -35,18 +35,21 @@ A receipt goes into the change's transaction unless that is full. The answer wai
 
 ## A change without a ticket
 
-At first a ticket was optional, and a change without one counted as the latest whenever it arrived. We wrote that under
-"Not promised", but it breaks the promise: the change that it undoes was acknowledged to someone who did use a ticket.
+A ticket is optional, and a change without one counts as the latest whenever it arrives. So a client that sends none, and
+gives up, can later replace what another client was told is stored. We looked for a way to end that too.
 
 | option | why not |
 | --- | --- |
 | Look whether the client's connection is still open | Its FIN can be as late as its request. |
 | Date the request by the last exchange on its connection | Followers have no tickets to date it with, and an idle connection would lose to every change made meanwhile. |
 | Refuse it with 428 | Safe, but every `curl` line needs a second one before it. |
-| **Answer 307, to the same URL with a new ticket** | Chosen. Only a client that is still there follows it. |
+| Answer 307, to the same URL with a new ticket | Built, and taken out again. |
 
-It costs such a client one round trip and a second upload of its body. Python's `urllib` and a bare `curl` do not follow a
-307 for a POST; they get an error that holds the ticket.
+Only a client that is still there follows a redirect, so the last option was sound. But `curl -f` without `-L` then exits
+with 0 and changes nothing. A patching script would take that for a drain, and switch a serving host off. That is worse
+than what it prevents. A request that has had no answer is concurrent with every later one, so to store it last is a
+legal order, and no acknowledged change is lost: each is a revision in the history. `perch` and the page always send a
+ticket.
 
 ## What no design can promise
 

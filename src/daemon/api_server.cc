@@ -71,18 +71,11 @@ Duration answer_timeout(const httplib::Request& http, size_t body_bytes) {
          std::chrono::seconds(body_bytes / kLeaderBytesPerSecond);
 }
 
-std::string target_with_ticket(const httplib::Request& request, const std::string& answer) {
-  const std::string ticket = nlohmann::json::parse(answer).at("error").at("ticket");
-  return request.target + (request.target.find('?') == std::string::npos ? "?" : "&") + "ticket=" + ticket;
-}
-
-void respond(const httplib::Request& request, httplib::Response& http, Response response) {
+void respond(httplib::Response& http, Response response) {
   http.status = response.status;
   http.body = response.render ? response.render() : std::move(response.body);
   http.set_header("Content-Type", kJson);
   if (http.status == 401) http.set_header("WWW-Authenticate", "Bearer");
-  if (http.status == controller::kTicketRequired)
-    http.set_header("Location", target_with_ticket(request, http.body));
   if (http.status == 429) http.set_header("Retry-After", "1");
 }
 
@@ -106,11 +99,11 @@ ApiServer::ApiServer(Endpoint local, const std::shared_ptr<const security::Crede
   serve_web_page(*server_, credentials != nullptr);
   const auto with_body = [this](const httplib::Request& request, httplib::Response& response,
                                 const httplib::ContentReader& content) {
-    respond(request, response, serve(request, has_body(request) ? &content : nullptr));
+    respond(response, serve(request, has_body(request) ? &content : nullptr));
   };
   server_->Post(".*", with_body).Put(".*", with_body).Patch(".*", with_body).Delete(".*", with_body);
   server_->Get(".*", [this](const httplib::Request& request, httplib::Response& response) {
-    respond(request, response, serve(request, nullptr));
+    respond(response, serve(request, nullptr));
   });
 }
 

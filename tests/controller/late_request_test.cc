@@ -95,14 +95,6 @@ TEST_P(LateRequest, ATryThatWasGivenUpIsOvertakenEvenByAChangeWithoutATicket) {
   }
 }
 
-TEST_P(LateRequest, ATryWithoutATicketChangesNothing) {
-  ASSERT_EQ(GetParam().later.send(site).status, 200);
-  const Json before = state_of(site);
-  site.follows_redirects = false;  // its client has gone
-  EXPECT_EQ(GetParam().first.send(site).body["error"]["code"], "ticket_required");
-  EXPECT_EQ(state_of(site), before);
-}
-
 TEST(Ticket, ARepeatedFenceSparesTheNodesNextProcess) {
   TestSite site;
   site.provision("c", 2);

@@ -158,10 +158,7 @@ Answer TestSite::call_with_text(const std::string& controller, const std::string
     response = reachable ? ask(machine(leader.name), request) : std::nullopt;
   }
   if (!response) return {};
-  Answer answer{response->status, Json::parse(response->render ? response->render() : response->body)};
-  if (answer.status != kTicketRequired || !follows_redirects) return answer;
-  const std::string ticket = answer.body["error"]["ticket"];
-  return call_with_text(controller, method, parts.first + "?" + parts.second + "&ticket=" + ticket, body);
+  return {response->status, Json::parse(response->render ? response->render() : response->body)};
 }
 
 // As the CLI does: every controller in turn, until one gives a definite answer.

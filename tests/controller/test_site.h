@@ -98,10 +98,9 @@ class TestSite {
   sim::Underlay underlay;
   support::MemoryEtcd etcd;
   Stage stage;
-  std::string token;              // that the operator shows
-  bool follows_redirects = true;  // with which a change gets its ticket
-  bool has_power_hook = false;    // for controllers that start from now on
-  Duration wall_clock_error{};    // of every controller
+  std::string token;            // that the operator shows
+  bool has_power_hook = false;  // for controllers that start from now on
+  Duration wall_clock_error{};  // of every controller
 
  private:
   void add_machine(const std::string& role, int index, sim::Machine::Boot boot);

@@ -3,7 +3,6 @@
 import gzip
 import http.client
 import itertools
-import json
 import os
 import signal
 import socket
@@ -53,19 +52,9 @@ class Site:
         found = set()
         for address in self.controllers:
             connection = http.client.HTTPSConnection(address, 7480, context=self.tls, timeout=60)
-            all_headers = headers | ({"Authorization": f"Bearer {token}"} if token else {})
-            connection.request(method, path, body, all_headers)
-            if (response := connection.getresponse()).status == 307:  # gives a change its ticket
-                connection.close()
-                connection.request(method, response.headers["Location"], body, all_headers)
-                response = connection.getresponse()
-            found.add(response.status)
+            connection.request(method, path, body, headers | ({"Authorization": f"Bearer {token}"} if token else {}))
+            found.add(connection.getresponse().status)
         return found
-
-    def ticket(self):
-        connection = http.client.HTTPSConnection(self.controllers[0], 7480, context=self.tls, timeout=60)
-        connection.request("GET", "/v1/ticket", headers={"Authorization": f"Bearer {site_in(self.admin)['token']}"})
-        return json.load(connection.getresponse())["ticket"]
 
     def audit(self):
         return [(row["who"], row["status"], row["request"]) for row in self.admin.json("audit")["entries"]]
@@ -226,11 +215,10 @@ def test_slow_and_idle_connections_are_dropped_and_keep_nobody_out(site):
     b"GET /v1/%0d%0aX:y HTTP/1.1\r\nTOKEN\r\n", b"GET /v1/customers/%ff%fe HTTP/1.1\r\nTOKEN\r\n",
     b"GET /v1/status HTTP/1.1\r\nRange: bytes=" + b"0-," * 2000 + b"x\r\n\r\n", b"PRI * HTTP/1.1\r\nContent-Length: 99\r\n\r\n",
     b"POST /v1/drain HTTP/1.1\r\nContent-Length: -1\r\nTOKEN\r\n", b"POST /v1/drain HTTP/1.1\r\nTransfer-Encoding: chunked\r\nTOKEN\r\nzz\r\n",
-    b"POST /v1/drain?TICKET HTTP/1.1\r\nContent-Length: 60000\r\nTOKEN\r\n" + b"[" * 60000,
-    b"POST /v1/apply?TICKET HTTP/1.1\r\nContent-Length: 60000\r\nTOKEN\r\n" + b"[" * 60000,
-    b'POST /v1/tokens?TICKET HTTP/1.1\r\nContent-Length: 24\r\nTOKEN\r\n{"name":[1],"role":null}'], ids=lambda text: repr(text[:40]))
+    b"POST /v1/drain HTTP/1.1\r\nContent-Length: 60000\r\nTOKEN\r\n" + b"[" * 60000,
+    b"POST /v1/apply HTTP/1.1\r\nContent-Length: 60000\r\nTOKEN\r\n" + b"[" * 60000,
+    b'POST /v1/tokens HTTP/1.1\r\nContent-Length: 24\r\nTOKEN\r\n{"name":[1],"role":null}'], ids=lambda text: repr(text[:40]))
 def test_malformed_requests_get_a_4xx(site, request_):
     text = request_.replace(b"TOKEN", f"Authorization: Bearer {site_in(site.admin)['token']}\r\n".encode())
-    text = text.replace(b"TICKET", f"ticket={site.ticket()}".encode())
     for controller in range(3):
         assert reply_to(site.connect(controller), text).startswith(b"HTTP/1.1 4")

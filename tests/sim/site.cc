@@ -132,23 +132,17 @@ void Site::call(std::string method, const std::string& path, const nlohmann::jso
 void Site::ask(Machine& controller, controller::Request request, const std::shared_ptr<Answer>& answer) {
   if (!controller.is_up()) return timeline_.after(1ms, [answer] { answer_once(*answer, 503, {}); });
   controller.post([=, this, &controller] {
-    running_.at(controller.address())
-        ->handle(request, [=, this, &controller](const controller::Response& response) {
-          timeline_.after(1ms, [=, this, &controller] {
-            if (response.status == controller::kTicketRequired) {
-              controller::Request redirected = request;
-              redirected.query["ticket"] = nlohmann::json::parse(response.body)["error"]["ticket"];
-              return ask(controller, std::move(redirected), answer);
-            }
-            if (!response.forward_to) {
-              return answer_once(*answer, response.status,
-                                 nlohmann::json::parse(response.render ? response.render() : response.body));
-            }
-            controller::Request forwarded = request;
-            forwarded.forwarded = true;
-            ask(*at(*response.forward_to), std::move(forwarded), answer);
-          });
-        });
+    running_.at(controller.address())->handle(request, [=, this](const controller::Response& response) {
+      timeline_.after(1ms, [=, this] {
+        if (!response.forward_to) {
+          return answer_once(*answer, response.status,
+                             nlohmann::json::parse(response.render ? response.render() : response.body));
+        }
+        controller::Request forwarded = request;
+        forwarded.forwarded = true;
+        ask(*at(*response.forward_to), std::move(forwarded), answer);
+      });
+    });
   });
 }
 

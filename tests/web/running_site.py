@@ -10,7 +10,6 @@ import ssl
 import sys
 import time
 import urllib.error
-import urllib.parse
 import urllib.request
 from pathlib import Path
 
@@ -41,8 +40,6 @@ class Site:
             with urllib.request.urlopen(urllib.request.Request(url, **options), context=self.tls, timeout=60) as answer:
                 return answer.status, answer.read().decode()
         except urllib.error.HTTPError as error:
-            if error.code == 307:  # gives a change its ticket
-                return self.fetch(urllib.parse.urljoin(url, error.headers["Location"]), **options)
             return error.code, error.read().decode()
 
     def ask(self, method, path, body=None, token=None):

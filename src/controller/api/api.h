@@ -72,10 +72,6 @@ Response forbidden(std::string_view message);
 // The token has asked for too much. Nothing was done.
 Response rate_limited(std::string_view message);
 
-// The answer to a change that came without a ticket, whose `error.ticket` is one to repeat it with.
-inline constexpr int kTicketRequired = 307;
-Response ticket_required(std::string_view ticket);
-
 // Nothing was stored, nor will be.
 Response refused(std::string_view message);
 

@@ -41,11 +41,6 @@ Response not_found(std::string_view message) { return error(404, "not_found", me
 Response conflict(std::string_view message) { return error(409, "conflict", message); }
 Response overtaken(std::string_view message) { return error(409, "overtaken", message); }
 Response rate_limited(std::string_view message) { return error(429, "rate_limited", message); }
-Response ticket_required(std::string_view ticket) {
-  return error(kTicketRequired, "ticket_required",
-               "nothing was changed; send the request again with this `ticket`, or follow the redirect",
-               {{"ticket", ticket}});
-}
 Response refused(std::string_view message) { return error(503, "refused", message); }
 Response outcome_unknown(std::string_view message) { return error(504, "outcome_unknown", message); }
 
