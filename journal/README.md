@@ -113,6 +113,7 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 | [simulation](simulation.md) | A whole site runs in virtual time, with faults that lie in wait for the protocol's signals. |
 | [planted-faults](planted-faults.md) | Faults are kept as patches, and each must be caught for the reason that it names. |
 | [auditing-from-outside](auditing-from-outside.md) | A checker that shares no code judges a capture and the clients' records. |
+| [what-the-audit-missed](what-the-audit-missed.md) | The audit tours named episodes, excuses only a failover of a protected customer, and was proved on the old product. |
 | [real-daemons](real-daemons.md) | Four BGP daemons stand on both sides of Perch. OpenBGPD proved unfit as a reflector. |
 | [testing-against-linux](testing-against-linux.md) | Bad links, sequence wrap and full tables are reached from outside, with no switch in the product. |
 | [backbone](backbone.md) | Each site of a VPN is checked against what that site knows, so that a partition between sites really cuts the lab's backbone. |

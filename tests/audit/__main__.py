@@ -12,22 +12,26 @@ from . import plan
 from .checker.record import load
 from .checker.report import report
 from .recorder import kit, parts, rehearsal
-from .recorder.schedule import FAULTS
+from .recorder.schedule import FAULTS, TOURS
 
 INSIDE = "PERCH_AUDIT_INSIDE"
 
 
 def add_schedule_options(parser):
-    parser.add_argument("--minutes", type=float, default=1, help="from 10 on, all hosts are also killed for 130 s")
+    parser.add_argument("--minutes", type=float, default=1, help="from 10 on, there are also faults that last minutes")
     parser.add_argument("--seed", type=int, default=1, help="chooses faults and drains, and their times")
-    parser.add_argument("--only", nargs="+", choices=FAULTS, metavar="FAULT", default=[],
+    choice = parser.add_mutually_exclusive_group()
+    choice.add_argument("--only", nargs="+", choices=FAULTS, metavar="FAULT", default=[],
                         help=f"play these together every time, out of: {', '.join(FAULTS)}")
+    choice.add_argument("--tour", nargs="+", choices=TOURS, metavar="EPISODE", default=[],
+                        help=f"play each of these in turn, however long that takes, out of: {', '.join(TOURS)}")
 
 
 def parse_arguments():
     parser = argparse.ArgumentParser(prog="scripts/audit", description="Exits 1 on a violation, 2 if it could not run.")
     add_schedule_options(parser)
-    parser.add_argument("--machines", type=int, default=plan.FEWEST_MACHINES, help="so many network namespaces")
+    parser.add_argument("--machines", type=int, default=plan.FEWEST_MACHINES,
+                        help=f"so many network namespaces; five controllers from {plan.FIVE_CONTROLLERS_FROM} on")
     parser.add_argument("--no-lab", action="store_true", help="leave out the lab's customers and their load")
     parser.add_argument("--kit", type=Path, metavar="FOLDER", help="play what `pack` made, in namespaces with its addresses")
     parser.add_argument("--keep", type=Path, metavar="FOLDER", help="keep the record there, even if it is clean")

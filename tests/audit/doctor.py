@@ -62,9 +62,22 @@ class Doctor:
         self._diary["stall"].clear()
         self._diary["fault"] = [{"episode": 0, "number": 0, "at": self._start, "start": self._start, "what": "doctored"} | fault
                                 for fault in faults or [{}]]
-        self._diary["healed"] = [{"episode": 0, "at": self._end - 10}]
+        self._diary["healed"] = [{"episode": 0, "number": 0, "at": self._end - 10}]
         self.record.outside = [{"at": self._start, "for_s": 10} | fault for fault in outside]
         self.blamed_anyway = set(Verdict(self.record, [self.customer]).violations)
+
+    def _place(self, *changes):
+        """Protected on fixed nodes from before the start, with each of these changes a second after the last."""
+        seats = self._seats() | {"gate": "io-0", "standby": "io-1", "owner": "host-0", "shadow": "host-1", "holders": [],
+                                 "move": {"what": None, "to": None}, "protected": True, "epoch": 10}
+        self._diary["seats"] = [seen for seen in self._diary["seats"] if seen["customer"] != self.customer.name] + [
+            seats | {"not_before": self._start + n - 2.1, "at": self._start + n - 2} | change
+            for n, change in enumerate([{}, *changes])]
+
+    def available__two_controllers_of_three_take_no_change(self):
+        self._only_faults({"down": self._layout.controllers[:1]})
+        for write in self._diary["write"][1:]:
+            write["outcome"] = "unknown"
 
     def linearizable__an_acknowledged_write_is_lost(self):
         self._last_read(self.customer.name)[self.customer.name] = self._writes[-2]["value"]
@@ -166,6 +179,14 @@ class Doctor:
         self._only_faults({"flooding": self.customer.rival.name})
         self._lose_the_first_second()
 
+    def loss__for_a_second_after_a_gate_crashed(self):
+        self._place()
+        self._only_faults({"down": ["io-0"]})
+        self._lose_the_first_second()
+
+    def epochs__go_back(self):
+        self._place({"epoch": 6})
+
     def same_bytes__a_retransmission_differs(self):
         sent = self._say(wire.KEEPALIVE, b"")
         self._change_capture("bird", lambda segments: segments + [dataclasses.replace(sent, data=sent.data[:-1] + b"\2")])
@@ -238,6 +259,11 @@ class Doctor:
         self._only_faults({"down": [self._seats()["owner"]]})
         self._say(wire.NOTIFICATION, b"\4\0")
 
+    def reset__after_a_gate_crashed_with_no_controllers(self):
+        self._place()
+        self._only_faults({"down": ["io-0", *self._layout.controllers]})
+        self._say(wire.NOTIFICATION, b"\4\0")
+
     def reset__under_a_light_loss(self):
         owner = self._seats()["owner"]
         loss = {"what": "loss", "percent": 5, "side": [owner]}
@@ -256,6 +282,22 @@ class Doctor:
     def withdrawal__a_reflector_flushed(self):
         self._only_faults()
         self._diary["reflector"][0]["routes"] = []
+
+    def withdrawal__when_all_forwarders_restart_at_once(self):
+        self._only_faults({"down": self._layout.forwarders, "start": self._end - 12})
+        self._say(wire.UPDATE, bytes([0, 4, 24, 10, 2, 0, 0, 0]))
+
+    def dead_route__a_replacement_keeps_a_session_up_and_never_sends_it(self):
+        old, later = self._story.sessions["reflector-frr"][-1], self._end + 130
+        ours, keepalive = (old.sandbox[0], 1), b"\xff" * 16 + bytes([0, 19, wire.KEEPALIVE])
+        self._change_capture("reflector-frr", lambda segments: segments + [
+            wire.Segment(self._end + 9, ours, old.peer, 0, 0, wire.SYN, b""),
+            wire.Segment(self._end + 9, old.peer, ours, 0, 1, wire.SYN | wire.ACK, b""),
+            wire.Segment(self._end + 9, old.peer, ours, 1, 1, wire.ACK, keepalive),
+            *(wire.Segment(at, ours, old.peer, 1 + 19 * n, 20, wire.ACK, keepalive)
+              for n, at in enumerate([self._end + 9, later - 1]))])
+        last = [look for look in self._diary["reflector"] if look["name"] == "reflector-frr"][-1]
+        self._diary["reflector"].append(last | {"start": later, "at": later})
 
     def dead_route__a_reflector_keeps_it(self):
         last = self._diary["reflector"][-1]
@@ -340,12 +382,24 @@ class Doctor:
     def recovery__never(self):
         self._diary["well"].clear()
 
+    def false_health__an_uplink_is_lost(self):
+        self._only_faults({"what": "cut_uplink", "cut": [("io-0", "edge-0")]})
+        self._diary["drain"] = [drain for drain in self._diary["drain"] if drain["machine"] != "io-0"]
+        self._diary["status"] = [{"start": self._start + n, "at": self._start + n, "verdict": "healthy"} for n in range(20)]
+
     def died__a_host(self):
         self._diary["died"].append({"at": self._start, "machine": "host-0", "status": -6})
 
     def substance__the_capture_missed_segments(self):
         self._change_capture("bird", lambda segments: [
             each for each in segments if not (each.data and self._start < each.at < self._start + 2)])
+
+    def substance__no_customer_had_a_standby(self):
+        for seen in self._diary["seats"]:
+            seen["standby"] = None
+
+    def substance__an_episode_of_the_tour_struck_nobody(self):
+        self._diary["ready"][0]["tour"] = ["reject"]
 
     def substance__no_drain_finished(self):
         self._diary["drain"].clear()

@@ -9,9 +9,10 @@ from ipaddress import IPv4Address
 
 BIRD_AS, FRR_AS = 65001, 65002
 AUDIT_AS = 65099  # in route targets, tags and prepends
-FEWEST_MACHINES, LARGE_FROM = 15, 24
+FEWEST_MACHINES, FIVE_CONTROLLERS_FROM, LARGE_FROM = 15, 17, 24
 FABRIC_PORT, ETCD_PORT, API_PORT, METRICS_PORT, VXLAN_PORT = 7400, 7479, 7480, 7481, 4789
 PASSWORD = "md5-of-the-audit"
+FIRST_VNI = 16_000_000  # of the customers' circuits
 DATA_PPS = 3000  # each customer's limit
 
 # Each customer's three places: behind its BIRD router, behind its FRR router, and across the backbone.
@@ -44,6 +45,7 @@ PAIR = ["audit-pair-0", "audit-pair-1"]  # always written together
 BY_COMMAND = "audit-by-command"  # written with `perch apply`, which repeats requests by itself
 PAPER = SHARED + PAIR + [BY_COMMAND]
 ON_TRIAL = "on-trial"  # written with changes that await confirmation
+EXPENDABLE = "expendable"  # never read, and written even while writes may be lost with most of the disks
 CONFIRM_WITHIN_S = 1
 ENDINGS = ["lapse", "confirm", "rollback"]
 
@@ -77,7 +79,7 @@ class Customer:
         return f"{11 + self.index}.0.0.1"
 
     def vni(self, place):
-        return 16_000_000 + 10 * self.index + PLACES.index(place)
+        return FIRST_VNI + 10 * self.index + PLACES.index(place)
 
     def bulk_routes(self):
         return [f"{11 + self.index}.{n >> 8}.{n & 255}.0/24" for n in range(self.bulk)]
@@ -111,7 +113,8 @@ class Layout:
 
     def __init__(self, addresses):
         large = len(addresses) >= LARGE_FROM
-        others = dict(zip(("controller", "io", "edge", "lab"), (5, 4, 4, 3) if large else (3, 3, 1, 2)))
+        others = dict(zip(("io", "edge", "lab"), (4, 4, 3) if large else (3, 1, 2)),
+                      controller=5 if len(addresses) >= FIVE_CONTROLLERS_FROM else 3)
         counts = others | {"host": len(addresses) - sum(others.values()) - 1}
         self.controllers, self.io_nodes, self.hosts, self.edges, self.labs = (
             [f"{role}-{n}" for n in range(counts[role])] for role in ("controller", "io", "host", "edge", "lab"))
@@ -131,6 +134,11 @@ class Layout:
 
 def links_between(side, others):
     return [(a, b) for a in side for b in others if b not in side]
+
+
+def both_ways(side, others):
+    links = links_between(side, others)
+    return links + [(b, a) for a, b in links]
 
 
 # A config change writes a number that is never used again. Routers and reflectors see it as a static route, and as a

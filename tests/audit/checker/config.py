@@ -9,6 +9,7 @@ from . import policies
 from .record import Violation
 
 IN_EFFECT_S = 10
+AVAILABLE_WITHIN_S = 20  # controllers may have to restart, find each other and elect twice: in etcd, and in Perch
 
 
 def non_linearizable(writes, reads):
@@ -67,6 +68,17 @@ def check_revisions(record):
         if write["at"] < lower["start"]:
             yield Violation("config", "revisions", lower["at"], f"{lower} has a lower revision than the earlier {write}")
         last_to_begin[write["machine"]] = max(lower, write, key=lambda each: each["start"])
+
+
+def check_available(record, excuses):
+    """A majority of controllers that can all talk to each other acknowledges changes."""
+    acknowledged = [record.start, *(write["at"] for write in record.diary["write"]
+                                    if write["outcome"] == "ok" and write["at"] > record.start), record.end]
+    for earlier, later in itertools.pairwise(acknowledged):
+        if later - earlier > AVAILABLE_WITHIN_S:
+            for could, seconds in itertools.groupby(range(int(earlier) + 1, int(later)), excuses.has_a_majority):
+                if could and len(seconds := list(seconds)) > AVAILABLE_WITHIN_S:
+                    yield Violation("config", "available", seconds[0], f"a majority took no change for {len(seconds)} s")
 
 
 def refusals_among(record, sightings):

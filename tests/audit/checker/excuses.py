@@ -1,45 +1,56 @@
-"""Which losses and resets the documents allow. Nothing else is ever excused.
+"""Which losses, resets and withdrawals the documents allow. Nothing else is ever excused.
 
-A fault excuses a customer's lost packets only if it hit its gate, its owner or the path between them or to the switch.
-It excuses a reset only if it is more than one node failing cleanly: two faults, a loss of over 5%, a partly cut network,
-or a gate that fails while the controllers have no quorum. Drains, kills after a drain, replays, others' floods, and faults of
-clocks, shadows and controllers excuse nothing. A node whose machine stalled for long enough to be given up counts as paused.
+A fault excuses nothing unless it hit the customer's gate, its owner, or the link between them or to the switch. If it is
+one failed machine or link, and the API had called the customer protected, it excuses lost packets for the time of a
+failover and no reset, whatever has become of the controllers. Otherwise it excuses a reset if it is more than one node
+failing cleanly: two faults, a loss of over 5%, a partly cut network, or a gate that fails while the controllers have no
+quorum. Drains, kills after a drain, replays, others' floods, and faults of clocks, shadows, standbys and controllers
+excuse nothing. A node whose machine stalled for long enough to be given up counts as paused.
 """
 
-import collections
+import bisect
+import functools
 import itertools
-import math
 
 from .. import plan
 from . import faults
+from .placements import Placements
 
 FAILOVER_S = 3  # after a customer has left a failed node: for switches to follow, and for the leader to tell us
-ONE_CRASH_S = 6  # to replace a gate, an election included; it must fit in a hold time
+ONE_CRASH_S = 6  # to replace a gate that has no standby, an election included; it must fit in a hold time
 HOST_CRASH_S = 1  # its shadow stands in after 30 ms, and is promoted after 400
+GATE_CRASH_S, LOST_UPLINK_S = 0.1, 0.5  # until the standby serves
+HARMLESS_STALL_S = 0.12  # of a gate
+FALSE_ALARM_S = 0.04  # a gate that stalls for longer may be replaced by its standby, which is then used up
+API_LAG_S = 0.3
 HOLD_S = 9  # a peer may take so long to find out
 CLOCKS_DIFFER_S = 0.05
+CHANGES_DISKS = {"empty_disk", "old_disk", "empty_a_minority_of_disks", "lose_most_disks"}
 
-Spell = collections.namedtuple("Spell", "start end carriers members")
+
+def hits(fault, nodes):
+    return not nodes.isdisjoint(fault["down"]) or any(map(nodes.issuperset, fault["cut"]))
 
 
-def spells(changes, forwarders):
-    """Where the API said that it was. Each spell runs from the last look before it to the first one after."""
-    for seen, following in zip(changes, changes[1:] + [None]):
-        carriers = {seen["gate"], seen["owner"], seen["move"]["to"] if seen["move"]["what"] != "shadow" else None}
-        yield Spell(seen["not_before"], following["at"] if following else math.inf, carriers,
-                    carriers | {seen["shadow"], *seen["holders"]})
-    # An owner's epoch is even. If one came and went between two looks, we cannot say where it was.
-    for old, new in itertools.pairwise(changes):
-        if new["epoch"] > old["epoch"] // 2 * 2 + 2:
-            yield Spell(new["not_before"], new["at"], forwarders, forwarders)
+def is_one_failure(harmful, machines, edge):
+    """Among those machines: one link is cut, or one node is down or cut off from all the other nodes."""
+    if any(fault["what"] == "loss" and hits(fault, machines) for fault in harmful):
+        return False
+    down = {node for fault in harmful for node in fault["down"]} & machines
+    links = {frozenset(link) for fault in harmful for link in fault["cut"] if machines.issuperset(link)}
+    if down:
+        return len(down) == 1 and all(down <= link for link in links)
+    return len(links) == 1 or any(
+        all(node in link for link in links) and set().union(*links) >= machines - {edge} for node in machines - {edge})
 
 
 class Excuses:
     def __init__(self, record):
         self._layout = layout = record.layout
-        self._spells = {customer: list(spells([seen for seen in record.diary["seats"] if seen["customer"] == customer.name],
-                                              set(layout.forwarders))) for customer in [*layout.customers, plan.GUEST]}
+        self._placements = {customer: Placements(record, customer) for customer in [*layout.customers, plan.GUEST]}
+        self._stalls, self._led_at = record.diary["stall"], [look["start"] for look in record.diary["status"]]
         self.injected, self.starvations = list(faults.injected(record)), list(faults.starvations(record))
+        self._was_protected = functools.cache(self._was_protected)
 
     def faults_at(self, at, before_s=0):
         return [fault for fault in self.starvations + self.injected
@@ -51,53 +62,92 @@ class Excuses:
     def has_controllers(self, at):
         return not any(self._hits_a_controller(fault) for fault in self.faults_at(at))
 
+    def has_a_majority(self, at):
+        """Of controllers that all run and reach each other. One with another disk counts once the site is well again."""
+        active = [fault for fault in self.faults_at(at)
+                  if at <= fault.get("healed", fault["end"]) or fault["what"] in CHANGES_DISKS]
+        controllers = self._layout.controllers
+        return any(not any(hits(fault, set(majority)) for fault in active)
+                   for majority in itertools.combinations(controllers, len(controllers) // 2 + 1))
+
     def _hits_a_controller(self, fault):
         return not set(self._layout.controllers).isdisjoint(itertools.chain(fault["down"], *fault["cut"]))
 
     def may_disturb(self, customer, start, end, by_controllers=False):
         """Whether any fault meanwhile hit a machine that had a part in it."""
-        _, members = self._seats(customer, start - FAILOVER_S, end)
-        return any(self._hits(fault, members) or by_controllers and self._hits_a_controller(fault)
+        members = self._placements[customer].members(start - FAILOVER_S, end)
+        return any(hits(fault, members) or by_controllers and self._hits_a_controller(fault)
                    for fault in self.starvations + self.injected if fault["start"] < end and start < fault["end"])
 
-    def _seats(self, customer, start, end):
-        """The machines that may have carried its packets meanwhile, and those that had any part in it."""
-        spells = [spell for spell in self._spells[customer] if spell.start <= end and start <= spell.end]
-        edge = {self._layout.edge_of(customer)}
-        return edge.union(*(spell.carriers for spell in spells)), edge.union(*(spell.members for spell in spells))
+    def _stalls_of(self, nodes, start, end):
+        first = bisect.bisect(self._stalls, start, key=lambda stall: stall["at"])
+        return [stall for stall in itertools.islice(self._stalls, first, None)
+                if stall["node"] in nodes and stall["at"] - stall["for_s"] < end]
 
-    @staticmethod
-    def _hits(fault, nodes):
-        return not nodes.isdisjoint(fault["down"]) or any(map(nodes.issuperset, fault["cut"]))
+    def _was_protected(self, customer, at):
+        """By the API's last word before then, unless the gate may since have been failed over for a stall."""
+        placements, led = self._placements[customer], bisect.bisect(self._led_at, at)
+        since = (self._led_at[led - 1] if led else at) - API_LAG_S
+        return placements.was_protected(at) and not any(
+            stall["for_s"] > FALSE_ALARM_S for stall in self._stalls_of(placements.gates(since, at), since, at))
 
-    def _beyond_one_crash(self, customer, at, before_s):
-        harmful = [fault for fault in self.faults_at(at, before_s) if fault["down"] or fault["cut"]]
-        if not harmful:
+    def _harmful_at(self, at, before_s=0):
+        return [fault for fault in self.faults_at(at, before_s) if fault["down"] or fault["cut"]]
+
+    def _is_covered(self, customer, harmful, at):
+        """Whether all these faults are one failure of a customer that was protected when it came."""
+        placements, since = self._placements[customer], min(fault["start"] for fault in harmful)
+        machines = placements.members(since, at) | placements.standbys(since, at)
+        hitting = [fault for fault in harmful if hits(fault, machines)]
+        return (any("healed" in fault for fault in hitting) and is_one_failure(hitting, machines, self._layout.edge_of(customer))
+                and self._was_protected(customer, min(fault["start"] for fault in hitting)))
+
+    def must_fail_over(self, customer, fault):
+        return (self._placements[customer].is_on_path(fault, fault["start"], fault["start"]) and
+                self._is_covered(customer, self._harmful_at(fault["start"]), fault["start"] + HOST_CRASH_S))
+
+    def _beyond_one_crash(self, customer, at):
+        if not (harmful := self._harmful_at(at)):
             return False
-        carriers, members = self._seats(customer, min(fault["start"] for fault in harmful), at)
-        hitting = [fault for fault in harmful if self._hits(fault, carriers)]
-        down = {node for fault in harmful for node in fault["down"]}
-        cuts, controllers = [fault for fault in harmful if fault["cut"]], set(self._layout.controllers)
-        no_quorum = len(down & controllers) > len(controllers) // 2 or any(self._hits(cut, members | controllers) for cut in cuts)
-        several_down, cut_apart = len(down & members) > 1, any(self._hits(cut, members) for cut in cuts)
-        gate_down = not (down & carriers).isdisjoint(self._layout.io_nodes)
-        return bool(hitting) and (several_down or cut_apart or gate_down and no_quorum)
+        placements, since = self._placements[customer], min(fault["start"] for fault in harmful)
+        if not any(placements.is_on_path(fault, since, at) for fault in harmful) or self._is_covered(customer, harmful, at):
+            return False
+        members, controllers = placements.members(since, at), set(self._layout.controllers)
+        down, cuts = {node for fault in harmful for node in fault["down"]}, [fault for fault in harmful if fault["cut"]]
+        no_quorum = len(down & controllers) > len(controllers) // 2 or any(hits(cut, members | controllers) for cut in cuts)
+        several_down, cut_apart = len(down & members) > 1, any(hits(cut, members) for cut in cuts)
+        return several_down or cut_apart or no_quorum and not down.isdisjoint(placements.gates(since, at))
+
+    def _beyond_one_crash_lately(self, customer, at):
+        """Each time that it was: a peer may take a hold time to find out. Faults add up only until the site is well."""
+        moments = {min(at, fault["end"]) for fault in self._harmful_at(at, HOLD_S)}
+        return [moment for moment in moments if self._beyond_one_crash(customer, moment)]
 
     def allow_reset(self, customer, at):
-        return self._beyond_one_crash(customer, at, HOLD_S)
+        return bool(self._beyond_one_crash_lately(customer, at))
 
     def allow_withdrawal(self, customer, at):
         """Only if the sandbox could not hear its routers for a hold time, or nothing was left to replace it."""
-        return self.allow_reset(customer, at) and any(
-            fault["cut"] or fault["what"] == "kill_all_hosts" or set(fault["down"]) & set(self._layout.io_nodes)
-            for fault in self.faults_at(at, HOLD_S))
+        def is_a_quick_restart(fault):  # which graceful restart must hide, however old the leader is
+            return set(fault["down"]) >= set(self._layout.forwarders) and fault["healed"] < fault["start"] + HOLD_S
 
-    def allow_loss(self, customer, at):
-        carriers, _ = self._seats(customer, at - FAILOVER_S, at + 0.2)
-        return self._beyond_one_crash(customer, at, before_s=0) or any(
-            self._hits(fault, carriers) and at < self._end_of_outage(fault) or
+        return any(fault["cut"] or fault["what"] == "kill_all_hosts" or
+                   set(fault["down"]) & set(self._layout.io_nodes) and not is_a_quick_restart(fault)
+                   for moment in self._beyond_one_crash_lately(customer, at) for fault in self.faults_at(moment))
+
+    def allow_loss(self, customer, at, by_a_failover=True):
+        return self._beyond_one_crash(customer, at) or any(
+            self._is_an_outage(customer, fault, at, by_a_failover) or
             fault.get("flooding") == customer.name and at < fault["healed"] + 0.2
             for fault in self.faults_at(at + 0.2) + self.faults_at(at))
+
+    def _is_an_outage(self, customer, fault, at, by_a_failover):
+        if at >= self._end_of_outage(fault) or not self._placements[customer].is_on_path(fault, at - FAILOVER_S, at + 0.2):
+            return False
+        # Of a fault from outside, we know only the earliest time at which it may have begun.
+        if "complete" not in fault or not self._is_covered(customer, [fault, *self._harmful_at(at)], at):
+            return True
+        return by_a_failover and at < self._end_of_failover(customer, fault, at)
 
     def _end_of_outage(self, fault):
         if fault["what"] == "loss":  # a node that only loses packets is not replaced
@@ -105,3 +155,16 @@ class Excuses:
         is_a_stall = "healed" not in fault  # nor need one be that is only slow
         only_hosts = not fault["cut"] and set(fault["down"]) <= set(self._layout.hosts)
         return fault["start"] + (HOST_CRASH_S if only_hosts and not is_a_stall else ONE_CRASH_S)
+
+    def _end_of_failover(self, customer, fault, at):
+        """It runs from when the last machine had done its share, and not while a machine kept a member waiting."""
+        placements, start = self._placements[customer], fault["start"]
+        stalls = self._stalls_of(placements.members(start, at) | placements.standbys(start, at), start, at)
+        stalled_s = sum(stall["for_s"] for stall in stalls)
+        if set(fault["down"]) & set(self._layout.io_nodes):
+            if fault["what"] == "pause" and fault["healed"] - start + stalled_s <= HARMLESS_STALL_S:
+                return -float("inf")
+            limit_s = GATE_CRASH_S
+        else:
+            limit_s = LOST_UPLINK_S if fault["what"] == "cut_uplink" else HOST_CRASH_S
+        return fault["complete"] + limit_s + stalled_s

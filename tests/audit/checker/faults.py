@@ -13,15 +13,15 @@ STARVED_S, STARVED_WITHIN_S = 0.3, 0.5  # an owner is given up after 400 ms of s
 
 
 def scheduled(record):
-    healed = {entry["episode"]: entry["at"] for entry in record.diary["healed"]}  # the last machine's stands
+    healed = {(entry["episode"], entry["number"]): entry["at"] for entry in record.diary["healed"]}  # the last machine's stands
     shares = collections.defaultdict(list)
     for entry in record.diary["fault"]:
         shares[entry["episode"], entry["number"]].append(entry)
-    for (episode, _), entries in shares.items():
+    for step, entries in shares.items():
         fault = entries[0] | {"start": min(each["start"] for each in entries),
-                              "healed": healed.get(episode, entries[-1]["at"]),
+                              "complete": entries[-1]["at"], "healed": healed.get(step, entries[-1]["at"]),
                               "down": [name for each in entries for name in each.get("down", [])],
-                              "cut": [link for each in entries for link in each.get("cut", [])]}
+                              "cut": [tuple(link) for each in entries for link in each.get("cut", [])]}
         # Cut off from all by all, a node has failed as cleanly as if it had been switched off. A light loss is no worse.
         is_one_failure = fault["what"] == "isolate" or fault.get("percent", 100) <= LIGHT_LOSS_PERCENT
         if is_one_failure and [each["side"] for each in entries] == [fault["side"]] * len(record.layout.nodes):

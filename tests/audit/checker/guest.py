@@ -60,8 +60,8 @@ class Lives:
                 yield Violation("isolation", "bystander", at, f"the guest with {peer}, in a life with {life['misdeed']}: {how}")
 
     def _may_reset(self, peer, at):
-        """BFD at 3 x 300 ms must survive every move, but is not promised to survive an outage."""
-        outage = any(self._excuses.allow_loss(plan.GUEST, at - ago) for ago in (0, BFD_DETECTION_S))
+        """BFD at 3 x 300 ms must survive every move and failover, but is not promised to survive a longer outage."""
+        outage = any(self._excuses.allow_loss(plan.GUEST, at - ago, by_a_failover=False) for ago in (0, BFD_DETECTION_S))
         return self._excuses.allow_reset(plan.GUEST, at) or outage and peer in plan.ROUTER_ADDRESS
 
     def _check_deletion(self, life):

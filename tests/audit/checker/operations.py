@@ -4,6 +4,7 @@ from . import faults
 from .record import Violation
 
 RECOVERY_S = 120
+NOTICING_S = 3
 
 
 def check_drains(record, excuses):
@@ -25,6 +26,18 @@ def check_recovery(record, excuses):
         if fault["well"] > healed + RECOVERY_S:
             state = next((entry["status"] for entry in record.diary["unwell"] if entry["at"] > healed + 60), None)
             yield Violation("crashes", "recovery", healed, f"not well long after {faults.describe(record, fault)}: {state}")
+
+
+def check_health(record, excuses):
+    """A site is not healthy while an I/O node has lost a switch. A new leader or a patched node needs time to find that."""
+    for fault in (each for each in excuses.injected if each["what"] == "cut_uplink"):
+        patches = [drain for drain in record.diary["drain"] if drain["machine"] in fault["cut"][0]]
+        healthy = [look["at"] for look in record.diary["status"] if look["verdict"] == "healthy" and
+                   fault["complete"] + NOTICING_S < look["start"] and look["at"] < fault["healed"] - 1 and
+                   excuses.has_controllers(look["at"]) and
+                   not any(drain["start"] < look["at"] < drain["at"] + 2 * NOTICING_S for drain in patches)]
+        if healthy and healthy[-1] > healthy[0] + 1:
+            yield Violation("partitions", "false_health", healthy[0], f"{len(healthy)} looks called the site healthy")
 
 
 def check_deaths(record, excuses):

@@ -9,11 +9,29 @@ from .verdict import Verdict
 SHOWN_OF_EACH_CHECK = 8
 
 
+def remark(record, excuses, fault):
+    if fault["what"] == "kill_forwarders":
+        looks = [look for look in record.diary["status"] if look["at"] < fault["start"]]
+        age_s = looks and fault["start"] - next(look["at"] for look in looks if look["generation"] == looks[-1]["generation"])
+        return f", under a leader at least {age_s or 0:.0f} s old"
+    held = sum(excuses.must_fail_over(customer, fault) for customer in record.layout.customers)
+    return f", {held} customers held to a failover" if held else ""
+
+
+def print_excuses(record, excuses):
+    moments = [(customer, record.start + n / 4) for customer in record.layout.customers
+               for n in range(int(4 * (record.end - record.start)))]
+    shares = {what: sum(allow(*moment) for moment in moments) / len(moments) for what, allow in [
+        ("loss", excuses.allow_loss), ("reset", excuses.allow_reset), ("withdrawal", excuses.allow_withdrawal)]}
+    print("of a customer's time, there was an excuse for", ", ".join(f"a {what} in {share:.0%}" for what, share in shares.items()))
+
+
 def print_faults(record, verdict):
     for fault in verdict.excuses.injected:
         start, end = fault["start"] - 0.2, fault["well"] + 1
         gap = max((last - first for first, last in verdict.gaps if start < first < end), default=0)
-        print(f"  {faults.describe(record, fault)} for {fault['healed'] - fault['start']:.1f} s: loss window "
+        print(f"  {faults.describe(record, fault)} for {fault['healed'] - fault['start']:.1f} s"
+              f"{remark(record, verdict.excuses, fault)}: loss window "
               f"{1000 * gap:.0f} ms, {sum(start < at < end for at in verdict.resets)} resets, "
               f"well {fault['well'] - fault['healed']:.1f} s later")
     for at, what in sorted(verdict.brief_losses):
@@ -50,6 +68,7 @@ def report(record):
     verdict, shown = Verdict(record), collections.Counter()
     print_faults(record, verdict)
     print_totals(record, verdict)
+    print_excuses(record, verdict.excuses)
     for each in verdict.violations:
         shown[each.check] += 1
         if shown[each.check] <= SHOWN_OF_EACH_CHECK:

@@ -1,6 +1,7 @@
 """What peers were told, and what they held."""
 
 import bisect
+import collections
 import itertools
 import math
 
@@ -12,6 +13,7 @@ DEAD_ROUTE_S = 120
 RELEARNING_S = 40
 CLOSING_S = 10  # docs/tcp.md
 BURST_S = 0.1
+STALE_VIEW_S = 3  # a deposed leader may answer for so long
 LOOK_S = 2  # between two looks at the reflectors, at most
 
 
@@ -29,6 +31,18 @@ def kept_its_epoch(story, start, end):
     looks = [seen for seen in story.record.diary["seats"] if seen["customer"] == story.name]
     return not any(before["epoch"] != after["epoch"] and after["not_before"] < end and start < after["at"]
                    for before, after in itertools.pairwise(looks))
+
+
+def check_epochs(story, _):
+    """A customer that is called protected is not so under an epoch lower than one that it has had."""
+    looks = [seen for seen in story.record.diary["seats"] if seen["customer"] == story.name]
+    highest, lower_since = 0, math.inf
+    for seen, last_shown in zip(looks, [each["not_before"] for each in looks[1:]] + [story.record.end]):
+        highest = max(highest, seen["epoch"])
+        lower_since = min(lower_since, seen["at"]) if seen["epoch"] < highest else math.inf
+        if seen["protected"] and last_shown > lower_since + STALE_VIEW_S:
+            yield Violation("one_owner", "epochs", lower_since, f"{story.name} went back from {highest} to {seen['epoch']}")
+            return
 
 
 def is_a_lost_goodbye(story, old, new, late_at):
@@ -106,18 +120,37 @@ def check_withdrawals(story, excuses):
             yield Violation("crashes", "withdrawal", at, what)
 
 
+def last_vouched_for(story, peer):
+    """Gives, for a prefix and a time, Perch's last word by then on the latest session that had announced that prefix.
+
+    So a replacement that keeps a new session alive does not make the routes of the old one any younger.
+    """
+    announcements, spoke = collections.defaultdict(list), []
+    for number, (session, updates) in enumerate(zip(story.sessions[peer], story.updates[peer])):
+        spoke.append([message.at for message in session.streams[True].messages])
+        for update in updates:
+            for prefix in update.announced:
+                announcements[prefix].append((update.at, number))
+
+    def when(prefix, at):
+        times = spoke[max((number for sent, number in announcements[prefix] if sent <= at), default=0)]
+        return times[bisect.bisect(times, at) - 1]
+
+    return when
+
+
 def dead_route_ages(story):
     """For each time that a reflector was seen to hold a route: how long it had been dead, when, and what it was."""
     withdrawn = {entry["prefix"]: entry["at"] for entry in story.record.of_edge("withdrawn", story.customer)}
     for name in plan.REFLECTORS:
-        spoke = sorted(message.at for session in story.sessions[name] for message in session.streams[True].messages)
+        vouched_for = last_vouched_for(story, name)
         looks = [look for look in story.record.of_edge("reflector", story.customer) if look["name"] == name]
         for look, following in zip(looks, looks[1:] + looks[-1:]):
             # A reflector that is too busy to answer has withdrawn nothing meanwhile.
             held_until = max(look["start"], following["at"] - LOOK_S)
             for rd, prefix in map(str.split, look["routes"]):
                 if rd == story.identity["rd"]:
-                    died = min(spoke[bisect.bisect(spoke, held_until) - 1], withdrawn.get(prefix, held_until))
+                    died = min(vouched_for(prefix, max(held_until, look["at"])), withdrawn.get(prefix, held_until))
                     yield held_until - died, held_until, f"{name} held {story.name}'s {prefix}"
 
 

@@ -27,7 +27,13 @@ def of_any_run(record):
     return {"drains throughout": len(pauses) > 1 and max(pauses) < LONGEST_WITHOUT_A_DRAIN_S,
             "an acknowledged change": any(write["outcome"] == "ok" for write in diary["write"][1:]),
             "a read": diary["read"], "a fault": diary["fault"],
-            "a packet": any(entry["arrived"] for entry in diary["traffic"])}
+            "a packet": any(entry["arrived"] for entry in diary["traffic"]),
+            "a customer with a standby gate": any(seen["protected"] and seen["standby"] for seen in diary["seats"])}
+
+
+def of_a_tour(record):
+    struck = {fault.get("name") for fault in record.diary["fault"]}
+    return {f"the episode {name}": name in struck for name in record.diary["ready"][0]["tour"]}
 
 
 def of_a_long_run(record):
@@ -40,7 +46,7 @@ def of_a_long_run(record):
 
 
 def check_record(record, guest_steps):
-    wanted, length_s = of_any_run(record), record.end - record.start
+    wanted, length_s = of_any_run(record) | of_a_tour(record), record.end - record.start
     if length_s > LONG_RUN_S:
         wanted |= of_a_long_run(record)
     if length_s > LONG_ENOUGH_FOR_THE_GUEST_S:

@@ -6,10 +6,12 @@ from .story import Story
 
 NEVER_EXCUSED = [config.check_linearizable, config.check_revisions, config.check_refusals, config.check_all_or_nothing,
                  packets.check_deliveries, packets.check_floods, security.check_attempts, security.check_discretion]
-OF_THE_SITE = [operations.check_drains, operations.check_recovery, operations.check_deaths, trials.check_trials]
+OF_THE_SITE = [config.check_available, operations.check_drains, operations.check_recovery, operations.check_health,
+               operations.check_deaths, trials.check_trials]
 OF_A_CUSTOMER = [substance.check_capture, config.check_in_effect, packets.check_losses, policies.check_policies,
-                 policies.check_identity, routing.check_bytes, routing.check_one_voice, routing.check_resets,
-                 routing.check_updates, routing.check_withdrawals, routing.check_dead_routes, routing.check_final_tables]
+                 policies.check_identity, routing.check_bytes, routing.check_epochs, routing.check_one_voice,
+                 routing.check_resets, routing.check_updates, routing.check_withdrawals, routing.check_dead_routes,
+                 routing.check_final_tables]
 
 
 class Verdict:

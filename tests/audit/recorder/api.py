@@ -59,6 +59,12 @@ class Api:
         """The audit's, and not the lab's."""
         return {each["name"]: each for each in self.get("customers?search=audit-").get("customers", [])}
 
+    def etcd_leader(self):
+        trust = self.new_trust()
+        trust.load_cert_chain(self._kit.keys / self.layout.controllers[0] / "node.pem")
+        return next((name for name in self.layout.controllers if "etcd_server_is_leader 1" in str(
+            self.ask(name, "GET", "/metrics", patience_s=0.5, token=None, port=plan.ETCD_PORT, trust=trust)[1])), None)
+
     def all_vote(self):
         return sum(node.get("voting", 0) for node in self.get("nodes").get("nodes", [])) == len(self.layout.controllers)
 

@@ -10,11 +10,12 @@ from urllib.parse import urlencode
 
 from .. import plan
 from . import documents
-from .chores import insist
+from .chores import wait_for
 
 ABSENT = -1
 MOST_TRIES = 50
 LONGEST_OUTAGE_S = 300
+OVERTIME_S = 30
 
 
 def outcome_of(status):
@@ -24,6 +25,8 @@ def outcome_of(status):
 class Client:
     def __init__(self, part, name):
         self._api, self._diary, self._values, self._layout = part.api, part.diary, part.values, part.layout
+        self._part = part
+        self._wait_until_safe = part.wait_until_writes_are_safe if name != plan.EXPENDABLE else lambda: None
         self._random = part.schedule.random("client", name)
         self._made = collections.deque(maxlen=500)
 
@@ -35,6 +38,7 @@ class Client:
         return {"start": start, "via": controller, "status": status}, answer
 
     def _apply(self, keys, value, arguments=""):
+        self._wait_until_safe()
         facts, answer = self.ask("POST", f"apply{arguments}", documents.change(self._layout, keys, value))
         made_one = facts["status"] == 200 and answer["changed"]
         return facts | {"outcome": outcome_of(facts["status"]), "revision": answer["revision"] if made_one else None}
@@ -63,18 +67,20 @@ class Client:
             self._apply(*self._made[self._random.randrange(len(self._made) - 1)])
 
     def write_by_command(self):
+        self._wait_until_safe()
         value, keys, start = next(self._values), [plan.BY_COMMAND], time.time()
         done = self._api.perch("apply", "-f", "-", text=json.dumps(documents.change(self._layout, keys, value)))
         outcome = "ok" if not done.returncode else "unknown" if "perch: outcome unknown:" in done.stderr else "refused"
         self._diary.write("write", keys=keys, value=value, outcome=outcome, start=start, answer=done.stderr)
 
     def see_through(self, method, path, body=None):
-        """Tries until it is acknowledged. Each try has a new ticket, and so overtakes those before it."""
+        """Tries until it is acknowledged, or the run is over. Each try has a new ticket, and overtakes those before it."""
         def is_acknowledged():
+            self._wait_until_safe()
             ticket = self._api.get("ticket")
             return ticket and self.ask(method, f"{path}?{urlencode(ticket)}", body)[0]["status"] == 200
 
-        insist(is_acknowledged, LONGEST_OUTAGE_S, f"{method} {path} to be acknowledged")
+        return wait_for(is_acknowledged, max(0, self._part.end - time.time()) + OVERTIME_S)
 
     def look_up(self, key):
         """The value is None if there was no answer."""

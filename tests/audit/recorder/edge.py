@@ -9,7 +9,7 @@ from .. import plan
 from . import stalls, traffic
 from .chores import Chores, insist, sleep_until, wait_for
 from .clients import Client
-from .faults import Faults
+from .faults import Episodes
 from .guest import Guest
 from .world import World
 
@@ -55,7 +55,7 @@ class Edge:
                     load.repeat(0.5, Client(part, name).check_then_write, name)
                 if self._guest:
                     load.repeat(0.1, self._guest.live_once)
-                Faults(part, flooder=functools.partial(traffic.flood, part.diary)).play()
+                Episodes(part, flooder=functools.partial(traffic.flood, part.diary)).play()
                 sleep_until(part.end)
             self._take_stock()
 

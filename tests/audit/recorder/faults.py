@@ -16,65 +16,69 @@ import time
 from .. import plan
 from .chores import Chores, insist, sleep_until, wait_for
 from .machines import start
-from .schedule import latest_end
+from .schedule import LOST_WRITES_S, has, latest_end
 from .stalls import PULSE_PORT
 
 AIMING_S = 0.3
 LARGEST_DISK_TO_FILL = 16 << 30
 REPLAYED_TTL = 9
 TCP_IN_VXLAN = "udp dst port 4789 and udp[28:2] = 0x0800 and udp[39] = 6"
-STEADY_AIMS = ["owner", "owner", "shadow", "gate", "gate", "leader", "leader", "anyone"]
+STEADY_AIMS = ["owner", "owner", "shadow", "gate", "gate", "standby", "leader", "leader", "anyone"]
+
+
+class Episodes:
+    """Plays the schedule. It leaves out an episode unless the site is well, so that no fault hides another's harm."""
+
+    def __init__(self, part, node=None, flooder=None):
+        self._part, self._api, self._node, self._flooder = part, part.api, node, flooder
+
+    def play(self):
+        for episode in self._part.schedule.episodes:
+            at = self._part.start + episode.at
+            if time.time() < at and (seats := self._aim(episode, at)):
+                with Chores() as steps:
+                    for number in range(len(episode.steps)):
+                        steps.once(self._play_step, episode, number, seats)
+                sleep_until(self._part.start + latest_end(episode) + 1)  # the leader's view is a little behind
+
+    def _aim(self, episode, at):
+        seats = {"customer": self._part.schedule.random("customer", episode.number).choice(self._part.layout.customers)}
+        if has(episode, "kill_all_hosts"):  # one host that thought otherwise would spoil it
+            return seats
+        if not wait_for(self._api.is_well, at - AIMING_S - time.time()):
+            return None
+        if self._part.name in self._part.layout.controllers:
+            seats["etcd_leader"] = self._api.etcd_leader()
+        sleep_until(at - AIMING_S)
+        seats |= self._api.get(f"customers/{seats['customer'].name}?config=false")
+        seats["leader"] = self._api.get("status").get("leader")
+        return seats["leader"] and seats.get("owner") and time.time() < at + AIMING_S and seats
+
+    def _play_step(self, episode, number, seats):
+        step, which = episode.steps[number], {"episode": episode.number, "number": number}
+        sleep_until(self._part.start + episode.at + step.after_s)
+        chance = self._part.schedule.random("fault", episode.number, number)
+        fault = getattr(Faults(self._part, self._node, self._flooder, chance, seats, step.aim), step.what)()
+        began = time.time()
+        with fault as facts:
+            if facts:
+                self._part.diary.write("fault", **which, what=step.what, name=episode.name, start=began, **facts)
+            time.sleep(step.for_s)
+        if facts:
+            self._part.diary.write("healed", **which)
 
 
 class Faults:
     """Each fault is a context that yields what this machine did, or nothing."""
 
-    def __init__(self, part, node=None, flooder=None):
+    def __init__(self, part, node, flooder, chance, seats, aim):
         self._part, self._node, self._flooder = part, node, flooder
         self._me, self._api, self._layout = part.name, part.api, part.layout
-        self._random = self._customer = self._seats = None
-
-    def play(self):
-        """Leaves out an episode unless the site has recovered from the last, so that no fault hides another's harm."""
-        for episode in self._part.schedule.episodes:
-            at = self._part.start + episode.at
-            if time.time() < at and self._is_to_be_played(episode, at):
-                sleep_until(at)
-                self._play_episode(episode)
-                sleep_until(self._part.start + latest_end(episode) + 1)  # the leader's view is a little behind
-
-    def _is_to_be_played(self, episode, at):
-        if episode.faults == ["kill_all_hosts"]:  # one host that thought otherwise would spoil it
-            return True
-        if not wait_for(self._api.is_well, at - AIMING_S - time.time()):
-            return False
-        sleep_until(at - AIMING_S)
-        return self._aim(episode) and time.time() < at + AIMING_S
-
-    def _aim(self, episode):
-        self._customer = self._part.schedule.random("customer", episode.number).choice(self._layout.customers)
-        self._seats = self._api.get(f"customers/{self._customer.name}?config=false")
-        self._seats["leader"] = self._api.get("status").get("leader")
-        return self._seats["leader"] and self._seats.get("owner")
-
-    def _play_episode(self, episode):
-        struck = False
-        with contextlib.ExitStack() as undo:
-            for number, what in enumerate(episode.faults):
-                self._random = self._part.schedule.random("fault", episode.number, number)
-                fault = getattr(self, what)()
-                began = time.time()
-                if facts := undo.enter_context(fault):
-                    struck = True
-                    self._part.diary.write("fault", episode=episode.number, number=number, what=what, start=began, **facts)
-                time.sleep(episode.apart_s)
-            time.sleep(episode.for_s)
-        if struck:
-            self._part.diary.write("healed", episode=episode.number)
+        self._random, self._customer, self._seats, self._aim = chance, seats["customer"], seats, aim
 
     def _victim(self, *aims):
         anyone, controller = self._random.choice(self._layout.nodes), self._random.choice(self._layout.controllers)
-        aim = self._random.choice(aims or STEADY_AIMS)
+        aim = self._aim or self._random.choice(aims or STEADY_AIMS)
         delay_s = self._random.uniform(0, 0.2)
         if aim in ("from", "to"):
             return self._end_of_a_move(aim)
@@ -94,27 +98,27 @@ class Faults:
         return None
 
     def _both_ways_or_one(self, side, others):
-        links = plan.links_between(side, others)
-        back = [(b, a) for a, b in links]
-        return self._random.choice([links, back, links + back, links + back])
+        both = plan.both_ways(side, others)
+        return self._random.choice([plan.links_between(side, others), both[len(both) // 2:], both, both])
 
     @contextlib.contextmanager
-    def _dropping(self, links, condition="", **facts):
+    def _dropping(self, links, condition="", verdict="drop", **facts):
         mine = [link for link in links if link[1] == self._me]
         if not mine:
             yield None
             return
-        senders = ",".join(self._layout.address[sender] for sender, _ in mine)
-        rules = f"udp dport {PULSE_PORT} accept; ip saddr {{ {senders} }} {condition} drop"
+        senders = [self._layout.address[sender] for sender, _ in mine]
+        refusals = "icmp type destination-unreachable accept; " if verdict == "reject" else ""
+        rules = f"udp dport {PULSE_PORT} accept; {refusals}ip saddr {{ {','.join(senders)} }} {condition} {verdict}"
         with self._capturing(senders) if not self._node else contextlib.nullcontext(), self._part.firewall.rules("input", rules):
             yield facts | {"cut": mine}
 
     @contextlib.contextmanager
-    def _capturing(self, gate):
+    def _capturing(self, gates):
         """At an edge: the BGP that its routers' own captures are about to miss."""
         file = self._part.out / f"cut-{time.time():.3f}.pcap"
         capture = start(self._part.out / "cuts.log", "dumpcap", "-q", "-P", "-B", "16", "-i", "any", "-y", "LINUX_SLL",
-                        "-f", f"src host {gate} and {TCP_IN_VXLAN}", "-w", file)
+                        "-f", f"src host ({' or '.join(gates)}) and {TCP_IN_VXLAN}", "-w", file)
         insist(file.exists, 60, file.name)
         yield
         time.sleep(0.5)  # dumpcap loses what it has not yet read
@@ -143,6 +147,9 @@ class Faults:
 
     def kill_everything(self):
         return self._off(self._layout.nodes)
+
+    def kill_forwarders(self):
+        return self._off(self._layout.forwarders)
 
     def kill_all_hosts(self):
         return self._off(self._layout.hosts)
@@ -186,8 +193,7 @@ class Faults:
         return self._paused(self._lone_victim())
 
     def _cut_off(self, victim, condition="", **facts):
-        links = plan.links_between([victim], self._layout.nodes)
-        return self._dropping(links + [(b, a) for a, b in links], condition, side=[victim], **facts)
+        return self._dropping(plan.both_ways([victim], self._layout.nodes), condition, side=[victim], **facts)
 
     def isolate(self):
         return self._cut_off(self._victim())
@@ -202,8 +208,64 @@ class Faults:
         return self._dropping(self._both_ways_or_one(side, nodes), side=side)
 
     def cut_link(self):
-        other = self._random.choice([self._victim("owner", "shadow"), self._layout.edge_of(self._customer)])
-        return self._dropping(self._both_ways_or_one([self._seats["gate"]], [other]))
+        host = self._victim("owner", "shadow")
+        other = "gate" if self._aim else self._random.choice(["gate", "gate", "standby", "owner", "shadow"])
+        return self._dropping(self._both_ways_or_one([self._seats.get(other) or self._seats["gate"]], [host]))
+
+    def cut_uplink(self):
+        return self._dropping(self._both_ways_or_one([self._seats["gate"]], self._layout.edges))
+
+    @contextlib.contextmanager
+    def cut_between_gates(self):
+        """The gate cannot reach the other I/O nodes, and the customer is asked to move to one of them."""
+        gate, io_nodes = self._seats["gate"], self._layout.io_nodes
+        with self._dropping(plan.both_ways([gate], io_nodes)) as facts:
+            if self._me == gate:
+                time.sleep(0.2)  # for the other ends
+                to = self._random.choice([name for name in io_nodes if name != gate])
+                self._api.ask(self._seats["leader"], "POST", f"customers/{self._customer.name}/move", {"to": to})
+            yield facts
+
+    def reject(self):
+        """A firewall that refuses connections parts gate and owner from the other nodes. Both still reach the routers."""
+        side = [self._seats["gate"], self._seats["owner"]]
+        return self._dropping(plan.both_ways(side, self._layout.nodes), verdict="reject", side=side)
+
+    @contextlib.contextmanager
+    def routers_away(self):
+        """Every customer's circuits go dead. The core circuit stays."""
+        if self._me not in self._layout.edges:
+            yield None
+            return
+        circuits = f"udp dport {plan.VXLAN_PORT} @th,96,24 >= {plan.FIRST_VNI}"
+        with (self._dropping(plan.links_between(self._layout.io_nodes, [self._me]), circuits, side=[self._me]) as facts,
+              self._part.firewall.rules("output", f"{circuits} drop")):
+            yield facts
+
+    def _etcd_members(self):
+        """Its leader comes first."""
+        return sorted(self._layout.controllers, key=lambda name: name != self._seats.get("etcd_leader"))
+
+    def _cut_leader_from(self, count):
+        leader, *others = self._etcd_members()
+        return self._dropping(plan.both_ways([leader], others[:count]))
+
+    def cut_between_controllers(self):
+        return self._cut_leader_from(1)
+
+    def cut_leader_from_a_minority(self):
+        return self._cut_leader_from(len(self._layout.controllers) // 2)
+
+    def cut_leader_from_a_majority(self):
+        """From all but the last."""
+        return self._cut_leader_from(len(self._layout.controllers) - 2)
+
+    def kill_last_controller(self):
+        return self._off(self._etcd_members()[-1:])
+
+    def empty_a_minority_of_disks(self):
+        leader, *_, last = self._etcd_members()
+        return self._off([leader, last][:len(self._layout.controllers) // 2], then=lambda: self._node.replace_disk(old=False))
 
     @contextlib.contextmanager
     def clock_jump(self):
@@ -235,11 +297,22 @@ class Faults:
     def old_disk(self):
         return self._other_disk(old=True)
 
+    @contextlib.contextmanager
     def lose_most_disks(self):
-        """With the operator's remedy. It may lose the last changes, so it is played only on request."""
+        """With the operator's remedy, on a disk that lacks the last seconds."""
         survives = self._victim("controller") == self._me
-        return self._off(self._layout.controllers, then=lambda: (
-            (self._node.disk / "sole-survivor").touch() if survives else self._node.replace_disk(old=False)))
+        restart_at = time.time() + LOST_WRITES_S
+        if survives:
+            self._node.back_up_disk()
+        sleep_until(restart_at)
+
+        def replace_disk():
+            self._node.replace_disk(old=survives)
+            if survives:
+                (self._node.disk / "sole-survivor").touch()
+
+        with self._off(self._layout.controllers, then=replace_disk) as facts:
+            yield facts
 
     def _has_a_disk_of_its_own(self):
         disk, size = self._node.disk, os.statvfs(self._node.disk)

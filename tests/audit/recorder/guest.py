@@ -29,7 +29,8 @@ class Guest:
         misdeed = next(self._misdeeds)
         document = {"customers": [documents.guest(self._part.layout, misdeed) | {"identity": self._identity}]}
         life = {"misdeed": misdeed, "start": time.time()}
-        self._client.see_through("POST", "apply", document)
+        if not self._client.see_through("POST", "apply", document):
+            return
         life["created"] = time.time()
         life["served"] = wait_for(self._is_served, LONGEST_OUTAGE_S) and time.time()
         time.sleep(SETTLED_S)
@@ -40,7 +41,8 @@ class Guest:
             time.sleep(1)
 
         life["deleting"] = time.time()
-        self._client.see_through("DELETE", f"customers/{plan.GUEST.name}")
+        if not self._client.see_through("DELETE", f"customers/{plan.GUEST.name}"):
+            return
         life["deleted"] = time.time()
         life["forgotten"] = wait_for(self._is_forgotten, LONGEST_OUTAGE_S) and time.time()
         time.sleep(1)

@@ -10,8 +10,9 @@ import time
 
 from . import stalls
 from .chores import Chores, sleep_until, wait_for
-from .faults import Faults
+from .faults import Episodes
 from .machines import run, start
+from .schedule import has, latest_end
 
 STAYING_S = 150  # after the schedule, for the edges to take stock
 
@@ -63,6 +64,7 @@ class Node:
             file.write(struct.pack("q", offset_s))
 
     def back_up_disk(self):
+        shutil.rmtree(self.old_disk, ignore_errors=True)
         self.signal(signal.SIGSTOP)
         shutil.copytree(self.disk, self.old_disk)
         self.signal(signal.SIGCONT)
@@ -109,14 +111,18 @@ def patch_when_due(part, node):
     for drain in part.schedule.drains:
         if drain.node == part.name and time.time() < part.start + drain.at + 1:
             sleep_until(part.start + drain.at)
-            if len(part.api.get("drains").get("drains", [])) < at_once:
+            marked = [each["node"] for each in part.api.get("drains").get("drains", [])]
+            if part.name in marked:  # its undrain was lost with most of the disks
+                undrain(part)
+            elif len(marked) < at_once:
                 patch(part, node, drain.off_s)
 
 
 def sit_out_a_blackout(part):
     """A host that loses power in one must not end it for all by coming back."""
     if "kill_all_hosts" in (part.out / "diary.jsonl").read_text():
-        sleep_until(part.start + min(each.at + each.for_s for each in part.schedule.episodes if "kill_all_hosts" in each.faults))
+        sleep_until(part.start + max((latest_end(each) for each in part.schedule.episodes
+                                      if has(each, "kill_all_hosts") and part.start + each.at < time.time()), default=0))
 
 
 def play(part):
@@ -133,5 +139,5 @@ def play(part):
         part.get_ready()
         if forwards:
             chores.once(patch_when_due, part, node)
-        Faults(part, node=node).play()
+        Episodes(part, node=node).play()
         sleep_until(part.end + STAYING_S)

@@ -22,7 +22,8 @@ class Watcher:
         if not (customers := self._part.api.customers()):
             return
         for name in customers.keys() - plan.PAPER:
-            seats = {fact: customers[name][fact] for fact in ("gate", "owner", "shadow", "holders", "epoch")}
+            seats = {fact: customers[name][fact] for fact in ("gate", "owner", "shadow", "holders", "epoch", "protected")}
+            seats["standby"] = customers[name].get("standby")
             seats["move"] = {fact: customers[name].get("move", {}).get(fact) for fact in ("what", "to")}
             if seats != self._seats.get(name):
                 self._seats[name] = seats
@@ -35,6 +36,11 @@ class Watcher:
             self._last_well = asked
             self._part.diary.write("well", start=asked)
         return self._last_well == asked
+
+    def note_status(self):
+        asked = time.time()
+        if (status := self._part.api.get("status")).get("leader"):
+            self._part.diary.write("status", start=asked, verdict=status["verdict"], generation=status["generation"])
 
     def note_load(self):
         api = self._part.api
@@ -68,11 +74,13 @@ def play(part):
     with Chores() as watching:
         watching.repeat(0.05, watcher.note_seats)
         watching.repeat(0.2, watcher.note_health)
+        watching.repeat(0.2, watcher.note_status)
         watching.repeat(5, watcher.note_load)
         with Chores() as load:
             load.repeat(0.3, Client(part, "command").check_then_write, plan.BY_COMMAND)
             for number in range(4):
                 load.repeat(0.1, Client(part, number).do_anything)
+            load.repeat(0.5, Client(part, plan.EXPENDABLE).write, [plan.EXPENDABLE])
             load.repeat(5, Trials(part).hold_one)
             load.repeat(0.15, intruder.try_next)
             load.repeat(1, intruder.outlive_a_token)

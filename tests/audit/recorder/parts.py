@@ -9,10 +9,12 @@ import shutil
 import signal
 import sys
 import tempfile
+import time
 from pathlib import Path
 
 from . import edge, load, node, operator
 from .api import Api
+from .chores import sleep_until
 from .diary import Diary
 from .kit import Kit
 from .machines import Firewall
@@ -31,7 +33,7 @@ class Part:
         self.out.mkdir(parents=True, exist_ok=True)
         cleanup.callback(compress, self.out)
         self.scratch = Path(cleanup.enter_context(tempfile.TemporaryDirectory(ignore_cleanup_errors=True)))
-        self.schedule = Schedule(self.layout, arguments.seed, arguments.minutes, arguments.only)
+        self.schedule = Schedule(self.layout, arguments)
         self.diary = Diary(self.out / "diary.jsonl", self.name)
         writers = ["operator"] + self.layout.edges
         self.values = itertools.count(1 + writers.index(self.name), len(writers)) if self.name in writers else None
@@ -47,7 +49,13 @@ class Part:
         (self.out / "ready").touch()
         self.start = self.start or float(input())
         self.diary.write("ready", start=self.start, seed=self.schedule.seed, addresses=self.kit.addresses,
-                         with_lab=self.kit.with_lab, episodes=len(self.schedule.episodes))
+                         with_lab=self.kit.with_lab, episodes=len(self.schedule.episodes), tour=self.schedule.tour)
+
+    def wait_until_writes_are_safe(self):
+        """No write but the expendable ones is lost with most of the disks, so the checks need no excuse for that."""
+        for first, last in self.schedule.writes_may_be_lost():
+            if time.time() > self.start + first:
+                sleep_until(self.start + last)
 
     def fork(self, action, *arguments):
         """For what must keep time, which it cannot in a thread. It has a diary of its own, and stops when the part does."""

@@ -60,10 +60,11 @@ class Machine(Namespace):
 class Rehearsal:
     def __init__(self, folder, made, arguments):
         self._folder, self._layout = folder, made.layout
-        self._schedule = Schedule(made.layout, arguments.seed, arguments.minutes, arguments.only)
+        self._schedule = Schedule(made.layout, arguments)
         program = [made.folder / "play"] if arguments.kit else [sys.executable, "-B", "-m", "audit", "play", "--kit", made.folder]
         program += ["--seed", str(arguments.seed), "--minutes", str(arguments.minutes)]
         program += ["--only", *arguments.only] if arguments.only else []
+        program += ["--tour", *arguments.tour] if arguments.tour else []
         self._machines = {name: Machine(name, address, folder, [*program, "--index", str(index)])
                           for index, (name, address) in enumerate(made.layout.address.items())}
         self._start = None
@@ -128,6 +129,6 @@ def play(folder, programs, arguments):
             kit.make(Path("/run/audit/kit"), programs, addresses, not arguments.no_lab))
     rehearsal = Rehearsal(folder, made, arguments)
     rehearsal.begin()
-    if not arguments.only:
+    if not arguments.only and not arguments.tour:
         rehearsal.interfere()
     rehearsal.finish()

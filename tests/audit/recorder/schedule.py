@@ -1,32 +1,87 @@
 """When each drain and fault is due. Every machine works this out for itself from the seed, and so all agree."""
 
 import collections
+import itertools
 import math
 import random
 
 SLOT_S = 2.5  # a drain begins in each; so do faults, so that they meet its moves
 CALM_S = 3, 6
-BLACKOUT_S = 130  # long enough to see whether routes outlive the 120 s
-MINUTES_FOR_A_BLACKOUT = 10
+MINUTES_FOR_LONG_EPISODES = 10
+BETWEEN_LONG_EPISODES_S = 300
 FAULTS_LAST_S = [0.1, 0.3, 0.5, 0.8, 1, 2, 4, 6, 12, 20]
-PREPARING_S = {"clock_set_back": 2, "power_off_and_fence": 3}
+LOST_WRITES_S = 4  # the age of a sole survivor's disk
+PREPARING_S = {"clock_set_back": 2, "power_off_and_fence": 3, "lose_most_disks": LOST_WRITES_S + 1}
 
 COMMON = ["kill", "kill", "power_off", "pause", "pause", "isolate", "partition", "partition", "cut_link", "loss",
-          "clock_jump", "replay", "flood"]
+          "clock_jump", "replay", "flood", "cut_uplink", "cut_between_gates", "reject"]
 # Never two of these at once: a majority of lost disks needs an operator.
 RARE = ["empty_disk", "old_disk", "full_disk", "kill_customers_hosts", "kill_controllers", "kill_everything",
-        "power_off_and_fence", "clock_set_back"]
+        "power_off_and_fence", "clock_set_back", "kill_forwarders"]
 FAULTS = sorted({*COMMON, *RARE, "kill_all_hosts", "lose_most_disks"})
 
-# Times are seconds from the start.
-Episode = collections.namedtuple("Episode", "number at faults apart_s for_s")
+# Times are seconds from the start, and a step's from its episode's. A step without an aim draws one.
+Step = collections.namedtuple("Step", "what for_s aim after_s", defaults=[None, 0])
+Episode = collections.namedtuple("Episode", "number name at steps")
 Drain = collections.namedtuple("Drain", "at node off_s")
 
 
+def without_controllers(what, aim, for_s=8):
+    return [Step("kill_controllers", for_s), Step(what, 5, aim, after_s=for_s - 6)]
+
+
+BRIEF = {
+    **{f"{what}_{aim}": [Step(what, 4, aim)] for what in ("power_off", "pause", "isolate") for aim in ("gate", "owner")},
+    "kill_gate": [Step("kill", 4, "gate")],
+    "kill_standby": [Step("kill", 2, "standby")],
+    "kill_in_a_move": [Step("kill", 2, "to"), Step("kill", 2, "leader")],
+    "stall_gate": [Step("pause", 0.1, "gate")],
+    "wake_replaced_gate": [Step("pause", 0.5, "gate")],
+    **{f"cut_gate_from_{aim}": [Step("cut_link", 4, aim)] for aim in ("owner", "shadow")},
+    "cut_uplink": [Step("cut_uplink", 10)],
+    "cut_between_gates": [Step("cut_between_gates", 14), Step("kill_controllers", 10, after_s=1)],
+    "reject": [Step("reject", 12)],
+    **{f"{what}_{aim}_without_controllers": without_controllers(what, aim) for what, aim in [
+        ("power_off", "gate"), ("power_off", "owner"), ("cut_link", "owner"), ("cut_uplink", "gate")]},
+    **{what: [Step(what, 4)] for what in ["partition", "loss", *(each for each in RARE if each != "kill_forwarders")]},
+    "nuisances": [Step(what, 4) for what in ("clock_jump", "replay", "flood")],
+    # The two controllers that are left can talk again, and must go on.
+    "cut_between_controllers": [Step("cut_between_controllers", 33), Step("kill_last_controller", 30, after_s=32)],
+    "lose_most_disks": [Step("lose_most_disks", 1)]}
+# The first and the last show whether routes outlive the 120 s: of sessions that have had no crash, and so offer the longest
+# times, and of a replacement's. The leader is minutes old by the time that the forwarders restart.
+LONG = {
+    "routers_never_return": [Step("kill_everything", 60), Step("routers_away", 135)],
+    "pause_gate_for_minutes": [Step("pause", 120, "gate")],
+    "kill_forwarders": [Step("kill_forwarders", 2)],
+    "no_controllers_for_a_minute": without_controllers("power_off", "gate", 60),
+    # etcd's leader loses its links one by one. Then it and one more, of five, lose their disks.
+    "lose_a_minority_of_disks": [Step("cut_leader_from_a_minority", 57), Step("cut_leader_from_a_majority", 15, after_s=42),
+                                 Step("empty_a_minority_of_disks", 3, after_s=56)],
+    "kill_all_hosts": [Step("kill_all_hosts", 130)]}
+TOURS = {"brief": list(BRIEF), "long": list(LONG)} | {name: [name] for name in BRIEF | LONG}
+TOUR_CALM_S, TOUR_CALM_AFTER_RESTARTS_S = 6, 14
+RESTARTS = {*RARE, "kill_all_hosts", "lose_most_disks", "kill_last_controller", "empty_a_minority_of_disks"}
+
+
+def next_slot(at):
+    return math.ceil(at / SLOT_S) * SLOT_S
+
+
+def latest_end(episode):
+    return episode.at + max(step.after_s + PREPARING_S.get(step.what, 0.5) + step.for_s for step in episode.steps)
+
+
+def has(episode, what):
+    return any(step.what == what for step in episode.steps)
+
+
 class Schedule:
-    def __init__(self, layout, seed, minutes, only):
-        self.seed, self.episodes, self.length_s = seed, [], 60 * minutes
-        self._draw_episodes(minutes, only)
+    def __init__(self, layout, options):
+        self.seed, self._end = options.seed, 60 * options.minutes
+        self.tour = [name for each in options.tour for name in TOURS[each]]
+        self.episodes = list(self._toured() if self.tour else self._drawn(options))
+        self.length_s = max(self._end, latest_end(self.episodes[-1]))
         chance = self.random("drains")
         self.drains = [Drain(slot * SLOT_S, chance.choice(layout.forwarders), chance.uniform(0.2, 1.5))
                        for slot in range(int(self.length_s / SLOT_S))]
@@ -34,19 +89,34 @@ class Schedule:
     def random(self, *purpose):
         return random.Random(f"{self.seed} {purpose}")
 
-    def _draw_episodes(self, minutes, only):
+    def _toured(self):
+        """Each in turn, and round again while there is time."""
+        at = SLOT_S
+        for number, name in enumerate(itertools.cycle(self.tour)):
+            episode = Episode(number, name, at, (BRIEF | LONG)[name])
+            if number >= len(self.tour) and latest_end(episode) > self._end:
+                return
+            yield episode
+            restarts = any(step.what in RESTARTS for step in episode.steps)
+            at = next_slot(latest_end(episode) + (TOUR_CALM_AFTER_RESTARTS_S if restarts else TOUR_CALM_S))
+
+    def _drawn(self, options):
         chance, at = self.random("episodes"), SLOT_S
-        blackout_at = 30 * minutes if minutes >= MINUTES_FOR_A_BLACKOUT and not only else math.inf
-        while at < 60 * minutes or not self.episodes:
-            faults = only or [chance.choice(COMMON + RARE), *chance.choices(COMMON, k=chance.choice([0, 0, 1]))]
-            if at > blackout_at:
-                at, faults, blackout_at = at + 4 * SLOT_S, ["kill_all_hosts"], math.inf
-            episode = Episode(len(self.episodes), at, faults, chance.choice([0, 0.05, 0.3, 1]),
-                              BLACKOUT_S if "kill_all_hosts" in faults else chance.choice(FAULTS_LAST_S))
-            self.episodes.append(episode)
-            self.length_s = max(self.length_s, latest_end(episode))
-            at = math.ceil((latest_end(episode) + chance.uniform(*CALM_S)) / SLOT_S) * SLOT_S
+        long_ones = itertools.cycle(reversed(LONG))
+        is_long = options.minutes >= MINUTES_FOR_LONG_EPISODES and not options.only
+        long_at = BETWEEN_LONG_EPISODES_S if is_long else math.inf
+        for number in itertools.count():
+            faults = options.only or [chance.choice(COMMON + RARE), *chance.choices(COMMON, k=chance.choice([0, 0, 1]))]
+            apart_s, for_s = chance.choice([0, 0.05, 0.3, 1]), chance.choice(FAULTS_LAST_S)
+            episode = Episode(number, None, at, LONG["kill_all_hosts"] if faults == ["kill_all_hosts"] else [
+                Step(what, for_s + (len(faults) - n) * apart_s, after_s=n * apart_s) for n, what in enumerate(faults)])
+            if at > long_at:
+                episode = Episode(number, None, at + 4 * SLOT_S, LONG[next(long_ones)])
+                long_at = latest_end(episode) + BETWEEN_LONG_EPISODES_S
+            yield episode
+            if (at := next_slot(latest_end(episode) + chance.uniform(*CALM_S))) >= self._end:
+                return
 
-
-def latest_end(episode):
-    return episode.at + episode.for_s + sum(episode.apart_s + PREPARING_S.get(fault, 0.5) for fault in episode.faults)
+    def writes_may_be_lost(self):
+        """The spans in which a write may not be on the sole survivor's disk, with a margin for those under way."""
+        return [(episode.at - 5, latest_end(episode)) for episode in self.episodes if has(episode, "lose_most_disks")]

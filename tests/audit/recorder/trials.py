@@ -21,8 +21,7 @@ class Trials:
 
     def hold_one(self):
         before, value = next(self._part.values), next(self._part.values)
-        self._client.see_through("POST", "apply", self._document(before))
-        if not (ticket := self._part.api.get("ticket")):
+        if not self._client.see_through("POST", "apply", self._document(before)) or not (ticket := self._part.api.get("ticket")):
             return
         arguments = urlencode(ticket | {"confirm_within_s": plan.CONFIRM_WITHIN_S})
         applied, answer = self._client.ask("POST", f"apply?{arguments}", self._document(value))

@@ -1,0 +1,128 @@
+"""What each fault excuses, on made-up records of a customer on io-0 and host-0, with io-1 and host-1 behind them."""
+
+import collections
+import json
+
+import pytest
+
+from . import plan
+from .checker.excuses import Excuses
+from .checker.record import Record
+
+ADDRESSES = [f"192.0.2.{n}" for n in range(plan.FEWEST_MACHINES)]
+LAYOUT, CUSTOMER = plan.Layout(ADDRESSES), plan.CUSTOMERS[0]
+SEATS = {"customer": CUSTOMER.name, "not_before": 0, "at": 1, "gate": "io-0", "standby": "io-1", "owner": "host-0",
+         "shadow": "host-1", "holders": [], "move": {"what": None, "to": None}, "protected": True, "epoch": 10}
+FAULT_AT = 100
+NO_CONTROLLERS = {"what": "kill_controllers", "down": LAYOUT.controllers, "start": 50, "at": 50}
+UNPROTECTED = {"not_before": 40, "at": 41, "protected": False}
+
+
+def down(*names, **facts):
+    return {"what": "kill", "down": names} | facts
+
+
+def cut(side, others, what="partition"):
+    return {"what": what, "cut": plan.both_ways(side, others)}
+
+
+def stall(node, at, for_s):
+    return {"machine": node, "node": node, "at": at, "for_s": for_s, "how": "waited for a core"}
+
+
+def excuses(*faults, changes=(), stalls=(), for_s=20):
+    which = [{"episode": 0, "number": n} for n in range(len(faults))]
+    diary = {"ready": [{"addresses": ADDRESSES, "start": 0}], "seats": [SEATS, *(SEATS | change for change in changes)],
+             "fault": [each | {"start": FAULT_AT, "at": FAULT_AT} | fault for each, fault in zip(which, faults)],
+             "healed": [each | {"at": fault.get("until", FAULT_AT + for_s)} for each, fault in zip(which, faults)],
+             "well": [{"start": at, "at": at} for at in (97, 130)],
+             "status": [{"start": n} for n in range(50 if NO_CONTROLLERS in faults else 200)], "stall": stalls}
+    return Excuses(Record(collections.defaultdict(list, json.loads(json.dumps(diary))), {}, {}, []))
+
+
+def seconds_of_loss(made):
+    return sum(made.allow_loss(CUSTOMER, FAULT_AT + 0.025 + n / 20) for n in range(300)) / 20
+
+
+ONE_FAILURE = {
+    "the gate": (down("io-0"), 0.1), "the owner": (down("host-0"), 1), "the shadow": (down("host-1"), 0),
+    "the standby": (down("io-1"), 0),
+    "the uplink": (cut(["io-0"], ["edge-0"], "cut_uplink"), 0.5),
+    "the link from gate to owner": (cut(["io-0"], ["host-0"]), 1),
+    "the link from gate to shadow": (cut(["io-0"], ["host-1"]), 0),
+    "the link between the hosts": (cut(["host-0"], ["host-1"]), 0),
+    "a rack with only the owner in it": (cut(["host-0", "host-4", "io-2"], LAYOUT.nodes), 1)}
+
+
+@pytest.mark.parametrize("others", [[], [NO_CONTROLLERS]], ids=["with controllers", "without"])
+@pytest.mark.parametrize("what", ONE_FAILURE)
+def test_one_failure_excuses_a_failover_and_no_reset(what, others):
+    fault, seconds = ONE_FAILURE[what]
+    made = excuses(fault, *others)
+    assert seconds_of_loss(made) == seconds
+    assert not made.allow_reset(CUSTOMER, FAULT_AT + 3)
+    assert not made.allow_loss(CUSTOMER, FAULT_AT + 0.05, by_a_failover=False)
+
+
+@pytest.mark.parametrize("made", [
+    excuses(down("io-0", "host-1")),
+    excuses(down("host-0", "host-1")),
+    excuses(down("io-0", "io-1"), NO_CONTROLLERS),
+    excuses(down("io-0"), NO_CONTROLLERS, changes=[UNPROTECTED]),
+    excuses(down("io-0"), NO_CONTROLLERS, stalls=[stall("io-0", 70, 0.06)]),
+    excuses(down("host-0"), cut(["io-0"], ["host-1"])),
+    excuses(cut(["io-0"], LAYOUT.nodes, "loss")),
+], ids=["gate and shadow", "both hosts", "both gates and the controllers", "unprotected", "the standby may be used up",
+        "a node and a link", "heavy loss"])
+def test_more_than_that_excuses_a_reset(made):
+    assert made.allow_reset(CUSTOMER, FAULT_AT + 3)
+
+
+def test_two_faults_do_not_add_up_if_the_site_was_well_between_them():
+    assert not excuses(down("host-1", start=90, at=90, until=95), down("io-0")).allow_reset(CUSTOMER, FAULT_AT + 1)
+    assert excuses(down("host-1", start=90, at=90, until=99), down("io-0")).allow_reset(CUSTOMER, FAULT_AT + 1)
+
+
+def test_two_hosts_and_the_controllers_replace_a_gate_without_its_standby():
+    made = excuses(down("io-0", "io-1"))
+    assert (seconds_of_loss(made), made.allow_reset(CUSTOMER, FAULT_AT + 3)) == (6, False)
+
+
+def test_a_cut_between_gates_excuses_nothing_in_a_move_across_it():
+    move = {"not_before": 100, "at": 101, "move": {"what": "gate", "to": "io-2"}}
+    made = excuses(cut(["io-0"], LAYOUT.io_nodes), NO_CONTROLLERS, changes=[move])
+    assert (seconds_of_loss(made), made.allow_reset(CUSTOMER, FAULT_AT + 3)) == (0, False)
+
+
+def test_a_partition_that_leaves_gate_and_owner_together_excuses_nothing_even_if_they_are_replaced():
+    replaced = {"not_before": 100, "at": 101, "gate": "io-1", "standby": "io-2", "owner": "host-1", "epoch": 14}
+    made = excuses(cut(["io-0", "host-0"], LAYOUT.nodes, "reject"), changes=[replaced])
+    assert (seconds_of_loss(made), made.allow_reset(CUSTOMER, FAULT_AT + 3)) == (0, False)
+
+
+def test_a_brief_stall_of_the_gate_excuses_no_loss():
+    assert seconds_of_loss(excuses(down("io-0", what="pause"), for_s=0.1)) == 0
+
+
+def test_a_failover_may_take_as_much_longer_as_a_member_waited_for_a_core():
+    assert seconds_of_loss(excuses(down("io-0"), stalls=[stall("io-1", FAULT_AT + 0.1, 0.1)])) == 0.2
+
+
+@pytest.mark.parametrize("epoch, seconds", [(14, 0), (18, 1)])
+def test_only_a_term_that_no_look_showed_may_have_been_anywhere(epoch, seconds):
+    later = {"not_before": 99, "at": 102, "epoch": epoch}
+    assert seconds_of_loss(excuses(down("host-4"), changes=[later])) == seconds
+
+
+def test_a_quick_restart_of_all_forwarders_excuses_no_withdrawal():
+    assert not excuses(down(*LAYOUT.forwarders), for_s=2).allow_withdrawal(CUSTOMER, FAULT_AT + 3)
+    earlier = down("io-0", start=90, at=90, until=95)
+    assert not excuses(earlier, down(*LAYOUT.forwarders), for_s=2).allow_withdrawal(CUSTOMER, FAULT_AT + 3)
+    assert excuses(down(*LAYOUT.forwarders), for_s=20).allow_withdrawal(CUSTOMER, FAULT_AT + 3)
+
+
+def test_a_majority_is_controllers_that_run_and_reach_each_other():
+    link = cut(["controller-0"], ["controller-1"])
+    assert excuses(link).has_a_majority(FAULT_AT + 3)
+    assert not excuses(link, down("controller-2")).has_a_majority(FAULT_AT + 3)
+    assert excuses(link, down("controller-2")).has_a_majority(FAULT_AT + 25)
