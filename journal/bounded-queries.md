@@ -87,7 +87,7 @@ the copy and the journal, and asked whether anything from outside can reach it.
 | where | outcome |
 | --- | --- |
 | `runtime/stream.cc`: a message over 64 MiB | **Reachable**, by a page. The check is gone: such a message now ends its stream, as it does at the receiver. |
-| `host/pages.cc` | Replaced. `host/page.cc` reads only the sandbox's own slices, and checks the type of `limit`. |
+| `host/page.cc` | It reads only the sandbox's own slices, and checks the type of `limit`. |
 | `sandbox/show_trace.cc`: four `.value()` on the frames that a trace makes | A customer chooses these. None fired for 100,000 combinations of awkward addresses, protocols, ports and sizes, which are now a test. |
 | `base/writer.h`, `wire/batcher.cc`: room for a frame or a datagram | The gate and the sandbox drop frames over 9,216 bytes first. Echoes and errors are compared with the MTU before they are written, and `bundle_bytes` is clamped. |
 | `forwarding/express.cc`, `node/seals.cc` | They parse again what has just been parsed or written. The size of a group is the host's own. |

@@ -55,5 +55,5 @@ later. The shadow was starved too, and had yet to forward what it had been sent.
 changed, and the gate refused its frames.
 
 A longer wait would only have moved the line. The gate now changes no term until the stand-in has echoed a timestamp
-from after the last frame that it was sent, or is down (`tests/ownership/gate_test.cc`). The simulator could not have
+from after the last frame that it was sent, or is down (`tests/ownership/gate_fsm_test.cc`). The simulator could not have
 found this: it has no CPU time.

@@ -81,7 +81,7 @@ TEST(History, IsBoundedInRevisionsAndInBytes) {
 
   Json large = acme(2);
   large["prefix_lists"][0]["name"] = "many";
-  for (Random random{1}; large["prefix_lists"][0]["prefixes"].size() < 10'000;) {  // so as not to compress
+  for (Random random{1}; large["prefix_lists"][0]["prefixes"].size() < 8000;) {  // so as not to compress
     std::string prefix = "2001";
     for (int group = 1; group < 8; ++group) prefix += fmt::format(":{:x}", random.below(1 << 16));
     large["prefix_lists"][0]["prefixes"].push_back(prefix + "/128");
