@@ -64,6 +64,13 @@ controller::Request head_of(const httplib::Request& http, const HttpConnection& 
           .from = forwarded ? http.get_header_value(kForwardedHeader) : http.remote_addr};
 }
 
+size_t client_of(const controller::Request& request) { return std::hash<std::string>{}(request.token); }
+
+// It costs nothing while it waits, and is refused at once to a customer.
+bool is_long_poll(const controller::Request& request) {
+  return request.method == "GET" && request.path == "/v1/events";
+}
+
 Duration answer_timeout(const httplib::Request& http, size_t body_bytes) {
   double long_poll_s = 0;
   if (!absl::SimpleAtod(http.get_param_value("wait_s"), &long_poll_s) || !(long_poll_s > 0)) long_poll_s = 0;
@@ -132,9 +139,10 @@ Response ApiServer::serve(const httplib::Request& http, const httplib::ContentRe
     std::move(body_left_unread).Cancel();
   }
   connection.admit(0);
-  const size_t client = std::hash<std::string>{}(request.token);
+  const size_t client = client_of(request);
+  if (request.method == "GET" && !is_long_poll(request)) connection.make_closable(client);
   Response response = answer(std::move(request), http);
-  connection.begin_answer(client);
+  connection.make_closable(client);
   return response;
 }
 
@@ -170,7 +178,8 @@ Response ApiServer::answer(controller::Request request, const httplib::Request& 
   Response response = ask_handler(request);
   if (!response.forward_to) return response;
   if (request.forwarded) return controller::refused("the leader is changing");
-  return forward(http, std::move(request), *response.forward_to);
+  if (is_long_poll(request)) return forward(http, std::move(request), *response.forward_to);
+  return forward_in_turn(http, std::move(request), *response.forward_to);
 }
 
 Response ApiServer::ask_handler(controller::Request& request) {
@@ -184,6 +193,20 @@ Response ApiServer::ask_handler(controller::Request& request) {
     *abandoned = HttpConnection::current().has_hung_up();
   }
   return response.get();
+}
+
+// Or a slow leader would get a new connection, with its handshake, for each request of a flood.
+Response ApiServer::forward_in_turn(const httplib::Request& http, controller::Request request,
+                                    Ipv4Address leader) {
+  HttpConnection& connection = HttpConnection::current();
+  const size_t client = client_of(request);
+  const size_t waited_for = connection.waits_for();
+  connection.make_closable(client);
+  if (!forwarded_.take(client, [&] { return stopping_ || connection.has_hung_up(); }))
+    return controller::refused("this token has too many requests waiting");
+  const absl::Cleanup release = [&] { forwarded_.release(client); };
+  connection.make_closable(waited_for);
+  return forward(http, std::move(request), leader);
 }
 
 Response ApiServer::forward(const httplib::Request& http, controller::Request request, Ipv4Address leader) {

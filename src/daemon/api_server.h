@@ -7,6 +7,7 @@
 
 #include "base/result.h"
 #include "controller/api/api.h"
+#include "daemon/client_slots.h"
 #include "daemon/http_server.h"
 #include "security/api_connections.h"
 
@@ -17,6 +18,9 @@ namespace perch::daemon {
 class ApiServer {
  public:
   static constexpr size_t kMaxBodyBytes = 128 << 20;
+
+  // Requests that a follower has open at the leader. More wait for their turn.
+  static constexpr size_t kMaxForwardedForToken = 12;
 
   // Called on the connection's thread. The reply may come on any.
   using Handler = std::function<void(controller::Request, controller::Reply)>;
@@ -37,12 +41,15 @@ class ApiServer {
                                                 size_t& received);
   controller::Response answer(controller::Request request, const httplib::Request& http);
   controller::Response ask_handler(controller::Request& request);
+  controller::Response forward_in_turn(const httplib::Request& http, controller::Request request,
+                                       Ipv4Address leader);
   controller::Response forward(const httplib::Request& http, controller::Request request, Ipv4Address leader);
 
   Endpoint local_;
   Handler handler_;
   std::atomic<bool> stopping_ = false;
   std::atomic<size_t> body_bytes_ = 0;  // of all requests in progress
+  ClientSlots forwarded_{kMaxForwardedForToken};
   security::ApiConnections to_leader_;
   std::unique_ptr<HttpServer> server_;
   std::jthread listener_;

@@ -103,6 +103,24 @@ ssize_t HttpConnection::transfer(short event, auto plain, auto encrypted) {
   return -1;
 }
 
+// Only the answer to the client's first bytes waits for a turn. A client that is slow must not keep one.
+bool HttpConnection::shake_hands(HandshakeQueue& queue) {
+  if (!tls_) return true;
+  deadline_ = monotonic_now() + kIdleTime;
+  if (!wait_for(socket_, POLLIN, deadline_)) return false;
+  if (!queue.enter(remote_.address.value, [this] { return has_hung_up(); })) return false;
+  deadline_ = monotonic_now() + kIdleTime;
+  bool has_turn = true;
+  const auto step = [&] {
+    const Duration before = runtime::thread_cpu_time();
+    const int done = SSL_do_handshake(tls_.get());
+    queue.charge(runtime::thread_cpu_time() - before);
+    if (std::exchange(has_turn, false)) queue.leave();
+    return done;
+  };
+  return transfer(POLLIN, step, step) > 0;
+}
+
 bool HttpConnection::fill() {
   if (!unread_.empty()) return true;
   const ssize_t size = transfer(

@@ -6,6 +6,7 @@
 #include <httplib.h>
 
 #include "base/time.h"
+#include "daemon/handshake_queue.h"
 #include "security/credentials.h"
 
 namespace perch::daemon {
@@ -19,15 +20,18 @@ class HttpConnection final : public httplib::Stream {
   HttpConnection(int socket, SSL_CTX* tls);
   ~HttpConnection() override;
 
+  // False if it fails, or if the client gives up before its turn.
+  bool shake_hands(HandshakeQueue& queue);
+
   // False if none comes in time.
   bool await_request();
 
   // Until this is called a request gets little room and time, and its connection may be closed to make way.
   void admit(size_t body_bytes);
 
-  // The rest depends on how fast the client reads, so the connection may be closed to make way again.
+  // Closing the connection would now leave nothing in doubt, so it may be closed to make way again.
   // `client` is any number that is the same for all of one client's requests.
-  void begin_answer(size_t client) { waits_for_ = client; }
+  void make_closable(size_t client) { waits_for_ = client; }
 
   // The client that the connection is waiting for, or kNobody. Before admit() that is its address.
   static constexpr size_t kNobody = 0;

@@ -6,6 +6,7 @@ namespace perch::daemon {
 namespace {
 
 constexpr size_t kMaxConnections = 256;
+constexpr size_t kMaxThreads = 2 * kMaxConnections;
 
 }  // namespace
 
@@ -16,9 +17,8 @@ class HttpServer::Threads final : public httplib::TaskQueue {
 
   void enqueue(std::function<void()> serve) override {
     std::unique_lock lock(server_.mutex_);
-    while (server_.threads_ >= kMaxConnections) {
-      server_.make_way();
-      server_.ended_.wait_for(lock, 100ms);
+    while (server_.threads_ - server_.closed_ >= kMaxConnections || server_.threads_ >= kMaxThreads) {
+      if (server_.threads_ >= kMaxThreads || !server_.make_way()) server_.ended_.wait_for(lock, 100ms);
     }
     ++server_.threads_;
     std::thread([&server = server_, serve = std::move(serve)] {
@@ -46,6 +46,9 @@ HttpServer::HttpServer(const security::Credentials* credentials) {
   if (credentials == nullptr) return;
   tls_.reset(SSL_CTX_new(TLS_server_method()));
   credentials->apply_to(*tls_);
+  // A stranger must not choose how long one step of a handshake takes.
+  SSL_CTX_set1_groups_list(tls_.get(), "X25519:P-256");
+  SSL_CTX_set_max_cert_list(tls_.get(), 4096);
 }
 
 Result<std::jthread> HttpServer::start(Endpoint local) {
@@ -86,27 +89,30 @@ void set_uncompressed(httplib::Response& response, std::string text, const char*
 }
 
 // Closes the oldest connection of the client that keeps the most waiting.
-void HttpServer::make_way() {
+bool HttpServer::make_way() {
   std::map<size_t, size_t> held;
   for (const HttpConnection* connection : connections_) ++held[connection->waits_for()];
   held.erase(HttpConnection::kNobody);
-  if (held.empty()) return;
+  if (held.empty()) return false;
   const size_t client =
       std::ranges::max_element(held, {}, [](const auto& entry) { return entry.second; })->first;
   const auto oldest = std::ranges::find(connections_, client, &HttpConnection::waits_for);
-  if (oldest == connections_.end()) return;
+  if (oldest == connections_.end()) return false;
   shutdown((*oldest)->socket(), SHUT_RDWR);
-  connections_.splice(connections_.end(), connections_, oldest);
+  connections_.erase(oldest);
+  ++closed_;
+  return true;
 }
 
 bool HttpServer::process_and_close_socket(int socket) {
   const runtime::Descriptor owned(socket);
   HttpConnection connection(socket, tls_.get());
   std::unique_lock lock(mutex_);
-  const auto listed = connections_.insert(connections_.end(), &connection);
+  connections_.push_back(&connection);
   lock.unlock();
 
-  for (bool last = false; !last && svr_sock_ != INVALID_SOCKET && connection.await_request();) {
+  for (bool last = !connection.shake_hands(handshakes_);
+       !last && svr_sock_ != INVALID_SOCKET && connection.await_request();) {
     bool parsed = false;
     const auto prepare = [&](httplib::Request& request) {
       // httplib would read and inflate the body of one that no handler's pattern can match.
@@ -118,7 +124,7 @@ bool HttpServer::process_and_close_socket(int socket) {
     if (!parsed) connection.close_after_answer();
   }
   lock.lock();
-  connections_.erase(listed);
+  if (connections_.remove(&connection) == 0) --closed_;
   lock.unlock();
   return true;
 }

@@ -26,12 +26,14 @@ class HttpServer final : public httplib::Server {
   class Threads;
 
   bool process_and_close_socket(int socket) override;
-  void make_way();
+  bool make_way();
 
   security::Owned<SSL_CTX, SSL_CTX_free> tls_;
+  HandshakeQueue handshakes_{HandshakeQueue::Limits{}};
   std::mutex mutex_;
   std::condition_variable ended_;
   size_t threads_ = 0;
+  size_t closed_ = 0;                       // to make way, but their threads have yet to notice
   std::list<HttpConnection*> connections_;  // the oldest first
 };
 

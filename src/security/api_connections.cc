@@ -67,8 +67,9 @@ ApiConnections::Connection ApiConnections::reuse(Endpoint to) {
   const std::scoped_lock lock(mutex_);
   const auto now = std::chrono::steady_clock::now();
   std::erase_if(idle_, [&](const auto& entry) { return now - entry.second.since > kLongestIdle; });
-  auto idle = idle_.extract(to);
-  return idle ? std::move(idle.mapped().connection) : nullptr;
+  // The latest, so that those which a burst has left over expire.
+  const auto [first, end] = idle_.equal_range(to);
+  return first == end ? nullptr : std::move(idle_.extract(std::prev(end)).mapped().connection);
 }
 
 httplib::Result ApiConnections::send(Endpoint to, const httplib::Request& request, const Patience& patience) {

@@ -9,6 +9,7 @@
 #include "../credentials.h"
 #include "../loopback.h"
 #include "runtime/tcp_socket.h"
+#include "security/tls.h"
 
 namespace perch::daemon {
 namespace {
@@ -25,6 +26,16 @@ ApiServer::Handler forward_to(Ipv4Address leader) {
 std::unique_ptr<ApiServer> open(Endpoint at, ApiServer::Handler handler) {
   return *ApiServer::open(at, test::credentials_for({"c", security::NodeRole::controller, at.address}),
                           std::move(handler));
+}
+
+constexpr char kFloodRequest[] = "GET /v1/x HTTP/1.1\r\nAuthorization: Bearer flood\r\n\r\n";
+
+runtime::Descriptor send_from(Ipv4Address from, Endpoint to, std::string_view text) {
+  runtime::Descriptor socket = *runtime::connect_tcp(from, to);
+  pollfd connected{socket.get(), POLLOUT};
+  poll(&connected, 1, -1);
+  ::send(socket.get(), text.data(), text.size(), MSG_NOSIGNAL);
+  return socket;
 }
 
 // A client that talks to a follower, which believes that the leader is at `leader_at`.
@@ -168,6 +179,73 @@ TEST_F(Api, StrangersFromOneAddressDoNotPushOutOneFromAnother) {
   std::string answer(12, ' ');
   recv(admin.get(), answer.data(), answer.size(), 0);
   EXPECT_EQ(answer, "HTTP/1.1 200");
+}
+
+TEST_F(Api, OneTokenHoldsFewOfTheLeadersConnectionsThroughAFollower) {
+  constexpr size_t kClients = 40;
+  std::mutex mutex;
+  std::vector<Reply> held;
+  std::atomic<size_t> arrived = 0;
+  leader = *ApiServer::open(leader_at, nullptr, [&](const Request& request, const Reply& reply) {
+    if (request.token != "flood") return reply({});
+    const std::scoped_lock lock(mutex);
+    held.push_back(reply);
+  });
+  follower.reset();
+  follower = *ApiServer::open(follower_at, nullptr, [&](const Request&, const Reply& reply) {
+    ++arrived;
+    reply({.forward_to = leader_at.address});
+  });
+  std::vector<runtime::Descriptor> flood;
+  while (flood.size() < kClients)
+    flood.push_back(send_from(test::own_address(2), follower_at, kFloodRequest));
+  while (arrived < kClients) std::this_thread::sleep_for(1ms);
+  EXPECT_EQ(httplib::Client(to_string(follower_at.address), kPort).Get("/v1/status")->status, 200);
+
+  for (size_t answered = 0, tries = 0; answered < kClients; ++tries) {
+    ASSERT_LT(tries, 300);
+    std::this_thread::sleep_for(100ms);
+    const std::scoped_lock lock(mutex);
+    EXPECT_LE(held.size(), ApiServer::kMaxForwardedForToken);
+    answered += held.size();
+    for (const Reply& reply : std::exchange(held, {})) reply({});
+  }
+}
+
+TEST_F(Api, ReadsThatWaitForASlowLeaderKeepNobodyElseOut) {
+  constexpr int kReaders = 260;  // more than the server has connections
+  std::atomic<int> arrived = 0;
+  std::mutex mutex;
+  std::vector<Reply> held;
+  leader = *ApiServer::open(leader_at, nullptr, [&](const Request& request, const Reply& reply) {
+    if (request.token != "flood") return reply({});
+    const std::scoped_lock lock(mutex);
+    held.push_back(reply);
+    ++arrived;
+  });
+  std::vector<runtime::Descriptor> flood;
+  for (int reader = 1; reader <= kReaders; ++reader) {
+    flood.push_back(send_from(test::own_address(2), leader_at, kFloodRequest));
+    for (int tries = 0; tries < 10'000 && arrived < reader; ++tries) std::this_thread::sleep_for(1ms);
+    ASSERT_EQ(arrived, reader);
+  }
+  EXPECT_EQ(httplib::Client(to_string(leader_at.address), kPort).Get("/v1/status")->status, 200);
+}
+
+TEST_F(Api, AClientThatHasGivenUpCostsNoHandshake) {
+  start_leader([](const Request&, const Reply& reply) { reply({}); });
+  const auto credentials = test::credentials_for({"h", security::NodeRole::host, test::own_address(2)});
+  security::TlsSession session(*security::TlsSession::context_for(*credentials),
+                               security::TlsSession::Side::client, leader_at.address);
+  Buffer hello;
+  session.take_output(hello);
+
+  const runtime::Descriptor socket = send_from(test::own_address(2), leader_at, "");
+  ::send(socket.get(), hello.data(), hello.size(), MSG_MORE);  // so that the FIN comes with it
+  shutdown(socket.get(), SHUT_WR);
+  pollfd ended{socket.get(), POLLIN};
+  poll(&ended, 1, -1);
+  EXPECT_LE(recv(socket.get(), hello.data(), hello.size(), 0), 0);
 }
 
 TEST_F(Api, ASmallBodyThatInflatesPastTheLimitIsTurnedAway) {
