@@ -14,7 +14,6 @@ namespace {
 
 constexpr Duration kTick = 50ms;
 constexpr Duration kLeadInterval = 100ms;
-constexpr Duration kStall = 4 * kTick;
 constexpr Duration kAdmitGap = 2ms;
 constexpr Duration kControllerSilent = 1s;
 
@@ -49,9 +48,8 @@ Leader::Leader(const Options& options, uint64_t generation, runtime::Network& ne
       probes_(network, cell.fleet),
       outage_log_(cell, options.wall_clock, stored.outages),
       stored_totals_(stored.totals),
-      polled_at_(network.now()),
-      tick_at_(polled_at_),
-      lead_at_(polled_at_) {
+      tick_at_(network.now()),
+      lead_at_(tick_at_) {
   cell.fleet.set_site_format(choose_format(cell));
   cell.log({.kind = "leading", .message = fmt::format("{}, generation {}", options.name, generation)});
 }
@@ -82,6 +80,7 @@ void Leader::greet(runtime::StreamId stream, const proto::Hello& hello) {
 
 // A Hello may be old. A report answers our Lead, so it shows which process is the node's present one.
 void Leader::on_report(runtime::StreamId stream, const proto::Hello& hello, const proto::Report& report) {
+  note_lateness();
   Node* node = cell.fleet.find(hello.process().node());
   if (!node || node->stream != stream) node = report.complete() ? admit(stream, hello) : nullptr;
   if (!node) return;
@@ -138,10 +137,17 @@ std::optional<ControllerState> Leader::heard_from(const Peer& controller) const 
   return std::nullopt;
 }
 
-Time Leader::poll() {
+// Before a report is dated, too: it may have waited for us.
+void Leader::note_lateness() {
   const Time now = cell.now();
-  if (now - polled_at_ > kStall) cell.fleet.excuse(now - polled_at_);
-  polled_at_ = now;
+  if (now <= tick_at_) return;
+  cell.fleet.excuse(now - tick_at_);
+  tick_at_ = now;
+}
+
+Time Leader::poll() {
+  note_lateness();
+  const Time now = cell.now();
   if (cell.ledger.is_resigning()) return kNever;
   eras.poll();
   if (now >= tick_at_) tick(now);
@@ -199,7 +205,7 @@ void Leader::review_format() {
   if (chosen.format == before) return;
   cell.log({.kind = "format",
             .message = fmt::format("the site goes from format {} to {}", raw(before), raw(chosen.format))});
-  lead_at_ = tick_at_ = cell.now();
+  lead_at_ = tick_at_ = std::min(tick_at_, cell.now());
 }
 
 void Leader::note_changes_of_state() {

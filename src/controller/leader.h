@@ -68,6 +68,7 @@ class Leader {
 
  private:
   Node* admit(runtime::StreamId stream, const proto::Hello& hello);
+  void note_lateness();
   void tick(Time now);
   void review_format();
   void note_changes_of_state();
@@ -88,7 +89,6 @@ class Leader {
   std::set<CustomerId> backed_up_;
   CustomerId swept_to_{};
   size_t doubted_turn_ = 0;
-  Time polled_at_;
   Time tick_at_;
   Time lead_at_;
   std::optional<Time> admit_at_;

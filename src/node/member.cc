@@ -54,7 +54,7 @@ uint32_t whole_millis(Duration span) { return static_cast<uint32_t>(std::min(to_
 void add_silences(const Fabric& fabric, proto::Report& report) {
   fabric.for_each_watched([&](Incarnation peer) {
     const ownership::Liveness liveness = fabric.liveness(peer);
-    if (liveness < ownership::Liveness::down) return;
+    if (liveness < ownership::Liveness::down) return report.add_heard(raw(peer));
     proto::Silence& silence = *report.add_silences();
     silence.set_incarnation(raw(peer));
     silence.set_for_ms(whole_millis(fabric.observed_silence(peer)));

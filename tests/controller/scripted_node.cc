@@ -294,7 +294,10 @@ void ScriptedNode::report(bool complete) {
     is_gate_ ? drop(report.add_gates()) : drop(report.add_replicas());
   }
   for (const auto& [incarnation, other] : watched_) {
-    if (silence_of(other) < kDown && !knows_gone(other)) continue;
+    if (silence_of(other) < kDown && !knows_gone(other)) {
+      if (other != self_) report.add_heard(raw(incarnation));
+      continue;
+    }
     proto::Silence& silence = *report.add_silences();
     silence.set_incarnation(raw(incarnation));
     silence.set_for_ms(static_cast<uint32_t>(silence_of(other) / 1ms));

@@ -116,7 +116,7 @@ bool TestSite::has_quorum(const sim::Machine& controller) const {
   return 2 * std::ranges::count_if(peers_,
                                    [&](const Peer& peer) {
                                      const sim::Machine& other = *machines_.at(peer.name);
-                                     return other.is_up() && !other.is_paused() &&
+                                     return other.is_up() && !(pauses_etcd && other.is_paused()) &&
                                             connected(controller.address(), peer.address);
                                    }) >
          shape_.controllers;

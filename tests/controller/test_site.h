@@ -101,6 +101,7 @@ class TestSite {
   std::string token;            // that the operator shows
   bool has_power_hook = false;  // for controllers that start from now on
   Duration wall_clock_error{};  // of every controller
+  bool pauses_etcd = true;      // with its controller
 
  private:
   void add_machine(const std::string& role, int index, sim::Machine::Boot boot);

@@ -26,6 +26,7 @@ struct Count {
 struct Trouble {
   enum class Kind : uint8_t {
     waiting_for_fence,
+    out_of_reach,
     not_serving,
     unplaced,
     recovering,
@@ -41,9 +42,18 @@ struct Trouble {
   auto operator<=>(const Trouble&) const = default;
 };
 
+Trouble trouble_of_waiting(const Customer& customer, const Cell& cell) {
+  std::set<std::string> silent;
+  for (const Process& process : customer.waiting_for) {
+    if (cell.fleet.may_be_off(process, cell.now())) silent.insert(process.node);
+  }
+  if (!silent.empty()) return {Trouble::Kind::waiting_for_fence, std::move(silent)};
+  return {Trouble::Kind::out_of_reach, awaited_nodes(customer)};
+}
+
 std::optional<Trouble> trouble_of(const Customer& customer, std::string_view state, const Cell& cell) {
   using Kind = Trouble::Kind;
-  if (state == "waiting") return Trouble{Kind::waiting_for_fence, awaited_nodes(customer)};
+  if (state == "waiting") return trouble_of_waiting(customer, cell);
   if (state == "unplaced") return Trouble{.kind = Kind::unplaced, .cause = customer.obstacle};
   if (state == "recovering") return Trouble{Kind::recovering};
   if (state == "serving") {
@@ -66,15 +76,14 @@ std::optional<Trouble> trouble_of(const Customer& customer, std::string_view sta
 }
 
 Json problem_view(const Trouble& trouble, std::vector<std::string> customers) {
-  static constexpr std::array kKinds{"waiting_for_fence",    "not_serving", "unplaced",  "recovering",
-                                     "config_not_in_effect", "unprotected", "no_standby"};
-  static constexpr std::array kPhrases{"waiting for word of",
-                                       "not being served",
-                                       "not placed",
-                                       "recovering from a restart",
-                                       "not running the stored config",
-                                       "without a shadow in step",
-                                       "without a standby gate"};
+  static constexpr std::array kKinds{"waiting_for_fence", "out_of_reach", "not_serving",
+                                     "unplaced",          "recovering",   "config_not_in_effect",
+                                     "unprotected",       "no_standby"};
+  static constexpr std::array kPhrases{
+      "waiting for word of",       "out of the leader's reach, on nodes that may well be running",
+      "not being served",          "not placed",
+      "recovering from a restart", "not running the stored config",
+      "without a shadow in step",  "without a standby gate"};
   const size_t count = customers.size();
   customers.resize(std::min(count, kMaxCustomersShown));
   std::string message = fmt::format("{} {} {}", count, count == 1 ? "customer is" : "customers are",
@@ -180,13 +189,14 @@ void add_era(const Cell& cell, Json& status) {
   }
   for (const Process& gate : cell.era.awaited_gates) {
     if (cell.fleet.up(gate)) continue;
+    const bool is_heard = cell.fleet.is_heard(gate);
     status["problems"].push_back(node_problem(
-        "waiting_for_fence", gate.node,
+        is_heard ? "out_of_reach" : "waiting_for_fence", gate.node,
         fmt::format(
             "etcd has lost writes, and no customer can be placed, moved or repaired until {} says what "
-            "it holds; if it is switched off, fence it",
-            gate.node)));
-    status["problems"].back()["command"] = "perch fence " + gate.node;
+            "it holds{}",
+            gate.node, is_heard ? "" : "; if it is switched off, fence it")));
+    if (!is_heard) status["problems"].back()["command"] = "perch fence " + gate.node;
   }
 }
 

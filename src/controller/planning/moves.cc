@@ -21,11 +21,13 @@ constexpr Duration kSettled = 3s;
 BOOST_DEFINE_FIXED_ENUM_CLASS(Reason, uint8_t, none, requested, drain, unprotected, crowded, preferred, racks,
                               idle_gate, refill, load, room, lost_path)
 
-bool is_stalled(const Customer& customer, const Process& host, Time since, Time now) {
-  if (customer.in_step(host)) return false;
+// As of the host's latest report, since it may have gone on while we did not hear.
+bool is_stalled(const Customer& customer, const Node* node, Time since) {
+  if (!node || customer.in_step(node->process())) return false;
+  const Process& host = node->process();
   const Link* link = customer.link(host);
   const Time progress_at = link ? std::max(since, link->progress_at) : since;
-  return now - progress_at > (customer.has_copy(host) ? kCopyLagging : kCopyStalled);
+  return node->reported_after > progress_at + (customer.has_copy(host) ? kCopyLagging : kCopyStalled);
 }
 
 // Once those that are leaving have left, with the customer, which is discharged.
@@ -151,7 +153,7 @@ class Review {
     if (must_leave(*shadow_, Seat::shadow)) return Reason::drain;
     const Node* node = fleet_.running(*shadow_);
     if (node && node->up) {
-      if (customer_.link(*shadow_) && is_stalled(customer_, *shadow_, node->up_since, now_)) {
+      if (customer_.link(*shadow_) && is_stalled(customer_, node, node->up_since)) {
         return Reason::unprotected;
       }
       if (!has_room(*shadow_)) return Reason::crowded;
@@ -212,7 +214,7 @@ class Review {
     if (fleet_.gone(move.to)) return "it is gone";
     if (fleet_.unheard_for(move.to, now_) >= kHostLost) return "it is silent";
     if (has_lost_a_switch(move.to)) return "it cannot reach one of the switches";
-    if (move.phase != Phase::copying || !is_stalled(customer_, move.to, move.since, now_))
+    if (move.phase != Phase::copying || !is_stalled(customer_, fleet_.running(move.to), move.since))
       return std::nullopt;
     customer_.shunned[move.to.node] = now_ + kShunFor;
     return "its copy did not catch up";

@@ -125,7 +125,7 @@ void propose(Cell& cell, Customer& customer, Members members, bool planned) {
   cell.save(customer);
 }
 
-void repair(Cell& cell, Customer& customer, const Members& members) {
+void repair(Cell& cell, Customer& customer, const Repair& needed) {
   for (const Seat seat : kSeats) {
     if (!is_handing_over(customer, seat)) continue;
     const std::string target = customer.move(seat)->to.node;
@@ -133,9 +133,8 @@ void repair(Cell& cell, Customer& customer, const Members& members) {
     if (customer.record.move_to == target) customer.record.move_to.clear();
   }
   const bool first = !customer.latest();
-  // A term that only calls off a stalled move takes nobody for failed.
-  if (!first && !is_served(customer, cell.fleet)) ++cell.totals.repairs;
-  propose(cell, customer, members, /*planned=*/false);
+  if (needed.replaces_failed) ++cell.totals.repairs;
+  propose(cell, customer, *needed.next, /*planned=*/false);
   cell.log({first ? "placed" : "repaired", customer.name(), std::nullopt, describe(*customer.latest())});
 }
 
@@ -176,7 +175,7 @@ void decide(Cell& cell, Customer& customer) {
   Repair needed = plan_repair(customer, cell.fleet, cell.now());
   customer.obstacle = std::move(needed.obstacle);
   customer.waiting_for = std::move(needed.waiting_for);
-  if (needed.next) return repair(cell, customer, *needed.next);
+  if (needed.next) return repair(cell, customer, needed);
 
   if (!may_move(customer, cell.fleet)) return;
   review_moves(cell, customer);

@@ -58,12 +58,14 @@ class Repairer {
     auto missing = missing_witnesses(*customer_.record.term, *gate, fleet_);
     if (!missing.empty()) return {.obstacle = "it waits for a fence", .waiting_for = std::move(missing)};
     if (keeper) {
-      return {.next = Members{.gate = *gate, .owner = *keeper, .shadow = surviving_shadow(*keeper, *gate)}};
+      return {.next = Members{.gate = *gate, .owner = *keeper, .shadow = surviving_shadow(*keeper, *gate)},
+              .replaces_failed = replaces_failed(*gate, *keeper)};
     }
     if (fleet_.gathering(now_) || awaits_blame(customer_, fleet_, now_ - stuck_for_, now_)) return {};
     const auto owner = fresh_owner(&*gate);
     if (!owner) return blocked(owner.error());
-    return {.next = Members{.gate = *gate, .owner = *owner, .shadow = fresh_shadow(*owner, *gate)}};
+    return {.next = Members{.gate = *gate, .owner = *owner, .shadow = fresh_shadow(*owner, *gate)},
+            .replaces_failed = true};
   }
 
  private:
@@ -72,9 +74,31 @@ class Repairer {
   [[nodiscard]] bool opened() const { return running_ == latest_; }
   [[nodiscard]] const Process& expected_owner() const { return opened() ? *serving_ : latest_->owner; }
 
+  [[nodiscard]] bool replaces_failed(const Process& gate, const Process& owner) const {
+    if (gate == latest_->gate && owner == expected_owner()) return false;
+    return !is_served(customer_, fleet_) || gate_failed(*latest_) ||
+           lost(expected_owner(), latest_->gate, kOwnerLost);
+  }
+
+  // How long `member` had had the latest term when it wrote its latest report. Time that the term spent with
+  // us or with etcd is not the member's.
+  [[nodiscard]] Duration has_had_term_for(const Process& member) const {
+    const Link* link = customer_.link(member);
+    if (!link || !link->orders || link->orders->term != latest_->epoch) return 0s;
+    return fleet_.listening_time(fleet_.running(member)->reported_after) - link->term_sent_at;
+  }
+
   [[nodiscard]] bool overdue() const {
     const size_t failed = std::max<size_t>(customer_.record.term->earlier.size(), 1) - 1;
-    return stuck_for_ > kPatience * (1 << std::min(failed, kMaxDoublings));
+    const Duration patience = kPatience * (1 << std::min(failed, kMaxDoublings));
+    if (stuck_for_ <= patience) return false;
+    const Process& gate = latest_->gate;
+    const Process& owner = expected_owner();
+    if (fleet_.up(gate) && fleet_.up(owner))
+      return std::min(has_had_term_for(gate), has_had_term_for(owner)) > patience;
+    // A term that has opened needs nothing more from us, so only a member can say that it is broken.
+    if (opened() && (is_served(customer_, fleet_) || !(fleet_.up(gate) || fleet_.up(owner)))) return false;
+    return std::max(fleet_.unheard_for(gate, now_), fleet_.unheard_for(owner, now_)) >= kHostLost;
   }
 
   // ---- The gate
@@ -164,7 +188,8 @@ class Repairer {
     if (opened() || !serving_ || !is_served(customer_, fleet_) || !usable(*serving_, gate)) return false;
     const bool promoted_since =
         *serving_ != running_->owner && customer_.active != customer_.record.proposed_over;
-    return overdue() || promoted_since || (!customer_.has_copy(latest_->owner) && stuck_for_ > kGrace);
+    return overdue() || promoted_since ||
+           (fleet_.up(latest_->owner) && !customer_.has_copy(latest_->owner) && stuck_for_ > kGrace);
   }
 
   [[nodiscard]] const Process* surviving_owner(const Process& gate) const {

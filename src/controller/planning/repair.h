@@ -12,8 +12,9 @@ namespace perch::controller {
 using ownership::kHostLost;
 
 struct Repair {
-  std::optional<Members> next;  // without its epoch
-  std::string obstacle;         // if a term is needed but cannot be had
+  std::optional<Members> next;   // without its epoch
+  bool replaces_failed = false;  // and does not merely call off or repeat a term
+  std::string obstacle;          // if a term is needed but cannot be had
   std::vector<Process> waiting_for;
 };
 

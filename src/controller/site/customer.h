@@ -59,6 +59,7 @@ struct Link {
   Time progress_at{};          // of the replica
   uint64_t bytes_counted = 0;  // of its copy, in the totals
   std::optional<Orders> orders;
+  Time term_sent_at{};    // of `orders`, in listening time
   bool released = false;  // so its reports describe something that it is throwing away
 };
 

@@ -86,6 +86,8 @@ class Dispatcher {
     send(cell_, node->stream, message);
 
     link.process = process;
+    if (!link.orders || link.orders->term != orders.term)
+      link.term_sent_at = cell_.fleet.listening_time(cell_.now());
     link.orders = orders;
     link.released = false;
   }

@@ -25,7 +25,7 @@ std::vector<Process> Fences::silent_processes(const Node& node) const {
   std::erase_if(processes, [&](const Process& process) {
     // A process that its successor has replaced needs no fence, and a repeat must not hit the successor.
     const bool replaced = process != node.process() && cell_.fleet.proven_gone(process);
-    return process.node != node.name() || replaced || cell_.fleet.up(process);
+    return process.node != node.name() || replaced || cell_.fleet.is_heard(process);
   });
   return processes;
 }

@@ -16,7 +16,8 @@ constexpr Duration kWaverAtMost = 3s;
 
 Fleet::Fleet(const std::map<std::string, NodeRecord>& records, std::set<Incarnation> fenced, Time now)
     : fenced_(std::move(fenced)), listening_since_(now) {
-  for (const auto& [name, record] : records) add(name) = {.record = record, .heard_at = now};
+  for (const auto& [name, record] : records)
+    add(name) = {.record = record, .heard_at = now, .silent_since = now};
 }
 
 Node* Fleet::find(const std::string& name) { return const_cast<Node*>(std::as_const(*this).find(name)); }
@@ -62,7 +63,24 @@ bool Fleet::draining(const Process& process) const {
 
 Duration Fleet::unheard_for(const Process& process, Time now) const {
   const Node* node = running(process);
-  return now - (node ? node->heard_at : listening_since_);
+  const Time silent_since = node ? node->silent_since : listening_since_;
+  Time hearing_since = listening_time(now);
+  for (const auto& [name, other] : nodes_) {
+    if (other.up) hearing_since = std::min(hearing_since, other.audible_since);
+    if (hearing_since <= silent_since) break;
+  }
+  return std::max(listening_time(now) - std::max(silent_since, hearing_since), Duration{});
+}
+
+bool Fleet::is_heard(const Process& process) const {
+  if (proven_gone(process)) return false;
+  return up(process) || std::ranges::any_of(nodes_, [&](const auto& entry) {
+           return entry.second.up && std::ranges::count(entry.second.hears, process.incarnation) > 0;
+         });
+}
+
+bool Fleet::may_be_off(const Process& process, Time now) const {
+  return !is_heard(process) && unheard_for(process, now) >= ownership::kHostLost;
 }
 
 Duration Fleet::silence(const Process& witness, const Process& subject) const {
@@ -113,15 +131,16 @@ bool Fleet::gathering(Time now) const {
 bool Fleet::wavering(Time now) const {
   const auto fresh = std::ranges::count_if(nodes_, [&](const auto& entry) {
     const Node& node = entry.second;
-    return !node.up && now - node.heard_at < kWaverAtMost && !gone(node.process());
+    return !node.up && listening_time(now) - node.silent_since < kWaverAtMost && !gone(node.process());
   });
   return fresh > 1 && 4 * static_cast<size_t>(fresh) > nodes_.size();
 }
 
 bool Fleet::warming(Time now) const {
-  if (now >= listening_since_ + kWarmUp) return false;
+  const Duration listened = listening_time(now) - listening_since_;
+  if (listened >= kWarmUp) return false;
   // A node that the others cannot hear either is not waited for long: its customers are down meanwhile.
-  const auto silent = now >= listening_since_ + kShortWarmUp ? accused() : std::set<Incarnation>{};
+  const auto silent = listened >= kShortWarmUp ? accused() : std::set<Incarnation>{};
   return std::ranges::any_of(nodes_, [&](const auto& entry) {
     const Process& process = entry.second.process();
     return !entry.second.up && !gone(process) && !silent.contains(process.incarnation);
@@ -155,16 +174,20 @@ Node& Fleet::admit(const proto::Hello& hello, runtime::StreamId stream, Time now
 
 void Fleet::heard(Node& node, const proto::Report& report, Time now) {
   if (!node.up) {
-    if (now - node.heard_at > kWarmUp) note_arrival(node, now);
+    if (listening_time(now) - node.silent_since > kWarmUp) note_arrival(node, now);
     node.up = true;
     node.up_since = now;
+    node.audible_since = listening_time(now);
   }
   node.heard_at = now;
+  node.silent_since = listening_time(now);
   refused_.erase(node.process().incarnation);
   proven_gone_.erase(node.process().incarnation);
   node.writes = report.format() == 0 ? std::nullopt : std::optional(format_or(report.format(), kFirstFormat));
   node.reported_after = std::clamp(Time{report.lead_sent_at_ns() * 1ns}, now - kLongestOutage, now);
   node.report_sent_at_ns = report.sent_at_ns();
+  node.hears.clear();
+  for (const uint64_t incarnation : report.heard()) node.hears.push_back(Incarnation{incarnation});
   node.silences.clear();
   node.last_heard.clear();
   for (const auto& silence : report.silences()) {
@@ -205,13 +228,8 @@ void Fleet::disconnect(Node& node) {
 
 void Fleet::expire(Time now) {
   for (auto& [name, node] : nodes_) {
-    if (node.up && now - node.heard_at > ownership::kNodeUpFor) node.up = false;
+    if (node.up && listening_time(now) - node.silent_since > ownership::kNodeUpFor) node.up = false;
   }
-}
-
-void Fleet::excuse(Duration stall) {
-  listening_since_ += stall;
-  for (auto& [name, node] : nodes_) node.heard_at += stall;
 }
 
 void Fleet::forget_all_but(const std::set<Incarnation>& named) {

@@ -41,10 +41,13 @@ struct Node {
   bool leaving = false;          // by its present process's own word, so never stored
   std::optional<Format> writes;  // by its latest report
   Time heard_at{};               // or when we began to listen
+  Time silent_since{};           // the same, in listening time
   Time up_since{};
+  Time audible_since{};  // the same, in listening time
   Time arrived_at = Time::min();
   Time reported_after = Time::min();  // its latest report was written no earlier
   int64_t report_sent_at_ns = 0;      // by its own clock
+  std::vector<Incarnation> hears;
   std::map<Incarnation, Duration> silences;
   std::map<Incarnation, Time> last_heard;  // of the same processes; no later than the truth
   std::map<std::string, uint64_t> counters;
@@ -99,7 +102,15 @@ class Fleet {
   [[nodiscard]] bool gone(const Process& process) const;
 
   [[nodiscard]] bool draining(const Process& process) const;
+
+  // For how long we have not heard it, although we were on time and heard some other node throughout.
   [[nodiscard]] Duration unheard_for(const Process& process, Time now) const;
+
+  // By us, or by any node that we hear.
+  [[nodiscard]] bool is_heard(const Process& process) const;
+
+  // Nobody hears it, and that is not for want of listening. Only then do we suggest a fence.
+  [[nodiscard]] bool may_be_off(const Process& process, Time now) const;
 
   // For how long `witness` says that it has not heard `subject`. Zero unless the witness is up.
   [[nodiscard]] Duration silence(const Process& witness, const Process& subject) const;
@@ -129,8 +140,11 @@ class Fleet {
   void disconnect(Node& node);
   void expire(Time now);
 
-  // We did not run for this long, which is no node's fault.
-  void excuse(Duration stall);
+  // We ran this much later than we meant to, which is no node's fault.
+  void excuse(Duration lateness) { lateness_ += lateness; }
+
+  // A clock that stands still while we are late. A time before the latest lateness comes out too early.
+  [[nodiscard]] Time listening_time(Time time) const { return time - lateness_; }
 
   void note_refusal(Incarnation incarnation) { refused_.insert(incarnation); }
 
@@ -154,7 +168,8 @@ class Fleet {
   std::set<Incarnation> fenced_;
   std::set<Incarnation> proven_gone_;
   std::set<Incarnation> refused_;
-  Time listening_since_;
+  Time listening_since_;  // in listening time
+  Duration lateness_{};
   Time first_arrival_ = Time::min();
   Time gathering_until_ = Time::min();
 };
