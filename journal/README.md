@@ -16,7 +16,7 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 | [input-journal](input-journal.md) | A shadow replays the owner's inputs, not its changes of state. |
 | [tcp-in-the-sandbox](tcp-in-the-sandbox.md) | TCP is our own and plain data; the kernel's `TCP_REPAIR` was the runner-up. |
 | [copying-tables](copying-tables.md) | A copy sends routes while they change, and the target rebuilds the table. There is no snapshot. |
-| [flooded-unicast](flooded-unicast.md) | A new gate drops the second copy of a flooded frame, and lets through whatever it is unsure of. |
+| [flooded-unicast](flooded-unicast.md) | Every I/O node notes which switches flood, and a new gate drops second copies from those alone. |
 | [forged-refusals](forged-refusals.md) | A refused connection is only a hint. To count it as proof gave two owners behind a firewall. |
 | [standby-gate](standby-gate.md) | A term has a second gate, which takes over by the consent of the gate or of both hosts. The gate and one host can veto it. |
 
@@ -59,6 +59,7 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 | [what-a-site-costs](what-a-site-costs.md) | Journal batches that are not urgent share writes, a host's shadows keep to few other hosts, and nodes wake less often. The delay still misses its goal. |
 | [small-machines](small-machines.md) | On one-core VMs nodes linger longer and copy in longer turns. The goals there are missed. |
 | [bounding-cost](bounding-cost.md) | Slices end by a cost that is computed from sizes, memory is counted as allocated, and a config that would take too long is refused. A fuzzer checks the bounds. |
+| [stalls-in-a-move](stalls-in-a-move.md) | A move turned a gate's stall of 450 ms, which loses nothing, into a loss of 830 ms. |
 | [stalls](stalls.md) | Timing the steps of a round showed that two stalls were the lab's and, probably, the machine's. |
 | [event-loop](event-loop.md) | Our own loop on epoll, to control the order and size of the work in a round. |
 | [giving-memory-back](giving-memory-back.md) | jemalloc, so that a drained host shrinks without a stall. |

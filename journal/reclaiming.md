@@ -51,10 +51,21 @@ The columns differ in [other changes](patching-a-busy-site.md) too, which also m
 - The last column took 8% more CPU than the one before. A whole frame is now copied into the lot as well, which may be why; one run
   each cannot say.
 - The interruption is as long as it was. It is now a delay and not a loss, so `crash_gap_ms` takes the longer of the two.
-- A stalled owner can still cause a duplicate, of the later fragments of a packet that it cuts up, or of a packet that it keeps
-  for a neighbour. Only the first thing that comes of a frame takes its ticket.
+- A packet for a next hop that is not resolved is lost if a stand-in gets it, as a stand-in keeps none.
 - Counters and policers may see a packet at both hosts.
 - A frame that found no room in the lot is lost as before, and so is one that waited there for over a second.
+
+## All that comes of a frame
+
+Only the first thing that came of a frame took its ticket. So an owner that woke could repeat the later fragments of a packet,
+or a packet that it had kept for a neighbour. Those now name the ticket too, as *sequels*. The gate remembers the ranges of
+tickets that it has reclaimed, and lets out no sequel of those. `AStalledOwnerAndItsStandInSendEachFragmentOnce` fails without
+that check. A kept packet is tested only as far as that it names its ticket.
+
+Two other ways were argued. To leave the frame parked until its last fragment has left fails if a reclaim falls between two
+bundles, and would reclaim a kept packet although it was answered. To have the host refuse such a frame a second time, and
+get it unparked, costs a recall for every long packet. A ticket means nothing to another gate, so a packet that is kept across
+a change of epoch leaves unchecked.
 
 ## A bug that took 68,135 seeds
 

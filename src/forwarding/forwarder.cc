@@ -65,7 +65,8 @@ void Forwarder::release_waiting(Time now, wire::FrameSink& out) {
     if (neighbour != nullptr && !neighbour->resolved && now - packet.since < kMaxWait) {
       waiting_.push_back(std::move(packet));
     } else {
-      Passage(*this, now, {packet.port, packet.frame}, Passage::Mode::second_try, out).run();
+      wire::SequelSink sink(out, packet.original);
+      Passage(*this, now, {packet.port, packet.frame}, Passage::Mode::second_try, sink).run();
     }
   }
 }

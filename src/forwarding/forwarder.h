@@ -71,6 +71,7 @@ class Forwarder {
     IpAddress neighbour;
     wire::Port port;
     Buffer frame;
+    std::optional<wire::Original> original;
   };
 
   // What the last count of the waiting packets showed, so that a flood does not count them over and over.

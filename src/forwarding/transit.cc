@@ -114,7 +114,8 @@ Passage::Outcome Passage::wait_for(const Exit& exit) {
     referral_ = {Referral::Kind::resolve, circuit, exit.neighbour};
   }
   if (!forwarder_.has_room_to_wait_for(circuit, exit.neighbour)) return Drop::unresolved;
-  forwarder_.waiting_.push_back({now_, circuit, exit.neighbour, frame_.port, copy_of(frame_.bytes)});
+  forwarder_.waiting_.push_back(
+      {now_, circuit, exit.neighbour, frame_.port, copy_of(frame_.bytes), out_.original()});
   return std::nullopt;
 }
 

@@ -28,6 +28,16 @@ class GateSink final : public wire::FrameSink {
     return gate_->switch_mtus().toward(its_switch);
   }
 
+  // Tickets of an earlier epoch may be another gate's.
+  MutableBytes add_sequel(wire::Original original, wire::Port port, size_t size) override {
+    if (original.epoch != epoch_) return add_frame(port, size);
+    Writer out(add(wire::RecordKind::sequel, port, sizeof original.ticket + size));
+    out.u32(raw(original.ticket));
+    return out.extend(size);
+  }
+
+  [[nodiscard]] Epoch epoch() const { return epoch_; }
+
   MutableBytes add_splice(wire::Port port, const wire::Splice& splice, size_t size) const {
     Writer out(add(wire::RecordKind::splice, port, wire::Splice::kBytes + size));
     wire::write(out, splice);
@@ -67,15 +77,21 @@ class SpliceSink final : public wire::FrameSink {
   wire::Splice splice_;
 };
 
-// What comes of a parked frame that is here whole. The first frame leaves in its place, so it does not leave
-// if the gate has reclaimed the original.
+// What comes of a parked frame that is here whole. The first frame leaves in its place, and the others are
+// its sequels, so none leaves if the gate has reclaimed the original.
 class AnswerSink final : public wire::FrameSink {
  public:
   AnswerSink(GateSink gate, wire::Ticket ticket) : gate_(std::move(gate)), ticket_(ticket) {}
 
   MutableBytes add_frame(wire::Port port, size_t size) override {
-    if (std::exchange(has_answered_, true)) return gate_.add_frame(port, size);
+    if (std::exchange(has_answered_, true)) return gate_.add_sequel(*original(), port, size);
     return gate_.add_splice(port, {.ticket = ticket_}, size);
+  }
+
+  [[nodiscard]] std::optional<wire::Original> original() const override { return {{gate_.epoch(), ticket_}}; }
+
+  MutableBytes add_sequel(wire::Original original, wire::Port port, size_t size) override {
+    return gate_.add_sequel(original, port, size);
   }
 
   [[nodiscard]] size_t path_mtu(Ipv4Address its_switch) const override { return gate_.path_mtu(its_switch); }

@@ -44,7 +44,7 @@ struct Customer {
   Backlog backlog;
   Parked parked;
   uint64_t packets = 0;
-  Time twins_until{};  // an earlier gate may be relaying
+  Time relayed_until{};  // an earlier gate may be relaying
   std::unique_ptr<Capture> capture;
   TokenBucket data_bucket;
   Attachment attachment;
@@ -54,7 +54,10 @@ struct Customer {
   std::vector<node::Watch> watches;
 
   std::unique_ptr<Merge> merge;
-  Epoch opened_in{};  // the term in which this node last became its gate
+  Epoch opened_in{};       // the term in which this node last became its gate
+  uint32_t turns = 0;      // how often it has begun to collect the customer's frames
+  Epoch inherited_term{};  // the latest that another gate has handed over to this node
+  Time inherited_at{};
   Epoch logged_epoch{};
   uint64_t paths_version = 0;  // of the Reachability, when the gate was last given its paths
   Time drop_at{};

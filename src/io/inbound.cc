@@ -6,11 +6,15 @@ namespace perch::io {
 namespace {
 
 using Kind = ownership::Steering::Kind;
+using State = ownership::GateFsm::State;
 
 constexpr Duration kRelayMayResume = 3s;  // outlasts the quiet after which an old gate stops
 
+// The longest time between the arrivals of two copies of a frame that a switch has flooded to two nodes.
+constexpr Duration kLongestSkew = 20ms;
+
 // By the group bit of its destination.
-bool is_flooded(const wire::Frame& frame) { return (frame.bytes[0] & 1) != 0; }
+bool is_multicast(const wire::Frame& frame) { return (frame.bytes[0] & 1) != 0; }
 
 }  // namespace
 
@@ -41,9 +45,17 @@ void Inbound::on_datagram(Time now, const Datagram& datagram) {
     if (match.customer != nullptr) {
       admit(now, *match.customer, *match.circuit, frame);
     } else {
-      drop(Drop::not_our_customer);
+      drop_stray(now, frame, Drop::not_our_customer);
     }
   }
+}
+
+// For a frame that has come although this node has not spoken for its destination.
+[[gnu::noinline]] void Inbound::drop_stray(Time now, const wire::Frame& frame, Drop reason) {
+  const auto ethernet = wire::parse_ethernet(frame.bytes);
+  if (ethernet && !ethernet->destination.is_multicast())
+    flooding_.note(now, frame.port, ethernet->destination);
+  drop(reason);
 }
 
 void Inbound::admit(Time now, Customer& customer, const Circuit& circuit, const wire::Frame& frame) {
@@ -52,7 +64,7 @@ void Inbound::admit(Time now, Customer& customer, const Circuit& circuit, const 
   const auto plane = customer.attachment.admit(circuit, frame);
   if (!plane) return drop(plane.error());
   if (*plane == Plane::control) {
-    if (!customer.control_policer.admit(now, customer.attachment, circuit, is_flooded(frame)))
+    if (!customer.control_policer.admit(now, customer.attachment, circuit, is_multicast(frame)))
       return drop(Drop::control_limit);
   } else if (!customer.data_bucket.take(now, {customer.attachment.limits().data_pps})) {
     return drop(Drop::data_limit);
@@ -60,61 +72,108 @@ void Inbound::admit(Time now, Customer& customer, const Circuit& circuit, const 
   ++customer.packets;
   ++admitted_;
   // A flooded copy reaches the gate by itself, and counts only there.
-  if (customer.steering == Kind::closed || (customer.steering == Kind::relay && is_flooded(frame)))
-    return drop(customer.gate.is_awaiting_term() ? Drop::no_term : Drop::not_our_customer);
-  if (now < customer.twins_until) [[unlikely]]
+  if (customer.steering == Kind::closed || (customer.steering == Kind::relay && is_multicast(frame))) {
+    const Drop reason = customer.gate.is_awaiting_term() ? Drop::no_term : Drop::not_our_customer;
+    return customer.gate.state() == State::idle ? drop_stray(now, frame, reason) : drop(reason);
+  }
+  if (now < customer.relayed_until) [[unlikely]]
     return admit_after_move(now, customer, *plane, frame);
   dispatcher_.steer(now, customer, *plane, frame);
 }
 
 [[gnu::noinline]] void Inbound::admit_after_move(Time now, Customer& customer, Plane plane,
                                                  const wire::Frame& frame) {
-  if (is_twin(now, customer, frame, std::nullopt)) return drop(Drop::not_our_customer);
+  if (is_duplicate(now, customer, frame, DuplicateFilter::kDirect)) return drop(Drop::not_our_customer);
   const bool may_overtake = customer.merge && plane == Plane::data && customer.steering != Kind::closed;
   may_overtake ? customer.merge->hold(now, frame) : dispatcher_.steer(now, customer, plane, frame);
 }
 
-void Inbound::on_relayed(Time now, Customer& customer, const wire::Frame& frame, Ipv4Address by) {
+void Inbound::on_relayed(Time now, Customer& customer, const wire::Frame& frame, Ipv4Address by, Epoch term) {
   const Circuit* circuit = customer.attachment.find_circuit(frame.port.vni);
   if (circuit == nullptr) return drop(Drop::wrong_circuit);
   const auto plane = customer.attachment.admit(*circuit, frame);
   if (!plane) return drop(plane.error());
-  customer.twins_until = now + kRelayMayResume;
-  if (is_twin(now, customer, frame, by)) return drop(Drop::not_our_customer);
+  customer.relayed_until = now + kRelayMayResume;
+  // If the customer has been elsewhere since that term, the gate in between has had its own flooded copy.
+  const bool is_for_earlier_turn =
+      term < customer.opened_in || (term == customer.opened_in && customer.steering == Kind::closed);
+  if (is_for_earlier_turn && flooding_.floods(now, frame.port, customer.attachment.mac()))
+    return drop(Drop::not_our_customer);
+  if (is_duplicate(now, customer, frame, by)) return drop(Drop::not_our_customer);
   if (customer.merge && *plane == Plane::data) customer.merge->on_relayed();
   // The word that the old gate has left may have been lost, and will come again.
   customer.steering == Kind::closed ? dispatcher_.hold(now, customer, frame)
                                     : dispatcher_.steer(now, customer, *plane, frame);
 }
 
-// A frame that we relayed may come back if the gate does, and is then no twin of itself.
-bool Inbound::is_twin(Time now, const Customer& customer, const wire::Frame& frame,
-                      std::optional<Ipv4Address> relay) {
-  return customer.steering != Kind::closed &&
-         twins_.is_second(now, uint64_t{raw(customer.id)} << 32 | raw(customer.opened_in), frame, relay);
+// A frame that this node relayed may come back if the customer does, and is then no copy of itself.
+bool Inbound::is_duplicate(Time now, const Customer& customer, const wire::Frame& frame, Ipv4Address way) {
+  const MacAddress mac = customer.attachment.mac();
+  if (is_multicast(frame) || !flooding_.floods(now, frame.port, mac)) return false;
+  const bool is_copy =
+      duplicates_.is_duplicate(now, uint64_t{raw(customer.id)} << 32 | customer.turns, frame, way);
+  if (is_copy) flooding_.note(now, frame.port, mac);
+  return is_copy;
+}
+
+std::vector<wire::Port> Inbound::flooded_ports(Time now, const Customer& customer) const {
+  std::vector<wire::Port> ports;
+  if (flooding_.empty()) return ports;
+  const auto add = [&](const Circuit& circuit) {
+    for (const Endpoint& each : circuit.switches) {
+      const wire::Port port{circuit.vni, each.address};
+      if (flooding_.floods(now, port, customer.attachment.mac())) ports.push_back(port);
+    }
+  };
+  add(customer.attachment.core());
+  std::ranges::for_each(customer.attachment.circuits(), add);
+  return ports;
+}
+
+void Inbound::tell_of_flooding(Time now, const Customer& customer, node::Link& next_gate) {
+  for (const wire::Port port : flooded_ports(now, customer))
+    fabric_.add(next_gate, {wire::RecordKind::flooding, customer.id, {}, port}, 0);
+}
+
+void Inbound::on_flooding(Time now, const Customer& customer, wire::Port port) {
+  flooding_.note(now, port, customer.attachment.mac());
+}
+
+// The old gate forwarded what it read before its marker, and this node has a flooded copy of that, on the
+// wire or in its socket. Until this node opens it drops those, and loses nothing by that: no switch has
+// learned it yet. A node that cannot empty its socket opens after all, as an outage is worse than a
+// duplicate.
+std::optional<Time> Inbound::postpones_opening(Time now, const Customer& customer,
+                                               absl::FunctionRef<Time()> drained_at) const {
+  const bool is_inheriting = customer.gate.epoch() == Epoch{} && customer.inherited_term != Epoch{} &&
+                             now < customer.inherited_at + ownership::kLongestHandover;
+  if (!is_inheriting || flooded_ports(now, customer).empty()) return std::nullopt;
+  const Time arrived_by = customer.inherited_at + kLongestSkew;
+  if (now < arrived_by) return arrived_by;
+  return drained_at() < arrived_by ? std::optional(now) : std::nullopt;
 }
 
 void Inbound::on_opened(Time now, Customer& customer) {
   // A customer's first gate has no forerunner.
   if (ownership::term_of(customer.gate.epoch()) != ownership::kFirstEpoch)
-    customer.twins_until = now + kRelayMayResume;
+    customer.relayed_until = now + kRelayMayResume;
 }
 
 void Inbound::on_leave_ack(Time now, Customer& customer, const ownership::LeaveAck& ack) {
-  if (customer.merge) {
-    if (ack.term == Epoch{}) customer.merge->on_answer();
-    return;
-  }
-  if (!ack.handed_over || customer.gate.epoch() != Epoch{}) return;
-  if (const auto old_gate = customer.gate.other_gate_of(ack.term)) {
-    customer.merge = std::make_unique<Merge>(now, fabric_.watch(*old_gate));
-    merging_.push_back(&customer);
-  }
+  if (customer.merge && ack.term == Epoch{}) customer.merge->on_answer();
+  if (!ack.handed_over || ack.term <= customer.inherited_term || customer.gate.epoch() != Epoch{}) return;
+  const auto old_gate = customer.gate.other_gate_of(ack.term);
+  if (!old_gate) return;
+  customer.inherited_term = ack.term;
+  customer.inherited_at = now;
+  if (customer.merge) return;
+  customer.merge = std::make_unique<Merge>(now, fabric_.watch(*old_gate));
+  merging_.push_back(&customer);
 }
 
 Time Inbound::poll(Time now) {
-  const Time merge_at = merge(now);
-  return twins_.end_round() ? now : merge_at;
+  flooding_.sweep(now);
+  return merge(now);
 }
 
 Time Inbound::merge(Time now) {

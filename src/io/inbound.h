@@ -6,12 +6,16 @@
 // for memory together.
 //
 // For a while after a customer's gate has moved here, its frames come by two ways: straight from the switch,
-// and relayed by the old gate. Twins drops the second copy of a frame, and Merge keeps the rest in order.
+// and relayed by the old gate. Merge keeps them in order. A switch that learns sends each frame by one way,
+// so none of its frames is ever dropped. A switch that is known to flood sends each by both: the new gate
+// first reads past the copies of what the old gate has forwarded, and then the DuplicateFilter pairs up the
+// rest.
 
 #include "io/classifier.h"
 #include "io/dispatcher.h"
+#include "io/duplicate_filter.h"
+#include "io/flooding_switches.h"
 #include "io/reachability.h"
-#include "io/twins.h"
 
 namespace perch::io {
 
@@ -26,10 +30,21 @@ class Inbound {
         drops_(drops) {}
 
   void on_datagram(Time now, const Datagram& datagram);
-  void on_relayed(Time now, Customer& customer, const wire::Frame& frame, Ipv4Address by);
+  // `term` is the one for which the gate `by` has relayed the frame.
+  void on_relayed(Time now, Customer& customer, const wire::Frame& frame, Ipv4Address by, Epoch term);
 
   // This has just become the customer's gate.
   static void on_opened(Time now, Customer& customer);
+
+  // While this node was the gate, it could not see which switches flood. So a gate that is asked to leave
+  // tells the asker.
+  void tell_of_flooding(Time now, const Customer& customer, node::Link& next_gate);
+  void on_flooding(Time now, const Customer& customer, wire::Port port);
+
+  // When to ask again, if a customer that has been handed over to this node may not open yet. `drained_at`
+  // gives the latest time at which the outside socket was empty.
+  [[nodiscard]] std::optional<Time> postpones_opening(Time now, const Customer& customer,
+                                                      absl::FunctionRef<Time()> drained_at) const;
 
   // Another gate has handed over, by its own word or its owner's, or has answered a Merge's question.
   void on_leave_ack(Time now, Customer& customer, const ownership::LeaveAck& ack);
@@ -50,8 +65,9 @@ class Inbound {
   void admit_group(Time now, std::span<Arrival> group);
   void admit(Time now, Customer& customer, const Circuit& circuit, const wire::Frame& frame);
   void admit_after_move(Time now, Customer& customer, Plane plane, const wire::Frame& frame);
-  bool is_twin(Time now, const Customer& customer, const wire::Frame& frame,
-               std::optional<Ipv4Address> relay);
+  void drop_stray(Time now, const wire::Frame& frame, Drop reason);
+  bool is_duplicate(Time now, const Customer& customer, const wire::Frame& frame, Ipv4Address way);
+  [[nodiscard]] std::vector<wire::Port> flooded_ports(Time now, const Customer& customer) const;
   Time merge(Time now);
   void drop(Drop reason) { drops_.count(reason); }
 
@@ -61,7 +77,8 @@ class Inbound {
   Reachability& reachability_;
   Drops& drops_;
   std::array<Arrival, kGroup> arrivals_{};
-  Twins twins_;
+  FloodingSwitches flooding_;
+  DuplicateFilter duplicates_;
   std::vector<Customer*> merging_;
   uint64_t admitted_ = 0;
 };

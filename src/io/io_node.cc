@@ -48,7 +48,7 @@ class IoNode final : public node::Member {
   void measure(Metrics& metrics) override;
 
   void let_out(Time now, const node::Bundle& bundle, std::span<Outbound::Leaver> group);
-  void on_relayed(Time now, const node::Bundle& bundle, const wire::Record& record);
+  void on_record_of_gate(Time now, const node::Bundle& bundle, const wire::Record& record);
   void on_signal(Time now, const node::Bundle& bundle, const wire::Record& record);
   void assign(Time now, const proto::Assign& order);
   void release(Time now, const proto::Release& order);
@@ -106,9 +106,9 @@ void IoNode::on_bundle(Time now, const node::Bundle& bundle) {
     if (record.header.kind == wire::RecordKind::signal) {
       send_group();
       on_signal(now, bundle, record);
-    } else if (record.header.kind == wire::RecordKind::relayed) {
+    } else if (wire::is_between_gates(record.header.kind)) {
       send_group();
-      on_relayed(now, bundle, record);
+      on_record_of_gate(now, bundle, record);
     } else if (const auto found = customers_.find(record.header.customer); found != customers_.end()) {
       customer = found->second.get();
       customer->prefetch();
@@ -127,15 +127,17 @@ void IoNode::let_out(Time now, const node::Bundle& bundle, std::span<Outbound::L
   }
 }
 
-void IoNode::on_relayed(Time now, const node::Bundle& bundle, const wire::Record& record) {
+void IoNode::on_record_of_gate(Time now, const node::Bundle& bundle, const wire::Record& record) {
   const auto found = customers_.find(record.header.customer);
   if (found == customers_.end() || found->second->state == State::dropped)
     return drops_.count(Drop::stale_epoch);
   if (bundle.from_host) return fabric().reject(node::Rejection::wrong_role);
   Customer& customer = *found->second;
+  if (record.header.kind == wire::RecordKind::flooding)
+    return inbound_.on_flooding(now, customer, record.header.port);
   if (customer.gate.note_successor(record.header.epoch)) attend(now, customer);
   inbound_.on_relayed(now, customer, {record.header.port, record.payload},
-                      bundle.from->peer().endpoint.address);
+                      bundle.from->peer().endpoint.address, record.header.epoch);
 }
 
 void IoNode::on_signal(Time now, const node::Bundle& bundle, const wire::Record& record) {
@@ -149,6 +151,10 @@ void IoNode::on_signal(Time now, const node::Bundle& bundle, const wire::Record&
   Customer& customer = find_or_add(record.header.customer);
   if (const auto* ack = std::get_if<ownership::LeaveAck>(&*signal))
     inbound_.on_leave_ack(now, customer, *ack);
+  const auto* request = std::get_if<ownership::LeaveRequest>(&*signal);
+  if (request != nullptr && customer.gate.epoch() != Epoch{} &&
+      request->term == ownership::term_of(customer.gate.epoch()))
+    inbound_.tell_of_flooding(now, customer, *bundle.from);
   customer.gate.on_signal(now, bundle.from->peer(), *signal);
   attend(now, customer);
 }
@@ -221,7 +227,9 @@ Time IoNode::work(Time now, bool liveness_changed) {
 void IoNode::attend(Time now, Customer& customer) {
   const Time retire_at = retire(now, customer);
   if (customer.paths_version != reachability_.version()) update_paths(customer);
-  const Time gate_at = customer.gate.poll(now, dispatcher_.can_hold(customer));
+  const std::optional<Time> open_at = inbound_.postpones_opening(
+      now, customer, [this] { return network().drained_at(runtime::Socket::outside); });
+  const Time gate_at = open_at ? *open_at : customer.gate.poll(now, dispatcher_.can_hold(customer));
   interruptions_.note(now, customer.id, customer.gate.steering(), fabric(), customer.seen);
   if (customer.gate.epoch() != customer.logged_epoch) log_new_epoch(customer);
   watch_peers(now, customer);
@@ -265,8 +273,10 @@ void IoNode::follow_steering(Time now, Customer& customer) {
   if (customer.steering != Kind::open && steering.kind == Kind::open && customer.gate.is_new_gate() &&
       customer.opened_in != ownership::term_of(steering.epoch)) {
     customer.opened_in = ownership::term_of(steering.epoch);
+    if (customer.steering != Kind::closed) ++customer.turns;
     Inbound::on_opened(now, customer);
   }
+  if (customer.steering != Kind::closed && steering.kind == Kind::closed) ++customer.turns;
   customer.steering = customer.state == State::dropped ? Kind::closed : steering.kind;
   if (customer.steering == Kind::closed || customer.steering == Kind::hold) return;
 

@@ -65,6 +65,11 @@ void Outbound::let_out(Time now, const node::Bundle& bundle, const Leaver& leave
     const wire::Ticket ticket{in.u32()};
     return in.ok() ? dispatcher_.recall(now, customer, ticket) : drop(Drop::malformed);
   }
+  if (header.kind == wire::RecordKind::sequel) {
+    const wire::Ticket ticket{in.u32()};
+    if (!in.ok()) return drop(Drop::malformed);
+    if (customer.parked.was_reclaimed(ticket)) return;
+  }
   if (!in.empty()) send(now, leaver, in.rest());
 }
 

@@ -13,6 +13,9 @@ constexpr size_t kSpareBlocks = 32;
 constexpr size_t kLeastPlaces = 8;
 constexpr size_t kMostPlaces = 16 << 10;  // bounds the work of a recall
 
+// Reclaims are a stand-in apart, so this many outlast any packet that a host keeps.
+constexpr size_t kReclaimsRemembered = 256;
+
 constexpr Duration kTurnedAway = 250ms;
 constexpr Duration kLongestAwaited = 50ms;  // the head or its answer may be lost
 
@@ -71,7 +74,19 @@ void Parked::want_whole(Time now) {
   whole_until_ = now + kWholeAfterRecall * (1 << recurrences_);
 }
 
+void Parked::note_reclaimed(uint32_t from) {
+  if (reclaimed_.size() == kReclaimsRemembered) reclaimed_.erase(reclaimed_.begin());
+  reclaimed_.push_back({from, next_ - from});
+}
+
+bool Parked::was_reclaimed(wire::Ticket ticket) const {
+  return std::ranges::any_of(reclaimed_,
+                             [ticket](Tickets each) { return raw(ticket) - each.first < each.count; });
+}
+
 void Parked::sweep(ParkingLot& lot) {
+  // Long before the tickets wrap round.
+  std::erase_if(reclaimed_, [this](Tickets each) { return next_ - each.first > UINT32_MAX / 2; });
   while (first_ != next_ && static_cast<int32_t>(swept_ - first_) > 0) remove(lot, wire::Ticket{first_});
   if (std::exchange(swept_, next_) == next_) {
     resize(0);

@@ -14,6 +14,9 @@
 // *reclaims* the frames that have had no answer, and sends them there first. A frame leaves the lot only
 // once, so a late answer finds nothing. That is why a host's crash delays packets and loses none.
 //
+// More can come of a frame than its answer: further fragments, or the packet itself once its next hop is
+// resolved. These *sequels* name the ticket too, and leave unless it was reclaimed.
+//
 // With no room left, frames travel without being parked for a while. They first wait until the host has
 // answered for those that are parked, or they would overtake any that it refuses.
 //
@@ -140,15 +143,24 @@ class Parked {
   // The same for the frames behind the last that left, as any before it would now be out of order. Those that
   // have been here for over `max_age` are of no use any more.
   void reclaim(Time now, ParkingLot& lot, Duration max_age, auto visit) {
-    take(lot, has_overtaken_frames() ? latest_left_ + 1 : first_, [&](const ParkingLot::Place& found) {
+    const uint32_t from = has_overtaken_frames() ? latest_left_ + 1 : first_;
+    if (from != next_) note_reclaimed(from);
+    take(lot, from, [&](const ParkingLot::Place& found) {
       if ((ms_of(now) - found.since_ms) * 1ms <= max_age) visit(found.frame());
     });
   }
+
+  [[nodiscard]] bool was_reclaimed(wire::Ticket ticket) const;
 
   // Gives up on the frames that were here at the last call already: their heads or the answers were lost.
   void sweep(ParkingLot& lot);
 
  private:
+  struct Tickets {
+    uint32_t first = 0;
+    uint32_t count = 0;
+  };
+
   ParkingLot::Place& place(uint32_t ticket) { return places_[ticket & (places_.size() - 1)]; }
   static uint32_t ms_of(Time time) { return static_cast<uint32_t>(time.time_since_epoch() / 1ms); }
   [[nodiscard]] bool has_overtaken_frames() const { return latest_left_ - first_ < next_ - first_; }
@@ -164,6 +176,7 @@ class Parked {
     ++series_;
   }
 
+  void note_reclaimed(uint32_t from);
   bool make_room(ParkingLot& lot);
   void resize(size_t places);
   void turn_away(Time now);
@@ -179,6 +192,7 @@ class Parked {
   uint32_t swept_ = 0;                 // next_ at the last sweep
   uint8_t series_ = 0;
   uint8_t recurrences_ = 0;
+  std::vector<Tickets> reclaimed_;  // oldest first
 };
 
 // How much of a frame its host is sent: through the ports, if the packet is what most are.

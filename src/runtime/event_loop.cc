@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include <poll.h>
 #include <spdlog/spdlog.h>
 #include <sys/eventfd.h>
 
@@ -128,7 +129,15 @@ bool EventLoop::read_port(Socket socket, Node& node) {
   const auto datagrams = port->receive();
   has_read_ |= !datagrams.empty();
   if (!datagrams.empty()) node.on_datagrams(socket, datagrams);
+  if (port->drained()) drained_at_[raw(socket)] = round_at_;
   return !port->drained();
+}
+
+Time EventLoop::drained_at(Socket socket) const {
+  PERCH_CHECK(ports_[raw(socket)] != nullptr);
+  const Time asked_at = now();
+  pollfd port{.fd = ports_[raw(socket)]->fd(), .events = POLLIN};
+  return ::poll(&port, 1, 0) == 0 ? asked_at : drained_at_[raw(socket)];
 }
 
 // After a stall of our own, timers would find every peer silent while its heartbeats sit in the socket.

@@ -55,6 +55,7 @@ class EventLoop final : public Network {
   [[nodiscard]] Time now() const override;
   void send(Socket socket, std::span<const Datagram> datagrams) override;
   void send_unfragmented(Socket socket, const Datagram& datagram) override;
+  [[nodiscard]] Time drained_at(Socket socket) const override;
   StreamId connect(Endpoint to) override { return streams_.connect(to); }
   void send(StreamId stream, Bytes message) override { streams_.send(stream, message); }
   void close(StreamId stream) override { streams_.close(stream); }
@@ -82,6 +83,7 @@ class EventLoop final : public Network {
   Poller poller_;
   Descriptor listener_;
   std::array<std::unique_ptr<Port>, 2> ports_;  // by Socket
+  std::array<Time, 2> drained_at_{};
   std::array<Drops, 2> logged_drops_{};
   Time log_drops_at_{};
   Duration linger_{};

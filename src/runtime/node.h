@@ -39,6 +39,9 @@ class Network {
   // For a probe of the path's MTU, which neither this machine nor a router may fragment.
   virtual void send_unfragmented(Socket socket, const Datagram& datagram) { send(socket, {&datagram, 1}); }
 
+  // The Node has been given every datagram that arrived before this time.
+  [[nodiscard]] virtual Time drained_at(Socket /*socket*/) const { return now(); }
+
   // Messages may be sent before the connection is up. A node listens at the port of its fabric socket.
   virtual StreamId connect(Endpoint to) = 0;
   virtual void send(StreamId stream, Bytes message) = 0;  // ignored on a closed stream

@@ -55,8 +55,14 @@ enum class RecordKind : uint8_t {
   // From kParkingFormat on; see wire/head.h.
   head,
   splice,
-  refusal,  // host to gate: the Ticket of a frame that it needs whole
+  refusal,   // host to gate: the Ticket of a frame that it needs whole
+  sequel,    // host to gate: the Ticket of a frame that it has answered, then another frame that comes of it
+  flooding,  // gate to next gate, with no payload: the port's switch floods the customer's unicast frames
 };
+
+constexpr bool is_between_gates(RecordKind kind) {
+  return kind == RecordKind::relayed || kind == RecordKind::flooding;
+}
 
 constexpr bool is_segment(RecordKind kind) {
   return kind == RecordKind::segment || kind == RecordKind::lone_segment;
@@ -131,7 +137,7 @@ inline bool read_record(Reader& in, Record& record) {
   record.header.customer = CustomerId{fields.u32()};
   record.header.epoch = Epoch{fields.u32()};
   record.payload = in.take(size);
-  return in.ok() && size <= kMaxPayloadBytes && record.header.kind <= RecordKind::refusal;
+  return in.ok() && size <= kMaxPayloadBytes && record.header.kind <= RecordKind::flooding;
 }
 
 inline std::optional<Record> read_record(Reader& in) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "base/address.h"
 #include "base/ids.h"
 
@@ -25,6 +27,15 @@ struct Frame {
   Bytes bytes;
 };
 
+// Counts one customer's parked frames at one gate; see io/parking.h.
+enum class Ticket : uint32_t {};
+
+// A parked frame, as its host knows it.
+struct Original {
+  Epoch epoch{};
+  Ticket ticket{};
+};
+
 // Takes frames, which are built in place: the room is filled before the next call.
 class FrameSink {
  public:
@@ -33,6 +44,30 @@ class FrameSink {
 
   // The largest IP packet that the underlay carries to the switch, if that is known to be a limit.
   [[nodiscard]] virtual size_t path_mtu(Ipv4Address /*its_switch*/) const { return kMaxFrameBytes; }
+
+  // The parked frame of which this sink's frames come, if any.
+  [[nodiscard]] virtual std::optional<Original> original() const { return std::nullopt; }
+
+  // For a frame that must not leave if the gate has since given its original to another host.
+  virtual MutableBytes add_sequel(Original /*original*/, Port port, size_t size) {
+    return add_frame(port, size);
+  }
+};
+
+// Takes the frames that come of a packet which a host has kept.
+class SequelSink final : public FrameSink {
+ public:
+  SequelSink(FrameSink& out, std::optional<Original> original) : out_(out), original_(original) {}
+
+  MutableBytes add_frame(Port port, size_t size) override {
+    return original_ ? out_.add_sequel(*original_, port, size) : out_.add_frame(port, size);
+  }
+
+  [[nodiscard]] size_t path_mtu(Ipv4Address its_switch) const override { return out_.path_mtu(its_switch); }
+
+ private:
+  FrameSink& out_;
+  std::optional<Original> original_;
 };
 
 }  // namespace perch::wire

@@ -5,11 +5,9 @@
 #include "base/ids.h"
 #include "base/reader.h"
 #include "base/writer.h"
+#include "wire/frame.h"
 
 namespace perch::wire {
-
-// Counts one customer's parked frames at one gate.
-enum class Ticket : uint32_t {};
 
 // Gate to host. The first bytes of the frame follow, or all of them.
 struct Head {

@@ -106,6 +106,31 @@ TEST(Neighbours, PacketsOutwaitTwoLostRequestsWithinABoundInBytes) {
   }
 }
 
+// The gate lets such a frame out only if it has not given the original to a stand-in too.
+TEST(Neighbours, APacketThatHasWaitedNamesItsParkedOriginal) {
+  struct Gate final : wire::FrameSink {
+    MutableBytes add_frame(wire::Port port, size_t size) override { return frames.add_frame(port, size); }
+    [[nodiscard]] std::optional<wire::Original> original() const override { return answering; }
+    MutableBytes add_sequel(wire::Original original, wire::Port port, size_t size) override {
+      sequels_of.push_back(original.ticket);
+      return add_frame(port, size);
+    }
+
+    std::optional<wire::Original> answering;
+    std::vector<wire::Ticket> sequels_of;
+    Capture frames;
+  } gate;
+
+  Edge edge;
+  const Sent packet = frame_of(Edge::hop_on(kWest), udp({.from = "10.1.0.1", .to = "198.51.100.77"}));
+  gate.answering = {Epoch{2}, wire::Ticket{5}};
+  ASSERT_EQ(edge.forwarder.on_frame(edge.now, packet.frame(), gate).kind,
+            forwarding::Referral::Kind::resolve);
+  gate.answering.reset();
+  edge.forwarder.release_waiting(edge.now + 3s, gate);  // to say that the host is unreachable
+  EXPECT_THAT(gate.sequels_of, ElementsAre(wire::Ticket{5}));
+}
+
 TEST(Neighbours, APacketThatComesAfterTheLastRequestGetsOneOfItsOwn) {
   Edge edge;
   eastward(edge, "198.51.100.77");

@@ -62,13 +62,13 @@ void FenceCheck::note_origin(const Machine& gate, const wire::FabricHeader& head
                              const wire::Record& record) {
   using enum wire::RecordKind;
   const wire::RecordKind kind = record.header.kind;
-  if (kind == signal || kind == relayed || kind == refusal) return;
+  if (kind == signal || wire::is_between_gates(kind) || kind == refusal) return;
   Round& round = rounds_[gate.address()];
   if (std::exchange(round.at, gate.now()) != gate.now()) round.origins.clear();
-  const bool is_segment = kind != frame && kind != splice;
-  const size_t key = kind == splice
-                         ? digest(spliced(header.to, record))
-                         : digest(record.payload.subspan(is_segment ? wire::Provenance::kBytes : 0));
+  const bool is_segment = wire::is_segment(kind);
+  const size_t frame_at = is_segment ? wire::Provenance::kBytes : kind == sequel ? sizeof(wire::Ticket) : 0;
+  const size_t key =
+      kind == splice ? digest(spliced(header.to, record)) : digest(record.payload.subspan(frame_at));
   round.origins[key].push_back({record.header.customer, record.header.epoch, header.from, is_segment});
 }
 

@@ -118,9 +118,17 @@ void Machine::run_at(Time when) {
   });
 }
 
+Time Machine::drained_at(runtime::Socket socket) const {
+  return socket == runtime::Socket::outside && timeline_.now() < outside_unread_until_ ? Time{} : now();
+}
+
 void Machine::run() {
   speak_as(timeline_, name_);
-  for (const Letter& letter : std::exchange(letters_, {})) {
+  for (Letter& letter : std::exchange(letters_, {})) {
+    if (letter.socket == runtime::Socket::outside && timeline_.now() < outside_unread_until_) {
+      letters_.push_back(std::move(letter));
+      continue;
+    }
     const Datagram datagram{letter.from, letter.bytes};
     if (tap_) tap_(*this, letter.socket, false, datagram);
     node_->on_datagrams(letter.socket, {&datagram, 1});

@@ -42,6 +42,9 @@ class Machine final : public Station, public runtime::Network {
   void pause() { paused_ = true; }
   void resume();
 
+  // A real process can be up to date with one socket and behind with the other.
+  void leave_outside_unread_for(Duration span) { outside_unread_until_ = timeline_.now() + span; }
+
   // Runs `task` in the process, if the present one lives to do it.
   void post(std::function<void()> task);
   [[nodiscard]] uint32_t life() const { return life_; }
@@ -49,6 +52,7 @@ class Machine final : public Station, public runtime::Network {
   [[nodiscard]] Time now() const override;
   [[nodiscard]] Time true_time() const { return timeline_.now(); }
   void send(runtime::Socket socket, std::span<const Datagram> datagrams) override;
+  [[nodiscard]] Time drained_at(runtime::Socket socket) const override;
   runtime::StreamId connect(Endpoint to) override { return underlay_.connect(address_, to.address); }
   void send(runtime::StreamId stream, Bytes message) override { underlay_.send(stream, message); }
   void close(runtime::StreamId stream) override;
@@ -83,6 +87,7 @@ class Machine final : public Station, public runtime::Network {
   uint32_t life_ = 0;
   bool powered_ = true;
   bool paused_ = false;
+  Time outside_unread_until_{};
   Time run_at_ = kNever;
   std::vector<Letter> letters_;
   std::vector<std::function<void()>> tasks_;

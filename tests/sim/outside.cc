@@ -25,7 +25,9 @@ Outside::Outside(Timeline& timeline, Underlay& underlay, const Site& site, const
       shard_(plan, addresses_, 0, [this, &underlay](lab::SwitchId from, std::span<const Datagram> datagrams) {
         for (const Datagram& datagram : datagrams) {
           bfd_.observe(timeline_.now(), BfdWatch::Sender::router, datagram.bytes);
-          underlay.send(endpoint_of(from.role), datagram);
+          for (const Endpoint to :
+               floods_ ? std::span(std::as_const(addresses_).front().io_nodes) : std::span(&datagram.peer, 1))
+            underlay.send(endpoint_of(from.role), {to, datagram.bytes});
         }
       }) {
   for (uint8_t number = 0; number < lab::kSwitchesPerSite; ++number) {

@@ -26,6 +26,9 @@ class Outside {
 
   [[nodiscard]] const lab::Underlay& addresses() const { return addresses_; }
 
+  // From now on the switches send every frame to every I/O node.
+  void stop_learning() { floods_ = true; }
+
   void on_faults_ended() { bfd_.distrust_until(timeline_.now() + kLongestTransit); }
 
   // Every session is up with its whole table, every acknowledged change is in effect, and no BFD session can
@@ -58,6 +61,7 @@ class Outside {
   lab::Shard shard_;
   std::deque<Switch> switches_;
   Time run_at_ = kNever;
+  bool floods_ = false;
 };
 
 }  // namespace perch::sim

@@ -2,6 +2,7 @@
 #include "bundles.h"
 #include "ownership/signals.h"
 #include "site_fixture.h"
+#include "wire/checksum.h"
 #include "wire/icmp.h"
 #include "wire/ip_frame.h"
 #include "wire/vxlan.h"
@@ -13,6 +14,8 @@ using wire::RecordKind;
 
 constexpr size_t kPacketBytes = 128;
 constexpr size_t kCustomers = 3;
+constexpr uint8_t kFill = 0xf7;  // of a long packet
+constexpr int kFillSeen = 8;
 
 // Among the lab's packets there is now and then one whose TTL runs out, which its host must see whole. The
 // way to a gate is slow, so that many frames are parked behind it by then.
@@ -31,6 +34,12 @@ class Parking : public SiteTest {
     for (const auto& [mac, packet] : expiring_) underlay.send(packet.from, {packet.to, packet.datagram});
   }
 
+  // Each is too long for any circuit, and may be fragmented.
+  void send_long_packets() {
+    for (const auto& [mac, packet] : expiring_)
+      underlay.send(packet.from, {packet.to, lengthened(packet.datagram)});
+  }
+
   // The gate sends its marker when it gets `cue`.
   void move_during_a_recall(const char* seat, const std::string& to, const ownership::Signal& cue) {
     timeline.run_for(100ms);
@@ -44,6 +53,7 @@ class Parking : public SiteTest {
 
   std::map<RecordKind, size_t> records;
   std::vector<size_t> quoted_bytes;
+  std::map<Buffer, int> fragments;  // of the long packets, and how often each left
   size_t expire_at_signal = std::variant_npos;
   size_t refusals_in_handover = 0;
 
@@ -60,6 +70,7 @@ class Parking : public SiteTest {
       const wire::EthernetFrame ethernet = wire::parse_ethernet(frame).value();
       const auto packet = wire::parse_ip(ethernet);
       if (!packet || packet->family() != Family::ipv4) return;
+      if (sent && std::ranges::count(frame.last(kFillSeen), kFill) == kFillSeen) ++fragments[copy_of(frame)];
       if (sent && packet->protocol == wire::Protocol::icmp)
         quoted_bytes.push_back(wire::parse_icmp(*packet)->body.size());
       if (!sent && packet->protocol == wire::Protocol::udp && packet->bytes.size() == kPacketBytes)
@@ -98,6 +109,20 @@ class Parking : public SiteTest {
     return copy;
   }
 
+  static Buffer lengthened(Buffer datagram) {
+    constexpr size_t kLongBytes = 9100;
+    const size_t packet_at = datagram.size() - kPacketBytes;
+    datagram.resize(packet_at + kLongBytes, kFill);
+    const MutableBytes packet = MutableBytes(datagram).subspan(packet_at);
+    const MutableBytes header = packet.first(wire::ip_header_bytes(Family::ipv4));
+    Writer(header.subspan(2)).u16(kLongBytes);
+    Writer(header.subspan(6)).u16(0);
+    header[8] = 64;
+    Writer(header.subspan(10)).u16(0);
+    Writer(header.subspan(10)).u16(wire::checksum(header));
+    return datagram;
+  }
+
   std::map<MacAddress, Expiring> expiring_;  // one for each customer
   CustomerId handing_over_{};
 };
@@ -126,6 +151,22 @@ TEST_F(Parking, ACrashLosesNothingOfCustomersWhoseHostSeesTheirFramesWhole) {
   }
   timeline.run_for(1s);
   EXPECT_EQ(expect_that_nobody_noticed().packets_reordered, 0u);
+}
+
+TEST_F(Parking, AStalledOwnerAndItsStandInSendEachFragmentOnce) {
+  start_customers();
+  timeline.run_for(100ms);
+  Machine& owner =
+      **std::ranges::find(site.hosts(), call("GET", customer)["owner"].get<std::string>(), &Machine::name);
+  send_expiring_packets();  // so that the next heads are whole
+  timeline.run_for(10ms);
+  owner.pause();
+  send_long_packets();
+  timeline.run_for(45ms);
+  owner.resume();
+  timeline.run_for(100ms);
+  EXPECT_GE(fragments.size(), 2 * kCustomers);
+  for (const auto& [fragment, times] : fragments) EXPECT_EQ(times, 1);
 }
 
 TEST_F(Parking, ARecallWhileTheOwnerChangesLosesNothing) {

@@ -1,0 +1,31 @@
+#pragma once
+
+// Which switches flood which customers' unicast frames.
+//
+// A switch that learns sends such a frame only to the node from which it last heard the customer. So a node
+// that receives one without having spoken for the customer knows that the switch flooded it. Every I/O node
+// hears a flooding switch all the time, and so knows this before it is given the customer.
+
+#include <absl/container/flat_hash_map.h>
+
+#include "base/time.h"
+#include "wire/frame.h"
+
+namespace perch::io {
+
+class FloodingSwitches {
+ public:
+  void note(Time now, wire::Port port, const MacAddress& destination);
+
+  [[nodiscard]] bool floods(Time now, wire::Port port, const MacAddress& destination) const;
+  [[nodiscard]] bool empty() const { return expires_at_.empty(); }
+
+  // Forgets the switches that have stopped flooding.
+  void sweep(Time now);
+
+ private:
+  absl::flat_hash_map<uint64_t, Time> expires_at_;  // by a hash of the port and the destination
+  Time sweep_at_{};
+};
+
+}  // namespace perch::io
