@@ -28,7 +28,9 @@ Only the last was built. The others were rejected by argument.
 are default routes).
 
 **Its bound grows with the table.** A fixed small bound would push a peer that is merely slower than the sender into its
-backlog, which is in prefix order and so packs badly. At 16 bytes a prefix, a whole well-packed table fits.
+backlog, which is in prefix order and so packs badly. At 16 bytes a prefix, a whole well-packed table fits, but only
+once. A table that comes from two reflectors changes many routes twice, and `gate-silent` then took 20 to 65 s to
+converge in some runs. At 32 bytes it took 6.8 and 7.5 s.
 
 **A backlog entry goes when the prefix returns to what the peer has.** Otherwise prefixes that come and go would fill it
 without end.

@@ -74,3 +74,11 @@ To a peer this is the same as a frame that the network delayed: the batch was th
 - **A gate that woke in a handover held its frames for its own next term,** though the hosts had gone to the standby.
 - **The first model could not show that a member which is gone must not count as consenting.** It let a process crash
   only before it had left, and kept its answers readable afterwards.
+- **A correct model did not make correct code.** A second reader compared the two line by line after 10,000 clean seeds,
+  and found four differences. Each now has a unit test that failed first.
+  - A gate stopped fencing older terms once it had any high-water mark from a later one. The mark that stands in for a
+    lost one proves nothing, so a cut-off owner could go on beside the new one. The model had the guard.
+  - A host that had consented to the standby of the *next* term stopped asking for it, and nobody else would.
+  - A member that had forgotten how it left a term named the wrong successor, which counted as a veto. It now says that
+    it does not know, which is neither answer. The model had the same fault, and hid it by remembering more.
+  - An owner that had handed over named itself as the holder of the latest state.

@@ -68,18 +68,18 @@ typedef Term {
   byte first_earlier /* it lists the terms from this one on as not known to be dead */
 };
 
-/* LeftTerms: a bit for each term that a member has left, and for each that it left in favour of the standby. */
-#define LEFT_TERMS byte left; byte consented
+/* LeftTerms: a bit for each term that a member has left, and for how. It forgets how once a later term has started. */
+#define LEFT_TERMS byte left; byte consented; byte vetoed
 #define has_left(m, t) ((m.left & bit(t)) != 0)
 #define has_consented(m, t) ((m.consented & bit(t)) != 0)
-#define has_vetoed(m, t) (has_left(m, t) && !has_consented(m, t))
+#define has_vetoed(m, t) ((m.vetoed & bit(t)) != 0)
+#define has_standby(t) ((t) < terms && term[((t) < SLOTS -> (t) + 1 : 0)].is_standby)
 #define leave(m, t, successor) \
-  m.consented = m.consented | (!has_left(m, t) && term[successor].is_standby && (successor) == (t) + 1 -> bit(t) : 0); \
+  m.consented = m.consented | (has_standby(t) && (successor) == (t) + 1 -> bit(t) : 0); \
+  m.vetoed = m.vetoed | (has_standby(t) && (successor) != (t) + 1 -> bit(t) : 0); \
   m.left = m.left | bit(t); \
   m.running = (term_of(m.running) == (t) -> 0 : m.running)
-#define leave_below(m, t) \
-  m.left = m.left | below(t); \
-  m.consented = (m.consented & ~below(t)) | (term[t].is_standby -> bit((t) - 1) : 0)
+#define leave_below(m, t) m.left = m.left | below(t); m.consented = m.consented & ~below(t); m.vetoed = m.vetoed & ~below(t)
 
 typedef Gate {
   LEFT_TERMS;
@@ -199,7 +199,7 @@ active proctype controllers() {
 
 /* A process that is gone has forgotten what it left. A crash is like a long pause until someone asks, so it need not
    be modelled before then. */
-#define end(m) crashes++; m.gone = true; m.running = 0; m.left = 0; m.consented = 0
+#define end(m) crashes++; m.gone = true; m.running = 0; m.left = 0; m.consented = 0; m.vetoed = 0
 #define crash(m) d_step { self.asking != 0 && crashes < CRASHES && !m.gone; end(m) }
 #define crash_host(h) d_step { self.asking != 0 && crashes < CRASHES && (h) != NONE && !host[h].gone; end(host[h]) }
 
@@ -225,7 +225,7 @@ active proctype controllers() {
     :: epoch_of(back) > (e) && epoch[epoch_of(back)].base != 0 -> back = epoch[epoch_of(back)].base \
     :: else -> break \
     od; \
-    assert((e) >= epoch_of(heard) || back >= position(e, epoch[e].batches)); \
+    assert((e) >= epoch_of(heard) || (epoch_of(back) == (e) && back >= position(e, epoch[e].batches))); \
     heard_from[host_at(e)] = higher(heard_from[host_at(e)], e); \
     heard = higher(heard, position(e, epoch[e].batches)); \
     self.mark = higher(self.mark, position(e, epoch[e].batches)) \

@@ -124,7 +124,8 @@ void HostFsm::on_marker(Time now, const Process& from, const Marker& marker) {
   if (first) enter(flushing);
   marker_ = marker;
   repeat_stopped_at_ = now;
-  replica_->stop(now, marker, is_for_standby ? port_.self : latest_->members.owner.incarnation, first);
+  marker_for_ = is_for_standby ? port_.self : latest_->members.owner.incarnation;
+  replica_->stop(now, marker, marker_for_, first);
 }
 
 void HostFsm::on_caught_up(const Marker& marker) {

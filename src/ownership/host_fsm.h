@@ -103,8 +103,8 @@ class HostFsm {
   // What a host tells the next gate of its latest time as the owner.
   struct Ownership {
     std::optional<Time> expires_at;  // once it has stepped down or left: rule 4
-    Time fault_at = kNever;  // from which the customer had not recovered when this host took over or left
-    Epoch handed_over_to{};  // by the word of its own gate
+    Time fault_at = kNever;    // from which the customer had not recovered when this host took over or left
+    Incarnation next_owner{};  // to which it has handed over, by the word of its own gate
   };
 
   void enter(State next);
@@ -119,6 +119,7 @@ class HostFsm {
   void leave(Time now, const Process& asker, const LeaveRequest& request);
   void note_end_of_ownership(Time now);
   [[nodiscard]] LeaveAck leave_ack(Time now, Epoch term) const;
+  [[nodiscard]] std::optional<Members> consented_standby_term() const;
   [[nodiscard]] std::optional<Members> wanted_standby_term() const;
   Time ask_for_failover(Time now, Ready ready);
   void check_old_gate(Time now);
@@ -141,6 +142,7 @@ class HostFsm {
   std::optional<Term> latest_;
 
   Marker marker_;                                           // the latest that stopped it
+  Incarnation marker_for_{};                                // the next owner, for that marker
   Attempt settled_{};                                       // by the gate of the current term
   Position high_water_mark_;                                // in its last Serve
   std::optional<std::pair<ReplicaStatus, bool>> reported_;  // to it since, and whether that mark was reached

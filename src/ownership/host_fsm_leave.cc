@@ -36,7 +36,7 @@ void HostFsm::leave(Time now, const Process& asker, const LeaveRequest& request)
       old_gate_ = current_->gate;
     }
     if (is_by_own_gate && state_ == State::stopped && request.next == marker_.next)
-      ownership_.handed_over_to = request.next;
+      ownership_.next_owner = marker_for_;
     // A stopped owner stays as it is. Its followers still read its journal, and the next term may be its own.
     if (state_ != State::stopped) step_down(now);
   }
@@ -66,28 +66,38 @@ LeaveAck HostFsm::leave_ack(Time now, Epoch term) const {
   if (replica_ != nullptr) ack.assigned = replica_->status().assigned;
   if (wrote_.position.epoch == Epoch{} || wrote_.position.epoch < term) return ack;
   ack.high_water_mark = wrote_.position;
-  ack.holder = port_.self;
   ack.unexpired = ownership_.expires_at ? std::max(*ownership_.expires_at - now, Duration{}) : kExpiryWait;
   ack.outage = now - std::min(now, ownership_.fault_at);
-  ack.handed_over = term == term_of(wrote_.position.epoch) && ack.successor == ownership_.handed_over_to;
+  ack.handed_over = term == term_of(wrote_.position.epoch) && ownership_.next_owner != Incarnation{};
+  ack.holder = ack.handed_over ? ownership_.next_owner : port_.self;
   return ack;
 }
 
+// A host that has consented keeps asking until the standby term has started, as there is no way back.
+std::optional<Members> HostFsm::consented_standby_term() const {
+  std::optional<Members> consented;
+  const auto examine = [&](const Members& term) {
+    if (!left_.contains(term.epoch) || !term.has_standby_term(left_.successor_of(term.epoch))) return;
+    if (!left_.contains(next_term(term.epoch))) consented = term.standby_term();
+  };
+  if (current_) examine(*current_);
+  latest_->for_each_term(examine);
+  return consented;
+}
+
 // The owner asks for the standby when the gate on which the customer depends is silent. That is the gate of
-// its own term, or of the term in whose favour it has left. A host that has consented keeps asking until the
-// standby term has started, as there is no way back.
+// its own term, or of the term in whose favour it has left.
 std::optional<Members> HostFsm::wanted_standby_term() const {
-  if (!current_ || current_->epoch < term_of(epoch_)) return std::nullopt;
+  if (std::optional<Members> consented = consented_standby_term()) return consented;
+  if (state_ == State::following || current_->epoch < term_of(epoch_)) return std::nullopt;
   const bool has_left = left_.contains(current_->epoch);
-  if (!has_left && (state_ == State::following || port_.liveness(current_->gate) < Liveness::silent))
+  if (!has_left && port_.liveness(current_->gate) < Liveness::silent) return std::nullopt;
+  const std::optional<Members> term = has_left ? resolve(left_.successor_of(current_->epoch)) : current_;
+  if (!term || !term->standby || left_.contains(term->epoch) || left_.contains(next_term(term->epoch)) ||
+      port_.liveness(term->gate) < Liveness::silent) {
     return std::nullopt;
-  const Epoch awaited = has_left ? left_.successor_of(current_->epoch) : current_->epoch;
-  const std::optional<Members> term = resolve(awaited);
-  if (!term || left_.contains(awaited)) return std::nullopt;
-  if (current_->has_standby_term(awaited)) return term;
-  if (state_ == State::following || !term->standby || port_.liveness(term->gate) < Liveness::silent)
-    return std::nullopt;
-  return left_.contains(next_term(awaited)) ? std::nullopt : std::optional(term->standby_term());
+  }
+  return term->standby_term();
 }
 
 Time HostFsm::ask_for_failover(Time now, Ready ready) {

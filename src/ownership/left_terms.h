@@ -13,9 +13,9 @@ class LeftTerms {
  public:
   [[nodiscard]] bool contains(Epoch term) const { return term < started_ || successors_.contains(term); }
 
-  // Of a term that has been left.
+  // Of a term that has been left. Zero, which is neither consent nor veto, once a later term has started.
   [[nodiscard]] Epoch successor_of(Epoch term) const {
-    return term < started_ ? started_ : successors_.at(term);
+    return term < started_ ? Epoch{} : successors_.at(term);
   }
 
   // A term that has been left already keeps its first successor.

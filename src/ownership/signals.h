@@ -56,7 +56,7 @@ struct LeaveRequest {
 // I will never again act in `term`.
 struct LeaveAck {
   Epoch term{};
-  Epoch successor{};    // in whose favour I first left it
+  Epoch successor{};    // in whose favour I first left it, if I still know
   Revision revision{};  // the latest config by which I know an owner to have acted
   Revision assigned{};  // from a host, as in Ready
 

@@ -46,7 +46,9 @@ bool TermFencing::poll(Time now, const Approach& approach) {
   while (!remaining_.empty() && settle(now, remaining_.back())) {
     const Epoch dead = remaining_.back().members.epoch;
     remaining_.pop_back();
-    if (term_of(inheritance_.high_water_mark.epoch) >= dead) remaining_.clear();
+    // A term that started had outlived all before it. A mark that was lost has no holder, and shows nothing.
+    if (inheritance_.holder != Incarnation{} && term_of(inheritance_.high_water_mark.epoch) >= dead)
+      remaining_.clear();
     ask_at_ = now;
   }
   if (remaining_.empty()) return true;
@@ -81,7 +83,8 @@ bool TermFencing::has_consented(const Members& term, const Process& member) cons
 }
 
 bool TermFencing::has_vetoed(const Members& term, const Process& member) const {
-  return answer(term, member) != nullptr && !has_consented(term, member);
+  const Answer* found = answer(term, member);
+  return found != nullptr && found->ack.successor != Epoch{} && !has_consented(term, member);
 }
 
 // A standby needs the consent of the gate or of every host, so the gate and any one host can bar it.

@@ -9,9 +9,10 @@ constexpr Cost kPeerScanCost = 10;
 
 constexpr Cost kEvictionSlice = 300 * kMicrosecond;
 
-// A whole table's worth of well-packed UPDATEs fits, so a peer that is merely slower than the sender is still
-// sent them well packed.
-uint64_t log_bound(const TableState& table) { return 32 * 1024 + 16 * table.entries.size(); }
+// A whole table's worth of UPDATEs fits, even if every route comes twice. So a peer that is merely slower
+// than the sender is still sent them well packed. A backlog is sent in the order of its prefixes, which takes
+// several times the bytes.
+uint64_t log_bound(const TableState& table) { return 32 * 1024 + 32 * table.entries.size(); }
 
 // Each peer has a trie of its own, so they soon outgrow the cache together.
 Cost backlog_cost(const TableState& table, const Prefix& prefix) {

@@ -131,6 +131,24 @@ TEST_F(OwnerWithStandby, AsksForTheNextStandbyIfTheGateFailsJustAfterAHandover) 
   EXPECT_EQ(peers.take<Ready>(kStandby)->term, Epoch{8});
 }
 
+TEST_F(OwnerWithStandby, NamesTheNextOwnerAsTheHolderOnceItHasHandedOver) {
+  host.assign(kProtectedMove);
+  host.on_wrote({{Epoch{2}, 5}});
+  tell(kGate, Marker{Epoch{2}, Epoch{6}, Attempt{1}});
+  host.poll({});
+  tell(kGate, LeaveRequest{.term = Epoch{2}, .next = Epoch{6}, .gate_unexpired = Duration{}});
+  EXPECT_EQ(peers.take<LeaveAck>(kGate)->holder, kTarget.incarnation);
+}
+
+TEST_F(OwnerWithStandby, KeepsAskingForTheNextTermsStandbyOnceItHasConsented) {
+  host.assign({{Epoch{6}, kOtherGate, kOwner, kShadow, kStandby}, {kProtected}});
+  tell(kGate, LeaveRequest{.term = Epoch{2}, .next = Epoch{6}, .gate_unexpired = Duration{}});
+  tell(kStandby, LeaveRequest{Epoch{6}, Epoch{8}});
+  host.poll({});
+  const auto ready = peers.take<Ready>(kStandby);
+  EXPECT_TRUE(ready && ready->term == Epoch{8});
+}
+
 TEST_F(OwnerWithStandby, AnnouncesItselfAgainWhenTheOldGateWakes) {
   peers.set(kGate, Liveness::silent);
   tell(kStandby, for_standby);

@@ -106,6 +106,32 @@ TEST_F(Standby, TakesOverOnlyIfItHasEveryPathOfTheGatesAndMore) {
   EXPECT_TRUE(peers.take<LeaveRequest>(kGate));
 }
 
+class GateOfALaterTerm : public GateTest {
+ protected:
+  GateOfALaterTerm() : GateTest(kOtherGate) {}
+
+  const Term move{{Epoch{6}, kOtherGate, kTarget}, {kProtected}};
+};
+
+TEST_F(GateOfALaterTerm, StillFencesTheParentWhenTheStandbyTermTookItsMarkAlong) {
+  for (const Process& member : {kGate, kOwner, kShadow}) peers.set(member, Liveness::long_down);
+  peers.set(kStandby, Liveness::gone);
+  gate.assign(now, move, Duration{});
+  for (int round = 0; round < 2; ++round, now += kExpiryWait) tell(kTarget, Ready{Epoch{6}, true});
+  EXPECT_EQ(gate.epoch(), Epoch{});
+}
+
+TEST_F(GateOfALaterTerm, TakesNoVetoFromAHostThatHasForgottenHowItLeft) {
+  gate.assign(now, move, Duration{});
+  tell(kTarget, Ready{Epoch{6}, true});
+  LeftTerms left;
+  left.leave(Epoch{2}, Epoch{4});
+  left.leave_below(Epoch{6});
+  tell(kGate, left_for(2, 6));
+  tell(kShadow, LeaveAck{Epoch{2}, left.successor_of(Epoch{2})});
+  EXPECT_EQ(gate.epoch(), Epoch{});
+}
+
 class GateWithStandby : public GateTest {
  protected:
   GateWithStandby() : GateTest(kGate) {
