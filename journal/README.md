@@ -88,6 +88,8 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 | [releases](releases.md) | A site has one format, which the leader chooses from what its nodes speak. |
 | [seeing](seeing.md) | Traces run the real forwarder, captures are taken at the gate, and pages are made in slices. |
 | [bounded-queries](bounded-queries.md) | Pages are cut by bytes, made as the customer's own long work, and cancelled; each token has a rate limit. Every assertion was checked against outside sizes. |
+| [a-flood-at-the-api](a-flood-at-the-api.md) | Bounding handshakes did not end the collapse. A token over its limit must be refused before the leader is asked. |
+| [the-leader-doubts-itself](the-leader-doubts-itself.md) | The leader's lateness is no node's silence, and only a term's members can make it overdue. |
 | [shares-of-circuits](shares-of-circuits.md) | Each circuit is guaranteed a part of the control rate, and borrows the rest; neighbours have a dynamic threshold. |
 | [lost-sessions-in-a-drain](lost-sessions-in-a-drain.md) | A drain waits 10 s for lost sessions, and then ends and names the customers. |
 | [bmp](bmp.md) | Each sandbox has its own connection to the collector, with a bounded queue. |

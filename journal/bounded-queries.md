@@ -67,7 +67,7 @@ With the lab's `heavy` flood a drain took 26 s, and ended only when the flood di
 whatever the attributes. The debt now counts their bytes. That alone did not help while slices of routing took 50 ms; with
 those bounded too, the copy is about as large as the sandbox.
 
-## Open: a collapse into handshakes
+## A collapse into handshakes
 
 `hostile-customers.yaml` was run six times with slices bounded, unpinned, on a machine that had other work. It passed the
 one run in which a node waited for a core for 5 s of the 45. In the others a node waited for 21 to 40 s. Two of those
@@ -76,8 +76,8 @@ harm began with the flood of queries: 87% of them failed, and the controllers to
 
 We read that as follows, but have not shown it. Once a TLS handshake takes longer than a client waits (500 ms, for the
 lab and for a follower), each request opens a new connection, and hundreds of runnable threads take the cores from
-whatever shares them. The rate limit cannot help, since it comes after the handshake. Bounding the handshakes in progress
-is the next thing to try.
+whatever shares them. The rate limit cannot help, since it comes after the handshake. That proved to be
+half of it: see [a flood at the API](a-flood-at-the-api.md).
 
 ## Every assertion
 

@@ -8,7 +8,9 @@
 
 #include "base/time.h"
 #include "config/text.h"
+#include "controller/api/responses.h"
 #include "daemon/web_page.h"
+#include "runtime/system.h"
 
 namespace perch::daemon {
 namespace {
@@ -141,7 +143,7 @@ Response ApiServer::serve(const httplib::Request& http, const httplib::ContentRe
   connection.admit(0);
   const size_t client = client_of(request);
   if (request.method == "GET" && !is_long_poll(request)) connection.make_closable(client);
-  Response response = answer(std::move(request), http);
+  Response response = answer_unless_throttled(std::move(request), http);
   connection.make_closable(client);
   return response;
 }
@@ -167,11 +169,22 @@ std::optional<Response> ApiServer::check_sender(const controller::Request& reque
   controller::Request question = request;
   question.method = "GET";
   question.path = "/v1/whoami";
-  Response response = answer(question, {.target = question.path});
+  Response response = answer_unless_throttled(question, {.target = question.path});
   if (response.status != 200) return response;
   if (response.body.find(R"("role":"customer")") != std::string::npos)
     return controller::forbidden("a customer's token may only read");
   return std::nullopt;
+}
+
+Response ApiServer::answer_unless_throttled(controller::Request request, const httplib::Request& http) {
+  const size_t client = client_of(request);
+  if (!throttle_.begin(client, runtime::monotonic_now()))
+    return controller::rate_limited("this token is over its limit; wait a moment and try again");
+  bool was_rate_limited = false;
+  const absl::Cleanup end = [&] { throttle_.end(client, was_rate_limited, runtime::monotonic_now()); };
+  Response response = answer(std::move(request), http);
+  was_rate_limited = response.status == 429;
+  return response;
 }
 
 Response ApiServer::answer(controller::Request request, const httplib::Request& http) {

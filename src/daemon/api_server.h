@@ -9,6 +9,7 @@
 #include "controller/api/api.h"
 #include "daemon/client_slots.h"
 #include "daemon/http_server.h"
+#include "daemon/throttle.h"
 #include "security/api_connections.h"
 
 namespace perch::daemon {
@@ -39,6 +40,7 @@ class ApiServer {
   std::optional<controller::Response> check_sender(const controller::Request& request);
   std::optional<controller::Response> read_body(const httplib::ContentReader& content, std::string& body,
                                                 size_t& received);
+  controller::Response answer_unless_throttled(controller::Request request, const httplib::Request& http);
   controller::Response answer(controller::Request request, const httplib::Request& http);
   controller::Response ask_handler(controller::Request& request);
   controller::Response forward_in_turn(const httplib::Request& http, controller::Request request,
@@ -49,6 +51,7 @@ class ApiServer {
   Handler handler_;
   std::atomic<bool> stopping_ = false;
   std::atomic<size_t> body_bytes_ = 0;  // of all requests in progress
+  Throttle throttle_;
   ClientSlots forwarded_{kMaxForwardedForToken};
   security::ApiConnections to_leader_;
   std::unique_ptr<HttpServer> server_;

@@ -1,49 +1,58 @@
 #pragma once
 
-// Bounds the CPU time that strangers can make a server spend on TLS handshakes, and shares it among their
-// addresses. For any number of threads.
+// Accepted connections that wait for their TLS handshake. It bounds the CPU time that strangers can make a
+// server spend, and shares it among their addresses. For any number of threads.
 
 #include <condition_variable>
-#include <functional>
+#include <deque>
 #include <list>
 #include <mutex>
+#include <optional>
+#include <stop_token>
 
 #include "base/time.h"
+#include "runtime/descriptor.h"
 
 namespace perch::daemon {
 
 class HandshakeQueue {
  public:
   struct Limits {
+    size_t waiting = 256;
     size_t at_once = 4;
-    int percent_of_core = 25;
-    Duration burst = 2s;  // the share of this much time may be used at once
+    int percent_of_core = 10;
+    Duration burst = 5s;  // the share of this much time may be used at once
   };
 
   explicit HandshakeQueue(Limits limits) : limits_(limits) {}
 
-  // Waits until a handshake may begin. Addresses take turns. Of one address the newest goes first, as it is
-  // the least likely to be given up before it ends. False if `give_up`, which is asked now and then.
-  bool enter(uint32_t address, const std::function<bool()>& give_up);
-  void leave();
+  // If too many wait, the address that has the most loses its oldest.
+  void add(uint32_t address, runtime::Descriptor socket);
+
+  // Waits until a handshake may begin, which end_turn() must follow. Addresses take turns. Of one address the
+  // newest goes first, as its client is the least likely to give up. One that has given up is dropped.
+  std::optional<runtime::Descriptor> take_turn(const std::stop_token& stop);
+  void end_turn();
 
   void charge(Duration cpu_time);
-
-  [[nodiscard]] size_t waiting() const;
 
  private:
   struct Address {
     uint32_t value;
-    std::list<std::condition_variable*> waiters;  // the newest first
+    std::deque<runtime::Descriptor> sockets;  // the oldest first
   };
 
-  void wake_next();
+  runtime::Descriptor take_next();
 
   const Limits limits_;
-  mutable std::mutex mutex_;
+  std::mutex mutex_;
+  std::condition_variable_any changed_;
   std::list<Address> addresses_;  // the next first
+  size_t waiting_ = 0;
   size_t running_ = 0;
-  Time affordable_at_ = Time::min();
+  Time affordable_at_{};
 };
+
+bool has_hung_up(int socket);
 
 }  // namespace perch::daemon

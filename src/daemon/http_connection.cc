@@ -19,13 +19,6 @@ constexpr Duration kLinger = 500ms;
 
 thread_local HttpConnection* current_connection = nullptr;
 
-Endpoint remote_end_of(int socket) {
-  sockaddr_in address{};
-  socklen_t size = sizeof address;
-  getpeername(socket, reinterpret_cast<sockaddr*>(&address), &size);
-  return runtime::to_endpoint(address);
-}
-
 bool wait_for(int socket, short event, Time deadline) {
   pollfd wanted{socket, event};
   const auto left =
@@ -36,6 +29,13 @@ bool wait_for(int socket, short event, Time deadline) {
 }
 
 }  // namespace
+
+Endpoint remote_end_of(int socket) {
+  sockaddr_in address{};
+  socklen_t size = sizeof address;
+  getpeername(socket, reinterpret_cast<sockaddr*>(&address), &size);
+  return runtime::to_endpoint(address);
+}
 
 HttpConnection& HttpConnection::current() { return *current_connection; }
 
@@ -77,10 +77,7 @@ void HttpConnection::admit(size_t body_bytes) {
   deadline_ = monotonic_now() + kPatience;
 }
 
-bool HttpConnection::has_hung_up() const {
-  pollfd wanted{socket_, POLLRDHUP};
-  return poll(&wanted, 1, 0) > 0;
-}
+bool HttpConnection::has_hung_up() const { return daemon::has_hung_up(socket_); }
 
 bool HttpConnection::is_controller() const {
   const auto peer = tls_ ? security::peer_of(*tls_) : std::nullopt;
@@ -103,19 +100,17 @@ ssize_t HttpConnection::transfer(short event, auto plain, auto encrypted) {
   return -1;
 }
 
-// Only the answer to the client's first bytes waits for a turn. A client that is slow must not keep one.
+// The turn ends with the answer to the client's first bytes. A client that is slow must not keep it.
 bool HttpConnection::shake_hands(HandshakeQueue& queue) {
   if (!tls_) return true;
   deadline_ = monotonic_now() + kIdleTime;
-  if (!wait_for(socket_, POLLIN, deadline_)) return false;
-  if (!queue.enter(remote_.address.value, [this] { return has_hung_up(); })) return false;
-  deadline_ = monotonic_now() + kIdleTime;
   bool has_turn = true;
+  Duration charged{};  // the thread is new, and its start counts too
   const auto step = [&] {
-    const Duration before = runtime::thread_cpu_time();
     const int done = SSL_do_handshake(tls_.get());
-    queue.charge(runtime::thread_cpu_time() - before);
-    if (std::exchange(has_turn, false)) queue.leave();
+    const Duration used = runtime::thread_cpu_time();
+    queue.charge(used - std::exchange(charged, used));
+    if (std::exchange(has_turn, false)) queue.end_turn();
     return done;
   };
   return transfer(POLLIN, step, step) > 0;

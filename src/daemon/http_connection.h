@@ -11,6 +11,8 @@
 
 namespace perch::daemon {
 
+Endpoint remote_end_of(int socket);
+
 class HttpConnection final : public httplib::Stream {
  public:
   // The one whose request this thread is handling.
@@ -20,7 +22,7 @@ class HttpConnection final : public httplib::Stream {
   HttpConnection(int socket, SSL_CTX* tls);
   ~HttpConnection() override;
 
-  // False if it fails, or if the client gives up before its turn.
+  // Ends the turn that `queue` gave. False if the handshake fails.
   bool shake_hands(HandshakeQueue& queue);
 
   // False if none comes in time.

@@ -10,27 +10,21 @@ constexpr size_t kMaxThreads = 2 * kMaxConnections;
 
 }  // namespace
 
-// With httplib's fixed pool, a few idle connections or long polls would keep everyone else waiting.
+// With httplib's fixed pool, a few idle connections or long polls would keep everyone else waiting. So each
+// connection gets a thread, but only with its turn for a handshake: a flood must not slow the listener.
 class HttpServer::Threads final : public httplib::TaskQueue {
  public:
-  explicit Threads(HttpServer& server) : server_(server) {}
-
-  void enqueue(std::function<void()> serve) override {
-    std::unique_lock lock(server_.mutex_);
-    while (server_.threads_ - server_.closed_ >= kMaxConnections || server_.threads_ >= kMaxThreads) {
-      if (server_.threads_ >= kMaxThreads || !server_.make_way()) server_.ended_.wait_for(lock, 100ms);
-    }
-    ++server_.threads_;
-    std::thread([&server = server_, serve = std::move(serve)] {
-      serve();
-      OPENSSL_thread_stop();  // while the process is sure to be there
-      const std::scoped_lock done(server.mutex_);
-      --server.threads_;
-      server.ended_.notify_one();
-    }).detach();
+  explicit Threads(HttpServer& server) : server_(server) {
+    if (!server.tls_) return;
+    starter_ = std::jthread([&server](const std::stop_token& stop) {
+      while (auto socket = server.handshakes_.take_turn(stop)) server.start_thread(*std::move(socket));
+    });
   }
 
+  void enqueue(std::function<void()> accept) override { accept(); }
+
   void shutdown() override {
+    starter_ = {};
     std::unique_lock lock(server_.mutex_);
     for (const HttpConnection* connection : server_.connections_) ::shutdown(connection->socket(), SHUT_RD);
     server_.ended_.wait(lock, [this] { return server_.threads_ == 0; });
@@ -38,6 +32,7 @@ class HttpServer::Threads final : public httplib::TaskQueue {
 
  private:
   HttpServer& server_;
+  std::jthread starter_;
 };
 
 HttpServer::HttpServer(const security::Credentials* credentials) {
@@ -60,6 +55,8 @@ Result<std::jthread> HttpServer::start(Endpoint local) {
   if (!bind_to_port(to_string(local.address), local.port))
     return runtime::system_failure(fmt::format("cannot listen on TCP {}", local));
   ::listen(svr_sock_, SOMAXCONN);  // httplib was compiled with a backlog of 5
+  const int wait_s = 1;            // for the client's first bytes, so that its turn is not spent on nothing
+  if (tls_) setsockopt(svr_sock_, IPPROTO_TCP, TCP_DEFER_ACCEPT, &wait_s, sizeof wait_s);
 
   std::jthread listener([this] { listen_after_bind(); });
   while (!is_running()) std::this_thread::sleep_for(1ms);  // or stop() would be missed
@@ -105,7 +102,28 @@ bool HttpServer::make_way() {
 }
 
 bool HttpServer::process_and_close_socket(int socket) {
-  const runtime::Descriptor owned(socket);
+  runtime::Descriptor owned(socket);
+  tls_ ? handshakes_.add(remote_end_of(socket).address.value, std::move(owned))
+       : start_thread(std::move(owned));
+  return true;
+}
+
+void HttpServer::start_thread(runtime::Descriptor socket) {
+  std::unique_lock lock(mutex_);
+  while (threads_ - closed_ >= kMaxConnections || threads_ >= kMaxThreads) {
+    if (threads_ >= kMaxThreads || !make_way()) ended_.wait_for(lock, 100ms);
+  }
+  ++threads_;
+  std::thread([this, socket = std::move(socket)] {
+    serve(socket.get());
+    OPENSSL_thread_stop();  // while the process is sure to be there
+    const std::scoped_lock done(mutex_);
+    --threads_;
+    ended_.notify_one();
+  }).detach();
+}
+
+void HttpServer::serve(int socket) {
   HttpConnection connection(socket, tls_.get());
   std::unique_lock lock(mutex_);
   connections_.push_back(&connection);
@@ -126,7 +144,6 @@ bool HttpServer::process_and_close_socket(int socket) {
   lock.lock();
   if (connections_.remove(&connection) == 0) --closed_;
   lock.unlock();
-  return true;
 }
 
 }  // namespace perch::daemon

@@ -26,6 +26,8 @@ class HttpServer final : public httplib::Server {
   class Threads;
 
   bool process_and_close_socket(int socket) override;
+  void start_thread(runtime::Descriptor socket);
+  void serve(int socket);
   bool make_way();
 
   security::Owned<SSL_CTX, SSL_CTX_free> tls_;

@@ -232,6 +232,27 @@ TEST_F(Api, ReadsThatWaitForASlowLeaderKeepNobodyElseOut) {
   EXPECT_EQ(httplib::Client(to_string(leader_at.address), kPort).Get("/v1/status")->status, 200);
 }
 
+TEST_F(Api, ATokenOverItsLimitIsRefusedWithoutAskingTheLeader) {
+  std::atomic<size_t> arrived = 0;
+  std::array<Reply, Throttle::kAtOnce> held;
+  leader = *ApiServer::open(leader_at, nullptr, [&](const Request& request, const Reply& reply) {
+    if (request.path != "/v1/x") return reply({.status = request.path == "/v1/over" ? 429 : 200});
+    held.at(arrived++) = reply;
+  });
+  std::vector<runtime::Descriptor> flood;
+  while (flood.size() < held.size())
+    flood.push_back(send_from(test::own_address(2), leader_at, kFloodRequest));
+  while (arrived < held.size()) std::this_thread::sleep_for(1ms);
+
+  httplib::Client plain(to_string(leader_at.address), kPort);
+  const httplib::Headers flooder{{"Authorization", "Bearer flood"}};
+  EXPECT_EQ(plain.Get("/v1/status", flooder)->status, 200);
+  EXPECT_EQ(plain.Get("/v1/over", flooder)->status, 429);
+  EXPECT_EQ(plain.Get("/v1/status", flooder)->status, 429);
+  EXPECT_EQ(plain.Get("/v1/status")->status, 200);
+  leader.reset();
+}
+
 TEST_F(Api, AClientThatHasGivenUpCostsNoHandshake) {
   start_leader([](const Request&, const Reply& reply) { reply({}); });
   const auto credentials = test::credentials_for({"h", security::NodeRole::host, test::own_address(2)});

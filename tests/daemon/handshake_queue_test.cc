@@ -1,51 +1,65 @@
 #include "daemon/handshake_queue.h"
 
-#include <thread>
-
 #include <gtest/gtest.h>
+#include <sys/socket.h>
 
 #include "runtime/system.h"
 
 namespace perch::daemon {
 namespace {
 
-bool never() { return false; }
+// Each client sends one letter, its name. Capitals come from another address.
+class Clients {
+ public:
+  Clients(HandshakeQueue& queue, std::string_view names) : queue_(queue) {
+    for (const char name : names) {
+      std::array<int, 2> ends{};
+      socketpair(AF_UNIX, SOCK_STREAM, 0, ends.data());
+      send(ends[0], &name, 1, 0);
+      sockets_.emplace(name, runtime::Descriptor(ends[0]));
+      queue.add(name < 'a' ? 2 : 1, runtime::Descriptor(ends[1]));
+    }
+  }
+
+  void hang_up(char name) { sockets_.erase(name); }
+
+  std::string serve(size_t count, Duration cost = 0s) {
+    std::string names(count, ' ');
+    for (char& name : names) {
+      recv(queue_.take_turn({})->get(), &name, 1, 0);
+      queue_.charge(cost);
+      queue_.end_turn();
+    }
+    return names;
+  }
+
+ private:
+  HandshakeQueue& queue_;
+  std::map<char, runtime::Descriptor> sockets_;
+};
 
 TEST(HandshakeQueue, AddressesTakeTurnsAndTheNewestOfEachGoesFirst) {
-  HandshakeQueue queue({.at_once = 1});
-  ASSERT_TRUE(queue.enter(1, never));
-  std::string order;
-  std::vector<std::jthread> clients;
-  for (const char name : std::string("abcdZ")) {
-    clients.emplace_back([&, name] {
-      queue.enter(name == 'Z' ? 2 : 1, never);
-      order += name;
-      queue.leave();
-    });
-    while (queue.waiting() < clients.size()) std::this_thread::sleep_for(1ms);
-  }
-  queue.leave();
-  clients.clear();
-  EXPECT_EQ(order, "dZcba");
+  HandshakeQueue queue({});
+  EXPECT_EQ(Clients(queue, "abcdZ").serve(5), "dZcba");
 }
 
 TEST(HandshakeQueue, HandshakesGetOnlyTheirShareOfACore) {
   HandshakeQueue queue({.percent_of_core = 25, .burst = 0s});
   const Time began = runtime::monotonic_now();
-  for (int handshake = 0; handshake <= 10; ++handshake) {
-    ASSERT_TRUE(queue.enter(1, never));
-    queue.charge(5ms);
-    queue.leave();
-  }
+  Clients(queue, "abcdefghijk").serve(11, 5ms);
   EXPECT_GE(runtime::monotonic_now() - began, 200ms);
 }
 
-TEST(HandshakeQueue, AClientThatGivesUpLeavesTheQueue) {
+TEST(HandshakeQueue, AClientThatHasGivenUpGetsNoTurn) {
   HandshakeQueue queue({});
-  queue.charge(1h);
-  int asked = 0;
-  EXPECT_FALSE(queue.enter(1, [&] { return ++asked > 1; }));
-  EXPECT_EQ(queue.waiting(), 0);
+  Clients clients(queue, "abc");
+  clients.hang_up('c');
+  EXPECT_EQ(clients.serve(2), "ba");
+}
+
+TEST(HandshakeQueue, AFloodPushesOutOnlyItsOwn) {
+  HandshakeQueue queue({.waiting = 3});
+  EXPECT_EQ(Clients(queue, "Zabcde").serve(3), "Zed");
 }
 
 }  // namespace
