@@ -15,7 +15,7 @@ admin has the same address as the flood. The machine had other work, which varie
 | before | 1 | 17,030 | 13 | never accepted |
 | handshakes wait on their threads, for a quarter of a core; 12 forwarded for a token | 2 | 17,390 and 17,710 | 41 and 20 | never accepted |
 | they wait as bare sockets, for a tenth of a core | 2 | 17,648 and 17,851 | 57 and 38 | not acknowledged; the leader lost the lead |
-| and a token that was rate-limited gets four requests at once | 1 | 369 | 54 | 4.9 s |
+| and a token that was rate-limited gets four requests at once | 2 | 369 and 98 | 54 and 54 | 4.9 and 9.3 s |
 
 ## What we learned
 
