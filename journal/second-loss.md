@@ -52,7 +52,8 @@ End-of-RIB that follows, a peer that ignores the F bits starts its timers again.
 Reading found one case that was not on the list. A shadow in step may take over late, as when it waits for a fence. It
 resumed connections that the peers had long closed, and treated their resets as ordinary ones, with 100 s for End-of-RIB
 from then. It now restarts each session on which it has been silent for the hold time, with deadlines from the silence.
-If another session turns out to have ended too, its 100 s run from the outage that the gate reported. That outage alone
+If another session turns out to have ended too, its 80 s run from the outage that the gate reported, and the next OPEN
+offers 30 s. (At first that OPEN offered 110 s, which reopened the second loss for this one case.) That outage alone
 never resets a session, because it may be overstated.
 
 ## Stale routes under a prefix limit

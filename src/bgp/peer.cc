@@ -51,7 +51,7 @@ void Peer::enrol(PeerContext& context, const PeerConfig& config) {
   counters_ = {};
   has_sent_table_ = true;  // it had none before the restart
   told_ = false;
-  stale_there_until_ = kNever;
+  stale_there_until_ = resumed_after_ = kNever;
 }
 
 void Peer::retire(PeerContext& context) {
@@ -76,8 +76,7 @@ void Peer::restart(PeerContext& context) {
 // The peer may have ended the session all the same: some shorten their hold timers, and the clock of a copy
 // misses the time for which a batch waited at a paused host. The peer's next segment will tell.
 void Peer::resume(Time now, Duration outage) {
-  if (session_.established() != nullptr)
-    stale_there_until_ = std::min(stale_there_until_, now - outage + kLongestRefresh);
+  if (session_.established() != nullptr) resumed_after_ = std::min(resumed_after_, now - outage);
   session_.resume(now);
   last_update_ = now;
 }
@@ -105,7 +104,7 @@ bool Peer::on_segment(PeerContext& context, const tcp::Segment& segment, uint8_t
   // An End-of-RIB counts once it has arrived: the connection may yet be lost with it.
   if (const Channel* channel = session_.established();
       channel != nullptr && channel->has_delivered_end_of_rib()) {
-    stale_there_until_ = kNever;
+    stale_there_until_ = resumed_after_ = kNever;
     context.eventful |= !told_ && context.recovery.active();
     told_ = true;
   }
@@ -160,6 +159,7 @@ void Peer::on_established(PeerContext& context, const Channel& channel) {
   last_update_ = context.now;
   owes_end_of_rib_ = true;
   if (context.now - kPeersMargin >= stale_there_until_) stale_there_until_ = kNever;
+  if (context.now - kPeersMargin - kLongestRefresh >= resumed_after_) resumed_after_ = kNever;
   if (channel.families().has(AfiSafi::rt_constraint)) send_memberships(context.now);
   start_export_if_allowed(context);
   context.eventful = true;

@@ -109,8 +109,8 @@ class Peer {
 
   template <class Archive>
   void fields(Archive& archive) {
-    archive(circuit_, id_, session_, stale_, counters_, last_update_, stale_there_until_, awaited_,
-            exporting_, owes_end_of_rib_, view_changed_, awaits_bfd_, has_sent_table_, told_);
+    archive(circuit_, id_, session_, stale_, counters_, last_update_, stale_there_until_, resumed_after_,
+            awaited_, exporting_, owes_end_of_rib_, view_changed_, awaits_bfd_, has_sent_table_, told_);
     archive.require(!exporting_ || session_.established() != nullptr);
   }
 
@@ -155,6 +155,7 @@ class Peer {
   PeerCounters counters_;
   Time last_update_{};
   Time stale_there_until_ = kNever;  // while the peer may hold routes from a session that was reset
+  Time resumed_after_ = kNever;      // the fault, while the peer may hold stale routes from before it
   AfiSafiSet awaited_;               // the End-of-RIBs that have yet to come in this session
   bool exporting_ = false;
   bool owes_end_of_rib_ = false;
@@ -180,7 +181,8 @@ class Peer::Listener final : public SessionListener {
   [[nodiscard]] size_t prefixes_read() const { return prefixes_read_; }
 
   [[nodiscard]] Open offer() const override {
-    return context_.recovery.offer(context_.now, peer_.session_.settings(), peer_.told_);
+    return context_.recovery.offer(context_.now, peer_.session_.settings(), peer_.told_,
+                                   peer_.resumed_after_);
   }
   void on_established(const Channel& channel) override { peer_.on_established(context_, channel); }
   void on_down(const Channel& channel, bool graceful) override { peer_.on_down(context_, channel, graceful); }

@@ -83,7 +83,8 @@ void Peer::send_end_of_rib(PeerContext& context) {
 
 Time Peer::end_of_rib_deadline(const Recovery& recovery) const {
   if (!owes_end_of_rib_ || !exporting_) return kNever;
-  return std::min(stale_there_until_, told_ ? kNever : recovery.end_of_rib_deadline());
+  return std::min({stale_there_until_, Recovery::end_of_rib_deadline(resumed_after_),
+                   told_ ? kNever : recovery.end_of_rib_deadline()});
 }
 
 // A peer that reads too slowly would keep a predecessor's routes for as long as the session lasts. A reset

@@ -70,9 +70,10 @@ Time Recovery::next_deadline(Time now) const {
   return next;
 }
 
-Open Recovery::offer(Time now, const SessionSettings& settings, bool told) const {
+Open Recovery::offer(Time now, const SessionSettings& settings, bool told, Time resumed_after) const {
   const bool restarted = active() && !told;
-  const bool continues_predecessor = restarted && now < end_of_rib_deadline();
+  const bool continues_predecessor = (restarted && now < end_of_rib_deadline()) ||
+                                     (resumed_after != kNever && now < end_of_rib_deadline(resumed_after));
   const Retention retention = continues_predecessor ? kShortRetention : kWholeRetention;
   const seconds longest_hold = (settings.graceful_restart ? retention : kWholeRetention).longest_hold;
   Open open{.asn = settings.local_asn,
@@ -86,7 +87,9 @@ Open Recovery::offer(Time now, const SessionSettings& settings, bool told) const
 }
 
 // GoBGP keeps old routes even when the F bits are clear, so after a late start End-of-RIB is due at once.
-Time Recovery::end_of_rib_deadline() const { return active() ? fault_ + kEndOfRibAfter : kNever; }
+Time Recovery::end_of_rib_deadline() const { return end_of_rib_deadline(active() ? fault_ : kNever); }
+
+Time Recovery::end_of_rib_deadline(Time fault) { return fault == kNever ? kNever : fault + kEndOfRibAfter; }
 
 Time Recovery::stale_deadline() const { return active() ? fault_ + kGiveUpAfter : Time::min(); }
 

@@ -31,8 +31,10 @@ class Recovery {
   void advance(Time now, const Progress& progress);
   [[nodiscard]] Time next_deadline(Time now) const;
 
-  // `told` is whether this peer has acknowledged an End-of-RIB since the restart.
-  [[nodiscard]] Open offer(Time now, const SessionSettings& settings, bool told) const;
+  // `told` is whether this peer has acknowledged an End-of-RIB since the restart. `resumed_after` is the
+  // fault after which its session was resumed, for as long as the peer has not shown that it went on too.
+  [[nodiscard]] Open offer(Time now, const SessionSettings& settings, bool told, Time resumed_after) const;
+  [[nodiscard]] static Time end_of_rib_deadline(Time fault);
 
   // It lasts for as long as some peer may hold routes from before the fault.
   [[nodiscard]] bool active() const { return stage_ != Stage::over; }

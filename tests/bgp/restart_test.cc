@@ -446,7 +446,9 @@ TEST(Resume, CountsFromTheOutageIfASessionTurnsOutToHaveEnded) {
   sim.works = false;
   sim.reflector(0).close();
   sim.speaker().resume(sim.now, 60s);
-  sim.run_for(39s);
+  sim.run_for(19s);
+  EXPECT_EQ(total_offered_s(sim.reflector(0).received_open), 30)
+      << "or a second loss would prolong the routes";
   EXPECT_TRUE(sim.reflector(0).end_of_ribs.empty());
   sim.run_for(2s);
   EXPECT_TRUE(sim.reflector(0).has_end_of_rib(AfiSafi::vpnv4));
