@@ -116,10 +116,13 @@ class Backbone:
     def configure_reflector(self):
         self.reflector.reflect(self.site.perch(f"reflector-config {self.reflector.name}"))
 
-    def start(self, wait=True):
-        self.apply()
+    def start_moves(self):
         if self.moving:
             self.mover = Mover(self.site, [customer.name for customer in self.customers])
+
+    def start(self, wait=True):
+        self.apply()
+        self.start_moves()
         self.configure_reflector()
         for link in self.links:
             link.router.serve(link.neighbour["asn"], [link.session, *link.other_sessions], link.theirs, link.routes)

@@ -116,17 +116,33 @@ def test_route_target_constraint(backbone):
     imports_another_target(backbone, lambda: None)
 
 
-@as_reflector("route refresh, when the filters came first", needs="answering_vpn_refresh")
+@as_reflector("route refresh, when the filters came first")
 def test_a_sandbox_asks_again_for_routes_that_it_had_no_use_for(backbone):
+    """A reflector that ignores the request needs the workaround of docs/interop.md."""
     add_site(backbone, "service", A, A6, imports=["64500:9"], exports=["64500:9"])
     far = add_site(backbone, "far", imports=[TARGET, "64500:9"])
     targets = backbone.customers[1].config["vpn"]["import_targets"]
     backbone.start()
-    for change, expected in ((targets.index, [A, A6]), (targets.remove, []), (targets.append, [A, A6])):
-        change("64500:9")
-        backbone.apply()
-        backbone.expect_prefixes(far.router, *expected)
+    backbone.expect_prefixes(far.router, A, A6)
+    targets.remove("64500:9")
+    backbone.apply()
+    backbone.expect_prefixes(far.router)
+    targets.append("64500:9")
+    backbone.apply()
+    if "answering_vpn_refresh" in backbone.reflector.lacks:
+        return recovers_by_clearing_the_session(backbone, backbone.customers[1], far)
+    backbone.expect_prefixes(far.router, A, A6)
     backbone.assert_no_reset()
+
+
+def recovers_by_clearing_the_session(backbone, sandbox, far):
+    backbone.expect_prefixes(far.router)  # when this fails, the daemon has been mended
+    backbone.assert_no_reset()
+    backbone.reflector.ask(f"neighbor {sandbox.address} clear")
+    backbone.expect_prefixes(far.router, A, A6)
+    service = backbone.customers[0]
+    peers = [sandbox.peer(), sandbox.peer(far), service.peer(), service.peer(service.links[0])]
+    assert [peer["resets"] for peer in peers] == [1, 0, 0, 0]
 
 
 @as_reflector("hub and spoke")

@@ -5,6 +5,7 @@ import signal
 import time
 from contextlib import closing
 
+import pytest
 import speaker
 from backbone import Backbone
 from cells import as_customer
@@ -121,14 +122,16 @@ def test_ttl_security(backbone):
     admits_only(backbone, {"ttl_security": True}, {"ttl_security": True}, {}, "bad_ttls")
 
 
-def test_a_router_that_stops_reading_is_dropped(world):
+@pytest.mark.parametrize("moving", [False, True], ids=["still", "moving"])
+def test_a_router_that_stops_reading_is_dropped(world, moving):
     """RFC 9687. It goes on sending keepalives, as no stopped daemon does, so nothing else would end the session."""
-    with closing(Backbone(world, Bird)) as backbone:
+    with closing(Backbone(world, Bird, moving)) as backbone:
         customer = backbone.add_customer("near")
         deaf = customer.add_router(65001, daemon=speaker.Speaker, hold_s=9, send_hold_s=10)
         talker = customer.add_router(65002)
         deaf.router.machine.run("echo 4096 16384 16384 > /proc/sys/net/ipv4/tcp_rmem")
         backbone.apply()
+        backbone.start_moves()
         talker.router.serve(65002, [talker.session], talker.theirs)
         eventually(lambda: deaf.router.join(deaf))
         path = {speaker.ORIGIN: b"\0", speaker.AS_PATH: speaker.segment([65001]),
@@ -142,7 +145,7 @@ def test_a_router_that_stops_reading_is_dropped(world):
             assert "send hold" in customer.peer(deaf)["last_error"].lower()
         deaf.router.wait(lambda: deaf.router.ended)
         eventually(lambda: deaf.router.join(deaf))
-        deaf.router.wait(lambda: len(deaf.router.routes) == 10_000)
+        backbone.expect(lambda: len(deaf.router.routes) == 10_000 and not deaf.router.ended)
 
 
 @as_customer("BFD", needs="bfd", short=2)
