@@ -148,7 +148,14 @@ TEST(Failure, TwoHostsAreReplacedAtOnceIfGoneButNotIfOnlySilent) {
 
 TEST(Failure, AnOwnerThatComesBackAsItIsBeingReplacedStartsNoTugOfWar) {
   for (int late_ms = 0; late_ms < 300; late_ms += 20) {
+    std::set<Epoch> terms;
     TestSite site({.hosts = 3});
+    site.stage.on_assign = [&, check = site.stage.on_assign](const proto::Assign& order) {
+      check(order);
+      ownership::from_proto(order.term()).for_each_term([&](const Members& term) {
+        terms.insert(term.epoch);
+      });
+    };
     site.provision("acme", 1);
     site.stage.hung_targets = {"host-0", "host-1", "host-2"};
     site.move("acme-0", "");
@@ -161,7 +168,9 @@ TEST(Failure, AnOwnerThatComesBackAsItIsBeingReplacedStartsNoTugOfWar) {
     site.stage.hung_targets.clear();
     site.run_for(5s);
     EXPECT_TRUE(site.settles());
-    EXPECT_LE(site.customer("acme-0")["epoch"], 14) << late_ms;  // the fourth term
+    EXPECT_LE(terms.size(), 4u) << late_ms;
+    // Nor has a promotion or a failover followed the fourth.
+    EXPECT_TRUE(terms.size() < 4 || site.customer("acme-0")["epoch"] == raw(*terms.rbegin())) << late_ms;
   }
 }
 
