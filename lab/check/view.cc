@@ -243,6 +243,12 @@ void View::flush(Time now, Family family, Flush what) {
       // it.
       RouteBits::for_each(audience_ == Audience::reflector ? gone & ~block.wanted : 0, first,
                           [&](RouteIndex route) { flushed -= routes_.state_of(route).withdrawn; });
+      // So is what churn brought back so lately that the announcement is still on its way.
+      const bool may_cross = audience_ == Audience::reflector && stale_only;
+      RouteBits::for_each(may_cross ? gone & block.wanted & block.owed : 0, first, [&](RouteIndex route) {
+        const RouteChange& change = *routes_.last_change(route);
+        flushed -= change.toggled && now <= change.sent + kOvertaking;
+      });
       block.forget(gone);
       const uint64_t heard = gone & block.owed & ~block.wrong();
       block.owed &= ~heard;

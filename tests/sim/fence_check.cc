@@ -1,15 +1,16 @@
 #include "fence_check.h"
 
+#include "base/archive.h"
 #include "io/parking.h"
 #include "io/path_probe.h"
 #include "lab/world/path_probes.h"
-#include "ownership/term.h"
+#include "ownership/signals.h"
 #include "wire/vxlan.h"
 
 namespace perch::sim {
 namespace {
 
-// What rule 4 allows a replaced gate, whatever the product's own timers are.
+// What rule 4 allows a replaced gate that has not left, whatever the product's own timers are.
 constexpr Duration kLateFramesFor = 825ms;
 
 size_t digest(Bytes frame) { return std::hash<std::string_view>{}(text_of(frame)); }
@@ -27,7 +28,9 @@ void FenceCheck::observe(const Machine& gate, runtime::Socket socket, bool sent,
   if (socket == runtime::Socket::fabric) {
     bundles_.for_each_record(datagram.bytes,
                              [&](const wire::FabricHeader& header, const wire::Record& record) {
-                               sent ? note_head(header, record) : note_origin(gate, header, record);
+                               if (!sent) return note_origin(gate, header, record);
+                               note_leave_ack(header, record);
+                               note_head(header, record);
                              });
   }
   if (socket == runtime::Socket::outside && sent) {
@@ -38,6 +41,19 @@ void FenceCheck::observe(const Machine& gate, runtime::Socket socket, bool sent,
       complain_(fmt::format("{} sent a malformed datagram", gate.name()));
     }
   }
+}
+
+void FenceCheck::note_leave_ack(const wire::FabricHeader& header, const wire::Record& record) {
+  if (record.header.kind != wire::RecordKind::signal) return;
+  const auto signal = load<ownership::Signal>(record.payload).value();
+  if (const auto* ack = std::get_if<ownership::LeaveAck>(&signal))
+    histories_[record.header.customer].left.emplace(header.from, ack->term);
+}
+
+// A gate that succeeds itself sends no LeaveAck.
+bool FenceCheck::History::has_left(Incarnation by, Epoch earlier) const {
+  const auto latest = latest_terms.find(by);
+  return left.contains({by, earlier}) || (latest != latest_terms.end() && latest->second > earlier);
 }
 
 void FenceCheck::note_head(const wire::FabricHeader& header, const wire::Record& record) {
@@ -69,7 +85,8 @@ void FenceCheck::note_origin(const Machine& gate, const wire::FabricHeader& head
   const size_t frame_at = is_segment ? wire::Provenance::kBytes : kind == sequel ? sizeof(wire::Ticket) : 0;
   const size_t key =
       kind == splice ? digest(spliced(header.to, record)) : digest(record.payload.subspan(frame_at));
-  round.origins[key].push_back({record.header.customer, record.header.epoch, header.from, is_segment});
+  round.origins[key].push_back(
+      {record.header.customer, record.header.epoch, header.from, header.to, is_segment});
 }
 
 void FenceCheck::on_let_out(const Machine& gate, Bytes frame) {
@@ -88,9 +105,11 @@ void FenceCheck::on_let_out(const Machine& gate, Bytes frame) {
   check(gate, in_order == found->second.end() ? found->second.front() : *in_order);
 }
 
-// A gate that has been replaced may let out what it had queued, for a moment, as long as the owner that it
-// served is still the owner: that owner's own frames, and its stand-in's data packets (rule 4).
+// A gate that has been replaced, and has not left, may let out what it had queued, for a moment, as long as
+// the owner that it served is still the owner: that owner's own frames, and its stand-in's data packets (rule
+// 4).
 bool FenceCheck::is_in_order(Time now, const History& history, const Origin& origin) {
+  if (history.has_left(origin.gate, ownership::term_of(origin.epoch))) return false;
   if (ownership::term_of(origin.epoch) >= history.term) return origin.epoch >= history.voice;
   const bool is_stand_in = !origin.is_segment && origin.epoch == ownership::promoted(origin.epoch);
   const bool is_for_owner = origin.host == history.owner ? origin.epoch > history.predecessors_epoch
@@ -107,6 +126,8 @@ void FenceCheck::check(const Machine& gate, const Origin& origin) {
     complain_(fmt::format("customer {}: {} let out epoch {} {}", raw(origin.customer), gate.name(),
                           raw(origin.epoch), what));
   };
+  if (history.has_left(origin.gate, term)) return complain("after it had left that term");
+  history.latest_terms[origin.gate] = term;
   if (!is_in_order(gate.true_time(), history, origin)) {
     return complain(term < history.term
                         ? fmt::format("after {} had started term {}", history.gate, raw(history.term))

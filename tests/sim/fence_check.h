@@ -3,6 +3,8 @@
 // Watches the I/O nodes from outside, for promise 2. Each frame that one lets out is traced to the record
 // that it came in, and so to a host and an epoch.
 
+#include <set>
+
 #include <absl/container/flat_hash_map.h>
 
 #include "base/ids.h"
@@ -27,6 +29,7 @@ class FenceCheck {
     CustomerId customer{};
     Epoch epoch{};
     Incarnation host{};
+    Incarnation gate{};
     bool is_segment = false;
   };
 
@@ -39,8 +42,14 @@ class FenceCheck {
     Epoch owners_epoch{};
     Epoch predecessors_epoch{};  // the latest at which another host was the owner
     std::map<Epoch, Incarnation> senders;
+    std::set<std::pair<Incarnation, Epoch>>
+        left;                                   // each gate, with the terms that it has sent a LeaveAck for
+    std::map<Incarnation, Epoch> latest_terms;  // in which each gate has let a frame out
+
+    [[nodiscard]] bool has_left(Incarnation by, Epoch earlier) const;
   };
 
+  void note_leave_ack(const wire::FabricHeader& header, const wire::Record& record);
   void note_head(const wire::FabricHeader& header, const wire::Record& record);
   Buffer spliced(Incarnation gate, const wire::Record& record);
   void note_origin(const Machine& gate, const wire::FabricHeader& header, const wire::Record& record);

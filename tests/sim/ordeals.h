@@ -36,7 +36,6 @@ struct Ordeal {
   int least_io_nodes = 2;
   Duration longest_hold{};  // for which a route's withdrawal may overtake a packet, if over the lab's 250 ms
   uint64_t pps = 300;
-  double churn_per_s = 30;
 };
 
 std::span<const Ordeal> ordeals();

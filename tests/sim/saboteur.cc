@@ -4,8 +4,11 @@
 
 #include "base/archive.h"
 #include "bundles.h"
+#include "lab/traffic/packet.h"
 #include "outside.h"
 #include "ownership/signals.h"
+#include "wire/ip_frame.h"
+#include "wire/mpls.h"
 
 namespace perch::sim {
 namespace {
@@ -21,6 +24,21 @@ std::string names_of(const Machines& machines) {
 Machines without(Machines machines, const Machines& some) {
   std::erase_if(machines, [&](Machine* machine) { return std::ranges::count(some, machine) != 0; });
   return machines;
+}
+
+// The packet itself, or the one that it carries under a label.
+std::optional<wire::IpPacket> innermost(const wire::IpPacket& packet) {
+  const auto udp = packet.protocol == wire::Protocol::udp ? wire::parse_udp(packet.payload) : std::nullopt;
+  if (!udp || udp->destination_port != wire::kMplsInUdpPort) return packet;
+  const auto mpls = wire::parse_mpls(udp->payload);
+  return mpls ? wire::parse_ip(mpls->payload) : std::nullopt;
+}
+
+bool is_data_frame(Bytes bytes) {
+  const auto frame = wire::parse_ethernet(bytes);
+  const auto packet = frame ? wire::parse_ip(*frame) : std::nullopt;
+  const auto inner = packet ? innermost(*packet) : std::nullopt;
+  return inner && lab::read_packet(*inner);
 }
 
 }  // namespace
@@ -224,7 +242,8 @@ void Saboteur::observe(Machine& sender, const Datagram& bundle) {
       underlay_.cut_since(sender.address(), bundle.peer.address) > timeline_.now() - 50ms;
   if (ambushes_.empty() && !is_newly_cut) return;
   for_each_record(bundle.bytes, [&](const wire::FabricHeader& /*header*/, const wire::Record& record) {
-    if (record.header.kind == wire::RecordKind::relayed && is_newly_cut) ++relayed_frames_destroyed_;
+    if (record.header.kind == wire::RecordKind::relayed && is_newly_cut && is_data_frame(record.payload))
+      ++relayed_frames_destroyed_;
     if (record.header.kind == wire::RecordKind::signal)
       on_signal(sender, *site_.at(bundle.peer.address), record.payload);
   });

@@ -75,8 +75,8 @@ class Saboteur {
   bool chance(double probability) { return random_.chance(probability); }
   [[nodiscard]] Time first_fault_at() const { return first_fault_at_; }
 
-  // Frames that an old gate was relaying to a new one when their path was cut. Neither gate could have known,
-  // and promise 3 gives them 50 ms to find out.
+  // Data frames that an old gate was relaying to a new one when their path was cut. Neither gate could have
+  // known, and promise 3 gives them 50 ms to find out.
   [[nodiscard]] uint64_t relayed_frames_destroyed() const { return relayed_frames_destroyed_; }
 
   [[nodiscard]] bool is_done() const { return active_ == 0 && ambushes_.empty(); }

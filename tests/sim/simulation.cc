@@ -41,7 +41,7 @@ lab::Scenario draw_scenario(Random& random, const Ordeal& ordeal, bool long_faul
                              .bfd_ms = ordeal.bfd_ms});
   scenario.load = {.pps = long_faults ? std::min<uint64_t>(ordeal.pps, 50) : ordeal.pps,
                    .size_bytes = 128,
-                   .churn_per_s = ordeal.churn_per_s};
+                   .churn_per_s = 30};
   scenario.lab.reflector_like_gobgp = mix(scenario.seed) % 2 == 0;
   scenario.lab.longest_hold = ordeal.longest_hold;
   return scenario;
