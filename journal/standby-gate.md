@@ -62,6 +62,10 @@ must be made before the frame is on the wire, and any machine can be paused afte
 the kernel or the card only moves the gap. Only the receiver could reject the frame, and a VXLAN switch knows no epochs.
 To a peer this is the same as a frame that the network delayed: the batch was the owner's, and within the mark.
 
+The gap can be made small, and we had left it wide. Frames were checked one by one as a batch of up to 1,024 gathered,
+which is most of a busy gate's time. In one run on an overloaded machine a gate woke after 8 s and let out 497 frames.
+`Egress` now reads the clock once more, just before it calls the kernel, and drops a batch that is older than 750 ms.
+
 ## Wrong guesses
 
 - **One-way cuts took 150 ms, not 50.** A node counted a peer as heard while the peer's echo was under 100 ms old. We

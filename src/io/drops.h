@@ -30,7 +30,7 @@ inline constexpr std::array<std::string_view, 12> kDropNames{
 
 class Drops {
  public:
-  void count(Drop reason) { ++counts_[raw(reason)]; }
+  void count(Drop reason, uint64_t frames = 1) { counts_[raw(reason)] += frames; }
   [[nodiscard]] const auto& counts() const { return counts_; }  // in the order of kDropNames
 
  private:

@@ -23,13 +23,7 @@ std::optional<wire::Ticket> ticket_in(const wire::Record& record) {
 
 Outbound::Outbound(runtime::Network& network, size_t bundle_bytes, const wire::SwitchMtus& mtus,
                    Dispatcher& dispatcher, Drops& drops)
-    : outside_(bundle_bytes,
-               [&network](std::span<const Datagram> datagrams) {
-                 network.send(runtime::Socket::outside, datagrams);
-               }),
-      mtus_(mtus),
-      dispatcher_(dispatcher),
-      drops_(drops) {}
+    : egress_(network, bundle_bytes, drops), mtus_(mtus), dispatcher_(dispatcher), drops_(drops) {}
 
 [[gnu::flatten]] void Outbound::let_out_group(Time now, const node::Bundle& bundle, std::span<Leaver> group) {
   for (auto& [record, customer, circuit] : group) {
@@ -43,6 +37,7 @@ Outbound::Outbound(runtime::Network& network, size_t bundle_bytes, const wire::S
       prefetch_between(place->bytes().data(),
                        place->bytes().data() + std::min<size_t>(place->size, kPrefetchedBytes));
   }
+  egress_.note_check(now);
   for (const Leaver& leaver : group) let_out(now, bundle, leaver);
 }
 
@@ -104,8 +99,8 @@ void Outbound::transmit(const Circuit& circuit, Endpoint to, Bytes start, Bytes 
   const size_t limit =
       mtu == wire::kMaxFrameBytes ? SIZE_MAX : wire::kVxlanHeaderBytes + wire::kEthernetHeaderBytes + mtu;
   Writer out(circuit.framing == config::Framing::bundled
-                 ? wire::add_bundled_frame_within(limit, outside_, to, circuit.vni, size)
-                 : wire::add_plain_frame(outside_, to, circuit.vni, size));
+                 ? wire::add_bundled_frame_within(limit, egress_.batch(), to, circuit.vni, size)
+                 : wire::add_plain_frame(egress_.batch(), to, circuit.vni, size));
   out.bytes(start);
   out.bytes(rest);
 }

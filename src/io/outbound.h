@@ -6,7 +6,7 @@
 // Records go in groups, so that they wait for memory together.
 
 #include "io/dispatcher.h"
-#include "wire/batcher.h"
+#include "io/egress.h"
 
 namespace perch::io {
 
@@ -26,7 +26,7 @@ class Outbound {
 
   void let_out_group(Time now, const node::Bundle& bundle, std::span<Leaver> group);
 
-  void flush() { outside_.flush(); }
+  void flush() { egress_.flush(); }
 
  private:
   void let_out(Time now, const node::Bundle& bundle, const Leaver& leaver);
@@ -35,7 +35,7 @@ class Outbound {
   void transmit(const Circuit& circuit, Endpoint to, Bytes start, Bytes rest);
   void drop(Drop reason) { drops_.count(reason); }
 
-  wire::Batcher outside_;
+  Egress egress_;
   const wire::SwitchMtus& mtus_;
   Dispatcher& dispatcher_;
   Drops& drops_;
