@@ -102,7 +102,9 @@ void FenceCheck::on_let_out(const Machine& gate, Bytes frame) {
   const History& history = histories_[found->second.front().customer];
   const auto in_order = std::ranges::find_if(
       found->second, [&](const Origin& origin) { return is_in_order(gate.true_time(), history, origin); });
-  check(gate, in_order == found->second.end() ? found->second.front() : *in_order);
+  const auto ethernet = wire::parse_ethernet(frame);
+  check(gate, in_order == found->second.end() ? found->second.front() : *in_order,
+        ethernet && ethernet->type == wire::EtherType::arp);
 }
 
 // A gate that has been replaced, and has not left, may let out what it had queued, for a moment, as long as
@@ -119,7 +121,7 @@ bool FenceCheck::is_in_order(Time now, const History& history, const Origin& ori
   return is_for_owner && now < replaced_at + kLateFramesFor;
 }
 
-void FenceCheck::check(const Machine& gate, const Origin& origin) {
+void FenceCheck::check(const Machine& gate, const Origin& origin, bool is_arp) {
   History& history = histories_[origin.customer];
   const Epoch term = ownership::term_of(origin.epoch);
   const auto complain = [&](std::string_view what) {
@@ -139,9 +141,9 @@ void FenceCheck::check(const Machine& gate, const Origin& origin) {
   if (term < history.term) return;
 
   const bool is_new_term = term != history.term;
-  const bool is_owner = origin.is_segment || origin.epoch == term;
-  // A term that starts at the shadow's epoch begins with that host's announcements.
-  if (is_owner || is_new_term) {
+  // A promoted shadow begins with announcements. A stand-in sends only data, and may be the first in a term
+  // to.
+  if (origin.is_segment || origin.epoch == term || is_arp) {
     if (origin.host != history.owner) history.predecessors_epoch = history.owners_epoch;
     history.owner = origin.host;
     history.owners_epoch = origin.epoch;

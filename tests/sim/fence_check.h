@@ -55,7 +55,7 @@ class FenceCheck {
   void note_origin(const Machine& gate, const wire::FabricHeader& header, const wire::Record& record);
   void on_let_out(const Machine& gate, Bytes frame);
   [[nodiscard]] static bool is_in_order(Time now, const History& history, const Origin& origin);
-  void check(const Machine& gate, const Origin& origin);
+  void check(const Machine& gate, const Origin& origin, bool is_arp);
 
   // Equal frames can come from two epochs, one of them refused; any origin that is in order will do.
   struct Round {
