@@ -128,8 +128,8 @@ Response ApiServer::serve(const httplib::Request& http, const httplib::ContentRe
     if (has_body(http)) connection.close_after_answer();
   };
   if (http.get_header_value<uint64_t>("Content-Length") > kMaxBodyBytes) return too_large();
-  if (content != nullptr && !has_small_body(http)) {
-    if (auto refusal = check_sender(request)) return *std::move(refusal);
+  if (content != nullptr && (!has_small_body(http) || controller::carries_config(request))) {
+    if (auto refusal = check_sender(request, http)) return *std::move(refusal);
     connection.admit(kMaxBodyBytes + kMaxBodyBytes / 8);  // chunks have their framing
   }
   if (http.is_multipart_form_data()) return invalid(400, "send the document itself as the body, not a form");
@@ -164,15 +164,17 @@ std::optional<Response> ApiServer::read_body(const httplib::ContentReader& conte
               : invalid(400, "the body is incomplete");
 }
 
-// Only the leader knows the tokens. It is asked before a large body is read, inflated or parsed.
-std::optional<Response> ApiServer::check_sender(const controller::Request& request) {
+// Only the leader knows the tokens. It is asked before a large body is read or inflated, and before any
+// config is parsed: with YAML's aliases, a few kB can take minutes to check.
+std::optional<Response> ApiServer::check_sender(const controller::Request& request,
+                                                const httplib::Request& http) {
   controller::Request question = request;
   question.method = "GET";
   question.path = "/v1/whoami";
   Response response = answer_unless_throttled(question, {.target = question.path});
   if (response.status != 200) return response;
-  if (response.body.find(R"("role":"customer")") != std::string::npos)
-    return controller::forbidden("a customer's token may only read");
+  // A customer may only read. The leader refuses the request, which has no body yet, and records that.
+  if (response.body.find(R"("role":"customer")") != std::string::npos) return answer(request, http);
   return std::nullopt;
 }
 

@@ -37,7 +37,8 @@ class ApiServer {
 
  private:
   controller::Response serve(const httplib::Request& http, const httplib::ContentReader* content);
-  std::optional<controller::Response> check_sender(const controller::Request& request);
+  std::optional<controller::Response> check_sender(const controller::Request& request,
+                                                   const httplib::Request& http);
   std::optional<controller::Response> read_body(const httplib::ContentReader& content, std::string& body,
                                                 size_t& received);
   controller::Response answer_unless_throttled(controller::Request request, const httplib::Request& http);

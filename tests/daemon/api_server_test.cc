@@ -269,6 +269,28 @@ TEST_F(Api, AClientThatHasGivenUpCostsNoHandshake) {
   EXPECT_LE(recv(socket.get(), hello.data(), hello.size(), 0), 0);
 }
 
+// The handler parses a config before the leader sees its token, and a small one can take minutes.
+TEST_F(Api, AConfigOfAnySizeReachesTheHandlerOnlyFromStaff) {
+  std::atomic<int> configs = 0;
+  leader = open(leader_at, [&](const Request& request, const Reply& reply) {
+    configs += !request.body.empty();
+    if (request.token.empty()) return reply(controller::unauthenticated());
+    if (request.path == "/v1/whoami")
+      return reply({.body = fmt::format(R"({{"role":"{}"}})", request.token)});
+    reply(request.token == "admin" ? controller::Response{} : controller::forbidden("no"));
+  });
+  const auto post = [&](const char* path, const std::string& token) {
+    return client.Post(path, {{"Authorization", "Bearer " + token}}, "{}", "application/json")->status;
+  };
+  for (const char* path : {"/v1/apply", "/v1/restore"}) {
+    EXPECT_EQ(post(path, ""), 401);
+    EXPECT_EQ(post(path, "customer"), 403);
+  }
+  EXPECT_EQ(configs, 0);
+  EXPECT_EQ(post("/v1/apply", "admin"), 200);
+  EXPECT_EQ(configs, 1);
+}
+
 TEST_F(Api, ASmallBodyThatInflatesPastTheLimitIsTurnedAway) {
   start_leader({});
   client.set_compress(true);

@@ -48,6 +48,9 @@ struct Request {
   std::shared_ptr<const std::atomic<bool>> abandoned;
 };
 
+// Whether the body is a config document.
+bool carries_config(const Request& request);
+
 // Parses and checks a config document ahead of Controller::handle(), which would otherwise do so itself.
 // A whole site's takes longer than a leader may be away, so a server calls this on a thread of its own.
 void parse_body(Request& request);

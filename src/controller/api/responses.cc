@@ -11,10 +11,12 @@ Response error(int status, std::string_view code, std::string_view message, Json
 
 }  // namespace
 
+bool carries_config(const Request& request) {
+  return request.method == "POST" && (request.path == "/v1/apply" || request.path == "/v1/restore");
+}
+
 void parse_body(Request& request) {
-  if (request.parsed || request.method != "POST" ||
-      (request.path != "/v1/apply" && request.path != "/v1/restore"))
-    return;
+  if (request.parsed || !carries_config(request)) return;
   request.parsed = std::make_shared<ParsedBody>(ParsedBody{config::parse_document(request.body)});
 }
 
