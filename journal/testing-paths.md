@@ -42,6 +42,12 @@ Counting retries in place of timing them made the node's own stalls a matter of 
 
 ## Wrong guesses
 
+- We took "the most that any router answers" to be safe from one bad router. But one customer's router could be the only
+  one alive, or the only one probed above 1,500 bytes, and then set the MTU of every customer on the switch: 1,312 bytes on a
+  path of 9,000, in `tests/io/reachability_test.cc`. Worse, a router that had missed two probes was not asked again while
+  another answered. Now a limit needs a second customer or the core to confirm it, and silent routers are asked while one
+  falls short. The price is that a narrow path is not found while the probed routers of only one affected customer are alive.
+  A limit for each customer would avoid that, but needs a probe for each customer.
 - We first meant to bar every node that had not passed the test. But a node that has just been patched has not passed for
   some 150 ms, and a drain in that time would have been called blocked. Now only a node that has *failed* is barred; one that
   is untested is chosen last, and the handover waits for its result.

@@ -14,7 +14,8 @@ struct ProbeTarget {
   Endpoint its_switch;
   Vni vni{};
   IpAddress router;
-  size_t mtu = 0;  // of the circuit
+  size_t mtu = 0;         // of the circuit
+  CustomerId customer{};  // none for a router of the core
 
   bool operator==(const ProbeTarget&) const = default;
 };

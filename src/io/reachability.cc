@@ -13,7 +13,8 @@ std::vector<ProbeTarget> targets_of(const proto::Switch& its_switch) {
     targets.push_back({{{its_switch.address()}, static_cast<uint16_t>(router.switch_port())},
                        Vni{router.vni()},
                        IpAddress::from(family, bytes_of(router.address())),
-                       std::clamp<size_t>(router.mtu(), SwitchPath::kSmallestMtu, wire::kMaxFrameBytes)});
+                       std::clamp<size_t>(router.mtu(), SwitchPath::kSmallestMtu, wire::kMaxFrameBytes),
+                       CustomerId{router.customer()}});
   }
   return targets;
 }

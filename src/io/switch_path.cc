@@ -1,5 +1,7 @@
 #include "io/switch_path.h"
 
+#include <set>
+
 #include "base/check.h"
 
 namespace perch::io {
@@ -59,6 +61,19 @@ bool SwitchPath::is_searching() const {
   return std::ranges::any_of(routers_, [](const Router& r) { return r.is_alive() && r.mtu.is_searching(); });
 }
 
+// A customer's router can ignore what it likes, so one customer's word sets no limit for another.
+bool SwitchPath::is_confirmed(size_t limit) const {
+  std::set<CustomerId> affected;
+  std::set<CustomerId> witnesses;
+  for (const Router& router : routers_) {
+    if (router.target.mtu <= limit) continue;
+    affected.insert(router.target.customer);
+    if (router.is_alive() && router.mtu.falls_short() && router.mtu.passes())
+      witnesses.insert(router.target.customer);
+  }
+  return witnesses.size() >= 2 || witnesses == affected || witnesses.contains(CustomerId{});
+}
+
 // A limit that only some routers have is their own, or their circuit's, and not the path's.
 void SwitchPath::review_mtu() {
   size_t largest = 0;
@@ -68,10 +83,12 @@ void SwitchPath::review_mtu() {
     largest = std::max(largest, passes);
     if (router.mtu.falls_short()) largest_that_falls_short = std::max(largest_that_falls_short, passes);
   }
-  if (largest > 0 && largest == largest_that_falls_short) {
+  if (largest > 0 && largest == largest_that_falls_short && is_confirmed(largest)) {
     mtu_ = largest;
   } else if (!is_searching()) {
     mtu_.reset();
+  } else if (mtu_) {
+    mtu_ = std::max(*mtu_, largest);  // one router can keep a search from ending
   }
 }
 
@@ -95,12 +112,18 @@ void SwitchPath::count_retry() {
 }
 
 // Probes the next router that answered its latest probe. A padded probe goes first, so that its reply, if it
-// has one, has come by the time of the other's.
+// has one, has come by the time of the other's. While a router falls short, the silent ones are probed too,
+// as they may have returned and can confirm or refute the limit.
 void SwitchPath::probe_one(Time now, ProbeSender& out) {
+  const bool is_narrow =
+      std::ranges::any_of(routers_, [](const Router& r) { return r.is_alive() && r.mtu.falls_short(); });
   for (size_t tried = 0; tried < routers_.size(); ++tried) {
     turn_ = (turn_ + 1) % routers_.size();
     Router& router = routers_[turn_];
-    if (router.unanswered > 0) continue;
+    if (router.unanswered > 0) {
+      if (is_narrow) probe(router, out);
+      continue;
+    }
     if (const auto mtu = router.mtu.next_probe(now))
       out.send_padded(router.target, padded_probe_mac(mac_), *mtu);
     return probe(router, out);

@@ -76,6 +76,7 @@ class SwitchPath {
   void on_answered(Time now);
   void count_retry();
   [[nodiscard]] bool is_searching() const;
+  [[nodiscard]] bool is_confirmed(size_t limit) const;
   void review_mtu();
   void probe_one(Time now, ProbeSender& out);
   void probe_all(ProbeSender& out);

@@ -55,6 +55,17 @@ TEST(Switches, TheLargestMtuIsProbedToo) {
   EXPECT_THAT(probed_vnis(switches), ElementsAre(100, 200, 300, 400));
 }
 
+TEST(Switches, TheLargestMtuOfAnotherCustomerIsProbedSoThatNoneSetsTheLimitAlone) {
+  Switches switches;
+  for (uint32_t id = 1; id <= 6; ++id) {
+    config::Customer customer = customer_with(3, 100 * id);
+    for (config::Circuit& circuit : customer.circuits) circuit.mtu = id == 1 ? 9000 : id == 6 ? 4470 : 1500;
+    switches.set_customer(CustomerId{id}, customer);
+  }
+  EXPECT_THAT(probed_vnis(switches), ElementsAre(100, 200, 300, 400, 600));
+  EXPECT_EQ(switches.to_proto().switches(0).routers(4).customer(), 6);
+}
+
 TEST(Switches, EveryRouterGetsItsTurnWhileTheSwitchDoesNotAnswer) {
   Switches switches;
   switches.set_customer(CustomerId{1}, customer_with(6, 100));

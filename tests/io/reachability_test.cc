@@ -40,6 +40,15 @@ class Path final : public runtime::Network, wire::FrameSink {
       node.poll(now_);
     }
   }
+  // The routers are the operator's until this gives each to a customer, with its circuit's MTU.
+  void set_owners(const std::vector<std::pair<uint32_t, uint32_t>>& customers_and_mtus) {
+    for (int i = 0; const auto& [customer, mtu] : customers_and_mtus) {
+      proto::Switch::Router& router = *list.mutable_switches(0)->mutable_routers(i++);
+      router.set_customer(customer);
+      router.set_mtu(mtu);
+    }
+    node.set_switches(now_, list);
+  }
   void stall(Duration time) { now_ += time; }
   [[nodiscard]] size_t mtu() const { return node.mtus().toward(kSwitch); }
   [[nodiscard]] PathState state() const { return node.state(kSwitch); }
@@ -230,6 +239,34 @@ TEST(PathMtu, ADeadRoutersOldResultHidesNoNewLimit) {
   Path path(2);
   path.run_for(1s);
   path.dead_routers = {Vni{1}};
+  path.underlay_mtu = 1500;
+  path.run_for(10s);
+  EXPECT_EQ(path.mtu(), 1450);
+}
+
+TEST(PathMtu, OneCustomerCannotLowerTheMtuOfOthersWhoseProbedRoutersAreDead) {
+  Path path(4);
+  path.set_owners({{1, 9000}, {2, 9000}, {3, 9000}, {1, 9000}});
+  path.router_mtus = {{Vni{1}, 1300}, {Vni{4}, 1300}};
+  path.dead_routers = {Vni{2}, Vni{3}};
+  path.run_for(10s);
+  EXPECT_EQ(path.mtu(), wire::kMaxFrameBytes);
+}
+
+TEST(PathMtu, ARouterThatWasDeadIsAskedAgainWhenAnotherFallsShort) {
+  Path path(2);
+  path.set_owners({{1, 9000}, {2, 9000}});
+  path.dead_routers = {Vni{2}};
+  path.run_for(5s);
+  path.dead_routers.clear();
+  path.underlay_mtu = 1500;
+  path.run_for(10s);
+  EXPECT_EQ(path.mtu(), 1450);
+}
+
+TEST(PathMtu, ALimitThatAffectsOnlyOneCustomerNeedsNoOtherToConfirmIt) {
+  Path path(2);
+  path.set_owners({{1, 9000}, {2, 1400}});
   path.underlay_mtu = 1500;
   path.run_for(10s);
   EXPECT_EQ(path.mtu(), 1450);

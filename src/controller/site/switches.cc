@@ -60,7 +60,7 @@ void Switches::set_customer(CustomerId id, const config::Customer& config) {
       for (const IpAddress& router : on_circuit) {
         const Rank rank{count++, id};
         Switch& entry = switches_[its_switch.address];
-        entry.on_circuits[rank] = {its_switch.port, circuit.vni, router, circuit.mtu};
+        entry.on_circuits[rank] = {its_switch.port, circuit.vni, router, circuit.mtu, id};
         entry.widest_first.emplace(-circuit.mtu, rank);
       }
     }
@@ -113,9 +113,22 @@ void Switches::choose_routers(Ipv4Address address) {
     if (n++ == kWidestRouters || -negated_mtu <= widest) break;
     probed.push_back(routers.at(rank));
   }
+  if (!probed.empty()) add_second_witness(its_switch, probed);
   if (probed != its_switch.probed) ++version_;
   its_switch.probed = std::move(probed);
   if (its_switch.probed.empty()) switches_.erase(address);
+}
+
+// An I/O node takes one customer's word for an MTU only if no other customer's is larger, so it must know of
+// the largest that another has.
+void Switches::add_second_witness(const Switch& its_switch, std::vector<Router>& probed) {
+  const CustomerId first = std::ranges::max(probed, {}, &Router::mtu).customer;
+  const auto other = std::ranges::find_if(its_switch.widest_first,
+                                          [&](const auto& entry) { return entry.second.customer != first; });
+  if (other == its_switch.widest_first.end()) return;
+  const Router& second = its_switch.on_circuits.at(other->second);
+  const auto is_as_good = [&](const Router& r) { return r.customer != first && r.mtu >= second.mtu; };
+  if (std::ranges::none_of(probed, is_as_good)) probed.push_back(second);
 }
 
 proto::Switches Switches::to_proto() const {
@@ -127,6 +140,7 @@ proto::Switches Switches::to_proto() const {
       proto::Switch::Router& probed = *entry.add_routers();
       probed.set_switch_port(router.switch_port);
       probed.set_mtu(router.mtu);
+      probed.set_customer(raw(router.customer));
       probed.set_vni(raw(router.vni));
       probed.set_address(router.address.bytes().data(), router.address.bytes().size());
     }

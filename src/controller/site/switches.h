@@ -44,6 +44,7 @@ class Switches {
     Vni vni{};
     IpAddress address;
     uint16_t mtu = 0;
+    CustomerId customer{};  // none on the core
 
     bool operator==(const Router&) const = default;
   };
@@ -66,6 +67,7 @@ class Switches {
 
   std::vector<Ipv4Address> remove_routers(CustomerId id);
   void choose_routers(Ipv4Address address);
+  static void add_second_witness(const Switch& its_switch, std::vector<Router>& probed);
 
   std::map<Ipv4Address, Switch> switches_;
   std::map<CustomerId, std::vector<Ipv4Address>> of_customer_;
