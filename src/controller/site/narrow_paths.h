@@ -8,9 +8,11 @@ namespace perch::controller {
 
 // Either those to switches that have one MTU, or all those between nodes.
 struct NarrowPaths {
-  [[nodiscard]] bool is_same_fault(const NarrowPaths& other) const {
+  // Whether `other` tells nothing new.
+  [[nodiscard]] bool covers(const NarrowPaths& other) const {
     const auto address = [](const auto& entry) { return entry.first; };
-    return mtu == other.mtu && std::ranges::equal(switches, other.switches, {}, address, address);
+    return mtu == other.mtu && std::ranges::equal(switches, other.switches, {}, address, address) &&
+           std::ranges::includes(nodes, other.nodes);
   }
 
   size_t mtu = 0;  // of the underlay; the least of them

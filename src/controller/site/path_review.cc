@@ -130,7 +130,7 @@ void PathReview::review_unanswered() {
 void PathReview::review_mtus() {
   const std::vector<NarrowPaths> before = std::exchange(narrow_, find_narrow_paths(cell_));
   for (const NarrowPaths& paths : narrow_) {
-    if (std::ranges::none_of(before, [&](const NarrowPaths& known) { return known.is_same_fault(paths); }))
+    if (std::ranges::none_of(before, [&](const NarrowPaths& known) { return known.covers(paths); }))
       cell_.log({.kind = "path_mtu", .message = paths.message});
   }
 }
