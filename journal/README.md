@@ -111,6 +111,7 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 | entry | decided |
 | --- | --- |
 | [lab-model](lab-model.md) | The lab computes every table from a seed, and keeps only a few bits a route. |
+| [late-packets-and-churn](late-packets-and-churn.md) | A rare misdelivery was the lab's: its model forgot a route change that had overtaken a late packet. |
 | [judging-a-run](judging-a-run.md) | A fault excuses only the customers that it hit, until they are served again. |
 | [a-verdict-that-can-fail](a-verdict-that-can-fail.md) | One unexcused packet fails a run, a protected customer must ride out the loss of a node, and Perch reports a copy that diverged. |
 | [simulation](simulation.md) | A whole site runs in virtual time, with faults that lie in wait for the protocol's signals. |

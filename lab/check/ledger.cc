@@ -11,6 +11,7 @@ using Kind = Incident::Kind;
 constexpr Duration kSendingPause = 100ms;
 
 constexpr size_t kMaxSuspects = 1 << 20;
+constexpr size_t kMaxDescribedSuspects = 1 << 14;
 
 void raise(Duration& worst, Duration value) { worst = std::max(worst, value); }
 
@@ -87,8 +88,13 @@ void Ledger::went_astray(Time now, Entry& entry, const Arrival& arrival) {
     return deliver(now, entry, arrival);
   }
   Suspect suspect{entry, arrival, witness_.detours_of(entry, arrival.exit)};
-  if (!judge(suspect, suspect.detours.empty() || suspects_.size() >= kMaxSuspects))
-    suspects_.push_back(std::move(suspect));
+  if (judge(suspect, false)) return;
+  if (suspects_.size() < kMaxDescribedSuspects) {
+    suspect.evidence =
+        fmt::format(", after {:.3f} s; {}", to_seconds(now - entry.at), witness_.describe_routes(entry));
+  }
+  if (suspect.detours.empty() || suspects_.size() >= kMaxSuspects) return convict(suspect);
+  suspects_.push_back(std::move(suspect));
 }
 
 // False if it is too early to tell.
@@ -111,7 +117,8 @@ void Ledger::convict(const Suspect& suspect) {
   const auto evidence = [&] {
     return fmt::format("{}, not at {}", describe(suspect.arrival), exit_name(plan_, packet.exit));
   };
-  recorder_.incident(Kind::misdelivered, packet.customer, packet.at, evidence);
+  recorder_.incident(Kind::misdelivered, packet.customer, packet.at,
+                     [&] { return evidence() + suspect.evidence; });
   if (suspect.detours.empty() || !suspect.detours.front().by_withdrawn_route) return;
   recorder_.incident(Kind::stale_accepted, packet.customer, packet.at,
                      [&] { return evidence() + ", by a route that had been withdrawn"; });
@@ -119,7 +126,7 @@ void Ledger::convict(const Suspect& suspect) {
 
 bool Ledger::close(Time now, size_t most) {
   const Duration overtaking = std::max(kOvertaking, plan_.scenario().lab.longest_hold);
-  // The model keeps only a route's last change, so it must be asked before there can be another.
+  // The model keeps only a route's last withdrawal and return, so it must be asked before there can be more.
   for (unexamined_ = std::max(unexamined_, first_open_); unexamined_ < seen_.size(); ++unexamined_) {
     Entry& entry = open_[unexamined_ - first_open_];
     if (now < entry.at + overtaking) break;

@@ -70,6 +70,8 @@ class Witness {
   [[nodiscard]] virtual std::vector<Detour> detours_of(const SentPacket& packet, Exit taken) const = 0;
   // The session that brings that exit's routes was lost about when the packet was sent.
   [[nodiscard]] virtual bool lapsed(const SentPacket& packet, Exit exit) const = 0;
+  // The routes that hold its destination and their last changes, as evidence.
+  [[nodiscard]] virtual std::string describe_routes(const SentPacket& packet) const = 0;
 };
 
 class Ledger {
@@ -102,6 +104,7 @@ class Ledger {
     SentPacket packet;
     Arrival arrival;
     std::vector<Detour> detours;
+    std::string evidence{};  // taken on arrival, as the routes go on changing
   };
 
   // One customer's packets in one direction.

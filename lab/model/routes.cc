@@ -11,6 +11,16 @@ constexpr Duration kUnobserved = 2s;
 
 }  // namespace
 
+bool RouteChange::came_or_went(Time from, Time until) const {
+  const auto within = [&](Time time) { return time != kNever && from <= time && time <= until; };
+  return within(came) || within(went);
+}
+
+bool RouteChange::was_withdrawn(Time at) const {
+  const auto later = [&](Time time) { return time != kNever && time > at; };
+  return later(came) == later(went) ? withdrawn : !withdrawn;
+}
+
 Routes::Routes(const CustomerPlan& customer)
     : table_(customer),
       changed_(table_.size()),
@@ -21,6 +31,7 @@ void Routes::change(Time now, RouteIndex route, RouteState state, bool timed) {
   changed_[route] = true;
   RouteChange& change = changes_[route];
   change.toggled = state.withdrawn != change.withdrawn;
+  if (change.toggled) (state.withdrawn ? change.went : change.came) = now;
   static_cast<RouteState&>(change) = state;
   change.timed = timed;
   change.heard = false;
@@ -56,9 +67,9 @@ bool Routes::overtaken(Time sent, Time until, const ShortPrefix& address) const 
   bool overtaken = false;
   table_.covering(address, [&](RouteIndex route) {
     const RouteChange* change = last_change(route);
-    overtaken = change != nullptr && change->toggled && change->sent >= sent && change->sent <= until;
-    const bool decides =
-        (change == nullptr || !change->withdrawn) && table_.import_policy().accepts(table_.set_of(route).tag);
+    overtaken = change != nullptr && change->came_or_went(sent, until);
+    const bool decides = (change == nullptr || !change->was_withdrawn(sent)) &&
+                         table_.import_policy().accepts(table_.set_of(route).tag);
     return overtaken || decides;
   });
   return overtaken;

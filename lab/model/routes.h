@@ -27,9 +27,13 @@ struct RouteChange : RouteState {
   bool heard = false;    // by some peer, so the sandbox has it
   uint16_t awaited = 0;  // peers that have yet to hear of it, or to get it across to the sandbox
   Time sent{};
-  Time settled{};  // from when packets must follow it, once nobody awaits it
+  Time settled{};      // from when packets must follow it, once nobody awaits it
+  Time went = kNever;  // when the route was last withdrawn, by this change or an earlier one
+  Time came = kNever;  // when it last came back
 
   [[nodiscard]] bool under_way(Time now) const { return awaited != 0 || now < settled; }
+  [[nodiscard]] bool came_or_went(Time from, Time until) const;
+  [[nodiscard]] bool was_withdrawn(Time at) const;
 };
 
 // Where the longest match takes a packet.
@@ -71,7 +75,8 @@ class Routes {
 
   [[nodiscard]] Lookup look_up(Time now, const ShortPrefix& address) const;
 
-  // Whether a route that holds the address came or went just after `sent`.
+  // Whether a route that holds the address came or went from `sent` to `until`. Routes that a longer one hid
+  // at `sent` do not count. The routes may have changed again since `until`.
   [[nodiscard]] bool overtaken(Time sent, Time until, const ShortPrefix& address) const;
 
  private:

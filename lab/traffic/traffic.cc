@@ -13,6 +13,18 @@ constexpr int kProbeAttempts = 4;
 // sent next, and stamped already, look stalled.
 constexpr size_t kMostClosed = 2 * kMaxBurst;
 
+// Times are given from the packet's sending.
+std::string describe_change(const RouteChange* change, Time sent) {
+  if (change == nullptr) return "never changed";
+  const auto at = [sent](Time time) { return fmt::format("at {:+.3f} s", to_seconds(time - sent)); };
+  std::string text;
+  if (change->went != kNever) text += fmt::format("withdrawn {}, ", at(change->went));
+  if (change->came != kNever) text += fmt::format("back {}, ", at(change->came));
+  if (!change->toggled) text += fmt::format("new attributes {}, ", at(change->sent));
+  if (change->awaited != 0) return text + "still awaited";
+  return text + fmt::format("{}, due {}", change->heard ? "heard" : "heard by no peer", at(change->settled));
+}
+
 }  // namespace
 
 Traffic::Traffic(const Plan& plan, uint32_t shard, const std::vector<Customer*>& customers,
@@ -197,6 +209,23 @@ bool Traffic::lapsed(const SentPacket& packet, Exit exit) const {
   const Customer& sender = *customers_[packet.customer];
   if (!is_reflector(exit.peer)) return sender.lapsed(exit.peer, packet.at);
   return sender.lapsed(0, packet.at) && sender.lapsed(1, packet.at);
+}
+
+std::string Traffic::describe_routes(const SentPacket& packet) const {
+  Customer& customer = *customers_[packet.customer];
+  const Routes& routes = customer.routes();
+  std::string text = "routes, timed from its sending:";
+  routes.table().covering(packet.destination, [&](RouteIndex route) {
+    const AttributeSet set = routes.table().set_of(route);
+    if (!routes.table().import_policy().accepts(set.tag)) return false;
+    const Exit exit = exit_of(customer.plan(), set.origin);
+    text += fmt::format(" {} via {} ({}{})", routes.table().prefix_of(route).widen(),
+                        is_reflector(exit.peer) ? "the backbone" : peer_name(exit.peer),
+                        describe_change(routes.last_change(route), packet.at),
+                        lapsed(packet, exit) ? "; session lost" : "");
+    return false;
+  });
+  return text;
 }
 
 }  // namespace perch::lab

@@ -37,6 +37,7 @@ class Traffic final : private Witness {
   [[nodiscard]] bool overtaken(const SentPacket& packet, Time until) const override;
   [[nodiscard]] std::vector<Detour> detours_of(const SentPacket& packet, Exit taken) const override;
   [[nodiscard]] bool lapsed(const SentPacket& packet, Exit exit) const override;
+  [[nodiscard]] std::string describe_routes(const SentPacket& packet) const override;
 
   [[nodiscard]] double ramped(Time now) const;
   void send_probes(Time now);

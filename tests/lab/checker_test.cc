@@ -200,6 +200,7 @@ TEST_F(Checker, ReportsAPacketOnTheWrongCircuitOfTheRightCustomer) {
     rig.deliver(frame);
   });
   EXPECT_EQ(faults(), "lost=1 misdelivered=1");
+  EXPECT_THAT(evidence_in(record), HasSubstr("via router-0 (never changed)"));
 }
 
 TEST_F(Checker, ReportsADamagedPacket) {

@@ -104,6 +104,82 @@ TEST(Routes, AgreeWithASearchOfEveryPrefix) {
   EXPECT_GT(nested, 400) << "or the longest match would hardly be tested";
 }
 
+// A packet that was sent at kSent and arrived at kArrived, to an address under two nested routes.
+class NestedRoutes : public testing::Test {
+ protected:
+  static constexpr Time kSent{1h};
+  static constexpr Time kArrived = kSent + 1400ms;
+
+  void SetUp() override {
+    const Table& table = routes.table();
+    for (RouteIndex route = 0; route < table.size(); ++route) {
+      address = table.prefix_of(route);
+      std::vector<RouteIndex> matches;
+      table.covering(address, [&](RouteIndex match) {
+        if (table.import_policy().accepts(table.set_of(match).tag)) matches.push_back(match);
+        return false;
+      });
+      if (matches.size() < 2) continue;
+      longer = matches[0];
+      shorter = matches[1];
+      return;
+    }
+    FAIL() << "no two routes are nested";
+  }
+
+  void withdraw(RouteIndex route, Time at) { routes.change(at, route, routes.state_of(route).gone(), false); }
+  void announce(RouteIndex route, Time at) {
+    routes.change(at, route, routes.state_of(route).announced_anew(), false);
+  }
+  [[nodiscard]] bool overtaken() const { return routes.overtaken(kSent, kArrived, address); }
+
+  Routes routes{customer_with(3000)};
+  ShortPrefix address;
+  RouteIndex longer = 0;
+  RouteIndex shorter = 0;
+};
+
+// The lab reads a packet some time after the kernel has stamped its arrival.
+TEST_F(NestedRoutes, AWithdrawalOvertakesAPacketThoughTheRouteIsBackWhenThePacketIsRead) {
+  withdraw(longer, kSent + 300ms);
+  announce(longer, kArrived + 80ms);
+  EXPECT_TRUE(overtaken());
+}
+
+TEST_F(NestedRoutes, AnAnnouncementOvertakesAPacketThoughTheAttributesChangeNext) {
+  withdraw(longer, kSent - 5s);
+  announce(longer, kSent + 300ms);
+  announce(longer, kSent + 900ms);
+  EXPECT_TRUE(overtaken());
+}
+
+TEST_F(NestedRoutes, ChangesBeforeAndAfterAPacketsFlightDoNotOvertakeIt) {
+  withdraw(longer, kSent - 5s);
+  announce(longer, kSent - 4s);
+  withdraw(longer, kArrived + 1ms);
+  EXPECT_FALSE(overtaken());
+  announce(longer, kArrived + 1s);
+  EXPECT_FALSE(overtaken());
+}
+
+TEST_F(NestedRoutes, NewAttributesDoNotOvertakeAPacket) {
+  announce(longer, kSent + 300ms);
+  EXPECT_FALSE(overtaken());
+}
+
+TEST_F(NestedRoutes, AShorterPrefixDoesNotCountIfTheLongerWasWithdrawnOnlyAfterTheArrival) {
+  withdraw(shorter, kSent + 300ms);
+  withdraw(longer, kArrived + 80ms);
+  EXPECT_FALSE(overtaken());
+}
+
+TEST_F(NestedRoutes, AShorterPrefixCountsIfTheLongerCameBackOnlyAfterTheArrival) {
+  withdraw(longer, kSent - 5s);
+  withdraw(shorter, kSent + 300ms);
+  announce(longer, kArrived + 80ms);
+  EXPECT_TRUE(overtaken());
+}
+
 TEST(Plan, SpreadsASiteEvenlyOverItsShards) {
   const Scenario scenario = *load_scenario("scenarios/drain-150.yaml");
   const Plan plan(scenario, 3);
