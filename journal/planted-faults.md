@@ -30,3 +30,25 @@ The ordeal `moves` catches `held-frames-dropped` with its first seed. The hardes
 which took 962 seeds of `chaos`.
 
 Patches do not last. Four of 17 stopped applying when the gate was rewritten.
+
+## The rules of the standby gate
+
+We planted weakenings 4 and 6 to 13 of the Spin model in the code, and a fault that a review had found: a lost mark ended
+the fencing of older terms. `chaos` caught one of the ten. So we added two ordeals, `late_frames` and `split_restart`.
+
+| fault | caught by | not caught by |
+| --- | --- | --- |
+| 4, `expiry-not-awaited` | `late_frames`, 3 seeds of 400 | `chaos` |
+| 6, `gate-alone-vetoes` | `chaos`, 1 of 600 | `split_restart` |
+| 7, 8 and 9: a host's veto alone, a veto taken for consent, a gone host taken to consent | | `chaos`, `split_restart`, `firewall` |
+| 10 and 13: the expiry skipped for an owner by name, or after a gate that is gone | | `chaos`, `late_frames` |
+| 11, `promotion-before-expiry` | `late_frames`, 19 of 400 | `chaos` |
+| 12, `expiry-not-passed-on` | `late_frames`, 1 of 400 | `chaos` |
+| the lost mark | `tests/sim/split_move_test.cc` | `chaos`, `split_restart` |
+
+A miss means only 400 to 600 seeds of that ordeal. Those five have no patch, and the simulator is not known to guard them.
+`split_restart` has caught nothing yet.
+
+The lost mark needs one term that changes both the gate and the owner. A gate's move needs no copy and is nearly always
+committed first, so the test has to hold both moves up. It also showed that the mark stays unknown after the split has healed:
+the old gate then hands over cleanly, and the sessions restart all the same.

@@ -64,6 +64,24 @@ void misconfigure_firewalls(Saboteur& saboteur) {
   if (saboteur.chance(0.5)) cause_chaos(saboteur);
 }
 
+// The gate wakes with frames of a host that may have been replaced meanwhile (rule 4).
+void restart_hosts_in_a_pause(Saboteur& saboteur) {
+  saboteur.sometime_at(&Site::io_nodes, [&](Machine& victim) {
+    saboteur.pause_within_expiry(victim);
+    saboteur.follow_up({}, 400ms, [&] { saboteur.restart_some(&Site::hosts); });
+    if (saboteur.chance(0.3)) saboteur.follow_up({}, 400ms, [&] { saboteur.restart_some(&Site::io_nodes); });
+  });
+}
+
+// A member that restarts forgets how it left a term, while others may be serving on the far side (rule 6).
+void restart_nodes_in_a_split(Saboteur& saboteur) {
+  saboteur.several_times([&](Machine&) {
+    saboteur.split_site();
+    saboteur.follow_up({}, 1s,
+                       [&] { saboteur.restart_some(saboteur.chance(0.6) ? &Site::io_nodes : &Site::hosts); });
+  });
+}
+
 void restart_site(Saboteur& saboteur) {
   saboteur.sometime([&](Machine&) { saboteur.switch_off_site(30s); });
 }
@@ -129,6 +147,13 @@ constexpr std::array kOrdeals{
     with_standby("uplink", 4, cut_one_uplink, 500ms, /*bfd_ms=*/150),
     Ordeal{"chaos", 33, cause_chaos},
     Ordeal{"firewall", 8, misconfigure_firewalls},
+    Ordeal{.name = "late_frames", .weight = 2, .plan_faults = restart_hosts_in_a_pause, .pps = 2000},
+    Ordeal{.name = "split_restart",
+           .weight = 2,
+           .plan_faults = restart_nodes_in_a_split,
+           .gate_moves = 0.7,
+           .least_io_nodes = 3,
+           .pps = 50},
     Ordeal{.name = "restart",
            .weight = 2,
            .plan_faults = restart_site,

@@ -117,6 +117,13 @@ void Saboteur::pause(Machine& victim, Duration span) {
   until(span, "pause " + victim.name(), [&victim] { victim.resume(); });
 }
 
+void Saboteur::restart_some(Role role) {
+  for (Machine* victim : some_of((site_.*role)(), 0.35)) {
+    victim->kill();
+    until(draw_span(50ms), "kill " + victim->name(), [victim] { victim->start(); });
+  }
+}
+
 void Saboteur::cut_one_link(Machine& victim) {
   const Machines others = without(site_.all(), {&victim});
   cut_any_way(Machines{&victim},

@@ -40,6 +40,12 @@ class Saboteur {
   void pause(Machine& victim, Duration span);
   void pause_briefly(Machine& victim) { pause(victim, 35ms + random_.below(40'000) * 1us); }
 
+  // For less than the expiry, so that what it has queued can still leave.
+  void pause_within_expiry(Machine& victim) { pause(victim, 450ms + random_.below(300'000) * 1us); }
+
+  // Some of the nodes that have the role. Each is back within 50 ms, and so proves its predecessor gone.
+  void restart_some(Role role);
+
   // Between `victim` and any other node, one way or both.
   void cut_one_link(Machine& victim);
 
