@@ -134,3 +134,12 @@ At 35e47be, `gate_down`, `gate_stall`, `uplink` and `firewall` each passed 1,300
 
 We had expected the new standby to be where seeds fail. Three of the four causes were in handovers and promotions, and
 showed only when a fast BFD or a bound on loss made a late recovery count as a failure.
+
+## Two oracles that the standby proved wrong
+
+- `FenceCheck` took the first host to speak in a term for its owner. When the owner stalls just then, the first is a
+  stand-in, and the owner's own queued frames later looked like a predecessor's (3 seeds of 12,000). A shadow now counts
+  as the owner from its first ARP packet or segment, neither of which a stand-in sends.
+- A sandbox that restarts from an old copy forwards on older routes, which the lab allows for peers whose sessions
+  end. In one seed of 100,000 the restarted host lost its power while its first segments still waited, and the other
+  host then resumed the sessions. No peer could know of the restart, so `RestartWatch` now tells the checker of it.

@@ -78,6 +78,8 @@ which is most of a busy gate's time. In one run on an overloaded machine a gate 
 - **A gate that woke in a handover held its frames for its own next term,** though the hosts had gone to the standby.
 - **The first model could not show that a member which is gone must not count as consenting.** It let a process crash
   only before it had left, and kept its answers readable afterwards.
+- **One timer repeated Serve to both hosts.** If the owner was not heard as the term started, the timer ran at the
+  shadow's slow pace, and an owner that came back 0.2 ms later waited 50 ms. One seed of 100,000 lost 9 packets so.
 - **A correct model did not make correct code.** A second reader compared the two line by line after 10,000 clean seeds,
   and found four differences. Each now has a unit test that failed first.
   - A gate stopped fencing older terms once it had any high-water mark from a later one. The mark that stands in for a

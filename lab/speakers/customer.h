@@ -34,6 +34,8 @@ class Customer {
   void on_hold_expired() { ++hold_expiries_; }
   // So the sandbox has given up a session that the peer has not.
   void on_caller_refused(Time now, PeerIndex peer);
+  // So the sandbox has given up every session. Only the simulator can know that before the peers do.
+  void on_restart(Time now);
   void on_peer_polled(Time now, PeerIndex peer);
 
   // Has the route's origin announce or withdraw it, and tells every peer's view to expect that. The

@@ -38,6 +38,7 @@ class Shard {
     churn_.flap(*customers_[customer], share, back_at);
   }
   void flood(Time now, CustomerIndex customer, FloodKind kind, uint64_t pps);
+  void on_restart(Time now, CustomerIndex customer) { customers_[customer]->on_restart(now); }
   ConfigWatch& config_of(CustomerIndex customer) { return customers_[customer]->config(); }
 
   // This takes any, as the others' shares of the load change.

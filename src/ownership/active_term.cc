@@ -12,8 +12,7 @@ ActiveTerm::ActiveTerm(Time now, SignalPort port, Members members, const Serve& 
       members_(std::move(members)),
       serve_(serve),
       state_(serve.epoch == members_.epoch ? owner_serves : shadow_promoted),
-      revision_(revision),
-      repeat_at_(now) {
+      revision_(revision) {
   PERCH_CHECK(members_.host_at(serve.epoch) != nullptr);
   if (serve.outage && *serve.outage > Duration{}) fault_at_ = now - *serve.outage;
 }
@@ -60,7 +59,7 @@ bool ActiveTerm::on_segment(Revision revision, bool is_async) {
 void ActiveTerm::call_off(Time now, Attempt attempt) {
   serve_.settled = attempt;
   owner_progress_ = Progress::unanswered;
-  repeat_at_ = now;
+  serve_owner_at_ = now;
 }
 
 Liveness ActiveTerm::shadow_liveness() const {
@@ -109,7 +108,7 @@ bool ActiveTerm::try_to_promote(Time now, const PromotionInputs& inputs) {
             .outage = Duration{}};
   owner_progress_ = shadow_progress_ = Progress::unanswered;
   promote_at_ = kNever;
-  repeat_at_ = now;
+  serve_owner_at_ = serve_shadow_at_ = now;
   return true;
 }
 
@@ -125,19 +124,20 @@ Time ActiveTerm::poll(Time now) {
 }
 
 Time ActiveTerm::repeat_serve(Time now) {
-  const bool is_due = now >= repeat_at_;
-  if (is_due && serve_.outage && fault_at_) serve_.outage = now - *fault_at_;
-  Duration interval = Duration::max();
+  Time next = kNever;
   members_.for_each_host([&](const Process& host) {
     const bool is_owner = &host == &owner();
     const Progress progress = is_owner ? owner_progress_ : shadow_progress_;
     if (progress != Progress::unanswered || port_.liveness(host) >= Liveness::down) return;
-    if (is_due) port_.send(host, serve_);
-    interval = std::min(interval, is_owner ? port_.stretched(kRepeatUrgent) : kRepeat);
+    Time& due_at = is_owner ? serve_owner_at_ : serve_shadow_at_;
+    if (now >= due_at) {
+      if (serve_.outage && fault_at_) serve_.outage = now - *fault_at_;
+      port_.send(host, serve_);
+      due_at = now + (is_owner ? port_.stretched(kRepeatUrgent) : kRepeat);
+    }
+    next = std::min(next, due_at);
   });
-  if (interval == Duration::max()) return kNever;
-  if (is_due) repeat_at_ = now + interval;
-  return repeat_at_;
+  return next;
 }
 
 bool ActiveTerm::is_quiescent() const {

@@ -99,7 +99,8 @@ class ActiveTerm {
   std::optional<Time> fault_at_;
   std::optional<Time> stood_in_until_;
   Time promote_at_ = kNever;
-  Time repeat_at_;
+  Time serve_owner_at_{};
+  Time serve_shadow_at_{};
 };
 
 }  // namespace perch::ownership

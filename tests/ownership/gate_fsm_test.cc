@@ -206,6 +206,17 @@ TEST_F(NextGate, AsksTheOwnerLastAndWaitsOutTheExpiryForAnotherHost) {
   EXPECT_EQ(peers.take<Serve>(kTarget)->high_water_mark, (Position{Epoch{2}, 9}));
 }
 
+TEST_F(NextGate, ServesAnOwnerAsSoonAsItIsHeardAgain) {
+  propose({{Epoch{6}, kOtherGate, kOwner, kShadow}, {kFirst}});
+  peers.set(kOwner, Liveness::down);
+  tell(kGate, left_as_owner(kOwner, {Epoch{2}, 9}, 6));
+  ASSERT_TRUE(peers.take<Serve>(kShadow));
+  ASSERT_FALSE(peers.take<Serve>(kOwner));
+  peers.set(kOwner, Liveness::up);
+  wait(1us);
+  EXPECT_TRUE(peers.take<Serve>(kOwner));
+}
+
 TEST_F(NextGate, DoesNotTakeARefusedConnectionForLeaving) {
   for (const Process& member : {kGate, kOwner}) peers.set(member, Liveness::refused, 1h);
   propose({{Epoch{4}, kOtherGate, kShadow, kTarget}, {kFirst}});

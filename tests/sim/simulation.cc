@@ -6,6 +6,7 @@
 #include "controller/store/records.h"
 #include "fence_check.h"
 #include "operator.h"
+#include "restart_watch.h"
 #include "saboteur.h"
 #include "verdict.h"
 
@@ -62,7 +63,9 @@ class Simulation {
         saboteur_(timeline_, underlay_, site_, random_.next(),
                   {.begin_within = kWorkingTime * 7 / 10,
                    .longest = long_faults_ ? kLongestLongFault : kLongestShortFault}),
-        fence_([this](std::string what) { violate(std::move(what)); }) {
+        fence_([this](std::string what) { violate(std::move(what)); }),
+        restarts_(timeline_,
+                  [this](CustomerId id) { outside_.shard().on_restart(timeline_.now(), raw(id) - 1); }) {
     for (const Site::Machines* role : {&site_.io_nodes(), &site_.hosts()}) {
       for (Machine* machine : *role)
         machine->set_tap(std::bind_front(&Simulation::tap, this, role == &site_.io_nodes()));
@@ -92,6 +95,7 @@ class Simulation {
   void tap(bool is_gate, const Machine& machine, runtime::Socket socket, bool sent,
            const Datagram& datagram) {
     if (is_gate) fence_.observe(machine, socket, sent, datagram);
+    if (!is_gate && !sent) restarts_.observe(machine, datagram.bytes);
     if (!sent) return;
     outcome_.digest = mix(outcome_.digest + std::hash<std::string_view>{}(text_of(datagram.bytes)));
     if (socket == runtime::Socket::fabric) saboteur_.observe(*site_.at(machine.address()), datagram);
@@ -182,6 +186,7 @@ class Simulation {
   Operator operator_;
   Saboteur saboteur_;
   FenceCheck fence_;
+  RestartWatch restarts_;
   Time zero_;
   Harm harm_;
 };
