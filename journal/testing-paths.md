@@ -48,6 +48,12 @@ Counting retries in place of timing them made the node's own stalls a matter of 
   another answered. Now a limit needs a second customer or the core to confirm it, and silent routers are asked while one
   falls short. The price is that a narrow path is not found while the probed routers of only one affected customer are alive.
   A limit for each customer would avoid that, but needs a probe for each customer.
+- Four routers of different customers did not keep one customer from making a node look bad: the other three could be dead,
+  and the leader replaced them only when no node had an answer. By ignoring one node's probes, that customer moved every gate
+  of the switch off the node (`tests/sim/paths_test.cc`). Replacing silent routers is not enough, as it takes seconds and a
+  leader, and the attack takes 225 ms. Replacing them whenever a node says `down` would, during a real fault, swap the only
+  live routers for dead ones. So one customer's answers now count for that customer alone, and the leader looks for a second
+  while it keeps the first. The price is that the other customers have no test of that switch until it finds one.
 - We first meant to bar every node that had not passed the test. But a node that has just been patched has not passed for
   some 150 ms, and a drain in that time would have been called blocked. Now only a node that has *failed* is barred; one that
   is untested is chosen last, and the handover waits for its result.

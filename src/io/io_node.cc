@@ -253,7 +253,7 @@ void IoNode::update_paths(Customer& customer) {
 
   ownership::SwitchPaths paths;
   for (const Ipv4Address address : switches) {
-    if (reachability_.reaches(address)) paths.reached.push_back(address);
+    if (reachability_.reaches_for(customer.id, address)) paths.reached.push_back(address);
     if (reachability_.has_lost(address)) paths.lost.push_back(address);
   }
   customer.gate.set_paths(std::move(paths));

@@ -19,6 +19,12 @@ std::vector<ProbeTarget> targets_of(const proto::Switch& its_switch) {
   return targets;
 }
 
+void describe(const ProbeTarget& target, proto::Switch::Router& router) {
+  router.set_vni(raw(target.vni));
+  router.set_address(target.router.bytes().data(), target.router.bytes().size());
+  router.set_customer(raw(target.customer));
+}
+
 }  // namespace
 
 Reachability::Reachability(std::string node, runtime::Network& network)
@@ -43,7 +49,9 @@ bool Reachability::on_reply(Time now, const wire::Frame& frame) {
   SwitchPath& path = found->second;
   const PathState before = path.state();
   const std::optional<size_t> mtu_before = path.mtu();
+  const std::optional<ProbeTarget> witness_before = path.sole_witness();
   if (!path.take_reply(now, frame)) return false;
+  if (path.sole_witness() != witness_before) ++version_;
   if (path.mtu() != mtu_before) {
     spdlog::warn("event=path_mtu switch={} mtu={}", found->first,
                  path.mtu() ? std::to_string(*path.mtu()) : "enough");
@@ -59,7 +67,9 @@ Time Reachability::poll(Time now) {
   poll_at_ = kNever;
   for (auto& [address, path] : paths_) {
     const PathState before = path.state();
+    const std::optional<ProbeTarget> witness_before = path.sole_witness();
     path.poll(now, probes_);
+    if (path.sole_witness() != witness_before) ++version_;
     note_change(address, before, path.state());
     poll_at_ = std::min(poll_at_, path.next_deadline());
   }
@@ -72,6 +82,12 @@ PathState Reachability::state(Ipv4Address its_switch) const {
   return found == paths_.end() ? PathState::unknown : found->second.state();
 }
 
+bool Reachability::reaches_for(CustomerId customer, Ipv4Address its_switch) const {
+  if (!reaches(its_switch)) return false;
+  const std::optional<ProbeTarget>& witness = paths_.at(its_switch).sole_witness();
+  return !witness || witness->customer == customer;
+}
+
 void Reachability::report(proto::Report& report) {
   if (reported_version_ == version_ && !report.complete()) return;
   reported_version_ = version_;
@@ -82,6 +98,7 @@ void Reachability::report(proto::Report& report) {
     entry.set_state(static_cast<proto::SwitchPath::State>(path.state()));
     entry.set_mtu(static_cast<uint32_t>(path.mtu().value_or(0)));
     entry.set_has_answered(path.has_ever_answered());
+    if (path.sole_witness()) describe(*path.sole_witness(), *entry.mutable_sole_witness());
   }
 }
 

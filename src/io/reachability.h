@@ -38,10 +38,14 @@ class Reachability {
   [[nodiscard]] bool reaches(Ipv4Address its_switch) const { return state(its_switch) == PathState::up; }
   [[nodiscard]] bool has_lost(Ipv4Address its_switch) const { return state(its_switch) == PathState::down; }
 
+  // As above, but not on the word of one other customer alone.
+  [[nodiscard]] bool reaches_for(CustomerId customer, Ipv4Address its_switch) const;
+
   [[nodiscard]] const wire::SwitchMtus& mtus() const { return mtus_; }
   [[nodiscard]] bool take_change_of_mtus() { return std::exchange(mtus_have_changed_, false); }
 
-  // Rises whenever state() or mtus() changes for any switch, and when the list of switches does.
+  // Rises whenever state(), reaches_for() or mtus() changes for any switch, and when the list of switches
+  // does.
   [[nodiscard]] uint64_t version() const { return version_; }
 
   [[nodiscard]] const std::map<Ipv4Address, SwitchPath>& paths() const { return paths_; }

@@ -34,6 +34,9 @@ bool SwitchPath::take_reply(Time now, const wire::Frame& frame) {
       router.mtu.on_acknowledged(router.mtu.last_probe().value_or(0));
     } else {
       router.unanswered = 0;
+      router.has_answered = true;
+      // The first reply to a retry does not show that the other routers are silent.
+      if (state_ != PathState::up || sole_witness_) review_witnesses();
       review_mtu();
       on_answered(now);
     }
@@ -48,13 +51,21 @@ void SwitchPath::on_answered(Time now) {
   // Paths share a few deadlines, so that a node with many switches neither wakes often nor probes all at
   // once.
   const Duration phase = mac_.octets[4] % (kInterval / kRetryInterval) * kRetryInterval;
-  probe_at_ = next_tick(now, is_searching() ? node::MtuSearch::kProbeGap : kInterval, phase);
+  probe_at_ = next_tick(now, interval(), phase);
   if (state_ == PathState::down) {
     state_ = PathState::recovering;
     hold_down_until_ = now + kHoldDown;
   } else if (state_ == PathState::unknown || now >= hold_down_until_) {
     state_ = PathState::up;
   }
+}
+
+// A router that has missed a probe is soon asked again, so that this node stops counting it as a witness
+// before a node that hears no other router says `down`.
+Duration SwitchPath::interval() const {
+  if (std::ranges::any_of(routers_, [](const Router& r) { return r.unanswered > 0 && r.is_alive(); }))
+    return kRetryInterval;
+  return is_searching() ? node::MtuSearch::kProbeGap : kInterval;
 }
 
 bool SwitchPath::is_searching() const {
@@ -92,12 +103,24 @@ void SwitchPath::review_mtu() {
   }
 }
 
+void SwitchPath::review_witnesses() {
+  std::optional<ProbeTarget> witness;
+  for (const Router& router : routers_) {
+    if (!router.has_answered || !router.is_alive()) continue;
+    const CustomerId customer = router.target.customer;
+    if (customer == CustomerId{} || (witness && witness->customer != customer)) return sole_witness_.reset();
+    if (!witness) witness = router.target;
+  }
+  if (witness) sole_witness_ = witness;
+}
+
 void SwitchPath::poll(Time now, ProbeSender& out) {
   if (now < probe_at_) return;
   if (awaits_reply_) {
     count_retry();
     probe_all(out);
   } else {
+    review_witnesses();
     probe_one(now, out);
   }
   awaits_reply_ = true;
@@ -112,8 +135,8 @@ void SwitchPath::count_retry() {
 }
 
 // Probes the next router that answered its latest probe. A padded probe goes first, so that its reply, if it
-// has one, has come by the time of the other's. While a router falls short, the silent ones are probed too,
-// as they may have returned and can confirm or refute the limit.
+// has one, has come by the time of the other's. While a router falls short, or only one customer answers,
+// the silent ones are probed too, as they may have returned and can give a second opinion.
 void SwitchPath::probe_one(Time now, ProbeSender& out) {
   const bool is_narrow =
       std::ranges::any_of(routers_, [](const Router& r) { return r.is_alive() && r.mtu.falls_short(); });
@@ -121,7 +144,7 @@ void SwitchPath::probe_one(Time now, ProbeSender& out) {
     turn_ = (turn_ + 1) % routers_.size();
     Router& router = routers_[turn_];
     if (router.unanswered > 0) {
-      if (is_narrow) probe(router, out);
+      if (is_narrow || sole_witness_ || router.is_alive()) probe(router, out);
       continue;
     }
     if (const auto mtu = router.mtu.next_probe(now))

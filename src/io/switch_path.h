@@ -59,6 +59,10 @@ class SwitchPath {
   [[nodiscard]] PathState state() const { return state_; }
   [[nodiscard]] bool has_ever_answered() const { return has_ever_answered_; }
 
+  // A router that answers, if all that do belong to one customer. That customer can answer some nodes and not
+  // others, so the path then counts as reached for it alone.
+  [[nodiscard]] const std::optional<ProbeTarget>& sole_witness() const { return sole_witness_; }
+
   // The largest IP packet that the path carries in a frame, if that is less than a circuit's MTU.
   [[nodiscard]] std::optional<size_t> mtu() const { return mtu_; }
 
@@ -71,13 +75,16 @@ class SwitchPath {
     ProbeTarget target;
     node::MtuSearch mtu;
     int unanswered = 0;  // probes since its last reply
+    bool has_answered = false;
   };
 
   void on_answered(Time now);
   void count_retry();
+  [[nodiscard]] Duration interval() const;
   [[nodiscard]] bool is_searching() const;
   [[nodiscard]] bool is_confirmed(size_t limit) const;
   void review_mtu();
+  void review_witnesses();
   void probe_one(Time now, ProbeSender& out);
   void probe_all(ProbeSender& out);
   void probe(Router& router, ProbeSender& out) const;
@@ -85,6 +92,7 @@ class SwitchPath {
   MacAddress mac_;
   std::vector<Router> routers_;
   std::optional<size_t> mtu_;
+  std::optional<ProbeTarget> sole_witness_;
   size_t turn_ = 0;
   PathState state_ = PathState::unknown;
   bool has_ever_answered_ = false;

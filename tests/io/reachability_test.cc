@@ -155,6 +155,22 @@ TEST(Reachability, RoutersThatDieChangeNothingWhileOneAnswers) {
   EXPECT_EQ(path.node.version(), version);
 }
 
+TEST(Reachability, OneCustomersAnswersCountForItAloneBeforeANodeThatItIgnoresSaysDown) {
+  for (Duration phase{}; phase < 200ms; phase += 1ms) {
+    Path path(4);
+    path.set_owners({{1, 1500}, {2, 1500}, {3, 1500}, {4, 1500}});
+    path.run_for(3s + phase);
+    EXPECT_TRUE(path.node.reaches_for(CustomerId{5}, kSwitch));
+    path.dead_routers = {Vni{2}, Vni{3}, Vni{4}};
+    path.run_for(SwitchPath::kRetriesUntilDown * SwitchPath::kRetryInterval);
+    EXPECT_TRUE(path.node.reaches_for(CustomerId{1}, kSwitch));
+    EXPECT_FALSE(path.node.reaches_for(CustomerId{5}, kSwitch));
+    path.dead_routers.erase(Vni{3});
+    path.run_for(100ms);
+    EXPECT_TRUE(path.node.reaches_for(CustomerId{5}, kSwitch));
+  }
+}
+
 TEST(Reachability, TheNodesOwnStallsAreNotCounted) {
   Path path;
   path.run_for(1s);

@@ -2,7 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include "io/path_probe.h"
 #include "site_fixture.h"
+#include "wire/vxlan.h"
 
 namespace perch::sim {
 namespace {
@@ -30,6 +32,30 @@ class Paths : public SiteTest {
     return call("POST", dry_run ? "drain?dry_run=true" : "drain", {{"nodes", {node}}});
   }
   std::string events() { return call("GET", "events").dump(); }
+
+  // The routers behind the customers' switch ignore the probes for which `ignores` returns true.
+  void ignore_probes(std::function<bool(Ipv4Address from, Vni)> ignores) {
+    underlay.set_filter(
+        [its_switch = edge(), ignores = std::move(ignores)](Ipv4Address from, const Datagram& datagram) {
+          bool is_ignored = false;
+          const auto on_frame = [&](Vni vni, Bytes frame) {
+            is_ignored = load_be<uint16_t>(frame.data() + 6) == io::kProbeMacPrefix && ignores(from, vni);
+          };
+          return datagram.peer.address == its_switch && wire::for_each_frame(datagram.bytes, on_frame) &&
+                 is_ignored;
+        });
+  }
+
+  std::set<Vni> probed_vnis() {
+    std::set<Vni> vnis;
+    ignore_probes([&](Ipv4Address /*from*/, Vni vni) {
+      vnis.insert(vni);
+      return false;
+    });
+    timeline.run_for(1s);
+    underlay.set_filter({});
+    return vnis;
+  }
 };
 
 TEST_F(Paths, CustomersLeaveANodeThatLosesASwitchInEitherDirectionAndReturnWhenItIsMended) {
@@ -123,6 +149,36 @@ TEST_F(Paths, ADeadSwitchIsReportedButMovesNobodyAndBlocksNoDrain) {
   EXPECT_THAT(problems()[0]["message"].get<std::string>(), HasSubstr("core switch " + to_string(core())));
   drain("io-0");
   EXPECT_TRUE(becomes("nodes/io-0", "/drain/state", "done"));
+}
+
+TEST_F(Paths, TheOnlyCustomerThatAnswersProbesMovesNoOtherAndKeepsNoneFromANode) {
+  start_customers();
+  const Vni hostile = *probed_vnis().begin();
+  const int before = gates_on("io-0");
+  ASSERT_GT(before, 2);
+  ignore_probes(
+      [hostile, victim = io(0)](Ipv4Address from, Vni vni) { return vni != hostile || from == victim; });
+  timeline.run_for(10s);
+  EXPECT_GE(gates_on("io-0"), before - 1);
+
+  drain("io-1");
+  ASSERT_TRUE(becomes("nodes/io-1", "/drain/state", "done"));
+  EXPECT_GT(gates_on("io-0"), before);
+  expect_that_nobody_noticed();
+}
+
+TEST_F(Paths, SilentRoutersAreReplacedSoThatALostUplinkIsStillMendedWithin500Milliseconds) {
+  start_customers();
+  std::set<Vni> silent = probed_vnis();
+  ASSERT_GT(silent.size(), 1);
+  silent.erase(silent.begin());
+  ignore_probes([silent](Ipv4Address /*from*/, Vni vni) { return silent.contains(vni); });
+  timeline.run_for(5s);
+  ASSERT_GT(gates_on("io-0"), 2);
+  underlay.cut(io(0), edge());
+  timeline.run_for(500ms);
+  EXPECT_EQ(gates_on("io-0"), 0);
+  EXPECT_THAT(events(), Not(HasSubstr("path_lost"))) << "the leader was needed";
 }
 
 TEST_F(Paths, ACustomerWhoseGateDiesTakesANodeThatLacksASwitchIfAllDo) {

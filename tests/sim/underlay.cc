@@ -46,6 +46,7 @@ void Underlay::send(Endpoint from, const Datagram& datagram) {
   const Endpoint to = datagram.peer;
   Station* station = stations_[to.address].station;
   if (station == nullptr || is_lost(from.address, to.address)) return;
+  if (drops_ && drops_(from.address, datagram)) return;
   const double duplication =
       stations_[from.address].weather.duplication + stations_[to.address].weather.duplication;
   for (int copies = random_.chance(duplication) ? 2 : 1; copies > 0; --copies) {

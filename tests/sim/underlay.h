@@ -4,6 +4,7 @@
 // their path is cut, and machines that refuse a connection when nothing listens.
 
 #include <deque>
+#include <functional>
 #include <map>
 #include <memory>
 #include <set>
@@ -52,6 +53,10 @@ class Underlay {
   [[nodiscard]] bool is_cut(Ipv4Address from, Ipv4Address to) const { return cuts_.contains({from, to}); }
   [[nodiscard]] std::optional<Time> cut_since(Ipv4Address from, Ipv4Address to) const;
 
+  // Datagrams for which the filter returns true are dropped.
+  using Filter = std::function<bool(Ipv4Address from, const Datagram&)>;
+  void set_filter(Filter drops) { drops_ = std::move(drops); }
+
   void send(Endpoint from, const Datagram& datagram);
 
   runtime::StreamId connect(Ipv4Address from, Ipv4Address to);
@@ -93,6 +98,7 @@ class Underlay {
 
   Timeline& timeline_;
   Random random_;
+  Filter drops_;
   std::map<Ipv4Address, Socket> stations_;
   std::map<std::pair<Ipv4Address, Ipv4Address>, CutPath> cuts_;
   std::map<std::pair<Ipv4Address, Ipv4Address>, Duration> delays_;

@@ -58,7 +58,7 @@ std::string lost_path(const Customer& customer, const Node& node) {
 
 // An I/O node that has lost a switch is empty for a reason, and is not refilled.
 bool is_sound_gate(const Node& node) {
-  return node.record.role == Role::io && node.in_service() && node.paths.lost.empty();
+  return node.record.role == Role::io && node.in_service() && !node.paths.lost.has_one_for_all_customers();
 }
 
 // Of the customers on the gates in service.

@@ -22,6 +22,8 @@ void PathReview::tick() {
   if (take_news() || awaits_confirmation_) review();
   if (ticks_ % kTicksPerChoiceOfRouters != 0) return;
   for (const Ipv4Address address : unanswered_) cell_.switches.probe_other_routers(address);
+  for (const auto& [address, witness] : sole_witnesses_)
+    cell_.switches.seek_second_customer(address, witness);
 }
 
 bool PathReview::take_news() {
@@ -49,6 +51,8 @@ void PathReview::review() {
 
 void PathReview::survey() {
   reached_.clear();
+  confirmed_.clear();
+  sole_witnesses_.clear();
   unanswered_.clear();
   std::set<Ipv4Address> answering;
   std::erase_if(has_answered_, [this](Ipv4Address address) { return !cell_.switches.contains(address); });
@@ -57,12 +61,26 @@ void PathReview::survey() {
     for (const auto& [address, path] : node.paths.reported) {
       if (!cell_.switches.contains(address)) continue;
       if (path.has_answered()) has_answered_.insert(address);
-      if (path.state() == Path::STATE_UP) reached_.insert(address);
+      if (path.state() == Path::STATE_UP) note_reached(address, path);
       if (path.state() == Path::STATE_DOWN) unanswered_.insert(address);
       if (path.state() == Path::STATE_UP || path.state() == Path::STATE_RECOVERING) answering.insert(address);
     }
   }
   for (const Ipv4Address address : answering) unanswered_.erase(address);
+}
+
+void PathReview::note_reached(Ipv4Address address, const Path& path) {
+  reached_.insert(address);
+  if (path.has_sole_witness()) {
+    const auto& first = sole_witnesses_.try_emplace(address, path.sole_witness()).first->second;
+    if (first.customer() == path.sole_witness().customer()) return;
+  }
+  confirmed_.insert(address);
+}
+
+void PathReview::insert(SwitchSet& set, Ipv4Address address) const {
+  if (confirmed_.contains(address)) return set.insert(address, cell_.switches.is_core(address));
+  set.insert_for(address, Vni{sole_witnesses_.at(address).vni()});
 }
 
 // Notes that the fault is seen now, and returns whether it has lasted.
@@ -81,12 +99,11 @@ void PathReview::review_node(Node& node) {
   for (const Ipv4Address address : reached_) {
     const Path::State state = state_of(node, address);
     if (state == Path::STATE_UP) continue;
-    unproven.insert(address, cell_.switches.is_core(address));
+    insert(unproven, address);
     // A path that answers again stays lost until it is up, but does not become so: it may only be congested.
     const bool is_failing = state == Path::STATE_DOWN || (state == Path::STATE_RECOVERING &&
                                                           node.paths.lost.addresses().contains(address));
-    if (node.up && is_failing && confirm({node.name(), address}))
-      lost.insert(address, cell_.switches.is_core(address));
+    if (node.up && is_failing && confirm({node.name(), address})) insert(lost, address);
   }
   if (unproven != node.paths.unproven) cell_.to_plan.insert(cell_.moving.begin(), cell_.moving.end());
   if (lost != node.paths.lost) {

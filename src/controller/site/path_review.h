@@ -30,6 +30,8 @@ class PathReview {
 
   bool take_news();
   void survey();
+  void note_reached(Ipv4Address address, const proto::SwitchPath& path);
+  void insert(SwitchSet& set, Ipv4Address address) const;
   bool confirm(Fault fault);
   void review_node(Node& node);
   void review_unanswered();
@@ -39,6 +41,8 @@ class PathReview {
   Cell& cell_;
   std::set<Ipv4Address> reached_;     // by some node that is up
   std::set<Ipv4Address> unanswered_;  // by every node that is up and has tested them
+  std::set<Ipv4Address> confirmed_;   // reached on the word of the core, or of two customers
+  std::map<Ipv4Address, proto::Switch::Router> sole_witnesses_;  // where a node hears only one customer
   std::set<Ipv4Address> has_answered_;
   std::set<Ipv4Address> silent_;
   std::vector<NarrowPaths> narrow_;

@@ -7,10 +7,17 @@ void SwitchSet::insert(Ipv4Address address, bool is_core) {
   if (is_core && !of_core_) of_core_ = address;
 }
 
+void SwitchSet::insert_for(Ipv4Address address, Vni vni) {
+  addresses_.insert(address);
+  only_for_[address] = vni;
+}
+
 std::optional<Ipv4Address> SwitchSet::used_by(const config::Customer& customer) const {
   if (of_core_ || addresses_.empty()) return of_core_;
   for (const config::Circuit& circuit : customer.circuits) {
     for (const Endpoint its_switch : circuit.switches) {
+      const auto only_for = only_for_.find(its_switch.address);
+      if (only_for != only_for_.end() && only_for->second != circuit.vni) continue;
       if (addresses_.contains(its_switch.address)) return its_switch.address;
     }
   }

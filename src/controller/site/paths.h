@@ -1,7 +1,8 @@
 #pragma once
 
 // What one node has found of its paths, and how those to the switches compare with the other I/O nodes'.
-// A switch that no node reaches counts against none of them.
+// A switch that no node reaches counts against none of them, and one that is reached only on one
+// customer's word counts for that customer alone.
 
 #include <map>
 #include <set>
@@ -16,15 +17,20 @@ class SwitchSet {
  public:
   void insert(Ipv4Address address, bool is_core);
 
+  // A switch that counts only for the customer that has this VNI there.
+  void insert_for(Ipv4Address address, Vni vni);
+
   // One of these that the customer uses. Every customer uses the core's.
   [[nodiscard]] std::optional<Ipv4Address> used_by(const config::Customer& customer) const;
 
   [[nodiscard]] const std::set<Ipv4Address>& addresses() const { return addresses_; }
   [[nodiscard]] bool empty() const { return addresses_.empty(); }
+  [[nodiscard]] bool has_one_for_all_customers() const { return addresses_.size() > only_for_.size(); }
   bool operator==(const SwitchSet&) const = default;
 
  private:
   std::set<Ipv4Address> addresses_;
+  std::map<Ipv4Address, Vni> only_for_;
   std::optional<Ipv4Address> of_core_;
 };
 

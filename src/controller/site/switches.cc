@@ -90,13 +90,33 @@ std::vector<Ipv4Address> Switches::remove_routers(CustomerId id) {
 
 void Switches::probe_other_routers(Ipv4Address address) {
   if (!contains(address)) return;
+  advance(switches_.at(address), CustomerId{});
+  choose_routers(address);
+}
+
+void Switches::seek_second_customer(Ipv4Address address, const proto::Switch::Router& witness) {
+  if (!contains(address)) return;
   Switch& its_switch = switches_.at(address);
+  for (Rank rank{0, CustomerId{witness.customer()}}; its_switch.on_circuits.contains(rank);
+       ++rank.within_customer) {
+    const Router& router = its_switch.on_circuits.at(rank);
+    if (router.vni != Vni{witness.vni()} ||
+        !std::ranges::equal(router.address.bytes(), bytes_of(witness.address())))
+      continue;
+    its_switch.kept = rank;
+    advance(its_switch, rank.customer);
+    return choose_routers(address);
+  }
+}
+
+// Goes on to the next few routers, starting at one that does not belong to `skipped`.
+void Switches::advance(Switch& its_switch, CustomerId skipped) {
   const auto& routers = its_switch.on_circuits;
   if (routers.size() <= kProbedRouters) return;
   auto next = routers.lower_bound(its_switch.first_probed);
   for (size_t n = 0; n < kProbedRouters && next != routers.end(); ++n) ++next;
+  while (next != routers.end() && next->first.customer == skipped) ++next;
   its_switch.first_probed = next == routers.end() ? Rank{} : next->first;
-  choose_routers(address);
 }
 
 void Switches::choose_routers(Ipv4Address address) {
@@ -108,6 +128,8 @@ void Switches::choose_routers(Ipv4Address address) {
     if (next == routers.end()) next = routers.begin();
     probed.push_back(next->second);
   }
+  const auto kept = its_switch.kept ? routers.find(*its_switch.kept) : routers.end();
+  if (kept != routers.end() && std::ranges::count(probed, kept->second) == 0) probed.push_back(kept->second);
   const uint16_t widest = probed.empty() ? 0 : std::ranges::max(probed, {}, &Router::mtu).mtu;
   for (size_t n = 0; const auto& [negated_mtu, rank] : its_switch.widest_first) {
     if (n++ == kWidestRouters || -negated_mtu <= widest) break;

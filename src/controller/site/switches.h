@@ -23,6 +23,9 @@ class Switches {
   // For a switch that answers no node: the routers that were probed may all be dead.
   void probe_other_routers(Ipv4Address address);
 
+  // For a switch where only one customer answers: goes on probing `witness`, and other customers' routers.
+  void seek_second_customer(Ipv4Address address, const proto::Switch::Router& witness);
+
   // These know only the switches that can be tested, which are those with a router in the config.
   [[nodiscard]] size_t size() const { return switches_.size(); }
   [[nodiscard]] bool contains(Ipv4Address address) const { return switches_.contains(address); }
@@ -62,10 +65,12 @@ class Switches {
     std::map<Rank, Router> on_circuits;
     std::set<std::pair<int, Rank>> widest_first;  // by the negated MTU
     Rank first_probed;
+    std::optional<Rank> kept;  // probed as well, as it was once the only one to answer
     std::vector<Router> probed;
   };
 
   std::vector<Ipv4Address> remove_routers(CustomerId id);
+  static void advance(Switch& its_switch, CustomerId skipped);
   void choose_routers(Ipv4Address address);
   static void add_second_witness(const Switch& its_switch, std::vector<Router>& probed);
 
