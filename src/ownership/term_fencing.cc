@@ -103,6 +103,13 @@ bool TermFencing::settle(Time now, const Earlier& term) {
   }
   if (term.parent && is_vetoed(*term.parent)) return true;
   if (!is_dead_by_hosts(now, members)) return false;
+  // With no word from its hosts, a standby term's mark would count as lost. Its parent must then be fenced
+  // anyway, and may yet show that the standby never took over.
+  const bool is_unheard =
+      !any_host(members, [&](const Process& host) { return answer(members, host) != nullptr; });
+  if (is_unheard && term.parent && answer(*term.parent, term.parent->gate) == nullptr &&
+      !is_dead_by_hosts(now, *term.parent))
+    return false;
   take_hosts_evidence(now, members);
   return true;
 }

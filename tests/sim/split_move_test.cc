@@ -109,9 +109,9 @@ TEST_F(SplitMove, StartsNoSecondOwnerWhenTheStandbyRestarts) {
   EXPECT_EQ(fence.terms(), 1u);
 
   for (const Machine* member : serving) mend(member);
-  // The mark stays unknown, so the sessions may restart.
   EXPECT_TRUE(becomes(customer, "/owner", next_owner->name()));
   EXPECT_TRUE(settles()) << admin.complaint();
+  expect_that_nobody_noticed();
 }
 
 }  // namespace
