@@ -67,3 +67,12 @@ withdraws none.
 We first meant to count as evidence a gate's report that names no silence. But a node does not blame others for its own
 pauses, so a gate that wakes after a minute names none, though the owner died a minute ago. Only a positive statement
 counts: the owner's own report, or when the gate last heard it.
+
+## A new customer
+
+A new customer had no evidence at all, which stands for 24 h. In 1 simulator seed of 100,000 (87870, `restart`) the leader
+stored its record in that state, and the site lost power 0.3 s after the customers were created, before the next record.
+After 17 s off, the reflectors dropped 534 routes. No outage of a customer is older than the customer, so its creation now
+counts as its first evidence, and that seed's outage is dated at 23 s. A restored customer that a gate still holds is not
+new, and waits for reports as before. One that had to wait long for its first host, and fails within a second of getting
+it, is dated from its creation: too long, which is the safe side.

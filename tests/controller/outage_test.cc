@@ -12,13 +12,8 @@ using ::testing::AllOf;
 using ::testing::Ge;
 using ::testing::Le;
 
-class Outage : public ::testing::Test {
+class OutageTest : public ::testing::Test {
  protected:
-  Outage() {
-    site.provision("acme", 1);
-    site.run_for(95s);
-  }
-
   void kill(std::initializer_list<const char*> prefixes) {
     fault_at = std::min(fault_at, site.timeline.now());
     for (const char* prefix : prefixes) {
@@ -47,6 +42,16 @@ class Outage : public ::testing::Test {
   TestSite site{{.hosts = 2}};
   Time fault_at = kNever;
 };
+
+class Outage : public OutageTest {
+ protected:
+  Outage() {
+    site.provision("acme", 1);
+    site.run_for(95s);
+  }
+};
+
+using OutageOfANewCustomer = OutageTest;
 
 TEST_F(Outage, DoesNotDependOnHowLongTheLeaderHasLed) {
   kill({"io", "host"});
@@ -113,6 +118,21 @@ TEST_F(Outage, IsTakenToBeOverdueIfTheWallClockHasGoneBack) {
   site.run_for(2s);
   start({""});
   EXPECT_GT(excess_s(), 120);
+}
+
+TEST_F(OutageOfANewCustomer, BeginsNoEarlierThanItsCreation) {
+  kill({"host"});
+  site.run_for(2s);
+  ASSERT_EQ(site.apply({customer_config("acme", 200)}).status, 200);
+  site.run_for(1100ms);  // the leader stores a record, with no evidence of health yet
+  start({"host"});
+  ASSERT_TRUE(site.timeline.run_until(
+      5s, [&] { return site.served() == 1; }, 1ms));
+  fault_at = kNever;
+  kill({""});
+  site.run_for(17s);
+  start({""});
+  EXPECT_THAT(excess_s(), is_at_most(7));
 }
 
 }  // namespace

@@ -347,6 +347,9 @@ void Catalog::store(Change& change) {
     vacated_.note(customer, &config, revision_);
     claims_.remove(customer.config());
     target_users_.remove(customer.config());
+  } else if (!cell_.reported_terms.contains(change.id)) {
+    // No outage of a new customer is older than the customer. One that a gate still holds is not new.
+    customer.healthy_at = cell_.now();
   }
   claims_.add(config);
   target_users_.add(config.name, config::targets_used_by(config));

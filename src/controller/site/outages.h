@@ -4,7 +4,8 @@
 //
 // The leader does not estimate when a fault happened. It keeps `Customer::healthy_at`, the latest time at
 // which it has evidence that the customer was served and had recovered from every earlier fault. Missing or
-// late evidence makes an outage look longer, never shorter. See journal/dating-a-fault.md.
+// late evidence makes an outage look longer, never shorter. For a new customer it starts at the creation. See
+// journal/dating-a-fault.md.
 
 #include "controller/site/cell.h"
 
