@@ -51,6 +51,11 @@ than what it prevents. A request that has had no answer is concurrent with every
 legal order, and no acknowledged change is lost: each is a revision in the history. `perch` and the page always send a
 ticket.
 
+The simulator's operator sent none. In 1 seed of 100,000 (43581, `chaos`) a try waited in a paused follower, and stored
+version 2 of a config over version 3. That is the order described here, and no fault of tickets; but it meant that no
+seed had ever tested them. The operator now follows the rules of `perch` (`tests/sim/client.cc`), and the checker is
+unchanged. `tests/sim/late_request_test.cc` plays the story.
+
 ## What no design can promise
 
 **That an acknowledged change is in effect.** Cut an owner off from the controllers. Promise 5 has it go on forwarding,

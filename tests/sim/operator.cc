@@ -4,7 +4,7 @@ namespace perch::sim {
 
 void Operator::insist(std::string path, nlohmann::json body, std::function<void()> acknowledged) {
   ++insisting_;
-  site_.call("POST", path, body, [=, this](int status, const nlohmann::json& answer) {
+  client_.change(path, body, [=, this](int status, const nlohmann::json& answer) {
     if (status != 200) status_ = answer;
     timeline_.after(status == 200 ? 0ms : 200ms, [=, this] {
       if (status != 200) insist(path, body, acknowledged);
@@ -46,14 +46,14 @@ void Operator::move() {
   const std::string& customer = plan_.customer(random_.below(configs_.size())).local_name;
   const std::string& to = any_node().name();
   narrate(timeline_, fmt::format("move {} to {}", customer, to));
-  site_.call("POST", fmt::format("/v1/customers/{}/move", customer), {{"to", to}});
+  client_.change(fmt::format("/v1/customers/{}/move", customer), {{"to", to}});
 }
 
 void Operator::drain_or_undrain() {
   const std::string node = drained_.empty() ? any_node().name() : *drained_.begin();
   const bool drain = drained_.erase(node) == 0 && drained_.insert(node).second;
   narrate(timeline_, fmt::format("{} {}", drain ? "drain" : "undrain", node));
-  site_.call("POST", drain ? "/v1/drain" : "/v1/undrain", {{"nodes", {node}}});
+  client_.change(drain ? "/v1/drain" : "/v1/undrain", {{"nodes", {node}}});
 }
 
 void Operator::change_config() {
@@ -72,12 +72,21 @@ void Operator::change_config() {
 
 void Operator::stop() {
   stopped_ = true;
+  ++insisting_;
+  undrain_all();
+}
+
+// A drain that is still running could take a later ticket than this.
+void Operator::undrain_all() {
+  if (!client_.is_idle()) return timeline_.after(10ms, [this] { undrain_all(); });
   nlohmann::json nodes;
   for (const Site::Machines* role : {&site_.io_nodes(), &site_.hosts()}) {
     for (const Machine* machine : *role) nodes.push_back(machine->name());
   }
-  status_ = {};
-  insist("/v1/undrain", {{"nodes", nodes}});
+  insist("/v1/undrain", {{"nodes", nodes}}, [this] {
+    status_ = {};
+    --insisting_;
+  });
 }
 
 bool Operator::is_content() {

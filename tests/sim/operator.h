@@ -2,6 +2,7 @@
 
 // Someone who keeps moving customers, draining nodes and changing config, whatever else is going on.
 
+#include "client.h"
 #include "outside.h"
 
 namespace perch::sim {
@@ -11,6 +12,7 @@ class Operator {
   Operator(Timeline& timeline, Site& site, Outside& outside, const lab::Plan& plan, uint64_t seed)
       : timeline_(timeline),
         site_(site),
+        client_(timeline, site),
         outside_(outside),
         plan_(plan),
         random_{seed},
@@ -43,12 +45,14 @@ class Operator {
   void move();
   void drain_or_undrain();
   void change_config();
+  void undrain_all();
 
-  // Repeats the request until it is acknowledged, which the API says is safe.
+  // Repeats the command until it is acknowledged, which the API says is safe.
   void insist(std::string path, nlohmann::json body, std::function<void()> acknowledged = {});
 
   Timeline& timeline_;
   Site& site_;
+  Client client_;
   Outside& outside_;
   const lab::Plan& plan_;
   Random random_;
