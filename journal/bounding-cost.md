@@ -84,6 +84,25 @@ repeats a seed that seems too slow up to six times, and keeps each step's shorte
 Against the code as it was, it fails most seeds: for memory that was not counted, slices of up to 125 ms, a config of
 34 ms, and chunks of up to 45 MB.
 
+### Four configs just over 10 ms
+
+A run of 20 minutes on a busy machine failed 4 of 1,080 seeds, each with a config that took 10.1 to 10.7 ms. All four passed
+when they were replayed. The thread's CPU clock leaves out waiting, but not a slower core: on the same busy machine, 30 runs of
+one seed took 5.0 to 10.2 ms for the same step, most near 5.5 and the rest near 9. Six runs in a row can all be slow.
+
+That was half of the cause. callgrind showed that three of the seeds did work that grows with the product of two sizes,
+which `config/cost.cc` does not charge for. The bound and the fuzzer are unchanged.
+
+| seed | cause | before, ms | after, ms |
+| --- | --- | --- | --- |
+| 777305105 | Each of 673 neighbours unpacked its circuit twice, with all its switches, for the VNI and the MTU. | 5.5 to 9.1 | 1.6 to 3.0 |
+| 1953848371 | the same | 4.9 to 5.6 | 1.6 to 2.5 |
+| 3689592851 | Each of 536 policies hashed the names of all 535 prefix lists. They are now indexed once. | 5.8 to 9.6 | 3.8 to 6.5 |
+| 1460868698 | An archive called `resize()` for each byte: a third of the instructions of this seed's configs. | 5.4 to 11.3 | 4.5 to 7.8 |
+
+The times are the longest `configure` of `cost_fuzz --slower 1000 SEED`, in 4 or 10 runs of each build in turn. The last seed
+has the least margin: a config is still unpacked once for the journal and once for the table.
+
 ## Wrong guesses
 
 - *Close the peer with the largest backlog.* A test closed healthy routers: with 20 peers we read faster than we send, and

@@ -17,8 +17,9 @@ class FieldWriter {
   void u64(uint64_t value) { number(value); }
 
   void varint(uint64_t value) {
-    for (; value >= 0x80; value >>= 7) u8(static_cast<uint8_t>(value | 0x80));
-    u8(static_cast<uint8_t>(value));
+    auto& writer = *static_cast<Derived*>(this);
+    for (; value >= 0x80; value >>= 7) writer.u8(static_cast<uint8_t>(value | 0x80));
+    writer.u8(static_cast<uint8_t>(value));
   }
 
   void bytes(Bytes value) {
@@ -58,6 +59,12 @@ class Writer : public FieldWriter<Writer> {
 class Appender : public FieldWriter<Appender> {
  public:
   explicit Appender(Buffer& buffer) : buffer_(buffer) {}
+
+  // An archive is mostly single bytes, for which resize() is several times slower.
+  void u8(uint8_t value) {
+    make_room(buffer_, 1);
+    buffer_.push_back(value);
+  }
 
   MutableBytes extend(size_t n) {
     make_room(buffer_, n);

@@ -39,7 +39,7 @@ std::vector<std::pair<PeerKey, PeerConfig>> PeerConfig::all_of(const config::Pac
     peer.circuit_ = static_cast<uint16_t>(circuit - circuits.begin());
     const auto& max_prefix = neighbour.max_prefix;
     peer.prefix_limit_ = max_prefix && max_prefix->tear_down ? max_prefix->limit : kNoLimit;
-    peers.push_back({{circuit->unpack().vni, neighbour.address}, peer});
+    peers.push_back({{circuit->vni, neighbour.address}, peer});
   }
   std::ranges::stable_sort(peers, {}, [](const auto& peer) { return peer.first; });
   return peers;
@@ -78,7 +78,7 @@ void PeerConfig::fill_in_reflector(SessionSettings& settings) const {
 void PeerConfig::fill_in_neighbour(SessionSettings& settings, const config::Neighbour& neighbour) const {
   const Family transport = settings.remote.family;
   settings.local = subnet_of(circuit(), settings.remote)->address;
-  settings.mss = tcp::mss_for(transport, circuit().unpack().mtu);
+  settings.mss = tcp::mss_for(transport, circuit().mtu);
   settings.hold_s = neighbour.hold_s;
   settings.remote_asn = neighbour.asn;
   if (neighbour.families.empty()) settings.families.add(unicast(transport));

@@ -65,7 +65,7 @@ void Packed::lay_out(const std::vector<config::Circuit>& circuits, std::span<con
   const Endpoint* endpoint = switches_.data();
   circuits_.reserve(circuits.size());
   for (size_t i = 0; i < circuits.size(); ++i) {
-    circuits_.push_back({take(address, circuits[i].addresses.size()),
+    circuits_.push_back({circuits[i].vni, circuits[i].mtu, take(address, circuits[i].addresses.size()),
                          take(endpoint, circuits[i].switches.size()),
                          Bytes(bytes_).first(ends[i]).subspan(i == 0 ? 0 : ends[i - 1])});
   }

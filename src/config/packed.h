@@ -15,6 +15,8 @@ namespace perch::config {
 class Packed {
  public:
   struct Circuit {
+    Vni vni{};
+    uint16_t mtu = 0;
     std::span<const Prefix> addresses;
     std::span<const Endpoint> switches;
     Bytes archived;

@@ -1,8 +1,7 @@
 #include "routing/policy.h"
 
 #include <forward_list>
-
-#include <absl/container/flat_hash_set.h>
+#include <set>
 
 #include "base/random.h"
 #include "config/as_path_pattern.h"
@@ -47,7 +46,8 @@ struct Policy::Compiled {
   explicit Compiled(Definition definition)
       : source(std::move(definition)), size(config::size_of(source.terms)) {
     conditions.reserve(source.terms.size());
-    for (const config::Term& term : source.terms) conditions.push_back(compile(term.match));
+    const PrefixListsByName lists = index_by_name(source.prefix_lists);
+    for (const config::Term& term : source.terms) conditions.push_back(compile(term.match, lists));
     for (const Family family : kFamilies) {
       for (size_t term = 0; term < conditions.size(); ++term) {
         if (action(term) != Action::accept) continue;
@@ -59,12 +59,12 @@ struct Policy::Compiled {
   }
 
   // A list that is unknown, or a pattern that is malformed, matches nothing.
-  Conditions compile(const config::Match& match) {
+  Conditions compile(const config::Match& match, const PrefixListsByName& lists) {
     Conditions compiled;
     if (!match.as_path.empty()) compile_pattern(match.as_path, compiled);
     if (!match.prefix_list.empty()) {
-      const auto list = std::ranges::find(source.prefix_lists, match.prefix_list, &PrefixList::name);
-      compiled.prefix_sets.push_back(list != source.prefix_lists.end() ? &list->set() : &empty_set());
+      const auto list = lists.find(match.prefix_list);
+      compiled.prefix_sets.push_back(list != lists.end() ? &list->second->set() : &empty_set());
     }
     if (!match.prefixes.empty()) {
       compiled.prefix_sets.push_back(&unnamed_sets.emplace_front(match.prefixes));
@@ -103,13 +103,14 @@ struct Policy::Compiled {
 };
 
 Policy::Definition Policy::Definition::of(const config::Policy& policy,
-                                          std::span<const PrefixList> prefix_lists) {
+                                          const PrefixListsByName& prefix_lists) {
   Definition definition{.terms = policy.terms};
-  absl::flat_hash_set<std::string_view> named;
-  for (const config::Term& term : policy.terms) named.insert(term.match.prefix_list);
-  for (const PrefixList& list : prefix_lists) {
-    if (named.contains(list.name())) definition.prefix_lists.push_back(list);
+  std::set<const PrefixList*> named;  // in the order of the config
+  for (const config::Term& term : policy.terms) {
+    const auto list = prefix_lists.find(term.match.prefix_list);
+    if (list != prefix_lists.end()) named.insert(list->second);
   }
+  for (const PrefixList* list : named) definition.prefix_lists.push_back(*list);
   return definition;
 }
 

@@ -27,7 +27,7 @@ class Policy {
     std::vector<config::Term> terms;
     std::vector<PrefixList> prefix_lists;  // those that the terms name
 
-    static Definition of(const config::Policy& policy, std::span<const PrefixList> prefix_lists);
+    static Definition of(const config::Policy& policy, const PrefixListsByName& prefix_lists);
     [[nodiscard]] uint64_t digest() const;
     bool operator==(const Definition&) const = default;
   };

@@ -21,4 +21,10 @@ size_t PrefixList::allocated_bytes() const {
          allocated_size_of(compiled_->source);
 }
 
+PrefixListsByName index_by_name(std::span<const PrefixList> lists) {
+  PrefixListsByName index(lists.size());
+  for (const PrefixList& list : lists) index.emplace(list.name(), &list);
+  return index;
+}
+
 }  // namespace perch::routing

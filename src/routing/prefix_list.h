@@ -3,6 +3,8 @@
 #include <memory>
 #include <string>
 
+#include <absl/container/flat_hash_map.h>
+
 #include "base/bytes.h"
 #include "routing/prefix_set.h"
 
@@ -32,5 +34,9 @@ class PrefixList {
   std::shared_ptr<const Compiled> compiled_;
   uint64_t digest_ = 0;
 };
+
+// Points into the span that it was made from.
+using PrefixListsByName = absl::flat_hash_map<std::string_view, const PrefixList*>;
+PrefixListsByName index_by_name(std::span<const PrefixList> lists);
 
 }  // namespace perch::routing

@@ -57,9 +57,10 @@ Table::~Table() = default;
 
 void Table::configure(const config::Customer& customer) {
   const std::vector<PrefixList> lists(customer.prefix_lists.begin(), customer.prefix_lists.end());
+  const PrefixListsByName lists_by_name = index_by_name(lists);
   decltype(state_->policies) policies;
   for (const config::Policy& policy : customer.policies) {
-    policies.emplace_back(policy.name, Policy(Policy::Definition::of(policy, lists)));
+    policies.emplace_back(policy.name, Policy(Policy::Definition::of(policy, lists_by_name)));
   }
   state_->policies = std::move(policies);
   state_->count_policies();
