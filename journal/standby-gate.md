@@ -80,6 +80,8 @@ which is most of a busy gate's time. In one run on an overloaded machine a gate 
   only before it had left, and kept its answers readable afterwards.
 - **One timer repeated Serve to both hosts.** If the owner was not heard as the term started, the timer ran at the
   shadow's slow pace, and an owner that came back 0.2 ms later waited 50 ms. One seed of 100,000 lost 9 packets so.
+- **An outage of 200 ms is not safe under BFD at 3 x 150 ms.** It can take two packets, and the third is then due at the
+  very end of the detection time: one seed of 100,000 reset a session. A sandbox now sends BFD at once through a new gate.
 - **A correct model did not make correct code.** A second reader compared the two line by line after 10,000 clean seeds,
   and found four differences. Each now has a unit test that failed first.
   - A gate stopped fencing older terms once it had any high-water mark from a later one. The mark that stands in for a

@@ -118,6 +118,12 @@ void Links::resume(Time now) {
   if (!bfd_.empty()) bfd_at_ = now;
 }
 
+// The old gate may have lost BFD packets both ways, and the next periodic one could be the last in time.
+void Links::announce(Time now) {
+  neighbours_.announce(now);
+  resume(now);
+}
+
 // BFD needs nothing from TCP, so a session that the peer still holds up stays up, and its routes with it.
 void Links::restart(Time now) {
   started_ = true;

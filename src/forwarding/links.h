@@ -35,7 +35,7 @@ class Links {
   // As in sandbox::Sandbox. Each leaves something to send, so poll() next.
   void resume(Time now);
   void restart(Time now);
-  void announce(Time now) { neighbours_.announce(now); }
+  void announce(Time now);
   void shut_down(Time now);
 
   [[nodiscard]] const std::shared_ptr<const Interfaces>& interfaces() const { return interfaces_; }

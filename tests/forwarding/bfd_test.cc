@@ -138,5 +138,21 @@ TEST(BfdOnTheWire, ComesUpInBothFamiliesButOnlyFromOneHopAway) {
   }
 }
 
+TEST(BfdOnTheWire, SpeaksAtOnceThroughANewGate) {
+  config::Router config = edge_config();
+  config.customer.neighbours = {{.address = ip("192.0.2.2"), .bfd = config::Bfd{}}};
+  Edge edge(config);
+  const auto is_bfd = [](const Sent& frame) {
+    return wire::parse_ethernet(frame.bytes)->type == wire::EtherType::ipv4 &&
+           wire::parse_bfd(frame.packet());
+  };
+  edge.run_for(5s);
+  for (edge.unanswered.clear(); std::ranges::none_of(edge.unanswered, is_bfd);) edge.run_for(1ms);
+  edge.unanswered.clear();
+  edge.links.announce(edge.now);
+  edge.run_for(1ms);
+  EXPECT_EQ(std::ranges::count_if(edge.unanswered, is_bfd), 1);
+}
+
 }  // namespace
 }  // namespace perch::test
