@@ -128,8 +128,10 @@ Time ActiveTerm::repeat_serve(Time now) {
   members_.for_each_host([&](const Process& host) {
     const bool is_owner = &host == &owner();
     const Progress progress = is_owner ? owner_progress_ : shadow_progress_;
-    if (progress != Progress::unanswered || port_.liveness(host) >= Liveness::down) return;
     Time& due_at = is_owner ? serve_owner_at_ : serve_shadow_at_;
+    // A host that is not heard may still hear, and would drop frames that came before its first Serve.
+    const bool is_first = due_at == Time{};
+    if (progress != Progress::unanswered || (!is_first && port_.liveness(host) >= Liveness::down)) return;
     if (now >= due_at) {
       if (serve_.outage && fault_at_) serve_.outage = now - *fault_at_;
       port_.send(host, serve_);

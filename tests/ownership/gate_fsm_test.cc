@@ -211,6 +211,8 @@ TEST_F(NextGate, ServesAnOwnerAsSoonAsItIsHeardAgain) {
   peers.set(kOwner, Liveness::down);
   tell(kGate, left_as_owner(kOwner, {Epoch{2}, 9}, 6));
   ASSERT_TRUE(peers.take<Serve>(kShadow));
+  ASSERT_TRUE(peers.take<Serve>(kOwner)) << "it may hear the gate";
+  wait(kRepeatUrgent);
   ASSERT_FALSE(peers.take<Serve>(kOwner));
   peers.set(kOwner, Liveness::up);
   wait(1us);
