@@ -88,3 +88,11 @@ its definitions; that was not built. Nor was compression tried.
 Within a minute or so, a stream that the receiver accepted gave a table that could not be copied again. The counts of a
 peer agreed, but its generations were not checked against one another or against its routes'. With those checks added,
 that input is refused, and `table_copy_fuzz` ran ten minutes clean under the sanitizers (1.9 million inputs).
+
+## A flood that used up the pace
+
+One run of `hostile-customers.yaml` in three missed its drain time. Two copies shared a source's 40 MB/s, and 2,000 heavy
+UPDATEs a second kept both busy: 437 MB each for a table of 54 MB, for 23 s, until the flood ended. Putting chunks first
+does nothing while they wait for the pacer. Chunks that pay off changes are now outside the source's pace, and attributes
+count four times, not twice. The same seed then copied 82 MB in all and drained in 1.2 s. The receiver's 40 MB/s still
+applies, so a customer that can churn over about 10 MB/s of attributes could hold up a drain of its own host.

@@ -90,3 +90,18 @@ which is most of a busy gate's time. In one run on an overloaded machine a gate 
   - A member that had forgotten how it left a term named the wrong successor, which counted as a veto. It now says that
     it does not know, which is neither answer. The model had the same fault, and hid it by remembering more.
   - An owner that had handed over named itself as the holder of the latest state.
+
+## What the standby costs
+
+`drain-150.yaml --seed 601`, three alternating runs of each on an idle machine, just before and just after the standby:
+
+| | before | after | medians |
+| --- | --- | --- | --- |
+| packets lost | 0, 0, 0 | 0, 0, 0 | |
+| CPU of the hosts, s | 126.8, 134.2, 124.6 | 130.1, 124.1, 132.7 | +2.6% |
+| CPU of the I/O nodes, s | 65.7, 67.3, 65.4 | 67.5, 63.5, 68.0 | +2.8% |
+| largest host, MB | 443, 442, 494 | 444, 494, 443 | +0.2% |
+| largest I/O node, MB | 33.6, 33.8, 33.2 | 34.3, 33.2, 33.6 | 0% |
+| drain, s | 2.07, 3.21, 2.38 | 2.77, 2.36, 2.76 | +16% |
+
+The means of the drain differ by 3%. Three runs cannot show that it is within 5%.

@@ -10,11 +10,14 @@ constexpr int kWindowChunks = 8;
 
 bool Upload::send_chunk(Time now, CustomerId customer, Position position, Surroundings& host) {
   if (!sender_->has_snapshot()) snapshot_at_ = position;
+  // The pace bounds a copy's progress. If it also bounded what is sent again, heavy churn could use it all
+  // up.
+  const bool is_paced = !is_outpaced();
   const auto [bytes, last] = sender_->next(now, kChunkBytes, host.format);
   host.channels.send(stream_,
                      {customer, Chunk{request_, last ? std::optional(snapshot_at_) : std::nullopt, bytes}});
   --credits_;
-  paced_until_ = host.uploads.after(now, bytes.size());
+  if (is_paced) paced_until_ = host.uploads.after(now, bytes.size());
   return last;
 }
 

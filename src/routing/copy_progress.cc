@@ -17,9 +17,10 @@ constexpr size_t kMostDebt = 512 << 10;
 
 bool CopyProgress::is_in_debt() const { return debt_bytes_ > kToleratedDebt; }
 
-// Twice what they take to send, less what the debt of the change covers.
+// A change can send attributes three times: as new, and as what they replace in the log and in a backlog.
+// They count four times, less what the debt of the change covers.
 void CopyProgress::note_attributes(size_t bytes) {
-  debt_bytes_ = std::min(debt_bytes_ + std::max(2 * bytes, kDebtOfAChange) - kDebtOfAChange, kMostDebt);
+  debt_bytes_ = std::min(debt_bytes_ + std::max(4 * bytes, kDebtOfAChange) - kDebtOfAChange, kMostDebt);
 }
 
 void CopyProgress::note(MapName name, const Prefix& prefix, bool existed, bool exists) {
