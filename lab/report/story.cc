@@ -110,25 +110,30 @@ class Teller {
   }
 
   // A site that has lost all but one of its I/O nodes for good has no standby gate to give.
-  [[nodiscard]] bool is_as_protected_as_can_be(Span span, const Placement& placement) const {
-    if (placement.is_protected || !placement.shadow_in_step || !placement.gate) return placement.is_protected;
-    uint32_t left = 0;
+  [[nodiscard]] Duration as_protected_as_can_be_from(Span span, const Placement& placement) const {
+    if (placement.is_protected) return span.from;
+    if (!placement.shadow_in_step || !placement.gate) return span.until;
+    std::vector<Duration> lost_at;  // of each I/O node
     for (NodeName node{placement.gate->site, Role::io}; node.number < scenario_.fleet.io_nodes;
          ++node.number) {
-      left += std::ranges::none_of(history_.faults, [&](const Fault& fault) {
-        return fault.stops_nodes() && fault.names(node) && fault.span.from < span.until &&
-               fault.span.until >= history_.end;
+      const auto loss = std::ranges::find_if(history_.faults, [&](const Fault& fault) {
+        return fault.stops_nodes() && fault.names(node) && fault.span.until >= history_.end;
       });
+      lost_at.push_back(loss == history_.faults.end() ? span.until : loss->span.from);
     }
-    return left < 2;
+    if (lost_at.size() < 2) return span.from;
+    std::ranges::sort(lost_at);
+    return std::clamp(lost_at[lost_at.size() - 2], span.from, span.until);
   }
 
   // By the word of its peers or of the API.
   [[nodiscard]] std::vector<Span> known_unwell(bool protection_too) const {
     std::vector<Span> spans = outages_;
     for (const auto& [span, placement] : stays_) {
-      if (!placement.serving || (protection_too && !is_as_protected_as_can_be(span, placement)))
-        spans.push_back(span);
+      const Duration well_from = !placement.serving ? span.until
+                                 : protection_too   ? as_protected_as_can_be_from(span, placement)
+                                                    : span.from;
+      if (!placement.serving || well_from > span.from) spans.push_back({span.from, well_from});
     }
     return spans;
   }

@@ -74,11 +74,11 @@ void Customer::on_caller_refused(Time now, PeerIndex peer) {
   lapses_.insert(lapses_.begin(), {peer, now - plan_.slowest_notice(), now});
 }
 
-// A silent shadow holds up the sandbox's segments for less than a second.
+// A gate holds packets, and a silent shadow holds up the sandbox's segments, for a second at most.
 void Customer::on_restart(Time now) {
   forget_old_lapses(now);
   for (size_t peer = 0; peer < peers_.size(); ++peer)
-    lapses_.insert(lapses_.begin(), {static_cast<PeerIndex>(peer), now - plan_.slowest_notice(), now + 1s});
+    lapses_.insert(lapses_.begin(), {static_cast<PeerIndex>(peer), now - 1s, now + 1s});
 }
 
 void Customer::forget_old_lapses(Time now) {

@@ -87,7 +87,7 @@ TEST(SlowLeader, ADrainGoesOnAtItsPace) {
                                      Pace{1400ms, 30ms}, Pace{2500ms, 60ms}, Pace{4s, 150ms}}) {
     SCOPED_TRACE(fmt::format("it stalls for {} ms and runs for {}", stalls / 1ms, runs / 1ms));
     TestSite site({.controllers = 1, .io_nodes = 3, .hosts = 5});
-    site.pauses_etcd = false;
+    site.pauses_etcd = runs > 3ms;  // or no write could ever commit
     site.provision("branch", 30);
     ASSERT_EQ(site.post("drain", {"host-0", "io-0"}).status, 200);
     sim::Machine& leader = site.machine("controller-0");

@@ -96,6 +96,7 @@ TEST_F(FabricTest, APeerIsGivenLongerForAWhileAfterAFalseAlarm) {
     return at_worst;
   };
   EXPECT_EQ(stall(), Liveness::silent);
+  EXPECT_EQ(stall(), Liveness::silent) << "a silence alone is no false alarm";
   gate.fabric.note_false_alarm(host.self.incarnation);
   EXPECT_EQ(stall(), Liveness::doubted);
   run_for(ownership::kFalseAlarmRemembered);

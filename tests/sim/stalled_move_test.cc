@@ -156,11 +156,12 @@ TEST_F(StalledMove, LosesNoneOfIdenticalFramesBehindASwitchThatLearns) {
   outside.shard().stop_load(timeline.now());
   at_next(Serve{}, [&] {
     stall(old_gate, 10ms);
-    underlay.send(its_switch, {{old_gate.address(), kOutsidePort}, repeated});
-    timeline.after(5ms, [&] { underlay.send(its_switch, {{next.address(), kOutsidePort}, repeated}); });
+    for (int i = 0; i < 4; ++i) underlay.send(its_switch, {{old_gate.address(), kOutsidePort}, repeated});
+    for (const Duration delay : {5ms, 10ms, 11ms})
+      timeline.after(delay, [&] { underlay.send(its_switch, {{next.address(), kOutsidePort}, repeated}); });
   });
   move_gate_to(next);
-  EXPECT_EQ(forwarded, 2);
+  EXPECT_EQ(forwarded, 7);
 }
 
 class FloodedMove : public StalledMove {

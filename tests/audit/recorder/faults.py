@@ -210,7 +210,10 @@ class Faults:
     def cut_link(self):
         host = self._victim("owner", "shadow")
         other = "gate" if self._aim else self._random.choice(["gate", "gate", "standby", "owner", "shadow"])
-        return self._dropping(self._both_ways_or_one([self._seats.get(other) or self._seats["gate"]], [host]))
+        far_end = self._seats.get(other)
+        if far_end in (None, host):
+            far_end = self._seats["gate"]
+        return self._dropping(self._both_ways_or_one([far_end], [host]))
 
     def cut_uplink(self):
         return self._dropping(self._both_ways_or_one([self._seats["gate"]], self._layout.edges))
