@@ -76,6 +76,10 @@ which is most of a busy gate's time. In one run on an overloaded machine a gate 
   it had left, and the next term now starts a round trip after the held frames arrive. 4 of 200 seeds lost a packet. A
   relayed frame names its term, and the gate now goes by that.
 - **A gate that woke in a handover held its frames for its own next term,** though the hosts had gone to the standby.
+- **A standby that is sent frames does not always start.** The hosts consented to it just as their stalled gate woke
+  with a planned term pending. The gate relayed its frames to the standby, and then fenced the standby term before that
+  had started. Seed 27935 lost the 19 packets that the standby held. An idle node now passes such frames on to the
+  successor's gate. It still drops what comes to it directly, which behind a flooding switch would be a second copy.
 - **The first model could not show that a member which is gone must not count as consenting.** It let a process crash
   only before it had left, and kept its answers readable afterwards.
 - **One timer repeated Serve to both hosts.** If the owner was not heard as the term started, the timer ran at the

@@ -39,6 +39,7 @@ struct Customer {
   CustomerId id;
   State state = State::dropped;
   ownership::Steering::Kind steering = ownership::Steering::Kind::closed;
+  bool relays_backlog = false;  // to `data`, although the steering is closed
   Target data;
   Target control;
   Backlog backlog;

@@ -135,7 +135,8 @@ Time Dispatcher::release(Time now) {
 bool Dispatcher::release_block(Time now, Customer& customer) {
   const bool useless =
       now - customer.backlog.since() > kLongestHold || customer.state == Customer::State::dropped;
-  const bool has_way = customer.steering == Kind::open || customer.steering == Kind::relay;
+  const bool has_way =
+      customer.steering == Kind::open || customer.steering == Kind::relay || customer.relays_backlog;
   if (!useless && (!has_way || customer.data.link->is_congested() || awaits_answer(now, customer)))
     return false;
 

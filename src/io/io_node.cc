@@ -135,7 +135,7 @@ void IoNode::on_record_of_gate(Time now, const node::Bundle& bundle, const wire:
   Customer& customer = *found->second;
   if (record.header.kind == wire::RecordKind::flooding)
     return inbound_.on_flooding(now, customer, record.header.port);
-  if (customer.gate.note_successor(record.header.epoch)) attend(now, customer);
+  if (customer.gate.note_relayed(now, record.header.epoch)) attend(now, customer);
   inbound_.on_relayed(now, customer, {record.header.port, record.payload},
                       bundle.from->peer().endpoint.address, record.header.epoch);
 }
@@ -278,10 +278,14 @@ void IoNode::follow_steering(Time now, Customer& customer) {
   }
   if (customer.steering != Kind::closed && steering.kind == Kind::closed) ++customer.turns;
   customer.steering = customer.state == State::dropped ? Kind::closed : steering.kind;
-  if (customer.steering == Kind::closed || customer.steering == Kind::hold) return;
 
   // The gate lists each of these among its peers, so the link outlives this Watch.
   const auto link_to = [&](const ownership::Process& peer) { return fabric().watch(peer).get(); };
+  const ownership::Steering onward = customer.gate.onward_steering();
+  customer.relays_backlog = onward.kind == Kind::relay && customer.state != State::dropped;
+  if (customer.relays_backlog) customer.data = customer.control = {link_to(*onward.owner), onward.epoch};
+  if (customer.steering == Kind::closed || customer.steering == Kind::hold) return;
+
   const Customer::Target before = customer.data;
   customer.data = customer.control = {link_to(*steering.owner), steering.epoch};
   if (steering.stand_in != nullptr)

@@ -95,9 +95,14 @@ Time GateFsm::poll(Time now, bool can_hold) {
     for (const auto& [self, signal] : std::exchange(loopback_, {})) on_signal(now, self, signal);
   }
   if (state_ == left && now >= left_at_ + kLongestRelay) enter(idle);
+  if (now >= relay_ends_at_) {
+    relayed_for_ = {};
+    relay_ends_at_ = kNever;
+  }
 
   poll_at_ = active_ ? std::min(active_->poll(now), report_lost_paths(now)) : kNever;
   if (state_ == left) poll_at_ = left_at_ + kLongestRelay;
+  if (state_ == idle) poll_at_ = relay_ends_at_;
   const auto is_wanted = [now](const std::optional<PendingTerm>& term) {
     return term && term->is_wanted(now);
   };
@@ -146,6 +151,7 @@ void GateFsm::for_each_peer(Time now, absl::FunctionRef<void(const Process&)> vi
   if (active_ && active_->members().standby && !paths_.lost.empty()) visit(*active_->members().standby);
   if (request_) visit_other(request_->from);
   if (state_ == left) visit_other(next_gate());
+  if (const Process* onward = onward_gate()) visit(*onward);
   if (!latest_) return;
 
   const bool is_fencing = pending_ || (failover_ && failover_->is_wanted(now));

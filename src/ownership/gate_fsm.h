@@ -52,8 +52,8 @@ class GateFsm {
 
   void on_signal(Time now, const Process& from, const Signal& signal);
 
-  // Some gate has left in favour of `term`, or has relayed a frame for it. Returns whether that is news.
-  bool note_successor(Epoch term) { return term > std::exchange(successor_, std::max(successor_, term)); }
+  // Some gate has relayed a frame for `term`. Returns whether that is news.
+  bool note_relayed(Time now, Epoch term);
 
   // Call after anything else, and when the liveness of a member has changed. Returns when to call again.
   // Without room to hold more frames, the gate begins no handover and calls off one that has begun.
@@ -61,6 +61,10 @@ class GateFsm {
 
   // Valid until the next call that is not const.
   [[nodiscard]] Steering steering() const;
+
+  // Where an idle node sends the frames that were relayed for a term which it has left without starting it:
+  // `relay` or `closed`. Its own copies of flooded frames never go there. Valid for as long as steering().
+  [[nodiscard]] Steering onward_steering() const;
 
   [[nodiscard]] bool lets_out(Incarnation sender, Epoch epoch) const {
     if (!active_) return false;
@@ -105,6 +109,8 @@ class GateFsm {
   };
 
   void enter(State next);
+  // Some gate has left in favour of `term`. Returns whether that is news.
+  bool note_successor(Epoch term) { return term > std::exchange(successor_, std::max(successor_, term)); }
   void on_ready(Time now, const Process& from, const Ready& ready);
   void on_standby_check(Time now, const Process& from, const StandbyCheck& check);
   void on_leave_request(Time now, const Process& from, const LeaveRequest& request);
@@ -127,6 +133,8 @@ class GateFsm {
   void call_off(Time now);
   void leave(Time now, Epoch successor);
   [[nodiscard]] const Process& next_gate() const;
+  [[nodiscard]] const Process* gate_of(Epoch term) const;
+  [[nodiscard]] const Process* onward_gate() const;
   void tell_owner_of_leaving(Time now, const Process& owner);
   [[nodiscard]] LeaveAck leave_ack(Time now, Epoch term) const;
 
@@ -148,9 +156,11 @@ class GateFsm {
   Retries retries_;
 
   LeftTerms left_;
-  Epoch started_{};     // the latest term that this gate has started
-  Epoch successor_{};   // the term whose gate is to have the frames that still come here
-  Epoch last_epoch_{};  // that it let out before it left
+  Epoch started_{};      // the latest term that this gate has started
+  Epoch successor_{};    // the term whose gate is to have the frames that still come here
+  Epoch last_epoch_{};   // that it let out before it left
+  Epoch relayed_for_{};  // the latest term for which frames were relayed here, until `relay_ends_at_`
+  Time relay_ends_at_ = kNever;
   Time held_since_{};
   Time left_at_{};
   Attempt attempt_{};

@@ -142,9 +142,37 @@ void GateFsm::leave(Time now, Epoch successor) {
 }
 
 const Process& GateFsm::next_gate() const {
-  if (const Members* term = latest_->find(successor_)) return term->gate;
-  if (const Members* parent = latest_->find_parent(successor_)) return *parent->standby;
-  return latest_->members.gate;
+  const Process* gate = gate_of(successor_);
+  return gate != nullptr ? *gate : latest_->members.gate;
+}
+
+const Process* GateFsm::gate_of(Epoch term) const {
+  if (const Members* listed = latest_->find(term)) return &listed->gate;
+  const Members* parent = latest_->find_parent(term);
+  return parent != nullptr ? &*parent->standby : nullptr;
+}
+
+bool GateFsm::note_relayed(Time now, Epoch term) {
+  const bool is_new_successor = note_successor(term);
+  if (term <= std::max(relayed_for_, started_)) return is_new_successor;
+  relayed_for_ = term;
+  relay_ends_at_ = now + kLongestRelay;
+  return true;
+}
+
+// A frame goes on under a later term than it came for, so it cannot go round in a circle.
+const Process* GateFsm::onward_gate() const {
+  if (state_ != State::idle || !latest_ || relayed_for_ <= started_ || !left_.contains(relayed_for_))
+    return nullptr;
+  const Epoch successor = left_.successor_of(relayed_for_);
+  const Process* gate = successor > relayed_for_ ? gate_of(successor) : nullptr;
+  return gate != nullptr && !port_.is_self(*gate) ? gate : nullptr;
+}
+
+Steering GateFsm::onward_steering() const {
+  const Process* gate = onward_gate();
+  if (gate == nullptr || port_.liveness(*gate) != Liveness::up) return {};
+  return {Steering::Kind::relay, left_.successor_of(relayed_for_), gate};
 }
 
 void GateFsm::tell_owner_of_leaving(Time now, const Process& owner) {

@@ -164,6 +164,48 @@ TEST_F(StalledMove, LosesNoneOfIdenticalFramesBehindASwitchThatLearns) {
   EXPECT_EQ(forwarded, 7);
 }
 
+// The hosts consent to the standby, but the gate wakes and a planned term starts before the standby has
+// heard the owner. By then the gate has relayed its frames to the standby.
+class OvertakenStandby : public StalledMove, public testing::WithParamInterface<std::tuple<bool, bool>> {};
+
+TEST_P(OvertakenStandby, PassesOnTheFramesThatWereRelayedForItsTerm) {
+  const auto [floods, gate_moves] = GetParam();
+  start_customers();
+  if (floods) outside.stop_learning();
+  timeline.run_for(200ms);
+  Machine& gate = holder_of("gate");
+  Machine& owner = holder_of("owner");
+  const Machine& standby = holder_of("standby");
+  const Machine& next = gate_moves ? spare(site.io_nodes()) : gate;
+  bool has_consented = false;
+  owner.set_tap([&](const Machine& /*owner*/, runtime::Socket socket, bool sent, const Datagram& datagram) {
+    if (socket != runtime::Socket::fabric || !sent) return;
+    for_each_record(datagram.bytes, [&](const wire::FabricHeader& /*header*/, const wire::Record& record) {
+      if (record.header.kind == wire::RecordKind::signal &&
+          std::holds_alternative<LeaveAck>(load<Signal>(record.payload).value()) &&
+          !std::exchange(has_consented, true))
+        timeline.after(1us, [&] { gate.resume(); });
+    });
+  });
+  underlay.set_delay(owner.address(), standby.address(), 5ms);
+  at_next(StandbyCheck{}, [&] { timeline.after(1us, [&] { gate.pause(); }); });
+  if (gate_moves) {
+    call("POST", customer + "/move", {{"to", next.name()}});
+  } else {
+    call("POST", "drain", {{"nodes", Json::array({standby.name()})}});
+  }
+  timeline.run_for(2s);
+  EXPECT_TRUE(has_consented);
+  EXPECT_EQ(call("GET", customer)["gate"], next.name());
+  expect_that_nobody_noticed();
+}
+
+INSTANTIATE_TEST_SUITE_P(Switches, OvertakenStandby, testing::Combine(testing::Bool(), testing::Bool()),
+                         [](const auto& test) {
+                           return std::string(std::get<0>(test.param) ? "flooding" : "learning") +
+                                  (std::get<1>(test.param) ? "_new_gate" : "_same_gate");
+                         });
+
 class FloodedMove : public StalledMove {
  protected:
   void SetUp() override {
