@@ -61,7 +61,8 @@ class Controller(Node):
 
     def copy_disk(self):
         os.killpg(self.process.pid, signal.SIGSTOP)
-        shutil.copytree(self.data, self.data.with_suffix(".old"))
+        # A rename that is under way outlasts the signal.
+        shutil.copytree(self.data, self.data.with_suffix(".old"), ignore=shutil.ignore_patterns("*.new"))
         os.killpg(self.process.pid, signal.SIGCONT)
 
     def swap_disk(self, disk):

@@ -66,7 +66,8 @@ class Node:
     def back_up_disk(self):
         shutil.rmtree(self.old_disk, ignore_errors=True)
         self.signal(signal.SIGSTOP)
-        shutil.copytree(self.disk, self.old_disk)
+        # A rename that is under way outlasts the signal.
+        shutil.copytree(self.disk, self.old_disk, ignore=shutil.ignore_patterns("*.new"))
         self.signal(signal.SIGCONT)
         run("sync", "--file-system", self.old_disk)
 
