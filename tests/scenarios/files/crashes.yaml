@@ -12,4 +12,6 @@ steps:
   - {at_s: 20, pause: ["io-of:branch-4"], for_s: 5}
 run_s: 28
 expect: {session_resets: 0, backbone_updates: 0, customer_updates: 0}
-expect_at_least: {steps.0.recovery_s: 0.001, steps.4.worst_stall_ms: 100, steps.4.worst_gap_ms: 50}
+# The last pause must strike: the standby takes over after 50 ms of silence, which began up to a heartbeat earlier.
+expect_at_least:
+  {steps.0.recovery_s: 0.001, steps.4.gate_failovers: 1, steps.4.packets_lost: 1, steps.4.worst_stall_ms: 40, steps.4.worst_gap_ms: 30}
