@@ -48,6 +48,7 @@ def test_an_undisturbed_run_passes(tmp_path):
 def test_a_short_blackhole_is_measured(tmp_path):
     report = meddle(tmp_path, f"ip saddr {IO_NODE} ip daddr {CUSTOMERS} drop", 0.3)
     assert report["worst_gap_ms"] >= 250 and report["packets_lost"] > 100
+    assert report["worst_stall_ms"] >= 250
     assert "forwarding" in broken(report)
 
 
