@@ -33,8 +33,13 @@ class Owner:
         self.id, self.epoch, self.mac = tenant["id"], tenant["epoch"], tenant.identity["mac"]
 
     def last_header(self):
+        """Of a bundle that can carry records, which a probe of the MTU cannot."""
         tap = Tap(self.target.world)
-        return header_of(eventually(lambda: tap.bundles(self.address, self.gate_address)[-1:] or False)[0])
+
+        def headers():
+            return [each for each in map(header_of, tap.bundles(self.address, self.gate_address)) if each.kind < GONE]
+
+        return eventually(lambda: headers() or False)[-1]
 
     def next_header(self, **changes):
         """Far enough ahead that the real process will not use the number first, and not so far as to silence it."""
