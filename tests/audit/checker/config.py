@@ -72,8 +72,11 @@ def check_revisions(record):
 
 def check_available(record, excuses):
     """A majority of controllers that can all talk to each other acknowledges changes."""
+    # The writers stop with the schedule, and the record can be far longer. That time counts if their last try failed.
+    last = max(record.diary["write"], key=lambda write: write["at"], default=None)
+    end = last["at"] if last and last["outcome"] == "ok" else record.end
     acknowledged = [record.start, *(write["at"] for write in record.diary["write"]
-                                    if write["outcome"] == "ok" and write["at"] > record.start), record.end]
+                                    if write["outcome"] == "ok" and write["at"] > record.start), end]
     for earlier, later in itertools.pairwise(acknowledged):
         if later - earlier > AVAILABLE_WITHIN_S:
             for could, seconds in itertools.groupby(range(int(earlier) + 1, int(later)), excuses.has_a_majority):
