@@ -4,6 +4,7 @@ import http.client
 import json
 import ssl
 import subprocess
+from urllib.parse import urlencode
 
 from .. import plan
 
@@ -17,10 +18,17 @@ class Api:
     def new_trust(self):
         return ssl.create_default_context(cadata=self._kit.admin["ca"])
 
-    def ask(self, node, method, path, body=None, patience_s=3, token="admin", port=plan.API_PORT, trust=None):
-        """Sends one request, once, but for the redirect that gives it a ticket.
+    def ask(self, node, method, path, body=None, patience_s=3, **options):
+        """Sends one request, once. A change that has no ticket is first given an admin's, from the same controller."""
+        if method != "GET" and "ticket=" not in path:
+            status, ticket = self.send(node, "GET", "ticket", patience_s=patience_s)
+            if status != 200:
+                return 0, None
+            path += f"{'&' if '?' in path else '?'}{urlencode(ticket)}"
+        return self.send(node, method, path, body, patience_s, **options)
 
-        The status is 0 if it was never sent, and None if it got no answer."""
+    def send(self, node, method, path, body=None, patience_s=3, token="admin", port=plan.API_PORT, trust=None):
+        """The status is 0 if it was never sent, and None if it got no answer."""
         address, trust = self.layout.address[node], trust or self._trust
         connection = (http.client.HTTPConnection(address, port, timeout=patience_s) if trust == "no TLS" else
                       http.client.HTTPSConnection(address, port, timeout=patience_s, context=trust))
@@ -34,8 +42,6 @@ class Api:
             connection.request(method, path if path[0] == "/" else f"/v1/{path}", body and json.dumps(body), headers)
             response = connection.getresponse()
             text = response.read().decode(errors="replace")
-            if response.status == 307:
-                return self.ask(node, method, response.headers["Location"], body, patience_s, token, port, trust)
             return response.status, json.loads(text) if text.startswith("{") else text
         except (OSError, http.client.HTTPException):
             return None, None

@@ -31,6 +31,7 @@ class Edge:
             self._world.add_customer(customer)
         self._guest = Guest(part, self._world, self._identities[plan.GUEST.name]) if is_first else None
         insist(lambda: part.api.is_well() and self._has_all_routes(), 120, "sessions and routes")
+        insist(self._world.reflectors_have_started, 120, "the reflectors")
         part.diary.write("world", site=config["site"], identities=self._identities)
 
     def _first_config(self):

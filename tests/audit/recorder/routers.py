@@ -53,6 +53,10 @@ class Frr:
         return sorted(prefix for family in ("ipv4", "ipv6") for prefix, paths in
                       self.show(f"{family} unicast")["routes"].items() if any(path["path"] for path in paths))
 
+    def is_delaying_updates(self):
+        """It acts on no withdrawal while it waits for the clients that it was configured with, the lab's among them."""
+        return self.show("ipv4 vpn summary").get("updateDelayInProgress", False)
+
     def vpn_routes(self):
         return sorted(f"{rd} {prefix}" for family in ("ipv4", "ipv6") for rd, prefixes in
                       self.show(f"{family} vpn").get("routes", {}).get("routeDistinguishers", {}).items()

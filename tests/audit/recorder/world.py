@@ -94,6 +94,9 @@ class World:
             deleting = f"address delete {withdrawn} dev lo\n" if withdrawn else ""
             run("ip", "-batch", "-", text=f"address add {announced} dev lo\n{deleting}")
 
+    def reflectors_have_started(self):
+        return not self._daemons["reflector-frr"].is_delaying_updates()
+
     def glance_at(self, reflector):
         """One steady route of each customer, if it has it; and at BIRD, those that come and go."""
         if reflector == "reflector-bird":
