@@ -3,8 +3,8 @@ info:
   title: Perch
   version: "1"
   description: >
-    The API of one site. Any controller takes any request and passes it to the leader. A change is safe to
-    repeat if each try has the same `ticket`.
+    The API of one site. Any controller takes any request and passes it to the leader. A change without a
+    `ticket` is refused with 428, and one is safe to repeat if each try has the same.
     api.md gives the meaning of each field, and config.md the
     keys of a site and a customer. `x-role` is the least role that may ask.
 servers:
@@ -55,7 +55,7 @@ paths:
       x-role: admin
       parameters:
         - &dry_run {name: dry_run, in: query, schema: &flag {type: boolean}}
-        - &ticket {name: ticket, in: query, schema: {type: string}, description: From /v1/ticket. No try with it can undo a later change}
+        - &ticket {name: ticket, in: query, required: true, schema: {type: string}, description: From /v1/ticket. No try with it can undo a later change. A dry run may leave it out}
         - &diff {name: diff, in: query, schema: *flag}
         - &comment {name: comment, in: query, schema: &text {type: string}}
         - &request_id {name: request_id, in: query, schema: *text, description: A repeat gets the first answer}
@@ -494,7 +494,7 @@ components:
           type: object
           required: [code, message]
           properties:
-            code: {enum: [invalid, unauthenticated, forbidden, not_found, conflict, overtaken, rate_limited, refused, outcome_unknown]}
+            code: {enum: [invalid, unauthenticated, forbidden, not_found, conflict, overtaken, ticket_required, rate_limited, refused, outcome_unknown]}
             message: *text
             path: *text
             line: *count

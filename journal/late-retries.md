@@ -35,26 +35,24 @@ A receipt goes into the change's transaction unless that is full. The answer wai
 
 ## A change without a ticket
 
-A ticket is optional, and a change without one counts as the latest whenever it arrives. So a client that sends none, and
-gives up, can later replace what another client was told is stored. We looked for a way to end that too.
+At first a ticket was optional, and a change without one counted as the latest whenever it arrived. That breaks the promise:
+the change that it undoes was acknowledged to someone who did use a ticket.
 
 | option | why not |
 | --- | --- |
 | Look whether the client's connection is still open | Its FIN can be as late as its request. |
 | Date the request by the last exchange on its connection | Followers have no tickets to date it with, and an idle connection would lose to every change made meanwhile. |
-| Refuse it with 428 | Safe, but every `curl` line needs a second one before it. |
 | Answer 307, to the same URL with a new ticket | Built, and taken out again. |
+| **Refuse it with 428** | Chosen, though every `curl` line needs a second one before it. |
 
-Only a client that is still there follows a redirect, so the last option was sound. But `curl -f` without `-L` then exits
-with 0 and changes nothing. A patching script would take that for a drain, and switch a serving host off. That is worse
-than what it prevents. A request that has had no answer is concurrent with every later one, so to store it last is a
-legal order, and no acknowledged change is lost: each is a revision in the history. `perch` and the page always send a
-ticket.
+Only a client that is still there follows a redirect, so the 307 was sound. But `curl -f` without `-L` then exits
+with 0 and changes nothing. A patching script would take that for a drain, and switch a serving host off. A 428 makes it fail.
 
 The simulator's operator sent none. In 1 seed of 100,000 (43581, `chaos`) a try waited in a paused follower, and stored
-version 2 of a config over version 3. That is the order described here, and no fault of tickets; but it meant that no
-seed had ever tested them. The operator now follows the rules of `perch` (`tests/sim/client.cc`), and the checker is
-unchanged. `tests/sim/late_request_test.cc` plays the story.
+version 2 of a config over version 3. That was this bug, and it also meant that no
+seed had ever tested tickets. The operator now follows the rules of `perch` (`tests/sim/client.cc`), and the checker is
+unchanged. `tests/sim/late_request_test.cc` plays the story. The operator also sends changes without a ticket,
+which would undo its own, and the run fails if one is accepted.
 
 ## What no design can promise
 

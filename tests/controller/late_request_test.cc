@@ -16,9 +16,7 @@ struct Change {
   std::string path;
   Json body;
 
-  Change with_ticket(TestSite& site) const {
-    return {method, path + "?ticket=" + site.get("/v1/ticket")["ticket"].get<std::string>(), body};
-  }
+  Change with_ticket(TestSite& site) const { return {method, path + "?ticket=" + site.ticket(), body}; }
   Answer send(TestSite& site) const { return site.call(method, path, body); }
 };
 
@@ -84,7 +82,7 @@ TEST_P(LateRequest, ARepeatGetsTheFirstAnswerAndUndoesNothingUnderAnyLeader) {
   }
 }
 
-TEST_P(LateRequest, ATryThatWasGivenUpIsOvertakenEvenByAChangeWithoutATicket) {
+TEST_P(LateRequest, ATryThatWasGivenUpIsOvertakenByALaterChange) {
   const Change first = GetParam().first.with_ticket(site);
   ASSERT_EQ(GetParam().later.send(site).status, 200);
   const Json before = state_of(site);
@@ -93,6 +91,25 @@ TEST_P(LateRequest, ATryThatWasGivenUpIsOvertakenEvenByAChangeWithoutATicket) {
     EXPECT_EQ(first.send(site).body["error"]["code"], "overtaken");
     EXPECT_EQ(state_of(site), before);
   }
+}
+
+TEST_P(LateRequest, ATryWithoutATicketChangesNothing) {
+  ASSERT_EQ(GetParam().later.send(site).status, 200);
+  const Json before = state_of(site);
+  site.takes_tickets = false;
+  const Answer answer = GetParam().first.send(site);
+  EXPECT_EQ(answer.status, 428);
+  EXPECT_EQ(answer.body["error"]["code"], "ticket_required");
+  EXPECT_THAT(answer.message(), HasSubstr("GET /v1/ticket"));
+  EXPECT_EQ(state_of(site), before);
+}
+
+TEST(Ticket, IsNotNeededForADryRun) {
+  TestSite site;
+  site.takes_tickets = false;
+  EXPECT_EQ(site.call("POST", "/v1/apply?dry_run=true", apply(acme(2)).body).status, 200);
+  EXPECT_EQ(site.call("POST", "/v1/apply?dry_run=false", apply(acme(2)).body).status, 428);
+  EXPECT_EQ(site.call("GET", "/v1/customers/acme").status, 404);
 }
 
 TEST(Ticket, ARepeatedFenceSparesTheNodesNextProcess) {

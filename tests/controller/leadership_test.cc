@@ -42,11 +42,12 @@ TEST(Leadership, ALeaderThatHearsNoNodeTakesNoneForDead) {
 TEST(Leadership, AMinorityRefusesAndNeverSaysSoOfWhatItStored) {
   TestSite site;
   const std::string leader = site.leader();
+  const std::string apply = "/v1/apply?ticket=" + site.ticket();
   site.isolate({leader});
   const Json document{{"customers", {customer_config("acme", 1)}}};
-  const int first = site.call_at(leader, "POST", "/v1/apply", document).status;
+  const int first = site.call_at(leader, "POST", apply, document).status;
   EXPECT_TRUE(first == 503 || first == 504) << first;
-  EXPECT_EQ(site.call_at(leader, "POST", "/v1/apply", document).status, 503);
+  EXPECT_EQ(site.call_at(leader, "POST", apply, document).status, 503);
   EXPECT_EQ(site.call_at(leader, "GET", "/v1/status").body["verdict"], "no_leader");
   site.heal();
   site.run_for(3s);
@@ -56,12 +57,12 @@ TEST(Leadership, AMinorityRefusesAndNeverSaysSoOfWhatItStored) {
 TEST(Leadership, APausedLeaderWakesAndAnswersNothingStale) {
   TestSite site;
   const std::string sleeper = site.leader();
+  const std::string apply = "/v1/apply?ticket=" + site.ticket();
   site.machine(sleeper).pause();
   ASSERT_EQ(site.apply({customer_config("acme", 1)}).status, 200);
   site.machine(sleeper).resume();
   EXPECT_NE(site.call_at(sleeper, "GET", "/v1/customers/acme").status, 404);
-  EXPECT_NE(site.call_at(sleeper, "POST", "/v1/apply", {{"customers", {customer_config("rival", 1)}}}).status,
-            200);
+  EXPECT_NE(site.call_at(sleeper, "POST", apply, {{"customers", {customer_config("rival", 1)}}}).status, 200);
   EXPECT_TRUE(site.settles());
 }
 

@@ -163,11 +163,15 @@ TEST_F(SharedTargets, OfTwoAppliesAtOnceOnlyOneGetsTheTarget) {
   ASSERT_TRUE(settles());
   std::multiset<int> statuses;
   const std::string leading = leader();
+  const Json tickets{{"bank", get("/v1/ticket")["ticket"]}, {"florist", get("/v1/ticket")["ticket"]}};
   machine(leading).post([&] {
     for (const char* name : {"bank", "florist"}) {
       const Json document{{"customers", {member(name)}}};
       dynamic_cast<Controller&>(process(leading))
-          .handle({.method = "POST", .path = "/v1/apply", .body = document.dump()},
+          .handle({.method = "POST",
+                   .path = "/v1/apply",
+                   .query = {{"ticket", tickets[name]}},
+                   .body = document.dump()},
                   [&](const Response& response) { statuses.insert(response.status); });
     }
   });

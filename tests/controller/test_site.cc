@@ -149,6 +149,12 @@ Answer TestSite::call_with_text(const std::string& controller, const std::string
     const std::pair<std::string, std::string> pair = absl::StrSplit(argument, '=');
     request.query.insert(pair);
   }
+  if (takes_tickets && method != "GET" && !request.query.contains("ticket")) {
+    Answer ticket = call_at(controller, "GET", "/v1/ticket");
+    if (ticket.status == 200) request.query["ticket"] = ticket.body["ticket"];
+    // A token that may have no ticket goes on, so that the change itself is judged.
+    if (ticket.status != 200 && ticket.status != 401 && ticket.status != 403) return ticket;
+  }
   auto response = ask(machine(controller), request);
   if (response && response->forward_to) {
     const Peer& leader = *std::ranges::find(peers_, *response->forward_to, &Peer::address);
@@ -174,6 +180,8 @@ Answer TestSite::call(const std::string& method, const std::string& target, cons
   }
   return answer;
 }
+
+std::string TestSite::ticket() { return get("/v1/ticket")["ticket"]; }
 
 Answer TestSite::move(const std::string& name, const std::string& to) {
   return call("POST", "/v1/customers/" + name + "/move", to.empty() ? Json() : Json{{"to", to}});

@@ -50,6 +50,7 @@ class TestSite {
   Answer call_with_text(const std::string& controller, const std::string& method, const std::string& target,
                         const std::string& body);
   Json get(const std::string& target) { return call("GET", target).body; }
+  std::string ticket();
   Answer apply(const std::vector<Json>& customers) {
     return call("POST", "/v1/apply", {{"customers", customers}});
   }
@@ -99,6 +100,7 @@ class TestSite {
   support::MemoryEtcd etcd;
   Stage stage;
   std::string token;            // that the operator shows
+  bool takes_tickets = true;    // for each try of a change whose target has none
   bool has_power_hook = false;  // for controllers that start from now on
   Duration wall_clock_error{};  // of every controller
   bool pauses_etcd = true;      // with its controller

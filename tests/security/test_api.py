@@ -3,6 +3,7 @@
 import gzip
 import http.client
 import itertools
+import json
 import os
 import signal
 import socket
@@ -52,9 +53,15 @@ class Site:
         found = set()
         for address in self.controllers:
             connection = http.client.HTTPSConnection(address, 7480, context=self.tls, timeout=60)
-            connection.request(method, path, body, headers | ({"Authorization": f"Bearer {token}"} if token else {}))
+            target = path if method == "GET" else f"{path}?ticket={self.ticket()}"
+            connection.request(method, target, body, headers | ({"Authorization": f"Bearer {token}"} if token else {}))
             found.add(connection.getresponse().status)
         return found
+
+    def ticket(self):
+        connection = http.client.HTTPSConnection(self.controllers[0], 7480, context=self.tls, timeout=60)
+        connection.request("GET", "/v1/ticket", headers={"Authorization": f"Bearer {site_in(self.admin)['token']}"})
+        return json.load(connection.getresponse())["ticket"]
 
     def audit(self):
         return [(row["who"], row["status"], row["request"]) for row in self.admin.json("audit")["entries"]]
@@ -182,7 +189,7 @@ def test_oversized_requests_are_turned_away_unread(site):
 
     def status(who, length):
         token = site_in(who)["token"] if who else ""
-        head = f"POST /v1/apply HTTP/1.1\r\nAuthorization: Bearer {token}\r\nContent-Length: {length}\r\n\r\n"
+        head = f"POST /v1/apply?ticket={site.ticket()} HTTP/1.1\r\nAuthorization: Bearer {token}\r\nContent-Length: {length}\r\n\r\n"
         return int(reply_to(site.connect(), head.encode()).split()[1])
 
     assert [status(site.admin, 1 << 40), status(None, 100 << 20), status(customer, 100 << 20)] == [413, 401, 403]
@@ -214,11 +221,13 @@ def test_slow_and_idle_connections_are_dropped_and_keep_nobody_out(site):
     b"\0\xff\r\n\r\n", b"GET\r\n\r\n", b"GET /v1/status HTTP/9\r\n\r\n", b"GET /" + b"%" * 8000 + b" HTTP/1.1\r\nTOKEN\r\n",
     b"GET /v1/%0d%0aX:y HTTP/1.1\r\nTOKEN\r\n", b"GET /v1/customers/%ff%fe HTTP/1.1\r\nTOKEN\r\n",
     b"GET /v1/status HTTP/1.1\r\nRange: bytes=" + b"0-," * 2000 + b"x\r\n\r\n", b"PRI * HTTP/1.1\r\nContent-Length: 99\r\n\r\n",
-    b"POST /v1/drain HTTP/1.1\r\nContent-Length: -1\r\nTOKEN\r\n", b"POST /v1/drain HTTP/1.1\r\nTransfer-Encoding: chunked\r\nTOKEN\r\nzz\r\n",
-    b"POST /v1/drain HTTP/1.1\r\nContent-Length: 60000\r\nTOKEN\r\n" + b"[" * 60000,
-    b"POST /v1/apply HTTP/1.1\r\nContent-Length: 60000\r\nTOKEN\r\n" + b"[" * 60000,
-    b'POST /v1/tokens HTTP/1.1\r\nContent-Length: 24\r\nTOKEN\r\n{"name":[1],"role":null}'], ids=lambda text: repr(text[:40]))
+    b"POST /v1/drain?TICKET HTTP/1.1\r\nContent-Length: -1\r\nTOKEN\r\n", b"POST /v1/drain?TICKET HTTP/1.1\r\nTransfer-Encoding: chunked\r\nTOKEN\r\nzz\r\n",
+    b"POST /v1/drain?TICKET HTTP/1.1\r\nContent-Length: 60000\r\nTOKEN\r\n" + b"[" * 60000,
+    b"POST /v1/apply?TICKET HTTP/1.1\r\nContent-Length: 60000\r\nTOKEN\r\n" + b"[" * 60000,
+    b'POST /v1/tokens?TICKET HTTP/1.1\r\nContent-Length: 24\r\nTOKEN\r\n{"name":[1],"role":null}'], ids=lambda text: repr(text[:40]))
 def test_malformed_requests_get_a_4xx(site, request_):
     text = request_.replace(b"TOKEN", f"Authorization: Bearer {site_in(site.admin)['token']}\r\n".encode())
+    text = text.replace(b"TICKET", f"ticket={site.ticket()}".encode())
     for controller in range(3):
-        assert reply_to(site.connect(controller), text).startswith(b"HTTP/1.1 4")
+        reply = reply_to(site.connect(controller), text)
+        assert reply.startswith(b"HTTP/1.1 4") and not reply.startswith(b"HTTP/1.1 428")

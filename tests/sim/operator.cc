@@ -14,6 +14,12 @@ void Operator::insist(std::string path, nlohmann::json body, std::function<void(
   });
 }
 
+void Operator::send_without_ticket(const std::string& path, const nlohmann::json& body) {
+  site_.post_without_ticket(path, body, [this, path](int status, const nlohmann::json& /*answer*/) {
+    if (status == 200) wrongly_accepted_ = fmt::format("POST {} was accepted without a ticket; ", path);
+  });
+}
+
 void Operator::apply_all() {
   nlohmann::json document{{"site", lab::site_config(plan_, outside_.addresses(), 0)}};
   for (const lab::CustomerPlan& customer : plan_.customers()) {
@@ -54,6 +60,7 @@ void Operator::drain_or_undrain() {
   const bool drain = drained_.erase(node) == 0 && drained_.insert(node).second;
   narrate(timeline_, fmt::format("{} {}", drain ? "drain" : "undrain", node));
   client_.change(drain ? "/v1/drain" : "/v1/undrain", {{"nodes", {node}}});
+  if (drain) send_without_ticket("/v1/undrain", {{"nodes", {node}}});
 }
 
 void Operator::change_config() {
@@ -67,6 +74,8 @@ void Operator::change_config() {
          [=, this] {
            configs_[customer].in_flight = false;
            outside_.shard().config_of(customer).acknowledged(timeline_.now(), version);
+           const auto older = lab::customer_config(plan_, outside_.addresses(), customer, version - 1, false);
+           send_without_ticket("/v1/apply", {{"customers", {older}}});
          });
 }
 
@@ -90,7 +99,7 @@ void Operator::undrain_all() {
 }
 
 bool Operator::is_content() {
-  if (insisting_ > 0) return false;
+  if (insisting_ > 0 || !wrongly_accepted_.empty()) return false;
   const bool content = status_.is_object() && status_.value("verdict", "") == "healthy" &&
                        status_["moving"] == 0 && status_["customers"]["protected"] == configs_.size() &&
                        status_["customers"]["in_effect"] == configs_.size();

@@ -32,7 +32,7 @@ class Operator {
 
   // Nothing is under way, and the controllers say that all is well. Asks them again with each call.
   bool is_content();
-  [[nodiscard]] std::string complaint() const { return status_.dump(); }
+  [[nodiscard]] std::string complaint() const { return wrongly_accepted_ + status_.dump(); }
 
  private:
   struct Config {
@@ -50,6 +50,9 @@ class Operator {
   // Repeats the command until it is acknowledged, which the API says is safe.
   void insist(std::string path, nlohmann::json body, std::function<void()> acknowledged = {});
 
+  // Stands for a request that was given up long ago. It would undo a change, and must be refused.
+  void send_without_ticket(const std::string& path, const nlohmann::json& body);
+
   Timeline& timeline_;
   Site& site_;
   Client client_;
@@ -63,6 +66,7 @@ class Operator {
   int insisting_ = 0;
   bool asking_ = false;
   nlohmann::json status_;
+  std::string wrongly_accepted_;
 };
 
 }  // namespace perch::sim

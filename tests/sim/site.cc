@@ -118,15 +118,33 @@ bool Site::has_quorum(const Machine& controller) const {
   return 2 * reached > shape_.controllers;
 }
 
-void Site::call(std::string method, const std::string& path, const nlohmann::json& body, Answer answer) {
-  const auto shared = std::make_shared<Answer>(std::move(answer));
+std::shared_ptr<Site::Answer> Site::await(Answer answer) {
+  auto shared = std::make_shared<Answer>(std::move(answer));
   timeline_.after(kPatience, [shared] { answer_once(*shared, 504, {}); });
+  return shared;
+}
+
+void Site::post_without_ticket(std::string path, const nlohmann::json& body, Answer answer) {
+  ask(*controllers_[posted_without_ticket_++ % controllers_.size()],
+      {.method = "POST", .path = std::move(path), .body = body.dump()}, await(std::move(answer)));
+}
+
+void Site::call(std::string method, const std::string& path, const nlohmann::json& body, Answer answer) {
+  const auto shared = await(std::move(answer));
   const std::pair<std::string, std::string> target = absl::StrSplit(path, '?');
   controller::Request request{
       .method = std::move(method), .path = target.first, .body = body.is_null() ? "" : body.dump()};
   if (!target.second.empty())
     request.query.insert(std::pair<std::string, std::string>(absl::StrSplit(target.second, '=')));
-  ask(*controllers_[random_.below(controllers_.size())], std::move(request), shared);
+  Machine& controller = *controllers_[random_.below(controllers_.size())];
+  if (request.method == "GET" || request.query.contains("ticket"))
+    return ask(controller, std::move(request), shared);
+  ask(controller, {.method = "GET", .path = "/v1/ticket"},
+      await([=, this, &controller](int status, const nlohmann::json& given) mutable {
+        if (status != 200) return answer_once(*shared, status, given);
+        request.query["ticket"] = given.at("ticket");
+        ask(controller, std::move(request), shared);
+      }));
 }
 
 void Site::ask(Machine& controller, controller::Request request, const std::shared_ptr<Answer>& answer) {

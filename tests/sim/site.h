@@ -38,14 +38,19 @@ class Site {
   // What a host finds when it looks at its own memory. It is zero until then.
   void set_resident_bytes(const std::string& host, uint64_t bytes) { resident_bytes_[host] = bytes; }
 
-  // As an operator would: asks any controller, and gives up after a while with status 504.
+  // As an operator would: asks any controller, and gives up after a while with status 504. A change whose
+  // path has no ticket first takes one at that controller.
   using Answer = std::function<void(int status, const nlohmann::json& body)>;
   void call(std::string method, const std::string& path, const nlohmann::json& body, Answer answer = {});
+
+  // As a careless script would, at each controller in turn.
+  void post_without_ticket(std::string path, const nlohmann::json& body, Answer answer);
 
  private:
   Machine& add(std::string name, Ipv4Address address, Machine::Boot boot);
   std::unique_ptr<runtime::Node> boot_controller(Machine& machine);
   [[nodiscard]] bool has_quorum(const Machine& controller) const;
+  std::shared_ptr<Answer> await(Answer answer);
   void ask(Machine& controller, controller::Request request, const std::shared_ptr<Answer>& answer);
 
   Timeline& timeline_;
@@ -58,6 +63,7 @@ class Site {
   Machines io_nodes_;
   Machines hosts_;
   Machines all_;
+  size_t posted_without_ticket_ = 0;
   std::map<Ipv4Address, controller::Controller*> running_;
   std::map<std::string, uint64_t> resident_bytes_;
 };

@@ -44,6 +44,11 @@ class Site:
 
     def ask(self, method, path, body=None, token=None):
         """The status and the JSON. Like any client, it tries again while it is refused for lack of a leader."""
+        if method != "GET" and "ticket=" not in path:
+            path += ("&" if "?" in path else "?") + "ticket=" + self("GET", "/v1/ticket")["ticket"]
+        return self.ask_as_it_is(method, path, body, token)
+
+    def ask_as_it_is(self, method, path, body=None, token=None):
         def attempt():
             status, text = self.fetch(self.urls[0] + path, method=method, data=None if body is None else json.dumps(body).encode(),
                                       headers={"Authorization": f"Bearer {token or self.token}"})

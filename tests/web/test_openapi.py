@@ -117,3 +117,12 @@ def test_each_operation_takes_the_role_that_is_described(site):
             assert (status == 403) == (ROLES.index(role) < ROLES.index(operation["x-role"])), (role, method, path, answer)
             if status == 403:
                 validate(answer, operation["responses"]["default"])
+
+
+def test_exactly_the_operations_that_are_described_with_a_ticket_are_refused_without_one(site):
+    for (method, path), operation in OPERATIONS.items():
+        if method != "GET":
+            status, answer = site.ask_as_it_is(method, re.sub(r"\{\w+}", "branch-0", path))
+            assert (status == 428) == any(each["name"] == "ticket" for each in operation.get("parameters", [])), (method, path, answer)
+            if status == 428:
+                validate(answer, operation["responses"]["default"])

@@ -57,7 +57,7 @@ void answer_and_audit(const Call& call, Needs needs, Response response, Reply re
 
 // The receipt may not fit into the change's transaction, and then its failure does not mean that nothing
 // changed.
-void add_receipt(const Call& call, std::optional<Ticket> ticket, const Response& response, Reply& reply) {
+void add_receipt(const Call& call, Ticket ticket, const Response& response, Reply& reply) {
   const auto change = std::make_shared<Outcome>(Outcome::refused);
   call.cell().ledger.then([change](Outcome outcome) { *change = outcome; });
   call.leader.receipts.add(ticket, call.request, response);
@@ -87,7 +87,9 @@ bool attend(const Route& route, const Call& call, Reply& reply) {
   const bool changes = route.needs == Needs::commit && !call.flag("dry_run");
   const std::optional<Ticket> ticket = parse_ticket(call.argument("ticket"));
   Answer answer = check_query(route, request);
-  if (!answer && changes && request.query.contains("ticket")) {
+  // Only a ticket tells a new request from one that its client has long given up.
+  if (!answer && changes && !request.query.contains("ticket")) answer = ticket_required();
+  if (!answer && changes) {
     answer = ticket ? call.leader.receipts.check(*ticket, request)
                     : invalid({"ticket", "must be what GET /v1/ticket gave"});
     if (answer && answer->status == 200) {  // a repeat, which is in the audit log already
@@ -97,7 +99,7 @@ bool attend(const Route& route, const Call& call, Reply& reply) {
   }
   if (!answer) answer = route.handler(call);
   if (!answer) return false;
-  if (changes && answer->status == 200) add_receipt(call, ticket, *answer, reply);
+  if (changes && answer->status == 200) add_receipt(call, *ticket, *answer, reply);
   answer_and_audit(call, route.needs, std::move(*answer), std::move(reply));
   return true;
 }

@@ -96,9 +96,9 @@ std::optional<Response> Receipts::check(Ticket ticket, const Request& request) c
   return std::nullopt;
 }
 
-void Receipts::add(std::optional<Ticket> ticket, const Request& request, const Response& response) {
-  ReceiptRecord receipt{ticket ? *ticket : issue(), outline_of(request), subjects_of(request)};
-  if (ticket) receipt.answer = response.render ? response.brief() : response.body;
+void Receipts::add(Ticket ticket, const Request& request, const Response& response) {
+  ReceiptRecord receipt{ticket, outline_of(request), subjects_of(request)};
+  receipt.answer = response.render ? response.brief() : response.body;
   ledger_.put(keys::receipt(receipt.ticket), receipt);
   remember(std::move(receipt));
   while (kept_.size() > kMaxKept || (kept_.size() > 1 && bytes_ > kMaxBytes)) forget_oldest();

@@ -32,8 +32,7 @@ class Receipts {
   // The answer to a change that must not be made now, because it has been, or because it is too late.
   [[nodiscard]] std::optional<Response> check(Ticket ticket, const Request& request) const;
 
-  // A change without a ticket counts as the latest.
-  void add(std::optional<Ticket> ticket, const Request& request, const Response& response);
+  void add(Ticket ticket, const Request& request, const Response& response);
 
  private:
   void remember(ReceiptRecord receipt);

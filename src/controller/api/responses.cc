@@ -42,6 +42,11 @@ Response forbidden(std::string_view message) { return error(403, "forbidden", me
 Response not_found(std::string_view message) { return error(404, "not_found", message); }
 Response conflict(std::string_view message) { return error(409, "conflict", message); }
 Response overtaken(std::string_view message) { return error(409, "overtaken", message); }
+Response ticket_required() {
+  return error(428, "ticket_required",
+               "nothing was changed: a change needs a ticket. Take one with GET /v1/ticket, and send the "
+               "request again with ?ticket=TICKET");
+}
 Response rate_limited(std::string_view message) { return error(429, "rate_limited", message); }
 Response refused(std::string_view message) { return error(503, "refused", message); }
 Response outcome_unknown(std::string_view message) { return error(504, "outcome_unknown", message); }
