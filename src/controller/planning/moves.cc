@@ -63,7 +63,7 @@ class Review {
 
  private:
   void review(Seat seat) {
-    const Reason reason = reason_for(seat);
+    Reason reason = reason_for(seat);
     if (customer_.move(seat)) {
       if (reason == Reason::none || !serves(reason, seat, customer_.move(seat)->to)) {
         customer_.moves.erase(seat);
@@ -73,6 +73,7 @@ class Review {
       } else {
         return;
       }
+      reason = reason_for(seat);  // it may have rested on the move that has just ended
     }
     if (reason != Reason::none) begin(seat, reason);
   }
@@ -258,7 +259,10 @@ class Review {
   }
 
   [[nodiscard]] Result<Process> target_for(Seat seat, Reason reason) const {
-    if (reason == Reason::refill) return refill_target(seat)->process();
+    if (reason == Reason::refill) {
+      const Node* host = refill_target(seat);
+      return host ? Result<Process>(host->process()) : fail("no host is to be refilled");
+    }
     if (const std::string* name = named_target(reason)) {
       const Node* node = fleet_.find(*name);
       if (!node || (reason == Reason::preferred && customer_.shunned.contains(*name)))
