@@ -1,5 +1,7 @@
 // The sites that the user has signed in to. The browser asks each one itself, so no site depends on another.
 
+import { readFleetFile } from "./fleet_file.js";
+
 const PATIENCE_MS = 2500;
 const HEAD_START_MS = 150;
 const RATE_LIMIT_PAUSE_MS = 1000;
@@ -94,17 +96,4 @@ export async function signInWithToken(token) {
   remember([site]);
 }
 
-// Reads the fleet file as `perch` prints it: a list of sites with one key to a line.
-export function signInWithFleetFile(text) {
-  const list = text.replace(/#.*/g, "").split(/^\s*-\s+(?=[a-z]+:\s)/m).slice(1).map((entry) => {
-    const value = (key) => entry.match(new RegExp(`^\\s*${key}:[ \\t]*["']?([^"'\\s]+)`, "m"))?.[1];
-    const scheme = value("insecure") === "true" ? "http" : "https";
-    const origins = [...entry.matchAll(/(\d+\.\d+\.\d+\.\d+)(?::(\d+))?/g)]
-      .map(([, address, port]) => `${scheme}://${address}:${port ?? 7480}`);
-    return { name: value("name"), origins, token: value("token") };
-  });
-  if (list.length === 0 || list.some((site) => !site.name || site.origins.length === 0)) {
-    throw new ApiError("invalid", "this is not a fleet file: each site needs a name and an api, on lines of their own");
-  }
-  remember(list);
-}
+export const signInWithFleetFile = (text) => remember(readFleetFile(text));

@@ -4,6 +4,7 @@
 #include <cerrno>
 #include <cstring>
 #include <fstream>
+#include <set>
 #include <sstream>
 
 #include <yaml-cpp/yaml.h>
@@ -15,8 +16,16 @@ namespace {
 
 constexpr std::array<std::string_view, 6> kKeys{"name", "api", "ca", "token", "revoked", "insecure"};
 
+// yaml-cpp would take the first in silence, and so leave a site out.
+bool repeats_a_key(const YAML::Node& map) {
+  std::set<std::string> keys;
+  for (const auto& entry : map) keys.insert(entry.first.Scalar());
+  return keys.size() < map.size();
+}
+
 Result<SiteContext> read_site(const YAML::Node& node) {
   if (!node.IsMap()) return fail("a site needs name, api, ca and token");
+  if (repeats_a_key(node)) return fail("a key is given twice");
   for (const auto& entry : node) {
     if (std::ranges::count(kKeys, entry.first.Scalar()) == 0)
       return fail("a site's keys are name, api, ca, token, revoked and insecure");
@@ -45,6 +54,7 @@ Result<SiteContext> read_site(const YAML::Node& node) {
 Result<std::vector<SiteContext>> read_sites(const YAML::Node& root) {
   if (!root.IsMap() || !root["sites"] || !root["sites"].IsSequence() || root["sites"].size() == 0)
     return fail("1: expected a list under `sites`");
+  if (repeats_a_key(root)) return fail("1: a key is given twice; join the lists under one `sites`");
   std::vector<SiteContext> sites;
   for (const YAML::Node& node : root["sites"]) {
     auto site = read_site(node);
