@@ -18,7 +18,7 @@ constexpr Duration kRetransmit = 200ms;
 StreamId Underlay::other_end(StreamId stream) { return StreamId{raw(stream) ^ 1}; }
 
 void Underlay::cut(Ipv4Address from, Ipv4Address to, Cut kind) {
-  cuts_.try_emplace({from, to}, timeline_.now()).first->second.kinds.insert(kind);
+  cuts_.try_emplace({from, to}, CutPath{timeline_.now()}).first->second.kinds.insert(kind);
 }
 
 void Underlay::mend(Ipv4Address from, Ipv4Address to, Cut kind) {
