@@ -20,12 +20,25 @@ function(perch_library name)
   target_link_libraries(${name} ${scope} ${arg_USES})
 endfunction()
 
-# perch_tests(NAME [USES libraries...])
+# perch_add_shards(NAME COUNT)
+#
+# Has CTest run the program NAME_test in COUNT parts, side by side. Each writes a report of its own.
+function(perch_add_shards name count)
+  math(EXPR last "${count} - 1")
+  foreach(shard RANGE ${last})
+    add_test(NAME ${name}_${shard} WORKING_DIRECTORY ${CMAKE_SOURCE_DIR}
+             COMMAND sh -c "exec \"$0\" --gtest_brief=1 \${GTEST_OUTPUT:+\"--gtest_output=\${GTEST_OUTPUT}${name}_${shard}.xml\"}"
+                     $<TARGET_FILE:${name}_test>)
+    set_tests_properties(${name}_${shard} PROPERTIES ENVIRONMENT "GTEST_TOTAL_SHARDS=${count};GTEST_SHARD_INDEX=${shard}")
+  endforeach()
+endfunction()
+
+# perch_tests(NAME [SHARDS count] [USES libraries...])
 #
 # Builds the current folder into the GoogleTest program NAME_test. Files named *_fuzz.cc are libFuzzer targets:
 # each is also built without libFuzzer, as a test that replays corpus/<target>/.
 function(perch_tests name)
-  cmake_parse_arguments(arg "" "" "USES" ${ARGN})
+  cmake_parse_arguments(arg "" "SHARDS" "USES" ${ARGN})
   file(GLOB sources CONFIGURE_DEPENDS *.cc)
   file(GLOB fuzzers CONFIGURE_DEPENDS *_fuzz.cc)
   list(FILTER sources EXCLUDE REGEX "(_fuzz|/main)\\.cc$")
@@ -33,7 +46,11 @@ function(perch_tests name)
 
   add_executable(${name}_test ${sources})
   target_link_libraries(${name}_test PRIVATE ${arg_USES} GTest::gmock GTest::gtest_main)
-  add_test(NAME ${name} COMMAND ${name}_test --gtest_brief=1 WORKING_DIRECTORY ${CMAKE_SOURCE_DIR})
+  if(arg_SHARDS)
+    perch_add_shards(${name} ${arg_SHARDS})
+  else()
+    add_test(NAME ${name} COMMAND ${name}_test --gtest_brief=1 WORKING_DIRECTORY ${CMAKE_SOURCE_DIR})
+  endif()
 
   foreach(source ${fuzzers})
     get_filename_component(target ${source} NAME_WE)

@@ -67,3 +67,26 @@ def test_a_customer_that_kills_hosts_kills_only_two(poison):
 
         perch("pardon", "mallory")
         eventually(lambda: "quarantined" not in problems(perch) and not any("+" in node["name"] for node in perch.json("nodes")["nodes"]))
+
+
+def connections(perch, name):
+    peers = perch.json("show", "peers", name)["peers"]
+    return {peer["peer"]: peer.get("session", {}).get("local_port") for peer in peers}
+
+
+@pytest.mark.xfail(reason="M9", strict=False)
+def test_the_two_hosts_that_it_kills_cost_no_other_customer_a_session(tmp_path):
+    scenario = tmp_path / "three-hosts.yaml"
+    scenario.write_text((ROOT / "tests/cli/quarantine.yaml").read_text().replace("hosts: 5", "hosts: 3"))
+    with running_lab(scenario, os.environ | {"LD_PRELOAD": str(BIN.parent / "tests/libpoison.so")}) as perch:
+        perch("apply", "-f", "-", "--wait", stdin=customer(HARMLESS))
+        victims = set(eventually(lambda: seats(perch)))
+        branches = [f"branch-{number}" for number in range(10)]
+        before = {name: connections(perch, name) for name in branches if set(eventually(lambda: seats(perch, name))) == victims}
+        assert before, "nobody has both copies on those hosts"
+
+        perch("apply", "-f", "-", stdin=customer(CRASH))
+        eventually(lambda: problems(perch).get("quarantined"))
+        for name in before:
+            eventually(lambda: seats(perch, name))
+        assert {name: connections(perch, name) for name in before} == before

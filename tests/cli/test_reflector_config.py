@@ -64,6 +64,13 @@ def test_openbgpd_accepts_its_config(tmp_path):
     assert f"allow to {ADDRESSES['hub']} ext-community rt {LONG_AS}" in parsed.stdout
 
 
+@pytest.mark.xfail(reason="M11", strict=False)
+def test_nothing_is_printed_unasked_for_a_reflector_that_never_withdraws(tmp_path):
+    """tests/interop/test_reflectors.py shows that OpenBGPD 7.7 keeps every VPN route for good."""
+    with pytest.raises(AssertionError, match="withdraw"):
+        write_config("openbgpd", tmp_path)
+
+
 def message(kind, body=b""):
     return b"\xff" * 16 + struct.pack("!HB", 19 + len(body), kind) + body
 

@@ -1,0 +1,44 @@
+"""Scenarios that show bugs which are still open. The limits are in the files. Move each to test_steps.py with its fix."""
+
+import os
+import signal
+import time
+
+import pytest
+
+from lab_program import FILES, ROOT, Lab, play
+
+pytestmark = pytest.mark.alone  # they are judged in real time, or overload the machine
+
+
+def shows(bug, file, *options):
+    return pytest.param(file, options, id=file.stem, marks=pytest.mark.xfail(reason=bug, strict=False))
+
+
+@pytest.mark.parametrize("file, options", [
+    shows("O10", FILES / "crash-after-failover.yaml"),
+    shows("O4", FILES / "lossy-host.yaml"),
+    shows("O13", FILES / "slow-shadow.yaml"),
+    shows("O2", FILES / "standby-without-leader.yaml"),
+    shows("L2", FILES / "slow-controllers.yaml"),
+    shows("L7", FILES / "slow-hosts.yaml"),
+    shows("L4", ROOT / "scenarios/hosts-stall-together.yaml"),
+    shows("Q11", ROOT / "scenarios/overload-is-not-healthy.yaml"),
+    shows("Q11", ROOT / "scenarios/flood-at-slow-gates.yaml"),
+    shows("L5", ROOT / "scenarios/nearly-full.yaml", "--seed", 552901),
+])
+def test_every_promise_holds(tmp_path, file, options):
+    assert play(tmp_path, file, *options)["violations"] == []
+
+
+@pytest.mark.xfail(reason="L8", strict=False)
+def test_a_site_that_is_only_short_of_cpu_fails_nothing_over(tmp_path):
+    one_core = ("taskset", "-c", str(max(os.sched_getaffinity(0))))
+    with Lab(tmp_path, "run", FILES / "slow-site.yaml", "--no-pin", "--logs", "logs", before=one_core) as lab:
+        lab.wait_for("The fleet is up")
+        time.sleep(40)
+        lab.process.send_signal(signal.SIGINT)
+        lab.finish()
+    log = (tmp_path / "logs/controller-0.log").read_text()
+    assert "event=placed" in log
+    assert (log.count("event=failed_over"), log.count("event=repaired")) == (0, 0)

@@ -1,0 +1,38 @@
+// A gate loses its uplink under the fastest BFD timers of which `perch apply` does not warn.
+
+#include "../known_bug.h"
+#include "ownership/timing.h"
+#include "seats_fixture.h"
+
+namespace perch::sim {
+namespace {
+
+constexpr uint32_t kFastestMs = ownership::kShortestBfdSilence / 2 / 1ms;  // with a multiplier of 3
+
+class LostUplink : public SeatsTest, public testing::WithParamInterface<uint32_t> {
+ protected:
+  LostUplink() : SeatsTest({.name = "c", .sessions = {10, 10}, .bfd = 1, .bfd_ms = GetParam()}) {}
+};
+
+TEST_P(LostUplink, ResetsNoBfdSession) {
+  const KnownBug bug("M19", GetParam() == kFastestMs);
+  start_customers();
+  // Whether a session falls depends on where in its interval the fault strikes.
+  for (int fault = 0; fault < 8; ++fault) {
+    timeline.run_for(10s + fault * 13ms);
+    const Machine& gate = holder_of("gate");
+    cut_from_switches(gate);
+    timeline.run_for(3s);
+    using enum lab::SwitchRole;
+    for (const lab::SwitchRole role : {customers, reflector_0, reflector_1})
+      mend(gate.address(), switch_address(role));
+  }
+  EXPECT_EQ(resets(), 0u);
+}
+
+// The last two are controls.
+INSTANTIATE_TEST_SUITE_P(IntervalMs, LostUplink, testing::Values(kFastestMs, 100, 300),
+                         testing::PrintToStringParamName());
+
+}  // namespace
+}  // namespace perch::sim
