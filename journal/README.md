@@ -124,3 +124,107 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 | [mixed-scenarios](mixed-scenarios.md) | Ten scenarios that mix every key and step, and the five faults in Perch that they and random ones found. |
 | [small-records](small-records.md) | The operator's record is left in pieces with the nodes' machines, as no packing could bring it to 50 kB. |
 | [watching-a-fleet](watching-a-fleet.md) | The lab asks each leader only for the placements that have changed, so that one core can watch 30,000 customers. |
+
+## Bugs
+
+One entry for each bug that is known since d166386, worst first. Ids in one row were found separately. A test that is expected to
+fail names its bug by one of them, and so does [the list of promises](../docs/promises.md).
+
+### Lost config, two owners, and whatever stops a site
+
+| ids | bug | state |
+| --- | --- | --- |
+| K3, Q6 | [A request without a ticket, long given up, undid a later acknowledged change](bug-change-without-a-ticket.md) | fixed |
+| N1 | [`perch refill` of a host that could not reach the others crashed one leader after another](bug-refill-crashes-leaders.md) | fixed |
+| V2 | [The web page sent one site's token to another, and left that site out](bug-fleet-file-misread.md) | fixed |
+
+### False answers to the operator
+
+| ids | bug | state |
+| --- | --- | --- |
+| O3 | [A shadow that is far behind is called in step](bug-lagging-shadow-called-in-step.md) | open |
+| N5 | [A shadow that has been dead for minutes is called in step, and is never replaced](bug-dead-shadow-called-in-step.md) | open |
+| K16, N13, Q13 | [A shadow that its owner cannot reach is called in step for 2 s, and then kept for a minute](bug-shadow-cut-off-from-owner.md) | open |
+| O7 | [A cut between a gate and its standby is invisible, and a lost uplink is then an outage](bug-gate-cut-from-standby.md) | open |
+| N10 | [A shadow in a solo on its owner's own machine counts as protection](bug-shadow-on-owners-machine.md) | open |
+| K12 | [The status hides that one rack's loss would leave customers down](bug-shared-rack-hidden.md) | open |
+| N9, Q8 | [A drain takes every customer's last standby, and says "safe to switch off"](bug-drain-takes-last-standby.md) | open |
+| K6, N4 | [A drain moves customers onto a narrow or untested path, and says "safe to switch off"](bug-drain-onto-narrow-path.md) | open |
+| K18 | [An election turns a drain's lost sessions into "safe to switch off"](bug-election-forgets-lost-sessions.md) | open |
+| K17, N11, Q14 | [The site is "healthy" with every session to the backbone down](bug-healthy-without-sessions.md) | open |
+| V1 | [Patching turns a dead switch into "healthy"](bug-patch-forgets-dead-switch.md) | open |
+| Q12, N16b | [A deleted customer goes on forwarding, and neither `--wait` nor the status says so](bug-deletion-not-in-effect.md) | open |
+| N17 | [Three alerts cannot fire for their faults](bug-alerts-that-cannot-fire.md) | open |
+| V8 | [The count of session resets misses the worst ones](bug-resets-not-counted.md) | open |
+| V4 | [A router can hide any route from BMP](bug-route-hidden-from-bmp.md) | open |
+| V5 | [BMP stalls for good on a narrow core, and a dead collector is "in step"](bug-bmp-stalls.md) | open |
+| V9 | [A BMP collector keeps a deleted customer's table](bug-bmp-keeps-deleted-customer.md) | open |
+| V7 | [`perch capture` says "0 missed" after missing nearly all](bug-capture-misses-uncounted.md) | open |
+| V10 | [`perch show routes` drops and repeats paths while the best path changes](bug-listing-drops-paths.md) | open |
+| V11 | [`perch diff` hides that BFD is turned on or off](bug-diff-hides-bfd.md) | open |
+
+### Wrong routes, needless resets and black holes
+
+| ids | bug | state |
+| --- | --- | --- |
+| R10 | [One absent neighbour makes a second crash drop live routes](bug-absent-neighbour-dates-crash.md) | open |
+| M11 | [`perch reflector-config` prints for a reflector that never withdraws](bug-openbgpd-as-reflector.md) | open |
+| K11 | [A dead core gateway blackholes its flows for 12 s beside a live one](bug-dead-core-gateway.md) | open |
+| K10 | [A dual-homed prefix is blackholed for 109 s beside a live backup](bug-dual-homed-prefix-blackholed.md) | open |
+
+### Planned moves that cost something, and drains that never end
+
+| ids | bug | state |
+| --- | --- | --- |
+| O8, F6 | [A retried move loses up to 350 ms of a policed customer's packets](bug-retried-move-and-policers.md) | open |
+| O9, K14 | [A retried move resets BFD](bug-retried-move-resets-bfd.md) | open |
+| K13 | [One flooded frame makes a later move of the gate reset BFD](bug-flooded-frame-resets-bfd.md) | open |
+| Q10 | [A gate's move blackholes a circuit whose switch missed the announcements](bug-switch-misses-new-gate.md) | open |
+| O14 | [A partition inside a handover stops a customer whose nodes and peers are together](bug-partition-inside-handover.md) | open |
+| O15 | [An owner's crash just after a gate's move resets every session](bug-crash-after-gate-move.md) | open |
+| O17 | [An old gate duplicates a second of traffic behind a switch that floods](bug-old-gate-duplicates.md) | open |
+| K9, M14 | [One customer's churn, or a source that slows, holds up a drain for ever](bug-churn-holds-up-drain.md) | open |
+| N6 | [Drains and new shadows try the same unreachable nodes for ever](bug-unreachable-targets-retried.md) | open |
+| N18 | [Customers that wait for a fence keep others from a shadow](bug-waiting-customers-hold-lanes.md) | open |
+| N14 | [`preferred_host` keeps a customer on a full host, or retries for ever](bug-preferred-host-traps-customer.md) | open |
+| M6 | [One customer can hold up its gate's drain for ever](bug-probe-answers-block-drain.md) | open |
+| L5, M20 | [A drain that should fit is blocked, and only drains make room](bug-drain-blocked-for-room.md) | open |
+
+### Customers left down though the site could serve them
+
+| ids | bug | state |
+| --- | --- | --- |
+| Q9, L4 | [Two hosts that stall for 2 s lose all their shared customers' sessions](bug-two-hosts-stall.md) | open |
+| O4, Q3 | [A link that loses packets or flaps is never given up, and the site is "healthy"](bug-lossy-link-kept.md) | open |
+| S5 | [A leader that reaches no node leads for ever](bug-deaf-leader.md) | open |
+| N12, Q7 | [One cut link to the leader stops config and repairs for that node's customers](bug-one-cut-link-to-leader.md) | open |
+| O2 | [A standby that cannot reach the controllers blocks its customers' moves and new shadows](bug-standby-without-leader.md) | open |
+| O6 | [A working gate hands over to a standby that reaches no host, or no switch](bug-handover-to-unfit-standby.md) | open |
+| O11 | [With a gate fenced, a usable I/O node is never used](bug-usable-gate-never-used.md) | open |
+| O12 | [Brief cuts with no controller leave a customer with no owner](bug-no-owner-after-brief-cuts.md) | open |
+| K5, M7 | [One customer hides a lost uplink from all, and two take all gates](bug-probe-answers-move-gates.md) | open |
+| G4 | [A clone of a node, run for 3 s, leaves the leader making terms without end](bug-cloned-node.md) | open |
+| M19 | [A lost uplink resets BFD timers of which `perch apply` does not warn](bug-uplink-resets-unwarned-bfd.md) | open |
+| M9 | [A customer that crashes two hosts resets innocent ones](bug-crashes-reset-innocents.md) | open |
+| Q2, L6 | [A gate and one host crash, even only the shadow, and the customer is down until somebody fences them](bug-gate-and-host-lost.md) | open |
+| Q5 | [With no copy left, packets are dropped while the replacement rebuilds](bug-no-copy-drops-packets.md) | open |
+
+### Overload
+
+| ids | bug | state |
+| --- | --- | --- |
+| L1, Q11, M21 | [Overloaded I/O nodes reset sessions, drop light customers' packets and fail over, and the status can say "healthy"](bug-overloaded-io-nodes.md) | open |
+| L2 | [A slow leader falls behind without limit](bug-slow-leader-falls-behind.md) | open |
+| O13 | [A slow shadow holds up routing for 25 s](bug-slow-shadow-holds-routing.md) | open |
+| L7 | [On slow hosts routing takes a minute, and packets follow withdrawn routes](bug-slow-hosts.md) | open |
+| L8 | [A site that is short of CPU fails over and repairs without end](bug-busy-site-does-not-settle.md) | open |
+
+### Recovery that does not work, and the other security holes
+
+| ids | bug | state |
+| --- | --- | --- |
+| M15 | [Releases that behave differently make shadows useless, and a drain does not say so](bug-releases-that-differ.md) | open |
+| G6 | [The power hook is asked about a name that is no machine](bug-power-hook-asked-about-solo.md) | open |
+| G8 | [When the power hook hangs for some nodes, others are never asked](bug-power-hook-starves.md) | open |
+| G10 | [Certificates expire unseen, until an election cuts off every node](bug-certificates-expire-unseen.md) | open |
+| G11 | [`scripts/fuzz` did not build](bug-fuzzers-do-not-build.md) | fixed |
