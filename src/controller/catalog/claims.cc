@@ -6,6 +6,8 @@ namespace perch::controller {
 namespace {
 
 constexpr uint64_t kRouteTarget = 0x0002;  // RFC 4360, 4: type and subtype
+constexpr uint64_t kByAddress = 0x0100;    // RFC 4360, 3.2: with an IPv4 address in place of the AS
+constexpr uint64_t kRdByAddress = 1;       // RFC 4364, 4.2
 constexpr uint32_t kFirstLabel = 16;       // RFC 3032, 2.1
 constexpr uint32_t kLabels = (1 << 20) - kFirstLabel;
 constexpr uint32_t kLabelsPerSite = kLabels / 256;
@@ -21,6 +23,14 @@ MacAddress mac_for(uint8_t site, uint32_t serial) {
   MacAddress mac{{0x02, site}};
   store_be(mac.octets.data() + 2, serial);
   return mac;
+}
+
+// Any other site may have left its number out too. What tells them apart is their addresses, which the
+// backbone needs to be distinct anyway.
+bool is_unnumbered(const config::Site& site) { return site.number == 0; }
+
+uint64_t address_and_number(uint32_t address, uint32_t serial) {
+  return uint64_t{address} << 16 | (serial & 0xffff);
 }
 
 uint64_t size_of(const Prefix& prefix) { return uint64_t{1} << (32 - prefix.length); }
@@ -102,12 +112,14 @@ std::optional<config::Problem> Claims::complete(config::Identity& identity, Cust
                               static_cast<uint32_t>((raw(id) + tried) % size_of(pool))};
     if (is_free(Kind::address, address.value) && !unusable(address, site)) identity.address = address;
   }
-  for (uint32_t serial = raw(id); !identity.mac; ++serial) {
+  for (uint32_t serial = is_unnumbered(site) ? identity.address->value : raw(id); !identity.mac; ++serial) {
     if (is_free(Kind::mac, number_of(mac_for(site.number, serial))))
       identity.mac = mac_for(site.number, serial);
   }
   for (uint32_t serial = raw(id); !identity.rd; ++serial) {
-    const uint64_t rd = config::as_and_number(site.asn, site.number, serial);
+    const uint64_t rd = is_unnumbered(site)
+                            ? kRdByAddress << 48 | address_and_number(identity.address->value, serial)
+                            : config::as_and_number(site.asn, site.number, serial);
     if (is_free(Kind::rd, rd)) identity.rd = config::RouteDistinguisher{rd};
   }
   // A label means something only at its sandbox's address, so a site that outgrows its range does no harm.
@@ -131,6 +143,12 @@ std::optional<config::Problem> find_trespass(const config::Identity& identity, c
 }
 
 config::ExtendedCommunity own_target(CustomerId id, const config::Site& site) {
+  if (is_unnumbered(site)) {
+    const Prefix pool = site.core.sandbox_addresses.network();
+    const auto address = static_cast<uint32_t>(pool.address.v4().value + (raw(id) >> 16) % size_of(pool));
+    return config::ExtendedCommunity{(kByAddress | kRouteTarget) << 48 |
+                                     address_and_number(address, raw(id))};
+  }
   return config::ExtendedCommunity{kRouteTarget << 48 |
                                    config::as_and_number(site.asn, site.number, raw(id))};
 }
