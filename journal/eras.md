@@ -36,7 +36,9 @@ numbers, cannot begin an era by mistake. It does so when it finds any of these:
 
 - the key `history-lost`, which a sole survivor writes before its store opens. This is what covers nodes that are cut off;
 - a node with a generation, revision, term or customer id that etcd does not know. This covers an operator who set etcd back
-  and did not say so, and empty disks;
+  and did not say so, and empty disks. Each era also has a random id, which nodes echo, so an era that was itself lost is not
+  taken for the one that now has its number. A machine's word begins one era, at most 8 ahead, until the operator next
+  begins one;
 - a backup that is later than the site.
 
 Its successor raises the site's revision to the era's first, which sends all config again, so what runs is what is stored.
@@ -47,20 +49,19 @@ stores those that it lacked, and it makes no new term until every I/O node has r
 node thus stops all repairs until it is fenced. We accepted that, since an operator is at work anyway, and the status gives
 the command. Hosts' word is not taken for terms: a stolen host's key could then claim any customer.
 
-A backup now holds the customers' ids. A restore keeps an id only if a gate is running it, because a customer that was
-deleted after the backup must start as a new one.
+The list of I/O nodes to wait for is stored. It has those in etcd, those in the backup, and those in the terms of any host
+or gate that is heard. It ends for a node when a process at its address reports, or when it is fenced in this era.
+
+A backup holds the customers' ids, and a restore to a blank site keeps them. It then goes on as from an old disk.
 
 In the simulator the loss of three changes and two moves, and a restore to empty disks, each cost no packet and no session.
 Eight of that file's nine tests fail without this change; the ninth is of rollbacks across the gap in the numbers.
 
 ## Limits
 
-- An I/O node that etcd has never heard of, or has forgotten, cannot be waited for. If it is cut off from the controllers
-  together with a customer's owner, that customer can have two owners until it is heard. No design can wait for a machine
-  that nothing names, so [the instructions](../docs/perchd.md#if-a-majority-of-the-disks-is-lost) have the operator check
-  the list.
-- If the lost writes themselves began an era, and no node can be heard, the same era is begun twice. The first node that
-  returns with a higher number starts another.
+- An I/O node that neither etcd, the backup nor any node that is heard names cannot be waited for. If it is cut off from
+  the controllers together with its standby and both hosts of a customer, that customer can have two owners until it is
+  heard. So take a backup after adding an I/O node.
 - Epochs have 32 bits, which gives 428 eras of five million terms for each customer. Customer ids skip only 10,000 past the
   highest that etcd or any reporting node knows.
 - A customer that returns to older config does so although an owner had acted on newer. Promise 1 is for a minority of disks.

@@ -10,12 +10,23 @@
 
 namespace perch::config {
 
+// An I/O node's process at the time of a backup.
+struct IoNode {
+  std::string name;
+  uint64_t incarnation = 0;
+  Ipv4Address address;
+  uint16_t port = 0;
+
+  bool operator==(const IoNode&) const = default;
+};
+
 // What only a backup has: enough to keep a restored site from handing out any route target a second time,
 // and to recognize the customers that its nodes are still serving.
 struct Backup {
   uint32_t last_id = 0;
   std::vector<ExtendedCommunity> own_targets;  // one for each customer
   std::vector<uint32_t> ids;                   // likewise
+  std::vector<IoNode> io_nodes;                // which may be serving them unheard
 
   bool operator==(const Backup&) const = default;
 };

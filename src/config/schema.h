@@ -100,7 +100,8 @@ SCHEMA(Core, REQUIRED(vni), REQUIRED(switches), KEY(framing), REQUIRED(subnet), 
 SCHEMA(Collector, REQUIRED(address), KEY(port));
 SCHEMA(Site, REQUIRED(name), KEY(number), REQUIRED(asn), REQUIRED(core), KEY(reflectors), KEY(hold_s),
        KEY(recovery_updates_per_s), KEY(bmp));
-SCHEMA(Backup, SHOWN(last_id), KEY_AS(own_targets, ExtendedForm<kTarget>), KEY(ids));
+SCHEMA(IoNode, REQUIRED(name), REQUIRED(incarnation), REQUIRED(address), REQUIRED(port));
+SCHEMA(Backup, SHOWN(last_id), KEY_AS(own_targets, ExtendedForm<kTarget>), KEY(ids), KEY(io_nodes));
 SCHEMA(Document, KEY(based_on), KEY(site), KEY(customers), KEY(backup));
 
 #undef KEY

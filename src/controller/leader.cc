@@ -34,7 +34,7 @@ Leader::Leader(const Options& options, uint64_t generation, runtime::Network& ne
       generation(generation),
       cell(network, ledger, stored),
       catalog(cell, stored),
-      eras(cell, catalog, generation, stored),
+      eras(cell, catalog, generation, options.incarnation, stored),
       drains(cell, errands),
       refills(cell),
       fences(cell, catalog.vacated(), options.power_status),
@@ -46,7 +46,7 @@ Leader::Leader(const Options& options, uint64_t generation, runtime::Network& ne
       patch(cell, stored),
       callers_(callers),
       probes_(network, cell.fleet),
-      outage_log_(cell, options.wall_clock, stored.outages),
+      outage_log_(cell, options, stored.outages),
       stored_totals_(stored.totals),
       tick_at_(network.now()),
       lead_at_(tick_at_) {
@@ -60,9 +60,11 @@ void Leader::greet(runtime::StreamId stream, const proto::Hello& hello) {
     return;
   }
   eras.check(hello);
+  if (!eras.may_greet()) return;
   proto::FromController message;
   proto::Lead& lead = *message.mutable_lead();
   lead.set_generation(generation);
+  lead.set_era_id(cell.era.id);
   for (const auto& [name, address] : followers_) lead.add_controllers(address.value);
   lead.set_sent_at_ns(cell.now().time_since_epoch() / 1ns);
   lead.set_format(raw(cell.fleet.site_format().format));

@@ -283,6 +283,13 @@ void Host::report(Time now, proto::Report& report, bool all) {
       entry.set_state(proto::ReplicaReport::STATE_DROPPED);
     }
   }
+  if (!report.complete()) return;
+  std::set<Incarnation> named;
+  for (const CustomerId id : replicas_.ids()) {
+    replicas_.fsm(id).for_each_gate([&](const ownership::Process& gate) {
+      if (named.insert(gate.incarnation).second) to_proto(gate, *report.add_io_nodes());
+    });
+  }
 }
 
 }  // namespace

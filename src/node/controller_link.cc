@@ -55,6 +55,7 @@ std::optional<proto::FromController> ControllerLink::on_message(runtime::StreamI
   if (parsed.has_lead() && parsed.lead().generation() >= generation_) {
     new_leader_ |= stream != leader_ || parsed.lead().generation() > generation_;
     generation_ = parsed.lead().generation();
+    hello_.mutable_hello()->set_era_id(parsed.lead().era_id());
     lead_sent_at_ns_ = parsed.lead().sent_at_ns();
     leader_ = stream;
   }

@@ -110,6 +110,7 @@ TEST_F(SharedTargets, ADeletedCustomersTargetIsHeldWhileReflectorsMayHaveItsRout
   expect_refusal({member("florist")}, "was used by customer bank", 409);
   run_for(25s);
   store({member("florist")});
+  run_for(180s);  // its label is held for longer
   EXPECT_TRUE(etcd.list("perch/state/vacated/").entries.empty());
 }
 
@@ -144,6 +145,28 @@ TEST_F(SharedTargets, ARollbackUndoesASharingButDoesNotHandATargetOver) {
   const Answer answer = call("POST", "/v1/rollback", {{"to", alone}});
   ASSERT_EQ(answer.status, 409);
   EXPECT_THAT(answer.message(), HasSubstr("is still used by customer stranger"));
+}
+
+TEST_F(SharedTargets, ADeletedCustomersLabelIsHeldAtItsAddressForAsLongAsARouteToItCanLive) {
+  store({outsider("bank")});
+  const Json identity = get("/v1/customers/bank")["config"]["identity"];
+  const auto heir = [&](const char* name, int label_step) {
+    return Json{{"name", name},
+                {"identity",
+                 {{"address", identity["address"]}, {"label", identity["label"].get<int>() + label_step}}}};
+  };
+  remove("bank");
+  store({heir("bank", 0)});
+  remove("bank");
+  store({heir("florist", 1)});
+  remove("florist");
+
+  run_for(240s);
+  expect_refusal({heir("stranger", 0)}, "was customer bank's", 409);
+  replace_leader();
+  expect_refusal({heir("stranger", 0)}, "was customer bank's", 409);
+  run_for(305s);
+  store({heir("stranger", 0)});
 }
 
 TEST_F(SharedTargets, ARestoreIsCheckedLikeAnApply) {

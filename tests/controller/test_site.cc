@@ -81,6 +81,7 @@ std::unique_ptr<runtime::Node> TestSite::boot_controller(sim::Machine& machine) 
                   .seed = random_.next(),
                   .controllers = peers_};
   options.wall_clock = [this] { return (timeline.now() + wall_clock_error).time_since_epoch() / 1s; };
+  options.is_clock_synchronised = [this] { return has_ntp; };
   if (!shape_.admin_token.empty())
     options.admin_token_hash = security::hash_token(token = shape_.admin_token);
   if (has_power_hook) {
@@ -242,6 +243,18 @@ void TestSite::cut(const Names& one, const Names& other) {
       }
     }
   }
+}
+
+void TestSite::set_etcd_back_to(const Listing& snapshot) {
+  for (const std::string& name : names("controller")) power_off(name);
+  run_for(1s);
+  Transaction erasure;
+  for (const Entry& entry : etcd.list("").entries) erasure.deletes.push_back(entry.key);
+  etcd.apply(erasure);
+  for (const Entry& entry : snapshot.entries) etcd.apply({.puts = {{entry.key, entry.value}}});
+  if (!snapshot.entries.empty()) etcd.apply({.puts = {{keys::kHistoryLost, ""}}});
+  for (const std::string& name : names("controller")) start(name);
+  run_for(5s);
 }
 
 void TestSite::replace_leader() {

@@ -87,6 +87,10 @@ class TestSite {
   void cut(const Names& one, const Names& other);
   void heal();
   void replace_leader();
+
+  // Restarts the controllers on what `etcd.list("")` gave, as docs/perchd.md says; or on empty disks.
+  void set_etcd_back_to(const Listing& snapshot);
+
   [[nodiscard]] Names names(std::string_view prefix = "") const;
 
   // ---- The truth
@@ -103,7 +107,8 @@ class TestSite {
   bool takes_tickets = true;    // for each try of a change whose target has none
   bool has_power_hook = false;  // for controllers that start from now on
   Duration wall_clock_error{};  // of every controller
-  bool pauses_etcd = true;      // with its controller
+  bool has_ntp = true;
+  bool pauses_etcd = true;  // with its controller
 
  private:
   void add_machine(const std::string& role, int index, sim::Machine::Boot boot);

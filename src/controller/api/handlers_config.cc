@@ -124,7 +124,9 @@ bool is_backup(const config::Document& document) {
   if (!document.site || !document.backup || !document.based_on) return false;
   const config::Backup& backup = *document.backup;
   const size_t customers = document.customers.size();
-  return backup.own_targets.size() == customers && backup.ids.size() == customers &&
+  const auto was_given_out = [&](uint32_t id) { return id > 0 && id <= backup.last_id; };
+  return std::ranges::all_of(backup.ids, was_given_out) && has_valid_io_nodes(backup) &&
+         *document.based_on > 0 && backup.own_targets.size() == customers && backup.ids.size() == customers &&
          std::set(backup.ids.begin(), backup.ids.end()).size() == customers &&
          backup.last_id <= raw(kMaxCustomerId) && *document.based_on / kRevisionsPerEra < kLastEra;
 }
@@ -232,6 +234,7 @@ Answer get_backup(const Call& call) {
   if (!call.cell().site) return not_found("no site is stored yet");
   config::Backup backup{raw(call.leader.catalog.last_id())};
   for (const auto& [name, id] : call.cell().ids) backup.ids.push_back(raw(id));
+  backup.io_nodes = io_nodes_for_backup(call.cell());
   Response response = whole_config(call, {.backup = std::move(backup)});
   response.summary = "with passwords";
   return response;

@@ -4,22 +4,33 @@
 namespace perch::controller {
 namespace {
 
-// The hosts and I/O nodes under `key`.
-Result<std::vector<Node*>, Response> nodes_in(const Call& call, const Json& body, const char* key = "nodes") {
-  const Json names = body.value(key, Json());
-  if (!names.is_array() || names.empty() ||
-      !std::all_of(names.begin(), names.end(), std::mem_fn(&Json::is_string))) {
+Result<std::vector<std::string>, Response> names_in(const Json& body, const char* key) {
+  const Json list = body.value(key, Json());
+  if (!list.is_array() || list.empty() ||
+      !std::all_of(list.begin(), list.end(), std::mem_fn(&Json::is_string))) {
     return invalid({key, "must be a list of names"});
   }
+  std::vector<std::string> names;
+  std::set<std::string> seen;
+  for (const Json& each : list) {
+    if (seen.insert(each.get<std::string>()).second) names.push_back(each.get<std::string>());
+  }
+  return names;
+}
+
+Response not_a_node(const Call& call, const char* key, const std::string& name) {
+  if (std::ranges::count(call.leader.options.controllers, name, &Peer::name) == 0) return no_such_node(name);
+  return invalid({key, name + " is a controller, and holds no customers"});
+}
+
+// The hosts and I/O nodes under `key`.
+Result<std::vector<Node*>, Response> nodes_in(const Call& call, const Json& body, const char* key = "nodes") {
+  const auto names = names_in(body, key);
+  if (!names) return names.error();
   std::vector<Node*> nodes;
-  for (const Json& each : names) {
-    const auto name = each.get<std::string>();
-    Node* node = call.cell().fleet.find(name);
-    if (!node && std::ranges::count(call.leader.options.controllers, name, &Peer::name) != 0) {
-      return invalid({key, name + " is a controller, and holds no customers"});
-    }
-    if (!node) return no_such_node(name);
-    if (std::ranges::count(nodes, node) == 0) nodes.push_back(node);
+  for (const std::string& name : *names) {
+    nodes.push_back(call.cell().fleet.find(name));
+    if (!nodes.back()) return not_a_node(call, key, name);
   }
   return nodes;
 }
@@ -60,8 +71,22 @@ Answer delete_node(const Call& call) {
     return conflict(
         fmt::format("{} is still in the terms of {} customers", node->name(), node->customers.size()));
   }
-  // Once its record is gone, this is all that says so to a later leader.
-  call.leader.fences.fence(node->process(), "the operator");
+  Fences& fences = call.leader.fences;
+  const std::vector<Process> processes = fences.processes_of(node->name());
+  const auto has_ended = [&](const Process& process) {
+    return cell.fleet.certainly_gone(process) && !cell.era.awaits(process.incarnation);
+  };
+  for (const Process& process : processes) {
+    if (has_ended(process) || !fences.is_awaited(process)) continue;
+    return conflict(fmt::format(
+        "{0} has not said that it has let its customers go, and a refused connection is no proof; switch it "
+        "off and run: perch fence {0}",
+        node->name()));
+  }
+  // Once the node's record is gone, only a fence says so to a later leader.
+  for (const Process& process : processes) {
+    if (has_ended(process)) fences.fence(process, "the operator");
+  }
   cell.ledger.erase(keys::node(node->name()));
   cell.fleet.remove(call.names[0]);
   return ok({{"deleted", true}});
@@ -131,20 +156,21 @@ Answer fence(const Call& call) {
   // A node that has only just stopped still counts as reporting.
   constexpr Duration kWaitForSilence = 1s;
 
-  const auto nodes = nodes_in(call);
-  if (!nodes) return nodes.error();
+  const auto body = object_in(call.request, {"nodes"});
+  const auto names = body ? names_in(*body, "nodes") : body.error();
+  if (!names) return names.error();
+  for (const std::string& name : *names) {
+    if (call.leader.fences.processes_of(name).empty()) return not_a_node(call, "nodes", name);
+  }
   std::vector<Process> processes;
-  Json names = Json::array();
-  for (const Node* node : *nodes) {
-    const std::vector<Process> silent = call.leader.fences.silent_processes(*node);
+  for (const std::string& name : *names) {
+    const std::vector<Process> silent = call.leader.fences.silent_processes(name);
     if (silent.empty() && call.waited < kWaitForSilence) return std::nullopt;
-    if (silent.empty())
-      return conflict(node->name() + " is running and reporting; drain it, or switch it off first");
+    if (silent.empty()) return conflict(name + " is running and reporting; drain it, or switch it off first");
     processes.insert(processes.end(), silent.begin(), silent.end());
-    names.push_back(node->name());
   }
   for (const Process& process : processes) call.leader.fences.fence(process, "the operator");
-  return ok({{"fenced", std::move(names)}});
+  return ok({{"fenced", *names}});
 }
 
 }  // namespace perch::controller

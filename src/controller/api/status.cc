@@ -187,16 +187,19 @@ void add_era(const Cell& cell, Json& status) {
                                  cell.reported_terms.size())));
     status["problems"].back()["command"] = "perch restore FILE";
   }
+  // By name, whether any of its processes is heard.
+  std::map<std::string, bool> missing;
   for (const Process& gate : cell.era.awaited_gates) {
-    if (cell.fleet.up(gate)) continue;
-    const bool is_heard = cell.fleet.is_heard(gate);
+    if (!reporting_at(cell.fleet, gate)) missing[gate.node] |= cell.fleet.is_heard(gate);
+  }
+  for (const auto& [name, is_heard] : missing) {
     status["problems"].push_back(node_problem(
-        is_heard ? "out_of_reach" : "waiting_for_fence", gate.node,
+        is_heard ? "out_of_reach" : "waiting_for_fence", name,
         fmt::format(
             "etcd has lost writes, and no customer can be placed, moved or repaired until {} says what "
             "it holds{}",
-            gate.node, is_heard ? "" : "; if it is switched off, fence it")));
-    if (!is_heard) status["problems"].back()["command"] = "perch fence " + gate.node;
+            name, is_heard ? "" : "; if it is switched off, fence it")));
+    if (!is_heard) status["problems"].back()["command"] = "perch fence " + name;
   }
 }
 

@@ -1,6 +1,7 @@
 #include "controller/catalog/catalog.h"
 
 #include "config/secrets.h"
+#include "controller/catalog/eras.h"
 #include "controller/site/dispatch.h"
 #include "controller/site/site_format.h"
 #include "controller/site/usage.h"
@@ -119,9 +120,8 @@ std::optional<Problem> Catalog::find_changes(const Edit& edit, Plan& plan) const
   CustomerId last_id = last_id_before(document);
   for (size_t i = 0; i < document.customers.size(); ++i) {
     const Customer* before = cell_.find(document.customers[i].name);
-    // A restored customer that is still running under the id in its backup goes on undisturbed.
-    CustomerId id = before ? before->id : CustomerId{backup && !backup->ids.empty() ? backup->ids.at(i) : 0};
-    if (!before && !(cell_.is_blank() && cell_.reported_terms.contains(id))) {
+    CustomerId id = before ? before->id : CustomerId{keeps_ids(document) ? backup->ids.at(i) : 0};
+    if (id == CustomerId{}) {
       if (last_id >= kMaxCustomerId) return Problem{path_of(i), "the site has run out of customer ids"};
       id = last_id = CustomerId{raw(last_id) + 1};
     }
@@ -135,6 +135,11 @@ std::optional<Problem> Catalog::find_changes(const Edit& edit, Plan& plan) const
     if (!before || record->config != before->config()) plan.changes.push_back({id, i, before, record});
   }
   return std::nullopt;
+}
+
+// The nodes of a blank site may still be serving the backup's customers, whether or not we have heard so.
+bool Catalog::keeps_ids(const config::Document& document) const {
+  return cell_.is_blank() && document.backup && !document.backup->ids.empty();
 }
 
 // The era of a backup may have gone on giving out ids.
@@ -252,7 +257,7 @@ std::optional<Rejection> Catalog::prepare(Plan& plan) {
   if (const auto conflict = vacated_.check_targets(plan.customer_edits()))
     return Rejection{plan.locate(*conflict), Rejection::Kind::conflict};
   size_t bytes = (plan.site ? encode(*plan.site).size() : 0) + History::kMaxWrites * kSlackBytes;
-  size_t writes = 1 + History::kMaxWrites + plan.deletions.size() * kWritesPerChange;
+  size_t writes = 2 + History::kMaxWrites + plan.deletions.size() * kWritesPerChange;
   bytes += plan.deletions.size() * kSlackBytes;
   UndoRecord undo{.has_site = plan.changes_site};
   if (plan.changes_site && cell_.site) undo.site = *cell_.site;
@@ -261,16 +266,14 @@ std::optional<Rejection> Catalog::prepare(Plan& plan) {
     if (before) bytes += save(config::targets_used_by(*before)).size();  // what it may vacate
   }
   for (Change& change : plan.changes) {
+    if (const auto problem = change.before ? std::nullopt : vacated_.check_label(change.record->config))
+      return Rejection{problem->under(path_of(change.index)), Rejection::Kind::conflict};
     if (const auto free = vacated_.check(change.record->config, change.id); !free) {
       return Rejection{{path_of(change.index), free.error().message}, Rejection::Kind::not_free_yet};
     }
-    if (!cell_.era.awaited_gates.empty() && change.before &&
-        adds_vni(change.before->config(), change.record->config)) {
-      return Rejection{
-          {path_of(change.index),
-           fmt::format("etcd has lost writes, so no VNI is free until {} has said which it holds",
-                       cell_.era.awaited_gates.front().node)},
-          Rejection::Kind::not_free_yet};
+    if (cell_.era.is_gathering && change.before && adds_vni(change.before->config(), change.record->config)) {
+      return Rejection{{path_of(change.index), "no VNI is free yet, as " + cell_.era.obstacle()},
+                       Rejection::Kind::not_free_yet};
     }
     undo.customers[change.record->config.name] =
         change.before ? std::optional(*change.before->stored) : std::nullopt;
@@ -316,6 +319,7 @@ std::optional<Problem> Catalog::claim(std::vector<Change>& changes, const config
 void Catalog::store(const Edit& edit, Plan& plan) {
   revision_ = Revision{raw(revision_) + 1};
   last_id_ = last_id_before(*edit.document);
+  if (edit.document->backup && !edit.is_rollback) note_restore(cell_, *edit.document, last_id_);
   cell_.site = plan.site;
   if (plan.changes_site) cell_.site_revision = revision_;
   for (Customer* customer : plan.deletions) remove(*customer);
@@ -347,8 +351,8 @@ void Catalog::store(Change& change) {
     vacated_.note(customer, &config, revision_);
     claims_.remove(customer.config());
     target_users_.remove(customer.config());
-  } else if (!cell_.reported_terms.contains(change.id)) {
-    // No outage of a new customer is older than the customer. One that a gate still holds is not new.
+  } else if (change.id > cell_.era.last_earlier_id) {
+    // No outage of a new customer is older than the customer. One that kept its id in a restore is not new.
     customer.healthy_at = cell_.now();
   }
   claims_.add(config);

@@ -41,7 +41,4 @@ std::optional<config::Problem> find_trespass(const config::Identity& identity, c
 // A route target that no other customer of any site is given.
 config::ExtendedCommunity own_target(CustomerId id, const config::Site& site);
 
-// Ids go into numbers that also hold the site's.
-inline constexpr CustomerId kMaxCustomerId{config::kMaxSerial};
-
 }  // namespace perch::controller

@@ -3,83 +3,162 @@
 #include <spdlog/spdlog.h>
 
 #include "controller/site/dispatch.h"
+#include "security/identity.h"
 
 namespace perch::controller {
+namespace {
 
-Eras::Eras(Cell& cell, Catalog& catalog, uint64_t generation, const Stored& stored)
-    : cell_(cell), catalog_(catalog), generation_(generation), was_blank_(cell.is_blank()) {
+// For nodes that nothing names to find the leader, and to name others.
+constexpr Duration kGatherAtLeast = 3s;
+
+// A machine's word begins one era, and moves the counters by this much at most. If the nodes are further
+// ahead, the next of them says so.
+constexpr uint64_t kMostErasOnOneWord = 8;
+constexpr uint32_t kMostIdsOnOneWord = 100'000;
+
+constexpr size_t kMostAwaited = 1024;  // beyond which nodes can name no more
+
+Process process_of(const config::IoNode& node) {
+  return {node.name, Incarnation{node.incarnation}, {node.address, node.port}};
+}
+
+// The status puts the name into a command.
+bool can_be_fenced(const Process& process) {
+  return security::is_name(process.node) && process.incarnation != Incarnation{};
+}
+
+}  // namespace
+
+Eras::Eras(Cell& cell, Catalog& catalog, uint64_t generation, Incarnation self, const Stored& stored)
+    : cell_(cell),
+      catalog_(catalog),
+      generation_(generation),
+      was_blank_(cell.is_blank()),
+      gathering_since_(cell.fleet.listening_time(cell.now())) {
+  cell_.deletes_strays = !was_blank_;
   if (const uint64_t era = generation / kGenerationsPerEra; era > cell.era.number) {
-    begin(era);
+    begin(era, self);
   } else if (stored.history_lost) {
-    end(era);
+    end_on_word_of_operator(era);
   }
 }
+
+// ---- Ending one era, and beginning the next
 
 void Eras::end(uint64_t latest_era) {
   const uint64_t next = std::max(latest_era, cell_.era.number) + 1;
-  if (next > kLastEra || cell_.ledger.is_resigning()) return;
+  if (next > kLastEra) return;
   spdlog::warn("event=etcd_history_lost next_era={}", next);
+  cell_.save_era();
   cell_.ledger.resign({.generation = next * kGenerationsPerEra});
 }
 
-void Eras::begin(uint64_t era) {
-  catalog_.skip_to(Revision{era * kRevisionsPerEra},
-                   id_after_eras(catalog_.last_id(), era - cell_.era.number));
-  cell_.era = {.number = era, .last_earlier_id = catalog_.last_id()};
-  for (const auto& [name, node] : cell_.fleet.nodes()) {
-    if (node.record.role == Role::io) cell_.era.awaited_gates.push_back(node.process());
+void Eras::end_on_word_of_operator(uint64_t latest_era) {
+  if (cell_.ledger.is_resigning()) return;
+  cell_.era.witnesses.clear();
+  end(latest_era);
+}
+
+void Eras::end_on_word_of(const Process& node, uint64_t latest_era, CustomerId last_id) {
+  if (cell_.ledger.is_resigning()) return;
+  if (!cell_.era.witnesses.insert(node.endpoint.address).second) {
+    if (doubted_.insert(node.endpoint.address).second)
+      spdlog::warn("event=unknown_numbers node={} cause=\"its word has begun an era already\"", node.node);
+    return;
   }
-  cell_.ledger.put(keys::kEra, cell_.era);
+  const CustomerId most{raw(catalog_.last_id()) + kMostIdsOnOneWord};
+  catalog_.skip_to(catalog_.revision(), std::min({last_id, most, kMaxCustomerId}));
+  end(std::min(latest_era, cell_.era.number + kMostErasOnOneWord - 1));
+}
+
+void Eras::begin(uint64_t era, Incarnation self) {
+  EraRecord& record = cell_.era;
+  catalog_.skip_to(Revision{era * kRevisionsPerEra}, id_after_eras(catalog_.last_id(), era - record.number));
+  record.number = era;
+  record.id = raw(self) + static_cast<uint64_t>(cell_.now().time_since_epoch() / 1ns);
+  record.last_earlier_id = catalog_.last_id();
+  record.is_gathering = true;
+  record.accounted_for.clear();
+  // One that was fenced is awaited too, as it may have been started again since.
+  for (auto& [name, node] : cell_.fleet.nodes()) {
+    if (node.record.role == Role::io) record.await(node.process());
+    node.record.is_outdated = true;
+    cell_.save(node);
+  }
+  cell_.save_era();
   cell_.ledger.erase(keys::kHistoryLost);
+  is_committed_ = false;
+  cell_.ledger.then([this](Outcome outcome) { is_committed_ = outcome == Outcome::committed; });
   cell_.log({.kind = "era",
              .message = fmt::format("etcd has lost writes; the config goes on from revision {}",
                                     raw(catalog_.revision()))});
 }
 
+// ---- Noticing a loss
+
 void Eras::check(const proto::Hello& hello) {
-  if (hello.generation() > generation_) end(hello.generation() / kGenerationsPerEra);
+  const uint64_t era = hello.generation() / kGenerationsPerEra;
+  if (hello.generation() > generation_ || (era == cell_.era.number && hello.era_id() != cell_.era.id))
+    end_on_word_of(ownership::from_proto(hello.process()), era);
 }
 
 void Eras::check_backup(Revision based_on) {
-  if (based_on > catalog_.revision()) end(raw(based_on) / kRevisionsPerEra);
+  if (based_on > catalog_.revision()) end_on_word_of_operator(raw(based_on) / kRevisionsPerEra);
 }
 
 void Eras::check(const Node& node, const proto::Report& report) {
-  for (const proto::ReplicaReport& replica : report.replicas())
-    check_customer(CustomerId{replica.customer()}, Revision{replica.assigned_revision()},
-                   Epoch{replica.term_epoch()});
-  for (const proto::GateReport& gate : report.gates()) {
-    const CustomerId id{gate.customer()};
-    check_customer(id, Revision{gate.assigned_revision()}, Epoch{gate.term_epoch()});
-    if (gate.has_term() && node.record.role == Role::io)
-      take_term(node, id, ownership::from_proto(gate.term()));
-  }
+  CustomerId last_id{};
+  Revision latest{};
+  const auto check_entry = [&](const auto& entry) {
+    const CustomerId id{entry.customer()};
+    const Revision revision{entry.assigned_revision()};
+    if (!is_unknown(id, revision, Epoch{entry.term_epoch()})) return;
+    last_id = std::max(last_id, id);
+    latest = std::max(latest, revision);
+  };
+  std::ranges::for_each(report.replicas(), check_entry);
+  std::ranges::for_each(report.gates(), check_entry);
+  if (latest != Revision{}) end_on_word_of(node.process(), raw(latest) / kRevisionsPerEra, last_id);
+  if (report.complete()) take_terms(node, report);
 }
 
-void Eras::check_customer(CustomerId id, Revision revision, Epoch term) {
-  if (revision == Revision{} || id > kMaxCustomerId) return;  // the node holds nothing
-  const bool is_new_id = id > catalog_.last_id();
-  if (is_new_id) catalog_.skip_to(catalog_.revision(), id);
+bool Eras::is_unknown(CustomerId id, Revision revision, Epoch term) const {
+  if (revision == Revision{} || id > kMaxCustomerId) return false;  // the node holds nothing
   const Customer* customer = cell_.find(id);
   const bool is_new_term = customer && term >= cell_.era.first_epoch_of(id) &&
                            (!customer->latest() || term > customer->latest()->epoch);
-  if (is_new_id || is_new_term || revision > catalog_.revision()) end(raw(revision) / kRevisionsPerEra);
+  return id > catalog_.last_id() || is_new_term || revision > catalog_.revision();
 }
 
-// A term of an earlier era. Its customer may yet come back by a restore.
-void Eras::take_term(const Node& gate, CustomerId id, Term term) {
-  if (term.members.epoch >= cell_.era.first_epoch_of(id)) return;
-  std::vector<Process>& awaited = cell_.era.awaited_gates;
-  if (cell_.is_blank() && std::ranges::count(awaited, gate.process()) == 0) awaited.push_back(gate.process());
-  if (Term& known = cell_.reported_terms[id]; term.members.epoch > known.members.epoch)
-    known = std::move(term);
-  if (cell_.find(id)) restore_terms();
+// ---- Gathering what was lost
+
+// Only an I/O node's word is taken for a term. A host's can make us wait for one, and no more.
+void Eras::take_terms(const Node& node, const proto::Report& report) {
+  EraRecord& era = cell_.era;
+  const size_t awaited = era.awaited_gates.size();
+  const auto await_named = [&](const Process& gate) {
+    if (era.is_gathering && era.awaited_gates.size() < kMostAwaited && can_be_fenced(gate)) era.await(gate);
+  };
+  for (const proto::Process& gate : report.io_nodes()) await_named(ownership::from_proto(gate));
+  if (node.record.role == Role::io && era.is_gathering) era.await(node.process());
+  for (const proto::GateReport& gate : report.gates()) {
+    if (!gate.has_term() || node.record.role != Role::io) continue;
+    const CustomerId id{gate.customer()};
+    Term term = ownership::from_proto(gate.term());
+    // On a blank site, the term's customer may yet come back by a restore.
+    if (!cell_.is_blank() && term.members.epoch >= era.first_epoch_of(id)) continue;
+    term.for_each_term([&](const Members& members) { members.for_each_io_node(await_named); });
+    if (Term& known = cell_.reported_terms[id]; term.members.epoch > known.members.epoch)
+      known = std::move(term);
+  }
+  if (era.awaited_gates.size() != awaited) cell_.save_era();
+  if (!cell_.is_blank()) restore_terms();
 }
 
 void Eras::restore_terms() {
   for (auto& [id, term] : std::exchange(cell_.reported_terms, {})) {
     Customer* customer = cell_.find(id);
-    if (!customer || customer->deleted ||
+    if (!customer || customer->deleted || term.members.epoch >= cell_.era.first_epoch_of(id) ||
         (customer->latest() && customer->latest()->epoch >= term.members.epoch))
       continue;
     customer->record.term = std::move(term);
@@ -90,21 +169,83 @@ void Eras::restore_terms() {
   }
 }
 
-void Eras::poll() {
-  if (cell_.is_blank()) return;
-  restore_terms();
-  if (std::exchange(was_blank_, false)) {
-    for (auto& [name, node] : cell_.fleet.nodes()) {
-      std::erase_if(node.strays, [this](CustomerId id) { return cell_.find(id) != nullptr; });
-      for (const CustomerId id : node.strays) send_deletion(cell_, node, id);
-    }
+void Eras::delete_strays() {
+  cell_.deletes_strays = true;
+  for (auto& [name, node] : cell_.fleet.nodes()) {
+    std::erase_if(node.strays, [this](CustomerId id) { return cell_.find(id) != nullptr; });
+    for (const CustomerId id : node.strays) send_deletion(cell_, node, id);
   }
-  // A customer that the config lacks must leave its gate before another can be given its VNIs.
-  const auto has_settled = [this](const Process& gate) {
-    return cell_.fleet.proven_gone(gate) ||
-           (cell_.fleet.up(gate) && cell_.fleet.running(gate)->strays.empty());
-  };
-  if (std::erase_if(cell_.era.awaited_gates, has_settled) > 0) cell_.ledger.put(keys::kEra, cell_.era);
+}
+
+void Eras::gather() {
+  EraRecord& era = cell_.era;
+  bool has_changed = false;
+  for (const Process& gate : std::vector(era.awaited_gates)) {
+    // A customer that the config lacks must leave its gate before another can be given its VNIs.
+    const Node* node = reporting_at(cell_.fleet, gate);
+    if (node && node->strays.empty()) has_changed |= era.account_for(gate.incarnation);
+  }
+  if (era.awaited_gates.empty() &&
+      cell_.fleet.listening_time(cell_.now()) >= gathering_since_ + kGatherAtLeast) {
+    era.is_gathering = false;
+    era.accounted_for.clear();
+    has_changed = true;
+    for (const auto& [id, customer] : cell_.customers) cell_.to_plan.insert(id);
+  }
+  if (has_changed) cell_.save_era();
+}
+
+void Eras::poll() {
+  if (cell_.is_blank() || !cell_.era.is_gathering) gathering_since_ = cell_.fleet.listening_time(cell_.now());
+  if (cell_.is_blank()) return;
+  if (std::exchange(was_blank_, false)) {
+    restore_terms();
+    cell_.ledger.then([this](Outcome outcome) {
+      if (outcome == Outcome::committed) delete_strays();
+    });
+  }
+  if (cell_.era.is_gathering) gather();
+}
+
+const Node* reporting_at(const Fleet& fleet, const Process& process) {
+  const Node* node = fleet.find(process.node);
+  return node && node->process().endpoint == process.endpoint && fleet.up(node->process()) ? node : nullptr;
+}
+
+// ---- Backups
+
+std::vector<config::IoNode> io_nodes_for_backup(const Cell& cell) {
+  std::vector<Process> processes = cell.era.awaited_gates;
+  for (const auto& [name, node] : cell.fleet.nodes()) {
+    if (node.record.role == Role::io && !cell.era.awaits(node.process().incarnation))
+      processes.push_back(node.process());
+  }
+  std::vector<config::IoNode> listed;
+  for (const Process& process : processes) {
+    if (can_be_fenced(process))
+      listed.push_back(
+          {process.node, raw(process.incarnation), process.endpoint.address, process.endpoint.port});
+  }
+  return listed;
+}
+
+bool has_valid_io_nodes(const config::Backup& backup) {
+  return backup.io_nodes.size() <= 8 * kMostAwaited &&
+         std::ranges::all_of(backup.io_nodes, can_be_fenced, process_of);
+}
+
+void note_restore(Cell& cell, const config::Document& backup, CustomerId last_id) {
+  EraRecord& era = cell.era;
+  // Since a backup of this era was taken, no node has been forgotten but by the operator's wish.
+  if (backup.based_on.value_or(0) / kRevisionsPerEra >= era.number && !cell.is_blank()) return;
+  if (cell.is_blank()) era.last_earlier_id = last_id;
+  for (const config::IoNode& listed : backup.backup->io_nodes) {
+    const Process gate = process_of(listed);
+    const Node* known = cell.fleet.find(gate.node);
+    // The era has awaited whichever it knows.
+    if (!known || known->process().endpoint != gate.endpoint) era.await(gate);
+  }
+  cell.save_era();
 }
 
 }  // namespace perch::controller

@@ -6,7 +6,8 @@
 // So each such loss begins a new era, in which leaders' generations, revisions, epochs and customer ids all
 // start above any that the era before can have reached. All config is sent again under the new revision. The
 // terms that were lost are taken back from their gates, so no customer is interrupted, and no new term is
-// made until every I/O node has said which it holds. journal/eras.md has the reasons.
+// made until every I/O node has said which it holds: every one that etcd, the backup or any node names. That
+// list is stored, so it does not matter which leader heard of a node. journal/eras.md has the reasons.
 
 #include "controller/catalog/catalog.h"
 
@@ -14,7 +15,7 @@ namespace perch::controller {
 
 class Eras {
  public:
-  Eras(Cell& cell, Catalog& catalog, uint64_t generation, const Stored& stored);
+  Eras(Cell& cell, Catalog& catalog, uint64_t generation, Incarnation self, const Stored& stored);
 
   // Each of these three may find a number that etcd does not know of. The leader then resigns, and its
   // successor begins the era. A leader that has merely been deposed cannot commit that.
@@ -22,20 +23,41 @@ class Eras {
   void check(const Node& node, const proto::Report& report);
   void check_backup(Revision based_on);
 
+  // A node that obeys us forgets the era that it knew, so ours must be committed, and not about to end.
+  [[nodiscard]] bool may_greet() const { return is_committed_ && !cell_.ledger.is_resigning(); }
+
   // To be called before customers are planned.
   void poll();
 
  private:
-  void begin(uint64_t era);
+  void begin(uint64_t era, Incarnation self);
   void end(uint64_t latest_era);
-  void check_customer(CustomerId id, Revision revision, Epoch term);
-  void take_term(const Node& gate, CustomerId id, Term term);
+  void end_on_word_of_operator(uint64_t latest_era);
+  void end_on_word_of(const Process& node, uint64_t latest_era, CustomerId last_id = {});
+  [[nodiscard]] bool is_unknown(CustomerId id, Revision revision, Epoch term) const;
+  void take_terms(const Node& node, const proto::Report& report);
   void restore_terms();
+  void delete_strays();
+  void gather();
 
   Cell& cell_;
   Catalog& catalog_;
   uint64_t generation_;
   bool was_blank_;
+  bool is_committed_ = true;
+  Time gathering_since_;           // in listening time
+  std::set<Ipv4Address> doubted_;  // witnesses that have spoken again, as logged
 };
+
+// The node, if it is reporting from the endpoint of `process`. Any other process that was there has ended.
+const Node* reporting_at(const Fleet& fleet, const Process& process);
+
+// ---- Backups name the I/O nodes, since empty disks know of none
+
+std::vector<config::IoNode> io_nodes_for_backup(const Cell& cell);
+bool has_valid_io_nodes(const config::Backup& backup);
+
+// Call just before the backup is stored. `last_id` is the last that its era can have given out.
+void note_restore(Cell& cell, const config::Document& backup, CustomerId last_id);
 
 }  // namespace perch::controller

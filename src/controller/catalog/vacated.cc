@@ -6,6 +6,9 @@ namespace {
 // The longest that a peer keeps a route which no sandbox sends any more (docs/guarantees.md).
 constexpr std::chrono::seconds kStaleRouteLifetime = 120s;
 
+// A router that has the route from a reflector may keep it as long again, if that reflector is lost.
+constexpr std::chrono::seconds kLabelHold = 2 * kStaleRouteLifetime + 60s;
+
 std::vector<config::SharedTarget> targets_given_up(const config::Customer& before,
                                                    const config::Customer* next) {
   std::vector<config::SharedTarget> targets = config::targets_used_by(before);
@@ -20,7 +23,7 @@ std::vector<config::SharedTarget> targets_given_up(const config::Customer& befor
 }  // namespace
 
 void Vacated::note(const Customer& customer, const config::Customer* next, Revision revision) {
-  if (!customer.record.term) return;
+  if (!customer.record.term && !cell_.era.is_gathering) return;
   std::set<Vni> vnis;
   for (const config::Circuit& circuit : customer.config().circuits) {
     if (!next || std::ranges::count(next->circuits, circuit.vni, &config::Circuit::vni) == 0)
@@ -37,12 +40,16 @@ void Vacated::note(const Customer& customer, const config::Customer* next, Revis
     std::erase_if(record.targets, [&](const auto& earlier) { return earlier.target == use.target; });
     record.targets.push_back(use);
   }
-  targets_free_at_.erase(customer.id);
-  if (!next) record.address = customer.config().identity.address;
+  let_go_at_.erase(customer.id);
+  if (!next) {
+    record.address = customer.config().identity.address;
+    record.label = customer.config().identity.label;
+  }
   const auto add_gate = [&](const Process& gate) {
     if (std::ranges::count(record.gates, gate) == 0) record.gates.push_back(gate);
   };
-  customer.record.term->for_each_term([&](const Members& members) { members.for_each_io_node(add_gate); });
+  if (const std::optional<Term>& term = customer.record.term)
+    term->for_each_term([&](const Members& members) { members.for_each_io_node(add_gate); });
   cell_.ledger.put(keys::vacated(customer.id), record);
 }
 
@@ -81,8 +88,23 @@ const Process* Vacated::awaited_gate() const {
   return nullptr;
 }
 
+std::optional<config::Problem> Vacated::check_label(const config::Customer& customer) const {
+  for (const auto& [id, record] : records_) {
+    if (record.address != customer.identity.address || record.label != customer.identity.label ||
+        record.customer == customer.name)
+      continue;
+    return config::Problem{
+        "identity.label",
+        fmt::format(
+            "{} at {} was customer {}'s, whose packets may still be sent there; leave it out, or wait "
+            "until {} s after that customer's sandbox has let it go",
+            raw(*record.label), *record.address, record.customer, kLabelHold.count())};
+  }
+  return std::nullopt;
+}
+
 bool Vacated::has_heard(const Process& gate, CustomerId id, Revision revision) const {
-  if (cell_.fleet.proven_gone(gate)) return true;
+  if (cell_.fleet.certainly_gone(gate)) return true;
   if (!cell_.fleet.up(gate)) return false;
   const Customer* customer = cell_.find(id);
   if (!customer) return !cell_.fleet.running(gate)->strays.contains(id);
@@ -92,26 +114,31 @@ bool Vacated::has_heard(const Process& gate, CustomerId id, Revision revision) c
 }
 
 // A deleted customer sends no route once its gates have heard. Any other must be running the new config.
-bool Vacated::has_expired(CustomerId id, const VacatedRecord& record) {
-  if (!record.gates.empty()) return false;
-  if (record.targets.empty()) return true;
+Duration Vacated::let_go_for(CustomerId id, const VacatedRecord& record) {
   const Customer* customer = cell_.find(id);
-  if (customer && customer->revision_at_owner < record.revision) return false;
-  return cell_.now() >= targets_free_at_.try_emplace(id, cell_.now() + kStaleRouteLifetime).first->second;
+  if (!record.gates.empty() || cell_.era.is_gathering ||
+      (customer && customer->revision_at_owner < record.revision))
+    return 0s;
+  return cell_.now() - let_go_at_.try_emplace(id, cell_.now()).first->second;
 }
 
 void Vacated::tick() {
   for (auto it = records_.begin(); it != records_.end();) {
     const CustomerId id = it->first;
     VacatedRecord& record = it->second;
-    std::erase_if(record.gates, [&](const Process& gate) { return has_heard(gate, id, record.revision); });
+    bool has_changed = std::erase_if(record.gates, [&](const Process& gate) {
+                         return has_heard(gate, id, record.revision);
+                       }) > 0;
     if (record.gates.empty()) record.vnis.clear();
-    if (!has_expired(id, record)) {
+    const Duration age = let_go_for(id, record);
+    if (age >= kStaleRouteLifetime) has_changed |= !std::exchange(record.targets, {}).empty();
+    if (!record.gates.empty() || !record.targets.empty() || (record.label && age < kLabelHold)) {
+      if (has_changed) cell_.ledger.put(keys::vacated(id), record);
       ++it;
       continue;
     }
     cell_.ledger.erase(keys::vacated(id));
-    targets_free_at_.erase(id);
+    let_go_at_.erase(id);
     it = records_.erase(it);
   }
 }

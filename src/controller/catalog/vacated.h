@@ -4,7 +4,8 @@
 // for that customer, so no other may have them until every gate of its terms has heard, or is gone.
 //
 // Route targets are held too, and for longer: the reflectors may keep the customer's routes for 120 s after
-// its sandbox has stopped sending them, and another customer that took the target would import those.
+// its sandbox has stopped sending them, and another customer that took the target would import those. So is a
+// deleted customer's label at its address, to which whoever keeps such a route goes on sending.
 
 #include "controller/catalog/target_users.h"
 #include "controller/site/cell.h"
@@ -25,6 +26,9 @@ class Vacated {
   // Fails if an edited customer takes a route target that is not free yet.
   [[nodiscard]] std::optional<TargetConflict> check_targets(std::span<const CustomerEdit> edits) const;
 
+  // Fails if a new customer would get the packets that are still sent to a deleted one.
+  [[nodiscard]] std::optional<config::Problem> check_label(const config::Customer& customer) const;
+
   // Null if every gate has heard.
   [[nodiscard]] const Process* awaited_gate() const;
 
@@ -34,11 +38,11 @@ class Vacated {
 
  private:
   [[nodiscard]] bool has_heard(const Process& gate, CustomerId id, Revision revision) const;
-  [[nodiscard]] bool has_expired(CustomerId id, const VacatedRecord& record);
+  [[nodiscard]] Duration let_go_for(CustomerId id, const VacatedRecord& record);
 
   Cell& cell_;
   std::map<CustomerId, VacatedRecord> records_;
-  std::map<CustomerId, Time> targets_free_at_;  // not stored, so a new leader waits the whole time again
+  std::map<CustomerId, Time> let_go_at_;  // not stored, so a new leader waits the whole time again
 };
 
 }  // namespace perch::controller

@@ -164,8 +164,8 @@ void renew_standby(Cell& cell, Customer& customer) {
 }
 
 void decide(Cell& cell, Customer& customer) {
-  if (!cell.era.awaited_gates.empty()) {
-    customer.obstacle = cell.era.awaited_gates.front().node + " may hold a term that etcd has lost";
+  if (cell.era.is_gathering) {
+    customer.obstacle = cell.era.obstacle();
     return;
   }
   if (!customer.latest() && !may_start_another(cell)) {
@@ -188,7 +188,7 @@ bool is_starting(const Customer& customer) {
   if (!customer.pending() || !customer.obstacle.empty()) return false;
   const auto has_handover = [&](Seat seat) { return is_handing_over(customer, seat); };
   const bool is_for_standby = customer.record.planned && std::ranges::none_of(kSeats, has_handover);
-  return is_for_standby || customer.latest()->epoch == ownership::kFirstEpoch;
+  return is_for_standby || (customer.record.started == Epoch{} && customer.record.term->earlier.empty());
 }
 
 void keep_in(std::set<CustomerId>& set, CustomerId id, bool wanted) {

@@ -30,6 +30,8 @@ struct Cell {
   void save(Customer& customer);
   void save(const Node& node) { ledger.put(keys::node(node.name()), node.record); }
 
+  void save_era() { ledger.put(keys::kEra, era); }
+
   // Makes the customer's present state the committed one, when the writes so far have been committed.
   void publish(Customer& customer);
 
@@ -49,7 +51,15 @@ struct Cell {
   std::map<CustomerId, Customer> customers;
   std::map<std::string, CustomerId> ids;  // of those that are not deleted
 
+  // The list of switches that I/O nodes may be sent, and the version that is on its way to being it.
+  struct {
+    uint64_t version = 0;
+    uint64_t next_version = 0;
+    proto::FromController message;
+  } committed_switches;
+
   EraRecord era;
+  bool deletes_strays = false;                // it is committed that the site is not blank
   std::map<CustomerId, Term> reported_terms;  // of earlier eras, by their gates; see catalog/eras.h
 
   std::set<CustomerId> to_plan;

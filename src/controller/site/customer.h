@@ -61,6 +61,7 @@ struct Link {
   std::optional<Orders> orders;
   Time term_sent_at{};    // of `orders`, in listening time
   bool released = false;  // so its reports describe something that it is throwing away
+  Epoch released_below{};
 };
 
 // One customer's part of one node's Usage.

@@ -28,13 +28,19 @@ class Dispatcher {
     }
     // While a customer is in trouble, any copy may turn out to be the last.
     if (customer_.stuck_since) return complete_;
+    // A node may yet turn out to be in a term that etcd has lost.
+    if (cell_.era.is_gathering) return complete_;
     for (auto& [name, link] : customer_.links) {
-      if (!link.released && !is_needed(link.process)) release(link);
+      // A node refuses to be released from a term that is not known to be over.
+      const bool is_news = !link.released || link.released_below < started();
+      if (is_news && !is_needed(link.process)) release(link);
     }
     return complete_;
   }
 
  private:
+  [[nodiscard]] Epoch started() const { return ownership::term_of(customer_.committed.started); }
+
   // By the term that is about to be committed, too.
   [[nodiscard]] bool is_needed(const Process& process) const {
     bool needed =
@@ -124,10 +130,11 @@ class Dispatcher {
     if (!node) return;
     proto::FromController message;
     message.mutable_release()->set_customer(raw(customer_.id));
-    message.mutable_release()->set_started_epoch(raw(ownership::term_of(customer_.committed.started)));
+    message.mutable_release()->set_started_epoch(raw(started()));
     send(cell_, node->stream, message);
     link.orders.reset();
     link.released = true;
+    link.released_below = started();
   }
 
   Cell& cell_;
@@ -138,6 +145,16 @@ class Dispatcher {
   Format config_format_{};
   bool complete_ = true;
 };
+
+void send_committed_switches(Cell& cell) {
+  const auto& committed = cell.committed_switches;
+  for (auto& [name, node] : cell.fleet.nodes()) {
+    if (node.record.role != Role::io || node.switches_sent == committed.version) continue;
+    if (node.stream == runtime::StreamId{} || cell.network.backlog(node.stream) >= kMaxBacklogBytes) continue;
+    send(cell, node.stream, committed.message);
+    node.switches_sent = committed.version;
+  }
+}
 
 }  // namespace
 
@@ -150,14 +167,16 @@ bool dispatch(Cell& cell, Customer& customer) {
 }
 
 void send_switches(Cell& cell) {
-  proto::FromController message;
-  for (auto& [name, node] : cell.fleet.nodes()) {
-    if (node.record.role != Role::io || node.switches_sent == cell.switches.version()) continue;
-    if (node.stream == runtime::StreamId{} || cell.network.backlog(node.stream) >= kMaxBacklogBytes) continue;
-    if (!message.has_switches()) *message.mutable_switches() = cell.switches.to_proto();
-    send(cell, node.stream, message);
-    node.switches_sent = cell.switches.version();
+  const uint64_t version = cell.switches.version();
+  if (std::exchange(cell.committed_switches.next_version, version) != version) {
+    cell.ledger.then([&cell, version, switches = cell.switches.to_proto()](Outcome outcome) {
+      if (outcome != Outcome::committed) return;
+      cell.committed_switches.version = version;
+      *cell.committed_switches.message.mutable_switches() = switches;
+      send_committed_switches(cell);
+    });
   }
+  send_committed_switches(cell);
 }
 
 void send_deletion(Cell& cell, const Node& node, CustomerId id) {

@@ -7,25 +7,43 @@ constexpr Duration kAskEvery = 2s;
 
 }  // namespace
 
+void Fences::for_each_awaited(const auto& visit) const {
+  std::ranges::for_each(cell_.era.awaited_gates, visit);
+  for (const auto& [id, record] : vacated_.records()) std::ranges::for_each(record.gates, visit);
+  for (const auto& [id, customer] : cell_.customers) {
+    if (customer.record.term) for_each_member(*customer.record.term, visit);
+  }
+}
+
+bool Fences::is_awaited(const Process& process) const {
+  bool found = false;
+  for_each_awaited([&](const Process& each) { found = found || each.incarnation == process.incarnation; });
+  return found;
+}
+
 std::vector<Process> Fences::named_processes() const {
   std::map<Incarnation, const Process*> named;
   const auto add = [&](const Process& process) { named[process.incarnation] = &process; };
   for (const auto& [name, node] : cell_.fleet.nodes()) add(node.process());
-  for (const auto& [id, record] : vacated_.records()) std::ranges::for_each(record.gates, add);
-  for (const auto& [id, customer] : cell_.customers) {
-    if (customer.record.term) for_each_member(*customer.record.term, add);
-  }
+  for_each_awaited(add);
   std::vector<Process> processes;
   for (const auto& [incarnation, process] : named) processes.push_back(*process);
   return processes;
 }
 
-std::vector<Process> Fences::silent_processes(const Node& node) const {
+std::vector<Process> Fences::processes_of(const std::string& node) const {
   std::vector<Process> processes = named_processes();
+  std::erase_if(processes, [&](const Process& process) { return process.node != node; });
+  return processes;
+}
+
+std::vector<Process> Fences::silent_processes(const std::string& node) const {
+  std::vector<Process> processes = processes_of(node);
   std::erase_if(processes, [&](const Process& process) {
     // A process that its successor has replaced needs no fence, and a repeat must not hit the successor.
-    const bool replaced = process != node.process() && cell_.fleet.proven_gone(process);
-    return process.node != node.name() || replaced || cell_.fleet.is_heard(process);
+    const bool replaced = cell_.fleet.find(node) && !cell_.fleet.running(process) &&
+                          cell_.fleet.certainly_gone(process) && !cell_.era.awaits(process.incarnation);
+    return replaced || cell_.fleet.is_heard(process);
   });
   return processes;
 }
@@ -37,6 +55,7 @@ void Fences::forget_unnamed() {
 }
 
 void Fences::fence(const Process& process, std::string_view on_word_of) {
+  if (cell_.era.account_for(process.incarnation)) cell_.save_era();
   if (cell_.fleet.fenced().contains(process.incarnation)) return;
   cell_.fleet.fence(process.incarnation);
   cell_.log({.kind = "fenced", .message = fmt::format("{}, on the word of {}", process.node, on_word_of)});
@@ -51,6 +70,9 @@ void Fences::tick() {
   std::map<Incarnation, Process> awaited;
   for (const auto& [id, customer] : cell_.customers) {
     for (const Process& process : customer.waiting_for) awaited.try_emplace(process.incarnation, process);
+  }
+  for (const Process& gate : cell_.era.awaited_gates) {
+    if (cell_.fleet.may_be_off(gate, cell_.now())) awaited.try_emplace(gate.incarnation, gate);
   }
   if (!awaited.empty()) next_round_ = cell_.now() + kAskEvery;
   for (const auto& entry : awaited) {

@@ -12,21 +12,29 @@ class Fences {
   Fences(Cell& cell, const Vacated& vacated, const PowerStatus& power_status)
       : cell_(cell), vacated_(vacated), power_status_(power_status), committed_(cell.fleet.fenced()) {}
 
-  // The node's processes that are not reporting: its present one, or any that it left at another address.
-  [[nodiscard]] std::vector<Process> silent_processes(const Node& node) const;
+  // The node's present process, and any other of that name that a term, a VNI or the era waits for. The node
+  // may have no record, if etcd has lost it.
+  [[nodiscard]] std::vector<Process> processes_of(const std::string& node) const;
+
+  // Those of them that are not reporting, and that a fence would say something new of.
+  [[nodiscard]] std::vector<Process> silent_processes(const std::string& node) const;
+
+  // A term, a VNI or the era would have to wait for its word.
+  [[nodiscard]] bool is_awaited(const Process& process) const;
 
   void fence(const Process& process, std::string_view on_word_of);
 
   // Bounds what is remembered of ended processes. Call it whenever a new one appears.
   void forget_unnamed();
 
-  // Asks the hook about the nodes for which customers wait.
+  // Asks the hook about the nodes for which customers or the era wait.
   void tick();
 
   // What the nodes may be told.
   [[nodiscard]] const std::set<Incarnation>& committed() const { return committed_; }
 
  private:
+  void for_each_awaited(const auto& visit) const;
   [[nodiscard]] std::vector<Process> named_processes() const;
 
   Cell& cell_;

@@ -49,10 +49,14 @@ bool Fleet::gone(const Process& process) const {
 }
 
 bool Fleet::proven_gone(const Process& process) const {
-  if (fenced_.contains(process.incarnation) || proven_gone_.contains(process.incarnation)) return true;
+  return proven_gone_.contains(process.incarnation) || certainly_gone(process);
+}
+
+bool Fleet::certainly_gone(const Process& process) const {
+  if (fenced_.contains(process.incarnation)) return true;
   // A node that came back at another address may still be running at the old one.
   const Node* node = find(process.node);
-  return node && node->process().incarnation != process.incarnation &&
+  return node && !node->record.is_outdated && node->process().incarnation != process.incarnation &&
          node->process().endpoint == process.endpoint;
 }
 

@@ -95,7 +95,11 @@ class Fleet {
 
   [[nodiscard]] bool up(const Process& process) const;
 
-  // It has been fenced, or another process has its address. Only this lets a term start without its word.
+  // It has been fenced, or we have heard another process at its address. No node's word can make this wrong.
+  [[nodiscard]] bool certainly_gone(const Process& process) const;
+
+  // That, or a node says that it has such proof. A term is then worth proposing, as its gate checks for
+  // itself.
   [[nodiscard]] bool proven_gone(const Process& process) const;
 
   // That, or its port refuses connections and we do not hear it. A firewall can make this wrong.

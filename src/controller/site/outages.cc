@@ -41,8 +41,12 @@ Time healthy_by_gate(const Customer& customer, const Fleet& fleet) {
   return last_heard(*gate, *customer.serving()).value_or(Time::min());
 }
 
-// A clock that is behind the record is wrong by an unknown amount.
-Duration age_of(const OutagesRecord& record, int64_t unix_s) {
+Duration age_of(const OutagesRecord& record, const Options& options) {
+  // A clock with no battery comes back from a loss of power at the time that it last saved.
+  const bool has_run_since = !record.boot_id.empty() && record.boot_id == options.boot_id;
+  if (!has_run_since && !options.is_clock_synchronised()) return kLongestOutage;
+  // A clock that is behind the record is wrong by an unknown amount.
+  const int64_t unix_s = options.wall_clock();
   if (record.unix_s > unix_s + kClockError / 1s || record.unix_s < unix_s - kLongestOutage / 1s)
     return kLongestOutage;
   return (unix_s - record.unix_s) * 1s + kClockError;
@@ -60,9 +64,9 @@ Duration longest_outage(const Customer& customer, Time time) {
   return time - std::clamp(customer.healthy_at, time - kLongestOutage, time);
 }
 
-OutageLog::OutageLog(Cell& cell, std::function<int64_t()> wall_clock, const OutagesRecord& stored)
-    : cell_(cell), wall_clock_(std::move(wall_clock)), write_at_(cell.now()) {
-  const Time written_at = cell.now() - age_of(stored, wall_clock_());
+OutageLog::OutageLog(Cell& cell, const Options& options, const OutagesRecord& stored)
+    : cell_(cell), options_(options), write_at_(cell.now()) {
+  const Time written_at = cell.now() - age_of(stored, options);
   for (auto& [id, customer] : cell.customers) {
     const auto longer = stored.longer.find(id);
     customer.healthy_at = written_at - (longer == stored.longer.end() ? stored.of_others : longer->second);
@@ -73,7 +77,10 @@ void OutageLog::tick() {
   const Time now = cell_.now();
   if (now < write_at_) return;
   write_at_ = now + kWriteInterval;
-  OutagesRecord record{.unix_s = wall_clock_(), .of_others = kUsualAge};
+  // The others of a blank site are those that a restore brings, of whom nothing is known.
+  OutagesRecord record{.unix_s = options_.wall_clock(),
+                       .of_others = cell_.is_blank() ? kLongestOutage : kUsualAge,
+                       .boot_id = options_.boot_id};
   for (const auto& [id, customer] : cell_.customers) {
     if (const Duration outage = longest_outage(customer, now); outage > kUsualAge) record.longer[id] = outage;
   }

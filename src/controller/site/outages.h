@@ -7,6 +7,7 @@
 // late evidence makes an outage look longer, never shorter. For a new customer it starts at the creation. See
 // journal/dating-a-fault.md.
 
+#include "controller/controller.h"
 #include "controller/site/cell.h"
 
 namespace perch::controller {
@@ -21,14 +22,14 @@ Duration longest_outage(const Customer& customer, Time time);
 // whose gate and owner can no longer report.
 class OutageLog {
  public:
-  // Gives the cell's customers what the last leader stored. `wall_clock` is in seconds since 1970.
-  OutageLog(Cell& cell, std::function<int64_t()> wall_clock, const OutagesRecord& stored);
+  // Gives the cell's customers what the last leader stored.
+  OutageLog(Cell& cell, const Options& options, const OutagesRecord& stored);
 
   void tick();
 
  private:
   Cell& cell_;
-  std::function<int64_t()> wall_clock_;
+  const Options& options_;
   Time write_at_;
 };
 

@@ -71,7 +71,7 @@ class Intake {
     const CustomerId id{number};
     Customer* customer = cell_.find(id);
     if (!customer && dropped) node_.strays.erase(id);
-    if (!customer && !dropped && node_.strays.insert(id).second && !cell_.is_blank())
+    if (!customer && !dropped && node_.strays.insert(id).second && cell_.deletes_strays)
       send_deletion(cell_, node_, id);
     if (!customer || !dropped) return customer;
     if (auto link = customer->links.extract(node_.name())) count_bytes(cell_, link.mapped());

@@ -57,6 +57,7 @@ struct OutagesRecord {
   int64_t unix_s = 0;
   Duration of_others = kLongestOutage;
   std::map<CustomerId, Duration> longer;
+  std::string boot_id;  // of the machine whose clock was read
 };
 
 enum class Role : uint8_t { host, io };
@@ -74,6 +75,7 @@ struct NodeRecord {
   uint64_t gate_failovers = 0;   // times that a standby took over unasked
   uint64_t copies_diverged = 0;  // of this process, and already in the totals
   Format newest_format{};        // unset by a release that spoke only one
+  bool is_outdated = false;      // by a new era: the node may have restarted in the writes that were lost
 
   Format since(const void* field) const { return field == &newest_format ? kMonitoringFormat : kFirstFormat; }
   bool operator==(const NodeRecord&) const = default;
@@ -87,6 +89,7 @@ struct VacatedRecord {
   std::optional<Ipv4Address> address;
   std::vector<Process> gates;                 // those that have not heard
   std::vector<config::SharedTarget> targets;  // held for longer; see catalog/vacated.h
+  std::optional<config::Label> label;         // likewise, together with the address
 };
 
 // Where a revision stands that is to be rolled back unless it is confirmed.

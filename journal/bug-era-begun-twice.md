@@ -1,0 +1,15 @@
+# After etcd was set back twice, nodes ran config that was not stored
+
+Bug S10. Fixed.
+
+**How it showed.** The wrong snapshot was put in place, then the right one. The nodes kept the first one's config, and
+the site was healthy.
+
+**Cause.** Both began era 1, with the same generation and revision, and only higher numbers were noticed.
+
+**Fix.** Each era has a random id, which the leader announces once it is committed and nodes echo in their Hello. A node
+with this era's number and another id shows a loss, and the next era begins.
+
+**Test.** `tests/sim/era_twice_test.cc`: `TheSecondSnapshotTakesEffect`
+
+**Cost.** One more election in that case. Lead, Hello and the era's record have a new field.
