@@ -43,7 +43,8 @@ the fabric already echoed stamps. So time in a socket counts, with no clocks com
 have waited. So no design can both keep routes through a short blackout and know that it was short, without a wall
 clock. The leader stores one record a second: its wall clock, and the customers whose evidence is over 2 s old. The next
 leader adds the time that has passed and 3 s for error. A clock that is ahead, or behind the record, lets the routes go
-early. One that is behind by less than the blackout lasted delays their withdrawal by that much, and the margin is 10 s.
+early. So does one that the kernel does not call synchronised, unless the same machine stored the record and has run since:
+it may have stood still during the blackout.
 The wall clock does not matter while the customer's gate or owner lives, as their reports overtake the record.
 
 ## Results

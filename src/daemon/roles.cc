@@ -1,10 +1,12 @@
 #include "daemon/roles.h"
 
 #include <csignal>
+#include <fstream>
 
 #include <fmt/chrono.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
+#include <sys/timex.h>
 
 #include "daemon/api_server.h"
 #include "daemon/crash_guard.h"
@@ -99,6 +101,11 @@ node::Settings settings_for(const NodeConfig& config, Incarnation incarnation) {
           .introducer = config.credentials};
 }
 
+bool is_clock_synchronised() {
+  timex state{};
+  return ntp_adjtime(&state) >= 0 && (state.status & STA_UNSYNC) == 0;
+}
+
 controller::Options options_for(const NodeConfig& config, Incarnation incarnation, PowerHook& hook) {
   controller::Options options{.name = config.name,
                               .rack = config.rack,
@@ -107,7 +114,9 @@ controller::Options options_for(const NodeConfig& config, Incarnation incarnatio
                               .seed = runtime::random_bits(),
                               .controllers = config.controllers,
                               .admin_token_hash = config.admin_token_sha256,
-                              .wall_clock = [] { return std::time(nullptr); }};
+                              .wall_clock = [] { return std::time(nullptr); },
+                              .is_clock_synchronised = is_clock_synchronised};
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> options.boot_id;
   if (!config.power_status_command.empty()) options.power_status = std::bind_front(&PowerHook::ask, &hook);
   return options;
 }

@@ -120,6 +120,15 @@ TEST_F(Outage, IsTakenToBeOverdueIfTheWallClockHasGoneBack) {
   EXPECT_GT(excess_s(), 120);
 }
 
+TEST_F(Outage, IsTakenToBeOverdueIfTheWallClockMayHaveStoodStill) {
+  kill({""});
+  site.run_for(60s);
+  site.wall_clock_error = -60s;
+  site.has_ntp = false;
+  start({""});
+  EXPECT_GT(excess_s(), 120);
+}
+
 TEST_F(OutageOfANewCustomer, BeginsNoEarlierThanItsCreation) {
   kill({"host"});
   site.run_for(2s);
