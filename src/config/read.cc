@@ -95,11 +95,20 @@ class TreeReader {
       if (key.name != text) return;
       known = true;
       problem = read<typename K::Form>(node, value.*key.member);
+      if constexpr (std::same_as<T, Match>) {
+        if (!problem && value.*key.member == Match{}.*key.member) problem = empty_condition(node);
+      }
     });
     if (known) return problem;
     std::vector<std::string_view> names;
     for_each_key<T>([&](const auto& key) { names.push_back(key.name); });
     return Problem{"", fmt::format("unknown key; the keys here are {}", fmt::join(names, ", ")), name.line};
+  }
+
+  // A Match cannot tell an empty condition from none, so a list that a generator left empty would match all.
+  static Problem empty_condition(const Node& node) {
+    return {"", "is empty; leave it out to match every route, or name an empty prefix list to match none",
+            node.line};
   }
 
   [[nodiscard]] bool has_key(std::span<const Node> entries, std::string_view name) const {
