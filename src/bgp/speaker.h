@@ -156,6 +156,7 @@ class Speaker {
   // speaker_work.cc
   bool shed_backlogs(PeerContext& context);
   [[nodiscard]] bool must_send_first(const PeerContext& context) const;
+  [[nodiscard]] bool is_behind_with_sending(uint32_t backbone_allowance) const;
   [[nodiscard]] uint64_t memory_limit() const {
     return uint64_t{config_->outline().customer.limits.memory_mb} << 20;
   }

@@ -19,8 +19,8 @@ uint32_t Speaker::work(Time now, uint32_t backbone_allowance, SegmentSink& out) 
   PeerContext context = context_at(now);
   const bool is_shedding = shed_backlogs(context);
   const bool changes_wait = must_send_first(context);
-  if (changes_wait ? table_.is_tidying() : table_.has_work()) table_.work();
-  if (!changes_wait) read(context);
+  is_shedding || changes_wait ? table_.tidy() : table_.work();
+  if (!changes_wait && !is_behind_with_sending(backbone_allowance)) read(context);
   review(context);
   const uint32_t paced = is_shedding ? 0 : write(context, backbone_allowance);
   review(context);
@@ -44,6 +44,15 @@ bool Speaker::must_send_first(const PeerContext& context) const {
   if (backlog_bytes == 0 || context.memory_bytes() + backlog_bytes <= memory_limit()) return false;
   return std::ranges::any_of(
       peers_, [&](const Peer& peer) { return !is_paced(peer) && peer.can_send_updates(table_); });
+}
+
+// Reading is paced by sending, or one peer's flapping would keep all others from ever being sent anything. A
+// peer whose window is closed holds up nobody.
+bool Speaker::is_behind_with_sending(uint32_t backbone_allowance) const {
+  return std::ranges::any_of(peers_, [&](const Peer& peer) {
+    return (backbone_allowance != 0 || !is_paced(peer)) && peer.can_send_updates(table_) &&
+           table_.is_behind(peer.id());
+  });
 }
 
 // Backlogs grow with withdrawals too, so closing the sessions that send routes would not bound them.

@@ -19,6 +19,8 @@ constexpr uint64_t kBacklogBytes = 24;
 constexpr uint64_t kPeerBytes = 320;
 constexpr uint64_t kUnwrittenRouteBytes = 160;
 
+constexpr uint64_t kMostUnreadChanges = 512;
+
 bool is_vacant(const Peer& peer) {
   return !peer.configured && peer.in.ipv4.held() == 0 && peer.in.ipv6.held() == 0 && peer.backlog.empty();
 }
@@ -242,7 +244,10 @@ uint64_t Table::impending_backlog_bytes() const {
          (kBacklogBytes * entries.size(Family::ipv4) + kPrefixBytes.ipv6 * entries.size(Family::ipv6));
 }
 
-bool Table::is_tidying() const { return state_->untidy; }
+bool Table::is_behind(PeerId id) const {
+  const Peer& peer = state_->peer(id);
+  return !peer.backlog.empty() || state_->log.end() - peer.out.cursor > kMostUnreadChanges;
+}
 
 bool Table::has_backlogs() const { return state_->backlogs > 0; }
 
@@ -256,10 +261,17 @@ bool Table::is_freeing_backlogs() const {
                             std::ranges::any_of(state_->feeds.of, has_ended));
 }
 
-// Tidying goes first, as it frees what the walk would add to.
+// Tidying goes first, as it frees what the walk would add to. But new routes can keep the table untidy for
+// ever, so the walk waits only when they do too.
 void Table::work() {
-  if (!state_->unwritten_routes.empty() && !state_->untidy) return write_local_routes(*state_);
-  if (state_->upkeep && !state_->untidy) return run_upkeep(*state_);
+  tidy();
+  if (is_congested()) return;
+  if (!state_->unwritten_routes.empty()) return write_local_routes(*state_);
+  if (state_->upkeep) run_upkeep(*state_);
+}
+
+void Table::tidy() {
+  if (!state_->untidy) return;
   const bool is_freeing = is_freeing_backlogs();
   state_->untidy = false;
   trim_log(*state_);

@@ -80,6 +80,9 @@ class Table {
   [[nodiscard]] bool has_updates(PeerId peer) const;
   [[nodiscard]] bool is_sweeping(PeerId peer) const;  // a first feed, refresh or change of view is unfinished
 
+  // It has a backlog, or more of the change log to read than a few pulls take.
+  [[nodiscard]] bool is_behind(PeerId peer) const;
+
   // The most that backlogs could take if the change log overflowed; zero unless it is about to.
   [[nodiscard]] uint64_t impending_backlog_bytes() const;
   [[nodiscard]] bool has_backlogs() const;
@@ -90,7 +93,7 @@ class Table {
   // While there is any, some routes are yet to be flushed, tagged or run through new rules.
   [[nodiscard]] bool has_work() const;
   void work();
-  [[nodiscard]] bool is_tidying() const;           // the next slice of it changes no route
+  void tidy();                                     // only the part of work() that changes no route
   [[nodiscard]] bool is_freeing_backlogs() const;  // of sessions that have ended
 
   // The cost of all calls so far. A copy starts from zero, but each call adds the same to it.
