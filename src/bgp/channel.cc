@@ -65,6 +65,7 @@ bool Channel::has_input() const {
 
 void Channel::consume(Time now, const Message& message) {
   tcp_.consume(kHeaderBytes + message.body.size());
+  hear(now);
   restart_hold_timer(now);
 }
 

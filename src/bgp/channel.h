@@ -54,6 +54,9 @@ class Channel {
   [[nodiscard]] Phase phase() const { return phase_; }
   [[nodiscard]] bool was_confirmed() const { return received_.asn != 0; }
   [[nodiscard]] Time last_progress() const { return last_progress_; }
+  // When the peer last showed that it lived and had nothing more to tell us.
+  [[nodiscard]] Time last_heard() const { return last_heard_; }
+  void hear(Time now) { last_heard_ = now; }
   [[nodiscard]] bool outbound() const { return outbound_; }
   [[nodiscard]] const Open& sent() const { return sent_; }
   [[nodiscard]] const Open& received() const { return received_; }
@@ -72,8 +75,8 @@ class Channel {
 
   template <class Archive>
   void fields(Archive& archive) {
-    archive(tcp_, hold_deadline_, next_keepalive_, last_progress_, bytes_to_end_of_rib_, sent_, received_,
-            phase_, outbound_, prefixes_read_);
+    archive(tcp_, hold_deadline_, next_keepalive_, last_progress_, last_heard_, bytes_to_end_of_rib_, sent_,
+            received_, phase_, outbound_, prefixes_read_);
     archive.require(phase_ <= Phase::closing &&
                     (hold_time() != 0s || (next_keepalive_ == kNever && phase_ != Phase::established)));
 
@@ -91,7 +94,8 @@ class Channel {
   tcp::Connection tcp_;
   Time hold_deadline_ = kNever;
   Time next_keepalive_ = kNever;
-  Time last_progress_{};                       // when the peer last took some of what we had for it
+  Time last_progress_{};  // when the peer last took some of what we had for it
+  Time last_heard_{};
   uint32_t bytes_to_end_of_rib_ = kUnwritten;  // that the peer has yet to acknowledge
   Open sent_;
   Open received_;

@@ -18,6 +18,10 @@ constexpr Duration kLongestRefresh = 100s;
 // By this long after any such deadline, a peer that stayed away has dropped them by its own timers.
 constexpr Duration kPeersMargin = 20s;
 
+// A reflector's routes are those of other sandboxes, which may have crashed when it did. So whatever times it
+// offers, they go within the promise's 120 s, with time left to withdraw them.
+constexpr Duration kLongestWithoutReflector = 115s;
+
 }  // namespace
 
 void Peer::configure(PeerContext& context, const PeerConfig& config) {
@@ -171,7 +175,8 @@ void Peer::on_down(PeerContext& context, const Channel& channel, bool graceful) 
   if (graceful && is_reflector())
     stale_there_until_ = std::min(stale_there_until_, context.now + kLongestRefresh);
   if (graceful) {
-    stale_.keep(context.now, routes(context), channel);
+    stale_.keep(context.now, routes(context), channel,
+                is_reflector() ? channel.last_heard() + kLongestWithoutReflector : kNever);
   } else {
     stale_.flush_all(routes(context));
   }

@@ -228,6 +228,7 @@ void Session::reject(const SessionContext& context, Channel& channel, const Noti
 void Session::end(const SessionContext& context, Channel& channel, Ending ending) {
   const bool was_established = channel.phase() == Phase::established;
   const bool tell_peer = ending.cause == Ending::Cause::sent;
+  if (ending.cause == Ending::Cause::closed) channel.hear(context.now);
   channel.close(context.now, tell_peer ? std::optional(ending.notification) : std::nullopt);
   if (was_established) {
     if (context.now - changed_at_ >= kStableAfter) failures_ = 0;

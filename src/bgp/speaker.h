@@ -163,6 +163,7 @@ class Speaker {
   void read(PeerContext& context);
   uint32_t write(PeerContext& context, uint32_t backbone_allowance);
   void review(PeerContext& context);
+  void flush_stale_reflectors(PeerContext& context);
   [[nodiscard]] Recovery::Progress recovery_progress() const;
   void note_work_of(const Peer& peer);
   [[nodiscard]] bool is_paced(const Peer& peer) const { return recovery_.paced() && peer.is_reflector(); }

@@ -100,7 +100,8 @@ uint32_t Speaker::write(PeerContext& context, uint32_t backbone_allowance) {
   return static_cast<uint32_t>(paced);
 }
 
-// Moves on what depends on all the peers: a recovery, and the revision in effect.
+// Moves on what depends on all the peers: a recovery, the reflectors' stale routes, and the revision in
+// effect.
 void Speaker::review(PeerContext& context) {
   const Time now = context.now;
   if (recovery_.active()) {
@@ -108,6 +109,7 @@ void Speaker::review(PeerContext& context) {
     for (Peer& peer : peers_) peer.start_export_if_allowed(context);
   }
   review_at_ = recovery_.next_deadline(now);
+  if (!recovery_.deferring()) flush_stale_reflectors(context);
 
   if (revision_ == config_->outline().revision) return;
   const Time patient_until = configured_at_ + kPatienceWithSlowReaders;
@@ -117,6 +119,18 @@ void Speaker::review(PeerContext& context) {
     revision_ = config_->outline().revision;
   } else if (now < patient_until) {
     review_at_ = std::min(review_at_, patient_until);
+  }
+}
+
+// Reflectors all carry the same routes. So once one has sent its table, the stale routes of another could
+// only outvote its withdrawals.
+void Speaker::flush_stale_reflectors(PeerContext& context) {
+  const auto is_in_step = [](const Peer& peer) {
+    return peer.is_reflector() && peer.session().established() != nullptr && !peer.awaits_end_of_rib();
+  };
+  if (std::ranges::none_of(peers_, is_in_step)) return;
+  for (Peer& peer : peers_) {
+    if (peer.is_reflector()) peer.flush_stale(context);
   }
 }
 

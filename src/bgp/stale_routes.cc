@@ -17,7 +17,7 @@ routing::ByFamily<bool> by_family(AfiSafiSet kinds) {
 
 }  // namespace
 
-void StaleRoutes::keep(Time now, AdjRibIn routes, const Channel& channel) {
+void StaleRoutes::keep(Time now, AdjRibIn routes, const Channel& channel, Time latest) {
   if (phase_ == Phase::inherited) return inherit(routes, deadline_);
   // A second restart before End-of-RIB ends what the first left, unless RFC 8538 applies.
   if (!channel.graceful_notification()) narrow(routes, {});
@@ -35,7 +35,7 @@ void StaleRoutes::keep(Time now, AdjRibIn routes, const Channel& channel) {
   }
   phase_ = Phase::restarting;
   deadline_ = now + seconds(restart.restart_s);
-  limit_ = std::min(limit_, deadline_ + seconds(long_lived_s_) + kRefreshTime);
+  limit_ = std::min({limit_, latest, deadline_ + seconds(long_lived_s_) + kRefreshTime});
   narrow(routes, stale_);
 }
 

@@ -24,8 +24,8 @@ class StaleRoutes {
     inherited,   // we restarted, not the peer
   };
 
-  // The session on `channel` has ended in a way that lets routes be kept.
-  void keep(Time now, AdjRibIn routes, const Channel& channel);
+  // The session on `channel` has ended in a way that lets routes be kept, though not beyond `latest`.
+  void keep(Time now, AdjRibIn routes, const Channel& channel, Time latest);
   void inherit(AdjRibIn routes, Time until);
   void flush_stale(AdjRibIn routes) { narrow(routes, {}); }
   // Removes every route, stale or not.
