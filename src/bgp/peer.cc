@@ -163,6 +163,10 @@ void Peer::on_established(PeerContext& context, const Channel& channel) {
   last_update_ = context.now;
   owes_end_of_rib_ = true;
   if (context.now - kPeersMargin >= stale_there_until_) stale_there_until_ = kNever;
+  // A peer that has restarted has none of our old routes, and chooses its best paths at End-of-RIB. It keeps
+  // the R bit for a while, so it may yet have some from a session since.
+  if (stale_there_until_ != kNever && channel.graceful() && channel.received().graceful_restart->restarted)
+    stale_there_until_ = context.now + kLongestRefresh;
   if (context.now - kPeersMargin - kLongestRefresh >= resumed_after_) resumed_after_ = kNever;
   if (channel.families().has(AfiSafi::rt_constraint)) send_memberships(context.now);
   start_export_if_allowed(context);
