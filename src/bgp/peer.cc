@@ -190,6 +190,7 @@ void Peer::on_down(PeerContext& context, const Channel& channel, bool graceful) 
 void Peer::stop_export(routing::Table& table) {
   if (exporting_) table.stop_export(id_);
   exporting_ = owes_end_of_rib_ = view_changed_ = false;
+  refreshes_ = {};
 }
 
 }  // namespace perch::bgp

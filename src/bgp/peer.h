@@ -111,7 +111,8 @@ class Peer {
   template <class Archive>
   void fields(Archive& archive) {
     archive(circuit_, id_, session_, stale_, counters_, last_update_, stale_there_until_, resumed_after_,
-            awaited_, exporting_, owes_end_of_rib_, view_changed_, awaits_bfd_, has_sent_table_, told_);
+            awaited_, refreshes_, exporting_, owes_end_of_rib_, view_changed_, awaits_bfd_, has_sent_table_,
+            told_);
     archive.require(!exporting_ || session_.established() != nullptr);
   }
 
@@ -141,6 +142,7 @@ class Peer {
   // peer_output.cc
   [[nodiscard]] Time end_of_rib_deadline(const Recovery& recovery) const;
   [[nodiscard]] Time delivery_deadline(const Recovery& recovery) const;
+  void start_refreshes(routing::Table& table);
   void update_export(PeerContext& context, const PeerConfig& before);
   void send_memberships(Time now);
   void update_memberships(Time now, std::span<const config::ExtendedCommunity> before);
@@ -155,9 +157,10 @@ class Peer {
   StaleRoutes stale_;
   PeerCounters counters_;
   Time last_update_{};
-  Time stale_there_until_ = kNever;  // while the peer may hold routes from a session that was reset
-  Time resumed_after_ = kNever;      // the fault, while the peer may hold stale routes from before it
-  AfiSafiSet awaited_;               // the End-of-RIBs that have yet to come in this session
+  Time stale_there_until_ = kNever;    // while the peer may hold routes from a session that was reset
+  Time resumed_after_ = kNever;        // the fault, while the peer may hold stale routes from before it
+  AfiSafiSet awaited_;                 // the End-of-RIBs that have yet to come in this session
+  routing::ByFamily<bool> refreshes_;  // that it has asked for, and that have yet to start
   bool exporting_ = false;
   bool owes_end_of_rib_ = false;
   bool view_changed_ = false;

@@ -32,10 +32,20 @@ void Peer::start_export_if_allowed(PeerContext& context) {
 }
 
 bool Peer::can_send_updates(const routing::Table& table) const {
-  return exporting_ && table.has_updates(id_) && session_.established()->tcp().writable() != 0;
+  return exporting_ && (table.has_updates(id_) || refreshes_.ipv4 || refreshes_.ipv6) &&
+         session_.established()->tcp().writable() != 0;
+}
+
+// A refresh waits for the sweep or feed that is under way, or a peer that asks often would never see one end.
+void Peer::start_refreshes(routing::Table& table) {
+  if (table.is_sweeping(id_)) return;
+  for (const Family family : kFamilies) {
+    if (std::exchange(refreshes_[family], false)) table.refresh(id_, family);
+  }
 }
 
 Peer::Effort Peer::send_updates(PeerContext& context, size_t limit) {
+  start_refreshes(context.table);
   const config::Identity& identity = config_.router().customer.identity;
   const VpnTag tag{identity.rd.value_or(config::RouteDistinguisher{}),
                    identity.label.value_or(config::Label{})};
@@ -103,7 +113,7 @@ void Peer::Listener::on_route_refresh(AfiSafi kind) {
     // These are written at once, so a peer that asks and asks but never reads must not be obliged.
     if (peer_.session_.established()->tcp().writable() != 0) peer_.send_memberships(context_.now);
   } else if (peer_.exporting_) {
-    context_.table.refresh(peer_.id_, family_of(kind));
+    peer_.refreshes_[family_of(kind)] = true;
   }
 }
 

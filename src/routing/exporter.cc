@@ -32,7 +32,8 @@ Exporter::Exporter(TableState& table, PeerId peer, Renderer render, BatchSink si
 void Exporter::run() {
   const size_t limit = std::max<size_t>(limit_.prefixes, 1);
   if (is_due_a_feed()) turn_sweep_into_feed();
-  backlog_.empty() ? read_log(limit) : spill_log();
+  if (!is_walking()) out_.overtaken_by = 0;
+  backlog_.empty() && !is_walk_overdue() ? read_log(limit) : spill_log();
   if (out_.cursor == table_.log.end() && !should_stop()) {
     size_t share = std::min(limit, kWalkSlice);
     if (out_.sweeping() && !backlog_.empty()) share = (share + 1) / 2;
@@ -47,6 +48,10 @@ void Exporter::run() {
   batcher_.finish();
 }
 
+// A peer that reads only as fast as changes come never gets to the end of the log, and so not to its sweep or
+// feed. After two tables' worth, changes go by way of the backlog, which leaves half of each pull.
+bool Exporter::is_walk_overdue() const { return out_.overtaken_by > 2 * table_.entries.size() + kLogSlice; }
+
 size_t Exporter::most_prefixes_at_once() const {
   return limit_.cost / std::max<Cost>(out_.stretches.front().view->policy.prefix_cost(), 1);
 }
@@ -60,6 +65,7 @@ void Exporter::read_log(size_t limit) {
     if (!concerns(table_, id_, change)) continue;
     send_change(change);
     prefixes += change.count;
+    if (is_walking()) out_.overtaken_by += change.count;
     cost += change.count + kChangeCost;
     if (should_stop()) return;
   }
@@ -114,7 +120,7 @@ void Exporter::drain_backlog(size_t limit) {
   const PrefixMap::Slice slice = backlog_.read(out_.backlog_from, std::nullopt, limit);
   out_.backlog_from = slice.end.value_or(Prefix{});
   for (const auto& [prefix, value] : slice.items) {
-    if (prefix != slice.items.front().first && should_stop()) {
+    if (prefix != slice.items.front().first && (is_walking() ? is_half_spent() : should_stop())) {
       out_.backlog_from = prefix;
       break;
     }

@@ -35,7 +35,12 @@ class Exporter {
   [[nodiscard]] bool must_stop() const {
     return table_.spent >= stop_at_ + limit_.cost || batcher_.bytes() >= 2 * limit_.bytes;
   }
+  [[nodiscard]] bool is_half_spent() const {
+    return table_.spent >= stop_at_ - limit_.cost / 2 || batcher_.bytes() >= limit_.bytes / 2;
+  }
   [[nodiscard]] size_t most_prefixes_at_once() const;
+  [[nodiscard]] bool is_walking() const { return out_.sweeping() || feed_ != nullptr; }
+  [[nodiscard]] bool is_walk_overdue() const;
 
   void read_log(size_t limit);
   void send_change(const Change& change);

@@ -56,6 +56,7 @@ struct Outbound {
   absl::InlinedVector<Stretch, 1> stretches;
   std::unique_ptr<Stretch> waiting;  // the next sweep, while there are too many stretches to start it
   uint64_t cursor = 0;               // in the change log
+  uint64_t overtaken_by = 0;         // the logged prefixes that have gone before the present sweep or feed
   Prefix backlog_from;               // the backlog is served round and round, so that no prefix starves
   ByFamily<uint8_t> length_limit;    // no view accepts prefixes of this length or longer
   ByFamily<uint32_t> advertised;
