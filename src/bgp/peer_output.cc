@@ -119,7 +119,8 @@ void Peer::Listener::on_route_refresh(AfiSafi kind) {
 
 bool Peer::is_catching_up(const routing::Table& table, bool wait_for_slow_reader) {
   view_changed_ = view_changed_ && table.is_sweeping(id_);
-  return view_changed_ && (wait_for_slow_reader || can_send_updates(table));
+  const bool is_owed = view_changed_ || (exporting_ && table.owes_revised_routes(id_));
+  return is_owed && (wait_for_slow_reader || can_send_updates(table));
 }
 
 void Peer::update_export(PeerContext& context, const PeerConfig& before) {

@@ -113,7 +113,7 @@ void Speaker::review(PeerContext& context) {
 
   if (revision_ == config_->outline().revision) return;
   const Time patient_until = configured_at_ + kPatienceWithSlowReaders;
-  bool unfinished = running_ && table_.has_work();
+  bool unfinished = running_ && table_.is_revising();
   for (Peer& peer : peers_) unfinished |= peer.is_catching_up(table_, now < patient_until);
   if (!unfinished) {
     revision_ = config_->outline().revision;

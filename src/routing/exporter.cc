@@ -45,6 +45,7 @@ void Exporter::run() {
       feed(limit);
     }
   }
+  if (out_.cursor >= out_.revised_at && backlog_.empty()) out_.backlog_laps_owed = 0;
   batcher_.finish();
 }
 
@@ -130,6 +131,7 @@ void Exporter::drain_backlog(size_t limit) {
     reconcile(prefix, {stretch, backlog_path(value)}, {stretch, offer}, false);
     take_from_backlog(table_, id_, prefix);
   }
+  if (out_.backlog_from == Prefix{} && out_.backlog_laps_owed > 0) --out_.backlog_laps_owed;
   batcher_.regroup();
 }
 

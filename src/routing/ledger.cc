@@ -5,7 +5,7 @@ namespace {
 
 void fields(Ledger& ledger, auto& archive) {
   archive(ledger.peers, ledger.policies, ledger.local_prefixes, ledger.unwritten_routes, ledger.max_paths,
-          ledger.upkeep, ledger.untidy, ledger.has_old_policies);
+          ledger.upkeep, ledger.laps_owed, ledger.untidy, ledger.has_old_policies);
 }
 
 void for_each_user_of_a_policy(Ledger& ledger, auto&& action) {

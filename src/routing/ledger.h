@@ -30,6 +30,8 @@ struct Ledger {
   LocalRoutes unwritten_routes;        // yet to be put in the table; a prefix with none is to lose its own
   uint8_t max_paths = 1;
   std::optional<Upkeep> upkeep;
+  uint8_t laps_owed =
+      0;  // how often a walk must pass the table's end to have served the last config or revisit
   bool untidy = false;            // the log or a backlog may hold what nobody will read
   bool has_old_policies = false;  // when they were last counted
 

@@ -1,6 +1,7 @@
 #include "routing/local_routes.h"
 
 #include "routing/route_writer.h"
+#include "routing/upkeep.h"
 
 namespace perch::routing {
 namespace {
@@ -90,9 +91,10 @@ void set_local_routes(TableState& table, const config::Customer& customer) {
 void write_local_routes(TableState& table) {
   const Cost until = table.spent + kSliceCost;
   LocalRoutes& routes = table.unwritten_routes;
-  RouteWriter writer(table);
-  for (; !routes.empty() && table.spent < until; routes.erase(routes.begin()))
+  const uint64_t logged = table.log.end();
+  for (RouteWriter writer(table); !routes.empty() && table.spent < until; routes.erase(routes.begin()))
     write(table, writer, routes.begin()->first, routes.begin()->second);
+  if (table.log.end() != logged) mark_revised(table);
 }
 
 }  // namespace perch::routing

@@ -58,6 +58,8 @@ struct Outbound {
   uint64_t cursor = 0;               // in the change log
   uint64_t overtaken_by = 0;         // the logged prefixes that have gone before the present sweep or feed
   Prefix backlog_from;               // the backlog is served round and round, so that no prefix starves
+  uint64_t revised_at = 0;           // where the log ended when the table had been through the last config
+  uint8_t backlog_laps_owed = 0;     // until it is sure to have been sent all before that
   ByFamily<uint8_t> length_limit;    // no view accepts prefixes of this length or longer
   ByFamily<uint32_t> advertised;
 

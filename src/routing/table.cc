@@ -73,6 +73,7 @@ void Table::configure(const config::Customer& customer) {
   if (std::exchange(state_->max_paths, max_paths) != max_paths && !state_->entries.empty()) {
     request_revisit(*state_);
   }
+  state_->laps_owed = kLapsToBeSure;  // for the flushes that this config will ask for
   set_local_routes(*state_, customer);
 }
 
@@ -254,6 +255,15 @@ bool Table::has_backlogs() const { return state_->backlogs > 0; }
 Cost Table::spent() const { return state_->spent; }
 
 bool Table::has_work() const { return state_->upkeep || state_->untidy || !state_->unwritten_routes.empty(); }
+
+bool Table::is_revising() const {
+  return !state_->unwritten_routes.empty() || (state_->upkeep && state_->laps_owed > 0);
+}
+
+bool Table::owes_revised_routes(PeerId id) const {
+  const Peer& peer = state_->peer(id);
+  return peer.out.backlog_laps_owed > 0 && (peer.out.cursor < peer.out.revised_at || !peer.backlog.empty());
+}
 
 bool Table::is_freeing_backlogs() const {
   const auto has_ended = [&](const auto& feed) { return !state_->peer(feed.first).feeding; };

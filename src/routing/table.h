@@ -96,6 +96,11 @@ class Table {
   void tidy();                                     // only the part of work() that changes no route
   [[nodiscard]] bool is_freeing_backlogs() const;  // of sessions that have ended
 
+  // Whether some route has yet to go through the last config, and whether the peer has yet to be sent what
+  // came of that. Both end, however many routes change meanwhile.
+  [[nodiscard]] bool is_revising() const;
+  [[nodiscard]] bool owes_revised_routes(PeerId peer) const;
+
   // The cost of all calls so far. A copy starts from zero, but each call adds the same to it.
   [[nodiscard]] Cost spent() const;
 

@@ -93,12 +93,36 @@ bool has_flushed_routes(const TableState& table) {
   });
 }
 
-void finish(TableState& table) {
-  table.upkeep.reset();
+void finish_revisit(TableState& table) {
+  table.upkeep->thorough = false;
   for (Peer& peer : table.peers) peer.revisit = false;
+  if (std::exchange(table.laps_owed, 0) != 0) mark_revised(table);
+}
+
+void finish(TableState& table) {
+  finish_revisit(table);
+  table.upkeep.reset();
+}
+
+// A peer whose session keeps flapping keeps the walk going, but must not keep a revisit from ending.
+void pass_end(TableState& table) {
+  table.upkeep->wraps = false;
+  if (table.laps_owed > 1) {
+    --table.laps_owed;
+  } else {
+    finish_revisit(table);
+  }
 }
 
 }  // namespace
+
+void mark_revised(TableState& table) {
+  for (Peer& peer : table.peers) {
+    if (!peer.out.active()) continue;
+    peer.out.revised_at = table.log.end();
+    peer.out.backlog_laps_owed = kLapsToBeSure;
+  }
+}
 
 void request_flush(TableState& table) {
   if (!table.upkeep) table.upkeep.emplace();
@@ -109,6 +133,7 @@ void request_flush(TableState& table) {
 void request_revisit(TableState& table) {
   request_flush(table);
   table.upkeep->thorough = true;
+  table.laps_owed = kLapsToBeSure;
   table.upkeep->next_path.reset();
 }
 
@@ -129,7 +154,7 @@ void run_upkeep(TableState& table) {
   if (!take_care_of_all(table, due)) return;
 
   if (!next && !walk.wraps) return finish(table);
-  if (!next) walk.wraps = false;
+  if (!next) pass_end(table);
   walk.position = next.value_or(Prefix{});
   if ((!walk.wraps && walk.end <= walk.position) || (!walk.thorough && !has_flushed_routes(table)))
     finish(table);

@@ -8,6 +8,12 @@
 
 namespace perch::routing {
 
+// Whoever goes round and round has been everywhere once it has passed the end twice.
+inline constexpr uint8_t kLapsToBeSure = 2;
+
+// Notes that each peer is owed what has been logged so far, as a config may have caused it.
+void mark_revised(TableState& table);
+
 void request_flush(TableState& table);
 void request_revisit(TableState& table);
 
