@@ -41,6 +41,9 @@ void Peer::configure(PeerContext& context, const PeerConfig& config) {
   if (limits_may_differ && context.now < session_.idle_until()) session_.release(context.now);
 
   context.table.set_import_rules(id_, config.import_rules(context.table));
+  if (!is_reflector() && !before.is_reflector() &&
+      !std::ranges::equal(config.addresses(), before.addresses()))
+    renumber(context);
   enforce_max_prefix(context);
   update_export(context, before);
 }
@@ -162,6 +165,7 @@ void Peer::on_established(PeerContext& context, const Channel& channel) {
   awaited_ = channel.families() - AfiSafiSet{AfiSafi::rt_constraint};
   last_update_ = context.now;
   owes_end_of_rib_ = true;
+  refused_next_hop_ = false;
   if (context.now - kPeersMargin >= stale_there_until_) stale_there_until_ = kNever;
   // A peer that has restarted has none of our old routes, and chooses its best paths at End-of-RIB. It keeps
   // the R bit for a while, so it may yet have some from a session since.

@@ -111,8 +111,8 @@ class Peer {
   template <class Archive>
   void fields(Archive& archive) {
     archive(circuit_, id_, session_, stale_, counters_, last_update_, stale_there_until_, resumed_after_,
-            awaited_, refreshes_, exporting_, owes_end_of_rib_, view_changed_, awaits_bfd_, has_sent_table_,
-            told_);
+            awaited_, refreshes_, exporting_, owes_end_of_rib_, view_changed_, awaits_bfd_, refused_next_hop_,
+            has_sent_table_, told_);
     archive.require(!exporting_ || session_.established() != nullptr);
   }
 
@@ -131,6 +131,7 @@ class Peer {
                 const Announcement& routes, UpdateSlice& slice);
   void withdraw(PeerContext& context, const NlriList& nlri, UpdateSlice& slice);
   [[nodiscard]] std::optional<IpAddress> usable_next_hop(const Announcement& routes) const;
+  void renumber(PeerContext& context);
   void on_end_of_rib(PeerContext& context, AfiSafi kind);
   [[nodiscard]] Time quiet_deadline() const;
   void on_quiet(PeerContext& context);
@@ -142,6 +143,7 @@ class Peer {
   // peer_output.cc
   [[nodiscard]] Time end_of_rib_deadline(const Recovery& recovery) const;
   [[nodiscard]] Time delivery_deadline(const Recovery& recovery) const;
+  void ask_for_routes_again(PeerContext& context);
   void start_refreshes(routing::Table& table);
   void update_export(PeerContext& context, const PeerConfig& before);
   void send_memberships(Time now);
@@ -165,8 +167,9 @@ class Peer {
   bool owes_end_of_rib_ = false;
   bool view_changed_ = false;
   bool awaits_bfd_ = false;
-  bool has_sent_table_ = false;  // since our restart
-  bool told_ = false;            // it has acknowledged an End-of-RIB since our restart
+  bool refused_next_hop_ = false;  // in this session
+  bool has_sent_table_ = false;    // since our restart
+  bool told_ = false;              // it has acknowledged an End-of-RIB since our restart
 };
 
 // One allocation for each, as the allocator would round a single large one up by a fifth.

@@ -142,10 +142,7 @@ std::optional<IpAddress> PeerConfig::own_next_hop(const IpAddress& remote, Famil
 bool PeerConfig::reaches(const IpAddress& next_hop) const {
   if (next_hop.is_unspecified() || next_hop.is_multicast()) return false;
   if (is_reflector()) return next_hop.family == Family::ipv4 && next_hop != own_next_hop({}, Family::ipv4);
-  const auto is_ours = [&](const Prefix& own) { return own.address == next_hop; };
-  if (std::ranges::any_of(circuit().addresses, is_ours)) return false;
-  return subnet_of(circuit(), next_hop) != nullptr ||
-         (next_hop.family == Family::ipv6 && next_hop.is_link_local());
+  return routing::is_on_circuit(addresses(), next_hop);
 }
 
 }  // namespace perch::bgp

@@ -37,6 +37,8 @@ class PeerConfig {
   [[nodiscard]] routing::ImportRules import_rules(const routing::Table& table) const;
   [[nodiscard]] routing::ExportView export_view(const routing::Table& table, const Channel& channel) const;
 
+  // Ours, on a customer router's circuit.
+  [[nodiscard]] std::span<const Prefix> addresses() const { return circuit().addresses; }
   // The next hop that we give the peer, if we have one for the family.
   [[nodiscard]] std::optional<IpAddress> own_next_hop(const IpAddress& remote, Family family) const;
   // Whether packets can be sent to a next hop that the peer has given us (RFC 4271, 6.3).

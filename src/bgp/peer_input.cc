@@ -126,6 +126,7 @@ void Peer::announce(PeerContext& context, const Channel& channel, const Update& 
   // Our own route, reflected back (RFC 4456, 8).
   if (update.originator_id == session_.settings().router_id) return withdraw(context, routes.nlri, slice);
   const auto next_hop = usable_next_hop(routes);
+  refused_next_hop_ |= !next_hop;
   if (!next_hop || update.damage == Damage::treat_as_withdraw) {
     if (channel.prefixes_read() == 0) ++counters_.treated_as_withdrawn;
     if (update.damage != Damage::treat_as_withdraw) counters_.last_damaged = AttributeType::next_hop;
@@ -162,6 +163,16 @@ std::optional<IpAddress> Peer::usable_next_hop(const Announcement& routes) const
   };
   if (usable(routes.next_hop)) return routes.next_hop;
   return routes.link_local && usable(*routes.link_local) ? routes.link_local : std::nullopt;
+}
+
+// The circuit's addresses have changed. Routes with an unusable next hop are not kept, so only the peer can
+// bring back those that are usable now, be it by their link-local next hop. One that cannot be asked is
+// reset, but only if it is known to have such routes.
+void Peer::renumber(PeerContext& context) {
+  context.table.renumber(id_, config_.addresses());
+  const Channel* channel = session_.established();
+  if (channel != nullptr && (channel->received().route_refresh || refused_next_hop_))
+    ask_for_routes_again(context);
 }
 
 void Peer::on_end_of_rib(PeerContext& context, AfiSafi kind) {

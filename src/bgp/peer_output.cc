@@ -167,12 +167,17 @@ void Peer::update_memberships(Time now, std::span<const config::ExtendedCommunit
 void Peer::update_import_targets(PeerContext& context, std::span<const config::ExtendedCommunity> before) {
   update_memberships(context.now, before);
   const auto& targets = config_.router().customer.vpn.import_targets;
-  if (std::ranges::all_of(targets, [&](auto target) { return contains(before, target); })) return;
+  if (!std::ranges::all_of(targets, [&](auto target) { return contains(before, target); }))
+    ask_for_routes_again(context);
+}
+
+void Peer::ask_for_routes_again(PeerContext& context) {
   Channel& channel = *session_.established();
   if (!channel.received().route_refresh) return stop(context, {ErrorCode::config_change}, context.now);
   Buffer messages;
   for (const Family family : kFamilies) {
-    if (channel.families().has(vpn(family))) encode_route_refresh(messages, vpn(family));
+    const AfiSafi kind = is_reflector() ? vpn(family) : unicast(family);
+    if (channel.families().has(kind)) encode_route_refresh(messages, kind);
   }
   channel.write(context.now, messages);
 }

@@ -76,11 +76,12 @@ struct Peer {
   Outbound out;
   ByFamily<Inbound> in;
   Shared<ImportRules> rules;
-  PrefixMap backlog;  // to the path that it last saw, for changes that it did not read in time
+  std::vector<Prefix> addresses;  // of its circuit, while a revisit judges its next hops by them
+  PrefixMap backlog;              // to the path that it last saw, for changes that it did not read in time
 
   template <class Archive>
   void fields(Archive& a) {
-    a(configured, revisit, protocol, address, out, in, rules);
+    a(configured, revisit, protocol, address, out, in, rules, addresses);
   }
 };
 

@@ -35,6 +35,13 @@ struct NextHop {
   }
 };
 
+// Whether packets can be sent to a next hop on a circuit that has these addresses of ours (RFC 4271, 6.3).
+inline bool is_on_circuit(std::span<const Prefix> addresses, const IpAddress& next_hop) {
+  if (std::ranges::count(addresses, next_hop, &Prefix::address) != 0) return false;
+  return std::ranges::any_of(addresses, [&](const Prefix& own) { return own.contains(next_hop); }) ||
+         (next_hop.family == Family::ipv6 && next_hop.is_link_local());
+}
+
 // What the prefixes of one UPDATE have in common, beside their attributes.
 struct Via {
   config::RouteDistinguisher rd{};  // zero outside a VPN; a peer has one path for each prefix and RD

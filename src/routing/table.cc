@@ -166,6 +166,14 @@ void Table::set_import_rules(PeerId id, ImportRules rules) {
   request_revisit(*state_);
 }
 
+void Table::renumber(PeerId id, std::span<const Prefix> addresses) {
+  Peer& peer = state_->peer(id);
+  if (!peer.revisit && peer.in.ipv4.held() == 0 && peer.in.ipv6.held() == 0) return;
+  peer.addresses.assign(addresses.begin(), addresses.end());
+  peer.revisit = true;
+  request_revisit(*state_);
+}
+
 void Table::flush(PeerId peer, Family family) {
   mark_stale(peer, family);
   flush_stale(peer, family);

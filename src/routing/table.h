@@ -57,6 +57,9 @@ class Table {
   // Runs the peer's routes through the rules again, if they differ. Those of a new target must come again.
   void set_import_rules(PeerId peer, ImportRules rules);
 
+  // Drops the peer's routes whose next hop is not on a circuit with these addresses.
+  void renumber(PeerId peer, std::span<const Prefix> addresses);
+
   // The peer may go on announcing at once after any of these; what it announces then is not touched.
   void flush(PeerId peer, Family family);
   void mark_stale(PeerId peer, Family family);   // all that it has sent so far (RFC 4724, 4.2)

@@ -34,6 +34,8 @@ Held<PathId> revisit(TableState& table, const Prefix& prefix, PathId id) {
   Paths& paths = table.paths;
   const Path path = paths[id];
   const Peer& peer = table.peer(paths[path.source].peer);
+  if (!peer.addresses.empty() && !is_on_circuit(peer.addresses, paths[path.source].via.next_hop.address))
+    return {};
   Attributes attributes = paths.received(id);
   if (peer.rules->discards(attributes)) return {};
   Held<AttributesId> received = paths.hold(path.received);
@@ -95,7 +97,10 @@ bool has_flushed_routes(const TableState& table) {
 
 void finish_revisit(TableState& table) {
   table.upkeep->thorough = false;
-  for (Peer& peer : table.peers) peer.revisit = false;
+  for (Peer& peer : table.peers) {
+    peer.revisit = false;
+    peer.addresses = std::vector<Prefix>();
+  }
   if (std::exchange(table.laps_owed, 0) != 0) mark_revised(table);
 }
 
