@@ -38,6 +38,7 @@ struct Summary {
   uint32_t established = 0;
   uint32_t sessions_lost = 0;  // by this copy; not part of its state
   uint64_t memory_bytes = 0;   // without the routing table's
+  uint64_t monitor_bytes = 0;  // the part of that which is for the collector
   bool recovering = false;     // from a restart after an outage until no peer can hold routes from before it
 };
 

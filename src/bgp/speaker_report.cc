@@ -14,13 +14,14 @@ uint32_t Speaker::resets() const {
 
 Summary Speaker::summary() const {
   const size_t sessions = config_->neighbour_count() + config_->outline().site.reflectors.size();
+  const size_t monitor_bytes = monitor_ ? monitor_->memory_bytes() : 0;
   return {.revision = revision_,
           .sessions = static_cast<uint32_t>(sessions),
           .established = established_,
           .sessions_lost = sessions_lost_,
 
-          .memory_bytes = buffered_bytes_ + peers_.size() * (sizeof(Peer) + sizeof(Glance)) +
-                          (monitor_ ? monitor_->memory_bytes() : 0),
+          .memory_bytes = buffered_bytes_ + peers_.size() * (sizeof(Peer) + sizeof(Glance)) + monitor_bytes,
+          .monitor_bytes = monitor_bytes,
           .recovering = recovery_.active()};
 }
 

@@ -42,7 +42,6 @@ void FeedOrder::move(const Paths& paths, const Prefix& prefix, PathId before, Pa
 }
 
 size_t FeedOrder::allocated_bytes() const {
-  constexpr size_t kPrefixBytes = 30;  // with its share of a B-tree's nodes
   return kPrefixBytes * (prefixes_ + retired_prefixes_) + allocated_size_of(buckets_) +
          allocated_size_of(retired_);
 }

@@ -17,6 +17,7 @@ class FeedOrder {
  public:
   static constexpr uint32_t kBuckets = 4096;
   static constexpr size_t kSlice = 2048;
+  static constexpr size_t kPrefixBytes = 30;  // with its share of a B-tree's nodes
 
   using Bucket = absl::btree_map<Prefix, PathId>;  // to its offer
 

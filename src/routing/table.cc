@@ -346,11 +346,17 @@ uint64_t Table::routes() const { return state_->routes; }
 
 uint64_t Table::allocated_bytes() const {
   const TableState& table = *state_;
-  uint64_t bytes = allocated_size(sizeof(TableState)) + table.entries.allocated_bytes() +
-                   table.paths.allocated_bytes() + table.log.memory_bytes() + table.backlog_bytes +
-                   table.feeds.order.allocated_bytes() + table.policy_bytes + allocated_size_of(table.peers) +
-                   allocated_size_of(table.local_prefixes) +
-                   kUnwrittenRouteBytes * table.unwritten_routes.size();
+  return allocated_size(sizeof(TableState)) + table.entries.allocated_bytes() +
+         table.paths.allocated_bytes() + table.log.memory_bytes() + table.backlog_bytes + table.policy_bytes +
+         allocated_size_of(table.peers) + allocated_size_of(table.local_prefixes) +
+         kUnwrittenRouteBytes * table.unwritten_routes.size() + overhead_bytes();
+}
+
+uint64_t Table::feed_index_bytes() const { return FeedOrder::kPrefixBytes * prefixes(); }
+
+uint64_t Table::overhead_bytes() const {
+  const TableState& table = *state_;
+  uint64_t bytes = table.feeds.order.allocated_bytes();
   for (const CopyProgress* copy : table.copies) bytes += copy->allocated_bytes();
   return bytes;
 }

@@ -143,6 +143,9 @@ class Table {
   // What this copy has allocated, for its policies, feeds and outgoing copies too. That depends on its
   // history, so only the owner may act on it, through the journal. Takes constant time.
   [[nodiscard]] uint64_t allocated_bytes() const;
+  // The part of that which is for outgoing copies and for a feed's index.
+  [[nodiscard]] uint64_t overhead_bytes() const;
+  [[nodiscard]] uint64_t feed_index_bytes() const;  // that a feed would need
 
  private:
   friend class TableSender;

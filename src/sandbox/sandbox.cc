@@ -91,9 +91,13 @@ Time Sandbox::next_deadline() const {
 uint32_t Sandbox::work(Time now, uint32_t backbone_allowance, Output out, Format format,
                        bool room_for_feeds) {
   if (!has_work(backbone_allowance > 0)) return 0;
-  const uint64_t memory_bytes = summary().memory_bytes;
-  // A feed's index adds up to two thirds to the table, and must not take the customer over its limit.
-  room_for_feeds &= memory_bytes <= uint64_t{config().outline().customer.limits.memory_mb} << 19;
+  // What we allocate for our own ends is the host's to bear, and must not cost the customer a session.
+  const routing::Table& table = state_->control.table();
+  const uint64_t memory_bytes =
+      summary().memory_bytes - table.overhead_bytes() - state_->control.speaker().summary().monitor_bytes;
+  // The host has planned for no more than the customer's limit, though.
+  room_for_feeds &=
+      memory_bytes + table.feed_index_bytes() <= uint64_t{config().outline().customer.limits.memory_mb} << 20;
   const input::Work work{.backbone_allowance = backbone_allowance,
                          .memory_kb = static_cast<uint32_t>(memory_bytes >> 10),
                          .feeds_by_attributes = format >= kFeedFormat && room_for_feeds,
