@@ -156,7 +156,7 @@ void Peer::stop(PeerContext& context, const Notification& why, Time until) {
   session_.stop(listener.lend(), why, until);
   stale_.flush_all(routes(context));
   has_sent_table_ = true;  // all that will count of it
-  awaits_bfd_ = false;
+  awaits_bfd_ = overstepped_ = false;
   context.eventful = true;
 }
 

@@ -11,6 +11,7 @@
 #include "bgp/stale_routes.h"
 #include "bgp/update.h"
 #include "bgp/update_slice.h"
+#include "bgp/usage.h"
 
 namespace perch::bgp {
 
@@ -23,14 +24,11 @@ struct PeerContext {
   const Recovery& recovery;
   Random& random;
   Duration beat_offset;
-  bool host_is_full = false;
-  int64_t other_memory_bytes = 0;  // what the sandbox has allocated beyond Table::memory_bytes()
-  Monitor* monitor = nullptr;      // if there is a collector
-  bool eventful = false;           // set by a peer when something has happened that may concern the others
+  Budget budget;
+  Monitor* monitor = nullptr;  // if there is a collector
+  bool eventful = false;       // set by a peer when something has happened that may concern the others
 
-  [[nodiscard]] uint64_t memory_bytes() const {
-    return std::max<int64_t>(static_cast<int64_t>(table.memory_bytes()) + other_memory_bytes, 0);
-  }
+  [[nodiscard]] Usage usage() const { return {table, budget}; }
 };
 
 // Reading, sending and the table's own work each end after this much in a slice.
@@ -78,6 +76,10 @@ class Peer {
   // peer_input.cc
   [[nodiscard]] bool has_input() const { return session_.has_input(); }
   Effort read(PeerContext& context, size_t budget);
+  // Whether an UPDATE of its took the customer over a limit, since this was last asked.
+  bool take_overstep() { return std::exchange(overstepped_, false); }
+  void stop_for_limit(PeerContext& context);
+  [[nodiscard]] uint32_t received_routes(const routing::Table& table) const;  // stale ones included
 
   // peer_output.cc
   void start_export_if_allowed(PeerContext& context);
@@ -85,10 +87,9 @@ class Peer {
   [[nodiscard]] bool can_send_end_of_rib(const routing::Table& table, const Recovery& recovery) const;
   Effort send_updates(PeerContext& context, size_t limit);
   void send_end_of_rib(PeerContext& context);
-  [[nodiscard]] bool has_backlog(const routing::Table& table) const {
-    return exporting_ && table.has_backlog(id_);
+  [[nodiscard]] bool holds_queues(const routing::Table& table) const {
+    return exporting_ && table.holds_queues(id_);
   }
-  void stop_for_memory(PeerContext& context);
   // Whether the last change of config has yet to be worked through the routes that it is sent.
   bool is_catching_up(const routing::Table& table, bool wait_for_slow_reader);
 
@@ -112,7 +113,7 @@ class Peer {
   void fields(Archive& archive) {
     archive(circuit_, id_, session_, stale_, counters_, last_update_, stale_there_until_, resumed_after_,
             awaited_, refreshes_, exporting_, owes_end_of_rib_, view_changed_, awaits_bfd_, refused_next_hop_,
-            has_sent_table_, told_);
+            overstepped_, has_sent_table_, told_);
     archive.require(!exporting_ || session_.established() != nullptr);
   }
 
@@ -136,9 +137,7 @@ class Peer {
   [[nodiscard]] Time quiet_deadline() const;
   void on_quiet(PeerContext& context);
   void enforce_max_prefix(PeerContext& context);
-  [[nodiscard]] bool must_shed_backlogs(const PeerContext& context) const;
   [[nodiscard]] bool awaits_flush(const routing::Table& table) const;
-  [[nodiscard]] uint32_t received_routes(const routing::Table& table) const;  // stale ones included
 
   // peer_output.cc
   [[nodiscard]] Time end_of_rib_deadline(const Recovery& recovery) const;
@@ -168,8 +167,9 @@ class Peer {
   bool view_changed_ = false;
   bool awaits_bfd_ = false;
   bool refused_next_hop_ = false;  // in this session
-  bool has_sent_table_ = false;    // since our restart
-  bool told_ = false;              // it has acknowledged an End-of-RIB since our restart
+  bool overstepped_ = false;
+  bool has_sent_table_ = false;  // since our restart
+  bool told_ = false;            // it has acknowledged an End-of-RIB since our restart
 };
 
 // One allocation for each, as the allocator would round a single large one up by a fifth.

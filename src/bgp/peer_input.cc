@@ -14,25 +14,6 @@ constexpr Duration kQuiet = 5s;
 
 constexpr Duration kRetryAfterLimit = 60s;
 
-constexpr uint64_t kMemoryOnAFullHost = 256 << 10;
-
-struct Usage {
-  uint64_t routes = 0;
-  uint64_t memory_bytes = 0;
-
-  static Usage of(const PeerContext& context) { return {context.table.routes(), context.memory_bytes()}; }
-  static Usage allowed(const config::Limits& limits) {
-    return {limits.routes, uint64_t{limits.memory_mb} << 20};
-  }
-
-  [[nodiscard]] bool exceeds(Usage other) const {
-    return routes > other.routes || memory_bytes > other.memory_bytes;
-  }
-  [[nodiscard]] Usage at_least(Usage other) const {
-    return {std::max(routes, other.routes), std::max(memory_bytes, other.memory_bytes)};
-  }
-};
-
 size_t unread_bytes(const Session& session) {
   const Channel* channel = session.established();
   return channel != nullptr ? channel->tcp().readable().size() : 0;
@@ -51,42 +32,36 @@ Notification prefix_limit(AfiSafiSet families, uint32_t limit) {
 
 }  // namespace
 
-// The slow readers go first, before the next slice (Speaker::shed_backlogs).
-bool Peer::must_shed_backlogs(const PeerContext& context) const {
-  return context.memory_bytes() > Usage::allowed(config_.router().customer.limits).memory_bytes &&
-         context.table.has_backlogs();
-}
-
 Peer::Effort Peer::read(PeerContext& context, size_t budget) {
-  Usage allowed = Usage::allowed(config_.router().customer.limits);
-  // A host that is out of memory takes in no new table but a tiny one. Sessions that have sent theirs go on.
-  if (context.host_is_full && !awaited_.empty()) {
-    allowed.memory_bytes = kMemoryOnAFullHost + std::max<int64_t>(context.other_memory_bytes, 0);
-  }
   const Cost until = context.table.spent() + kPhaseCost;
   Listener listener(*this, context, until);
   const SessionContext lent = listener.lend();
   Effort effort;
-  Usage usage = Usage::of(context);
+  Usage usage = context.usage();
   const size_t unread_before = unread_bytes(session_);
   for (size_t messages = 1; effort.cost < budget; ++messages) {
     if (context.table.spent() >= until || context.table.is_congested()) break;
     // Routes that are on their way out may be all that is over the limit.
     const bool settling = context.table.has_work();
-    if (usage.exceeds(allowed) && (settling || must_shed_backlogs(context))) break;
+    if (usage.is_over_by_queues() || (settling && usage.is_over())) break;
     if (settling && awaits_flush(context.table)) break;
     if (!session_.read(lent)) break;
     const size_t parsed = (unread_before - unread_bytes(session_)) / kBytesForAPrefix;
     effort = {std::max(listener.prefixes_read() + messages * kMessageCost, parsed), listener.prefixes_read()};
     enforce_max_prefix(context);
-    const Usage before = std::exchange(usage, Usage::of(context));
-    if (!settling && usage.exceeds(allowed.at_least(before)) && !must_shed_backlogs(context))
-      stop_for_memory(context);
+    if (session_.established() == nullptr) break;
+    const Usage before = std::exchange(usage, context.usage());
+    if (!usage.has_overstepped_since(before)) continue;
+    if (settling) {
+      overstepped_ = true;  // Speaker::enforce_limits() will judge
+    } else {
+      stop_for_limit(context);
+    }
   }
   return effort;
 }
 
-void Peer::stop_for_memory(PeerContext& context) {
+void Peer::stop_for_limit(PeerContext& context) {
   stop(context, {ErrorCode::out_of_resources}, context.now + kRetryAfterLimit);
 }
 

@@ -93,12 +93,12 @@ class Speaker {
   // It has been shut down, and every peer has acknowledged its NOTIFICATION.
   [[nodiscard]] bool has_taken_leave() const;
 
-  // While it is, a session that is still sending its table is closed as if over the customer's own limit.
-  void set_host_full(bool full) { host_is_full_ = full; }
-  [[nodiscard]] bool is_host_full() const { return host_is_full_; }
+  // While it is, the table may grow only a little, as if the customer's own limit were near.
+  void set_host_full(bool full);
+  [[nodiscard]] bool is_host_full() const { return size_when_host_filled_.has_value(); }
 
-  // All that the sandbox has allocated, as its owner measured it before this slice. The customer's memory
-  // limit applies to that figure, plus what the table gains during the slice.
+  // What the sandbox has allocated for the customer, as its owner measured it before this slice. The
+  // customer's memory limit applies to that figure, plus what the table gains during the slice.
   void set_memory_in_use(uint64_t bytes);
 
   [[nodiscard]] Summary summary() const;  // takes constant time
@@ -134,13 +134,13 @@ class Speaker {
   template <class Archive>
   void saved_fields(Archive& archive) {
     archive(peers_, refusals_, recovery_, random_, beat_offset_, revision_, configured_at_, review_at_,
-            next_reader_, next_writer_, next_polled_, running_, host_is_full_);
+            next_reader_, next_writer_, next_polled_, running_, limits_lowered_, size_when_host_filled_);
+    archive.require(size_when_host_filled_.value_or(0) < uint64_t{1} << 48);
     archive.since(kMonitoringFormat, monitor_);
   }
 
   PeerContext context_at(Time now) {
-    return {now,          table_,        recovery_,           random_,
-            beat_offset_, host_is_full_, other_memory_bytes_, monitor_.get()};
+    return {now, table_, recovery_, random_, beat_offset_, budget(), monitor_.get()};
   }
   [[nodiscard]] std::optional<size_t> find(const PeerKey& key) const;
   void refuse(const Envelope& envelope, const tcp::Segment& segment, std::string_view md5_key);
@@ -154,13 +154,14 @@ class Speaker {
   void glance_at_all();
   void find_next_deadline();
 
-  // speaker_work.cc
-  bool shed_backlogs(PeerContext& context);
+  // speaker_limits.cc
+  [[nodiscard]] Budget budget() const;
+  bool shed_slow_readers(PeerContext& context);
+  void enforce_limits(PeerContext& context);
   [[nodiscard]] bool must_send_first(const PeerContext& context) const;
+
+  // speaker_work.cc
   [[nodiscard]] bool is_behind_with_sending(uint32_t backbone_allowance) const;
-  [[nodiscard]] uint64_t memory_limit() const {
-    return uint64_t{config_->outline().customer.limits.memory_mb} << 20;
-  }
   void read(PeerContext& context);
   uint32_t write(PeerContext& context, uint32_t backbone_allowance);
   void review(PeerContext& context);
@@ -184,8 +185,9 @@ class Speaker {
   uint32_t next_writer_ = 0;
   uint32_t next_polled_ = 0;
   bool running_ = false;
-  bool host_is_full_ = false;
-  std::unique_ptr<Monitor> monitor_;  // only while the site has a collector
+  bool limits_lowered_ = false;                    // and the table may not be within them yet
+  std::optional<uint64_t> size_when_host_filled_;  // of the table
+  std::unique_ptr<Monitor> monitor_;               // only while the site has a collector
 
   int64_t other_memory_bytes_ = 0;  // set before each slice
 

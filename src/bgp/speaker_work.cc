@@ -17,9 +17,10 @@ constexpr Duration kPatienceWithSlowReaders = 10s;
 
 uint32_t Speaker::work(Time now, uint32_t backbone_allowance, SegmentSink& out) {
   PeerContext context = context_at(now);
-  const bool is_shedding = shed_backlogs(context);
+  const bool is_shedding = shed_slow_readers(context);
   const bool changes_wait = must_send_first(context);
   is_shedding || changes_wait ? table_.tidy() : table_.work();
+  enforce_limits(context);
   if (!changes_wait && !is_behind_with_sending(backbone_allowance)) read(context);
   review(context);
   const uint32_t paced = is_shedding ? 0 : write(context, backbone_allowance);
@@ -33,19 +34,6 @@ uint32_t Speaker::work(Time now, uint32_t backbone_allowance, SegmentSink& out) 
   return paced;
 }
 
-void Speaker::set_memory_in_use(uint64_t bytes) {
-  other_memory_bytes_ = static_cast<int64_t>(bytes) - static_cast<int64_t>(table_.memory_bytes());
-}
-
-// With many peers, routes come in faster than we send them on. A peer that is reading must not be closed for
-// a backlog that is our doing, so new changes wait if the backlogs that they would cause may not fit.
-bool Speaker::must_send_first(const PeerContext& context) const {
-  const uint64_t backlog_bytes = table_.impending_backlog_bytes();
-  if (backlog_bytes == 0 || context.memory_bytes() + backlog_bytes <= memory_limit()) return false;
-  return std::ranges::any_of(
-      peers_, [&](const Peer& peer) { return !is_paced(peer) && peer.can_send_updates(table_); });
-}
-
 // Reading is paced by sending, or one peer's flapping would keep all others from ever being sent anything. A
 // peer whose window is closed holds up nobody.
 bool Speaker::is_behind_with_sending(uint32_t backbone_allowance) const {
@@ -53,21 +41,6 @@ bool Speaker::is_behind_with_sending(uint32_t backbone_allowance) const {
     return (backbone_allowance != 0 || !is_paced(peer)) && peer.can_send_updates(table_) &&
            table_.is_behind(peer.id());
   });
-}
-
-// Backlogs grow with withdrawals too, so closing the sessions that send routes would not bound them.
-// So over the memory limit one with a backlog is closed: the one that has not read for longest. Returns true
-// while one is being freed, and nothing that could add to the others may run.
-bool Speaker::shed_backlogs(PeerContext& context) {
-  if (context.memory_bytes() <= memory_limit() || peers_.empty()) return false;
-  if (table_.is_freeing_backlogs()) return true;
-  const auto last_read = [&](const Peer& peer) {
-    return peer.has_backlog(table_) ? peer.session().established()->last_progress() : kNever;
-  };
-  Peer& slowest = *std::ranges::min_element(peers_, {}, last_read);
-  if (!slowest.has_backlog(table_)) return false;
-  slowest.stop_for_memory(context);
-  return true;
 }
 
 void Speaker::read(PeerContext& context) {

@@ -47,6 +47,7 @@ void note_in_backlog(TableState& table, PeerId peer, const Prefix& prefix, PathI
     value = backlog_value(before);
     table.paths.retain(before);
     ++table.backlogs;
+    table.pinned_by_backlogs += table.paths.pinned_bytes(before);
     table.note_change({peer}, prefix, false, true);
   } else if (table.paths.same_offer(backlog_path(value), after)) {
     // Back to what the peer has. Without this, prefixes that come and go would pile up for ever.
@@ -115,6 +116,7 @@ std::optional<Held<PathId>> take_from_backlog(TableState& table, PeerId peer, co
   backlog.erase(prefix);
   table.backlog_bytes += backlog.allocated_bytes();
   --table.backlogs;
+  table.pinned_by_backlogs -= table.paths.pinned_bytes(backlog_path(value));
   table.note_change({peer}, prefix, true, false);
   return Held<PathId>(table.paths, backlog_path(value));
 }

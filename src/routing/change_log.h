@@ -33,6 +33,8 @@ class ChangeLog {
   [[nodiscard]] uint64_t end() const { return begin_ + size(); }
   [[nodiscard]] size_t size() const { return changes_ ? changes_->size() : 0; }
   [[nodiscard]] uint64_t memory_bytes() const { return memory_bytes_; }
+  // The most that the paths which were replaced can take.
+  [[nodiscard]] uint64_t pinned_bytes() const { return pinned_bytes_; }
 
   const Change& operator[](uint64_t number) const { return (*changes_)[number - begin_]; }
 
@@ -40,12 +42,14 @@ class ChangeLog {
     paths.retain(change.before);
     paths.retain(change.after);
     memory_bytes_ += change.memory_bytes();
+    pinned_bytes_ += paths.pinned_bytes(change.before);
     if (!changes_) changes_ = std::make_unique<std::deque<Change>>();
     changes_->push_back(std::move(change));
   }
 
   void pop(Paths& paths) {
     const Change& change = changes_->front();
+    pinned_bytes_ -= paths.pinned_bytes(change.before);
     paths.release(change.before);
     paths.release(change.after);
     memory_bytes_ -= change.memory_bytes();
@@ -70,6 +74,7 @@ class ChangeLog {
   std::unique_ptr<std::deque<Change>> changes_;  // null when idle, as even an empty deque takes 600 bytes
   uint64_t begin_ = 0;
   uint64_t memory_bytes_ = 0;
+  uint64_t pinned_bytes_ = 0;
 };
 
 }  // namespace perch::routing

@@ -255,7 +255,10 @@ class TableReceiver::Stream {
 
   void set_backlog(const Prefix& prefix, uint64_t value) {
     paths().retain(backlog_path(value));
-    paths().release(backlog_path(exchange(backlogs_[selected_], prefix, value)));
+    const PathId old = backlog_path(exchange(backlogs_[selected_], prefix, value));
+    table_->pinned_by_backlogs += paths().pinned_bytes(backlog_path(value));
+    table_->pinned_by_backlogs -= paths().pinned_bytes(old);
+    paths().release(old);
   }
 
   void gather_slice() {

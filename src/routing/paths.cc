@@ -51,6 +51,12 @@ Held<Id> Paths::add(T value, auto&& complete) {
           })};
 }
 
+uint64_t Paths::pinned_bytes(PathId id) const {
+  if (id == kNoPath) return 0;
+  const Path& path = (*this)[id];
+  return cost(path) + cost((*this)[path.source]) + cost((*this)[path.received]);
+}
+
 Held<SourceId> Paths::intern(const Source& source) {
   return add<SourceId>(source, [](Source&) {});
 }

@@ -287,6 +287,8 @@ class Paths {
   [[nodiscard]] bool same_offer(PathId a, PathId b) const;
 
   [[nodiscard]] uint64_t memory_bytes() const { return memory_bytes_; }
+  // The part of that which a reference to the path may be all that keeps.
+  [[nodiscard]] uint64_t pinned_bytes(PathId path) const;
   [[nodiscard]] uint64_t allocated_bytes() const;
   bool dismantle();
 

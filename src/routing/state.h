@@ -17,8 +17,9 @@ struct TableState : Ledger {
   ChangeLog log;
   Feeds feeds;
   bool feeds_by_attributes = true;
-  uint64_t routes = 0;    // the sum of the peers' tallies
-  uint64_t backlogs = 0;  // the sum of their backlogs' sizes, and of their early prefixes
+  uint64_t routes = 0;              // the sum of the peers' tallies
+  uint64_t backlogs = 0;            // the sum of their backlogs' sizes, and of their early prefixes
+  uint64_t pinned_by_backlogs = 0;  // the most that their paths can take
 
   Cost spent = 0;  // by this copy, so only differences may affect behaviour
 

@@ -241,9 +241,11 @@ bool Table::is_sweeping(PeerId peer) const {
   return state_->peer(peer).out.sweeping() || state_->peer(peer).feeding;
 }
 
-bool Table::has_backlog(PeerId peer) const {
-  const Feed* feed = feed_of(*state_, peer);
-  return !state_->peer(peer).backlog.empty() || (feed != nullptr && !feed->early.empty());
+bool Table::holds_queues(PeerId id) const {
+  const Peer& peer = state_->peer(id);
+  const Feed* feed = feed_of(*state_, id);
+  return !peer.backlog.empty() || (feed != nullptr && !feed->early.empty()) ||
+         (state_->log.size() > 0 && peer.out.cursor == state_->log.begin());
 }
 
 uint64_t Table::impending_backlog_bytes() const {
@@ -258,7 +260,10 @@ bool Table::is_behind(PeerId id) const {
   return !peer.backlog.empty() || state_->log.end() - peer.out.cursor > kMostUnreadChanges;
 }
 
-bool Table::has_backlogs() const { return state_->backlogs > 0; }
+uint64_t Table::queued_bytes() const {
+  return state_->log.memory_bytes() + state_->log.pinned_bytes() + kBacklogBytes * state_->backlogs +
+         state_->pinned_by_backlogs;
+}
 
 Cost Table::spent() const { return state_->spent; }
 

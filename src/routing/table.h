@@ -88,8 +88,10 @@ class Table {
 
   // The most that backlogs could take if the change log overflowed; zero unless it is about to.
   [[nodiscard]] uint64_t impending_backlog_bytes() const;
-  [[nodiscard]] bool has_backlogs() const;
-  [[nodiscard]] bool has_backlog(PeerId peer) const;  // it has been too slow for the change log or its feed
+  // The most that the change log and the backlogs take of memory_bytes(), with the old paths that they keep.
+  [[nodiscard]] uint64_t queued_bytes() const;
+  // It has a backlog, prefixes that overtook its feed, or the oldest change of the log still to read.
+  [[nodiscard]] bool holds_queues(PeerId peer) const;
 
   // --- Long work
 

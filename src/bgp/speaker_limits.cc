@@ -1,0 +1,78 @@
+// Which session goes when the customer is over its limit on routes or memory: the one that holds the excess.
+
+#include "bgp/speaker.h"
+
+namespace perch::bgp {
+namespace {
+
+// What waits to be sent is our doing as much as the peers', so it is free up to this part of the limit.
+constexpr uint64_t kFreeQueueShare = 8;
+
+// If every table on a full host grew by this much, they would still fit into the tenth that is left.
+uint64_t growth_on_a_full_host(uint64_t bytes) { return (256 << 10) + bytes / 32; }
+
+}  // namespace
+
+void Speaker::set_host_full(bool full) {
+  if (!full) return size_when_host_filled_.reset();
+  if (!size_when_host_filled_) size_when_host_filled_ = table_.memory_bytes();
+}
+
+void Speaker::set_memory_in_use(uint64_t bytes) {
+  other_memory_bytes_ = static_cast<int64_t>(bytes) - static_cast<int64_t>(table_.memory_bytes());
+}
+
+Budget Speaker::budget() const {
+  const config::Limits& limits = config_->outline().customer.limits;
+  const uint64_t limit = uint64_t{limits.memory_mb} << 20;
+  Budget budget{limits.routes, limit, limit / kFreeQueueShare, other_memory_bytes_};
+  if (!size_when_host_filled_) return budget;
+  const uint64_t growth = growth_on_a_full_host(*size_when_host_filled_);
+  const int64_t ceiling = static_cast<int64_t>(*size_when_host_filled_ + growth) + other_memory_bytes_;
+  budget.memory_bytes = std::min<uint64_t>(limit, std::max<int64_t>(ceiling, 0));
+  budget.free_queue_bytes = std::min(budget.free_queue_bytes, growth);
+  return budget;
+}
+
+// With many peers, routes come in faster than we send them on. A peer that is reading must not be closed for
+// a backlog that is our doing, so new changes wait if the backlogs that they would cause may not fit.
+bool Speaker::must_send_first(const PeerContext& context) const {
+  const uint64_t backlog_bytes = table_.impending_backlog_bytes();
+  if (backlog_bytes == 0 || context.usage().has_room_for(backlog_bytes)) return false;
+  return std::ranges::any_of(
+      peers_, [&](const Peer& peer) { return !is_paced(peer) && peer.can_send_updates(table_); });
+}
+
+// Queues grow with withdrawals too, so closing the sessions that send routes would not bound them. So one
+// that holds them is closed: the one that has not read for longest, unless it is waiting for us. Returns true
+// while a backlog is being freed, and nothing that could add to the others may run.
+bool Speaker::shed_slow_readers(PeerContext& context) {
+  if (!context.usage().is_over_by_queues() || peers_.empty()) return false;
+  if (table_.is_freeing_backlogs()) return true;
+  const auto last_read = [&](const Peer& peer) {
+    const bool is_slow = peer.holds_queues(table_) && !peer.can_send_updates(table_);
+    return is_slow ? peer.session().established()->last_progress() : kNever;
+  };
+  Peer& slowest = *std::ranges::min_element(peers_, {}, last_read);
+  if (last_read(slowest) == kNever) return false;
+  slowest.stop_for_limit(context);
+  return true;
+}
+
+// An excess can be judged only once the table has settled, as routes that are on their way out may be all of
+// it. It is that of the peer whose UPDATE made it or, if a limit was lowered, of the one with the most
+// routes.
+void Speaker::enforce_limits(PeerContext& context) {
+  const Usage usage = context.usage();
+  if (usage.is_over_by_queues() || (usage.is_over() && table_.has_work())) return;
+  for (Peer& peer : peers_) {
+    if (peer.take_overstep() && usage.is_over()) return peer.stop_for_limit(context);
+  }
+  if (!limits_lowered_ || peers_.empty()) return;
+  const auto routes_of = [&](const Peer& peer) { return peer.retired() ? 0 : peer.received_routes(table_); };
+  Peer& largest = *std::ranges::max_element(peers_, {}, routes_of);
+  limits_lowered_ = usage.is_over() && routes_of(largest) != 0;
+  if (limits_lowered_) largest.stop_for_limit(context);
+}
+
+}  // namespace perch::bgp
