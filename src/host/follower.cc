@@ -29,6 +29,8 @@ Time Follower::poll(Time now, Epoch epoch, const ownership::Process& owner) {
   if (state_ == State::copying) return judge_source_at_;
   if (state_ == State::following) return kNever;
   if (now < ask_at_) return ask_at_;
+  if (is_out_of_room_ && host_.room.is_full(now)) return ask_at_ = now + kRetryAfterError;
+  is_out_of_room_ = false;
 
   state_ = State::asked;
   stream_ = host_.channels.open(owner_, Lane::journal);
@@ -129,7 +131,31 @@ std::optional<ownership::Marker> Follower::work(Time now) {
   } else if (download_ && download_->due_at() <= now) {
     add_chunk(now);
   }
+  if (outgrows_host(now)) stop_for_room();
   return queue_.empty() ? std::exchange(marker_, std::nullopt) : std::nullopt;
+}
+
+// The allowance is larger than an owner's on a full host, so that with both hosts full the session that grows
+// goes, and the shadow stays.
+bool Follower::outgrows_host(Time now) {
+  if (!host_.room.is_full(now)) {
+    size_when_host_filled_.reset();
+    return false;
+  }
+  const sandbox::Sandbox* copy = holding_.sandbox();
+  const uint64_t size =
+      (copy != nullptr ? copy->summary().memory_bytes : 0) + (download_ ? bytes_copied_ : 0);
+  if (!size_when_host_filled_) size_when_host_filled_ = size;
+  return size > *size_when_host_filled_ + *size_when_host_filled_ / 16 + (1 << 20);
+}
+
+// The copy that it has stays, and falls behind. The leader then finds the customer another shadow.
+void Follower::stop_for_room() {
+  spdlog::warn("event=out_of_room customer={}", raw(customer_));
+  is_out_of_room_ = true;
+  queue_.clear();
+  download_.reset();
+  unsubscribe();
 }
 
 void Follower::report_room(Time now) {

@@ -55,6 +55,8 @@ class Follower {
   void judge_source(Time now);
   void add_chunk(Time now);
   void report_room(Time now);
+  bool outgrows_host(Time now);
+  void stop_for_room();
   bool replay_one(Time now);
   void retry(Time now, Duration after);
   void unsubscribe();
@@ -67,6 +69,8 @@ class Follower {
   ownership::Process owner_;
   State state_ = State::idle;
   bool said_cramped_ = false;
+  std::optional<uint64_t> size_when_host_filled_;
+  bool is_out_of_room_ = false;  // it follows no more until the host has room
   runtime::StreamId stream_{};
   Request request_{};
   Time ask_at_{};
