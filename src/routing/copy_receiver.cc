@@ -33,6 +33,8 @@ bool is_well_formed(const LocalRoutes::value_type& route) {
          std::ranges::adjacent_find(sources, std::greater_equal(), &Source::name) == sources.end();
 }
 
+bool is_well_formed(const config::Term& term) { return term.action <= config::Action::next; }
+
 bool is_well_formed(const Inbound& in) {
   return in.flush_below <= in.generation && in.tag_below <= in.generation && in.generation < kMostGenerations;
 }
@@ -159,7 +161,10 @@ class TableReceiver::Stream {
   // They are checked by the path that uses them.
   Held<AttributesId> read_attributes() { return paths().intern(PackedAttributes(in_.get<Bytes>())); }
 
-  Held<EditId> read_edit() { return paths().intern(in_.get<Edit>()); }
+  Held<EditId> read_edit() {
+    auto edit = in_.get<Edit>();
+    return in_.ok() ? paths().intern(std::move(edit)) : Held<EditId>();
+  }
 
   Held<PathId> read_path() {
     const Path path{read_name<SourceId>(), read_name<AttributesId>(), read_name<EditId>(),
@@ -193,7 +198,9 @@ class TableReceiver::Stream {
   }
 
   void read_prefix_list() {
-    const PrefixList list(in_.get<config::PrefixList>());
+    const auto source = in_.get<config::PrefixList>();
+    if (!in_.ok()) return;
+    const PrefixList list(source);
     prefix_lists_.emplace(list.digest(), list);
   }
 
@@ -204,6 +211,8 @@ class TableReceiver::Stream {
       if (list == prefix_lists_.end()) return in_.require(false);
       definition.prefix_lists.push_back(list->second);
     }
+    in_.require(std::ranges::all_of(definition.terms, [](const auto& term) { return is_well_formed(term); }));
+    if (!in_.ok()) return;
     const Policy policy(std::move(definition));
     policies_.emplace(policy.digest(), policy);
   }
@@ -275,8 +284,9 @@ class TableReceiver::Stream {
     Reader prefixes(change.prefixes);
     for (; in_.ok() && !prefixes.empty() && change.count < Change::kMostPrefixes; ++change.count) {
       const uint8_t length = prefixes.u8();
+      if (length > address_bits(change.family)) return in_.require(false);
       const Prefix prefix{IpAddress::from(change.family, prefixes.take(leading_bytes(length))), length};
-      in_.require(length <= address_bits(change.family) && prefix == prefix.network());
+      in_.require(prefix == prefix.network());
       change.shortest = std::min(change.shortest, length);
     }
     in_.require(prefixes.ok() && prefixes.empty() && change.count > 0);
@@ -289,6 +299,7 @@ class TableReceiver::Stream {
     ended_ = true;
     forget(SIZE_MAX);
     table_->load(in_, policies_);
+    if (!in_.ok()) return;
     const bool had_old_policies = table_->has_old_policies;
     table_->count_policies();
     table_->has_old_policies = had_old_policies;
@@ -301,7 +312,7 @@ class TableReceiver::Stream {
     for (const Peer& peer : table_->peers) in_.require(is_well_formed(peer, table_->log));
     for (const auto& route : table_->unwritten_routes) in_.require(is_well_formed(route));
     for (const Prefix& prefix : table_->local_prefixes) in_.require(prefix == prefix.network());
-    in_.require(tallies_agree() && hand_out_backlogs() && resume_feeds());
+    in_.require(in_.ok() && tallies_agree() && hand_out_backlogs() && resume_feeds());
   }
 
   bool tallies_agree() {

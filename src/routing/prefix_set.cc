@@ -9,7 +9,10 @@ namespace {
 // A counting sort.
 std::vector<uint32_t> shortest_first(const std::vector<config::PrefixRange>& ranges) {
   std::array<uint32_t, 130> starts{};
-  for (const config::PrefixRange& range : ranges) ++starts[range.prefix.length + 1];
+  for (const config::PrefixRange& range : ranges) {
+    PERCH_CHECK(range.prefix.length <= address_bits(range.prefix.family()));
+    ++starts[range.prefix.length + 1];
+  }
   std::partial_sum(starts.begin(), starts.end(), starts.begin());
   std::vector<uint32_t> order(ranges.size());
   for (uint32_t index = 0; index < ranges.size(); ++index)

@@ -46,7 +46,7 @@ struct Configure {
     if constexpr (Archive::kLoading) {
       auto router = a.template get<config::Router>();
       a.require(a.ok() && is_complete(router));
-      config = std::make_shared<const config::Packed>(std::move(router));
+      config = std::make_shared<const config::Packed>(a.ok() ? std::move(router) : config::Router());
     } else {
       a(config->unpack());
     }
