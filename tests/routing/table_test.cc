@@ -221,6 +221,37 @@ TEST_F(TableTest, AFirstFeedEndsThoughItsBacklogFillsEveryPull) {
   EXPECT_EQ(sent.routes.size(), 1000u);
 }
 
+TEST_F(TableTest, AChangeOfPolicyReachesAPeerThatReadsOnlyAsFastAsChangesCome) {
+  AdjRibOut sent;
+  const PeerId reader = add_reader(sent);
+  const PeerId peer = add_peer();
+  feed(peer, 1000);
+  announce(peer, through({1}));
+  sent.catch_up(table, reader);
+  const config::Term reject{.match = {.prefixes = {{kPrefix, 24, 24}}}, .action = config::Action::reject};
+  table.set_export_view(reader, view_of(policy_of({reject, {}})));
+  feed(peer, 10, 2);
+  for (uint32_t round = 3; round < 2000 && table.is_sweeping(reader); ++round) {
+    feed(peer, 10, round);
+    sent.pull(table, reader, 10);
+  }
+  EXPECT_FALSE(sent.routes.contains(kPrefix));
+}
+
+TEST_F(TableTest, ARevisitEndsThoughOtherRoutesAreFlushedWithoutEnd) {
+  const PeerId peer = add_peer();
+  const PeerId flapping = add_peer();
+  feed(peer, 10'000);
+  table.set_import_rules(peer, {});
+  for (int slice = 0; slice < 1000 && table.is_revising(); ++slice) {
+    announce(flapping, through({2}), {slash24(0), kPrefix});
+    table.flush(flapping, Family::ipv4);
+    table.work();
+  }
+  EXPECT_FALSE(table.is_revising());
+  EXPECT_EQ(table.counts(peer, Family::ipv4).accepted, 0u);
+}
+
 TEST_F(TableTest, AChangeOfPolicySendsOnlyTheDifferenceAndInSlices) {
   AdjRibOut sent;
   const PeerId reader = add_reader(sent);
