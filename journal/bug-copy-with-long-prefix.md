@@ -1,0 +1,16 @@
+# A copy with a prefix longer than 128 wrote past an array on the receiving host's stack
+
+Bug G12. Fixed.
+
+**How it showed.** `table_copy_fuzz` found it under the sanitizers.
+
+**Cause.** The loader did refuse the length, but the receiver compiled the prefix list, or the policy, before it asked
+whether loading had failed.
+
+**Fix.** A prefix list, a policy, an edit, the ledger and a config are each used only if they loaded whole. A term's
+action must be a known one, and `PrefixSet` asserts its lengths.
+
+**Test.** `tests/routing/malformed_copy_test.cc`: `MalformedCopy.*`, which needs no sanitizer.
+`tests/routing/corpus/table_copy_fuzz/prefix-longer-than-128`.
+
+**Cost.** None known.
