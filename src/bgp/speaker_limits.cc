@@ -50,11 +50,10 @@ bool Speaker::shed_slow_readers(PeerContext& context) {
   if (!context.usage().is_over_by_queues() || peers_.empty()) return false;
   if (table_.is_freeing_backlogs()) return true;
   const auto last_read = [&](const Peer& peer) {
-    const bool is_slow = peer.holds_queues(table_) && !peer.can_send_updates(table_);
-    return is_slow ? peer.session().established()->last_progress() : kNever;
+    return peer.holds_queues(table_) ? peer.session().established()->last_progress() : kNever;
   };
   Peer& slowest = *std::ranges::min_element(peers_, {}, last_read);
-  if (last_read(slowest) == kNever) return false;
+  if (!slowest.holds_queues(table_) || slowest.can_send_updates(table_)) return false;
   slowest.stop_for_limit(context);
   return true;
 }

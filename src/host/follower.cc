@@ -128,10 +128,10 @@ std::optional<ownership::Marker> Follower::work(Time now) {
   if (!queue_.empty()) {
     if (replay_one(now)) host_.channels.send(stream_, {customer_, Applied{holding_.journal().head()}});
     report_room(now);
+    if (outgrows_host(now)) stop_for_room();
   } else if (download_ && download_->due_at() <= now) {
     add_chunk(now);
   }
-  if (outgrows_host(now)) stop_for_room();
   return queue_.empty() ? std::exchange(marker_, std::nullopt) : std::nullopt;
 }
 
@@ -142,9 +142,8 @@ bool Follower::outgrows_host(Time now) {
     size_when_host_filled_.reset();
     return false;
   }
-  const sandbox::Sandbox* copy = holding_.sandbox();
-  const uint64_t size =
-      (copy != nullptr ? copy->summary().memory_bytes : 0) + (download_ ? bytes_copied_ : 0);
+  const sandbox::Summary summary = holding_.sandbox()->summary();
+  const uint64_t size = summary.memory_bytes - summary.overhead_bytes;
   if (!size_when_host_filled_) size_when_host_filled_ = size;
   return size > *size_when_host_filled_ + *size_when_host_filled_ / 16 + (1 << 20);
 }
@@ -154,7 +153,6 @@ void Follower::stop_for_room() {
   spdlog::warn("event=out_of_room customer={}", raw(customer_));
   is_out_of_room_ = true;
   queue_.clear();
-  download_.reset();
   unsubscribe();
 }
 
@@ -193,6 +191,7 @@ void Follower::add_chunk(Time now) {
   }
   spdlog::info("event=copied customer={} bytes={}", raw(customer_), bytes_copied_);
   holding_.replace(std::move(built->sandbox), built->position);
+  size_when_host_filled_.reset();  // the leader has planned for the copy as it is
   retry(now, kAtOnce);
 }
 

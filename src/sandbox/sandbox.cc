@@ -92,12 +92,11 @@ uint32_t Sandbox::work(Time now, uint32_t backbone_allowance, Output out, Format
                        bool room_for_feeds) {
   if (!has_work(backbone_allowance > 0)) return 0;
   // What we allocate for our own ends is the host's to bear, and must not cost the customer a session.
-  const routing::Table& table = state_->control.table();
-  const uint64_t memory_bytes =
-      summary().memory_bytes - table.overhead_bytes() - state_->control.speaker().summary().monitor_bytes;
+  const Summary used = summary();
+  const uint64_t memory_bytes = used.memory_bytes - used.overhead_bytes;
   // The host has planned for no more than the customer's limit, though.
-  room_for_feeds &=
-      memory_bytes + table.feed_index_bytes() <= uint64_t{config().outline().customer.limits.memory_mb} << 20;
+  room_for_feeds &= memory_bytes + state_->control.table().feed_index_bytes() <=
+                    uint64_t{config().outline().customer.limits.memory_mb} << 20;
   const input::Work work{.backbone_allowance = backbone_allowance,
                          .memory_kb = static_cast<uint32_t>(memory_bytes >> 10),
                          .feeds_by_attributes = format >= kFeedFormat && room_for_feeds,
@@ -197,6 +196,7 @@ Summary Sandbox::summary() const {
           .routes = control.table().routes(),
           .memory_bytes = sizeof(State) + control.table().allocated_bytes() + bgp.memory_bytes +
                           control.links().memory_bytes(),
+          .overhead_bytes = control.table().overhead_bytes() + bgp.monitor_bytes,
           .packets = state_->forwarder.meters().forwarded,
           .sessions = bgp.sessions,
           .established = bgp.established,

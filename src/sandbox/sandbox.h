@@ -34,7 +34,8 @@ struct Summary {
   Revision revision{};  // in effect: every route has been through this revision's policies
   uint64_t routes = 0;
   uint64_t memory_bytes = 0;
-  uint64_t packets = 0;  // forwarded, ever
+  uint64_t overhead_bytes = 0;  // the part of that for outgoing copies, a feed's index and the collector
+  uint64_t packets = 0;         // forwarded, ever
   uint32_t sessions = 0;
   uint32_t established = 0;
   bool recovering = false;  // from restart() until every peer has been sent End-of-RIB
