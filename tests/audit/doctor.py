@@ -32,8 +32,9 @@ class Doctor:
         run = {"where": 0, "place": "frr", "customer": 0, "flow": 0, "first": 0, "count": 1} | facts
         self._diary["traffic"][-1]["arrived"].append(list(run.values()))
 
-    def _lose_the_first_second(self):
-        self._diary["traffic"][0]["arrived"].clear()
+    def _lose_the_first(self, seconds):
+        for entry in self._diary["traffic"][:seconds]:
+            entry["arrived"].clear()
 
     def _change_capture(self, peer, change):
         key = "edge-0", peer if peer in plan.REFLECTORS else f"{peer}-0"
@@ -84,6 +85,16 @@ class Doctor:
 
     def linearizable__a_value_from_nowhere(self):
         self._last_read(plan.SHARED[0])[plan.SHARED[0]] = 10**6
+
+    def undone__a_write_that_was_given_up_replaces_a_later_one(self):
+        given_up = [write for write in self._diary["write"] if write["keys"] == [plan.LATE] and write["outcome"] == "unknown"][0]
+        self._last_read(plan.LATE)[plan.LATE] = given_up["value"]
+
+    def late_request__one_without_a_ticket_is_taken(self):
+        self._diary["late"].append({"at": self._start, "what": "undrain", "has_ticket": False, "status": 200})
+
+    def members__hold_different_data(self):
+        self._diary["members"].append({"start": self._start, "at": self._start, "revision": 7, "digests": {"a": "1", "b": "2"}})
 
     def revisions__one_is_used_twice(self):
         self._writes[1]["revision"] = self._writes[0]["revision"]
@@ -148,6 +159,9 @@ class Doctor:
     def access__etcd_answers_a_host(self):
         self._attempt("etcd with a host's certificate", status=200)
 
+    def revived_token__after_a_restore(self):
+        self._diary["revived"].append({"at": self._start, "how": "the loss of disks", "status": 200})
+
     def secret__a_password_is_shown(self):
         self._attempt("an admin reads the config", status=200, password=True)
 
@@ -160,29 +174,46 @@ class Doctor:
 
     def loss__with_no_fault(self):
         self._only_faults()
-        self._lose_the_first_second()
+        self._lose_the_first(1)
 
     def loss__for_long_after_one_host_crashed(self):
         owners = [seen["owner"] for seen in self._diary["seats"] if seen["customer"] == self.customer.name]
         self._only_faults({"down": owners[:1], "start": self._start - 1})
-        self._lose_the_first_second()
+        self._lose_the_first(1)
 
     def loss__while_all_controllers_have_no_power(self):
         self._only_faults(outside=[{"power_loss": self._layout.controllers}])
-        self._lose_the_first_second()
+        self._lose_the_first(1)
 
     def loss__while_hosts_are_cut_off_from_the_controllers(self):
         self._only_faults(outside=[{"partition": [self._layout.hosts, self._layout.controllers]}])
-        self._lose_the_first_second()
+        self._lose_the_first(1)
 
     def loss__while_another_customer_floods(self):
         self._only_faults({"flooding": self.customer.rival.name})
-        self._lose_the_first_second()
+        self._lose_the_first(1)
 
     def loss__for_a_second_after_a_gate_crashed(self):
         self._place()
         self._only_faults({"down": ["io-0"]})
-        self._lose_the_first_second()
+        self._lose_the_first(1)
+
+    def ownerless__after_a_gate_and_a_shadow_were_killed(self):
+        self._only_faults({"what": "kill_gate_and_shadow", "down": ["io-0", "host-1"]})
+        self._lose_the_first(20)
+
+    def rebuilding__packets_are_dropped_meanwhile(self):
+        self._only_faults({"what": "kill_customers_hosts", "down": ["host-0", "host-1"]})
+        self._lose_the_first(2)
+
+    def unprotected__a_shadow_that_is_cut_off_is_kept(self):
+        self._only_faults({"what": "cut_owner_from_shadow", "cut": [("host-0", "host-1")]})
+        self._place({"protected": False})
+
+    def unsafe_drain__takes_the_last_standby(self):
+        self._only_faults({"down": ["io-2"]})
+        self._place(*[{}] * 7, {"protected": False, "standby": None})
+        self._diary["drain"].append({"machine": "io-1", "start": self._start + 5, "at": self._start + 7, "status": 0, "left": []})
 
     def epochs__go_back(self):
         self._place({"epoch": 6})
@@ -303,6 +334,9 @@ class Doctor:
         last = self._diary["reflector"][-1]
         self._diary["reflector"].append(last | {"start": last["at"] + 130, "at": last["at"] + 130})
 
+    def storm__holds_up_a_withdrawal(self):
+        self._diary["storm"].append({"at": self._end, "was_there": True, "lost_a_session": False, "withdrawn": 0, "held_until": 125})
+
     def final_tables__a_route_is_missing(self):
         self._diary["end"][0]["tables"][self.customer.name]["reflector-frr"].pop()
 
@@ -386,6 +420,9 @@ class Doctor:
         self._only_faults({"what": "cut_uplink", "cut": [("io-0", "edge-0")]})
         self._diary["drain"] = [drain for drain in self._diary["drain"] if drain["machine"] != "io-0"]
         self._diary["status"] = [{"start": self._start + n, "at": self._start + n, "verdict": "healthy"} for n in range(20)]
+
+    def false_health__an_etcd_member_hangs(self):
+        self._diary["hung_member"].append({"machine": "controller-1", "start": self._start - 60, "until": self._end})
 
     def died__a_host(self):
         self._diary["died"].append({"at": self._start, "machine": "host-0", "status": -6})

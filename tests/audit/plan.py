@@ -46,6 +46,7 @@ BY_COMMAND = "audit-by-command"  # written with `perch apply`, which repeats req
 PAPER = SHARED + PAIR + [BY_COMMAND]
 ON_TRIAL = "on-trial"  # written with changes that await confirmation
 EXPENDABLE = "expendable"  # never read, and written even while writes may be lost with most of the disks
+LATE = "late"  # written with requests that were given up, and arrive after the next
 CONFIRM_WITHIN_S = 1
 ENDINGS = ["lapse", "confirm", "rollback"]
 
@@ -94,6 +95,10 @@ class Customer:
         return (routes | set(self.bulk_routes() if place != "bird" else [])) - ({NOT_EXPORTED} if place == "frr" else set())
 
 
+class Stormy(Customer):
+    name = "stormy"  # not one of those that must have their sessions for the site to be well
+
+
 CUSTOMERS = [Customer(0, 50), Customer(1, 500, md5=True), Customer(2, 20000), Customer(3, 50, hold_s=3),
              Customer(4, 5000), Customer(5, 50, md5=True), Customer(6, 500), Customer(7, 50, hold_s=3)]
 
@@ -102,6 +107,11 @@ GUEST = Customer(8, 0, hold_s=30)
 GUEST_ROUTE_LIMIT = 100
 MISDEEDS = ["max_prefix", "silent_bfd", "route_limit"]
 GUEST_STEP_S = 3  # for a misdeed or a deletion to have its effect
+
+# And one is there only for a storm of updates, with all its routers on one circuit.
+STORMY = Stormy(9, 0, hold_s=90)
+STORMY_SANDBOX = "10.0.1.1"
+STORMY_ROUTERS = {f"10.0.1.{2 + n}": BIRD_AS + n for n in range(14)}
 
 
 class Layout:
@@ -126,7 +136,7 @@ class Layout:
         self.large = large
 
     def edge_of(self, customer):
-        return self.edges[0 if customer == GUEST else customer.index * len(self.edges) // len(self.customers)]
+        return self.edges[0 if customer in (GUEST, STORMY) else customer.index * len(self.edges) // len(self.customers)]
 
     def customers_at(self, edge):
         return [each for each in self.customers if self.edge_of(each) == edge]

@@ -71,11 +71,41 @@ def test_one_failure_excuses_a_failover_and_no_reset(what, others):
     excuses(down("io-0"), NO_CONTROLLERS, changes=[UNPROTECTED]),
     excuses(down("io-0"), NO_CONTROLLERS, stalls=[stall("io-0", 70, 0.06)]),
     excuses(down("host-0"), cut(["io-0"], ["host-1"])),
-    excuses(cut(["io-0"], LAYOUT.nodes, "loss")),
+    excuses(cut(["io-0", "host-4"], LAYOUT.nodes), cut(["host-0"], ["io-1"])),
 ], ids=["gate and shadow", "both hosts", "both gates and the controllers", "unprotected", "the standby may be used up",
-        "a node and a link", "heavy loss"])
+        "a node and a link", "no gate with enough hosts"])
 def test_more_than_that_excuses_a_reset(made):
     assert made.allow_reset(CUSTOMER, FAULT_AT + 3)
+
+
+@pytest.mark.parametrize("far_ends", [LAYOUT.nodes, ["host-0"], ["edge-0"]], ids=["a node", "a link", "an uplink"])
+def test_heavy_loss_excuses_lost_packets_and_no_reset(far_ends):
+    made = excuses(cut(["io-0"], far_ends, "loss") | {"percent": 50})
+    assert (seconds_of_loss(made), made.allow_reset(CUSTOMER, FAULT_AT + 3)) == (15, False)
+    assert not made.allow_loss(CUSTOMER, FAULT_AT + 3, by_a_failover=False)
+
+
+def test_a_partition_that_leaves_gate_and_shadow_together_excuses_only_a_failover():
+    made = excuses(cut(["io-0", "host-1"], LAYOUT.nodes))
+    assert (seconds_of_loss(made), made.allow_reset(CUSTOMER, FAULT_AT + 3)) == (1, False)
+    assert excuses(cut(["io-0", "host-1"], LAYOUT.nodes), changes=[UNPROTECTED]).allow_reset(CUSTOMER, FAULT_AT + 3)
+
+
+@pytest.mark.parametrize("protected", [True, False])
+def test_a_second_fault_is_a_first_once_the_customer_is_protected_again(protected):
+    repaired = {"not_before": 82, "at": 83, "shadow": "host-2", "epoch": 14, "protected": protected}
+    made = excuses(down("host-1", start=80, at=80), down("host-0"), changes=[repaired])
+    assert made.allow_reset(CUSTOMER, FAULT_AT + 3) != protected
+
+
+def test_both_hosts_may_stall_for_much_less_than_the_hold_time():
+    stalled = down("host-0", "host-1", what="stall_customers_hosts")
+    assert [excuses(stalled, for_s=for_s).allow_reset(CUSTOMER, FAULT_AT + 3) for for_s in (2, 6)] == [False, True]
+
+
+def test_only_cuts_at_one_controller_let_config_through():
+    assert excuses(cut(["controller-0"], LAYOUT.forwarders)).lets_config_through(FAULT_AT + 3)
+    assert not excuses(cut(LAYOUT.controllers, ["host-0"])).lets_config_through(FAULT_AT + 3)
 
 
 def test_two_faults_do_not_add_up_if_the_site_was_well_between_them():
@@ -108,7 +138,7 @@ def test_a_failover_may_take_as_much_longer_as_a_member_waited_for_a_core():
     assert seconds_of_loss(excuses(down("io-0"), stalls=[stall("io-1", FAULT_AT + 0.1, 0.1)])) == 0.2
 
 
-@pytest.mark.parametrize("epoch, seconds", [(14, 0), (18, 1)])
+@pytest.mark.parametrize("epoch, seconds", [(14, 0), (18, 1), (10_000_000, 0)])
 def test_only_a_term_that_no_look_showed_may_have_been_anywhere(epoch, seconds):
     later = {"not_before": 99, "at": 102, "epoch": epoch}
     assert seconds_of_loss(excuses(down("host-4"), changes=[later])) == seconds

@@ -1,11 +1,13 @@
 """Promise 1, and what docs/api.md says of reads, writes and errors."""
 
+import bisect
 import collections
 import itertools
 import math
 
 from .. import plan
 from . import policies
+from .excuses import LOSES_WRITES
 from .record import Violation
 
 IN_EFFECT_S = 10
@@ -39,21 +41,28 @@ def non_linearizable(writes, reads):
             held_until, held = end, value
 
 
-def latest_effect(write):
-    return write["at"] if write["outcome"] == "ok" else math.inf
+def spans_of(record, key):
+    """When each write may have taken effect. One that was given up may still do so, but not after one that began later."""
+    writes = [write for write in record.diary["write"] if key in write["keys"]]
+    acknowledged = sorted((write["start"], write["at"]) for write in writes if write["outcome"] == "ok")
+    first_end = [*itertools.accumulate((at for _, at in reversed(acknowledged)), min, initial=math.inf)][::-1]
+    return {write["value"]: (write["start"], write["at"] if write["outcome"] == "ok" else
+                             first_end[bisect.bisect(acknowledged, (write["at"], math.inf))]) for write in writes}
 
 
 def check_linearizable(record):
-    writes, reads = collections.defaultdict(dict), collections.defaultdict(list)
-    for write in record.diary["write"]:
-        for key in write["keys"]:
-            writes[key][write["value"]] = write["start"], latest_effect(write)
+    reads = collections.defaultdict(list)
     for read in record.diary["read"]:
         for key, value in read["values"].items():
             reads[key].append((value, read["start"], read["at"]))
+    given_up = {write["value"] for write in record.diary["write"] if write["outcome"] == "unknown"}
     for key in reads:
-        for at, reason in non_linearizable(writes[key], reads[key]):
+        spans = spans_of(record, key)
+        for at, reason in non_linearizable(spans, reads[key]):
             yield Violation("config", "linearizable", at, f"{key}: {reason}")
+        for value, start, at in reads[key]:
+            if value in given_up and value in spans and spans[value][1] < start:
+                yield Violation("config", "undone", at, f"{key}: {value}, which was given up, replaced a later change")
 
 
 def check_revisions(record):
@@ -96,6 +105,23 @@ def check_refusals(record):
     return refusals_among(record, ((read["at"], value) for read in record.diary["read"] for value in read["values"].values()))
 
 
+def check_late_requests(record, excuses):
+    """A loss of disks takes the memory of tickets with it."""
+    for late in record.diary["late"]:
+        if late["status"] == 200 and not (late["has_ticket"] and excuses.has_lost_writes(late["at"])):
+            yield Violation("config", "late_request", late["at"],
+                            f"a late {late['what']}, {'with' if late['has_ticket'] else 'without'} a ticket, was taken")
+
+
+def check_members(record, excuses):
+    """Members that answer from before and after a loss of disks are not of one history."""
+    for look in record.diary["members"]:
+        straddles = any(fault["what"] in LOSES_WRITES and fault["start"] < look["at"] and look["start"] < fault["healed"]
+                        for fault in excuses.injected)
+        if len(set(look["digests"].values())) > 1 and not straddles:
+            yield Violation("config", "members", look["at"], f"etcd's members differ at revision {look['revision']}: {look['digests']}")
+
+
 def check_all_or_nothing(record):
     for read in record.diary["read"]:
         if set(plan.PAIR) <= set(read["values"]) and len({read["values"][key] for key in plan.PAIR}) > 1:
@@ -114,12 +140,13 @@ def changes_heard(story):
 def check_in_effect(story, excuses):
     """Peers hear of each acknowledged change, or of a later one, and never again of one that it replaced."""
     writes = {write["value"]: write for write in story.record.diary["write"] if story.name in write["keys"]}
+    spans = spans_of(story.record, story.name)
     for peer, heard in changes_heard(story):
         newest = None
         for at, value in heard:
             if value not in writes:
                 yield Violation("one_owner", "stray_route", at, f"{story.name} told {peer} of change {value}")
-            elif newest and latest_effect(writes[value]) < newest["start"]:
+            elif newest and spans[value][1] < newest["start"]:
                 yield Violation("config", "undone", at, f"{story.name} told {peer} of {value} after {newest['value']}")
             elif not newest or writes[value]["start"] > newest["start"]:
                 newest = writes[value]
@@ -134,7 +161,7 @@ def check_delay(story, excuses, peer, heard, writes):
             while later and later[0][1] < write["value"]:
                 later.popleft()
             seconds = range(int(write["at"]), int(later[0][0] if later else story.record.end))
-            if len(seconds) > IN_EFFECT_S and (calm := sum(map(excuses.is_calm, seconds))) > IN_EFFECT_S:
+            if len(seconds) > IN_EFFECT_S and (calm := sum(map(excuses.lets_config_through, seconds))) > IN_EFFECT_S:
                 yield Violation("config", "in_effect", write["at"],
-                                f"{peer} had not heard of {story.name}'s change {write['value']} after {calm} calm seconds")
+                                f"{peer} had not heard of {story.name}'s change {write['value']} after {calm} seconds with no excuse")
                 return

@@ -2,9 +2,10 @@
 
 A fault excuses nothing unless it hit the customer's gate, its owner, or the link between them or to the switch. If it is
 one failed machine or link, and the API had called the customer protected, it excuses lost packets for the time of a
-failover and no reset, whatever has become of the controllers. Otherwise it excuses a reset if it is more than one node
-failing cleanly: two faults, a loss of over 5%, a partly cut network, or a gate that fails while the controllers have no
-quorum. Drains, kills after a drain, replays, others' floods, and faults of clocks, shadows, standbys and controllers
+failover and no reset, whatever has become of the controllers. So does a partition that leaves enough of its nodes together,
+and a second fault once the API has called the customer protected again. A lossy node or link is one failure too, but
+excuses lost packets while it lasts. Otherwise a fault excuses a reset if it is more than one node failing: two faults, a
+partly cut network, or a gate that fails while the controllers have no quorum. Drains, kills after a drain, replays, others' floods, and faults of clocks, shadows, standbys and controllers
 excuse nothing. A node whose machine stalled for long enough to be given up counts as paused.
 """
 
@@ -25,17 +26,22 @@ FALSE_ALARM_S = 0.04  # a gate that stalls for longer may be replaced by its sta
 API_LAG_S = 0.3
 HOLD_S = 9  # a peer may take so long to find out
 CLOCKS_DIFFER_S = 0.05
-CHANGES_DISKS = {"empty_disk", "old_disk", "empty_a_minority_of_disks", "lose_most_disks"}
+NEWS_S = 3  # until the API shows all that a fault has done
+LOSES_WRITES = {"lose_most_disks", "outlive_the_others", "lose_all_disks"}
+CHANGES_DISKS = {"empty_disk", "old_disk", "empty_a_minority_of_disks", *LOSES_WRITES}
+KILLS = {"kill", "kill_gate_and_shadow", "kill_gate_and_owner", "kill_customers_hosts"}
 
 
 def hits(fault, nodes):
     return not nodes.isdisjoint(fault["down"]) or any(map(nodes.issuperset, fault["cut"]))
 
 
+def is_lossy(fault):
+    return "percent" in fault and bool(fault["cut"])
+
+
 def is_one_failure(harmful, machines, edge):
     """Among those machines: one link is cut, or one node is down or cut off from all the other nodes."""
-    if any(fault["what"] == "loss" and hits(fault, machines) for fault in harmful):
-        return False
     down = {node for fault in harmful for node in fault["down"]} & machines
     links = {frozenset(link) for fault in harmful for link in fault["cut"] if machines.issuperset(link)}
     if down:
@@ -50,7 +56,7 @@ class Excuses:
         self._placements = {customer: Placements(record, customer) for customer in [*layout.customers, plan.GUEST]}
         self._stalls, self._led_at = record.diary["stall"], [look["start"] for look in record.diary["status"]]
         self.injected, self.starvations = list(faults.injected(record)), list(faults.starvations(record))
-        self._was_protected = functools.cache(self._was_protected)
+        self._was_protected, self._beyond_one_crash = map(functools.cache, (self._was_protected, self._beyond_one_crash))
 
     def faults_at(self, at, before_s=0):
         return [fault for fault in self.starvations + self.injected
@@ -58,6 +64,41 @@ class Excuses:
 
     def is_calm(self, at):
         return not any(fault["down"] or fault["cut"] for fault in self.faults_at(at))
+
+    def lets_config_through(self, at):
+        """It is calm, but for links between forwarders and one controller."""
+        harmful, forwarders = self._harmful_at(at), set(self._layout.forwarders)
+        links = [set(link) for fault in harmful for link in fault["cut"]]
+        return not any(fault["down"] for fault in harmful) and any(
+            all(link - forwarders == {name} for link in links) for name in self._layout.controllers)
+
+    def could_replace_the_killed(self, at):
+        harmful = self._harmful_at(at)
+        down = {node for fault in harmful for node in fault["down"]}
+        return (bool(harmful) and all(fault["what"] in KILLS for fault in harmful) and self.has_a_majority(at) and
+                not down >= set(self._layout.hosts) and not down >= set(self._layout.io_nodes))
+
+    def may_need_a_drained_node(self, at):
+        """It is used again by a customer that would otherwise be down."""
+        return any(self._beyond_one_crash(customer, at) for customer in self._placements)
+
+    def has_lost_writes(self, at):
+        return any(fault["what"] in LOSES_WRITES for fault in self.faults_at(at))
+
+    def is_alone(self, fault, until):
+        return not any(other is not fault and (other["down"] or other["cut"]) and other["start"] < until and
+                       fault["start"] < other["end"] for other in self.starvations + self.injected)
+
+    def has_news(self, start, end):
+        """Whether a fault began or ended meanwhile or just before, or a forwarder stalled, or the API had no leader."""
+        changes = [at for fault in self.starvations + self.injected for at in (fault["start"], fault.get("healed", fault["end"]))]
+        stalls = self._stalls_of(self._layout.forwarders, start - NEWS_S, end)
+        return (any(start - NEWS_S < at < end for at in changes) or any(stall["for_s"] > FALSE_ALARM_S for stall in stalls)
+                or not self.has_controllers(end))
+
+    def had_a_seat(self, customer, node, at):
+        placements = self._placements[customer]
+        return node in placements.members(at, at) | placements.standbys(at, at)
 
     def has_controllers(self, at):
         return not any(self._hits_a_controller(fault) for fault in self.faults_at(at))
@@ -95,7 +136,23 @@ class Excuses:
         return [fault for fault in self.faults_at(at, before_s) if fault["down"] or fault["cut"]]
 
     def _is_covered(self, customer, harmful, at):
-        """Whether all these faults are one failure of a customer that was protected when it came."""
+        """Whether the customer was protected against these faults, or against the last once it had got over the others."""
+        *earlier, last = sorted({id(fault): fault for fault in harmful}.values(), key=lambda fault: fault["start"])
+        if self._is_one_failure(customer, harmful, at) or not earlier and self._leaves_enough(customer, last):
+            return True
+        placements = self._placements[customer]
+        machines = placements.members(last["start"], at) | placements.standbys(last["start"], at)
+        return (all(fault["start"] + NEWS_S < last["start"] and not hits(fault, machines | set(self._layout.controllers))
+                    for fault in earlier) and self._is_one_failure(customer, [last], at))
+
+    def _leaves_enough(self, customer, fault):
+        """A partition leaves the switch with the gate and a host, or with the standby and both hosts."""
+        seats = fault["what"] == "partition" and self._placements[customer].settled_seats(fault["start"] - API_LAG_S, fault["complete"])
+        return seats and self._was_protected(customer, fault["start"]) and any(
+            not hits(fault, {seats[seat] for seat in enough})
+            for enough in [("gate", "owner"), ("gate", "shadow"), ("standby", "owner", "shadow")])
+
+    def _is_one_failure(self, customer, harmful, at):
         placements, since = self._placements[customer], min(fault["start"] for fault in harmful)
         machines = placements.members(since, at) | placements.standbys(since, at)
         hitting = [fault for fault in harmful if hits(fault, machines)]
@@ -124,7 +181,13 @@ class Excuses:
         return [moment for moment in moments if self._beyond_one_crash(customer, moment)]
 
     def allow_reset(self, customer, at):
-        return bool(self._beyond_one_crash_lately(customer, at))
+        return any(not self._is_a_brief_stall(customer, moment) for moment in self._beyond_one_crash_lately(customer, at))
+
+    def _is_a_brief_stall(self, customer, at):
+        """Of both hosts together, for much less than the hold time. The guest has BFD."""
+        return customer != plan.GUEST and all(
+            fault["what"] == "stall_customers_hosts" and 2 * (fault["healed"] - fault["start"]) < min(customer.hold_s, HOLD_S)
+            for fault in self._harmful_at(at))
 
     def allow_withdrawal(self, customer, at):
         """Only if the sandbox could not hear its routers for a hold time, or nothing was left to replace it."""
@@ -147,10 +210,10 @@ class Excuses:
         # Of a fault from outside, we know only the earliest time at which it may have begun.
         if "complete" not in fault or not self._is_covered(customer, [fault, *self._harmful_at(at)], at):
             return True
-        return by_a_failover and at < self._end_of_failover(customer, fault, at)
+        return by_a_failover and (is_lossy(fault) or at < self._end_of_failover(customer, fault, at))
 
     def _end_of_outage(self, fault):
-        if fault["what"] == "loss":  # a node that only loses packets is not replaced
+        if "percent" in fault:  # no time is promised in which a node or link that only loses packets is given up
             return fault["healed"] + ONE_CRASH_S
         is_a_stall = "healed" not in fault  # nor need one be that is only slow
         only_hosts = not fault["cut"] and set(fault["down"]) <= set(self._layout.hosts)

@@ -5,6 +5,7 @@ from .record import Violation
 
 RECOVERY_S = 120
 NOTICING_S = 3
+HUNG_MEMBER_S = 10
 
 
 def check_drains(record, excuses):
@@ -13,7 +14,7 @@ def check_drains(record, excuses):
         seconds = [*range(int(drain["start"]) + 1, int(drain["at"])), drain["start"], drain["at"]]
         if drain["status"] and all(map(excuses.is_calm, seconds)):
             yield Violation("drains", "drain_failed", drain["at"], f"{drain['machine']}, with no fault: {drain['said']}")
-        if drain["left"] and excuses.is_calm(drain["at"]):
+        if drain["left"] and not excuses.may_need_a_drained_node(drain["at"]):
             yield Violation("drains", "left_behind", drain["at"], f"{drain['machine']} still had a part in {drain['left']}")
 
 
@@ -29,8 +30,10 @@ def check_recovery(record, excuses):
 
 
 def check_health(record, excuses):
-    """A site is not healthy while an I/O node has lost a switch. A new leader or a patched node needs time to find that."""
-    for fault in (each for each in excuses.injected if each["what"] == "cut_uplink"):
+    """A site is not healthy while an I/O node has lost a switch, or loses much of what it sends there.
+
+    A new leader or a patched node needs time to find that."""
+    for fault in (each for each in excuses.injected if each["what"] in ("cut_uplink", "lossy_uplink")):
         patches = [drain for drain in record.diary["drain"] if drain["machine"] in fault["cut"][0]]
         healthy = [look["at"] for look in record.diary["status"] if look["verdict"] == "healthy" and
                    fault["complete"] + NOTICING_S < look["start"] and look["at"] < fault["healed"] - 1 and
@@ -38,6 +41,13 @@ def check_health(record, excuses):
                    not any(drain["start"] < look["at"] < drain["at"] + 2 * NOTICING_S for drain in patches)]
         if healthy and healthy[-1] > healthy[0] + 1:
             yield Violation("partitions", "false_health", healthy[0], f"{len(healthy)} looks called the site healthy")
+
+
+def check_hung_members(record, _):
+    for hung in record.diary["hung_member"]:
+        if looks := [look for look in record.diary["status"] if hung["start"] + HUNG_MEMBER_S < look["start"] and
+                     look["at"] < hung["until"] and look["controllers"] == len(record.layout.controllers)]:
+            yield Violation("config", "false_health", looks[0]["at"], f"{len(looks)} looks called {hung['machine']} ready, whose etcd hung")
 
 
 def check_deaths(record, excuses):

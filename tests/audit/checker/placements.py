@@ -4,9 +4,16 @@ import collections
 import itertools
 import math
 
+EPOCHS_IN_AN_ERA = 10_000_000
+
 # In a move, either end may be the gate or the owner. The standby is not among the members, as two hosts and the
 # controllers can replace a gate without it.
 Spell = collections.namedtuple("Spell", "start end gates owners members standbys")
+
+
+def begins_an_era(old, new):
+    """Its first term skips ahead, and so hides none."""
+    return new["epoch"] // EPOCHS_IN_AN_ERA > old["epoch"] // EPOCHS_IN_AN_ERA and new["epoch"] % EPOCHS_IN_AN_ERA < 8
 
 
 def spells(looks, layout):
@@ -18,7 +25,7 @@ def spells(looks, layout):
                     gates | owners | {seen["shadow"], *seen["holders"]} - {None}, {seen["standby"]} - {None})
     # A term has two epochs, and two more for its standby. If one came and went between two looks, it may have been anywhere.
     for old, new in itertools.pairwise(looks):
-        if new["epoch"] > old["epoch"] // 2 * 2 + (4 if old["standby"] else 2):
+        if old["epoch"] // 2 * 2 + (4 if old["standby"] else 2) < new["epoch"] and not begins_an_era(old, new):
             yield Spell(new["not_before"], new["at"], set(layout.io_nodes), set(layout.hosts), set(layout.forwarders), set())
 
 
@@ -49,6 +56,13 @@ class Placements:
                     a in spell.gates and b in ends or b in spell.gates and a in ends for a, b in fault["cut"]):
                 return True
         return False
+
+    def settled_seats(self, start, end):
+        """Who had each seat, if no look meanwhile showed a change or a move."""
+        if len(self._during(start, end)) == 1:
+            seen = next((seen for seen in reversed(self._looks) if seen["not_before"] <= end), None)
+            return seen if seen and not seen["move"]["what"] else None
+        return None
 
     def was_protected(self, at):
         """By the API's last word before then."""

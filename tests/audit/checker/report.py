@@ -1,6 +1,8 @@
 """Prints what happened in a run, and the verdict."""
 
 import collections
+import itertools
+import math
 import statistics
 
 from . import faults, substance
@@ -60,6 +62,14 @@ def print_totals(record, verdict):
     print(f"in {len(stalled)} s some machine had stalled for long enough to count as a fault, losses of power included")
 
 
+def print_by_episode(record, verdict):
+    """In a tour: the checks that failed from each episode's start to the next one's."""
+    starts = {fault["episode"]: (fault["start"], fault["name"]) for fault in reversed(verdict.excuses.injected) if fault.get("name")}
+    for (start, name), (end, _) in itertools.pairwise([*sorted(starts.values()), (math.inf, None)]):
+        if checks := collections.Counter(each.check for each in verdict.violations if start - 1 <= each.at < end - 1):
+            print(f"in or after {name}: {dict(checks)}")
+
+
 def report(record):
     """Prints the verdict, and returns whether it is clean."""
     if missing := substance.missing_machines(record):
@@ -74,5 +84,6 @@ def report(record):
         if shown[each.check] <= SHOWN_OF_EACH_CHECK:
             during = "; ".join(faults.describe(record, fault) for fault in verdict.excuses.faults_at(each.at)[-3:]) or "none"
             print(f"VIOLATION of {each.promise} ({each.check}) at {record.clock(each.at)}: {each.evidence}. Faults: {during}")
+    print_by_episode(record, verdict)
     print(f"{len(verdict.violations)} violations: {dict(shown)}" if shown else "no violation")
     return not shown

@@ -160,6 +160,16 @@ def check_dead_routes(story, _):
         yield Violation("crashes", "dead_route", at, f"{what}, dead for {age:.0f} s")
 
 
+def check_storms(record):
+    for storm in record.diary["storm"]:
+        if not storm["was_there"]:
+            yield Violation("audit", "substance", storm["at"], "the record lacks the route that a storm was to hold up")
+        if storm["lost_a_session"]:
+            yield Violation("isolation", "storm", storm["at"], "a router lost its session in a storm of updates")
+        if (age := storm["held_until"] - storm["withdrawn"]) > DEAD_ROUTE_S:
+            yield Violation("isolation", "storm", storm["at"], f"a reflector held a withdrawn route for {age:.0f} s of another router's storm")
+
+
 def check_final_tables(story, _):
     end = story.record.of_edge("end", story.customer)[0]
     stored = (end["stored"] or {}).get(story.name, -1)

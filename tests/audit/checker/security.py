@@ -31,6 +31,12 @@ def check_attempts(record):
             yield Violation("security", "secret", attempt["at"], str(attempt))
 
 
+def check_revivals(record):
+    for look in record.diary["revived"]:
+        if look["status"] not in NO_VERDICT | UNKNOWN:
+            yield Violation("security", "revived_token", look["at"], f"a revoked token got {look['status']} after {look['how']}")
+
+
 def check_discretion(record):
     """A customer's token must not learn whether another customer exists."""
     answers = {attempt["status"] for attempt in record.diary["attempt"]

@@ -1,17 +1,20 @@
 """Runs every check on a record."""
 
-from . import config, guest, operations, packets, policies, routing, security, substance, trials
+from . import config, guest, operations, packets, policies, repairs, routing, security, substance, trials
 from .excuses import Excuses
 from .story import Story
 
 NEVER_EXCUSED = [config.check_linearizable, config.check_revisions, config.check_refusals, config.check_all_or_nothing,
-                 packets.check_deliveries, packets.check_floods, security.check_attempts, security.check_discretion]
+                 packets.check_deliveries, packets.check_floods, security.check_attempts, security.check_discretion,
+                 security.check_revivals, routing.check_storms]
 OF_THE_SITE = [config.check_available, operations.check_drains, operations.check_recovery, operations.check_health,
-               operations.check_deaths, trials.check_trials]
+               operations.check_deaths, operations.check_hung_members, trials.check_trials, config.check_late_requests,
+               config.check_members]
 OF_A_CUSTOMER = [substance.check_capture, config.check_in_effect, packets.check_losses, policies.check_policies,
                  policies.check_identity, routing.check_bytes, routing.check_epochs, routing.check_one_voice,
                  routing.check_resets, routing.check_updates, routing.check_withdrawals, routing.check_dead_routes,
-                 routing.check_final_tables]
+                 routing.check_final_tables, repairs.check_ownerless, repairs.check_rebuilding, repairs.check_protection,
+                 repairs.check_drained_protection]
 
 
 class Verdict:

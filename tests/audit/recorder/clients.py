@@ -26,13 +26,14 @@ class Client:
     def __init__(self, part, name):
         self._api, self._diary, self._values, self._layout = part.api, part.diary, part.values, part.layout
         self._part = part
-        self._wait_until_safe = part.wait_until_writes_are_safe if name != plan.EXPENDABLE else lambda: None
+        self._wait_until_safe = part.wait_until_writes_are_safe if name != plan.EXPENDABLE else part.wait_until_restored
         self._random = part.schedule.random("client", name)
         self._made = collections.deque(maxlen=500)
 
     def ask(self, *request):
         # An impatient client leaves requests behind it, which is when their order matters.
         controller = self._random.choice(self._layout.controllers)
+        self._part.wait_until_restored()
         start = time.time()
         status, answer = self._api.ask(controller, *request, patience_s=self._random.choice([0.5, 3, 12]))
         return {"start": start, "via": controller, "status": status}, answer
@@ -45,13 +46,17 @@ class Client:
 
     def write(self, keys):
         value = next(self._values)
-        self._diary.write("write", keys=keys, value=value, **self._apply(keys, value))
+        facts = self._apply(keys, value)
+        self._diary.write("write", keys=keys, value=value, **facts)
+        return facts["outcome"] == "ok"
 
     def write_and_be_sure(self, keys):
         """Repeats what has an unknown outcome, as docs/api.md advises, and then takes the change for done."""
+        self._wait_until_safe()
+        start = time.time()
         if not (ticket := self._api.get("ticket")):
             return
-        value, start, tries = next(self._values), time.time(), []
+        value, tries = next(self._values), []
         for _ in range(MOST_TRIES):
             facts = self._apply(keys, value, f"?{urlencode(ticket)}")
             tries.append(facts["outcome"])

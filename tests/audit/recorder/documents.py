@@ -73,6 +73,16 @@ def guest(layout, misdeed=None):
                      "policies": [{"name": "all", "terms": [ACCEPT]}]}
 
 
+def stormy(layout):
+    """Its flapping prefixes go to its own routers, and not to the reflectors, whose captures they would swamp."""
+    return {"name": plan.STORMY.name, "vpn": vpn(plan.STORMY) | {"export_policy": "quiet"},
+            "circuits": [circuit(layout, plan.STORMY, "bird") | {"addresses": [f"{plan.STORMY_SANDBOX}/24"]}],
+            "neighbours": [neighbour(plan.STORMY, "bird") | {"address": address, "asn": asn, "families": ["ipv4"], "passive": True}
+                           for address, asn in plan.STORMY_ROUTERS.items()],
+            "policies": [{"name": "all", "terms": [ACCEPT]},
+                         {"name": "quiet", "terms": [ACCEPT | {"match": {"prefixes": ["10.0.0.0/8 le 24"]}}]}]}
+
+
 def change(layout, keys, value):
     routed = {each.name: each for each in layout.customers}
     return {"customers": [routed_customer(layout, routed[key], value) if key in routed else paper_customer(key, value)

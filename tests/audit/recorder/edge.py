@@ -9,7 +9,7 @@ from .. import plan
 from . import stalls, traffic
 from .chores import Chores, insist, sleep_until, wait_for
 from .clients import Client
-from .faults import Episodes
+from .episodes import Episodes
 from .guest import Guest
 from .world import World
 
@@ -23,7 +23,7 @@ class Edge:
         self._churned = {each: collections.deque() for each in self._customers}
         config = insist(self._first_config, 300, "the operator to store the customers")
         is_first = part.name == part.layout.edges[0]
-        mine = [*self._names, *plan.PAPER, plan.GUEST.name] if is_first else self._names
+        mine = [*self._names, *plan.PAPER, plan.GUEST.name, plan.STORMY.name] if is_first else self._names
         self._identities = {each["name"]: each["identity"] for each in config["customers"] if each["name"] in mine}
         self._world = World(part, config["site"], self._identities)
         self._world.add_backbone(self._customers)
@@ -56,7 +56,7 @@ class Edge:
                     load.repeat(0.5, Client(part, name).check_then_write, name)
                 if self._guest:
                     load.repeat(0.1, self._guest.live_once)
-                Episodes(part, flooder=functools.partial(traffic.flood, part.diary)).play()
+                Episodes(part, world=self._world).play()
                 sleep_until(part.end)
             self._take_stock()
 

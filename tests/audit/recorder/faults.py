@@ -14,65 +14,21 @@ import tempfile
 import time
 
 from .. import plan
-from .chores import Chores, insist, sleep_until, wait_for
+from .chores import Chores, insist
 from .machines import start
-from .schedule import LOST_WRITES_S, has, latest_end
 from .stalls import PULSE_PORT
 
-AIMING_S = 0.3
 LARGEST_DISK_TO_FILL = 16 << 30
 REPLAYED_TTL = 9
 TCP_IN_VXLAN = "udp dst port 4789 and udp[28:2] = 0x0800 and udp[39] = 6"
 STEADY_AIMS = ["owner", "owner", "shadow", "gate", "gate", "standby", "leader", "leader", "anyone"]
 
 
-class Episodes:
-    """Plays the schedule. It leaves out an episode unless the site is well, so that no fault hides another's harm."""
-
-    def __init__(self, part, node=None, flooder=None):
-        self._part, self._api, self._node, self._flooder = part, part.api, node, flooder
-
-    def play(self):
-        for episode in self._part.schedule.episodes:
-            at = self._part.start + episode.at
-            if time.time() < at and (seats := self._aim(episode, at)):
-                with Chores() as steps:
-                    for number in range(len(episode.steps)):
-                        steps.once(self._play_step, episode, number, seats)
-                sleep_until(self._part.start + latest_end(episode) + 1)  # the leader's view is a little behind
-
-    def _aim(self, episode, at):
-        seats = {"customer": self._part.schedule.random("customer", episode.number).choice(self._part.layout.customers)}
-        if has(episode, "kill_all_hosts"):  # one host that thought otherwise would spoil it
-            return seats
-        if not wait_for(self._api.is_well, at - AIMING_S - time.time()):
-            return None
-        if self._part.name in self._part.layout.controllers:
-            seats["etcd_leader"] = self._api.etcd_leader()
-        sleep_until(at - AIMING_S)
-        seats |= self._api.get(f"customers/{seats['customer'].name}?config=false")
-        seats["leader"] = self._api.get("status").get("leader")
-        return seats["leader"] and seats.get("owner") and time.time() < at + AIMING_S and seats
-
-    def _play_step(self, episode, number, seats):
-        step, which = episode.steps[number], {"episode": episode.number, "number": number}
-        sleep_until(self._part.start + episode.at + step.after_s)
-        chance = self._part.schedule.random("fault", episode.number, number)
-        fault = getattr(Faults(self._part, self._node, self._flooder, chance, seats, step.aim), step.what)()
-        began = time.time()
-        with fault as facts:
-            if facts:
-                self._part.diary.write("fault", **which, what=step.what, name=episode.name, start=began, **facts)
-            time.sleep(step.for_s)
-        if facts:
-            self._part.diary.write("healed", **which)
-
-
 class Faults:
     """Each fault is a context that yields what this machine did, or nothing."""
 
-    def __init__(self, part, node, flooder, chance, seats, aim):
-        self._part, self._node, self._flooder = part, node, flooder
+    def __init__(self, part, node, world, chance, seats, aim):
+        self._part, self._node, self._world = part, node, world
         self._me, self._api, self._layout = part.name, part.api, part.layout
         self._random, self._customer, self._seats, self._aim = chance, seats["customer"], seats, aim
 
@@ -82,6 +38,8 @@ class Faults:
         delay_s = self._random.uniform(0, 0.2)
         if aim in ("from", "to"):
             return self._end_of_a_move(aim)
+        if aim.startswith("present_"):  # whoever has that seat after the episode's earlier faults
+            return self._api.get(f"customers/{self._customer.name}?config=false").get(aim.removeprefix("present_"))
         time.sleep(delay_s)
         return {"anyone": anyone, "controller": controller}.get(aim) or self._seats.get(aim) or anyone
 
@@ -181,16 +139,16 @@ class Faults:
         return self._dark([self._seats["gate"], self._seats["owner"]], fence=True)
 
     @contextlib.contextmanager
-    def _paused(self, name):
-        if name != self._me:
+    def _paused(self, names):
+        if self._me not in names:
             yield None
             return
         self._node.signal(signal.SIGSTOP)
-        yield {"down": [name]}
+        yield {"down": [self._me]}
         self._node.signal(signal.SIGCONT)
 
     def pause(self):
-        return self._paused(self._lone_victim())
+        return self._paused([self._lone_victim()])
 
     def _cut_off(self, victim, condition="", **facts):
         return self._dropping(plan.both_ways([victim], self._layout.nodes), condition, side=[victim], **facts)
@@ -300,23 +258,6 @@ class Faults:
     def old_disk(self):
         return self._other_disk(old=True)
 
-    @contextlib.contextmanager
-    def lose_most_disks(self):
-        """With the operator's remedy, on a disk that lacks the last seconds."""
-        survives = self._victim("controller") == self._me
-        restart_at = time.time() + LOST_WRITES_S
-        if survives:
-            self._node.back_up_disk()
-        sleep_until(restart_at)
-
-        def replace_disk():
-            self._node.replace_disk(old=survives)
-            if survives:
-                (self._node.disk / "sole-survivor").touch()
-
-        with self._off(self._layout.controllers, then=replace_disk) as facts:
-            yield facts
-
     def _has_a_disk_of_its_own(self):
         disk, size = self._node.disk, os.statvfs(self._node.disk)
         return disk.stat().st_dev != self._part.out.stat().st_dev and size.f_blocks * size.f_frsize < LARGEST_DISK_TO_FILL
@@ -360,12 +301,3 @@ class Faults:
                     mouth.sendto(datagram, to)
                     return True
         return False
-
-    @contextlib.contextmanager
-    def flood(self):
-        """A customer sends three times its limit."""
-        if self._me != self._layout.edge_of(self._customer):
-            yield None
-            return
-        with self._flooder(self._customer):
-            yield {"side": [self._customer.name], "flooding": self._customer.name}

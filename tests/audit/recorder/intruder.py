@@ -1,6 +1,5 @@
 """Tries what docs/security.md forbids, and notes the answers. The checker knows what they should be."""
 
-import hashlib
 import itertools
 import json
 import re
@@ -10,27 +9,33 @@ import ssl
 
 from .. import plan
 from . import documents, traffic
-from .chores import insist
+from .chores import insist, wait_for
+from .tokens import new_token
 
 
 class Intruder:
     def __init__(self, part):
         self._part, self._api, self._layout = part, part.api, part.layout
         self._random = part.schedule.random("intruder")
-        self._customer, self._operator = (insist(lambda: self._new_token(**role), 60, "a token")[1] for role in (
-            {"role": "customer", "customer": plan.CUSTOMERS[0].name}, {"role": "operator"}))
         self._identities = {each["name"]: each["identity"]
                             for each in insist(lambda: self._api.get("config", 3), 60, "the config")["customers"]}
         self._socket = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
-        self._turns = itertools.cycle([*self._requests().items(), *self._connections().items()])
+        self._losses = 0
+        insist(self._make_tokens, 60, "tokens")
+
+    def _make_tokens(self):
+        made = [self._new_token(role="customer", customer=plan.CUSTOMERS[0].name), self._new_token(role="operator")]
+        if all(made):
+            self._customer, self._operator = (token for _, token in made)
+            self._turns = itertools.cycle([*self._requests().items(), *self._connections().items()])
+        return all(made)
 
     def _controller(self):
         return self._random.choice(self._layout.controllers)
 
     def _new_token(self, **role):
-        name, token = f"token-{secrets.token_hex(4)}", f"perch_{secrets.token_hex(32)}"
-        body = role | {"name": name, "sha256": hashlib.sha256(token.encode()).hexdigest()}
-        return (name, token) if self._api.ask(self._controller(), "POST", "tokens", body)[0] == 200 else None
+        token, body = new_token(**role)
+        return (body["name"], token) if self._api.ask(self._controller(), "POST", "tokens", body)[0] == 200 else None
 
     def _trust(self, certificate_of=None, newest=ssl.TLSVersion.TLSv1_3):
         trust = self._api.new_trust()
@@ -89,16 +94,22 @@ class Intruder:
                                named=sorted(named)[:2])
 
     def try_next(self):
+        """Tokens are made anew after a loss of disks, as docs/revisions.md says."""
+        if (losses := self._part.wait_until_writes_are_safe()) > self._losses and not wait_for(self._make_tokens, 10):
+            return
+        self._losses = losses
         what, (method, path, options) = next(self._turns)
         self._try(what, method, path, **options)
 
     def outlive_a_token(self):
+        self._part.wait_until_writes_are_safe()
         if made := self._new_token(role="operator"):
             self._try("a new token", "GET", "site", token=made[1])
             if self._api.ask(self._controller(), "DELETE", f"tokens/{made[0]}")[0] == 200:
                 self._try("a revoked token", "GET", self._random.choice(["site", "nodes"]), token=made[1])
 
     def patch_twice(self):
+        self._part.wait_until_writes_are_safe()
         first = f"patch/first-{secrets.token_hex(4)}"
         if self._api.ask(self._controller(), "POST", first, {"note": "audit"})[0] == 200:
             self._try("a second patch", "POST", "patch/second", body={"note": "audit"})
@@ -107,10 +118,9 @@ class Intruder:
     def pose_as_a_switch(self):
         customer = self._random.choice(self._layout.customers)
         packet = traffic.ip_packet(plan.ROUTER_ADDRESS["bird"], "10.2.0.1", traffic.forbidden(customer, -1))
-        frame = bytes.fromhex(self._identities[customer.name]["mac"].replace(":", "") + "020000000bad" + "0800") + packet
+        datagram = traffic.in_vxlan(customer.vni("bird"), self._identities[customer.name]["mac"], packet)
         for name in self._layout.io_nodes:
-            self._socket.sendto(b"\x08\0\0\0" + customer.vni("bird").to_bytes(3, "big") + b"\0" + frame,
-                                (self._layout.address[name], plan.VXLAN_PORT))
+            self._socket.sendto(datagram, (self._layout.address[name], plan.VXLAN_PORT))
 
     def send_garbage(self):
         node = self._random.choice(self._layout.forwarders)

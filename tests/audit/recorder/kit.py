@@ -13,7 +13,7 @@ from .machines import run
 from .routers import FRR_BGPD
 
 SITE_NAME = "site-0"  # as the lab calls its first
-TOOLS = ["bird", "birdc", "dumpcap", "bridge", "ethtool"]
+TOOLS = ["bird", "birdc", "dumpcap", "bridge", "ethtool", "etcdctl"]
 OF_THE_C_LIBRARY = ("libc.", "libm.", "libdl.", "librt.", "libpthread.", "libresolv.")
 PLAY = """#!/bin/sh
 kit=$(dirname "$(readlink -f "$0")")

@@ -2,15 +2,18 @@
 
 import contextlib
 import os
+import random
 import shutil
 import signal
 import struct
 import threading
 import time
+from pathlib import Path
+from urllib.parse import urlencode
 
 from . import stalls
 from .chores import Chores, sleep_until, wait_for
-from .faults import Episodes
+from .episodes import Episodes
 from .machines import run, start
 from .schedule import has, latest_end
 
@@ -59,6 +62,15 @@ class Node:
                 self.signal(signal.SIGKILL)
                 self._start()
 
+    def etcd_member(self):
+        """The id of the controller's child process, if it has one."""
+        with self._lock, contextlib.suppress(OSError):
+            for children in Path(f"/proc/{self._process.pid}/task").glob("*/children") if self._process else []:
+                for pid in children.read_text().split():
+                    if Path(f"/proc/{pid}/comm").read_text().strip() == "etcd":
+                        return int(pid)
+        return None
+
     def set_clock(self, offset_s):
         with open(self._clock, "r+b") as file:
             file.write(struct.pack("q", offset_s))
@@ -91,15 +103,25 @@ def undrain(part):
     wait_for(lambda: not part.api.perch("undrain", part.name).returncode, 120)
 
 
+def undrain_late(part, old_ticket):
+    """As if it had been sent before the drain, and given up. Every other one has no ticket."""
+    ticket = old_ticket if random.random() < 0.5 else {}
+    controller, body = random.choice(part.layout.controllers), {"nodes": [part.name]}
+    status, _ = part.api.send(controller, "POST", f"undrain?{urlencode(ticket)}".rstrip("?"), body, patience_s=0.2)
+    part.diary.write("late", what="undrain", has_ticket=bool(ticket), status=status)
+
+
 def patch(part, node, off_s):
     """Drains this node, and takes exit 0 at its word."""
-    began = time.time()
+    began, old_ticket = time.time(), part.api.get("ticket")
     done = part.api.perch("drain", part.name, "--timeout", "30s")
     facts = {"start": began, "at": time.time(), "status": done.returncode, "said": done.stderr[-300:], "left": []}
     if not done.returncode:
         node.switch_off()
         facts["left"] = [each["name"] for each in part.api.get(f"customers?node={part.name}").get("customers", [])]
-        time.sleep(off_s)
+        back_at = time.time() + off_s
+        undrain_late(part, old_ticket)
+        sleep_until(back_at)
         node.switch_on()
     part.diary.write("drain", **facts)
     undrain(part)

@@ -8,6 +8,10 @@ from . import documents
 from .chores import Chores, insist, sleep_until, wait_for
 from .clients import Client
 from .intruder import Intruder
+from .latecomer import Latecomer
+from .members import compare_members
+from .schedule import has
+from .tokens import revoke_before_each_loss
 from .trials import Trials
 
 
@@ -40,7 +44,8 @@ class Watcher:
     def note_status(self):
         asked = time.time()
         if (status := self._part.api.get("status")).get("leader"):
-            self._part.diary.write("status", start=asked, verdict=status["verdict"], generation=status["generation"])
+            self._part.diary.write("status", start=asked, verdict=status["verdict"], generation=status["generation"],
+                                   controllers=status["controllers"]["ready"])
 
     def note_load(self):
         api = self._part.api
@@ -59,6 +64,8 @@ def store_first_config(part):
     site = insist(site_of_the_lab, 300, "the lab to store its site") if part.kit.with_lab else documents.SITE
     keys = [each.name for each in part.layout.customers] + plan.PAPER
     customers = documents.change(part.layout, keys, 0)["customers"] + [documents.guest(part.layout)]
+    if any(has(episode, "storm") for episode in part.schedule.episodes):
+        customers.append(documents.stormy(part.layout))
     text = json.dumps({"site": documents.site(part.layout, site), "customers": customers})
     start = time.time()
     if not wait_for(lambda: not part.api.perch("apply", "-f", "-", text=text).returncode, 120):
@@ -76,12 +83,15 @@ def play(part):
         watching.repeat(0.2, watcher.note_health)
         watching.repeat(0.2, watcher.note_status)
         watching.repeat(5, watcher.note_load)
+        watching.repeat(10, compare_members, part)
         with Chores() as load:
             load.repeat(0.3, Client(part, "command").check_then_write, plan.BY_COMMAND)
             for number in range(4):
                 load.repeat(0.1, Client(part, number).do_anything)
             load.repeat(0.5, Client(part, plan.EXPENDABLE).write, [plan.EXPENDABLE])
             load.repeat(5, Trials(part).hold_one)
+            load.repeat(0.5, Latecomer(part).try_next)
+            load.once(revoke_before_each_loss, part)
             load.repeat(0.15, intruder.try_next)
             load.repeat(1, intruder.outlive_a_token)
             load.repeat(2, intruder.patch_twice)

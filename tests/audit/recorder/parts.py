@@ -14,11 +14,11 @@ from pathlib import Path
 
 from . import edge, load, node, operator
 from .api import Api
-from .chores import sleep_until
+from .chores import sleep_until, wait_for
 from .diary import Diary
 from .kit import Kit
 from .machines import Firewall
-from .schedule import Schedule
+from .schedule import RESTORING_S, Schedule
 
 ROLES = {"controller": node, "io": node, "host": node, "edge": edge, "operator": operator, "lab": load}
 LOG_TAIL_BYTES = 16 << 20
@@ -34,6 +34,7 @@ class Part:
         cleanup.callback(compress, self.out)
         self.scratch = Path(cleanup.enter_context(tempfile.TemporaryDirectory(ignore_cleanup_errors=True)))
         self.schedule = Schedule(self.layout, arguments)
+        self._losses, self._restored = self.schedule.writes_may_be_lost(), set()
         self.diary = Diary(self.out / "diary.jsonl", self.name)
         writers = ["operator"] + self.layout.edges
         self.values = itertools.count(1 + writers.index(self.name), len(writers)) if self.name in writers else None
@@ -52,10 +53,24 @@ class Part:
                          with_lab=self.kit.with_lab, episodes=len(self.schedule.episodes), tour=self.schedule.tour)
 
     def wait_until_writes_are_safe(self):
-        """No write but the expendable ones is lost with most of the disks, so the checks need no excuse for that."""
-        for first, last in self.schedule.writes_may_be_lost():
-            if time.time() > self.start + first:
-                sleep_until(self.start + last)
+        """No write but the expendable ones is lost with most of the disks, so the checks need no excuse for that.
+
+        Says how often disks have been lost."""
+        for span in (losses := self._losses_so_far()):
+            sleep_until(self.start + span.last)
+        self.wait_until_restored()
+        return len(losses)
+
+    def wait_until_restored(self):
+        """Between the loss of all disks and the restore there is no config, and nothing is promised of it."""
+        for span in self._losses_so_far():
+            if span.needs_a_restore and span not in self._restored:
+                sleep_until(self.start + span.last)
+                wait_for(lambda: self.api.get("site").get("config"), 2 * RESTORING_S)
+                self._restored.add(span)
+
+    def _losses_so_far(self):
+        return [span for span in self._losses if time.time() > self.start + span.first]
 
     def fork(self, action, *arguments):
         """For what must keep time, which it cannot in a thread. It has a diary of its own, and stops when the part does."""

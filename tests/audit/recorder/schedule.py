@@ -11,7 +11,10 @@ MINUTES_FOR_LONG_EPISODES = 10
 BETWEEN_LONG_EPISODES_S = 300
 FAULTS_LAST_S = [0.1, 0.3, 0.5, 0.8, 1, 2, 4, 6, 12, 20]
 LOST_WRITES_S = 4  # the age of a sole survivor's disk
-PREPARING_S = {"clock_set_back": 2, "power_off_and_fence": 3, "lose_most_disks": LOST_WRITES_S + 1}
+RESTORING_S = 90  # a site may put off a restore while nodes are cut off
+PREPARING_S = {"clock_set_back": 2, "power_off_and_fence": 3, "lose_most_disks": LOST_WRITES_S + 1,
+               "lose_all_disks": LOST_WRITES_S + 1, "outlive_the_others": 3, "storm": 5}
+LOSES_WRITES = {"lose_most_disks", "outlive_the_others", "lose_all_disks"}
 
 COMMON = ["kill", "kill", "power_off", "pause", "pause", "isolate", "partition", "partition", "cut_link", "loss",
           "clock_jump", "replay", "flood", "cut_uplink", "cut_between_gates", "reject"]
@@ -23,6 +26,7 @@ FAULTS = sorted({*COMMON, *RARE, "kill_all_hosts", "lose_most_disks"})
 # Times are seconds from the start, and a step's from its episode's. A step without an aim draws one.
 Step = collections.namedtuple("Step", "what for_s aim after_s", defaults=[None, 0])
 Episode = collections.namedtuple("Episode", "number name at steps")
+Span = collections.namedtuple("Span", "first last needs_a_restore")
 Drain = collections.namedtuple("Drain", "at node off_s")
 
 
@@ -59,9 +63,40 @@ LONG = {
     "lose_a_minority_of_disks": [Step("cut_leader_from_a_minority", 57), Step("cut_leader_from_a_majority", 15, after_s=42),
                                  Step("empty_a_minority_of_disks", 3, after_s=56)],
     "kill_all_hosts": [Step("kill_all_hosts", 130)]}
-TOURS = {"brief": list(BRIEF), "long": list(LONG)} | {name: [name] for name in BRIEF | LONG}
+
+
+def restoring(*meanwhile):
+    return [Step("lose_all_disks", 1), *meanwhile, Step("restore", 0, after_s=19)]
+
+
+# The three tours below have the faults behind bugs that the ones above had missed. A sole survivor comes first, as etcd
+# has no snapshot while a site is young.
+STORE = {
+    "crash_a_sole_survivor": [Step("outlive_the_others", 1), Step("kill", 26, "survivor", after_s=20)],
+    "hang_etcd": [Step("hang_etcd", 16)],
+    "restore": restoring(),
+    "restore_with_nodes_cut_off": restoring(Step("cut_off_the_customer", 38)),
+    "restore_after_an_election": restoring(Step("cut_off_the_customer", 28, after_s=12), Step("depose_the_leader", 1, after_s=14)),
+    "sole_survivor_with_nodes_cut_off": [Step("lose_most_disks", 1), Step("cut_off_the_customer", 25)]}
+LASTING = {
+    "refill_a_cut_off_host": [Step("refill_a_cut_off_host", 30)],
+    "drain_beside_a_dead_gate": [Step("power_off", 25, "gate")],
+    "lossy_uplink": [Step("lossy_uplink", 20)],
+    "lossy_link": [Step("lossy_link", 20)],
+    "cut_owner_from_leader": [Step("cut_owner_from_leader", 25)],
+    "deafen_the_leader": [Step("deafen_the_leader", 25)],
+    "crash_beside_a_cut_shadow": [Step("cut_owner_from_shadow", 30), Step("power_off", 4, "present_owner", after_s=25)],
+    "stall_customers_hosts": [Step("stall_customers_hosts", 2)],
+    "kill_the_replacement": [Step("kill_customers_hosts", 8), Step("kill", 4, "present_owner", after_s=2)],
+    "kill_gate_and_shadow": [Step("kill_gate_and_shadow", 20)],
+    "kill_gate_and_owner": [Step("kill_gate_and_owner", 20)]}
+OVERLOAD = {"overload": [Step("overload", 20)], "storm": [Step("storm", 125)]}
+EPISODES = BRIEF | LONG | STORE | LASTING | OVERLOAD
+TOURS = {name: [name] for name in EPISODES} | {
+    "brief": list(BRIEF), "long": list(LONG), "store": list(STORE), "lasting": list(LASTING), "heavy": list(OVERLOAD)}
 TOUR_CALM_S, TOUR_CALM_AFTER_RESTARTS_S = 6, 14
-RESTARTS = {*RARE, "kill_all_hosts", "lose_most_disks", "kill_last_controller", "empty_a_minority_of_disks"}
+RESTARTS = {*RARE, *LOSES_WRITES, "kill_all_hosts", "kill_last_controller", "empty_a_minority_of_disks", "kill_gate_and_shadow",
+            "kill_gate_and_owner", "stall_customers_hosts", "lossy_uplink", "lossy_link", "overload"}
 
 
 def next_slot(at):
@@ -85,6 +120,10 @@ class Schedule:
         chance = self.random("drains")
         self.drains = [Drain(slot * SLOT_S, chance.choice(layout.forwarders), chance.uniform(0.2, 1.5))
                        for slot in range(int(self.length_s / SLOT_S))]
+        for episode in (each for each in self.episodes if each.name == "drain_beside_a_dead_gate"):
+            io_nodes = itertools.cycle(layout.io_nodes)
+            self.drains = [drain._replace(node=next(io_nodes)) if episode.at + 4 < drain.at < latest_end(episode) - 6 else drain
+                           for drain in self.drains]
 
     def random(self, *purpose):
         return random.Random(f"{self.seed} {purpose}")
@@ -93,7 +132,7 @@ class Schedule:
         """Each in turn, and round again while there is time."""
         at = SLOT_S
         for number, name in enumerate(itertools.cycle(self.tour)):
-            episode = Episode(number, name, at, (BRIEF | LONG)[name])
+            episode = Episode(number, name, at, EPISODES[name])
             if number >= len(self.tour) and latest_end(episode) > self._end:
                 return
             yield episode
@@ -118,5 +157,6 @@ class Schedule:
                 return
 
     def writes_may_be_lost(self):
-        """The spans in which a write may not be on the sole survivor's disk, with a margin for those under way."""
-        return [(episode.at - 5, latest_end(episode)) for episode in self.episodes if has(episode, "lose_most_disks")]
+        """The spans in which a write may not be on the sole survivor's disk or in the backup, with a margin for those under way."""
+        return [Span(episode.at - 5, episode.at + PREPARING_S[step.what] + step.for_s, has(episode, "restore"))
+                for episode in self.episodes for step in episode.steps if step.what in LOSES_WRITES]

@@ -15,7 +15,7 @@ from .. import plan
 from .chores import Chores
 from .machines import inside
 
-PORT, MPLS_PORT = 9000, 6635
+PORT, MPLS_PORT, DISCARD_PORT = 9000, 6635, 9
 TURN_S = 0.0025
 TURNS_TO_A_TRESPASS = 80
 NUMBER = struct.Struct("!BBI")
@@ -32,12 +32,16 @@ def forbidden(customer, kind):
     return payload(customer.index, len(plan.FLOWS) + kind % len(plan.FORBIDDEN), 0)
 
 
-def ip_packet(source, destination, data):
-    udp = struct.pack("!HHHH", PORT, PORT, 8 + len(data), 0) + data
+def ip_packet(source, destination, data, port=PORT):
+    udp = struct.pack("!HHHH", PORT, port, 8 + len(data), 0) + data
     header = struct.pack("!BBHIBBH4s4s", 0x45, 0, 20 + len(udp), 0, 64, socket.IPPROTO_UDP, 0, socket.inet_aton(source),
                          socket.inet_aton(destination))
     checksum = -sum(struct.unpack("!10H", header)) % 0xFFFF
     return header[:10] + struct.pack("!H", checksum) + header[12:] + udp
+
+
+def in_vxlan(vni, mac, packet):
+    return b"\x08\0\0\0" + vni.to_bytes(3, "big") + b"\0" + bytes.fromhex(mac.replace(":", "") + "020000000bad" + "0800") + packet
 
 
 def as_ipv6(address):

@@ -15,8 +15,8 @@ from .traffic import UNROUTED_SOURCE
 class World:
     def __init__(self, part, site, identities):
         own_the_list_of_namespaces()
-        self._part, self._site, self._identities = part, site, identities
-        self._daemons, self._birds = {}, {}
+        self._part, self._site, self.identities = part, site, identities
+        self._daemons, self._birds, self._stormy = {}, {}, None
         self._core = Namespace("core")
         self._add_circuit(self._core, site["core"]["vni"], 9000)
         self._core.ip("link add bridge up mtu 9000 type bridge", "link set wire master bridge")
@@ -46,7 +46,7 @@ class World:
         with inside(name):
             Path("/proc/sys/net/ipv4/ip_forward").write_text("1")  # the reflectors are the gateways too
             Path("/proc/sys/net/ipv4/conf/all/rp_filter").write_text("1")  # no answer to ARP from where it has no route
-        known = [plan.FAR_PE, *self._site["reflectors"], *(each["address"] for each in self._identities.values())]
+        known = [plan.FAR_PE, *self._site["reflectors"], *(each["address"] for each in self.identities.values())]
         self._core.ip(f"link add {name} up mtu 9000 master bridge type veth peer wire mtu 9000 netns {name}")
         machine.run("ethtool", "-K", "wire", "tx", "off")
         machine.ip(f"address add {address}/{length} dev wire noprefixroute", "link set wire up",
@@ -79,6 +79,13 @@ class World:
         return [self._add_daemon(routers.Bird, self._add_router(plan.GUEST, place), routers.guest_config(place, self._site["asn"]))
                 for place in plan.ROUTER_ADDRESS]
 
+    def start_stormy(self, *command, **options):
+        if not self._stormy:
+            self._stormy = Namespace(plan.STORMY.name)
+            self._add_circuit(self._stormy, plan.STORMY.vni("bird"), 1500)
+            self._stormy.ip(*(f"address add {address}/24 dev wire" for address in plan.STORMY_ROUTERS))
+        return self._start(self._stormy, *command, **options)
+
     def _add_router(self, customer, place, baits=()):
         """It has the addresses of forbidden packets too, so that one which gets through is received."""
         machine, number = Namespace(f"{place}-{customer.index}"), plan.NUMBER[place]
@@ -110,5 +117,5 @@ class World:
                     "reflector-frr": self._daemons["reflector-frr"].vpn_routes()}
         return {each.name: {"bird": self._daemons[f"bird-{each.index}"].routes(["master4", "master6"]),
                             "frr": self._daemons[f"frr-{each.index}"].routes()} |
-                {name: [prefix for rd, prefix in map(str.split, routes) if rd == self._identities[each.name]["rd"]]
+                {name: [prefix for rd, prefix in map(str.split, routes) if rd == self.identities[each.name]["rd"]]
                  for name, routes in backbone.items()} for each in self._birds}

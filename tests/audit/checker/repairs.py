@@ -1,0 +1,61 @@
+"""Whether the site got round a fault while it lasted, and did not merely wait for its end."""
+
+import itertools
+
+from . import faults, packets
+from .excuses import API_LAG_S, HOST_CRASH_S
+from .record import Violation
+
+REPLACING_S = 15  # an election, a replacement from config, and its routers' tables
+PROTECTING_S = 20  # docs/controller.md gives up on a copy after 15 s without progress
+
+
+def longest_within(spans, start, end):
+    return max((min(last, end) - max(first, start) for first, last in spans), default=0)
+
+
+def gaps(story):
+    return [(window[0].at, window[-1].at) for window in packets.windows(story.lost)]
+
+
+def check_ownerless(story, excuses):
+    """Processes were killed, and their machines say so. A host, an I/O node and a majority of the controllers are left."""
+    for first, last in gaps(story):
+        if (seconds := sum(map(excuses.could_replace_the_killed, range(int(first) + 1, int(last))))) > REPLACING_S:
+            yield Violation("one_owner", "ownerless", first, f"{story.name} was down for {seconds} s in which the site could have served it")
+
+
+def check_rebuilding(story, excuses):
+    """The last routes keep forwarding while a replacement rebuilds, even if no copy is left."""
+    for fault in (each for each in excuses.injected if each["what"] == "kill_customers_hosts"):
+        for gap in gaps(story) if excuses.is_alone(fault, fault["well"]) else []:
+            if (gap_s := longest_within([gap], fault["complete"], fault["well"])) > HOST_CRASH_S:
+                yield Violation("crashes", "rebuilding", gap[0], f"{story.name} lost packets for {gap_s:.1f} s while it was rebuilt")
+
+
+def unprotected_spans(story):
+    """From the first look that showed it to the last."""
+    looks = [seen for seen in story.record.diary["seats"] if seen["customer"] == story.name]
+    shown = zip(looks, [seen["not_before"] for seen in looks[1:]] + [story.record.end])
+    for protected, spell in itertools.groupby(shown, key=lambda each: each[0]["protected"]):
+        if not protected:
+            spell = list(spell)
+            yield spell[0][0]["at"], spell[-1][1]
+
+
+def check_protection(story, excuses):
+    """A shadow that its owner cannot reach is replaced, as there are other hosts."""
+    for fault in (each for each in excuses.injected if each["what"] == "cut_owner_from_shadow"):
+        if (for_s := longest_within(unprotected_spans(story), fault["start"], fault["healed"])) > PROTECTING_S:
+            yield Violation("crashes", "unprotected", fault["start"],
+                            f"{story.name} for {for_s:.0f} s after {faults.describe(story.record, fault)}")
+
+
+def check_drained_protection(story, excuses):
+    """A drain that exits 0 beside a fault leaves its customers as protected as before, unless a fault came or went meanwhile."""
+    for drain in (each for each in story.record.diary["drain"] if not each["status"]):
+        if (any(drain["start"] < first < drain["at"] + API_LAG_S < last for first, last in unprotected_spans(story))
+                and any(fault["start"] < drain["at"] < fault["healed"] for fault in excuses.injected)
+                and not excuses.has_news(drain["start"], drain["at"] + API_LAG_S)
+                and excuses.had_a_seat(story.customer, drain["machine"], drain["start"])):
+            yield Violation("drains", "unsafe_drain", drain["at"], f"{drain['machine']} was called safe, and took {story.name}'s protection")

@@ -1,0 +1,59 @@
+"""One machine's way through the schedule of faults."""
+
+import time
+
+from .chores import Chores, sleep_until, wait_for
+from .lasting_faults import LastingFaults
+from .overloads import Overloads
+from .schedule import LOSES_WRITES, has, latest_end
+from .store_faults import StoreFaults
+
+AIMING_S = 0.3
+
+
+class AllFaults(StoreFaults, LastingFaults, Overloads):
+    pass
+
+
+class Episodes:
+    """Plays the schedule. It leaves out an episode unless the site is well, so that no fault hides another's harm."""
+
+    def __init__(self, part, node=None, world=None):
+        self._part, self._api, self._node, self._world = part, part.api, node, world
+
+    def play(self):
+        for episode in self._part.schedule.episodes:
+            at = self._part.start + episode.at
+            if time.time() < at and (seats := self._aim(episode, at)):
+                with Chores() as steps:
+                    for number in range(len(episode.steps)):
+                        steps.once(self._play_step, episode, number, seats)
+                sleep_until(self._part.start + latest_end(episode) + 1)  # the leader's view is a little behind
+
+    def _aim(self, episode, at):
+        seats = {"customer": self._part.schedule.random("customer", episode.number).choice(self._part.layout.customers)}
+        seats["survivor"] = self._part.schedule.random("survivor", episode.number).choice(self._part.layout.controllers)
+        if has(episode, "kill_all_hosts"):  # one host that thought otherwise would spoil it
+            return seats
+        loses_disks = any(has(episode, what) for what in LOSES_WRITES)  # one controller that stayed out would spoil that
+        if not loses_disks and not wait_for(self._api.is_well, at - AIMING_S - time.time()):
+            return None
+        if self._part.name in self._part.layout.controllers and not loses_disks:
+            seats["etcd_leader"] = self._api.etcd_leader()
+        sleep_until(at - AIMING_S)
+        seats |= self._api.get(f"customers/{seats['customer'].name}?config=false")
+        seats["leader"] = self._api.get("status").get("leader")
+        return (loses_disks or seats["leader"] and seats.get("owner") and time.time() < at + AIMING_S) and seats
+
+    def _play_step(self, episode, number, seats):
+        step, which = episode.steps[number], {"episode": episode.number, "number": number}
+        sleep_until(self._part.start + episode.at + step.after_s)
+        chance = self._part.schedule.random("fault", episode.number, number)
+        fault = getattr(AllFaults(self._part, self._node, self._world, chance, seats, step.aim), step.what)()
+        began = time.time()
+        with fault as facts:
+            if facts:
+                self._part.diary.write("fault", **which, what=step.what, name=episode.name, start=began, **facts)
+            time.sleep(step.for_s)
+        if facts:
+            self._part.diary.write("healed", **which)

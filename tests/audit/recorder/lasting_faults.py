@@ -1,0 +1,57 @@
+"""Faults that the site must get round while they last: lossy links, long cuts, and two of a customer's nodes at once."""
+
+import contextlib
+import time
+
+from .. import plan
+from .faults import Faults
+
+LOSSY_PERCENT = 40
+
+
+class LastingFaults(Faults):
+    def _lossy(self, others):
+        return self._dropping(plan.both_ways([self._seats["gate"]], others), f"numgen random mod 100 < {LOSSY_PERCENT}",
+                              percent=LOSSY_PERCENT)
+
+    def lossy_uplink(self):
+        return self._lossy([self._layout.edge_of(self._customer)])
+
+    def lossy_link(self):
+        return self._lossy([self._seats["owner"]])
+
+    def cut_owner_from_leader(self):
+        return self._dropping(plan.both_ways([self._seats["leader"]], [self._seats["owner"]]))
+
+    def deafen_the_leader(self):
+        """It still reaches the other controllers, and they reach every node."""
+        return self._dropping(plan.both_ways([self._seats["leader"]], self._layout.forwarders))
+
+    def cut_owner_from_shadow(self):
+        return self._dropping(plan.both_ways([self._seats["owner"]], [self._seats["shadow"]]))
+
+    def cut_off_the_customer(self):
+        """Its four nodes reach each other and the routers, and no other node."""
+        side = [self._seats[seat] for seat in ("gate", "standby", "owner", "shadow") if self._seats.get(seat)]
+        return self._dropping(plan.both_ways(side, self._layout.nodes), side=side)
+
+    @contextlib.contextmanager
+    def refill_a_cut_off_host(self):
+        """The host that was patched last, and so has little, cannot reach the other hosts."""
+        now = time.time() - self._part.start
+        host = [self._layout.hosts[0], *(drain.node for drain in self._part.schedule.drains
+                                         if drain.node in self._layout.hosts and drain.at < now - 1)][-1]
+        with self._dropping(plan.both_ways([host], self._layout.hosts)) as facts:
+            if self._me == host:
+                time.sleep(0.5)  # for the other ends
+                self._api.ask(self._seats["leader"], "POST", "refill", {"nodes": [host]})
+            yield facts
+
+    def kill_gate_and_shadow(self):
+        return self._off([self._seats["gate"], self._seats["shadow"]])
+
+    def kill_gate_and_owner(self):
+        return self._off([self._seats["gate"], self._seats["owner"]])
+
+    def stall_customers_hosts(self):
+        return self._paused([self._seats["owner"], self._seats["shadow"]])
