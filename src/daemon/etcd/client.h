@@ -39,10 +39,10 @@ class Client {
 
   template <class Stub, class Request, class Response>
   Result<Response> call(grpc::Status (Stub::*method)(grpc::ClientContext*, const Request&, Response*),
-                        const std::type_identity_t<Request>& request) {
+                        const std::type_identity_t<Request>& request, Duration timeout = 2s) {
     if (!channel_) channel_ = open_channel(member_, tls_);
     grpc::ClientContext context;
-    limit_call(context, 2s);
+    limit_call(context, timeout);
     Response response;
     const grpc::Status status = (Stub(channel_).*method)(&context, request, &response);
     if (status.ok()) return response;

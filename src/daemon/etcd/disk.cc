@@ -43,6 +43,15 @@ bool Disk::has_log() const {
   return !std::filesystem::is_empty(etcd_folder_ / "member" / "wal", error) && !error;
 }
 
+bool Disk::has_snapshot() const {
+  std::error_code error;
+  for (std::filesystem::directory_iterator file(etcd_folder_ / "member" / "snap", error);
+       file != std::filesystem::directory_iterator(); file.increment(error)) {
+    if (file->path().extension() == ".snap") return true;
+  }
+  return false;
+}
+
 // Renamed first, so that a crash cannot leave half a log for etcd to start on.
 Result<> Disk::erase_log() {
   const std::filesystem::path discarded = etcd_folder_.string() + ".discarded";

@@ -15,6 +15,7 @@ class Disk {
   Result<> save(const Record& record);
 
   [[nodiscard]] bool has_log() const;
+  [[nodiscard]] bool has_snapshot() const;
   Result<> erase_log();
 
   // Whether the operator has declared this the only disk left.

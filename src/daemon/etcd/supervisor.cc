@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 
 #include "controller/store/records.h"
+#include "daemon/etcd/agreement.h"
 #include "daemon/etcd/command.h"
 #include "daemon/pause.h"
 #include "runtime/system.h"
@@ -126,6 +127,7 @@ Result<Supervisor::Flags> Supervisor::start_alone(const std::vector<Standing>& o
   spdlog::info("event=etcd_start how={}", std::array{"found", "resume", "sole_survivor"}[raw(*start)]);
   if (*start == Start::resume) return Flags{"--initial-cluster-state=existing"};
   if (*start == Start::force) {
+    if (const auto taken = snapshot_survivor(config_, program_, disk_, stop_); !taken) return taken.error();
     record_ = {.cluster = record_.cluster, .member = record_.member};
     return Flags{"--force-new-cluster"};
   }
@@ -174,6 +176,7 @@ Result<Supervisor::Flags> Supervisor::rejoin(Client& quorum, const std::vector<M
 std::string Supervisor::watch(const Child& etcd) {
   Client member(config_.address, config_);
   has_failed_on_disk_ = false;
+  has_same_data_ = false;
   while (pause(stop_, state_ == State::voting && has_enough_voters_ ? kRecordInterval : kEagerInterval)) {
     if (const auto status = etcd.wait()) {
       has_failed_on_disk_ = state_ != State::voting && *status < kKilledBySignal;
@@ -214,12 +217,25 @@ Result<> Supervisor::become_voter(Client& member, const std::vector<Standing>& o
   if (!members) return Ok{};
   const Member* own = find_own(*members);
   if (own == nullptr) return fail("this member has been removed");
-  if (own->is_learner && !own->name.empty()) {
-    publish(State::learning);
-    pb::MemberPromoteRequest request;
-    request.set_id(own->id);
-    (void)quorum->call(&pb::Cluster::Stub::MemberPromote, request);  // refused until it has caught up
+  return own->is_learner && !own->name.empty() ? ask_for_promotion(member, *quorum) : Ok{};
+}
+
+// Fails if the learner's data is not the voters'. It then joins afresh.
+Result<> Supervisor::ask_for_promotion(Client& learner, Client& quorum) {
+  publish(State::learning);
+  if (!has_same_data_) {
+    const Result<bool> same = holds_same_data(learner, quorum);
+    if (!same) return Ok{};
+    if (!*same) {
+      spdlog::error("event=etcd_data_differs");
+      record_.outdated = true;
+      return fail("this member's data differs from the others'");
+    }
+    has_same_data_ = true;
   }
+  pb::MemberPromoteRequest request;
+  request.set_id(record_.member);
+  (void)quorum.call(&pb::Cluster::Stub::MemberPromote, request);  // refused until it has caught up
   return Ok{};
 }
 

@@ -36,6 +36,7 @@ class Supervisor {
 
   std::string watch(const Child& etcd);
   Result<> become_voter(Client& member, const std::vector<Standing>& others);
+  Result<> ask_for_promotion(Client& learner, Client& quorum);
   Result<std::vector<Member>> read_members(Client& member);
   [[nodiscard]] const Member* find_own(const std::vector<Member>& members) const;
 
@@ -49,6 +50,7 @@ class Supervisor {
   State state_ = State::waiting;
   bool is_sole_survivor_;
   bool has_failed_on_disk_ = false;
+  bool has_same_data_ = false;  // as a learner, since its member was started
   std::atomic<bool> has_enough_voters_ = false;
 
   mutable std::mutex mutex_;
