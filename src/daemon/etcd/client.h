@@ -34,6 +34,7 @@ class Client {
   Client(Ipv4Address controller, const NodeConfig& config)
       : member_(to_string(Endpoint{controller, config.etcd_client_port})), tls_(own_tls(config)) {}
 
+  bool answers_probe() { return static_cast<bool>(call(&pb::KV::Stub::Range, quorum_probe())); }
   bool commit_nothing();  // an entry in the log that changes no key
   Result<pb::StatusResponse> status() { return call(&pb::Maintenance::Stub::Status, {}); }
 

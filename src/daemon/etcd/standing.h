@@ -26,7 +26,13 @@ struct Record {
   bool operator==(const Record&) const = default;
 };
 
-enum class State : uint8_t { waiting, starting, learning, voting };
+enum class State : uint8_t {
+  waiting,
+  starting,
+  learning,
+  voting,   // and it has lately answered a read that takes a quorum
+  stalled,  // a voter that has not
+};
 
 // What a controller tells the others.
 struct Standing {

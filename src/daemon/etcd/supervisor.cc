@@ -18,6 +18,7 @@ using runtime::monotonic_now;
 
 constexpr Duration kEagerInterval = 50ms;  // until the member votes
 constexpr Duration kRecordInterval = 500ms;
+constexpr Duration kAnswerLasts = 3s;  // longer than an election in etcd
 constexpr Duration kRestartPause = 500ms;
 constexpr Duration kAbandonedLearnerPatience = 5s;
 constexpr Duration kLearnerPatience = 60s;
@@ -60,9 +61,15 @@ Supervisor::Supervisor(const NodeConfig& config, std::filesystem::path program, 
   });
 }
 
+// Judged here, since a disk that stops the member can stop the supervisor's thread too.
 Standing Supervisor::standing() const {
   const std::scoped_lock lock(mutex_);
-  return published_;
+  Standing standing = published_;
+  if (standing.state == State::voting && monotonic_now() > answered_at_ + kAnswerLasts) {
+    standing.state = State::stalled;
+    standing.reason = "its etcd member hangs, or is out of touch with a quorum";
+  }
+  return standing;
 }
 
 void Supervisor::run() {
@@ -194,7 +201,9 @@ std::string Supervisor::watch(const Child& etcd) {
 
     const Result<> step = state_ == State::voting ? Ok{} : become_voter(member, others);
     if (!step) return step.error().message;
-    if (state_ == State::voting) (void)read_members(member);
+    if (state_ != State::voting) continue;
+    if (const Time asked_at = monotonic_now(); member.answers_probe()) note_answer(asked_at);
+    (void)read_members(member);
   }
   return "perchd is stopping";
 }
@@ -209,6 +218,7 @@ Result<> Supervisor::become_voter(Client& member, const std::vector<Standing>& o
     history_lost.set_key(controller::keys::kHistoryLost);
     if (is_sole_survivor_ && !member.call(&pb::KV::Stub::Put, history_lost)) return Ok{};
     if (std::exchange(is_sole_survivor_, false)) disk_.remove_sole_survivor_mark();
+    note_answer(monotonic_now());
     publish(State::voting);
     return Ok{};
   }
@@ -262,14 +272,21 @@ const Member* Supervisor::find_own(const std::vector<Member>& members) const {
   return own != members.end() && own->address == config_.address ? &*own : nullptr;
 }
 
-void Supervisor::publish(State state, std::string reason) {
-  if (state != state_ || reason != standing().reason) {
-    spdlog::info("event=etcd_member state={} reason=\"{}\"", to_string(state), reason);
-  }
-  state_ = state;
-  Standing standing{config_.name, state, std::move(reason), disk_.record(), disk_.has_log()};
+void Supervisor::note_answer(Time asked_at) {
   const std::scoped_lock lock(mutex_);
-  published_ = std::move(standing);
+  answered_at_ = asked_at;
+}
+
+void Supervisor::publish(State state, std::string reason) {
+  state_ = state;
+  Standing latest{config_.name, state, std::move(reason), disk_.record(), disk_.has_log()};
+  {
+    const std::scoped_lock lock(mutex_);
+    published_ = std::move(latest);
+  }
+  const Standing shown = standing();
+  const std::string line = fmt::format("state={} reason=\"{}\"", to_string(shown.state), shown.reason);
+  if (std::exchange(logged_, line) != line) spdlog::info("event=etcd_member {}", line);
 }
 
 }  // namespace perch::daemon::etcd

@@ -40,6 +40,7 @@ class Supervisor {
   Result<std::vector<Member>> read_members(Client& member);
   [[nodiscard]] const Member* find_own(const std::vector<Member>& members) const;
 
+  void note_answer(Time asked_at);
   void publish(State state, std::string reason = {});
 
   const NodeConfig& config_;
@@ -47,7 +48,8 @@ class Supervisor {
   Disk disk_;
   Record record_;  // may be ahead of the disk's
   Others others_;
-  State state_ = State::waiting;
+  State state_ = State::waiting;  // never `stalled`
+  std::string logged_;
   bool is_sole_survivor_;
   bool has_failed_on_disk_ = false;
   bool has_same_data_ = false;  // as a learner, since its member was started
@@ -55,6 +57,7 @@ class Supervisor {
 
   mutable std::mutex mutex_;
   Standing published_;
+  Time answered_at_{};
   std::stop_token stop_;
   std::jthread thread_;
 };
