@@ -54,7 +54,7 @@ class Controller::State {
     const Process* leader = ledger_ ? nullptr : election_.other_leader();
     if (leader && !request.forwarded) return reply({.forward_to = leader->endpoint.address});
     if (request.method == "GET" && request.path == "/v1/status") {
-      return reply(ok(leaderless_status_view(options_, election_.has_quorum())));
+      return reply(ok(leaderless_status_view(options_, election_.has_quorum(), election_.problem())));
     }
     reply(refused(election_.has_quorum()
                       ? "a leader is being elected; nothing was changed; try again"

@@ -113,3 +113,12 @@ def test_the_check_says_what_is_wrong(site, changes, status, complaint):
     site.etcd.start(*LIMITS)
     result = check(site, **changes)
     assert result.returncode == status and complaint in result.stderr
+
+
+def test_the_status_says_when_it_is_full(site):
+    site.etcd.start(*LIMITS)
+    start_controllers(site)
+    site.await_leader()
+    site.etcd.stop()
+    site.etcd.start(*LIMITS, "--quota-backend-bytes=1")
+    eventually(lambda: "database space exceeded" in site.perch("status", check=False), 30)

@@ -240,12 +240,14 @@ Json status_view(const Leader& leader) {
   return status;
 }
 
-Json leaderless_status_view(const Options& options, bool has_quorum) {
+Json leaderless_status_view(const Options& options, bool has_quorum, const std::string& election_problem) {
   std::string message = has_quorum ? "a leader is being elected"
                                    : options.name +
                                          " cannot reach a majority of the controllers; "
                                          "forwarding goes on, but nothing can be changed here";
-  if (const std::string problem = options.etcd_problem(); !problem.empty()) message += ": " + problem;
+  std::string problem = options.etcd_problem();
+  if (problem.empty() && has_quorum) problem = election_problem;
+  if (!problem.empty()) message += ": " + problem;
   return {{"verdict", "no_leader"},
           {"leader", nullptr},
           {"problems", Json::array({node_problem("no_leader", options.name, message)})}};

@@ -30,6 +30,6 @@ Json events_view(const Leader& leader, uint64_t after, std::string_view customer
 Json status_view(const Leader& leader);
 
 // For a controller that knows of no leader.
-Json leaderless_status_view(const Options& options, bool has_quorum);
+Json leaderless_status_view(const Options& options, bool has_quorum, const std::string& election_problem);
 
 }  // namespace perch::controller

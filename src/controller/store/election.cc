@@ -61,6 +61,7 @@ void Election::stand() {
   const LeaderRecord leader{leader_.generation + 1, self_};
   store_.commit({.compares = {{keys::kLeader, *revision_}}, .puts = {{keys::kLeader, encode(leader)}}},
                 [this, leader](const Commit& commit) {
+                  problem_ = commit.reason;
                   if (commit.outcome != Outcome::committed || commit.revision < *revision_) return;
                   leader_ = leader;
                   revision_ = commit.revision;

@@ -35,6 +35,9 @@ class Election {
 
   [[nodiscard]] bool has_quorum() const { return clock_.now() < read_ok_at_ + kTakeover; }
 
+  // What the store said of the latest attempt to take the lead, if that failed and no rival was the cause.
+  [[nodiscard]] const std::string& problem() const { return problem_; }
+
  private:
   void read();
   void on_read(const Listing& listing, Time asked_at);
@@ -53,6 +56,7 @@ class Election {
   Time next_stand_ = Time::min();
   bool may_stand_ = false;
   int reads_in_flight_ = 0;
+  std::string problem_;
   std::optional<Victory> victory_;
 };
 

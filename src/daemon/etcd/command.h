@@ -12,6 +12,8 @@ namespace perch::daemon::etcd {
 inline constexpr size_t kMaxRequestBytes =
     controller::kMaxTransactionBytes + controller::kMaxTransactionOps * 64;
 
+inline constexpr int64_t kQuotaBytes = int64_t{2} << 30;
+
 inline std::string_view url_scheme(const NodeConfig& config) {
   return config.insecure ? "http://" : "https://";
 }

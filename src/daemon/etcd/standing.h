@@ -38,7 +38,7 @@ enum class State : uint8_t {
 struct Standing {
   std::string name;
   State state = State::waiting;
-  std::string reason;  // why it waits
+  std::string reason;  // why it waits, or what else is wrong
   Record record;
   bool has_log = false;
 };

@@ -191,13 +191,15 @@ std::string Supervisor::watch(const Child& etcd) {
     }
     const std::vector<Standing> others = others_.standings();
     for (const Standing& other : others) remember(record_, other);
+    Result<> room = Ok{};
     if (const auto status = member.status(); status && status->leader() != 0) {
+      if (!status->islearner()) room = space_.tend(member, *status);
       record_.cluster = status->header().cluster_id();
       record_.member = status->header().member_id();
       record_.progress = std::max(record_.progress, status->raftindex());
     }
     if (const auto saved = disk_.save(record_); !saved) return saved.error().message;
-    publish(state_);
+    publish(state_, room ? "" : room.error().message);
 
     const Result<> step = state_ == State::voting ? Ok{} : become_voter(member, others);
     if (!step) return step.error().message;

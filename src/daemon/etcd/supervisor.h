@@ -12,6 +12,7 @@
 #include "daemon/etcd/disk.h"
 #include "daemon/etcd/membership.h"
 #include "daemon/etcd/others.h"
+#include "daemon/etcd/space.h"
 
 namespace perch::daemon::etcd {
 
@@ -48,6 +49,7 @@ class Supervisor {
   Disk disk_;
   Record record_;  // may be ahead of the disk's
   Others others_;
+  Space space_;
   State state_ = State::waiting;  // never `stalled`
   std::string logged_;
   bool is_sole_survivor_;
