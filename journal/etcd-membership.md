@@ -35,7 +35,7 @@ These were argued; only the last was built.
 
 ## The rules
 
-1. **A member that runs is left alone.**
+1. **A member that runs is left alone,** unless [a controller is revoked](bug-revoked-controller.md).
 2. **A good disk resumes.** If the others have a quorum, the controller first commits an empty entry through them. Every
    earlier write is then on a majority without this disk, so even an old disk that nobody has exposed can lose nothing.
    If etcd ends by itself on that disk before it has voted, the disk counts as unreadable.

@@ -148,13 +148,13 @@ EtcdCluster cluster_of_controllers(const NodeConfig& config) {
 
 // How this controller stands with etcd, whoever runs that. Each may be called from any thread.
 struct EtcdState {
-  std::function<bool()> is_usable;
+  etcd::EtcdStore::Permit may_use;
   std::function<etcd::Standing()> standing;
 };
 
 Result<> run_controller(const NodeConfig& config, Incarnation incarnation, EventLoop& loop,
                         const EtcdState& state) {
-  etcd::EtcdStore store(config.etcd.value_or(cluster_of_controllers(config)), loop, state.is_usable);
+  etcd::EtcdStore store(config.etcd.value_or(cluster_of_controllers(config)), loop, state.may_use);
   PowerHook hook(config.power_status_command, loop);
   controller::Options options = options_for(config, incarnation, hook);
   options.is_voting = [&] { return state.standing().state == etcd::State::voting; };
@@ -187,13 +187,16 @@ Result<> run_controller(const NodeConfig& config, Incarnation incarnation, Event
       return etcd::Standing{config.name, problem.empty() ? etcd::State::voting : etcd::State::waiting,
                             problem};
     };
-    return run_controller(config, incarnation, loop, {[&] { return check.problem().empty(); }, standing});
+    return run_controller(config, incarnation, loop,
+                          {[&](const std::string&) { return check.problem().empty(); }, standing});
   }
   const auto supervisor = etcd::Supervisor::start(config);
   if (!supervisor) return supervisor.error();
-  return run_controller(
-      config, incarnation, loop,
-      {[&] { return (*supervisor)->has_enough_voters(); }, [&] { return (*supervisor)->standing(); }});
+  const auto may_use = [&](const std::string& member) {
+    return (*supervisor)->has_enough_voters() &&
+           (*supervisor)->trusts(Endpoint::parse(member).value_or(Endpoint{}).address);
+  };
+  return run_controller(config, incarnation, loop, {may_use, [&] { return (*supervisor)->standing(); }});
 }
 
 }  // namespace

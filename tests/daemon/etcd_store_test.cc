@@ -36,17 +36,18 @@ class Etcd : public testing::Test {
                               .data_dir = folder / std::to_string(i),
                               .key_file = folder / fmt::format("{}.pem", i),
                               .ca_file = folder / "ca.pem"};
-      create_directories(folder);
+      create_directories(config.data_dir);
       const security::Authority& authority = test::site_authority();
       EXPECT_TRUE(
           replace_file(config.key_file, authority.issue({config.name, Role::controller, config.address})));
       EXPECT_TRUE(replace_file(config.ca_file, authority.certificate_pem()));
+      EXPECT_TRUE(replace_file(revocations_file(config), credentials->empty_list_pem()));
       members.push_back(*Child::start(etcd_command(config, *runtime::find_program("etcd"), {cluster})));
       endpoints.push_back({config.address, config.etcd_client_port});
       cluster_.endpoints.push_back(to_string(endpoints.back()));
     }
     running.await<bool>([&](auto done) {
-      store.emplace(cluster_, running.loop(), [] { return true; });
+      store.emplace(cluster_, running.loop(), [](const std::string&) { return true; });
       done(true);
     });
     wait_for_quorum();

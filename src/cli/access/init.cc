@@ -267,11 +267,8 @@ void revoke(const Arguments& arguments) {
     return security::identity_in(*certificate)->role == NodeRole::controller;
   };
   if (std::ranges::none_of(certificates, is_controllers)) return;
-  fmt::print(
-      "Then restart the controllers one by one, for etcd's sake, and put it under `revoked` in every context "
-      "file\n"
-      "but {}, which has it.\n",
-      (folder / kAdminFile).string());
+  fmt::print("Then put it under `revoked` in every context file but {}, which has it.\n",
+             (folder / kAdminFile).string());
 }
 
 }  // namespace perch::cli

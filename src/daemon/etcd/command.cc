@@ -1,6 +1,5 @@
 #include "daemon/etcd/command.h"
 
-#include "daemon/files.h"
 #include "security/authority.h"
 
 namespace perch::daemon::etcd {
@@ -9,16 +8,6 @@ namespace {
 // An election starts after one to two timeouts of silence. With pre-vote a needless one changes nothing.
 constexpr int kHeartbeatMillis = 50;
 constexpr int kElectionMillis = 500;
-
-// etcd reads the list for each connection, and refuses them all while it is damaged. So it gets a copy that
-// is known to be good, if the disk takes one.
-void add_revocation_flags(const NodeConfig& config, std::vector<std::string>& flags) {
-  const std::string list = config.credentials ? config.credentials->revocations().latest_pem() : "";
-  if (list.empty()) return;
-  const std::filesystem::path copy = config.data_dir / "revoked.pem";
-  const std::string file = replace_file(copy, list) ? copy : config.revoked_file;
-  flags.insert(flags.end(), {"--client-crl-file=" + file, "--peer-crl-file=" + file});
-}
 
 // Only a controller's certificate gets in, as a client or as a member.
 void add_tls_flags(const NodeConfig& config, std::vector<std::string>& flags) {
@@ -32,7 +21,8 @@ void add_tls_flags(const NodeConfig& config, std::vector<std::string>& flags) {
   flags.push_back(fmt::format("--peer-cert-allowed-hostname={}", security::kControllerHostname));
   // etcd does not bind its own connections, so on a machine with several addresses they may come from any.
   flags.emplace_back("--experimental-peer-skip-client-san-verification");
-  add_revocation_flags(config, flags);
+  flags.push_back("--client-crl-file=" + revocations_file(config).string());
+  flags.push_back("--peer-crl-file=" + revocations_file(config).string());
 }
 
 }  // namespace
@@ -42,6 +32,8 @@ std::string peer_url(const NodeConfig& config, Ipv4Address controller) {
 }
 
 std::filesystem::path etcd_folder(const NodeConfig& config) { return config.data_dir / "etcd"; }
+
+std::filesystem::path revocations_file(const NodeConfig& config) { return config.data_dir / "revoked.pem"; }
 
 Command etcd_command(const NodeConfig& config, std::filesystem::path program,
                      std::vector<std::string> start) {

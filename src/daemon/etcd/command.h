@@ -21,6 +21,7 @@ inline std::string_view url_scheme(const NodeConfig& config) {
 std::string peer_url(const NodeConfig& config, Ipv4Address controller);
 
 std::filesystem::path etcd_folder(const NodeConfig& config);
+std::filesystem::path revocations_file(const NodeConfig& config);  // etcd's copy of the list
 
 // Runs this controller's member. `start` are the flags that say how it comes by its cluster.
 Command etcd_command(const NodeConfig& config, std::filesystem::path program, std::vector<std::string> start);

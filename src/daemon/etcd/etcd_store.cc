@@ -107,8 +107,8 @@ struct EtcdStore::Request {
   }
 };
 
-EtcdStore::EtcdStore(EtcdCluster cluster, runtime::EventLoop& loop, std::function<bool()> established)
-    : cluster_(std::move(cluster)), loop_(loop), established_(std::move(established)), completions_(loop) {
+EtcdStore::EtcdStore(EtcdCluster cluster, runtime::EventLoop& loop, Permit may_use)
+    : cluster_(std::move(cluster)), loop_(loop), may_use_(std::move(may_use)), completions_(loop) {
   // Debian's Abseil would otherwise keep a graph of every lock that gRPC takes.
   absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
   for (const std::string& endpoint : cluster_.endpoints) members_.push_back({endpoint});
@@ -138,9 +138,14 @@ void EtcdStore::commit(controller::Transaction transaction, std::function<void(c
 }
 
 void EtcdStore::tick() {
+  for (Member& member : members_) {
+    if (may_use_(member.endpoint)) continue;
+    if (chosen_ == &member) chosen_ = nullptr;
+    if (!member.probe) member.stub.reset();
+  }
   if (chosen_ != nullptr) {
     if (!std::exchange(chosen_->has_answered, false) || !requests_.empty()) probe(*chosen_);
-  } else if (established_()) {
+  } else {
     for (Member& member : members_) probe(member);
   }
   refuse_overdue();
@@ -149,7 +154,7 @@ void EtcdStore::tick() {
 }
 
 void EtcdStore::probe(Member& member) {
-  if (member.probe) return;
+  if (member.probe || !may_use_(member.endpoint)) return;
   if (!member.stub) member.stub = pb::KV::NewStub(open_channel(member.endpoint, cluster_.tls));
   const auto call = member.probe = std::make_shared<Call>();
   const auto response = std::make_shared<pb::RangeResponse>();

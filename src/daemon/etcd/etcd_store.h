@@ -20,9 +20,11 @@ namespace perch::daemon::etcd {
 
 class EtcdStore final : public controller::Store {
  public:
-  // Sends nothing until `established` says yes. All calls are made on the loop's thread, and the loop must
-  // have stopped before this is destroyed.
-  EtcdStore(EtcdCluster cluster, runtime::EventLoop& loop, std::function<bool()> established);
+  using Permit = std::function<bool(const std::string& endpoint)>;
+
+  // Sends nothing to a member unless `may_use` says yes. All calls are made on the loop's thread, and the
+  // loop must have stopped before this is destroyed.
+  EtcdStore(EtcdCluster cluster, runtime::EventLoop& loop, Permit may_use);
   ~EtcdStore() override;
 
   void read(std::string prefix, std::function<void(Result<controller::Listing>)> done) override;
@@ -54,7 +56,7 @@ class EtcdStore final : public controller::Store {
 
   EtcdCluster cluster_;
   runtime::EventLoop& loop_;
-  std::function<bool()> established_;
+  Permit may_use_;
   std::vector<Member> members_;
   Member* chosen_ = nullptr;
   uint64_t term_ = 0;  // Raft's

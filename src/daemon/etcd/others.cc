@@ -2,11 +2,17 @@
 
 #include <future>
 
+#include "runtime/system.h"
+
 namespace perch::daemon::etcd {
 
-constexpr Duration kAnswerTimeout = 300ms;
+constexpr Duration kAnswerTimeout = 300ms;  // for each step
+constexpr Duration kExchangeTimeout = 1s;
 
 std::vector<Standing> Others::standings() {
+  const size_t revoked = config_.credentials ? config_.credentials->revocations().count() : 0;
+  if (std::exchange(revoked_, revoked) != revoked || !api_)
+    api_.emplace(config_.address, config_.credentials);
   std::vector<std::future<std::optional<Standing>>> answers;
   for (const controller::Peer& peer : config_.controllers) {
     if (peer.name != config_.name)
@@ -34,11 +40,18 @@ Ipv4Address Others::address_of(const std::string& name) const {
   return std::ranges::find(config_.controllers, name, &controller::Peer::name)->address;
 }
 
-std::optional<Standing> Others::standing_of(const std::string& name) {
+std::optional<Standing> Others::standing_at(Ipv4Address address) {
+  const auto is_late = [until = runtime::monotonic_now() + kExchangeTimeout] {
+    return runtime::monotonic_now() > until;
+  };
   const httplib::Result result =
-      api_.send({address_of(name), config_.api_port}, {.method = "GET", .path = kStandingPath},
-                {kAnswerTimeout, kAnswerTimeout});
-  auto standing = result ? parse_standing(result->body) : std::nullopt;
+      api_->send({address, config_.api_port}, {.method = "GET", .path = kStandingPath},
+                 {kAnswerTimeout, kAnswerTimeout, is_late});
+  return result ? parse_standing(result->body) : std::nullopt;
+}
+
+std::optional<Standing> Others::standing_of(const std::string& name) {
+  auto standing = standing_at(address_of(name));
   return standing && standing->name == name ? standing : std::nullopt;
 }
 

@@ -15,11 +15,13 @@ inline constexpr const char* kStandingPath = "/v1/etcd";
 // The site's other controllers, at the addresses that `record` has for them or else node.yaml.
 class Others {
  public:
-  Others(const NodeConfig& config, const Record& record)
-      : config_(config), record_(record), api_(config.address, config.credentials) {}
+  Others(const NodeConfig& config, const Record& record) : config_(config), record_(record) {}
 
   // Of those that answer.
   std::vector<Standing> standings();
+
+  // Of whichever controller is there. Only after standings().
+  std::optional<Standing> standing_at(Ipv4Address address);
 
   // A member that has just committed an entry. So every earlier write is now on a quorum of the members that
   // are running, and its list of members is up to date.
@@ -31,7 +33,8 @@ class Others {
 
   const NodeConfig& config_;
   const Record& record_;
-  security::ApiConnections api_;
+  std::optional<security::ApiConnections> api_;
+  size_t revoked_ = 0;  // when its connections were made
 };
 
 }  // namespace perch::daemon::etcd

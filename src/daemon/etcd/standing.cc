@@ -12,7 +12,8 @@ NLOHMANN_JSON_SERIALIZE_ENUM(State, {{State::waiting, "waiting"},
                                      {State::learning, "learning"},
                                      {State::voting, "voting"},
                                      {State::stalled, "stalled"}})
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Record, cluster, member, progress, remembered, moved, outdated)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Record, cluster, member, progress, remembered, moved, certificates,
+                                   outdated)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Standing, name, state, reason, record, has_log)
 
 namespace {

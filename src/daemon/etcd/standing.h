@@ -6,6 +6,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -21,6 +22,7 @@ struct Record {
   uint64_t progress = 0;                       // a Raft index that this disk has reached
   std::map<std::string, uint64_t> remembered;  // the highest progress heard from each other controller
   std::map<std::string, uint32_t> moved;       // controllers that are not at their address in node.yaml
+  std::set<std::string> certificates;          // of controllers, revoked ones too; see trust.h
   bool outdated = false;                       // this disk never votes again
 
   bool operator==(const Record&) const = default;

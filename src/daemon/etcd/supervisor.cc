@@ -53,6 +53,7 @@ Supervisor::Supervisor(const NodeConfig& config, std::filesystem::path program, 
       disk_(std::move(disk)),
       record_(disk_.record()),
       others_(config, record_),
+      trust_(config, record_.certificates),
       is_sole_survivor_(disk_.has_sole_survivor_mark()) {
   publish(State::waiting);
   thread_ = std::jthread([this](std::stop_token stop) {
@@ -74,7 +75,9 @@ Standing Supervisor::standing() const {
 
 void Supervisor::run() {
   for (Time since = monotonic_now(); !stop_.stop_requested();) {
-    const auto flags = try_to_start(monotonic_now() - since);
+    // A voter that is only to lose its connections needs no witnesses for its disk.
+    const auto flags = std::exchange(must_reconnect_, false) ? Flags{"--initial-cluster-state=existing"}
+                                                             : try_to_start(monotonic_now() - since);
     const auto etcd = flags ? Child::start(etcd_command(config_, program_, *flags)) : flags.error();
     if (!etcd) {
       publish(State::waiting, etcd.error().message);
@@ -86,17 +89,31 @@ void Supervisor::run() {
     (*etcd)->signal(SIGTERM);  // as the leader it hands over first
     (*etcd)->wait(kExitPatience);
     publish(State::waiting, std::move(why));
-    pause(stop_, kRestartPause);
+    if (!must_reconnect_) pause(stop_, kRestartPause);
     since = monotonic_now();
   }
 }
 
-Result<Supervisor::Flags> Supervisor::try_to_start(Duration waited) {
-  const std::vector<Standing> others = others_.standings();
+// Fails if this controller's member may not run.
+Result<std::vector<Standing>> Supervisor::hear_others() {
+  std::vector<Standing> others = others_.standings();
   for (const Standing& other : others) {
     remember(record_, other);
-    record_.outdated |= remembers_more(other, config_.name, record_);
+    trust_.learn(other.record.certificates);
   }
+  record_.certificates = trust_.certificates();
+  revoked_ = trust_.revoked();
+  if (const auto saved = trust_.save_list(); !saved) return saved.error();
+  if (config_.credentials && config_.credentials->is_revoked())
+    return fail("this controller's certificate is revoked");
+  return others;
+}
+
+Result<Supervisor::Flags> Supervisor::try_to_start(Duration waited) {
+  const auto heard = hear_others();
+  if (!heard) return heard.error();
+  const std::vector<Standing>& others = *heard;
+  for (const Standing& other : others) record_.outdated |= remembers_more(other, config_.name, record_);
   if (const auto saved = disk_.save(record_); !saved) return saved.error();
   std::optional<Client> quorum = others_.find_quorum(others);
   if (!quorum) return start_alone(others, waited);
@@ -135,7 +152,7 @@ Result<Supervisor::Flags> Supervisor::start_alone(const std::vector<Standing>& o
   if (*start == Start::resume) return Flags{"--initial-cluster-state=existing"};
   if (*start == Start::force) {
     if (const auto taken = snapshot_survivor(config_, program_, disk_, stop_); !taken) return taken.error();
-    record_ = {.cluster = record_.cluster, .member = record_.member};
+    record_ = {.cluster = record_.cluster, .member = record_.member, .certificates = record_.certificates};
     return Flags{"--force-new-cluster"};
   }
   if (const auto erased = disk_.erase_log(); !erased) return erased.error();
@@ -167,7 +184,8 @@ Result<Supervisor::Flags> Supervisor::rejoin(Client& quorum, const std::vector<M
   record_ = {.cluster = status->header().cluster_id(),
              .member = added->member().id(),
              .progress = status->raftindex(),
-             .moved = record_.moved};
+             .moved = record_.moved,
+             .certificates = record_.certificates};
   if (const auto saved = disk_.save(record_); !saved) return saved.error();
   spdlog::info("event=etcd_start how=join");
 
@@ -184,13 +202,14 @@ std::string Supervisor::watch(const Child& etcd) {
   Client member(config_.address, config_);
   has_failed_on_disk_ = false;
   has_same_data_ = false;
+  const size_t revoked_at_start = revoked_;
   while (pause(stop_, state_ == State::voting && has_enough_voters_ ? kRecordInterval : kEagerInterval)) {
     if (const auto status = etcd.wait()) {
       has_failed_on_disk_ = state_ != State::voting && *status < kKilledBySignal;
       return fmt::format("etcd ended with status {}", *status);
     }
-    const std::vector<Standing> others = others_.standings();
-    for (const Standing& other : others) remember(record_, other);
+    const auto others = hear_others();
+    if (!others) return others.error().message;
     Result<> room = Ok{};
     if (const auto status = member.status(); status && status->leader() != 0) {
       if (!status->islearner()) room = space_.tend(member, *status);
@@ -201,11 +220,13 @@ std::string Supervisor::watch(const Child& etcd) {
     if (const auto saved = disk_.save(record_); !saved) return saved.error().message;
     publish(state_, room ? "" : room.error().message);
 
-    const Result<> step = state_ == State::voting ? Ok{} : become_voter(member, others);
+    const Result<> step = state_ == State::voting ? Ok{} : become_voter(member, *others);
     if (!step) return step.error().message;
     if (state_ != State::voting) continue;
     if (const Time asked_at = monotonic_now(); member.answers_probe()) note_answer(asked_at);
-    (void)read_members(member);
+    if (const auto members = read_members(member)) expel_revoked(member, *members);
+    must_reconnect_ |= revoked_ > revoked_at_start;
+    if (must_reconnect_) return "ending the connections of a revoked controller";
   }
   return "perchd is stopping";
 }
@@ -256,6 +277,7 @@ Result<std::vector<Member>> Supervisor::read_members(Client& member) {
   auto members = list_members(member);
   if (!members) return members;
   for (const Member& other : *members) {
+    if (!other.is_retired() && !trust_.admits(other.address)) distrusted_.insert(other.id);
     const auto listed = std::ranges::find(config_.controllers, other.name, &controller::Peer::name);
     if (other.is_retired() || other.address == config_.replaces || listed == config_.controllers.end())
       continue;
@@ -267,6 +289,29 @@ Result<std::vector<Member>> Supervisor::read_members(Client& member) {
   }
   if (etcd::has_enough_voters(*members, config_.controllers.size())) has_enough_voters_ = true;
   return members;
+}
+
+// By the rules of membership.h, so the quorum stays a majority of the controllers.
+void Supervisor::expel_revoked(Client& member, const std::vector<Member>& members) {
+  if (trust_.revoked() == 0) return;
+  for (const Member& other : members) {
+    if (other.is_retired() || trust_.admits(other.address)) continue;
+    // It may be a new machine, whose certificate has not come round yet.
+    if (const auto standing = others_.standing_at(other.address)) trust_.learn(standing->record.certificates);
+    if (trust_.admits(other.address)) {
+      distrusted_.erase(other.id);
+    } else if (retire(member, other)) {
+      spdlog::warn("event=etcd_member_expelled address={} cause=\"its certificate is revoked\"",
+                   other.address);
+    }
+  }
+  if (std::ranges::none_of(members, &Member::is_retired) ||
+      !remove_retired(member, config_.controllers.size()))
+    return;
+  // etcd hangs up on a member that is removed, but not on one that has to stay for the size of the quorum.
+  const auto left = list_members(member);
+  if (!left) return;
+  for (const Member& other : *left) must_reconnect_ |= other.is_retired() && distrusted_.erase(other.id) != 0;
 }
 
 const Member* Supervisor::find_own(const std::vector<Member>& members) const {

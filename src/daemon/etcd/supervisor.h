@@ -2,7 +2,7 @@
 
 // Keeps a controller's own etcd member running, from a thread of its own. The member resumes on its disk
 // unless that is empty, unreadable or shown to be old; then it joins afresh as a learner (membership.h). A
-// member that runs is left alone, with a leader or without.
+// member that runs is left alone, with a leader or without, unless a controller is revoked (trust.h).
 
 #include <atomic>
 #include <mutex>
@@ -13,6 +13,7 @@
 #include "daemon/etcd/membership.h"
 #include "daemon/etcd/others.h"
 #include "daemon/etcd/space.h"
+#include "daemon/etcd/trust.h"
 
 namespace perch::daemon::etcd {
 
@@ -23,14 +24,17 @@ class Supervisor {
 
   Supervisor(const NodeConfig& config, std::filesystem::path program, Disk disk);
 
-  // These two from any thread. A new cluster begins with one voter, and must not be used until it has enough.
+  // These three from any thread. A new cluster begins with one voter, and must not be used until it has
+  // enough.
   [[nodiscard]] Standing standing() const;
   [[nodiscard]] bool has_enough_voters() const { return has_enough_voters_; }
+  [[nodiscard]] bool trusts(Ipv4Address member) const { return trust_.admits(member); }
 
  private:
   using Flags = std::vector<std::string>;
 
   void run();
+  Result<std::vector<Standing>> hear_others();
   Result<Flags> try_to_start(Duration waited);
   Result<Flags> start_alone(const std::vector<Standing>& others, Duration waited);
   Result<Flags> rejoin(Client& quorum, const std::vector<Member>& members);
@@ -39,6 +43,7 @@ class Supervisor {
   Result<> become_voter(Client& member, const std::vector<Standing>& others);
   Result<> ask_for_promotion(Client& learner, Client& quorum);
   Result<std::vector<Member>> read_members(Client& member);
+  void expel_revoked(Client& member, const std::vector<Member>& members);
   [[nodiscard]] const Member* find_own(const std::vector<Member>& members) const;
 
   void note_answer(Time asked_at);
@@ -50,11 +55,15 @@ class Supervisor {
   Record record_;  // may be ahead of the disk's
   Others others_;
   Space space_;
+  Trust trust_;
   State state_ = State::waiting;  // never `stalled`
   std::string logged_;
   bool is_sole_survivor_;
   bool has_failed_on_disk_ = false;
-  bool has_same_data_ = false;  // as a learner, since its member was started
+  size_t revoked_ = 0;             // controllers' certificates on etcd's copy of the list
+  bool must_reconnect_ = false;    // its member may have connections to a revoked controller
+  std::set<uint64_t> distrusted_;  // members that it has dialled
+  bool has_same_data_ = false;     // as a learner, since its member was started
   std::atomic<bool> has_enough_voters_ = false;
 
   mutable std::mutex mutex_;

@@ -1,0 +1,59 @@
+#include "daemon/etcd/trust.h"
+
+#include "daemon/etcd/command.h"
+#include "daemon/files.h"
+
+namespace perch::daemon::etcd {
+
+Trust::Trust(const NodeConfig& config, const std::set<std::string>& certificates) : config_(config) {
+  if (!config.credentials) return;
+  // The copy may be newer than the file that this controller was started with.
+  if (const auto copy = read_file(revocations_file(config))) (void)config.credentials->revoke(*copy);
+  learn(certificates);
+  learn({config.credentials->certificate_pem()});
+}
+
+void Trust::learn(const std::set<std::string>& certificates) {
+  if (!config_.credentials) return;
+  for (const std::string& pem : certificates) {
+    if (known_.contains(pem)) continue;  // no other thread writes
+    const security::Certificate certificate = security::read_certificate(pem);
+    const auto holder = certificate ? config_.credentials->recognize(*certificate) : fail("malformed");
+    if (!holder || holder->identity.role != Role::controller) continue;
+    const std::scoped_lock lock(mutex_);
+    known_.emplace(security::to_pem(*certificate), *holder);
+  }
+}
+
+std::set<std::string> Trust::certificates() const {
+  std::set<std::string> certificates;
+  for (const auto& [pem, holder] : known_) certificates.insert(pem);
+  return certificates;
+}
+
+size_t Trust::revoked() const {
+  const std::scoped_lock lock(mutex_);
+  return std::ranges::count_if(known_, [](const auto& entry) { return entry.second.standing.revoked(); });
+}
+
+bool Trust::admits(Ipv4Address address) const {
+  if (revoked() == 0) return true;
+  const std::scoped_lock lock(mutex_);
+  return std::ranges::any_of(known_, [&](const auto& entry) {
+    return entry.second.identity.address == address && !entry.second.standing.revoked();
+  });
+}
+
+// etcd reads the list for each connection, and refuses them all while it is missing or damaged. So it gets a
+// copy that is known to be good.
+Result<> Trust::save_list() {
+  if (!config_.credentials) return Ok{};
+  const std::string list = config_.credentials->revocations().latest_pem();
+  if (list == saved_list_) return Ok{};
+  auto saved =
+      replace_file(revocations_file(config_), list.empty() ? config_.credentials->empty_list_pem() : list);
+  if (saved) saved_list_ = list;
+  return saved;
+}
+
+}  // namespace perch::daemon::etcd

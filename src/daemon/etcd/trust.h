@@ -1,0 +1,40 @@
+#pragma once
+
+// Which machines may be members of etcd, once a controller's certificate has been revoked.
+//
+// etcd looks at the revocation list only when it accepts a connection. It keeps those that it has, and dials
+// any member, whatever that one's certificate. The list has only serial numbers, so the controllers pass
+// their certificates around in their Records. Each is signed, so it does not matter who tells of it.
+
+#include <mutex>
+#include <set>
+
+#include "daemon/node_config.h"
+
+namespace perch::daemon::etcd {
+
+class Trust {
+ public:
+  Trust(const NodeConfig& config, const std::set<std::string>& certificates);
+
+  // Keeps those that are a controller's of this site.
+  void learn(const std::set<std::string>& certificates);
+  [[nodiscard]] std::set<std::string> certificates() const;
+
+  // How many of them are revoked.
+  [[nodiscard]] size_t revoked() const;
+
+  // Whether the address has a certificate that is not revoked, or nobody's is. From any thread.
+  [[nodiscard]] bool admits(Ipv4Address address) const;
+
+  // Brings etcd's copy of the list up to date.
+  Result<> save_list();
+
+ private:
+  const NodeConfig& config_;
+  mutable std::mutex mutex_;
+  std::map<std::string, security::Acquaintance> known_;  // by PEM
+  std::optional<std::string> saved_list_;
+};
+
+}  // namespace perch::daemon::etcd
