@@ -31,7 +31,7 @@ int run(Role role, const std::string& file, bool only_check, Solo solo) {
     return kBadInput;
   }
   if (only_check) {
-    if (const auto usable = config->etcd ? etcd::check_external(*config->etcd) : Ok{}; !usable) {
+    if (const auto usable = config->etcd ? etcd::check_external(*config) : Ok{}; !usable) {
       fmt::print(stderr, "perchd: {}\n", usable.error().message);
       return kFailed;
     }

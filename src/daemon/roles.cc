@@ -181,7 +181,7 @@ Result<> run_controller(const NodeConfig& config, Incarnation incarnation, Event
 
 Result<> run_controller(const NodeConfig& config, Incarnation incarnation, EventLoop& loop) {
   if (config.etcd) {
-    const etcd::ExternalCheck check(*config.etcd);
+    const etcd::ExternalCheck check(config);
     const auto standing = [&] {
       const std::string problem = check.problem();
       return etcd::Standing{config.name, problem.empty() ? etcd::State::voting : etcd::State::waiting,

@@ -28,11 +28,13 @@ void limit_call(grpc::ClientContext& context, Duration timeout);
 // A read of nothing. Only a voter that is in touch with a quorum, and up to date, can answer it.
 pb::RangeRequest quorum_probe(const std::string& prefix = "");
 
-// Blocking calls to a controller's member, for looking after the membership.
+// Blocking calls to one member, for looking after the cluster.
 class Client {
  public:
   Client(Ipv4Address controller, const NodeConfig& config)
       : member_(to_string(Endpoint{controller, config.etcd_client_port})), tls_(own_tls(config)) {}
+  Client(std::string endpoint, std::optional<EtcdTls> tls)
+      : member_(std::move(endpoint)), tls_(std::move(tls)) {}
 
   bool answers_probe() { return static_cast<bool>(call(&pb::KV::Stub::Range, quorum_probe())); }
   bool commit_nothing();  // an entry in the log that changes no key

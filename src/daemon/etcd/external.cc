@@ -1,11 +1,13 @@
 #include "daemon/etcd/external.h"
 
+#include <absl/strings/str_split.h>
 #include <spdlog/spdlog.h>
 
 #include "controller/store/store.h"
 #include "daemon/etcd/client.h"
 #include "daemon/etcd/command.h"
 #include "daemon/pause.h"
+#include "security/token.h"
 
 namespace perch::daemon::etcd {
 namespace {
@@ -13,6 +15,7 @@ namespace {
 using controller::kMaxTransactionBytes;
 using controller::kMaxTransactionOps;
 
+constexpr const char* kSiteKey = "perch/site";
 constexpr Duration kCheckInterval = 1s;
 constexpr Duration kReadTimeout = 1s;
 constexpr Duration kLargeReadTimeout = 20s;
@@ -33,12 +36,11 @@ grpc::Status compare(pb::KV::Stub& member, const std::string& key, size_t times,
   return member.Txn(&context, request, &response);
 }
 
-}  // namespace
-
-Result<> check_external(const EtcdCluster& cluster) {
+// Returns an endpoint that has a quorum.
+Result<std::string> check_limits(const EtcdCluster& cluster) {
   const std::string key = quorum_probe(cluster.prefix).key();
   std::string excuses;
-  bool has_quorum = false;
+  std::string usable;
   for (const std::string& endpoint : cluster.endpoints) {
     pb::KV::Stub member(open_channel(endpoint, cluster.tls));
     grpc::Status status = compare(member, key, 1, 0, kReadTimeout);
@@ -49,18 +51,79 @@ Result<> check_external(const EtcdCluster& cluster) {
       return fail("etcd at {} needs --max-txn-ops={} --max-request-bytes={}: {}", endpoint,
                   kMaxTransactionOps, kMaxRequestBytes, status.error_message());
     }
-    has_quorum |= status.ok();
+    if (status.ok()) usable = endpoint;
     excuses += fmt::format("; {}: {}", endpoint, status.error_message());
   }
-  if (has_quorum) return Ok{};
+  if (!usable.empty()) return usable;
   return fail("no etcd endpoint can be used; check `etcd` in node.yaml, its certificates and its quorum{}",
               excuses);
 }
 
-ExternalCheck::ExternalCheck(const EtcdCluster& cluster)
-    : thread_([this, &cluster](const std::stop_token& stop) {
+// A key of which there may be none, in which case its revision is zero.
+Result<mvccpb::KeyValue> read_key(Client& member, const std::string& key) {
+  pb::RangeRequest request;
+  request.set_key(key);
+  const auto found = member.call(&pb::KV::Stub::Range, request);
+  if (!found) return found.error();
+  if (!found->kvs().empty()) return found->kvs(0);
+  mvccpb::KeyValue absent;
+  absent.set_key(key);
+  return absent;
+}
+
+Result<> replace_key(Client& member, const mvccpb::KeyValue& as_read, const std::string& value) {
+  pb::TxnRequest request;
+  pb::Compare& compare = *request.add_compare();
+  compare.set_key(as_read.key());
+  compare.set_target(pb::Compare::MOD);
+  compare.set_mod_revision(as_read.mod_revision());
+  pb::PutRequest& put = *request.add_success()->mutable_request_put();
+  put.set_key(as_read.key());
+  put.set_value(value);
+  const auto answer = member.call(&pb::KV::Stub::Txn, request);
+  if (!answer) return answer.error();
+  return answer->succeeded() ? Result<>(Ok{}) : fail("another controller has just written {}", as_read.key());
+}
+
+// A site is known by its authority. An insecure one has none, and is known by any address of its controllers.
+std::string marks_of(const NodeConfig& config) {
+  if (config.credentials) return "authority:" + security::hash_token(config.credentials->authority_pem());
+  std::string marks;
+  for (const controller::Peer& peer : config.controllers)
+    marks += fmt::format("{}{}:{}", marks.empty() ? "" : " ", peer.address, config.port);
+  return marks;
+}
+
+bool share_a_mark(const std::string& ours, const std::string& theirs) {
+  const std::set<std::string> marks = absl::StrSplit(ours, ' ');
+  const std::set<std::string> others = absl::StrSplit(theirs, ' ');
+  return std::ranges::any_of(others, [&](const std::string& mark) { return marks.contains(mark); });
+}
+
+Result<> check_site(const NodeConfig& config, bool claim) {
+  const auto endpoint = check_limits(*config.etcd);
+  if (!endpoint) return endpoint.error();
+  Client member(*endpoint, config.etcd->tls);
+  const auto stored = read_key(member, config.etcd->prefix + kSiteKey);
+  if (!stored) return stored.error();
+  const std::string marks = marks_of(config);
+  if (stored->mod_revision() != 0 && !share_a_mark(marks, stored->value())) {
+    return fail(
+        "the etcd prefix {} belongs to another site; give this one its own. Only if it is this site's, "
+        "from before it had a new authority or new addresses, run: etcdctl del {}",
+        config.etcd->prefix, stored->key());
+  }
+  return claim && stored->value() != marks ? replace_key(member, *stored, marks) : Ok{};
+}
+
+}  // namespace
+
+Result<> check_external(const NodeConfig& config) { return check_site(config, /*claim=*/false); }
+
+ExternalCheck::ExternalCheck(const NodeConfig& config)
+    : thread_([this, &config](const std::stop_token& stop) {
         do {
-          const Result<> checked = check_external(cluster);
+          const Result<> checked = check_site(config, /*claim=*/true);
           const std::string problem = checked ? "" : checked.error().message;
           const std::scoped_lock lock(mutex_);
           if (std::exchange(problem_, problem) != problem && !checked)

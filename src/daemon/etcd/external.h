@@ -1,6 +1,7 @@
 #pragma once
 
-// An etcd cluster that the operator runs. Perch changes nothing about it, and only checks that it will do.
+// An etcd cluster that the operator runs. Perch changes nothing about it, and only checks that it will do
+// and that the prefix is this site's.
 
 #include <mutex>
 #include <thread>
@@ -10,12 +11,14 @@
 namespace perch::daemon::etcd {
 
 // Passes if some endpoint has a quorum, and none that answers would refuse Perch's largest transaction.
-Result<> check_external(const EtcdCluster& cluster);
+// Fails if another site has claimed the prefix. Writes nothing.
+Result<> check_external(const NodeConfig& config);
 
-// Repeats that check until it passes. After a loss of power, etcd may start later than the controllers.
+// Repeats that check until it passes, and claims the prefix. After a loss of power, etcd may start later than
+// the controllers.
 class ExternalCheck {
  public:
-  explicit ExternalCheck(const EtcdCluster& cluster);
+  explicit ExternalCheck(const NodeConfig& config);
 
   // Empty once it has passed. From any thread.
   [[nodiscard]] std::string problem() const;
