@@ -26,6 +26,8 @@ using Stage = PatchLog::Stage;
 
 std::string listed(const Names& names) { return fmt::to_string(fmt::join(names, " ")); }
 
+bool is_up(const Json& node) { return node.at("state") == "up"; }
+
 // Over all the sites, and shared by their threads.
 struct Tally {
   size_t total = 0;
@@ -128,8 +130,19 @@ class SitePatch {
       if (entry(node).stage == Stage::taken) to_run.push_back(node);
     }
     if (!to_run.empty()) {
-      role == "controller" ? wait_for_other_controllers(to_run) : drain(to_run);
-      run_commands(to_run);
+      std::vector<Json> before;
+      // A command may return before its node does, so a restart shows only as the end of a known process.
+      // A node that is down is about to come back from some earlier restart, as after a failed command.
+      while (before.empty() || !std::ranges::all_of(before, is_up)) {
+        for (const std::string& node : to_run) {
+          wait_until(node + " to be up, so that its command can be run",
+                     [&] { return is_up(client_.get(node_path(node))); });
+        }
+        role == "controller" ? wait_for_other_controllers(to_run) : drain(to_run);
+        before.clear();
+        for (const std::string& node : to_run) before.push_back(client_.get(node_path(node)));
+      }
+      run_commands(to_run, before);
     }
     for (const std::string& node : nodes) wait_for_return(node);
     claim_.renew();
@@ -178,9 +191,7 @@ class SitePatch {
     });
   }
 
-  void run_commands(const Names& nodes) {
-    std::vector<Json> before;
-    for (const std::string& node : nodes) before.push_back(client_.get(node_path(node)));
+  void run_commands(const Names& nodes, const std::vector<Json>& before) {
     claim_.renew();
     std::deque<ShellCommand> commands;
     for (const Json& node : before) {
@@ -225,8 +236,7 @@ class SitePatch {
   void wait_for_return(const std::string& name) {
     wait_until(name + " to return as a new process", [&] {
       const Json node = client_.get(node_path(name));
-      return node.at("state") == "up" && node.at("incarnation") != entry(name).incarnation &&
-             node.value("voting", true);
+      return is_up(node) && node.at("incarnation") != entry(name).incarnation && node.value("voting", true);
     });
     promises_.expect(name);
   }
