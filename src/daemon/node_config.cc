@@ -92,6 +92,16 @@ Setter address(Ipv4Address& field) {
   };
 }
 
+Setter addresses(std::vector<Ipv4Address>& field) {
+  return [&field](const Value& list) {
+    if (!list.node.IsSequence()) return address(field.emplace_back())(list);
+    for (const YAML::Node& node : list.node) {
+      const Value item{node, fmt::format("{}[{}]", list.key, field.size()), node.Mark()};
+      address(field.emplace_back())(item);
+    }
+  };
+}
+
 Setter flag(bool& field) {
   return [&field](const Value& value) {
     if (value.text() != "true" && value.text() != "false") value.reject("must be true or false");
@@ -166,8 +176,6 @@ void check_place_among_controllers(const Value& root, const NodeConfig& config, 
   if (listed->address != config.address) {
     root.member("address").reject(fmt::format("is {} in the list of controllers", listed->address));
   }
-  if (std::ranges::count(config.controllers, config.replaces, &controller::Peer::address) != 0)
-    root.member("replaces").reject("is still in the list of controllers");
 }
 
 void check_ports_differ(const Value& root, const NodeConfig& config, Role role) {
@@ -209,7 +217,7 @@ NodeConfig read_config(const Value& root, Role role) {
             {"data_dir", text(config.data_dir)},
             {"power_status_command", text(config.power_status_command)},
             {"etcd", [](const Value& /*read below, as it depends on `insecure`*/) {}},
-            {"replaces", address(config.replaces)},
+            {"replaces", addresses(config.replaces)},
             {"insecure", flag(config.insecure)},
             {"key_file", text(config.key_file)},
             {"ca_file", text(config.ca_file)},

@@ -56,8 +56,8 @@ struct NodeConfig {
   uint32_t drain_timeout_s = 240;
   std::filesystem::path data_dir = "/var/lib/perch";
   std::string power_status_command;
-  std::optional<EtcdCluster> etcd;  // the operator's own, in place of a member on each controller
-  Ipv4Address replaces;             // the address of the machine that had this controller's name before
+  std::optional<EtcdCluster> etcd;    // the operator's own, in place of a member on each controller
+  std::vector<Ipv4Address> replaces;  // the addresses of machines that had this controller's name before
 
   bool insecure = false;
   std::filesystem::path key_file = "node.pem";  // these three from the folder of node.yaml

@@ -2,10 +2,12 @@
 
 #include <fstream>
 #include <regex>
+#include <set>
 #include <sstream>
 
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
+#include <fmt/ranges.h>
 
 #include "cli/access/secret_file.h"
 #include "cli/commands.h"
@@ -137,6 +139,12 @@ std::vector<security::Certificate> certificates_of(const Arguments& arguments) {
   return chosen;
 }
 
+// Keeps a node's present certificate among those that it has had.
+void retire_certificate(const fs::path& folder, const std::string& name) {
+  const std::string old = security::to_pem(*security::read_certificate(read_text(folder / name / kKeyFile)));
+  replace_private_file(folder / kRetiredFile, read_if_there(folder / kRetiredFile) + old);
+}
+
 void tell_admin(const fs::path& file, const Authority& authority,
                 const std::function<void(security::SiteContext&)>& change) {
   auto sites = security::read_context(file);
@@ -172,7 +180,15 @@ void move_controller(const fs::path& folder, const Authority& authority, const s
                            "\\b");
   for (const fs::path& file : files)
     replace_private_file(file, std::regex_replace(read_text(file), mention, "$01" + to_string(address)));
-  set_key(folder / old.name / "node.yaml", "replaces", to_string(old.address));
+  // All earlier addresses, since the machine at the last one may never have started.
+  const fs::path own_file = folder / old.name / "node.yaml";
+  std::set<std::string> earlier{to_string(old.address)};
+  for (const auto& certificate : security::read_certificates(read_if_there(folder / kRetiredFile))) {
+    const auto holder = security::identity_in(*certificate);
+    if (holder && holder->name == old.name) earlier.insert(to_string(holder->address));
+  }
+  earlier.erase(to_string(address));
+  set_key(own_file, "replaces", fmt::format("[{}]", fmt::join(earlier, ", ")));
   tell_admin(folder / kAdminFile, authority, [&](security::SiteContext& site) {
     for (Endpoint& api : site.api) {
       if (api.address == old.address) api.address = address;
@@ -228,8 +244,7 @@ void renew(const Arguments& arguments) {
   for (const std::string& name : arguments.nodes) {
     const fs::path file = folder / name / kKeyFile;
     const std::string renewed = authority.issue(read_identity(folder / name));
-    const std::string old = security::to_pem(*security::read_certificate(read_text(file)));
-    replace_private_file(folder / kRetiredFile, read_if_there(folder / kRetiredFile) + old);
+    retire_certificate(folder, name);
     replace_private_file(file, renewed);
     fmt::print("{}: copy it to /etc/perch on {}, then drain and restart that node\n", file.string(), name);
   }
@@ -251,6 +266,7 @@ Ipv4Address reissue_controller(const Arguments& arguments) {
   if (node.identity.address != old.address) move_controller(folder, authority, old, node.identity.address);
   if (arguments.node.find('@') != std::string::npos)
     set_key(folder / name / "node.yaml", "rack", '"' + node.rack + '"');
+  retire_certificate(folder, name);
   replace_private_file(folder / name / kKeyFile, authority.issue(node.identity));
   return node.identity.address;
 }

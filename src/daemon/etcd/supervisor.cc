@@ -25,6 +25,11 @@ constexpr Duration kLearnerPatience = 60s;
 constexpr Duration kExitPatience = 2s;
 constexpr int kKilledBySignal = 128;  // and above, as an exit status
 
+// By its name too, since the address may have passed to another controller.
+bool is_predecessor(const Member& member, const NodeConfig& config) {
+  return member.name == config.name && std::ranges::count(config.replaces, member.address) != 0;
+}
+
 // etcd 3.4 has room for one learner, so one that does not finish must make way.
 Result<> evict_learner(Client& quorum, const Member& learner, const std::vector<Standing>& others,
                        Duration waited) {
@@ -165,7 +170,7 @@ Result<Supervisor::Flags> Supervisor::rejoin(Client& quorum, const std::vector<M
   record_.outdated = true;
   if (const auto saved = disk_.save(record_); !saved) return saved.error();
   for (const Member& member : members) {
-    if (member.is_retired() || (member.address != config_.address && member.address != config_.replaces))
+    if (member.is_retired() || (member.address != config_.address && !is_predecessor(member, config_)))
       continue;
     if (const auto retired = retire(quorum, member); !retired) return retired.error();
   }
@@ -279,8 +284,7 @@ Result<std::vector<Member>> Supervisor::read_members(Client& member) {
   for (const Member& other : *members) {
     if (!other.is_retired() && !trust_.admits(other.address)) distrusted_.insert(other.id);
     const auto listed = std::ranges::find(config_.controllers, other.name, &controller::Peer::name);
-    if (other.is_retired() || other.address == config_.replaces || listed == config_.controllers.end())
-      continue;
+    if (other.is_retired() || is_predecessor(other, config_) || listed == config_.controllers.end()) continue;
     record_.moved.erase(other.name);
     if (other.address == listed->address) continue;
     if (other.name == config_.name)
