@@ -51,8 +51,9 @@ void Election::on_read(const Listing& listing, Time asked_at) {
   read_ok_at_ = clock_.now();
 
   // There is nobody to wait for if the leader has resigned, or the key is ours from before a restart or a
-  // failed write.
-  const bool vacant = leader_.process.node.empty() || leader_.process.node == self_.node;
+  // failed write. The same name at another address is another machine.
+  const bool vacant = leader_.process.node.empty() ||
+                      (leader_.process.node == self_.node && leader_.process.endpoint == self_.endpoint);
   if (may_stand_ && (vacant || asked_at >= changed_at_ + kTakeover) && clock_.now() >= next_stand_) stand();
 }
 

@@ -16,6 +16,7 @@ using controller::kMaxTransactionBytes;
 using controller::kMaxTransactionOps;
 
 constexpr const char* kSiteKey = "perch/site";
+constexpr const char* kRevokedKey = "perch/revoked";
 constexpr Duration kCheckInterval = 1s;
 constexpr Duration kReadTimeout = 1s;
 constexpr Duration kLargeReadTimeout = 20s;
@@ -116,21 +117,55 @@ Result<> check_site(const NodeConfig& config, bool claim) {
   return claim && stored->value() != marks ? replace_key(member, *stored, marks) : Ok{};
 }
 
+int entries_in(const std::string& good_list) {
+  return sk_X509_REVOKED_num(X509_CRL_get_REVOKED(security::read_revocation_list(good_list).get()));
+}
+
+// That etcd knows nothing of the site's authority, and lets a replaced controller in. So the controllers keep
+// the revocation list there, and one that finds itself on it stays out. The list is signed.
+Result<> share_revocations(const NodeConfig& config) {
+  if (!config.credentials) return Ok{};
+  Error error;
+  for (const std::string& endpoint : config.etcd->endpoints) {
+    Client member(endpoint, config.etcd->tls);
+    const auto stored = read_key(member, config.etcd->prefix + kRevokedKey);
+    if (!stored) {
+      error = stored.error();
+      continue;
+    }
+    const bool is_good = static_cast<bool>(config.credentials->revoke(stored->value()));
+    const std::string ours = config.credentials->revocations().latest_pem();
+    if (!ours.empty() && (!is_good || entries_in(ours) > entries_in(stored->value())))
+      (void)replace_key(member, *stored, ours);
+    return Ok{};
+  }
+  return error;
+}
+
 }  // namespace
 
 Result<> check_external(const NodeConfig& config) { return check_site(config, /*claim=*/false); }
 
 ExternalCheck::ExternalCheck(const NodeConfig& config)
     : thread_([this, &config](const std::stop_token& stop) {
-        do {
-          const Result<> checked = check_site(config, /*claim=*/true);
-          const std::string problem = checked ? "" : checked.error().message;
-          const std::scoped_lock lock(mutex_);
-          if (std::exchange(problem_, problem) != problem && !checked)
-            spdlog::error("event=etcd_unusable cause=\"{}\"", problem);
-          if (checked) return;
-        } while (pause(stop, kCheckInterval));
+        Result<> checked = Ok{};
+        while (!(checked = check_site(config, /*claim=*/true)) || !(checked = share_revocations(config))) {
+          report(checked.error().message);
+          if (!pause(stop, kCheckInterval)) return;
+        }
+        while (!config.credentials || !config.credentials->is_revoked()) {
+          report("");
+          if (!pause(stop, kCheckInterval)) return;
+          (void)share_revocations(config);
+        }
+        report("this controller's certificate is revoked");
       }) {}
+
+void ExternalCheck::report(const std::string& problem) {
+  const std::scoped_lock lock(mutex_);
+  if (std::exchange(problem_, problem) != problem && !problem.empty())
+    spdlog::error("event=etcd_unusable cause=\"{}\"", problem);
+}
 
 std::string ExternalCheck::problem() const {
   const std::scoped_lock lock(mutex_);

@@ -20,10 +20,12 @@ class ExternalCheck {
  public:
   explicit ExternalCheck(const NodeConfig& config);
 
-  // Empty once it has passed. From any thread.
+  // Empty once it has passed, unless this controller has been revoked. From any thread.
   [[nodiscard]] std::string problem() const;
 
  private:
+  void report(const std::string& problem);
+
   mutable std::mutex mutex_;
   std::string problem_ = "etcd has not answered yet";
   std::jthread thread_;
