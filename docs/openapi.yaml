@@ -367,7 +367,7 @@ paths:
             schema:
               type: object
               required: [nodes]
-              properties: {nodes: &names {type: array, items: *text}, unprotected: *flag, toward: *names}
+              properties: {nodes: &names {type: array, items: *text}, unprotected: *flag, toward: *names, for_patch: *flag}
       responses: &drains
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Drains"}}}}
         default: *error
@@ -376,9 +376,9 @@ paths:
       summary: Returns nodes to service
       x-role: operator
       parameters: [*ticket]
-      requestBody: &nodes
+      requestBody:
         required: true
-        content: {application/json: {schema: {type: object, required: [nodes], properties: {nodes: *names}}}}
+        content: {application/json: {schema: {type: object, required: [nodes], properties: {nodes: *names, for_patch: *flag}}}}
       responses: *drains
   /v1/drains:
     get:
@@ -390,7 +390,9 @@ paths:
       summary: Gives hosts that have come back their share of customers
       x-role: operator
       parameters: [*ticket]
-      requestBody: *nodes
+      requestBody: &nodes
+        required: true
+        content: {application/json: {schema: {type: object, required: [nodes], properties: {nodes: *names}}}}
       responses:
         "200":
           description: OK

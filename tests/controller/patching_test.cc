@@ -62,6 +62,19 @@ TEST(Patching, LeavesNoHostWithFarMoreThanItsShareOfSandboxes) {
   EXPECT_LE(most, 1.3 * 2 * kBranches / (kHosts - 2));
 }
 
+TEST(Patching, RemovesOnlyItsOwnDrainsEvenAfterAnElection) {
+  TestSite site({.hosts = 6});
+  const Json all{{"nodes", Names{"host-0", "host-1", "host-2"}}, {"for_patch", true}};
+  site.post("drain", {"host-0"});
+  ASSERT_EQ(site.call("POST", "/v1/drain", all).status, 200);
+  site.post("drain", {"host-1"});
+  site.replace_leader();
+  ASSERT_EQ(site.call("POST", "/v1/undrain", all).status, 200);
+  EXPECT_TRUE(site.node("host-0").contains("drain"));
+  EXPECT_TRUE(site.node("host-1").contains("drain"));
+  EXPECT_FALSE(site.node("host-2").contains("drain"));
+}
+
 TEST(Refill, GivesAnEmptyHostItsShareAndMovesNothingElse) {
   TestSite site({.hosts = 6});
   site.provision("branch", 120);

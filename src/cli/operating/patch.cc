@@ -148,7 +148,7 @@ class SitePatch {
     claim_.renew();
     for (const std::string& node : nodes) {
       if (role != "controller" && !entry(node).was_drained)
-        client_.post("/v1/undrain", Json{{"nodes", Names{node}}}.dump());
+        client_.post("/v1/undrain", Json{{"nodes", Names{node}}, {"for_patch", true}}.dump());
       record(node, {Stage::done, "", entry(node).was_drained});
       ++tally_.done;
       if (!arguments_.json) fmt::print("{} {} is patched\n", site_.name(), node);
@@ -159,7 +159,7 @@ class SitePatch {
   // ---- The steps
 
   void drain(const Names& nodes) {
-    Json request{{"nodes", nodes}};
+    Json request{{"nodes", nodes}, {"for_patch", true}};
     for (const Json& node : site_.nodes) {
       if (node.at("role") == "host" && entry(node.at("name")).stage == Stage::done)
         request["toward"].push_back(node.at("name"));

@@ -93,8 +93,10 @@ Answer delete_node(const Call& call) {
 }
 
 Answer drain(const Call& call) {
-  const auto body = object_in(call.request, {"nodes", "unprotected", "toward"});
+  const auto body = object_in(call.request, {"nodes", "unprotected", "toward", "for_patch"});
   if (!body) return body.error();
+  const Json for_patch = body->value("for_patch", Json(false));
+  if (!for_patch.is_boolean()) return invalid({"for_patch", "must be true or false"});
   const Json unprotected = body->value("unprotected", Json(false));
   if (!unprotected.is_boolean()) return invalid({"unprotected", "must be true or false"});
   const auto nodes = nodes_in(call, *body);
@@ -103,13 +105,17 @@ Answer drain(const Call& call) {
   const auto toward = body->contains("toward") ? nodes_in(call, *body, "toward") : std::vector<Node*>();
   if (!toward) return toward.error();
 
-  const DrainMark mark = unprotected.get<bool>() ? DrainMark::allow_unprotected : DrainMark::keep_protection;
+  if (for_patch == true && unprotected == true) return invalid({"unprotected", "is not for a patch"});
+  DrainMark mark = unprotected.get<bool>() ? DrainMark::allow_unprotected : DrainMark::keep_protection;
+  if (for_patch == true) mark = DrainMark::for_patch;
   Drains& drains = call.leader.drains;
   std::vector<DrainProgress> progress;
   if (call.flag("dry_run")) {
     progress = drains.rehearse(*nodes, mark);
   } else {
-    for (Node* node : *nodes) drains.mark(*node, mark);
+    for (Node* node : *nodes) {
+      if (for_patch == false || node->record.drain == DrainMark::none) drains.mark(*node, mark);
+    }
     for (Node* node : *toward) node->favoured = true;
     for (const Node* node : *nodes) progress.push_back(drains.progress(*node));
   }
@@ -120,9 +126,16 @@ Answer drain(const Call& call) {
 }
 
 Answer undrain(const Call& call) {
-  const auto nodes = nodes_in(call);
+  const auto body = object_in(call.request, {"nodes", "for_patch"});
+  if (!body) return body.error();
+  const Json for_patch = body->value("for_patch", Json(false));
+  if (!for_patch.is_boolean()) return invalid({"for_patch", "must be true or false"});
+  const auto nodes = nodes_in(call, *body);
   if (!nodes) return nodes.error();
-  for (Node* node : *nodes) call.leader.drains.mark(*node, DrainMark::none);
+  for (Node* node : *nodes) {
+    if (for_patch == false || node->record.drain == DrainMark::for_patch)
+      call.leader.drains.mark(*node, DrainMark::none);
+  }
   return list_drains(call);
 }
 

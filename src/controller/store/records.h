@@ -61,7 +61,12 @@ struct OutagesRecord {
 };
 
 enum class Role : uint8_t { host, io };
-enum class DrainMark : uint8_t { none, keep_protection, allow_unprotected };
+enum class DrainMark : uint8_t {
+  none,
+  keep_protection,
+  allow_unprotected,
+  for_patch,  // keeps protection too, and is the only one that a patch may remove
+};
 
 struct NodeRecord {
   Process process;
