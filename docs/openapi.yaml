@@ -425,6 +425,14 @@ paths:
       x-role: operator
       parameters: [*ticket]
       responses: *deleted
+  /v1/patch/{name}/commands:
+    parameters: [*name]
+    post:
+      summary: Keeps the claim from lapsing until these nodes have restarted
+      x-role: operator
+      parameters: [*ticket]
+      requestBody: *nodes
+      responses: *claim
   /v1/patch/{name}/renew:
     parameters: [*name]
     post:

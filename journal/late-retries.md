@@ -73,8 +73,7 @@ stored, nor audited, since they would push everything else out of the log; a new
 claim's name comes from the boot id and the inode of the patch's log, which is locked. So `--resume` takes over a dead
 patch's claim at once, and a live one's never.
 
-The claim does not fence the operator's command. A patch that is stopped for over 30 s between its last renewal and the
-start of that command would still run it.
+Nothing can fence the operator's command, so [the claim waits for it](bug-late-patch-command.md).
 
 ## A deposed leader's tokens
 

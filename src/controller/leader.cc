@@ -43,7 +43,7 @@ Leader::Leader(const Options& options, uint64_t generation, runtime::Network& ne
       tokens(cell, stored, options.admin_token_hash),
       audit(ledger, stored),
       receipts(ledger, generation, stored),
-      patch(cell, stored),
+      patch(cell, stored, std::bind_front(&Leader::process_of, this)),
       callers_(callers),
       probes_(network, cell.fleet),
       outage_log_(cell, options, stored.outages),
@@ -137,6 +137,16 @@ std::optional<ControllerState> Leader::heard_from(const Peer& controller) const 
     }
   }
   return std::nullopt;
+}
+
+std::optional<Incarnation> Leader::process_of(const std::string& name) {
+  if (const auto peer = std::ranges::find(options.controllers, name, &Peer::name);
+      peer != options.controllers.end()) {
+    const std::optional<ControllerState> state = heard_from(*peer);
+    return state ? std::optional(state->incarnation) : std::nullopt;
+  }
+  const Node* node = cell.fleet.find(name);
+  return node && !cell.fleet.gone(node->process()) ? node->process().incarnation : Incarnation{};
 }
 
 // Before a report is dated, too: it may have waited for us.

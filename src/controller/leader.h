@@ -67,6 +67,7 @@ class Leader {
   Placements placements{generation};
 
  private:
+  std::optional<Incarnation> process_of(const std::string& name);  // see PatchClaim::ProcessOf
   Node* admit(runtime::StreamId stream, const proto::Hello& hello);
   void note_lateness();
   void tick(Time now);

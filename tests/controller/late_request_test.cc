@@ -175,6 +175,25 @@ TEST(PatchClaim, KeepsASecondPatchOutThroughAnElectionUntilItIsGivenBack) {
   EXPECT_EQ(site.call("POST", "/v1/patch/second").status, 200);
 }
 
+TEST(PatchClaim, DoesNotLapseWhileACommandMayYetRestartANode) {
+  for (const std::string node : {"host-0", "controller-2"}) {
+    TestSite site;
+    const Json commands{{"nodes", Names{node}}};
+    ASSERT_EQ(site.call("POST", "/v1/patch/first").status, 200);
+    EXPECT_EQ(site.call("POST", "/v1/patch/second/commands", commands).status, 409);
+    ASSERT_EQ(site.call("POST", "/v1/patch/first/commands", commands).status, 200);
+    if (site.leader() != node) site.replace_leader();
+    site.run_for(3 * PatchClaim::kLapse);
+    EXPECT_THAT(site.call("POST", "/v1/patch/second").message(), HasSubstr("may yet restart " + node));
+
+    site.machine(node).kill();
+    site.start(node);
+    site.run_for(PatchClaim::kLapse + 5s);
+    EXPECT_EQ(site.call("POST", "/v1/patch/first/commands", commands).status, 409);
+    EXPECT_EQ(site.call("POST", "/v1/patch/second").status, 200);
+  }
+}
+
 TEST(PatchClaim, LastsWhileItIsRenewedAndThenLapsesForGood) {
   TestSite site;
   ASSERT_EQ(site.call("POST", "/v1/patch/first").status, 200);

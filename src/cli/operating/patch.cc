@@ -139,6 +139,7 @@ class SitePatch {
                      [&] { return is_up(client_.get(node_path(node))); });
         }
         role == "controller" ? wait_for_other_controllers(to_run) : drain(to_run);
+        claim_.announce_commands(to_run);
         before.clear();
         for (const std::string& node : to_run) before.push_back(client_.get(node_path(node)));
       }
@@ -205,6 +206,7 @@ class SitePatch {
     std::optional<Failure> failure = wait_for_commands(nodes, commands);
     for (size_t i = 0; i < nodes.size(); ++i) {
       const std::optional<int> status = commands[i].exit_status();
+      if (!status) claim_.keep();
       if (status == 0) {
         record(nodes[i],
                {Stage::command_succeeded, text_at(before[i], "incarnation"), entry(nodes[i]).was_drained});

@@ -22,7 +22,7 @@ SiteClaim::SiteClaim(Client& client, const std::string& id, const std::string& n
 
 SiteClaim::~SiteClaim() {
   try {
-    if (!path_.empty()) client_.remove(path_);
+    if (!path_.empty() && !is_kept_) client_.remove(path_);
   } catch (const Failure& failure) {
     fmt::print(stderr, "{}: the claim on it is left to lapse: {}\n", client_.site().name, failure.message);
   }
@@ -31,6 +31,10 @@ SiteClaim::~SiteClaim() {
 void SiteClaim::renew() {
   if (!path_.empty()) client_.ask(path_ + "/renew", Json::object());
   renewed_at_ = std::chrono::steady_clock::now();
+}
+
+void SiteClaim::announce_commands(const std::vector<std::string>& nodes) {
+  if (!path_.empty()) client_.post(path_ + "/commands", Json{{"nodes", nodes}}.dump());
 }
 
 void SiteClaim::renew_now_and_then() {

@@ -16,9 +16,17 @@ class SiteClaim {
   void renew();
   void renew_now_and_then();
 
+  // From now on it does not lapse until these nodes have restarted. Throws a Failure if it has lapsed
+  // already.
+  void announce_commands(const std::vector<std::string>& nodes);
+
+  // Leaves it with the site at the end, for a command that may yet do its work.
+  void keep() { is_kept_ = true; }
+
  private:
   Client& client_;
   std::string path_;
+  bool is_kept_ = false;
   std::chrono::steady_clock::time_point renewed_at_ = std::chrono::steady_clock::now();
 };
 

@@ -60,6 +60,7 @@ Answer fence(const Call& call);
 
 Answer claim_patch(const Call& call);
 Answer renew_patch(const Call& call);
+Answer announce_commands(const Call& call);
 Answer end_patch(const Call& call);
 
 Answer get_ticket(const Call& call);

@@ -27,6 +27,21 @@ Answer claim_patch(const Call& call) {
 
 Answer renew_patch(const Call& call) { return claim_view(call.leader.patch.renew(call.names[0])); }
 
+Answer announce_commands(const Call& call) {
+  const auto body = object_in(call.request, {"nodes"});
+  if (!body) return body.error();
+  const Json names = body->value("nodes", Json());
+  if (!names.is_array() || !std::all_of(names.begin(), names.end(), std::mem_fn(&Json::is_string)))
+    return invalid({"nodes", "must be a list of names"});
+  const auto nodes = names.get<std::vector<std::string>>();
+  for (const std::string& name : nodes) {
+    if (!call.cell().fleet.find(name) &&
+        std::ranges::count(call.leader.options.controllers, name, &Peer::name) == 0)
+      return no_such_node(name);
+  }
+  return claim_view(call.leader.patch.announce_commands(call.names[0], nodes));
+}
+
 Answer end_patch(const Call& call) { return ok({{"deleted", call.leader.patch.give_back(call.names[0])}}); }
 
 }  // namespace perch::controller

@@ -2,11 +2,21 @@
 
 namespace perch::controller {
 
-PatchClaim::PatchClaim(Cell& cell, const Stored& stored)
-    : cell_(cell), holder_(stored.patch), lapses_at_(cell.now() + kLapse) {}
+PatchClaim::PatchClaim(Cell& cell, const Stored& stored, ProcessOf process_of)
+    : cell_(cell),
+      holder_(stored.patch),
+      process_of_(std::move(process_of)),
+      targets_(stored.patch_targets),
+      lapses_at_(cell.now() + kLapse) {}
 
 Result<> PatchClaim::take(const PatchRecord& claimant) {
   if (holder_ && holder_->id != claimant.id) {
+    if (!targets_.empty()) {
+      return fail(
+          "{0} is patching this site ({1}), and its command may yet restart {2}; if that patch has died, "
+          "resume it, or restart {2} yourself",
+          holder_->by, holder_->note, targets_.begin()->first);
+    }
     return fail("{} is patching this site ({}); if that patch has died, its claim lapses in {:.0f} s",
                 holder_->by, holder_->note, to_seconds(left()));
   }
@@ -23,6 +33,13 @@ Result<> PatchClaim::renew(const std::string& id) {
   return Ok{};
 }
 
+Result<> PatchClaim::announce_commands(const std::string& id, const std::vector<std::string>& nodes) {
+  if (const Result<> held = renew(id); !held) return held;
+  for (const std::string& node : nodes) targets_[node] = process_of_(node).value_or(Incarnation{});
+  cell_.ledger.put(keys::kPatchTargets, targets_);
+  return Ok{};
+}
+
 bool PatchClaim::give_back(const std::string& id) {
   if (!holder_ || holder_->id != id) return false;
   end("has ended");
@@ -30,13 +47,21 @@ bool PatchClaim::give_back(const std::string& id) {
 }
 
 void PatchClaim::tick() {
+  const size_t ended = std::erase_if(targets_, [this](const auto& target) {
+    const std::optional<Incarnation> process = process_of_(target.first);
+    return process && (*process != target.second || *process == Incarnation{});
+  });
+  if (ended != 0) cell_.ledger.put(keys::kPatchTargets, targets_);
+  if (!targets_.empty()) lapses_at_ = cell_.now() + kLapse;
   if (holder_ && left() <= 0s) end("has fallen silent, and its claim lapses");
 }
 
 void PatchClaim::end(std::string_view how) {
   cell_.log({.kind = "patch", .message = fmt::format("the patch by {} {}", holder_->by, how)});
   holder_.reset();
+  targets_.clear();
   cell_.ledger.erase(keys::kPatch);
+  cell_.ledger.erase(keys::kPatchTargets);
 }
 
 }  // namespace perch::controller

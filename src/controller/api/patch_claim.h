@@ -4,6 +4,9 @@
 //
 // The claim is stored, so it outlives a leader. Its renewals are not: a new leader gives it its full time
 // again.
+//
+// Nothing can stop a command that a patch is about to start, however late. So the claim does not lapse while
+// a process runs that such a command is to end.
 
 #include "controller/site/cell.h"
 
@@ -13,11 +16,15 @@ class PatchClaim {
  public:
   static constexpr Duration kLapse = 30s;
 
-  PatchClaim(Cell& cell, const Stored& stored);
+  // A node's process: nobody if that is gone, and nothing if it is not known.
+  using ProcessOf = std::function<std::optional<Incarnation>(const std::string& node)>;
+
+  PatchClaim(Cell& cell, const Stored& stored, ProcessOf process_of);
 
   // Each fails, or does nothing, if the claim is another's.
   Result<> take(const PatchRecord& claimant);
   Result<> renew(const std::string& id);
+  Result<> announce_commands(const std::string& id, const std::vector<std::string>& nodes);
   bool give_back(const std::string& id);
 
   void tick();
@@ -30,6 +37,8 @@ class PatchClaim {
 
   Cell& cell_;
   std::optional<PatchRecord> holder_;
+  ProcessOf process_of_;
+  PatchTargets targets_;
   Time lapses_at_;
 };
 

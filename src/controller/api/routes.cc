@@ -40,6 +40,7 @@ constexpr std::array kRoutes{
     Route{"POST", "/v1/fence", fence, Needs::commit, Access::operations},
     Route{"POST", "/v1/patch/*", claim_patch, Needs::commit, Access::operations},
     Route{"POST", "/v1/patch/*/renew", renew_patch, Needs::barrier, Access::operations},
+    Route{"POST", "/v1/patch/*/commands", announce_commands, Needs::commit, Access::operations},
     Route{"DELETE", "/v1/patch/*", end_patch, Needs::commit, Access::operations},
     Route{"GET", "/v1/tokens", list_tokens, Needs::barrier, Access::admin},
     Route{"POST", "/v1/tokens", create_token, Needs::commit},

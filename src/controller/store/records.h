@@ -175,6 +175,9 @@ struct PatchRecord {
   std::string note;
 };
 
+// The processes, by node, that a patch's commands have yet to end.
+using PatchTargets = std::map<std::string, Incarnation>;
+
 namespace keys {
 
 inline constexpr char kLeader[] = "perch/leader";
@@ -185,6 +188,7 @@ inline constexpr char kTotals[] = "perch/state/totals";
 inline constexpr char kOutages[] = "perch/state/outages";
 inline constexpr char kTrial[] = "perch/state/trial";
 inline constexpr char kPatch[] = "perch/state/patch";
+inline constexpr char kPatchTargets[] = "perch/state/patch-targets";
 inline constexpr char kEra[] = "perch/state/era";
 inline constexpr char kHistoryLost[] = "perch/state/history-lost";  // put by whoever set etcd back
 inline constexpr char kForgottenTicket[] = "perch/state/forgotten-ticket";
@@ -237,6 +241,7 @@ struct Stored {
   std::vector<ReceiptRecord> receipts;
   Ticket forgotten_ticket;
   std::optional<PatchRecord> patch;
+  PatchTargets patch_targets;
   EraRecord era;
   bool history_lost = false;
 };
