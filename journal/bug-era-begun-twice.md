@@ -9,7 +9,9 @@ the site was healthy.
 
 **Fix.** Each era has a random id, which the leader announces once it is committed and nodes echo in their Hello. A node
 with this era's number and another id shows a loss, and the next era begins.
+Both eras would give out the same customer ids, so no customer is created before an I/O node is heard or fenced.
 
-**Test.** `tests/sim/era_twice_test.cc`: `TheSecondSnapshotTakesEffect`
+**Test.** `tests/sim/era_twice_test.cc`: `TheSecondSnapshotTakesEffect`; `tests/controller/era_wait_test.cc`:
+`GivesOutNoIdThatALostEraOfTheSameNumberGaveOut`
 
 **Cost.** One more election in that case. Lead, Hello and the era's record have a new field.

@@ -50,7 +50,7 @@ node thus stops all repairs until it is fenced. We accepted that, since an opera
 the command. Hosts' word is not taken for terms: a stolen host's key could then claim any customer.
 
 The list of I/O nodes to wait for is stored. It has those in etcd, those in the backup, and those in the terms of any host
-or gate that is heard. It ends for a node when a process at its address reports, or when it is fenced in this era.
+or gate that is heard. It ends for a node when a process at its address runs the stored config, or when it is fenced in this era.
 
 A backup holds the customers' ids, and a restore to a blank site keeps them. It then goes on as from an old disk.
 

@@ -203,6 +203,7 @@ void Leader::tick(Time now) {
   errands.tick();
   refills.tick();
   balance_.tick();
+  eras.tick();
   fences.tick();
   patch.tick();
   catalog.vacated().tick();

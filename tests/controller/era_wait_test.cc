@@ -81,6 +81,34 @@ TEST_F(EraWait, IsNotEndedByDeletingANodeThatRefusesConnections) {
   EXPECT_EQ(call("DELETE", "/v1/nodes/io-2").status, 200);
 }
 
+TEST_F(EraWait, GivesOutNoIdThatALostEraOfTheSameNumberGaveOut) {
+  const Listing snapshot = etcd.list("");
+  set_etcd_back_to(snapshot);
+  provision("lost", 1);
+  const Json lost_id = customer("lost-0")["id"];
+  isolate(names("controller"));
+  set_etcd_back_to(snapshot);
+  apply({customer_config("new", 1)});
+  heal();
+  run_for(10s);
+  ASSERT_EQ(apply({customer_config("new", 1)}).status, 200);
+  EXPECT_NE(customer("new")["id"], lost_id);
+}
+
+TEST_F(EraWait, LastsUntilEachIoNodeHasLetGoOfTheVnisOfTheLostConfig) {
+  const Listing snapshot = etcd.list("");
+  ASSERT_EQ(apply({customer_config("old-0", 1)}).status, 200);
+  ASSERT_TRUE(settles());
+  stage.deaf_to_assigns.insert(customer("old-0")["gate"].get<std::string>());
+  set_etcd_back_to(snapshot);
+  ASSERT_EQ(apply({customer_config("new", 1)}).status, 200);
+  run_for(10s);
+  EXPECT_EQ(customer("new")["state"], "unplaced");
+  stage.deaf_to_assigns.clear();
+  replace_leader();
+  EXPECT_TRUE(within(10s, [&] { return customer("new")["state"] == "serving"; })) << get("/v1/status");
+}
+
 TEST_F(EraWait, ABackupWithANodeThatCouldNotBeFencedIsRefused) {
   Json backup = get("/v1/backup");
   backup["backup"]["io_nodes"][0]["name"] = "io-0; reboot";

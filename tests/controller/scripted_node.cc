@@ -38,7 +38,7 @@ void ScriptedNode::on_message(runtime::StreamId stream, Bytes message) {
   if (order->has_lead()) recovery_share_ = order->lead().recovery_updates_per_s();
   for (const uint64_t fenced : order->lead().fenced()) fenced_.insert(Incarnation{fenced});
   if (order->has_lead() && departure_) departure_->on_lead(machine_.now(), order->lead().drain());
-  if (order->has_assign()) assign(order->assign());
+  if (order->has_assign() && !stage_.deaf_to_assigns.contains(self_.node)) assign(order->assign());
   if (order->has_release()) release(order->release());
   if (order->has_cancel()) stage_.cancelled_queries.push_back(order->cancel().query());
   if (order->has_query()) {

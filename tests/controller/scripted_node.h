@@ -35,6 +35,7 @@ struct Stage {
   std::map<CustomerId, Running> running;
   std::set<std::string> hung_targets;  // hosts that never take over
   std::set<std::string> stuck_copies;  // hosts whose copies never finish
+  std::set<std::string> deaf_to_assigns;
   std::set<std::string> unpowered;
   std::map<std::string, uint32_t> packets_per_s;  // by customer
   std::map<std::string, uint32_t> sessions_down;  // by customer

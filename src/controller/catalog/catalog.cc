@@ -118,9 +118,11 @@ std::optional<Problem> Catalog::find_changes(const Edit& edit, Plan& plan) const
   const config::Document& document = *edit.document;
   const std::optional<config::Backup>& backup = document.backup;
   CustomerId last_id = last_id_before(document);
+  // The nodes of a blank site may still be serving the backup's customers, whether or not we have heard so.
+  plan.keeps_ids = cell_.is_blank() && backup && !backup->ids.empty();
   for (size_t i = 0; i < document.customers.size(); ++i) {
     const Customer* before = cell_.find(document.customers[i].name);
-    CustomerId id = before ? before->id : CustomerId{keeps_ids(document) ? backup->ids.at(i) : 0};
+    CustomerId id = before ? before->id : CustomerId{plan.keeps_ids ? backup->ids.at(i) : 0};
     if (id == CustomerId{}) {
       if (last_id >= kMaxCustomerId) return Problem{path_of(i), "the site has run out of customer ids"};
       id = last_id = CustomerId{raw(last_id) + 1};
@@ -135,11 +137,6 @@ std::optional<Problem> Catalog::find_changes(const Edit& edit, Plan& plan) const
     if (!before || record->config != before->config()) plan.changes.push_back({id, i, before, record});
   }
   return std::nullopt;
-}
-
-// The nodes of a blank site may still be serving the backup's customers, whether or not we have heard so.
-bool Catalog::keeps_ids(const config::Document& document) const {
-  return cell_.is_blank() && document.backup && !document.backup->ids.empty();
 }
 
 // The era of a backup may have gone on giving out ids.
@@ -270,6 +267,12 @@ std::optional<Rejection> Catalog::prepare(Plan& plan) {
       return Rejection{problem->under(path_of(change.index)), Rejection::Kind::conflict};
     if (const auto free = vacated_.check(change.record->config, change.id); !free) {
       return Rejection{{path_of(change.index), free.error().message}, Rejection::Kind::not_free_yet};
+    }
+    if (!change.before && hears_no_awaited_gate(cell_) && !plan.keeps_ids) {
+      return Rejection{{path_of(change.index),
+                        "etcd has lost writes, so no customer can be created until an I/O node has reported "
+                        "or is fenced; see `perch status`"},
+                       Rejection::Kind::not_free_yet};
     }
     if (cell_.era.is_gathering && change.before && adds_vni(change.before->config(), change.record->config)) {
       return Rejection{{path_of(change.index), "no VNI is free yet, as " + cell_.era.obstacle()},

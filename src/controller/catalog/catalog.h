@@ -63,6 +63,7 @@ class Catalog {
   struct Plan {
     std::shared_ptr<const config::Site> site;  // afterwards
     bool changes_site = false;
+    bool keeps_ids = false;  // of a backup
     std::vector<Change> changes;
     std::vector<Customer*> deletions;
     std::string undo;
@@ -74,7 +75,6 @@ class Catalog {
 
   Result<Plan, config::Problem> plan_for(const Edit& edit);
   std::optional<config::Problem> find_changes(const Edit& edit, Plan& plan) const;
-  [[nodiscard]] bool keeps_ids(const config::Document& document) const;
   [[nodiscard]] CustomerId last_id_before(const config::Document& document) const;
   [[nodiscard]] std::optional<config::Problem> check_site(const Edit& edit, const Plan& plan) const;
   static std::optional<config::Problem> check_ranges(const Edit& edit, const Plan& plan);

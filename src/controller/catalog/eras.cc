@@ -27,6 +27,17 @@ bool can_be_fenced(const Process& process) {
   return security::is_name(process.node) && process.incarnation != Incarnation{};
 }
 
+// Until then the I/O node may hold VNIs that the stored config gives to others, or to nobody.
+bool runs_stored_config(const Cell& cell, const Node& gate) {
+  return gate.strays.empty() && std::ranges::all_of(cell.customers, [&](const auto& entry) {
+           const Customer& customer = entry.second;
+           if (!customer.in_any_term(gate.process())) return true;
+           const proto::GateReport* report = customer.gate_report(gate.process());
+           return !customer.deleted && report &&
+                  Revision{report->assigned_revision()} >= cell.revision_of(customer);
+         });
+}
+
 }  // namespace
 
 Eras::Eras(Cell& cell, Catalog& catalog, uint64_t generation, Incarnation self, const Stored& stored)
@@ -177,13 +188,13 @@ void Eras::delete_strays() {
   }
 }
 
-void Eras::gather() {
+void Eras::tick() {
   EraRecord& era = cell_.era;
+  if (!era.is_gathering || !cell_.deletes_strays) return;
   bool has_changed = false;
   for (const Process& gate : std::vector(era.awaited_gates)) {
-    // A customer that the config lacks must leave its gate before another can be given its VNIs.
     const Node* node = reporting_at(cell_.fleet, gate);
-    if (node && node->strays.empty()) has_changed |= era.account_for(gate.incarnation);
+    if (node && runs_stored_config(cell_, *node)) has_changed |= era.account_for(gate.incarnation);
   }
   if (era.awaited_gates.empty() &&
       cell_.fleet.listening_time(cell_.now()) >= gathering_since_ + kGatherAtLeast) {
@@ -204,7 +215,13 @@ void Eras::poll() {
       if (outcome == Outcome::committed) delete_strays();
     });
   }
-  if (cell_.era.is_gathering) gather();
+}
+
+bool hears_no_awaited_gate(const Cell& cell) {
+  const auto is_reporting = [&](const Process& gate) { return reporting_at(cell.fleet, gate) != nullptr; };
+  const EraRecord& era = cell.era;
+  return !era.awaited_gates.empty() && era.accounted_for.empty() &&
+         std::ranges::none_of(era.awaited_gates, is_reporting);
 }
 
 const Node* reporting_at(const Fleet& fleet, const Process& process) {

@@ -28,6 +28,7 @@ class Eras {
 
   // To be called before customers are planned.
   void poll();
+  void tick();
 
  private:
   void begin(uint64_t era, Incarnation self);
@@ -38,7 +39,6 @@ class Eras {
   void take_terms(const Node& node, const proto::Report& report);
   void restore_terms();
   void delete_strays();
-  void gather();
 
   Cell& cell_;
   Catalog& catalog_;
@@ -51,6 +51,9 @@ class Eras {
 
 // The node, if it is reporting from the endpoint of `process`. Any other process that was there has ended.
 const Node* reporting_at(const Fleet& fleet, const Process& process);
+
+// Nothing yet shows that the lost writes did not begin an era of this number, and give out its customer ids.
+bool hears_no_awaited_gate(const Cell& cell);
 
 // ---- Backups name the I/O nodes, since empty disks know of none
 
