@@ -1,5 +1,7 @@
 #include "io/attachment.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include "wire/arp.h"
 #include "wire/ip.h"
 
@@ -36,11 +38,26 @@ std::optional<Ipv4Address> source_of(const wire::EthernetFrame& frame) {
   return frame.type == wire::EtherType::ipv4 && in.ok() ? std::optional(source) : std::nullopt;
 }
 
+// A packet meets one ACL on its way in and one on its way out. One that has no shortcut meets them twice.
+Cost acl_cost_of(const config::Customer& customer) {
+  constexpr Cost kRuleCost = 10;
+  absl::flat_hash_map<std::string_view, size_t> rules;
+  for (const config::Acl& acl : customer.acls) rules[acl.name] = acl.rules.size();
+  size_t most_in = 0;
+  size_t most_out = 0;
+  for (const config::Circuit& circuit : customer.circuits) {
+    most_in = std::max(most_in, rules[circuit.acl_in]);
+    most_out = std::max(most_out, rules[circuit.acl_out]);
+  }
+  return kRuleCost * (most_in + most_out);
+}
+
 }  // namespace
 
 Attachment::Attachment(const config::Router& config)
     : mac_(config.customer.identity.mac.value_or(MacAddress{})),
       limits_(config.customer.limits),
+      acl_cost_(acl_cost_of(config.customer)),
       revision_(config.revision) {
   const config::Core& core = config.site.core;
   core_ = {core.vni,

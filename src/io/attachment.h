@@ -4,6 +4,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include "base/cost.h"
 #include "base/result.h"
 #include "base/search.h"
 #include "config/site.h"
@@ -50,9 +51,13 @@ class Attachment {
   [[nodiscard]] const std::vector<Circuit>& circuits() const { return circuits_; }
   [[nodiscard]] const config::Limits& limits() const { return limits_; }
 
+  // The most that its ACLs can make one packet cost a host.
+  [[nodiscard]] Cost acl_cost() const { return acl_cost_; }
+
  private:
   MacAddress mac_;
   config::Limits limits_;
+  Cost acl_cost_ = 0;
   std::vector<Vni> vnis_;  // sorted, and in step with circuits_
   std::vector<Circuit> circuits_;
   Circuit core_;

@@ -1,5 +1,7 @@
 #include "io/dispatcher.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include "ownership/timing.h"
 
 namespace perch::io {
@@ -11,11 +13,25 @@ constexpr size_t kMaxHeldBytes = 256 << 20;
 constexpr size_t kMaxQueuedBytes = kMaxHeldBytes / 8 * 5;
 constexpr size_t kPlentyBytes = kMaxHeldBytes / 2;
 constexpr size_t kMaxHeldBytesEach = 32 << 20;
+constexpr size_t kMaxBytesBehindWindow = kMaxHeldBytesEach / 8 * 3;  // so that can_hold()
 constexpr size_t kModestBytes = 256 << 10;
 constexpr int kBlocksInRound = 32;
 constexpr Duration kLongestHold = 1s;
 constexpr Duration kSweepInterval = 1s;
 static_assert(kSweepInterval > ownership::kExpiry, "no answer that would be let out may find its frame gone");
+
+constexpr Cost kWindowCost = 4 * kMillisecond;
+constexpr Duration kWindowProbe = 5ms;  // heads or answers may be lost, so a full window lets one more by
+
+bool has_full_window(const Customer& customer) {
+  return customer.parked.unanswered() * customer.attachment.acl_cost() * customer.window_sharers >=
+         kWindowCost;
+}
+
+bool awaits_window(Time now, const Customer& customer) {
+  return has_full_window(customer) && customer.steering == Kind::open &&
+         customer.parked.has_head_younger_than(now, kWindowProbe);
+}
 
 bool goes_to_owner(const Customer& customer) {
   return customer.steering == Kind::open && customer.data.link == customer.control.link;
@@ -37,8 +53,13 @@ bool awaits_answer(Time now, const Customer& customer) {
 
 // False if the frame must wait after all.
 bool Dispatcher::pass_on(Time now, Customer& customer, Plane plane, const wire::Frame& frame) {
-  if (plane == Plane::data && park(now, customer, frame)) return true;
-  if (plane == Plane::data && awaits_answer(now, customer)) return false;
+  if (plane == Plane::data) {
+    if (awaits_window(now, customer)) return false;
+    if (park(now, customer, frame)) return true;
+    if (awaits_answer(now, customer)) return false;
+    // A frame that is not parked gets no answer, so only the link's window can count it.
+    if (customer.steering == Kind::open) customer.data.link->add_work(customer.attachment.acl_cost());
+  }
   const Customer::Target& target = plane == Plane::data ? customer.data : customer.control;
   const auto kind = customer.steering == Kind::open ? wire::RecordKind::frame : wire::RecordKind::relayed;
   const MutableBytes room =
@@ -69,7 +90,8 @@ bool Dispatcher::park(Time now, Customer& customer, const wire::Frame& frame) {
   const size_t before = customer.backlog.bytes();
   // Part of the room is kept for customers that use little of it, and the last part for handovers.
   const bool is_handover = customer.steering == Kind::hold;
-  const size_t limit = is_handover || held_bytes_ < kPlentyBytes ? kMaxHeldBytesEach : kModestBytes;
+  size_t limit = is_handover || held_bytes_ < kPlentyBytes ? kMaxHeldBytesEach : kModestBytes;
+  if (!is_handover && has_full_window(customer)) limit = std::min(limit, kMaxBytesBehindWindow);
   if (before >= limit || held_bytes_ >= (is_handover ? kMaxHeldBytes : kMaxQueuedBytes))
     return drop(Drop::hold_overflow);
   if (before == 0) waiting_.push_back(&customer);
@@ -111,7 +133,17 @@ void Dispatcher::send_again(Customer& customer, Backlog frames) {
 
 Time Dispatcher::poll(Time now) {
   const Time release_at = release(now);
+  share_windows();
   return std::min(release_at, sweep(now));
+}
+
+void Dispatcher::share_windows() {
+  absl::flat_hash_map<const node::Link*, uint32_t> full;
+  for (const Customer* customer : waiting_) {
+    if (has_full_window(*customer)) ++full[customer->data.link];
+  }
+  if (full.empty()) return;
+  for (Customer* customer : waiting_) customer->window_sharers = std::max(full[customer->data.link], 1u);
 }
 
 Time Dispatcher::release(Time now) {
@@ -122,7 +154,11 @@ Time Dispatcher::release(Time now) {
     std::erase_if(waiting_, [&](Customer* customer) {
       if (!release_block(now, *customer)) return false;
       ++blocks;
-      if (!customer->backlog.empty()) served.push_back(customer);
+      if (customer->backlog.empty()) {
+        customer->window_sharers = 1;
+      } else {
+        served.push_back(customer);
+      }
       return true;
     });
     waiting_.insert(waiting_.end(), served.begin(), served.end());
@@ -137,7 +173,8 @@ bool Dispatcher::release_block(Time now, Customer& customer) {
       now - customer.backlog.since() > kLongestHold || customer.state == Customer::State::dropped;
   const bool has_way =
       customer.steering == Kind::open || customer.steering == Kind::relay || customer.relays_backlog;
-  if (!useless && (!has_way || customer.data.link->is_congested() || awaits_answer(now, customer)))
+  if (!useless && (!has_way || customer.data.link->is_congested() || awaits_answer(now, customer) ||
+                   awaits_window(now, customer)))
     return false;
 
   Backlog::Block block = customer.backlog.pop();

@@ -6,6 +6,11 @@
 // backlogs take turns. So a host that stalls loses nothing, and under a flood only the flooder does. A
 // handover holds frames in the same way. Control frames do not wait for data.
 //
+// Bytes say little about the work that a long ACL makes. So each customer also has a *window*: the frames
+// that its host has not answered may add up to a few milliseconds of ACLs, at the worst. Its further frames
+// wait in its backlog, and not in the host's socket, where heartbeats and other customers' frames would be
+// behind them. Customers that fill their windows at one host share one.
+//
 // Of a data frame the owner is sent only the head, as a rule; see parking.h.
 
 #include "io/customer.h"
@@ -46,6 +51,7 @@ class Dispatcher {
   bool park(Time now, Customer& customer, const wire::Frame& frame);
   void keep(Time now, Backlog& frames, const wire::Frame& frame);
   void send_again(Customer& customer, Backlog frames);
+  void share_windows();
   Time release(Time now);
   bool release_block(Time now, Customer& customer);
   Time sweep(Time now);

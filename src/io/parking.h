@@ -103,6 +103,15 @@ class Parked {
     return now < awaited_until_ && find(wire::Ticket{next_ - 1}) != nullptr;
   }
 
+  // The heads that the host has yet to come to.
+  [[nodiscard]] uint32_t unanswered() const { return next_ - first_unanswered(); }
+
+  // Whether the last head is unanswered, and was sent within that time.
+  [[nodiscard]] bool has_head_younger_than(Time now, Duration age) const {
+    const ParkingLot::Place* last = find(wire::Ticket{next_ - 1});
+    return last != nullptr && (ms_of(now) - last->since_ms) * 1ms < age;
+  }
+
   // Nothing if there is no room.
   std::optional<wire::Head> park(Time now, ParkingLot& lot, const wire::Frame& frame) {
     const bool has_place = next_ - first_ < places_.size() || make_room(lot);
@@ -143,7 +152,7 @@ class Parked {
   // The same for the frames behind the last that left, as any before it would now be out of order. Those that
   // have been here for over `max_age` are of no use any more.
   void reclaim(Time now, ParkingLot& lot, Duration max_age, auto visit) {
-    const uint32_t from = has_overtaken_frames() ? latest_left_ + 1 : first_;
+    const uint32_t from = first_unanswered();
     if (from != next_) note_reclaimed(from);
     take(lot, from, [&](const ParkingLot::Place& found) {
       if ((ms_of(now) - found.since_ms) * 1ms <= max_age) visit(found.frame());
@@ -164,6 +173,9 @@ class Parked {
   ParkingLot::Place& place(uint32_t ticket) { return places_[ticket & (places_.size() - 1)]; }
   static uint32_t ms_of(Time time) { return static_cast<uint32_t>(time.time_since_epoch() / 1ms); }
   [[nodiscard]] bool has_overtaken_frames() const { return latest_left_ - first_ < next_ - first_; }
+  [[nodiscard]] uint32_t first_unanswered() const {
+    return has_overtaken_frames() ? latest_left_ + 1 : first_;
+  }
 
   void take(ParkingLot& lot, uint32_t from, auto visit) {
     if (from == next_) return;

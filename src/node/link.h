@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "base/cost.h"
 #include "base/token_bucket.h"
 #include "node/mtu_search.h"
 #include "ownership/signal_port.h"
@@ -32,10 +33,14 @@ class Link {
   // So much is still unread at the peer that more might overflow its socket.
   [[nodiscard]] bool is_congested() const { return unread_older_ + unread_newer_ > kWindowBytes; }
 
+  // What has just been sent is more work for the peer than its bytes show.
+  void add_work(Cost cost) { unread_newer_ += cost / kByteCost; }
+
  private:
   friend class Fabric;
 
   static constexpr size_t kWindowBytes = 2 << 20;
+  static constexpr Cost kByteCost = 4;
 
   // Bytes sent before and after `window_at_`. An echo of a later stamp shows that the former have been read.
   size_t unread_older_ = 0;

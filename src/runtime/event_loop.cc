@@ -145,11 +145,13 @@ void EventLoop::catch_up(Node& node) {
   bool more = true;
   for (Duration spent{}; more && spent < kCatchUpLimit;) {
     const Time start = now();
+    const Duration cpu_at_start = thread_cpu_time();
     more = false;
     for (const Socket socket : kSockets) more |= read_port(socket, node);
     const Duration took = now() - start;
     more |= took > kStall;  // stalled again, so "empty" is old news
-    spent += std::min(took, kLongestBatch);
+    // Time without the CPU hardly counts, but work counts in full, or peers would find us silent.
+    spent += std::max(std::min(took, kLongestBatch), thread_cpu_time() - cpu_at_start);
   }
 }
 

@@ -196,6 +196,23 @@ TEST_F(Loop, AfterAStallTimersSeeEverythingThatArrivedMeanwhile) {
   EXPECT_THAT(seen_by_poll, ElementsAre(0, kArrivals));
 }
 
+TEST_F(Loop, CostlyDatagramsDoNotKeepItFromPollingAfterAStall) {
+  constexpr size_t kArrivals = 8 * UdpSocket::kBatch;
+  std::vector<size_t> seen_by_poll;
+  after_datagrams = [] {
+    for (const Duration until = thread_cpu_time() + 12ms; thread_cpu_time() < until;) continue;
+  };
+  on_poll = [&] {
+    seen_by_poll.push_back(datagrams[Socket::fabric]);
+    // One by one, or the kernel would deliver them as a single batch.
+    for (size_t i = 0; seen_by_poll.size() == 1 && i < kArrivals; ++i) send_datagrams(fabric, 1);
+    return loop->now();
+  };
+
+  run_until([&] { return seen_by_poll.size() >= 2 && seen_by_poll.back() > 0; });
+  EXPECT_LE(seen_by_poll.back(), 2 * UdpSocket::kBatch);
+}
+
 TEST_F(Loop, WaitsOutAShortDeadlineWithoutSpinning) {
   const Time deadline = loop->now() + 700us;
   int polls = 0;

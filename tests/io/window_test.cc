@@ -1,0 +1,111 @@
+// How many of a customer's frames a gate lets be at its host, by what its ACLs may cost there.
+
+#include <gtest/gtest.h>
+
+#include "../forwarding/frames.h"
+#include "../node/wiretap.h"
+#include "io/dispatcher.h"
+
+namespace perch::io {
+namespace {
+
+using test::mac;
+
+class Window : public testing::Test {
+ protected:
+  static constexpr Vni kCircuit{2};
+  static constexpr Ipv4Address kSwitch{9};
+
+  Window() { dispatcher.set_format(kFormats.newest); }
+
+  Customer& add_customer(size_t rules) {
+    config::Router router;
+    router.customer.identity.mac = mac(1);
+    router.customer.acls = {{"in", std::vector<config::AclRule>(rules)}};
+    router.customer.circuits = {{.vni = kCircuit, .switches = {{kSwitch, 4789}}, .acl_in = "in"}};
+    const CustomerId id{static_cast<uint32_t>(customers.size() + 1)};
+    Customer& customer = customers.emplace_back(ownership::SignalPort{Incarnation{1}, id, &fabric});
+    customer.attachment = Attachment(router);
+    customer.state = Customer::State::assigned;
+    customer.steering = ownership::Steering::Kind::open;
+    customer.data = customer.control = {host.get(), Epoch{2}};
+    return customer;
+  }
+
+  void offer(Customer& customer, size_t frames) {
+    while (frames-- > 0) dispatcher.steer(network.time, customer, Plane::data, packet.frame());
+  }
+
+  // The host answers all that it has been sent. Returns how many that were.
+  size_t answer(Customer& customer) {
+    uint32_t& next = next_ticket[customer.id];
+    const uint32_t first = next;
+    for (; customer.parked.find(wire::Ticket{next}) != nullptr; ++next)
+      dispatcher.unpark(customer, wire::Ticket{next});
+    return next - first;
+  }
+
+  void poll() {
+    while (dispatcher.poll(network.time) <= network.time) continue;
+  }
+
+  const test::Sent packet =
+      test::frame_of({{kCircuit, kSwitch}, mac(2), mac(1)}, test::udp({"10.0.0.1", "10.0.1.1"}));
+  node::Wiretap network;
+  node::Fabric fabric{{"io", Incarnation{1}, {{1}, 7400}}, 9000, network, nullptr};
+  node::Watch host = fabric.watch({"host", Incarnation{2}, {{2}, 7400}});
+  Drops drops;
+  Dispatcher dispatcher{fabric, drops};
+  std::deque<Customer> customers;
+  std::map<CustomerId, uint32_t> next_ticket;
+};
+
+TEST_F(Window, ABurstThroughALongAclWaitsAtTheGateAndIsNotLost) {
+  Customer& costly = add_customer(1000);
+  Customer& cheap = add_customer(1);
+  offer(costly, 5000);
+  offer(cheap, 5000);
+  EXPECT_EQ(answer(cheap), 5000u);
+  for (size_t left = 5000; left > 0; poll()) {
+    const size_t sent = answer(costly);
+    ASSERT_GT(sent, 0u);
+    ASSERT_LE(sent, 400u);
+    left -= sent;
+  }
+  EXPECT_TRUE(costly.backlog.empty());
+}
+
+TEST_F(Window, FloodersAtOneHostShareOne) {
+  for (int i = 0; i < 20; ++i) offer(add_customer(1000), 1000);
+  poll();
+  for (Customer& each : customers) answer(each);
+  poll();
+  for (Customer& each : customers) EXPECT_EQ(answer(each), 20u);
+}
+
+TEST_F(Window, OpensAgainThoughAllItsHeadsWereLost) {
+  Customer& customer = add_customer(1000);
+  offer(customer, 500);
+  network.time += 10ms;
+  poll();
+  EXPECT_EQ(customer.parked.find(wire::Ticket{401}), nullptr);
+  next_ticket[customer.id] = 400;
+  EXPECT_EQ(answer(customer), 1u);
+  poll();
+  EXPECT_EQ(answer(customer), 99u);
+}
+
+TEST_F(Window, AFloodLeavesRoomForAHandover) {
+  Customer& customer = add_customer(1000);
+  offer(customer, 300'000);
+  EXPECT_TRUE(dispatcher.can_hold(customer));
+}
+
+TEST_F(Window, FramesThatAreNotParkedCountAgainstTheLink) {
+  dispatcher.set_format(kFirstFormat);
+  offer(add_customer(1000), 1000);
+  EXPECT_TRUE(host->is_congested());
+}
+
+}  // namespace
+}  // namespace perch::io
