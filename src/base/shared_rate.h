@@ -12,9 +12,9 @@ struct SharedRate {
   TokenBucket& own;
   TokenBucket* common;  // null if there is nobody to borrow from
 
-  bool take(Time now) const {
-    if (!own.take(now, rate, members)) return common != nullptr && common->take(now, rate);
-    if (common != nullptr) common->charge(now, rate, 1);
+  bool take(Time now, uint64_t tokens = 1) const {
+    if (!own.take(now, rate, members * tokens)) return common != nullptr && common->take(now, rate, tokens);
+    if (common != nullptr) common->charge(now, rate, tokens);
     return true;
   }
 

@@ -69,13 +69,13 @@ void Speaker::on_segment(Time now, const Envelope& envelope, Bytes bytes) {
   glance_at(*index);
 }
 
-void Speaker::on_bfd(Time now, const IpAddress& neighbour, bool up, bool by_packet) {
+void Speaker::on_bfd(Time now, const PeerKey& key, bool up, bool by_packet) {
+  const auto index = find(key);
+  if (!index) return;
   PeerContext context = context_at(now);
-  for (Peer& peer : peers_) {
-    if (peer.key().address != neighbour || peer.is_reflector()) continue;
-    up ? peer.on_bfd_up(now) : peer.on_bfd_down(context, by_packet);
-  }
-  glance_at_all();
+  up ? peers_[*index].on_bfd_up(now) : peers_[*index].on_bfd_down(context, by_packet);
+  has_work_ |= running_;
+  glance_at(*index);
 }
 
 void Speaker::on_resolved(const PeerKey& key) {

@@ -62,7 +62,7 @@ class Speaker {
   void configure(Time now, std::shared_ptr<const config::Packed> config);
 
   // A neighbour's BFD session came up or failed. AdminDown is not a failure (RFC 5882, 3.2).
-  void on_bfd(Time now, const IpAddress& neighbour, bool up, bool by_packet = false);
+  void on_bfd(Time now, const PeerKey& key, bool up, bool by_packet = false);
 
   // ARP or neighbour discovery has just found the peer, so what was dropped for want of it is sent again.
   void on_resolved(const PeerKey& key);

@@ -57,7 +57,9 @@ bool Forwarder::has_room_to_wait_for(Vni circuit, const IpAddress& neighbour) {
 }
 
 void Forwarder::release_waiting(Time now, wire::FrameSink& out) {
-  if (waiting_.empty()) return;
+  const bool has_news =
+      std::exchange(neighbours_version_, links_.neighbours().version()) != links_.neighbours().version();
+  if (waiting_.empty() || (!has_news && now - waiting_.front().since < kMaxWait)) return;
   no_room_ = {};
   for (Waiting& packet : std::exchange(waiting_, {})) {
     const Interface* on = interfaces_->find(packet.circuit);

@@ -103,7 +103,8 @@ class Forwarder {
   uint64_t generation_ = 0;  // rises whenever the links or the table may change
   uint32_t data_pps_ = 0;
   Meters meters_;
-  std::vector<Waiting> waiting_;
+  std::vector<Waiting> waiting_;     // oldest first
+  uint64_t neighbours_version_ = 0;  // when they were last gone through
   NoRoom no_room_;
   std::vector<Awaited> echoes_;
 };

@@ -37,6 +37,7 @@ Neighbours::Neighbours(const Interfaces& interfaces, uint64_t seed)
       random_{seed} {}
 
 void Neighbours::configure(Time now, const Interfaces& interfaces) {
+  ++version_;
   interfaces.carry_over(*std::exchange(interfaces_, &interfaces), tables_);
   for (const Interface& interface : interfaces.all()) review(now, interface);
 
@@ -130,7 +131,9 @@ std::optional<IpAddress> Neighbours::heard(Time now, const Interface& on, Neighb
   neighbour->unanswered = 0;
   const Duration refresh = on.core ? kCoreRefresh : kRefresh;
   schedule(*neighbour, round_up(now + refresh - Duration(random_.below(refresh.count() / 4))));
-  return std::exchange(neighbour->resolved, true) ? std::nullopt : std::optional(neighbour->address);
+  if (std::exchange(neighbour->resolved, true)) return std::nullopt;
+  ++version_;
+  return neighbour->address;
 }
 
 // RFC 826, "Packet Reception": any message updates an entry, and one that is meant for us makes one.
@@ -178,6 +181,8 @@ void Neighbours::resolve(Time now, const Interface& on, const IpAddress& address
     if (known->is_past_asking()) known->unanswered = kTries - 1;
   } else if (Neighbour* added = find_or_learn(on, address)) {
     schedule(*added, now);
+  } else {
+    ++version_;
   }
 }
 
@@ -215,6 +220,7 @@ void Neighbours::ask_those_due(Time now, wire::FrameSink& out) {
     });
     learned_on_[interface.index] -= static_cast<uint32_t>(forgotten);
     learned_ -= forgotten;
+    version_ += forgotten;
     for (Neighbour& neighbour : tables_[interface.index]) {
       if (neighbour.ask_at <= now && asked++ < kMaxAskedPerPoll) {
         ask(interface, neighbour, out);

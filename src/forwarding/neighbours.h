@@ -89,6 +89,9 @@ class Neighbours {
   [[nodiscard]] std::span<const Neighbour> on(const Interface& interface) const {
     return tables_[interface.index];
   }
+  // Rises whenever a packet that waits for a neighbour may have to wait no longer. Not part of the state.
+  [[nodiscard]] uint64_t version() const { return version_; }
+
   [[nodiscard]] size_t learned() const { return learned_; }
   [[nodiscard]] size_t size() const { return learned_ + configured_; }
 
@@ -122,6 +125,7 @@ class Neighbours {
   Time announce_at_ = kNever;
   uint8_t announcements_ = 0;
   Random random_;
+  uint64_t version_ = 0;
 };
 
 }  // namespace perch::forwarding

@@ -1,5 +1,6 @@
 #include "forwarding/passage.h"
 
+#include "config/control_weight.h"
 #include "forwarding/flow.h"
 #include "tcp/segment.h"
 #include "wire/mpls.h"
@@ -117,8 +118,8 @@ Passage::Outcome Passage::deliver(const wire::IpPacket& packet) {
       if (tunnelled_ || !interfaces_.owns(*in_, packet.destination)) {
         return refuse(packet, Drop::closed_port, wire::kPortUnreachable);
       }
-      if (tcp::decode(packet.source, packet.destination, packet.payload))
-        return refer_to_control(packet.source);
+      if (const auto segment = tcp::decode(packet.source, packet.destination, packet.payload))
+        return refer_to_control(packet.source, !segment->signature.empty());
       return wire::transport_checksum(packet, packet.payload) != 0 ? Drop::bad_checksum : Drop::malformed;
     case wire::Protocol::udp:
       return deliver_udp(packet);
@@ -143,13 +144,14 @@ Passage::Outcome Passage::deliver_udp(const wire::IpPacket& packet) {
   return wire::parse_bfd(packet) ? refer_to_control(packet.source) : Drop::malformed;
 }
 
-Passage::Outcome Passage::refer_to_control(const IpAddress& sender) {
+Passage::Outcome Passage::refer_to_control(const IpAddress& sender, bool is_signed) {
   if (mode_ != Mode::owner) return Drop::standing_in;
   const Neighbour* known = forwarder_.links_.neighbours().find(*in_, sender);
   const bool stranger = known == nullptr || !known->configured;
   if (stranger && !forwarder_.share_of(*in_, &ControlBuckets::strangers, kStrangerRate).take(now_))
     return Drop::control_limit;
-  if (!forwarder_.share_of(*in_, &ControlBuckets::frames, forwarder_.control_rate()).take(now_))
+  const uint64_t packets = config::control_packets_in(frame_.bytes.size(), is_signed);
+  if (!forwarder_.share_of(*in_, &ControlBuckets::frames, forwarder_.control_rate()).take(now_, packets))
     return Drop::control_limit;
   referral_.kind = Referral::Kind::control;
   return std::nullopt;

@@ -60,7 +60,7 @@ class Passage {
   Outcome receive_labelled(Bytes labelled);
   Outcome deliver(const wire::IpPacket& packet);
   Outcome deliver_udp(const wire::IpPacket& packet);
-  Outcome refer_to_control(const IpAddress& sender);
+  Outcome refer_to_control(const IpAddress& sender, bool is_signed = false);
 
   Outcome transit(const wire::IpPacket& packet);
   Outcome admit(const wire::IpPacket& packet);

@@ -1,6 +1,7 @@
 #include "io/control_policer.h"
 
 #include "base/shared_rate.h"
+#include "config/control_weight.h"
 
 namespace perch::io {
 namespace {
@@ -13,13 +14,15 @@ Rate unicast_rate(const config::Limits& limits) { return {uint64_t{2} * limits.c
 
 }  // namespace
 
-bool ControlPolicer::admit(Time now, const Attachment& attachment, const Circuit& circuit, bool is_flooded) {
+bool ControlPolicer::admit(Time now, const Attachment& attachment, const Circuit& circuit, bool is_flooded,
+                           size_t frame_bytes) {
+  const uint64_t packets = config::control_packets_in(frame_bytes);
   const Rate rate = is_flooded ? kFloodedRate : unicast_rate(attachment.limits());
   const auto bucket = is_flooded ? &Buckets::flooded : &Buckets::unicast;
-  if (circuit.is_core) return (core_.*bucket).take(now, rate);
+  if (circuit.is_core) return (core_.*bucket).take(now, rate, packets);
   circuits_.resize(attachment.circuits().size());
   Buckets& own = circuits_[static_cast<size_t>(&circuit - attachment.circuits().data())];
-  return SharedRate{rate, circuits_.size(), own.*bucket, &(common_.*bucket)}.take(now);
+  return SharedRate{rate, circuits_.size(), own.*bucket, &(common_.*bucket)}.take(now, packets);
 }
 
 }  // namespace perch::io

@@ -13,7 +13,8 @@ namespace perch::io {
 // multicasts are policed apart, so a storm does not even cost its own circuit a BGP or BFD session.
 class ControlPolicer {
  public:
-  bool admit(Time now, const Attachment& attachment, const Circuit& circuit, bool is_flooded);
+  bool admit(Time now, const Attachment& attachment, const Circuit& circuit, bool is_flooded,
+             size_t frame_bytes);
 
  private:
   struct Buckets {

@@ -64,7 +64,8 @@ void Inbound::admit(Time now, Customer& customer, const Circuit& circuit, const 
   const auto plane = customer.attachment.admit(circuit, frame);
   if (!plane) return drop(plane.error());
   if (*plane == Plane::control) {
-    if (!customer.control_policer.admit(now, customer.attachment, circuit, is_multicast(frame)))
+    if (!customer.control_policer.admit(now, customer.attachment, circuit, is_multicast(frame),
+                                        frame.bytes.size()))
       return drop(Drop::control_limit);
   } else if (!customer.data_bucket.take(now, {customer.attachment.limits().data_pps})) {
     return drop(Drop::data_limit);

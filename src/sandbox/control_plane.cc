@@ -79,7 +79,8 @@ class ControlPlane::Step final : wire::FrameSink, bgp::SegmentSink, forwarding::
     speaker_.on_resolved({circuit, neighbour});
   }
   void on_bfd(const IpAddress& neighbour, bool up, bool by_packet) override {
-    speaker_.on_bfd(now_, neighbour, up, by_packet);
+    if (const forwarding::Interface* on = links_.interfaces()->facing(neighbour))
+      speaker_.on_bfd(now_, {on->vni, neighbour}, up, by_packet);
   }
 
   MutableBytes add_frame(wire::Port port, size_t size) override { return add_to(out_.frames, port, size); }

@@ -198,13 +198,15 @@ TEST(Session, EndsWhenThePeerStopsReading) {
   EXPECT_EQ(sim.peer(sim.ce(1))["last_error"], "sent: send hold timer expired");
 }
 
+PeerKey key_of(Sim& sim, size_t ce) { return {sim.ce(ce).envelope.circuit, sim.neighbour(ce).address}; }
+
 TEST(Session, FallsWithBfdAndKeepsNoRoutes) {
   Sim sim;
   sim.ce(0).open.graceful_restart->notification = true;
   sim.start();
   sim.ce(0).announce("198.51.100.0/24");
   sim.settle();
-  sim.speaker().on_bfd(sim.now, sim.neighbour(0).address, false);
+  sim.speaker().on_bfd(sim.now, key_of(sim, 0), false);
   sim.settle();
   EXPECT_EQ(sim.ce(0).last_notification(), "BFD down (hard reset)");
   EXPECT_FALSE(sim.routes("198.51.100.1"));
@@ -213,10 +215,10 @@ TEST(Session, FallsWithBfdAndKeepsNoRoutes) {
 TEST(Session, ComesBackWithBfdOrAfterAWhileWithoutIt) {
   Sim sim;
   sim.start();
-  for (const size_t n : {0, 1}) sim.speaker().on_bfd(sim.now, sim.neighbour(n).address, false);
+  for (const size_t n : {0, 1}) sim.speaker().on_bfd(sim.now, key_of(sim, n), false);
   sim.run_for(2s);
   EXPECT_EQ(sim.speaker().summary().established, 3);
-  sim.speaker().on_bfd(sim.now, sim.neighbour(0).address, true);
+  sim.speaker().on_bfd(sim.now, key_of(sim, 0), true);
   sim.settle();
   EXPECT_TRUE(sim.ce(0).established);
   EXPECT_FALSE(sim.ce(1).established);

@@ -14,9 +14,9 @@ class ControlPolicing : public testing::Test {
     return config;
   }
 
-  int offer(const Circuit& circuit, bool flooded, int frames = 1) {
+  int offer(const Circuit& circuit, bool flooded, int frames = 1, size_t bytes = 60) {
     int admitted = 0;
-    while (frames-- > 0) admitted += policer.admit(now, attachment, circuit, flooded);
+    while (frames-- > 0) admitted += policer.admit(now, attachment, circuit, flooded, bytes);
     return admitted;
   }
 
@@ -35,6 +35,12 @@ TEST_F(ControlPolicing, AFloodOnOneCircuitCostsTheOthersAndTheCoreNothing) {
     ASSERT_EQ(offer(attachment.core(), false, 9), 9);
   }
   EXPECT_NEAR(admitted, 10 * (1000 - 300), 600) << "it borrows what the others leave, and no more";
+}
+
+TEST_F(ControlPolicing, AJumboFrameCountsForSeveral) {
+  EXPECT_NEAR(offer(attachment.core(), false, 1000, 1514), 500, 1);
+  now += 1min;
+  EXPECT_NEAR(offer(attachment.core(), false, 1000, 9000), 500 / 6.0, 1);
 }
 
 TEST_F(ControlPolicing, ABroadcastStormSparesUnicastOnItsCircuitAndBroadcastsElsewhere) {
