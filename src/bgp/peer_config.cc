@@ -1,5 +1,7 @@
 #include "bgp/peer_config.h"
 
+#include <map>
+
 namespace perch::bgp {
 namespace {
 
@@ -31,15 +33,21 @@ std::vector<std::pair<PeerKey, PeerConfig>> PeerConfig::all_of(const config::Pac
   for (const Ipv4Address reflector : site.reflectors)
     peers.push_back({{site.core.vni, IpAddress::from(reflector)}, peer});
   const auto circuits = config.circuits();
+  std::map<IpAddress, uint16_t> by_subnet;
+  for (size_t index = 0; index < circuits.size(); ++index) {
+    for (const Prefix& own : circuits[index].addresses) by_subnet.emplace(own.network().address, index);
+  }
   for (; peer.neighbour_ < config.neighbour_count(); ++peer.neighbour_) {
     const config::Neighbour neighbour = config.neighbour(peer.neighbour_);
-    const auto circuit = std::ranges::find_if(
-        circuits, [&](const auto& candidate) { return subnet_of(candidate, neighbour.address); });
-    if (circuit == circuits.end()) continue;
-    peer.circuit_ = static_cast<uint16_t>(circuit - circuits.begin());
+    // Subnets do not overlap, so only the last that starts at or below the address can hold it.
+    const auto above = by_subnet.upper_bound(neighbour.address);
+    if (above == by_subnet.begin()) continue;
+    peer.circuit_ = std::prev(above)->second;
+    const config::Packed::Circuit& circuit = circuits[peer.circuit_];
+    if (subnet_of(circuit, neighbour.address) == nullptr) continue;
     const auto& max_prefix = neighbour.max_prefix;
     peer.prefix_limit_ = max_prefix && max_prefix->tear_down ? max_prefix->limit : kNoLimit;
-    peers.push_back({{circuit->vni, neighbour.address}, peer});
+    peers.push_back({{circuit.vni, neighbour.address}, peer});
   }
   std::ranges::stable_sort(peers, {}, [](const auto& peer) { return peer.first; });
   return peers;

@@ -33,8 +33,8 @@ class Checker {
     }
   }
 
-  template <class T>
-  void unique(std::string_view key, std::set<T>& seen, const std::type_identity_t<T>& value) {
+  template <class Set>
+  void unique(std::string_view key, Set& seen, const typename Set::value_type& value) {
     require(seen.insert(value).second, key, "{} is given twice", value);
   }
 

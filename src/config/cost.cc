@@ -16,15 +16,16 @@ constexpr size_t kMaxEdits = 256;
 
 // To receive, check, journal and apply a config. tests/cost measures whether these hold.
 constexpr Cost kMaxApplyCost = 10 * kMillisecond;
-constexpr Cost kCircuitCost = 4000;
-constexpr Cost kAddressCost = 2500;
+constexpr Cost kCircuitCost = 1500;
+constexpr Cost kAddressCost = 1250;
 constexpr Cost kSwitchCost = 250;
-constexpr Cost kNeighbourCost = 14'000;
-constexpr Cost kStaticRouteCost = 2000;
-constexpr Cost kNextHopCost = 2500;
+constexpr Cost kNeighbourCost = 3500;
+constexpr Cost kPolicySearchCost = 6;  // for each neighbour and each policy
+constexpr Cost kStaticRouteCost = 350;
+constexpr Cost kNextHopCost = 450;
 constexpr Cost kFilterCost = 3000;  // a prefix list, policy or ACL
-constexpr Cost kIpv4RangeCost = 500;
-constexpr Cost kIpv6RangeCost = 1200;
+constexpr Cost kIpv4RangeCost = 140;
+constexpr Cost kIpv6RangeCost = 180;
 constexpr Cost kTermCost = 2500;
 constexpr Cost kCommunityCost = 100;
 constexpr Cost kRuleCost = 700;
@@ -75,12 +76,14 @@ double in_ms(Cost cost) { return static_cast<double>(cost) / kMillisecond; }
 
 void check_apply_cost(Checker& check, const Customer& customer) {
   using Part = std::pair<std::string_view, Cost>;
-  const std::array<Part, 6> parts{{{"circuits", sum(customer.circuits, circuit_cost)},
-                                   {"neighbours", kNeighbourCost * customer.neighbours.size()},
-                                   {"static_routes", sum(customer.static_routes, route_cost)},
-                                   {"prefix_lists", sum(customer.prefix_lists, list_cost)},
-                                   {"policies", sum(customer.policies, policy_cost)},
-                                   {"acls", sum(customer.acls, acl_cost)}}};
+  const std::array<Part, 6> parts{
+      {{"circuits", sum(customer.circuits, circuit_cost)},
+       {"neighbours",
+        (kNeighbourCost + kPolicySearchCost * customer.policies.size()) * customer.neighbours.size()},
+       {"static_routes", sum(customer.static_routes, route_cost)},
+       {"prefix_lists", sum(customer.prefix_lists, list_cost)},
+       {"policies", sum(customer.policies, policy_cost)},
+       {"acls", sum(customer.acls, acl_cost)}}};
   const Cost total = sum(parts, [](const Part& part) { return part.second; });
   const auto [key, largest] = std::ranges::max(parts, {}, &Part::second);
   check.require(total <= kMaxApplyCost, key,

@@ -1,5 +1,7 @@
 #include <map>
 
+#include <absl/container/flat_hash_set.h>
+
 #include "config/checker.h"
 #include "config/validate.h"
 
@@ -159,7 +161,7 @@ class CustomerChecker {
     check_.each("via", route.via, kMaxPaths, [&](const IpAddress& via) {
       check_.require(via.family == route.prefix.family(), "", "{} is of another family than the prefix", via);
       check_adjacent("", via);
-      check_.unique("", seen, via);
+      if (route.via.size() > 1) check_.unique("", seen, via);
     });
   }
 
@@ -181,7 +183,7 @@ class CustomerChecker {
   std::set<std::string_view> circuit_names_;
   std::set<uint32_t> vnis_;
   std::set<IpAddress> neighbours_;
-  std::set<Prefix> static_routes_;
+  absl::flat_hash_set<Prefix> static_routes_;
 };
 
 }  // namespace

@@ -32,8 +32,12 @@ void Links::configure_bfd(Time now) {
     wanted.push_back({neighbour.address, running != nullptr ? *running : BfdSession(now, random_.next())});
     wanted.back().session.configure(now, neighbour.bfd);
   }
+  std::ranges::sort(wanted, AddressOrder{}, &BfdPeer::address);
+  const size_t configured = wanted.size();
   for (BfdPeer& peer : bfd_) {
-    if (std::ranges::count(wanted, peer.address, &BfdPeer::address) != 0) continue;
+    if (std::ranges::binary_search(std::span(wanted).first(configured), peer.address, AddressOrder{},
+                                   &BfdPeer::address))
+      continue;
     peer.session.configure(now, std::nullopt);
     wanted.push_back(peer);
   }

@@ -2,6 +2,8 @@
 
 #include <numeric>
 
+#include <boost/sort/pdqsort/pdqsort.hpp>
+
 namespace perch::forwarding {
 namespace {
 
@@ -41,18 +43,21 @@ void Neighbours::configure(Time now, const Interfaces& interfaces) {
   interfaces.carry_over(*std::exchange(interfaces_, &interfaces), tables_);
   for (const Interface& interface : interfaces.all()) review(now, interface);
 
+  std::vector<std::vector<IpAddress>> named(tables_.size());
+  const auto name = [&](const Interface* on, const IpAddress& address) {
+    if (on != nullptr) named[on->index].push_back(address);
+  };
   const config::Router& config = interfaces.config().outline();
   for (const auto* addresses : {&config.site.reflectors, &config.site.core.gateways}) {
-    for (const Ipv4Address address : *addresses)
-      add_configured(now, &interfaces.core(), IpAddress::from(address));
+    for (const Ipv4Address address : *addresses) name(&interfaces.core(), IpAddress::from(address));
   }
-  if (config.site.bmp) add_configured(now, &interfaces.core(), IpAddress::from(config.site.bmp->address));
-  for (const config::Neighbour& peer : interfaces.config().neighbours()) {
-    add_configured(now, interfaces.facing(peer.address), peer.address);
-  }
+  if (config.site.bmp) name(&interfaces.core(), IpAddress::from(config.site.bmp->address));
+  for (const config::Neighbour& peer : interfaces.config().neighbours())
+    name(interfaces.facing(peer.address), peer.address);
   for (const config::StaticRoute& route : interfaces.config().static_routes()) {
-    for (const IpAddress& via : route.via) add_configured(now, interfaces.facing(via), via);
+    for (const IpAddress& via : route.via) name(interfaces.facing(via), via);
   }
+  for (const Interface& interface : interfaces.all()) add_configured(now, interface, named[interface.index]);
 
   learned_on_.clear();
   for (const auto& table : tables_)
@@ -75,14 +80,21 @@ void Neighbours::review(Time now, const Interface& interface) {
   }
 }
 
-void Neighbours::add_configured(Time now, const Interface* on, const IpAddress& address) {
-  if (on == nullptr) return;
-  Neighbour* neighbour = find_mutable(*on, address);
-  if (neighbour == nullptr) {
-    neighbour = &add(*on, address);
-    schedule(*neighbour, now);
+// All at once, as each insertion would move half the table.
+void Neighbours::add_configured(Time now, const Interface& on, std::span<IpAddress> addresses) {
+  boost::sort::pdqsort(addresses.begin(), addresses.end(), AddressOrder{});
+  std::vector<Neighbour> added;
+  for (const IpAddress& address :
+       std::span(addresses.begin(), std::unique(addresses.begin(), addresses.end()))) {
+    if (Neighbour* known = find_mutable(on, address)) {
+      known->configured = true;
+    } else {
+      schedule(added.emplace_back(Neighbour{.address = address, .configured = true}), now);
+    }
   }
-  neighbour->configured = true;
+  std::vector<Neighbour>& table = tables_[on.index];
+  const auto first_added = table.insert(table.end(), added.begin(), added.end());
+  std::ranges::inplace_merge(table, first_added, AddressOrder{}, &Neighbour::address);
 }
 
 bool Neighbours::can_be_neighbour(const Interface& on, const IpAddress& address) const {

@@ -107,7 +107,7 @@ class Neighbours {
   Neighbour* find_or_learn(const Interface& on, const IpAddress& address);
   [[nodiscard]] bool has_room_on(const Interface& on) const;
   [[nodiscard]] bool can_be_neighbour(const Interface& on, const IpAddress& address) const;
-  void add_configured(Time now, const Interface* on, const IpAddress& address);
+  void add_configured(Time now, const Interface& on, std::span<IpAddress> addresses);
   void review(Time now, const Interface& interface);
   void schedule(Neighbour& neighbour, Time at);
   std::optional<IpAddress> heard(Time now, const Interface& on, Neighbour* neighbour, const MacAddress& mac,

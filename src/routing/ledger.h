@@ -2,6 +2,8 @@
 
 #include <map>
 
+#include <absl/container/inlined_vector.h>
+
 #include "base/archive.h"
 #include "routing/paths.h"
 #include "routing/peer.h"
@@ -20,7 +22,7 @@ struct Upkeep {
 using Policies = std::map<uint64_t, Policy>;  // by digest
 
 // The connected and static paths of each prefix, in the order of their names.
-using LocalRoutes = std::map<Prefix, std::vector<Source>>;
+using LocalRoutes = std::vector<std::pair<Prefix, absl::InlinedVector<Source, 1>>>;  // in order of prefix
 
 // The part of a table that is small enough to be saved in one step.
 struct Ledger {

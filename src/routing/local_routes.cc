@@ -1,5 +1,9 @@
 #include "routing/local_routes.h"
 
+#include <ranges>
+
+#include <boost/sort/pdqsort/pdqsort.hpp>
+
 #include "routing/route_writer.h"
 #include "routing/upkeep.h"
 
@@ -12,16 +16,67 @@ constexpr uint32_t kFirstStatic = 1u << 31;
 constexpr Cost kSliceCost = 1 * kMillisecond;
 constexpr Cost kLocalPathCost = 600;
 
-// Connected routes are added first.
-void add(LocalRoutes& routes, const Prefix& prefix, Source source) {
-  std::vector<Source>& sources = routes[prefix.network()];
-  const bool is_first = sources.empty() || sources.back().protocol != source.protocol;
-  const uint64_t first = source.protocol == Protocol::connected ? 0 : kFirstStatic;
-  source.via.rd = config::RouteDistinguisher{is_first ? first : raw(sources.back().via.rd) + 1};
-  sources.push_back(source);
+// The config's paths, connected ones first.
+using Listed = std::vector<std::pair<Prefix, Source>>;
+
+void add(Listed& routes, const Prefix& prefix, const Source& source) {
+  routes.emplace_back(prefix.network(), source);
 }
 
-void add_connected(LocalRoutes& routes, const config::Customer& customer) {
+// The order of prefixes, in integers: their own would call memcmp.
+struct Rank {
+  explicit Rank(const Prefix& prefix)
+      : family(prefix.family()),
+        high(load_be<uint64_t>(&prefix.address.octets[0])),
+        low(load_be<uint64_t>(&prefix.address.octets[8])),
+        length(prefix.length) {}
+
+  auto operator<=>(const Rank&) const = default;
+
+  Family family;
+  uint64_t high;
+  uint64_t low;
+  uint8_t length;
+};
+
+// Each of `others`, which are in order, gets an entry too.
+LocalRoutes by_prefix(const Listed& listed, std::span<const Prefix> others) {
+  std::vector<std::pair<Rank, uint32_t>> order;
+  order.reserve(listed.size());
+  for (const auto& [prefix, source] : listed) order.emplace_back(prefix, order.size());
+  boost::sort::pdqsort(order.begin(), order.end());
+
+  LocalRoutes routes;
+  routes.reserve(listed.size() + others.size());
+  const auto sources_of = [&](const Prefix& prefix) -> auto& {
+    if (routes.empty() || routes.back().first != prefix) routes.emplace_back().first = prefix;
+    return routes.back().second;
+  };
+  auto other = others.begin();
+  for (const auto& [rank, index] : order) {
+    for (; other != others.end() && Rank(*other) <= rank; ++other) sources_of(*other);
+    auto [prefix, source] = listed[index];
+    auto& sources = sources_of(prefix);
+    const bool is_first = sources.empty() || sources.back().protocol != source.protocol;
+    const uint64_t first = source.protocol == Protocol::connected ? 0 : kFirstStatic;
+    source.via.rd = config::RouteDistinguisher{is_first ? first : raw(sources.back().via.rd) + 1};
+    sources.push_back(source);
+  }
+  std::for_each(other, others.end(), sources_of);
+  return routes;
+}
+
+// In order: those that have, or were about to lose, routes of an earlier config.
+std::vector<Prefix> earlier_prefixes(const TableState& table) {
+  std::vector<Prefix> prefixes;
+  prefixes.reserve(table.local_prefixes.size() + table.unwritten_routes.size());
+  std::ranges::set_union(table.local_prefixes, std::views::keys(table.unwritten_routes),
+                         std::back_inserter(prefixes),
+                         [](const Prefix& a, const Prefix& b) { return Rank(a) < Rank(b); });
+  return prefixes;
+}
+
+void add_connected(Listed& routes, const config::Customer& customer) {
   for (const config::Circuit& circuit : customer.circuits) {
     for (const Prefix& address : circuit.addresses) {
       // Every circuit has the same IPv6 link-local subnet, and no packet is forwarded to it.
@@ -43,7 +98,7 @@ PrefixMap circuits_by_subnet(const config::Customer& customer) {
   return circuits;
 }
 
-void add_static(LocalRoutes& routes, const config::Customer& customer) {
+void add_static(Listed& routes, const config::Customer& customer) {
   const PrefixMap circuits = circuits_by_subnet(customer);
   for (const config::StaticRoute& route : customer.static_routes) {
     if (route.via.empty()) add(routes, route.prefix, {.protocol = Protocol::static_route});
@@ -74,17 +129,16 @@ void write(TableState& table, RouteWriter& writer, const Prefix& prefix, std::sp
 }  // namespace
 
 void set_local_routes(TableState& table, const config::Customer& customer) {
-  LocalRoutes wanted;
-  add_connected(wanted, customer);
-  add_static(wanted, customer);
-  std::vector<Prefix> prefixes;
-  prefixes.reserve(wanted.size());
-  for (const auto& [prefix, sources] : wanted) prefixes.push_back(prefix);
-
-  for (const Prefix& prefix : std::exchange(table.local_prefixes, std::move(prefixes)))
-    wanted.try_emplace(prefix);
-  for (const auto& [prefix, sources] : table.unwritten_routes) wanted.try_emplace(prefix);
-  table.unwritten_routes = std::move(wanted);
+  Listed listed;
+  listed.reserve(customer.circuits.size() + customer.static_routes.size());
+  add_connected(listed, customer);
+  add_static(listed, customer);
+  table.unwritten_routes = by_prefix(listed, earlier_prefixes(table));
+  table.local_prefixes.clear();
+  for (const auto& [prefix, sources] : table.unwritten_routes) {
+    if (!sources.empty()) table.local_prefixes.push_back(prefix);
+  }
+  table.local_prefixes.shrink_to_fit();
   write_local_routes(table);
 }
 
@@ -92,8 +146,11 @@ void write_local_routes(TableState& table) {
   const Cost until = table.spent + kSliceCost;
   LocalRoutes& routes = table.unwritten_routes;
   const uint64_t logged = table.log.end();
-  for (RouteWriter writer(table); !routes.empty() && table.spent < until; routes.erase(routes.begin()))
-    write(table, writer, routes.begin()->first, routes.begin()->second);
+  auto next = routes.begin();
+  for (RouteWriter writer(table); next != routes.end() && table.spent < until; ++next)
+    write(table, writer, next->first, next->second);
+  routes.erase(routes.begin(), next);
+  if (routes.empty()) routes.shrink_to_fit();
   if (table.log.end() != logged) mark_revised(table);
 }
 

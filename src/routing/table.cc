@@ -17,7 +17,6 @@ namespace {
 constexpr ByFamily<uint64_t> kPrefixBytes{16, 40};
 constexpr uint64_t kBacklogBytes = 24;
 constexpr uint64_t kPeerBytes = 320;
-constexpr uint64_t kUnwrittenRouteBytes = 160;
 
 constexpr uint64_t kMostUnreadChanges = 512;
 
@@ -354,7 +353,7 @@ uint64_t Table::allocated_bytes() const {
   return allocated_size(sizeof(TableState)) + table.entries.allocated_bytes() +
          table.paths.allocated_bytes() + table.log.memory_bytes() + table.backlog_bytes + table.policy_bytes +
          allocated_size_of(table.peers) + allocated_size_of(table.local_prefixes) +
-         kUnwrittenRouteBytes * table.unwritten_routes.size() + overhead_bytes();
+         allocated_size_of(table.unwritten_routes) + overhead_bytes();
 }
 
 uint64_t Table::feed_index_bytes() const { return FeedOrder::kPrefixBytes * prefixes(); }

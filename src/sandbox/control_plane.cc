@@ -36,7 +36,7 @@ class ControlPlane::Step final : wire::FrameSink, bgp::SegmentSink, forwarding::
   void on(const input::Configure& change) {
     plane_.config_ = change.config;
     links_.configure(now_, change.config);
-    plane_.table_.configure(change.config->unpack().customer);
+    plane_.table_.configure(change.router()->customer);
     speaker_.configure(now_, change.config);
     poll();
   }

@@ -40,15 +40,20 @@ struct Resolve {
 
 struct Configure {
   std::shared_ptr<const config::Packed> config;
+  std::shared_ptr<const config::Router> unpacked;  // the same, if it is at hand
+
+  [[nodiscard]] std::shared_ptr<const config::Router> router() const {
+    return unpacked ? unpacked : std::make_shared<const config::Router>(config->unpack());
+  }
 
   template <class Archive>
   void fields(Archive& a) {
     if constexpr (Archive::kLoading) {
-      auto router = a.template get<config::Router>();
-      a.require(a.ok() && is_complete(router));
-      config = std::make_shared<const config::Packed>(a.ok() ? std::move(router) : config::Router());
+      unpacked = std::make_shared<const config::Router>(a.template get<config::Router>());
+      a.require(a.ok() && is_complete(*unpacked));
+      config = std::make_shared<const config::Packed>(a.ok() ? *unpacked : config::Router());
     } else {
-      a(config->unpack());
+      a(*router());
     }
   }
 };

@@ -74,7 +74,10 @@ void Sandbox::on_frame(Time now, const wire::Frame& frame, Output out) {
 }
 
 void Sandbox::configure(Time now, const config::Router& config, Output out) {
-  state_->journal_and_apply(now, input::Configure{std::make_shared<const config::Packed>(config)}, out);
+  state_->journal_and_apply(now,
+                            input::Configure{std::make_shared<const config::Packed>(config),
+                                             std::make_shared<const config::Router>(config)},
+                            out);
 }
 
 void Sandbox::poll(Time now, Output out) {

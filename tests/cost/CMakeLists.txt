@@ -4,7 +4,7 @@ if(PERCH_SANITIZE OR PERCH_FUZZ)
 endif()
 
 find_library(JEMALLOC jemalloc REQUIRED)
-add_executable(cost_fuzz main.cc actions.cc configs.cc rig.cc stopwatch.cc)
+add_executable(cost_fuzz main.cc actions.cc configs.cc largest.cc rig.cc stopwatch.cc)
 target_include_directories(cost_fuzz PRIVATE ../forwarding)
 target_link_libraries(cost_fuzz PRIVATE sandbox bgp_sim runtime CLI11::CLI11 ${JEMALLOC})
 set_target_properties(cost_fuzz PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests)
@@ -13,3 +13,4 @@ set_target_properties(cost_fuzz PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINA
 file(STRINGS corpus seeds REGEX "^[0-9]+")
 list(TRANSFORM seeds REPLACE " .*" "")
 add_test(NAME cost_fuzz COMMAND cost_fuzz --slower 3 ${seeds})
+add_test(NAME largest_configs COMMAND cost_fuzz --slower 3 --largest)

@@ -19,36 +19,6 @@ std::vector<Endpoint> switches(size_t count) {
   return all;
 }
 
-struct Topology {
-  size_t neighbours;
-  size_t circuits;
-  size_t addresses;  // pairs of them, on each circuit
-  size_t switches;
-  bool signs;
-};
-
-void lay_out(const Topology& topology, config::Customer& customer) {
-  customer.circuits.clear();
-  customer.neighbours.clear();
-  for (uint32_t n = 0; n < topology.circuits; ++n) {
-    config::Circuit& circuit = customer.circuits.emplace_back(config::Circuit{
-        .name = fmt::format("circuit-{}", n), .vni = Vni{100 + n}, .switches = switches(topology.switches)});
-    for (size_t pair = 0; pair < topology.addresses; ++pair) {
-      circuit.addresses.push_back({address_on(n + 1024 * pair, 1, Family::ipv4), 21});
-      circuit.addresses.push_back({address_on(n + 1024 * pair, 1, Family::ipv6), 64});
-    }
-  }
-  for (uint32_t n = 0; n < topology.neighbours; ++n) {
-    customer.neighbours.push_back(
-        {.address = address_on(n % topology.circuits, 2 + n / topology.circuits, Family::ipv4),
-         .asn = 1000 + n,
-         .families = {Family::ipv4, Family::ipv6},
-         .import_policy = "all",
-         .export_policy = "all",
-         .md5_password = topology.signs ? "secret" : ""});
-  }
-}
-
 // Each size is multiplied by `scale`, so that the same draws can be made smaller until they are accepted.
 class FilterWriter {
  public:
@@ -191,7 +161,29 @@ class FilterWriter {
 
 }  // namespace
 
-config::Router draw_router(Dice& dice) {
+void lay_out(const Topology& topology, config::Customer& customer) {
+  customer.circuits.clear();
+  customer.neighbours.clear();
+  for (uint32_t n = 0; n < topology.circuits; ++n) {
+    config::Circuit& circuit = customer.circuits.emplace_back(config::Circuit{
+        .name = fmt::format("circuit-{}", n), .vni = Vni{100 + n}, .switches = switches(topology.switches)});
+    for (size_t pair = 0; pair < topology.addresses; ++pair) {
+      circuit.addresses.push_back({address_on(n + 1024 * pair, 1, Family::ipv4), 21});
+      circuit.addresses.push_back({address_on(n + 1024 * pair, 1, Family::ipv6), 64});
+    }
+  }
+  for (uint32_t n = 0; n < topology.neighbours; ++n) {
+    customer.neighbours.push_back(
+        {.address = address_on(n % topology.circuits, 2 + n / topology.circuits, Family::ipv4),
+         .asn = 1000 + n,
+         .families = {Family::ipv4, Family::ipv6},
+         .import_policy = "all",
+         .export_policy = "all",
+         .md5_password = topology.signs ? "secret" : ""});
+  }
+}
+
+config::Router bare_router() {
   config::Router router{.id = CustomerId{1}, .revision = Revision{1}};
   router.site = {.name = "site",
                  .number = 1,
@@ -202,7 +194,6 @@ config::Router draw_router(Dice& dice) {
                       .subnet = test::prefix("100.64.0.0/16"),
                       .sandbox_addresses = test::prefix("100.64.128.0/24"),
                       .gateways = router.site.reflectors};
-  if (dice.chance(0.3)) router.site.bmp = {ip("100.64.0.9").v4()};
 
   config::Customer& customer = router.customer;
   customer.name = "hostile";
@@ -210,8 +201,15 @@ config::Router draw_router(Dice& dice) {
                        config::Label{100}};
   customer.vpn = {.import_targets = {kTarget}, .export_targets = {kTarget}};
   customer.policies = {{"all", {config::Term{}}}};
-  customer.limits.memory_mb = dice.one_of({8, 16, 64, 512});
   customer.limits.control_pps = 10'000'000;
+  return router;
+}
+
+config::Router draw_router(Dice& dice) {
+  config::Router router = bare_router();
+  if (dice.chance(0.3)) router.site.bmp = {ip("100.64.0.9").v4()};
+  config::Customer& customer = router.customer;
+  customer.limits.memory_mb = dice.one_of({8, 16, 64, 512});
 
   Topology topology{.neighbours = 1 + dice.size(dice.one_of({4, 30, 1023})),
                     .circuits = dice.size(dice.one_of({4, 1024})),

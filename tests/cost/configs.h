@@ -10,6 +10,19 @@ namespace perch::cost_fuzz {
 inline constexpr config::Asn kSiteAsn = 64500;
 inline constexpr config::ExtendedCommunity kTarget{0x0002fbf400000001};
 
+struct Topology {
+  size_t neighbours;
+  size_t circuits;
+  size_t addresses;  // pairs of them, on each circuit
+  size_t switches;
+  bool signs;
+};
+
+void lay_out(const Topology& topology, config::Customer& customer);
+
+// With no circuits, and no policy but one that accepts all.
+config::Router bare_router();
+
 // Its circuits and neighbours, with no policy but one that accepts all.
 config::Router draw_router(Dice& dice);
 // Replaces its policies, prefix lists, static routes and ACLs.

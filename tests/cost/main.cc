@@ -7,6 +7,7 @@
 #include <CLI/CLI.hpp>
 
 #include "actions.h"
+#include "largest.h"
 #include "rig.h"
 
 // As in perchd, where another thread gives pages back to the system.
@@ -23,8 +24,11 @@ struct Options {
   std::vector<uint64_t> seeds;
   double seconds = 0;
   double slower = 1;
+  bool largest = false;
   bool verbose = false;
 };
+
+using Story = std::function<void(Stopwatch& watch, bool verbose)>;
 
 double in_ms(Duration duration) { return to_seconds(duration) * 1e3; }
 
@@ -34,6 +38,8 @@ class Fuzzer {
 
   int run() {
     for (const uint64_t seed : options_.seeds) try_seed(seed);
+    for (const Largest& each : options_.largest ? largest_configs() : std::vector<Largest>())
+      try_story(each.name, [&](Stopwatch& watch, bool /*verbose*/) { play(each, watch); });
     const auto end = std::chrono::steady_clock::now() + std::chrono::duration<double>(options_.seconds);
     for (std::random_device random; std::chrono::steady_clock::now() < end;) try_seed(random());
     for (const auto& [kind, took] : longest_) fmt::print("longest {}: {:.1f} ms\n", kind, in_ms(took));
@@ -43,23 +49,28 @@ class Fuzzer {
 
  private:
   void try_seed(uint64_t seed) {
+    try_story(fmt::format("seed {}", seed),
+              [seed](Stopwatch& watch, bool verbose) { play(seed, watch, verbose); });
+  }
+
+  void try_story(const std::string& name, const Story& story) {
     ++seeds_;
-    fmt::print(stderr, "# seed {}\n", seed);  // in case of a crash
-    const std::vector<std::string> faults = faults_of(seed);
-    for (const std::string& fault : faults) fmt::print("seed {} FAILED: {}\n", seed, fault);
+    fmt::print(stderr, "# {}\n", name);  // in case of a crash
+    const std::vector<std::string> faults = faults_of(story);
+    for (const std::string& fault : faults) fmt::print("{} FAILED: {}\n", name, fault);
     std::fflush(stdout);
     failures_ += faults.empty() ? 0 : 1;
   }
 
-  std::vector<std::string> faults_of(uint64_t seed) {
+  std::vector<std::string> faults_of(const Story& story) {
     std::vector<std::string> faults;
     Stopwatch watch;
-    if (auto violation = try_to_play(seed, watch, options_.verbose)) faults.push_back(*violation);
+    if (auto violation = try_to_play(story, watch, options_.verbose)) faults.push_back(*violation);
     for (int runs = 1;
          runs < kRuns && std::ranges::any_of(watch.steps(), std::bind_front(&Fuzzer::is_over, this));
          ++runs) {
       Stopwatch again;
-      try_to_play(seed, again, false);
+      try_to_play(story, again, false);
       if (!watch.keep_shortest(again)) return {"two runs took different steps"};
     }
     steps_ += watch.steps().size();
@@ -73,9 +84,9 @@ class Fuzzer {
     return faults;
   }
 
-  static std::optional<std::string> try_to_play(uint64_t seed, Stopwatch& watch, bool verbose) {
+  static std::optional<std::string> try_to_play(const Story& story, Stopwatch& watch, bool verbose) {
     try {
-      play(seed, watch, verbose);
+      story(watch, verbose);
       return std::nullopt;
     } catch (const Violation& violation) {
       return violation.what();
@@ -102,6 +113,7 @@ int main(int argc, char** argv) {
   app.add_option("seeds", options.seeds, "Seeds to play");
   app.add_option("--seconds", options.seconds, "Then play random seeds for this long");
   app.add_option("--slower", options.slower, "Multiply the bounds on time by this");
+  app.add_flag("--largest", options.largest, "Also play the largest configs that docs/config.md allows");
   app.add_flag("--verbose", options.verbose, "Say what each seed does");
   CLI11_PARSE(app, argc, argv);
   return perch::cost_fuzz::Fuzzer(std::move(options)).run();

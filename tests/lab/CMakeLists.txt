@@ -1,1 +1,2 @@
 perch_tests(lab USES lab sandbox)
+target_compile_definitions(lab_test PRIVATE SCENARIO_DIRECTORY="${CMAKE_SOURCE_DIR}/scenarios")

@@ -21,6 +21,8 @@ Scenario scenario_of(const std::string& groups, const std::string& load, uint32_
 
 Endpoint switch_address(SwitchId id) { return {{static_cast<uint32_t>(0x7f000201 + id.index())}, 4789}; }
 
+}  // namespace
+
 Underlay underlay_for(uint32_t sites) {
   Underlay underlay;
   for (uint32_t site = 0; site < sites; ++site) {
@@ -32,8 +34,6 @@ Underlay underlay_for(uint32_t sites) {
   }
   return underlay;
 }
-
-}  // namespace
 
 bool Rig::Frame::is_data() const {
   const auto packet = wire::parse_ip(*wire::parse_ethernet(bytes));

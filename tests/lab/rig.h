@@ -10,6 +10,9 @@
 
 namespace perch::lab {
 
+// With one gate and one shard.
+Underlay underlay_for(uint32_t sites);
+
 class Rig {
  public:
   // A frame on its way out of a sandbox.
