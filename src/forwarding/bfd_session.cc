@@ -87,8 +87,13 @@ BfdSession::Change BfdSession::advance(Time now, BfdState peer_state) {
 }
 
 void BfdSession::resume(Time now) {
-  if (detect_at_ != kNever) detect_at_ = now + detection_time();
+  detect_at_ = std::max(detect_at_, now + detection_time());
   transmit_at_ = now;
+}
+
+// To go down here instead would fail the session of a peer that has held it up.
+void BfdSession::allow_for_slow_peer(Time now) {
+  detect_at_ = std::max(detect_at_, now + 3 * microseconds(kSlowIntervalUs));
 }
 
 // Section 6.8.4.

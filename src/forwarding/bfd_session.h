@@ -25,6 +25,9 @@ class BfdSession {
   // Grants the peer a whole detection time from now, and speaks at once.
   void resume(Time now);
 
+  // After an outage in which the peer's session may have gone down, so that it now speaks slowly.
+  void allow_for_slow_peer(Time now);
+
   Change expire(Time now);
   std::optional<wire::BfdPacket> poll_output(Time now);  // call until there is none
   [[nodiscard]] Time next_deadline() const;

@@ -134,6 +134,7 @@ void Links::restart(Time now) {
   neighbours_.configure(now, *interfaces_);
   neighbours_.restart(now);
   configure_bfd(now);
+  for (BfdPeer& peer : bfd_) peer.session.allow_for_slow_peer(now);
   resume(now);
 }
 
