@@ -170,8 +170,10 @@ std::optional<IpAddress> Neighbours::on_nd(Time now, const Interface& in, const 
     Neighbour* neighbour = find_mutable(in, message.target);
     if (neighbour == nullptr || (!neighbour->resolved && !message.mac)) return std::nullopt;
     const MacAddress mac = message.mac.value_or(neighbour->mac);
-    if (neighbour->resolved && mac != neighbour->mac && (message.flags & wire::kNdOverride) == 0)
-      return std::nullopt;
+    // An anycast or proxied address never overrides. By now RFC 4861 would have dropped a silent entry.
+    const bool replaces = (message.flags & wire::kNdOverride) != 0 ||
+                          ((message.flags & wire::kNdSolicited) != 0 && neighbour->is_silent());
+    if (neighbour->resolved && mac != neighbour->mac && !replaces) return std::nullopt;
     return heard(now, in, neighbour, mac, back.port.via);
   }
   if (!interfaces_->owns(in, message.target)) return std::nullopt;

@@ -235,5 +235,38 @@ TEST(Neighbours, AndCountersStayWithTheirCircuitWhenAnotherIsRemoved) {
   EXPECT_EQ(edge.forwarder.meters().circuits.at(1).sent.packets, 2u);
 }
 
+// An anycast or proxied address is advertised without the Override flag (RFC 4861, 7.2.4 and 7.2.7).
+void answer_without_override(Edge& edge, const IpAddress& target, const MacAddress& own, Duration duration) {
+  for (const Time end = edge.now + duration; edge.now < end;) {
+    edge.run_for(100ms);
+    for (const Sent& frame : std::exchange(edge.unanswered, {})) {
+      const auto packet = wire::parse_ip(frame.ethernet());
+      const auto request = packet ? wire::parse_nd(*packet) : std::nullopt;
+      const MacAddress to = frame.ethernet().destination;
+      if (!request || request->target != target || (to != own && !to.is_multicast())) continue;
+      Capture out;
+      wire::add_nd_frame(out, {{kEast, kSwitch}, own, kOurMac}, ip("fe80::7"), packet->source,
+                         {wire::NdType::advertisement, wire::kNdRouter | wire::kNdSolicited, target, own});
+      edge.send(out.take().front());
+    }
+  }
+}
+
+TEST(AnycastNeighbour, IsFoundAgainWhenAnotherRouterAnswersForIt) {
+  const IpAddress anycast = ip("2001:db8:b::99");
+  config::Router config = edge_config();
+  config.customer.static_routes.push_back({prefix("2001:db8:300::/48"), {anycast}});
+  Edge edge(config);
+  const auto next_hop = [&] {
+    return to_string(
+        edge.send(kWest, udp({"2001:db8:100::1", "2001:db8:300::1"})).at(0).ethernet().destination);
+  };
+  answer_without_override(edge, anycast, mac(0x41), 10s);
+  ASSERT_EQ(next_hop(), to_string(mac(0x41)));
+
+  answer_without_override(edge, anycast, mac(0x42), 1h);
+  EXPECT_EQ(next_hop(), to_string(mac(0x42)));
+}
+
 }  // namespace
 }  // namespace perch::test
