@@ -72,7 +72,7 @@ void Links::on_bfd_packet(Time now, const Interface& in, const wire::IpPacket& p
                           LinkListener& listener) {
   BfdSession* session = find_bfd(packet.source);
   const auto control = wire::parse_bfd(packet);
-  if (session == nullptr || !control || in.core || !in.on_link(packet.source)) return;
+  if (session == nullptr || !control || interfaces_->facing(packet.source) != &in) return;
   report(session->on_packet(now, *control), packet.source, listener, /*by_packet=*/true);
   bfd_at_ = std::min(bfd_at_, session->next_deadline());
 }
@@ -81,7 +81,7 @@ void Links::on_resolved(Time now, const Interface& on, const std::optional<IpAdd
                         LinkListener& listener) {
   if (!neighbour) return;
   listener.on_resolved(on.vni, *neighbour);
-  if (BfdSession* session = on.core ? nullptr : find_bfd(*neighbour)) {
+  if (BfdSession* session = interfaces_->facing(*neighbour) == &on ? find_bfd(*neighbour) : nullptr) {
     session->resume(now);
     bfd_at_ = now;
   }

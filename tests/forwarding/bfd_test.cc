@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "config/validate.h"
 #include "edge.h"
 
 namespace perch::test {
@@ -152,6 +153,36 @@ TEST(BfdOnTheWire, SpeaksAtOnceThroughANewGate) {
   edge.links.announce(edge.now);
   edge.run_for(1ms);
   EXPECT_EQ(std::ranges::count_if(edge.unanswered, is_bfd), 1);
+}
+
+// Any host on any circuit may call itself fe80::2.
+TEST(LinkLocalBfd, CannotBeFailedFromAnotherCircuit) {
+  const IpAddress own = ip("fe80::1");
+  const IpAddress peer = ip("fe80::2");
+  config::Router config = edge_config();
+  config.customer.name = "acme";
+  config.customer.circuits[0].addresses.push_back({own, 64});
+  config.customer.neighbours = {{.address = peer, .asn = 65001, .bfd = config::Bfd{}}};
+  ASSERT_FALSE(config::validate(config.customer));
+  Edge edge(config);
+  const auto send = [&](Vni circuit, BfdState state, uint32_t your_discriminator) {
+    Capture out;
+    wire::add_bfd_frame(out, Edge::hop_on(circuit), peer, own,
+                        {.state = state,
+                         .multiplier = 3,
+                         .my_discriminator = 5,
+                         .your_discriminator = your_discriminator,
+                         .desired_tx_us = 300'000,
+                         .required_rx_us = 300'000});
+    edge.send(out.take().front());
+  };
+  edge.stations[peer] = {mac(0x99)};
+  edge.run_for(10s);
+  send(kWest, BfdState::init, wire::parse_bfd(edge.unanswered.back().packet()).value().my_discriminator);
+  ASSERT_THAT(edge.bfd_changes, ElementsAre(true));
+
+  send(kEast, BfdState::down, 0);
+  EXPECT_THAT(edge.bfd_changes, ElementsAre(true));
 }
 
 }  // namespace
