@@ -8,10 +8,10 @@ bool within(const std::optional<config::PortRange>& range, uint16_t port) {
 }
 
 bool matches_but_for_ports(const config::AclRule& rule, const wire::IpPacket& packet,
-                           wire::Protocol protocol) {
+                           const wire::Transport& transport) {
   return (!rule.source || rule.source->contains(packet.source)) &&
          (!rule.destination || rule.destination->contains(packet.destination)) &&
-         (!rule.protocol || wire::Protocol{*rule.protocol} == protocol);
+         (!rule.protocol || transport.has(wire::Protocol{*rule.protocol}));
 }
 
 }  // namespace
@@ -32,7 +32,7 @@ const config::AclRule* deciding_rule(const config::Acl& acl, const wire::IpPacke
   const uint16_t source_port = header.u16();
   const uint16_t destination_port = header.u16();
   for (const config::AclRule& rule : acl.rules) {
-    if (!matches_but_for_ports(rule, packet, transport->protocol)) continue;
+    if (!matches_but_for_ports(rule, packet, *transport)) continue;
     const bool permit = rule.action == config::AclAction::permit;
     if (!rule.source_port && !rule.destination_port) return &rule;
     if (!has_ports(transport->protocol)) continue;

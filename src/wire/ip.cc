@@ -17,6 +17,7 @@ std::optional<Transport> skip_extension_headers(const IpPacket& packet) {
   while (transport.has_header && is_extension_header(transport.protocol)) {
     const Protocol header = std::exchange(transport.protocol, Protocol{in.u8()});
     const size_t length = in.u8();
+    transport.extension_headers |= uint64_t{1} << raw(header);
     if (header == Protocol::fragment) {
       transport.fragment = true;
       transport.has_header = in.u16() >> 3 == 0;

@@ -2,6 +2,7 @@
 
 // IPv4 (RFC 791) and IPv6 (RFC 8200), behind one header type.
 
+#include "base/ids.h"
 #include "base/reader.h"
 #include "base/writer.h"
 #include "wire/checksum.h"
@@ -169,7 +170,13 @@ struct Transport {
   Protocol protocol{};
   Bytes bytes;
   bool fragment = false;
-  bool has_header = true;  // not in a fragment other than the first
+  bool has_header = true;          // not in a fragment other than the first
+  uint64_t extension_headers = 0;  // a bit for each kind that came before it; all have numbers below 64
+
+  // Whether the packet has a header of that kind, behind the IP header.
+  [[nodiscard]] bool has(Protocol header) const {
+    return header == protocol || (raw(header) < 64 && (extension_headers >> raw(header) & 1) != 0);
+  }
 };
 
 std::optional<Transport> skip_extension_headers(const IpPacket& packet);
