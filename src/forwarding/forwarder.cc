@@ -64,13 +64,21 @@ void Forwarder::release_waiting(Time now, wire::FrameSink& out) {
   for (Waiting& packet : std::exchange(waiting_, {})) {
     const Interface* on = interfaces_->find(packet.circuit);
     const Neighbour* neighbour = on == nullptr ? nullptr : links_.neighbours().find(*on, packet.neighbour);
-    if (neighbour != nullptr && !neighbour->resolved && now - packet.since < kMaxWait) {
+    const bool is_overdue = now - packet.since >= kMaxWait;
+    if (neighbour != nullptr && !neighbour->resolved && !is_overdue) {
       waiting_.push_back(std::move(packet));
+    } else if (neighbour != nullptr && neighbour->resolved && is_overdue) {
+      ++meters_.drops[Drop::unresolved];
     } else {
       wire::SequelSink sink(out, packet.original);
       Passage(*this, now, {packet.port, packet.frame}, Passage::Mode::second_try, sink).run();
     }
   }
+}
+
+void Forwarder::forget_waiting() {
+  waiting_.clear();
+  no_room_ = {};
 }
 
 void Forwarder::count_control_sent(Vni circuit, size_t size) {

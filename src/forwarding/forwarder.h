@@ -46,6 +46,9 @@ class Forwarder {
   // After the links have changed: sends the packets that waited for a neighbour, or gives up on them.
   void release_waiting(Time now, wire::FrameSink& out);
 
+  // Another host is the owner now.
+  void forget_waiting();
+
   // The control plane has sent a frame. One that carries much earns the peer the right to acknowledge it.
   void count_control_sent(Vni circuit, size_t size);
 

@@ -164,6 +164,7 @@ Result<> Sandbox::replay(Time now, Bytes batch, Formats spoken) {
     return fail("a batch that follows input {} does not fit a copy at input {}", read->start.inputs,
                 state.control.progress().inputs);
   }
+  state.forwarder.forget_waiting();
   Discard nowhere;
   for (const auto& [time, input] : read->inputs) state.apply(time, input, {nowhere, nowhere});
   Outcome& outcome = read->outcome;

@@ -107,6 +107,14 @@ TEST(Neighbours, PacketsOutwaitTwoLostRequestsWithinABoundInBytes) {
 }
 
 // The gate lets such a frame out only if it has not given the original to a stand-in too.
+TEST(Neighbours, APacketIsNotSentWhenItsAnswerIsReadTooLate) {
+  Edge edge;
+  edge.send(kWest, udp({"10.1.0.1", "198.51.100.77"}));
+  edge.now += 1min;  // the host is paused
+  edge.send(arp(Edge::hop_on(kEast), wire::ArpOperation::reply, ip("198.51.100.77"), ip("198.51.100.1")));
+  EXPECT_EQ(edge.forwarder.meters().forwarded, 0u);
+}
+
 TEST(Neighbours, APacketThatHasWaitedNamesItsParkedOriginal) {
   struct Gate final : wire::FrameSink {
     MutableBytes add_frame(wire::Port port, size_t size) override { return frames.add_frame(port, size); }
