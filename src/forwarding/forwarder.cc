@@ -25,7 +25,19 @@ void Forwarder::configure() {
   close_shortcuts();
   const auto before = std::exchange(interfaces_, links_.interfaces());
   interfaces_->carry_over(*before, meters_.circuits);
-  data_pps_ = interfaces_->config().outline().customer.limits.data_pps;
+  const config::Limits& limits = interfaces_->config().outline().customer.limits;
+  data_pps_ = limits.data_pps;
+
+  // A bucket's debt is a time, which at a low rate can be long. It means nothing at another rate.
+  const config::Limits& old_limits = before->config().outline().customer.limits;
+  if (limits.data_pps != old_limits.data_pps) meters_.data = {};
+  if (limits.control_pps != old_limits.control_pps) meters_.control.frames = {};
+  for (const Interface& interface : interfaces_->all()) {
+    CircuitMeters& circuit = meters_.circuits[interface.index];
+    const Interface* old = before->find(interface.vni);
+    if (old != nullptr && old->rate_kbps != interface.rate_kbps) circuit.policer = {};
+    if (limits.control_pps != old_limits.control_pps) circuit.control.frames = {};
+  }
 }
 
 Referral Forwarder::on_frame(Time now, const wire::Frame& frame, wire::FrameSink& out) {

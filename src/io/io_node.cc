@@ -175,6 +175,10 @@ void IoNode::assign(Time now, const proto::Assign& order) {
   const auto config = config_in(order);
   if (config && config->revision > customer.attachment.revision()) {
     if (customer.state != State::dropped) classifier_.remove(customer);
+    if (config->customer.limits != customer.attachment.limits()) {  // debts from the old rates
+      customer.data_bucket = {};
+      customer.control_policer = {};
+    }
     customer.attachment = Attachment(*config);
     classifier_.add(customer);
     customer.gate.set_bfd_silence(config::bfd_silence(config->customer));

@@ -210,5 +210,22 @@ TEST(StandIn, ForwardsAndSaysNothing) {
   EXPECT_EQ(edge.drops(), "no_route 1, unresolved 1, standing_in 1");
 }
 
+// 1 kbit/s is how a circuit is throttled, as 0 is unlimited.
+TEST(RaisedPolicer, PassesPacketsAtOnce) {
+  config::Router config = edge_config();
+  config.customer.circuits[0].rate_kbps = 1;
+  Edge edge(config);
+  const auto passes = [&] {
+    return !edge.send(kWest, udp({.from = "10.1.0.1", .to = "10.2.0.1", .size = 1500})).empty();
+  };
+  ASSERT_TRUE(passes());
+
+  config.customer.circuits[0].rate_kbps = 100'000;
+  edge.configure(config);
+  const Time raised_at = edge.now;
+  while (!passes() && edge.now < raised_at + 1min) edge.run_for(10ms);
+  EXPECT_LE(to_seconds(edge.now - raised_at), 0.2);
+}
+
 }  // namespace
 }  // namespace perch::test
