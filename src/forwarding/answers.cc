@@ -43,7 +43,7 @@ Drop Passage::refuse(const wire::IpPacket& packet, Drop reason, const wire::Icmp
   const size_t room = longest_error(family) - wire::ip_header_bytes(family) - wire::kIcmpHeaderBytes;
   const Bytes quoted = packet.bytes.first(std::min(room, packet.bytes.size()));
   // Traceroute knows that it has arrived by an answer from the address that it asked for.
-  const auto source = reason == Drop::closed_port ? packet.destination : error_source(packet);
+  const auto source = reason == Drop::closed_port ? packet.destination : error_source(packet, reason);
   if (source) {
     answer({*source, packet.source, wire::icmp_protocol(family), 64, wire::kNetworkControl},
            {error.in(family), static_cast<uint32_t>(mtu), quoted});
@@ -53,13 +53,19 @@ Drop Passage::refuse(const wire::IpPacket& packet, Drop reason, const wire::Icmp
 
 // Always an address in the customer's own network: for a packet from the backbone, the one that it would have
 // left by.
-std::optional<IpAddress> Passage::error_source(const wire::IpPacket& packet) const {
+std::optional<IpAddress> Passage::error_source(const wire::IpPacket& packet, Drop reason) const {
   std::optional<IpAddress> source;
   if (!tunnelled_) {
     source = in_->address_toward(packet.source);
   } else if (Exit exit; !route(packet, exit) && !exit.interface->core) {
     source = exit.interface->address_toward(exit.neighbour);
   }
+  if (source && !source->is_link_local()) return source;
+
+  // No router forwards from a link-local address, so that is the last resort.
+  if (const auto routable = interfaces_.any_routable_address_like(packet.source)) return routable;
+  // Path MTU discovery must work all the same, and does not care who has answered.
+  if (reason == Drop::too_big) return packet.destination;
   return source ? source : interfaces_.any_address_like(packet.source);
 }
 

@@ -99,4 +99,11 @@ std::optional<IpAddress> Interfaces::any_address_like(const IpAddress& other) co
   return found == local_.end() ? std::nullopt : std::optional(found->address);
 }
 
+std::optional<IpAddress> Interfaces::any_routable_address_like(const IpAddress& other) const {
+  const auto found = std::ranges::find_if(local_, [&](const Local& own) {
+    return own.address.family == other.family && !own.address.is_link_local();
+  });
+  return found == local_.end() ? std::nullopt : std::optional(found->address);
+}
+
 }  // namespace perch::forwarding

@@ -99,6 +99,9 @@ class Interfaces {
   // Our first address in the family of `other`, on any of the customer's circuits.
   [[nodiscard]] std::optional<IpAddress> any_address_like(const IpAddress& other) const;
 
+  // The same, but not a link-local one.
+  [[nodiscard]] std::optional<IpAddress> any_routable_address_like(const IpAddress& other) const;
+
   // Rearranges a vector that ran beside `before` to run beside these, keeping what belongs to the same VNI.
   template <class T>
   void carry_over(const Interfaces& before, std::vector<T>& each) const {

@@ -72,7 +72,7 @@ class Passage {
   Outcome answer_echo(const wire::IpPacket& packet);
   Outcome take_answer(const wire::IpPacket& packet, const wire::IcmpMessage& message);
   Drop refuse(const wire::IpPacket& packet, Drop reason, const wire::IcmpMeaning& error, size_t mtu = 0);
-  [[nodiscard]] std::optional<IpAddress> error_source(const wire::IpPacket& packet) const;
+  [[nodiscard]] std::optional<IpAddress> error_source(const wire::IpPacket& packet, Drop reason) const;
   Outcome answer(const wire::IpHeader& header, const wire::IcmpMessage& message);
 
   Forwarder& forwarder_;

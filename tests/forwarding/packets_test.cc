@@ -124,6 +124,21 @@ TEST(Packets, AreFiltered) {
 }
 // clang-format on
 
+TEST(Packets, ThatAreTooBigAreNeverAnsweredFromALinkLocalAddress) {
+  const auto answer_with = [](bool other_circuit) {
+    config::Router config = edge_config();
+    config.customer.circuits[0].addresses = {prefix("169.254.0.1/30")};
+    config.customer.circuits[0].mtu = 1000;
+    config.customer.circuits.resize(other_circuit ? 2 : 1);
+    config.customer.static_routes = {{prefix("10.1.0.0/16"), {ip("169.254.0.2")}}};
+    Edge edge(config);
+    const Buffer packet = udp({.from = "10.9.0.1", .to = "10.1.0.1", .size = 1200});
+    return edge.describe(edge.send(kCore, labelled("203.0.113.9", "100.64.0.10", 100, packet)).at(0));
+  };
+  EXPECT_TRUE(answer_with(true).ends_with("mtu 1000 198.51.100.1 > 10.9.0.1"));
+  EXPECT_TRUE(answer_with(false).ends_with("mtu 1000 10.1.0.1 > 10.9.0.1"));
+}
+
 TEST(Packets, AreFragmentedIfTheyMayBe) {
   Edge edge;
   const Buffer whole = udp({.from = "10.1.0.1", .to = "10.2.0.1", .size = 4000, .fragmentation = 0});
