@@ -1,10 +1,10 @@
 #pragma once
 
-#include "base/token_bucket.h"
 #include "io/attachment.h"
 #include "io/backlog.h"
 #include "io/capture.h"
 #include "io/control_policer.h"
+#include "io/data_policer.h"
 #include "io/interruptions.h"
 #include "io/merge.h"
 #include "io/parking.h"
@@ -48,8 +48,8 @@ struct Customer {
   uint64_t packets = 0;
   Time relayed_until{};  // an earlier gate may be relaying
   std::unique_ptr<Capture> capture;
-  TokenBucket data_bucket;
   Attachment attachment;
+  DataPolicer data_policer;
   ControlPolicer control_policer;
   ownership::GateFsm gate;
 

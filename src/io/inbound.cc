@@ -67,7 +67,7 @@ void Inbound::admit(Time now, Customer& customer, const Circuit& circuit, const 
     if (!customer.control_policer.admit(now, customer.attachment, circuit, is_multicast(frame),
                                         frame.bytes.size()))
       return drop(Drop::control_limit);
-  } else if (!customer.data_bucket.take(now, {customer.attachment.limits().data_pps})) {
+  } else if (!customer.data_policer.admit(now, customer.attachment, circuit)) {
     return drop(Drop::data_limit);
   }
   ++customer.packets;

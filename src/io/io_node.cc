@@ -176,7 +176,7 @@ void IoNode::assign(Time now, const proto::Assign& order) {
   if (config && config->revision > customer.attachment.revision()) {
     if (customer.state != State::dropped) classifier_.remove(customer);
     if (config->customer.limits != customer.attachment.limits()) {  // debts from the old rates
-      customer.data_bucket = {};
+      customer.data_policer = {};
       customer.control_policer = {};
     }
     customer.attachment = Attachment(*config);
