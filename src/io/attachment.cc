@@ -65,6 +65,9 @@ Attachment::Attachment(const config::Router& config)
            true,
            {core.switches.begin(), core.switches.end()},
            {IpAddress::from(config.customer.identity.address.value_or(Ipv4Address{}))}};
+  core_neighbours_ = core.gateways;
+  std::ranges::copy(config.site.reflectors, std::back_inserter(core_neighbours_));
+  if (config.site.bmp) core_neighbours_.push_back(config.site.bmp->address);
   for (const config::Circuit& from : config.customer.circuits) {
     Circuit& circuit = circuits_.emplace_back(
         Circuit{from.vni, from.framing, false, {from.switches.begin(), from.switches.end()}});

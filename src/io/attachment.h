@@ -45,6 +45,11 @@ class Attachment {
   // For a frame that its sandbox has sent.
   [[nodiscard]] std::optional<Drop> check_outbound(const Circuit& circuit, Bytes frame) const;
 
+  // Whether it is one of the site's gateways or reflectors, or its collector.
+  [[nodiscard]] bool is_core_neighbour(Ipv4Address address) const {
+    return std::ranges::count(core_neighbours_, address) != 0;
+  }
+
   [[nodiscard]] Revision revision() const { return revision_; }
   [[nodiscard]] MacAddress mac() const { return mac_; }
   [[nodiscard]] const Circuit& core() const { return core_; }
@@ -62,6 +67,7 @@ class Attachment {
   std::vector<Circuit> circuits_;
   Circuit core_;
   Revision revision_{};
+  std::vector<Ipv4Address> core_neighbours_;
 };
 
 }  // namespace perch::io

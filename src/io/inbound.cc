@@ -1,5 +1,6 @@
 #include "io/inbound.h"
 
+#include "wire/arp.h"
 #include "wire/vxlan.h"
 
 namespace perch::io {
@@ -12,6 +13,9 @@ constexpr Duration kRelayMayResume = 3s;  // outlasts the quiet after which an o
 
 // The longest time between the arrivals of two copies of a frame that a switch has flooded to two nodes.
 constexpr Duration kLongestSkew = 20ms;
+
+// Of one core neighbour's, each of which is copied for every customer. VRRP routers send five at a time.
+constexpr Rate kAnnouncementRate{5, 2s};
 
 // By the group bit of its destination.
 bool is_multicast(const wire::Frame& frame) { return (frame.bytes[0] & 1) != 0; }
@@ -44,10 +48,37 @@ void Inbound::on_datagram(Time now, const Datagram& datagram) {
   for (const auto& [frame, match] : group) {
     if (match.customer != nullptr) {
       admit(now, *match.customer, *match.circuit, frame);
-    } else {
+    } else if (!spread_announcement(now, frame)) {
       drop_stray(now, frame, Drop::not_our_customer);
     }
   }
+}
+
+// A gratuitous ARP on the core is for no customer in particular. If it comes from a neighbour that they all
+// have, all must hear of its move. False for any other frame.
+[[gnu::noinline]] bool Inbound::spread_announcement(Time now, const wire::Frame& frame) {
+  const auto ethernet = wire::parse_ethernet(frame.bytes);
+  if (!ethernet || !ethernet->destination.is_multicast() || ethernet->type != wire::EtherType::arp)
+    return false;
+  const auto arp = wire::parse_arp(ethernet->payload);
+  if (!arp || arp->sender != arp->target || classifier_.customers().empty()) return false;
+  const auto concerns = [&](const Attachment& attachment) {
+    return frame.port.vni == attachment.core().vni &&
+           attachment.core().find_switch(frame.port.via) != nullptr &&
+           attachment.is_core_neighbour(arp->sender);
+  };
+  // The site's config is the same for all, so one is asked before all are.
+  if (!concerns(classifier_.customers().front()->attachment) ||
+      !announcements_[arp->sender].take(now, kAnnouncementRate))
+    return false;
+  const wire::Frame unpadded{frame.port,
+                             frame.bytes.first(std::min(frame.bytes.size(), wire::kArpFrameBytes))};
+  for (Customer* customer : classifier_.customers()) {
+    const bool is_gate = customer->steering == Kind::open || customer->steering == Kind::hold;
+    if (is_gate && concerns(customer->attachment))
+      admit(now, *customer, customer->attachment.core(), unpadded);
+  }
+  return true;
 }
 
 // For a frame that has come although this node has not spoken for its destination.

@@ -65,6 +65,7 @@ class Inbound {
   void admit_group(Time now, std::span<Arrival> group);
   void admit(Time now, Customer& customer, const Circuit& circuit, const wire::Frame& frame);
   void admit_after_move(Time now, Customer& customer, Plane plane, const wire::Frame& frame);
+  bool spread_announcement(Time now, const wire::Frame& frame);
   void drop_stray(Time now, const wire::Frame& frame, Drop reason);
   bool is_duplicate(Time now, const Customer& customer, const wire::Frame& frame, Ipv4Address way);
   [[nodiscard]] std::vector<wire::Port> flooded_ports(Time now, const Customer& customer) const;
@@ -80,6 +81,7 @@ class Inbound {
   FloodingSwitches flooding_;
   DuplicateFilter duplicates_;
   std::vector<Customer*> merging_;
+  absl::flat_hash_map<Ipv4Address, TokenBucket> announcements_;  // by core neighbour
   uint64_t admitted_ = 0;
 };
 
