@@ -45,6 +45,11 @@ bool is_addressed_to(const MacAddress& own, const wire::EthernetFrame& frame) {
          allows(in.acl_in) && allows(shortcut.exit.interface->acl_out);
 }
 
+[[gnu::noinline]] bool has_sender_moved(const Neighbours& neighbours, const Shortcut& shortcut) {
+  const Bytes header(shortcut.packet.data() - shortcut.packet_at, wire::kEthernetHeaderBytes);
+  return neighbours.has_moved(*shortcut.in, wire::parse_ethernet(header).value().source, shortcut.via);
+}
+
 }  // namespace
 
 [[gnu::flatten]] const Shortcut* Express::add(const Forwarder& forwarder, const wire::Frame& frame,
@@ -67,6 +72,7 @@ bool is_addressed_to(const MacAddress& own, const wire::EthernetFrame& frame) {
   }
   if (shortcut == nullptr) return nullptr;
   shortcut->vni = frame.port.vni;
+  shortcut->via = frame.port.via;
   shortcut->frame_bytes = static_cast<uint16_t>(frame_bytes);
   shortcut->packet_at = static_cast<uint8_t>(start.bytes.data() - frame.bytes.data());
   shortcut->is_head = missing.has_value();
@@ -146,6 +152,10 @@ inline void Express::prefetch_neighbours(std::span<const Shortcut> shortcuts) {
 [[gnu::flatten]] bool Forwarder::take(Time now, const Shortcut& shortcut, wire::FrameSink& out) {
   if (shortcut.forwarder != this || shortcut.generation != generation_) return false;
   const Interface& in = *shortcut.in;
+  if (is_switch_check_due(now, in)) [[unlikely]] {
+    if (has_sender_moved(links_.neighbours(), shortcut)) return false;
+    end_switch_check(now);
+  }
   const Exit& exit = shortcut.exit;
   const bool filtered =
       in.urpf != config::Urpf::off || in.acl_in != nullptr || exit.interface->acl_out != nullptr;

@@ -28,6 +28,7 @@ struct Shortcut {
   Bytes packet;       // as much as is here
   uint64_t hash = 0;  // of its flow
   Vni vni{};
+  Ipv4Address via;
   uint16_t frame_bytes = 0;
   uint16_t packet_bytes = 0;
   uint8_t packet_at = 0;  // in the frame

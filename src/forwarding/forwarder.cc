@@ -11,6 +11,8 @@ constexpr size_t kMaxWaitingBytes = 512 << 10;  // a circuit may have as many as
 constexpr size_t kMaxWaitingBytesForOne = 128 << 10;
 constexpr size_t kLeastWaitingBytes = 1024;  // what a small frame counts for, so that the list stays short
 
+constexpr Duration kSwitchCheckInterval = 100ms;
+
 constexpr size_t kBulkFrameBytes = 256;  // more than any ACK, keepalive or reset
 
 }  // namespace
@@ -47,6 +49,8 @@ Referral Forwarder::on_frame(Time now, const wire::Frame& frame, wire::FrameSink
 void Forwarder::stand_in(Time now, const wire::Frame& frame, wire::FrameSink& out) {
   Passage(*this, now, frame, Passage::Mode::stand_in, out).run();
 }
+
+void Forwarder::end_switch_check(Time now) { check_switch_at_ = now + kSwitchCheckInterval; }
 
 bool Forwarder::has_room_to_wait_for(Vni circuit, const IpAddress& neighbour) {
   if (std::ranges::count(no_room_.on_circuits, circuit) != 0 ||

@@ -17,6 +17,7 @@ struct Referral {
   enum class Kind : uint8_t {
     none,
     control,  // give the frame to Links::on_frame()
+    moved,    // give only its Ethernet header to Links::on_frame()
     resolve,  // give `circuit` and `address` to Links::resolve()
   };
 
@@ -89,6 +90,13 @@ class Forwarder {
     std::optional<EchoAnswer> answer;
   };
 
+  // A router that sends only data shows by that which switch it is behind. To look takes time, so now and
+  // then one frame is picked.
+  [[nodiscard]] bool is_switch_check_due(Time now, const Interface& in) const {
+    return in.has_several_switches && now >= check_switch_at_;
+  }
+  void end_switch_check(Time now);
+
   bool has_room_to_wait_for(Vni circuit, const IpAddress& neighbour);
   [[nodiscard]] Rate control_rate() const;
   SharedRate share_of(const Interface& interface, TokenBucket ControlBuckets::*bucket, Rate rate);
@@ -105,6 +113,7 @@ class Forwarder {
   std::shared_ptr<const Interfaces> interfaces_;
   uint64_t generation_ = 0;  // rises whenever the links or the table may change
   uint32_t data_pps_ = 0;
+  Time check_switch_at_{};
   Meters meters_;
   std::vector<Waiting> waiting_;     // oldest first
   uint64_t neighbours_version_ = 0;  // when they were last gone through

@@ -70,6 +70,7 @@ void Interfaces::add(const config::Packed::Circuit& packed) {
                          .rate_kbps = circuit.rate_kbps,
                          .mtu = circuit.mtu,
                          .core = core,
+                         .has_several_switches = circuit.switches.size() > 1,
                          .urpf = circuit.urpf,
                          .acl_in = find_acl(config_->outline().customer, circuit.acl_in),
                          .acl_out = find_acl(config_->outline().customer, circuit.acl_out),

@@ -29,6 +29,7 @@ struct Interface {
   uint32_t rate_kbps = 0;
   uint16_t mtu = 0;
   bool core = false;
+  bool has_several_switches = false;
   config::Urpf urpf = config::Urpf::off;
   const config::Acl* acl_in = nullptr;
   const config::Acl* acl_out = nullptr;

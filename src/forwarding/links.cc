@@ -50,7 +50,10 @@ void Links::on_frame(Time now, const wire::Frame& frame, wire::FrameSink& out, L
   const Interface* in = interfaces_->find(frame.port.vni);
   const auto ethernet = wire::parse_ethernet(frame.bytes);
   if (!started_ || in == nullptr || !ethernet) return;
-  if (const auto packet = wire::parse_ip(*ethernet)) {
+  if (ethernet->payload.empty()) {
+    neighbours_.follow(*in, ethernet->source, frame.port.via);
+  } else if (const auto packet = wire::parse_ip(*ethernet)) {
+    neighbours_.follow(*in, packet->source, ethernet->source, frame.port.via);
     on_packet(now, *in, {frame.port, interfaces_->mac(), ethernet->source}, *packet, out, listener);
   } else if (const auto arp = wire::parse_arp(ethernet->payload)) {
     on_resolved(now, *in, neighbours_.on_arp(now, *in, frame.port.via, *arp, out), listener);

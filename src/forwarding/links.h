@@ -25,7 +25,8 @@ class Links {
 
   void configure(Time now, std::shared_ptr<const config::Packed> config);
 
-  // A frame that the Forwarder has referred to the control plane.
+  // A frame that the Forwarder has referred to the control plane, or the Ethernet header of a data frame
+  // whose sender has moved.
   void on_frame(Time now, const wire::Frame& frame, wire::FrameSink& out, LinkListener& listener);
 
   void resolve(Time now, Vni circuit, const IpAddress& address);

@@ -21,6 +21,10 @@ constexpr std::array<Duration, 5> kAnnouncementGaps{5ms, 20ms, 100ms, 400ms, 150
 
 Time round_up(Time at) { return at + (kTick - at.time_since_epoch() % kTick) % kTick; }
 
+bool is_elsewhere(const Neighbour& neighbour, const MacAddress& mac, Ipv4Address via) {
+  return neighbour.resolved && neighbour.via != via && neighbour.mac == mac;
+}
+
 void send_arp(wire::FrameSink& out, wire::Port port, const MacAddress& to, const wire::Arp& arp) {
   Writer frame(out.add_frame(port, wire::kArpFrameBytes));
   wire::write_arp_frame(frame, to, arp);
@@ -188,6 +192,24 @@ std::optional<IpAddress> Neighbours::on_nd(Time now, const Interface& in, const 
   wire::add_nd_frame(out, back, message.target, packet.source, answer);
   return message.mac ? heard(now, in, find_or_learn(in, packet.source), *message.mac, back.port.via)
                      : std::nullopt;
+}
+
+void Neighbours::follow(const Interface& in, const IpAddress& address, const MacAddress& mac,
+                        Ipv4Address via) {
+  Neighbour* neighbour = find_mutable(in, address);
+  if (neighbour != nullptr && is_elsewhere(*neighbour, mac, via) && in.has_switch(via)) neighbour->via = via;
+}
+
+void Neighbours::follow(const Interface& in, const MacAddress& mac, Ipv4Address via) {
+  if (!in.has_switch(via)) return;
+  for (Neighbour& neighbour : tables_[in.index]) {
+    if (is_elsewhere(neighbour, mac, via)) neighbour.via = via;
+  }
+}
+
+bool Neighbours::has_moved(const Interface& in, const MacAddress& mac, Ipv4Address via) const {
+  return std::ranges::any_of(on(in), [&](const Neighbour& each) { return is_elsewhere(each, mac, via); }) &&
+         in.has_switch(via);
 }
 
 void Neighbours::resolve(Time now, const Interface& on, const IpAddress& address) {

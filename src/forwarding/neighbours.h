@@ -48,6 +48,12 @@ class Neighbours {
                                  const wire::IpHeader& packet, const wire::NdMessage& message,
                                  wire::FrameSink& out);
 
+  // A frame has come from that MAC by that switch. As a bridge does, we answer by the way that it came. The
+  // first looks at one entry, and the second at all of the circuit's.
+  void follow(const Interface& in, const IpAddress& address, const MacAddress& mac, Ipv4Address via);
+  void follow(const Interface& in, const MacAddress& mac, Ipv4Address via);
+  [[nodiscard]] bool has_moved(const Interface& in, const MacAddress& mac, Ipv4Address via) const;
+
   // Starts to ask for an address, if there is room for it. One that is past asking gets one more request.
   void resolve(Time now, const Interface& on, const IpAddress& address);
 

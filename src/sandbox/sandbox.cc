@@ -68,6 +68,9 @@ void Sandbox::on_frame(Time now, const wire::Frame& frame, Output out) {
     tcp::clamp_mss(clamped, mtu);
     state_->journal_and_apply(now, wire::Frame{frame.port, clamped.empty() ? frame.bytes : Bytes(clamped)},
                               out);
+  } else if (referral.kind == Kind::moved) {
+    state_->journal_and_apply(now, wire::Frame{frame.port, frame.bytes.first(wire::kEthernetHeaderBytes)},
+                              out);
   } else if (referral.kind == Kind::resolve) {
     state_->journal_and_apply(now, input::Resolve{referral.circuit, referral.address}, out);
   }

@@ -132,6 +132,8 @@ void Edge::receive(const Sent& frame) {
   heads_taken += check_shortcut(frame, cuts_.below(120)) ? 1 : 0;
   const forwarding::Referral referral = forwarder.on_frame(now, frame.frame(), out_);
   if (referral.kind == Kind::control) links.on_frame(now, frame.frame(), out_, *this);
+  if (referral.kind == Kind::moved)
+    links.on_frame(now, {frame.port, Bytes(frame.bytes).first(wire::kEthernetHeaderBytes)}, out_, *this);
   if (referral.kind == Kind::resolve) links.resolve(now, referral.circuit, referral.address);
 }
 

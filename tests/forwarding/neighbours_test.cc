@@ -83,6 +83,23 @@ TEST(Neighbours, AreFollowedAtOnceWhenTheyAnnounceAMove) {
   EXPECT_THAT(eastward(edge, "10.2.0.1"), ElementsAre(StartsWith("east to 198.51.100.2:")));
 }
 
+TEST(Neighbours, AreFollowedToTheSwitchThatTheirDataComesBy) {
+  Edge edge;
+  const auto way_west = [&] { return edge.send(kEast, udp({"10.2.0.1", "10.1.0.1"})).at(0).port.via; };
+  const auto send_from = [&](const MacAddress& sender, Ipv4Address via) {
+    edge.run_for(100ms);
+    return edge.send(frame_of({{kWest, via}, sender, kOurMac}, udp({"10.1.0.1", "10.2.0.1"}))).size();
+  };
+  const MacAddress router = edge.stations[ip("192.0.2.2")].mac;
+  EXPECT_EQ(send_from(mac(0x77), kOtherSwitch), 1u);
+  EXPECT_EQ(way_west(), kSwitch);
+
+  const size_t shortcuts = edge.shortcuts_taken;
+  EXPECT_EQ(send_from(router, kOtherSwitch), 1u);
+  EXPECT_EQ(edge.shortcuts_taken, shortcuts);
+  EXPECT_EQ(way_west(), kOtherSwitch);
+}
+
 TEST(Neighbours, AHostThatIsNotThereIsReportedAndForgotten) {
   Edge edge;
   EXPECT_THAT(eastward(edge, "198.51.100.77"),
