@@ -33,8 +33,7 @@ std::string words_of(const Json& value) {
 
 std::string fields_of(const std::string& body, std::initializer_list<const char*> keys) {
   if (body.size() > kMaxBodyBytes) return "";
-  const Json object = Json::parse(
-      body, [](int depth, Json::parse_event_t, Json&) { return depth <= 2; }, false);
+  const Json object = parse_shallow(body);
   std::string fields;
   for (const char* key : keys) {
     if (object.contains(key) && !object[key].empty() && object[key] != false)

@@ -160,6 +160,10 @@ bool FrontDesk::serve(Visit& visit) {
   }
   const Call call{leader_, request, std::move(names), now - visit.arrived_at};
   if (!is_allowed(call, route->access, visit.reply)) return true;
+  if (!request.parsed && request.body.size() > kMaxSmallBodyBytes) {
+    visit.reply(invalid({"", "the body is too long"}));
+    return true;
+  }
   if (!route->relay) return attend(*route, call, visit.reply);
   route->relay(call, std::move(visit.reply));
   return true;

@@ -5,11 +5,6 @@
 #include "config/text.h"
 
 namespace perch::controller {
-namespace {
-
-constexpr size_t kMaxSmallBody = 64 << 10;
-
-}  // namespace
 
 std::string Call::argument(const std::string& key) const {
   const auto found = request.query.find(key);
@@ -17,9 +12,7 @@ std::string Call::argument(const std::string& key) const {
 }
 
 Result<Json, Response> object_in(const Request& request) {
-  if (request.body.size() > kMaxSmallBody) return invalid({"", "the body is too long"});
-  const auto shallow = [](int depth, Json::parse_event_t, Json&) { return depth <= 2; };
-  Json body = request.body.empty() ? Json::object() : Json::parse(request.body, shallow, false);
+  Json body = request.body.empty() ? Json::object() : parse_shallow(request.body);
   if (!body.is_object()) return invalid({"", "the body must be a JSON object"});
   return body;
 }

@@ -9,6 +9,19 @@ Response error(int status, std::string_view code, std::string_view message, Json
   return {.status = status, .body = to_text({{"error", std::move(details)}})};
 }
 
+bool is_shallow(std::string_view json) {
+  constexpr int kMaxDepth = 8;
+  int depth = 0;
+  bool in_string = false;
+  for (size_t i = 0; i < json.size() && depth <= kMaxDepth; ++i) {
+    const char c = json[i];
+    if (c == '"') in_string = !in_string;
+    if (in_string && c == '\\') ++i;
+    if (!in_string) depth += c == '[' || c == '{' ? 1 : c == ']' || c == '}' ? -1 : 0;
+  }
+  return depth <= kMaxDepth;
+}
+
 }  // namespace
 
 bool carries_config(const Request& request) {
@@ -21,6 +34,11 @@ void parse_body(Request& request) {
 }
 
 std::string to_text(const Json& json) { return json.dump(-1, ' ', false, Json::error_handler_t::replace); }
+
+// The parser could bound the depth itself, by a callback, but it is then quadratic in the number of objects.
+Json parse_shallow(std::string_view text) {
+  return is_shallow(text) ? Json::parse(text, nullptr, false) : Json(Json::value_t::discarded);
+}
 
 Response ok(const Json& body) { return {.body = to_text(body)}; }
 
