@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include "config/document.h"
+#include "controller/catalog/claims.h"
 #include "test_site.h"
 
 namespace perch::controller::test {
@@ -226,6 +228,20 @@ TEST(Config, BadRequestsAreToldWhatIsWrong) {
   EXPECT_EQ(site.call("DELETE", "/v1/site").status, 409);
   EXPECT_EQ(site.call("DELETE", "/v1/nodes/host-0").status, 409);
   EXPECT_TRUE(site.get("/v1/drains")["drains"].empty());
+}
+
+TEST(Config, TensOfThousandsOfNewCustomersGetTheirNumbersQuickly) {
+  const config::Site site = *config::parse_document(Json{{"site", site_config()}}.dump())->site;
+  Claims claims;
+  std::set<config::Label> labels;
+  const std::clock_t began_at = std::clock();
+  for (uint32_t id = 1; id <= 32'000; ++id) {
+    config::Customer customer{.name = fmt::format("c-{}", id)};
+    ASSERT_FALSE(claims.complete(customer.identity, CustomerId{id}, site));
+    ASSERT_TRUE(labels.insert(*customer.identity.label).second);
+    claims.add(customer);
+  }
+  EXPECT_LT(std::clock() - began_at, 10 * CLOCKS_PER_SEC);  // a twentieth of a second, unless sanitized
 }
 
 }  // namespace

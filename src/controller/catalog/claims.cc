@@ -79,6 +79,7 @@ void Claims::add(const config::Customer& customer) {
 
 void Claims::remove(const config::Customer& customer) {
   for_each_claim(customer, [&](Claim claim, auto) { holders_.erase(claim); });
+  addresses_ = labels_ = {};
 }
 
 std::optional<config::Problem> Claims::check(const config::Customer& customer,
@@ -101,16 +102,28 @@ std::optional<config::Problem> Claims::check(const config::Customer& customer,
   return problem;
 }
 
+uint64_t Claims::Taken::search(uint64_t from, uint64_t limit, auto is_free) {
+  uint64_t serial = from;
+  while (serial < limit && !is_free(serial)) serial = serial >= first && serial < end ? end : serial + 1;
+  *this = {from >= first && from <= end ? first : from, serial};
+  return serial;
+}
+
 std::optional<config::Problem> Claims::complete(config::Identity& identity, CustomerId id,
-                                                const config::Site& site) const {
+                                                const config::Site& site) {
   const auto is_free = [this](Kind kind, uint64_t value) { return !holders_.contains({kind, value}); };
   const Prefix pool = site.core.sandbox_addresses.network();
-  for (uint64_t tried = 0; !identity.address; ++tried) {
-    if (tried == size_of(pool))
+  if (!identity.address) {
+    const auto address_at = [&](uint64_t serial) {
+      return Ipv4Address{pool.address.v4().value + static_cast<uint32_t>(serial % size_of(pool))};
+    };
+    const uint64_t from = raw(id) % size_of(pool);
+    const uint64_t found = addresses_.search(from, from + size_of(pool), [&](uint64_t serial) {
+      return is_free(Kind::address, address_at(serial).value) && !unusable(address_at(serial), site);
+    });
+    if (found >= from + size_of(pool))
       return config::Problem{"identity.address", fmt::format("none is left in {}", pool)};
-    const Ipv4Address address{pool.address.v4().value +
-                              static_cast<uint32_t>((raw(id) + tried) % size_of(pool))};
-    if (is_free(Kind::address, address.value) && !unusable(address, site)) identity.address = address;
+    identity.address = address_at(found);
   }
   for (uint32_t serial = is_unnumbered(site) ? identity.address->value : raw(id); !identity.mac; ++serial) {
     if (is_free(Kind::mac, number_of(mac_for(site.number, serial))))
@@ -123,9 +136,13 @@ std::optional<config::Problem> Claims::complete(config::Identity& identity, Cust
     if (is_free(Kind::rd, rd)) identity.rd = config::RouteDistinguisher{rd};
   }
   // A label means something only at its sandbox's address, so a site that outgrows its range does no harm.
-  for (uint32_t serial = site.number * kLabelsPerSite + raw(id) % kLabelsPerSite; !identity.label; ++serial) {
-    const uint32_t label = kFirstLabel + serial % kLabels;
-    if (is_free(Kind::label, label)) identity.label = config::Label{label};
+  if (!identity.label) {
+    const auto label_at = [](uint64_t serial) {
+      return kFirstLabel + static_cast<uint32_t>(serial % kLabels);
+    };
+    identity.label = config::Label{
+        label_at(labels_.search(site.number * kLabelsPerSite + raw(id) % kLabelsPerSite, UINT64_MAX,
+                                [&](uint64_t serial) { return is_free(Kind::label, label_at(serial)); }))};
   }
   return std::nullopt;
 }

@@ -23,7 +23,7 @@ class Claims {
   // Fills in what the identity lacks with what is free. Each follows from the id where it can, so what a
   // deleted customer had is the last to be used again.
   [[nodiscard]] std::optional<config::Problem> complete(config::Identity& identity, CustomerId id,
-                                                        const config::Site& site) const;
+                                                        const config::Site& site);
 
  private:
   enum class Kind : uint8_t { vni, address, mac, rd, label };
@@ -31,7 +31,18 @@ class Claims {
 
   static void for_each_claim(const config::Customer& customer, auto visit);
 
+  // Serial numbers that a search has found taken, so that thousands of new customers need not each try them.
+  struct Taken {
+    uint64_t first = 0;
+    uint64_t end = 0;
+
+    // The first free one from `from` on, or else `limit` or more.
+    uint64_t search(uint64_t from, uint64_t limit, auto is_free);
+  };
+
   std::map<Claim, std::string> holders_;
+  Taken addresses_;  // since the last remove()
+  Taken labels_;
 };
 
 // What a new customer's identity takes from the ranges of other sites. No site need be asked: an RD holds the
