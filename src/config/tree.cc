@@ -9,6 +9,7 @@
 
 #include "base/bytes.h"
 #include "base/check.h"
+#include "config/size.h"
 #include "config/text.h"
 
 namespace perch::config {
@@ -16,11 +17,6 @@ namespace {
 
 constexpr size_t kMaxDepth = 32;
 constexpr size_t kMaxMergedKeys = 64;
-
-// Bounds the document with its aliases written out: a byte for each of a scalar's, and some for each node.
-constexpr uint64_t kMaxWeight = uint64_t{512} << 20;
-constexpr uint64_t kNodeWeight = 32;
-constexpr uint64_t kMapWeight = 512;  // may become the largest struct
 
 std::string_view view(const yaml_char_t* text) { return text ? reinterpret_cast<const char*>(text) : ""; }
 uint32_t line_at(const yaml_mark_t& mark) { return static_cast<uint32_t>(mark.line + 1); }
@@ -146,7 +142,7 @@ class Tree::Builder {
     done_.push_back(node);
     weight_ += own_weight;
     if (!anchor.empty()) anchors_[std::string(anchor)] = {node, weight_ - weight_before};
-    return weight_ > kMaxWeight ? "the document is too large; apply it in parts" : "";
+    return weight_ > kMaxDocumentSize.weight ? "the document is too large; apply it in parts" : "";
   }
 
   // Of the map whose keys and values are `done_` from `first` on.

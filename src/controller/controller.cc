@@ -50,7 +50,10 @@ class Controller::State {
   ~State() { step_down(); }
 
   void handle(Request request, Reply reply) {
-    if (desk_) return desk_->handle(std::move(request), std::move(reply));
+    if (desk_) {
+      const LongStep step(*ledger_);
+      return desk_->handle(std::move(request), std::move(reply));
+    }
     const Process* leader = ledger_ ? nullptr : election_.other_leader();
     if (leader && !request.forwarded) return reply({.forward_to = leader->endpoint.address});
     if (request.method == "GET" && request.path == "/v1/status") {
@@ -169,18 +172,22 @@ class Controller::State {
     if (to_leader_ != StreamId{}) hang_up(to_leader_);
     generation_ = victory.leader.generation;
     ledger_.emplace(store_, victory.leader, victory.revision, network_.now());
-    store_.read(keys::kState, [this, generation = generation_](const Result<Listing>& listing) {
-      if (ledger_ && generation == generation_) on_loaded(listing);
+    store_.read(keys::kState, [this, generation = generation_](Result<Listing> listing) {
+      if (!ledger_ || generation != generation_) return;
+      const LongStep step(*ledger_);
+      on_loaded(std::move(listing));
     });
   }
 
-  void on_loaded(const Result<Listing>& listing) {
-    const auto stored = listing ? decode_state(*listing) : listing.error();
+  void on_loaded(Result<Listing> listing) {
+    auto unfinished = listing ? finish_staging(*listing) : listing.error();
+    const auto stored = unfinished ? decode_state(*listing) : unfinished.error();
     if (!stored) {
       spdlog::error("event=cannot_lead cause=\"{}\"", stored.error().message);
       if (listing) rest_until_ = network_.now() + kRestAfterBadState;  // another release may know better
       return step_down();
     }
+    ledger_->finish(std::move(*unfinished));
     leader_.emplace(options_, generation_, network_, *ledger_, callers_, *stored);
     desk_.emplace(*leader_);
   }

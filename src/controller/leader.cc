@@ -50,6 +50,7 @@ Leader::Leader(const Options& options, uint64_t generation, runtime::Network& ne
       stored_totals_(stored.totals),
       tick_at_(network.now()),
       lead_at_(tick_at_) {
+  cell.fleet.listen_from(tick_at_);
   cell.fleet.set_site_format(choose_format(cell));
   cell.log({.kind = "leading", .message = fmt::format("{}, generation {}", options.name, generation)});
 }
@@ -207,7 +208,7 @@ void Leader::tick(Time now) {
   fences.tick();
   patch.tick();
   catalog.vacated().tick();
-  end_lapsed_trial(catalog, options.wall_clock());
+  end_lapsed_trial(cell, catalog, options.wall_clock());
   cell.to_dispatch.merge(std::exchange(backed_up_, {}));
 }
 
@@ -270,6 +271,8 @@ void Leader::plan_some() {
 }
 
 void Leader::dispatch_some() {
+  if (cell.to_dispatch.empty()) return;
+  const LongStep step(cell.ledger);
   for (size_t n = 0; n < kSlice && !cell.to_dispatch.empty(); ++n) {
     const CustomerId id = cell.to_dispatch.extract(cell.to_dispatch.begin()).value();
     if (Customer* customer = cell.find(id); customer && !dispatch(cell, *customer)) backed_up_.insert(id);

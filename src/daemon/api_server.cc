@@ -22,6 +22,7 @@ constexpr size_t kMaxBodyBytesInAll = 2 * ApiServer::kMaxBodyBytes;
 constexpr Duration kStopCheck = 100ms;
 constexpr Duration kLeaderConnectTimeout = 500ms;
 constexpr Duration kLeaderAnswerTimeout = 10s;
+constexpr Duration kWholeConfigTimeout = 60s;
 constexpr size_t kLeaderBytesPerSecond = 1 << 20;  // a large document gets longer
 
 constexpr const char* kForwardedHeader = "Perch-Forwarded";  // has the client's address
@@ -74,6 +75,7 @@ bool is_long_poll(const controller::Request& request) {
 }
 
 Duration answer_timeout(const httplib::Request& http, size_t body_bytes) {
+  if (http.path == "/v1/backup" || http.path == "/v1/config") return kWholeConfigTimeout;
   double long_poll_s = 0;
   if (!absl::SimpleAtod(http.get_param_value("wait_s"), &long_poll_s) || !(long_poll_s > 0)) long_poll_s = 0;
   return kLeaderAnswerTimeout + from_seconds(std::min(long_poll_s, 600.0)) +

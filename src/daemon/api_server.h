@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "base/result.h"
+#include "config/size.h"
 #include "controller/api/api.h"
 #include "daemon/client_slots.h"
 #include "daemon/http_server.h"
@@ -18,7 +19,7 @@ namespace perch::daemon {
 // reached the leader is never reported as refused.
 class ApiServer {
  public:
-  static constexpr size_t kMaxBodyBytes = 128 << 20;
+  static constexpr size_t kMaxBodyBytes = config::kMaxDocumentSize.bytes;
 
   // Requests that a follower has open at the leader. More wait for their turn.
   static constexpr size_t kMaxForwardedForToken = 12;

@@ -8,6 +8,7 @@
 
 #include "config/schema.h"
 #include "config/secrets.h"
+#include "config/size.h"
 
 namespace perch::config {
 namespace {
@@ -166,6 +167,26 @@ TEST(Document, RefusesWhatWouldExhaustTheReader) {
   EXPECT_THAT(parse_document(std::string(1'000'000, '[')).error().message, HasSubstr("too deeply"));
   EXPECT_THAT(parse_document("{}\n---\n{}").error().message, HasSubstr("one document"));
   EXPECT_THAT(parse_document("").error().message, HasSubstr("found nothing"));
+}
+
+uint64_t weight_of(const nlohmann::json& json) {
+  if (json.is_primitive())
+    return kNodeWeight + (json.is_string() ? json.get<std::string>() : json.dump()).size();
+  uint64_t weight = json.is_object() ? kMapWeight : kNodeWeight;
+  for (const auto& item : json.items())
+    weight += weight_of(item.value()) + (json.is_object() ? weight_of(item.key()) : 0);
+  return weight;
+}
+
+TEST(Size, IsALittleOverWhatIsPrinted) {
+  for (Customer customer : parsed(example()).customers) {
+    customer.neighbours.at(0).md5_password = std::string(80, '"');
+    const Size size = size_in_backup(customer);
+    const nlohmann::json json = to_json(customer);
+    EXPECT_GT(size.bytes, json.dump().size());
+    EXPECT_LT(size.bytes, json.dump().size() * 21 / 20 + 50);
+    EXPECT_EQ(size.weight - weight_of(json), size_in_backup({}).weight - weight_of(to_json(Customer{})));
+  }
 }
 
 template <class T>

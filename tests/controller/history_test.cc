@@ -113,6 +113,53 @@ TEST(History, AnEditOfWhatHasChangedSinceItWasReadConflicts) {
   EXPECT_THAT(apply(site, "", acme(4), 5).message(), HasSubstr("acme was deleted in revision 6"));
 }
 
+TEST(History, ADeletionThatHasLeftTheHistoryStillConflictsButANewCustomerDoesNot) {
+  TestSite site;
+  const Json read = site.apply({acme(2)}).body["revision"];
+  site.call("DELETE", "/v1/customers/acme");
+  for (int i = 0; i < 110; ++i) site.apply({customer_config("zenith", 2, {{"max_paths", 2 + i % 2}})});
+  site.replace_leader();
+  EXPECT_THAT(apply(site, "", acme(2), read).message(), HasSubstr("acme was deleted in revision 3"));
+  EXPECT_EQ(apply(site, "", customer_config("new", 3), read).status, 200);
+}
+
+TEST(History, AFileFromBeforeTheDeletionsThatAreKnownCreatesNobody) {
+  TestSite site({.io_nodes = 0, .hosts = 0});
+  Json many;
+  for (size_t i = 0; i <= History::kMaxDeletedNames; ++i) many.push_back({{"name", fmt::format("c-{}", i)}});
+  many.push_back(acme(2));
+  const Json read = site.call("POST", "/v1/apply", {{"customers", many}}).body["revision"];
+  ASSERT_EQ(roll_back(site, 1).status, 200);
+  for (int i = 0; i < 110; ++i) site.apply({customer_config("zenith", 2, {{"max_paths", 2 + i % 2}})});
+  site.replace_leader();
+  EXPECT_THAT(apply(site, "", acme(2), read).message(), HasSubstr("acme may have been deleted"));
+  EXPECT_EQ(apply(site, "", acme(2), latest(site)).status, 200);
+}
+
+TEST(History, ShowsWhatEachRevisionDidWhateverCameAfter) {
+  TestSite site({.io_nodes = 0, .hosts = 0});
+  std::map<int, Json> diffs;
+  Json changed_site = site_config();
+  for (Random random{1}; diffs.size() < 60;) {
+    const uint32_t number = 1 + static_cast<uint32_t>(random.below(4));
+    Json document{{"customers", Json::array({customer_config(fmt::format("c-{}", number), number,
+                                                             {{"expected_routes", 1 + diffs.size()}})})}};
+    if (random.chance(0.2)) (document["site"] = changed_site)["hold_s"] = 10 + diffs.size();
+    const Answer answer =
+        !diffs.empty() && random.chance(0.3)
+            ? site.call("POST", "/v1/rollback?diff=true", {{"to", 1 + random.below(diffs.size())}})
+            : site.call("POST", "/v1/apply?diff=true", document);
+    if (answer.status == 409) continue;  // a rollback past a customer that was made again
+    ASSERT_EQ(answer.status, 200) << answer.body;
+    diffs.emplace(answer.body["revision"], answer.body["diff"]);
+  }
+  for (const auto& [revision, diff] : diffs) {
+    const Json shown = site.get(fmt::format("/v1/history/{}", revision))["diff"];
+    EXPECT_EQ(std::multiset<Json>(shown.begin(), shown.end()), std::multiset<Json>(diff.begin(), diff.end()))
+        << revision;
+  }
+}
+
 TEST(History, ARetryGetsTheFirstAnswerAndDoesNotUndoWhatCameBetween) {
   TestSite site;
   const Json first = apply(site, "request_id=a", acme(2)).body;

@@ -6,6 +6,7 @@
 #include <sys/wait.h>
 
 #include "../credentials.h"
+#include "controller/store/records.h"
 #include "daemon/etcd/command.h"
 #include "daemon/files.h"
 #include "running_loop.h"
@@ -127,6 +128,28 @@ TEST_F(Etcd, TakesTheLargestTransactionAndRefusesALargerOne) {
   EXPECT_EQ(commit(largest).outcome, Outcome::refused);
   EXPECT_EQ(commit({.puts = {{"/huge", std::string(2 * kMaxTransactionBytes, 'x')}}}).outcome,
             Outcome::refused);
+}
+
+TEST_F(Etcd, APulseBeatsOnlyForALeaderThatIsWorkingAndNotForEver) {
+  ASSERT_EQ(commit({.puts = {{keys::kLeader, "us"}}}).outcome, Outcome::committed);
+  const auto beats_while = [&](const std::string& leader, Duration longest_step, const auto& step) {
+    const StoreRevision before = read(keys::kLeader)->revision;
+    {
+      Pulse pulse("", longest_step);
+      pulse.use(pb::KV::NewStub(open_channel(cluster_.endpoints[0], cluster_.tls)));
+      pulse.begin_step(leader);
+      step();
+    }
+    return raw(read(keys::kLeader)->revision) - raw(before);
+  };
+  const auto spin = [] {
+    for (const Duration end = runtime::thread_cpu_time() + 1s; runtime::thread_cpu_time() < end;) {
+    }
+  };
+  EXPECT_GE(beats_while("us", 10s, spin), 2);
+  EXPECT_EQ(beats_while("our predecessor", 10s, spin), 0);
+  EXPECT_EQ(beats_while("us", 0s, spin), 0);
+  EXPECT_LE(beats_while("us", 10s, [] { std::this_thread::sleep_for(1s); }), 2);
 }
 
 TEST_F(Etcd, GoesOnWhileEachLeaderInTurnFallsSilentAndTellsTheTruthMeanwhile) {

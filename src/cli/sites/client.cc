@@ -10,6 +10,7 @@ namespace {
 
 constexpr auto kConnectTimeout = 1s;
 constexpr auto kAnswerTimeout = 10s;
+constexpr auto kWholeConfigTimeout = 60s;
 constexpr size_t kBytesForEachExtraSecond = 1 << 20;
 constexpr auto kElectionTime = 5s;
 constexpr auto kRateLimitPatience = 5s;
@@ -196,7 +197,9 @@ Client::Attempt Client::try_within_limit(const Request& request) const {
 
 Client::Attempt Client::try_once(const Request& request) const {
   const Endpoint controller = controllers_[current_];
-  const auto patience = kAnswerTimeout + 1s * (request.body.size() / kBytesForEachExtraSecond);
+  const bool is_whole_config = request.target == "/v1/backup" || request.target == "/v1/config";
+  const auto patience = (is_whole_config ? kWholeConfigTimeout : kAnswerTimeout) +
+                        1s * (request.body.size() / kBytesForEachExtraSecond);
   httplib::Request sent;
   sent.method = request.method;
   sent.path = request.target;

@@ -139,6 +139,8 @@ Time FrontDesk::poll() {
   const bool news = std::exchange(events_seen_, leader_.cell.events.last()) != leader_.cell.events.last();
   const bool due = now >= retry_at_;
   if (due) retry_at_ = now + kRetry;
+  if (waiting_.empty()) return kNever;
+  const LongStep step(leader_.cell.ledger);
   for (Visit& visit : std::exchange(waiting_, {})) {
     const bool worth_trying = due || (news && visit.request.method == "GET");
     if (!worth_trying || !serve(visit)) waiting_.push_back(std::move(visit));

@@ -110,14 +110,19 @@ std::vector<std::shared_ptr<const CustomerRecord>> stored_customers(const Cell& 
 Response whole_config(const Call& call, config::Document document) {
   if (call.cell().site) document.site = *call.cell().site;
   document.based_on = raw(call.leader.catalog.revision());
-  return deferred([head = std::move(document), records = stored_customers(call.cell())] {
-    config::Document whole = head;
+  // One customer at a time, as a JSON value of a whole site would take gigabytes.
+  return {.render = [document = std::move(document), records = stored_customers(call.cell())] {
+    config::Document head = document;
+    std::string customers;
     for (const auto& record : records) {
-      whole.customers.push_back(whole.backup ? record->config : config::redacted(record->config));
-      if (whole.backup) whole.backup->own_targets.push_back(record->own_target);
+      customers += customers.empty() ? R"(,"customers":[)" : ",";
+      customers += to_text(config::to_json(head.backup ? record->config : config::redacted(record->config)));
+      if (head.backup) head.backup->own_targets.push_back(record->own_target);
     }
-    return config::to_json(whole);
-  });
+    std::string text = to_text(config::to_json(head));
+    if (!customers.empty()) text.insert(text.size() - 1, customers += ']');
+    return text;
+  }};
 }
 
 bool is_backup(const config::Document& document) {
@@ -186,9 +191,9 @@ Answer get_revision(const Call& call) {
       history.find(Revision{config::parse_number(call.names[0], UINT64_MAX).value_or(0)});
   if (!record)
     return not_found(fmt::format("revision {} is not in the history", config::abridged(call.names[0])));
-  return deferred([head = revision_view(history, *record), changes = history.changes_in(record->revision)] {
+  return deferred([head = revision_view(history, *record), find_changes = history.changes_in(*record)] {
     Json view = head;
-    if (changes) view["diff"] = diff_view(*changes);
+    if (const auto changes = find_changes()) view["diff"] = diff_view(*changes);
     return view;
   });
 }

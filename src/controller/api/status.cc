@@ -207,7 +207,10 @@ void add_trial(const History& history, Json& status) {
   const RevisionRecord* trial = history.open_trial();
   if (!trial) return;
   const int64_t left_s = std::chrono::ceil<std::chrono::seconds>(history.trial_left()).count();
-  const std::string when = left_s > 0 ? fmt::format("in {} s", left_s) : "as soon as its VNIs are free";
+  const std::string when = left_s > 0 ? fmt::format("in {} s", left_s)
+                           : history.obstacle().empty()
+                               ? "now"
+                               : fmt::format("as soon as it can be ({})", history.obstacle());
   status["problems"].push_back(
       {{"kind", "unconfirmed"},
        {"message",

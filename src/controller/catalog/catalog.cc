@@ -11,10 +11,6 @@ namespace {
 
 using config::Problem;
 
-// Allowed for each customer beside its config: keys, its term record and what it vacates.
-constexpr size_t kWritesPerChange = 3;
-constexpr size_t kSlackBytes = 1024;
-
 std::string path_of(size_t index) { return fmt::format("customers[{}]", index); }
 
 std::optional<Problem> inherit_identity(config::Identity& identity, const config::Identity& stored) {
@@ -80,13 +76,16 @@ Result<Applied, Rejection> Catalog::apply(const Edit& edit) {
   Applied applied = describe(edit, *plan);
   if (plan->empty()) return applied;
   if (auto rejection = check_turn(edit, *plan)) return *rejection;
-  if (auto rejection = prepare(*plan)) return *rejection;
+  if (auto rejection = check_free(*plan)) return *rejection;
+  const auto growth = size_.check(plan->customer_edits());
+  if (!growth) return Rejection{growth.error()};
   if (edit.dry_run) return applied;
 
+  size_.store(*growth);
   store(edit, *plan);
   applied.record.revision = revision_;
   applied.record.trial = edit.confirm_within ? Trial::open : Trial::none;
-  history_.add(applied.record, std::move(plan->undo), edit.confirm_within.value_or(0s));
+  history_.add(applied.record, applied.changes, edit.confirm_within.value_or(0s));
   return applied;
 }
 
@@ -239,12 +238,18 @@ std::optional<Rejection> Catalog::check_turn(const Edit& edit, const Plan& plan)
     }
     if (!change.before && deleted.contains(name))
       return overtaken(fmt::format("customer {} was deleted", name), deleted.at(name));
+    if (!change.before && base < history_.deletions_since()) {
+      return conflict(fmt::format(
+          "customer {} may have been deleted since revision {}, on which this is based; if it is new, leave "
+          "out based_on",
+          name, raw(base)));
+    }
   }
   return std::nullopt;
 }
 
-// Encodes what is to be written, and makes room for it in one transaction.
-std::optional<Rejection> Catalog::prepare(Plan& plan) {
+// Whether the gates and the reflectors have let go of all that the edit takes.
+std::optional<Rejection> Catalog::check_free(const Plan& plan) const {
   if (plan.site && (!cell_.site || cell_.site->core.vni != plan.site->core.vni) && vacated_.awaited_gate()) {
     const std::string& gate = vacated_.awaited_gate()->node;
     return Rejection{
@@ -253,16 +258,7 @@ std::optional<Rejection> Catalog::prepare(Plan& plan) {
   }
   if (const auto conflict = vacated_.check_targets(plan.customer_edits()))
     return Rejection{plan.locate(*conflict), Rejection::Kind::conflict};
-  size_t bytes = (plan.site ? encode(*plan.site).size() : 0) + History::kMaxWrites * kSlackBytes;
-  size_t writes = 2 + History::kMaxWrites + plan.deletions.size() * kWritesPerChange;
-  bytes += plan.deletions.size() * kSlackBytes;
-  UndoRecord undo{.has_site = plan.changes_site};
-  if (plan.changes_site && cell_.site) undo.site = *cell_.site;
-  for (const Customer* customer : plan.deletions) undo.customers[customer->name()] = *customer->stored;
-  for (const auto& [before, after] : plan.customer_edits()) {
-    if (before) bytes += save(config::targets_used_by(*before)).size();  // what it may vacate
-  }
-  for (Change& change : plan.changes) {
+  for (const Change& change : plan.changes) {
     if (const auto problem = change.before ? std::nullopt : vacated_.check_label(change.record->config))
       return Rejection{problem->under(path_of(change.index)), Rejection::Kind::conflict};
     if (const auto free = vacated_.check(change.record->config, change.id); !free) {
@@ -278,15 +274,6 @@ std::optional<Rejection> Catalog::prepare(Plan& plan) {
       return Rejection{{path_of(change.index), "no VNI is free yet, as " + cell_.era.obstacle()},
                        Rejection::Kind::not_free_yet};
     }
-    undo.customers[change.record->config.name] =
-        change.before ? std::optional(*change.before->stored) : std::nullopt;
-    change.encoded = encode(*change.record);
-    bytes += change.encoded.size() + kSlackBytes;
-    writes += change.before ? kWritesPerChange : 1;
-  }
-  plan.undo = encode(undo);
-  if (const auto fits = cell_.ledger.begin_atomic(writes, bytes + plan.undo.size()); !fits) {
-    return Rejection{{"customers", fits.error().message + "; apply it in parts"}};
   }
   return std::nullopt;
 }
@@ -364,7 +351,7 @@ void Catalog::store(Change& change) {
   last_id_ = std::max(last_id_, change.id);
   customer.stored = change.record;
   cell_.switches.set_customer(change.id, config);
-  cell_.ledger.write(keys::customer(change.id), std::move(change.encoded));
+  cell_.ledger.put(keys::customer(change.id), *change.record);
   if (prefers_anew) customer.record.left_preferred = false;
   prefers_anew ? cell_.save(customer) : cell_.publish(customer);
   cell_.to_plan.insert(change.id);

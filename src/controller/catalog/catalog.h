@@ -6,6 +6,7 @@
 #include "config/document.h"
 #include "controller/catalog/claims.h"
 #include "controller/catalog/history.h"
+#include "controller/catalog/site_size.h"
 #include "controller/catalog/target_users.h"
 #include "controller/catalog/vacated.h"
 
@@ -57,7 +58,6 @@ class Catalog {
     size_t index = 0;  // in the document
     const Customer* before = nullptr;
     std::shared_ptr<CustomerRecord> record;
-    std::string encoded;
   };
 
   struct Plan {
@@ -66,7 +66,6 @@ class Catalog {
     bool keeps_ids = false;  // of a backup
     std::vector<Change> changes;
     std::vector<Customer*> deletions;
-    std::string undo;
 
     [[nodiscard]] bool empty() const { return !changes_site && changes.empty() && deletions.empty(); }
     [[nodiscard]] std::vector<CustomerEdit> customer_edits() const;
@@ -81,7 +80,7 @@ class Catalog {
   std::optional<config::Problem> claim(std::vector<Change>& changes, const config::Site& site);
   [[nodiscard]] Applied describe(const Edit& edit, const Plan& plan) const;
   [[nodiscard]] std::optional<Rejection> check_turn(const Edit& edit, const Plan& plan) const;
-  std::optional<Rejection> prepare(Plan& plan);
+  [[nodiscard]] std::optional<Rejection> check_free(const Plan& plan) const;
   void store(const Edit& edit, Plan& plan);
   void store_catalog(bool changes_site);
   void store(Change& change);
@@ -95,6 +94,7 @@ class Catalog {
   TargetUsers target_users_;
   Vacated vacated_;
   History history_;
+  SiteSize size_{cell_};
 };
 
 }  // namespace perch::controller

@@ -4,24 +4,84 @@ namespace perch::controller {
 namespace {
 
 constexpr Duration kCountInterval = 1s;
+constexpr size_t kUndoPieceBytes = 1 << 20;  // under one key
 
 template <class T>
 std::shared_ptr<const T> shared(std::optional<T>& value) {
   return value ? std::make_shared<T>(std::move(*value)) : nullptr;
 }
 
+// An UndoRecord, without a copy of the config for it.
+std::string encode_undo(const Changes& changes) {
+  Buffer archive;
+  Saver out(archive);
+  const auto add_optional = [&](const auto& pointer) { pointer ? out(true, *pointer) : out(false); };
+  out(changes.site.before || changes.site.after);
+  add_optional(changes.site.before);
+  out(changes.customers.size());
+  for (const auto& [before, after] : changes.customers) {
+    out((before ? before : after)->config.name);
+    add_optional(before);
+  }
+  return pack(archive);
+}
+
+void for_each_name(const RevisionRecord& record, const auto& visit) {
+  for (const auto* names : {&record.created, &record.changed, &record.deleted}) {
+    for (const std::string& name : *names) visit(name);
+  }
+}
+
+bool changes_site(const RevisionRecord& record) { return record.site != "unchanged"; }
+
+// What one revision did. It replaced what its own undo has, by what the next to touch each thing replaced.
+struct Retrospect {
+  std::shared_ptr<const std::string> own;
+  std::vector<std::shared_ptr<const std::string>> later;  // the earliest first
+  std::vector<std::string> names;
+  std::map<std::string, std::shared_ptr<const CustomerRecord>> after;  // of those that no later undo has
+  std::shared_ptr<const config::Site> present_site;
+
+  std::optional<Changes> operator()() {
+    auto before = decode<UndoRecord>(*own);
+    if (!before) return std::nullopt;
+    std::optional<std::shared_ptr<const config::Site>> site;
+    for (const auto& encoded : later) {
+      auto undo = decode<UndoRecord>(*encoded);
+      if (!undo) return std::nullopt;
+      if (undo->has_site && !site) site = shared(undo->site);
+      for (auto& [name, record] : undo->customers) {
+        if (before->customers.contains(name) && !after.contains(name)) after[name] = shared(record);
+      }
+    }
+    Changes changes;
+    if (before->has_site) changes.site = {shared(before->site), site.value_or(present_site)};
+    for (const std::string& name : names)
+      changes.customers.push_back({shared(before->customers[name]), after[name]});
+    return changes;
+  }
+};
+
 }  // namespace
 
 History::History(Cell& cell, const Stored& stored)
     : cell_(cell),
       revisions_(stored.revisions),
-      undos_(stored.undos),
-      trial_ends_at_(cell.now() + stored.trial_left_ms * 1ms) {}
+      deleted_(stored.deleted),
+      deletions_since_(stored.deletions_since),
+      trial_ends_at_(cell.now() + stored.trial_left_ms * 1ms) {
+  for (const auto& [revision, undo] : stored.undos) undos_[revision] = std::make_shared<std::string>(undo);
+  for (const auto& [revision, names] : deleted_) deleted_names_ += names.size();
+}
 
-void History::add(const RevisionRecord& record, std::string undo, Duration confirm_within) {
+void History::add(const RevisionRecord& record, const Changes& changes, Duration confirm_within) {
   if (open_trial()) end_trial(Trial::rolled_back);
   cell_.ledger.put(keys::revision(record.revision), revisions_[record.revision] = record);
-  cell_.ledger.write(keys::undo(record.revision), undos_[record.revision] = std::move(undo));
+  const std::string& undo = *(undos_[record.revision] = std::make_shared<std::string>(encode_undo(changes)));
+  for (size_t piece = 0; piece * kUndoPieceBytes < undo.size(); ++piece)
+    cell_.ledger.write(keys::undo(record.revision, piece),
+                       undo.substr(piece * kUndoPieceBytes, kUndoPieceBytes));
+  obstacle_.clear();
   trial_ends_at_ = cell_.now() + confirm_within;
   count_at_ = Time::min();
   tick();
@@ -34,14 +94,31 @@ void History::add(const RevisionRecord& record, std::string undo, Duration confi
 
 void History::trim() {
   while (revisions_.size() > kMaxRevisions) {
-    cell_.ledger.erase(keys::revision(revisions_.extract(revisions_.begin()).key()));
+    if (!deletions_since_)
+      cell_.ledger.put(keys::kDeletionsSince, deletions_since_.emplace(deletions_since()));
+    auto oldest = revisions_.extract(revisions_.begin());
+    cell_.ledger.erase(keys::revision(oldest.key()));
+    remember_deletions(std::move(oldest.mapped()));
   }
   size_t bytes = 0;
-  for (const auto& [revision, undo] : undos_) bytes += undo.size();
+  for (const auto& [revision, undo] : undos_) bytes += undo->size();
   while (undos_.size() > kMaxRevisions || (undos_.size() > 1 && bytes > kMaxUndoBytes)) {
     const auto oldest = undos_.extract(undos_.begin());
-    bytes -= oldest.mapped().size();
-    cell_.ledger.erase(keys::undo(oldest.key()));
+    bytes -= oldest.mapped()->size();
+    for (size_t piece = 0; piece * kUndoPieceBytes < oldest.mapped()->size(); ++piece)
+      cell_.ledger.erase(keys::undo(oldest.key(), piece));
+  }
+}
+
+void History::remember_deletions(RevisionRecord record) {
+  if (record.deleted.empty()) return;
+  deleted_names_ += record.deleted.size();
+  cell_.ledger.put(keys::deleted(record.revision), deleted_[record.revision] = std::move(record.deleted));
+  while (deleted_names_ > kMaxDeletedNames) {
+    const auto oldest = deleted_.extract(deleted_.begin());
+    deleted_names_ -= oldest.mapped().size();
+    cell_.ledger.erase(keys::deleted(oldest.key()));
+    cell_.ledger.put(keys::kDeletionsSince, deletions_since_.emplace(oldest.key()));
   }
 }
 
@@ -61,10 +138,18 @@ const RevisionRecord* History::made_by(const Signature& signature) const {
 
 std::map<std::string, Revision> History::deleted_after(Revision revision) const {
   std::map<std::string, Revision> deleted;
+  for (auto later = deleted_.upper_bound(revision); later != deleted_.end(); ++later) {
+    for (const std::string& name : later->second) deleted[name] = later->first;
+  }
   for (auto later = revisions_.upper_bound(revision); later != revisions_.end(); ++later) {
     for (const std::string& name : later->second.deleted) deleted[name] = later->first;
   }
   return deleted;
+}
+
+// A history that began with a restore knows nothing of the time before.
+Revision History::deletions_since() const {
+  return deletions_since_.value_or(Revision{revisions_.empty() ? 0 : raw(revisions_.begin()->first) - 1});
 }
 
 Result<UndoRecord> History::undo_to(Revision revision) const {
@@ -75,10 +160,20 @@ Result<UndoRecord> History::undo_to(Revision revision) const {
   const auto first = revisions_.upper_bound(revision);
   const bool is_trimmed =
       first == revisions_.begin() && first != revisions_.end() && raw(first->first) != raw(revision) + 1;
+  const auto not_kept =
+      fail("the config of revision {} is no longer kept; see `perch history`", raw(revision));
   for (auto next = first; next != revisions_.end(); ++next) {
-    const auto found = is_trimmed ? undos_.end() : undos_.find(next->first);
-    auto undo = found == undos_.end() ? std::nullopt : decode<UndoRecord>(found->second);
-    if (!undo) return fail("the config of revision {} is no longer kept; see `perch history`", raw(revision));
+    const RevisionRecord& record = next->second;
+    if (is_trimmed || !undos_.contains(record.revision)) return not_kept;
+    // Only the first revision to touch a thing knows what it was, so most undos need not be decoded.
+    for (const std::string& name : record.created) all.customers.try_emplace(name);
+    bool has_news = changes_site(record) && !all.has_site;
+    for_each_name(record,
+                  [&](const std::string& name) { has_news = has_news || !all.customers.contains(name); });
+    if (!has_news) continue;
+    const LongStep step(cell_.ledger);
+    auto undo = decode<UndoRecord>(*undos_.at(record.revision));
+    if (!undo) return not_kept;
     if (!all.has_site) all.site = std::move(undo->site);
     all.has_site |= undo->has_site;
     all.customers.merge(undo->customers);  // keeps the earlier
@@ -86,22 +181,21 @@ Result<UndoRecord> History::undo_to(Revision revision) const {
   return all;
 }
 
-Result<Changes> History::changes_in(Revision revision) const {
-  auto before = undo_to(Revision{raw(revision) - 1});
-  auto after = undo_to(revision);
-  if (!before || !after) return before ? after.error() : before.error();
-  const RevisionRecord& record = revisions_.at(revision);
-  Changes changes;
-  if (record.site != "unchanged")
-    changes.site = {shared(before->site), after->has_site ? shared(after->site) : cell_.site};
-  for (const auto* names : {&record.created, &record.changed, &record.deleted}) {
-    for (const std::string& name : *names) {
-      const Customer* present = after->customers.contains(name) ? nullptr : cell_.find(name);
-      changes.customers.push_back(
-          {shared(before->customers[name]), present ? present->stored : shared(after->customers[name])});
-    }
+std::function<std::optional<Changes>()> History::changes_in(const RevisionRecord& record) const {
+  if (!can_undo(record.revision)) return [] { return std::nullopt; };
+  Retrospect retrospect{.own = undos_.at(record.revision), .present_site = cell_.site};
+  for_each_name(record, [&](const std::string& name) { retrospect.names.push_back(name); });
+  std::set<std::string> untouched(retrospect.names.begin(), retrospect.names.end());
+  bool is_site_untouched = changes_site(record);
+  for (auto later = revisions_.upper_bound(record.revision); later != revisions_.end(); ++later) {
+    bool has_news = changes_site(later->second) && std::exchange(is_site_untouched, false);
+    for_each_name(later->second, [&](const std::string& name) { has_news |= untouched.erase(name) > 0; });
+    if (has_news) retrospect.later.push_back(undos_.at(later->first));
   }
-  return changes;
+  for (const std::string& name : untouched) {
+    if (const Customer* present = cell_.find(name)) retrospect.after[name] = present->stored;
+  }
+  return retrospect;
 }
 
 const RevisionRecord* History::open_trial() const {
@@ -113,6 +207,11 @@ void History::end_trial(Trial verdict) {
   RevisionRecord& record = revisions_.rbegin()->second;
   record.trial = verdict;
   cell_.ledger.put(keys::revision(record.revision), record);
+}
+
+void History::note_obstacle(std::string obstacle, Duration rest) {
+  obstacle_ = std::move(obstacle);
+  count_at_ = std::max(count_at_, cell_.now() + rest);
 }
 
 bool History::tick() {

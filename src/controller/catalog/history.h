@@ -22,13 +22,13 @@ struct Changes {
 class History {
  public:
   static constexpr size_t kMaxRevisions = 100;
-  static constexpr size_t kMaxUndoBytes = 8 << 20;         // but the latest revision can always be undone
-  static constexpr size_t kMaxWrites = kMaxRevisions + 8;  // by add()
+  static constexpr size_t kMaxUndoBytes = 8 << 20;    // but the latest revision can always be undone
+  static constexpr size_t kMaxDeletedNames = 20'000;  // beside those in the revisions that are kept
 
   History(Cell& cell, const Stored& stored);
 
   // Ends the trial of the revision before, which only a rollback can have followed.
-  void add(const RevisionRecord& record, std::string undo, Duration confirm_within);
+  void add(const RevisionRecord& record, const Changes& changes, Duration confirm_within);
 
   [[nodiscard]] const std::map<Revision, RevisionRecord>& revisions() const { return revisions_; }
   [[nodiscard]] const RevisionRecord* find(Revision revision) const;
@@ -36,13 +36,16 @@ class History {
 
   // The revision that an earlier try of the same request made.
   [[nodiscard]] const RevisionRecord* made_by(const Signature& signature) const;
+
+  // It may lack deletions up to revision deletions_since().
   [[nodiscard]] std::map<std::string, Revision> deleted_after(Revision revision) const;
+  [[nodiscard]] Revision deletions_since() const;
 
   // All that has changed since `revision`, as it was then.
   [[nodiscard]] Result<UndoRecord> undo_to(Revision revision) const;
 
-  // What `revision` did.
-  [[nodiscard]] Result<Changes> changes_in(Revision revision) const;
+  // Finds out what a revision did, if that is still kept. The function is slow, and safe on any thread.
+  [[nodiscard]] std::function<std::optional<Changes>()> changes_in(const RevisionRecord& record) const;
 
   [[nodiscard]] const RevisionRecord* open_trial() const;
   [[nodiscard]] Duration trial_left() const { return trial_ends_at_ - cell_.now(); }
@@ -52,12 +55,21 @@ class History {
   // True about once a second when the time has run out.
   bool tick();
 
+  // The rollback of the open trial has failed, and is to be tried again no sooner than after `rest`.
+  void note_obstacle(std::string obstacle, Duration rest);
+  [[nodiscard]] const std::string& obstacle() const { return obstacle_; }
+
  private:
   void trim();
+  void remember_deletions(RevisionRecord record);
 
   Cell& cell_;
   std::map<Revision, RevisionRecord> revisions_;
-  std::map<Revision, std::string> undos_;
+  std::map<Revision, std::shared_ptr<const std::string>> undos_;
+  std::map<Revision, std::vector<std::string>> deleted_;  // by revisions that have been trimmed
+  size_t deleted_names_ = 0;
+  std::optional<Revision> deletions_since_;
+  std::string obstacle_;
   Time trial_ends_at_;
   Time count_at_ = Time::min();
 };

@@ -19,20 +19,22 @@ Result<Edit> rollback_to(const History& history, Revision revision) {
   return edit;
 }
 
-void end_lapsed_trial(Catalog& catalog, int64_t unix_time_s) {
+void end_lapsed_trial(const Cell& cell, Catalog& catalog, int64_t unix_time_s) {
   History& history = catalog.history();
   if (!history.tick()) return;
   const RevisionRecord* trial = history.open_trial();
-
+  const LongStep step(cell.ledger);
+  const Time began_at = cell.now();
   auto edit = rollback_to(history, Revision{raw(trial->revision) - 1});
-  if (!edit) return;
+  if (!edit) return history.note_obstacle(edit.error().message, 0s);
   edit->signature = {.action = "rollback",
                      .author = "perch",
                      .unix_time_s = unix_time_s,
                      .comment = fmt::format("revision {} was not confirmed", raw(trial->revision))};
   // Nothing else has changed since, so it can fail only for a gate that has yet to let go; then it is tried
-  // again.
-  static_cast<void>(catalog.apply(*edit));
+  // again, but not so soon that a large one would leave the leader time for nothing else.
+  if (const auto applied = catalog.apply(*edit); !applied)
+    history.note_obstacle(applied.error().problem.message, 4 * (cell.now() - began_at));
 }
 
 }  // namespace perch::controller

@@ -10,6 +10,6 @@ namespace perch::controller {
 Result<Edit> rollback_to(const History& history, Revision revision);
 
 // Rolls back a revision whose time to be confirmed has run out.
-void end_lapsed_trial(Catalog& catalog, int64_t unix_time_s);
+void end_lapsed_trial(const Cell& cell, Catalog& catalog, int64_t unix_time_s);
 
 }  // namespace perch::controller

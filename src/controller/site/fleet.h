@@ -146,6 +146,7 @@ class Fleet {
 
   // We ran this much later than we meant to, which is no node's fault.
   void excuse(Duration lateness) { lateness_ += lateness; }
+  void listen_from(Time now) { excuse(listening_time(now) - listening_since_); }  // when the state is loaded
 
   // A clock that stands still while we are late. A time before the latest lateness comes out too early.
   [[nodiscard]] Time listening_time(Time time) const { return time - lateness_; }

@@ -72,6 +72,14 @@ void Switches::set_customer(CustomerId id, const config::Customer& config) {
   for (const Ipv4Address address : before) choose_routers(address);
 }
 
+size_t Switches::count_routers(const config::Customer& config) {
+  const std::set<IpAddress> routers = routers_of(config);
+  size_t count = 0;
+  for (const config::Circuit& circuit : config.circuits)
+    count += circuit.switches.size() * routers_on(circuit, routers).size();
+  return count;
+}
+
 void Switches::remove_customer(CustomerId id) {
   for (const Ipv4Address address : remove_routers(id)) choose_routers(address);
 }

@@ -6,6 +6,9 @@
 #include <map>
 #include <set>
 
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
 #include "config/site.h"
 #include "proto/control.pb.h"
 
@@ -19,6 +22,9 @@ class Switches {
   void set_site(const config::Site* site);
   void set_customer(CustomerId id, const config::Customer& config);
   void remove_customer(CustomerId id);
+
+  // Each counts once for each switch that it may be behind.
+  static size_t count_routers(const config::Customer& config);
 
   // For a switch that answers no node: the routers that were probed may all be dead.
   void probe_other_routers(Ipv4Address address);
@@ -62,8 +68,8 @@ class Switches {
 
   struct Switch {
     std::vector<Router> on_core;  // all are probed, as the config does not say which is behind which switch
-    std::map<Rank, Router> on_circuits;
-    std::set<std::pair<int, Rank>> widest_first;  // by the negated MTU
+    absl::btree_map<Rank, Router> on_circuits;           // a large site has millions in all
+    absl::btree_set<std::pair<int, Rank>> widest_first;  // by the negated MTU
     Rank first_probed;
     std::optional<Rank> kept;  // probed as well, as it was once the only one to answer
     std::vector<Router> probed;

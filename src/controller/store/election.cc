@@ -38,7 +38,8 @@ void Election::read() {
 }
 
 void Election::on_read(const Listing& listing, Time asked_at) {
-  const StoreRevision revision = listing.entries.empty() ? kAbsent : listing.entries.front().modified;
+  const bool has_leader = !listing.entries.empty() && listing.entries.front().key == keys::kLeader;
+  const StoreRevision revision = has_leader ? listing.entries.front().modified : kAbsent;
   if (revision_ && revision < *revision_) return;  // overtaken by a later read
   if (revision != revision_) {
     const auto leader =
@@ -46,6 +47,10 @@ void Election::on_read(const Listing& listing, Time asked_at) {
     if (!leader) return;
     leader_ = *leader;
     revision_ = revision;
+    changed_at_ = clock_.now();
+  }
+  if (listing.entries.size() > 1 && listing.entries.back().modified > pulse_) {
+    pulse_ = listing.entries.back().modified;
     changed_at_ = clock_.now();
   }
   read_ok_at_ = clock_.now();

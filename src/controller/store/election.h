@@ -2,7 +2,8 @@
 
 // Who leads. A controller that does not lead reads the leader key ten times a second, and takes it by
 // compare-and-set once it has stood still for a second. No clocks are compared and nothing expires: a wrong
-// guess deposes a working leader, whose next write then fails (see ledger.h).
+// guess deposes a working leader, whose next write then fails (see ledger.h). The leader's pulse
+// counts as a change of its key.
 
 #include "base/random.h"
 #include "base/time.h"
@@ -50,6 +51,7 @@ class Election {
 
   LeaderRecord leader_;
   std::optional<StoreRevision> revision_;
+  StoreRevision pulse_{};
   Time changed_at_{};
   Time read_ok_at_ = Time::min();
   Time next_read_ = Time::min();

@@ -3,10 +3,7 @@
 namespace perch::controller {
 namespace {
 
-// Room is left for the leader key.
-constexpr size_t kMaxWrites = kMaxTransactionOps - 2;
-constexpr size_t kMaxBytes = kMaxTransactionBytes - 4096;
-
+constexpr size_t kMaxQueuedBytes = 64 << 20;
 constexpr size_t kMaxQueuedWaiters = 100'000;
 
 }  // namespace
@@ -15,48 +12,41 @@ Ledger::Ledger(Store& store, const LeaderRecord& leader, StoreRevision elected, 
     : store_(store), leader_(encode(leader)), revision_(elected), sent_at_(now), confirmed_at_(now) {}
 
 void Ledger::write(std::string key, std::optional<std::string> value) {
-  const size_t bytes = key.size() + (value ? value->size() : 0);
-  Batch& batch = batch_with_room(1, bytes);
-  batch.bytes += bytes;
+  Batch& batch = open_batch();
+  batch.bytes += key.size() + (value ? value->size() : 0);
   batch.writes.insert_or_assign(std::move(key), std::move(value));
 }
 
-Result<> Ledger::begin_atomic(size_t writes, size_t bytes) {
-  if (writes > kMaxWrites || bytes > kMaxBytes) {
-    return fail("too large for one transaction ({} keys and {} MB; the limits are {} and {})", writes,
-                bytes >> 20, kMaxWrites, kMaxBytes >> 20);
-  }
-  batch_with_room(writes, bytes);
-  return Ok{};
+void Ledger::finish(std::vector<Writes> transactions) {
+  for (Writes& writes : transactions) queue_.push_back({std::move(writes)});
 }
 
-Ledger::Batch& Ledger::batch_with_room(size_t writes, size_t bytes) {
-  if (queue_.empty() || queue_.back().writes.size() + writes > kMaxWrites ||
-      queue_.back().bytes + bytes > kMaxBytes) {
-    queue_.emplace_back();
-  }
-  return queue_.back();
-}
-
-void Ledger::then(std::function<void(Outcome)> done) {
-  batch_with_room(0, 0).waiters.push_back(std::move(done));
-}
+void Ledger::then(std::function<void(Outcome)> done) { open_batch().waiters.push_back(std::move(done)); }
 
 bool Ledger::congested() const {
-  return queue_.size() > 2 || (!queue_.empty() && queue_.back().waiters.size() > kMaxQueuedWaiters);
+  return open_ && (open_->bytes > kMaxQueuedBytes || open_->waiters.size() > kMaxQueuedWaiters);
 }
 
 Time Ledger::poll(Time now) {
   if (!in_flight_ && std::exchange(timing_, false)) commit_times_.observe(now - sent_at_);
   if (in_flight_ || broken_) return kNever;
-  if (queue_.empty() && now < sent_at_ + kHeartbeat) return sent_at_ + kHeartbeat;
+  if (idle() && now < sent_at_ + kHeartbeat) return sent_at_ + kHeartbeat;
   send(now);
   return kNever;
 }
 
+void Ledger::close_batch() {
+  const LongStep step(*this);
+  Batch batch = std::exchange(open_, std::nullopt).value_or(Batch{});
+  Staged staged = stage(std::move(batch.writes));
+  for (Writes& writes : staged.before) queue_.push_back({std::move(writes)});
+  queue_.push_back({.writes = std::move(staged.deciding), .waiters = std::move(batch.waiters)});
+  for (Writes& writes : staged.after) queue_.push_back({std::move(writes)});
+}
+
 void Ledger::send(Time now) {
   timing_ = true;
-  if (queue_.empty()) queue_.emplace_back();
+  if (queue_.empty()) close_batch();
   in_flight_ = std::move(queue_.front());
   queue_.pop_front();
   sent_at_ = now;
@@ -76,6 +66,7 @@ void Ledger::send(Time now) {
 
 void Ledger::on_commit(const Commit& commit) {
   if (!in_flight_) return;  // abandoned
+  const LongStep step(*this);
   const Batch batch = *std::exchange(in_flight_, std::nullopt);
   if (commit.outcome == Outcome::committed) {
     revision_ = commit.revision;
@@ -96,6 +87,7 @@ void Ledger::resign(const LeaderRecord& vacancy) {
 
 void Ledger::abandon() {
   if (in_flight_) on_commit({.outcome = Outcome::unknown, .reason = "abandoned"});
+  if (open_) queue_.push_back(*std::exchange(open_, std::nullopt));
   for (const Batch& batch : std::exchange(queue_, {})) {
     for (const auto& waiter : batch.waiters) waiter(Outcome::refused);
   }

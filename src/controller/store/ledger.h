@@ -6,6 +6,8 @@
 // the leader key, and holds only if that key is as the one before left it. So every write is also a
 // heartbeat, a deposed leader can write nothing, and a transaction of unknown outcome can no longer take
 // effect once anybody has taken over. The first that does not commit breaks the ledger for good.
+//
+// All that is written between two polls is stored as a whole or not at all, however large: see staging.h.
 
 #include <deque>
 #include <memory>
@@ -13,6 +15,7 @@
 #include "base/metrics.h"
 #include "base/time.h"
 #include "controller/store/records.h"
+#include "controller/store/staging.h"
 
 namespace perch::controller {
 
@@ -27,8 +30,8 @@ class Ledger {
   void put(std::string key, const auto& record) { write(std::move(key), encode(record)); }
   void erase(std::string key) { write(std::move(key), std::nullopt); }
 
-  // Makes the writes that follow, up to these sizes, one transaction. Fails if they can never be one.
-  Result<> begin_atomic(size_t writes, size_t bytes);
+  // What the last leader left of a staged write. It goes before anything else.
+  void finish(std::vector<Writes> transactions);
 
   // Runs `done` with the outcome of the last write so far, in order. If that write is in flight already, one
   // more transaction is made, so `committed` also proves that we still led after this call.
@@ -44,19 +47,22 @@ class Ledger {
 
   [[nodiscard]] const std::optional<std::string>& broken() const { return broken_; }
   [[nodiscard]] bool is_resigning() const { return resigning_; }
-  [[nodiscard]] bool idle() const { return queue_.empty() && !in_flight_; }
+  [[nodiscard]] bool idle() const { return !open_ && queue_.empty() && !in_flight_; }
   [[nodiscard]] bool congested() const;
   [[nodiscard]] const Histogram& commit_times() const { return commit_times_; }
   [[nodiscard]] Time confirmed_at() const { return confirmed_at_; }  // we are known to have led since
 
  private:
+  friend class LongStep;
+
   struct Batch {
-    std::map<std::string, std::optional<std::string>> writes;
+    Writes writes;
     size_t bytes = 0;
     std::vector<std::function<void(Outcome)>> waiters;
   };
 
-  Batch& batch_with_room(size_t writes, size_t bytes);
+  Batch& open_batch() { return open_ ? *open_ : open_.emplace(); }
+  void close_batch();
   void send(Time now);
   void on_commit(const Commit& commit);
 
@@ -68,10 +74,26 @@ class Ledger {
   Time confirmed_at_;
   bool timing_ = false;  // the latest transaction has yet to be counted
   Histogram commit_times_;
-  std::deque<Batch> queue_;
+  std::optional<Batch> open_;  // takes the writes
+  std::deque<Batch> queue_;    // each is a transaction, and goes before `open_`
   std::optional<Batch> in_flight_;
   std::optional<std::string> broken_;
   std::shared_ptr<Ledger*> self_ = std::make_shared<Ledger*>(this);  // store callbacks may outlive us
+};
+
+// Work that grows with the config or its history can keep the leader from its ledger for seconds. While one
+// of these lives, the store writes keys::kPulse from another thread, which the other controllers take for a
+// heartbeat. It does so only while the leader's thread is using its core, and only for as long as the largest
+// site can need (daemon/etcd/pulse.h), so a leader that hangs still loses the lead.
+class LongStep {
+ public:
+  explicit LongStep(const Ledger& ledger) : store_(ledger.store_) { store_.begin_long_step(ledger.leader_); }
+  LongStep(const LongStep&) = delete;
+  LongStep& operator=(const LongStep&) = delete;
+  ~LongStep() { store_.end_long_step(); }
+
+ private:
+  Store& store_;
 };
 
 }  // namespace perch::controller

@@ -15,6 +15,7 @@ constexpr std::string_view kTerms = "perch/state/term/";
 constexpr std::string_view kVacated = "perch/state/vacated/";
 constexpr std::string_view kRevisions = "perch/state/revision/";
 constexpr std::string_view kUndos = "perch/state/undo/";
+constexpr std::string_view kDeleted = "perch/state/deleted/";
 constexpr std::string_view kNodes = "perch/state/node/";
 constexpr std::string_view kTokens = "perch/state/token/";
 constexpr std::string_view kAudit = "perch/state/audit/";
@@ -22,7 +23,7 @@ constexpr std::string_view kReceipts = "perch/state/receipt/";
 
 constexpr uint8_t kCompressed = 0x80;  // in the format byte
 constexpr size_t kMinCompressedBytes = 512;
-constexpr size_t kMaxCompressedBytes = kMaxTransactionBytes;  // both before compression
+constexpr size_t kMaxCompressedBytes = 256 << 20;  // both before compression
 
 template <class Record>
 bool decode_into(std::string_view value, Record& record) {
@@ -31,7 +32,8 @@ bool decode_into(std::string_view value, Record& record) {
   return decoded.has_value();
 }
 
-bool decode_into(std::string_view value, std::string& encoded) { return encoded = value, true; }
+// The pieces of an undo come in their order.
+bool decode_into(std::string_view value, std::string& encoded) { return encoded += value, true; }
 
 template <class Id, class Record>
 bool decode_by_id(const Entry& entry, std::string_view prefix, std::map<Id, Record>& records) {
@@ -48,6 +50,7 @@ bool decode_entry(const Entry& entry, Stored& stored) {
   if (key == keys::kOutages) return decode_into(entry.value, stored.outages);
   if (key == keys::kTrial) return decode_into(entry.value, stored.trial_left_ms);
   if (key == keys::kPatchTargets) return decode_into(entry.value, stored.patch_targets);
+  if (key == keys::kDeletionsSince) return decode_into(entry.value, stored.deletions_since.emplace());
   if (key == keys::kPatch) return decode_into(entry.value, stored.patch.emplace());
   if (key == keys::kEra) return decode_into(entry.value, stored.era);
   if (key == keys::kHistoryLost) return stored.history_lost = true;
@@ -55,6 +58,7 @@ bool decode_entry(const Entry& entry, Stored& stored) {
   if (key.starts_with(kReceipts)) return decode_into(entry.value, stored.receipts.emplace_back());
   if (key.starts_with(kRevisions)) return decode_by_id(entry, kRevisions, stored.revisions);
   if (key.starts_with(kUndos)) return decode_by_id(entry, kUndos, stored.undos);
+  if (key.starts_with(kDeleted)) return decode_by_id(entry, kDeleted, stored.deleted);
   if (key.starts_with(kCustomers)) return decode_by_id(entry, kCustomers, stored.customers);
   if (key.starts_with(kTerms)) return decode_by_id(entry, kTerms, stored.terms);
   if (key.starts_with(kVacated)) return decode_by_id(entry, kVacated, stored.vacated);
@@ -94,7 +98,10 @@ std::optional<Unpacked> unpack(std::string_view value) {
 }
 
 std::string keys::revision(Revision revision) { return fmt::format("{}{}", kRevisions, raw(revision)); }
-std::string keys::undo(Revision revision) { return fmt::format("{}{}", kUndos, raw(revision)); }
+std::string keys::undo(Revision revision, size_t piece) {
+  return fmt::format("{}{}{}", kUndos, raw(revision), piece == 0 ? "" : fmt::format("/{:04}", piece));
+}
+std::string keys::deleted(Revision revision) { return fmt::format("{}{}", kDeleted, raw(revision)); }
 std::string keys::customer(CustomerId id) { return fmt::format("{}{}", kCustomers, raw(id)); }
 std::string keys::term(CustomerId id) { return fmt::format("{}{}", kTerms, raw(id)); }
 std::string keys::vacated(CustomerId id) { return fmt::format("{}{}", kVacated, raw(id)); }

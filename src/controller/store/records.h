@@ -181,12 +181,14 @@ using PatchTargets = std::map<std::string, Incarnation>;
 namespace keys {
 
 inline constexpr char kLeader[] = "perch/leader";
-inline constexpr char kState[] = "perch/state/";  // the prefix of all the others
+inline constexpr char kPulse[] = "perch/leader/pulse";  // see LongStep; a read of kLeader has it too
+inline constexpr char kState[] = "perch/state/";        // the prefix of all the others
 inline constexpr char kCatalog[] = "perch/state/catalog";
 inline constexpr char kFenced[] = "perch/state/fenced";
 inline constexpr char kTotals[] = "perch/state/totals";
 inline constexpr char kOutages[] = "perch/state/outages";
 inline constexpr char kTrial[] = "perch/state/trial";
+inline constexpr char kDeletionsSince[] = "perch/state/deletions-since";
 inline constexpr char kPatch[] = "perch/state/patch";
 inline constexpr char kPatchTargets[] = "perch/state/patch-targets";
 inline constexpr char kEra[] = "perch/state/era";
@@ -194,7 +196,8 @@ inline constexpr char kHistoryLost[] = "perch/state/history-lost";  // put by wh
 inline constexpr char kForgottenTicket[] = "perch/state/forgotten-ticket";
 
 std::string revision(Revision revision);
-std::string undo(Revision revision);
+std::string undo(Revision revision, size_t piece = 0);
+std::string deleted(Revision revision);
 std::string customer(CustomerId id);
 std::string term(CustomerId id);
 std::string vacated(CustomerId id);
@@ -236,7 +239,9 @@ struct Stored {
   std::map<std::string, TokenRecord> tokens;
   std::map<uint64_t, AuditRecord> audit;
   std::map<Revision, RevisionRecord> revisions;
-  std::map<Revision, std::string> undos;  // left encoded: they are large, and seldom wanted
+  std::map<Revision, std::string> undos;                 // left encoded: they are large, and seldom wanted
+  std::map<Revision, std::vector<std::string>> deleted;  // by revisions that have left the history
+  std::optional<Revision> deletions_since;               // every later deletion is known
   uint32_t trial_left_ms = 0;
   std::vector<ReceiptRecord> receipts;
   Ticket forgotten_ticket;

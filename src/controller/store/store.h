@@ -73,6 +73,10 @@ class Store {
   virtual void read(std::string prefix, std::function<void(Result<Listing>)> done) = 0;
 
   virtual void commit(Transaction transaction, std::function<void(Commit)> done) = 0;
+
+  // For LongStep (ledger.h). `leader` is the value of the leader key. In virtual time no step is long.
+  virtual void begin_long_step(const std::string& /*leader*/) {}
+  virtual void end_long_step() {}
 };
 
 }  // namespace perch::controller

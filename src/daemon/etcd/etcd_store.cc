@@ -133,6 +133,7 @@ void EtcdStore::read(std::string prefix, std::function<void(Result<controller::L
 }
 
 void EtcdStore::commit(controller::Transaction transaction, std::function<void(controller::Commit)> done) {
+  pulse_.note_commit();
   submit(encode(std::move(transaction), cluster_.prefix),
          [done = std::move(done)](Request& request) { done(request.outcome()); });
 }
@@ -140,7 +141,10 @@ void EtcdStore::commit(controller::Transaction transaction, std::function<void(c
 void EtcdStore::tick() {
   for (Member& member : members_) {
     if (may_use_(member.endpoint)) continue;
-    if (chosen_ == &member) chosen_ = nullptr;
+    if (chosen_ == &member) {
+      chosen_ = nullptr;
+      pulse_.use(nullptr);
+    }
     if (!member.probe) member.stub.reset();
   }
   if (chosen_ != nullptr) {
@@ -172,6 +176,7 @@ void EtcdStore::on_probed(Member& member, const grpc::Status& status, uint64_t t
     term_ = std::max(term_, term);
     if (chosen_ == nullptr) {
       chosen_ = &member;
+      pulse_.use(member.stub);
       spdlog::debug("event=etcd_member_chosen member={} raft_term={}", member.endpoint, term);
     }
   } else {

@@ -15,6 +15,7 @@
 #include "controller/store/store.h"
 #include "daemon/etcd/client.h"
 #include "daemon/etcd/completions.h"
+#include "daemon/etcd/pulse.h"
 
 namespace perch::daemon::etcd {
 
@@ -29,6 +30,8 @@ class EtcdStore final : public controller::Store {
 
   void read(std::string prefix, std::function<void(Result<controller::Listing>)> done) override;
   void commit(controller::Transaction transaction, std::function<void(controller::Commit)> done) override;
+  void begin_long_step(const std::string& leader) override { pulse_.begin_step(leader); }
+  void end_long_step() override { pulse_.end_step(); }
 
  private:
   struct Call;
@@ -36,7 +39,7 @@ class EtcdStore final : public controller::Store {
 
   struct Member {
     std::string endpoint;
-    std::unique_ptr<pb::KV::Stub> stub;
+    std::shared_ptr<pb::KV::Stub> stub;
     std::shared_ptr<Call> probe;
     int failed_probes = 0;      // in a row
     bool has_answered = false;  // a request, since the last tick
@@ -63,6 +66,7 @@ class EtcdStore final : public controller::Store {
   std::list<std::shared_ptr<Request>> requests_;
   Completions completions_;
   std::unique_ptr<grpc::Alarm> timer_;
+  Pulse pulse_{cluster_.prefix};
 };
 
 }  // namespace perch::daemon::etcd

@@ -1,0 +1,17 @@
+# Reading an old revision deposed the leader, and a rollback to it was impossible
+
+Bug S7. Fixed.
+
+**How it showed.** After 40 changes of all of 2,500 customers, `perch history 3` took the site through three elections,
+and `perch rollback 2` always ended in "outcome unknown".
+
+**Cause.** Both decoded every later undo on the leader's thread.
+
+**Fix.** A revision names what it touched, so only the first undo to touch each customer is decoded. A read does that on
+its connection's thread. A rollback does it under [the pulse](bug-slow-load.md).
+
+**Test.** `tests/daemon/test_large_state.py`, `test_reading_an_old_revision_deposes_no_leader` and
+`test_a_revision_that_can_be_undone_can_be_returned_to`; `tests/controller/history_test.cc`,
+`ShowsWhatEachRevisionDidWhateverCameAfter`.
+
+**Cost.** None known.

@@ -1,0 +1,70 @@
+// Follows print.cc, which writes what is measured here.
+
+#include "config/size.h"
+
+#include "config/schema.h"
+
+namespace perch::config {
+namespace {
+
+// Its id and its own route target, in the backup's lists.
+constexpr Size kBookkeeping{40, 2 * kNodeWeight + 40};
+
+// Each part is counted with the comma or colon that follows it.
+class Ruler {
+ public:
+  template <class Special = void, class T>
+  void add(const T& value) {
+    if constexpr (kIsOptional<T>) {
+      add<Special>(*value);
+    } else if constexpr (kIsList<T>) {
+      size += {value.empty() ? 3u : 2u, kNodeWeight};
+      for (const auto& item : value) add<Special>(item);
+    } else if constexpr (std::same_as<T, Communities>) {
+      add_communities(value);
+    } else if constexpr (HasSchema<T>) {
+      add_struct(value);
+    } else {
+      add_scalar(FormOf<T, Special>::print(value));
+    }
+  }
+
+  Size size = kBookkeeping;
+
+ private:
+  void add_communities(const Communities& communities) {
+    size += {3, kNodeWeight};
+    for (const auto community : communities.standard) add_scalar(to_string(community));
+    for (const auto community : communities.extended) add_scalar(to_string(community));
+    for (const auto& community : communities.large) add_scalar(to_string(community));
+  }
+
+  template <class T>
+  void add_struct(const T& value) {
+    const T defaults{};
+    size += {3, kMapWeight};
+    for_each_key<T>([&]<class K>(const K& key) {
+      if (key.presence == Presence::optional && value.*key.member == defaults.*key.member) return;
+      size += {key.name.size() + 3, kNodeWeight + key.name.size()};
+      add<typename K::Form>(value.*key.member);
+    });
+  }
+
+  void add_scalar(const std::string& text) {
+    size += {text.size() + 3, kNodeWeight + text.size()};
+    for (const unsigned char c : text) size.bytes += c < ' ' ? 5 : c == '"' || c == '\\' ? 1 : 0;  // escapes
+  }
+  void add_scalar(uint64_t number) { add_word(fmt::format_int(number).size()); }
+  void add_scalar(bool truth) { add_word(truth ? 4 : 5); }
+  void add_word(uint64_t length) { size += {length + 1, kNodeWeight + length}; }
+};
+
+}  // namespace
+
+Size size_in_backup(const Customer& customer) {
+  Ruler ruler;
+  ruler.add(customer);
+  return ruler.size;
+}
+
+}  // namespace perch::config
