@@ -1,7 +1,5 @@
 #pragma once
 
-#include <ranges>
-
 #include <absl/container/flat_hash_map.h>
 
 #include "io/customer.h"
@@ -23,7 +21,7 @@ class Classifier {
   [[nodiscard]] Match classify(const wire::Frame& frame) const;
   void prefetch(Vni vni) const { by_vni_.prefetch(vni); }
 
-  [[nodiscard]] auto customers() const { return std::views::values(by_address_); }
+  [[nodiscard]] const auto& by_address() const { return by_address_; }
 
  private:
   [[nodiscard]] Customer* on_core(Bytes frame) const;

@@ -61,19 +61,19 @@ void Inbound::on_datagram(Time now, const Datagram& datagram) {
   if (!ethernet || !ethernet->destination.is_multicast() || ethernet->type != wire::EtherType::arp)
     return false;
   const auto arp = wire::parse_arp(ethernet->payload);
-  if (!arp || arp->sender != arp->target || classifier_.customers().empty()) return false;
+  if (!arp || arp->sender != arp->target || classifier_.by_address().empty()) return false;
   const auto concerns = [&](const Attachment& attachment) {
     return frame.port.vni == attachment.core().vni &&
            attachment.core().find_switch(frame.port.via) != nullptr &&
            attachment.is_core_neighbour(arp->sender);
   };
   // The site's config is the same for all, so one is asked before all are.
-  if (!concerns(classifier_.customers().front()->attachment) ||
+  if (!concerns(classifier_.by_address().begin()->second->attachment) ||
       !announcements_[arp->sender].take(now, kAnnouncementRate))
     return false;
   const wire::Frame unpadded{frame.port,
                              frame.bytes.first(std::min(frame.bytes.size(), wire::kArpFrameBytes))};
-  for (Customer* customer : classifier_.customers()) {
+  for (const auto& [address, customer] : classifier_.by_address()) {
     const bool is_gate = customer->steering == Kind::open || customer->steering == Kind::hold;
     if (is_gate && concerns(customer->attachment))
       admit(now, *customer, customer->attachment.core(), unpadded);

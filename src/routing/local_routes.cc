@@ -1,7 +1,5 @@
 #include "routing/local_routes.h"
 
-#include <ranges>
-
 #include <boost/sort/pdqsort/pdqsort.hpp>
 
 #include "routing/route_writer.h"
@@ -68,10 +66,11 @@ LocalRoutes by_prefix(const Listed& listed, std::span<const Prefix> others) {
 
 // In order: those that have, or were about to lose, routes of an earlier config.
 std::vector<Prefix> earlier_prefixes(const TableState& table) {
+  std::vector<Prefix> unwritten(table.unwritten_routes.size());
+  std::ranges::transform(table.unwritten_routes, unwritten.begin(), &LocalRoutes::value_type::first);
   std::vector<Prefix> prefixes;
-  prefixes.reserve(table.local_prefixes.size() + table.unwritten_routes.size());
-  std::ranges::set_union(table.local_prefixes, std::views::keys(table.unwritten_routes),
-                         std::back_inserter(prefixes),
+  prefixes.reserve(table.local_prefixes.size() + unwritten.size());
+  std::ranges::set_union(table.local_prefixes, unwritten, std::back_inserter(prefixes),
                          [](const Prefix& a, const Prefix& b) { return Rank(a) < Rank(b); });
   return prefixes;
 }
