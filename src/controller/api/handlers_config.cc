@@ -267,6 +267,7 @@ Answer restore(const Call& call) {
   std::map<std::string, CustomerId> others = cell.ids;
   for (const config::Customer& customer : document.customers) others.erase(customer.name);
   for (const auto& [name, id] : others) edit->deletions.push_back(name);
+  edit->replaces = true;
   return submit(call, std::move(*edit), "restore");
 }
 

@@ -54,6 +54,7 @@ Catalog::Catalog(Cell& cell, const Stored& stored)
     claims_.add(record.config);
     target_users_.add(record.config.name, config::targets_used_by(record.config));
   }
+  vacated_.hold_back_heirs();
 }
 
 std::vector<CustomerEdit> Catalog::Plan::customer_edits() const {
@@ -107,9 +108,11 @@ Result<Catalog::Plan, Problem> Catalog::plan_for(const Edit& edit) {
   if (!plan.site) return plan;
   if (auto problem = find_changes(edit, plan)) return *problem;
   if (auto problem = check_site(edit, plan)) return *problem;
-  if (auto problem = claim(plan.changes, *plan.site)) return *problem;
+  if (auto problem = edit.replaces ? claim_in_place_of_the_present(plan) : claim(plan.changes, *plan.site))
+    return *problem;
   if (auto problem = check_ranges(edit, plan)) return *problem;
-  if (auto conflict = target_users_.check(plan.customer_edits())) return plan.locate(*conflict);
+  if (auto conflict = target_users_.check(plan.customer_edits(), edit.replaces))
+    return plan.locate(*conflict);
   return plan;
 }
 
@@ -120,7 +123,12 @@ std::optional<Problem> Catalog::find_changes(const Edit& edit, Plan& plan) const
   // The nodes of a blank site may still be serving the backup's customers, whether or not we have heard so.
   plan.keeps_ids = cell_.is_blank() && backup && !backup->ids.empty();
   for (size_t i = 0; i < document.customers.size(); ++i) {
-    const Customer* before = cell_.find(document.customers[i].name);
+    Customer* before = cell_.find(document.customers[i].name);
+    const Customer* replaced = nullptr;
+    if (edit.replaces && before &&
+        (document.customers[i].identity != before->config().identity ||
+         claims_.check(document.customers[i], *plan.site)))
+      replaced = plan.deletions.emplace_back(std::exchange(before, nullptr));
     CustomerId id = before ? before->id : CustomerId{plan.keeps_ids ? backup->ids.at(i) : 0};
     if (id == CustomerId{}) {
       if (last_id >= kMaxCustomerId) return Problem{path_of(i), "the site has run out of customer ids"};
@@ -133,7 +141,8 @@ std::optional<Problem> Catalog::find_changes(const Edit& edit, Plan& plan) const
                                                                                : own_target(id, *plan.site),
                                                         .config = document.customers[i]});
     if (const auto problem = inherit(*record, before)) return problem->under(path_of(i));
-    if (!before || record->config != before->config()) plan.changes.push_back({id, i, before, record});
+    if (!before || record->config != before->config())
+      plan.changes.push_back({id, i, before, record, replaced});
   }
   return std::nullopt;
 }
@@ -192,13 +201,16 @@ Applied Catalog::describe(const Edit& edit, const Plan& plan) const {
     record.site = !plan.site ? "deleted" : cell_.site ? "changed" : "created";
     applied.changes.site = {cell_.site, plan.site};
   }
+  std::set<const Customer*> replaced;
   for (const Change& change : plan.changes) {
     (change.before ? record.changed : record.created).push_back(change.record->config.name);
-    applied.changes.customers.push_back({change.before ? change.before->stored : nullptr, change.record});
+    const Customer* earlier = change.before ? change.before : change.replaced;
+    applied.changes.customers.push_back({earlier ? earlier->stored : nullptr, change.record});
+    replaced.insert(change.replaced);
   }
   for (const Customer* customer : plan.deletions) {
     record.deleted.push_back(customer->name());
-    applied.changes.customers.push_back({customer->stored, nullptr});
+    if (!replaced.contains(customer)) applied.changes.customers.push_back({customer->stored, nullptr});
   }
   return applied;
 }
@@ -278,6 +290,16 @@ std::optional<Rejection> Catalog::check_free(const Plan& plan) const {
   return std::nullopt;
 }
 
+std::optional<Problem> Catalog::claim_in_place_of_the_present(Plan& plan) {
+  std::vector<const config::Customer*> present;
+  for (const auto& [before, after] : plan.customer_edits()) {
+    if (before) claims_.remove(*present.emplace_back(before));
+  }
+  auto problem = claim(plan.changes, *plan.site);
+  for (const config::Customer* customer : present) claims_.add(*customer);
+  return problem;
+}
+
 // Tries the changes' claims on, beside all that are stored, and takes them off again. Whatever the document
 // spells out is claimed before anything is handed out.
 std::optional<Problem> Catalog::claim(std::vector<Change>& changes, const config::Site& site) {
@@ -315,6 +337,7 @@ void Catalog::store(const Edit& edit, Plan& plan) {
   for (Customer* customer : plan.deletions) remove(*customer);
   for (Change& change : plan.changes) store(change);
   store_catalog(plan.changes_site);
+  edit.replaces ? vacated_.hold_back_heirs() : vacated_.review_heirs();
 }
 
 void Catalog::skip_to(Revision revision, CustomerId last_id) {

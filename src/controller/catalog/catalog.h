@@ -18,6 +18,10 @@ struct Edit {
   bool deletes_site = false;
   bool is_rollback = false;
 
+  // One customer may take what another has at present. It is then made anew, as is one whose identity
+  // differs, and starts when the other's sandbox has let go.
+  bool replaces = false;
+
   Signature signature;
   std::optional<Revision> based_on;  // conflict if anything that it would change has changed since
   std::optional<Duration> confirm_within;
@@ -58,6 +62,7 @@ class Catalog {
     size_t index = 0;  // in the document
     const Customer* before = nullptr;
     std::shared_ptr<CustomerRecord> record;
+    const Customer* replaced = nullptr;  // of the same name, and among the deletions
   };
 
   struct Plan {
@@ -77,6 +82,7 @@ class Catalog {
   [[nodiscard]] CustomerId last_id_before(const config::Document& document) const;
   [[nodiscard]] std::optional<config::Problem> check_site(const Edit& edit, const Plan& plan) const;
   static std::optional<config::Problem> check_ranges(const Edit& edit, const Plan& plan);
+  std::optional<config::Problem> claim_in_place_of_the_present(Plan& plan);
   std::optional<config::Problem> claim(std::vector<Change>& changes, const config::Site& site);
   [[nodiscard]] Applied describe(const Edit& edit, const Plan& plan) const;
   [[nodiscard]] std::optional<Rejection> check_turn(const Edit& edit, const Plan& plan) const;

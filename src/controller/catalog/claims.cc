@@ -78,7 +78,10 @@ void Claims::add(const config::Customer& customer) {
 }
 
 void Claims::remove(const config::Customer& customer) {
-  for_each_claim(customer, [&](Claim claim, auto) { holders_.erase(claim); });
+  for_each_claim(customer, [&](Claim claim, auto) {
+    const auto found = holders_.find(claim);
+    if (found != holders_.end() && found->second == customer.name) holders_.erase(found);
+  });
   addresses_ = labels_ = {};
 }
 

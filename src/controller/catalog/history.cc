@@ -166,7 +166,9 @@ Result<UndoRecord> History::undo_to(Revision revision) const {
     const RevisionRecord& record = next->second;
     if (is_trimmed || !undos_.contains(record.revision)) return not_kept;
     // Only the first revision to touch a thing knows what it was, so most undos need not be decoded.
-    for (const std::string& name : record.created) all.customers.try_emplace(name);
+    if (record.deleted.empty()) {  // or one that it created may have replaced another of that name
+      for (const std::string& name : record.created) all.customers.try_emplace(name);
+    }
     bool has_news = changes_site(record) && !all.has_site;
     for_each_name(record,
                   [&](const std::string& name) { has_news = has_news || !all.customers.contains(name); });
@@ -184,8 +186,10 @@ Result<UndoRecord> History::undo_to(Revision revision) const {
 std::function<std::optional<Changes>()> History::changes_in(const RevisionRecord& record) const {
   if (!can_undo(record.revision)) return [] { return std::nullopt; };
   Retrospect retrospect{.own = undos_.at(record.revision), .present_site = cell_.site};
-  for_each_name(record, [&](const std::string& name) { retrospect.names.push_back(name); });
-  std::set<std::string> untouched(retrospect.names.begin(), retrospect.names.end());
+  std::set<std::string> untouched;
+  for_each_name(record, [&](const std::string& name) {
+    if (untouched.insert(name).second) retrospect.names.push_back(name);
+  });
   bool is_site_untouched = changes_site(record);
   for (auto later = revisions_.upper_bound(record.revision); later != revisions_.end(); ++later) {
     bool has_news = changes_site(later->second) && std::exchange(is_site_untouched, false);

@@ -7,6 +7,9 @@ Result<Edit> rollback_to(const History& history, Revision revision) {
   if (!undo) return undo.error();
   config::Document document{.site = undo->site, .backup = config::Backup{}};
   Edit edit{.deletes_site = undo->has_site && !undo->site, .is_rollback = true};
+  // The latest revision can always be undone, even if it replaced one customer by another.
+  edit.replaces =
+      !history.revisions().empty() && raw(history.revisions().rbegin()->first) == raw(revision) + 1;
   for (auto& [name, record] : undo->customers) {
     if (record) {
       document.customers.push_back(std::move(record->config));

@@ -20,8 +20,8 @@ Result<SiteSize::Growth, config::Problem> SiteSize::check(std::span<const Custom
   size_t count = customers_.size();
   for (const auto& [before, after] : edits) {
     if (before) growth.total -= customers_.at(before->name);
-    growth.total += growth.customers[(after ? after : before)->name] =
-        after ? size_of(*after) : config::Size{};
+    if (after) growth.total += growth.customers[after->name] = size_of(*after);
+    if (!after) growth.customers.try_emplace(before->name);  // unless it is made anew
     count = count + (before ? 0 : 1) - (after ? 0 : 1);
   }
   const auto too_large = [](const std::string& how) {

@@ -18,7 +18,8 @@ struct EditedUsers {
   Users joining;  // the target is new to them
 };
 
-std::map<ExtendedCommunity, EditedUsers> edited_users(std::span<const CustomerEdit> edits) {
+std::map<ExtendedCommunity, EditedUsers> edited_users(std::span<const CustomerEdit> edits,
+                                                      bool new_ones_wait = false) {
   std::map<ExtendedCommunity, EditedUsers> by_target;
   for (const auto& [before, after] : edits) {
     if (!after) continue;
@@ -29,7 +30,7 @@ std::map<ExtendedCommunity, EditedUsers> edited_users(std::span<const CustomerEd
       EditedUsers& users = by_target[use.target];
       users.all[after->name] = use.with;
       if (joins || old_use->with != use.with) users.changed[after->name] = use.with;
-      if (joins) users.joining[after->name] = use.with;
+      if (joins && (before || !new_ones_wait)) users.joining[after->name] = use.with;
     }
   }
   return by_target;
@@ -94,12 +95,13 @@ void TargetUsers::remove(const config::Customer& customer) {
   }
 }
 
-std::optional<TargetConflict> TargetUsers::check(std::span<const CustomerEdit> edits) const {
+std::optional<TargetConflict> TargetUsers::check(std::span<const CustomerEdit> edits,
+                                                 bool new_ones_wait) const {
   std::set<std::string_view> replaced;
   for (const CustomerEdit& edit : edits) {
     if (edit.before) replaced.insert(edit.before->name);
   }
-  for (const auto& [target, edited] : edited_users(edits)) {
+  for (const auto& [target, edited] : edited_users(edits, new_ones_wait)) {
     if (edited.changed.empty()) continue;
     Users staying = edited.all;
     Users leaving;

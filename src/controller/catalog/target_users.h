@@ -28,7 +28,9 @@ class TargetUsers {
 
   // Whether the edits, made together, leave two customers on one target without the consent of both. A
   // customer that gives a target up in them still counts against one that takes it.
-  [[nodiscard]] std::optional<TargetConflict> check(std::span<const CustomerEdit> edits) const;
+  // With `new_ones_wait`, a new customer may take a target from one that leaves it in the same edits.
+  [[nodiscard]] std::optional<TargetConflict> check(std::span<const CustomerEdit> edits,
+                                                    bool new_ones_wait = false) const;
 
   // The same for an index of former users, who count only against customers that take a target.
   [[nodiscard]] std::optional<TargetConflict> check_as_former(std::span<const CustomerEdit> edits) const;

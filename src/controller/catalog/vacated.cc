@@ -69,10 +69,40 @@ Result<> Vacated::check(const config::Customer& customer, CustomerId id) const {
   return Ok{};
 }
 
-std::optional<TargetConflict> Vacated::check_targets(std::span<const CustomerEdit> edits) const {
+TargetUsers Vacated::former_users() const {
   TargetUsers former;
   for (const auto& [id, record] : records_) former.add(record.customer, record.targets);
-  auto conflict = former.check_as_former(edits);
+  return former;
+}
+
+void Vacated::hold_back_heirs() {
+  if (records_.empty()) return;
+  for (const auto& [id, customer] : cell_.customers) {
+    if (!customer.deleted && !customer.record.term) heirs_.insert(id);
+  }
+  review_heirs();
+}
+
+void Vacated::review_heirs() {
+  if (heirs_.empty()) return;
+  const LongStep step(cell_.ledger);
+  const TargetUsers former = former_users();
+  const auto obstacle_to = [&](const Customer& heir) -> std::string {
+    if (const auto free = check(heir.config(), heir.id); !free) return free.error().message;
+    if (const auto problem = check_label(heir.config())) return problem->message;
+    const auto conflict = former.check_as_former(std::array{CustomerEdit{nullptr, &heir.config()}});
+    return conflict ? conflict->problem.message : "";
+  };
+  std::erase_if(heirs_, [&](CustomerId id) {
+    Customer* heir = cell_.find(id);
+    if (!heir) return true;
+    cell_.to_plan.insert(id);
+    return (heir->held_back = obstacle_to(*heir)).empty();
+  });
+}
+
+std::optional<TargetConflict> Vacated::check_targets(std::span<const CustomerEdit> edits) const {
+  auto conflict = former_users().check_as_former(edits);
   if (conflict) {
     conflict->problem.message += fmt::format(
         "; it is free {} s after that customer's sandbox has let it go, when no reflector has its routes",
@@ -123,6 +153,7 @@ Duration Vacated::let_go_for(CustomerId id, const VacatedRecord& record) {
 }
 
 void Vacated::tick() {
+  bool has_freed = false;
   for (auto it = records_.begin(); it != records_.end();) {
     const CustomerId id = it->first;
     VacatedRecord& record = it->second;
@@ -133,6 +164,7 @@ void Vacated::tick() {
     const Duration age = let_go_for(id, record);
     if (age >= kStaleRouteLifetime) has_changed |= !std::exchange(record.targets, {}).empty();
     if (!record.gates.empty() || !record.targets.empty() || (record.label && age < kLabelHold)) {
+      has_freed |= has_changed;
       if (has_changed) cell_.ledger.put(keys::vacated(id), record);
       ++it;
       continue;
@@ -140,7 +172,9 @@ void Vacated::tick() {
     cell_.ledger.erase(keys::vacated(id));
     let_go_at_.erase(id);
     it = records_.erase(it);
+    has_freed = true;
   }
+  if (has_freed) review_heirs();
 }
 
 }  // namespace perch::controller

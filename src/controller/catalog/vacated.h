@@ -29,6 +29,11 @@ class Vacated {
   // Fails if a new customer would get the packets that are still sent to a deleted one.
   [[nodiscard]] std::optional<config::Problem> check_label(const config::Customer& customer) const;
 
+  // Keeps each customer that has never had a term from starting while it uses anything that is not free yet.
+  // Only an Edit that `replaces` stores such a customer.
+  void hold_back_heirs();
+  void review_heirs();
+
   // Null if every gate has heard.
   [[nodiscard]] const Process* awaited_gate() const;
 
@@ -37,10 +42,12 @@ class Vacated {
   [[nodiscard]] const std::map<CustomerId, VacatedRecord>& records() const { return records_; }
 
  private:
+  [[nodiscard]] TargetUsers former_users() const;
   [[nodiscard]] bool has_heard(const Process& gate, CustomerId id, Revision revision) const;
   [[nodiscard]] Duration let_go_for(CustomerId id, const VacatedRecord& record);
 
   Cell& cell_;
+  std::set<CustomerId> heirs_;
   std::map<CustomerId, VacatedRecord> records_;
   std::map<CustomerId, Time> let_go_at_;  // not stored, so a new leader waits the whole time again
 };

@@ -168,6 +168,10 @@ void decide(Cell& cell, Customer& customer) {
     customer.obstacle = cell.era.obstacle();
     return;
   }
+  if (!customer.latest() && !customer.held_back.empty()) {
+    customer.obstacle = customer.held_back;
+    return;
+  }
   if (!customer.latest() && !may_start_another(cell)) {
     cell.in_line.insert(customer.id);
     return;

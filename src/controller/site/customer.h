@@ -115,6 +115,7 @@ struct Customer {
   std::map<Seat, Errand> errands;
   std::map<std::string, Time> shunned;  // hosts to which a copy failed, and until when
   std::string relieves;                 // a node that is too busy, and which it has been asked to leave
+  std::string held_back;                // why it may not have its first term yet; see catalog/vacated.h
   std::string obstacle;                 // to whatever should happen next
   std::vector<Process> waiting_for;     // one of them must speak, or be proven gone
   std::vector<Charge> charges;
