@@ -94,7 +94,7 @@ void FakeRouter::begin(tcp::Connection connection) {
 }
 
 void FakeRouter::read() {
-  while (tcp_.readable().size() >= kHeaderBytes) {
+  for (size_t left = messages_per_poll; left > 0 && tcp_.readable().size() >= kHeaderBytes; --left) {
     const auto header = decode_header(tcp_.readable());
     ASSERT_TRUE(header);
     if (tcp_.readable().size() < header->length) return;

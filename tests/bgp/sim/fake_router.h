@@ -44,8 +44,9 @@ class FakeRouter : private tcp::SegmentSink {
   bool resets_strangers = true;  // segments that are not of its one connection
   bool sends_open = true;
   bool reads = true;
-  bool remembers = true;  // otherwise it only counts UPDATEs and announcements
-  bool silent = false;    // neither hears nor speaks
+  size_t messages_per_poll = SIZE_MAX;  // that it reads
+  bool remembers = true;                // otherwise it only counts UPDATEs and announcements
+  bool silent = false;                  // neither hears nor speaks
 
   void connect();
   void close();
