@@ -72,8 +72,10 @@ Time Recovery::next_deadline(Time now) const {
 
 Open Recovery::offer(Time now, const SessionSettings& settings, bool told, Time resumed_after) const {
   const bool restarted = active() && !told;
-  const bool continues_predecessor = (restarted && now < end_of_rib_deadline()) ||
-                                     (resumed_after != kNever && now < end_of_rib_deadline(resumed_after));
+  // A recovery's own deadline is the one that resets a session, though a resumption may have a later date.
+  const bool continues_predecessor =
+      restarted ? now < end_of_rib_deadline()
+                : resumed_after != kNever && now < end_of_rib_deadline(resumed_after);
   const Retention retention = continues_predecessor ? kShortRetention : kWholeRetention;
   const seconds longest_hold = (settings.graceful_restart ? retention : kWholeRetention).longest_hold;
   Open open{.asn = settings.local_asn,

@@ -454,6 +454,15 @@ TEST(Resume, CountsFromTheOutageIfASessionTurnsOutToHaveEnded) {
   EXPECT_TRUE(sim.reflector(0).has_end_of_rib(AfiSafi::vpnv4));
 }
 
+TEST(Resume, BeforeARestartThatIsOverdueDoesNotKeepTheSessionsFromComingUp) {
+  Sim sim;
+  start_with_routes(sim);
+  sim.speaker().resume(sim.now, 1s);
+  sim.speaker().restart(sim.now, 200s);
+  sim.run_for(5s);
+  EXPECT_EQ(sim.speaker().summary().established, 5);
+}
+
 TEST(Reset, EndsAReflectorsWaitForEndOfRibInTimeEvenWithNoCrash) {
   Sim sim;
   start_with_routes(sim);
