@@ -1,13 +1,13 @@
-# `perch diff` hides that BFD is turned on or off
+# `perch diff` hid that BFD was turned on or off
 
-Bug V11. Open.
+Bug V11. Fixed.
 
 **How it showed.** With `bfd: {}` added or removed beside another change, only the other change was printed.
 
-**Cause.** An empty object and an absent one are compared key by key, and there is no key.
+**Cause.** An empty object and an absent one were compared key by key, and there is no key.
 
-**Tried.** No fix has been tried yet.
+**Fix.** An empty object that comes or goes is a difference of its own.
 
-**Test.** Expected to fail: `tests/interop/test_true_answers.py`: `test_diff_and_history_show_that_bfd_is_turned_on_or_off`.
+**Test.** `tests/interop/test_true_answers.py`: `test_diff_and_history_show_that_bfd_is_turned_on_or_off`.
 
-**Until it is fixed.** Write `bfd` with a key, such as `interval_ms`.
+**Cost.** None known.

@@ -51,7 +51,8 @@ class Differ {
   void compare(const std::string& path, const Json& before, const Json& after) {
     if (before == after) return;
     const Json& either = before.is_null() ? after : before;
-    if (either.is_object()) return compare_objects(path, before, after);
+    // An empty object, such as `bfd: {}`, has no key to show that it has come or gone.
+    if (either.is_object() && !(before.empty() && after.empty())) return compare_objects(path, before, after);
     if (either.is_array()) return compare_lists(path, before, after);
     const auto shown = [&](const Json& value) {
       return !value.is_null() && path.ends_with("md5_password") ? Json(kRedacted) : value;
