@@ -1,13 +1,14 @@
-# The count of session resets misses the worst ones
+# The count of session resets missed the worst ones
 
-Bug V8. Open.
+Bug V8. Fixed.
 
-**How it showed.** Owner and shadow were killed, and all three routers got new connections, but `perch_bgp_session_resets_total` stayed 0.
+**How it showed.** Owner and shadow were killed, and all three routers got new connections, but
+`perch_bgp_session_resets_total` stayed 0.
 
 **Cause.** A sandbox that starts from config has no sessions to lose.
 
-**Tried.** No fix has been tried yet.
+**Fix.** A host that starts a sandbox from config after an outage counts all of its configured sessions.
 
-**Test.** Expected to fail: `tests/interop/test_true_answers.py`: `test_sessions_that_end_with_both_copies_are_counted`.
+**Test.** `tests/interop/test_true_answers.py`: `test_sessions_that_end_with_both_copies_are_counted`.
 
-**Until it is fixed.** Alert also on takeovers with `how="restarted"`.
+**Cost.** Sessions that were down already are counted too.

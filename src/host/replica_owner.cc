@@ -54,6 +54,8 @@ void Replica::take_over(Time now, const ownership::Serve& serve) {
 void Replica::start_from_config(Time now, const ownership::Serve& serve) {
   const uint64_t seed = mix(raw(port_.self) ^ mix(uint64_t{raw(port_.customer)} << 32 | raw(serve.epoch)));
   holding_.replace(std::make_unique<sandbox::Sandbox>(now, holding_.latest_config(), seed), {});
+  // Nobody is left to say which of the last owner's sessions were up.
+  if (serve.outage) host_.tally.counts.sessions_lost += sandbox()->summary().sessions;
   if (!serve.outage && fsm_.shadow() != Incarnation{}) outbox_.await_first_copy();
 }
 
