@@ -1,14 +1,14 @@
-# `perch reflector-config` prints for a reflector that never withdraws
+# `perch reflector-config` printed for a reflector that never withdraws
 
-Bug M11. Open.
+Bug M11. Fixed.
 
-**How it showed.** OpenBGPD 7.7 ignores every withdrawal of a VPN route, which `tests/interop/test_reflectors.py` shows. The command prints
-its config all the same, with a comment.
+**How it showed.** OpenBGPD 7.7 ignores every withdrawal of a VPN route, which `tests/interop/test_reflectors.py` shows.
+The command printed its config all the same, with a comment.
 
-**Cause.** Nothing refuses that daemon.
+**Cause.** Nothing refused that daemon.
 
-**Tried.** No fix has been tried yet.
+**Fix.** It is refused, with the reason, unless `--despite-lost-withdrawals` is given.
 
-**Test.** Expected to fail: `tests/cli/test_reflector_config.py`: `test_nothing_is_printed_unasked_for_a_reflector_that_never_withdraws`.
+**Test.** `tests/cli/test_reflector_config.py`: `test_nothing_is_printed_unasked_for_a_reflector_that_never_withdraws`.
 
-**Until it is fixed.** Do not use OpenBGPD 7.7 as a reflector.
+**Cost.** A script that prints for OpenBGPD needs the flag.

@@ -47,6 +47,7 @@ struct Arguments {
   uint64_t count = 5;
   double interval_s = 1;
   std::string daemon;
+  bool despite_lost_withdrawals = false;
   std::string reflector;
   std::string name;
   std::string role;

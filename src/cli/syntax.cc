@@ -125,6 +125,8 @@ class Syntax : public CommandLine {
     reflector.add_option("daemon", arguments_.daemon)->required()->check(CLI::IsMember(reflector_daemons()));
     reflector.add_option("--reflector", arguments_.reflector,
                          "Which of the site's reflectors; by default the first");
+    reflector.add_flag("--despite-lost-withdrawals", arguments_.despite_lost_withdrawals,
+                       "Print for openbgpd, though version 7.7 never withdraws a VPN route");
     reflector.add_option("-f,--file", arguments_.file,
                          "Read what `perch get config` printed, instead of asking the site");
   }

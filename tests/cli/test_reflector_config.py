@@ -35,7 +35,7 @@ DAEMONS = {
 VPNV4, VPNV6, TARGET_CONSTRAINT = (1, 128), (2, 128), (1, 132)
 
 
-def write_config(daemon, folder):
+def write_config(daemon, folder, *options):
     customers = [
         {"name": name, "identity": {"address": ADDRESSES[name]},
          "vpn": {"export_targets": [exported], "import_targets": imported}}
@@ -43,7 +43,7 @@ def write_config(daemon, folder):
     ]
     core = {"vni": 1, "switches": ["192.0.2.9"], "subnet": "100.64.0.0/16", "sandbox_addresses": "100.64.128.0/17"}
     site = {"name": "ams", "asn": ASN, "core": core, "reflectors": ["100.64.0.1", REFLECTOR]}
-    printed = Perch()("reflector-config", daemon, "--reflector", REFLECTOR, "-f", "-",
+    printed = Perch()("reflector-config", daemon, "--reflector", REFLECTOR, "-f", "-", *options,
                       stdin=json.dumps({"site": site, "customers": customers}))
     (folder / "config").write_text(printed.stdout)
 
@@ -58,13 +58,12 @@ def test_each_client_is_sent_exactly_what_it_imports(daemon, tmp_path):
 
 def test_openbgpd_accepts_its_config(tmp_path):
     """It cannot run without real root, as it must change user."""
-    write_config("openbgpd", tmp_path)
+    write_config("openbgpd", tmp_path, "--despite-lost-withdrawals")
     parsed = subprocess.run(["bgpd", "-nv", "-f", tmp_path / "config"], capture_output=True, text=True)
     assert parsed.returncode == 0, parsed.stderr
     assert f"allow to {ADDRESSES['hub']} ext-community rt {LONG_AS}" in parsed.stdout
 
 
-@pytest.mark.xfail(reason="M11", strict=False)
 def test_nothing_is_printed_unasked_for_a_reflector_that_never_withdraws(tmp_path):
     """tests/interop/test_reflectors.py shows that OpenBGPD 7.7 keeps every VPN route for good."""
     with pytest.raises(AssertionError, match="withdraw"):

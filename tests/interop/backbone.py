@@ -114,7 +114,8 @@ class Backbone:
         self.site.apply({"site": site | self.site_config, "customers": [sharing_targets(customer.config) for customer in self.customers]})
 
     def configure_reflector(self):
-        self.reflector.reflect(self.site.perch(f"reflector-config {self.reflector.name}"))
+        consent = " --despite-lost-withdrawals" if self.reflector.name == "openbgpd" else ""
+        self.reflector.reflect(self.site.perch(f"reflector-config {self.reflector.name}{consent}"))
 
     def start_moves(self):
         if self.moving:

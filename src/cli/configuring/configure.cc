@@ -63,6 +63,11 @@ void delete_node(const Arguments& arguments) {
 }
 
 void reflector_config(const Arguments& arguments) {
+  if (arguments.daemon == "openbgpd" && !arguments.despite_lost_withdrawals) {
+    give_up(Cause::failed,
+            "OpenBGPD 7.7 ignores every withdrawal of a VPN route, so dead routes would stay for good. Use "
+            "another daemon, or give --despite-lost-withdrawals for a version that you have tested");
+  }
   const config::Document document = arguments.file.empty()
                                         ? document_of(Client(arguments.api).get("/v1/config"))
                                         : read_config(arguments.file).document;
