@@ -1,13 +1,15 @@
-# A router can hide any route from BMP
+# A router could hide any route from BMP
 
-Bug V4. Open.
+Bug V4. Fixed.
 
-**How it showed.** A route padded with 4,030 bytes of attributes reached the reflector, while the collector was sent a withdrawal.
+**How it showed.** A route padded with 4,030 bytes of attributes reached the reflector, while the collector was sent a
+withdrawal.
 
-**Cause.** The monitor withdraws whatever exceeds the size that leaves room for VPN headers.
+**Cause.** The monitor withdrew whatever exceeded the size that leaves room for VPN headers.
 
-**Tried.** No fix has been tried yet.
+**Fix.** Every route is announced. One that does not fit 4,096 bytes gets a longer UPDATE to itself.
 
-**Test.** Expected to fail: `tests/interop/test_bmp_faults.py`: `test_a_router_cannot_hide_a_route_from_the_collector`.
+**Test.** `tests/interop/test_bmp_faults.py`: `test_a_router_cannot_hide_a_route_from_the_collector`.
+`tests/bgp/monitor_test.cc`: `Monitor.ARouteThatOutgrowsAnUpdateIsReportedAllTheSame`.
 
-**Until it is fixed.** Use `perch show routes`, and not BMP alone, to audit what a customer announces.
+**Cost.** A collector must take an UPDATE of over 4,096 bytes to see such a route.

@@ -111,7 +111,7 @@ void encode_statistics(Buffer& out, const PeerHeader& peer, uint64_t routes) {
 
 void encode_route_monitoring(Buffer& out, const PeerHeader& peer, Bytes updates) {
   while (!updates.empty()) {
-    const size_t length = decode_header(updates)->length;
+    const size_t length = load_be<uint16_t>(&updates[kHeaderBytes - 3]);  // it may pass BGP's limit
     Message(out, Type::route_monitoring, peer).bytes(updates.first(length));
     updates = updates.subspan(length);
   }

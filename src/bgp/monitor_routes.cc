@@ -25,10 +25,10 @@ void report_routes(Buffer& out, const bmp::PeerHeader& peer, const routing::Via&
   Buffer updates;
   UpdateWriter writer(updates, peer.instance ? unicast(family) : vpn(family), via.next_hop.address,
                       {via.rd, via.next_hop.label});
-  if (encoded.empty() || encoded.size() > kMaxAttributeBytes) {
+  if (encoded.empty()) {
     writer.withdraw(prefixes);
   } else {
-    writer.announce(encoded, prefixes);
+    writer.announce_at_any_length(encoded, prefixes);
   }
   bmp::encode_route_monitoring(out, peer, updates);
 }

@@ -69,6 +69,10 @@ void write_membership(Writer& out, config::Asn asn, config::ExtendedCommunity ta
 
 void UpdateWriter::announce(Bytes attributes, Bytes prefixes) {
   PERCH_CHECK(attributes.size() <= kMaxAttributeBytes);
+  announce_at_any_length(attributes, prefixes);
+}
+
+void UpdateWriter::announce_at_any_length(Bytes attributes, Bytes prefixes) {
   while (!prefixes.empty()) {
     if (kind_ == AfiSafi::ipv4) {
       announce_plain(attributes, prefixes);
@@ -85,14 +89,15 @@ void UpdateWriter::withdraw(Bytes prefixes) {
 }
 
 UpdateWriter::Fitted UpdateWriter::take_what_fits(Bytes& prefixes, size_t other_bytes) const {
-  const size_t room = kMaxMessageBytes - kHeaderBytes - kLengthFieldsBytes - other_bytes;
+  constexpr size_t kBodyBytes = kMaxMessageBytes - kHeaderBytes - kLengthFieldsBytes;
+  const size_t room = kBodyBytes - std::min(kBodyBytes, other_bytes);
   const size_t tag_bytes = is_vpn(kind_) ? kVpnTagBytes : 0;
   if (tag_bytes == 0 && prefixes.size() <= room) return {prefixes, std::exchange(prefixes, {}).size()};
   size_t taken = 0;
   size_t bytes = 0;
   while (taken < prefixes.size()) {
     const size_t next = 1 + leading_bytes(prefixes[taken]);
-    if (bytes + tag_bytes + next > room) break;
+    if (taken != 0 && bytes + tag_bytes + next > room) break;
     taken += next;
     bytes += tag_bytes + next;
   }

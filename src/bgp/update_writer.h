@@ -17,6 +17,8 @@ class UpdateWriter {
 
   // `attributes` are from encode_attributes(), and no longer than kMaxAttributeBytes. `prefixes` are packed.
   void announce(Bytes attributes, Bytes prefixes);
+  // For BMP, which has no limit of its own: a prefix that does not fit a message gets a longer one.
+  void announce_at_any_length(Bytes attributes, Bytes prefixes);
   void withdraw(Bytes prefixes);
 
  private:

@@ -201,5 +201,15 @@ TEST(Monitor, TakingTheCollectorOutOfTheConfigSaysSoAndLeavesNothing) {
   EXPECT_EQ(scene.sim.ce(0).sessions, 1);
 }
 
+TEST(Monitor, ARouteThatOutgrowsAnUpdateIsReportedAllTheSame) {
+  Scene scene;
+  scene.sim.ce(0).open.four_byte_as = false;
+  scene.sim.start();
+  scene.sim.ce(0).announce(many_prefixes(3), via_ases(std::vector<config::Asn>(1500, 65001)));
+  scene.sim.run_for(1s);
+  ASSERT_EQ(scene.sim.table().routes(), 3);
+  EXPECT_EQ(scene.collector.routes.size(), 3);
+}
+
 }  // namespace
 }  // namespace perch::bgp::testing
