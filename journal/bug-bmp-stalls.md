@@ -1,16 +1,18 @@
-# BMP stalls for good on a narrow core, and a dead collector is "in step"
+# BMP stalled for good on a narrow core, and a dead collector was "in step"
 
-Bug V5. Open.
+Bug V5. Fixed.
 
-**How it showed.** On a 1,500-byte underlay the collector got part of a table, and lowering `core.mtu` did not mend it. With the collector
-cut off, `perch show bmp` said `in_step` a minute later.
+**How it showed.** On a 1,500-byte underlay the collector got part of a table, and lowering `core.mtu` did not mend it.
+With the collector cut off, `perch show bmp` said `in_step` a minute later.
 
-**Cause.** The monitor keeps its connection when the MSS changes, never gives up on one that makes no progress, and ignores unacknowledged
-bytes.
+**Cause.** The monitor kept its connection when the MSS changed, never gave up on one that made no progress, and ignored
+unacknowledged bytes.
 
-**Tried.** No fix has been tried yet.
+**Fix.** It connects again when the MSS falls, or when the collector has answered nothing for 30 s. With bytes
+unacknowledged it is `catching_up`.
 
-**Test.** Expected to fail: `tests/interop/test_bmp_faults.py`: `test_the_collector_is_fed_over_a_narrow_core_once_the_mtu_is_lowered`,
-`test_a_dead_collector_is_not_called_in_step`.
+**Test.** `tests/interop/test_bmp_faults.py`: `test_the_collector_is_fed_over_a_narrow_core_once_the_mtu_is_lowered`,
+`test_a_dead_collector_is_not_called_in_step`. `tests/bgp/monitor_test.cc`:
+`Monitor.GivesUpACollectorThatIsSilentButNotOneThatIsSlow`.
 
-**Until it is fixed.** Set `core.mtu` before `site.bmp`, or remove and add the collector after changing it. Watch the collector itself.
+**Cost.** To lower `core.mtu` makes every sandbox send the collector its table again. The layout of a copy changed.

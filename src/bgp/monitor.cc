@@ -17,23 +17,30 @@ constexpr uint32_t kSendBufferBytes = 64 << 10;
 constexpr Duration kFirstRetry = 1s;
 constexpr uint8_t kMaxDoublings = 5;
 
+// BMP has no hold timer. A collector that is merely slow still answers TCP's probes.
+constexpr Duration kLongestSilence = 30s;
+// The reset must leave before a deleted customer's sandbox goes, as a collector would never notice that.
+constexpr Duration kTimeForLastWords = 5s;
+
 }  // namespace
 
 void Monitor::configure(Time now, const config::Router* config) {
-  wanted_.reset();
+  const auto before = std::exchange(wanted_, std::nullopt);
   if (config != nullptr && config->site.bmp) {
     const config::Collector& collector = *config->site.bmp;
     wanted_ = {{IpAddress::from(config->customer.identity.address.value_or(Ipv4Address{})),
                 IpAddress::from(collector.address), kLocalPort, collector.port},
                tcp::mss_for(Family::ipv4, config->site.core.mtu)};
   }
-  if (wanted_ && wanted_->tuple == tcp_.tuple()) return;
+  // A connection keeps its MSS, and stalls if that no longer fits the path.
+  if (wanted_ && wanted_->tuple == tcp_.tuple() && (!before || wanted_->mss >= before->mss)) return;
   if (greeted_) {
     Buffer message;
     bmp::encode_termination(message);
     tcp_.write(message);
   }
   tcp_.close(now);
+  if (!has_said_all()) give_up_at_ = std::min(give_up_at_, now + kTimeForLastWords);
   forget_what_was_said();
   connect_at_ = now;
   failures_ = 0;
@@ -41,9 +48,16 @@ void Monitor::configure(Time now, const config::Router* config) {
 
 void Monitor::restart(Time now) {
   tcp_ = {};
+  give_up_at_ = kNever;
   forget_what_was_said();
   connect_at_ = now;
   failures_ = 0;
+}
+
+// It was we who were deaf.
+void Monitor::retransmit_now() {
+  tcp_.retransmit_now();
+  if (tcp_.connected()) give_up_at_ = kNever;
 }
 
 void Monitor::forget_what_was_said() {
@@ -56,7 +70,7 @@ void Monitor::forget_what_was_said() {
 
 bool Monitor::on_segment(Time now, const tcp::Segment& segment) {
   if (tcp_.closed() || segment.tuple != tcp_.tuple()) return false;
-  tcp_.on_segment(now, segment);
+  if (tcp_.on_segment(now, segment) == tcp::Verdict::accepted && tcp_.connected()) give_up_at_ = kNever;
   tcp_.consume(tcp_.readable().size());
   if (tcp_.connected() && tcp_.peer_closed()) tcp_.close(now);
   if (tcp_.closed()) connect_at_ = std::max(connect_at_, now + kFirstRetry);
@@ -64,6 +78,7 @@ bool Monitor::on_segment(Time now, const tcp::Segment& segment) {
 }
 
 void Monitor::poll(Time now, Random& random, tcp::SegmentSink& out) {
+  if (now >= give_up_at_ && !has_said_all()) tcp_.abort(out);
   if (awaits_connect() && now >= connect_at_) {
     tcp_ = tcp::Connection::connect(wanted_->tuple, {static_cast<uint32_t>(random.next())},
                                     {wanted_->mss, kReceiveBufferBytes, kSendBufferBytes});
@@ -75,11 +90,12 @@ void Monitor::poll(Time now, Random& random, tcp::SegmentSink& out) {
   if (!tcp_.connected()) forget_what_was_said();
   if (now >= report_at_) unfinished_ = true;
   tcp_.poll(now, out);
+  give_up_at_ = has_said_all() ? kNever : std::min(give_up_at_, now + kLongestSilence);
 }
 
 Time Monitor::next_deadline() const {
   if (awaits_connect()) return connect_at_;
-  return std::min(tcp_.next_deadline(), unfinished_ ? kNever : report_at_);
+  return std::min({tcp_.next_deadline(), unfinished_ ? kNever : report_at_, give_up_at_});
 }
 
 size_t Monitor::memory_bytes() const {
@@ -88,7 +104,7 @@ size_t Monitor::memory_bytes() const {
 
 nlohmann::json Monitor::describe() const {
   const bool connected = greeted_ && tcp_.connected();
-  const char* progress = walk_ || unfinished_ ? "catching_up" : "in_step";
+  const char* progress = walk_ || unfinished_ || !has_said_all() ? "catching_up" : "in_step";
   return {{"state", connected ? progress : "connecting"},
           {"peers", connected ? watches_.size() : 0},
           {"queued_bytes", tcp_.unacknowledged()},

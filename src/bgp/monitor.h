@@ -22,7 +22,7 @@ class Monitor {
   // Each leaves something to send. `config` is null when the sandbox takes its leave.
   void configure(Time now, const config::Router* config);
   void restart(Time now);
-  void retransmit_now() { tcp_.retransmit_now(); }
+  void retransmit_now();
 
   // False if the segment is not of our connection.
   bool on_segment(Time now, const tcp::Segment& segment);
@@ -38,13 +38,14 @@ class Monitor {
   [[nodiscard]] bool has_work() const { return (unfinished_ || walk_) && has_room(); }
 
   [[nodiscard]] bool is_finished() const { return !wanted_ && tcp_.closed(); }
+  [[nodiscard]] bool has_said_all() const { return tcp_.closed() || tcp_.unacknowledged() == 0; }
   [[nodiscard]] size_t memory_bytes() const;
   [[nodiscard]] nlohmann::json describe() const;
 
   template <class Archive>
   void fields(Archive& archive) {
-    archive(wanted_, tcp_, watches_, walk_, connect_at_, report_at_, connections_, overruns_, failures_,
-            greeted_, unfinished_);
+    archive(wanted_, tcp_, watches_, walk_, connect_at_, report_at_, give_up_at_, connections_, overruns_,
+            failures_, greeted_, unfinished_);
     archive.require(!wanted_ || wanted_->tuple.local.family == wanted_->tuple.remote.family);
   }
 
@@ -77,6 +78,7 @@ class Monitor {
   std::optional<routing::PathPosition> walk_;
   Time connect_at_{};
   Time report_at_ = kNever;
+  Time give_up_at_ = kNever;  // on a connection that has bytes queued
   uint32_t connections_ = 0;
   uint32_t overruns_ = 0;
   uint8_t failures_ = 0;  // in a row

@@ -166,7 +166,7 @@ void Speaker::shut_down(Time now) {
 }
 
 bool Speaker::has_taken_leave() const {
-  return !running_ &&
+  return !running_ && (!monitor_ || monitor_->has_said_all()) &&
          std::ranges::all_of(peers_, [](const Peer& peer) { return peer.session().has_said_all(); });
 }
 

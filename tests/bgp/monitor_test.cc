@@ -35,6 +35,8 @@ class Collector : tcp::SegmentSink {
   std::vector<std::pair<Time, Buffer>> segments;
   bool terminated = false;
 
+  [[nodiscard]] bool is_closed() const { return tcp_.closed(); }
+
  private:
   static inline const IpAddress kAddress = ip("100.64.0.9");
 
@@ -209,6 +211,32 @@ TEST(Monitor, ARouteThatOutgrowsAnUpdateIsReportedAllTheSame) {
   scene.sim.run_for(1s);
   ASSERT_EQ(scene.sim.table().routes(), 3);
   EXPECT_EQ(scene.collector.routes.size(), 3);
+}
+
+TEST(Monitor, GivesUpACollectorThatIsSilentButNotOneThatIsSlow) {
+  Scene scene;
+  scene.sim.start();
+  scene.collector.reads = false;
+  for (const Prefix& each : many_prefixes(3000)) scene.announce(scene.sim.ce(0), {&each, 1}, 7);
+  scene.sim.run_for(100s);
+  EXPECT_EQ(scene.status()["state"], "catching_up");
+  scene.collector.silent = true;
+  scene.sim.run_for(32s);
+  EXPECT_EQ(scene.status()["state"], "connecting");
+}
+
+TEST(Monitor, ASandboxThatShutsDownResetsACollectorThatDoesNotRead) {
+  Scene scene;
+  scene.sim.start();
+  scene.collector.reads = false;
+  for (const Prefix& each : many_prefixes(3000)) scene.announce(scene.sim.ce(0), {&each, 1}, 7);
+  scene.sim.run_for(5s);
+  scene.sim.speaker().shut_down(scene.sim.now);
+  scene.sim.run_for(4s);
+  EXPECT_FALSE(scene.sim.speaker().has_taken_leave());
+  scene.sim.run_for(2s);
+  EXPECT_TRUE(scene.sim.speaker().has_taken_leave());
+  EXPECT_TRUE(scene.collector.is_closed());
 }
 
 }  // namespace
