@@ -256,7 +256,11 @@ uint64_t Table::impending_backlog_bytes() const {
 
 bool Table::is_behind(PeerId id) const {
   const Peer& peer = state_->peer(id);
-  return !peer.backlog.empty() || state_->log.end() - peer.out.cursor > kMostUnreadChanges;
+  const uint64_t unread = state_->log.end() - peer.out.cursor;
+  if (peer.backlog.empty()) return unread > kMostUnreadChanges;
+  // A sweep or feed slows the backlog down, and a peer can ask for one at will. It is enough that it is
+  // served.
+  return unread > 0 || !is_sweeping(id);
 }
 
 uint64_t Table::queued_bytes() const {
