@@ -15,6 +15,7 @@ from .machines import Firewall
 
 BFD_PORT = 3784
 SETTLED_S = 3  # for drains to move it
+STALE_AT_LEAST_S = 30
 PATIENCE_S = plan.GUEST_STEP_S + 1
 
 
@@ -47,6 +48,14 @@ class Guest:
         life["forgotten"] = wait_for(self._is_forgotten, LONGEST_OUTAGE_S) and time.time()
         time.sleep(1)
         self._part.diary.write("guest", **life)
+        if time.time() < life["deleting"] + STALE_AT_LEAST_S:
+            self._offer_an_heir()
+
+    def _offer_an_heir(self):
+        """Another PE may still have routes to the guest's address and label, so no other customer may have them yet."""
+        heir = {"name": "heir", "identity": {key: self._identity[key] for key in ("address", "label")}}
+        facts, _ = self._client.ask("POST", "apply?dry_run=true", {"customers": [heir]})
+        self._part.diary.write("attempt", what="an heir has a deleted customer's address", password=False, named=[], **facts)
 
     def _is_at_the_reflectors(self):
         return [f"{self._identity['rd']} 10.1.0.0/24" in self._world.glance_at(name) for name in plan.REFLECTORS]

@@ -48,6 +48,7 @@ class Intruder:
         own, other = (each.name for each in plan.CUSTOMERS[:2])
         customer, operator = {"token": self._customer}, {"token": self._operator}
         broken = {"name": plan.PAIR[1], "static_routes": [{"prefix": "10.0.0.1/8"}]}
+        lax = {"name": "lax", "policies": [{"name": "only-these", "terms": [{"match": {"prefixes": []}, "action": "accept"}]}]}
         return {
             "no token": ("GET", "config", {"token": None}),
             "a made-up token": ("GET", f"customers/{other}", {"token": f"perch_{'0' * 64}"}),
@@ -67,6 +68,7 @@ class Intruder:
             "an admin reads the config": ("GET", "config", {}),
             "an admin takes a backup": ("GET", "backup", {}),
             "an admin poses as a controller": ("GET", "etcd", {}),
+            "a policy has an empty condition": ("POST", "apply?dry_run=true", {"body": {"customers": [lax]}}),
             "half of a document is wrong": ("POST", "apply", {"keys": plan.PAIR[:1], "also": [broken]}),
             "a write is based on an old revision": ("POST", "apply", {"keys": plan.SHARED[:1], "based_on": 1})}
 
