@@ -47,6 +47,7 @@ PAPER = SHARED + PAIR + [BY_COMMAND]
 ON_TRIAL = "on-trial"  # written with changes that await confirmation
 EXPENDABLE = "expendable"  # never read, and written even while writes may be lost with most of the disks
 LATE = "late"  # written with requests that were given up, and arrive after the next
+LONG_GONE = "long-gone"  # deleted at the start
 CONFIRM_WITHIN_S = 1
 ENDINGS = ["lapse", "confirm", "rollback"]
 

@@ -29,6 +29,7 @@ CLOCKS_DIFFER_S = 0.05
 NEWS_S = 3  # until the API shows all that a fault has done
 LOSES_WRITES = {"lose_most_disks", "outlive_the_others", "lose_all_disks"}
 CHANGES_DISKS = {"empty_disk", "old_disk", "empty_a_minority_of_disks", *LOSES_WRITES}
+PARTITIONS = {"partition", "cut_off_the_customer"}
 KILLS = {"kill", "kill_gate_and_shadow", "kill_gate_and_owner", "kill_customers_hosts"}
 
 
@@ -138,17 +139,19 @@ class Excuses:
     def _is_covered(self, customer, harmful, at):
         """Whether the customer was protected against these faults, or against the last once it had got over the others."""
         *earlier, last = sorted({id(fault): fault for fault in harmful}.values(), key=lambda fault: fault["start"])
-        if self._is_one_failure(customer, harmful, at) or not earlier and self._leaves_enough(customer, last):
-            return True
         placements = self._placements[customer]
+        beyond_controllers = [fault for fault in (*earlier, last) if fault["cut"] or set(fault["down"]) - set(self._layout.controllers)]
+        if (self._is_one_failure(customer, harmful, at) or
+                len(beyond_controllers) == 1 and self._leaves_enough(customer, *beyond_controllers)):
+            return True
         machines = placements.members(last["start"], at) | placements.standbys(last["start"], at)
         return (all(fault["start"] + NEWS_S < last["start"] and not hits(fault, machines | set(self._layout.controllers))
                     for fault in earlier) and self._is_one_failure(customer, [last], at))
 
     def _leaves_enough(self, customer, fault):
         """A partition leaves the switch with the gate and a host, or with the standby and both hosts."""
-        seats = fault["what"] == "partition" and self._placements[customer].settled_seats(fault["start"] - API_LAG_S, fault["complete"])
-        return seats and self._was_protected(customer, fault["start"]) and any(
+        seats = fault["what"] in PARTITIONS and self._placements[customer].settled_seats(fault["start"] - API_LAG_S, fault["complete"])
+        return seats and self.has_controllers(fault["start"] - API_LAG_S) and self._was_protected(customer, fault["start"]) and any(
             not hits(fault, {seats[seat] for seat in enough})
             for enough in [("gate", "owner"), ("gate", "shadow"), ("standby", "owner", "shadow")])
 

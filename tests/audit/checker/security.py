@@ -17,6 +17,7 @@ ANSWERS = {
     "an admin reads the config": {200}, "an admin takes a backup": {200}, "an admin poses as a controller": UNKNOWN | HIDDEN,
     "half of a document is wrong": {400}, "a write is based on an old revision": {409}, "a second patch": {409},
     "a policy has an empty condition": {400}, "an heir has a deleted customer's address": {400, 409},
+    "a stale file has a deleted customer": {409},
     "no TLS": set(), "TLS 1.2": set(), "etcd with no certificate": set(), "etcd with a host's certificate": set(),
     "etcd with a controller's certificate": {200}, "metrics": {200}}
 MAY_NAME_CUSTOMERS = {"an admin reads the config", "an admin takes a backup", "half of a document is wrong",

@@ -20,8 +20,13 @@ class Intruder:
         self._identities = {each["name"]: each["identity"]
                             for each in insist(lambda: self._api.get("config", 3), 60, "the config")["customers"]}
         self._socket = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+        self._stale_revision = insist(self._create_and_delete, 60, "a customer to come and go")
         self._losses = 0
         insist(self._make_tokens, 60, "tokens")
+
+    def _create_and_delete(self):
+        status, answer = self._api.ask(self._controller(), "POST", "apply", documents.change(self._layout, [plan.LONG_GONE], 0))
+        return status == 200 and self._api.ask(self._controller(), "DELETE", f"customers/{plan.LONG_GONE}")[0] == 200 and answer["revision"]
 
     def _make_tokens(self):
         made = [self._new_token(role="customer", customer=plan.CUSTOMERS[0].name), self._new_token(role="operator")]
@@ -70,7 +75,8 @@ class Intruder:
             "an admin poses as a controller": ("GET", "etcd", {}),
             "a policy has an empty condition": ("POST", "apply?dry_run=true", {"body": {"customers": [lax]}}),
             "half of a document is wrong": ("POST", "apply", {"keys": plan.PAIR[:1], "also": [broken]}),
-            "a write is based on an old revision": ("POST", "apply", {"keys": plan.SHARED[:1], "based_on": 1})}
+            "a write is based on an old revision": ("POST", "apply", {"keys": plan.SHARED[:1], "based_on": 1}),
+            "a stale file has a deleted customer": ("POST", "apply", {"keys": [plan.LONG_GONE], "based_on": self._stale_revision})}
 
     def _connections(self):
         etcd = {"port": plan.ETCD_PORT, "token": None}

@@ -124,6 +124,9 @@ class Schedule:
             io_nodes = itertools.cycle(layout.io_nodes)
             self.drains = [drain._replace(node=next(io_nodes)) if episode.at + 4 < drain.at < latest_end(episode) - 6 else drain
                            for drain in self.drains]
+        # Faults that must hit several of one customer's seats miss if the machines see it at different points of a move.
+        aimed = [episode.at for episode in self.episodes if episode.name in STORE | LASTING]
+        self.drains = [drain for drain in self.drains if not any(at - 2 * SLOT_S <= drain.at < at for at in aimed)]
 
     def random(self, *purpose):
         return random.Random(f"{self.seed} {purpose}")
