@@ -11,6 +11,6 @@ whether loading had failed.
 action must be a known one, and `PrefixSet` asserts its lengths.
 
 **Test.** `tests/routing/malformed_copy_test.cc`: `MalformedCopy.*`, which needs no sanitizer.
-`tests/routing/corpus/table_copy_fuzz/prefix-longer-than-128`.
+The input that found it is in the corpus of `table_copy_fuzz`.
 
 **Cost.** None known.
