@@ -163,6 +163,7 @@ Time Leader::poll() {
   const Time now = cell.now();
   if (cell.ledger.is_resigning()) return kNever;
   eras.poll();
+  outage_log_.note_first_config();
   if (now >= tick_at_) tick(now);
   if (cell.fleet.warming(now)) return tick_at_;
 

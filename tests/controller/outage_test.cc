@@ -129,6 +129,17 @@ TEST_F(Outage, IsTakenToBeOverdueIfTheWallClockMayHaveStoodStill) {
   EXPECT_GT(excess_s(), 120);
 }
 
+TEST_F(OutageOfANewCustomer, IsNotOverdueIfPowerFailsJustAfterTheSitesFirstConfig) {
+  site.set_etcd_back_to({});
+  site.run_for(200ms);  // between two records
+  site.call("POST", "/v1/apply", {{"site", site_config()}, {"customers", {customer_config("acme", 1)}}});
+  ASSERT_TRUE(site.within(300ms, [&] { return site.served() == 1; }));
+  kill({""});
+  site.run_for(5s);
+  start({""});
+  EXPECT_THAT(excess_s(), is_at_most(7));
+}
+
 TEST_F(OutageOfANewCustomer, BeginsNoEarlierThanItsCreation) {
   kill({"host"});
   site.run_for(2s);

@@ -73,6 +73,12 @@ OutageLog::OutageLog(Cell& cell, const Options& options, const OutagesRecord& st
   }
 }
 
+void OutageLog::note_first_config() {
+  if (cell_.is_blank() || !std::exchange(was_blank_, false)) return;
+  write_at_ = cell_.now();
+  tick();
+}
+
 void OutageLog::tick() {
   const Time now = cell_.now();
   if (now < write_at_) return;

@@ -27,10 +27,14 @@ class OutageLog {
 
   void tick();
 
+  // Call before customers are planned: the record of a blank site would make the first ones overdue.
+  void note_first_config();
+
  private:
   Cell& cell_;
   const Options& options_;
   Time write_at_;
+  bool was_blank_ = cell_.is_blank();
 };
 
 }  // namespace perch::controller
