@@ -1,13 +1,13 @@
 # One flooded frame makes a later move of the gate reset BFD
 
-Bug K13. Open.
+Bug K13. Fixed.
 
 **How it showed.** A minute after one flooded frame the gate moved, the switch took 250 ms to learn, and BFD at 3 x 100 ms fell.
 
 **Cause.** The switch is taken for one that floods, and BFD packets, being identical, are dropped as duplicates.
 
-**Tried.** No fix has been tried yet.
+**Fix.** BFD for the sandbox is never filtered, as a copy of it does no harm. A switch is still taken for one that floods for 150 s after one flooded frame, so other frames that are identical byte for byte can still be dropped in a move during that time, as guarantees.md says of switches that flood.
 
-**Test.** Expected to fail: `tests/sim/once_flooded_switch_test.cc`: `OnceFloodedSwitch.CostsAMoveOfTheGateNoBfdPacket`.
+**Test.** `tests/sim/once_flooded_switch_test.cc`, `OnceFloodedSwitch.CostsAMoveOfTheGateNoBfdPacket`.
 
-**Until it is fixed.** Use 3 x 300 ms behind switches that learn slowly.
+**Cost.** Behind a switch that floods, the sandbox gets BFD packets twice while the old gate relays.

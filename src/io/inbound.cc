@@ -1,6 +1,7 @@
 #include "io/inbound.h"
 
 #include "wire/arp.h"
+#include "wire/bfd.h"
 #include "wire/vxlan.h"
 
 namespace perch::io {
@@ -19,6 +20,14 @@ constexpr Rate kAnnouncementRate{5, 2s};
 
 // By the group bit of its destination.
 bool is_multicast(const wire::Frame& frame) { return (frame.bytes[0] & 1) != 0; }
+
+bool is_bfd_for(const Attachment& attachment, const wire::Frame& frame) {
+  const Circuit* circuit = attachment.find_circuit(frame.port.vni);
+  const auto ethernet = wire::parse_ethernet(frame.bytes);
+  const auto packet = ethernet ? wire::parse_ip(*ethernet) : std::nullopt;
+  return packet && circuit != nullptr && wire::parse_bfd(*packet) &&
+         std::ranges::count(circuit->addresses, packet->destination) != 0;
+}
 
 }  // namespace
 
@@ -142,6 +151,9 @@ void Inbound::on_relayed(Time now, Customer& customer, const wire::Frame& frame,
 bool Inbound::is_duplicate(Time now, const Customer& customer, const wire::Frame& frame, Ipv4Address way) {
   const MacAddress mac = customer.attachment.mac();
   if (is_multicast(frame) || !flooding_.floods(now, frame.port, mac)) return false;
+  // A session's BFD packets are all alike, so a new one would be taken for a copy if the switch learns after
+  // all. A copy does no harm.
+  if (is_bfd_for(customer.attachment, frame)) return false;
   const bool is_copy =
       duplicates_.is_duplicate(now, uint64_t{raw(customer.id)} << 32 | customer.turns, frame, way);
   if (is_copy) flooding_.note(now, frame.port, mac);
