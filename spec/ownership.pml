@@ -7,8 +7,10 @@
  * suspect anyone. A Serve or a segment may arrive late, twice or never, so each stays readable once it has been sent.
  * A follower may have any state that any owner ever wrote.
  *
- * Left out: data packets and stand-ins; config revisions; all failure detection; and the marker, which only makes a
- * change of term lossless. A member may here leave a term whenever it is asked, which includes those moments.
+ * With -DCONFIG=1 there is one change of config, which each host gets late or never.
+ *
+ * Left out: stand-ins; all failure detection; and the marker, which only makes a change of term lossless. A member may
+ * here leave a term whenever it is asked, which includes those moments.
  *
  * -DWEAKEN=n breaks one rule, to show that the checks notice:
  *    1  a gate lets the owner out after it has promoted the shadow
@@ -24,6 +26,12 @@
  *   11  a gate promotes before the expiry that it skipped has run out
  *   12  a gate's LeaveAck leaves out the expiry that it skipped
  *   13  a gate that is gone spares its successor the expiry
+ *   14  hosts that wrote nothing in the oldest listed term are taken to show that nothing was written before it
+ *   15  a shadow speaks for both hosts although it has not been promoted
+ *   16  the veto of an owner that a promotion has deposed still counts
+ *   17  an owner acts on config that its gate has not noted (needs CONFIG)
+ *   18  a gate promotes a shadow that lacks the noted config (needs CONFIG)
+ *   19  a gate starts a term under a host that lacks it (needs CONFIG)
  */
 
 #ifndef TERMS
@@ -43,6 +51,9 @@
 #endif
 #ifndef CRASHES
 #define CRASHES 2
+#endif
+#ifndef CONFIG
+#define CONFIG 0
 #endif
 #ifndef WEAKEN
 #define WEAKEN 0
@@ -88,6 +99,7 @@ typedef Gate {
   byte started; /* the latest term that it started */
   byte mark;
   byte owed;    /* terms whose frames must expire before it lets another host out */
+  bool noted;   /* an owner may have acted on the change of config */
 
   /* TermFencing: the term to start, the earlier one that it is asking about, and what it has learned. */
   byte next, asking, found;
@@ -99,7 +111,8 @@ typedef Host {
   bool gone;
   byte running; /* the epoch at which it serves; 0 if none */
   byte latest;  /* that it has served at */
-  byte wrote
+  byte wrote;
+  bool has_config, has_acted
 };
 
 typedef Epoch {
@@ -107,17 +120,21 @@ typedef Epoch {
   byte mark;
   byte batches;
   byte base;   /* the position that its owner resumed from */
-  bool expired
+  bool expired;
+  bool noted;  /* a Serve has said so of the change of config */
+  bool acts    /* its owner acts on that change */
 };
 
 Term term[SLOTS + 1];
 Gate gate[GATES];
 Host host[HOSTS + 1];
 Epoch epoch[EPOCHS];
-byte terms, commits, seen_serving = 1, writes, crashes;
+byte terms, commits, seen_started = 1, writes, crashes;
 
 byte heard;             /* the latest position that the peers have seen */
 byte heard_from[HOSTS]; /* the latest epoch at which they have heard each host */
+byte changed_at;        /* the first epoch at which a packet has left by the changed config */
+bool is_change_lost;    /* all who knew of that are gone */
 
 hidden byte each, first, back;
 byte walk;
@@ -130,10 +147,11 @@ inline add_term(new_gate, new_owner, new_shadow, standby) {
   term[terms].owner = new_owner;
   term[terms].shadow = new_shadow;
   term[terms].is_standby = standby;
-  term[terms].first_earlier = seen_serving
+  term[terms].first_earlier = seen_started
 }
 
-#define hear_of(h) seen_serving = higher(seen_serving, term_of(host[h].latest))
+/* note_start: a gate or a host reports a term that has started, and the earlier ones are listed no more. */
+#define hear_of(t) seen_started = higher(seen_started, t)
 
 active proctype controllers() {
   byte g, o, s;
@@ -149,7 +167,11 @@ active proctype controllers() {
        select (g : 0 .. GATES - 1);
        select (o : 0 .. HOSTS - 1);
        if :: s = (o + 1) % HOSTS :: HOSTS == 3 -> s = (o + 2) % HOSTS :: s = NONE fi;
-       if :: hear_of(0) :: hear_of(1) :: hear_of(2) :: skip fi;
+       if
+       :: hear_of(term_of(host[0].latest)) :: hear_of(term_of(host[1].latest)) :: hear_of(term_of(host[2].latest))
+       :: hear_of(gate[0].started) :: hear_of(gate[1].started) :: hear_of(gate[GATES - 1].started)
+       :: skip
+       fi;
        add_term(g, o, s, false);
        if
        :: commits <= STANDBYS -> add_term((g + 1) % GATES, o, s, true)
@@ -171,7 +193,9 @@ active proctype controllers() {
 #define is_failover (term[self.next].is_standby && self.asking == self.next - 1)
 #define is_out(h) ((h) == NONE || host[h].gone || has_left(host[h], self.asking))
 #define agrees(m) ((WEAKEN == 8 -> has_left(m, self.asking) : has_consented(m, self.asking)) || (WEAKEN == 9 && m.gone))
-#define serve(e) self.running = e; epoch[self.running].served = true; epoch[self.running].mark = self.mark
+#define serve(e) self.running = e; epoch[self.running].served = true; epoch[self.running].mark = self.mark; \
+  epoch[self.running].noted = self.noted
+#define suits(h) (!self.noted || host[h].has_config)
 #define forget_fencing self.next = 0; self.asking = 0; self.found = 0; self.awaited = 0
 
 /* Time passes for all, so to wait out a term is to wait out the older ones too. */
@@ -210,9 +234,17 @@ active proctype controllers() {
   if \
   :: wrote_here(h) -> self.found = higher(self.found, host[h].wrote); self.awaited = self.awaited | unexpired \
   :: else \
-  fi
+  fi; \
+  self.noted = self.noted || (has_left(host[h], self.asking) && host[h].has_acted)
 #define unexpired (WEAKEN == 4 || (WEAKEN == 13 && old_gate.gone) -> 0 : bit(self.asking))
-#define is_mark_lost (is_mute(asked.shadow) || (is_mute(asked.owner) && !wrote_here(asked.shadow)))
+#define hides_earlier (self.asking > 1 && self.asking == term[self.next].first_earlier && WEAKEN != 14)
+#define is_mark_lost \
+  (is_mute(asked.shadow) || (!wrote_here(asked.shadow) && (is_mute(asked.owner) || (hides_earlier && !wrote_here(asked.owner)))))
+
+/* TermFencing::has_promoted_shadow_left. A promotion is for good, so the term has had one host since. */
+#define has_promoted_shadow_left \
+  (asked.shadow != NONE && has_left(host[asked.shadow], self.asking) && \
+   (epoch_of(host[asked.shadow].wrote) == 2 * self.asking + 1 || WEAKEN == 15))
 
 /* Outbound::let_out, and promise 2: the peers never hear an owner after one that replaced it. They may hear the
    present owner's frames late through its old gate, if those are of the history that it continues. */
@@ -250,17 +282,23 @@ active [GATES] proctype gates() provided (!gate[_pid - 1].gone) {
             self.awaited = self.awaited | (WEAKEN == 12 -> 0 : old_gate.owed)
        :: else
        fi;
+       self.noted = self.noted || old_gate.noted;
        ask_next
      }
   /* ...or all its hosts have. Rule 6: a standby takes only their consent. */
   :: d_step {
        self.asking != 0 &&
-         (is_failover -> agrees(host[asked.owner]) && (asked.shadow == NONE || agrees(host[asked.shadow]))
-                       : old_gate.gone || (is_out(asked.owner) && (WEAKEN == 2 || is_out(asked.shadow))));
+         (is_failover -> agrees(host[asked.owner]) && (asked.shadow == NONE || agrees(host[asked.shadow])) ||
+                           has_promoted_shadow_left && agrees(host[asked.shadow])
+                       : old_gate.gone || has_promoted_shadow_left ||
+                           (is_out(asked.owner) && (WEAKEN == 2 || is_out(asked.shadow))));
        take_evidence(asked.owner);
        take_evidence(asked.shadow);
        if
-       :: is_mark_lost -> self.found = higher(self.found, position(2 * self.next, 0)); self.awaited = self.awaited | unexpired
+       :: is_mark_lost ->
+            self.found = higher(self.found, position(2 * self.next, 0));
+            self.awaited = self.awaited | unexpired;
+            is_change_lost = CONFIG
        :: else
        fi;
        ask_next
@@ -268,7 +306,8 @@ active [GATES] proctype gates() provided (!gate[_pid - 1].gone) {
   /* TermFencing::is_vetoed. Rule 6: a standby term that its parent's gate and one host have vetoed never starts. */
   :: d_step {
        asked.is_standby && (WEAKEN == 7 || has_vetoed(parents_gate, parent)) &&
-         (WEAKEN == 6 || has_vetoed(host[asked.owner], parent) || has_vetoed(host[asked.shadow], parent));
+         (WEAKEN == 6 || has_vetoed(host[asked.shadow], parent) ||
+          has_vetoed(host[asked.owner], parent) && (!epoch[2 * parent + 1].served || WEAKEN == 16));
        ask_next
      }
 
@@ -282,24 +321,42 @@ active [GATES] proctype gates() provided (!gate[_pid - 1].gone) {
        :: is_written(self.found) && host_at(epoch_of(self.found)) == term[self.next].shadow -> first = 2 * self.next + 1
        :: else
        fi;
-       self.owed = self.owed | self.awaited;
        if
-       :: first == 0 -> expire(self.owed); self.owed = 0; first = 2 * self.next
+       :: suits(host_at(higher(first, 2 * self.next))) || WEAKEN == 19 ->
+            self.owed = self.owed | self.awaited;
+            if
+            :: first == 0 -> expire(self.owed); self.owed = 0; first = 2 * self.next
+            :: else
+            fi;
+            self.mark = higher(self.mark, self.found);
+            self.started = self.next;
+            leave_below(self, self.next);
+            serve(first);
+            forget_fencing
        :: else
-       fi;
-       self.mark = higher(self.mark, self.found);
-       self.started = self.next;
-       leave_below(self, self.next);
-       serve(first);
-       forget_fencing
+       fi
      }
   :: d_step { self.owed != 0; expire(self.owed); self.owed = 0 }
 
   /* ActiveTerm::try_to_promote: rule 1. */
   :: d_step {
-       (self.owed == 0 || WEAKEN == 11) && self.running != 0 && self.running % 2 == 0 && host_at(self.running + 1) != NONE;
+       (self.owed == 0 || WEAKEN == 11) && self.running != 0 && self.running % 2 == 0 && host_at(self.running + 1) != NONE &&
+         (suits(host_at(self.running + 1)) || WEAKEN == 18);
        serve(self.running + 1)
      }
+
+#if CONFIG
+  /* GateFsm::on_serve_ack: rule 7. */
+  :: d_step { self.running != 0 && host[host_at(self.running)].has_config; self.noted = true; epoch[self.running].noted = true }
+
+  /* A data packet leaves, and tells the gate nothing. No later owner may forward by the older config. A gate that has
+     been replaced is left to rule 4. */
+  :: d_step {
+       self.running != 0 && epoch[self.running].batches != 0 && !epoch[self.running].expired;
+       assert(epoch[self.running].acts || changed_at == 0 || changed_at > self.running || is_change_lost);
+       changed_at = (changed_at == 0 && epoch[self.running].acts -> self.running : changed_at)
+     }
+#endif
 
   :: let_out(self.running)
 #if WEAKEN == 1
@@ -323,6 +380,10 @@ inline check_resume() {
   assert(e < epoch_of(heard) || walk >= heard)
 }
 
+/* Replica::apply_config: rule 7. */
+#define may_act (host[me].has_config && (epoch[host[me].running].noted || WEAKEN == 17))
+#define act host[me].has_acted = true; epoch[host[me].running].acts = true
+
 #define may_serve(n) \
   ((n) < EPOCHS && epoch[(n) % EPOCHS].served && host_at((n) % EPOCHS) == me && (n) > host[me].latest && \
    !has_left(host[me], term_of(n))) -> e = n
@@ -331,6 +392,10 @@ active [HOSTS] proctype hosts() provided (!host[_pid - 1 - GATES].gone) {
   byte me = _pid - 1 - GATES, e, copy;
   do
   :: d_step { host[me].running != 0 && writes < WRITES; writes++; write }
+#if CONFIG
+  :: host[me].has_config = true
+  :: d_step { host[me].running != 0 && may_act; act }
+#endif
 
   /* HostFsm::on_serve, and Replica::take_over */
   :: atomic {
@@ -356,6 +421,7 @@ active [HOSTS] proctype hosts() provided (!host[_pid - 1 - GATES].gone) {
        leave_below(host[me], term_of(e));
        host[me].running = e;
        host[me].latest = e;
+       if :: may_act -> act :: else fi;
        write;
        e = 0; copy = 0; walk = 0
      }

@@ -5,15 +5,18 @@ import pytest
 
 CHECK = Path(__file__).parents[2] / "spec/check"
 WITH_STANDBY = "-DSTANDBYS=1 -DHOSTS=2 -DWRITES=0"
+WITH_CONFIG = "-DCONFIG=1 -DSTANDBYS=0 -DGATES=2 -DHOSTS=2 -DWRITES=0"
 
 
-@pytest.mark.parametrize("options", ["-DSTANDBYS=0", "-DTERMS=3 -DSTANDBYS=0 -DGATES=2 -DHOSTS=2 -DWRITES=0", WITH_STANDBY])
+@pytest.mark.parametrize("options", ["-DSTANDBYS=0", "-DTERMS=3 -DSTANDBYS=0 -DGATES=2 -DHOSTS=2 -DWRITES=0", WITH_STANDBY,
+                                     WITH_CONFIG, "-DCONFIG=1 -DTERMS=1 -DGATES=2 -DHOSTS=2"])
 def test_the_protocol_keeps_its_promises(options):
     done = subprocess.run([CHECK, *options.split()], capture_output=True, text=True)
     assert done.returncode == 0, done.stdout + done.stderr
 
 
-@pytest.mark.parametrize("weakening", range(1, 14))
+@pytest.mark.parametrize("weakening", range(1, 20))
 def test_every_rule_is_needed(weakening):
-    done = subprocess.run([CHECK, *WITH_STANDBY.split(), f"-DWEAKEN={weakening}"], capture_output=True, text=True)
+    options = WITH_CONFIG if weakening >= 17 else WITH_STANDBY
+    done = subprocess.run([CHECK, *options.split(), f"-DWEAKEN={weakening}"], capture_output=True, text=True)
     assert "assertion violated" in done.stdout, done.stdout + done.stderr
