@@ -26,7 +26,7 @@ void Outbox::open(node::Fabric& fabric, node::Watch gate, CustomerId customer, E
 }
 
 bool Outbox::on_written(Time now, const wire::Provenance& provenance) {
-  // The gate must hear of new config even if no peer does.
+  // New config goes to the shadow at once, and the gate learns of the batch even if no peer does.
   if (std::exchange(written_, provenance).revision != provenance.revision) unwritten_.push({});
   const bool awaited = !unwritten_.all_of(is_bare_ack);
   if (!unwritten_.empty()) held_.push_back({provenance, now, std::exchange(unwritten_, {})});

@@ -60,7 +60,8 @@ void Replica::start_from_config(Time now, const ownership::Serve& serve) {
 }
 
 void Replica::apply_config(Time now) {
-  if (const config::Router* config = holding_.unapplied_config())
+  const config::Router* config = holding_.unapplied_config();
+  if (config != nullptr && fsm_.may_act_on(config->revision))
     holding_.sandbox()->configure(now, *config, outbox_.output());
 }
 

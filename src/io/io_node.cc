@@ -148,8 +148,11 @@ void IoNode::on_signal(Time now, const node::Bundle& bundle, const wire::Record&
   if (bundle.from_host && is_only_for_gates) return fabric().reject(node::Rejection::wrong_role);
   // Frames that were let out before this must really have left before the gate can say that it has.
   outbound_.flush();
+  // A host has nothing to say of a customer that this node was never given.
+  if (!is_only_for_gates && !customers_.contains(record.header.customer)) return;
   Customer& customer = find_or_add(record.header.customer);
-  if (const auto* ack = std::get_if<ownership::LeaveAck>(&*signal))
+  const auto* ack = std::get_if<ownership::LeaveAck>(&*signal);
+  if (ack != nullptr && (!bundle.from_host || customer.gate.is_member(bundle.from->peer(), ack->term)))
     inbound_.on_leave_ack(now, customer, *ack);
   const auto* request = std::get_if<ownership::LeaveRequest>(&*signal);
   if (request != nullptr && customer.gate.epoch() != Epoch{} &&
@@ -181,6 +184,7 @@ void IoNode::assign(Time now, const proto::Assign& order) {
     }
     customer.attachment = Attachment(*config);
     classifier_.add(customer);
+    customer.gate.set_revision(config->revision);
     customer.gate.set_bfd_silence(config::bfd_silence(config->customer));
     update_paths(customer);
   } else if (customer.state == State::dropped) {
@@ -191,6 +195,8 @@ void IoNode::assign(Time now, const proto::Assign& order) {
   customer.term = order.term().SerializeAsString();
   held_.insert(customer.id);
   if (order.captured()) captures_.keep(now, customer);
+  if (order.revision() != 0)
+    customer.gate.limit_revision(Revision{order.revision()}, Time{order.outage_at_ns() * 1ns});
   customer.gate.assign(
       now, term, order.has_outage_ms() ? std::optional<Duration>(order.outage_ms() * 1ms) : std::nullopt);
   attend(now, customer);

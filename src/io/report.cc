@@ -21,6 +21,8 @@ proto::GateReport report_of(const Customer& customer) {
   report.set_assigned_revision(raw(customer.attachment.revision()));
   report.set_failover_us(static_cast<uint32_t>(std::min<Duration>(customer.gate.last_failover(), 1h) / 1us));
   report.set_recovering(customer.gate.is_recovering());
+  report.set_noted_revision(raw(customer.gate.noted_revision()));
+  report.set_awaits_expiry(customer.gate.awaits_expiry());
   report.set_pause_us(static_cast<uint32_t>(customer.gate.last_pause() / 1us));
   for (std::string& node : customer.gate.waiting_for()) report.add_waiting_for(std::move(node));
   return report;

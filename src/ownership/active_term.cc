@@ -7,12 +7,11 @@ namespace perch::ownership {
 
 using enum ActiveTerm::State;
 
-ActiveTerm::ActiveTerm(Time now, SignalPort port, Members members, const Serve& serve, Revision revision)
+ActiveTerm::ActiveTerm(Time now, SignalPort port, Members members, const Serve& serve)
     : port_(port),
       members_(std::move(members)),
       serve_(serve),
-      state_(serve.epoch == members_.epoch ? owner_serves : shadow_promoted),
-      revision_(revision) {
+      state_(serve.epoch == members_.epoch ? owner_serves : shadow_promoted) {
   PERCH_CHECK(members_.host_at(serve.epoch) != nullptr);
   if (serve.outage && *serve.outage > Duration{}) fault_at_ = now - *serve.outage;
 }
@@ -30,6 +29,10 @@ void ActiveTerm::enter(State next) {
 void ActiveTerm::on_serve_ack(const Process& from, const ServeAck& ack) {
   if (!members_.has_host(from.incarnation) || ack.epoch != serve_.epoch) return;
   if (from.incarnation == owner().incarnation) {
+    if (ack.noted < ack.status.assigned) {
+      owner_progress_ = Progress::unanswered;
+      return;
+    }
     if (ack.settled == serve_.settled) owner_progress_ = Progress::answered;
     if (!ack.status.recovering) fault_at_.reset();
     return;
@@ -47,13 +50,17 @@ void ActiveTerm::review_shadow_progress() {
   shadow_progress_ = is_settled ? Progress::answered : Progress::unanswered;
 }
 
-bool ActiveTerm::on_segment(Revision revision, bool is_async) {
+bool ActiveTerm::on_segment(bool is_async) {
   const Replication before = replication_;
   replication_ = is_async ? Replication::async : Replication::sync;
-  if (revision <= revision_) return replication_ != before;
-  revision_ = revision;
+  return replication_ != before;
+}
+
+void ActiveTerm::note_revision(Revision revision) {
+  if (std::exchange(serve_.noted, revision) == revision) return;
+  owner_progress_ = Progress::unanswered;
+  serve_owner_at_ = {};
   if (state_ != shadow_promoted) review_shadow_progress();
-  return true;
 }
 
 void ActiveTerm::call_off(Time now, Attempt attempt) {
@@ -87,9 +94,9 @@ Time ActiveTerm::promotion_due_at(Time now, const PromotionInputs& inputs) const
   const Liveness liveness = port_.liveness(owner());
   if (liveness == Liveness::up || shadow_liveness() != Liveness::up) return kNever;
   // To have no owner for a while is better than to have one that undoes a change of config.
-  if (shadow_status_.assigned < revision_) return kNever;
+  if (shadow_status_.assigned < serve_.noted) return kNever;
   if (liveness >= Liveness::refused) return inputs.not_before;
-  const Duration patience = is_shadow_current() ? inputs.after : kLongDownAfter;
+  const Duration patience = can_shadow_resume() ? inputs.after : kLongDownAfter;
   return std::max(
       {now + patience - port_.observed_silence(owner()), common_silence_.grace_until, inputs.not_before});
 }
@@ -105,7 +112,9 @@ bool ActiveTerm::try_to_promote(Time now, const PromotionInputs& inputs) {
             .settled = inputs.settled,
             .high_water_mark = inputs.high_water_mark,
             .new_gate = serve_.new_gate,
-            .outage = Duration{}};
+            .outage = Duration{},
+            // A shadow that has not replayed the noted config has only the one that it was assigned.
+            .noted = shadow_status_.applied == serve_.noted ? serve_.noted : shadow_status_.assigned};
   owner_progress_ = shadow_progress_ = Progress::unanswered;
   promote_at_ = kNever;
   serve_owner_at_ = serve_shadow_at_ = now;
@@ -113,6 +122,9 @@ bool ActiveTerm::try_to_promote(Time now, const PromotionInputs& inputs) {
 }
 
 Time ActiveTerm::poll(Time now) {
+  // The ServeAck that ends a recovery may be lost, and the next fault would then be dated from this one.
+  if (fault_at_ && now >= serve_owner_at_ + kRepeatSlowly) owner_progress_ = Progress::unanswered;
+  const bool awaits_recovery = fault_at_ && owner_progress_ == Progress::answered;
   const bool should_stand_in =
       port_.liveness(owner()) != Liveness::up && shadow_liveness() == Liveness::up && is_shadow_current();
   if (state_ == owner_serves && should_stand_in) enter(shadow_stands_in);
@@ -120,7 +132,8 @@ Time ActiveTerm::poll(Time now) {
     enter(owner_serves);
     stood_in_until_ = now;
   }
-  return std::min(promote_at_, repeat_serve(now));
+  return std::min(
+      {promote_at_, repeat_serve(now), awaits_recovery ? serve_owner_at_ + kRepeatSlowly : kNever});
 }
 
 Time ActiveTerm::repeat_serve(Time now) {

@@ -24,13 +24,16 @@ class ActiveTerm {
   };
 
   // `serve.epoch` is one of the two epochs of `members`.
-  ActiveTerm(Time now, SignalPort port, Members members, const Serve& serve, Revision revision);
+  ActiveTerm(Time now, SignalPort port, Members members, const Serve& serve);
 
   void on_serve_ack(const Process& from, const ServeAck& ack);
   void on_shadow_left() { shadow_progress_ = Progress::left; }
 
   // Returns whether poll() now has something to do.
-  bool on_segment(Revision revision, bool is_async);
+  bool on_segment(bool is_async);
+
+  // The owner may act on that config, so no host with less may replace it (rule 7).
+  void note_revision(Revision revision);
 
   // Tells the owner that the handovers up to `attempt` are off.
   void call_off(Time now, Attempt attempt);
@@ -45,6 +48,8 @@ class ActiveTerm {
   [[nodiscard]] const Members& members() const { return members_; }
   [[nodiscard]] bool is_new_gate() const { return serve_.new_gate; }
   [[nodiscard]] Epoch epoch() const { return serve_.epoch; }
+
+  [[nodiscard]] Revision noted() const { return serve_.noted; }
 
   // The host that is let out: the shadow, once it has been promoted.
   [[nodiscard]] const Process& owner() const { return *members_.host_at(serve_.epoch); }
@@ -76,11 +81,12 @@ class ActiveTerm {
   void enter(State next);
   [[nodiscard]] Liveness shadow_liveness() const;
   [[nodiscard]] bool shadow_has_config() const {
-    return shadow_status_.in_step && shadow_status_.applied >= revision_;
+    return shadow_status_.in_step && shadow_status_.applied >= serve_.noted;
   }
-  [[nodiscard]] bool is_shadow_current() const {
-    return shadow_has_config() && replication_ == Replication::sync;
+  [[nodiscard]] bool can_shadow_resume() const {
+    return shadow_status_.in_step && replication_ == Replication::sync;
   }
+  [[nodiscard]] bool is_shadow_current() const { return shadow_has_config() && can_shadow_resume(); }
   void review_shadow_progress();
   void track_common_silence(Time now, Duration longest_grace);
   [[nodiscard]] Time promotion_due_at(Time now, const PromotionInputs& inputs) const;
@@ -93,7 +99,6 @@ class ActiveTerm {
   Progress owner_progress_ = Progress::unanswered;   // of owner()
   Progress shadow_progress_ = Progress::unanswered;  // of the term's other host
   Replication replication_ = Replication::sync;
-  Revision revision_{};          // the latest by which the owner has acted
   ReplicaStatus shadow_status_;  // the best that the shadow has reported
   CommonSilence common_silence_;
   std::optional<Time> fault_at_;

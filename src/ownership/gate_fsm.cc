@@ -34,7 +34,7 @@ void GateFsm::assign(Time now, const Term& term, std::optional<Duration> outage)
   const bool is_new = epoch > latest_term();
   latest_ = term;
   // The leader forgets a term only when a later one has started.
-  note_successor(term.earlier.empty() ? epoch : term.earlier.front().epoch);
+  note_successor(term.oldest().epoch);
   if (!is_new) return;
 
   if (state_ == handing_over) call_off(now);
@@ -72,18 +72,39 @@ void GateFsm::on_signal(Time now, const Process& from, const Signal& signal) {
                  [&](const CaughtUp& caught_up) {
                    if (handover_) handover_->on_caught_up(from, caught_up);
                  },
-                 [&](const ServeAck& ack) {
-                   if (active_) active_->on_serve_ack(from, ack);
-                 },
+                 [&](const ServeAck& ack) { on_serve_ack(now, from, ack); },
                  [](const auto& /*for hosts*/) {},
              },
              signal);
+}
+
+// Rule 7: the owner acts on new config only once a Serve has noted it. During a handover it must wait, as the
+// next owner has been judged already.
+void GateFsm::on_serve_ack(Time now, const Process& from, const ServeAck& ack) {
+  if (!active_) return;
+  if (state_ == active && from.incarnation == active_->owner().incarnation && ack.epoch == active_->epoch())
+    raise_revision(now, ack.status.assigned);
+  active_->on_serve_ack(from, ack);
+}
+
+void GateFsm::raise_revision(Time now, Revision revision) {
+  if (revision <= revision_) return;
+  revision_ = revision;
+  revision_raised_at_ = now;
+  if (active_) active_->note_revision(revision_);
+}
+
+void GateFsm::limit_revision(Revision revision, Time time) {
+  if (revision >= revision_ || time < revision_raised_at_) return;
+  revision_ = revision;
+  if (active_) active_->note_revision(revision_);
 }
 
 Time GateFsm::poll(Time now, bool can_hold) {
   if (active_ && active_->try_to_promote(now, {promote_after_, inheritance_.expires_at,
                                                inheritance_.high_water_mark, attempt_})) {
     last_failover_ = active_->outage(now);
+    raise_revision(now, active_->noted());
     handover_.reset();
     if (state_ == handing_over) enter(active);
   }
@@ -101,6 +122,8 @@ Time GateFsm::poll(Time now, bool can_hold) {
   }
 
   poll_at_ = active_ ? std::min(active_->poll(now), report_lost_paths(now)) : kNever;
+  awaits_expiry_ = active_ && now < inheritance_.expires_at;
+  if (awaits_expiry_) poll_at_ = std::min(poll_at_, inheritance_.expires_at);
   if (state_ == left) poll_at_ = left_at_ + kLongestRelay;
   if (state_ == idle) poll_at_ = relay_ends_at_;
   const auto is_wanted = [now](const std::optional<PendingTerm>& term) {
@@ -135,9 +158,11 @@ Steering GateFsm::steering() const {
 bool GateFsm::lets_segment_out(Incarnation sender, Epoch epoch, const wire::Provenance& provenance,
                                bool is_async) {
   if (!lets_out(sender, epoch) || epoch != active_->epoch()) return false;
+  if (provenance.position.epoch > epoch) return false;  // no later owner could reach such a mark
   inheritance_.high_water_mark = std::max(inheritance_.high_water_mark, provenance.position);
-  revision_ = std::max(revision_, provenance.revision);
-  if (active_->on_segment(provenance.revision, is_async)) poll_at_ = Time{};
+  const bool is_news = provenance.revision > revision_;
+  raise_revision(revision_raised_at_, provenance.revision);
+  if (active_->on_segment(is_async) || is_news) poll_at_ = Time{};
   return true;
 }
 
@@ -167,6 +192,12 @@ void GateFsm::for_each_peer(Time now, absl::FunctionRef<void(const Process&)> vi
 std::optional<Process> GateFsm::other_gate_of(Epoch term) const {
   const std::optional<Members> members = latest_ ? latest_->resolve(term) : std::nullopt;
   return members && !port_.is_self(members->gate) ? std::optional(members->gate) : std::nullopt;
+}
+
+bool GateFsm::is_member(const Process& process, Epoch term) const {
+  if (active_ && active_->members().epoch == term) return active_->members().has_member(process.incarnation);
+  const std::optional<Members> members = latest_ ? latest_->resolve(term) : std::nullopt;
+  return members && members->has_member(process.incarnation);
 }
 
 std::vector<std::string> GateFsm::waiting_for() const {

@@ -45,6 +45,13 @@ class GateFsm {
 
   // The silence that the customer's fastest BFD session allows.
   void set_bfd_silence(Duration silence) { promote_after_ = promote_after(silence); }
+  // Of the config that this node runs.
+  void set_revision(Revision revision) { own_revision_ = revision; }
+
+  // The leader had assigned nothing later than `revision` when this node's clock read `time`. So whoever
+  // spoke of a later one before then was lying.
+  void limit_revision(Revision revision, Time time);
+
   void set_paths(SwitchPaths paths) { paths_ = std::move(paths); }
 
   // Leaves every term below `started`. False, with nothing changed, if this gate has a later one.
@@ -85,6 +92,9 @@ class GateFsm {
   [[nodiscard]] State state() const { return state_; }
   [[nodiscard]] Epoch epoch() const { return active_ ? active_->epoch() : Epoch{}; }
   [[nodiscard]] Epoch latest_term() const { return latest_ ? latest_->members.epoch : Epoch{}; }
+  [[nodiscard]] Revision noted_revision() const { return revision_; }
+  [[nodiscard]] bool is_member(const Process& process, Epoch term) const;
+  [[nodiscard]] bool awaits_expiry() const { return awaits_expiry_; }
   [[nodiscard]] std::optional<Process> other_gate_of(Epoch term) const;
   [[nodiscard]] bool has_live_host() const { return active_ && !active_->all_hosts_are(Liveness::refused); }
   [[nodiscard]] bool is_awaiting_term() const { return pending_.has_value(); }
@@ -111,6 +121,8 @@ class GateFsm {
   void enter(State next);
   // Some gate has left in favour of `term`. Returns whether that is news.
   bool note_successor(Epoch term) { return term > std::exchange(successor_, std::max(successor_, term)); }
+  void raise_revision(Time now, Revision revision);
+  void on_serve_ack(Time now, const Process& from, const ServeAck& ack);
   void on_ready(Time now, const Process& from, const Ready& ready);
   void on_standby_check(Time now, const Process& from, const StandbyCheck& check);
   void on_leave_request(Time now, const Process& from, const LeaveRequest& request);
@@ -142,7 +154,7 @@ class GateFsm {
   std::optional<ActiveTerm> active_;  // in the states `active` and `handing_over`
   std::optional<Handover> handover_;  // in `handing_over`
   Inheritance inheritance_;           // that the latest term which this gate started will hand down
-  Revision revision_{};               // the latest config by which an owner has acted
+  Revision revision_{};               // the latest config by which an owner may have acted (rule 7)
   Time poll_at_ = kNever;
 
   SignalPort port_;
@@ -164,6 +176,10 @@ class GateFsm {
   Time held_since_{};
   Time left_at_{};
   Attempt attempt_{};
+
+  Time revision_raised_at_{};
+  Revision own_revision_{};
+  bool awaits_expiry_ = false;  // it runs a term, and may not yet promote (rule 4)
 
   Duration promote_after_ = kDownAfter;
   SwitchPaths paths_;

@@ -35,9 +35,11 @@ void GateFsm::on_leave_request(Time now, const Process& from, const LeaveRequest
 }
 
 void GateFsm::on_leave_ack(Time now, const Process& from, const LeaveAck& ack) {
-  revision_ = std::max(revision_, ack.revision);
-  if (pending_) pending_->on_leave_ack(now, from, ack);
-  if (failover_) failover_->on_leave_ack(now, from, ack);
+  // A term that is being fenced may be one that the leader no longer lists.
+  const bool is_for_latest = pending_ && pending_->on_leave_ack(now, from, ack);
+  const bool is_for_failover = failover_ && failover_->on_leave_ack(now, from, ack);
+  if (is_for_latest || is_for_failover) raise_revision(now, ack.revision);
+  if (!is_member(from, ack.term)) return;
   // This gate has left for a later term, but its owner had left for the standby, which now has the customer.
   const Members* parent = state_ == State::left ? latest_->find_parent(ack.successor) : nullptr;
   if (parent != nullptr && parent->epoch == started_ && ack.term == started_ && ack.holder != Incarnation{} &&
@@ -54,8 +56,10 @@ void GateFsm::on_leave_ack(Time now, const Process& from, const LeaveAck& ack) {
 
 void GateFsm::on_stopped(Time now, const Process& from, const Stopped& stopped) {
   if (handover_) handover_->on_stopped(from, stopped);
-  if (state_ == State::left && inheritance_.handed_over && stopped.attempt == attempt_)
+  if (state_ == State::left && inheritance_.handed_over && stopped.attempt == attempt_ &&
+      is_member(from, started_)) {
     tell_owner_of_leaving(now, from);
+  }
 }
 
 Time GateFsm::report_lost_paths(Time now) {
@@ -65,7 +69,7 @@ Time GateFsm::report_lost_paths(Time now) {
     // The first ones may be spent on an exchange of keys.
     const bool is_heard = port_.liveness(*members.standby) != Liveness::doubted;
     report_paths_at_ = now + (is_heard ? kRepeat : port_.stretched(kRepeatUrgent));
-    port_.send(*members.standby, StandbyCheck{members.epoch, paths_});
+    port_.send(*members.standby, StandbyCheck{members.epoch, paths_, revision_});
   }
   return report_paths_at_;
 }

@@ -24,8 +24,9 @@ PendingTerm* GateFsm::prepare_failover(Epoch term) {
 }
 
 void GateFsm::on_ready(Time now, const Process& from, const Ready& ready) {
+  const bool is_host = latest_ && latest_->has_host(from.incarnation);
   const bool is_latest = pending_ && ready.term == pending_->members().epoch;
-  if (PendingTerm* term = is_latest ? &*pending_ : prepare_failover(ready.term))
+  if (PendingTerm* term = is_latest ? &*pending_ : is_host ? prepare_failover(ready.term) : nullptr)
     term->on_ready(now, from, ready);
 }
 
@@ -37,14 +38,19 @@ void GateFsm::on_standby_check(Time now, const Process& from, const StandbyCheck
   }
   port_.send(from, Ready{term->epoch});
   if (!paths_.are_better_than(check.paths)) return;
-  if (PendingTerm* failover = prepare_failover(next_term(term->epoch))) failover->on_gate_wants_to_leave(now);
+  if (PendingTerm* failover = prepare_failover(next_term(term->epoch)))
+    failover->on_gate_wants_to_leave(now, check.noted);
 }
 
 void GateFsm::try_to_start(Time now, std::optional<PendingTerm>& pending) {
   if (pending && !may_start(pending->members())) pending.reset();
   if (!pending) return;
-  if (const auto epoch = pending->poll(now, revision_, paths_))
-    start(now, pending->members(), *epoch, pending->inheritance());
+  const auto epoch = pending->poll(now, {revision_, own_revision_, active_.has_value()}, paths_);
+  if (!epoch) return;
+  // Any host but the holder may have nothing but the config that it was assigned.
+  const Process& owner = *pending->members().host_at(*epoch);
+  if (owner.incarnation != pending->inheritance().holder) raise_revision(now, pending->assigned_to(owner));
+  start(now, pending->members(), *epoch, pending->inheritance());
 }
 
 void GateFsm::start(Time now, Members members, Epoch epoch, Inheritance inherited) {
@@ -57,7 +63,8 @@ void GateFsm::start(Time now, Members members, Epoch epoch, Inheritance inherite
               .settled = attempt_,
               .high_water_mark = std::max(inheritance_.high_water_mark, inherited.high_water_mark),
               .handed_over = inherited.handed_over && inherited.holder == owner,
-              .new_gate = !was_gate};
+              .new_gate = !was_gate,
+              .noted = revision_};
 
   // A standby term was assigned long ago, so only its parent's members know when the fault was.
   const bool is_failover = latest_->find_parent(members.epoch) != nullptr;
@@ -77,7 +84,7 @@ void GateFsm::start(Time now, Members members, Epoch epoch, Inheritance inherite
   started_ = members.epoch;
   left_.leave_below(started_);
   retries_ = {};
-  active_.emplace(now, port_, std::move(members), serve, revision_);
+  active_.emplace(now, port_, std::move(members), serve);
   enter(State::active);
   failover_.reset();
   prepare_latest();

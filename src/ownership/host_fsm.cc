@@ -87,6 +87,12 @@ void HostFsm::on_serve(Time now, const Process& from, const Serve& serve) {
   if (serve.epoch < epoch_ || term->host_at(serve.epoch) == nullptr) return;
 
   const Process owner = *term->host_at(serve.epoch);
+  // Rule 7: a host that has no replica at the noted config would start with the one that it was assigned.
+  const ReplicaStatus status = replica_->status();
+  if (port_.is_self(owner) && serve.epoch > epoch_ && status.applied != serve.noted &&
+      status.assigned > serve.noted)
+    return port_.send(from, ServeAck{serve.epoch, serve.settled, status, serve.noted});
+
   const bool continues = port_.is_self(owner) && (serve.epoch == epoch_ || state_ == stopped);
   if (!continues) step_down(now);
   if (!current_ || current_->epoch != term->epoch) {
@@ -97,6 +103,7 @@ void HostFsm::on_serve(Time now, const Process& from, const Serve& serve) {
   }
   settled_ = std::max(settled_, serve.settled);
   high_water_mark_ = serve.high_water_mark;
+  noted_ = serve.noted;
   reported_.reset();
 
   if (!port_.is_self(owner)) return learn_of_owner(now, serve.epoch, owner);
@@ -139,9 +146,9 @@ Time HostFsm::poll(Time now) {
   const ReplicaStatus status = replica_->status();
   if (state_ == deposed && !port_.is_self(owner_) && status.in_step) enter(following);
   check_old_gate(now);
-  report_status(status);
+  const Time status_at = report_status(now, status);
   const Ready ready{.in_step = status.in_step, .assigned = status.assigned, .served = wrote_.position.epoch};
-  return std::min({report_stop(now), ask_for_latest(now, ready), ask_for_failover(now, ready)});
+  return std::min({status_at, report_stop(now), ask_for_latest(now, ready), ask_for_failover(now, ready)});
 }
 
 // The owner's last segments wait for the shadow like any others, as the handover may yet be called off.
@@ -157,13 +164,18 @@ Time HostFsm::report_stop(Time now) {
 
 // A shadow follows a new epoch only once the owner has answered it. If it has reached the gate's mark it can
 // take over without that answer, as it must if the owner fails just as the term starts.
-void HostFsm::report_status(ReplicaStatus status) {
+Time HostFsm::report_status(Time now, ReplicaStatus status) {
   const bool has_reached_mark = replica_->has_reached(high_water_mark_);
-  if (reported_ == std::pair(status, has_reached_mark)) return;
-  reported_ = {status, has_reached_mark};
-  status.in_step |= has_reached_mark;
-  repeat_ready_at_ = {};
-  if (current_ && is_in(*current_)) port_.send(current_->gate, ServeAck{epoch_, settled_, status});
+  const std::pair report(status, has_reached_mark);
+  const bool is_news = std::exchange(reported_, report) != report;
+  const bool awaits_gate = state_ == serving && !may_act_on(status.assigned);
+  if (is_news) repeat_ready_at_ = {};
+  if (is_news || (awaits_gate && now >= repeat_status_at_)) {
+    repeat_status_at_ = now + kRepeat;
+    status.in_step |= has_reached_mark;
+    if (current_ && is_in(*current_)) port_.send(current_->gate, ServeAck{epoch_, settled_, status, noted_});
+  }
+  return awaits_gate ? repeat_status_at_ : kNever;
 }
 
 Time HostFsm::ask_for_latest(Time now, Ready ready) {

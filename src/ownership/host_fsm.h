@@ -89,8 +89,10 @@ class HostFsm {
   // While it is the owner.
   [[nodiscard]] const Process& gate() const { return current_->gate; }
   [[nodiscard]] Incarnation shadow() const;
+  [[nodiscard]] bool may_act_on(Revision revision) const { return revision <= noted_; }  // rule 7
 
   [[nodiscard]] Epoch latest_term() const { return latest_ ? latest_->members.epoch : Epoch{}; }
+  [[nodiscard]] bool shares_term_with(Incarnation host) const { return latest_ && latest_->has_host(host); }
   [[nodiscard]] bool has_left_latest_term() const { return latest_ && left_.contains(latest_term()); }
 
   // Visits every I/O node whose liveness matters now, some more than once.
@@ -125,7 +127,7 @@ class HostFsm {
   void check_old_gate(Time now);
 
   Time report_stop(Time now);
-  void report_status(ReplicaStatus status);
+  Time report_status(Time now, ReplicaStatus status);
   Time ask_for_latest(Time now, Ready ready);
 
   [[nodiscard]] std::optional<Members> resolve(Epoch epoch) const;
@@ -145,6 +147,7 @@ class HostFsm {
   Incarnation marker_for_{};                                // the next owner, for that marker
   Attempt settled_{};                                       // by the gate of the current term
   Position high_water_mark_;                                // in its last Serve
+  Revision noted_{};                                        // likewise
   std::optional<std::pair<ReplicaStatus, bool>> reported_;  // to it since, and whether that mark was reached
 
   LeftTerms left_;
@@ -155,6 +158,7 @@ class HostFsm {
 
   // When each signal is to be repeated.
   Time repeat_stopped_at_{};
+  Time repeat_status_at_{};
   Time repeat_ready_at_{};
   Time repeat_failover_at_{};
   Time failover_wanted_since_ = kNever;

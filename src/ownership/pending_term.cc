@@ -27,17 +27,24 @@ void PendingTerm::on_ready(Time now, const Process& from, const Ready& ready) {
   ready_[from.incarnation] = ready;
   assigned_[from.incarnation] = ready.assigned;
   const bool is_owner = from.incarnation == members_.owner.incarnation;
-  if (is_owner || kind_ == Kind::standby) wanted_until_ = now + kWantedFor;
+  if (is_owner || kind_ == Kind::standby) note_wanted(now);
 }
 
-void PendingTerm::on_leave_ack(Time now, const Process& from, const LeaveAck& ack) {
+void PendingTerm::note_wanted(Time now) {
+  if (!is_wanted(now)) wanted_since_ = now;
+  wanted_until_ = now + kWantedFor;
+}
+
+bool PendingTerm::on_leave_ack(Time now, const Process& from, const LeaveAck& ack) {
   if (members_.has_host(from.incarnation))
     assigned_[from.incarnation] = std::max(assigned_to(from), ack.assigned);
-  fencing_.on_leave_ack(now, from, ack);
+  return fencing_.on_leave_ack(now, from, ack);
 }
 
-void PendingTerm::on_gate_wants_to_leave(Time now) {
-  wanted_until_ = gate_wants_to_leave_until_ = now + kWantedFor;
+void PendingTerm::on_gate_wants_to_leave(Time now, Revision noted) {
+  note_wanted(now);
+  gate_wants_to_leave_until_ = wanted_until_;
+  noted_by_gate_ = noted;
 }
 
 const Ready* PendingTerm::ready_of(const Process& member) const {
@@ -52,6 +59,11 @@ bool PendingTerm::is_ready_or_down(const std::optional<Process>& member) const {
 Revision PendingTerm::assigned_to(const Process& host) const {
   const auto found = assigned_.find(host.incarnation);
   return found == assigned_.end() ? Revision{} : found->second;
+}
+
+bool PendingTerm::lacks_config(const Revisions& revisions) const {
+  const auto has_more = [&](const auto& entry) { return entry.second > revisions.own; };
+  return !revisions.is_in_use && (noted_by_gate_ > revisions.own || std::ranges::any_of(assigned_, has_more));
 }
 
 TermFencing::Approach PendingTerm::approach(Time now) const {
@@ -78,26 +90,39 @@ void PendingTerm::check_standby(Time now) {
   port_.send(*members_.standby, StandbyCheck{members_.epoch});
 }
 
-std::optional<Epoch> PendingTerm::poll(Time now, Revision revision, const SwitchPaths& paths) {
+std::optional<Epoch> PendingTerm::poll(Time now, const Revisions& revisions, const SwitchPaths& paths) {
   if (!is_wanted(now)) return std::nullopt;
   // No working term is given up for an owner that this gate cannot reach.
   const bool reaches_owner = port_.liveness(members_.owner) == Liveness::up;
   if (kind_ == Kind::committed && !reaches_owner && !fencing_.is_committed()) return std::nullopt;
+  // A gate with old config would undo a change. It is better than no gate, but never than one that works.
+  const bool is_stale = lacks_config(revisions) && !fencing_.has_begun();
+  if (is_stale && now < wanted_since_ + kStaleGateWait) return std::nullopt;
   check_standby(now);
   TermFencing::Approach how = approach(now);
+  if (kind_ == Kind::committed && lacks_config(revisions)) how.in_step = false;
+  for (const auto& [host, ready] : ready_) how.served = std::max(how.served, ready.served);
   if (!paths.lost.empty()) how.paths = paths;
-  return fencing_.poll(now, how) ? first_epoch(now, revision) : std::nullopt;
+  return fencing_.poll(now, how) ? first_epoch(now, revisions) : std::nullopt;
 }
 
 // Rule 4: the host that holds the journal goes on at once, as the old gate's late frames can only be its own.
 // That host is the shadow if the old gate had promoted it. Any other host waits until those frames have
 // expired.
-std::optional<Epoch> PendingTerm::first_epoch(Time now, Revision revision) const {
+std::optional<Epoch> PendingTerm::first_epoch(Time now, const Revisions& revisions) const {
   const Inheritance& inherited = inheritance();
+  // Rule 7. If nobody can say what the last owner did, it may have acted on the config that this gate has.
+  const Revision revision =
+      inherited.holder == Incarnation{} ? std::max(revisions.noted, revisions.own) : revisions.noted;
+  // The holder need not have said anything yet, if the old gate has handed over by itself.
+  const auto may_go_on = [&](const Process& host) {
+    return host.incarnation == inherited.holder &&
+           (!assigned_.contains(host.incarnation) || assigned_to(host) >= revision);
+  };
   const auto& shadow = members_.shadow;
-  if (shadow && shadow->incarnation == inherited.holder && port_.liveness(*shadow) == Liveness::up)
+  if (shadow && may_go_on(*shadow) && port_.liveness(*shadow) == Liveness::up)
     return promoted(members_.epoch);
-  if (members_.owner.incarnation == inherited.holder) return members_.epoch;
+  if (may_go_on(members_.owner)) return members_.epoch;
   if (now < inherited.expires_at || assigned_to(members_.owner) < revision) return std::nullopt;
   return members_.epoch;
 }

@@ -12,19 +12,28 @@ class PendingTerm {
   PendingTerm(SignalPort port, const Term& terms, Members members, Epoch started);
 
   void on_ready(Time now, const Process& from, const Ready& ready);
-  void on_leave_ack(Time now, const Process& from, const LeaveAck& ack);
+  // As in TermFencing.
+  bool on_leave_ack(Time now, const Process& from, const LeaveAck& ack);
 
   // For a standby term: the parent's gate has the worse paths to the switches.
-  void on_gate_wants_to_leave(Time now);
+  void on_gate_wants_to_leave(Time now, Revision noted);
 
   // The gate pursues a term only while a member keeps asking for it, or once there is no way back.
   [[nodiscard]] bool is_wanted(Time now) const { return now < wanted_until_ || fencing_.is_committed(); }
 
-  // The epoch at which the term may start now, if it may. No owner may have less config than `revision`.
-  std::optional<Epoch> poll(Time now, Revision revision, const SwitchPaths& paths);
+  // What the gate knows of the customer's config.
+  struct Revisions {
+    Revision noted{};  // no owner may have less (rule 7)
+    Revision own{};
+    bool is_in_use = false;  // it is the customer's gate already
+  };
+
+  // The epoch at which the term may start now, if it may.
+  std::optional<Epoch> poll(Time now, const Revisions& revisions, const SwitchPaths& paths);
 
   [[nodiscard]] const Members& members() const { return members_; }
   [[nodiscard]] const Inheritance& inheritance() const { return fencing_.inheritance(); }
+  [[nodiscard]] Revision assigned_to(const Process& host) const;
   [[nodiscard]] std::vector<std::string> waiting_for() const;
 
  private:
@@ -32,10 +41,11 @@ class PendingTerm {
 
   [[nodiscard]] const Ready* ready_of(const Process& member) const;
   [[nodiscard]] bool is_ready_or_down(const std::optional<Process>& member) const;
-  [[nodiscard]] Revision assigned_to(const Process& host) const;
   [[nodiscard]] TermFencing::Approach approach(Time now) const;
+  void note_wanted(Time now);
+  [[nodiscard]] bool lacks_config(const Revisions& revisions) const;
   void check_standby(Time now);
-  [[nodiscard]] std::optional<Epoch> first_epoch(Time now, Revision revision) const;
+  [[nodiscard]] std::optional<Epoch> first_epoch(Time now, const Revisions& revisions) const;
 
   SignalPort port_;
   Members members_;
@@ -44,6 +54,8 @@ class PendingTerm {
   TermFencing fencing_;
   std::map<Incarnation, Ready> ready_;
   std::map<Incarnation, Revision> assigned_;
+  Revision noted_by_gate_{};  // of the parent
+  Time wanted_since_{};
   Time wanted_until_{};
   Time gate_wants_to_leave_until_{};
   Time check_standby_at_{};

@@ -94,6 +94,7 @@ struct Serve {
   bool handed_over = false;
   bool new_gate = false;
   std::optional<Duration> outage;  // nothing if the customer has never been served
+  Revision noted{};                // the owner may act on config up to this one (rule 7)
 };
 
 // What a host's replica is good for.
@@ -106,11 +107,13 @@ struct ReplicaStatus {
   bool operator==(const ReplicaStatus&) const = default;
 };
 
-// Host to gate, for a Serve and whenever the status of its replica changes.
+// Host to gate, for a Serve and whenever the status of its replica changes. An owner repeats it while it has
+// config that the gate has not noted.
 struct ServeAck {
   Epoch epoch{};
   Attempt settled{};
   ReplicaStatus status;
+  Revision noted{};  // by the last Serve
 };
 
 // The gate of `term` to its standby, which answers with Ready if it holds that term. A standby that has the
@@ -118,6 +121,7 @@ struct ServeAck {
 struct StandbyCheck {
   Epoch term{};
   SwitchPaths paths;
+  Revision noted{};
 };
 
 using Signal =

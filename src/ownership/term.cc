@@ -40,6 +40,11 @@ std::optional<Members> Term::resolve(Epoch epoch) const {
   return std::nullopt;
 }
 
+bool Term::has_host(Incarnation host) const {
+  return members.has_host(host) ||
+         std::ranges::any_of(earlier, [host](const Members& term) { return term.has_host(host); });
+}
+
 bool Term::adopt_standby_term(Epoch epoch) {
   const Members* parent = find_parent(epoch);
   if (parent == nullptr || find(epoch) != nullptr) return false;

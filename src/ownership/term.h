@@ -47,6 +47,11 @@ struct Members {
     return owner.incarnation == host || (shadow && shadow->incarnation == host);
   }
 
+  // As the gate or a host. The standby acts only in the standby term.
+  [[nodiscard]] bool has_member(Incarnation process) const {
+    return gate.incarnation == process || has_host(process);
+  }
+
   // The host to which `e` belongs, if it is one of this term's two epochs.
   [[nodiscard]] const Process* host_at(Epoch e) const {
     if (e == epoch) return &owner;
@@ -70,7 +75,7 @@ struct Term {
   Members members;
 
   // The terms that must be dead before this one starts, oldest first. The controller forgets them once it has
-  // seen a host serve in this one.
+  // seen a host serve in a later one, or has seen a later one start under a host that is now gone.
   std::vector<Members> earlier;
 
   // The term, this or an earlier one, that holds `epoch`.
@@ -85,6 +90,11 @@ struct Term {
   // Lists the standby term that holds `epoch` as a term of its own, now that it has started. False if there
   // is no such term, or if it is listed already.
   bool adopt_standby_term(Epoch epoch);
+
+  [[nodiscard]] const Members& oldest() const { return earlier.empty() ? members : earlier.front(); }
+
+  // In this term or an earlier one.
+  [[nodiscard]] bool has_host(Incarnation host) const;
 
   void for_each_term(auto visit) const {
     for (const Members& each : earlier) visit(each);

@@ -5,9 +5,6 @@
 namespace perch::ownership {
 namespace {
 
-bool all_hosts(const Members& term, auto test) {
-  return test(term.owner) && (!term.shadow || test(*term.shadow));
-}
 bool any_host(const Members& term, auto test) {
   return test(term.owner) || (term.shadow && test(*term.shadow));
 }
@@ -16,6 +13,7 @@ bool any_host(const Members& term, auto test) {
 
 TermFencing::TermFencing(SignalPort port, const Term& terms, Epoch next, Epoch started)
     : port_(port), next_(next) {
+  if (terms.oldest().epoch > std::max(started, kFirstEpoch)) oldest_ = terms.oldest().epoch;
   const auto is_earlier = [&](Epoch term) { return started <= term && term < next; };
   terms.for_each_term([&](const Members& term) {
     if (is_earlier(term.epoch)) remaining_.push_back({term});
@@ -26,20 +24,20 @@ TermFencing::TermFencing(SignalPort port, const Term& terms, Epoch next, Epoch s
   });
 }
 
-void TermFencing::on_leave_ack(Time now, const Process& from, const LeaveAck& ack) {
+bool TermFencing::on_leave_ack(Time now, const Process& from, const LeaveAck& ack) {
   const auto is_member = [&](const Earlier& each) {
-    const Members& term = each.members;
-    return term.epoch == ack.term &&
-           (term.gate.incarnation == from.incarnation || term.has_host(from.incarnation));
+    return each.members.epoch == ack.term && each.members.has_member(from.incarnation);
   };
   const auto term = std::ranges::find_if(remaining_, is_member);
-  if (term == remaining_.end()) return;
+  // A mark that is not below this term is false, or comes of a later term, and then this one is dead.
+  if (term == remaining_.end() || ack.high_water_mark.epoch >= next_) return false;
   const Answer answer{ack, now + std::clamp(ack.unexpired, Duration{}, kExpiryWait),
                       now - std::clamp<Duration>(ack.outage, {}, 24h)};
-  if (!answers_.try_emplace({ack.term, from.incarnation}, answer).second) return;
+  if (!answers_.try_emplace({ack.term, from.incarnation}, answer).second) return false;
   ask_at_ = now;
   // An owner that has handed over speaks for its gate too, whose own answer a cut link may keep from us.
   if (ack.handed_over) answers_.try_emplace({ack.term, term->members.gate.incarnation}, answer);
+  return true;
 }
 
 bool TermFencing::poll(Time now, const Approach& approach) {
@@ -66,6 +64,11 @@ bool TermFencing::is_committed() const {
   });
 }
 
+bool TermFencing::has_begun() const {
+  return std::ranges::any_of(answers_,
+                             [this](const auto& entry) { return entry.second.ack.successor == next_; });
+}
+
 // ---- The evidence
 
 const TermFencing::Answer* TermFencing::answer(const Members& term, const Process& member) const {
@@ -87,10 +90,19 @@ bool TermFencing::has_vetoed(const Members& term, const Process& member) const {
   return found != nullptr && found->ack.successor != Epoch{} && !has_consented(term, member);
 }
 
-// A standby needs the consent of the gate or of every host, so the gate and any one host can bar it.
+// A promotion is for good, so the term has had one host since.
+bool TermFencing::has_promoted_shadow_left(const Members& term) const {
+  const Answer* found = term.shadow ? answer(term, *term.shadow) : nullptr;
+  return found != nullptr && found->ack.high_water_mark.epoch == promoted(term.epoch);
+}
+
+// A standby needs the consent of the gate or of every host, so the gate and any one host can bar it. An owner
+// that the gate has deposed is no longer such a host.
 bool TermFencing::is_vetoed(const Members& parent) const {
-  return has_vetoed(parent, parent.gate) &&
-         any_host(parent, [&](const Process& host) { return has_vetoed(parent, host); });
+  if (!has_vetoed(parent, parent.gate)) return false;
+  if (parent.shadow && has_vetoed(parent, *parent.shadow)) return true;
+  return has_vetoed(parent, parent.owner) &&
+         answer(parent, parent.gate)->ack.last_epoch != promoted(parent.epoch);
 }
 
 // Returns whether the term is dead, and if so takes in what it hands down.
@@ -115,9 +127,11 @@ bool TermFencing::settle(Time now, const Earlier& term) {
 }
 
 bool TermFencing::is_dead_by_hosts(Time now, const Members& term) const {
+  const auto all_hosts = [&](auto test) {
+    return (has_promoted_shadow_left(term) || test(term.owner)) && (!term.shadow || test(*term.shadow));
+  };
   // A member that is gone may have vetoed this standby, and forgotten that it did.
-  if (term.epoch == parent_)
-    return all_hosts(term, [&](const Process& host) { return has_consented(term, host); });
+  if (term.epoch == parent_) return all_hosts([&](const Process& host) { return has_consented(term, host); });
 
   // A gate that is up is waited for: its answer spares the expiry, and it knows the mark if a host is gone.
   // The hosts of a gate that is gone are waited for too, for a while.
@@ -126,8 +140,8 @@ bool TermFencing::is_dead_by_hosts(Time now, const Members& term) const {
     const Answer* found = answer(term, host);
     return found != nullptr && (gate != Liveness::up || now >= found->expires_at);
   };
-  if (all_hosts(term, has_answered)) return true;
-  return gate >= Liveness::silent && all_hosts(term, [&](const Process& host) {
+  if (all_hosts(has_answered)) return true;
+  return gate >= Liveness::silent && all_hosts([&](const Process& host) {
            return is_out(term, host) ||
                   (gate == Liveness::gone && port_.liveness(host) >= Liveness::long_down);
          });
@@ -151,8 +165,10 @@ void TermFencing::take_hosts_evidence(Time now, const Members& term) {
   if (shadow != nullptr) take_evidence(*shadow);
 
   // Rule 3: a host that is gone says nothing of what it wrote. Only a promoted shadow is known to have more.
+  // Nor does an owner that wrote nothing say what was written in the terms that are no longer listed.
   const bool was_promoted = shadow != nullptr && shadow->ack.holder != Incarnation{};
-  if ((term.shadow && shadow == nullptr) || (owner == nullptr && !was_promoted))
+  const bool is_mute = owner == nullptr || (term.epoch == oldest_ && owner->ack.holder == Incarnation{});
+  if ((term.shadow && shadow == nullptr) || (is_mute && !was_promoted))
     inheritance_ = {.high_water_mark = {next_, 0}, .expires_at = now + kExpiryWait};
 }
 
@@ -204,12 +220,14 @@ bool TermFencing::may_ask_hosts(const Members& term) const {
 
 // The host that is likely to be serving leaves last, unless it has no gate left to serve through.
 void TermFencing::ask_hosts(const Members& term, const Approach& approach) {
-  const bool shadow_is_last = term.shadow && term.shadow->incarnation == approach.likely_owner;
+  const bool is_promoted = term.shadow && approach.served == promoted(term.epoch);
+  const bool shadow_is_last =
+      is_promoted || (term.shadow && term.shadow->incarnation == approach.likely_owner);
   const Process& last = shadow_is_last ? *term.shadow : term.owner;
   const Process* first = shadow_is_last ? &term.owner : term.shadow ? &*term.shadow : nullptr;
   if (first != nullptr) send(term, *first, approach);
-  const bool is_first_done =
-      first == nullptr || (term.epoch == parent_ ? has_consented(term, *first) : is_out(term, *first));
+  const bool is_first_done = first == nullptr || is_promoted ||
+                             (term.epoch == parent_ ? has_consented(term, *first) : is_out(term, *first));
   if (is_first_done || (term.epoch != parent_ && is_out(term, term.gate))) send(term, last, approach);
 }
 

@@ -26,7 +26,8 @@ class TermFencing {
   // `started` is the latest term that this gate has itself started.
   TermFencing(SignalPort port, const Term& terms, Epoch next, Epoch started);
 
-  void on_leave_ack(Time now, const Process& from, const LeaveAck& ack);
+  // Returns whether it is a member's word on a term that has yet to be fenced.
+  bool on_leave_ack(Time now, const Process& from, const LeaveAck& ack);
 
   // How to ask the members of the earlier terms.
   struct Approach {
@@ -35,6 +36,7 @@ class TermFencing {
     SwitchPaths paths;
     Incarnation likely_owner{};  // is asked after the other host
     bool gate_wants_to_leave = false;
+    Epoch served{};  // the latest at which a host says that it was the owner
   };
 
   // Asks whoever has still to answer. Returns true once every earlier term is dead.
@@ -44,6 +46,9 @@ class TermFencing {
 
   // The term that served the customer has lost its gate or its owner to this one, so there is no way back.
   [[nodiscard]] bool is_committed() const;
+
+  // Some member has left a term for this one.
+  [[nodiscard]] bool has_begun() const;
 
   [[nodiscard]] std::vector<std::string> waiting_for() const;
 
@@ -63,6 +68,7 @@ class TermFencing {
   [[nodiscard]] bool is_out(const Members& term, const Process& member) const;
   [[nodiscard]] bool has_consented(const Members& term, const Process& member) const;
   [[nodiscard]] bool has_vetoed(const Members& term, const Process& member) const;
+  [[nodiscard]] bool has_promoted_shadow_left(const Members& term) const;
   [[nodiscard]] bool is_vetoed(const Members& parent) const;
 
   bool settle(Time now, const Earlier& term);
@@ -81,6 +87,7 @@ class TermFencing {
   SignalPort port_;
   Epoch next_;
   Epoch parent_{};                  // if `next_` is a standby term
+  Epoch oldest_{};                  // that is listed, if this gate knows nothing of what came before it
   std::vector<Earlier> remaining_;  // oldest first
   std::map<std::pair<Epoch, Incarnation>, Answer> answers_;
   Inheritance inheritance_;

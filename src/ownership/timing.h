@@ -31,6 +31,10 @@ inline constexpr Duration kDownAfter = 400ms;
 // The gate promotes a shadow that is behind, which costs the sessions.
 inline constexpr Duration kLongDownAfter = 1500ms;
 
+// An I/O node with older config than the owner's waits this long before it takes a customer over. Meanwhile
+// the gate may come back, or the leader may name a better one.
+inline constexpr Duration kStaleGateWait = 1500ms;
+
 // The shortest silence that a customer's BFD may have to allow for, if its sessions are to outlive a
 // failover.
 inline constexpr Duration kShortestBfdSilence = 150ms;
@@ -68,6 +72,7 @@ static_assert(kSyncAckTimeout < kSilentShadowTimeout);
 static_assert(kCutAfter <= kDownAfter, "the first report of a silence must count");
 static_assert(kDownAfter < kGateLost && kGateLost < kGateCutOff, "the members act before the leader");
 static_assert(kDownAfter < kOwnerLost && kOwnerLost < kHostLost && kLongDownAfter <= kHostLost);
+static_assert(kGateCutOff < kStaleGateWait, "the leader acts before a standby with old config does");
 static_assert(2 * kReportInterval < kNodeUpFor, "one late report must not take a node for silent");
 
 // ---- Rule 4.
@@ -83,6 +88,7 @@ inline constexpr Duration kExpiryWait = kExpiry + kExpiry / 10;
 // A signal is repeated until it has had its effect.
 inline constexpr Duration kRepeatUrgent = 5ms;
 inline constexpr Duration kRepeat = 50ms;
+inline constexpr Duration kRepeatSlowly = 500ms;
 
 // A handover is called off after the first of these, which doubles with each failure up to the second.
 inline constexpr Duration kHandoverLimit = 25ms;

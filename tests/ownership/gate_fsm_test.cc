@@ -96,6 +96,46 @@ TEST_F(RunningGate, HasNoUseForAShadowThatWouldUndoConfig) {
   EXPECT_EQ(gate.epoch(), Epoch{3});
 }
 
+TEST_F(RunningGate, NotesConfigBeforeTheOwnerActsOnIt) {
+  tell(kOwner, ServeAck{Epoch{2}, {}, {.in_step = true, .assigned = Revision{5}}});
+  EXPECT_EQ(peers.take<Serve>(kOwner)->noted, Revision{5});
+  peers.set(kOwner, Liveness::gone);
+  wait(1ms);
+  EXPECT_EQ(gate.steering().stand_in, nullptr);
+  EXPECT_EQ(gate.epoch(), Epoch{2});
+}
+
+TEST_F(RunningGate, IsNoSlowerToPromoteAShadowThatHasYetToReplayTheNotedConfig) {
+  for (const Process& host : {kOwner, kShadow})
+    tell(host, ServeAck{Epoch{2}, {}, {.in_step = true, .assigned = Revision{5}}});
+  peers.set(kOwner, Liveness::down);
+  wait(1ms);
+  EXPECT_EQ(gate.epoch(), Epoch{3});
+  EXPECT_EQ(peers.take<Serve>(kShadow)->noted, Revision{5});
+}
+
+TEST_F(RunningGate, TakesARevisionFromNobodyButTheOwner) {
+  for (const Process& liar : {kTarget, kShadow}) {
+    tell(liar, ServeAck{Epoch{2}, {}, {.assigned = Revision{99}}});
+    tell(liar, LeaveAck{.revision = Revision{99}});
+    tell(liar, LeaveAck{.term = Epoch{2}, .revision = Revision{99}});
+  }
+  EXPECT_EQ(gate.noted_revision(), Revision{});
+}
+
+TEST_F(RunningGate, ForgetsARevisionOnceTheLeaderShowsThatItWasNeverAssigned) {
+  tell(kOwner, ServeAck{Epoch{2}, {}, {.assigned = Revision{99}}});
+  gate.limit_revision(Revision{4}, now - 1ms);
+  EXPECT_EQ(gate.noted_revision(), Revision{99}) << "that Assign may have been overtaken";
+  gate.limit_revision(Revision{4}, now);
+  wait(1ms);
+  EXPECT_EQ(peers.take<Serve>(kOwner)->noted, Revision{4});
+}
+
+TEST_F(RunningGate, TakesNoMarkOfALaterEpoch) {
+  EXPECT_FALSE(gate.lets_segment_out(kOwner.incarnation, Epoch{2}, {{Epoch{1000}, 1}}, false));
+}
+
 TEST_F(RunningGate, HoldsFramesUntilTheOwnersLastFrameAndTheMarkerAreBothIn) {
   propose(kMove);
   const Attempt attempt = peers.take<Marker>(kOwner)->attempt;

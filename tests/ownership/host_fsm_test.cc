@@ -20,11 +20,12 @@ class Owner : public testing::Test, ReplicaControl {
 
   FakePeers peers;
   HostFsm host{peers.port(kOwner)};
+  ReplicaStatus replica{.in_step = true};
   int takeovers = 0;
   int announcements = 0;
 
  private:
-  [[nodiscard]] ReplicaStatus status() const override { return {.in_step = true}; }
+  [[nodiscard]] ReplicaStatus status() const override { return replica; }
   void take_over(Time /*now*/, const Serve& /*serve*/) override { ++takeovers; }
   void stop(Time /*now*/, const Marker& /*marker*/, Incarnation /*next*/, bool /*first*/) override {}
   [[nodiscard]] bool has_reached(Position /*high_water_mark*/) const override { return false; }
@@ -36,6 +37,27 @@ class Owner : public testing::Test, ReplicaControl {
 TEST_F(Owner, StartsOnceHoweverOftenItIsTold) {
   tell(kGate, Serve{Epoch{2}});
   EXPECT_EQ(takeovers, 1);
+}
+
+TEST_F(Owner, KeepsAskingItsGateToNoteNewConfigAndActsOnlyThen) {
+  replica.assigned = Revision{5};
+  for (const Time now : {Time{}, Time{kRepeat}}) {
+    host.poll(now);
+    EXPECT_TRUE(peers.take<ServeAck>(kGate));
+    EXPECT_FALSE(host.may_act_on(Revision{5}));
+  }
+  tell(kGate, Serve{.epoch = Epoch{2}, .noted = Revision{5}});
+  EXPECT_TRUE(host.may_act_on(Revision{5}));
+}
+
+TEST_F(Owner, DoesNotTakeOverWithConfigThatTheNextGateHasNotNoted) {
+  replica = {.applied = Revision{3}, .assigned = Revision{5}};
+  host.assign(kNewGate);
+  tell(kOtherGate, Serve{.epoch = Epoch{4}, .noted = Revision{4}});
+  EXPECT_EQ(takeovers, 1);
+  EXPECT_EQ(peers.take<ServeAck>(kOtherGate)->status.assigned, Revision{5});
+  tell(kOtherGate, Serve{.epoch = Epoch{4}, .noted = Revision{5}});
+  EXPECT_EQ(takeovers, 2);
 }
 
 TEST_F(Owner, ObeysOnlyTheGateOfTheTerm) {

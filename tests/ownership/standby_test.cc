@@ -88,6 +88,32 @@ TEST_F(Standby, DoesNotTakeAMemberThatIsGoneForOneThatConsented) {
   EXPECT_EQ(gate.epoch(), Epoch{});
 }
 
+TEST_F(Standby, NeedsOnlyTheConsentOfAShadowThatWasPromoted) {
+  peers.set(kGate, Liveness::silent);
+  tell(kShadow, Ready{.term = Epoch{4}, .served = Epoch{3}});
+  EXPECT_TRUE(peers.take<LeaveRequest>(kShadow));
+  tell(kShadow, left_as_owner(kShadow, {Epoch{3}, 9}, 4));
+  EXPECT_EQ(gate.epoch(), Epoch{5});
+}
+
+TEST_F(Standby, WithOldConfigGivesABetterGateTimeToAppear) {
+  gate.set_revision(Revision{4});
+  const Ready ready{.term = Epoch{4}, .assigned = Revision{5}, .served = Epoch{2}};
+  for (const Time until = now + kStaleGateWait; now < until; now += kRepeat) tell(kOwner, ready);
+  EXPECT_FALSE(peers.take<LeaveRequest>(kShadow));
+  tell(kOwner, ready);
+  EXPECT_TRUE(peers.take<LeaveRequest>(kShadow));
+}
+
+TEST_F(Standby, TakesNoMarkThatIsNotBelowItsOwnTerm) {
+  tell(kOwner, Ready{.term = Epoch{4}, .served = Epoch{2}});
+  LeaveAck forged = left_as_owner(kShadow, {Epoch{1000}, 1}, 4);
+  forged.term = Epoch{2};
+  tell(kShadow, forged);
+  fail_over();
+  EXPECT_EQ(peers.take<Serve>(kOwner)->high_water_mark, (Position{Epoch{2}, 9}));
+}
+
 TEST_F(Standby, AsksTheGateToHandOverIfOnlyTheShadowHasLeft) {
   tell(kOwner, Ready{.term = Epoch{4}, .served = Epoch{2}});
   tell(kShadow, left_for(2, 4));
@@ -130,6 +156,37 @@ TEST_F(GateOfALaterTerm, TakesNoVetoFromAHostThatHasForgottenHowItLeft) {
   tell(kGate, left_for(2, 6));
   tell(kShadow, LeaveAck{Epoch{2}, left.successor_of(Epoch{2})});
   EXPECT_EQ(gate.epoch(), Epoch{});
+}
+
+TEST_F(GateOfALaterTerm, TakesNoVetoFromAnOwnerThatWasDeposed) {
+  gate.assign(now, move, Duration{});
+  tell(kTarget, Ready{Epoch{6}, true});
+  tell(kGate, LeaveAck{.term = Epoch{2}, .successor = Epoch{6}, .last_epoch = Epoch{3}});
+  tell(kOwner, left_for(2, 6));
+  EXPECT_EQ(gate.epoch(), Epoch{});
+  tell(kShadow, left_for(2, 6));
+  EXPECT_EQ(gate.epoch(), Epoch{6});
+}
+
+TEST_F(GateOfALaterTerm, CountsTheMarkAsLostIfNobodyWroteInTheOldestListedTerm) {
+  peers.set(kGate, Liveness::gone);
+  gate.assign(now, {{Epoch{6}, kOtherGate, kTarget}, {{Epoch{4}, kGate, kOwner}}}, Duration{});
+  tell(kTarget, Ready{Epoch{6}});
+  tell(kOwner, left_for(4, 6));
+  EXPECT_EQ(gate.epoch(), Epoch{});
+  now += kExpiryWait;
+  tell(kTarget, Ready{Epoch{6}});
+  EXPECT_EQ(peers.take<Serve>(kTarget)->high_water_mark, (Position{Epoch{6}, 0}));
+}
+
+TEST_F(GateOfALaterTerm, AsksForNoHandoverWhileItLacksTheOwnersConfig) {
+  gate.assign(now, move, Duration{});
+  for (const Time until = now + 2 * kStaleGateWait; now < until; now += kRepeat)
+    tell(kTarget, Ready{Epoch{6}, true, Revision{5}});
+  EXPECT_FALSE(peers.take<LeaveRequest>(kGate)->in_step);
+  gate.set_revision(Revision{5});
+  wait(1ms);
+  EXPECT_TRUE(peers.take<LeaveRequest>(kGate)->in_step);
 }
 
 class GateWithStandby : public GateTest {
