@@ -47,6 +47,14 @@ void Feed::remove(runtime::StreamId stream) {
   subscribers_.erase(found);
 }
 
+void Feed::keep_only(const std::function<bool(Incarnation)>& may_follow) {
+  std::erase_if(subscribers_, [&](const Subscriber& subscriber) {
+    if (may_follow(subscriber.host)) return false;
+    channels_.send(subscriber.stream, {customer_, NotServing{subscriber.request.request}});
+    return true;
+  });
+}
+
 void Feed::pass(const ownership::Marker& marker, Incarnation host) {
   const auto found = std::ranges::find(subscribers_, host, &Subscriber::host);
   if (found != subscribers_.end()) found->marker = marker;

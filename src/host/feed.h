@@ -16,6 +16,7 @@ class Feed {
   void on_applied(Time now, runtime::StreamId stream, Position position);
   void on_cramped(runtime::StreamId stream, bool cramped);
   void remove(runtime::StreamId stream);
+  void keep_only(const std::function<bool(Incarnation)>& may_follow);
 
   // Nobody waits for the batch that was just written, so it need not travel alone.
   void let_head_wait() { unhurried_ = journal_.head(); }

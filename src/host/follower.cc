@@ -46,7 +46,9 @@ void Follower::on_message(Time now, runtime::StreamId stream, const Message& mes
   const auto answers = [&](Request request) {
     return stream == stream_ && request == request_ && state_ != State::idle;
   };
-  const auto downloads = [&](Request request) { return download_ && download_->request() == request; };
+  const auto downloads = [&](Request request) {
+    return download_ && download_->stream() == stream && download_->request() == request;
+  };
   const bool following = stream == stream_ && state_ == State::following;
   std::visit(Overloaded{
                  [&](const Following& answer) {

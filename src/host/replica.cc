@@ -75,7 +75,14 @@ void Replica::on_stale_frame(Time now, const node::Link& gate, Epoch epoch) {
 void Replica::on_assign(Time now, const proto::Assign& order, std::optional<config::Router> config) {
   if (config) holding_.assign(*std::move(config));
 
-  fsm_.assign(ownership::from_proto(order.term()));
+  const ownership::Term term = ownership::from_proto(order.term());
+  const std::pair span(term.oldest().epoch, term.members.epoch);
+  fsm_.assign(term);
+  learners_.clear();
+  for (const proto::Process& learner : order.learners())
+    learners_.push_back(Incarnation{learner.incarnation()});
+  // A new leader names no learner until it has planned the move again, and that must not cost the copy.
+  if (std::exchange(terms_, span) != span) feed_.keep_only(std::bind_front(&Replica::may_copy, this));
   if (order.has_serving())
     fsm_.learn_of_owner(now, Epoch{order.serving_epoch()}, ownership::from_proto(order.serving()));
 
@@ -92,13 +99,24 @@ void Replica::watch_gates() {
   watched_version_ = fsm_.gates_version();
 }
 
+// A copy and the journal hold the customer's passwords.
+bool Replica::may_copy(Incarnation host) const {
+  return fsm_.shares_term_with(host) || std::ranges::count(learners_, host) != 0;
+}
+
 void Replica::on_message(Time now, runtime::StreamId stream, Incarnation from, const Message& message) {
   std::visit(Overloaded{
-                 [&](const Follow& follow) { feed_.on_follow(stream, from, follow); },
+                 [&](const Follow& follow) {
+                   if (may_copy(from)) return feed_.on_follow(stream, from, follow);
+                   host_.channels.send(stream, {port_.customer, NotServing{follow.request}});
+                 },
                  [&](const Applied& applied) { feed_.on_applied(now, stream, applied.position); },
                  [&](const Cramped& report) { feed_.on_cramped(stream, report.cramped); },
                  [&](const Unfollow&) { feed_.remove(stream); },
-                 [&](const Fetch& fetch) { holding_.on_fetch(stream, fetch); },
+                 [&](const Fetch& fetch) {
+                   if (!fetch.first || may_copy(from)) return holding_.on_fetch(stream, fetch);
+                   host_.channels.send(stream, {port_.customer, NoCopy{fetch.request}});
+                 },
                  [&](const EndCopy&) { holding_.end_upload(stream); },
                  [&](const auto&) { follower_.on_message(now, stream, message); },
              },

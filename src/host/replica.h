@@ -131,6 +131,7 @@ class Replica final : public ownership::ReplicaControl {
   bool mind_gate(Time now);
   void write_journal(Time now, bool with_counters);
   void watch_gates();
+  [[nodiscard]] bool may_copy(Incarnation host) const;
 
   ownership::SignalPort port_;
   ownership::HostFsm& fsm_;
@@ -141,6 +142,8 @@ class Replica final : public ownership::ReplicaControl {
   Feed feed_;
   Follower follower_;
 
+  std::pair<Epoch, Epoch> terms_;  // the oldest and the latest that it was assigned
+  std::vector<Incarnation> learners_;
   std::vector<node::Watch> gates_;
   uint64_t watched_version_ = 0;
   std::optional<Time> deaf_since_;

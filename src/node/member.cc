@@ -47,6 +47,7 @@ void vouch_for_all_in(const proto::Assign& order, Fabric& fabric) {
   std::ranges::for_each(order.term().earlier(), vouch_for_members);
   vouch(order.serving());
   vouch(order.copy_from());
+  std::ranges::for_each(order.learners(), vouch);
 }
 
 uint32_t whole_millis(Duration span) { return static_cast<uint32_t>(std::min(to_millis(span), 1e9)); }

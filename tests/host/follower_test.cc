@@ -14,19 +14,35 @@ config::Router empty_router() {
   return router;
 }
 
-TEST(Follower, CountsACopyThatCannotReplayItsJournal) {
+class FollowerTest : public testing::Test {
+ protected:
+  static constexpr CustomerId kCustomer{7};
+  static constexpr Epoch kEpoch{2};
+
   node::Wiretap network;
   const node::Settings settings;
-  node::Fabric fabric(settings.self, settings.bundle_bytes, network, nullptr);
-  Channels channels(settings.self.incarnation, network, [](runtime::StreamId) {});
+  node::Fabric fabric{settings.self, settings.bundle_bytes, network, nullptr};
+  Channels channels{settings.self.incarnation, network, [](runtime::StreamId) {}};
   Surroundings host{fabric,          channels,        kFormats.newest, kFormats,
                     Pacer(settings), Pacer(settings), Room(settings)};
-  constexpr CustomerId kCustomer{7};
-  constexpr Epoch kEpoch{2};
   const Time now = network.now();
-  Holding holding(kCustomer, host);
+  Holding holding{kCustomer, host};
+  Follower follower{kCustomer, holding, host};
+};
+
+TEST_F(FollowerTest, TakesChunksOnlyFromTheHostThatItAsked) {
+  follower.poll(now, kEpoch, {.incarnation = Incarnation{2}});
+  follower.on_message(now, runtime::StreamId{network.streams}, {kCustomer, CopyFirst{host.last_request}});
+  const Buffer bytes(16, 0xff);
+  const Message chunk{kCustomer, Chunk{.request = host.last_request, .bytes = bytes}};
+  follower.on_message(now, runtime::StreamId{network.streams + 1}, chunk);
+  EXPECT_EQ(follower.bytes_copied(), 0);
+  follower.on_message(now, runtime::StreamId{network.streams}, chunk);
+  EXPECT_EQ(follower.bytes_copied(), bytes.size());
+}
+
+TEST_F(FollowerTest, CountsACopyThatCannotReplayItsJournal) {
   holding.replace(std::make_unique<sandbox::Sandbox>(now, empty_router(), 1), {kEpoch, 1});
-  Follower follower(kCustomer, holding, host);
   follower.poll(now, kEpoch, {.incarnation = Incarnation{2}});
   const runtime::StreamId stream{network.streams};
   follower.on_message(now, stream, {kCustomer, Following{.request = host.last_request, .head = 1}});

@@ -53,6 +53,10 @@ bool Customer::belongs(const Node& host, Seat seat) const {
 
 bool Customer::pending() const { return latest() && ownership::term_of(record.started) != latest()->epoch; }
 
+bool Customer::keeps_crashing() const {
+  return strikes() >= kStrikesUntilQuarantine && record.term && record.started < record.term->oldest().epoch;
+}
+
 bool Customer::in_any_term(const Process& process) const {
   bool found = false;
   if (record.term) for_each_member(*record.term, [&](const Process& member) { found |= member == process; });
@@ -146,6 +150,8 @@ bool awaits_blame(const Customer& customer, const Fleet& fleet, Time fault_at, T
 
 bool has_shadow_in_step(const Customer& customer, const Fleet& fleet) {
   const Process* shadow = customer.standing_shadow();
+  const proto::GateReport* at_gate = shadow ? customer.gate_report(customer.running()->gate) : nullptr;
+  if (at_gate && at_gate->awaits_expiry()) return false;
   return shadow && customer.in_step(*shadow) && !fleet.gone(*shadow) &&
          !fleet.cut(customer.running()->gate, *shadow) && is_served(customer, fleet);
 }

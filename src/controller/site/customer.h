@@ -47,6 +47,7 @@ struct Orders {
   size_t earlier = 0;
   Epoch serving{};
   Incarnation copy_from{};
+  std::vector<Incarnation> learners;
 
   bool operator==(const Orders&) const = default;
 };
@@ -99,9 +100,9 @@ struct Customer {
 
   // As reported.
   std::map<std::string, Link> links;
-  Epoch active{};  // the highest that a gate has let out
-  Revision revision_at_owner{};
-  Revision revision_at_gate{};
+  Epoch active{};                   // the highest that a gate has let out
+  Revision revision_at_owner{};     // that serves at `active`
+  Revision revision_at_gate{};      // likewise
   std::optional<Time> stuck_since;  // its latest term has not been running; each new term starts afresh
   std::optional<Time> down_since;   // the first fault from which it has not fully recovered
   Time healthy_at = Time::min();    // no later than that fault; see outages.h
@@ -145,6 +146,9 @@ struct Customer {
 
   // No host has been seen serving in the latest term.
   [[nodiscard]] bool pending() const;
+
+  // It is in quarantine, and its last owner ended before it was seen to serve.
+  [[nodiscard]] bool keeps_crashing() const;
 
   [[nodiscard]] bool in_any_term(const Process& process) const;
   [[nodiscard]] const Move* move(Seat seat) const;

@@ -19,18 +19,20 @@ class Dispatcher {
   Dispatcher(Cell& cell, Customer& customer)
       : cell_(cell), customer_(customer), term_(*customer.committed.term) {
     if (const Members* members = term_.find(customer.active)) serving_ = members->host_at(customer.active);
+    for (const auto& [seat, move] : customer.moves) {
+      if (seat != Seat::gate && move.phase != Phase::queued) learners_.push_back(&move.to);
+    }
   }
 
   bool run() {
     for_each_member(term_, [this](const Process& member) { assign(member); });
-    for (const auto& [seat, move] : customer_.moves) {
-      if (seat != Seat::gate && move.phase != Phase::queued) assign(move.to);
-    }
-    // While a customer is in trouble, any copy may turn out to be the last.
-    if (customer_.stuck_since) return complete_;
+    for (const Process* learner : learners_) assign(*learner);
     // A node may yet turn out to be in a term that etcd has lost.
     if (cell_.era.is_gathering) return complete_;
     for (auto& [name, link] : customer_.links) {
+      // While a customer is in trouble, any copy may turn out to be the last. An I/O node has none, and must
+      // not be kept by trouble that never ends.
+      if (customer_.stuck_since && !(link.gate && customer_.keeps_crashing())) continue;
       // A node refuses to be released from a term that is not known to be over.
       const bool is_news = !link.released || link.released_below < started();
       if (is_news && !is_needed(link.process)) release(link);
@@ -39,7 +41,10 @@ class Dispatcher {
   }
 
  private:
-  [[nodiscard]] Epoch started() const { return ownership::term_of(customer_.committed.started); }
+  [[nodiscard]] Epoch started() const {
+    return customer_.keeps_crashing() ? term_.oldest().epoch
+                                      : ownership::term_of(customer_.committed.started);
+  }
 
   // By the term that is about to be committed, too.
   [[nodiscard]] bool is_needed(const Process& process) const {
@@ -71,6 +76,7 @@ class Dispatcher {
     if (node.record.role == Role::io) return orders;
     if (serving_) orders.serving = customer_.active;
     if (const Process* source = source_for(node.process())) orders.copy_from = source->incarnation;
+    for (const Process* learner : learners_) orders.learners.push_back(learner->incarnation);
     return orders;
   }
 
@@ -100,6 +106,7 @@ class Dispatcher {
 
   void fill_for_host(proto::Assign& assign, const Process& host) const {
     if (const Process* source = source_for(host)) to_proto(*source, *assign.mutable_copy_from());
+    for (const Process* learner : learners_) to_proto(*learner, *assign.add_learners());
     if (!serving_) return;
     to_proto(*serving_, *assign.mutable_serving());
     assign.set_serving_epoch(raw(customer_.active));
@@ -111,6 +118,7 @@ class Dispatcher {
     if (term_.members.epoch == ownership::kFirstEpoch && customer_.committed.started == Epoch{}) return;
     assign.set_outage_ms(static_cast<uint32_t>(longest_outage(customer_, gate.heard_at) / 1ms));
     assign.set_outage_at_ns(gate.report_sent_at_ns);
+    assign.set_revision(raw(customer_.committed.revision));
   }
 
   void add_config(proto::Assign& assign) {
@@ -141,6 +149,7 @@ class Dispatcher {
   Customer& customer_;
   const Term& term_;
   const Process* serving_ = nullptr;
+  std::vector<const Process*> learners_;
   Buffer config_;
   Format config_format_{};
   bool complete_ = true;
