@@ -198,7 +198,12 @@ void Fleet::heard(Node& node, const proto::Report& report, Time now) {
     node.silences[Incarnation{silence.incarnation()}] = std::chrono::milliseconds(silence.for_ms());
     node.last_heard[Incarnation{silence.incarnation()}] =
         node.reported_after - silence.last_heard_ms_ago() * 1ms;
-    if (silence.gone()) proven_gone_.insert(Incarnation{silence.incarnation()});
+    // Any key could say so, and a process that still reports to us is the better witness.
+    const auto is_reporting = [&](const auto& entry) {
+      return entry.second.up && entry.second.process().incarnation == Incarnation{silence.incarnation()};
+    };
+    if (silence.gone() && std::ranges::none_of(nodes_, is_reporting))
+      proven_gone_.insert(Incarnation{silence.incarnation()});
     if (silence.refused()) note_refusal(Incarnation{silence.incarnation()});
   }
   if (report.has_switch_paths()) {

@@ -39,12 +39,17 @@ class Intake {
     if (complete_ && customer->in_any_term(link.process)) link.bytes_counted = report.bytes_copied();
     const bool is_first = !link.replica;
     link.replica = report;
+    if (!is_entitled(*customer)) forget_figures(*link.replica);
     // Its size may have been a guess, by which others would be planned before its own turn came.
     if (is_first) recharge(*customer, cell_.fleet);
-    if (report.state() != Replica::STATE_SERVING) return;
-    note_epoch(*customer, Epoch{report.epoch()});
+    const Epoch epoch{report.epoch()};
+    if (report.state() != Replica::STATE_SERVING || !has_seat(*customer, Seat::owner, epoch)) return;
+    note_epoch(*customer, epoch);
+    if (epoch != customer->active) return;
+    // An owner that has restarted the sessions takes a while to have its config in effect again.
     customer->revision_at_owner =
-        std::max(customer->revision_at_owner, Revision{report.revision_in_effect()});
+        std::min(std::max(customer->revision_at_owner, Revision{report.revision_in_effect()}),
+                 Revision{report.assigned_revision()});
   }
 
   void take(const Gate& report) {
@@ -59,9 +64,16 @@ class Intake {
                                  Epoch{report.epoch()} == ownership::term_of(customer->active);
     if (has_handed_over) cell_.events.add_pause(customer->name(), report.pause_us() * 1us);
     link.gate = report;
-    if (report.state() != Gate::STATE_OPEN) return;
-    note_epoch(*customer, Epoch{report.epoch()});
-    customer->revision_at_gate = std::max(customer->revision_at_gate, Revision{report.assigned_revision()});
+    // Some member has lied to it. Only an Assign puts that right.
+    if (Revision{report.noted_revision()} > customer->committed.revision) {
+      link.orders.reset();
+      cell_.to_plan.insert(customer->id);
+    }
+    const Epoch epoch{report.epoch()};
+    if (report.state() != Gate::STATE_OPEN || !has_seat(*customer, Seat::gate, epoch)) return;
+    note_epoch(*customer, epoch);
+    if (ownership::term_of(epoch) == ownership::term_of(customer->active))
+      customer->revision_at_gate = Revision{report.assigned_revision()};
     tell_of_promotion(*customer, report);
   }
 
@@ -77,6 +89,26 @@ class Intake {
     if (auto link = customer->links.extract(node_.name())) count_bytes(cell_, link.mapped());
     cell_.to_plan.insert(id);
     return nullptr;
+  }
+
+  [[nodiscard]] bool has_seat(const Customer& customer, Seat seat, Epoch epoch) const {
+    const auto members = customer.record.term ? customer.record.term->resolve(epoch) : std::nullopt;
+    if (!members) return false;
+    const Process* seated = seat == Seat::gate ? &members->gate : members->host_at(epoch);
+    return seated != nullptr && seated->incarnation == node_.process().incarnation;
+  }
+
+  [[nodiscard]] bool is_entitled(const Customer& customer) const {
+    const Incarnation host = node_.process().incarnation;
+    return (customer.record.term && customer.record.term->has_host(host)) ||
+           std::ranges::any_of(customer.moves,
+                               [host](auto& entry) { return entry.second.to.incarnation == host; });
+  }
+
+  // A copy that nobody has asked for is kept track of, but says nothing of the customer's size.
+  static void forget_figures(Replica& report) {
+    report.clear_memory_bytes();
+    report.clear_routes();
   }
 
   Link& link_of(Customer& customer) {
@@ -113,6 +145,10 @@ class Intake {
     const Members* members = customer.record.term ? customer.record.term->find(epoch) : nullptr;
     if (epoch <= customer.active || !members || !members->host_at(epoch)) return;
     customer.active = epoch;
+    // A standby may have missed a change, and may be out of our hearing.
+    const Gate* at_gate = customer.gate_report(members->gate);
+    customer.revision_at_gate =
+        std::min(customer.revision_at_gate, Revision{at_gate ? at_gate->assigned_revision() : 0});
     // Every copy is now an epoch behind, through no fault of its own.
     for (auto& [name, link] : customer.links) link.progress_at = cell_.now();
     if (epoch == members->epoch) return;
@@ -167,8 +203,11 @@ void take_report(Cell& cell, Node& node, const proto::Report& report) {
   cell.fleet.heard(node, report, cell.now());
   count_divergences(cell, node, report);
   if (report.complete()) intake.start_afresh();
-  for (const Replica& replica : report.replicas()) intake.take(replica);
-  for (const Gate& gate : report.gates()) intake.take(gate);
+  if (node.record.role == Role::io) {
+    for (const Gate& gate : report.gates()) intake.take(gate);
+  } else {
+    for (const Replica& replica : report.replicas()) intake.take(replica);
+  }
 }
 
 }  // namespace perch::controller
