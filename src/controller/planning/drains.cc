@@ -63,7 +63,9 @@ void Drains::on_marked(const Node& node) {
 bool Drains::is_through(const Node& node, CustomerId id, bool was_protected) const {
   const Customer* customer = cell_.find(id);
   if (!customer) return true;
-  if (node.customers.contains(id) || !is_served(*customer, cell_.fleet)) return false;
+  if (node.customers.contains(id)) return false;
+  if (customer->keeps_crashing()) return true;
+  if (!is_served(*customer, cell_.fleet)) return false;
   if (customer->pending() || awaits_standby(*customer, cell_.fleet)) return false;
   return has_shadow_in_step(*customer, cell_.fleet) ||
          (!customer->move(Seat::shadow) && (!was_protected || node.mark() == DrainMark::allow_unprotected));

@@ -52,6 +52,20 @@ void finish_moves(Cell& cell, Customer& customer) {
   }
 }
 
+// Returns whether there were any.
+bool forget_dead_terms(Customer& customer) {
+  return std::erase_if(customer.record.term->earlier, [&](const Members& members) {
+           return members.epoch < ownership::term_of(customer.active);
+         }) != 0;
+}
+
+// A gate that has started a term proves the earlier ones dead too. They are listed until a host serves, as
+// they could tell a next gate of the mark. But once the new owner is gone they cannot (rule 3).
+void note_false_start(Cell& cell, Customer& customer) {
+  if (customer.serving() && cell.fleet.gone(*customer.serving()) && forget_dead_terms(customer))
+    cell.save(customer);
+}
+
 // A host that serves proves every earlier term dead.
 void note_start(Cell& cell, Customer& customer) {
   const proto::ReplicaReport* report = customer.owner_report();
@@ -60,8 +74,7 @@ void note_start(Cell& cell, Customer& customer) {
     return;
   }
   customer.record.started = customer.active;
-  std::erase_if(customer.record.term->earlier,
-                [&](const Members& members) { return members.epoch < ownership::term_of(customer.active); });
+  forget_dead_terms(customer);
   if (!customer.pending()) finish_moves(cell, customer);
   cell.save(customer);
 }
@@ -139,7 +152,7 @@ void repair(Cell& cell, Customer& customer, const Repair& needed) {
 }
 
 void hand_over(Cell& cell, Customer& customer, const Members& members) {
-  if (!missing_witnesses(*customer.record.term, members.gate, cell.fleet).empty()) return;
+  if (!missing_witnesses(customer, members.gate, cell.fleet).empty()) return;
   if (has_lost_a_host(customer, cell.fleet)) ++cell.totals.repairs;
   propose(cell, customer, members, /*planned=*/true);
   for (auto& [seat, move] : customer.moves) {
@@ -213,6 +226,7 @@ void plan(Cell& cell, Customer& customer) {
   });
   note_departure(cell, customer);
   note_start(cell, customer);
+  note_false_start(cell, customer);
   advance_healthy_at(customer, cell.fleet);
   note_health(cell, customer);
   decide(cell, customer);

@@ -55,16 +55,18 @@ class Repairer {
     if (*gate == latest_->gate && keeper && *keeper == expected_owner() && !overdue()) return {};
     if (awaits_promotion(*gate) || awaits_failover(*gate)) return {};
 
-    auto missing = missing_witnesses(*customer_.record.term, *gate, fleet_);
+    auto missing = missing_witnesses(customer_, *gate, fleet_);
     if (!missing.empty()) return {.obstacle = "it waits for a fence", .waiting_for = std::move(missing)};
     if (keeper) {
       return {.next = Members{.gate = *gate, .owner = *keeper, .shadow = surviving_shadow(*keeper, *gate)},
               .replaces_failed = replaces_failed(*gate, *keeper)};
     }
     if (fleet_.gathering(now_) || awaits_blame(customer_, fleet_, now_ - stuck_for_, now_)) return {};
-    const auto owner = fresh_owner(&*gate);
+    if (should_back_off()) return {};
+    const Process fresh_gate = undrained(*gate);
+    const auto owner = fresh_owner(&fresh_gate);
     if (!owner) return blocked(owner.error());
-    return {.next = Members{.gate = *gate, .owner = *owner, .shadow = fresh_shadow(*owner, *gate)},
+    return {.next = Members{.gate = fresh_gate, .owner = *owner, .shadow = fresh_shadow(*owner, fresh_gate)},
             .replaces_failed = true};
   }
 
@@ -223,11 +225,25 @@ class Repairer {
   // Nor does the standby need one to replace the gate.
   [[nodiscard]] bool awaits_failover(const Process& gate) const {
     return running_ && gate != running_->gate && running_->standby && fleet_.up(*running_->standby) &&
-           fleet_.up(running_->owner) && (!running_->shadow || fleet_.up(*running_->shadow)) &&
-           stuck_for_ < kGrace;
+           (fleet_.up(running_->owner) || *serving_ != running_->owner) &&
+           (!running_->shadow || fleet_.up(*running_->shadow)) && stuck_for_ < kGrace;
   }
 
   // ---- Hosts that start from config
+
+  // Terms that never start stay listed, so a customer that crashes its hosts even sooner is tried less often.
+  [[nodiscard]] bool should_back_off() const {
+    const size_t failed = customer_.record.term->earlier.size();
+    return customer_.strikes() >= kStrikesUntilQuarantine && failed > kMaxDoublings &&
+           stuck_for_ <= kPatience * static_cast<int64_t>(failed - kMaxDoublings);
+  }
+
+  // A customer that keeps crashing is never served for long enough to be moved off a gate that is drained.
+  [[nodiscard]] Process undrained(const Process& gate) const {
+    if (customer_.strikes() < kStrikesUntilQuarantine || !fleet_.draining(gate)) return gate;
+    const auto other = choose(customer_, {.seat = Seat::gate, .excluded = {gate.node}}, fleet_);
+    return other && missing_witnesses(customer_, *other, fleet_).empty() ? *other : gate;
+  }
 
   [[nodiscard]] Result<Process> fresh_owner(const Process* gate) const {
     Vacancy vacancy{.seat = Seat::owner, .company = {.gate = gate}};
@@ -268,18 +284,21 @@ Repair plan_repair(const Customer& customer, const Fleet& fleet, Time now) {
   return customer.latest() ? repairer.next_term() : repairer.first_term();
 }
 
-std::vector<Process> missing_witnesses(const Term& term, const Process& gate, const Fleet& fleet) {
+std::vector<Process> missing_witnesses(const Customer& customer, const Process& gate, const Fleet& fleet) {
   const auto answers = [&](const Process& p) { return p == gate || (fleet.up(p) && !fleet.cut(gate, p)); };
   const auto is_out = [&](const Process& p) { return answers(p) || fleet.proven_gone(p); };
   std::vector<Process> missing;
   const auto add_if_silent = [&](const Process& p) {
     if (!is_out(p) && std::ranges::count(missing, p) == 0) missing.push_back(p);
   };
-  term.for_each_term([&](const Members& members) {
+  customer.record.term->for_each_term([&](const Members& members) {
     if (is_out(members.owner) && (!members.shadow || is_out(*members.shadow))) return;
+    // After a promotion the shadow speaks for both hosts, and the owner for neither.
+    const bool is_promoted = customer.active == ownership::promoted(members.epoch);
+    const bool shadow_answers = members.shadow && answers(*members.shadow);
     const bool can_veto =
-        answers(members.gate) && (answers(members.owner) || (members.shadow && answers(*members.shadow)));
-    const bool misses_gate = !is_out(members.gate);
+        answers(members.gate) && (shadow_answers || (!is_promoted && answers(members.owner)));
+    const bool misses_gate = !is_out(members.gate) && !(is_promoted && shadow_answers);
     const bool misses_standby = members.standby && !can_veto && !is_out(*members.standby);
     if (misses_gate) add_if_silent(members.gate);
     if (misses_standby) add_if_silent(*members.standby);
