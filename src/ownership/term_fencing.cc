@@ -105,9 +105,33 @@ bool TermFencing::is_vetoed(const Members& parent) const {
          answer(parent, parent.gate)->ack.last_epoch != promoted(parent.epoch);
 }
 
+// Counts the time for which a term has been dead by rule 2, while a member of it was heard and did not
+// answer.
+void TermFencing::note_proof(Time now, const Members& term) {
+  const auto is_in = [&](const Process& member) { return !is_out(term, member); };
+  const auto is_awaited = [&](const Process& member) {
+    return is_in(member) && port_.liveness(member) < Liveness::down;
+  };
+  const bool is_proven = is_in(term.gate)
+                             ? !any_host(term, is_in) && is_awaited(term.gate)
+                             : port_.liveness(term.gate) == Liveness::gone && any_host(term, is_awaited);
+  if (is_proven) {
+    proven_at_.try_emplace(term.epoch, now);
+  } else {
+    proven_at_.erase(term.epoch);
+  }
+}
+
+bool TermFencing::may_be_running(Time now, const Members& term) const {
+  return answer(term, term.gate) == nullptr && !is_dead_by_hosts(now, term);
+}
+
 // Returns whether the term is dead, and if so takes in what it hands down.
 bool TermFencing::settle(Time now, const Earlier& term) {
   const Members& members = term.members;
+  if (term.parent) note_proof(now, *term.parent);
+  // Nobody is asked about a standby term while its parent may be running.
+  if (!term.parent || !may_be_running(now, *term.parent)) note_proof(now, members);
   const Answer* from_gate = answer(members, members.gate);
   if (from_gate != nullptr && (members.epoch != parent_ || has_consented(members, members.gate))) {
     take_evidence(*from_gate);
@@ -119,9 +143,7 @@ bool TermFencing::settle(Time now, const Earlier& term) {
   // anyway, and may yet show that the standby never took over.
   const bool is_unheard =
       !any_host(members, [&](const Process& host) { return answer(members, host) != nullptr; });
-  if (is_unheard && term.parent && answer(*term.parent, term.parent->gate) == nullptr &&
-      !is_dead_by_hosts(now, *term.parent))
-    return false;
+  if (is_unheard && term.parent && may_be_running(now, *term.parent)) return false;
   take_hosts_evidence(now, members);
   return true;
 }
@@ -132,6 +154,10 @@ bool TermFencing::is_dead_by_hosts(Time now, const Members& term) const {
   };
   // A member that is gone may have vetoed this standby, and forgotten that it did.
   if (term.epoch == parent_) return all_hosts([&](const Process& host) { return has_consented(term, host); });
+
+  // A member that was never sent the next term will not answer, however well it is heard.
+  const auto proven = proven_at_.find(term.epoch);
+  if (proven != proven_at_.end() && now >= proven->second + kLongDownAfter) return true;
 
   // A gate that is up is waited for: its answer spares the expiry, and it knows the mark if a host is gone.
   // The hosts of a gate that is gone are waited for too, for a while.

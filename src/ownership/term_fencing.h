@@ -71,6 +71,8 @@ class TermFencing {
   [[nodiscard]] bool has_promoted_shadow_left(const Members& term) const;
   [[nodiscard]] bool is_vetoed(const Members& parent) const;
 
+  void note_proof(Time now, const Members& term);
+  [[nodiscard]] bool may_be_running(Time now, const Members& term) const;
   bool settle(Time now, const Earlier& term);
   [[nodiscard]] bool is_dead_by_hosts(Time now, const Members& term) const;
   void take_evidence(const Answer& answer);
@@ -90,6 +92,7 @@ class TermFencing {
   Epoch oldest_{};                  // that is listed, if this gate knows nothing of what came before it
   std::vector<Earlier> remaining_;  // oldest first
   std::map<std::pair<Epoch, Incarnation>, Answer> answers_;
+  std::map<Epoch, Time> proven_at_;  // when each term was first seen to be dead by rule 2 alone
   Inheritance inheritance_;
   Time ask_at_{};
   bool asked_in_step_ = false;
