@@ -29,9 +29,10 @@
  *   14  hosts that wrote nothing in the oldest listed term are taken to show that nothing was written before it
  *   15  a shadow speaks for both hosts although it has not been promoted
  *   16  the veto of an owner that a promotion has deposed still counts
- *   17  an owner acts on config that its gate has not noted (needs CONFIG)
- *   18  a gate promotes a shadow that lacks the noted config (needs CONFIG)
- *   19  a gate starts a term under a host that lacks it (needs CONFIG)
+ *   17  a standby ceases to wait for the expiry although the old gate has not left
+ *   18  an owner acts on config that its gate has not noted (needs CONFIG)
+ *   19  a gate promotes a shadow that lacks the noted config (needs CONFIG)
+ *   20  a gate starts a term under a host that lacks it (needs CONFIG)
  */
 
 #ifndef TERMS
@@ -322,7 +323,7 @@ active [GATES] proctype gates() provided (!gate[_pid - 1].gone) {
        :: else
        fi;
        if
-       :: suits(host_at(higher(first, 2 * self.next))) || WEAKEN == 19 ->
+       :: suits(host_at(higher(first, 2 * self.next))) || WEAKEN == 20 ->
             self.owed = self.owed | self.awaited;
             if
             :: first == 0 -> expire(self.owed); self.owed = 0; first = 2 * self.next
@@ -338,10 +339,18 @@ active [GATES] proctype gates() provided (!gate[_pid - 1].gone) {
      }
   :: d_step { self.owed != 0; expire(self.owed); self.owed = 0 }
 
+  /* GateFsm::on_leave_ack. A standby that has taken over owes only what the old gate did, once that has left. */
+#define replaced gate[term[self.started - 1].gate_id]
+  :: d_step {
+       self.owed != 0 && self.running != 0 && term[self.started].is_standby && replaced.started >= self.started - 1 &&
+         (has_left(replaced, self.started - 1) || WEAKEN == 17);
+       self.owed = replaced.owed
+     }
+
   /* ActiveTerm::try_to_promote: rule 1. */
   :: d_step {
        (self.owed == 0 || WEAKEN == 11) && self.running != 0 && self.running % 2 == 0 && host_at(self.running + 1) != NONE &&
-         (suits(host_at(self.running + 1)) || WEAKEN == 18);
+         (suits(host_at(self.running + 1)) || WEAKEN == 19);
        serve(self.running + 1)
      }
 
@@ -381,7 +390,7 @@ inline check_resume() {
 }
 
 /* Replica::apply_config: rule 7. */
-#define may_act (host[me].has_config && (epoch[host[me].running].noted || WEAKEN == 17))
+#define may_act (host[me].has_config && (epoch[host[me].running].noted || WEAKEN == 18))
 #define act host[me].has_acted = true; epoch[host[me].running].acts = true
 
 #define may_serve(n) \

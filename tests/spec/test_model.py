@@ -15,8 +15,8 @@ def test_the_protocol_keeps_its_promises(options):
     assert done.returncode == 0, done.stdout + done.stderr
 
 
-@pytest.mark.parametrize("weakening", range(1, 20))
+@pytest.mark.parametrize("weakening", range(1, 21))
 def test_every_rule_is_needed(weakening):
-    options = WITH_CONFIG if weakening >= 17 else WITH_STANDBY
+    options = WITH_CONFIG if weakening >= 18 else WITH_STANDBY
     done = subprocess.run([CHECK, *options.split(), f"-DWEAKEN={weakening}"], capture_output=True, text=True)
     assert "assertion violated" in done.stdout, done.stdout + done.stderr
