@@ -124,6 +124,7 @@ Time GateFsm::poll(Time now, bool can_hold) {
   poll_at_ = active_ ? std::min(active_->poll(now), report_lost_paths(now)) : kNever;
   awaits_expiry_ = active_ && now < inheritance_.expires_at;
   if (awaits_expiry_) poll_at_ = std::min(poll_at_, inheritance_.expires_at);
+  poll_at_ = std::min(poll_at_, ask_replaced_gate(now));
   if (state_ == left) poll_at_ = left_at_ + kLongestRelay;
   if (state_ == idle) poll_at_ = relay_ends_at_;
   const auto is_wanted = [now](const std::optional<PendingTerm>& term) {
@@ -175,6 +176,7 @@ void GateFsm::for_each_peer(Time now, absl::FunctionRef<void(const Process&)> vi
   if (active_) active_->members().for_each_host(visit);
   if (active_ && active_->members().standby && !paths_.lost.empty()) visit(*active_->members().standby);
   if (request_) visit_other(request_->from);
+  if (replaced_gate_) visit(*replaced_gate_);
   if (state_ == left) visit_other(next_gate());
   if (const Process* onward = onward_gate()) visit(*onward);
   if (!latest_) return;

@@ -133,6 +133,7 @@ class GateFsm {
   [[nodiscard]] bool may_start(const Members& term) const;
   void prepare_latest();
   PendingTerm* prepare_failover(Epoch term);
+  Time ask_replaced_gate(Time now);
   void try_to_start(Time now, std::optional<PendingTerm>& pending);
   void start(Time now, Members members, Epoch epoch, Inheritance inherited);
 
@@ -165,6 +166,8 @@ class GateFsm {
   std::optional<PendingTerm> pending_;     // the latest term, if this is to be its gate
   std::optional<PendingTerm> failover_;    // a standby term that a member has asked for
   std::optional<Request> request_;
+  std::optional<Process> replaced_gate_;  // by a failover to this node, while its late frames are waited out
+  Time ask_replaced_gate_at_{};
   Retries retries_;
 
   LeftTerms left_;

@@ -39,6 +39,12 @@ void GateFsm::on_leave_ack(Time now, const Process& from, const LeaveAck& ack) {
   const bool is_for_latest = pending_ && pending_->on_leave_ack(now, from, ack);
   const bool is_for_failover = failover_ && failover_->on_leave_ack(now, from, ack);
   if (is_for_latest || is_for_failover) raise_revision(now, ack.revision);
+  if (active_ && replaced_gate_ && from.incarnation == replaced_gate_->incarnation &&
+      ack.term == previous_term(started_) && ack.holder != Incarnation{}) {
+    inheritance_.expires_at =
+        std::min(inheritance_.expires_at, now + std::clamp(ack.unexpired, Duration{}, kExpiryWait));
+    replaced_gate_.reset();
+  }
   if (!is_member(from, ack.term)) return;
   // This gate has left for a later term, but its owner had left for the standby, which now has the customer.
   const Members* parent = state_ == State::left ? latest_->find_parent(ack.successor) : nullptr;

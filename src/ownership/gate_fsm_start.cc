@@ -53,6 +53,17 @@ void GateFsm::try_to_start(Time now, std::optional<PendingTerm>& pending) {
   start(now, pending->members(), *epoch, pending->inheritance());
 }
 
+// After a false alarm the old gate is back at once, and its word ends the wait of rule 4.
+Time GateFsm::ask_replaced_gate(Time now) {
+  if (!awaits_expiry_) replaced_gate_.reset();
+  if (!replaced_gate_) return kNever;
+  if (now >= ask_replaced_gate_at_) {
+    ask_replaced_gate_at_ = now + kRepeat;
+    port_.send(*replaced_gate_, LeaveRequest{previous_term(started_), started_});
+  }
+  return ask_replaced_gate_at_;
+}
+
 void GateFsm::start(Time now, Members members, Epoch epoch, Inheritance inherited) {
   // The fencing has ended at a later term than the one that this gate runs, which is therefore dead.
   if (active_) leave(now, members.epoch);
@@ -67,7 +78,9 @@ void GateFsm::start(Time now, Members members, Epoch epoch, Inheritance inherite
               .noted = revision_};
 
   // A standby term was assigned long ago, so only its parent's members know when the fault was.
-  const bool is_failover = latest_->find_parent(members.epoch) != nullptr;
+  const Members* parent = latest_->find_parent(members.epoch);
+  const bool is_failover = parent != nullptr;
+  replaced_gate_ = is_failover ? std::optional(parent->gate) : std::nullopt;
   if (is_failover || assigned_fault_at_ || started_ != Epoch{}) {
     const Time assigned = is_failover ? kNever : assigned_fault_at_.value_or(kNever);
     serve.outage = now - std::min({now, assigned, inherited.fault_at});

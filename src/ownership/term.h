@@ -28,6 +28,7 @@ inline constexpr Epoch kFirstEpoch{2};
 constexpr Epoch term_of(Epoch epoch) { return Epoch{raw(epoch) & ~1u}; }
 constexpr Epoch promoted(Epoch term) { return Epoch{raw(term) | 1u}; }
 constexpr Epoch next_term(Epoch epoch) { return Epoch{raw(term_of(epoch)) + 2}; }
+constexpr Epoch previous_term(Epoch epoch) { return Epoch{raw(term_of(epoch)) - 2}; }
 
 struct Members {
   Epoch epoch{};  // the owner's, which also names the term

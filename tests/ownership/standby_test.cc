@@ -51,6 +51,19 @@ TEST_F(Standby, WaitsOutTheExpiryBeforeItPromotes) {
   EXPECT_EQ(gate.epoch(), Epoch{5});
 }
 
+TEST_F(Standby, WaitsOnlyForWhatTheOldGateOwedOnceThatHasLeft) {
+  fail_over();
+  EXPECT_FALSE(peers.take<LeaveRequest>(kGate)->in_step);
+  tell(kShadow, ServeAck{Epoch{4}, {}, {.in_step = true}});
+  tell(kGate, LeaveAck{.term = Epoch{2}, .holder = kOwner.incarnation, .unexpired = 100ms});
+  peers.set(kOwner, Liveness::gone);
+  wait(99ms);
+  EXPECT_TRUE(gate.awaits_expiry());
+  EXPECT_EQ(gate.epoch(), Epoch{4});
+  wait(1ms);
+  EXPECT_EQ(gate.epoch(), Epoch{5});
+}
+
 TEST_F(Standby, PassesTheRestOfTheExpiryOnToTheNextGate) {
   fail_over();
   wait(100ms);

@@ -16,7 +16,6 @@ def shows(bug, file, *options):
 
 
 @pytest.mark.parametrize("file, options", [
-    shows("O10", FILES / "crash-after-failover.yaml"),
     shows("O4", FILES / "lossy-host.yaml"),
     shows("O13", FILES / "slow-shadow.yaml"),
     shows("O2", FILES / "standby-without-leader.yaml"),

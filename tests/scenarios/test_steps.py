@@ -100,6 +100,10 @@ def test_heavy_routes_storms_and_queries_harm_nobody_else(tmp_path):
     assert report["flood_sent"] > 25_000
 
 
+def test_an_owner_may_die_just_after_a_false_alarm(tmp_path):
+    held(tmp_path, "crash-after-failover")
+
+
 def test_floods_harm_nobody_else(tmp_path):
     assert held(tmp_path, "floods")["flood_sent"] > 40_000
 
