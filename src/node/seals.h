@@ -13,6 +13,7 @@
 
 #include "base/token_bucket.h"
 #include "node/replay_window.h"
+#include "security/attempts.h"
 #include "security/gmac.h"
 #include "wire/fabric.h"
 
@@ -76,6 +77,7 @@ class Seals {
   absl::flat_hash_map<Ipv4Address, Peer> peers_;
   uint64_t sealed_ = 0;  // in all sessions, so one that is made again starts beyond its old nonces
   TokenBucket meetings_;
+  security::Attempts attempts_;
   TokenBucket strangers_;
 };
 

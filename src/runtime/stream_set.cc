@@ -53,7 +53,9 @@ void StreamSet::dismiss_strangers() {
 bool StreamSet::may_read(const Stream& stream) {
   if (!tls_ || stream.handshake_begun() || !has_input(stream.socket())) return true;
   if (handshakes_.size() > kMaxStreams) handshakes_.clear();
-  return handshakes_[stream.peer_address()].take(monotonic_now(), kHandshakesFromOneAddress);
+  const Time now = monotonic_now();
+  return handshakes_[stream.peer_address()].take(now, kHandshakesFromOneAddress) &&
+         attempts_.take(now, stream.peer_address());
 }
 
 const security::Identity* StreamSet::identity(StreamId id) const {
@@ -177,6 +179,7 @@ std::optional<Bytes> StreamSet::read_message(StreamId id, Connection& connection
   MessageReader& messages = connection.stream.messages();
   if (auto message = messages.next(); message || connection.ended) return message;
   Stream& stream = connection.stream;
+  const bool was_stranger = stream.peer() == nullptr;
   if (!may_read(stream) || !stream.read(scratch_)) {
     end(id, connection, CloseReason::lost);
     if (!stream.tls_failure().empty() && complaints_.take(monotonic_now(), kComplaints))
@@ -184,6 +187,7 @@ std::optional<Bytes> StreamSet::read_message(StreamId id, Connection& connection
   } else if (tls_ && stream.has_output() && !connection.awaits_room) {
     unflushed_.push_back(id);
   }
+  if (was_stranger && stream.peer() != nullptr) attempts_.note_success(stream.peer_address());
   return messages.next();
 }
 

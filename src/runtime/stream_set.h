@@ -10,6 +10,7 @@
 #include "runtime/node.h"
 #include "runtime/poller.h"
 #include "runtime/stream.h"
+#include "security/attempts.h"
 
 namespace perch::runtime {
 
@@ -74,6 +75,7 @@ class StreamSet {
   security::TlsSession::Context tls_;
   std::deque<std::pair<StreamId, Time>> strangers_;  // and when each is to be dismissed
   absl::flat_hash_map<Ipv4Address, TokenBucket> handshakes_;
+  security::Attempts attempts_;
   TokenBucket complaints_;
   Buffer scratch_ = Buffer(64 << 10);
 };

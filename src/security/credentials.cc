@@ -3,6 +3,7 @@
 #include <openssl/err.h>
 
 #include "base/check.h"
+#include "security/screening.h"
 
 namespace perch::security {
 
@@ -25,6 +26,8 @@ Result<std::shared_ptr<const Credentials>> Credentials::from_pem(std::string_vie
   made->der_.resize(i2d_X509(made->certificate_.get(), nullptr));
   uint8_t* out = made->der_.data();
   i2d_X509(made->certificate_.get(), &out);
+  if (!is_cheap_to_decode(made->der_))
+    return fail("other nodes would refuse the certificate: it must have a P-256 key, and at most 1 kB");
   return std::shared_ptr<const Credentials>(made);
 }
 
@@ -63,6 +66,7 @@ std::chrono::sys_seconds Credentials::expiry() const {
 
 void Credentials::apply_to(SSL_CTX& context) const {
   trust_only(context, *authority_);
+  screen_handshakes(context);
   revocations_->apply_to(context);
   PERCH_CHECK(SSL_CTX_use_cert_and_key(&context, certificate_.get(), key_.get(), nullptr, 1) == 1);
   SSL_CTX_add_client_CA(&context, authority_.get());  // or a browser would offer its user's certificates
@@ -70,6 +74,7 @@ void Credentials::apply_to(SSL_CTX& context) const {
 
 // Diffie-Hellman between the two certified keys: NIST SP 800-56A, section 6.3.2.
 Result<Acquaintance> Credentials::meet(Bytes certificate) const {
+  if (!is_cheap_to_decode(certificate)) return fail("the certificate is not of our kind");
   ERR_clear_error();
   const uint8_t* in = certificate.data();
   const Certificate theirs(d2i_X509(nullptr, &in, static_cast<long>(certificate.size())));

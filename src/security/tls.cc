@@ -5,6 +5,12 @@
 #include "base/check.h"
 
 namespace perch::security {
+namespace {
+
+// Ours take under 2 kB. Without a bound a stranger could keep us reading records of one byte.
+constexpr size_t kMaxHandshakeBytes = 8 << 10;
+
+}  // namespace
 
 TlsSession::Context TlsSession::context_for(const Credentials& credentials) {
   Context context(SSL_CTX_new(TLS_method()));
@@ -28,11 +34,26 @@ TlsSession::TlsSession(SSL_CTX& context, Side side, Ipv4Address peer_address)
 Result<> TlsSession::receive(Bytes ciphertext) {
   if (is_peer_revoked()) return fail("certificate revoked");
   ERR_clear_error();
+  if (!peer_) {
+    const size_t size = std::min(ciphertext.size(), kMaxHandshakeBytes - handshake_bytes_);
+    handshake_bytes_ += size;
+    feed(ciphertext.first(size));
+    ciphertext = ciphertext.subspan(size);
+    if (Result<> shaken = shake_hands(); !shaken) return shaken;
+  }
+  feed(ciphertext);
+  return Ok{};
+}
+
+void TlsSession::feed(Bytes ciphertext) {
   BIO_write(SSL_get_rbio(connection_.get()), ciphertext.data(), static_cast<int>(ciphertext.size()));
-  if (peer_) return Ok{};
+}
+
+Result<> TlsSession::shake_hands() {
   if (const int done = SSL_do_handshake(connection_.get()); done != 1) {
-    if (SSL_get_error(connection_.get(), done) == SSL_ERROR_WANT_READ) return Ok{};
-    return failure();
+    if (SSL_get_error(connection_.get(), done) != SSL_ERROR_WANT_READ) return failure();
+    if (handshake_bytes_ == kMaxHandshakeBytes) return fail("the handshake is too long");
+    return Ok{};
   }
   auto peer = peer_of(*connection_);
   if (!peer) return fail("the certificate is not a node's");

@@ -33,12 +33,15 @@ class TlsSession {
   [[nodiscard]] bool is_peer_revoked() const { return standing_.revoked(); }
 
  private:
+  void feed(Bytes ciphertext);
+  Result<> shake_hands();
   [[nodiscard]] Error failure() const;
 
   Owned<SSL, SSL_free> connection_;
   Ipv4Address peer_address_;
   std::optional<Identity> peer_;
   Standing standing_;
+  size_t handshake_bytes_ = 0;
 };
 
 }  // namespace perch::security
