@@ -25,7 +25,8 @@ constexpr Duration kLeaderAnswerTimeout = 10s;
 constexpr Duration kWholeConfigTimeout = 60s;
 constexpr size_t kLeaderBytesPerSecond = 1 << 20;  // a large document gets longer
 
-constexpr const char* kForwardedHeader = "Perch-Forwarded";  // has the client's address
+constexpr const char* kForwardedHeader = "Perch-Forwarded";          // has the client's address
+constexpr const char* kAuthenticatedHeader = "Perch-Authenticated";  // the leader knows the token
 constexpr char kBearer[] = "Bearer ";
 
 // The parameter also keeps httplib from compressing, which takes it seconds for a large answer.
@@ -82,8 +83,19 @@ Duration answer_timeout(const httplib::Request& http, size_t body_bytes) {
          std::chrono::seconds(body_bytes / kLeaderBytesPerSecond);
 }
 
+// Only a token that the site knows is ever rate-limited. One that was good at its last request is not taken
+// for false while no leader can say.
+void note_token(const Response& response) {
+  HttpConnection& connection = HttpConnection::current();
+  if (response.authenticated || response.status == 429 ||
+      (response.status >= 500 && connection.was_recognized_before()))
+    connection.recognize();
+}
+
 void respond(httplib::Response& http, Response response) {
+  note_token(response);
   http.status = response.status;
+  if (response.authenticated) http.set_header(kAuthenticatedHeader, "1");
   http.body = response.render ? response.render() : std::move(response.body);
   http.set_header("Content-Type", kJson);
   if (http.status == 401) http.set_header("WWW-Authenticate", "Bearer");
@@ -106,7 +118,7 @@ ApiServer::ApiServer(Endpoint local, const std::shared_ptr<const security::Crede
     : local_(local),
       handler_(std::move(handler)),
       to_leader_(local.address, credentials),
-      server_(std::make_unique<HttpServer>(credentials.get())) {
+      server_(std::make_unique<HttpServer>(credentials.get(), HttpServer::Limits{})) {
   serve_web_page(*server_, credentials != nullptr);
   const auto with_body = [this](const httplib::Request& request, httplib::Response& response,
                                 const httplib::ContentReader& content) {
@@ -175,6 +187,7 @@ std::optional<Response> ApiServer::check_sender(const controller::Request& reque
   question.path = "/v1/whoami";
   Response response = answer_unless_throttled(question, {.target = question.path});
   if (response.status != 200) return response;
+  note_token(response);
   // A customer may only read. The leader refuses the request, which has no body yet, and records that.
   if (response.body.find(R"("role":"customer")") != std::string::npos) return answer(request, http);
   return std::nullopt;
@@ -239,7 +252,11 @@ Response ApiServer::forward(const httplib::Request& http, controller::Request re
   };
   httplib::Result result =
       to_leader_.send({leader, local_.port}, passed, {kLeaderConnectTimeout, patience, give_up});
-  if (result) return {result->status, std::move(result->body)};
+  if (result) {
+    return {.status = result->status,
+            .body = std::move(result->body),
+            .authenticated = result->has_header(kAuthenticatedHeader)};
+  }
   if (security::nothing_was_sent(result.error()))
     return controller::refused(fmt::format("the leader at {} cannot be reached", leader));
   return unanswered(request.method, fmt::format("the leader at {} did not answer", leader));

@@ -10,6 +10,13 @@ namespace perch::daemon {
 
 using runtime::monotonic_now;
 
+namespace {
+
+// A handshake and its request are charged after their turn, so many together can run up seconds of debt.
+constexpr Duration kMaxSharedDebt = 100ms;
+
+}  // namespace
+
 void HandshakeQueue::add(uint32_t address, runtime::Descriptor socket) {
   const std::scoped_lock lock(mutex_);
   auto own = std::ranges::find(addresses_, address, &Address::value);
@@ -29,9 +36,13 @@ std::optional<runtime::Descriptor> HandshakeQueue::take_turn(const std::stop_tok
   std::unique_lock lock(mutex_);
   const auto has_work = [this] { return waiting_ > 0 && running_ < limits_.at_once; };
   while (changed_.wait(lock, stop, has_work) && !stop.stop_requested()) {
-    if (const Duration debt = affordable_at_ - monotonic_now(); debt > 0s) {
-      changed_.wait_for(lock, stop, debt, [] { return false; });
-    } else if (runtime::Descriptor socket = take_next(); !has_hung_up(socket.get())) {
+    const Time now = monotonic_now();
+    const auto next = std::ranges::min_element(
+        addresses_, {}, [&](const Address& each) { return std::max(affordable_at(each), now); });
+    if (const Duration debt = affordable_at(*next) - now; debt > 0s) {
+      // No longer, since an address without a debt may come.
+      changed_.wait_for(lock, stop, std::min(debt, kMaxSharedDebt), [] { return false; });
+    } else if (runtime::Descriptor socket = take_from(next); !has_hung_up(socket.get())) {
       ++running_;
       return socket;
     }
@@ -39,8 +50,13 @@ std::optional<runtime::Descriptor> HandshakeQueue::take_turn(const std::stop_tok
   return std::nullopt;
 }
 
-runtime::Descriptor HandshakeQueue::take_next() {
-  addresses_.splice(addresses_.end(), addresses_, addresses_.begin());
+Time HandshakeQueue::affordable_at(const Address& address) const {
+  const auto own = own_affordable_at_.find(address.value);
+  return own == own_affordable_at_.end() ? affordable_at_ : std::max(affordable_at_, own->second);
+}
+
+runtime::Descriptor HandshakeQueue::take_from(std::list<Address>::iterator address) {
+  addresses_.splice(addresses_.end(), addresses_, address);
   std::deque<runtime::Descriptor>& sockets = addresses_.back().sockets;
   runtime::Descriptor socket = std::move(sockets.back());
   sockets.pop_back();
@@ -55,10 +71,14 @@ void HandshakeQueue::end_turn() {
   changed_.notify_one();
 }
 
-void HandshakeQueue::charge(Duration cpu_time) {
+void HandshakeQueue::charge(uint32_t address, Duration cpu_time) {
   const std::scoped_lock lock(mutex_);
-  affordable_at_ =
-      std::max(affordable_at_, monotonic_now() - limits_.burst) + cpu_time * 100 / limits_.percent_of_core;
+  const Time now = monotonic_now();
+  const Time earliest = now - limits_.burst;
+  const Duration price = cpu_time * 100 / limits_.percent_of_core;
+  affordable_at_ = std::min(std::max(affordable_at_, earliest) + price, now + kMaxSharedDebt);
+  std::erase_if(own_affordable_at_, [&](const auto& entry) { return entry.second < earliest; });
+  own_affordable_at_.try_emplace(address, earliest).first->second += price;
 }
 
 bool has_hung_up(int socket) {

@@ -6,6 +6,7 @@
 #include <condition_variable>
 #include <deque>
 #include <list>
+#include <map>
 #include <mutex>
 #include <optional>
 #include <stop_token>
@@ -34,7 +35,8 @@ class HandshakeQueue {
   std::optional<runtime::Descriptor> take_turn(const std::stop_token& stop);
   void end_turn();
 
-  void charge(Duration cpu_time);
+  // An address waits until all of its own debt is paid. Others wait only briefly for it.
+  void charge(uint32_t address, Duration cpu_time);
 
  private:
   struct Address {
@@ -42,7 +44,8 @@ class HandshakeQueue {
     std::deque<runtime::Descriptor> sockets;  // the oldest first
   };
 
-  runtime::Descriptor take_next();
+  [[nodiscard]] Time affordable_at(const Address& address) const;
+  runtime::Descriptor take_from(std::list<Address>::iterator address);
 
   const Limits limits_;
   std::mutex mutex_;
@@ -51,6 +54,7 @@ class HandshakeQueue {
   size_t waiting_ = 0;
   size_t running_ = 0;
   Time affordable_at_{};
+  std::map<uint32_t, Time> own_affordable_at_;  // by address
 };
 
 bool has_hung_up(int socket);

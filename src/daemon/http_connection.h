@@ -2,6 +2,9 @@
 
 // A client's connection, with limits on how much it may send and how slowly. They are tight for a stranger,
 // until its request has been admitted.
+//
+// A stranger gets one request for each handshake, and pays for both with the CPU time that HandshakeQueue
+// shares out. Only a client that has been recognized keeps its connection.
 
 #include <httplib.h>
 
@@ -18,15 +21,22 @@ class HttpConnection final : public httplib::Stream {
   // The one whose request this thread is handling.
   static HttpConnection& current();
 
-  // `tls` may be null.
-  HttpConnection(int socket, SSL_CTX* tls);
+  // `tls` may be null, and then nobody is a stranger.
+  HttpConnection(int socket, SSL_CTX* tls, HandshakeQueue& queue);
   ~HttpConnection() override;
 
-  // Ends the turn that `queue` gave. False if the handshake fails.
-  bool shake_hands(HandshakeQueue& queue);
+  // Ends the turn that the queue gave. False if the handshake fails.
+  bool shake_hands();
 
   // False if none comes in time.
   bool await_request();
+
+  // The request has a token that the site knows.
+  void recognize() { recognized_ = true; }
+  [[nodiscard]] bool was_recognized_before() const { return was_recognized_; }
+
+  // Whether the answer that is being made is the last.
+  [[nodiscard]] bool is_closing() const { return closing_ || is_stranger(); }
 
   // Until this is called a request gets little room and time, and its connection may be closed to make way.
   void admit(size_t body_bytes);
@@ -55,19 +65,33 @@ class HttpConnection final : public httplib::Stream {
   [[nodiscard]] int socket() const override { return socket_; }
 
  private:
+  static long count_read(BIO* socket, int operation, const char*, size_t, int, long, int result, size_t*);
+
+  [[nodiscard]] bool is_stranger() const { return !recognized_ && !is_controller(); }
+  void charge();
   [[nodiscard]] bool fill();
+  void read_head();
+  [[nodiscard]] bool read_line(std::string& line);
   ssize_t transfer(short event, auto plain, auto encrypted);
 
   int socket_;
   Endpoint remote_;
+  HandshakeQueue& queue_;
+  Duration charged_{};  // of this thread's CPU time; it is new, and its start counts too
   security::Owned<SSL, SSL_free> tls_;
   std::array<char, 16 << 10> buffer_{};
   std::span<char> unread_;
+  std::string head_;
+  size_t head_taken_ = 0;
   size_t allowance_ = 0;
+  size_t reads_ = 0;
   Time deadline_;
   bool answering_ = false;
   bool closing_ = false;
   bool admitted_ = false;
+  bool recognized_ = false;
+  bool was_recognized_ = false;
+  bool has_asked_ = false;
   std::atomic<size_t> waits_for_;
 };
 

@@ -5,8 +5,16 @@
 namespace perch::daemon {
 namespace {
 
-constexpr size_t kMaxConnections = 256;
-constexpr size_t kMaxThreads = 2 * kMaxConnections;
+// httplib matches a path with a std::regex, which recurses for each character. No route's is half as long.
+constexpr size_t kMaxPathBytes = 256;
+
+bool refuse_long_path(const httplib::Request& request, httplib::Response& response) {
+  if (request.path.size() <= kMaxPathBytes) return false;
+  response.status = 404;
+  response.set_content(R"({"error":{"code":"not_found","message":"nothing has so long a name"}})",
+                       "application/json; charset=utf-8");
+  return true;
+}
 
 }  // namespace
 
@@ -35,9 +43,15 @@ class HttpServer::Threads final : public httplib::TaskQueue {
   std::jthread starter_;
 };
 
-HttpServer::HttpServer(const security::Credentials* credentials) {
+HttpServer::HttpServer(const security::Credentials* credentials, Limits limits)
+    : max_connections_(limits.connections), handshakes_(limits.handshakes) {
   new_task_queue = [this] { return new Threads(*this); };
   set_tcp_nodelay(true);
+  set_post_routing_handler([](const httplib::Request& /*request*/, httplib::Response& response) {
+    if (!HttpConnection::current().is_closing()) return;
+    response.headers.erase("Keep-Alive");
+    if (!response.has_header("Connection")) response.set_header("Connection", "close");
+  });
   if (credentials == nullptr) return;
   tls_.reset(SSL_CTX_new(TLS_server_method()));
   credentials->apply_to(*tls_);
@@ -67,7 +81,8 @@ void HttpServer::answer_without_body(
     std::function<bool(const httplib::Request&, httplib::Response&)> answer) {
   set_pre_routing_handler(
       [answer = std::move(answer)](const httplib::Request& request, httplib::Response& response) {
-        if (!answer(request, response)) return HandlerResponse::Unhandled;
+        if (!refuse_long_path(request, response) && !answer(request, response))
+          return HandlerResponse::Unhandled;
         if (has_body(request)) HttpConnection::current().close_after_answer();
         return HandlerResponse::Handled;
       });
@@ -110,8 +125,9 @@ bool HttpServer::process_and_close_socket(int socket) {
 
 void HttpServer::start_thread(runtime::Descriptor socket) {
   std::unique_lock lock(mutex_);
-  while (threads_ - closed_ >= kMaxConnections || threads_ >= kMaxThreads) {
-    if (threads_ >= kMaxThreads || !make_way()) ended_.wait_for(lock, 100ms);
+  const size_t max_threads = 2 * max_connections_;
+  while (threads_ - closed_ >= max_connections_ || threads_ >= max_threads) {
+    if (threads_ >= max_threads || !make_way()) ended_.wait_for(lock, 100ms);
   }
   ++threads_;
   std::thread([this, socket = std::move(socket)] {
@@ -124,19 +140,18 @@ void HttpServer::start_thread(runtime::Descriptor socket) {
 }
 
 void HttpServer::serve(int socket) {
-  HttpConnection connection(socket, tls_.get());
+  HttpConnection connection(socket, tls_.get(), handshakes_);
   std::unique_lock lock(mutex_);
   connections_.push_back(&connection);
   lock.unlock();
 
-  for (bool last = !connection.shake_hands(handshakes_);
+  for (bool last = !connection.shake_hands();
        !last && svr_sock_ != INVALID_SOCKET && connection.await_request();) {
     bool parsed = false;
     const auto prepare = [&](httplib::Request& request) {
       // httplib would read and inflate the body of one that no handler's pattern can match.
       parsed = request.method != "PRI" && request.path.find_first_of("\r\n") == std::string::npos;
       if (!parsed) request.method = "TRACE";
-      request.ranges.clear();  // each would be answered with a copy
     };
     if (!process_request(connection, /*close_connection=*/false, last, prepare)) break;
     if (!parsed) connection.close_after_answer();

@@ -13,8 +13,13 @@ namespace perch::daemon {
 
 class HttpServer final : public httplib::Server {
  public:
+  struct Limits {
+    size_t connections = 256;
+    HandshakeQueue::Limits handshakes;
+  };
+
   // Plain HTTP without credentials.
-  explicit HttpServer(const security::Credentials* credentials);
+  HttpServer(const security::Credentials* credentials, Limits limits);
 
   // Returns the thread that listens, which ends after stop().
   Result<std::jthread> start(Endpoint local);
@@ -31,7 +36,8 @@ class HttpServer final : public httplib::Server {
   bool make_way();
 
   security::Owned<SSL_CTX, SSL_CTX_free> tls_;
-  HandshakeQueue handshakes_{HandshakeQueue::Limits{}};
+  const size_t max_connections_;
+  HandshakeQueue handshakes_;
   std::mutex mutex_;
   std::condition_variable ended_;
   size_t threads_ = 0;

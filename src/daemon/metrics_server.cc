@@ -10,6 +10,9 @@ namespace {
 constexpr Duration kInterval = 1s;
 constexpr Duration kStaleAfter = 5s;
 
+// Scrapes may share a core with the node's thread, so few run at once and none for long.
+constexpr HttpServer::Limits kLimits{.connections = 16, .handshakes = {.at_once = 1, .burst = 500ms}};
+
 void measure_process(Metrics& metrics) {
   timespec cpu{};
   clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &cpu);
@@ -38,7 +41,7 @@ MetricsServer::MetricsServer(const NodeConfig& config, runtime::EventLoop& loop,
       loop_(loop),
       node_(node),
       more_(std::move(more)),
-      server_(config.credentials.get()) {
+      server_(config.credentials.get(), kLimits) {
   server_.answer_without_body([this](const httplib::Request& request, httplib::Response& response) {
     if (request.method == "GET" && request.path == "/metrics") {
       answer(response);

@@ -3,7 +3,7 @@
 // Serves a node's figures to Prometheus.
 //
 // The node's thread takes them once a second and leaves them on a shelf, unless a scrape is at the shelf just
-// then. So it never waits for a scrape, and any number of scrapes cost it nothing.
+// then. So it never waits for a scrape. Scrapes need no token, so all of them together get a tenth of a core.
 
 #include <mutex>
 #include <thread>

@@ -9,6 +9,8 @@ namespace perch::daemon {
 namespace {
 
 // Each client sends one letter, its name. Capitals come from another address.
+uint32_t address_of(char name) { return name < 'a' ? 2 : 1; }
+
 class Clients {
  public:
   Clients(HandshakeQueue& queue, std::string_view names) : queue_(queue) {
@@ -17,7 +19,7 @@ class Clients {
       socketpair(AF_UNIX, SOCK_STREAM, 0, ends.data());
       send(ends[0], &name, 1, 0);
       sockets_.emplace(name, runtime::Descriptor(ends[0]));
-      queue.add(name < 'a' ? 2 : 1, runtime::Descriptor(ends[1]));
+      queue.add(address_of(name), runtime::Descriptor(ends[1]));
     }
   }
 
@@ -27,7 +29,7 @@ class Clients {
     std::string names(count, ' ');
     for (char& name : names) {
       recv(queue_.take_turn({})->get(), &name, 1, 0);
-      queue_.charge(cost);
+      queue_.charge(address_of(name), cost);
       queue_.end_turn();
     }
     return names;
@@ -48,6 +50,12 @@ TEST(HandshakeQueue, HandshakesGetOnlyTheirShareOfACore) {
   const Time began = runtime::monotonic_now();
   Clients(queue, "abcdefghijk").serve(11, 5ms);
   EXPECT_GE(runtime::monotonic_now() - began, 200ms);
+}
+
+TEST(HandshakeQueue, ADebtIsOwedByTheAddressThatRanItUp) {
+  HandshakeQueue queue({});
+  queue.charge(address_of('a'), 1min);
+  EXPECT_EQ(Clients(queue, "aYZ").serve(2), "ZY");
 }
 
 TEST(HandshakeQueue, AClientThatHasGivenUpGetsNoTurn) {

@@ -64,6 +64,7 @@ struct Response {
   std::optional<Ipv4Address> forward_to;  // if set, the leader's address; send it the request instead
   std::string
       summary;  // for the audit log, in place of what it takes from `body`; a read that has one is recorded
+  bool authenticated = false;  // the leader knows the request's token
 };
 
 using Reply = std::function<void(Response)>;

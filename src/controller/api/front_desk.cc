@@ -125,6 +125,10 @@ void FrontDesk::handle(Request request, Reply reply) {
 void FrontDesk::admit(Request request, Reply reply) {
   const auto caller = leader_.tokens.authenticate(request.token);
   if (!caller) return turn_away(leader_, request, unauthenticated(), reply);
+  reply = [reply = std::move(reply)](Response response) {
+    response.authenticated = true;
+    reply(std::move(response));
+  };
   if (auto refusal = leader_.rate_limits.admit(leader_.cell.now(), *caller))
     return reply(*std::move(refusal));
   request.caller = *caller;
