@@ -478,6 +478,13 @@ paths:
       x-role: admin
       parameters: [*ticket]
       responses: *deleted
+  /v1/tokens/{name}/reinstate:
+    parameters: [*name]
+    post:
+      summary: Ends the suspension of a token
+      x-role: admin
+      parameters: [*ticket]
+      responses: *principal
   /v1/audit:
     get:
       summary: Changes and refusals, oldest first
@@ -508,7 +515,7 @@ components:
             message: *text
             path: *text
             line: *count
-    Deleted: {type: object, required: [deleted], properties: {deleted: *flag}}
+    Deleted: {type: object, required: [deleted], properties: {deleted: *flag, in_node_file: *flag}}
 
     Config: {type: object, description: A site or a customer, externalDocs: {url: config.md}}
     Document:
@@ -923,7 +930,7 @@ components:
           type: object
           properties: {state: {enum: [admin_down, down, init, up]}, interval_ms: *count, detection_ms: *count}
 
-    Principal: {type: object, required: [name, role], properties: {name: *text, role: *role, customer: *text}}
+    Principal: {type: object, required: [name, role], properties: {name: *text, role: *role, customer: *text, state: {enum: [valid, suspended]}}}
     Tokens:
       type: object
       required: [tokens]

@@ -113,6 +113,7 @@ void replace_controller(const Arguments& arguments);
 // access/access.cc
 void create_token(const Arguments& arguments);
 void revoke_token(const Arguments& arguments);
+void reinstate_token(const Arguments& arguments);
 void who_am_i(const Arguments& arguments);
 void audit(const Arguments& arguments);
 

@@ -301,8 +301,12 @@ class Syntax : public CommandLine {
         ->check(CLI::IsMember({"admin", "operator", "customer"}));
     create.add_option("--customer", arguments_.customer, "For the role customer");
     create.add_option("-o,--out", arguments_.file, "A new file")->required()->type_name("FILE");
-    add(token, "list", list_tokens, "The tokens that work", "token list");
+    add(token, "list", list_tokens, "The tokens that are not revoked", "token list");
     add(token, "revoke", revoke_token, "End a token at once", "token revoke acme-noc")
+        .add_option("name", arguments_.name)
+        ->required();
+    add(token, "reinstate", reinstate_token,
+        "Let a token work again that was suspended when writes were lost", "token reinstate acme-noc")
         .add_option("name", arguments_.name)
         ->required();
     add("whoami", who_am_i, "The name and role of your token", "whoami");

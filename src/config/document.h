@@ -27,6 +27,7 @@ struct Backup {
   std::vector<ExtendedCommunity> own_targets;  // one for each customer
   std::vector<uint32_t> ids;                   // likewise
   std::vector<IoNode> io_nodes;                // which may be serving them unheard
+  std::vector<std::string> revoked_tokens;     // their hashes
 
   bool operator==(const Backup&) const = default;
 };

@@ -274,7 +274,7 @@ TEST_F(Api, AConfigOfAnySizeReachesTheHandlerOnlyFromStaff) {
   std::atomic<int> configs = 0;
   leader = open(leader_at, [&](const Request& request, const Reply& reply) {
     configs += !request.body.empty();
-    if (request.token.empty()) return reply(controller::unauthenticated());
+    if (request.token.empty()) return reply(controller::unauthenticated("no"));
     if (request.path == "/v1/whoami")
       return reply({.body = fmt::format(R"({{"role":"{}"}})", request.token)});
     reply(request.token == "admin" ? controller::Response{} : controller::forbidden("no"));

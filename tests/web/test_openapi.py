@@ -46,6 +46,7 @@ REQUESTS = [
     ("DELETE", "/v1/nodes/nobody", None, 200),
     ("DELETE", "/v1/site", None, 409),
     ("POST", "/v1/tokens", {"name": "baker", "role": "customer", "customer": "branch-1", "sha256": "0" * 64}, 200),
+    ("POST", "/v1/tokens/baker/reinstate", None, 200),
     ("DELETE", "/v1/tokens/baker", None, 200),
 ]
 

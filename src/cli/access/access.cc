@@ -35,6 +35,18 @@ void revoke_token(const Arguments& arguments) {
   const Json answer = Client(arguments.api).remove(token_path(arguments.name));
   if (arguments.json) return print_json(answer);
   fmt::print("token {} {}\n", arguments.name, answer.at("deleted") == true ? "revoked" : "does not exist");
+  if (answer.contains("in_node_file")) {
+    fmt::print(
+        "The controllers' admin_token_sha256 still names it. Put another admin token's hash there, or this "
+        "one "
+        "comes back if their disks are lost.\n");
+  }
+}
+
+void reinstate_token(const Arguments& arguments) {
+  const Json answer = Client(arguments.api).post(token_path(arguments.name) + "/reinstate", "");
+  if (arguments.json) return print_json(answer);
+  fmt::print("token {} works\n", arguments.name);
 }
 
 void who_am_i(const Arguments& arguments) {

@@ -94,7 +94,8 @@ void find(const Arguments& arguments) {
 }
 
 void list_tokens(const Arguments& arguments) {
-  print_list(arguments, "tokens", {name_column(), {"ROLE", "role"}, {"CUSTOMER", "customer"}});
+  print_list(arguments, "tokens",
+             {name_column(), {"ROLE", "role"}, {"CUSTOMER", "customer"}, {"STATE", "state"}});
 }
 
 void check(const Arguments& arguments) {

@@ -70,7 +70,7 @@ struct Response {
 using Reply = std::function<void(Response)>;
 
 // There is no such token, or its role does not allow the request.
-Response unauthenticated();
+Response unauthenticated(std::string_view message);
 Response forbidden(std::string_view message);
 
 // The token has asked for too much. Nothing was done.

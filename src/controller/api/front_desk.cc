@@ -124,7 +124,7 @@ void FrontDesk::handle(Request request, Reply reply) {
 
 void FrontDesk::admit(Request request, Reply reply) {
   const auto caller = leader_.tokens.authenticate(request.token);
-  if (!caller) return turn_away(leader_, request, unauthenticated(), reply);
+  if (!caller) return turn_away(leader_, request, unauthenticated(caller.error().message), reply);
   reply = [reply = std::move(reply)](Response response) {
     response.authenticated = true;
     reply(std::move(response));

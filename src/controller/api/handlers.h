@@ -67,6 +67,7 @@ Answer get_ticket(const Call& call);
 Answer list_tokens(const Call& call);
 Answer create_token(const Call& call);
 Answer revoke_token(const Call& call);
+Answer reinstate_token(const Call& call);
 Answer list_audit(const Call& call);
 Response who_am_i(Cell& cell, const Principal& caller);
 

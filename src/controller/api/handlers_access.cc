@@ -24,7 +24,9 @@ Answer get_ticket(const Call& call) { return ok({{"ticket", to_string(call.leade
 Answer list_tokens(const Call& call) {
   std::map<std::string, Json> by_name;
   for (const auto& [hash, token] : call.leader.tokens.all()) {
-    if (!token.revoked) by_name[token.holder.name] = principal_view(call.cell(), token.holder);
+    if (token.revoked) continue;
+    Json& view = by_name[token.holder.name] = principal_view(call.cell(), token.holder);
+    view["state"] = call.leader.tokens.is_suspended(token) ? "suspended" : "valid";
   }
   Json tokens = Json::array();
   for (auto& [name, view] : by_name) tokens.push_back(std::move(view));
@@ -57,8 +59,18 @@ Answer create_token(const Call& call) {
 }
 
 Answer revoke_token(const Call& call) {
+  const bool is_in_node_file = call.leader.tokens.is_in_node_file(call.names[0]);
   const Result<bool> revoked = call.leader.tokens.revoke(call.names[0]);
-  return revoked ? ok({{"deleted", *revoked}}) : conflict(revoked.error().message);
+  if (!revoked) return conflict(revoked.error().message);
+  Json view{{"deleted", *revoked}};
+  if (is_in_node_file) view["in_node_file"] = true;
+  return ok(view);
+}
+
+Answer reinstate_token(const Call& call) {
+  const TokenRecord* token = call.leader.tokens.reinstate(call.names[0]);
+  if (!token) return not_found(fmt::format("there is no token {}", config::abridged(call.names[0])));
+  return ok(principal_view(call.cell(), token->holder));
 }
 
 Answer list_audit(const Call& call) {

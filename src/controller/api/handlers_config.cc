@@ -133,7 +133,8 @@ bool is_backup(const config::Document& document) {
   return std::ranges::all_of(backup.ids, was_given_out) && has_valid_io_nodes(backup) &&
          *document.based_on > 0 && backup.own_targets.size() == customers && backup.ids.size() == customers &&
          std::set(backup.ids.begin(), backup.ids.end()).size() == customers &&
-         backup.last_id <= raw(kMaxCustomerId) && *document.based_on / kRevisionsPerEra < kLastEra;
+         Tokens::are_hashes(backup.revoked_tokens) && backup.last_id <= raw(kMaxCustomerId) &&
+         *document.based_on / kRevisionsPerEra < kLastEra;
 }
 
 }  // namespace
@@ -240,6 +241,7 @@ Answer get_backup(const Call& call) {
   config::Backup backup{raw(call.leader.catalog.last_id())};
   for (const auto& [name, id] : call.cell().ids) backup.ids.push_back(raw(id));
   backup.io_nodes = io_nodes_for_backup(call.cell());
+  backup.revoked_tokens = call.leader.tokens.revoked_hashes();
   Response response = whole_config(call, {.backup = std::move(backup)});
   response.summary = "with passwords";
   return response;
@@ -268,7 +270,10 @@ Answer restore(const Call& call) {
   for (const config::Customer& customer : document.customers) others.erase(customer.name);
   for (const auto& [name, id] : others) edit->deletions.push_back(name);
   edit->replaces = true;
-  return submit(call, std::move(*edit), "restore");
+  Answer answer = submit(call, std::move(*edit), "restore");
+  if (answer && answer->status == 200 && !call.flag("dry_run"))
+    call.leader.tokens.revoke_hashes(document.backup->revoked_tokens);
+  return answer;
 }
 
 }  // namespace perch::controller

@@ -53,9 +53,7 @@ Response invalid(const config::Problem& problem) {
   return error(400, "invalid", to_string(problem), std::move(details));
 }
 
-Response unauthenticated() {
-  return error(401, "unauthenticated", "this site has no such token; it may have been revoked");
-}
+Response unauthenticated(std::string_view message) { return error(401, "unauthenticated", message); }
 Response forbidden(std::string_view message) { return error(403, "forbidden", message); }
 Response not_found(std::string_view message) { return error(404, "not_found", message); }
 Response conflict(std::string_view message) { return error(409, "conflict", message); }

@@ -45,6 +45,7 @@ constexpr std::array kRoutes{
     Route{"GET", "/v1/tokens", list_tokens, Needs::barrier, Access::admin},
     Route{"POST", "/v1/tokens", create_token, Needs::commit},
     Route{"DELETE", "/v1/tokens/*", revoke_token, Needs::commit},
+    Route{"POST", "/v1/tokens/*/reinstate", reinstate_token, Needs::commit},
     Route{"GET", "/v1/audit", list_audit, Needs::barrier, Access::admin},
 };
 

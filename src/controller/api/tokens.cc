@@ -6,8 +6,13 @@ namespace perch::controller {
 namespace {
 
 constexpr std::array<std::string_view, 3> kAccessNames{"customer", "operator", "admin"};
-constexpr size_t kMaxTokens = 50'000;
+constexpr size_t kMaxRecords = 100'000;  // revoked ones too
 constexpr char kFirstName[] = "admin";
+constexpr char kNoSuchToken[] = "this site has no such token; it may have been revoked";
+constexpr char kNoAdmin[] =
+    ". No admin token works now: put the hash of a new one in each controller's admin_token_sha256, and "
+    "restart "
+    "them";
 
 }  // namespace
 
@@ -20,18 +25,28 @@ std::optional<Access> parse_access(std::string_view name) {
 }
 
 Tokens::Tokens(Cell& cell, const Stored& stored, const std::string& admin_hash)
-    : cell_(cell), required_(!admin_hash.empty()), records_(stored.tokens) {
-  if (!required_ || records_.contains(admin_hash)) return;
-  if (const auto earlier = find_live(kFirstName); earlier != records_.end()) end(earlier);
-  cell_.ledger.put(keys::token(admin_hash),
-                   records_[admin_hash] = {.holder = {kFirstName, Access::admin}, .from_node_file = true});
+    : cell_(cell), admin_hash_(admin_hash), records_(stored.tokens) {
+  if (admin_hash.empty()) return;
+  if (const auto named = records_.find(admin_hash); named == records_.end()) {
+    if (const auto earlier = find_live(kFirstName); earlier != records_.end()) end(earlier);
+    vouch_for(records_.emplace(admin_hash, TokenRecord{{kFirstName, Access::admin}}).first);
+  } else if (!named->second.revoked && is_suspended(named->second)) {
+    vouch_for(named);
+  }
 }
 
-std::optional<Principal> Tokens::authenticate(std::string_view token) const {
-  if (!required_) return Principal{"anonymous", Access::admin};
+Result<Principal> Tokens::authenticate(std::string_view token) const {
+  if (admin_hash_.empty()) return Principal{"anonymous", Access::admin};
   const auto found = records_.find(security::hash_token(token));
-  if (found == records_.end() || found->second.revoked) return std::nullopt;
-  return found->second.holder;
+  if (found == records_.end()) return fail("{}", kNoSuchToken);
+  const TokenRecord& record = found->second;
+  if (!record.revoked && !is_suspended(record)) return record.holder;
+  const char* advice = record.holder.access == Access::admin && working_admins() == 0 ? kNoAdmin : "";
+  if (record.revoked) return fail("{}{}", kNoSuchToken, advice);
+  return fail(
+      "token {0} is suspended, since the site has lost writes that may have revoked it; an admin can run "
+      "`perch token reinstate {0}`{1}",
+      record.holder.name, advice);
 }
 
 // By id, so that a new customer with an old one's name is not open to the old one's token.
@@ -50,31 +65,76 @@ Result<> Tokens::create(const std::string& hash, const TokenRecord& token) {
   if (const auto same = records_.find(hash); same != records_.end()) {
     if (same->second.revoked || same->second.holder != token.holder)
       return fail("that token has been used before");
+    if (is_suspended(same->second)) vouch_for(same);
     return Ok{};
   }
   if (find_live(token.holder.name) != records_.end())
     return fail("there is a token {0} already; choose another name, or run: perch token revoke {0}",
                 token.holder.name);
-  if (records_.size() >= kMaxTokens) return fail("a site can have {} tokens", kMaxTokens);
-  cell_.ledger.put(keys::token(hash), records_[hash] = token);
+  if (records_.size() >= kMaxRecords) return fail("a site can have {} tokens, revoked ones too", kMaxRecords);
+  vouch_for(records_.emplace(hash, token).first);
   return Ok{};
 }
 
 Result<bool> Tokens::revoke(const std::string& name) {
   const auto token = find_live(name);
   if (token == records_.end()) return false;
-  const auto is_admin = [](const auto& entry) {
-    return !entry.second.revoked && entry.second.holder.access == Access::admin;
-  };
-  if (is_admin(*token) && std::ranges::count_if(records_, is_admin) == 1)
+  if (is_working_admin(token->second) && working_admins() == 1)
     return fail("{} is the last admin token; create another first", name);
   end(token);
   return true;
 }
 
-// One that a controller's file may still name is remembered, or the next leader would bring it back.
+const TokenRecord* Tokens::reinstate(const std::string& name) {
+  const auto token = find_live(name);
+  if (token == records_.end()) return nullptr;
+  vouch_for(token);
+  return &token->second;
+}
+
+bool Tokens::is_in_node_file(const std::string& name) const {
+  const auto named = records_.find(admin_hash_);
+  return named != records_.end() && !named->second.revoked && named->second.holder.name == name;
+}
+
+std::vector<std::string> Tokens::revoked_hashes() const {
+  std::vector<std::string> hashes;
+  for (const auto& [hash, token] : records_) {
+    if (token.revoked) hashes.push_back(hash);
+  }
+  return hashes;
+}
+
+bool Tokens::are_hashes(const std::vector<std::string>& hashes) {
+  return hashes.size() <= kMaxRecords && std::ranges::all_of(hashes, security::is_token_hash);
+}
+
+// Even the last admin's: it works only because the site has forgotten that it was revoked.
+void Tokens::revoke_hashes(const std::vector<std::string>& hashes) {
+  for (const std::string& hash : hashes) {
+    TokenRecord& token = records_[hash];
+    if (!std::exchange(token.revoked, true)) cell_.ledger.put(keys::token(hash), token);
+  }
+}
+
+bool Tokens::is_working_admin(const TokenRecord& token) const {
+  return token.holder.access == Access::admin && !token.revoked && !is_suspended(token);
+}
+
+ptrdiff_t Tokens::working_admins() const {
+  return std::ranges::count_if(records_,
+                               [this](const auto& entry) { return is_working_admin(entry.second); });
+}
+
+void Tokens::vouch_for(Records::iterator token) {
+  token->second.era = cell_.era.number;
+  cell_.ledger.put(keys::token(token->first), token->second);
+}
+
+// Once half of the room is taken, only those are remembered that a controller's file is likely to name.
 void Tokens::end(Records::iterator token) {
-  if (token->second.from_node_file) {
+  if (records_.size() < kMaxRecords / 2 || token->second.holder.access == Access::admin ||
+      token->first == admin_hash_) {
     token->second.revoked = true;
     return cell_.ledger.put(keys::token(token->first), token->second);
   }

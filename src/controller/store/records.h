@@ -141,7 +141,7 @@ struct Totals {
 // Kept under the token's hash.
 struct TokenRecord {
   Principal holder;
-  bool from_node_file = false;
+  uint64_t era = 0;  // in which an admin last vouched for it
   bool revoked = false;
 };
 

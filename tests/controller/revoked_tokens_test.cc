@@ -1,0 +1,61 @@
+#include <gmock/gmock.h>
+
+#include "security/token.h"
+#include "test_site.h"
+
+namespace perch::controller::test {
+namespace {
+
+using testing::HasSubstr;
+
+// Each token is its own name. The controllers' files name "admin".
+class RevokedTokens : public testing::Test {
+ protected:
+  int create(const std::string& name, const std::string& role) {
+    const Json token{{"name", name}, {"role", role}, {"sha256", security::hash_token(name)}};
+    return site.call("POST", "/v1/tokens", token).status;
+  }
+
+  Answer as(const std::string& token, const std::string& method, const std::string& path) {
+    const std::string usual = std::exchange(site.token, token);
+    Answer answer = site.call(method, path);
+    site.token = usual;
+    return answer;
+  }
+
+  Answer who_is(const std::string& token) { return as(token, "GET", "/v1/whoami"); }
+
+  TestSite site{{.admin_token = "admin"}};
+};
+
+TEST_F(RevokedTokens, CannotBeMadeAgainUnderAnyLeader) {
+  for (const char* role : {"admin", "operator"}) {
+    const std::string name = fmt::format("second-{}", role);
+    ASSERT_EQ(create(name, role), 200);
+    ASSERT_EQ(site.call("DELETE", "/v1/tokens/" + name).body, (Json{{"deleted", true}}));
+    site.replace_leader();
+    EXPECT_EQ(create(name, role), 409);
+    EXPECT_EQ(site.call("POST", "/v1/tokens/" + name + "/reinstate").status, 404);
+    EXPECT_EQ(who_is(name).status, 401);
+  }
+}
+
+TEST_F(RevokedTokens, OfABackupAreRevokedByItsRestoreAndNotByADryRun) {
+  Json backup = site.get("/v1/backup");
+  backup["backup"]["revoked_tokens"] = {"no hash"};
+  EXPECT_EQ(site.call("POST", "/v1/restore", backup).status, 400);
+
+  backup["backup"]["revoked_tokens"] = {security::hash_token("admin")};
+  ASSERT_EQ(site.call("POST", "/v1/restore?dry_run=true", backup).status, 200);
+  EXPECT_EQ(who_is("admin").status, 200);
+  ASSERT_EQ(site.call("POST", "/v1/restore", backup).status, 200);
+  EXPECT_THAT(who_is("admin").message(), HasSubstr("admin_token_sha256"));
+}
+
+TEST_F(RevokedTokens, WhoeverRevokesTheOneOfTheNodeFileIsToldSo) {
+  ASSERT_EQ(create("second", "admin"), 200);
+  EXPECT_EQ(as("second", "DELETE", "/v1/tokens/admin").body["in_node_file"], true);
+}
+
+}  // namespace
+}  // namespace perch::controller::test
