@@ -19,6 +19,7 @@ using controller::Response;
 
 constexpr size_t kSmallBodyBytes = 4 << 10;
 constexpr size_t kMaxBodyBytesInAll = 2 * ApiServer::kMaxBodyBytes;
+constexpr Duration kTokenCheck = 2s;  // while a body arrives
 constexpr Duration kStopCheck = 100ms;
 constexpr Duration kLeaderConnectTimeout = 500ms;
 constexpr Duration kLeaderAnswerTimeout = 10s;
@@ -36,8 +37,12 @@ Response invalid(int status, std::string_view message) {
   return {status, nlohmann::json{{"error", {{"code", "invalid"}, {"message", message}}}}.dump()};
 }
 
-Response too_large() {
-  return invalid(413, fmt::format("the body is over {} MiB", ApiServer::kMaxBodyBytes >> 20));
+size_t max_body_bytes(const controller::Request& request) {
+  return controller::carries_config(request) ? ApiServer::kMaxBodyBytes : ApiServer::kMaxOtherBodyBytes;
+}
+
+Response too_large(const controller::Request& request) {
+  return invalid(413, fmt::format("the body is over {} MiB", max_body_bytes(request) >> 20));
 }
 
 Response unanswered(std::string_view method, std::string_view why) {
@@ -141,55 +146,76 @@ Response ApiServer::serve(const httplib::Request& http, const httplib::ContentRe
   absl::Cleanup body_left_unread = [&] {
     if (has_body(http)) connection.close_after_answer();
   };
-  if (http.get_header_value<uint64_t>("Content-Length") > kMaxBodyBytes) return too_large();
+  const size_t client = client_of(request);
+  const size_t most = max_body_bytes(request);
+  if (http.get_header_value<uint64_t>("Content-Length") > most) return too_large(request);
   if (content != nullptr && (!has_small_body(http) || controller::carries_config(request))) {
     if (auto refusal = check_sender(request, http)) return *std::move(refusal);
-    connection.admit(kMaxBodyBytes + kMaxBodyBytes / 8);  // chunks have their framing
+    connection.admit(most + most / 8);  // chunks have their framing
+    connection.make_closable(client);
   }
   if (http.is_multipart_form_data()) return invalid(400, "send the document itself as the body, not a form");
 
-  size_t received = 0;
-  const absl::Cleanup uncount = [&] { body_bytes_ -= received; };
+  size_t counted = 0;
+  const absl::Cleanup uncount = [&] { body_bytes_ -= counted; };
   if (content != nullptr) {
-    if (auto refusal = read_body(*content, request.body, received)) return *std::move(refusal);
+    if (auto refusal = read_body(*content, request, counted)) return *std::move(refusal);
     std::move(body_left_unread).Cancel();
   }
   connection.admit(0);
-  const size_t client = client_of(request);
   if (request.method == "GET" && !is_long_poll(request)) connection.make_closable(client);
   Response response = answer_unless_throttled(std::move(request), http);
   connection.make_closable(client);
   return response;
 }
 
-// It is counted as it arrives, since a chunked or compressed body does not say how long it is.
-std::optional<Response> ApiServer::read_body(const httplib::ContentReader& content, std::string& body,
-                                             size_t& received) {
-  bool busy = false;
+// A config is counted as it arrives, since a chunked or compressed body does not say how long it is. It may
+// take half an hour, and a token that is revoked meanwhile must not keep the room.
+std::optional<Response> ApiServer::read_body(const httplib::ContentReader& content,
+                                             controller::Request& request, size_t& counted) {
+  const bool is_config = controller::carries_config(request);
+  std::optional<Response> refusal;
+  Time check_at = runtime::monotonic_now() + kTokenCheck;
   const auto receive = [&](const char* data, size_t size) {
-    received += size;
-    busy = (body_bytes_ += size) > kMaxBodyBytesInAll;
-    body.append(data, size);
-    return !busy && received <= kMaxBodyBytes;
+    request.body.append(data, size);
+    if (request.body.size() > max_body_bytes(request)) refusal = too_large(request);
+    if (refusal || !is_config) return !refusal;
+    counted += size;
+    if ((body_bytes_ += size) > kMaxBodyBytesInAll) {
+      refusal = controller::refused("too many large requests at once");
+    } else if (runtime::monotonic_now() >= check_at) {
+      if (Response sender = who_sent(request); sender.status == 401) refusal = std::move(sender);
+      check_at = runtime::monotonic_now() + kTokenCheck;
+    }
+    return !refusal;
   };
   if (content(receive)) return std::nullopt;
-  if (received > kMaxBodyBytes) return too_large();
-  return busy ? controller::refused("too many large requests at once")
-              : invalid(400, "the body is incomplete");
+  return refusal ? *std::move(refusal) : invalid(400, "the body is incomplete");
+}
+
+Response ApiServer::who_sent(const controller::Request& request) {
+  const controller::Request question{.method = "GET",
+                                     .path = "/v1/whoami",
+                                     .forwarded = request.forwarded,
+                                     .from_controller = request.from_controller,
+                                     .token = request.token,
+                                     .from = request.from};
+  return answer_unless_throttled(question, {.target = question.path});
 }
 
 // Only the leader knows the tokens. It is asked before a large body is read or inflated, and before any
 // config is parsed: with YAML's aliases, a few kB can take minutes to check.
 std::optional<Response> ApiServer::check_sender(const controller::Request& request,
                                                 const httplib::Request& http) {
-  controller::Request question = request;
-  question.method = "GET";
-  question.path = "/v1/whoami";
-  Response response = answer_unless_throttled(question, {.target = question.path});
+  Response response = who_sent(request);
   if (response.status != 200) return response;
   note_token(response);
-  // A customer may only read. The leader refuses the request, which has no body yet, and records that.
-  if (response.body.find(R"("role":"customer")") != std::string::npos) return answer(request, http);
+  const auto has_role = [&](std::string_view role) {
+    return response.body.find(fmt::format(R"("role":"{}")", role)) != std::string::npos;
+  };
+  // The leader refuses the request, which has no body yet, and records that.
+  if (has_role("customer") || (has_role("operator") && controller::carries_config(request)))
+    return answer(request, http);
   return std::nullopt;
 }
 

@@ -19,7 +19,8 @@ namespace perch::daemon {
 // reached the leader is never reported as refused.
 class ApiServer {
  public:
-  static constexpr size_t kMaxBodyBytes = config::kMaxDocumentSize.bytes;
+  static constexpr size_t kMaxBodyBytes = config::kMaxDocumentSize.bytes;  // which only an admin may send
+  static constexpr size_t kMaxOtherBodyBytes = 1 << 20;
 
   // Requests that a follower has open at the leader. More wait for their turn.
   static constexpr size_t kMaxForwardedForToken = 12;
@@ -40,8 +41,9 @@ class ApiServer {
   controller::Response serve(const httplib::Request& http, const httplib::ContentReader* content);
   std::optional<controller::Response> check_sender(const controller::Request& request,
                                                    const httplib::Request& http);
-  std::optional<controller::Response> read_body(const httplib::ContentReader& content, std::string& body,
-                                                size_t& received);
+  std::optional<controller::Response> read_body(const httplib::ContentReader& content,
+                                                controller::Request& request, size_t& counted);
+  controller::Response who_sent(const controller::Request& request);
   controller::Response answer_unless_throttled(controller::Request request, const httplib::Request& http);
   controller::Response answer(controller::Request request, const httplib::Request& http);
   controller::Response ask_handler(controller::Request& request);
@@ -52,7 +54,7 @@ class ApiServer {
   Endpoint local_;
   Handler handler_;
   std::atomic<bool> stopping_ = false;
-  std::atomic<size_t> body_bytes_ = 0;  // of all requests in progress
+  std::atomic<size_t> body_bytes_ = 0;  // of all configs in progress
   Throttle throttle_;
   ClientSlots forwarded_{kMaxForwardedForToken};
   security::ApiConnections to_leader_;

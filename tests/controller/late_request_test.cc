@@ -2,6 +2,7 @@
 
 #include "controller/api/patch_claim.h"
 #include "controller/api/receipts.h"
+#include "security/token.h"
 #include "test_site.h"
 
 namespace perch::controller::test {
@@ -158,6 +159,18 @@ TEST(Ticket, ServesOneChangeAndCannotBeMadeUp) {
   for (const std::string& ticket : {""s, "7"s, "1.x"s, generation + ".99999"})
     EXPECT_EQ(site.call("POST", "/v1/undrain?ticket=" + ticket, drain.body).status, 400) << ticket;
   EXPECT_EQ(site.get("/v1/drains")["drains"].size(), 1);
+}
+
+TEST(Ticket, IsNotUsedUpByAnotherToken) {
+  TestSite site({.admin_token = "admin"});
+  const Json noc{{"name", "noc"}, {"role", "operator"}, {"sha256", security::hash_token("noc")}};
+  ASSERT_EQ(site.call("POST", "/v1/tokens", noc).status, 200);
+  const std::string ticket = "?ticket=" + site.ticket();
+  site.token = "noc";
+  ASSERT_EQ(site.call("DELETE", "/v1/patch/nobody" + ticket).status, 200);
+  site.token = "admin";
+  for (int leaders = 0; leaders < 2; ++leaders, site.replace_leader())
+    EXPECT_EQ(site.call("DELETE", "/v1/tokens/noc" + ticket).body["deleted"], true);
 }
 
 TEST(PatchClaim, KeepsASecondPatchOutThroughAnElectionUntilItIsGivenBack) {

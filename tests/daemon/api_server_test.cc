@@ -270,7 +270,7 @@ TEST_F(Api, AClientThatHasGivenUpCostsNoHandshake) {
 }
 
 // The handler parses a config before the leader sees its token, and a small one can take minutes.
-TEST_F(Api, AConfigOfAnySizeReachesTheHandlerOnlyFromStaff) {
+TEST_F(Api, AConfigOfAnySizeReachesTheHandlerOnlyFromAnAdmin) {
   std::atomic<int> configs = 0;
   leader = open(leader_at, [&](const Request& request, const Reply& reply) {
     configs += !request.body.empty();
@@ -285,6 +285,7 @@ TEST_F(Api, AConfigOfAnySizeReachesTheHandlerOnlyFromStaff) {
   for (const char* path : {"/v1/apply", "/v1/restore"}) {
     EXPECT_EQ(post(path, ""), 401);
     EXPECT_EQ(post(path, "customer"), 403);
+    EXPECT_EQ(post(path, "operator"), 403);
   }
   EXPECT_EQ(configs, 0);
   EXPECT_EQ(post("/v1/apply", "admin"), 200);

@@ -8,6 +8,8 @@ namespace perch::controller {
 namespace {
 
 constexpr size_t kMaxWaiting = 1024;
+constexpr ptrdiff_t kMaxWaitsForEvents =
+    64;  // of one token; each holds one of a controller's 256 connections
 constexpr Duration kRetry = 100ms;
 constexpr char kLeadLost[] = "this controller lost the lead or its quorum, and changed nothing; try again";
 constexpr char kUnknownToEtcd[] = "etcd did not say whether the change was stored; repeat the request";
@@ -135,7 +137,24 @@ void FrontDesk::admit(Request request, Reply reply) {
   if (request.method == "GET" && request.path == "/v1/whoami") return reply(who_am_i(leader_.cell, *caller));
   parse_body(request);
   Visit visit{std::move(request), std::move(reply), leader_.cell.now()};
-  if (!serve(visit)) waiting_.push_back(std::move(visit));
+  if (!serve(visit)) seat(std::move(visit));
+}
+
+void FrontDesk::seat(Visit visit) {
+  const auto is_alike = [&](const Visit& other) {
+    return other.request.path == visit.request.path && other.request.caller == visit.request.caller;
+  };
+  if (visit.request.path == "/v1/events" && std::ranges::count_if(waiting_, is_alike) >= kMaxWaitsForEvents) {
+    return visit.reply(rate_limited(fmt::format("token {} may wait for events {} times at once",
+                                                visit.request.caller.name, kMaxWaitsForEvents)));
+  }
+  waiting_.push_back(std::move(visit));
+}
+
+bool FrontDesk::serve_again(Visit& visit) {
+  const auto caller = leader_.tokens.authenticate(visit.request.token);
+  if (!caller) turn_away(leader_, visit.request, unauthenticated(caller.error().message), visit.reply);
+  return !caller || serve(visit);
 }
 
 Time FrontDesk::poll() {
@@ -147,7 +166,7 @@ Time FrontDesk::poll() {
   const LongStep step(leader_.cell.ledger);
   for (Visit& visit : std::exchange(waiting_, {})) {
     const bool worth_trying = due || (news && visit.request.method == "GET");
-    if (!worth_trying || !serve(visit)) waiting_.push_back(std::move(visit));
+    if (!worth_trying || !serve_again(visit)) waiting_.push_back(std::move(visit));
   }
   return waiting_.empty() ? kNever : retry_at_;
 }

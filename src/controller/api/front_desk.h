@@ -27,6 +27,8 @@ class FrontDesk {
 
   void admit(Request request, Reply reply);
   [[nodiscard]] bool serve(Visit& visit);
+  void seat(Visit visit);
+  [[nodiscard]] bool serve_again(Visit& visit);  // unless its token has been revoked meanwhile
 
   Leader& leader_;
   std::deque<Visit> waiting_;

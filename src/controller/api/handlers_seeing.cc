@@ -34,7 +34,8 @@ Answer list_events(const Call& call) {
   if (!after) return invalid({"after", "must be a number"});
   if (!wait_s) return invalid({"wait_s", fmt::format("must be a whole number up to {}", kMaxWaitS)});
   const uint64_t last = call.cell().events.last();
-  if (*after == last && call.waited < static_cast<int>(*wait_s) * 1s) return std::nullopt;
+  const bool has_gone = call.request.abandoned && *call.request.abandoned;
+  if (*after == last && !has_gone && call.waited < static_cast<int>(*wait_s) * 1s) return std::nullopt;
   const bool is_earlier_leaders = *after > last;
   return ok(events_view(call.leader, is_earlier_leaders ? 0 : *after, call.argument("customer")));
 }

@@ -26,15 +26,15 @@ Subjects subjects_of(const config::Document& document) {
 // From a body that may be anything: its handler has not seen it yet.
 Subjects named_in(const Request& request, const char* key, const std::string& kind) {
   const auto body = object_in(request);
-  Subjects subjects;
+  std::set<std::string> subjects;  // each once, or a few requests could push out all other receipts
   for (const Json& name : body ? body->value(key, Json()) : Json()) {
-    if (name.is_string()) subjects.push_back(kind + " " + name.get<std::string>());
+    if (name.is_string()) subjects.insert(kind + " " + name.get<std::string>());
   }
-  return subjects;
+  return {subjects.begin(), subjects.end()};
 }
 
 std::string outline_of(const Request& request) {
-  return fmt::format("{} {} {} {}", request.caller.name, request.method, request.path, request.body.size());
+  return fmt::format("{} {} {}", request.method, request.path, request.body.size());
 }
 
 size_t size_of(const ReceiptRecord& receipt) {
@@ -81,7 +81,7 @@ std::optional<Response> Receipts::check(Ticket ticket, const Request& request) c
   if (ticket.generation > issued_.generation) return refused("the ticket is a later leader's; try again");
   if (ticket > issued_) return invalid({"ticket", "has not been given out"});
   const Subjects subjects = subjects_of(request);
-  if (const auto found = kept_.find(ticket); found != kept_.end()) {
+  if (const auto found = kept_.find({ticket, request.caller.name}); found != kept_.end()) {
     const ReceiptRecord& receipt = found->second;
     if (receipt.request == outline_of(request) && receipt.subjects == subjects)
       return Response{.body = receipt.answer};
@@ -97,9 +97,9 @@ std::optional<Response> Receipts::check(Ticket ticket, const Request& request) c
 }
 
 void Receipts::add(Ticket ticket, const Request& request, const Response& response) {
-  ReceiptRecord receipt{ticket, outline_of(request), subjects_of(request)};
+  ReceiptRecord receipt{ticket, request.caller.name, outline_of(request), subjects_of(request)};
   receipt.answer = response.render ? response.brief() : response.body;
-  ledger_.put(keys::receipt(receipt.ticket), receipt);
+  ledger_.put(keys::receipt(receipt.ticket, receipt.by), receipt);
   remember(std::move(receipt));
   while (kept_.size() > kMaxKept || (kept_.size() > 1 && bytes_ > kMaxBytes)) forget_oldest();
 }
@@ -108,7 +108,8 @@ void Receipts::remember(ReceiptRecord receipt) {
   for (const std::string& subject : receipt.subjects)
     latest_[subject] = std::max(latest_[subject], receipt.ticket);
   bytes_ += size_of(receipt);
-  kept_.emplace(receipt.ticket, std::move(receipt));
+  std::pair key{receipt.ticket, receipt.by};
+  kept_.emplace(std::move(key), std::move(receipt));
 }
 
 void Receipts::forget_oldest() {
@@ -120,7 +121,7 @@ void Receipts::forget_oldest() {
   }
   // In this order, in case the two fall into different transactions.
   ledger_.put(keys::kForgottenTicket, forgotten_ = std::max(forgotten_, oldest.ticket));
-  ledger_.erase(keys::receipt(oldest.ticket));
+  ledger_.erase(keys::receipt(oldest.ticket, oldest.by));
 }
 
 }  // namespace perch::controller

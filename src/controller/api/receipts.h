@@ -41,7 +41,8 @@ class Receipts {
   Ledger& ledger_;
   Ticket issued_;
   Ticket forgotten_;
-  std::map<Ticket, ReceiptRecord> kept_;
+  // By token too, since anybody can guess a ticket, and must not be able to use up another's.
+  std::map<std::pair<Ticket, std::string>, ReceiptRecord> kept_;
   std::map<std::string, Ticket, std::less<>> latest_;  // by subject
   size_t bytes_ = 0;
 };

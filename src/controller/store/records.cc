@@ -107,8 +107,8 @@ std::string keys::term(CustomerId id) { return fmt::format("{}{}", kTerms, raw(i
 std::string keys::vacated(CustomerId id) { return fmt::format("{}{}", kVacated, raw(id)); }
 std::string keys::token(std::string_view hash) { return fmt::format("{}{}", kTokens, hash); }
 std::string keys::audit(uint64_t sequence) { return fmt::format("{}{}", kAudit, sequence); }
-std::string keys::receipt(Ticket ticket) {
-  return fmt::format("{}{}.{}", kReceipts, ticket.generation, ticket.number);
+std::string keys::receipt(Ticket ticket, std::string_view by) {
+  return fmt::format("{}{}.{}/{}", kReceipts, ticket.generation, ticket.number, by);
 }
 std::string keys::node(std::string_view name) { return fmt::format("{}{}", kNodes, name); }
 

@@ -164,6 +164,7 @@ struct Ticket {
 
 struct ReceiptRecord {
   Ticket ticket;
+  std::string by;       // the name of a token
   std::string request;  // in outline, to tell another that comes with the same ticket
   std::vector<std::string> subjects;
   std::string answer;
@@ -204,7 +205,7 @@ std::string vacated(CustomerId id);
 std::string node(std::string_view name);
 std::string token(std::string_view hash);
 std::string audit(uint64_t sequence);
-std::string receipt(Ticket ticket);
+std::string receipt(Ticket ticket, std::string_view by);
 
 }  // namespace keys
 
