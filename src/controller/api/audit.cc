@@ -78,6 +78,11 @@ Audit::Audit(Ledger& ledger, const Stored& stored) : ledger_(ledger), records_(s
     (is_denial(record) ? denials_ : changes_).push_back(sequence);
 }
 
+bool Audit::begins_capture(Time now, CustomerId customer, const std::string& token, Time until) {
+  std::erase_if(capturing_until_, [now](const auto& entry) { return entry.second <= now; });
+  return capturing_until_.insert_or_assign({customer, token}, until).second;
+}
+
 void Audit::add(Time now, const AuditRecord& record) {
   if (is_denial(record) && !denied_[record.who].take(now, kDenials)) return;
   const uint64_t sequence = records_.empty() ? 1 : records_.rbegin()->first + 1;

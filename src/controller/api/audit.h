@@ -21,6 +21,9 @@ class Audit {
 
   void add(Time now, const AuditRecord& record);
 
+  // Notes that a token reads a customer's capture, and will until `until`. True if it was not reading it yet.
+  bool begins_capture(Time now, CustomerId customer, const std::string& token, Time until);
+
   // By sequence number.
   [[nodiscard]] const std::map<uint64_t, AuditRecord>& records() const { return records_; }
 
@@ -32,6 +35,7 @@ class Audit {
   std::deque<uint64_t> changes_;
   std::deque<uint64_t> denials_;
   std::map<std::string, TokenBucket> denied_;  // by token, so that one cannot hide another's
+  std::map<std::pair<CustomerId, std::string>, Time> capturing_until_;
 };
 
 }  // namespace perch::controller

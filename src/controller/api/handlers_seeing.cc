@@ -79,7 +79,9 @@ void capture(const Call& call, Reply reply) {
   // A gate that takes the customer on meanwhile is told to capture from its first frame.
   const Time now = call.cell().now();
   Audit& audit = call.leader.audit;
-  const bool is_new = std::exchange(customer->captured_until, now + kCaptureLease) <= now;
+  customer->captured_until = now + kCaptureLease;
+  const bool is_new =
+      audit.begins_capture(now, customer->id, call.request.caller.name, customer->captured_until);
   if (is_new || gate.is_null())
     audit.add(now, describe(call.request, ok(Json::object()), call.leader.options.wall_clock()));
 
