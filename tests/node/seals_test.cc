@@ -141,6 +141,20 @@ TEST_F(SealsTest, ACertificateForAnotherSiteAddressOrRoleOpensNothing) {
   EXPECT_EQ(rejected(Rejection::wrong_role), 1);
 }
 
+TEST_F(SealsTest, AStrangersCertificatesKeepNoNodeFromBeingMet) {
+  End stranger(5, 5, test::credentials_for({"a", NodeRole::host, {5}}, security::Authority::create("test")));
+  const Buffer hello = bundle(stranger, gate.self);
+  for (int sent = 0; sent < 4000; ++sent) {
+    gate.network.time += 500us;
+    accepts(gate, stranger, hello);
+  }
+  EXPECT_LT(rejected(Rejection::bad_certificate), 400);
+
+  End newcomer(6, 6, NodeRole::host);
+  introduce(newcomer, gate);
+  EXPECT_TRUE(accepts(gate, newcomer, bundle(newcomer, gate.self)));
+}
+
 TEST_F(SealsTest, ReplayingAnOldCertificateDisturbsNothing) {
   End former(4, 2, NodeRole::host);
   accepts(gate, former, bundle(former, gate.self));

@@ -5,6 +5,7 @@ import http.client
 import itertools
 import json
 import os
+import re
 import signal
 import socket
 import ssl
@@ -205,6 +206,21 @@ def test_a_request_without_end_is_cut_off(site, start, more):
         connection.sendall(start)
         for _ in range(1 << 20):
             connection.sendall(more * 10_000)
+
+
+def test_a_stranger_gets_one_request_for_each_handshake(site):
+    """Handshakes are rationed, so false tokens are too. A good token keeps its connection, at a follower as well."""
+    def answers(controller, path, tokens):
+        with site.connect(controller) as connection:
+            connection.settimeout(20)
+            connection.sendall("".join(f"GET {path} HTTP/1.1\r\nAuthorization: Bearer {token}\r\n\r\n" for token in tokens).encode())
+            return re.findall(rb"HTTP/1.1 (\d+) ", b"".join(iter(lambda: connection.recv(1 << 16), b"")))
+
+    good, false = site_in(site.admin)["token"], [f"perch_{number:064}" for number in range(50)]
+    for controller in range(3):
+        assert answers(controller, "/v1/whoami", false) == [b"401"]
+        assert answers(controller, "/", false) == [b"200"]
+        assert answers(controller, "/v1/whoami", [good] * 3 + false) == [b"200"] * 3 + [b"401"]
 
 
 def test_slow_and_idle_connections_are_dropped_and_keep_nobody_out(site):
