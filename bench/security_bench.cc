@@ -21,16 +21,16 @@ std::shared_ptr<const security::Credentials> host_at(uint32_t address) {
 
 // A host does both for each bundle's worth of packets: it opens one and seals one.
 void seal_and_open(benchmark::State& state) {
-  node::Seals one(Incarnation{1}, host_at(1));
-  node::Seals two(Incarnation{2}, host_at(2));
+  node::Seals one(Incarnation{1}, {{1}, 7400}, host_at(1));
+  node::Seals two(Incarnation{2}, {{2}, 7400}, host_at(2));
   PERCH_CHECK(one.meet({}, {2}, two.certificate()) && two.meet({}, {1}, one.certificate()));
   Buffer bundle(state.range(0));
   Writer out(bundle);
   wire::write(out, {wire::BundleKind::watching, Incarnation{1}, Incarnation{2}});
   for (auto _ : state) {
-    PERCH_CHECK(one.seal({}, {2}, bundle));
+    PERCH_CHECK(one.seal({}, {{2}, 7400}, bundle));
     Reader in(bundle);
-    PERCH_CHECK(two.open({}, {1}, *wire::read_fabric_header(in), bundle));
+    PERCH_CHECK(two.open({}, {{1}, 7400}, *wire::read_fabric_header(in), bundle));
   }
 }
 BENCHMARK(seal_and_open)->Arg(wire::FabricHeader::kBytes)->Arg(1400)->Arg(8900);

@@ -29,7 +29,7 @@ Fabric::Fabric(const ownership::Process& self, size_t bundle_bytes, runtime::Net
       port_(self.endpoint.port),
       network_(network),
       batcher_(bundle_bytes, std::bind_front(&Fabric::transmit, this)) {
-  if (introducer) seals_.emplace(self_, std::move(introducer));
+  if (introducer) seals_.emplace(self_, self.endpoint, std::move(introducer));
 }
 
 Fabric::~Fabric() {

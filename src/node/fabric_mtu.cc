@@ -33,7 +33,7 @@ void Fabric::probe_mtu(Time now, Link& link) {
   Buffer probe(*size);
   Writer out(probe);
   wire::write(out, header_for(link, BundleKind::mtu_probe));
-  if (!seals_ || seals_->seal(now, link.peer_.endpoint.address, probe))
+  if (!seals_ || seals_->seal(now, link.peer_.endpoint, probe))
     network_.send_unfragmented(runtime::Socket::fabric, {link.peer_.endpoint, probe});
 }
 

@@ -37,7 +37,7 @@ void Fabric::transmit(std::span<const Datagram> datagrams) {
 }
 
 void Fabric::seal(Time now, Endpoint to, MutableBytes datagram) {
-  if (seals_ && !seals_->seal(now, to.address, datagram)) return introduce(now, to, BundleKind::hello);
+  if (seals_ && !seals_->seal(now, to, datagram)) return introduce(now, to, BundleKind::hello);
   sealed_.push_back({to, datagram});
 }
 
@@ -60,8 +60,8 @@ std::optional<security::NodeRole> Fabric::authenticate(Time now, const Datagram&
     if (met && header.kind == BundleKind::hello) introduce(now, datagram.peer, BundleKind::hello_back);
     return std::nullopt;
   }
-  const auto role =
-      may_be(header.from, from) ? seals_->open(now, from, header, datagram.bytes) : Rejection::impostor;
+  const auto role = may_be(header.from, from) ? seals_->open(now, datagram.peer, header, datagram.bytes)
+                                              : Rejection::impostor;
   if (role) return *role;
   reject(role.error());
   // One of us may have restarted, or have a new certificate.

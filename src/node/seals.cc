@@ -13,56 +13,70 @@ constexpr Duration kKeepKeysWhileHeard = 100ms;
 constexpr Rate kMeetings{500, 20ms};
 constexpr Rate kAnswersToStrangers{500, 200ms};
 
-security::Gmac::Key key_for(const security::Secret& secret, Incarnation from, Incarnation to) {
+struct Party {
+  Ipv4Address address;
+  Incarnation incarnation{};
+};
+
+security::Gmac::Key key_for(const security::Secret& secret, Party from, Party to) {
   Buffer purpose = copy_of(bytes_of("perch fabric"));
   Appender out(purpose);
-  out.u64(raw(from));
-  out.u64(raw(to));
+  for (const Party party : {from, to}) {
+    out.u32(party.address.value);
+    out.u64(raw(party.incarnation));
+  }
   return security::derive_key(secret, purpose);
+}
+
+security::Gmac::Nonce nonce_for(Endpoint from, Endpoint to, uint64_t sequence) {
+  return {uint32_t{from.port} << 16 | to.port, sequence};
 }
 
 }  // namespace
 
-Seals::Seals(Incarnation self, std::shared_ptr<const security::Introducer> introducer)
-    : self_(self), introducer_(std::move(introducer)) {
+Seals::Seals(Incarnation self, Endpoint local, std::shared_ptr<const security::Introducer> introducer)
+    : self_(self), local_(local), introducer_(std::move(introducer)) {
   // The libraries set themselves up at their first use, which can take milliseconds. No packet is waiting
   // yet.
-  security::Gmac(key_for({}, self, self)).tag(0, {});
+  security::Gmac(key_for({}, {}, {})).tag({}, {});
 }
 
-Seals::Keys::Keys(Known known, Incarnation ours, Incarnation theirs)
+Seals::Keys::Keys(Known known, Ipv4Address local, Incarnation ours, Incarnation theirs)
     : peer(std::move(known)),
-      out(key_for(peer->secret, ours, theirs)),
-      in(key_for(peer->secret, theirs, ours)) {}
+      out(key_for(peer->secret, {local, ours}, {peer->identity.address, theirs})),
+      in(key_for(peer->secret, {peer->identity.address, theirs}, {local, ours})) {}
 
-bool Seals::seal(Time now, Ipv4Address to, MutableBytes datagram) {
-  Peer& peer = peers_[to];
+bool Seals::seal(Time now, Endpoint to, MutableBytes datagram) {
+  Peer& peer = peers_[to.address];
   if (!peer.is_trusted()) return false;
   Reader in(datagram);
   const Incarnation theirs = wire::read_fabric_header(in).value().to;
   Session* session = find_session(now, peer, theirs);
   if (session == nullptr)
-    session = &add_session(peer, theirs, std::make_unique<Keys>(peer.known, self_, theirs));
+    session = &add_session(peer, theirs, std::make_unique<Keys>(peer.known, local_.address, self_, theirs));
 
   ++sealed_;
   const MutableBytes covered = datagram.subspan(FabricHeader::kSequenceAt);
   store_be(covered.data(), ++session->sequence);
-  std::ranges::copy(session->keys->out.tag(session->sequence, covered), &datagram[FabricHeader::kTagAt]);
+  std::ranges::copy(session->keys->out.tag(nonce_for(local_, to, session->sequence), covered),
+                    &datagram[FabricHeader::kTagAt]);
   return true;
 }
 
-Result<security::NodeRole, Rejection> Seals::open(Time now, Ipv4Address from, const FabricHeader& header,
+Result<security::NodeRole, Rejection> Seals::open(Time now, Endpoint from, const FabricHeader& header,
                                                   Bytes datagram) {
-  const auto found = peers_.find(from);
+  const auto found = peers_.find(from.address);
   if (found == peers_.end() || !found->second.is_trusted()) return Rejection::unknown_sender;
   Peer& peer = found->second;
   if (header.from == self_) return Rejection::impostor;  // our own, turned round
 
   // Nothing is remembered of a datagram before it has proved genuine.
   Session* session = header.to == self_ ? find_session(now, peer, header.from) : nullptr;
-  auto new_keys = session == nullptr ? std::make_unique<Keys>(peer.known, header.to, header.from) : nullptr;
+  auto new_keys = session == nullptr
+                      ? std::make_unique<Keys>(peer.known, local_.address, header.to, header.from)
+                      : nullptr;
   Keys& keys = session == nullptr ? *new_keys : *session->keys;
-  if (!keys.in.verify(header.sequence, datagram.subspan(FabricHeader::kSequenceAt),
+  if (!keys.in.verify(nonce_for(from, local_, header.sequence), datagram.subspan(FabricHeader::kSequenceAt),
                       datagram.subspan(FabricHeader::kTagAt, FabricHeader::kTagBytes))) {
     return Rejection::bad_seal;
   }
@@ -83,7 +97,7 @@ Seals::Session* Seals::find_session(Time now, Peer& peer, Incarnation theirs) {
     if (session->theirs != theirs) continue;
     if (session->keys->peer != peer.known &&
         (now - session->heard_at > kKeepKeysWhileHeard || session->keys->peer->standing.revoked()))
-      session->keys = std::make_unique<Keys>(peer.known, self_, theirs);
+      session->keys = std::make_unique<Keys>(peer.known, local_.address, self_, theirs);
     return &*session;
   }
   return nullptr;

@@ -6,6 +6,10 @@
 // their processes has a key of its own, so a restart needs no memory of nonces, and nothing sent to an
 // earlier process is valid for a later one. A node that lacks the secret sends its certificate in place of
 // the datagram, which is lost like any other, and gets the peer's in return. No controller takes part.
+//
+// A host and its solos have one certificate, and a "gone" speaks of an address and port. So the key names
+// both addresses, in order, and the nonce both ports: a datagram is valid only between the endpoints it was
+// sent between.
 
 #include <vector>
 
@@ -25,13 +29,13 @@ inline constexpr std::array<std::string_view, 6> kRejectionNames{"unknown_sender
 
 class Seals {
  public:
-  Seals(Incarnation self, std::shared_ptr<const security::Introducer> introducer);
+  Seals(Incarnation self, Endpoint local, std::shared_ptr<const security::Introducer> introducer);
 
   // Fills in the sequence number and tag. False if the node at `to` has yet to be met.
-  [[nodiscard]] bool seal(Time now, Ipv4Address to, MutableBytes datagram);
+  [[nodiscard]] bool seal(Time now, Endpoint to, MutableBytes datagram);
 
   // The role of the node at `from`, if the datagram is its own and new.
-  Result<security::NodeRole, Rejection> open(Time now, Ipv4Address from, const wire::FabricHeader& header,
+  Result<security::NodeRole, Rejection> open(Time now, Endpoint from, const wire::FabricHeader& header,
                                              Bytes datagram);
 
   Result<Ok, Rejection> meet(Time now, Ipv4Address from, Bytes certificate);
@@ -44,7 +48,7 @@ class Seals {
   using Known = std::shared_ptr<const security::Acquaintance>;
 
   struct Keys {
-    Keys(Known known, Incarnation ours, Incarnation theirs);
+    Keys(Known known, Ipv4Address local, Incarnation ours, Incarnation theirs);
 
     Known peer;
     security::Gmac out;
@@ -73,6 +77,7 @@ class Seals {
   Session& add_session(Peer& peer, Incarnation theirs, std::unique_ptr<Keys> keys) const;
 
   Incarnation self_;
+  Endpoint local_;
   std::shared_ptr<const security::Introducer> introducer_;
   absl::flat_hash_map<Ipv4Address, Peer> peers_;
   uint64_t sealed_ = 0;  // in all sessions, so one that is made again starts beyond its old nonces

@@ -13,9 +13,10 @@
 namespace perch::security {
 namespace {
 
-std::array<uint8_t, 12> widen(uint64_t nonce) {
+std::array<uint8_t, 12> to_bytes(Gmac::Nonce nonce) {
   std::array<uint8_t, 12> bytes{};
-  store_be(&bytes[4], nonce);
+  store_be(bytes.data(), nonce.fixed);
+  store_be(&bytes[4], nonce.counter);
   return bytes;
 }
 
@@ -45,10 +46,10 @@ Gmac::Gmac(const Key& key) : state_(std::make_unique<State>()) {
   IMB_AES128_GCM_PRE(routines(), key.data(), &state_->key);
 }
 
-Gmac::Tag Gmac::tag(uint64_t nonce, Bytes message) {
+Gmac::Tag Gmac::tag(Nonce nonce, Bytes message) {
   Tag tag{};
   gcm_context_data context;
-  IMB_AES128_GCM_ENC(routines(), &state_->key, &context, nullptr, nullptr, 0, widen(nonce).data(),
+  IMB_AES128_GCM_ENC(routines(), &state_->key, &context, nullptr, nullptr, 0, to_bytes(nonce).data(),
                      message.data(), message.size(), tag.data(), tag.size());
   return tag;
 }
@@ -63,12 +64,12 @@ Gmac::Gmac(const Key& key) : state_(std::make_unique<State>()) {
   PERCH_CHECK(EVP_EncryptInit_ex(state_->cipher.get(), EVP_aes_128_gcm(), nullptr, key.data(), nullptr) == 1);
 }
 
-Gmac::Tag Gmac::tag(uint64_t nonce, Bytes message) {
+Gmac::Tag Gmac::tag(Nonce nonce, Bytes message) {
   Tag tag{};
   EVP_CIPHER_CTX* const cipher = state_->cipher.get();
   int written = 0;
   PERCH_CHECK(
-      EVP_EncryptInit_ex(cipher, nullptr, nullptr, nullptr, widen(nonce).data()) == 1 &&
+      EVP_EncryptInit_ex(cipher, nullptr, nullptr, nullptr, to_bytes(nonce).data()) == 1 &&
       EVP_EncryptUpdate(cipher, nullptr, &written, message.data(), static_cast<int>(message.size())) == 1 &&
       EVP_EncryptFinal_ex(cipher, tag.data(), &written) == 1 &&
       EVP_CIPHER_CTX_ctrl(cipher, EVP_CTRL_GCM_GET_TAG, tag.size(), tag.data()) == 1);
@@ -79,7 +80,7 @@ Gmac::Tag Gmac::tag(uint64_t nonce, Bytes message) {
 
 Gmac::~Gmac() = default;
 
-bool Gmac::verify(uint64_t nonce, Bytes message, Bytes claimed) {
+bool Gmac::verify(Nonce nonce, Bytes message, Bytes claimed) {
   const Tag right = tag(nonce, message);
   return claimed.size() == right.size() && CRYPTO_memcmp(claimed.data(), right.data(), right.size()) == 0;
 }

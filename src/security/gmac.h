@@ -16,11 +16,16 @@ class Gmac {
   Gmac(const Gmac&) = delete;
   ~Gmac();
 
-  // The 96-bit nonce is four zero bytes and then this number.
-  Tag tag(uint64_t nonce, Bytes message);
+  // Its 96 bits are these two numbers.
+  struct Nonce {
+    uint32_t fixed = 0;
+    uint64_t counter = 0;
+  };
+
+  Tag tag(Nonce nonce, Bytes message);
 
   // In constant time.
-  [[nodiscard]] bool verify(uint64_t nonce, Bytes message, Bytes claimed);
+  [[nodiscard]] bool verify(Nonce nonce, Bytes message, Bytes claimed);
 
  private:
   struct State;

@@ -81,14 +81,14 @@ TEST_F(SealsTest, AForgedQuestionGetsNoWordThatAProcessIsGone) {
 TEST_F(SealsTest, OnlyTheNodeAtItsAddressCanSayThatAProcessIsGone) {
   End other(5, 5, NodeRole::host);
   introduce(other, gate);
-  Seals seals(other.self.incarnation, other.credentials);
+  Seals seals(other.self.incarnation, other.self.endpoint, other.credentials);
   ASSERT_TRUE(seals.meet(other.network.time, {1}, gate.credentials->certificate()));
   Buffer gone(wire::FabricHeader::kBytes + 10);
   Writer out(gone);
   wire::write(out, {wire::BundleKind::gone, other.self.incarnation, gate.self.incarnation});
   out.u64(raw(host.self.incarnation));
   out.u16(host.self.endpoint.port);
-  ASSERT_TRUE(seals.seal(other.network.time, {1}, gone));
+  ASSERT_TRUE(seals.seal(other.network.time, gate.self.endpoint, gone));
 
   accepts(gate, other, gone);
   EXPECT_EQ(rejected(Rejection::bad_seal), 0);
@@ -101,11 +101,23 @@ TEST_F(SealsTest, AQuestionDivertedToAnotherProcessOfTheSameNodeProvesNothing) {
   End solo(8, 2, host.credentials, 7401);
   gate.network.time += 10ms;
   introduce(solo, gate);
+  gate.network.time = solo.network.time += 10ms;
   accepts(solo, gate, bundle(gate, host.self));
+  EXPECT_EQ(solo.fabric.rejections()[raw(Rejection::bad_seal)], 1);
+
+  // Nor does a true answer of that process, to a question that was sent to its port.
+  solo.network.sent.clear();
+  End asker(9, 3, NodeRole::io);
+  asker.network.time = gate.network.time;
+  introduce(solo, asker);
+  accepts(solo, asker, bundle(asker, {"node", host.self.incarnation, solo.self.endpoint}));
   solo.fabric.flush();
   ASSERT_EQ(solo.network.sent.size(), 1);
-  accepts(gate, host, solo.network.sent[0].bytes);
-  EXPECT_EQ(rejected(Rejection::bad_seal), 0);
+  const Watch watched = asker.fabric.watch(host.self);
+  accepts(asker, solo, solo.network.sent[0].bytes);
+  accepts(asker, host, solo.network.sent[0].bytes);
+  EXPECT_EQ(asker.fabric.rejections()[raw(Rejection::bad_seal)], 1);
+  EXPECT_NE(asker.fabric.liveness(host.self.incarnation), Liveness::gone);
   EXPECT_EQ(host_liveness(), Liveness::up);
 }
 

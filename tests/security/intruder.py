@@ -29,10 +29,10 @@ def record(kind, customer, epoch, vni, payload):
     return struct.pack("!HIIII", len(payload), kind << 24 | vni, 0, customer, epoch) + payload
 
 
-def udp_packet(source, destination, port, payload):
+def udp_packet(source, destination, port, payload, source_port=4000):
     header = struct.pack("!BBHIBBH4s4s", 0x45, 0, 28 + len(payload), 0, 64, 17, 0, *map(socket.inet_aton, (source, destination)))
     checksum = -int.from_bytes(header) % 0xffff
-    return header[:10] + checksum.to_bytes(2) + header[12:] + struct.pack("!HHHH", 4000, port, 8 + len(payload), 0) + payload
+    return header[:10] + checksum.to_bytes(2) + header[12:] + struct.pack("!HHHH", source_port, port, 8 + len(payload), 0) + payload
 
 
 def ethernet(destination, source, payload, ether_type=0x0800):
@@ -105,10 +105,12 @@ class FabricPeer:
         return True
 
     def sealed(self, header, records):
-        purpose = b"perch fabric" + struct.pack("!QQ", header.sender, header.receiver)
+        (source, source_port), (destination, port) = self._udp.getsockname(), self._udp.getpeername()
+        purpose = b"perch fabric" + struct.pack("!4sQ4sQ", socket.inet_aton(source), header.sender,
+                                                socket.inet_aton(destination), header.receiver)
         key = hashlib.sha256(b"\0\0\0\1" + self._secret + purpose).digest()[:16]
         covered = HEADER.pack(*header)[17:] + records
-        return b"\1" + AESGCM(key).encrypt(header.sequence.to_bytes(12), b"", covered) + covered
+        return b"\1" + AESGCM(key).encrypt(struct.pack("!HHQ", source_port, port, header.sequence), b"", covered) + covered
 
 
 def tls_context(pem=None, side=ssl.PROTOCOL_TLS_CLIENT):

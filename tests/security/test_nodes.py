@@ -191,7 +191,8 @@ def test_a_replayed_bundle_delivers_nothing_twice(target):
     bundle = eventually(lambda: next((b for b in wire.bundles(owner.address, owner.gate_address) if POISON in b), False))
     time.sleep(0.2)
     with target.victim_never_sees(POISON), target.dropped(owner.gate, "replayed"):
-        udp_socket(target.world, owner.address).sendto(bundle, (owner.gate_address, FABRIC_PORT))
+        again = udp_packet(owner.address, owner.gate_address, FABRIC_PORT, bundle, source_port=FABRIC_PORT)
+        target.world.socket(socket.AF_INET, socket.SOCK_RAW, socket.IPPROTO_RAW).sendto(again, (owner.gate_address, 0))
 
 
 def test_a_certificate_of_another_site_or_address_is_not_met(target):
