@@ -16,5 +16,6 @@ the clear; [security.md](../docs/security.md) promises neither.
 **Test.** `tests/daemon/test_old_decisions.py`: `test_a_restore_does_not_revive_a_token_that_was_revoked_before_the_backup`,
 `test_a_sole_survivor_does_not_revive_a_revoked_token`; `tests/controller/revoked_tokens_test.cc`.
 
-**Cost.** Availability: after lost writes, each token but one must be reinstated. A restore may leave no admin token, until a new hash is put
+**Cost.** Availability: after lost writes, each token but one must be reinstated; so too after the one needless era that a stolen
+host's key can begin. A restore may leave no admin token, until a new hash is put
 in the controllers' files; the 401 says so. Formats: a token's record, `backup.revoked_tokens`, and one more request of the API.
