@@ -1,14 +1,13 @@
-# Customers that wait for a fence keep others from a shadow
+# Customers that waited for a fence kept others from a shadow
 
-Bug N18. Open.
+Bug N18. Fixed.
 
 **How it showed.** A served customer's new shadow was still queued after ten minutes.
 
-**Cause.** The moves of waiting customers are no longer reviewed, but still occupy their target's lanes.
+**Cause.** The moves of waiting customers are not reviewed, but still occupied their target's lanes.
 
-**Tried.** No fix has been tried yet.
+**Fix.** The moves of a customer that is stuck behind an obstacle take no lane.
 
-**Test.** Expected to fail: `tests/controller/stuck_planning_test.cc`:
-`StuckPlanning.TheCopiesOfCustomersThatWaitForAFenceKeepNoOtherFromAShadow`.
+**Test.** `tests/controller/stuck_planning_test.cc`, `TheCopiesOfCustomersThatWaitForAFenceKeepNoOtherFromAShadow`.
 
-**Until it is fixed.** Run the `perch fence` that the status gives.
+**Cost.** When such customers go on, a host may for a while take more copies at once than its lanes allow.

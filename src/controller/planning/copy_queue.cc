@@ -81,6 +81,8 @@ void admit_moves(Cell& cell) {
   std::vector<Waiting> queue;
   for (const CustomerId id : cell.moving) {
     const Customer& customer = cell.customers.at(id);
+    // It may wait for long, as for a fence, and its moves are not reviewed meanwhile.
+    if (customer.stuck_since && !customer.obstacle.empty()) continue;
     const Process* shadow = customer.standing_shadow();
     for (const auto& [seat, move] : customer.moves) {
       const Waiting waiting{shadow && customer.in_step(*shadow), customer.footprint(), id, seat};
