@@ -1,15 +1,16 @@
-# `preferred_host` keeps a customer on a full host, or retries for ever
+# A `preferred_host` that could not be had kept a customer on a full host, or was tried for ever
 
-Bug N14. Open.
+Bug N14. Fixed.
 
-**How it showed.** A customer whose preferred host had lost power stayed on a full host with its sessions down. One that preferred an I/O
-node had its owner sent there without end.
+**How it showed.** A customer whose preferred host had lost power stayed on a full host with its sessions down. With an
+I/O node as its `preferred_host`, the leader tried again and again to copy the owner there.
 
-**Cause.** That reason hides every weaker one even when it cannot be met, and the named node is checked as a gate.
+**Cause.** The preference hid every weaker reason to move, whether or not it could be met, and an I/O node was checked
+as a gate.
 
-**Tried.** No fix has been tried yet.
+**Fix.** The preference is a reason only while it names a host that can take the customer.
 
-**Test.** Expected to fail: `tests/controller/stuck_planning_test.cc`: `StuckPlanning.AnOwnerIsNotSentToAnIoNodeThatTheConfigPrefers`;
-`tests/sim/full_host_test.cc`: `FullHost.IsLeftByOneWhosePreferredHostHasLostPower`.
+**Test.** `tests/sim/full_host_test.cc`, `IsLeftByOneWhosePreferredHostHasLostPower`;
+`tests/controller/stuck_planning_test.cc`, `AnOwnerIsNotSentToAnIoNodeThatTheConfigPrefers`.
 
-**Until it is fixed.** Remove `preferred_host` when that host is down, and name only hosts.
+**Cost.** None known.

@@ -91,13 +91,21 @@ class Review {
     if (seat == Seat::gate) return reason_for_gate();
     const std::string& preferred = customer_.config().preferred_host;
     const bool away = !preferred.empty() && !customer_.record.left_preferred && owner_.node != preferred;
-    if (away) return Reason::preferred;
+    if (away && can_go_to_preferred_host()) return Reason::preferred;
     // A sandbox that was started with no room has been refusing its tables.
     const proto::ReplicaReport* report = customer_.owner_report();
     const bool pinched = report && (report->established() < report->sessions() || customer_.move(seat));
     if (pinched && owner_.node != preferred && !can_take_tables(owner_)) return Reason::crowded;
     if (is_asked_to_relieve(Seat::owner)) return Reason::load;
     return refill_target(Seat::owner) ? Reason::refill : Reason::none;
+  }
+
+  // A preference that cannot be met must not hide the weaker reasons.
+  [[nodiscard]] bool can_go_to_preferred_host() const {
+    const Node* host = fleet_.find(customer_.config().preferred_host);
+    if (!host || host->record.role != Role::host) return false;
+    const Move* move = customer_.move(Seat::owner);
+    return (move && move->to.node == host->name()) || target_for(Seat::owner, Reason::preferred);
   }
 
   // A shadow that is lost waits for no turn.
