@@ -1,16 +1,19 @@
-# A drain takes every customer's last standby, and says "safe to switch off"
+# A drain took every customer's last standby, and said "safe to switch off"
 
-Bug N9, Q8. Open.
+Bug N9, Q8. Fixed.
 
-**How it showed.** With one of three I/O nodes dead or without an uplink, the drain of a second ended as done, with none of twelve customers
-protected.
+**How it showed.** With one of three I/O nodes dead or without an uplink, the drain of a second ended as done, with none
+of twelve customers protected.
 
-**Cause.** A drain remembers only whether a customer had a shadow, and awaits no standby when none can be had. Its dry run ignores standbys.
+**Cause.** A drained node was given up as a standby whether or not another could be had.
 
-**Tried.** No fix has been tried yet.
+**Fix.** As a drained host keeps a shadow that nobody can take, a drained I/O node stays the standby, or changes seats
+with it. The drain and its dry run are then blocked, and say why. `--unprotected` lets it go on.
 
-**Test.** Expected to fail: `tests/sim/drain_answers_test.cc`: `DrainAnswers.TheLastStandbyIsNotSafeToSwitchOffWhileTheThirdIoNodeIsDead`,
-`DrainAnswers.TheLastStandbyIsNotSafeToSwitchOffWhileTheThirdIoNodeLacksASwitch`; `tests/interop/test_brief_promises.py`:
-`test_a_drain_that_takes_the_last_standby_is_not_called_safe`.
+**Test.** `tests/sim/drain_answers_test.cc`, `TheLastStandbyIsNotSafeToSwitchOffWhileTheThirdIoNodeIsDead` and
+`TheLastStandbyIsNotSafeToSwitchOffWhileTheThirdIoNodeLacksASwitch`; `tests/interop/test_brief_promises.py`,
+`test_a_drain_that_takes_the_last_standby_is_not_called_safe`; `tests/controller/drain_under_a_new_leader_test.cc`,
+`KeepsTheLastStandbyUntilThereIsAnotherOrTheOperatorGivesItUp`.
 
-**Until it is fixed.** Drain an I/O node only while two others are ready and reach every switch.
+**Cost.** Such a drain now needs `--unprotected`. One customer can still lose its standby to a drain: if the only
+other node is ruled out by that customer's silence to its probes alone, since no customer may hold up a drain in that way.

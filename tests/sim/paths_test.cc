@@ -90,6 +90,8 @@ TEST_F(Paths, NoDrainOrRequestGoesToANodeWithoutItsUplink) {
   timeline.run_for(2s);
   outside.shard().start_load(timeline.now());
   drain("io-1");
+  ASSERT_TRUE(becomes("nodes/io-1", "/drain/state", "blocked")) << "it is the last standby";
+  call("POST", "drain", {{"nodes", {"io-1"}}, {"unprotected", true}});
   ASSERT_TRUE(becomes("nodes/io-1", "/drain/state", "done"));
   EXPECT_EQ(gates_on("io-2"), 30);
 

@@ -197,7 +197,11 @@ void decide(Cell& cell, Customer& customer) {
   if (!may_move(customer, cell.fleet)) return;
   review_moves(cell, customer);
   if (const auto members = members_after_moves(cell, customer)) return hand_over(cell, customer, *members);
-  if (needs_new_standby(customer, cell.fleet)) renew_standby(cell, customer);
+  if (needs_new_standby(customer, cell.fleet)) return renew_standby(cell, customer);
+  const Members& running = *customer.running();
+  if (!running.standby || !cell.fleet.draining(*running.standby) || !customer.obstacle.empty()) return;
+  if (const auto free = check_drain_of_standby(customer, running, cell.fleet); !free)
+    customer.obstacle = free.error().message;
 }
 
 // One that waits for a fence or for room may wait for long, and must not keep others in line.

@@ -2,6 +2,7 @@
 
 #include "controller/planning/moves.h"
 #include "controller/planning/packing.h"
+#include "controller/planning/standby.h"
 #include "controller/site/usage.h"
 
 namespace perch::controller {
@@ -54,6 +55,10 @@ void choose_targets(Customer& customer, Fleet& fleet, Obstacles& obstacles) {
       obstacles[{customer.id, seat}] = target.error().message;
     }
   }
+  Members after = *customer.running();
+  if (const Move* move = customer.move(Seat::gate)) after.gate = move->to;
+  if (const auto free = check_drain_of_standby(customer, after, fleet); !free)
+    obstacles.try_emplace({customer.id, Seat::gate}, free.error().message);
   recharge(customer, fleet);
 }
 

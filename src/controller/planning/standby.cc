@@ -44,6 +44,22 @@ bool is_impaired(const Customer& customer, const Node& standby, const Members& m
   return is_cut_off || !is_heard || standby.paths.lost_switch_of(customer.config());
 }
 
+// A drain takes no customer's last standby unless the operator allows it, or the site has too few I/O nodes
+// for any. The drained node stays the standby, or changes seats with it.
+const Node* drained_standby(const Customer& customer, const Members& members, const Fleet& fleet) {
+  const Members& latest = *customer.latest();
+  if (!latest.standby || !fleet.allows_standbys()) return nullptr;
+  // Or a customer could hold up any drain, by not answering that node's probes.
+  for (const auto& [name, node] : fleet.nodes()) {
+    const bool lacks_only_its_answer =
+        node.paths.lost_switch_of(customer.config()) && !node.paths.lost.has_one_for_all_customers();
+    if (node.in_service() && node.process() != members.gate && lacks_only_its_answer) return nullptr;
+  }
+  const Process& other = *latest.standby == members.gate ? latest.gate : *latest.standby;
+  const Node* node = fleet.up(other) ? fleet.running(other) : nullptr;
+  return node && node->mark() == DrainMark::keep_protection ? node : nullptr;
+}
+
 }  // namespace
 
 std::optional<Process> choose_standby(const Customer& customer, const Members& members, const Fleet& fleet) {
@@ -59,7 +75,14 @@ std::optional<Process> choose_standby(const Customer& customer, const Members& m
   const Node* best = best_standby(customer, members, fleet);
   const bool is_no_better = best == nullptr || (is_sound && shares_rack(*best, gate));
   const Node* chosen = present && is_no_better ? present : best;
+  if (!chosen && latest) chosen = drained_standby(customer, members, fleet);
   return chosen ? std::optional(chosen->process()) : std::nullopt;
+}
+
+Result<> check_drain_of_standby(const Customer& customer, const Members& members, const Fleet& fleet) {
+  const std::optional<Process> standby = choose_standby(customer, members, fleet);
+  if (standby && fleet.draining(*standby)) return fail("no other I/O node can be its standby");
+  return Ok{};
 }
 
 bool needs_new_standby(const Customer& customer, const Fleet& fleet) {
