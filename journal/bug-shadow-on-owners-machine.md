@@ -1,14 +1,15 @@
-# A shadow in a solo on its owner's own machine counts as protection
+# A shadow in a solo on its owner's own machine counted as protection
 
-Bug N10. Open.
+Bug N10. Fixed.
 
-**How it showed.** After one strike, a drain or a move left the owner on `host-0` and the shadow on `host-0+1`. Losing that machine reset
-the sessions.
+**How it showed.** After one strike, a drain or a move left the owner on `host-0` and the shadow on `host-0+1`. The
+customer was called protected, and the loss of that machine reset its sessions.
 
-**Cause.** Placement and the test for protection compare nodes, and a solo is a node of its own.
+**Cause.** Placement and `has_shadow_in_step` compared nodes, and a solo is a node of its own.
 
-**Tried.** No fix has been tried yet.
+**Fix.** They compare machines. An owner that is sent to its shadow's machine leaves its old copy as the shadow, and a
+shadow on its owner's machine is replaced as a lost one is.
 
-**Test.** Expected to fail: `tests/interop/test_drain_targets.py`: `test_a_shadow_in_a_solo_on_its_owners_machine_is_no_protection`.
+**Test.** `tests/interop/test_drain_targets.py`, `test_a_shadow_in_a_solo_on_its_owners_machine_is_no_protection`.
 
-**Until it is fixed.** After moving a customer that has a strike, check that its owner and shadow are on different machines.
+**Cost.** With two hosts, the drain of one is blocked for such a customer, as it is for any other.

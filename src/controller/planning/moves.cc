@@ -340,7 +340,7 @@ bool may_move(const Customer& customer, const Fleet& fleet) {
 
 const Process* sound_shadow(const Customer& customer, const Fleet& fleet) {
   const Process* shadow = customer.standing_shadow();
-  if (!shadow || fleet.gone(*shadow)) return nullptr;
+  if (!shadow || fleet.gone(*shadow) || share_a_machine(*customer.serving(), *shadow)) return nullptr;
   const Duration silence =
       std::max(fleet.silence(customer.running()->gate, *shadow), fleet.silence(*customer.serving(), *shadow));
   return silence < kHostLost ? shadow : nullptr;
@@ -363,7 +363,7 @@ std::optional<Members> members_after_moves(const Cell& cell, const Customer& cus
   }
   if (!shadow) shadow = sound_shadow(customer, cell.fleet);
   // An owner that hands over is the best shadow there is, until a better one is in step.
-  if (owner && (!shadow || *shadow == *owner)) shadow = customer.serving();
+  if (owner && (!shadow || share_a_machine(*shadow, *owner))) shadow = customer.serving();
   if (shadow) next.shadow = *shadow;
   return next;
 }

@@ -107,7 +107,10 @@ class Search {
     const bool host = vacancy_.seat != Seat::gate;
     if (node.record.role != role_for(vacancy_.seat)) return Misfit::role;
     if (host && !customer_.belongs(node, vacancy_.seat)) return Misfit::quarantine;
-    if (std::ranges::count(others_, &node) || std::ranges::count(vacancy_.excluded, node.name())) {
+    const auto shares_machine = [&](const Node* other) {
+      return share_a_machine(other->process(), node.process());
+    };
+    if (std::ranges::any_of(others_, shares_machine) || std::ranges::count(vacancy_.excluded, node.name())) {
       return Misfit::taken;
     }
     if (!fleet_.up(node.process())) return Misfit::down;

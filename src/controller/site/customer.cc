@@ -1,5 +1,7 @@
 #include "controller/site/customer.h"
 
+#include "ownership/solo.h"
+
 namespace perch::controller {
 namespace {
 
@@ -148,12 +150,17 @@ bool awaits_blame(const Customer& customer, const Fleet& fleet, Time fault_at, T
   return missing && now < fault_at + kBlameWait;
 }
 
+bool share_a_machine(const Process& a, const Process& b) {
+  return ownership::host_of(a.node) == ownership::host_of(b.node);
+}
+
 bool has_shadow_in_step(const Customer& customer, const Fleet& fleet) {
   const Process* shadow = customer.standing_shadow();
   const proto::GateReport* at_gate = shadow ? customer.gate_report(customer.running()->gate) : nullptr;
   if (at_gate && at_gate->awaits_expiry()) return false;
   return shadow && customer.in_step(*shadow) && !fleet.gone(*shadow) &&
-         !fleet.cut(customer.running()->gate, *shadow) && is_served(customer, fleet);
+         !fleet.cut(customer.running()->gate, *shadow) && is_served(customer, fleet) &&
+         !share_a_machine(*customer.serving(), *shadow);
 }
 
 bool has_ready_standby(const Customer& customer, const Fleet& fleet) {

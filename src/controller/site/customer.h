@@ -184,6 +184,9 @@ bool awaits_blame(const Customer& customer, const Fleet& fleet, Time fault_at, T
 // It is served, and would stay so if the owner died.
 bool has_shadow_in_step(const Customer& customer, const Fleet& fleet);
 
+// A solo is a node of its own, but dies with its host.
+bool share_a_machine(const Process& a, const Process& b);
+
 // Its standby holds the running term, and reaches the hosts and the switches.
 bool has_ready_standby(const Customer& customer, const Fleet& fleet);
 
