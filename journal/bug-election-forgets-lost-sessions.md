@@ -1,14 +1,14 @@
-# An election turns a drain's lost sessions into "safe to switch off"
+# An election turned a drain's lost sessions into "safe to switch off"
 
-Bug K18. Open.
+Bug K18. Fixed.
 
-**How it showed.** A drain that listed `lost_sessions` was plain `done` under the next leader, with the sessions still down.
+**How it showed.** A drain that listed `lost_sessions` was plain `done` under the next leader, with the sessions still
+down.
 
-**Cause.** The counts of sessions at the drain's start are only in the leader's memory.
+**Cause.** What each customer had when the drain began was kept only in memory.
 
-**Tried.** No fix has been tried yet.
+**Fix.** The counts of sessions are stored with the drain's mark, and so is whether each customer had a shadow.
 
-**Test.** Expected to fail: `tests/controller/drain_under_a_new_leader_test.cc`:
-`DrainUnderANewLeader.StillNamesTheCustomersThatLostSessions`.
+**Test.** `tests/controller/drain_under_a_new_leader_test.cc`, `StillNamesTheCustomersThatLostSessions`.
 
-**Until it is fixed.** If the leader changed during a drain, check `perch get customers --troubled` before you switch off.
+**Cost.** A key in etcd for each drained node. A new leader waits its own 10 s for lost sessions.

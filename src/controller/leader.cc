@@ -35,7 +35,7 @@ Leader::Leader(const Options& options, uint64_t generation, runtime::Network& ne
       cell(network, ledger, stored),
       catalog(cell, stored),
       eras(cell, catalog, generation, options.incarnation, stored),
-      drains(cell, errands),
+      drains(cell, errands, stored),
       refills(cell),
       fences(cell, catalog.vacated(), options.power_status),
       quarantine(cell, drains),

@@ -37,6 +37,11 @@ std::string describe(const std::vector<LostSessions>& losses) {
 
 }  // namespace
 
+Drains::Drains(Cell& cell, Errands& errands, const Stored& stored) : cell_(cell), errands_(errands) {
+  for (const auto& [node, record] : stored.drains)
+    drains_[node] = {record.had_shadow, SessionWatch(record.sessions), record.had_shadow.size()};
+}
+
 void Drains::mark(Node& node, DrainMark mark) {
   if (node.record.drain == mark) return;
   node.record.drain = mark;
@@ -74,12 +79,17 @@ bool Drains::is_through(const Node& node, CustomerId id, bool was_protected) con
 void Drains::tick() {
   std::erase_if(drains_, [this](const auto& entry) {
     const Node* node = cell_.fleet.find(entry.first);
-    return !node || !node->draining();
+    const bool has_ended = !node || !node->draining();
+    if (has_ended) cell_.ledger.erase(keys::drain(entry.first));
+    return has_ended;
   });
   for (const auto& entry : cell_.fleet.nodes()) {
     const Node& node = entry.second;
     if (!node.draining()) continue;
     Drain& drain = drains_[node.name()];
+    const size_t total_before = drain.total;
+    const size_t watched_before = drain.sessions.before().size();
+    const bool had_customers = !drain.customers.empty();
     for (const CustomerId id : node.customers) {
       if (drain.customers.contains(id)) continue;
       const Customer& customer = cell_.customers.at(id);
@@ -91,6 +101,10 @@ void Drains::tick() {
                   [&](const auto& each) { return is_through(node, each.first, each.second); });
     const bool emptied = drain.customers.empty() && progress_of_moves(node).state == State::done;
     drain.sessions.tick(cell_, emptied);
+    // Not for each customer that is through: a new leader sees that for itself.
+    if (drain.total != total_before || drain.sessions.before().size() != watched_before ||
+        (had_customers && drain.customers.empty()))
+      cell_.ledger.put(keys::drain(node.name()), DrainRecord{drain.customers, drain.sessions.before()});
     const bool done = emptied && !drain.sessions.is_waiting(cell_);
     if (done && !drain.announced)
       cell_.log({.kind = "drained", .message = node.name() + describe(drain.sessions.losses(cell_))});

@@ -29,7 +29,7 @@ inline std::string_view to_string(DrainProgress::State state) {
 
 class Drains {
  public:
-  Drains(Cell& cell, Errands& errands) : cell_(cell), errands_(errands) {}
+  Drains(Cell& cell, Errands& errands, const Stored& stored);
 
   void mark(Node& node, DrainMark mark);
   void note_leaving(Node& node);
@@ -44,7 +44,7 @@ class Drains {
   struct Drain {
     // Those that are still to be seen through, and whether each was protected.
     std::map<CustomerId, bool> customers;
-    SessionWatch sessions;
+    SessionWatch sessions{};
     size_t total = 0;
     bool announced = false;
   };

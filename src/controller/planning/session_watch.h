@@ -19,6 +19,8 @@ class SessionWatch {
  public:
   static constexpr Duration kPatience = 10s;
 
+  explicit SessionWatch(std::map<CustomerId, SessionCounts> before = {}) : before_(std::move(before)) {}
+
   void add(const Customer& customer);
 
   // `emptied`: all that is left of the drain is to wait for these sessions.
@@ -26,12 +28,10 @@ class SessionWatch {
 
   [[nodiscard]] std::vector<LostSessions> losses(Cell& cell) const;
   [[nodiscard]] bool is_waiting(Cell& cell) const;
+  [[nodiscard]] const std::map<CustomerId, SessionCounts>& before() const { return before_; }
 
  private:
-  struct Sessions {
-    uint32_t established = 0;
-    uint32_t down = 0;
-  };
+  using Sessions = SessionCounts;
 
   static Sessions sessions_of(const Customer& customer);
   static bool has_lost(const Customer* customer, Sessions before);

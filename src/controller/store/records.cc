@@ -17,6 +17,7 @@ constexpr std::string_view kRevisions = "perch/state/revision/";
 constexpr std::string_view kUndos = "perch/state/undo/";
 constexpr std::string_view kDeleted = "perch/state/deleted/";
 constexpr std::string_view kNodes = "perch/state/node/";
+constexpr std::string_view kDrains = "perch/state/drain/";
 constexpr std::string_view kTokens = "perch/state/token/";
 constexpr std::string_view kAudit = "perch/state/audit/";
 constexpr std::string_view kReceipts = "perch/state/receipt/";
@@ -63,6 +64,7 @@ bool decode_entry(const Entry& entry, Stored& stored) {
   if (key.starts_with(kTerms)) return decode_by_id(entry, kTerms, stored.terms);
   if (key.starts_with(kVacated)) return decode_by_id(entry, kVacated, stored.vacated);
   if (key.starts_with(kTokens)) return decode_into(entry.value, stored.tokens[key.substr(kTokens.size())]);
+  if (key.starts_with(kDrains)) return decode_into(entry.value, stored.drains[key.substr(kDrains.size())]);
   if (key.starts_with(kAudit))
     return decode_into(entry.value, stored.audit[std::strtoull(key.c_str() + kAudit.size(), nullptr, 10)]);
   return key.starts_with(kNodes) && decode_into(entry.value, stored.nodes[key.substr(kNodes.size())]);
@@ -110,6 +112,7 @@ std::string keys::audit(uint64_t sequence) { return fmt::format("{}{}", kAudit, 
 std::string keys::receipt(Ticket ticket, std::string_view by) {
   return fmt::format("{}{}.{}/{}", kReceipts, ticket.generation, ticket.number, by);
 }
+std::string keys::drain(std::string_view node) { return fmt::format("{}{}", kDrains, node); }
 std::string keys::node(std::string_view name) { return fmt::format("{}{}", kNodes, name); }
 
 Result<Stored> decode_state(const Listing& listing) {

@@ -86,6 +86,19 @@ struct NodeRecord {
   bool operator==(const NodeRecord&) const = default;
 };
 
+struct SessionCounts {
+  uint32_t established = 0;
+  uint32_t down = 0;
+
+  bool operator==(const SessionCounts&) const = default;
+};
+
+// What a drained node's customers had when its drain began.
+struct DrainRecord {
+  std::map<CustomerId, bool> had_shadow;  // of those that are still to be seen through
+  std::map<CustomerId, SessionCounts> sessions;
+};
+
 // What a customer has given up, but its gates may not know yet. Nobody else may have it until they do.
 struct VacatedRecord {
   std::string customer;
@@ -203,6 +216,7 @@ std::string customer(CustomerId id);
 std::string term(CustomerId id);
 std::string vacated(CustomerId id);
 std::string node(std::string_view name);
+std::string drain(std::string_view node);
 std::string token(std::string_view hash);
 std::string audit(uint64_t sequence);
 std::string receipt(Ticket ticket, std::string_view by);
@@ -237,6 +251,7 @@ struct Stored {
   std::map<CustomerId, TermRecord> terms;
   std::map<CustomerId, VacatedRecord> vacated;
   std::map<std::string, NodeRecord> nodes;
+  std::map<std::string, DrainRecord> drains;
   std::map<std::string, TokenRecord> tokens;
   std::map<uint64_t, AuditRecord> audit;
   std::map<Revision, RevisionRecord> revisions;
