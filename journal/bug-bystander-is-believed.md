@@ -16,7 +16,7 @@ only on the stream that asked for them. An I/O node may still ask anybody to lea
 know the asker.
 
 Eras and VNIs have [their own page](bug-forged-numbers.md). An owner can still put any label on its own packets, as gates hold
-no routes to check them by.
+no routes to check them by. A customer's shadow is trusted as its owner is: it could claim a promotion.
 
 **Test.** `tests/security/test_bystander_host.py`. `tests/controller/bystander_test.cc`. `tests/host/follower_test.cc`:
 `TakesChunksOnlyFromTheHostThatItAsked`. `tests/ownership/gate_fsm_test.cc`: `TakesARevisionFromNobodyButTheOwner`,

@@ -5,23 +5,25 @@
 namespace perch::controller::test {
 namespace {
 
-// Repeats one report.
+// Repeats one report, far more often than the members can contradict it.
 class Bystander final : public runtime::Node {
  public:
   Bystander(sim::Machine& machine, const std::vector<Endpoint>& controllers, proto::Report report)
       : machine_(machine), link_(hello_of(machine), controllers, machine), report_(std::move(report)) {}
 
-  void on_message(runtime::StreamId stream, Bytes message) override {
-    link_.on_message(stream, message);
-    report_.set_complete(true);
-    if (link_.can_send()) link_.send_report(report_);
-  }
+  void on_message(runtime::StreamId stream, Bytes message) override { link_.on_message(stream, message); }
 
   void on_closed(runtime::StreamId stream, runtime::CloseReason /*reason*/) override {
     link_.on_closed(machine_.now(), stream);
   }
 
-  Time poll() override { return link_.poll(machine_.now()); }
+  Time poll() override {
+    if (link_.can_send()) {
+      report_.set_complete(link_.take_new_leader());
+      link_.send_report(report_);
+    }
+    return std::min(link_.poll(machine_.now()), machine_.now() + 1ms);
+  }
 
  private:
   static proto::Hello hello_of(const sim::Machine& machine) {
