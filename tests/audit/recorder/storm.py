@@ -5,6 +5,7 @@ namespace: they say only what BGP needs, and throw away what they hear.
 """
 
 import contextlib
+import itertools
 import socket
 import struct
 import subprocess
@@ -55,18 +56,25 @@ def play():
     blocks = [b"".join(b"\x18" + ((20 << 16) + n).to_bytes(3, "big") for n in range(first, first + IN_AN_UPDATE))
               for first in range(0, FLAPPING, IN_AN_UPDATE)]
     with Chores() as chores:
-        chores.repeat(10, lambda: [router.send(message(KEEPALIVE)) for router in (quiet, *others)])
+        chores.repeat(10, lambda: [router.send(message(KEEPALIVE)) for router in (quiet, *others, stormy)])
         quiet.send(quiet.announcement(7, route))
         input()
-        chores.repeat(0, stormy.send, b"".join(stormy.announcement(origin, block) for origin in range(1, 20) for block in blocks))
-        input()
-        quiet.send(message(UPDATE, struct.pack("!H", len(route)) + route + b"\0\0"))
-        input()
+        with Chores() as raging:
+            updates = itertools.cycle([stormy.announcement(origin, block) for origin in range(1, 20) for block in blocks])
+            raging.repeat(0, lambda: stormy.send(next(updates)))
+            input()
+            quiet.send(message(UPDATE, struct.pack("!H", len(route)) + route + b"\0\0"))
+            input()
+        threading.Event().wait()
 
 
 @contextlib.contextmanager
 def raging(diary, world):
-    """The storm ends with the block, or a while after the route has gone."""
+    """The storm ends with the block, or a while after the route has gone. The routers stay, or a drain would miss their sessions."""
+    def take_a_step():
+        with contextlib.suppress(BrokenPipeError):
+            routers.stdin.write(b"\n")
+
     def holders():
         return [name for name in plan.REFLECTORS if f"{world.identities[plan.STORMY.name]['rd']} {QUIET_ROUTE}" in world.glance_at(name)]
 
@@ -74,20 +82,19 @@ def raging(diary, world):
         if holders():
             seen["held_until"] = time.time()
         elif time.time() > seen["held_until"] + AFTER_IT_HAS_GONE_S:
-            routers.kill()
+            take_a_step()
 
     routers = world.start_stormy(sys.executable, "-B", "-m", __name__, stdin=subprocess.PIPE, bufsize=0)
     seen = {"was_there": bool(wait_for(lambda: holders() == plan.REFLECTORS, 20))}
-    with contextlib.suppress(BrokenPipeError):
-        for pause_s in BEFORE_THE_WITHDRAWAL_S, 0:
-            routers.stdin.write(b"\n")
-            time.sleep(pause_s)
+    take_a_step()
+    time.sleep(BEFORE_THE_WITHDRAWAL_S)
+    take_a_step()
     seen |= dict.fromkeys(["withdrawn", "held_until"], time.time())
     with Chores() as chores:
         chores.repeat(1, watch)
         yield
-    diary.write("storm", lost_a_session=(routers.poll() or 0) > 0, **seen)
-    routers.kill()
+    diary.write("storm", lost_a_session=routers.poll() is not None, **seen)
+    take_a_step()
 
 
 if __name__ == "__main__":

@@ -16,7 +16,8 @@ class World:
     def __init__(self, part, site, identities):
         own_the_list_of_namespaces()
         self._part, self._site, self.identities = part, site, identities
-        self._daemons, self._birds, self._stormy = {}, {}, None
+        self._daemons, self._birds = {}, {}
+        self._stormy = self._stormy_routers = None
         self._core = Namespace("core")
         self._add_circuit(self._core, site["core"]["vni"], 9000)
         self._core.ip("link add bridge up mtu 9000 type bridge", "link set wire master bridge")
@@ -84,7 +85,10 @@ class World:
             self._stormy = Namespace(plan.STORMY.name)
             self._add_circuit(self._stormy, plan.STORMY.vni("bird"), 1500)
             self._stormy.ip(*(f"address add {address}/24 dev wire" for address in plan.STORMY_ROUTERS))
-        return self._start(self._stormy, *command, **options)
+        else:
+            self._stormy_routers.kill()
+        self._stormy_routers = self._start(self._stormy, *command, **options)
+        return self._stormy_routers
 
     def _add_router(self, customer, place, baits=()):
         """It has the addresses of forbidden packets too, so that one which gets through is received."""
