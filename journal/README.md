@@ -134,9 +134,47 @@ fail names its bug by one of them, and so does [the list of promises](../docs/pr
 
 | ids | bug | state |
 | --- | --- | --- |
+| S1, Q1 | [After the sole-survivor step etcd's members held different data, and later changes vanished with one disk](bug-sole-survivor.md) | fixed |
 | K3, Q6 | [A request without a ticket, long given up, undid a later acknowledged change](bug-change-without-a-ticket.md) | fixed |
+| S3 | [A large site's backup could never be restored](bug-large-backup.md) | fixed |
+| S13, X5 | [One report with a host's key used up the customer ids or the eras, or freed a VNI](bug-forged-numbers.md) | fixed |
+| S14 | [A restore that was never stored deleted running customers](bug-unstored-restore-deletes-customers.md) | fixed |
+| S8 | [A promotion undid an ACL that was in effect](bug-promotion-undoes-config.md) | fixed |
+| S9, O1, N16a | [A standby with old config took over, and the change was still shown as in effect](bug-standby-with-old-config.md) | fixed |
+| S10 | [After etcd was set back twice, nodes ran config that was not stored](bug-era-begun-twice.md) | fixed |
+| G9 | [A stale file revived a deleted customer once 100 changes had passed](bug-stale-file.md) | fixed |
+| G1 | [One customer's packets reached the heir of another's address and label](bug-heir-of-an-address.md) | fixed |
+| K2, Q4 | [A restore gave two owners to a customer whose nodes were cut off](bug-restore-makes-two-owners.md) | fixed |
+| S4 | [An election before a restore gave two owners, or reset every customer](bug-election-before-a-restore.md) | fixed |
+| N15 | [`perch delete node` took a refused connection for proof, and one VNI served two customers](bug-delete-node-without-proof.md) | fixed |
+| K8 | [Two sites without a number gave different customers the same route target and RD](bug-unnumbered-sites.md) | fixed |
+| M5 | [Two sites can still be given one number, or two customers one hand-written RD or route target](bug-numbers-collide-between-sites.md) | open |
+| K7 | [An empty list in a policy's condition accepted every route](bug-empty-condition.md) | fixed |
+| R1 | [One peer that kept flapping stopped all of a sandbox's updates, withdrawals and flushes](bug-update-storm.md) | fixed |
+| R2 | [A dead reflector's stale routes outvoted the living one, and kept a dead route for 240 s](bug-dead-reflector.md) | fixed |
 | N1 | [`perch refill` of a host that could not reach the others crashed one leader after another](bug-refill-crashes-leaders.md) | fixed |
+| S2 | [A site whose config took over a second to load never had a leader again](bug-slow-load.md) | fixed |
+| S15 | [At etcd's quota the site had no leader, and nothing said why](bug-etcd-quota.md) | fixed |
+| S7 | [Reading an old revision deposed the leader, and a rollback to it was impossible](bug-old-revisions.md) | fixed |
+| X8 | [One request with a body of many objects froze the leader for 23 s](bug-many-objects.md) | fixed |
+| S6, N2 | [A hung etcd member was shown as voting, so a patch took the quorum away](bug-hung-etcd-member.md) | fixed |
+| N8 | [`perch patch --resume` rebooted two controllers at once](bug-resumed-patch.md) | fixed |
+| X1 | [With no key, ten datagrams a second stopped all forwarding, and two handshakes shut the API](bug-costly-certificate.md) | fixed |
+| X3, M3 | [With no token, requests for metrics starved a node, and false tokens were never limited](bug-scrape-flood.md) | fixed |
+| X4 | [With no token, 2 MB of requests made any node take 900 MB](bug-strangers-memory.md) | fixed |
+| G12 | [A copy with a prefix longer than 128 wrote past an array on the receiving host's stack](bug-copy-with-long-prefix.md) | fixed |
+| X2 | [A revoked controller still read and wrote etcd, and could lead](bug-revoked-controller.md) | fixed |
+| X7 | [A revoked admin token came back at the next election, and ended the valid one](bug-revoked-token-at-an-election.md) | fixed |
+| G3, M4 | [A restore or a sole survivor revived revoked tokens](bug-revoked-token-after-lost-writes.md) | fixed |
+| G2, M1 | [The key of any host could fetch any customer's sandbox, with its BGP passwords](bug-bystander-copies-a-sandbox.md) | fixed |
+| X6, M2 | [The key of any host could take down any customer](bug-bystander-is-believed.md) | fixed |
+| G7 | [A second site with the same etcd prefix took the first one over](bug-shared-etcd-prefix.md) | fixed |
 | V2 | [The web page sent one site's token to another, and left that site out](bug-fleet-file-misread.md) | fixed |
+| K1 | [One customer, within its own limits, took host after host past its memory](bug-growth-past-memory.md) | fixed |
+| F1 | [A flood through one customer's long ACL reset other customers' sessions](bug-flood-through-long-acl.md) | fixed |
+| F2 | [A customer could stall its host with ARP, within the default limits](bug-costly-control-frames.md) | fixed |
+| N3 | [A customer that went on crashing took down its I/O nodes in the end](bug-crash-loop-grows-its-term.md) | fixed |
+| L3 | [The bound on a config's cost refused a hub with 500 sessions, and other config that the documents allow](bug-large-config-refused.md) | fixed |
 
 ### False answers to the operator
 
@@ -145,48 +183,71 @@ fail names its bug by one of them, and so does [the list of promises](../docs/pr
 | O3 | [A shadow that is far behind is called in step](bug-lagging-shadow-called-in-step.md) | open |
 | N5 | [A shadow that has been dead for minutes is called in step, and is never replaced](bug-dead-shadow-called-in-step.md) | open |
 | K16, N13, Q13 | [A shadow that its owner cannot reach is called in step for 2 s, and then kept for a minute](bug-shadow-cut-off-from-owner.md) | open |
+| O10 | [For 825 ms after a failover a protected customer's shadow could not be promoted](bug-unprotected-after-failover.md) | fixed |
 | O7 | [A cut between a gate and its standby is invisible, and a lost uplink is then an outage](bug-gate-cut-from-standby.md) | open |
-| N10 | [A shadow in a solo on its owner's own machine counts as protection](bug-shadow-on-owners-machine.md) | open |
+| N10 | [A shadow in a solo on its owner's own machine counted as protection](bug-shadow-on-owners-machine.md) | fixed |
 | K12 | [The status hides that one rack's loss would leave customers down](bug-shared-rack-hidden.md) | open |
-| N9, Q8 | [A drain takes every customer's last standby, and says "safe to switch off"](bug-drain-takes-last-standby.md) | open |
+| N9, Q8 | [A drain took every customer's last standby, and said "safe to switch off"](bug-drain-takes-last-standby.md) | fixed |
 | K6, N4 | [A drain moves customers onto a narrow or untested path, and says "safe to switch off"](bug-drain-onto-narrow-path.md) | open |
-| K18 | [An election turns a drain's lost sessions into "safe to switch off"](bug-election-forgets-lost-sessions.md) | open |
+| K18 | [An election turned a drain's lost sessions into "safe to switch off"](bug-election-forgets-lost-sessions.md) | fixed |
+| N7 | [`perch patch` refilled a host that somebody had just been told was safe to switch off](bug-patch-undrains.md) | fixed |
 | K17, N11, Q14 | [The site is "healthy" with every session to the backbone down](bug-healthy-without-sessions.md) | open |
 | V1 | [Patching turns a dead switch into "healthy"](bug-patch-forgets-dead-switch.md) | open |
 | Q12, N16b | [A deleted customer goes on forwarding, and neither `--wait` nor the status says so](bug-deletion-not-in-effect.md) | open |
+| R9 | [A revision was reported in effect before its withdrawals had been sent](bug-in-effect-before-withdrawals.md) | fixed |
 | N17 | [Three alerts cannot fire for their faults](bug-alerts-that-cannot-fire.md) | open |
-| V8 | [The count of session resets misses the worst ones](bug-resets-not-counted.md) | open |
-| V4 | [A router can hide any route from BMP](bug-route-hidden-from-bmp.md) | open |
-| V5 | [BMP stalls for good on a narrow core, and a dead collector is "in step"](bug-bmp-stalls.md) | open |
-| V9 | [A BMP collector keeps a deleted customer's table](bug-bmp-keeps-deleted-customer.md) | open |
+| V8 | [The count of session resets missed the worst ones](bug-resets-not-counted.md) | fixed |
+| V4 | [A router could hide any route from BMP](bug-route-hidden-from-bmp.md) | fixed |
+| V5 | [BMP stalled for good on a narrow core, and a dead collector was "in step"](bug-bmp-stalls.md) | fixed |
+| V9 | [A BMP collector kept a deleted customer's table](bug-bmp-keeps-deleted-customer.md) | fixed |
 | V7 | [`perch capture` says "0 missed" after missing nearly all](bug-capture-misses-uncounted.md) | open |
 | V10 | [`perch show routes` drops and repeats paths while the best path changes](bug-listing-drops-paths.md) | open |
-| V11 | [`perch diff` hides that BFD is turned on or off](bug-diff-hides-bfd.md) | open |
+| V11 | [`perch diff` hid that BFD was turned on or off](bug-diff-hides-bfd.md) | fixed |
 
 ### Wrong routes, needless resets and black holes
 
 | ids | bug | state |
 | --- | --- | --- |
+| R6, M8 | [A router that kept asking for a refresh, or read slowly, kept the old export policy for ever](bug-repeated-refresh.md) | fixed |
+| R7, F7 | [Next hops were not judged again when a circuit's subnets changed](bug-renumbered-circuit.md) | fixed |
+| R8 | [A reflector that restarted late was sent End-of-RIB before any route](bug-early-end-of-rib.md) | fixed |
 | R10 | [One absent neighbour makes a second crash drop live routes](bug-absent-neighbour-dates-crash.md) | open |
-| M11 | [`perch reflector-config` prints for a reflector that never withdraws](bug-openbgpd-as-reflector.md) | open |
+| O16 | [One lost datagram made a later crash withdraw the customer's routes](bug-lost-end-of-recovery.md) | fixed |
+| K15, M10 | [Routes stayed stale for over 120 s after a restore and a loss of power, or after a clock stood still](bug-outage-dated-too-late.md) | fixed |
+| M11 | [`perch reflector-config` printed for a reflector that never withdraws](bug-openbgpd-as-reflector.md) | fixed |
+| F5 | [After a restart from a shadow that was behind, BFD failed the new session and withdrew a live router's routes](bug-bfd-after-restart.md) | fixed |
+| R4 | [A customer at 42% of its memory limit lost a session when a router connected](bug-feed-index-charged-to-customer.md) | fixed |
+| R5 | [Limits closed the wrong session, and left the culprit up](bug-limit-blames-wrong-session.md) | fixed |
+| R11 | [A full host closed an old session that had never been quiet for 5 s](bug-old-session-on-full-host.md) | fixed |
+| V6 | [A stalled BMP collector reset a customer's BGP session](bug-collector-charged-to-customer.md) | fixed |
+| F3 | [When one of two switches died, sessions were reset although the router was heard through the other](bug-second-switch.md) | fixed |
+| F4 | [The gate dropped gratuitous ARP on the core, so a gateway's failover blackholed backbone traffic for 12 s](bug-gratuitous-arp-on-core.md) | fixed |
 | K11 | [A dead core gateway blackholes its flows for 12 s beside a live one](bug-dead-core-gateway.md) | open |
 | K10 | [A dual-homed prefix is blackholed for 109 s beside a live backup](bug-dual-homed-prefix-blackholed.md) | open |
+| F8 | [A circuit with link-local addresses was a path MTU black hole for every other site](bug-link-local-too-big.md) | fixed |
+| F10 | [An anycast or proxied IPv6 next hop never recovered from a new MAC](bug-anycast-next-hop.md) | fixed |
+| F12 | [ACL rules for IPv6's extension headers were accepted, but matched nothing](bug-acl-extension-headers.md) | fixed |
+| F9 | [With `data_pps`, a flood on one policed circuit took down the customer's other offices](bug-data-limit-across-circuits.md) | fixed |
+| F11 | [One packet from another circuit failed the BFD of a link-local neighbour](bug-link-local-bfd.md) | fixed |
+| F13 | [Packets that waited for a neighbour were sent when their host became the owner again, however much later](bug-old-waiting-packets.md) | fixed |
+| F14 | [A policer that was raised kept its debt from the old rate](bug-raised-policer.md) | fixed |
 
 ### Planned moves that cost something, and drains that never end
 
 | ids | bug | state |
 | --- | --- | --- |
+| R3 | [A drain reset the sessions of customers that were near their memory limit](bug-copy-charged-to-customer.md) | fixed |
 | O8, F6 | [A retried move loses up to 350 ms of a policed customer's packets](bug-retried-move-and-policers.md) | open |
 | O9, K14 | [A retried move resets BFD](bug-retried-move-resets-bfd.md) | open |
-| K13 | [One flooded frame makes a later move of the gate reset BFD](bug-flooded-frame-resets-bfd.md) | open |
+| K13 | [One flooded frame makes a later move of the gate reset BFD](bug-flooded-frame-resets-bfd.md) | fixed |
 | Q10 | [A gate's move blackholes a circuit whose switch missed the announcements](bug-switch-misses-new-gate.md) | open |
 | O14 | [A partition inside a handover stops a customer whose nodes and peers are together](bug-partition-inside-handover.md) | open |
 | O15 | [An owner's crash just after a gate's move resets every session](bug-crash-after-gate-move.md) | open |
 | O17 | [An old gate duplicates a second of traffic behind a switch that floods](bug-old-gate-duplicates.md) | open |
 | K9, M14 | [One customer's churn, or a source that slows, holds up a drain for ever](bug-churn-holds-up-drain.md) | open |
 | N6 | [Drains and new shadows try the same unreachable nodes for ever](bug-unreachable-targets-retried.md) | open |
-| N18 | [Customers that wait for a fence keep others from a shadow](bug-waiting-customers-hold-lanes.md) | open |
-| N14 | [`preferred_host` keeps a customer on a full host, or retries for ever](bug-preferred-host-traps-customer.md) | open |
+| N18 | [Customers that waited for a fence kept others from a shadow](bug-waiting-customers-hold-lanes.md) | fixed |
+| N14 | [A `preferred_host` that could not be had kept a customer on a full host, or was tried for ever](bug-preferred-host-traps-customer.md) | fixed |
 | M6 | [One customer can hold up its gate's drain for ever](bug-probe-answers-block-drain.md) | open |
 | L5, M20 | [A drain that should fit is blocked, and only drains make room](bug-drain-blocked-for-room.md) | open |
 
@@ -194,11 +255,13 @@ fail names its bug by one of them, and so does [the list of promises](../docs/pr
 
 | ids | bug | state |
 | --- | --- | --- |
+| K4 | [After a promotion the standby could not take over](bug-standby-useless-after-promotion.md) | fixed |
 | Q9, L4 | [Two hosts that stall for 2 s lose all their shared customers' sessions](bug-two-hosts-stall.md) | open |
 | O4, Q3 | [A link that loses packets or flaps is never given up, and the site is "healthy"](bug-lossy-link-kept.md) | open |
 | S5 | [A leader that reaches no node leads for ever](bug-deaf-leader.md) | open |
 | N12, Q7 | [One cut link to the leader stops config and repairs for that node's customers](bug-one-cut-link-to-leader.md) | open |
 | O2 | [A standby that cannot reach the controllers blocks its customers' moves and new shadows](bug-standby-without-leader.md) | open |
+| O5 | [A term that was provably dead was never replaced](bug-dead-term-never-replaced.md) | fixed |
 | O6 | [A working gate hands over to a standby that reaches no host, or no switch](bug-handover-to-unfit-standby.md) | open |
 | O11 | [With a gate fenced, a usable I/O node is never used](bug-usable-gate-never-used.md) | open |
 | O12 | [Brief cuts with no controller leave a customer with no owner](bug-no-owner-after-brief-cuts.md) | open |
@@ -223,8 +286,30 @@ fail names its bug by one of them, and so does [the list of promises](../docs/pr
 
 | ids | bug | state |
 | --- | --- | --- |
+| S11 | [After a restore, nodes that had died with the controllers could not be fenced](bug-fence-without-a-record.md) | fixed |
+| N19, M17 | [A new era waited for ever for an I/O node that had come back at another address](bug-era-waits-for-ever.md) | fixed |
+| S12 | [A large apply that was not confirmed was never rolled back](bug-large-trial.md) | fixed |
+| S16 | [`perch replace-controller` left a `replaces` that kept a controller out](bug-replaces-key.md) | fixed |
+| S17 | [`perch restore --replace` was refused by a site that had moved on](bug-restore-with-replace.md) | fixed |
+| S18 | [After a restore, a host with a leftover copy could never be drained](bug-leftover-copy-after-a-restore.md) | fixed |
 | M15 | [Releases that behave differently make shadows useless, and a drain does not say so](bug-releases-that-differ.md) | open |
+| M18 | [A patch's claim lapsed while its command could still restart a node](bug-late-patch-command.md) | fixed |
+| X11 | [With no key, a "gone" could be forged wherever a solo runs](bug-reflected-gone.md) | fixed |
+| X9 | [An operator's token made a controller take 2.2 GB](bug-config-parsed-for-an-operator.md) | fixed |
+| X10 | [An operator's token could shut the admins out, even after it was revoked](bug-operator-shuts-admins-out.md) | fixed |
+| X12, V3 | [A capture could be read with no entry in the audit log](bug-capture-not-audited.md) | fixed |
+| G5 | [On an etcd of one's own, a replaced controller deposed the leader without end](bug-replaced-controller-returns.md) | fixed |
 | G6 | [The power hook is asked about a name that is no machine](bug-power-hook-asked-about-solo.md) | open |
 | G8 | [When the power hook hangs for some nodes, others are never asked](bug-power-hook-starves.md) | open |
 | G10 | [Certificates expire unseen, until an election cuts off every node](bug-certificates-expire-unseen.md) | open |
 | G11 | [`scripts/fuzz` did not build](bug-fuzzers-do-not-build.md) | fixed |
+
+### Found while fixing those
+
+| ids | bug | state |
+| --- | --- | --- |
+| A11 | [A revoked token that the controllers' files still name comes back if its revocation is lost](bug-revoked-token-in-the-node-file.md) | open |
+| B1 | [Handing out labels to many new customers took a time that grew with the square of their number](bug-label-search.md) | fixed |
+| H1 | [An era could give away a VNI that a gate still held by the lost config](bug-vnis-of-lost-config.md) | fixed |
+| T1 | [A route of a crashed sandbox can live for 225 s if the last reflector dies while it holds that route as stale](bug-last-reflector.md) | open |
+| T2 | [After a resumption and then an overdue restart, every new session was reset at once](bug-sessions-reset-after-overdue-restart.md) | fixed |
