@@ -13,4 +13,5 @@ patch remove only that.
 **Test.** `tests/interop/test_patch_safety.py`: `test_a_drain_by_hand_outlasts_a_patch_of_the_same_host`;
 `tests/controller/patching_test.cc`: `RemovesOnlyItsOwnDrainsEvenAfterAnElection`.
 
-**Cost.** A new value in a node's record, and `for_patch` in two requests, which controllers of earlier builds refuse.
+**Cost.** A new value in a node's record, and `for_patch` in two requests. Older controllers refuse that, and are then
+asked without it.

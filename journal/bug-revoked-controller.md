@@ -23,4 +23,4 @@ moment has to be cut off by the network.
 `test_a_controller_that_is_down_keeps_its_member_when_its_earlier_key_is_revoked`.
 
 **Cost.** Revoking a controller's certificate, as `replace-controller` does, leaves the site without a leader for a few
-seconds. `record.json` and `/v1/etcd` have a new key, and those of earlier builds are not read.
+seconds. `record.json` and `/v1/etcd` have a new key.

@@ -86,5 +86,13 @@ TEST(Membership, VotersAreEnoughWhenTheirQuorumIsAMajorityOfTheControllers) {
   }
 }
 
+TEST(Standing, OfAReleaseThatKeptNoCertificatesIsRead) {
+  const std::string record =
+      R"({"cluster":7,"member":5,"moved":{},"outdated":false,"progress":12,"remembered":{}})";
+  EXPECT_EQ(parse_record(record), (Record{.cluster = 7, .member = 5, .progress = 12}));
+  EXPECT_TRUE(
+      parse_standing(R"({"has_log":true,"name":"c0","reason":"","state":"voting","record":)" + record + "}"));
+}
+
 }  // namespace
 }  // namespace perch::daemon::etcd

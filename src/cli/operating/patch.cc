@@ -28,6 +28,18 @@ std::string listed(const Names& names) { return fmt::to_string(fmt::join(names, 
 
 bool is_up(const Json& node) { return node.at("state") == "up"; }
 
+// Controllers are patched last, and older ones cannot tell a patch's drains from others.
+Json as_patch(const Json& request, const std::function<Json(const Json&)>& send) {
+  Json marked = request;
+  marked["for_patch"] = true;
+  try {
+    return send(marked);
+  } catch (const Failure& failure) {
+    if (failure.code != "invalid") throw;
+    return send(request);
+  }
+}
+
 // Over all the sites, and shared by their threads.
 struct Tally {
   size_t total = 0;
@@ -149,7 +161,8 @@ class SitePatch {
     claim_.renew();
     for (const std::string& node : nodes) {
       if (role != "controller" && !entry(node).was_drained)
-        client_.post("/v1/undrain", Json{{"nodes", Names{node}}, {"for_patch", true}}.dump());
+        as_patch({{"nodes", Names{node}}},
+                 [&](const Json& body) { return client_.post("/v1/undrain", body.dump()); });
       record(node, {Stage::done, "", entry(node).was_drained});
       ++tally_.done;
       if (!arguments_.json) fmt::print("{} {} is patched\n", site_.name(), node);
@@ -160,12 +173,13 @@ class SitePatch {
   // ---- The steps
 
   void drain(const Names& nodes) {
-    Json request{{"nodes", nodes}, {"for_patch", true}};
+    Json request{{"nodes", nodes}};
     for (const Json& node : site_.nodes) {
       if (node.at("role") == "host" && entry(node.at("name")).stage == Stage::done)
         request["toward"].push_back(node.at("name"));
     }
-    Json drains = begin_drains(client_, request, /*dry_run=*/false);
+    Json drains =
+        as_patch(request, [&](const Json& body) { return begin_drains(client_, body, /*dry_run=*/false); });
     wait_until_drained(nodes, drains);
     wait_until_all_is_well();
     // A drained host is used again by a customer that has no other.

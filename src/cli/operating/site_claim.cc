@@ -34,7 +34,11 @@ void SiteClaim::renew() {
 }
 
 void SiteClaim::announce_commands(const std::vector<std::string>& nodes) {
-  if (!path_.empty()) client_.post(path_ + "/commands", Json{{"nodes", nodes}}.dump());
+  try {
+    if (!path_.empty()) client_.post(path_ + "/commands", Json{{"nodes", nodes}}.dump());
+  } catch (const Failure& failure) {
+    if (failure.code != "not_found") throw;  // which is what older controllers say
+  }
 }
 
 void SiteClaim::renew_now_and_then() {

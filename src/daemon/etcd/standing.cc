@@ -12,8 +12,24 @@ NLOHMANN_JSON_SERIALIZE_ENUM(State, {{State::waiting, "waiting"},
                                      {State::learning, "learning"},
                                      {State::voting, "voting"},
                                      {State::stalled, "stalled"}})
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Record, cluster, member, progress, remembered, moved, certificates,
-                                   outdated)
+
+void to_json(nlohmann::json& json, const Record& record) {
+  json = {{"cluster", record.cluster},       {"member", record.member}, {"progress", record.progress},
+          {"remembered", record.remembered}, {"moved", record.moved},   {"certificates", record.certificates},
+          {"outdated", record.outdated}};
+}
+
+void from_json(const nlohmann::json& json, Record& record) {
+  json.at("cluster").get_to(record.cluster);
+  json.at("member").get_to(record.member);
+  json.at("progress").get_to(record.progress);
+  json.at("remembered").get_to(record.remembered);
+  json.at("moved").get_to(record.moved);
+  json.at("outdated").get_to(record.outdated);
+  if (json.contains("certificates"))
+    json.at("certificates").get_to(record.certificates);  // not in older releases
+}
+
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Standing, name, state, reason, record, has_log)
 
 namespace {

@@ -300,9 +300,11 @@ void Supervisor::expel_revoked(Client& member, const std::vector<Member>& member
   if (trust_.revoked() == 0) return;
   for (const Member& other : members) {
     if (other.is_retired() || trust_.admits(other.address)) continue;
-    // It may be a new machine, whose certificate has not come round yet.
-    if (const auto standing = others_.standing_at(other.address)) trust_.learn(standing->record.certificates);
-    if (trust_.admits(other.address)) {
+    // It may be a new machine, whose certificate has not come round yet, or an older release, which tells
+    // none. Only a controller that is not revoked can answer.
+    const auto standing = others_.standing_at(other.address);
+    if (standing) trust_.learn(standing->record.certificates);
+    if (trust_.admits(other.address) || (standing && standing->record.member == other.id)) {
       distrusted_.erase(other.id);
     } else if (retire(member, other)) {
       spdlog::warn("event=etcd_member_expelled address={} cause=\"its certificate is revoked\"",
