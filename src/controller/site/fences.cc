@@ -1,9 +1,18 @@
 #include "controller/site/fences.h"
 
+#include "ownership/solo.h"
+
 namespace perch::controller {
 namespace {
 
 constexpr Duration kAskEvery = 2s;
+
+// The hook knows machines by node name, so it cannot speak for an address that the node has left. A solo's
+// machine is its host's.
+bool is_at_its_machine(const Fleet& fleet, const Process& process) {
+  const Node* node = fleet.find(std::string(ownership::host_of(process.node)));
+  return fleet.running(process) && node && node->process().endpoint.address == process.endpoint.address;
+}
 
 }  // namespace
 
@@ -77,14 +86,16 @@ void Fences::tick() {
   if (!awaited.empty()) next_round_ = cell_.now() + kAskEvery;
   for (const auto& entry : awaited) {
     const Process& process = entry.second;
-    // The hook knows machines by node name, so it cannot speak for an address that the node has left.
-    if (!cell_.fleet.running(process) || !asking_.insert(process.incarnation).second) continue;
-    power_status_(process.node, [weak = std::weak_ptr(self_), process](bool off) {
-      const auto self = weak.lock();
-      if (!self) return;
-      (*self)->asking_.erase(process.incarnation);
-      if (off && !(*self)->cell_.fleet.up(process)) (*self)->fence(process, "the power-status hook");
-    });
+    if (!is_at_its_machine(cell_.fleet, process) || !asking_.insert(process.incarnation).second) continue;
+    power_status_(std::string(ownership::host_of(process.node)),
+                  [weak = std::weak_ptr(self_), process](bool off) {
+                    const auto self = weak.lock();
+                    if (!self) return;
+                    (*self)->asking_.erase(process.incarnation);
+                    const Fleet& fleet = (*self)->cell_.fleet;
+                    if (off && is_at_its_machine(fleet, process) && !fleet.up(process))
+                      (*self)->fence(process, "the power-status hook");
+                  });
   }
 }
 
