@@ -1,13 +1,13 @@
-# When the power hook hangs for some nodes, others are never asked
+# When the power hook hung for some nodes, others were never asked
 
-Bug G8. Open.
+Bug G8. Fixed.
 
 **How it showed.** Of 41 awaited nodes, 7 were not asked once in 50 s.
 
-**Cause.** They are asked in the same order each round, and no more than 32 at once.
+**Cause.** They were asked in the same order each round, and no more than 32 at once.
 
-**Tried.** No fix has been tried yet.
+**Fix.** Questions beyond 32 wait in order for their turn. A leader has one question open for each process.
 
-**Test.** Expected to fail: `tests/interop/test_slow_power_hook.py`: `test_the_hook_is_asked_about_every_awaited_node`.
+**Test.** `tests/interop/test_slow_power_hook.py`: `test_the_hook_is_asked_about_every_awaited_node`.
 
-**Until it is fixed.** Give the hook a short timeout of its own.
+**Cost.** None known.

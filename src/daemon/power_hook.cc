@@ -37,13 +37,22 @@ Result<std::string> output_of(Command command, const std::stop_token& stop) {
 }  // namespace
 
 void PowerHook::ask(std::string node, std::function<void(bool off)> answer) {
-  running_.remove_if([](const auto& run) { return run.wait_for(0s) == std::future_status::ready; });
-  if (running_.size() >= kMaxRunning) return loop_.post([answer = std::move(answer)] { answer(false); });
+  waiting_.push_back({std::move(node), std::move(answer)});
+  start_next();
+}
 
-  running_.push_back(
-      std::async(std::launch::async, [this, node = std::move(node), answer = std::move(answer)] {
-        loop_.post([answer, off = is_off(node)] { answer(off); });
-      }));
+void PowerHook::start_next() {
+  threads_.remove_if([](const auto& run) { return run.wait_for(0s) == std::future_status::ready; });
+  if (waiting_.empty() || running_ >= kMaxRunning) return;
+  ++running_;
+  threads_.push_back(std::async(std::launch::async, [this, question = std::move(waiting_.front())] {
+    loop_.post([this, answer = question.answer, off = is_off(question.node)] {
+      --running_;
+      start_next();
+      answer(off);
+    });
+  }));
+  waiting_.pop_front();
 }
 
 bool PowerHook::is_off(const std::string& node) const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <future>
 #include <list>
@@ -22,16 +23,25 @@ class PowerHook {
   PowerHook& operator=(const PowerHook&) = delete;
   ~PowerHook() { stop_.request_stop(); }
 
-  // On the loop's thread, where the answer comes too.
+  // On the loop's thread, where the answer comes too. Questions wait in order for their turn. The loop must
+  // have stopped before this is destroyed.
   void ask(std::string node, std::function<void(bool off)> answer);
 
  private:
+  struct Question {
+    std::string node;
+    std::function<void(bool off)> answer;
+  };
+
+  void start_next();
   [[nodiscard]] bool is_off(const std::string& node) const;
 
   std::string command_;
   runtime::EventLoop& loop_;
   std::stop_source stop_;
-  std::list<std::future<void>> running_;
+  std::deque<Question> waiting_;
+  size_t running_ = 0;
+  std::list<std::future<void>> threads_;
 };
 
 }  // namespace perch::daemon
