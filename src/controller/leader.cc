@@ -34,6 +34,7 @@ Leader::Leader(const Options& options, uint64_t generation, runtime::Network& ne
       generation(generation),
       cell(network, ledger, stored),
       catalog(cell, stored),
+      paths(cell, stored),
       eras(cell, catalog, generation, options.incarnation, stored),
       drains(cell, errands, stored),
       refills(cell),

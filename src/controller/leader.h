@@ -51,7 +51,7 @@ class Leader {
   const uint64_t generation;
   Cell cell;
   Catalog catalog;
-  PathReview paths{cell};
+  PathReview paths;
   Eras eras;
   Errands errands{cell};
   Drains drains;

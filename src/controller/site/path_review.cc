@@ -55,18 +55,21 @@ void PathReview::survey() {
   sole_witnesses_.clear();
   unanswered_.clear();
   std::set<Ipv4Address> answering;
-  std::erase_if(has_answered_, [this](Ipv4Address address) { return !cell_.switches.contains(address); });
+  bool is_changed = std::erase_if(has_answered_, [this](Ipv4Address address) {
+                      return !cell_.switches.contains(address);
+                    }) != 0;
   for (const auto& [name, node] : cell_.fleet.nodes()) {
     if (!node.up) continue;
     for (const auto& [address, path] : node.paths.reported) {
       if (!cell_.switches.contains(address)) continue;
-      if (path.has_answered()) has_answered_.insert(address);
+      if (path.has_answered()) is_changed |= has_answered_.insert(address).second;
       if (path.state() == Path::STATE_UP) note_reached(address, path);
       if (path.state() == Path::STATE_DOWN) unanswered_.insert(address);
       if (path.state() == Path::STATE_UP || path.state() == Path::STATE_RECOVERING) answering.insert(address);
     }
   }
   for (const Ipv4Address address : answering) unanswered_.erase(address);
+  if (is_changed) cell_.ledger.put(keys::kAnsweredSwitches, has_answered_);
 }
 
 void PathReview::note_reached(Ipv4Address address, const Path& path) {

@@ -12,7 +12,7 @@ class PathReview {
   // leader's ticks. That is as long as a report is believed, and a stall of the leader adds one tick at most.
   static constexpr int kTicksToConfirm = 10;
 
-  explicit PathReview(Cell& cell) : cell_(cell) {}
+  PathReview(Cell& cell, const Stored& stored) : cell_(cell), has_answered_(stored.answered_switches) {}
 
   void tick();
 
@@ -43,7 +43,7 @@ class PathReview {
   std::set<Ipv4Address> unanswered_;  // by every node that is up and has tested them
   std::set<Ipv4Address> confirmed_;   // reached on the word of the core, or of two customers
   std::map<Ipv4Address, proto::Switch::Router> sole_witnesses_;  // where a node hears only one customer
-  std::set<Ipv4Address> has_answered_;
+  std::set<Ipv4Address> has_answered_;  // stored, since a patch restarts all who have seen it
   std::set<Ipv4Address> silent_;
   std::vector<NarrowPaths> narrow_;
   std::map<Fault, uint64_t> seen_since_;  // in ticks

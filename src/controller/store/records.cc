@@ -52,6 +52,7 @@ bool decode_entry(const Entry& entry, Stored& stored) {
   if (key == keys::kTrial) return decode_into(entry.value, stored.trial_left_ms);
   if (key == keys::kPatchTargets) return decode_into(entry.value, stored.patch_targets);
   if (key == keys::kDeletionsSince) return decode_into(entry.value, stored.deletions_since.emplace());
+  if (key == keys::kAnsweredSwitches) return decode_into(entry.value, stored.answered_switches);
   if (key == keys::kPatch) return decode_into(entry.value, stored.patch.emplace());
   if (key == keys::kEra) return decode_into(entry.value, stored.era);
   if (key == keys::kHistoryLost) return stored.history_lost = true;

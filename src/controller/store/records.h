@@ -205,6 +205,7 @@ inline constexpr char kTrial[] = "perch/state/trial";
 inline constexpr char kDeletionsSince[] = "perch/state/deletions-since";
 inline constexpr char kPatch[] = "perch/state/patch";
 inline constexpr char kPatchTargets[] = "perch/state/patch-targets";
+inline constexpr char kAnsweredSwitches[] = "perch/state/answered-switches";
 inline constexpr char kEra[] = "perch/state/era";
 inline constexpr char kHistoryLost[] = "perch/state/history-lost";  // put by whoever set etcd back
 inline constexpr char kForgottenTicket[] = "perch/state/forgotten-ticket";
@@ -263,6 +264,7 @@ struct Stored {
   Ticket forgotten_ticket;
   std::optional<PatchRecord> patch;
   PatchTargets patch_targets;
+  std::set<Ipv4Address> answered_switches;
   EraRecord era;
   bool history_lost = false;
 };
