@@ -8,7 +8,9 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.site }}: {{ $value }} customers do not run their stored config"}
       - alert: PerchEtcdMemberNotVoting
-        expr: perch_etcd_voting == 0 or perch_has_quorum == 0
+        expr: >
+          perch_etcd_voting == 0 or perch_has_quorum == 0
+          or (max_over_time(perch_etcd_voting[1d]) unless perch_etcd_voting) and on (job, instance) up == 0
         for: 2m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.site }}: {{ $labels.node }} is no part of etcd's quorum"}

@@ -1,6 +1,7 @@
 #include "controller/metrics.h"
 
 #include "controller/api/views.h"
+#include "controller/site/outages.h"
 
 namespace perch::controller {
 namespace {
@@ -36,6 +37,9 @@ void measure_customers(const Cell& cell, Metrics& metrics) {
     behind += customer.revision_in_effect() < cell.revision_of(customer) ? 1 : 0;
     quarantined += customer.strikes() >= kStrikesUntilQuarantine ? 1 : 0;
     down_since = std::min(down_since, customer.down_since.value_or(kNever));
+    // Its gate and owner are both silent, so nobody has seen the fault.
+    if (state == "waiting")
+      down_since = std::min(down_since, cell.now() - longest_outage(customer, cell.now()));
   }
   states.add_to(metrics, {"customers", "Customers, by state."}, "state");
   metrics.add(

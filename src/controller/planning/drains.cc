@@ -9,6 +9,9 @@ namespace {
 
 using State = DrainProgress::State;
 
+// For so long a node that has stopped on SIGTERM still counts as drained, and not as missing.
+constexpr Duration kRestartTakes = 10s;
+
 // The customer is about to get a standby, or has one that has yet to report.
 bool awaits_standby(const Customer& customer, const Fleet& fleet) {
   const std::optional<Process>& standby = customer.running()->standby;
@@ -77,6 +80,13 @@ bool Drains::is_through(const Node& node, CustomerId id, bool was_protected) con
 }
 
 void Drains::tick() {
+  // A process that is stopping, and was only out of hearing, asks again.
+  for (auto& [name, node] : cell_.fleet.nodes()) {
+    if (!node.leaving || node.up || cell_.fleet.unheard_for(node.process(), cell_.now()) < kRestartTakes)
+      continue;
+    node.leaving = false;
+    if (!node.draining()) return on_marked(node);
+  }
   std::erase_if(drains_, [this](const auto& entry) {
     const Node* node = cell_.fleet.find(entry.first);
     const bool has_ended = !node || !node->draining();
