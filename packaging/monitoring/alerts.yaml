@@ -125,6 +125,10 @@ groups:
         for: 1m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.site }}: the underlay's MTU toward {{ $labels.to }} is less than the config needs"}
+      - alert: PerchCertificateExpiring
+        expr: min by (site) (perch_certificate_left_seconds) < 90 * 86400
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.site }}: a node's certificate expires within 90 days"}
       - alert: PerchNotScraped
         expr: up{job=~"perch.*"} == 0
         for: 15m

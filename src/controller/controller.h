@@ -30,6 +30,7 @@ struct Options {
   uint64_t seed = 0;
   std::vector<Peer> controllers;                          // this one too; all listen at the port of `self`
   std::string admin_token_hash;                           // without one, the API asks for no token
+  int64_t certificate_ends_at = 0;                        // in seconds since 1970, if it has one
   PowerStatus power_status;                               // optional
   std::function<bool()> is_voting = [] { return true; };  // its own etcd member
   std::function<std::string()> etcd_problem = [] { return ""; };  // for the operator, if one is known

@@ -141,6 +141,17 @@ std::optional<ControllerState> Leader::heard_from(const Peer& controller) const 
   return std::nullopt;
 }
 
+std::map<std::string, int64_t> Leader::certificates_left_s() const {
+  const int64_t now = options.wall_clock();
+  std::map<std::string, int64_t> left;
+  if (options.certificate_ends_at > 0) left[options.name] = options.certificate_ends_at - now;
+  for (const auto& [stream, caller] : callers_) {
+    if (caller.hello.certificate_ends_at() > 0 && caller.hello.solo_for() == 0)
+      left[caller.hello.process().node()] = caller.hello.certificate_ends_at() - now;
+  }
+  return left;
+}
+
 std::optional<Incarnation> Leader::process_of(const std::string& name) {
   if (const auto peer = std::ranges::find(options.controllers, name, &Peer::name);
       peer != options.controllers.end()) {

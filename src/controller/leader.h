@@ -66,6 +66,9 @@ class Leader {
   PatchClaim patch;
   Placements placements{generation};
 
+  // By node, of those that are connected: the seconds until its certificate expires, or since.
+  [[nodiscard]] std::map<std::string, int64_t> certificates_left_s() const;
+
  private:
   std::optional<Incarnation> process_of(const std::string& name);  // see PatchClaim::ProcessOf
   Node* admit(runtime::StreamId stream, const proto::Hello& hello);

@@ -65,6 +65,12 @@ void measure_nodes(const Leader& leader, Metrics& metrics) {
   states.add_to(metrics, {"nodes", "Nodes of all roles, as the leader sees them."}, "state");
   metrics.add({"nodes_down_in_service", "Hosts and I/O nodes that are neither up nor marked as drained."},
               down_in_service);
+  if (const auto left_s = leader.certificates_left_s(); !left_s.empty()) {
+    metrics.add({"certificate_left_seconds", "Until the first of the nodes' certificates expires."},
+                static_cast<double>(std::ranges::min_element(left_s, {}, [](const auto& each) {
+                                      return each.second;
+                                    })->second));
+  }
   drains.add_to(metrics, {"drains", "Nodes that are marked to be drained."}, "state");
 }
 

@@ -89,6 +89,10 @@ Endpoint own_endpoint(const NodeConfig& config) {
   return {config.address, config.solo_for == CustomerId{} ? config.port : config.solo_port};
 }
 
+int64_t certificate_ends_at(const NodeConfig& config) {
+  return config.credentials ? config.credentials->expiry().time_since_epoch().count() : 0;
+}
+
 node::Settings settings_for(const NodeConfig& config, Incarnation incarnation) {
   return {.self = {config.name, incarnation, own_endpoint(config)},
           .rack = config.rack,
@@ -98,7 +102,8 @@ node::Settings settings_for(const NodeConfig& config, Incarnation incarnation) {
           .linger = config.linger_us * 1us,
           .memory_bytes = config.memory_mb == 0 ? machine_memory_bytes() : uint64_t{config.memory_mb} << 20,
           .copy_bytes_per_s = uint64_t{config.copy_mb_per_s} * 1'000'000,
-          .introducer = config.credentials};
+          .introducer = config.credentials,
+          .certificate_ends_at = certificate_ends_at(config)};
 }
 
 bool is_clock_synchronised() {
@@ -114,6 +119,7 @@ controller::Options options_for(const NodeConfig& config, Incarnation incarnatio
                               .seed = runtime::random_bits(),
                               .controllers = config.controllers,
                               .admin_token_hash = config.admin_token_sha256,
+                              .certificate_ends_at = certificate_ends_at(config),
                               .wall_clock = [] { return std::time(nullptr); },
                               .is_clock_synchronised = is_clock_synchronised};
   std::ifstream("/proc/sys/kernel/random/boot_id") >> options.boot_id;

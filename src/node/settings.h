@@ -36,6 +36,7 @@ struct Settings {
   std::function<void(std::set<CustomerId>)> run_solos;
 
   std::shared_ptr<const security::Introducer> introducer;  // without one, bundles are not sealed
+  int64_t certificate_ends_at = 0;                         // in seconds since 1970
 };
 
 }  // namespace perch::node

@@ -13,6 +13,7 @@ NAMES = [rule["alert"] for group in yaml.safe_load(ALERTS.read_text())["groups"]
 # Twenty minutes, a value for each. The site is moving customers, loses a host, and its peers reset now and then.
 HEALTHY = {
     "up{}": "1x20", "perch_leading{}": "1x20", "perch_hears_leader{}": "1 0 1x18", "perch_etcd_voting{}": "1x20",
+    "perch_certificate_left_seconds{}": "8000000x20",
     "perch_has_quorum{}": "1x20", "perch_customers_behind_config{}": "0 9 9 0x17", "perch_customers_unprotected{}": "0 9 9 0x17",
     'perch_customers{state="serving"}': "99x20", 'perch_customers{state="waiting"}': "0x20",
     'perch_drains{state="draining"}': "1x20", "perch_nodes_down_in_service{}": "0 1 0x18",
@@ -50,6 +51,7 @@ FAULTS = [
     ("PerchSwitchPathLost", 'perch_switch_paths_lost{switch="192.0.2.1"}', "1x20"),
     ("PerchSwitchSilent", 'perch_switches_silent{switch="192.0.2.1"}', "1x20"),
     ("PerchPathMtuTooSmall", 'perch_paths_too_narrow{to="nodes"}', "2x20"),
+    ("PerchCertificateExpiring", "perch_certificate_left_seconds{}", "7000000x20"),
     ("PerchNotScraped", "up{}", "0x20"),
 ]
 

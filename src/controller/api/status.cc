@@ -203,6 +203,27 @@ void add_era(const Cell& cell, Json& status) {
   }
 }
 
+// A connection outlives its certificate, so nothing else shows until the next election cuts the node off.
+void add_certificates(const Leader& leader, Json& status) {
+  constexpr int64_t kDayS = 86'400;
+  constexpr int64_t kNoticeS = 90 * kDayS;
+  std::vector<std::string> nodes;
+  int64_t least_s = kNoticeS;
+  for (const auto& [name, left_s] : leader.certificates_left_s()) {
+    if (left_s >= kNoticeS) continue;
+    nodes.push_back(name);
+    least_s = std::min(least_s, left_s);
+  }
+  if (nodes.empty()) return;
+  const std::string names = fmt::to_string(fmt::join(nodes, " "));
+  const std::string first = least_s <= 0 ? "has expired" : fmt::format("expires in {} days", least_s / kDayS);
+  status["problems"].push_back(node_problem(
+      "certificate_expiring", nodes.front(),
+      fmt::format("the certificates of {} nodes need renewing, and the first {}", nodes.size(), first)));
+  status["problems"].back()["nodes"] = nodes;
+  status["problems"].back()["command"] = "perch renew FOLDER " + names;
+}
+
 void add_trial(const History& history, Json& status) {
   const RevisionRecord* trial = history.open_trial();
   if (!trial) return;
@@ -238,6 +259,7 @@ Json status_view(const Leader& leader) {
   add_nodes(leader, status);
   add_paths(leader, status);
   add_era(cell, status);
+  add_certificates(leader, status);
   add_trial(leader.catalog.history(), status);
   if (!status.contains("verdict")) status["verdict"] = status["problems"].empty() ? "healthy" : "degraded";
   return status;
