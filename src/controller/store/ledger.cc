@@ -17,6 +17,8 @@ void Ledger::write(std::string key, std::optional<std::string> value) {
   batch.writes.insert_or_assign(std::move(key), std::move(value));
 }
 
+Ledger::Batch& Ledger::open_batch() { return open_ ? *open_ : open_.emplace(Batch{}); }
+
 void Ledger::finish(std::vector<Writes> transactions) {
   for (Writes& writes : transactions) queue_.push_back({std::move(writes)});
 }

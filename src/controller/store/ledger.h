@@ -61,7 +61,7 @@ class Ledger {
     std::vector<std::function<void(Outcome)>> waiters;
   };
 
-  Batch& open_batch() { return open_ ? *open_ : open_.emplace(); }
+  Batch& open_batch();
   void close_batch();
   void send(Time now);
   void on_commit(const Commit& commit);
