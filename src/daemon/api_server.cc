@@ -232,6 +232,7 @@ Response ApiServer::answer_unless_throttled(controller::Request request, const h
 
 Response ApiServer::answer(controller::Request request, const httplib::Request& http) {
   Response response = ask_handler(request);
+  if (response.is_bulky) return render_in_turn(client_of(request), std::move(response));
   if (!response.forward_to) return response;
   if (request.forwarded) return controller::refused("the leader is changing");
   if (is_long_poll(request)) return forward(http, std::move(request), *response.forward_to);
@@ -249,6 +250,15 @@ Response ApiServer::ask_handler(controller::Request& request) {
     *abandoned = HttpConnection::current().has_hung_up();
   }
   return response.get();
+}
+
+Response ApiServer::render_in_turn(size_t client, Response response) {
+  const auto give_up = [&] { return stopping_ || HttpConnection::current().has_hung_up(); };
+  if (!rendering_.take(client, give_up))
+    return controller::refused("this token has too many requests waiting");
+  const absl::Cleanup release = [&] { rendering_.release(client); };
+  response.body = std::exchange(response.render, nullptr)();
+  return response;
 }
 
 // Or a slow leader would get a new connection, with its handshake, for each request of a flood.

@@ -47,6 +47,7 @@ class ApiServer {
   controller::Response answer_unless_throttled(controller::Request request, const httplib::Request& http);
   controller::Response answer(controller::Request request, const httplib::Request& http);
   controller::Response ask_handler(controller::Request& request);
+  controller::Response render_in_turn(size_t client, controller::Response response);
   controller::Response forward_in_turn(const httplib::Request& http, controller::Request request,
                                        Ipv4Address leader);
   controller::Response forward(const httplib::Request& http, controller::Request request, Ipv4Address leader);
@@ -57,6 +58,7 @@ class ApiServer {
   std::atomic<size_t> body_bytes_ = 0;  // of all configs in progress
   Throttle throttle_;
   ClientSlots forwarded_{kMaxForwardedForToken};
+  ClientSlots rendering_{1};
   security::ApiConnections to_leader_;
   std::unique_ptr<HttpServer> server_;
   std::jthread listener_;

@@ -65,6 +65,8 @@ struct Response {
   std::string
       summary;  // for the audit log, in place of what it takes from `body`; a read that has one is recorded
   bool authenticated = false;  // the leader knows the request's token
+  bool is_bulky =
+      false;  // `render` can take as much memory as the whole config, so a token gets one at a time
 };
 
 using Reply = std::function<void(Response)>;

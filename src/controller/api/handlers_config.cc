@@ -64,11 +64,10 @@ Answer submit(const Call& call, Edit edit, const char* action) {
   auto applied = call.leader.catalog.apply(edit);
   if (applied) {
     const auto done = std::make_shared<const Applied>(std::move(*applied));
-    Response response = deferred([done, with_diff = call.flag("diff")] {
-      Json view = outcome_view(done->record);
-      if (with_diff) view["diff"] = diff_view(done->changes);
-      return view;
-    });
+    Response response{.render = [done, with_diff = call.flag("diff")] {
+      const Json view = outcome_view(done->record);
+      return with_diff ? text_with_diff(view, done->changes) : to_text(view);
+    }};
     response.brief = [done] { return to_text(outcome_view(done->record)); };
     response.summary = summary_of(done->record);
     return response;
@@ -111,7 +110,7 @@ Response whole_config(const Call& call, config::Document document) {
   if (call.cell().site) document.site = *call.cell().site;
   document.based_on = raw(call.leader.catalog.revision());
   // One customer at a time, as a JSON value of a whole site would take gigabytes.
-  return {.render = [document = std::move(document), records = stored_customers(call.cell())] {
+  const auto render = [document = std::move(document), records = stored_customers(call.cell())] {
     config::Document head = document;
     std::string customers;
     for (const auto& record : records) {
@@ -122,7 +121,8 @@ Response whole_config(const Call& call, config::Document document) {
     std::string text = to_text(config::to_json(head));
     if (!customers.empty()) text.insert(text.size() - 1, customers += ']');
     return text;
-  }};
+  };
+  return {.render = render, .is_bulky = true};
 }
 
 bool is_backup(const config::Document& document) {
@@ -192,11 +192,11 @@ Answer get_revision(const Call& call) {
       history.find(Revision{config::parse_number(call.names[0], UINT64_MAX).value_or(0)});
   if (!record)
     return not_found(fmt::format("revision {} is not in the history", config::abridged(call.names[0])));
-  return deferred([head = revision_view(history, *record), find_changes = history.changes_in(*record)] {
-    Json view = head;
-    if (const auto changes = find_changes()) view["diff"] = diff_view(*changes);
-    return view;
-  });
+  const auto render = [view = revision_view(history, *record), find_changes = history.changes_in(*record)] {
+    const auto changes = find_changes();
+    return changes ? text_with_diff(view, *changes) : to_text(view);
+  };
+  return Response{.render = render, .is_bulky = true};
 }
 
 Answer rollback(const Call& call) {

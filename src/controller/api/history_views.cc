@@ -43,19 +43,20 @@ Json revision_view(const History& history, const RevisionRecord& record) {
   return view;
 }
 
-Json diff_view(const Changes& changes) {
-  Json view = Json::array();
-  if (const auto& [before, after] = changes.site; before || after) {
-    view.push_back(
-        change_view("site", (after ? after : before)->name, config::diff(before.get(), after.get())));
-  }
+// One customer at a time, as a JSON value of a whole site's differences would take gigabytes.
+std::string text_with_diff(const Json& view, const Changes& changes) {
+  std::string text = to_text(view);
+  text.replace(text.size() - 1, 1, R"(,"diff":[)");
+  const auto add = [&](const Json& change) { text += (text.back() == '[' ? "" : ",") + to_text(change); };
+  if (const auto& [before, after] = changes.site; before || after)
+    add(change_view("site", (after ? after : before)->name, config::diff(before.get(), after.get())));
   for (const auto& [before, after] : changes.customers) {
     if (!before && !after) continue;
-    view.push_back(
-        change_view("customer", (after ? after : before)->config.name,
+    add(change_view("customer", (after ? after : before)->config.name,
                     config::diff(before ? &before->config : nullptr, after ? &after->config : nullptr)));
   }
-  return view;
+  text += "]}";
+  return text;
 }
 
 }  // namespace perch::controller

@@ -12,6 +12,8 @@ Json outcome_view(const RevisionRecord& record);
 Json revision_view(const History& history, const RevisionRecord& record);
 
 // Key by key, without secrets. Slow, and safe on any thread.
-Json diff_view(const Changes& changes);
+
+// `view`, which has some keys, with `diff` as another.
+std::string text_with_diff(const Json& view, const Changes& changes);
 
 }  // namespace perch::controller
