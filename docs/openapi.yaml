@@ -863,6 +863,7 @@ components:
         next: *count
         more: *flag
         missed: *count
+        gap: *flag
         now_us: *count
         lost: *flag
     Bmp:

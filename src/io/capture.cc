@@ -40,6 +40,7 @@ nlohmann::json Capture::read(Time now, std::optional<uint64_t> from) const {
           {"next", next},
           {"more", next < end},
           {"missed", missed},
+          {"gap", from > 0 && (from < began_with_ || from > end)},
           {"now_us", now.time_since_epoch() / 1us}};
 }
 

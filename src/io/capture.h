@@ -23,7 +23,8 @@ class Capture {
 
   void add(Time now, Direction direction, const wire::Frame& frame);
 
-  // A page from that number on or, without one, from now on. Zero is the capture's start.
+  // A page from that number on or, without one, from now on. Zero is the capture's start. A number of
+  // an earlier capture gets the start too, and the page says that there is a gap.
   [[nodiscard]] nlohmann::json read(Time now, std::optional<uint64_t> from) const;
 
   void renew(Time now) { ends_at_ = now + kLease; }

@@ -77,7 +77,10 @@ class Capture {
 
   void finish() {
     write_in_order(true);
-    fmt::print(stderr, "{} frames captured, {} missed\n", written_, missed_);
+    fmt::print(stderr, "{} frames captured, {} missed\n", written_,
+               !has_gap_      ? std::to_string(missed_)
+               : missed_ == 0 ? "an unknown number"
+                              : fmt::format("at least {}", missed_));
   }
 
  private:
@@ -101,12 +104,18 @@ class Capture {
     if (page.value("lost", false)) {
       fmt::print(stderr, "{} is down, and the last frames that it passed are missing\n", name);
       gate = {};
+      has_gap_ = true;
       return false;
     }
     // An answer can only be late, so the least offset is the truest.
     const microseconds offset = wall_clock() - microseconds(page.at("now_us").get<int64_t>());
     gate.offset = std::min(gate.offset.value_or(offset), offset);
     gate.next = page.at("next");
+    if (page.value("gap", false)) {
+      fmt::print(stderr, "{} had stopped capturing, and the frames that it passed meanwhile are missing\n",
+                 name);
+      has_gap_ = true;
+    }
     missed_ += page.at("missed").get<uint64_t>();
     for (Json& frame : page.at("frames")) {
       const microseconds at = microseconds(frame.at("at_us").get<int64_t>()) + *gate.offset;
@@ -147,6 +156,7 @@ class Capture {
   bool past_the_end_ = false;
   uint64_t written_ = 0;
   uint64_t missed_ = 0;
+  bool has_gap_ = false;  // in which nobody counted the frames
 };
 
 }  // namespace
