@@ -7,6 +7,16 @@
 namespace perch::controller {
 namespace {
 
+// They are still tried, in case the fault is mended.
+std::optional<std::string> obstacle_to_moves(const Customer& customer) {
+  std::optional<std::string> obstacle;
+  for (const auto& [seat, move] : customer.moves) {
+    obstacle = customer.failed_targets.obstacle(move.to.node);
+    if (!obstacle) break;
+  }
+  return obstacle;
+}
+
 using State = DrainProgress::State;
 
 // For so long a node that has stopped on SIGTERM still counts as drained, and not as missing.
@@ -63,7 +73,11 @@ void Drains::on_marked(const Node& node) {
   for (const auto& [id, customer] : cell_.customers) {
     if (node.customers.contains(id) || !customer.obstacle.empty()) cell_.to_plan.insert(id);
   }
-  for (const CustomerId id : node.customers) cell_.customers.at(id).obstacle.clear();
+  for (const CustomerId id : node.customers) {
+    Customer& customer = cell_.customers.at(id);
+    customer.obstacle.clear();
+    customer.failed_targets = {};
+  }
   errands_.start_over();
   tick();
 }
@@ -153,6 +167,8 @@ DrainProgress Drains::progress_of_moves(const Node& node) const {
     const Link* link = customer.link(node.process());
     if (customer.moves.empty() && !customer.obstacle.empty() && !(link && link->released)) {
       progress.blocked.push_back({customer.name(), customer.obstacle});
+    } else if (auto obstacle = obstacle_to_moves(customer)) {
+      progress.blocked.push_back({customer.name(), *std::move(obstacle)});
     }
   }
   progress.remaining = remaining.size();

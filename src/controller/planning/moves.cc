@@ -54,6 +54,8 @@ class Review {
 
   void run() {
     std::erase_if(customer_.shunned, [this](const auto& entry) { return entry.second <= now_; });
+    customer_.failed_targets.forget_old(now_);
+    for (const Process* seated : {&owner_, &gate_}) customer_.failed_targets.forget(seated->node);
     const std::string& requested = customer_.record.move_to;
     const bool is_met = requested == owner_.node || requested == gate_.node;
     if (is_met || (!requested.empty() && !fleet_.find(requested))) end_request();
@@ -226,6 +228,7 @@ class Review {
     if (move.phase != Phase::copying || !is_stalled(customer_, fleet_.running(move.to), move.since))
       return std::nullopt;
     customer_.shunned[move.to.node] = now_ + kShunFor;
+    customer_.failed_targets.add(now_, move.to.node, FailedTargets::Kind::copy);
     return "its copy did not catch up";
   }
 

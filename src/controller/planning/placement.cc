@@ -142,7 +142,8 @@ class Search {
     const auto rank = [&](const Node* node) {
       Company company = vacancy_.company;
       company[vacancy_.seat] = &node->process();
-      return std::tuple(!node->paths.has_passed_for(customer_.config()), rack_risk(company, fleet_),
+      return std::tuple(!node->paths.has_passed_for(customer_.config()),
+                        customer_.failed_targets.turns(node->name()), rack_risk(company, fleet_),
                         !is_familiar(*node, means), !is_favoured(*node, means), !is_partner(*node, means),
                         cost(*node, means));
     };

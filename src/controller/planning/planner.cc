@@ -143,6 +143,7 @@ void repair(Cell& cell, Customer& customer, const Repair& needed) {
     if (!is_handing_over(customer, seat)) continue;
     const std::string target = customer.move(seat)->to.node;
     fail_move(cell, customer, seat, "its term was superseded");
+    customer.failed_targets.add(cell.now(), target, FailedTargets::Kind::handover);
     if (customer.record.move_to == target) customer.record.move_to.clear();
   }
   const bool first = !customer.latest();

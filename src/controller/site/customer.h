@@ -4,6 +4,7 @@
 
 #include <memory>
 
+#include "controller/site/failed_targets.h"
 #include "controller/site/fleet.h"
 
 namespace perch::controller {
@@ -119,6 +120,7 @@ struct Customer {
   std::string held_back;                // why it may not have its first term yet; see catalog/vacated.h
   std::string obstacle;                 // to whatever should happen next
   std::vector<Process> waiting_for;     // one of them must speak, or be proven gone
+  FailedTargets failed_targets;
   std::vector<Charge> charges;
 
   [[nodiscard]] const config::Customer& config() const { return stored->config; }
