@@ -40,7 +40,7 @@ struct Customer {
   State state = State::dropped;
   ownership::Steering::Kind steering = ownership::Steering::Kind::closed;
   bool relays_backlog = false;  // to `data`, although the steering is closed
-  uint32_t window_sharers = 1;  // see dispatcher.h
+  bool draws_on_pool = false;   // see dispatcher.h
   Target data;
   Target control;
   Backlog backlog;

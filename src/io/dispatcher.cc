@@ -1,7 +1,5 @@
 #include "io/dispatcher.h"
 
-#include <absl/container/flat_hash_map.h>
-
 #include "ownership/timing.h"
 
 namespace perch::io {
@@ -20,17 +18,12 @@ constexpr Duration kLongestHold = 1s;
 constexpr Duration kSweepInterval = 1s;
 static_assert(kSweepInterval > ownership::kExpiry, "no answer that would be let out may find its frame gone");
 
-constexpr Cost kWindowCost = 4 * kMillisecond;
+constexpr Cost kWindowPool = 8 * kMillisecond;  // for each host, so one customer alone gets half
+constexpr Cost kLeastWindow = 50 * kMicrosecond;
 constexpr Duration kWindowProbe = 5ms;  // heads or answers may be lost, so a full window lets one more by
 
-bool has_full_window(const Customer& customer) {
-  return customer.parked.unanswered() * customer.attachment.acl_cost() * customer.window_sharers >=
-         kWindowCost;
-}
-
-bool awaits_window(Time now, const Customer& customer) {
-  return has_full_window(customer) && customer.steering == Kind::open &&
-         customer.parked.has_head_younger_than(now, kWindowProbe);
+Cost unanswered_cost(const Customer& customer) {
+  return customer.parked.unanswered() * customer.attachment.acl_cost();
 }
 
 bool goes_to_owner(const Customer& customer) {
@@ -76,6 +69,8 @@ bool Dispatcher::park(Time now, Customer& customer, const wire::Frame& frame) {
     parking_.push_back(&customer);
   const auto head = customer.parked.park(now, lot_, frame);
   if (!head) return false;
+  if (unanswered_cost(customer) >= kLeastWindow) [[unlikely]]
+    draw_on_pool(customer);
   const bool from_core = frame.port.vni == customer.attachment.core().vni;
   const Bytes start = whole ? frame.bytes : frame.bytes.first(head_bytes(frame.bytes, from_core));
   Writer out(fabric_.add(*customer.data.link,
@@ -132,18 +127,41 @@ void Dispatcher::send_again(Customer& customer, Backlog frames) {
 }
 
 Time Dispatcher::poll(Time now) {
+  count_pools();
   const Time release_at = release(now);
-  share_windows();
   return std::min(release_at, sweep(now));
 }
 
-void Dispatcher::share_windows() {
-  absl::flat_hash_map<const node::Link*, uint32_t> full;
-  for (const Customer* customer : waiting_) {
-    if (has_full_window(*customer)) ++full[customer->data.link];
-  }
-  if (full.empty()) return;
-  for (Customer* customer : waiting_) customer->window_sharers = std::max(full[customer->data.link], 1u);
+// The dynamic threshold of a shared-buffer switch: a customer may use as much as the pool has left.
+bool Dispatcher::has_full_window(const Customer& customer) const {
+  const Cost own = unanswered_cost(customer);
+  if (own < kLeastWindow) [[likely]]
+    return false;
+  const auto used = pools_used_.find(customer.data.link);
+  return used != pools_used_.end() && own + used->second >= kWindowPool;
+}
+
+bool Dispatcher::awaits_window(Time now, const Customer& customer) const {
+  return has_full_window(customer) && customer.steering == Kind::open &&
+         customer.parked.has_head_younger_than(now, kWindowProbe);
+}
+
+// For a head that has just been sent.
+[[gnu::noinline]] void Dispatcher::draw_on_pool(Customer& customer) {
+  const bool is_first = !std::exchange(customer.draws_on_pool, true);
+  if (is_first) drawing_.push_back(&customer);
+  pools_used_[customer.data.link] += is_first ? unanswered_cost(customer) : customer.attachment.acl_cost();
+}
+
+// Gives back what has been answered.
+void Dispatcher::count_pools() {
+  pools_used_.clear();
+  std::erase_if(drawing_, [this](Customer* customer) {
+    const Cost own = unanswered_cost(*customer);
+    customer->draws_on_pool = own >= kLeastWindow;
+    if (customer->draws_on_pool) pools_used_[customer->data.link] += own;
+    return !customer->draws_on_pool;
+  });
 }
 
 Time Dispatcher::release(Time now) {
@@ -154,11 +172,7 @@ Time Dispatcher::release(Time now) {
     std::erase_if(waiting_, [&](Customer* customer) {
       if (!release_block(now, *customer)) return false;
       ++blocks;
-      if (customer->backlog.empty()) {
-        customer->window_sharers = 1;
-      } else {
-        served.push_back(customer);
-      }
+      if (!customer->backlog.empty()) served.push_back(customer);
       return true;
     });
     waiting_.insert(waiting_.end(), served.begin(), served.end());

@@ -9,9 +9,11 @@
 // Bytes say little about the work that a long ACL makes. So each customer also has a *window*: the frames
 // that its host has not answered may add up to a few milliseconds of ACLs, at the worst. Its further frames
 // wait in its backlog, and not in the host's socket, where heartbeats and other customers' frames would be
-// behind them. Customers that fill their windows at one host share one.
+// behind them. The windows of one host's customers come out of one pool.
 //
 // Of a data frame the owner is sent only the head, as a rule; see parking.h.
+
+#include <absl/container/flat_hash_map.h>
 
 #include "io/customer.h"
 
@@ -51,7 +53,10 @@ class Dispatcher {
   bool park(Time now, Customer& customer, const wire::Frame& frame);
   void keep(Time now, Backlog& frames, const wire::Frame& frame);
   void send_again(Customer& customer, Backlog frames);
-  void share_windows();
+  [[nodiscard]] bool has_full_window(const Customer& customer) const;
+  [[nodiscard]] bool awaits_window(Time now, const Customer& customer) const;
+  void draw_on_pool(Customer& customer);
+  void count_pools();
   Time release(Time now);
   bool release_block(Time now, Customer& customer);
   Time sweep(Time now);
@@ -62,6 +67,9 @@ class Dispatcher {
 
   std::vector<Customer*> waiting_;  // those with a backlog, in turn
   size_t held_bytes_ = 0;
+
+  std::vector<Customer*> drawing_;                           // those that use more than the least window
+  absl::flat_hash_map<const node::Link*, Cost> pools_used_;  // by them; the links are only keys
 
   Format format_ = kFirstFormat;
   ParkingLot lot_;

@@ -75,12 +75,20 @@ TEST_F(Window, ABurstThroughALongAclWaitsAtTheGateAndIsNotLost) {
   EXPECT_TRUE(costly.backlog.empty());
 }
 
-TEST_F(Window, FloodersAtOneHostShareOne) {
-  for (int i = 0; i < 20; ++i) offer(add_customer(1000), 1000);
-  poll();
-  for (Customer& each : customers) answer(each);
-  poll();
-  for (Customer& each : customers) EXPECT_EQ(answer(each), 20u);
+TEST_F(Window, FloodersAtOneHostShareAPoolAndLeaveALightCustomerItsWay) {
+  for (int i = 0; i < 20; ++i) offer(add_customer(1000), 2000);
+  for (int round = 0; round < 3; ++round, poll()) {
+    size_t frames = 0;
+    for (Customer& each : customers) {
+      const size_t own = answer(each);
+      EXPECT_GE(own, 5u);
+      frames += own;
+    }
+    EXPECT_LE(frames, 800u + 20 * 5);
+  }
+  Customer& light = add_customer(10);
+  offer(light, 400);
+  EXPECT_EQ(answer(light), 400u);
 }
 
 TEST_F(Window, OpensAgainThoughAllItsHeadsWereLost) {
@@ -105,6 +113,18 @@ TEST_F(Window, FramesThatAreNotParkedCountAgainstTheLink) {
   dispatcher.set_format(kFirstFormat);
   offer(add_customer(1000), 1000);
   EXPECT_TRUE(host->is_congested());
+}
+
+// Each stays one frame under the window that it would have alone.
+TEST_F(Window, ManyCustomersJustUnderTheirWindowsDoNotAddUpAtOneHost) {
+  for (int i = 0; i < 40; ++i) add_customer(1000);
+  for (int round = 0; round < 3; ++round) {
+    for (Customer& each : customers) offer(each, 399);
+    poll();
+    size_t frames = 0;
+    for (Customer& each : customers) frames += answer(each);
+    EXPECT_LE(frames * customers.front().attachment.acl_cost() / kMillisecond, 30u) << "ms, round " << round;
+  }
 }
 
 }  // namespace
