@@ -7,28 +7,27 @@
 
 namespace perch::io {
 
-// Keeps what is far over `data_pps` off the fabric. The sandbox enforces the limit exactly, behind the
-// circuits' filters and policers.
+// Keeps what is over `data_pps` off the fabric. The sandbox enforces the limit exactly, behind the circuits'
+// filters and policers.
 //
-// What those will refuse must not use up the rate of other circuits. So each circuit may send the whole
-// limit, and all together twice that, of which each is guaranteed an equal share. The core circuit is like
-// any other.
+// What those will refuse must not use up the rate of other circuits. So a circuit that has any gets the whole
+// limit to itself here, and the others share one.
 class DataPolicer {
  public:
   bool admit(Time now, const Attachment& attachment, const Circuit& circuit) {
-    return attachment.limits().data_pps == 0 || take(now, attachment, circuit);
+    const Rate rate{attachment.limits().data_pps};
+    return rate.per_s == 0 || bucket_of(attachment, circuit).take(now, rate);
   }
 
  private:
-  struct Buckets {
-    TokenBucket ceiling;
-    TokenBucket share;
-  };
-
-  bool take(Time now, const Attachment& attachment, const Circuit& circuit);
+  TokenBucket& bucket_of(const Attachment& attachment, const Circuit& circuit) {
+    if (!circuit.is_filtered) return common_;
+    circuits_.resize(attachment.circuits().size());
+    return circuits_[static_cast<size_t>(&circuit - attachment.circuits().data())];
+  }
 
   TokenBucket common_;
-  std::vector<Buckets> circuits_;  // the core's, and then in step with Attachment::circuits()
+  std::vector<TokenBucket> circuits_;  // in step with Attachment::circuits()
 };
 
 }  // namespace perch::io

@@ -7,10 +7,12 @@ namespace {
 
 class DataPolicing : public testing::Test {
  protected:
+  // The first six are policed.
   static config::Router nine_circuits() {
     config::Router config;
     config.customer.limits.data_pps = 1000;
-    for (uint32_t vni = 1; vni <= 9; ++vni) config.customer.circuits.push_back({.vni = Vni{vni}});
+    for (uint32_t vni = 1; vni <= 9; ++vni)
+      config.customer.circuits.push_back({.vni = Vni{vni}, .rate_kbps = vni <= 6 ? 80u : 0u});
     return config;
   }
 
@@ -25,22 +27,22 @@ class DataPolicing : public testing::Test {
   Time now{1h};
 };
 
-TEST_F(DataPolicing, AFloodOnOneCircuitLeavesAnotherNearlyTheWholeLimit) {
+TEST_F(DataPolicing, FloodsOnPolicedCircuitsLeaveAnotherTheWholeLimit) {
   int admitted = 0;
   for (int tick = 0; tick < 1000; ++tick, now += 10ms) {
-    admitted += offer(0, 1000);
-    ASSERT_EQ(offer(1, 9), 9);
+    for (size_t circuit = 1; circuit < 6; ++circuit) admitted += offer(circuit, 100);
+    ASSERT_EQ(offer(0, 10), 10);
+    ASSERT_EQ(offer(8, 10), 10);
   }
-  EXPECT_NEAR(admitted, 10'000, 110);
+  EXPECT_NEAR(admitted, 5 * 10'000, 5 * 110);
 }
 
-TEST_F(DataPolicing, FloodsOnManyCircuitsLeaveAnotherItsShare) {
+TEST_F(DataPolicing, CircuitsWithNoFilterShareOneLimit) {
   int admitted = 0;
   for (int tick = 0; tick < 1000; ++tick, now += 10ms) {
-    for (size_t circuit = 1; circuit < 9; ++circuit) admitted += offer(circuit, 100);
-    ASSERT_EQ(offer(0, 2), 2);
+    for (size_t circuit = 6; circuit < 9; ++circuit) admitted += offer(circuit, 100);
   }
-  EXPECT_LT(admitted, 20'000);
+  EXPECT_NEAR(admitted, 10'000, 110);
 }
 
 }  // namespace
