@@ -3,6 +3,10 @@
 namespace perch::routing {
 namespace {
 
+// Sharing only saves memory, and a config may ask for it for every peer. So of many peers a sample is
+// searched.
+size_t search_step(const std::vector<Peer>& peers) { return 1 + peers.size() / 64; }
+
 void fields(Ledger& ledger, auto& archive) {
   archive(ledger.peers, ledger.policies, ledger.local_prefixes, ledger.unwritten_routes, ledger.max_paths,
           ledger.upkeep, ledger.laps_owed, ledger.untidy, ledger.has_old_policies);
@@ -19,14 +23,16 @@ void for_each_user_of_a_policy(Ledger& ledger, auto&& action) {
 }  // namespace
 
 Shared<ImportRules> Ledger::share(ImportRules rules) const {
-  for (const Peer& peer : peers) {
+  for (size_t index = 0; index < peers.size(); index += search_step(peers)) {
+    const Peer& peer = peers[index];
     if (*peer.rules == rules) return peer.rules;
   }
   return Shared(std::move(rules));
 }
 
 Shared<ExportView> Ledger::share(ExportView view) const {
-  for (const Peer& peer : peers) {
+  for (size_t index = 0; index < peers.size(); index += search_step(peers)) {
+    const Peer& peer = peers[index];
     if (peer.out.active() && *peer.out.stretches.front().view == view) return peer.out.stretches.front().view;
   }
   return Shared(std::move(view));

@@ -16,6 +16,17 @@ void add_neighbours(config::Customer& customer, uint32_t version) {
   }
 }
 
+// As in an ordinary VPN, where each site has an origin of its own and as_override.
+void add_distinct_neighbours(config::Customer& customer, uint32_t version) {
+  add_neighbours(customer, version);
+  uint64_t site = 0x0003'fbf4'0000'0000;
+  for (config::Neighbour& neighbour : customer.neighbours) {
+    neighbour.site_of_origin = config::ExtendedCommunity{++site};
+    neighbour.as_override = true;
+    neighbour.remove_private_as = version != 0;
+  }
+}
+
 void add_static_routes(Shape shape, config::Customer& customer, uint32_t version) {
   customer.static_routes.clear();
   for (uint32_t i = 0; i < 10'000; ++i) {
@@ -38,6 +49,7 @@ void add_prefix_list(Shape shape, config::Customer& customer, uint32_t version) 
 
 std::vector<Largest> largest_configs() {
   return {{"1,024 circuits and neighbours", add_neighbours},
+          {"1,024 neighbours, each with its own site of origin", add_distinct_neighbours},
           {"10,000 IPv4 static routes", std::bind_front(add_static_routes, Shape::scattered)},
           {"10,000 IPv6 static routes", std::bind_front(add_static_routes, Shape::clustered_ipv6)},
           {"50,000 IPv4 ranges", std::bind_front(add_prefix_list, Shape::scattered)},
