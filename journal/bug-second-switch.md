@@ -6,7 +6,7 @@ Bug F3. Fixed.
 
 **Cause.** A neighbour's switch was learned only from ARP and neighbour discovery, which are refreshed after 10 or 60 s.
 
-**Fix.** A neighbour is followed to the switch by which its TCP or BFD comes, if the frame has its MAC. On circuits with several switches a sandbox also looks at one data frame in 100 ms, and journals its Ethernet header if the sender has moved. So the shadow learns the same. A router that sends nothing at all is still found only by the refresh.
+**Fix.** A neighbour is followed to the switch by which its TCP or BFD comes, if the frame has its MAC. On circuits with several switches a sandbox also looks at one data frame of each in 100 ms, and journals its Ethernet header if the sender has moved. So the shadow learns the same. A router that sends nothing at all, or only a small part of its circuit's data, may still be found only by the refresh.
 
 **Test.** `tests/interop/test_redundant_routers.py`, `test_no_session_is_reset_when_one_of_two_core_switches_dies` and `test_no_session_is_reset_when_one_of_a_circuits_two_switches_dies`; `tests/forwarding/neighbours_test.cc`, `AreFollowedToTheSwitchThatTheirDataComesBy`.
 

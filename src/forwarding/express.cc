@@ -154,7 +154,7 @@ inline void Express::prefetch_neighbours(std::span<const Shortcut> shortcuts) {
   const Interface& in = *shortcut.in;
   if (is_switch_check_due(now, in)) [[unlikely]] {
     if (has_sender_moved(links_.neighbours(), shortcut)) return false;
-    end_switch_check(now);
+    end_switch_check(now, in);
   }
   const Exit& exit = shortcut.exit;
   const bool filtered =

@@ -50,7 +50,13 @@ void Forwarder::stand_in(Time now, const wire::Frame& frame, wire::FrameSink& ou
   Passage(*this, now, frame, Passage::Mode::stand_in, out).run();
 }
 
-void Forwarder::end_switch_check(Time now) { check_switch_at_ = now + kSwitchCheckInterval; }
+void Forwarder::end_switch_check(Time now, const Interface& in) {
+  if (now >= check_switches_at_) {
+    check_switches_at_ = now + kSwitchCheckInterval;
+    switches_checked_.reset();
+  }
+  switches_checked_.set(in.index % switches_checked_.size());
+}
 
 bool Forwarder::has_room_to_wait_for(Vni circuit, const IpAddress& neighbour) {
   if (std::ranges::count(no_room_.on_circuits, circuit) != 0 ||

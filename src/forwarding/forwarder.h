@@ -3,6 +3,8 @@
 // The data plane. It reads the routing table and the links, and changes neither: what needs them changed is
 // referred to the caller, who journals it.
 
+#include <bitset>
+
 #include "base/result.h"
 #include "base/shared_rate.h"
 #include "forwarding/express.h"
@@ -91,11 +93,12 @@ class Forwarder {
   };
 
   // A router that sends only data shows by that which switch it is behind. To look takes time, so now and
-  // then one frame is picked.
+  // then one frame of each circuit is picked.
   [[nodiscard]] bool is_switch_check_due(Time now, const Interface& in) const {
-    return in.has_several_switches && now >= check_switch_at_;
+    return in.has_several_switches &&
+           (now >= check_switches_at_ || !switches_checked_[in.index % switches_checked_.size()]);
   }
-  void end_switch_check(Time now);
+  void end_switch_check(Time now, const Interface& in);
 
   bool has_room_to_wait_for(Vni circuit, const IpAddress& neighbour);
   [[nodiscard]] Rate control_rate() const;
@@ -113,7 +116,8 @@ class Forwarder {
   std::shared_ptr<const Interfaces> interfaces_;
   uint64_t generation_ = 0;  // rises whenever the links or the table may change
   uint32_t data_pps_ = 0;
-  Time check_switch_at_{};
+  Time check_switches_at_{};
+  std::bitset<64> switches_checked_;  // until then, by circuit; some of very many share a bit
   Meters meters_;
   std::vector<Waiting> waiting_;     // oldest first
   uint64_t neighbours_version_ = 0;  // when they were last gone through

@@ -43,7 +43,7 @@ bool may_fragment(const wire::IpPacket& packet, size_t mtu) {
 
 Passage::Outcome Passage::transit(const wire::IpPacket& packet) {
   if (mode_ == Mode::owner && forwarder_.is_switch_check_due(now_, *in_)) [[unlikely]] {
-    forwarder_.end_switch_check(now_);
+    forwarder_.end_switch_check(now_, *in_);
     if (forwarder_.links_.neighbours().has_moved(*in_, sender_, frame_.port.via))
       referral_.kind = Referral::Kind::moved;
   }

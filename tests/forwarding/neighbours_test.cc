@@ -88,6 +88,7 @@ TEST(Neighbours, AreFollowedToTheSwitchThatTheirDataComesBy) {
   const auto way_west = [&] { return edge.send(kEast, udp({"10.2.0.1", "10.1.0.1"})).at(0).port.via; };
   const auto send_from = [&](const MacAddress& sender, Ipv4Address via) {
     edge.run_for(100ms);
+    way_west();  // a busier circuit's frame comes first
     return edge.send(frame_of({{kWest, via}, sender, kOurMac}, udp({"10.1.0.1", "10.2.0.1"}))).size();
   };
   const MacAddress router = edge.stations[ip("192.0.2.2")].mac;
@@ -96,7 +97,7 @@ TEST(Neighbours, AreFollowedToTheSwitchThatTheirDataComesBy) {
 
   const size_t shortcuts = edge.shortcuts_taken;
   EXPECT_EQ(send_from(router, kOtherSwitch), 1u);
-  EXPECT_EQ(edge.shortcuts_taken, shortcuts);
+  EXPECT_EQ(edge.shortcuts_taken, shortcuts + 1) << "only the other circuit's";
   EXPECT_EQ(way_west(), kOtherSwitch);
 }
 
