@@ -9,7 +9,8 @@ second, and went on to the next controller.
 **Cause.** The process that the command was to end was noted even for a node that was down, so any process counted as
 new.
 
-**Fix.** A command is run only for a node that is up.
+**Fix.** A command is run only for a node that is up. A restart that a failed command has asked for, and that has not even
+begun when the patch is resumed, still cannot be told from that of the repeated command.
 
 **Test.** `tests/interop/test_patch_safety.py`:
 `test_a_resumed_patch_does_not_take_an_earlier_restart_for_that_of_its_command`.
