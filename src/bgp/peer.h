@@ -65,7 +65,7 @@ class Peer {
   void on_bfd_down(PeerContext& context, bool by_packet);
   void on_bfd_up(Time now);
   void retransmit_now() { session_.retransmit_now(); }
-  void flush_stale(PeerContext& context) { stale_.flush_stale(routes(context)); }
+  void flush_stale(PeerContext& context, Family family) { stale_.flush_stale(routes(context), family); }
   bool drop_old_connections() { return session_.drop_old_connections(); }
 
   // False if the segment belongs to no connection, and deserves a reset.

@@ -98,12 +98,17 @@ void Speaker::review(PeerContext& context) {
 // Reflectors all carry the same routes. So once one has sent its table, the stale routes of another could
 // only outvote its withdrawals.
 void Speaker::flush_stale_reflectors(PeerContext& context) {
-  const auto is_in_step = [](const Peer& peer) {
-    return peer.is_reflector() && peer.session().established() != nullptr && !peer.awaits_end_of_rib();
-  };
-  if (std::ranges::none_of(peers_, is_in_step)) return;
+  routing::ByFamily<bool> in_step;
+  for (const Peer& peer : peers_) {
+    const Channel* channel = peer.is_reflector() ? peer.session().established() : nullptr;
+    if (channel == nullptr || peer.awaits_end_of_rib()) continue;
+    for (const Family family : kFamilies) in_step[family] |= channel->families().has(vpn(family));
+  }
   for (Peer& peer : peers_) {
-    if (peer.is_reflector()) peer.flush_stale(context);
+    if (!peer.is_reflector()) continue;
+    for (const Family family : kFamilies) {
+      if (in_step[family]) peer.flush_stale(context, family);
+    }
   }
 }
 

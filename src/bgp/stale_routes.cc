@@ -67,7 +67,7 @@ void StaleRoutes::on_established(Time now, AdjRibIn routes, const Channel& chann
   narrow(routes, by_family(channel.graceful() ? channel.families() & forwarding : AfiSafiSet{}));
 }
 
-void StaleRoutes::on_end_of_rib(AdjRibIn routes, Family family) {
+void StaleRoutes::flush_stale(AdjRibIn routes, Family family) {
   auto others = stale_;
   others[family] = false;
   narrow(routes, others);

@@ -28,11 +28,11 @@ class StaleRoutes {
   void keep(Time now, AdjRibIn routes, const Channel& channel, Time latest);
   void inherit(AdjRibIn routes, Time until);
   void flush_stale(AdjRibIn routes) { narrow(routes, {}); }
+  void flush_stale(AdjRibIn routes, Family family);
   // Removes every route, stale or not.
   void flush_all(AdjRibIn routes);
 
   void on_established(Time now, AdjRibIn routes, const Channel& channel);
-  void on_end_of_rib(AdjRibIn routes, Family family);
   void on_deadline(Time now, AdjRibIn routes);
 
   [[nodiscard]] Time deadline() const { return std::min(deadline_, limit_); }
