@@ -10,7 +10,7 @@ as a reader's.
 
 **Fix.** The log and the backlogs count the paths that they keep. They are free up to an eighth of the limit, and beyond
 that their slowest reader goes. A peer that oversteps while the table has work is judged when that is done. Under a
-lowered limit the peer with the most routes goes. A session that has just ended is not ended again.
+lowered limit the peer that uses the most of it goes. A session that has just ended is not ended again.
 
 **Test.** `tests/bgp/limit_blame_test.cc`: `LimitBlame.*`.
 

@@ -59,8 +59,8 @@ bool Speaker::shed_slow_readers(PeerContext& context) {
 }
 
 // An excess can be judged only once the table has settled, as routes that are on their way out may be all of
-// it. It is that of the peer whose UPDATE made it or, if a limit was lowered, of the one with the most
-// routes.
+// it. It is that of the peer whose UPDATE made it or, if a limit was lowered, of the one that uses most of
+// it.
 void Speaker::enforce_limits(PeerContext& context) {
   const Usage usage = context.usage();
   if (usage.is_over_by_queues() || (usage.is_over() && table_.has_work())) return;
@@ -68,9 +68,12 @@ void Speaker::enforce_limits(PeerContext& context) {
     if (peer.take_overstep() && usage.is_over()) return peer.stop_for_limit(context);
   }
   if (!limits_lowered_ || peers_.empty()) return;
-  const auto routes_of = [&](const Peer& peer) { return peer.retired() ? 0 : peer.received_routes(table_); };
-  Peer& largest = *std::ranges::max_element(peers_, {}, routes_of);
-  limits_lowered_ = usage.is_over() && routes_of(largest) != 0;
+  const auto share_of = [&](const Peer& peer) -> uint64_t {
+    const uint32_t routes = peer.retired() ? 0 : peer.received_routes(table_);
+    return routes == 0 || usage.has_room_for(0) ? routes : table_.memory_bytes(peer.id());
+  };
+  Peer& largest = *std::ranges::max_element(peers_, {}, share_of);
+  limits_lowered_ = usage.is_over() && share_of(largest) != 0;
   if (limits_lowered_) largest.stop_for_limit(context);
 }
 

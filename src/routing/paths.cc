@@ -51,10 +51,17 @@ Held<Id> Paths::add(T value, auto&& complete) {
           })};
 }
 
-uint64_t Paths::pinned_bytes(PathId id) const {
-  if (id == kNoPath) return 0;
-  const Path& path = (*this)[id];
+uint64_t Paths::pinned_bytes(PathId id) const { return id == kNoPath ? 0 : pinned_bytes((*this)[id]); }
+
+uint64_t Paths::pinned_bytes(const Path& path) const {
   return cost(path) + cost((*this)[path.source]) + cost((*this)[path.received]);
+}
+
+void Paths::count_for_peer(const Path& path, int sign) {
+  const PeerId peer = (*this)[path.source].peer;
+  if (peer == kNoPeer) return;
+  if (raw(peer) >= bytes_by_peer_.size()) bytes_by_peer_.resize(raw(peer) + 1);
+  bytes_by_peer_[raw(peer)] += sign * static_cast<int64_t>(pinned_bytes(path));
 }
 
 Held<SourceId> Paths::intern(const Source& source) {
@@ -75,6 +82,7 @@ Held<PathId> Paths::intern(Path path, const Attributes& received) {
     retain(added.source);
     retain(added.received);
     retain(added.edit);
+    count_for_peer(added, 1);
     added.merit = merit_of(received, added.edit == EditId{} ? kNoEdit : (*this)[added.edit].set);
   });
 }
@@ -112,6 +120,7 @@ void Paths::on_free(const Hops& hops) { uncount(hops); }
 
 void Paths::on_free(const Path& path) {
   uncount(path);
+  count_for_peer(path, -1);
   release(path.source);
   release(path.received);
   release(path.edit);

@@ -289,6 +289,10 @@ class Paths {
   [[nodiscard]] uint64_t memory_bytes() const { return memory_bytes_; }
   // The part of that which a reference to the path may be all that keeps.
   [[nodiscard]] uint64_t pinned_bytes(PathId path) const;
+  // The sum of that for all of a peer's paths.
+  [[nodiscard]] uint64_t bytes_of(PeerId peer) const {
+    return raw(peer) < bytes_by_peer_.size() ? bytes_by_peer_[raw(peer)] : 0;
+  }
   [[nodiscard]] uint64_t allocated_bytes() const;
   bool dismantle();
 
@@ -305,6 +309,8 @@ class Paths {
   template <class Id, class T>
   Held<Id> add(T value, auto&& complete);
 
+  [[nodiscard]] uint64_t pinned_bytes(const Path& path) const;
+  void count_for_peer(const Path& path, int sign);
   void uncount(const auto& value);
   void on_free(const Source& source);
   void on_free(const PackedAttributes& attributes);
@@ -315,6 +321,7 @@ class Paths {
 
   Pools pools_;
   uint64_t memory_bytes_ = 0;
+  std::vector<uint64_t> bytes_by_peer_;
   uint64_t heap_bytes_ = 0;  // what the values point to
 };
 

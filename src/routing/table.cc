@@ -369,6 +369,12 @@ uint64_t Table::overhead_bytes() const {
   return bytes;
 }
 
+uint64_t Table::memory_bytes(PeerId peer) const {
+  uint64_t bytes = state_->paths.bytes_of(peer);
+  for (const Family family : kFamilies) bytes += kPrefixBytes[family] * counts(peer, family).received;
+  return bytes;
+}
+
 uint64_t Table::memory_bytes() const {
   uint64_t bytes = state_->paths.memory_bytes() + state_->log.memory_bytes() +
                    kBacklogBytes * state_->backlogs + kPeerBytes * state_->peers.size();

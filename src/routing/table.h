@@ -142,6 +142,7 @@ class Table {
 
   // Worked out from what is held, not from how, so that it is equal in every copy. Takes constant time.
   [[nodiscard]] uint64_t memory_bytes() const;
+  [[nodiscard]] uint64_t memory_bytes(PeerId peer) const;  // for its routes, as if they shared nothing
   // What this copy has allocated, for its policies, feeds and outgoing copies too. That depends on its
   // history, so only the owner may act on it, through the journal. Takes constant time.
   [[nodiscard]] uint64_t allocated_bytes() const;
