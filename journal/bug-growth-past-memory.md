@@ -14,5 +14,7 @@ lost.
 **Test.** `tests/bgp/full_host_test.cc`: `FullHost.EndsTheSessionWhoseTableGrowsThoughItHasSentEndOfRib`.
 `tests/sim/full_host_test.cc`: `FullShadowHost.*`. `tests/interop/test_growth_past_memory.py`.
 
-**Cost.** While a host is full, any customer on it whose table grows by more than that loses the session for a minute,
+**Cost.** On a full host a slow reader can hold up the customer's other sessions for 3 s at a time, and is closed if it
+takes longer. Each new config gives a table its allowance afresh.
+While a host is full, any customer on it whose table grows by more than that loses the session for a minute,
 or is unprotected until it has another shadow. The layout of a copy changed.

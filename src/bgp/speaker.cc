@@ -107,6 +107,8 @@ void Speaker::configure(Time now, std::shared_ptr<const config::Packed> config) 
   const auto before = std::exchange(config_, std::move(config));  // the peers still point into it
   PeerContext context = context_at(now);
   configured_at_ = now;
+  // The table has taken in the first of its static routes.
+  if (is_host_full()) size_when_host_filled_ = std::max(*size_when_host_filled_, table_.memory_bytes());
   const config::Limits& limits = config_->outline().customer.limits;
   const config::Limits& old_limits = before->outline().customer.limits;
   limits_lowered_ |= limits.routes < old_limits.routes || limits.memory_mb < old_limits.memory_mb;

@@ -134,7 +134,8 @@ class Speaker {
   template <class Archive>
   void saved_fields(Archive& archive) {
     archive(peers_, refusals_, recovery_, random_, beat_offset_, revision_, configured_at_, review_at_,
-            next_reader_, next_writer_, next_polled_, running_, limits_lowered_, size_when_host_filled_);
+            next_reader_, next_writer_, next_polled_, running_, limits_lowered_, readers_awaited_until_,
+            size_when_host_filled_);
     archive.require(size_when_host_filled_.value_or(0) < uint64_t{1} << 48);
     archive.since(kMonitoringFormat, monitor_);
   }
@@ -156,6 +157,7 @@ class Speaker {
 
   // speaker_limits.cc
   [[nodiscard]] Budget budget() const;
+  void work_on_table();
   bool shed_slow_readers(PeerContext& context);
   void enforce_limits(PeerContext& context);
   [[nodiscard]] bool must_send_first(const PeerContext& context) const;
@@ -181,6 +183,7 @@ class Speaker {
   Revision revision_{};  // in effect
   Time configured_at_{};
   Time review_at_ = kNever;
+  Time readers_awaited_until_ = kNever;  // while queues that a full host has no room for hold up reading
   uint32_t next_reader_ = 0;
   uint32_t next_writer_ = 0;
   uint32_t next_polled_ = 0;

@@ -8,6 +8,10 @@ namespace {
 // What waits to be sent is our doing as much as the peers', so it is free up to this part of the limit.
 constexpr uint64_t kFreeQueueShare = 8;
 
+// A full host has so little room for queues that any reader may fall behind by more. So there reading waits
+// for the readers, but not for long, as it holds up the other sessions.
+constexpr Duration kPatienceOnAFullHost = 3s;
+
 // If every table on a full host grew by this much, they would still fit into the tenth that is left.
 uint64_t growth_on_a_full_host(uint64_t bytes) { return (256 << 10) + bytes / 32; }
 
@@ -16,6 +20,15 @@ uint64_t growth_on_a_full_host(uint64_t bytes) { return (256 << 10) + bytes / 32
 void Speaker::set_host_full(bool full) {
   if (!full) return size_when_host_filled_.reset();
   if (!size_when_host_filled_) size_when_host_filled_ = table_.memory_bytes();
+}
+
+// What a config adds to the table is no session's doing.
+void Speaker::work_on_table() {
+  if (!is_host_full() || !table_.is_revising()) return table_.work();
+  const auto size = [&] { return static_cast<int64_t>(table_.memory_bytes() - table_.queued_bytes()); };
+  const int64_t before = size();
+  table_.work();
+  *size_when_host_filled_ += std::max<int64_t>(size() - before, 0);
 }
 
 void Speaker::set_memory_in_use(uint64_t bytes) {
@@ -54,6 +67,10 @@ bool Speaker::shed_slow_readers(PeerContext& context) {
   };
   Peer& slowest = *std::ranges::min_element(peers_, {}, last_read);
   if (!slowest.holds_queues(table_) || slowest.can_send_updates(table_)) return false;
+  if (is_host_full()) {
+    readers_awaited_until_ = std::min(readers_awaited_until_, context.now + kPatienceOnAFullHost);
+    if (context.now < readers_awaited_until_) return false;
+  }
   slowest.stop_for_limit(context);
   return true;
 }

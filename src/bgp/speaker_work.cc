@@ -19,16 +19,19 @@ uint32_t Speaker::work(Time now, uint32_t backbone_allowance, SegmentSink& out) 
   PeerContext context = context_at(now);
   const bool is_shedding = shed_slow_readers(context);
   const bool changes_wait = must_send_first(context);
-  is_shedding || changes_wait ? table_.tidy() : table_.work();
+  is_shedding || changes_wait ? table_.tidy() : work_on_table();
   enforce_limits(context);
   if (!changes_wait && !is_behind_with_sending(backbone_allowance)) read(context);
   review(context);
   const uint32_t paced = is_shedding ? 0 : write(context, backbone_allowance);
+  if (readers_awaited_until_ != kNever && !context.usage().is_over_by_queues())
+    readers_awaited_until_ = kNever;
   review(context);
 
   if (monitor_) monitor_->work(now, config_->outline(), peers_, table_);
 
-  has_work_ = has_paced_work_ = false;
+  has_work_ = now >= readers_awaited_until_;  // no timer is left to end that wait
+  has_paced_work_ = false;
   for (size_t index = 0; index < peers_.size(); ++index) glance_at(index);
   poll(now, out);
   return paced;
@@ -82,6 +85,7 @@ void Speaker::review(PeerContext& context) {
     for (Peer& peer : peers_) peer.start_export_if_allowed(context);
   }
   review_at_ = recovery_.next_deadline(now);
+  if (now < readers_awaited_until_) review_at_ = std::min(review_at_, readers_awaited_until_);
   if (!recovery_.deferring()) flush_stale_reflectors(context);
 
   if (revision_ == config_->outline().revision) return;
@@ -125,7 +129,8 @@ Recovery::Progress Speaker::recovery_progress() const {
 
 void Speaker::note_work_of(const Peer& peer) {
   if (peer.can_send_updates(table_)) (is_paced(peer) ? has_paced_work_ : has_work_) = true;
-  if (peer.has_input() || peer.can_send_end_of_rib(table_, recovery_)) has_work_ = true;
+  if ((peer.has_input() && readers_awaited_until_ == kNever) || peer.can_send_end_of_rib(table_, recovery_))
+    has_work_ = true;
 }
 
 }  // namespace perch::bgp

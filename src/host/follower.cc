@@ -202,6 +202,8 @@ void Follower::finish(Time now) {
   unsubscribe();
   download_.reset();
   epoch_ = {};
+  size_when_host_filled_.reset();
+  is_out_of_room_ = false;
 }
 
 void Follower::retry(Time now, Duration after) {
