@@ -9,10 +9,11 @@ And a token that spent each ticket as it was given out kept `perch token revoke`
 began.
 
 **Fix.** Only a config counts against the shared room; any other body has at most 1 MiB, and its connection can be closed to make way. The
-token is checked again every 2 s while a config arrives, and whenever a waiting request is tried again. A token may have 64 waits for
-events. Receipts are kept by ticket and token, so nobody can use up another's ticket.
+token is checked again every 2 s while a config arrives, and whenever a waiting request is tried again. A token may have 64 requests of any kind waiting at
+the leader, and 64 changes in progress at a controller; its others wait where they can be closed. Receipts are kept by ticket and token, so nobody can use up another's ticket.
 
-**Test.** `tests/daemon/test_operator_token.py`: `test_a_revoked_token_holds_up_no_change`, `test_one_tokens_waits_for_events_keep_no_admin_out`,
-`test_a_token_cannot_fend_off_its_own_revocation`; `IsNotUsedUpByAnotherToken` in `tests/controller/late_request_test.cc`.
+**Test.** `tests/daemon/test_operator_token.py`: `test_a_revoked_token_holds_up_no_change`, `test_one_tokens_waiting_requests_keep_no_admin_out`,
+`test_a_token_cannot_fend_off_its_own_revocation`; `IsNotUsedUpByAnotherToken` in `tests/controller/late_request_test.cc`;
+`ChangesThatWaitForASlowLeaderKeepNobodyElseOut` in `tests/daemon/api_server_test.cc`.
 
-**Cost.** A token's 65th wait for events gets 429. A receipt's key and record name its token, so a change must be repeated with the same token.
+**Cost.** A token's 65th waiting request gets 429. A receipt's key and record name its token, so a change must be repeated with the same token.

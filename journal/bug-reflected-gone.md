@@ -11,4 +11,5 @@ gone, and the solo believed it. A changed source port did the same to a host, in
 
 **Test.** `tests/node/reflected_gone_test.cc`; `tests/security/test_reflected_gone.py`.
 
-**Cost.** The protocol: seals differ from those of earlier builds, and nothing between two nodes may translate ports.
+**Cost.** The protocol: hosts and I/O nodes cannot talk to those of an earlier build, so a site that runs one cannot be patched
+node by node to this. And nothing between two nodes may translate ports.

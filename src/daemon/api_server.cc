@@ -164,9 +164,21 @@ Response ApiServer::serve(const httplib::Request& http, const httplib::ContentRe
   }
   connection.admit(0);
   if (request.method == "GET" && !is_long_poll(request)) connection.make_closable(client);
-  Response response = answer_unless_throttled(std::move(request), http);
+  Response response = request.method == "GET" ? answer_unless_throttled(std::move(request), http)
+                                              : change_in_turn(std::move(request), http);
   connection.make_closable(client);
   return response;
+}
+
+Response ApiServer::change_in_turn(controller::Request request, const httplib::Request& http) {
+  HttpConnection& connection = HttpConnection::current();
+  const size_t client = client_of(request);
+  connection.make_closable(client);
+  if (!changes_.take(client, [&] { return stopping_ || connection.has_hung_up(); }))
+    return controller::refused("this token has too many requests waiting");
+  const absl::Cleanup release = [&] { changes_.release(client); };
+  connection.admit(0);
+  return answer_unless_throttled(std::move(request), http);
 }
 
 // A config is counted as it arrives, since a chunked or compressed body does not say how long it is. It may

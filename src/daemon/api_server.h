@@ -25,6 +25,9 @@ class ApiServer {
   // Requests that a follower has open at the leader. More wait for their turn.
   static constexpr size_t kMaxForwardedForToken = 12;
 
+  // Changes in progress, whose connections cannot be closed to make way. More wait for their turn.
+  static constexpr size_t kMaxChangesForToken = 64;
+
   // Called on the connection's thread. The reply may come on any.
   using Handler = std::function<void(controller::Request, controller::Reply)>;
 
@@ -44,6 +47,7 @@ class ApiServer {
   std::optional<controller::Response> read_body(const httplib::ContentReader& content,
                                                 controller::Request& request, size_t& counted);
   controller::Response who_sent(const controller::Request& request);
+  controller::Response change_in_turn(controller::Request request, const httplib::Request& http);
   controller::Response answer_unless_throttled(controller::Request request, const httplib::Request& http);
   controller::Response answer(controller::Request request, const httplib::Request& http);
   controller::Response ask_handler(controller::Request& request);
@@ -57,6 +61,7 @@ class ApiServer {
   std::atomic<bool> stopping_ = false;
   std::atomic<size_t> body_bytes_ = 0;  // of all configs in progress
   Throttle throttle_;
+  ClientSlots changes_{kMaxChangesForToken};
   ClientSlots forwarded_{kMaxForwardedForToken};
   ClientSlots rendering_{1};
   security::ApiConnections to_leader_;

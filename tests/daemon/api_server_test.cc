@@ -232,6 +232,30 @@ TEST_F(Api, ReadsThatWaitForASlowLeaderKeepNobodyElseOut) {
   EXPECT_EQ(httplib::Client(to_string(leader_at.address), kPort).Get("/v1/status")->status, 200);
 }
 
+TEST_F(Api, ChangesThatWaitForASlowLeaderKeepNobodyElseOut) {
+  std::mutex mutex;
+  std::vector<Reply> held;
+  leader = *ApiServer::open(leader_at, nullptr, [&](const Request& request, const Reply& reply) {
+    if (request.token != "flood") return reply({});
+    const std::scoped_lock lock(mutex);
+    held.push_back(reply);
+  });
+  std::vector<runtime::Descriptor> flood;
+  while (flood.size() < 260) {  // more than the server has connections
+    flood.push_back(send_from(test::own_address(2), leader_at,
+                              "DELETE /v1/x HTTP/1.1\r\nAuthorization: Bearer flood\r\n\r\n"));
+    std::this_thread::sleep_for(2ms);
+  }
+  httplib::Client plain(to_string(leader_at.address), kPort);
+  plain.set_read_timeout(30);
+  EXPECT_TRUE(plain.Delete("/v1/tokens/flood"));
+  {
+    const std::scoped_lock lock(mutex);
+    EXPECT_LE(held.size(), ApiServer::kMaxChangesForToken);
+  }
+  leader.reset();
+}
+
 TEST_F(Api, ATokenOverItsLimitIsRefusedWithoutAskingTheLeader) {
   std::atomic<size_t> arrived = 0;
   std::array<Reply, Throttle::kAtOnce> held;

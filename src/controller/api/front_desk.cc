@@ -8,8 +8,7 @@ namespace perch::controller {
 namespace {
 
 constexpr size_t kMaxWaiting = 1024;
-constexpr ptrdiff_t kMaxWaitsForEvents =
-    64;  // of one token; each holds one of a controller's 256 connections
+constexpr ptrdiff_t kMaxWaitingOfAToken = 64;  // each holds one of a controller's 256 connections
 constexpr Duration kRetry = 100ms;
 constexpr char kLeadLost[] = "this controller lost the lead or its quorum, and changed nothing; try again";
 constexpr char kUnknownToEtcd[] = "etcd did not say whether the change was stored; repeat the request";
@@ -141,12 +140,10 @@ void FrontDesk::admit(Request request, Reply reply) {
 }
 
 void FrontDesk::seat(Visit visit) {
-  const auto is_alike = [&](const Visit& other) {
-    return other.request.path == visit.request.path && other.request.caller == visit.request.caller;
-  };
-  if (visit.request.path == "/v1/events" && std::ranges::count_if(waiting_, is_alike) >= kMaxWaitsForEvents) {
-    return visit.reply(rate_limited(fmt::format("token {} may wait for events {} times at once",
-                                                visit.request.caller.name, kMaxWaitsForEvents)));
+  const auto is_own = [&](const Visit& other) { return other.request.caller == visit.request.caller; };
+  if (std::ranges::count_if(waiting_, is_own) >= kMaxWaitingOfAToken) {
+    return visit.reply(rate_limited(fmt::format("token {} may have {} requests waiting; try again",
+                                                visit.request.caller.name, kMaxWaitingOfAToken)));
   }
   waiting_.push_back(std::move(visit));
 }

@@ -72,8 +72,11 @@ Subjects subjects_of(const Request& request) {
   return named_in(request, "nodes", "node");
 }
 
+// The receipts of an earlier era may have been lost with its writes, so its tickets are void.
 Receipts::Receipts(Ledger& ledger, uint64_t generation, const Stored& stored)
-    : ledger_(ledger), issued_{generation}, forgotten_(stored.forgotten_ticket) {
+    : ledger_(ledger),
+      issued_{generation},
+      forgotten_(std::max(stored.forgotten_ticket, Ticket{generation - generation % kGenerationsPerEra})) {
   for (const ReceiptRecord& receipt : stored.receipts) remember(receipt);
 }
 

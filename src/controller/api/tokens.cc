@@ -106,12 +106,13 @@ std::vector<std::string> Tokens::revoked_hashes() const {
 }
 
 bool Tokens::are_hashes(const std::vector<std::string>& hashes) {
-  return hashes.size() <= kMaxRecords && std::ranges::all_of(hashes, security::is_token_hash);
+  return std::ranges::all_of(hashes, security::is_token_hash);
 }
 
 // Even the last admin's: it works only because the site has forgotten that it was revoked.
 void Tokens::revoke_hashes(const std::vector<std::string>& hashes) {
   for (const std::string& hash : hashes) {
+    if (records_.size() >= kMaxRecords && !records_.contains(hash)) continue;
     TokenRecord& token = records_[hash];
     if (!std::exchange(token.revoked, true)) cell_.ledger.put(keys::token(hash), token);
   }
