@@ -1,15 +1,25 @@
 #include "daemon/etcd/membership.h"
 
 namespace perch::daemon::etcd {
+namespace {
+
+std::string retired_url(const Member& member) { return fmt::format("unix://retired-{:x}:0", member.id); }
+
+}  // namespace
 
 Result<std::vector<Member>> list_members(Client& member) {
   const auto list = member.call(&pb::Cluster::Stub::MemberList, {});
   if (!list) return list.error();
   std::vector<Member> members;
   for (const pb::Member& entry : list->members()) {
-    const std::string url = entry.peerurls().empty() ? "" : entry.peerurls(0);
-    const Endpoint peer = Endpoint::parse(url.substr(url.rfind('/') + 1)).value_or(Endpoint{});
-    members.push_back({entry.id(), entry.name(), peer.address, entry.islearner()});
+    Member member{
+        entry.id(), entry.name(), {}, entry.islearner(), {entry.peerurls().begin(), entry.peerurls().end()}};
+    if (member.urls != std::vector{retired_url(member)}) {
+      const std::string url = member.urls.empty() ? "" : member.urls.front();
+      const auto peer = Endpoint::parse(url.substr(url.rfind('/') + 1));
+      member.address = peer && peer->address.value != 0 ? peer->address : Ipv4Address{UINT32_MAX};
+    }
+    members.push_back(std::move(member));
   }
   return members;
 }
@@ -20,13 +30,15 @@ bool has_enough_voters(const std::vector<Member>& members, size_t controllers) {
   return voters > 0 && voters / 2 >= controllers / 2;
 }
 
-Result<> retire(Client& quorum, const Member& member) {
+Result<> set_url(Client& quorum, const Member& member, const std::string& url) {
   pb::MemberUpdateRequest request;
   request.set_id(member.id);
-  request.add_peerurls(fmt::format("unix://retired-{:x}:0", member.id));
+  request.add_peerurls(url);
   const auto updated = quorum.call(&pb::Cluster::Stub::MemberUpdate, request);
   return updated ? Result<>(Ok{}) : updated.error();
 }
+
+Result<> retire(Client& quorum, const Member& member) { return set_url(quorum, member, retired_url(member)); }
 
 Result<> remove_retired(Client& quorum, size_t controllers) {
   if (!quorum.commit_nothing()) return fail("the quorum was lost");

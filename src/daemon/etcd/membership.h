@@ -14,8 +14,9 @@ namespace perch::daemon::etcd {
 struct Member {
   uint64_t id = 0;
   std::string name;     // empty until it has started
-  Ipv4Address address;  // zero if it is retired
+  Ipv4Address address;  // of its first URL; zero if it is retired, and all ones if that has none
   bool is_learner = false;
+  std::vector<std::string> urls;  // all at which it is dialled
 
   [[nodiscard]] bool is_retired() const { return address.value == 0; }
 };
@@ -26,6 +27,7 @@ Result<std::vector<Member>> list_members(Client& member);
 // Whether a quorum of the voters that are not retired is a majority of the controllers.
 bool has_enough_voters(const std::vector<Member>& members, size_t controllers);
 
+Result<> set_url(Client& quorum, const Member& member, const std::string& url);
 Result<> retire(Client& quorum, const Member& member);
 
 // Leaves them if there are not enough voters without them.

@@ -282,7 +282,7 @@ Result<std::vector<Member>> Supervisor::read_members(Client& member) {
   auto members = list_members(member);
   if (!members) return members;
   for (const Member& other : *members) {
-    if (!other.is_retired() && !trust_.admits(other.address)) distrusted_.insert(other.id);
+    if (!is_trusted(other)) distrusted_.try_emplace(other.id, other.urls);
     const auto listed = std::ranges::find(config_.controllers, other.name, &controller::Peer::name);
     if (other.is_retired() || is_predecessor(other, config_) || listed == config_.controllers.end()) continue;
     record_.moved.erase(other.name);
@@ -299,25 +299,37 @@ Result<std::vector<Member>> Supervisor::read_members(Client& member) {
 void Supervisor::expel_revoked(Client& member, const std::vector<Member>& members) {
   if (trust_.revoked() == 0) return;
   for (const Member& other : members) {
-    if (other.is_retired() || trust_.admits(other.address)) continue;
+    if (is_trusted(other)) continue;
     // It may be a new machine, whose certificate has not come round yet, or an older release, which tells
-    // none. Only a controller that is not revoked can answer.
+    // none, or one to which the thief has given another URL. Only a controller that is not revoked can
+    // answer.
     const auto standing = others_.standing_at(other.address);
     if (standing) trust_.learn(standing->record.certificates);
-    if (trust_.admits(other.address) || (standing && standing->record.member == other.id)) {
-      distrusted_.erase(other.id);
+    const std::string url = peer_url(config_, other.address);
+    if (is_trusted(other) || (standing && standing->record.member == other.id)) {
+      if (other.urls != std::vector{url}) (void)set_url(member, other, url);
     } else if (retire(member, other)) {
       spdlog::warn("event=etcd_member_expelled address={} cause=\"its certificate is revoked\"",
                    other.address);
     }
   }
-  if (std::ranges::none_of(members, &Member::is_retired) ||
-      !remove_retired(member, config_.controllers.size()))
-    return;
-  // etcd hangs up on a member that is removed, but not on one that has to stay for the size of the quorum.
+  if (distrusted_.empty() && std::ranges::none_of(members, &Member::is_retired)) return;
+  if (!remove_retired(member, config_.controllers.size())) return;
   const auto left = list_members(member);
   if (!left) return;
-  for (const Member& other : *left) must_reconnect_ |= other.is_retired() && distrusted_.erase(other.id) != 0;
+  // etcd hangs up on a member that is removed, but not on a URL that a member has lost.
+  std::erase_if(distrusted_, [&](const auto& entry) {
+    const auto now = std::ranges::find(*left, entry.first, &Member::id);
+    if (now == left->end()) return true;
+    must_reconnect_ |= now->urls != entry.second;
+    return now->urls != entry.second || is_trusted(*now);
+  });
+}
+
+// Whether dialling it can reach no revoked controller, who may have changed any member's URLs.
+bool Supervisor::is_trusted(const Member& member) const {
+  return member.is_retired() || trust_.revoked() == 0 ||
+         (trust_.admits(member.address) && member.urls == std::vector{peer_url(config_, member.address)});
 }
 
 const Member* Supervisor::find_own(const std::vector<Member>& members) const {

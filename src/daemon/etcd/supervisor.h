@@ -44,6 +44,7 @@ class Supervisor {
   Result<> ask_for_promotion(Client& learner, Client& quorum);
   Result<std::vector<Member>> read_members(Client& member);
   void expel_revoked(Client& member, const std::vector<Member>& members);
+  [[nodiscard]] bool is_trusted(const Member& member) const;
   [[nodiscard]] const Member* find_own(const std::vector<Member>& members) const;
 
   void note_answer(Time asked_at);
@@ -60,10 +61,10 @@ class Supervisor {
   std::string logged_;
   bool is_sole_survivor_;
   bool has_failed_on_disk_ = false;
-  size_t revoked_ = 0;             // controllers' certificates on etcd's copy of the list
-  bool must_reconnect_ = false;    // its member may have connections to a revoked controller
-  std::set<uint64_t> distrusted_;  // members that it has dialled
-  bool has_same_data_ = false;     // as a learner, since its member was started
+  size_t revoked_ = 0;           // controllers' certificates on etcd's copy of the list
+  bool must_reconnect_ = false;  // its member may have connections to a revoked controller
+  std::map<uint64_t, std::vector<std::string>> distrusted_;  // members, and where it has dialled them
+  bool has_same_data_ = false;                               // as a learner, since its member was started
   std::atomic<bool> has_enough_voters_ = false;
 
   mutable std::mutex mutex_;
