@@ -10,7 +10,8 @@ second, and went on to the next controller.
 new.
 
 **Fix.** A command is run only for a node that is up. A restart that a failed command has asked for, and that has not even
-begun when the patch is resumed, still cannot be told from that of the repeated command.
+begun when the patch is resumed, still cannot be told from that of the repeated command. So after a command that fails
+but has scheduled a reboot, wait for that reboot before you resume.
 
 **Test.** `tests/interop/test_patch_safety.py`:
 `test_a_resumed_patch_does_not_take_an_earlier_restart_for_that_of_its_command`.

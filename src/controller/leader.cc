@@ -219,7 +219,7 @@ void Leader::tick(Time now) {
   balance_.tick();
   eras.tick();
   fences.tick();
-  patch.tick();
+  patch.tick(tokens);
   catalog.vacated().tick();
   end_lapsed_trial(cell, catalog, options.wall_clock());
   cell.to_dispatch.merge(std::exchange(backed_up_, {}));

@@ -14,7 +14,7 @@ Result<> PatchClaim::take(const PatchRecord& claimant) {
     if (!targets_.empty()) {
       return fail(
           "{0} is patching this site ({1}), and its command may yet restart {2}; if that patch has died, "
-          "resume it, or restart {2} yourself",
+          "resume it, restart {2} yourself, or revoke the token {0}",
           holder_->by, holder_->note, targets_.begin()->first);
     }
     return fail("{} is patching this site ({}); if that patch has died, its claim lapses in {:.0f} s",
@@ -46,13 +46,14 @@ bool PatchClaim::give_back(const std::string& id) {
   return true;
 }
 
-void PatchClaim::tick() {
+void PatchClaim::tick(const Tokens& tokens) {
   const size_t ended = std::erase_if(targets_, [this](const auto& target) {
     const std::optional<Incarnation> process = process_of_(target.first);
     return process && (*process != target.second || *process == Incarnation{});
   });
   if (ended != 0) cell_.ledger.put(keys::kPatchTargets, targets_);
-  if (!targets_.empty()) lapses_at_ = cell_.now() + kLapse;
+  // A token that has been revoked holds nothing.
+  if (holder_ && !targets_.empty() && !tokens.is_revoked(holder_->by)) lapses_at_ = cell_.now() + kLapse;
   if (holder_ && left() <= 0s) end("has fallen silent, and its claim lapses");
 }
 

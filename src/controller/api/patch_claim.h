@@ -8,6 +8,7 @@
 // Nothing can stop a command that a patch is about to start, however late. So the claim does not lapse while
 // a process runs that such a command is to end.
 
+#include "controller/api/tokens.h"
 #include "controller/site/cell.h"
 
 namespace perch::controller {
@@ -27,7 +28,7 @@ class PatchClaim {
   Result<> announce_commands(const std::string& id, const std::vector<std::string>& nodes);
   bool give_back(const std::string& id);
 
-  void tick();
+  void tick(const Tokens& tokens);
 
   [[nodiscard]] const std::optional<PatchRecord>& holder() const { return holder_; }
   [[nodiscard]] Duration left() const { return lapses_at_ - cell_.now(); }

@@ -92,6 +92,12 @@ const TokenRecord* Tokens::reinstate(const std::string& name) {
   return &token->second;
 }
 
+bool Tokens::is_revoked(const std::string& name) const {
+  return !admin_hash_.empty() && std::ranges::none_of(records_, [&](const auto& entry) {
+    return !entry.second.revoked && entry.second.holder.name == name;
+  });
+}
+
 bool Tokens::is_in_node_file(const std::string& name) const {
   const auto named = records_.find(admin_hash_);
   return named != records_.end() && !named->second.revoked && named->second.holder.name == name;

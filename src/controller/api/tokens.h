@@ -35,6 +35,7 @@ class Tokens {
   const TokenRecord* reinstate(const std::string& name);
 
   [[nodiscard]] bool is_suspended(const TokenRecord& token) const { return token.era != cell_.era.number; }
+  [[nodiscard]] bool is_revoked(const std::string& name) const;
   [[nodiscard]] bool is_in_node_file(const std::string& name) const;
 
   // For a backup, and from one.
