@@ -7,8 +7,10 @@ stored config. A new customer was placed on a VNI that a lost change had given t
 
 **Cause.** The era stopped waiting for an I/O node once it had reported and held no unknown customer.
 
-**Fix.** It also waits until the node has the stored revision of every customer whose terms name it.
+**Fix.** It also waits until the node has the stored revision of every customer whose terms name it and that it
+still holds. A first version waited also for those that it had dropped, and so for ever.
 
-**Test.** `tests/controller/era_wait_test.cc`: `LastsUntilEachIoNodeHasLetGoOfTheVnisOfTheLostConfig`
+**Test.** `tests/controller/era_wait_test.cc`: `LastsUntilEachIoNodeHasLetGoOfTheVnisOfTheLostConfig`;
+`tests/sim/lost_writes_test.cc`: `NoEraWaitsForAGateThatHasDroppedTheCustomerAfterALaterTerm`
 
 **Cost.** None known.

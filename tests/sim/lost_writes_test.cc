@@ -193,6 +193,17 @@ TEST_F(LostWrites, ACustomerWhoseDeletionWasLostIsServedAgain) {
   EXPECT_TRUE(becomes("status", "/customers/protected", 3)) << call("GET", "status");
 }
 
+TEST_F(LostWrites, NoEraWaitsForAGateThatHasDroppedTheCustomerAfterALaterTerm) {
+  start_customers();
+  save_etcd();
+  move_owner_and_gate();
+  call("DELETE", customer);
+  timeline.run_for(15s);
+  lose_writes(/*says_so=*/true);
+  timeline.run_for(10s);
+  EXPECT_TRUE(becomes("status", "/customers/protected", 3)) << call("GET", "status");
+}
+
 TEST_F(LostWrites, TheIdOfALostCustomerIsNotGivenOutAgain) {
   start_customers();
   const Json config = call("GET", "backup")["customers"][0];

@@ -32,9 +32,10 @@ bool runs_stored_config(const Cell& cell, const Node& gate) {
   return gate.strays.empty() && std::ranges::all_of(cell.customers, [&](const auto& entry) {
            const Customer& customer = entry.second;
            if (!customer.in_any_term(gate.process())) return true;
+           // A gate that has dropped the customer ignores its old terms, and so reports nothing of it.
            const proto::GateReport* report = customer.gate_report(gate.process());
-           return !customer.deleted && report &&
-                  Revision{report->assigned_revision()} >= cell.revision_of(customer);
+           return !report ||
+                  (!customer.deleted && Revision{report->assigned_revision()} >= cell.revision_of(customer));
          });
 }
 
@@ -191,13 +192,14 @@ void Eras::delete_strays() {
 void Eras::tick() {
   EraRecord& era = cell_.era;
   if (!era.is_gathering || !cell_.deletes_strays) return;
+  // After a restore, the nodes must also have had time to report the customers that it brought.
+  if (cell_.fleet.listening_time(cell_.now()) < gathering_since_ + kGatherAtLeast) return;
   bool has_changed = false;
   for (const Process& gate : std::vector(era.awaited_gates)) {
     const Node* node = reporting_at(cell_.fleet, gate);
     if (node && runs_stored_config(cell_, *node)) has_changed |= era.account_for(gate.incarnation);
   }
-  if (era.awaited_gates.empty() &&
-      cell_.fleet.listening_time(cell_.now()) >= gathering_since_ + kGatherAtLeast) {
+  if (era.awaited_gates.empty()) {
     era.is_gathering = false;
     era.accounted_for.clear();
     has_changed = true;
