@@ -13,6 +13,9 @@ later. The shadow was promoted, forwarded what the ACL denied, and the change wa
 host with less, even one that holds the mark. If all who knew the noted revision are gone, the next gate requires its
 own. The model has the rule, and weakenings 18 to 20.
 
+At first this lost packets if the owner was cut off just as the gate noted a change, as the shadow could not stand in
+(seed 912810). The gate now holds the frames meanwhile: `tests/sim/unheard_serve_test.cc`.
+
 **Test.** `tests/sim/config_after_failover_test.cc`: `AFilterThatIsInEffectIsNotUndoneByAPromotion`.
 `tests/ownership/gate_fsm_test.cc`: `NotesConfigBeforeTheOwnerActsOnIt`. `tests/ownership/host_fsm_test.cc`:
 `KeepsAskingItsGateToNoteNewConfigAndActsOnlyThen`, `DoesNotTakeOverWithConfigThatTheNextGateHasNotNoted`.

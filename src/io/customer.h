@@ -61,7 +61,8 @@ struct Customer {
   Epoch inherited_term{};  // the latest that another gate has handed over to this node
   Time inherited_at{};
   Epoch logged_epoch{};
-  uint64_t paths_version = 0;  // of the Reachability, when the gate was last given its paths
+  bool lacks_stand_in = false;  // since its frames last flowed
+  uint64_t paths_version = 0;   // of the Reachability, when the gate was last given its paths
   Time drop_at{};
   Time drop_by{};
 

@@ -294,13 +294,15 @@ void IoNode::follow_steering(Time now, Customer& customer) {
   const ownership::Steering onward = customer.gate.onward_steering();
   customer.relays_backlog = onward.kind == Kind::relay && customer.state != State::dropped;
   if (customer.relays_backlog) customer.data = customer.control = {link_to(*onward.owner), onward.epoch};
+  customer.lacks_stand_in |= steering.lacks_stand_in;
   if (customer.steering == Kind::closed || customer.steering == Kind::hold) return;
 
   const Customer::Target before = customer.data;
   customer.data = customer.control = {link_to(*steering.owner), steering.epoch};
   if (steering.stand_in != nullptr)
     customer.data = {link_to(*steering.stand_in), ownership::promoted(steering.epoch)};
-  if (customer.data != before) dispatcher_.reclaim(now, customer);
+  const bool lacked_stand_in = std::exchange(customer.lacks_stand_in, false);
+  if (customer.data != before || lacked_stand_in) dispatcher_.reclaim(now, customer);
 }
 
 // Drops a customer that is needed here no longer, when its time has come.

@@ -161,6 +161,11 @@ bool ActiveTerm::is_quiescent() const {
          port_.peers->has_answered(members_.shadow->incarnation, *stood_in_until_);
 }
 
+bool ActiveTerm::lacks_stand_in() const {
+  return state_ == owner_serves && port_.liveness(owner()) != Liveness::up &&
+         shadow_liveness() == Liveness::up && can_shadow_resume() && !shadow_has_config();
+}
+
 bool ActiveTerm::all_hosts_are(Liveness liveness) const {
   return port_.liveness(owner()) >= liveness && shadow_liveness() >= liveness;
 }

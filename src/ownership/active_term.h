@@ -57,6 +57,9 @@ class ActiveTerm {
   // The owner is up, and no frame that was sent to a stand-in is still on its way back.
   [[nodiscard]] bool is_quiescent() const;
 
+  // The owner is in doubt, and the shadow would stand in if it had replayed the noted config.
+  [[nodiscard]] bool lacks_stand_in() const;
+
   // No host that could serve in this term has fared better than `liveness`.
   [[nodiscard]] bool all_hosts_are(Liveness liveness) const;
 

@@ -95,7 +95,7 @@ void GateFsm::raise_revision(Time now, Revision revision) {
 }
 
 void GateFsm::limit_revision(Revision revision, Time time) {
-  if (revision >= revision_ || time < revision_raised_at_) return;
+  if (revision >= revision_ || time < revision_raised_at_ + kDeposedLeaderEndsWithin) return;
   revision_ = revision;
   if (active_) active_->note_revision(revision_);
 }
@@ -140,6 +140,7 @@ Steering GateFsm::steering() const {
     case idle:
       return {};
     case active: {
+      if (active_->lacks_stand_in()) return {.kind = Steering::Kind::hold, .lacks_stand_in = true};
       const bool stands_in = active_->state() == ActiveTerm::State::shadow_stands_in;
       return {Steering::Kind::open, active_->epoch(), &active_->owner(),
               stands_in ? &*active_->members().shadow : nullptr};

@@ -26,6 +26,7 @@ struct Steering {
   Epoch epoch{};
   const Process* owner = nullptr;
   const Process* stand_in = nullptr;
+  bool lacks_stand_in = false;  // why it holds; what the owner left unanswered must be sent again afterwards
 };
 
 class GateFsm {
@@ -49,7 +50,7 @@ class GateFsm {
   void set_revision(Revision revision) { own_revision_ = revision; }
 
   // The leader had assigned nothing later than `revision` when this node's clock read `time`. So whoever
-  // spoke of a later one before then was lying.
+  // spoke of a later one well before then was lying.
   void limit_revision(Revision revision, Time time);
 
   void set_paths(SwitchPaths paths) { paths_ = std::move(paths); }

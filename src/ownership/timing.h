@@ -55,6 +55,9 @@ inline constexpr Duration kSilentShadowTimeout = 700ms;
 inline constexpr Duration kReportInterval = 100ms;
 inline constexpr Duration kNodeUpFor = 500ms;  // after a report
 
+// Until then a leader that has been replaced may not know it, nor what its successor has assigned.
+inline constexpr Duration kDeposedLeaderEndsWithin = 5s;
+
 // By what one member reports of another. Members report a silence once it has lasted kDownAfter.
 inline constexpr Duration kCutAfter = 300ms;   // no new term pairs the two
 inline constexpr Duration kGateLost = 500ms;   // and the leader does not hear the gate either

@@ -125,8 +125,9 @@ TEST_F(RunningGate, TakesARevisionFromNobodyButTheOwner) {
 
 TEST_F(RunningGate, ForgetsARevisionOnceTheLeaderShowsThatItWasNeverAssigned) {
   tell(kOwner, ServeAck{Epoch{2}, {}, {.assigned = Revision{99}}});
+  now += kDeposedLeaderEndsWithin;
   gate.limit_revision(Revision{4}, now - 1ms);
-  EXPECT_EQ(gate.noted_revision(), Revision{99}) << "that Assign may have been overtaken";
+  EXPECT_EQ(gate.noted_revision(), Revision{99}) << "that leader may have been replaced";
   gate.limit_revision(Revision{4}, now);
   wait(1ms);
   EXPECT_EQ(peers.take<Serve>(kOwner)->noted, Revision{4});
