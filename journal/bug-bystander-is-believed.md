@@ -18,9 +18,15 @@ know the asker.
 Eras and VNIs have [their own page](bug-forged-numbers.md). An owner can still put any label on its own packets, as gates hold
 no routes to check them by. A customer's shadow is trusted as its owner is: it could claim a promotion.
 
+A second attack found more. A host could blame a crash on a customer that it never had, and join as that customer's
+solo, which got it the config. Now a crash counts only for a process that was given the customer, and a solo joins only
+if it was ordered. A host's word that a process has ended counts only if they share a term.
+
 **Test.** `tests/security/test_bystander_host.py`. `tests/controller/bystander_test.cc`. `tests/host/follower_test.cc`:
 `TakesChunksOnlyFromTheHostThatItAsked`. `tests/ownership/gate_fsm_test.cc`: `TakesARevisionFromNobodyButTheOwner`,
 `ForgetsARevisionOnceTheLeaderShowsThatItWasNeverAssigned`, `TakesNoMarkOfALaterEpoch`.
 
-**Cost.** The leader may learn up to 500 ms later that a process is gone. `GateReport` and `Assign` each have one more
+**Cost.** A false revision is corrected only after 5 s, as a leader that was replaced would call a true one false. A crash
+is not counted if its term is forgotten and the leader changes before the host is back.
+The leader may learn up to 500 ms later that a process is gone. `GateReport` and `Assign` each have one more
 field.

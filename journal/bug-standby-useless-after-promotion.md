@@ -14,5 +14,6 @@ deposed owner's veto no longer bars the standby. The model fails without either 
 `tests/ownership/standby_test.cc`: `NeedsOnlyTheConsentOfAShadowThatWasPromoted`,
 `TakesNoVetoFromAnOwnerThatWasDeposed`.
 
-**Cost.** If the promoted shadow and the standby are both silent, the gate and the deposed owner no longer suffice to
+**Cost.** Whoever has a shadow's key can claim a promotion, and so take the customer over through its standby.
+If the promoted shadow and the standby are both silent, the gate and the deposed owner no longer suffice to
 start a next term. They may be serving together, so that waits for proof.

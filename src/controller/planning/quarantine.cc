@@ -12,11 +12,23 @@ bool is_available(const Node* host, const Fleet& fleet) {
   return host != nullptr && fleet.up(host->process()) && !host->draining();
 }
 
+bool was_given(const Customer& customer, const std::string& host, Incarnation process) {
+  const auto latest = customer.given_to.find(host);
+  bool found = latest != customer.given_to.end() && latest->second == process;
+  if (customer.record.term) {
+    for_each_member(*customer.record.term, [&](const Process& member) {
+      found |= member.node == host && member.incarnation == process;
+    });
+  }
+  return found;
+}
+
 }  // namespace
 
 void Quarantine::on_crash(const proto::Crash& crash, const std::string& host) {
   Customer* customer = cell_.find(CustomerId{crash.customer()});
   if (customer == nullptr || customer->strikes() >= kStrikesUntilQuarantine) return;
+  if (!was_given(*customer, host, Incarnation{crash.incarnation()})) return;
   if (!customer->record.crashes.insert(Incarnation{crash.incarnation()}).second) return;
   cell_.log({customer->strikes() >= kStrikesUntilQuarantine ? "quarantined" : "crashed_host",
              customer->name(), std::nullopt, host + " crashed while it worked for this customer"});
@@ -83,6 +95,11 @@ void Quarantine::add_solos(const Customer& customer) {
   });
   hosts.resize(std::min(hosts.size(), kSolosEach));
   for (const Node* host : hosts) (*wanted_)[host->name()].insert(customer.id);
+}
+
+bool Quarantine::has_ordered(const std::string& solo, CustomerId id) const {
+  const std::string host(ownership::host_of(solo));
+  return wanted_ && wanted_->contains(host) && wanted_->at(host).contains(id);
 }
 
 void Quarantine::add_orders(const std::string& host, proto::Lead& lead) const {

@@ -15,7 +15,7 @@ class Quarantine {
  public:
   Quarantine(Cell& cell, Drains& drains) : cell_(cell), drains_(drains) {}
 
-  // May be repeated.
+  // May be repeated. It counts only if the process that crashed had been given the customer.
   void on_crash(const proto::Crash& crash, const std::string& host);
 
   // Lets the customer back among the others.
@@ -26,6 +26,8 @@ class Quarantine {
 
   // Nothing until the first tick, so that a new leader stops no solo by not knowing of it.
   void add_orders(const std::string& host, proto::Lead& lead) const;
+
+  [[nodiscard]] bool has_ordered(const std::string& solo, CustomerId id) const;
 
  private:
   void keep(Node& solo);

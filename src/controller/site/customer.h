@@ -113,6 +113,7 @@ struct Customer {
   std::string down_cause;
   Time captured_until = Time::min();
 
+  std::map<std::string, Incarnation> given_to;  // each host's latest process that we have sent it to
   std::map<Seat, Move> moves;
   std::map<Seat, Errand> errands;
   std::map<std::string, Time> shunned;  // hosts to which a copy failed, and until when

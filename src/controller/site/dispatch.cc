@@ -97,6 +97,7 @@ class Dispatcher {
     node->record.role == Role::io ? fill_for_gate(assign, *node) : fill_for_host(assign, process);
     send(cell_, node->stream, message);
 
+    if (node->record.role == Role::host) customer_.given_to[process.node] = process.incarnation;
     link.process = process;
     if (!link.orders || link.orders->term != orders.term)
       link.term_sent_at = cell_.fleet.listening_time(cell_.now());

@@ -176,7 +176,8 @@ Node& Fleet::admit(const proto::Hello& hello, runtime::StreamId stream, Time now
   return node;
 }
 
-void Fleet::heard(Node& node, const proto::Report& report, Time now) {
+void Fleet::heard(Node& node, const proto::Report& report, Time now,
+                  const std::function<bool(Incarnation)>& is_witness_of) {
   if (!node.up) {
     if (listening_time(now) - node.silent_since > kWarmUp) note_arrival(node, now);
     node.up = true;
@@ -198,7 +199,9 @@ void Fleet::heard(Node& node, const proto::Report& report, Time now) {
     node.silences[Incarnation{silence.incarnation()}] = std::chrono::milliseconds(silence.for_ms());
     node.last_heard[Incarnation{silence.incarnation()}] =
         node.reported_after - silence.last_heard_ms_ago() * 1ms;
-    // Any key could say so, and a process that still reports to us is the better witness.
+    if (!(silence.gone() || silence.refused()) || !is_witness_of(Incarnation{silence.incarnation()}))
+      continue;
+    // A process that still reports to us is the better witness.
     const auto is_reporting = [&](const auto& entry) {
       return entry.second.up && entry.second.process().incarnation == Incarnation{silence.incarnation()};
     };

@@ -5,6 +5,8 @@
 // There are three kinds, and they are kept apart: our own hearing (`up`), which says whom we can give orders;
 // the nodes' testimony about each other (`silence`); and signs that a process has ended (`gone`).
 
+#include <functional>
+
 #include <absl/container/flat_hash_map.h>
 
 #include "base/time.h"
@@ -140,7 +142,9 @@ class Fleet {
 
   // Takes in a node that has sent its first complete report on `stream`.
   Node& admit(const proto::Hello& hello, runtime::StreamId stream, Time now);
-  void heard(Node& node, const proto::Report& report, Time now);
+  // The node's word that a process has ended counts only if `is_witness_of` that process.
+  void heard(Node& node, const proto::Report& report, Time now,
+             const std::function<bool(Incarnation)>& is_witness_of);
   void disconnect(Node& node);
   void expire(Time now);
 

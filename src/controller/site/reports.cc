@@ -174,6 +174,16 @@ class Intake {
   bool complete_;
 };
 
+bool shares_a_term(const Cell& cell, const Node& host, Incarnation other) {
+  return std::ranges::any_of(host.customers, [&](CustomerId id) {
+    const std::optional<Term>& term = cell.customers.at(id).record.term;
+    if (!term || !term->has_host(host.process().incarnation)) return false;
+    bool found = false;
+    for_each_member(*term, [&](const Process& member) { found |= member.incarnation == other; });
+    return found;
+  });
+}
+
 // The host's count is stored with the total, so that a change of leader neither loses nor repeats any.
 void count_divergences(Cell& cell, Node& host, const proto::Report& report) {
   if (report.copies_diverged() <= host.record.copies_diverged) return;
@@ -200,7 +210,9 @@ void count_bytes(Cell& cell, Link& link) {
 void take_report(Cell& cell, Node& node, const proto::Report& report) {
   Intake intake(cell, node, report.complete());
   if (!node.up) cell.replan_customers_of(node);
-  cell.fleet.heard(node, report, cell.now());
+  cell.fleet.heard(node, report, cell.now(), [&](Incarnation subject) {
+    return node.record.role == Role::io || shares_a_term(cell, node, subject);
+  });
   count_divergences(cell, node, report);
   if (report.complete()) intake.start_afresh();
   if (node.record.role == Role::io) {
