@@ -6,12 +6,14 @@ import json
 import socket
 import ssl
 import threading
+import time
 
 import pytest
 import yaml
 from perch_program import Perch
 
 HANG_UP = None
+HANG_UP_LATE = "after the 5 s that `perch` allows for an election"
 NO_QUORUM = 503, {"error": {"code": "refused", "message": "there is no quorum"}}
 UNKNOWN = 504, {"error": {"code": "outcome_unknown", "message": "etcd did not answer"}}
 CONFLICT = 409, {"error": {"code": "conflict", "message": "the site has customers"}}
@@ -56,7 +58,9 @@ def controller(keys):
                     answer = script.pop(0) if len(script) > 1 else script[0]
                     if heard is not None:
                         heard.append(self.path)
-                if answer is not HANG_UP:
+                if answer is HANG_UP_LATE:
+                    time.sleep(6)
+                elif answer is not HANG_UP:
                     body = json.dumps(answer[1]).encode()
                     self.send_response_only(answer[0])
                     self.send_header("Content-Length", len(body))
@@ -95,6 +99,11 @@ def test_sends_no_change_to_a_paused_controller_while_another_answers(perch_for,
 
 def test_outlasts_an_election(perch_for, controller):
     perch_for(controller(NO_QUORUM, NO_QUORUM, DELETED))("delete", "site")
+
+
+def test_tries_again_however_late_the_first_try_fails(perch_for, controller):
+    """As it seems to a `perch` that was stopped in the middle of a request."""
+    perch_for(controller(HANG_UP_LATE, DELETED))("delete", "site")
 
 
 def test_refused_means_that_nothing_changed(perch_for, controller, nobody):

@@ -65,6 +65,7 @@ class Tap:
 
     def __init__(self, namespace):
         self._socket = namespace.socket(socket.AF_PACKET, socket.SOCK_DGRAM, EVERY_PROTOCOL)
+        self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4 << 20)  # heartbeats soon fill the usual one
         self._socket.setblocking(False)
         self._packets = []
 

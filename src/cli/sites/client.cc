@@ -158,8 +158,9 @@ Json Client::call(const Request& request) {
   const auto end = std::chrono::steady_clock::now() + kElectionTime;
   std::map<Endpoint, Failure> excuses;
   bool in_doubt = false;  // sticks: a later refusal says nothing of an earlier try
-  do {
-    if (!excuses.empty()) std::this_thread::sleep_for(kPauseBetweenRounds);
+  // The first round may have failed, and used up the time, only because this process was stopped.
+  for (int round = 0; round < 2 || std::chrono::steady_clock::now() < end; ++round) {
+    if (round > 0) std::this_thread::sleep_for(kPauseBetweenRounds);
     for (size_t tried = 0; tried < controllers_.size(); ++tried, next_controller()) {
       auto [answer, failure] = try_within_limit(request);
       if (answer) return std::move(*answer);
@@ -173,7 +174,7 @@ Json Client::call(const Request& request) {
       Failure& excuse = excuses[controllers_[current_]];
       if (excuse.cause != Cause::outcome_unknown) excuse = failure;
     }
-  } while (std::chrono::steady_clock::now() < end);
+  }
 
   std::string detail;
   for (const auto& [controller, excuse] : excuses)
