@@ -7,14 +7,14 @@ Bug S17. Fixed.
 
 **Cause.** A restore was checked as an apply is, against what the present customers hold.
 
-**Fix.** A restore is checked against what it leaves. A customer whose identity differs, or that takes a VNI or an
-address from another, is made anew in the same revision. It gets no term until what it takes is free, which any leader
+**Fix.** A restore is checked against what it leaves. A customer whose identity differs, or that takes a VNI, an address
+or a route target from another, is made anew in the same revision. It gets no term until what it takes is free, which any leader
 works out from the vacated records (`Vacated::hold_back_heirs`). To delete first and restore in a second revision would
 have left half a restore behind after a failure. The rollback of the latest revision is checked in the same way, so that
-such a restore can be undone. A restore must still wait for what an earlier revision vacated, and a customer that stays
-cannot take a route target from one that goes; both refusals say so.
+such a restore can be undone. A restore must still wait for what an earlier revision vacated, and says so.
 
-**Test.** `tests/controller/way_back_test.cc`, `ARestoreReplacesACustomerThatWasDeletedAndMadeAgain`,
+**Test.** `tests/controller/way_back_test.cc`, `UnconfirmedRestore.*`, `ARollbackThatSharesATargetAgainMakesNobodyAnew`,
+ `ARestoreReplacesACustomerThatWasDeletedAndMadeAgain`,
 `ARestoreReplacesACustomerThatHasTakenAnOldOnesVni`, `ARestoredCustomerStartsOnlyWhenItsVniAndTargetAreFreeWhoeverLeads`
 and `ARestoreThatSwapsVnisSparesTheOthersAndCanBeRolledBack`.
 

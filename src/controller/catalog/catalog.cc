@@ -106,7 +106,12 @@ Result<Catalog::Plan, Problem> Catalog::plan_for(const Edit& edit) {
     return Problem{"site", "is not stored yet; give it before the customers, or with them"};
   }
   if (!plan.site) return plan;
-  if (auto problem = find_changes(edit, plan)) return *problem;
+  const Plan without_changes = plan;
+  if (auto problem = find_changes(edit, {}, plan)) return *problem;
+  const auto heirs =
+      edit.replaces ? target_users_.find_heirs(plan.customer_edits()) : std::set<std::string>();
+  if (auto problem = heirs.empty() ? std::nullopt : find_changes(edit, heirs, plan = without_changes))
+    return *problem;
   if (auto problem = check_site(edit, plan)) return *problem;
   if (auto problem = edit.replaces ? claim_in_place_of_the_present(plan) : claim(plan.changes, *plan.site))
     return *problem;
@@ -116,7 +121,9 @@ Result<Catalog::Plan, Problem> Catalog::plan_for(const Edit& edit) {
   return plan;
 }
 
-std::optional<Problem> Catalog::find_changes(const Edit& edit, Plan& plan) const {
+// `heirs` take route targets from others, and so are made anew.
+std::optional<Problem> Catalog::find_changes(const Edit& edit, const std::set<std::string>& heirs,
+                                             Plan& plan) const {
   const config::Document& document = *edit.document;
   const std::optional<config::Backup>& backup = document.backup;
   CustomerId last_id = last_id_before(document);
@@ -126,7 +133,7 @@ std::optional<Problem> Catalog::find_changes(const Edit& edit, Plan& plan) const
     Customer* before = cell_.find(document.customers[i].name);
     const Customer* replaced = nullptr;
     if (edit.replaces && before &&
-        (document.customers[i].identity != before->config().identity ||
+        (heirs.contains(before->name()) || document.customers[i].identity != before->config().identity ||
          claims_.check(document.customers[i], *plan.site)))
       replaced = plan.deletions.emplace_back(std::exchange(before, nullptr));
     CustomerId id = before ? before->id : CustomerId{plan.keeps_ids ? backup->ids.at(i) : 0};

@@ -78,7 +78,8 @@ class Catalog {
   };
 
   Result<Plan, config::Problem> plan_for(const Edit& edit);
-  std::optional<config::Problem> find_changes(const Edit& edit, Plan& plan) const;
+  std::optional<config::Problem> find_changes(const Edit& edit, const std::set<std::string>& heirs,
+                                              Plan& plan) const;
   [[nodiscard]] CustomerId last_id_before(const config::Document& document) const;
   [[nodiscard]] std::optional<config::Problem> check_site(const Edit& edit, const Plan& plan) const;
   static std::optional<config::Problem> check_ranges(const Edit& edit, const Plan& plan);

@@ -118,6 +118,27 @@ std::optional<TargetConflict> TargetUsers::check(std::span<const CustomerEdit> e
   return std::nullopt;
 }
 
+std::set<std::string> TargetUsers::find_heirs(std::span<const CustomerEdit> edits) const {
+  std::set<std::string_view> replaced;
+  for (const CustomerEdit& edit : edits) {
+    if (edit.before) replaced.insert(edit.before->name);
+  }
+  std::set<std::string> heirs;
+  for (const auto& [target, edited] : edited_users(edits, /*new_ones_wait=*/true)) {
+    const auto stored = users_.find(target);
+    if (edited.joining.empty() || stored == users_.end()) continue;
+    Users leaving;
+    for (const auto& user : stored->second) {
+      if (replaced.contains(user.first) && !edited.all.contains(user.first)) leaving.insert(user);
+    }
+    for (const auto& user : edited.joining) {
+      if (find_missing_consent(leaving, {user}) || find_missing_consent({user}, leaving))
+        heirs.insert(user.first);
+    }
+  }
+  return heirs;
+}
+
 std::optional<TargetConflict> TargetUsers::check_as_former(std::span<const CustomerEdit> edits) const {
   for (const auto& [target, edited] : edited_users(edits)) {
     const auto former = users_.find(target);

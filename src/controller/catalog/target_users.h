@@ -4,6 +4,7 @@
 // target in `vpn.shared_targets`. This is the index by which the catalog checks that.
 
 #include <map>
+#include <set>
 
 #include "config/problem.h"
 #include "config/route_targets.h"
@@ -32,7 +33,10 @@ class TargetUsers {
   [[nodiscard]] std::optional<TargetConflict> check(std::span<const CustomerEdit> edits,
                                                     bool new_ones_wait = false) const;
 
-  // The same for an index of former users, who count only against customers that take a target.
+  // The stored customers that would take a target from one that gives it up in the same edits.
+  [[nodiscard]] std::set<std::string> find_heirs(std::span<const CustomerEdit> edits) const;
+
+  // The same as check(), for an index of former users, who count only against customers that take a target.
   [[nodiscard]] std::optional<TargetConflict> check_as_former(std::span<const CustomerEdit> edits) const;
 
  private:
