@@ -15,6 +15,7 @@ the load has ended.
 
 **Test.** `tests/daemon/test_large_state.py`, `test_the_site_has_a_leader_again_after_its_leader_restarts`;
 `tests/daemon/etcd_store_test.cc`, `APulseBeatsOnlyForALeaderThatIsWorkingAndNotForEver`.
+Its case with 900 policy terms now stops at the bound; the one with 64 switches fails if the pulse is taken out.
 
 **Cost.** The leader makes no repair during a long step. One that spins for ever inside such a step is replaced after 60
 s, not 1 s. A site as large as the one that showed the bug is past the bound.
