@@ -59,8 +59,9 @@ class Intake {
     if (!link.gate || link.gate->state() != report.state() || link.gate->epoch() != report.epoch()) {
       cell_.to_plan.insert(customer->id);
     }
-    const bool has_handed_over = link.gate && link.gate->state() == Gate::STATE_OPEN &&
-                                 report.state() == Gate::STATE_OPEN && link.gate->epoch() < report.epoch() &&
+    // Its last report may have been made between the two terms.
+    const bool has_handed_over = link.gate && report.state() == Gate::STATE_OPEN &&
+                                 link.gate->epoch() < report.epoch() &&
                                  Epoch{report.epoch()} == ownership::term_of(customer->active);
     if (has_handed_over) cell_.events.add_pause(customer->name(), report.pause_us() * 1us);
     link.gate = report;
