@@ -20,6 +20,18 @@ struct IoNode {
   bool operator==(const IoNode&) const = default;
 };
 
+// What a customer had given up so lately that routes to it may have been left; see
+// controller/catalog/vacated.h.
+struct Hold {
+  uint32_t id = 0;
+  std::string name;
+  std::optional<Ipv4Address> address;
+  std::optional<Label> label;
+  std::vector<SharedTarget> targets;
+
+  bool operator==(const Hold&) const = default;
+};
+
 // What only a backup has: enough to keep a restored site from handing out any route target a second time,
 // and to recognize the customers that its nodes are still serving.
 struct Backup {
@@ -28,6 +40,7 @@ struct Backup {
   std::vector<uint32_t> ids;                   // likewise
   std::vector<IoNode> io_nodes;                // which may be serving them unheard
   std::vector<std::string> revoked_tokens;     // their hashes
+  std::vector<Hold> holds;
 
   bool operator==(const Backup&) const = default;
 };

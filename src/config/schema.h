@@ -101,8 +101,9 @@ SCHEMA(Collector, REQUIRED(address), KEY(port));
 SCHEMA(Site, REQUIRED(name), KEY(number), REQUIRED(asn), REQUIRED(core), KEY(reflectors), KEY(hold_s),
        KEY(recovery_updates_per_s), KEY(bmp));
 SCHEMA(IoNode, REQUIRED(name), REQUIRED(incarnation), REQUIRED(address), REQUIRED(port));
+SCHEMA(Hold, REQUIRED(id), REQUIRED(name), KEY(address), KEY(label), KEY(targets));
 SCHEMA(Backup, SHOWN(last_id), KEY_AS(own_targets, ExtendedForm<kTarget>), KEY(ids), KEY(io_nodes),
-       KEY(revoked_tokens));
+       KEY(revoked_tokens), KEY(holds));
 SCHEMA(Document, KEY(based_on), KEY(site), KEY(customers), KEY(backup));
 
 #undef KEY

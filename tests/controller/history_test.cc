@@ -17,7 +17,8 @@ Json stored(TestSite& site) {
   Json document = site.get("/v1/backup");
   document.erase("based_on");
   document["backup"].erase("last_id");
-  document["backup"].erase("ids");  // a customer that comes back has a new one
+  document["backup"].erase("ids");    // a customer that comes back has a new one
+  document["backup"].erase("holds");  // they are no config, and no rollback undoes them
   return document;
 }
 

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "../known_bug.h"
 #include "test_site.h"
 
 namespace perch::controller::test {
@@ -167,6 +168,44 @@ TEST_F(SharedTargets, ADeletedCustomersLabelIsHeldAtItsAddressForAsLongAsARouteT
   expect_refusal({heir("stranger", 0)}, "was customer bank's", 409);
   run_for(305s);
   store({heir("stranger", 0)});
+}
+
+class HoldsAfterARestore : public SharedTargets {
+ protected:
+  HoldsAfterARestore() { store({outsider("florist")}); }
+
+  void add_and_delete_bank() {
+    store({member("bank")});
+    const Json identity = get("/v1/customers/bank")["config"]["identity"];
+    heir_["identity"] = {{"address", identity["address"]}, {"label", identity["label"]}};
+    remove("bank");
+  }
+
+  void expect_holds_after_restoring(const Json& backup) {
+    set_etcd_back_to({});
+    ASSERT_TRUE(within(10s, [&] { return call("POST", "/v1/restore", backup).status == 200; }));
+    replace_leader();
+    run_for(100s);
+    expect_refusal({member("stranger")}, "was used by customer bank", 409);
+    expect_refusal({heir_}, "was customer bank's", 409);
+    run_for(210s);
+    EXPECT_EQ(apply({heir_, member("stranger")}).status, 200);
+  }
+
+ private:
+  Json heir_ = outsider("heir");
+};
+
+TEST_F(HoldsAfterARestore, CoverACustomerThatWasDeletedBeforeTheBackup) {
+  add_and_delete_bank();
+  expect_holds_after_restoring(get("/v1/backup"));
+}
+
+TEST_F(HoldsAfterARestore, CoverACustomerThatOnlyTheLostWritesKnew) {
+  const KnownBug bug("H2");
+  const Json backup = get("/v1/backup");
+  add_and_delete_bank();
+  expect_holds_after_restoring(backup);
 }
 
 TEST_F(SharedTargets, ARestoreIsCheckedLikeAnApply) {

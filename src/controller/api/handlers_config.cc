@@ -131,7 +131,8 @@ bool is_backup(const config::Document& document) {
   const size_t customers = document.customers.size();
   const auto was_given_out = [&](uint32_t id) { return id > 0 && id <= backup.last_id; };
   return std::ranges::all_of(backup.ids, was_given_out) && has_valid_io_nodes(backup) &&
-         *document.based_on > 0 && backup.own_targets.size() == customers && backup.ids.size() == customers &&
+         std::ranges::all_of(backup.holds, was_given_out, &config::Hold::id) && *document.based_on > 0 &&
+         backup.own_targets.size() == customers && backup.ids.size() == customers &&
          std::set(backup.ids.begin(), backup.ids.end()).size() == customers &&
          Tokens::are_hashes(backup.revoked_tokens) && backup.last_id <= raw(kMaxCustomerId) &&
          *document.based_on / kRevisionsPerEra < kLastEra;
@@ -241,6 +242,7 @@ Answer get_backup(const Call& call) {
   config::Backup backup{raw(call.leader.catalog.last_id())};
   for (const auto& [name, id] : call.cell().ids) backup.ids.push_back(raw(id));
   backup.io_nodes = io_nodes_for_backup(call.cell());
+  backup.holds = call.leader.catalog.vacated().holds();
   backup.revoked_tokens = call.leader.tokens.revoked_hashes();
   Response response = whole_config(call, {.backup = std::move(backup)});
   response.summary = "with passwords";

@@ -338,6 +338,7 @@ std::optional<Problem> Catalog::claim(std::vector<Change>& changes, const config
 void Catalog::store(const Edit& edit, Plan& plan) {
   revision_ = Revision{raw(revision_) + 1};
   last_id_ = last_id_before(*edit.document);
+  if (edit.document->backup && cell_.is_blank()) vacated_.restore(edit.document->backup->holds);
   if (edit.document->backup && !edit.is_rollback) note_restore(cell_, *edit.document, last_id_);
   cell_.site = plan.site;
   if (plan.changes_site) cell_.site_revision = revision_;

@@ -9,6 +9,9 @@ constexpr std::chrono::seconds kStaleRouteLifetime = 120s;
 // A router that has the route from a reflector may keep it as long again, if that reflector is lost.
 constexpr std::chrono::seconds kLabelHold = 2 * kStaleRouteLifetime + 60s;
 
+// As archived. So many always fit into the room that config/size.h leaves in a backup.
+constexpr size_t kMaxHoldBytes = 256 << 10;
+
 std::vector<config::SharedTarget> targets_given_up(const config::Customer& before,
                                                    const config::Customer* next) {
   std::vector<config::SharedTarget> targets = config::targets_used_by(before);
@@ -111,6 +114,27 @@ std::optional<TargetConflict> Vacated::check_targets(std::span<const CustomerEdi
   return conflict;
 }
 
+std::vector<config::Hold> Vacated::holds() const {
+  std::vector<config::Hold> holds;
+  size_t bytes = 0;
+  for (const auto& [id, record] : records_) {
+    config::Hold hold{raw(id), record.customer, record.address, record.label, record.targets};
+    if ((bytes += save(hold).size()) > kMaxHoldBytes) break;
+    if (hold.label || !hold.targets.empty()) holds.push_back(std::move(hold));
+  }
+  return holds;
+}
+
+// Nobody knows how much of their time has passed, so it starts again.
+void Vacated::restore(const std::vector<config::Hold>& holds) {
+  for (const config::Hold& hold : holds) {
+    const CustomerId id{hold.id};
+    records_[id] = {
+        .customer = hold.name, .address = hold.address, .targets = hold.targets, .label = hold.label};
+    cell_.ledger.put(keys::vacated(id), records_[id]);
+  }
+}
+
 const Process* Vacated::awaited_gate() const {
   for (const auto& [id, record] : records_) {
     if (!record.gates.empty()) return &record.gates.front();
@@ -126,7 +150,7 @@ std::optional<config::Problem> Vacated::check_label(const config::Customer& cust
     return config::Problem{
         "identity.label",
         fmt::format(
-            "{} at {} was customer {}'s, whose packets may still be sent there; leave it out, or wait "
+            "{} at {} was customer {}'s, whose packets may still be sent there; give another, or wait "
             "until {} s after that customer's sandbox has let it go",
             raw(*record.label), *record.address, record.customer, kLabelHold.count())};
   }

@@ -7,6 +7,7 @@
 // its sandbox has stopped sending them, and another customer that took the target would import those. So is a
 // deleted customer's label at its address, to which whoever keeps such a route goes on sending.
 
+#include "config/document.h"
 #include "controller/catalog/target_users.h"
 #include "controller/site/cell.h"
 
@@ -33,6 +34,10 @@ class Vacated {
   // Only an Edit that `replaces` stores such a customer.
   void hold_back_heirs();
   void review_heirs();
+
+  // For a backup, and from one that is restored to a blank site.
+  [[nodiscard]] std::vector<config::Hold> holds() const;
+  void restore(const std::vector<config::Hold>& holds);
 
   // Null if every gate has heard.
   [[nodiscard]] const Process* awaited_gate() const;
