@@ -17,4 +17,5 @@ leader has heard itself.
 `test_a_bystanders_report_does_not_use_up_the_customer_ids`
 
 **Cost.** A VNI whose gate has restarted waits until the leader hears the successor. A stolen key can still begin one
-needless era, and name I/O nodes that this era waits for until they are fenced.
+needless era, and name four I/O nodes for it to wait for. No customer is repaired until those are fenced. To take no
+names from the machine that showed the loss would give two owners if the loss is real and only that machine knows them.

@@ -18,6 +18,9 @@ constexpr uint32_t kMostIdsOnOneWord = 100'000;
 
 constexpr size_t kMostAwaited = 1024;  // beyond which nodes can name no more
 
+// A witness may have invented the loss, and the operator would have to fence each gate that it invents.
+constexpr uint32_t kMostNamedByWitnesses = 4;
+
 Process process_of(const config::IoNode& node) {
   return {node.name, Incarnation{node.incarnation}, {node.address, node.port}};
 }
@@ -91,6 +94,7 @@ void Eras::begin(uint64_t era, Incarnation self) {
   record.last_earlier_id = catalog_.last_id();
   record.is_gathering = true;
   record.accounted_for.clear();
+  record.named_by_witnesses = 0;
   // One that was fenced is awaited too, as it may have been started again since.
   for (auto& [name, node] : cell_.fleet.nodes()) {
     if (node.record.role == Role::io) record.await(node.process());
@@ -148,8 +152,11 @@ bool Eras::is_unknown(CustomerId id, Revision revision, Epoch term) const {
 void Eras::take_terms(const Node& node, const proto::Report& report) {
   EraRecord& era = cell_.era;
   const size_t awaited = era.awaited_gates.size();
+  const bool is_doubted = !cell_.is_blank() && era.witnesses.contains(node.process().endpoint.address);
   const auto await_named = [&](const Process& gate) {
-    if (era.is_gathering && era.awaited_gates.size() < kMostAwaited && can_be_fenced(gate)) era.await(gate);
+    if (!era.is_gathering || era.awaited_gates.size() >= kMostAwaited || !can_be_fenced(gate)) return;
+    if (is_doubted && era.named_by_witnesses >= kMostNamedByWitnesses) return;
+    if (era.await(gate) && is_doubted) ++era.named_by_witnesses;
   };
   for (const proto::Process& gate : report.io_nodes()) await_named(ownership::from_proto(gate));
   if (node.record.role == Role::io && era.is_gathering) era.await(node.process());

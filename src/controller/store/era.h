@@ -37,6 +37,7 @@ struct EraRecord {
 
   // The machines whose word has begun an era since the operator last began one.
   std::set<Ipv4Address> witnesses;
+  uint32_t named_by_witnesses = 0;  // of the gates that this era has awaited
 
   [[nodiscard]] bool awaits(Incarnation gate) const {
     return std::ranges::count(awaited_gates, gate, &ownership::Process::incarnation) > 0;
