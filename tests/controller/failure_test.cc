@@ -1,3 +1,4 @@
+#include "../known_bug.h"
 #include "test_site.h"
 
 namespace perch::controller::test {
@@ -20,6 +21,33 @@ TEST(Failure, ADeadHostsCustomersGetNewShadowsAndKeepTheirState) {
     EXPECT_EQ(site.stage.cold_starts, 0);
     EXPECT_EQ(site.node("host-0")["state"], with_power ? "gone" : "silent");
   }
+}
+
+TEST(Failure, HostsThatEndAsTheyTakeInAChangeAreGivenTimeToSayWhoseFaultItWas) {
+  TestSite site;
+  site.provision("acme", 1);
+  const Json before = site.get("/v1/customers/acme-0");
+  Json config = before["config"];
+  config["limits"]["data_pps"] = 1234;
+  site.cut(seats(site, "acme-0", {"owner", "shadow"}),
+           site.names("controller"));  // so that they confirm nothing
+  site.apply({config});
+  site.heal();
+  for (const char* seat : {"owner", "shadow"}) site.machine(before[seat]).kill();
+  site.run_for(2s);
+  EXPECT_EQ(site.stage.cold_starts, 0);
+  site.run_for(2s);
+  EXPECT_EQ(site.stage.cold_starts, 1);
+}
+
+// A route has killed both, and their machines are so busy that they will be back to say so only in a second.
+TEST(Failure, HostsThatAreSlowToBlameACustomerCostNoOthers) {
+  const KnownBug bug("W1");
+  TestSite site;
+  site.provision("acme", 1);
+  for (const std::string& host : seats(site, "acme-0", {"owner", "shadow"})) site.machine(host).kill();
+  site.run_for(1s);
+  EXPECT_EQ(site.stage.cold_starts, 0);
 }
 
 TEST(Failure, RepairsCountTheTermsThatAFaultForcedAndNoOthers) {

@@ -17,6 +17,7 @@ constexpr Duration kPatience = 3s;
 constexpr size_t kMaxDoublings = 5;
 
 constexpr Duration kWaitForPreferred = 3s;
+constexpr Duration kWaitForBlame = 2500ms;  // and yet inside the time that BIRD leaves to reconnect
 constexpr Duration kWaitForRoom = 10s;
 
 class Repairer {
@@ -62,7 +63,7 @@ class Repairer {
               .replaces_failed = replaces_failed(*gate, *keeper)};
     }
     if (fleet_.gathering(now_) || awaits_blame(customer_, fleet_, now_ - stuck_for_, now_)) return {};
-    if (should_back_off()) return {};
+    if (may_yet_be_blamed() || should_back_off()) return {};
     const Process fresh_gate = undrained(*gate);
     const auto owner = fresh_owner(&fresh_gate);
     if (!owner) return blocked(owner.error());
@@ -230,6 +231,19 @@ class Repairer {
   }
 
   // ---- Hosts that start from config
+
+  // Hosts that end as they take in a change have most likely died of it, and the next two would too. On a
+  // busy machine they take a while to come back and say so.
+  [[nodiscard]] bool may_yet_be_blamed() const {
+    const Revision at_owner = customer_.revision_at_owner;  // which a new leader may not know
+    const bool was_changing = at_owner == Revision{} ? customer_.record.started == Epoch{}
+                                                     : at_owner < customer_.committed.revision;
+    bool is_awaited = false;
+    latest_->for_each_host(
+        [&](const Process& host) { is_awaited |= fleet_.gone(host) && !fleet_.certainly_gone(host); });
+    return was_changing && is_awaited && customer_.strikes() < kStrikesUntilQuarantine &&
+           stuck_for_ < kWaitForBlame;
+  }
 
   // Terms that never start stay listed, so a customer that crashes its hosts even sooner is tried less often.
   [[nodiscard]] bool should_back_off() const {
