@@ -192,15 +192,15 @@ fail names its bug by one of them, and so does [the list of promises](../docs/pr
 | K18 | [An election turned a drain's lost sessions into "safe to switch off"](bug-election-forgets-lost-sessions.md) | fixed |
 | N7 | [`perch patch` refilled a host that somebody had just been told was safe to switch off](bug-patch-undrains.md) | fixed |
 | K17, N11, Q14 | [The site is "healthy" with every session to the backbone down](bug-healthy-without-sessions.md) | open |
-| V1 | [Patching turns a dead switch into "healthy"](bug-patch-forgets-dead-switch.md) | open |
+| V1 | [Patching turned a dead switch into "healthy"](bug-patch-forgets-dead-switch.md) | fixed |
 | Q12, N16b | [A deleted customer goes on forwarding, and neither `--wait` nor the status says so](bug-deletion-not-in-effect.md) | open |
 | R9 | [A revision was reported in effect before its withdrawals had been sent](bug-in-effect-before-withdrawals.md) | fixed |
-| N17 | [Three alerts cannot fire for their faults](bug-alerts-that-cannot-fire.md) | open |
+| N17 | [Three alerts could not fire for their faults](bug-alerts-that-cannot-fire.md) | fixed |
 | V8 | [The count of session resets missed the worst ones](bug-resets-not-counted.md) | fixed |
 | V4 | [A router could hide any route from BMP](bug-route-hidden-from-bmp.md) | fixed |
 | V5 | [BMP stalled for good on a narrow core, and a dead collector was "in step"](bug-bmp-stalls.md) | fixed |
 | V9 | [A BMP collector kept a deleted customer's table](bug-bmp-keeps-deleted-customer.md) | fixed |
-| V7 | [`perch capture` says "0 missed" after missing nearly all](bug-capture-misses-uncounted.md) | open |
+| V7 | [`perch capture` said "0 missed" after missing nearly all](bug-capture-misses-uncounted.md) | fixed |
 | V10 | [`perch show routes` drops and repeats paths while the best path changes](bug-listing-drops-paths.md) | open |
 | V11 | [`perch diff` hid that BFD was turned on or off](bug-diff-hides-bfd.md) | fixed |
 
@@ -245,7 +245,7 @@ fail names its bug by one of them, and so does [the list of promises](../docs/pr
 | O15 | [An owner's crash just after a gate's move resets every session](bug-crash-after-gate-move.md) | open |
 | O17 | [An old gate duplicates a second of traffic behind a switch that floods](bug-old-gate-duplicates.md) | open |
 | K9, M14 | [One customer's churn, or a source that slows, holds up a drain for ever](bug-churn-holds-up-drain.md) | open |
-| N6 | [Drains and new shadows try the same unreachable nodes for ever](bug-unreachable-targets-retried.md) | open |
+| N6 | [Drains and new shadows tried the same unreachable nodes for ever](bug-unreachable-targets-retried.md) | fixed |
 | N18 | [Customers that waited for a fence kept others from a shadow](bug-waiting-customers-hold-lanes.md) | fixed |
 | N14 | [A `preferred_host` that could not be had kept a customer on a full host, or was tried for ever](bug-preferred-host-traps-customer.md) | fixed |
 | M6 | [One customer can hold up its gate's drain for ever](bug-probe-answers-block-drain.md) | open |
@@ -299,9 +299,9 @@ fail names its bug by one of them, and so does [the list of promises](../docs/pr
 | X10 | [An operator's token could shut the admins out, even after it was revoked](bug-operator-shuts-admins-out.md) | fixed |
 | X12, V3 | [A capture could be read with no entry in the audit log](bug-capture-not-audited.md) | fixed |
 | G5 | [On an etcd of one's own, a replaced controller deposed the leader without end](bug-replaced-controller-returns.md) | fixed |
-| G6 | [The power hook is asked about a name that is no machine](bug-power-hook-asked-about-solo.md) | open |
-| G8 | [When the power hook hangs for some nodes, others are never asked](bug-power-hook-starves.md) | open |
-| G10 | [Certificates expire unseen, until an election cuts off every node](bug-certificates-expire-unseen.md) | open |
+| G6 | [The power hook was asked about a name that is no machine](bug-power-hook-asked-about-solo.md) | fixed |
+| G8 | [When the power hook hung for some nodes, others were never asked](bug-power-hook-starves.md) | fixed |
+| G10 | [Certificates expired unseen, until an election cut off every node](bug-certificates-expire-unseen.md) | fixed |
 | G11 | [`scripts/fuzz` did not build](bug-fuzzers-do-not-build.md) | fixed |
 
 ### Found while fixing those
@@ -309,7 +309,15 @@ fail names its bug by one of them, and so does [the list of promises](../docs/pr
 | ids | bug | state |
 | --- | --- | --- |
 | A11 | [A revoked token that the controllers' files still name comes back if its revocation is lost](bug-revoked-token-in-the-node-file.md) | open |
+| A12 | [`perch` gave up after one try if it had itself been stopped meanwhile](bug-cli-gives-up-after-its-own-stall.md) | fixed |
 | B1 | [Handing out labels to many new customers took a time that grew with the square of their number](bug-label-search.md) | fixed |
+| D11 | [The event of a move often lacked its pause](bug-move-without-its-pause.md) | fixed |
+| E1 | [With no key, a few handshakes a second at etcd's ports can cost the site its leader](bug-costly-handshakes-at-etcd.md) | open |
+| E2 | [A revoked controller stayed in etcd if it had changed its member's URLs beforehand](bug-thief-changes-its-urls.md) | fixed |
+| E3 | [A revoked token could keep a patch's claim for ever](bug-revoked-token-keeps-claim.md) | fixed |
 | H1 | [An era could give away a VNI that a gate still held by the lost config](bug-vnis-of-lost-config.md) | fixed |
+| H2 | [The label and route targets of a customer that only etcd's lost writes knew are not held](bug-holds-of-lost-customers.md) | open |
 | T1 | [A route of a crashed sandbox can live for 225 s if the last reflector dies while it holds that route as stale](bug-last-reflector.md) | open |
 | T2 | [After a resumption and then an overdue restart, every new session was reset at once](bug-sessions-reset-after-overdue-restart.md) | fixed |
+| U1 | [A restore forgot the labels and route targets that were held for deleted customers](bug-restore-forgets-holds.md) | fixed |
+| W1 | [A customer that crashes its hosts kills two more if they are slow to come back](bug-blame-comes-late.md) | open |
