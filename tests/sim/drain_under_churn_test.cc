@@ -23,7 +23,7 @@ TEST_P(DrainUnderChurn, Ends) {
   const std::string owner = holder_of("owner").name();
   call("POST", "drain", {{"nodes", {owner}}});
   EXPECT_TRUE(timeline.run_until(
-      60s, [&] { return get("nodes/" + owner)["drain"]["state"] == "done"; }, 1s));
+      25s, [&] { return get("nodes/" + owner)["drain"]["state"] == "done"; }, 1s));
 }
 
 // The last is the control.
