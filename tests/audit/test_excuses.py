@@ -85,6 +85,11 @@ def test_heavy_loss_excuses_lost_packets_and_no_reset(far_ends):
     assert not made.allow_loss(CUSTOMER, FAULT_AT + 3, by_a_failover=False)
 
 
+def test_so_does_a_light_loss():
+    made = excuses(down("io-0", what="loss", percent=1, side=["io-0"]))
+    assert (seconds_of_loss(made), made.allow_reset(CUSTOMER, FAULT_AT + 3)) == (15, False)
+
+
 def test_a_partition_that_leaves_gate_and_shadow_together_excuses_only_a_failover():
     made = excuses(cut(["io-0", "host-1"], LAYOUT.nodes))
     assert (seconds_of_loss(made), made.allow_reset(CUSTOMER, FAULT_AT + 3)) == (1, False)

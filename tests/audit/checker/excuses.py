@@ -37,10 +37,6 @@ def hits(fault, nodes):
     return not nodes.isdisjoint(fault["down"]) or any(map(nodes.issuperset, fault["cut"]))
 
 
-def is_lossy(fault):
-    return "percent" in fault and bool(fault["cut"])
-
-
 def is_one_failure(harmful, machines, edge):
     """Among those machines: one link is cut, or one node is down or cut off from all the other nodes."""
     down = {node for fault in harmful for node in fault["down"]} & machines
@@ -213,7 +209,7 @@ class Excuses:
         # Of a fault from outside, we know only the earliest time at which it may have begun.
         if "complete" not in fault or not self._is_covered(customer, [fault, *self._harmful_at(at)], at):
             return True
-        return by_a_failover and (is_lossy(fault) or at < self._end_of_failover(customer, fault, at))
+        return by_a_failover and ("percent" in fault or at < self._end_of_failover(customer, fault, at))
 
     def _end_of_outage(self, fault):
         if "percent" in fault:  # no time is promised in which a node or link that only loses packets is given up
