@@ -36,6 +36,10 @@ void ScriptedNode::on_message(runtime::StreamId stream, Bytes message) {
   const auto order = link_.owns(stream) ? link_.on_message(stream, message) : std::nullopt;
   if (!order) return;
   if (order->has_lead()) recovery_share_ = order->lead().recovery_updates_per_s();
+  if (order->lead().has_solos()) {
+    const int wanted = order->lead().solos().customers_size();
+    if (std::exchange(solos_, wanted) > wanted) ++stage_.solos_stopped[self_.node];
+  }
   for (const uint64_t fenced : order->lead().fenced()) fenced_.insert(Incarnation{fenced});
   if (order->has_lead() && departure_) departure_->on_lead(machine_.now(), order->lead().drain());
   if (order->has_assign() && !stage_.deaf_to_assigns.contains(self_.node)) assign(order->assign());

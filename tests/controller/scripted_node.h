@@ -39,6 +39,7 @@ struct Stage {
   std::set<std::string> unpowered;
   std::map<std::string, uint32_t> packets_per_s;  // by customer
   std::map<std::string, uint32_t> sessions_down;  // by customer
+  std::map<std::string, int> solos_stopped;       // by host
   bool holds_answers = false;
   std::vector<uint64_t> cancelled_queries;
   size_t answer_padding = 0;
@@ -111,6 +112,7 @@ class ScriptedNode final : public runtime::Node {
   std::map<Incarnation, Time> heard_at_;
   std::set<Incarnation> fenced_;
   uint32_t recovery_share_ = 0;
+  int solos_ = 0;  // that it has been told to run
   Time step_at_{};
   Time report_at_{};
   Time figures_at_{};

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "controller/store/records.h"
+#include "ownership/solo.h"
 #include "security/token.h"
 
 namespace perch::controller::test {
@@ -285,7 +286,8 @@ const ScriptedNode* TestSite::scripted(const std::string& name) const {
 }
 
 bool TestSite::is_live(const Process& process, const Process& seen_from) const {
-  return stage.nodes.contains(process.incarnation) && !machines_.at(process.node)->is_paused() &&
+  return stage.nodes.contains(process.incarnation) &&
+         !machines_.at(std::string(ownership::host_of(process.node)))->is_paused() &&
          connected(process.endpoint.address, seen_from.endpoint.address);
 }
 

@@ -1,0 +1,91 @@
+// A quarantined customer runs in two solos, of which etcd loses all record. A host ends a solo as soon as a
+// leader's orders leave it out.
+
+#include "../known_bug.h"
+#include "controller/store/records.h"
+#include "ownership/solo.h"
+#include "test_site.h"
+
+namespace perch::controller::test {
+namespace {
+
+class LostSolos : public testing::Test, protected TestSite {
+ protected:
+  LostSolos() : TestSite({.hosts = 2}) {
+    provision("mallory", 1);
+    before_quarantine = etcd.list("");
+    const CustomerId id{customer("mallory-0")["id"].get<uint32_t>()};
+    quarantine(id);
+    for (const std::string& host : names("host")) start_solo(host, id);
+    EXPECT_TRUE(within(30s, [&] { return is_in_solo("owner") && is_in_solo("shadow"); }));
+    EXPECT_TRUE(settles());
+  }
+  ~LostSolos() override {
+    for (sim::Machine& solo : solos_) solo.power_off();
+  }
+
+  bool is_in_solo(const char* seat) {
+    return customer("mallory-0")[seat].dump().find('+') != std::string::npos;
+  }
+
+  Listing before_quarantine;
+
+ private:
+  void quarantine(CustomerId id) {
+    TermRecord record = *decode<TermRecord>(*etcd.find(keys::term(id)));
+    record.crashes = {Incarnation{1}, Incarnation{2}};
+    etcd.apply({.puts = {{keys::term(id), encode(record)}}});
+    replace_leader();
+    run_for(2s);
+  }
+
+  void start_solo(const std::string& host, CustomerId id) {
+    const auto boot = [this, host, id](sim::Machine& solo) {
+      proto::Hello hello;
+      to_proto(Process{solo.name(), Incarnation{solo.address().value}, {solo.address(), sim::kFabricPort}},
+               *hello.mutable_process());
+      hello.set_role(proto::ROLE_HOST);
+      hello.set_rack(host);
+      hello.set_solo_for(raw(id));
+      hello.set_memory_bytes(uint64_t{4} << 30);
+      hello.set_oldest_format(raw(kFormats.oldest));
+      hello.set_newest_format(raw(kFormats.newest));
+      std::vector<Endpoint> controllers;
+      for (const std::string& name : names("controller"))
+        controllers.push_back({machine(name).address(), sim::kFabricPort});
+      return std::make_unique<ScriptedNode>(std::move(hello), controllers, solo, stage);
+    };
+    const Ipv4Address address{0x0a0000f0 + static_cast<uint32_t>(solos_.size())};
+    solos_.emplace_back(ownership::solo_name(host, id), address, timeline, underlay, 0s, 0, boot).start();
+  }
+
+  std::deque<sim::Machine> solos_;
+};
+
+// The control.
+TEST_F(LostSolos, AreNotStoppedIfEtcdKnowsThem) {
+  set_etcd_back_to(etcd.list(""));
+  EXPECT_TRUE(stage.solos_stopped.empty());
+}
+
+TEST_F(LostSolos, AreNotStoppedWhileTheSiteAwaitsItsRestore) {
+  const KnownBug bug("Y1");
+  const Json backup = get("/v1/backup");
+  set_etcd_back_to({});
+  run_for(1min);
+  EXPECT_EQ(stage.solos_stopped.size(), 0);
+  ASSERT_TRUE(within(10s, [&] { return call("POST", "/v1/restore", backup).status == 200; }));
+  EXPECT_TRUE(settles(30s));
+  EXPECT_EQ(stage.cold_starts, 0);
+}
+
+TEST_F(LostSolos, AreNotStoppedWhileTheyServeAfterASoleSurvivor) {
+  const KnownBug bug("Y1");
+  for (const std::string& name : names()) stage.deaf_to_assigns.insert(name);  // so that nothing moves
+  set_etcd_back_to(before_quarantine);
+  EXPECT_EQ(customer("mallory-0")["holders"].size(), 2);
+  EXPECT_EQ(stage.solos_stopped.size(), 0);
+}
+
+}  // namespace
+}  // namespace perch::controller::test
