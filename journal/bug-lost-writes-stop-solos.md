@@ -1,6 +1,6 @@
 # A leader whose etcd had lost writes stopped both solos of a quarantined customer
 
-Bug Y1. Open.
+Bug Y1. Fixed.
 
 **How it showed.** With real processes and BIRD. A quarantined customer ran in two solos, and the controller came back
 on an empty disk. Both solos were ended before any restore, and the customer lost its sessions. With scripted nodes, a
@@ -9,12 +9,11 @@ sole survivor from before the quarantine did the same.
 **Cause.** [A solo that nobody has ordered](bug-bystander-is-believed.md) may not join, and the order was among the lost
 writes. So the leader knew of no solo, and its orders to their hosts left them out.
 
-**Tried.** Nothing yet.
+**Fix.** While the site is blank or an era is gathering, hosts get no orders about solos, and a solo may join if its
+customer has no strikes, as it is then sent nothing new. A solo that the customer's term names may always join.
 
 **Test.** `tests/controller/lost_solos_test.cc`: `AreNotStoppedWhileTheSiteAwaitsItsRestore`,
 `AreNotStoppedWhileTheyServeAfterASoleSurvivor`.
 
-**Cost.** None known.
-
-**Until it is fixed.** Expect quarantined customers to be down from the time that a controller leads on an empty or old
-disk until the site is restored.
+**Cost.** No new solo is started until the era has gathered. During that time a host's key can register a solo that
+nobody ordered, which may be chosen if that customer later crashes a host.

@@ -104,8 +104,7 @@ Node* Leader::admit(runtime::StreamId stream, const proto::Hello& hello) {
     callers_.erase(stream);
     return nullptr;
   }
-  if (!known && hello.solo_for() != 0 &&
-      !quarantine.has_ordered(process.node, CustomerId{hello.solo_for()})) {
+  if (!known && hello.solo_for() != 0 && !quarantine.may_join(process, CustomerId{hello.solo_for()})) {
     cell.network.close(stream);  // it calls again, and may be wanted by then
     callers_.erase(stream);
     return nullptr;

@@ -1,7 +1,6 @@
 // A quarantined customer runs in two solos, of which etcd loses all record. A host ends a solo as soon as a
 // leader's orders leave it out.
 
-#include "../known_bug.h"
 #include "controller/store/records.h"
 #include "ownership/solo.h"
 #include "test_site.h"
@@ -69,7 +68,6 @@ TEST_F(LostSolos, AreNotStoppedIfEtcdKnowsThem) {
 }
 
 TEST_F(LostSolos, AreNotStoppedWhileTheSiteAwaitsItsRestore) {
-  const KnownBug bug("Y1");
   const Json backup = get("/v1/backup");
   set_etcd_back_to({});
   run_for(1min);
@@ -80,7 +78,6 @@ TEST_F(LostSolos, AreNotStoppedWhileTheSiteAwaitsItsRestore) {
 }
 
 TEST_F(LostSolos, AreNotStoppedWhileTheyServeAfterASoleSurvivor) {
-  const KnownBug bug("Y1");
   for (const std::string& name : names()) stage.deaf_to_assigns.insert(name);  // so that nothing moves
   set_etcd_back_to(before_quarantine);
   EXPECT_EQ(customer("mallory-0")["holders"].size(), 2);

@@ -12,6 +12,8 @@ bool is_available(const Node* host, const Fleet& fleet) {
   return host != nullptr && fleet.up(host->process()) && !host->draining();
 }
 
+bool may_have_lost_solos(const Cell& cell) { return cell.is_blank() || cell.era.is_gathering; }
+
 bool was_given(const Customer& customer, const std::string& host, Incarnation process) {
   const auto latest = customer.given_to.find(host);
   bool found = latest != customer.given_to.end() && latest->second == process;
@@ -97,13 +99,17 @@ void Quarantine::add_solos(const Customer& customer) {
   for (const Node* host : hosts) (*wanted_)[host->name()].insert(customer.id);
 }
 
-bool Quarantine::has_ordered(const std::string& solo, CustomerId id) const {
-  const std::string host(ownership::host_of(solo));
-  return wanted_ && wanted_->contains(host) && wanted_->at(host).contains(id);
+bool Quarantine::may_join(const Process& solo, CustomerId id) const {
+  const std::string host(ownership::host_of(solo.node));
+  if (wanted_ && wanted_->contains(host) && wanted_->at(host).contains(id)) return true;
+  const Customer* customer = cell_.find(id);
+  if (customer && customer->in_any_term(solo)) return true;
+  // A customer without strikes is given to no solo.
+  return may_have_lost_solos(cell_) && (!customer || customer->strikes() == 0);
 }
 
 void Quarantine::add_orders(const std::string& host, proto::Lead& lead) const {
-  if (!wanted_) return;
+  if (!wanted_ || may_have_lost_solos(cell_)) return;
   proto::Solos& solos = *lead.mutable_solos();
   if (const auto found = wanted_->find(host); found != wanted_->end()) {
     for (const CustomerId id : found->second) solos.add_customers(raw(id));

@@ -24,10 +24,12 @@ class Quarantine {
   // Decides where solos are wanted, drains them with their hosts, and forgets those that are done.
   void tick();
 
-  // Nothing until the first tick, so that a new leader stops no solo by not knowing of it.
+  // Nothing until the first tick or while writes may be lost, so that a new leader stops no solo by not
+  // knowing of it.
   void add_orders(const std::string& host, proto::Lead& lead) const;
 
-  [[nodiscard]] bool has_ordered(const std::string& solo, CustomerId id) const;
+  // Whether a solo that etcd does not know has been ordered, now or in writes that etcd may have lost.
+  [[nodiscard]] bool may_join(const Process& solo, CustomerId id) const;
 
  private:
   void keep(Node& solo);
