@@ -155,7 +155,11 @@ void Eras::take_terms(const Node& node, const proto::Report& report) {
   const bool is_doubted = !cell_.is_blank() && era.witnesses.contains(node.process().endpoint.address);
   const auto await_named = [&](const Process& gate) {
     if (!era.is_gathering || era.awaited_gates.size() >= kMostAwaited || !can_be_fenced(gate)) return;
-    if (is_doubted && era.named_by_witnesses >= kMostNamedByWitnesses) return;
+    // The era has awaited whichever it knows, so another process of such a node must not count.
+    const Node* known = cell_.fleet.find(gate.node);
+    const bool is_known =
+        known && known->record.role == Role::io && known->process().endpoint == gate.endpoint;
+    if (is_doubted && (is_known || era.named_by_witnesses >= kMostNamedByWitnesses)) return;
     if (era.await(gate) && is_doubted) ++era.named_by_witnesses;
   };
   for (const proto::Process& gate : report.io_nodes()) await_named(ownership::from_proto(gate));
