@@ -16,7 +16,6 @@ from .machines import Firewall
 BFD_PORT = 3784
 SETTLED_S = 3  # for drains to move it
 STALE_AT_LEAST_S = 30
-PEERS_TIMERS_S = 110
 PATIENCE_S = plan.GUEST_STEP_S + 1
 
 
@@ -46,16 +45,11 @@ class Guest:
         if not self._client.see_through("DELETE", f"customers/{plan.GUEST.name}"):
             return
         life["deleted"] = time.time()
-        life["forgotten"] = wait_for(self._is_forgotten, self._patience_for_timers_s()) and time.time()
+        life["forgotten"] = wait_for(self._is_forgotten, LONGEST_OUTAGE_S) and time.time()
         time.sleep(1)
         self._part.diary.write("guest", **life)
         if time.time() < life["deleting"] + STALE_AT_LEAST_S:
             self._offer_an_heir()
-
-    def _patience_for_timers_s(self):
-        """If its nodes die as it is deleted, its routes go by the peers' timers. A run that is shorter than those is not drawn out for them."""
-        is_short = self._part.schedule.length_s < PEERS_TIMERS_S
-        return max(PATIENCE_S, self._part.end - time.time()) if is_short else LONGEST_OUTAGE_S
 
     def _offer_an_heir(self):
         """Another PE may still have routes to the guest's address and label, so no other customer may have them yet."""
