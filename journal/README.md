@@ -323,3 +323,4 @@ fail names its bug by one of them, and so does [the list of promises](../docs/pr
 | W1 | [A customer that crashes its hosts kills two more if they are slow to come back](bug-blame-comes-late.md) | open |
 | Y1 | [A leader whose etcd had lost writes stopped both solos of a quarantined customer](bug-lost-writes-stop-solos.md) | fixed |
 | Y2 | [An era did not wait for a new I/O node, because others had been started again](bug-witness-names-too-few.md) | fixed |
+| Y3 | [A solo that a host's key registers while an era gathers is kept, and can later be given its customer](bug-unordered-solo-is-kept.md) | open |

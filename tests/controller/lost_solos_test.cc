@@ -1,6 +1,7 @@
 // A quarantined customer runs in two solos, of which etcd loses all record. A host ends a solo as soon as a
 // leader's orders leave it out.
 
+#include "../known_bug.h"
 #include "controller/store/records.h"
 #include "ownership/solo.h"
 #include "test_site.h"
@@ -27,9 +28,6 @@ class LostSolos : public testing::Test, protected TestSite {
     return customer("mallory-0")[seat].dump().find('+') != std::string::npos;
   }
 
-  Listing before_quarantine;
-
- private:
   void quarantine(CustomerId id) {
     TermRecord record = *decode<TermRecord>(*etcd.find(keys::term(id)));
     record.crashes = {Incarnation{1}, Incarnation{2}};
@@ -58,6 +56,9 @@ class LostSolos : public testing::Test, protected TestSite {
     solos_.emplace_back(ownership::solo_name(host, id), address, timeline, underlay, 0s, 0, boot).start();
   }
 
+  Listing before_quarantine;
+
+ private:
   std::deque<sim::Machine> solos_;
 };
 
@@ -82,6 +83,20 @@ TEST_F(LostSolos, AreNotStoppedWhileTheyServeAfterASoleSurvivor) {
   set_etcd_back_to(before_quarantine);
   EXPECT_EQ(customer("mallory-0")["holders"].size(), 2);
   EXPECT_EQ(stage.solos_stopped.size(), 0);
+}
+
+// A solo that is known is preferred if its customer should ever crash a host.
+TEST_F(LostSolos, OneThatNobodyOrderedIsForgottenOnceTheSiteIsRestored) {
+  const KnownBug bug("Y3");
+  provision("victim", 1);
+  const CustomerId victim{customer("victim-0")["id"].get<uint32_t>()};
+  const Json backup = get("/v1/backup");
+  set_etcd_back_to({});
+  start_solo("host-0", victim);
+  run_for(5s);
+  ASSERT_TRUE(within(10s, [&] { return call("POST", "/v1/restore", backup).status == 200; }));
+  run_for(1min);
+  EXPECT_EQ(call("GET", "/v1/nodes/" + ownership::solo_name("host-0", victim)).status, 404);
 }
 
 }  // namespace
