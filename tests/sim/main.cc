@@ -6,7 +6,7 @@
 #include <CLI/CLI.hpp>
 #include <spdlog/spdlog.h>
 
-#include "simulation.h"
+#include "lasting.h"
 
 int main(int argc, char** argv) {
   using namespace perch::sim;
@@ -15,8 +15,10 @@ int main(int argc, char** argv) {
   uint64_t count = 0;
   app.add_option("first", first, "The first seed")->required();
   app.add_option("count", count, "How many seeds; with none, one is run with its log");
-  std::map<std::string, const Ordeal*> by_name;
-  for (const Ordeal& ordeal : ordeals()) by_name.emplace(ordeal.name, &ordeal);
+  std::map<std::string, std::function<Outcome(uint64_t)>> by_name;
+  for (const Ordeal& ordeal : ordeals())
+    by_name.emplace(ordeal.name, [&ordeal](uint64_t seed) { return simulate(seed, ordeal); });
+  for (const LastingOrdeal& ordeal : lasting_ordeals()) by_name.emplace(ordeal.name, ordeal.simulate);
   std::string chosen;
   app.add_option("--ordeal", chosen, "Give every seed this one")->check(CLI::IsMember(by_name));
   CLI11_PARSE(app, argc, argv);
@@ -24,11 +26,11 @@ int main(int argc, char** argv) {
 
   bool passed = true;
   for (uint64_t seed = first; seed < first + std::max<uint64_t>(count, 1); ++seed) {
-    const Ordeal& ordeal = chosen.empty() ? draw_ordeal(seed) : *by_name.at(chosen);
-    const Outcome outcome = simulate(seed, ordeal);
+    const std::string ordeal = chosen.empty() ? std::string(draw_ordeal(seed).name) : chosen;
+    const Outcome outcome = by_name.at(ordeal)(seed);
     passed = passed && outcome.violations.empty();
     std::cout << fmt::format("{} seed={} ordeal={} terms={} packets={} resets={} digest={:016x} {}",
-                             outcome.violations.empty() ? "ok" : "FAILED", seed, ordeal.name, outcome.terms,
+                             outcome.violations.empty() ? "ok" : "FAILED", seed, ordeal, outcome.terms,
                              outcome.packets, outcome.resets, outcome.digest,
                              fmt::join(outcome.violations, "; "))
               << std::endl;
