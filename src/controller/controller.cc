@@ -8,6 +8,7 @@
 #include "controller/api/front_desk.h"
 #include "controller/api/views.h"
 #include "controller/metrics.h"
+#include "controller/relays.h"
 #include "controller/store/election.h"
 #include "ownership/solo.h"
 
@@ -17,6 +18,7 @@ namespace {
 using runtime::StreamId;
 
 constexpr Duration kHelloInterval = 200ms;
+constexpr Duration kAnswersWithin = 3 * kHelloInterval;
 constexpr Duration kRestAfterBadState = 5s;
 constexpr size_t kMaxCallers = 4096;
 constexpr Rate kComplaints{1, 10s};
@@ -65,20 +67,36 @@ class Controller::State {
   }
 
   void on_message(StreamId stream, Bytes bytes) {
+    if (stream == to_leader_) {
+      answered_at_ = network_.now();
+      return;
+    }
+    if (relays_.is_from_leader(stream)) return relays_.pass_to_node(stream, bytes) ? void() : hang_up(stream);
     proto::FromNode message;
     if (!message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) return hang_up(stream);
-    if (message.has_hello()) return on_hello(stream, message.hello());
+    // The leader's end of a relay has the follower's certificate, which the node must not get the use of.
+    const bool is_relayed = relays_.is_from_node(stream) || relayed_.contains(stream);
+    if (is_relayed && !message.has_report() && !message.has_answer()) return hang_up(stream);
+    if (relays_.is_from_node(stream)) return relays_.pass_to_leader(stream, bytes) ? void() : hang_up(stream);
+    if (message.has_hello()) return on_hello(stream, message.hello(), network_.identity(stream));
+    if (message.has_relayed()) return on_relayed(stream, message.relayed());
     const auto caller = callers_.find(stream);
     if (caller == callers_.end() || caller->second.hello.role() == proto::ROLE_CONTROLLER)
       return hang_up(stream);
+    if (message.has_relay()) return relay(stream, caller->second.hello);
     if (leader_ && message.has_report()) leader_->on_report(stream, caller->second.hello, message.report());
     if (leader_ && message.has_answer()) leader_->queries.on_answer(stream, message.answer());
   }
 
   void on_closed(StreamId stream, runtime::CloseReason reason) {
     callers_.erase(stream);
-    if (stream == to_leader_) to_leader_ = {};
+    relayed_.erase(stream);
+    if (stream == to_leader_) {
+      to_leader_ = {};
+      answered_at_ = Time::min();
+    }
     if (leader_) leader_->on_closed(stream, reason);
+    if (const auto other = relays_.forget(stream)) hang_up(*other);
   }
 
   void leave() { leaving_ = true; }
@@ -96,6 +114,7 @@ class Controller::State {
     if (!ledger_)
       return std::min(election_.poll(/*may_stand=*/now >= rest_until_ && !leaving_), greet_leader(now));
 
+    dismiss_revoked();
     Time deadline = kNever;
     if (leader_) deadline = leader_->poll();
     if (desk_) deadline = std::min(deadline, desk_->poll());
@@ -115,10 +134,10 @@ class Controller::State {
   }
 
  private:
-  void on_hello(StreamId stream, const proto::Hello& hello) {
+  void on_hello(StreamId stream, const proto::Hello& hello, const security::Identity* identity) {
     if (!is_valid(hello) || (!callers_.contains(stream) && callers_.size() >= kMaxCallers))
       return hang_up(stream);
-    if (const security::Identity* identity = network_.identity(stream); identity && !fits(hello, *identity)) {
+    if (identity && !fits(hello, *identity)) {
       if (complaints_.take(network_.now(), kComplaints))
         spdlog::warn("event=hello_refused certificate={} cause=\"another name, role or address\"",
                      identity->name);
@@ -134,11 +153,43 @@ class Controller::State {
     if (earlier != callers_.end()) hang_up(earlier->first);
     callers_[stream] = {hello, network_.now()};
     if (leader_) leader_->greet(stream, hello);
-    if (!ledger_ && hello.role() != proto::ROLE_CONTROLLER) name_leader(stream);
+    if (!ledger_ && hello.role() != proto::ROLE_CONTROLLER) name_leader(stream, election_.other_leader());
+    if (leader_ && hello.role() == proto::ROLE_CONTROLLER) name_leader(stream, &self_);
   }
 
-  void name_leader(StreamId stream) {
-    const Process* leader = election_.other_leader();
+  // A leader that does not answer us either is busy, and more streams would only make it busier.
+  void relay(StreamId stream, const proto::Hello& hello) {
+    if (network_.now() < answered_at_ + kAnswersWithin) relays_.open(stream, hello, greeted_.endpoint);
+  }
+
+  // The follower vouches that the node has the key. We judge the certificate, as our list may be newer.
+  void on_relayed(StreamId stream, const proto::Relayed& relayed) {
+    if (!ledger_ || callers_.contains(stream) || relayed.hello().role() == proto::ROLE_CONTROLLER)
+      return hang_up(stream);
+    const security::Identity* follower = network_.identity(stream);
+    std::optional<security::Acquaintance> node;
+    if (follower) {
+      if (follower->role != security::NodeRole::controller || !options_.introducer) return hang_up(stream);
+      auto met = options_.introducer->meet(bytes_of(relayed.certificate()));
+      if (!met) return hang_up(stream);
+      node = *std::move(met);
+      spdlog::warn("event=relayed node={} through={}", node->identity.name, follower->name);
+    }
+    relayed_[stream] = node ? node->standing : security::Standing{};
+    on_hello(stream, relayed.hello(), node ? &node->identity : nullptr);
+  }
+
+  void dismiss_revoked() {
+    for (auto next = relayed_.begin(); next != relayed_.end();) {
+      if (const auto& [stream, standing] = *next++; standing.revoked()) hang_up(stream);
+    }
+  }
+
+  void end_relays() {
+    for (const StreamId stream : relays_.all()) hang_up(stream);
+  }
+
+  void name_leader(StreamId stream, const Process* leader) {
     if (!leader) return;
     proto::FromController message;
     to_proto(*leader, *message.mutable_leader());
@@ -156,6 +207,7 @@ class Controller::State {
     const Process* leader = election_.other_leader();
     if (to_leader_ != StreamId{} && (!leader || *leader != greeted_)) hang_up(to_leader_);
     if (leader) {
+      if (*leader != greeted_) end_relays();
       if (to_leader_ == StreamId{}) to_leader_ = network_.connect((greeted_ = *leader).endpoint);
       proto::FromNode message;
       to_proto(self_, *message.mutable_hello()->mutable_process());
@@ -171,6 +223,7 @@ class Controller::State {
   void take_over(const Election::Victory& victory) {
     step_down();
     if (to_leader_ != StreamId{}) hang_up(to_leader_);
+    end_relays();
     generation_ = victory.leader.generation;
     ledger_.emplace(store_, victory.leader, victory.revision, network_.now());
     store_.read(keys::kState, [this, generation = generation_](Result<Listing> listing) {
@@ -206,6 +259,7 @@ class Controller::State {
   Store& store_;
   Election election_;
   Callers callers_;
+  std::map<StreamId, security::Standing> relayed_;  // the callers that have come through a follower
   TokenBucket complaints_;
   Time rest_until_ = Time::min();
   bool leaving_ = false;
@@ -214,6 +268,8 @@ class Controller::State {
   StreamId to_leader_{};
   Process greeted_;
   Time hello_at_ = Time::min();
+  Time answered_at_ = Time::min();
+  Relays relays_{network_};
 
   // From the victory, and from the end of the load.
   uint64_t generation_ = 0;

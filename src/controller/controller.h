@@ -39,6 +39,9 @@ struct Options {
   std::function<int64_t()> wall_clock = [] { return 0; };
   std::function<bool()> is_clock_synchronised = [] { return true; };
   std::string boot_id;  // of the machine, if it is known
+
+  // Judges the certificates of nodes whose streams are relayed. Null in a site that runs without any.
+  std::shared_ptr<const security::Introducer> introducer;
 };
 
 class Controller final : public runtime::Node {

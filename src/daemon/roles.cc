@@ -122,6 +122,7 @@ controller::Options options_for(const NodeConfig& config, Incarnation incarnatio
                               .certificate_ends_at = certificate_ends_at(config),
                               .wall_clock = [] { return std::time(nullptr); },
                               .is_clock_synchronised = is_clock_synchronised};
+  options.introducer = config.credentials;
   std::ifstream("/proc/sys/kernel/random/boot_id") >> options.boot_id;
   if (!config.power_status_command.empty()) options.power_status = std::bind_front(&PowerHook::ask, &hook);
   return options;

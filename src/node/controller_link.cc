@@ -12,6 +12,11 @@ constexpr int kTicksUntilRefresh = 4;
 constexpr int kTicksUntilLeaderLost = 15;
 constexpr Duration kYoungStream = 700ms;
 
+// A relay is asked for once a fresh stream to the leader has had its chance too. It is used until a direct
+// stream works again, which is tried now and then.
+constexpr int kTicksUntilRelay = kTicksUntilLeaderLost + kTicksUntilRefresh;
+constexpr Duration kRetryDirect = 10s;
+
 // A leader that falls silent again and again is overloaded, and each fresh stream costs it a handshake and
 // a complete report. So patience doubles with each time that it was given up, until it has been steady.
 constexpr int kMostPatience = 4;
@@ -50,9 +55,15 @@ std::optional<proto::FromController> ControllerLink::on_message(runtime::StreamI
   if (peer != nullptr && peer->role != security::NodeRole::controller) return std::nullopt;
   proto::FromController parsed;
   if (!parsed.ParseFromArray(message.data(), static_cast<int>(message.size()))) return std::nullopt;
-  if (parsed.has_leader()) learn_of({parsed.leader().address()});
+  if (parsed.has_leader()) {
+    controller_at(stream).follows = true;
+    learn_of({parsed.leader().address()});
+  }
   for (const uint32_t address : parsed.lead().controllers()) learn_of({address});
   if (parsed.has_lead() && parsed.lead().generation() >= generation_) {
+    // The same leader by another way. Its older orders must not come in behind the newer.
+    if (has_leader() && stream != leader_ && parsed.lead().generation() == generation_)
+      reconnect(network_.now(), controller_at(leader_));
     new_leader_ |= stream != leader_ || parsed.lead().generation() > generation_;
     generation_ = parsed.lead().generation();
     hello_.mutable_hello()->set_era_id(parsed.lead().era_id());
@@ -74,9 +85,15 @@ void ControllerLink::learn_of(Ipv4Address address) {
     controllers_.push_back({endpoint});
 }
 
+ControllerLink::Controller& ControllerLink::controller_at(runtime::StreamId stream) {
+  return *std::ranges::find(controllers_, stream, &Controller::stream);
+}
+
 void ControllerLink::on_closed(Time now, runtime::StreamId stream) {
-  Controller& controller = *std::ranges::find(controllers_, stream, &Controller::stream);
+  Controller& controller = controller_at(stream);
   controller.stream = {};
+  controller.follows = false;
+  if (stream == relay_) relay_ = {};
   controller.connect_at = now + kRetry;
   if (stream == leader_) leader_ = {};
 }
@@ -85,6 +102,7 @@ Time ControllerLink::poll(Time now) {
   if (now < tick_at_) return tick_at_;
   if (++silent_ticks_ >= kTicksUntilRefresh) troubled_at_ = now;
   if (now - troubled_at_ > kSteady) patience_ = 1;
+  if (silent_ticks_ >= kTicksUntilRelay * patience_ && relay_ == runtime::StreamId{}) ask_for_relay(now);
   for (Controller& controller : controllers_) {
     const bool closed = controller.stream == runtime::StreamId{};
     if (closed ? now >= controller.connect_at : is_stale(now, controller)) reconnect(now, controller);
@@ -92,7 +110,23 @@ Time ControllerLink::poll(Time now) {
   return tick_at_ = now + kTick;
 }
 
+void ControllerLink::ask_for_relay(Time now) {
+  for (size_t n = 0; n < controllers_.size(); ++n) {
+    // Nodes begin with different followers, so that those share the work.
+    const size_t turn = hello_.hello().process().address() + relay_turn_++;
+    Controller& controller = controllers_[turn % controllers_.size()];
+    if (!controller.follows) continue;
+    proto::FromNode request;
+    request.mutable_relay();
+    network_.send(relay_ = controller.stream, bytes_of(request.SerializeAsString()));
+    controller.connected_at = now;
+    return;
+  }
+}
+
 bool ControllerLink::is_stale(Time now, const Controller& controller) const {
+  const bool may_be_direct = has_leader() && leader_ == relay_ && controller.stream != relay_ && !controller.follows;
+  if (may_be_direct && now - controller.connected_at >= kRetryDirect) return true;
   const int limit = controller.stream == leader_ ? kTicksUntilLeaderLost : kTicksUntilRefresh;
   return silent_ticks_ >= limit * patience_ && now - controller.connected_at >= kYoungStream * patience_;
 }
@@ -100,6 +134,8 @@ bool ControllerLink::is_stale(Time now, const Controller& controller) const {
 void ControllerLink::reconnect(Time now, Controller& controller) {
   if (controller.stream != runtime::StreamId{}) network_.close(controller.stream);
   if (controller.stream == leader_) leader_ = {};
+  if (controller.stream == relay_) relay_ = {};
+  controller.follows = false;
   controller.stream = network_.connect(controller.endpoint);
   controller.connected_at = now;
   hello_.mutable_hello()->set_generation(generation_);

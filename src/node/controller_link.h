@@ -6,7 +6,8 @@
 
 namespace perch::node {
 
-// A stream to every controller, so that a new leader is heard the moment it leads.
+// A stream to every controller, so that a new leader is heard the moment it leads. If the leader's stream
+// stays silent, the followers are asked in turn to relay theirs to it (controller/relays.h).
 class ControllerLink {
  public:
   ControllerLink(proto::Hello hello, const std::vector<Endpoint>& controllers, runtime::Network& network);
@@ -34,9 +35,12 @@ class ControllerLink {
     runtime::StreamId stream{};
     Time connect_at{};
     Time connected_at{};
+    bool follows = false;  // it has named a leader on this stream
   };
 
   [[nodiscard]] bool is_stale(Time now, const Controller& controller) const;
+  Controller& controller_at(runtime::StreamId stream);
+  void ask_for_relay(Time now);
   void learn_of(Ipv4Address address);
   void reconnect(Time now, Controller& controller);
 
@@ -44,6 +48,8 @@ class ControllerLink {
   proto::FromNode hello_;
   std::vector<Controller> controllers_;
   runtime::StreamId leader_{};
+  runtime::StreamId relay_{};  // on which we have asked for one
+  size_t relay_turn_ = 0;
   uint64_t generation_ = 0;
   int64_t lead_sent_at_ns_ = 0;
   bool new_leader_ = false;

@@ -63,6 +63,7 @@ class EventLoop final : public Network {
   [[nodiscard]] const security::Identity* identity(StreamId stream) const override {
     return streams_.identity(stream);
   }
+  [[nodiscard]] Buffer certificate(StreamId stream) const override { return streams_.certificate(stream); }
 
  private:
   struct Drops {

@@ -53,6 +53,9 @@ class Network {
   // Who is at the other end, by its certificate, which is for the address that it speaks from. For the stream
   // whose message is being delivered, it is null only in a site that runs without certificates.
   [[nodiscard]] virtual const security::Identity* identity(StreamId /*stream*/) const { return nullptr; }
+
+  // That certificate, in DER. Empty if there is no identity().
+  [[nodiscard]] virtual Buffer certificate(StreamId /*stream*/) const { return {}; }
 };
 
 // Bytes are valid during the call only. An inbound stream shows itself by its first message.

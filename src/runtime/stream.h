@@ -53,6 +53,7 @@ class Stream {
   [[nodiscard]] bool has_output() const;  // that could be written now
   [[nodiscard]] bool handshake_begun() const { return session_ != nullptr; }
   [[nodiscard]] const security::Identity* peer() const { return session_ ? session_->peer() : nullptr; }
+  [[nodiscard]] Buffer peer_certificate() const { return session_->peer_certificate(); }  // if peer()
   [[nodiscard]] Ipv4Address peer_address() const { return tls_.peer; }
   [[nodiscard]] const std::string& tls_failure() const { return tls_failure_; }
   [[nodiscard]] const Descriptor& socket() const { return socket_; }

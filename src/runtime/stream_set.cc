@@ -63,6 +63,10 @@ const security::Identity* StreamSet::identity(StreamId id) const {
   return connection == nullptr ? nullptr : connection->stream.peer();
 }
 
+Buffer StreamSet::certificate(StreamId id) const {
+  return identity(id) == nullptr ? Buffer{} : find(id)->stream.peer_certificate();
+}
+
 StreamId StreamSet::add(Descriptor socket, Ipv4Address peer, bool connecting) {
   using Side = security::TlsSession::Side;
   const Stream::Tls tls{tls_.get(), connecting ? Side::client : Side::server, peer};

@@ -36,6 +36,7 @@ class StreamSet {
   void close(StreamId id);
   [[nodiscard]] size_t backlog(StreamId id) const;
   [[nodiscard]] const security::Identity* identity(StreamId id) const;
+  [[nodiscard]] Buffer certificate(StreamId id) const;
 
   void on_event(StreamId id, uint32_t events);
 

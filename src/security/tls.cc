@@ -64,6 +64,14 @@ Result<> TlsSession::shake_hands() {
   return Ok{};
 }
 
+Buffer TlsSession::peer_certificate() const {
+  const X509* certificate = SSL_get0_peer_certificate(connection_.get());
+  Buffer der(std::max(i2d_X509(certificate, nullptr), 0));
+  uint8_t* out = der.data();
+  i2d_X509(certificate, &out);
+  return der;
+}
+
 Result<Bytes> TlsSession::decrypt(MutableBytes scratch) {
   if (!peer_) return Bytes{};
   const int size = SSL_read(connection_.get(), scratch.data(), static_cast<int>(scratch.size()));

@@ -29,6 +29,9 @@ class TlsSession {
   // Null until the handshake is done.
   [[nodiscard]] const Identity* peer() const { return peer_ ? &*peer_ : nullptr; }
 
+  // In DER. Only once there is a peer().
+  [[nodiscard]] Buffer peer_certificate() const;
+
   // Then nothing more may be sent or believed.
   [[nodiscard]] bool is_peer_revoked() const { return standing_.revoked(); }
 
