@@ -74,6 +74,8 @@ void Leader::greet(runtime::StreamId stream, const proto::Hello& hello) {
   lead.set_recovery_updates_per_s(std::max(budget_.share_of(hello.process().node()), 1u));
   quarantine.add_orders(hello.process().node(), lead);
   const Node* node = cell.fleet.find(hello.process().node());
+  // Its peers will never speak to it again. This is said to it alone, as it is no fence until it has obeyed.
+  if (node && node->is_written_off) lead.add_fenced(raw(node->process().incarnation));
   if (node && node->leaving && !cell.fleet.warming(cell.now())) {
     const DrainProgress::State state = drains.progress(*node).state;
     if (state == DrainProgress::State::blocked) lead.set_drain(proto::Lead::DRAIN_BLOCKED);
@@ -88,6 +90,11 @@ void Leader::on_report(runtime::StreamId stream, const proto::Hello& hello, cons
   Node* node = cell.fleet.find(hello.process().node());
   if (!node || node->stream != stream) node = report.complete() ? admit(stream, hello) : nullptr;
   if (!node) return;
+  if (node->is_written_off &&
+      std::exchange(cloned_[node->name()], node->process().incarnation) != node->process().incarnation) {
+    cell.log({.kind = "cloned",
+              .message = fmt::format("two machines have run as {}, so it starts afresh", node->name())});
+  }
   eras.check(*node, report);
   take_report(cell, *node, report);
   if (report.complete() && node->record.role == Role::io) paths.review();

@@ -89,6 +89,7 @@ class Leader {
   RecoveryBudget budget_;
   Totals stored_totals_;
   std::map<std::string, std::string_view> states_;  // as last logged
+  std::map<std::string, Incarnation> cloned_;       // likewise
   std::vector<CustomerId> planning_;                // taken from cell.to_plan, the largest last
   std::set<CustomerId> backed_up_;
   CustomerId swept_to_{};

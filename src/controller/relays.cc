@@ -5,7 +5,7 @@ namespace {
 
 using runtime::StreamId;
 
-constexpr Rate kRequestsFromOneAddress{33, 5s};  // a host and all its solos
+constexpr Rate kRequestsFromOneAddress{5, 7s};  // the burst is a host and all its solos
 constexpr size_t kMaxAddresses = 4096;
 constexpr size_t kMaxBacklogBytes = 16 << 20;
 

@@ -1,8 +1,9 @@
 #pragma once
 
-// A follower's part in reaching a node that the leader cannot. For each node that asks, it opens a stream to the
-// leader, says there whose stream this is, and passes the messages on both ways, unread and in order. When
-// either stream ends, so does the other. So the node and the leader treat it as they would a direct stream.
+// A follower's part in reaching a node that the leader cannot. For each node that asks, it opens a stream to
+// the leader, says there whose stream this is, and passes the messages on both ways, unread and in order.
+// When either stream ends, so does the other. So the node and the leader treat it as they would a direct
+// stream.
 
 #include <map>
 

@@ -125,7 +125,8 @@ void ControllerLink::ask_for_relay(Time now) {
 }
 
 bool ControllerLink::is_stale(Time now, const Controller& controller) const {
-  const bool may_be_direct = has_leader() && leader_ == relay_ && controller.stream != relay_ && !controller.follows;
+  const bool may_be_direct =
+      has_leader() && leader_ == relay_ && controller.stream != relay_ && !controller.follows;
   if (may_be_direct && now - controller.connected_at >= kRetryDirect) return true;
   const int limit = controller.stream == leader_ ? kTicksUntilLeaderLost : kTicksUntilRefresh;
   return silent_ticks_ >= limit * patience_ && now - controller.connected_at >= kYoungStream * patience_;

@@ -17,6 +17,15 @@ std::optional<std::string> obstacle_to_moves(const Customer& customer) {
   return obstacle;
 }
 
+// Nothing can be moved without orders to the gate and the owner.
+std::optional<std::string> obstacle_to_orders(const Customer& customer, const Fleet& fleet) {
+  if (!customer.serving()) return std::nullopt;
+  for (const Process* member : {&customer.running()->gate, customer.serving()}) {
+    if (fleet.is_out_of_reach(*member)) return member->node + " does not reach the controllers";
+  }
+  return std::nullopt;
+}
+
 using State = DrainProgress::State;
 
 // For so long a node that has stopped on SIGTERM still counts as drained, and not as missing.
@@ -169,6 +178,8 @@ DrainProgress Drains::progress_of_moves(const Node& node) const {
       progress.blocked.push_back({customer.name(), customer.obstacle});
     } else if (auto obstacle = obstacle_to_moves(customer)) {
       progress.blocked.push_back({customer.name(), *std::move(obstacle)});
+    } else if (auto unreached = obstacle_to_orders(customer, cell_.fleet)) {
+      progress.blocked.push_back({customer.name(), *std::move(unreached)});
     }
   }
   progress.remaining = remaining.size();

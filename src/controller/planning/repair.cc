@@ -19,6 +19,22 @@ constexpr size_t kMaxDoublings = 5;
 constexpr Duration kWaitForPreferred = 3s;
 constexpr Duration kWaitForBlame = 2500ms;  // and yet inside the time that BIRD leaves to reconnect
 constexpr Duration kWaitForRoom = 10s;
+constexpr Duration kLongestStall = 4500ms;
+
+// Silent hosts may only be stalled. But if they are dead, a replacement must have connected before any peer's
+// hold timer runs out, which can be after two thirds of the hold time, or that peer drops the routes.
+Duration longest_stall(const Customer& customer) {
+  constexpr Duration kRestartTakes = 1500ms;
+  Duration wait = kLongestStall;
+  const auto allow_for = [&](uint16_t hold_s) {
+    if (hold_s != 0) wait = std::min(wait, Duration{hold_s * 1s} * 2 / 3 - kRestartTakes);
+  };
+  const config::Customer& config = customer.config();
+  allow_for(config.vpn.hold_s != 0 || !customer.committed.site ? config.vpn.hold_s
+                                                               : customer.committed.site->hold_s);
+  for (const config::Neighbour& neighbour : config.neighbours) allow_for(neighbour.hold_s);
+  return wait;
+}
 
 class Repairer {
  public:
@@ -54,7 +70,7 @@ class Repairer {
     if (!fleet_.up(*gate)) return {};  // its hosts still hear it
     const Process* keeper = surviving_owner(*gate);
     if (*gate == latest_->gate && keeper && *keeper == expected_owner() && !overdue()) return {};
-    if (awaits_promotion(*gate) || awaits_failover(*gate)) return {};
+    if (awaits_promotion(*gate) || awaits_failover(*gate) || awaits_stalled_host(*gate)) return {};
 
     auto missing = missing_witnesses(customer_, *gate, fleet_);
     if (!missing.empty()) return {.obstacle = "it waits for a fence", .waiting_for = std::move(missing)};
@@ -136,8 +152,15 @@ class Repairer {
     std::vector<std::string> excluded;
     if (fleet_.running(gate)) excluded.push_back(gate.node);
     auto other = new_gate({.owner = owner ? owner : shadow, .shadow = owner ? shadow : nullptr}, excluded);
+    if (other) return other;
     // With no other gate to try, the fault may as well be the hosts'.
-    return other || !fleet_.up(gate) ? other : gate;
+    if (fleet_.up(gate)) return gate;
+    // A gate that reaches one host is better than none.
+    for (const Process* host : {owner, shadow}) {
+      if (!host || (host == shadow && !customer_.has_copy(*host))) continue;
+      if (auto partial = new_gate({.owner = host}, excluded)) return partial;
+    }
+    return other;
   }
 
   [[nodiscard]] Result<Process> new_gate(const Company& hosts, std::vector<std::string> excluded) const {
@@ -221,6 +244,19 @@ class Repairer {
     const Process* shadow = customer_.standing_shadow();
     return shadow && opened() && gate == latest_->gate && stuck_for_ < kGrace &&
            customer_.has_copy(*shadow) && !lost(*shadow, gate, kOwnerLost);
+  }
+
+  // The only copies are on hosts that have not been silent for long, and the sessions live on if one wakes.
+  [[nodiscard]] bool awaits_stalled_host(const Process& gate) const {
+    if (!running_ || gate != running_->gate || first_usable(gate, /*needs_copy=*/true, {})) return false;
+    const auto may_wake = [&](const Process* host) {
+      if (!host || fleet_.gone(*host)) return false;
+      const proto::ReplicaReport* report = customer_.replica(*host);
+      if (report && report->established() == 0) return false;
+      const Duration silence = fleet_.silence(gate, *host);
+      return silence > 0s && silence < longest_stall(customer_);
+    };
+    return may_wake(serving_) || may_wake(customer_.standing_shadow());
   }
 
   // Nor does the standby need one to replace the gate.

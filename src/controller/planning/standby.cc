@@ -68,6 +68,8 @@ std::optional<Process> choose_standby(const Customer& customer, const Members& m
   if (present &&
       (present->process() == members.gate || present->draining() || fleet.gone(present->process())))
     present = nullptr;
+  // It could not be sent the term, and the gate would wait for it to be ready.
+  if (present && fleet.is_out_of_reach(present->process())) present = nullptr;
   const Node* gate = fleet.running(members.gate);
   const bool is_sound = present && !is_impaired(customer, *present, members, fleet);
   if (is_sound && !shares_rack(*present, gate)) return present->process();
@@ -87,7 +89,11 @@ Result<> check_drain_of_standby(const Customer& customer, const Members& members
 
 bool needs_new_standby(const Customer& customer, const Fleet& fleet) {
   const Members& running = *customer.running();
-  return choose_standby(customer, running, fleet) != running.standby || has_begun_failover(customer);
+  const std::optional<Process> chosen = choose_standby(customer, running, fleet);
+  // One that takes no orders can still take over in the term that it has, which is better than none.
+  const bool will_do = !chosen && running.standby && fleet.is_out_of_reach(*running.standby) &&
+                       !fleet.draining(*running.standby);
+  return (chosen != running.standby && !will_do) || has_begun_failover(customer);
 }
 
 }  // namespace perch::controller

@@ -1,5 +1,6 @@
 #include "controller/site/fleet.h"
 
+#include "ownership/solo.h"
 #include "ownership/timing.h"
 
 namespace perch::controller {
@@ -11,6 +12,13 @@ constexpr Duration kGatherAfterArrival = 700ms;
 constexpr Duration kGatherAtMost = 3s;
 constexpr Duration kBetweenArrivals = 10s;
 constexpr Duration kWaverAtMost = 3s;
+constexpr Duration kLongUnheard = 3s;
+
+// An I/O node is trusted with the frames of every customer, but one host must not be able to restart others.
+void note_written_off(Node& node, const Node& witness) {
+  node.written_off_by.emplace(ownership::host_of(witness.name()));
+  node.is_written_off |= witness.record.role == Role::io || node.written_off_by.size() > 1;
+}
 
 }  // namespace
 
@@ -81,6 +89,11 @@ bool Fleet::is_heard(const Process& process) const {
   return up(process) || std::ranges::any_of(nodes_, [&](const auto& entry) {
            return entry.second.up && std::ranges::count(entry.second.hears, process.incarnation) > 0;
          });
+}
+
+bool Fleet::is_out_of_reach(const Process& process) const {
+  const Node* node = running(process);
+  return node && !node->up && node->is_long_unheard && is_heard(process);
 }
 
 bool Fleet::may_be_off(const Process& process, Time now) const {
@@ -157,6 +170,10 @@ Node& Fleet::admit(const proto::Hello& hello, runtime::StreamId stream, Time now
   if (node.process() != process) {
     node.up = false;
     node.leaving = false;
+    node.written_off_by.clear();
+    node.is_written_off = process == node.succeeded;
+    if (node.process().endpoint == process.endpoint && !node.record.is_outdated)
+      node.succeeded = node.process();
     node.paths = {};
     node.record.copies_diverged = 0;
     note_arrival(node, now);
@@ -181,6 +198,7 @@ void Fleet::heard(Node& node, const proto::Report& report, Time now,
   if (!node.up) {
     if (listening_time(now) - node.silent_since > kWarmUp) note_arrival(node, now);
     node.up = true;
+    node.is_long_unheard = false;
     node.up_since = now;
     node.audible_since = listening_time(now);
   }
@@ -205,8 +223,11 @@ void Fleet::heard(Node& node, const proto::Report& report, Time now,
     const auto is_reporting = [&](const auto& entry) {
       return entry.second.up && entry.second.process().incarnation == Incarnation{silence.incarnation()};
     };
-    if (silence.gone() && std::ranges::none_of(nodes_, is_reporting))
-      proven_gone_.insert(Incarnation{silence.incarnation()});
+    if (silence.gone()) {
+      const auto subject = std::ranges::find_if(nodes_, is_reporting);
+      if (subject == nodes_.end()) proven_gone_.insert(Incarnation{silence.incarnation()});
+      if (subject != nodes_.end()) note_written_off(subject->second, node);
+    }
     if (silence.refused()) note_refusal(Incarnation{silence.incarnation()});
   }
   if (report.has_switch_paths()) {
@@ -241,6 +262,7 @@ void Fleet::disconnect(Node& node) {
 void Fleet::expire(Time now) {
   for (auto& [name, node] : nodes_) {
     if (node.up && listening_time(now) - node.silent_since > ownership::kNodeUpFor) node.up = false;
+    node.is_long_unheard = !node.up && unheard_for(node.process(), now) >= kLongUnheard;
   }
 }
 

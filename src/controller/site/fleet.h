@@ -39,6 +39,7 @@ struct Node {
   NodeRecord record;
   runtime::StreamId stream{};  // set once it has sent a complete report on it
   bool up = false;
+  bool is_long_unheard = false;  // for longer than it takes to find a relay
   bool favoured = false;         // by the drains that are under way; a hint that a new leader does without
   bool leaving = false;          // by its present process's own word, so never stored
   std::optional<Format> writes;  // by its latest report
@@ -47,8 +48,11 @@ struct Node {
   Time up_since{};
   Time audible_since{};  // the same, in listening time
   Time arrived_at = Time::min();
-  Time reported_after = Time::min();  // its latest report was written no earlier
-  int64_t report_sent_at_ns = 0;      // by its own clock
+  Time reported_after = Time::min();     // its latest report was written no earlier
+  int64_t report_sent_at_ns = 0;         // by its own clock
+  Process succeeded;                     // the one before, at the same address
+  std::set<std::string> written_off_by;  // the machines that hold its present process for gone
+  bool is_written_off = false;           // on evidence that no one stolen host key can make up
   std::vector<Incarnation> hears;
   std::map<Incarnation, Duration> silences;
   std::map<Incarnation, Time> last_heard;  // of the same processes; no later than the truth
@@ -114,6 +118,9 @@ class Fleet {
 
   // By us, or by any node that we hear.
   [[nodiscard]] bool is_heard(const Process& process) const;
+
+  // It runs, but reaches no controller, and so takes no orders.
+  [[nodiscard]] bool is_out_of_reach(const Process& process) const;
 
   // Nobody hears it, and that is not for want of listening. Only then do we suggest a fence.
   [[nodiscard]] bool may_be_off(const Process& process, Time now) const;
