@@ -23,6 +23,7 @@ constexpr int kTicksUntilHung = 3;
 
 // All that the handler needs, made while it is still safe to allocate.
 struct Relaunch {
+  runtime::Node* host = nullptr;
   std::string program;
   std::vector<std::string> words;
   std::vector<char*> arguments;
@@ -35,15 +36,43 @@ struct Relaunch {
 };
 Relaunch* relaunch = nullptr;
 
+sigevent signal_for_this_thread(int number) {
+  sigevent event{};
+  event.sigev_notify = SIGEV_THREAD_ID;
+  event.sigev_signo = number;
+  event._sigev_un._tid = gettid();
+  return event;
+}
+
 void print_backtrace() {
   std::array<void*, 64> frames{};
   backtrace_symbols_fd(frames.data(), backtrace(frames.data(), frames.size()), STDERR_FILENO);
+}
+
+void on_fatal_signal(int number);
+void handle(int number, void (*handler)(int));
+
+// If that crashes too, or waits for a lock that the crash left held, the handler runs again and goes on
+// without.
+void tell_gates(CustomerId customer) {
+  static volatile bool has_tried = false;
+  if (!has_tried) {
+    has_tried = true;
+    handle(SIGVTALRM, on_fatal_signal);
+    sigevent event = signal_for_this_thread(SIGVTALRM);
+    timer_t timer{};  // exec deletes it
+    const itimerspec once{{}, kTick};
+    if (timer_create(CLOCK_MONOTONIC, &event, &timer) == 0 && timer_settime(timer, 0, &once, nullptr) == 0)
+      relaunch->host->blame(customer);
+  }
+  signal(SIGVTALRM, SIG_IGN);
 }
 
 // Returns only if nobody is to blame.
 void relaunch_and_blame() {
   const CustomerId customer = host::Suspect::current().customer;
   if (customer == CustomerId{}) return;
+  tell_gates(customer);
   print_backtrace();
   if (relaunch->delay.tv_sec != 0) closefrom(STDERR_FILENO + 1);  // a closed port tells the gates
   nanosleep(&relaunch->delay, nullptr);
@@ -84,10 +113,7 @@ void handle(int number, void (*handler)(int)) {
 
 void start_watchdog() {
   handle(SIGVTALRM, on_watchdog);
-  sigevent event{};
-  event.sigev_notify = SIGEV_THREAD_ID;
-  event.sigev_signo = SIGVTALRM;
-  event._sigev_un._tid = gettid();
+  sigevent event = signal_for_this_thread(SIGVTALRM);
   timer_t timer{};
   const itimerspec period{kTick, kTick};
   if (timer_create(CLOCK_THREAD_CPUTIME_ID, &event, &timer) == 0) timer_settime(timer, 0, &period, nullptr);
@@ -95,9 +121,10 @@ void start_watchdog() {
 
 }  // namespace
 
-void guard_against_crashes(Incarnation self, Duration delay) {
+void guard_against_crashes(runtime::Node& host, Incarnation self, Duration delay) {
   static Relaunch plan;
   relaunch = &plan;
+  plan.host = &host;
   plan.program = "/proc/self/exe";
   std::ifstream command_line("/proc/self/cmdline");
   for (std::string word; std::getline(command_line, word, '\0');) plan.words.push_back(word);

@@ -139,8 +139,8 @@ Result<> run_host(const NodeConfig& config, Incarnation incarnation, EventLoop& 
   const bool is_solo = config.solo_for != CustomerId{};
   Solos solos(config.file, config.port);
   if (!is_solo) settings.run_solos = std::bind_front(&Solos::want, &solos);
-  guard_against_crashes(incarnation, is_solo ? 1s : 0s);
   const auto host = host::make_host(settings, loop);
+  guard_against_crashes(*host, incarnation, is_solo ? 1s : 0s);
   if (!is_solo) return MetricsServer::run(config, loop, *host);
   loop.run(*host);  // the port is its parent's
   return Ok{};

@@ -4,6 +4,7 @@
 #include "io/backlog.h"
 #include "io/capture.h"
 #include "io/control_policer.h"
+#include "io/crash_watch.h"
 #include "io/data_policer.h"
 #include "io/interruptions.h"
 #include "io/merge.h"
@@ -16,7 +17,8 @@ namespace perch::io {
 
 // A customer at an I/O node. What every frame needs comes first.
 struct Customer {
-  explicit Customer(ownership::SignalPort port) : id(port.customer), gate(port) {}
+  explicit Customer(ownership::SignalPort port)
+      : id(port.customer), crashes(*port.peers), gate({port.self, port.customer, &crashes}) {}
 
   // Where frames of one plane go, and under which epoch.
   struct Target {
@@ -51,6 +53,7 @@ struct Customer {
   Attachment attachment;
   DataPolicer data_policer;
   ControlPolicer control_policer;
+  CrashWatch crashes;
   ownership::GateFsm gate;
 
   std::vector<node::Watch> watches;

@@ -19,6 +19,7 @@
 #include "node/metrics.h"
 #include "node/query.h"
 #include "node/restarter.h"
+#include "ownership/solo.h"
 #include "ownership/timing.h"
 
 namespace perch::io {
@@ -50,6 +51,7 @@ class IoNode final : public node::Member {
   void let_out(Time now, const node::Bundle& bundle, std::span<Outbound::Leaver> group);
   void on_record_of_gate(Time now, const node::Bundle& bundle, const wire::Record& record);
   void on_signal(Time now, const node::Bundle& bundle, const wire::Record& record);
+  void on_last_words(Time now, const node::Link& host, CustomerId id);
   void assign(Time now, const proto::Assign& order);
   void release(Time now, const proto::Release& order);
 
@@ -106,6 +108,9 @@ void IoNode::on_bundle(Time now, const node::Bundle& bundle) {
     if (record.header.kind == wire::RecordKind::signal) {
       send_group();
       on_signal(now, bundle, record);
+    } else if (record.header.kind == wire::RecordKind::last_words) {
+      send_group();
+      on_last_words(now, *bundle.from, record.header.customer);
     } else if (wire::is_between_gates(record.header.kind)) {
       send_group();
       on_record_of_gate(now, bundle, record);
@@ -159,6 +164,22 @@ void IoNode::on_signal(Time now, const node::Bundle& bundle, const wire::Record&
       request->term == ownership::term_of(customer.gate.epoch()))
     inbound_.tell_of_flooding(now, customer, *bundle.from);
   customer.gate.on_signal(now, bundle.from->peer(), *signal);
+  attend(now, customer);
+}
+
+void IoNode::on_last_words(Time now, const node::Link& host, CustomerId id) {
+  const auto found = customers_.find(id);
+  proto::Term assigned;
+  if (found == customers_.end() || !assigned.ParseFromString(found->second->term)) return;
+  Customer& customer = *found->second;
+  const ownership::Term term = ownership::from_proto(assigned);
+  if (!term.has_host(host.incarnation())) return;
+  const Epoch epoch = customer.gate.epoch();
+  const std::optional<ownership::Members> members = term.resolve(epoch);
+  const bool endangers_others = members && epoch == members->epoch &&
+                                members->owner.incarnation == host.incarnation() && members->shadow &&
+                                ownership::host_of(members->shadow->node) == members->shadow->node;
+  customer.crashes.on_last_words(now, host.incarnation(), endangers_others);
   attend(now, customer);
 }
 
@@ -236,6 +257,7 @@ Time IoNode::work(Time now, bool liveness_changed) {
 
 void IoNode::attend(Time now, Customer& customer) {
   const Time retire_at = retire(now, customer);
+  const Time crashes_at = customer.crashes.poll(now);
   if (customer.paths_version != reachability_.version()) update_paths(customer);
   const std::optional<Time> open_at = inbound_.postpones_opening(
       now, customer, [this] { return network().drained_at(runtime::Socket::outside); });
@@ -245,7 +267,7 @@ void IoNode::attend(Time now, Customer& customer) {
   watch_peers(now, customer);
   follow_steering(now, customer);
 
-  agenda_.set(customer.id, std::min(gate_at, retire_at));
+  agenda_.set(customer.id, std::min({gate_at, retire_at, crashes_at}));
 
   if (std::string news = report_of(customer).SerializeAsString(); news != customer.reported) {
     customer.reported = std::move(news);

@@ -77,6 +77,9 @@ class Fabric final : public ownership::Peers {
   void reject(Rejection why) { ++rejections_[raw(why)]; }
   [[nodiscard]] const auto& rejections() const { return rejections_; }
 
+  // To every watched peer, at once. It allocates nothing, and leaves alone the bundles that are half written.
+  void send_last_words(CustomerId customer);
+
   void declare_gone(Incarnation peer);
   void note_false_alarm(Incarnation peer) override;
   void on_closed(runtime::StreamId stream, runtime::CloseReason reason);

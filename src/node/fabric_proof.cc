@@ -46,6 +46,20 @@ void Fabric::on_closed(runtime::StreamId stream, runtime::CloseReason reason) {
   }
 }
 
+void Fabric::send_last_words(CustomerId customer) {
+  const Time now = network_.now();
+  for (const auto& [incarnation, link] : links_) {
+    if (!link->watched_) continue;
+    std::array<uint8_t, wire::FabricHeader::kBytes + wire::RecordHeader::kBytes> bytes{};
+    Writer out(bytes);
+    wire::write(out, {wire::BundleKind::answering, self_, incarnation, now, link->stamp_});
+    (void)wire::write(out, {wire::RecordKind::last_words, customer}, 0);
+    const Datagram datagram{link->peer_.endpoint, bytes};
+    if (!seals_ || seals_->seal(now, datagram.peer, bytes))
+      network_.send(runtime::Socket::fabric, {&datagram, 1});
+  }
+}
+
 void Fabric::declare_gone(Incarnation peer) {
   const auto found = links_.find(peer);
   if (found == links_.end()) return;

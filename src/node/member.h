@@ -17,6 +17,7 @@ class Member : public runtime::Node {
   void on_closed(runtime::StreamId stream, runtime::CloseReason reason) final;
   Time poll() final;
   void leave() final;
+  void blame(CustomerId customer) final { fabric_.send_last_words(customer); }
   [[nodiscard]] bool has_left() const final { return departure_ && departure_->is_over(); }
   void measure(Metrics& metrics) override;
 

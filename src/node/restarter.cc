@@ -31,6 +31,7 @@ class Restarter final : public runtime::Node {
   }
 
   Time poll() override { return member_->poll(); }
+  void blame(CustomerId customer) override { member_->blame(customer); }
   void measure(Metrics& metrics) override { member_->measure(metrics); }
 
   void leave() override {

@@ -6,6 +6,7 @@
 #include <span>
 
 #include "base/datagram.h"
+#include "base/ids.h"
 #include "base/metrics.h"
 #include "base/time.h"
 #include "security/identity.h"
@@ -74,6 +75,10 @@ class Node {
   // The process is about to stop. The node hands over what it has, and is run until it has left.
   virtual void leave() {}
   [[nodiscard]] virtual bool has_left() const { return true; }
+
+  // The process has crashed while working for that customer, and ends after this call. It is made from a
+  // signal handler, in the midst of any other.
+  virtual void blame(CustomerId /*customer*/) {}
 
   // Changes nothing that the node acts on.
   virtual void measure(Metrics& /*metrics*/) {}

@@ -39,6 +39,10 @@ class Machine final : public Station, public runtime::Network {
   void start();
   void kill() { stop(true); }
   void power_off() { stop(false); }
+  void crash_for(CustomerId culprit) {
+    node_->blame(culprit);
+    kill();
+  }
   void pause() { paused_ = true; }
   void resume();
 

@@ -38,6 +38,21 @@ void Quarantine::on_crash(const proto::Crash& crash, const std::string& host) {
   cell_.to_plan.insert(customer->id);
 }
 
+void Quarantine::on_report(const proto::GateReport& report) {
+  for (const uint64_t incarnation : report.crashed()) {
+    const Customer* customer = cell_.find(CustomerId{report.customer()});
+    if (customer == nullptr || !customer->record.term) return;
+    std::string host;
+    for_each_member(*customer->record.term, [&](const Process& member) {
+      if (member.incarnation == Incarnation{incarnation}) host = member.node;
+    });
+    proto::Crash crash;
+    crash.set_incarnation(incarnation);
+    crash.set_customer(report.customer());
+    on_crash(crash, host);
+  }
+}
+
 void Quarantine::pardon(Customer& customer) {
   if (customer.strikes() == 0) return;
   customer.record.pardoned = customer.record.crashes.size();

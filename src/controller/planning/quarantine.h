@@ -18,6 +18,9 @@ class Quarantine {
   // May be repeated. It counts only if the process that crashed had been given the customer.
   void on_crash(const proto::Crash& crash, const std::string& host);
 
+  // The same, by the word of a gate, which has it long before the host is back.
+  void on_report(const proto::GateReport& report);
+
   // Lets the customer back among the others.
   void pardon(Customer& customer);
 

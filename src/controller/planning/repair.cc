@@ -242,7 +242,11 @@ class Repairer {
   // The gate needs no term to replace an owner by its shadow, and is quicker.
   [[nodiscard]] bool awaits_promotion(const Process& gate) const {
     const Process* shadow = customer_.standing_shadow();
-    return shadow && opened() && gate == latest_->gate && stuck_for_ < kGrace &&
+    // After a crash by this customer it takes its time; see io/crash_watch.h.
+    const proto::GateReport* report = customer_.gate_report(gate);
+    const bool holds_back =
+        shadow && report && std::ranges::count(report->crashed(), raw(serving_->incarnation)) != 0;
+    return shadow && opened() && gate == latest_->gate && (stuck_for_ < kGrace || holds_back) &&
            customer_.has_copy(*shadow) && !lost(*shadow, gate, kOwnerLost);
   }
 

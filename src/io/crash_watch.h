@@ -1,0 +1,53 @@
+#pragma once
+
+// What one customer's gate makes of the last words of a host that has crashed while working for that
+// customer.
+//
+// The shadow would be given the same input, and would crash too. Its host has just taken over the other
+// customers of the first, and has their only copies. So the gate is not told of the owner's end until those
+// have had time to get new shadows. To the rules of ownership that is only a failure that is detected late.
+
+#include <map>
+
+#include "ownership/signal_port.h"
+
+namespace perch::io {
+
+class CrashWatch final : public ownership::Peers {
+ public:
+  explicit CrashWatch(ownership::Peers& real) : real_(real) {}
+
+  // Only the first from each process counts.
+  void on_last_words(Time now, Incarnation host, bool conceal);
+  Time poll(Time now);
+
+  // Those that have crashed lately, for the leader.
+  void for_each_crashed(auto visit) const {
+    for (const auto& [host, until] : crashed_) visit(host);
+  }
+
+  [[nodiscard]] ownership::Liveness liveness(Incarnation peer) const override {
+    return peer == concealed_ ? ownership::Liveness::up : real_.liveness(peer);
+  }
+
+  void send(const ownership::Process& to, CustomerId customer, const ownership::Signal& signal) override {
+    real_.send(to, customer, signal);
+  }
+  [[nodiscard]] Duration silence(Incarnation peer) const override { return real_.silence(peer); }
+  [[nodiscard]] Duration observed_silence(Incarnation peer) const override {
+    return real_.observed_silence(peer);
+  }
+  void note_false_alarm(Incarnation peer) override { real_.note_false_alarm(peer); }
+  [[nodiscard]] Duration stamp_age(Incarnation peer) const override { return real_.stamp_age(peer); }
+  [[nodiscard]] Duration stretched(Duration time) const override { return real_.stretched(time); }
+  [[nodiscard]] bool has_answered(Incarnation peer, Time until) const override {
+    return real_.has_answered(peer, until);
+  }
+
+ private:
+  ownership::Peers& real_;
+  std::map<Incarnation, Time> crashed_;  // and until when that is news
+  std::optional<Incarnation> concealed_;
+};
+
+}  // namespace perch::io

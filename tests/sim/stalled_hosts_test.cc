@@ -1,0 +1,45 @@
+// Both hosts of a customer fall silent together.
+
+#include "seats_fixture.h"
+
+namespace perch::sim {
+namespace {
+
+class StalledHosts : public SeatsTest {
+ protected:
+  void SetUp() override {
+    start_customers();
+    hosts = {&holder_of("owner"), &holder_of("shadow")};
+  }
+
+  std::array<Machine*, 2> hosts{};
+};
+
+class StalledHostsThatWake : public StalledHosts,
+                             public testing::WithParamInterface<std::pair<Duration, Duration>> {};
+
+TEST_P(StalledHostsThatWake, KeepTheSessions) {
+  for (Machine* host : hosts) host->pause();
+  timeline.after(GetParam().first, [this] { hosts[0]->resume(); });
+  timeline.after(GetParam().second, [this] { hosts[1]->resume(); });
+  timeline.run_for(30s);
+  EXPECT_EQ(resets(), 0u);
+  EXPECT_EQ(get(customer)["protected"], true);
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    InAnyOrder, StalledHostsThatWake,
+    testing::ValuesIn(std::vector<std::pair<Duration, Duration>>{
+        {2s, 2s}, {2s, 2100ms}, {2100ms, 2s}, {4s, 4s}, {4s, 8s}, {8s, 4s}, {3500ms, 3s}}));
+
+TEST_F(StalledHosts, ThatAreDeadAreReplacedBeforeAnyRouteIsWithdrawn) {
+  for (Machine* host : hosts) host->power_off();
+  timeline.run_for(5500ms);
+  EXPECT_NE(&holder_of("owner"), hosts[0]);
+  timeline.run_for(30s);
+  EXPECT_EQ(sessions_down(), 0u);
+  EXPECT_EQ(finish().backbone_withdrawals, 0u);
+}
+
+}  // namespace
+}  // namespace perch::sim
