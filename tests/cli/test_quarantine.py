@@ -74,8 +74,8 @@ def connections(perch, name):
     return {peer["peer"]: peer.get("session", {}).get("local_port") for peer in peers}
 
 
-@pytest.mark.xfail(reason="M9", strict=False)
-def test_the_two_hosts_that_it_kills_cost_no_other_customer_a_session(tmp_path):
+@pytest.mark.parametrize("poison", [CRASH, pytest.param(HANG, marks=pytest.mark.xfail(reason="M9", strict=False))])
+def test_the_two_hosts_that_it_kills_cost_no_other_customer_a_session(tmp_path, poison):
     scenario = tmp_path / "three-hosts.yaml"
     scenario.write_text((ROOT / "tests/cli/quarantine.yaml").read_text().replace("hosts: 5", "hosts: 3"))
     with running_lab(scenario, os.environ | {"LD_PRELOAD": str(BIN.parent / "tests/libpoison.so")}) as perch:
@@ -85,7 +85,7 @@ def test_the_two_hosts_that_it_kills_cost_no_other_customer_a_session(tmp_path):
         before = {name: connections(perch, name) for name in branches if set(eventually(lambda: seats(perch, name))) == victims}
         assert before, "nobody has both copies on those hosts"
 
-        perch("apply", "-f", "-", stdin=customer(CRASH))
+        perch("apply", "-f", "-", stdin=customer(poison))
         eventually(lambda: problems(perch).get("quarantined"))
         for name in before:
             eventually(lambda: seats(perch, name))

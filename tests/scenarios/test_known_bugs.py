@@ -18,10 +18,8 @@ def shows(bug, file, *options):
 @pytest.mark.parametrize("file, options", [
     shows("O4", FILES / "lossy-host.yaml"),
     shows("O13", FILES / "slow-shadow.yaml"),
-    shows("O2", FILES / "standby-without-leader.yaml"),
     shows("L2", FILES / "slow-controllers.yaml"),
     shows("L7", FILES / "slow-hosts.yaml"),
-    shows("L4", ROOT / "scenarios/hosts-stall-together.yaml"),
     shows("Q11", ROOT / "scenarios/overload-is-not-healthy.yaml"),
     shows("Q11", ROOT / "scenarios/flood-at-slow-gates.yaml"),
     shows("L5", ROOT / "scenarios/nearly-full.yaml", "--seed", 552901),

@@ -74,6 +74,14 @@ def test_hosts_that_stall_together_set_off_no_failovers(tmp_path):
     assert 0 < promotions <= report["steps"][0]["customers_touched"]
 
 
+def test_hosts_that_stall_together_for_seconds_reset_no_session(tmp_path):
+    assert play(tmp_path, ROOT / "scenarios/hosts-stall-together.yaml")["violations"] == []
+
+
+def test_a_standby_that_reaches_no_controller_holds_up_no_drain(tmp_path):
+    held(tmp_path, "standby-without-leader")
+
+
 def test_a_deleted_customers_peers_are_told_through_a_fault(tmp_path):
     assert outcomes(held(tmp_path, "deletion")) == ["done"] * 4
 
