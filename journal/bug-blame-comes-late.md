@@ -1,21 +1,19 @@
 # A customer that crashes its hosts kills two more if they are slow to come back
 
-Bug W1. Open.
+Bug W1. Fixed.
 
 **How it showed.** On an overloaded machine `test_a_customer_that_kills_hosts_kills_only_two` lost four hosts.
 
-**Cause.** A host names the culprit only once it has started again. The leader waited 200 ms for that, and then gave the
-customer two other shared hosts. On one core beside 20 busy loops the test failed twice in two runs, and now passes.
+**Cause.** A host named the culprit only once it had started again. The leader waited 200 ms for that, and then gave the
+customer two other shared hosts.
 
-**Tried.** It now waits 2.5 s if the hosts ended with a change not yet in effect, which mends crashes by config. To wait
-in every case would hold up all customers of two hosts that were merely killed, which
-`TwoHostsAreReplacedAtOnceIfGoneButNotIfOnlySilent` forbids. So a crash by a route or a packet still has 200 ms. A host
-would have to tell its gates of the culprit before it ends; that was not built.
+**Fix.** Before it ends, the host sends its gates one sealed datagram that names the culprit, and they report it. So the leader has the blame no
+later than the news of the crash. If sealing crashes or blocks, the handler goes on without it after 250 ms at most. The word of the restarted
+host, and the waits for it, remain for that case and for a datagram that is lost.
 
-**Test.** `tests/controller/failure_test.cc`: `HostsThatEndAsTheyTakeInAChangeAreGivenTimeToSayWhoseFaultItWas`, and
-`HostsThatAreSlowToBlameACustomerCostNoOthers`, which is expected to fail.
+**Test.** `tests/sim/crashed_hosts_test.cc`: `ThatAreSlowToBlameACustomerCostNoOthers`, in which the hosts never come back. It replaces
+`HostsThatAreSlowToBlameACustomerCostNoOthers`, whose scripted hosts died exactly as those that must be replaced within 300 ms do.
+`tests/controller/failure_test.cc`: `HostsThatEndAsTheyTakeInAChangeAreGivenTimeToSayWhoseFaultItWas`.
 
-**Cost.** A customer whose hosts are both killed during a change is restarted up to 2.3 s later.
-
-**Until it is fixed.** Leave hosts the CPU to start again within 200 ms. The customer is quarantined all the same, as
-soon as two hosts have blamed it.
+**Cost.** A new kind of record, `last_words`, and a field in a gate's report. A customer whose hosts are both killed during a change is restarted
+up to 2.3 s later.

@@ -1,13 +1,16 @@
 # A clone of a node, run for 3 s, leaves the leader making terms without end
 
-Bug G4. Open.
+Bug G4. Fixed.
 
 **How it showed.** One customer went through 26,818 epochs in 94 s, and the status flickered with no cause named.
 
-**Cause.** Peers keep the original as gone for good, while each of its own reports erases that proof.
+**Cause.** Peers keep the original as gone for good, while each of its own reports erases that proof. So it was given terms with nodes that
+would never speak to it.
 
-**Tried.** No fix has been tried yet.
+**Fix.** The leader tells such a process to start afresh, and logs `cloned`. That is safe on any evidence, as it is no more than a crash; a fence
+would not be, so the others are told nothing. So that one stolen host key cannot restart other nodes, it takes the word of an I/O node or of two
+machines, or the leader's own sight of the clone.
 
-**Test.** Expected to fail: `tests/interop/test_cloned_node.py`: `test_the_site_settles_when_the_clone_has_gone`.
+**Test.** `tests/interop/test_cloned_node.py`: `test_the_site_settles_when_the_clone_has_gone`, which now also wants every customer protected.
 
-**Until it is fixed.** Restart the original after a clone has run.
+**Cost.** An I/O node's key can have a node restarted. It could already cut off any customer.

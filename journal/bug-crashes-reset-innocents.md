@@ -4,10 +4,20 @@ Bug M9. Open.
 
 **How it showed.** A customer with one copy on each of those hosts lost both, and all its sessions.
 
-**Cause.** The shadow replays the same input and crashes with the owner, before anything can be moved.
+**Cause.** The gate promoted the shadow within milliseconds, which was then given the same input and crashed too, before anything could be copied.
 
-**Tried.** No fix has been tried yet.
+**Tried.** A crashing host now [names the culprit to its gates](bug-blame-comes-late.md), and that customer's gate waits 3 s before it turns to a shadow
+in a shared process (`src/io/crash_watch.h`). The others fail over at once, and get new shadows meanwhile. That mends crashes. What is left:
 
-**Test.** Expected to fail: `tests/cli/test_quarantine.py`: `test_the_two_hosts_that_it_kills_cost_no_other_customer_a_session`.
+- A hang is found after 0.5 to 0.75 s, and by then the gate has turned to the shadow. To warn sooner, a signal handler would have to use the seals of a
+  process that may go on running.
+- A customer whose new shadow takes over 3 s, or that gets none for want of room or of a leader, is still reset. The culprit's own hold time allows no longer wait.
 
-**Until it is fixed.** Nothing prevents it. The sessions restart gracefully.
+To catch the fault and carry on without the culprit was rejected: a process that has crashed may have damaged the other sandboxes, and would replicate that.
+
+**Test.** `tests/sim/crashed_hosts_test.cc`: `CostNoOtherCustomerASession`, `ACustomerThatIsBlamedByMistakeKeepsItsSessions`; `tests/cli/test_quarantine.py`:
+`test_the_two_hosts_that_it_kills_cost_no_other_customer_a_session`, which is expected to fail for a hang.
+
+**Cost.** A customer that is blamed for a crash, rightly or not, loses its packets for 3 s, and with them its BFD sessions and any whose hold time is under 5 s.
+
+**Until it is fixed.** Keep room for new shadows. Sessions that are lost all the same restart gracefully.

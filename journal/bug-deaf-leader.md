@@ -1,14 +1,15 @@
 # A leader that reaches no node leads for ever
 
-Bug S5. Open.
+Bug S5. Fixed.
 
 **How it showed.** A change was not in effect five minutes later, and a customer whose hosts had restarted stayed down.
 
-**Cause.** A leader resigns only when it is stopped. The followers hear the nodes, and do nothing with that.
+**Cause.** Orders and reports went only over the leader's own streams. The followers heard the nodes, and did nothing with that.
 
-**Tried.** No fix has been tried yet.
+**Fix.** The followers [relay](bug-one-cut-link-to-leader.md) the nodes' streams. The leader need not resign, which would
+not have helped where each controller misses a different node.
 
-**Test.** Expected to fail: `tests/sim/deaf_leader_test.cc`: `DeafLeader.AnAcknowledgedChangeTakesEffect`,
-`DeafLeader.ACustomerWhoseHostsCrashOneAfterTheOtherIsServedAgain`.
+**Test.** `tests/sim/deaf_leader_test.cc`: `AnAcknowledgedChangeTakesEffect`, `ACustomerWhoseHostsCrashOneAfterTheOtherIsServedAgain`,
+`OneFollowerIsEnoughThoughItIsNotTheOneThatRelayedAtFirst`, `IsReachedDirectlyAgainOnceTheLinksAreMended`.
 
-**Until it is fixed.** If all nodes are `silent` but running, restart the leader.
+**Cost.** As for N12.

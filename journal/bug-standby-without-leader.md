@@ -1,14 +1,15 @@
 # A standby that cannot reach the controllers blocks its customers' moves and new shadows
 
-Bug O2. Open.
+Bug O2. Fixed.
 
 **How it showed.** A host's drain ran for as long as the cut, with no reason given.
 
-**Cause.** The gate waits for that standby to be ready for a term that it is never sent, and the leader names it again each time.
+**Cause.** The gate waits for that standby to be ready for a term that it is never sent, and the leader named it again each time.
 
-**Tried.** No fix has been tried yet.
+**Fix.** No new term names a standby that other nodes hear, but no controller has for 3 s. If another I/O node will do, it is replaced at
+once. If none will, it stays for as long as its term does, in which it can still take over.
 
-**Test.** Expected to fail: `tests/sim/leaderless_member_test.cc`: `LeaderlessMember.AStandbyDoesNotKeepTheCustomerFromANewShadow`,
-`LeaderlessMember.AStandbyDoesNotHoldUpTheDrainOfAHost`; `tests/scenarios/test_known_bugs.py`: `standby-without-leader`.
+**Test.** `tests/sim/leaderless_member_test.cc`: `AStandbyDoesNotKeepTheCustomerFromANewShadow`, `AStandbyDoesNotHoldUpTheDrainOfAHost`;
+`tests/scenarios/test_steps.py`: `test_a_standby_that_reaches_no_controller_holds_up_no_drain`.
 
-**Until it is fixed.** Stop an I/O node that is `silent` but running.
+**Cost.** With no third I/O node, a customer that moves or gets a new shadow during such a cut has no standby until the cut ends.

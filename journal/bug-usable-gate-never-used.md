@@ -1,13 +1,14 @@
 # With a gate fenced, a usable I/O node is never used
 
-Bug O11. Open.
+Bug O11. Fixed.
 
 **How it showed.** The other I/O node was cut from the shadow only, and the customer was still down after five minutes.
 
-**Cause.** A repair wants a gate that reaches both hosts, and never gives one of them up.
+**Cause.** A repair wanted a gate that reaches both hosts, and never gave one of them up.
 
-**Tried.** No fix has been tried yet.
+**Fix.** If the gate has failed and no other reaches both hosts, one that reaches the owner will do, or else one that reaches a shadow with a copy.
+Until the old gate is proven gone, the status now asks for that fence.
 
-**Test.** Expected to fail: `tests/sim/unfit_standby_test.cc`: `UnfitStandby.ThatDoesNotReachTheShadowServesOnceTheGateIsFenced`.
+**Test.** `tests/sim/unfit_standby_test.cc`: `ThatDoesNotReachTheShadowServesOnceTheGateIsFenced`, `ThatDoesNotReachTheOwnerServesOnceTheGateIsFenced`.
 
-**Until it is fixed.** Restart the host that the I/O node cannot reach.
+**Cost.** None known.
