@@ -6,6 +6,7 @@
 #include "controller/planning/balance.h"
 #include "controller/planning/refills.h"
 #include "controller/planning/repair.h"
+#include "controller/planning/standby.h"
 
 namespace perch::controller {
 namespace {
@@ -14,12 +15,13 @@ namespace {
 constexpr Duration kCopyStalled = 15s;
 constexpr Duration kCopyLagging = 60s;
 constexpr Duration kShunFor = 10s;
+constexpr Duration kCutRemembered = 10min;  // nobody tests a link that no term uses
 
 // A node must have been up this long before anything moves to it merely to improve matters.
 constexpr Duration kSettled = 3s;
 
 BOOST_DEFINE_FIXED_ENUM_CLASS(Reason, uint8_t, none, requested, drain, unprotected, crowded, preferred, racks,
-                              idle_gate, refill, load, room, lost_path)
+                              idle_gate, refill, load, room, standby, lost_path)
 
 // As of the host's latest report, since it may have gone on while we did not hear.
 bool is_stalled(const Customer& customer, const Node* node, Time since) {
@@ -54,6 +56,7 @@ class Review {
 
   void run() {
     std::erase_if(customer_.shunned, [this](const auto& entry) { return entry.second <= now_; });
+    std::erase_if(customer_.cut_from_standby, [this](const auto& entry) { return entry.second <= now_; });
     customer_.failed_targets.forget_old(now_);
     for (const Process* seated : {&owner_, &gate_}) customer_.failed_targets.forget(seated->node);
     const std::string& requested = customer_.record.move_to;
@@ -98,6 +101,7 @@ class Review {
     const proto::ReplicaReport* report = customer_.owner_report();
     const bool pinched = report && (report->established() < report->sessions() || customer_.move(seat));
     if (pinched && owner_.node != preferred && !can_take_tables(owner_)) return Reason::crowded;
+    if (owner_.node != preferred && spoils_standby(Seat::owner)) return Reason::standby;
     if (is_asked_to_relieve(Seat::owner)) return Reason::load;
     return refill_target(Seat::owner) ? Reason::refill : Reason::none;
   }
@@ -169,8 +173,19 @@ class Review {
       }
       if (!has_room(*shadow_)) return Reason::crowded;
     }
+    if (spoils_standby(Seat::shadow)) return Reason::standby;
     if (refill_target(Seat::shadow)) return Reason::refill;
     return racks_could_improve(Seat::shadow) ? Reason::racks : Reason::none;
+  }
+
+  // The only I/O node that can be the standby has long been cut off from this host, and from it alone.
+  [[nodiscard]] bool spoils_standby(Seat seat) const {
+    const std::optional<Process>& standby = customer_.running()->standby;
+    if (!standby || !is_quiet_but_for(seat)) return false;
+    const Process& host = seat == Seat::owner ? owner_ : *shadow_;
+    const Process& other = seat == Seat::owner ? *shadow_ : owner_;
+    return std::min(fleet_.silence(*standby, host), fleet_.silence(host, *standby)) >= kSettled &&
+           !fleet_.cut(*standby, other) && !needs_new_standby(customer_, fleet_);
   }
 
   [[nodiscard]] bool has_room(const Process& host) const {
@@ -208,7 +223,10 @@ class Review {
     if (target == owner_ || target == gate_ || taken || must_leave(target, seat)) return false;
     Company after = present();
     after[seat] = &target;
-    if (reason == Reason::idle_gate || reason == Reason::load)
+    const bool is_improvement =
+        reason == Reason::racks || reason == Reason::load || reason == Reason::standby;
+    if (is_improvement && customer_.cut_from_standby.contains(target.node)) return false;
+    if (reason == Reason::idle_gate || reason == Reason::load || reason == Reason::standby)
       return rack_risk(after, fleet_) <= rack_risk(present(), fleet_);
     if (const std::string* name = named_target(reason)) return target.node == *name;
     if (reason == Reason::crowded && seat == Seat::owner) return can_take_tables(target);
@@ -237,6 +255,7 @@ class Review {
   void begin(Seat seat, Reason reason) {
     if (seat == Seat::shadow && awaits_blame(customer_, fleet_, customer_.promoted_at, now_)) return;
     if (reason != Reason::requested && errand(seat)) return begin_errand(seat, reason);
+    if (reason == Reason::standby) customer_.cut_from_standby[present()[seat]->node] = now_ + kCutRemembered;
     const auto target = target_for(seat, reason);
     if (fleet_.gathering(now_) && !(target && customer_.replica(*target))) return;
     if (!target) return on_no_target(seat, reason, target.error().message);
@@ -244,7 +263,7 @@ class Review {
     if (reason == Reason::unprotected && would_burst(*fleet_.running(*target), customer_))
       return on_no_target(seat, reason, "no host has room for its shadow");
     const bool optional = reason == Reason::racks || reason == Reason::crowded ||
-                          reason == Reason::idle_gate || reason == Reason::load;
+                          reason == Reason::idle_gate || reason == Reason::load || reason == Reason::standby;
     if (optional && (now_ - fleet_.running(*target)->up_since < kSettled || !serves(reason, seat, *target)))
       return;
     const Process* from = present()[seat];
@@ -281,8 +300,12 @@ class Review {
       const auto fit = check_named(customer_, *node, fleet_);
       return fit ? Result<Process>(node->process()) : fit.error();
     }
-    if (seat == Seat::owner && reason != Reason::load) return choose_or_swap(customer_, fleet_);
     Vacancy vacancy = vacancy_for(customer_, seat);
+    if (reason == Reason::standby) {
+      for (const auto& [name, until] : customer_.cut_from_standby) vacancy.excluded.push_back(name);
+    } else if (seat == Seat::owner && reason != Reason::load) {
+      return choose_or_swap(customer_, fleet_);
+    }
     if (seat == Seat::shadow && !shadow_ && customer_.standing_shadow()) {
       std::erase(vacancy.excluded, customer_.standing_shadow()->node);  // it may have restarted
     }

@@ -116,11 +116,12 @@ struct Customer {
   std::map<std::string, Incarnation> given_to;  // each host's latest process that we have sent it to
   std::map<Seat, Move> moves;
   std::map<Seat, Errand> errands;
-  std::map<std::string, Time> shunned;  // hosts to which a copy failed, and until when
-  std::string relieves;                 // a node that is too busy, and which it has been asked to leave
-  std::string held_back;                // why it may not have its first term yet; see catalog/vacated.h
-  std::string obstacle;                 // to whatever should happen next
-  std::vector<Process> waiting_for;     // one of them must speak, or be proven gone
+  std::map<std::string, Time> shunned;           // hosts to which a copy failed, and until when
+  std::map<std::string, Time> cut_from_standby;  // hosts that it had to leave for that, and until when
+  std::string relieves;              // a node that is too busy, and which it has been asked to leave
+  std::string held_back;             // why it may not have its first term yet; see catalog/vacated.h
+  std::string obstacle;              // to whatever should happen next
+  std::vector<Process> waiting_for;  // one of them must speak, or be proven gone
   FailedTargets failed_targets;
   std::vector<Charge> charges;
 
