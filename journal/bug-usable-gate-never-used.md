@@ -9,6 +9,6 @@ Bug O11. Fixed.
 **Fix.** If the gate has failed and no other reaches both hosts, one that reaches the owner will do, or else one that reaches a shadow with a copy.
 Until the old gate is proven gone, the status now asks for that fence.
 
-**Test.** `tests/sim/unfit_standby_test.cc`: `ThatDoesNotReachTheShadowServesOnceTheGateIsFenced`, `ThatDoesNotReachTheOwnerServesOnceTheGateIsFenced`.
+**Test.** `tests/sim/unfit_standby_test.cc`: `ThatDoesNotReachTheShadowServesOnceTheGateIsFenced`, `StandbyJustCutFrom.AHostServesOnceTheGateIsFenced`.
 
 **Cost.** None known.
