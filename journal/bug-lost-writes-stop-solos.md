@@ -16,4 +16,4 @@ customer has no strikes, as it is then sent nothing new. A solo that the custome
 `AreNotStoppedWhileTheyServeAfterASoleSurvivor`.
 
 **Cost.** No new solo is started until the era has gathered. During that time a host's key can register a solo that
-nobody ordered, which is [preferred if that customer later crashes a host](bug-unordered-solo-is-kept.md).
+nobody ordered, which is [forgotten afterwards](bug-unordered-solo-is-kept.md).

@@ -1,19 +1,18 @@
-# A solo that a host's key registers while an era gathers is kept, and can later be given its customer
+# A solo that a host's key registered while an era gathered was kept, and could later be given its customer
 
-Bug Y3. Open.
+Bug Y3. Fixed.
 
-**How it showed.** By reading [the fix of Y1](bug-lost-writes-stop-solos.md). The test shows that such a solo is still a node of the site a
-minute after a restore. By reading, it is then preferred at that customer's first strike, and is sent its config with the passwords; and a
-stolen host's key can open the window itself, by beginning its one era.
+**How it showed.** By reading [the fix of Y1](bug-lost-writes-stop-solos.md). Such a solo was still a node of the site a minute
+after a restore, and would have been preferred at that customer's first strike. That fix also had a race: if the era had gathered
+before a serving solo called again, the first orders left it out, and its host stopped it.
 
-**Cause.** While etcd may have lost the order for a solo, any solo of a customer without strikes may join. Its record stays, and nothing
-asks again whether it was ordered.
+**Cause.** While etcd may have lost the order for a solo, any solo of a customer without strikes may join. Nothing asked again
+whether it was ordered. And only solos that had joined were ordered.
 
-**Tried.** No fix has been tried yet. The fix of Y1 stays, as without it every loss of writes stops quarantined customers, while this needs
-a stolen key and then a real crash. Such solos should be forgotten when the era has gathered, unless a term names them. Also by reading, a race
-is left in that fix: the solos of a customer with strikes are refused until its term is known again, and the first orders after that can
-leave them out.
+**Fix.** Once the era has gathered, the leader forgets every solo that it does not order and that holds nothing. It orders every solo
+that a term names, known or not.
 
-**Test.** Expected to fail: `tests/controller/lost_solos_test.cc`, `OneThatNobodyOrderedIsForgottenOnceTheSiteIsRestored`.
+**Test.** `tests/controller/lost_solos_test.cc`: `OneThatNobodyOrderedIsForgottenOnceTheSiteIsRestored`,
+`AreNotStoppedIfTheEraHasGatheredBeforeTheyHaveCalled`
 
-**Until it is fixed.** After a new era, look in `perch nodes` for solos of customers that have no strike, and revoke their host's certificate.
+**Cost.** None known.

@@ -88,6 +88,11 @@ void Leader::greet(runtime::StreamId stream, const proto::Hello& hello) {
 void Leader::on_report(runtime::StreamId stream, const proto::Hello& hello, const proto::Report& report) {
   note_lateness();
   Node* node = cell.fleet.find(hello.process().node());
+  if (!node && hello.solo_for() != 0 && !report.complete()) {
+    cell.network.close(stream);  // it has been forgotten, and must start afresh if it is wanted again
+    callers_.erase(stream);
+    return;
+  }
   if (!node || node->stream != stream) node = report.complete() ? admit(stream, hello) : nullptr;
   if (!node) return;
   if (node->is_written_off &&

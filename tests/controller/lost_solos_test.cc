@@ -1,7 +1,6 @@
 // A quarantined customer runs in two solos, of which etcd loses all record. A host ends a solo as soon as a
 // leader's orders leave it out.
 
-#include "../known_bug.h"
 #include "controller/store/records.h"
 #include "ownership/solo.h"
 #include "test_site.h"
@@ -56,6 +55,10 @@ class LostSolos : public testing::Test, protected TestSite {
     solos_.emplace_back(ownership::solo_name(host, id), address, timeline, underlay, 0s, 0, boot).start();
   }
 
+  void pause_solos() {
+    for (sim::Machine& solo : solos_) solo.pause();
+  }
+
   Listing before_quarantine;
 
  private:
@@ -85,9 +88,16 @@ TEST_F(LostSolos, AreNotStoppedWhileTheyServeAfterASoleSurvivor) {
   EXPECT_EQ(stage.solos_stopped.size(), 0);
 }
 
+TEST_F(LostSolos, AreNotStoppedIfTheEraHasGatheredBeforeTheyHaveCalled) {
+  for (const std::string& name : names()) stage.deaf_to_assigns.insert(name);
+  pause_solos();
+  set_etcd_back_to(before_quarantine);
+  run_for(5s);
+  EXPECT_EQ(stage.solos_stopped.size(), 0);
+}
+
 // A solo that is known is preferred if its customer should ever crash a host.
 TEST_F(LostSolos, OneThatNobodyOrderedIsForgottenOnceTheSiteIsRestored) {
-  const KnownBug bug("Y3");
   provision("victim", 1);
   const CustomerId victim{customer("victim-0")["id"].get<uint32_t>()};
   const Json backup = get("/v1/backup");

@@ -67,7 +67,9 @@ void Quarantine::tick() {
     if (node.is_solo()) keep(node);
   }
   for (const auto& [id, customer] : cell_.customers) {
-    if (customer.strikes() > 0 && !customer.deleted) add_solos(customer);
+    if (customer.deleted) continue;
+    keep_unknown_solos(customer);
+    if (customer.strikes() > 0) add_solos(customer);
   }
   forget_ended_solos();
 }
@@ -75,7 +77,10 @@ void Quarantine::tick() {
 void Quarantine::forget_ended_solos() {
   std::vector<std::string> ended;
   for (const auto& [name, node] : cell_.fleet.nodes()) {
-    if (node.is_solo() && node.customers.empty() && cell_.fleet.gone(node.process())) ended.push_back(name);
+    if (!node.is_solo() || !node.customers.empty()) continue;
+    // One that outlives its order must not be there to be preferred, should its customer crash a host.
+    const bool is_unwanted = !may_have_lost_solos(cell_) && !is_wanted(name, node.record.solo_for);
+    if (is_unwanted || cell_.fleet.gone(node.process())) ended.push_back(name);
   }
   for (const std::string& name : ended) {
     cell_.ledger.erase(keys::node(name));
@@ -90,13 +95,23 @@ void Quarantine::keep(Node& solo) {
   drains_.mark(solo, host != nullptr ? host->mark() : DrainMark::keep_protection);
 
   const Customer* customer = cell_.find(solo.record.solo_for);
-  bool in_use = !solo.customers.empty() || !solo.strays.empty();
+  bool in_use = !solo.customers.empty() || solo.strays.contains(solo.record.solo_for);
   if (customer != nullptr && customer->record.term) {
     for_each_member(*customer->record.term,
                     [&](const Process& member) { in_use |= member == solo.process(); });
   }
   const bool useful = customer != nullptr && customer->strikes() > 0 && is_available(host, cell_.fleet);
   if (in_use || useful) (*wanted_)[host_name].insert(solo.record.solo_for);
+}
+
+// A term that came back from its gate may name a solo that etcd has lost, and that has yet to call again.
+void Quarantine::keep_unknown_solos(const Customer& customer) {
+  if (!customer.record.term) return;
+  for_each_member(*customer.record.term, [&](const Process& member) {
+    const std::string_view host = ownership::host_of(member.node);
+    if (host != member.node && !cell_.fleet.find(member.node) && !cell_.fleet.gone(member))
+      (*wanted_)[std::string(host)].insert(customer.id);
+  });
 }
 
 void Quarantine::add_solos(const Customer& customer) {
@@ -114,9 +129,13 @@ void Quarantine::add_solos(const Customer& customer) {
   for (const Node* host : hosts) (*wanted_)[host->name()].insert(customer.id);
 }
 
+bool Quarantine::is_wanted(const std::string& solo, CustomerId id) const {
+  const std::string host(ownership::host_of(solo));
+  return wanted_ && wanted_->contains(host) && wanted_->at(host).contains(id);
+}
+
 bool Quarantine::may_join(const Process& solo, CustomerId id) const {
-  const std::string host(ownership::host_of(solo.node));
-  if (wanted_ && wanted_->contains(host) && wanted_->at(host).contains(id)) return true;
+  if (is_wanted(solo.node, id)) return true;
   const Customer* customer = cell_.find(id);
   if (customer && customer->in_any_term(solo)) return true;
   // A customer without strikes is given to no solo.

@@ -37,7 +37,9 @@ class Quarantine {
  private:
   void keep(Node& solo);
   void forget_ended_solos();
+  void keep_unknown_solos(const Customer& customer);
   void add_solos(const Customer& customer);
+  [[nodiscard]] bool is_wanted(const std::string& solo, CustomerId id) const;
 
   Cell& cell_;
   Drains& drains_;
