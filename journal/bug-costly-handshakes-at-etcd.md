@@ -1,21 +1,21 @@
-# With no key, a few handshakes a second at etcd's ports can cost the site its leader
+# With no key, a few handshakes a second at etcd's ports could cost the site its leader
 
-Bug E1. Open.
+Bug E1. Fixed.
 
 **How it showed.** A stranger showed each member's peer port a chain whose issuer has an RSA key of 240,000 bits. With
-182 handshakes in 20 s, and all three controllers on four cores, the status at times named no leader. Ten times as many
-handshakes with an ordinary chain did nothing. Forwarding does not depend on it, and nothing is lost.
+182 handshakes in 20 s, and all three controllers on four cores, the status at times named no leader.
 
-**Cause.** etcd does its own TLS, so [our screening](bug-costly-certificate.md) never sees the chain. Debian's is built
-with Go 1.19.8, which checks a signature with a key of any size.
+**Cause.** etcd did its own TLS, so [our screening](bug-costly-certificate.md) never saw the chain. Debian's is built
+with Go 1.19.8, which checks a signature with a key of any size, and has no flag that bounds one. A filter by address would
+refuse members, since etcd does not bind its own connections.
 
-**Tried.** Nothing has been built. etcd has no flag that bounds a key, and a filter by address would refuse members,
-since etcd does not bind its own connections. What is left is for `perchd` to end TLS in front of its member.
+**Fix.** The member listens only on Unix sockets in a private folder. `daemon/etcd/tls_proxy.cc` takes its two ports, screens and
+rations handshakes as the API does, and relays controllers' connections. It is a process of its own, so a controller that stalls
+does not stall its member. The screening now reads TLS 1.2 too, as etcd 3.4 speaks no other. The member still checks the
+certificates of those that it dials, so whoever can answer at another controller's address can still keep it busy; but such a
+party can cut the members off anyway.
 
-**Test.** Expected to fail: `tests/daemon/test_costly_etcd_handshake.py`:
-`test_a_strangers_handshakes_with_etcd_cost_the_site_no_leader[30000]`.
+**Test.** `tests/daemon/test_costly_etcd_handshake.py`
 
-**Cost.** None known.
-
-**Until it is fixed.** Let only the controllers reach `etcd_client_port` and `etcd_peer_port` (7479 and 7478), by a
-firewall.
+**Cost.** One more process for each controller, and one more local hop for each request to etcd and each message between members.
+`data_dir` has a folder `sockets`, which a copy can leave out. A member that is started by hand needs its own `--listen` flags.

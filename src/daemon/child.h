@@ -19,6 +19,7 @@ struct Command {
   std::optional<std::vector<std::string>> environment;  // ours if not given
   int output = -1;                                      // its stdout; ours if not given
   bool own_group = false;                               // so that what it starts is killed with it
+  std::filesystem::path folder;                         // that it runs in; ours if not given
 };
 
 // A process that is killed when this is destroyed, and when the thread that started it ends in any way.

@@ -2,6 +2,7 @@
 #include <spdlog/spdlog.h>
 
 #include "daemon/etcd/external.h"
+#include "daemon/etcd/tls_proxy.h"
 #include "daemon/roles.h"
 #include "manual/manual.h"
 #include "ownership/solo.h"
@@ -58,6 +59,11 @@ int run(Role role, const std::string& file, bool only_check, Solo solo) {
 }  // namespace perch::daemon
 
 int main(int argc, char** argv) {
+  const std::span arguments(argv, static_cast<size_t>(argc));
+  if (argc > 1 && arguments[1] == perch::daemon::etcd::kProxyCommand) {
+    fmt::print(stderr, "perchd: {}\n", perch::daemon::etcd::run_proxy(arguments.subspan(2)).message);
+    return perch::daemon::kFailed;
+  }
   using perch::daemon::Role;
   const std::map<std::string, Role> roles{
       {"host", Role::host}, {"io", Role::io}, {"controller", Role::controller}};

@@ -49,15 +49,6 @@ Result<Acquaintance> Credentials::recognize(X509& certificate) const {
   return Acquaintance{.identity = *identity, .standing = revocations_->standing_of(certificate)};
 }
 
-std::string Credentials::empty_list_pem() const {
-  const RevocationList list(X509_CRL_new());
-  X509_CRL_set_version(list.get(), X509_CRL_VERSION_2);
-  X509_CRL_set_issuer_name(list.get(), X509_get_subject_name(certificate_.get()));
-  X509_CRL_set1_lastUpdate(list.get(), X509_get0_notBefore(certificate_.get()));
-  PERCH_CHECK(X509_CRL_sign(list.get(), key_.get(), EVP_sha256()) > 0);
-  return to_pem(*list);
-}
-
 std::chrono::sys_seconds Credentials::expiry() const {
   tm end{};
   ASN1_TIME_to_tm(X509_get0_notAfter(certificate_.get()), &end);

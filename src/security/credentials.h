@@ -25,9 +25,6 @@ class Credentials final : public Introducer {
   [[nodiscard]] const Revocations& revocations() const { return *revocations_; }
   [[nodiscard]] bool is_revoked() const { return revocations_->standing_of(*certificate_).revoked(); }
 
-  // A list with no entries, for a program that wants one and does not ask who has signed it.
-  [[nodiscard]] std::string empty_list_pem() const;
-
   // Whose it is and whether it is revoked, without a secret. Fails unless the authority has signed it.
   [[nodiscard]] Result<Acquaintance> recognize(X509& certificate) const;
 

@@ -35,27 +35,28 @@ Bytes take_with_24_bit_length(Reader& in) {
   return in.take(high << 16 | in.u16());
 }
 
-// RFC 8446, section 4.4.2.
-bool has_cheap_chain(Bytes body) {
+// RFC 8446, section 4.4.2. TLS 1.2 has neither the context nor the extensions.
+bool has_cheap_chain(Bytes body, bool is_tls_1_3) {
   Reader message(body);
-  message.skip(message.u8());
+  if (is_tls_1_3) message.skip(message.u8());
   Reader chain(take_with_24_bit_length(message));
   for (int count = 1; !chain.empty(); ++count) {
     if (count > kMaxChain || !is_cheap_to_decode(take_with_24_bit_length(chain))) return false;
-    chain.skip(chain.u16());
+    if (is_tls_1_3) chain.skip(chain.u16());
   }
   return message.ok() && chain.ok();
 }
 
 // OpenSSL has no hook that can refuse a message before it is decoded. This one is shown the buffer that will
 // be, so it overwrites the message with lengths that cannot be right.
-void screen(int is_sent, int /*version*/, int content_type, const void* data, size_t size,
-            SSL* /*connection*/, void* /*argument*/) {
+void screen(int is_sent, int /*version*/, int content_type, const void* data, size_t size, SSL* connection,
+            void* /*argument*/) {
   if (is_sent != 0 || content_type != SSL3_RT_HANDSHAKE || size < SSL3_HM_HEADER_LENGTH) return;
   // NOLINTNEXTLINE(cppcoreguidelines-pro-type-const-cast)
   const MutableBytes message(static_cast<uint8_t*>(const_cast<void*>(data)), size);
   const MutableBytes body = message.subspan(SSL3_HM_HEADER_LENGTH);
-  if (size > kMaxMessageBytes || (message[0] == SSL3_MT_CERTIFICATE && !has_cheap_chain(body)))
+  const bool is_tls_1_3 = SSL_version(connection) == TLS1_3_VERSION;
+  if (size > kMaxMessageBytes || (message[0] == SSL3_MT_CERTIFICATE && !has_cheap_chain(body, is_tls_1_3)))
     std::ranges::fill(body, 0xff);
 }
 

@@ -13,7 +13,7 @@ namespace perch::security {
 // that Authority issues.
 bool is_cheap_to_decode(Bytes certificate);
 
-// Makes a TLS 1.3 handshake fail, before OpenSSL decodes it, at a message that is large, or that has any
+// Makes a TLS handshake fail, before OpenSSL decodes it, at a message that is large, or that has any
 // other certificate or more than two.
 void screen_handshakes(SSL_CTX& context);
 

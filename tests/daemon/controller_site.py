@@ -62,7 +62,7 @@ class Controller(Node):
     def copy_disk(self):
         os.killpg(self.process.pid, signal.SIGSTOP)
         # A rename that is under way outlasts the signal.
-        shutil.copytree(self.data, self.data.with_suffix(".old"), ignore=shutil.ignore_patterns("*.new"))
+        shutil.copytree(self.data, self.data.with_suffix(".old"), ignore=shutil.ignore_patterns("*.new", "sockets"))
         os.killpg(self.process.pid, signal.SIGCONT)
 
     def swap_disk(self, disk):
@@ -85,8 +85,19 @@ class Controller(Node):
             return {"state": "down", "reason": ""}
 
     def etcd_pid(self):
+        return self.child_pid("etcd")
+
+    def etcd_command(self):
+        """Runs its member by hand, with no proxy."""
+        return [*Path(f"/proc/{self.etcd_pid()}/cmdline").read_text().split("\0")[:-1],
+                f"--listen-peer-urls=https://{self.address}:7478", f"--listen-client-urls=https://{self.address}:7479",
+                f"--cert-file={self.keys}/node.pem", f"--key-file={self.keys}/node.pem", f"--trusted-ca-file={self.keys}/ca.pem",
+                "--experimental-peer-skip-client-san-verification"]
+
+    def child_pid(self, name):
         tasks = Path(f"/proc/{self.process.pid}/task")
-        return int("".join(file.read_text() for file in tasks.glob("*/children") if file.exists()))
+        children = "".join(file.read_text() for file in tasks.glob("*/children") if file.exists()).split()
+        return int("".join(pid for pid in children if Path(f"/proc/{pid}/comm").read_text() == name + "\n"))
 
     def etcdctl(self, *arguments):
         command = ["etcdctl", f"--endpoints=https://{self.address}:7479", f"--cacert={self.keys}/ca.pem",

@@ -42,8 +42,15 @@ class Etcd : public testing::Test {
       EXPECT_TRUE(
           replace_file(config.key_file, authority.issue({config.name, Role::controller, config.address})));
       EXPECT_TRUE(replace_file(config.ca_file, authority.certificate_pem()));
-      EXPECT_TRUE(replace_file(revocations_file(config), credentials->empty_list_pem()));
-      members.push_back(*Child::start(etcd_command(config, *runtime::find_program("etcd"), {cluster})));
+      // With no proxy, since only perchd can be that.
+      create_directories(sockets_folder(config));
+      members.push_back(*Child::start(etcd_command(
+          config, *runtime::find_program("etcd"),
+          {cluster, "--listen-peer-urls=" + peer_url(config, config.address),
+           fmt::format("--listen-client-urls=https://{}:{}", config.address, config.etcd_client_port),
+           "--cert-file=" + config.key_file.string(), "--key-file=" + config.key_file.string(),
+           "--trusted-ca-file=" + config.ca_file.string(),
+           "--experimental-peer-skip-client-san-verification"})));
       endpoints.push_back({config.address, config.etcd_client_port});
       cluster_.endpoints.push_back(to_string(endpoints.back()));
     }

@@ -1,14 +1,16 @@
 """A stranger with no key shows etcd's ports a chain whose issuers have huge RSA keys."""
 
-import datetime
+import os
 import random
+import signal
 import socket
 import ssl
 import threading
 import time
+from contextlib import ExitStack
 
 import pytest
-from controller_site import SITE, site  # noqa: F401
+from controller_site import SITE, eventually, site  # noqa: F401
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
@@ -42,13 +44,14 @@ def costly_chain(size):
 
 
 @pytest.mark.alone
-@pytest.mark.parametrize("size", [256, pytest.param(30000, marks=pytest.mark.xfail(reason="E1", strict=False))])  # the first is the control
-def test_a_strangers_handshakes_with_etcd_cost_the_site_no_leader(site, size):
+@pytest.mark.parametrize("size, version", [(256, "TLSv1_3"), (30000, "TLSv1_3"), (30000, "TLSv1_2")])  # the first is the control
+def test_a_strangers_handshakes_with_etcd_cost_the_site_no_leader(site, size, version):
     site.await_leader()
     site.perch("apply", "-f", "-", text=SITE)
     (site.folder / "chain.pem").write_text(costly_chain(size))
     tls = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     tls.check_hostname, tls.verify_mode = False, ssl.CERT_NONE
+    tls.maximum_version = ssl.TLSVersion[version]
     tls.set_ciphers("DEFAULT:@SECLEVEL=0")
     tls.load_cert_chain(site.folder / "chain.pem")
     stop, made = threading.Event(), []
@@ -76,3 +79,19 @@ def test_a_strangers_handshakes_with_etcd_cost_the_site_no_leader(site, size):
         for thread in threads:
             thread.join()
     assert set(seen) == {before}, (len(made), seen)
+
+
+def test_a_member_whose_proxy_is_killed_resumes_on_its_disk(site):
+    before, proxy = site[1].member_id(), site[1].child_pid("etcd-proxy")
+    os.kill(proxy, signal.SIGKILL)
+    eventually(lambda: not os.path.exists(f"/proc/{proxy}"))
+    site.await_whole()
+    assert site[1].member_id() == before
+
+
+def test_handshakes_that_are_never_finished_keep_no_controller_out(site):
+    site.await_whole()
+    with ExitStack() as held:
+        for _ in range(600):
+            held.enter_context(socket.create_connection((site[0].address, 7479))).send(b"\x16")
+        assert site[0].etcdctl("endpoint", "status")

@@ -67,7 +67,7 @@ def test_an_interrupted_run_fails_and_cleans_up(tmp_path):
 def test_a_lab_that_is_killed_leaves_nothing(tmp_path):
     with begin(tmp_path, "run") as lab:
         lab.wait_for("converged")
-        assert len(lab.daemons()) == 6  # with etcd
+        assert len(lab.daemons()) == 7  # with etcd and its proxy
         lab.process.kill()
         lab.finish()
         deadline = time.monotonic() + 30

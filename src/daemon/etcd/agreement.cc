@@ -2,7 +2,7 @@
 
 #include <csignal>
 
-#include "daemon/etcd/command.h"
+#include "daemon/etcd/server.h"
 #include "daemon/pause.h"
 
 namespace perch::daemon::etcd {
@@ -42,17 +42,17 @@ Result<bool> compare_at(int64_t revision, Client& learner, Client& voter) {
 
 Result<> snapshot_survivor(const NodeConfig& config, const std::filesystem::path& program, const Disk& disk,
                            const std::stop_token& stop) {
-  const auto etcd =
-      Child::start(etcd_command(config, program, {"--force-new-cluster", "--snapshot-count=1"}));
-  if (!etcd) return etcd.error();
+  const auto server = Server::start(config, program, {"--force-new-cluster", "--snapshot-count=1"});
+  if (!server) return server.error();
   Client member(config.address, config);
   // etcd skips, and leaves unanswered, entries at indexes that its database has applied before.
   while (!member.commit_nothing() || !disk.has_snapshot()) {
-    if (const auto status = (*etcd)->wait()) return fail("etcd ended with status {}", *status);
+    if (const auto status = server->etcd->wait()) return fail("etcd ended with status {}", *status);
+    if (server->has_lost_proxy()) return fail("the proxy in front of etcd has ended");
     if (!pause(stop, kPollInterval)) return fail("perchd is stopping");
   }
-  (*etcd)->signal(SIGTERM);
-  if (!(*etcd)->wait(kExitPatience)) return fail("etcd did not finish its snapshot");
+  server->etcd->signal(SIGTERM);
+  if (!server->etcd->wait(kExitPatience)) return fail("etcd did not finish its snapshot");
   return Ok{};
 }
 

@@ -9,20 +9,12 @@ namespace {
 constexpr int kHeartbeatMillis = 50;
 constexpr int kElectionMillis = 500;
 
-// Only a controller's certificate gets in, as a client or as a member.
+// These are for the connections that the member makes. Those that it takes come through the proxy.
 void add_tls_flags(const NodeConfig& config, std::vector<std::string>& flags) {
-  for (const std::string side : {"--", "--peer-"}) {
-    flags.insert(
-        flags.end(),
-        {side + "cert-file=" + config.key_file.string(), side + "key-file=" + config.key_file.string(),
-         side + "trusted-ca-file=" + config.ca_file.string(), side + "client-cert-auth"});
-  }
-  flags.push_back(fmt::format("--client-cert-allowed-hostname={}", security::kControllerHostname));
-  flags.push_back(fmt::format("--peer-cert-allowed-hostname={}", security::kControllerHostname));
-  // etcd does not bind its own connections, so on a machine with several addresses they may come from any.
-  flags.emplace_back("--experimental-peer-skip-client-san-verification");
-  flags.push_back("--client-crl-file=" + revocations_file(config).string());
-  flags.push_back("--peer-crl-file=" + revocations_file(config).string());
+  const std::string key = absolute(config.key_file);
+  flags.insert(flags.end(), {"--peer-cert-file=" + key, "--peer-key-file=" + key,
+                             "--peer-trusted-ca-file=" + absolute(config.ca_file).string(),
+                             fmt::format("--peer-cert-allowed-hostname={}", security::kControllerHostname)});
 }
 
 }  // namespace
@@ -35,16 +27,21 @@ std::filesystem::path etcd_folder(const NodeConfig& config) { return config.data
 
 std::filesystem::path revocations_file(const NodeConfig& config) { return config.data_dir / "revoked.pem"; }
 
-Command etcd_command(const NodeConfig& config, std::filesystem::path program,
+std::filesystem::path sockets_folder(const NodeConfig& config) { return config.data_dir / "sockets"; }
+
+Command etcd_command(const NodeConfig& config, const std::filesystem::path& program,
                      std::vector<std::string> start) {
   const std::string client_url =
       fmt::format("{}{}:{}", url_scheme(config), config.address, config.etcd_client_port);
+  const auto listen_at = [&](const std::string& url, std::string_view socket) {
+    return config.insecure ? url : fmt::format("unix://{}", socket);
+  };
   std::vector<std::string> flags{
       "--name=" + config.name,
-      "--data-dir=" + etcd_folder(config).string(),
-      "--listen-peer-urls=" + peer_url(config, config.address),
+      "--data-dir=" + absolute(etcd_folder(config)).string(),
+      "--listen-peer-urls=" + listen_at(peer_url(config, config.address), kPeerSocket),
       "--initial-advertise-peer-urls=" + peer_url(config, config.address),
-      "--listen-client-urls=" + client_url,
+      "--listen-client-urls=" + listen_at(client_url, kClientSocket),
       "--advertise-client-urls=" + client_url,
       "--enable-grpc-gateway=false",
       "--pre-vote",
@@ -65,7 +62,10 @@ Command etcd_command(const NodeConfig& config, std::filesystem::path program,
   if (!config.insecure) add_tls_flags(config, flags);
   flags.insert(flags.end(), start.begin(), start.end());
   // None of our environment: an ETCD_ variable or a proxy there would change what it does.
-  return {std::move(program), std::move(flags), std::vector<std::string>{"GOMAXPROCS=2"}};
+  return {.program = absolute(program),
+          .arguments = std::move(flags),
+          .environment = std::vector<std::string>{"GOMAXPROCS=2"},
+          .folder = config.insecure ? "" : sockets_folder(config)};
 }
 
 }  // namespace perch::daemon::etcd

@@ -21,9 +21,15 @@ inline std::string_view url_scheme(const NodeConfig& config) {
 std::string peer_url(const NodeConfig& config, Ipv4Address controller);
 
 std::filesystem::path etcd_folder(const NodeConfig& config);
-std::filesystem::path revocations_file(const NodeConfig& config);  // etcd's copy of the list
+std::filesystem::path revocations_file(const NodeConfig& config);  // the proxy's copy of the list
+
+// Where a member with TLS listens, behind tls_proxy.h. etcd wants each name to look like a host and a port.
+std::filesystem::path sockets_folder(const NodeConfig& config);
+inline constexpr std::string_view kPeerSocket = "peer:0";
+inline constexpr std::string_view kClientSocket = "client:0";
 
 // Runs this controller's member. `start` are the flags that say how it comes by its cluster.
-Command etcd_command(const NodeConfig& config, std::filesystem::path program, std::vector<std::string> start);
+Command etcd_command(const NodeConfig& config, const std::filesystem::path& program,
+                     std::vector<std::string> start);
 
 }  // namespace perch::daemon::etcd

@@ -9,7 +9,6 @@
 #include "daemon/etcd/command.h"
 #include "daemon/pause.h"
 #include "runtime/system.h"
-#include "runtime/tcp_socket.h"
 
 namespace perch::daemon::etcd {
 namespace {
@@ -83,16 +82,16 @@ void Supervisor::run() {
     // A voter that is only to lose its connections needs no witnesses for its disk.
     const auto flags = std::exchange(must_reconnect_, false) ? Flags{"--initial-cluster-state=existing"}
                                                              : try_to_start(monotonic_now() - since);
-    const auto etcd = flags ? Child::start(etcd_command(config_, program_, *flags)) : flags.error();
-    if (!etcd) {
-      publish(State::waiting, etcd.error().message);
+    const auto server = flags ? Server::start(config_, program_, *flags) : flags.error();
+    if (!server) {
+      publish(State::waiting, server.error().message);
       pause(stop_, kEagerInterval);
       continue;
     }
     publish(State::starting);
-    std::string why = watch(**etcd);
-    (*etcd)->signal(SIGTERM);  // as the leader it hands over first
-    (*etcd)->wait(kExitPatience);
+    std::string why = watch(*server);
+    server->etcd->signal(SIGTERM);  // as the leader it hands over first
+    server->etcd->wait(kExitPatience);
     publish(State::waiting, std::move(why));
     if (!must_reconnect_) pause(stop_, kRestartPause);
     since = monotonic_now();
@@ -131,9 +130,7 @@ Result<Supervisor::Flags> Supervisor::try_to_start(Duration waited) {
   if (!members) return members.error();
   if (disk_.has_log() && !record_.outdated && !has_failed_on_disk_ && find_own(*members) != nullptr) {
     // A killed etcd keeps its ports for a while, and a failure to bind them would be put down to the disk.
-    for (const uint16_t port : {config_.etcd_peer_port, config_.etcd_client_port}) {
-      if (const auto free = runtime::listen_tcp({config_.address, port}); !free) return free.error();
-    }
+    if (const auto free = check_ports_are_free(config_); !free) return free.error();
     spdlog::info("event=etcd_start how=resume progress={}", record_.progress);
     return Flags{"--initial-cluster-state=existing"};
   }
@@ -203,13 +200,14 @@ Result<Supervisor::Flags> Supervisor::rejoin(Client& quorum, const std::vector<M
 }
 
 // Returns why the member should stop.
-std::string Supervisor::watch(const Child& etcd) {
+std::string Supervisor::watch(const Server& server) {
   Client member(config_.address, config_);
   has_failed_on_disk_ = false;
   has_same_data_ = false;
   const size_t revoked_at_start = revoked_;
   while (pause(stop_, state_ == State::voting && has_enough_voters_ ? kRecordInterval : kEagerInterval)) {
-    if (const auto status = etcd.wait()) {
+    if (server.has_lost_proxy()) return "the proxy in front of etcd has ended";
+    if (const auto status = server.etcd->wait()) {
       has_failed_on_disk_ = state_ != State::voting && *status < kKilledBySignal;
       return fmt::format("etcd ended with status {}", *status);
     }

@@ -8,10 +8,10 @@
 #include <mutex>
 #include <thread>
 
-#include "daemon/child.h"
 #include "daemon/etcd/disk.h"
 #include "daemon/etcd/membership.h"
 #include "daemon/etcd/others.h"
+#include "daemon/etcd/server.h"
 #include "daemon/etcd/space.h"
 #include "daemon/etcd/trust.h"
 
@@ -39,7 +39,7 @@ class Supervisor {
   Result<Flags> start_alone(const std::vector<Standing>& others, Duration waited);
   Result<Flags> rejoin(Client& quorum, const std::vector<Member>& members);
 
-  std::string watch(const Child& etcd);
+  std::string watch(const Server& server);
   Result<> become_voter(Client& member, const std::vector<Standing>& others);
   Result<> ask_for_promotion(Client& learner, Client& quorum);
   Result<std::vector<Member>> read_members(Client& member);

@@ -44,14 +44,12 @@ bool Trust::admits(Ipv4Address address) const {
   });
 }
 
-// etcd reads the list for each connection, and refuses them all while it is missing or damaged. So it gets a
-// copy that is known to be good.
+// The proxy reads the list for each connection, and gets a copy that is known to be good.
 Result<> Trust::save_list() {
   if (!config_.credentials) return Ok{};
   const std::string list = config_.credentials->revocations().latest_pem();
-  if (list == saved_list_) return Ok{};
-  auto saved =
-      replace_file(revocations_file(config_), list.empty() ? config_.credentials->empty_list_pem() : list);
+  if (list.empty() || list == saved_list_) return Ok{};
+  auto saved = replace_file(revocations_file(config_), list);
   if (saved) saved_list_ = list;
   return saved;
 }

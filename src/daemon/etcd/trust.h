@@ -2,9 +2,10 @@
 
 // Which machines may be members of etcd, once a controller's certificate has been revoked.
 //
-// etcd looks at the revocation list only when it accepts a connection. It keeps those that it has, and dials
-// any member, whatever that one's certificate. The list has only serial numbers, so the controllers pass
-// their certificates around in their Records. Each is signed, so it does not matter who tells of it.
+// etcd's proxy looks at the revocation list only when it accepts a connection. Those that exist stay, and
+// etcd dials any member, whatever that one's certificate. The list has only serial numbers, so the
+// controllers pass their certificates around in their Records. Each is signed, so it does not matter who
+// tells of it.
 
 #include <mutex>
 #include <set>
@@ -27,7 +28,7 @@ class Trust {
   // Whether the address has a certificate that is not revoked, or nobody's is. From any thread.
   [[nodiscard]] bool admits(Ipv4Address address) const;
 
-  // Brings etcd's copy of the list up to date.
+  // Brings the proxy's copy of the list up to date.
   Result<> save_list();
 
  private:

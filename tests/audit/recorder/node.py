@@ -79,7 +79,7 @@ class Node:
         shutil.rmtree(self.old_disk, ignore_errors=True)
         self.signal(signal.SIGSTOP)
         # A rename that is under way outlasts the signal.
-        shutil.copytree(self.disk, self.old_disk, ignore=shutil.ignore_patterns("*.new"))
+        shutil.copytree(self.disk, self.old_disk, ignore=shutil.ignore_patterns("*.new", "sockets"))
         self.signal(signal.SIGCONT)
         run("sync", "--file-system", self.old_disk)
 
