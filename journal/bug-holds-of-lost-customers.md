@@ -1,20 +1,18 @@
-# The label and route targets of a customer that only etcd's lost writes knew are not held
+# The label and route targets of a customer that only etcd's lost writes knew were not held
 
-Bug H2. Open.
+Bug H2. Fixed.
 
 **How it showed.** With scripted nodes. A customer was created after the backup, and deleted. After the restore, another
-name was given its address and label, and another its route target, while routes to it could still have been alive. The
-same holds for such a customer that the restore itself deletes. No packets were sent.
+name was given its address and label, and another its route target, while routes to it could still have been alive. So it
+was for such a customer that the restore itself deletes, and for a target that only the lost writes gave to a customer.
 
 **Cause.** Neither the backup nor the old disk says what that customer had.
 
-**Tried.** [The backup's own holds](bug-restore-forgets-holds.md) are kept. To hold every hand-written label and target
-for 300 s in a new era would be safe, but would keep the lost customers themselves from being applied again, which is
-the next step of any recovery; it was not built. Gates could remember what they have let go, and report it.
+**Fix.** Each I/O node remembers its customers' labels and targets until 300 s after it has let them go (`io/claim_log.cc`), and
+tells a new leader. While an era gathers, the leader holds whichever the stored config does not give to that customer. The same name
+may take them again at once. If those I/O nodes have restarted too, [nobody knows](bug-holds-lost-with-io-nodes.md).
 
-**Test.** `tests/controller/shared_targets_test.cc`: `CoverACustomerThatOnlyTheLostWritesKnew`, expected to fail
+**Test.** `tests/controller/shared_targets_test.cc`: `HoldsAfterARestore.*`
 
-**Cost.** None known.
-
-**Until it is fixed.** For 5 minutes after a restore or a sole survivor, give no customer a hand-written label or route
-target that another customer had before the loss.
+**Cost.** An I/O node's first report to a leader is about 60 bytes longer for each customer. While an era gathers, no stored customer
+can be given another route target. Afterwards one that was given up in the 300 s before the loss is held for 120 s again.

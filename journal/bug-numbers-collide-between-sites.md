@@ -1,19 +1,25 @@
-# Two sites can still be given one number, or two customers one hand-written RD or route target
+# Customers of two sites can be given one hand-written RD or route target
 
 Bug M5. Open.
 
-**How it showed.** Through the API, a rollback, a fleet file that lacks a site, or two people at once.
+**How it showed.** Through the API, a rollback, a fleet file that lacks a site, or two people at once. Two sites that were given
+one number also handed out the same route targets, RDs and MACs.
 
 **Cause.** Only `perch` compares sites. No controller knows of another site.
 
-**Tried.** Sites that leave out their number [no longer collide](bug-unnumbered-sites.md). For numbers that are written
-out, nothing was built: a sandbox cannot tell a colliding route target from a VPN that spans sites, so the controllers
-would have to ask each other.
+**Tried.** What controllers hand out is now made of both the site's number and its pool, so one number for two sites no longer joins
+their customers. An RD has room for only the last 23 bits of the address.
 
-**Test.** `tests/controller/unnumbered_sites_test.cc`: `SitesWithOneNumber.DoNotHandOutTheSameRouteTarget`, expected to
-fail
+For values that are written by hand no site can do better alone. An operator who gives `florist` in Frankfurt the target of `bank` in
+Amsterdam by mistake, and one who means them to share a VPN, send Frankfurt the same requests, and the reflectors send it the same
+routes. Frankfurt must accept the second, as it must a target shared with a router that is not Perch, so it accepts the first. To
+tell them apart, sites would have to know and ask each other, and the brief has no site depend on another. So this is given up.
 
-**Cost.** None known.
+**Test.** `tests/controller/unnumbered_sites_test.cc`: `SitesWithOneNumber`, `SitesWithOnePool` and `ASmallPool` pass.
+`TwoSites.DoNotGiveStrangersOneHandWrittenRouteTarget` is expected to fail.
+
+**Cost.** All new customers get route targets of the form ADDRESS:NUMBER. These come round again after 256 ids for each address
+of the pool, and those in use are then passed over.
 
 **Until it is fixed.** List every site in the fleet file, and run `perch check` after each change that did not go
 through `perch apply`.

@@ -2,6 +2,8 @@
 
 // Config as text. docs/config.md is the reference.
 
+#include <chrono>
+
 #include <nlohmann/json_fwd.hpp>
 
 #include "base/result.h"
@@ -19,6 +21,12 @@ struct IoNode {
 
   bool operator==(const IoNode&) const = default;
 };
+
+// The longest that a peer keeps a route which no sandbox sends any more (docs/guarantees.md).
+inline constexpr std::chrono::seconds kStaleRouteLifetime{120};
+
+// A router that has the route from a reflector may keep it as long again, if that reflector is lost.
+inline constexpr std::chrono::seconds kLongestHold = 2 * kStaleRouteLifetime + std::chrono::seconds{60};
 
 // What a customer had given up so lately that routes to it may have been left; see
 // controller/catalog/vacated.h.

@@ -1,6 +1,6 @@
 #pragma once
 
-// The route distinguishers and route targets that controllers hand out. Each holds its site's number, so
+// The route distinguishers that the controllers of a numbered site hand out. Each holds that number, so
 // sites need not ask each other. The top bit keeps them clear of those that operators choose by hand.
 
 #include "config/site.h"
@@ -10,7 +10,7 @@ namespace perch::config {
 inline constexpr int kSerialBits = 23;
 inline constexpr uint32_t kMaxSerial = (1 << kSerialBits) - 1;
 
-// The six bytes that an RD of type 0 and a route target have in common.
+// An RD of type 0.
 constexpr uint64_t as_and_number(Asn asn, uint8_t site_number, uint32_t serial) {
   return uint64_t{in_two_bytes(asn)} << 32 | 1u << 31 | uint32_t{site_number} << kSerialBits |
          (serial & kMaxSerial);

@@ -73,6 +73,7 @@ void ScriptedNode::assign(const proto::Assign& order) {
   if (!config && !held_.contains(id)) return void(dropped_.insert(id));
   Holding& holding = held_[id];
   if (config) holding.config = *config;
+  if (config && is_gate_) claims_.note(machine_.now(), *config);
   const Term term = ownership::from_proto(order.term());
   EXPECT_GE(term.members.epoch, holding.term.members.epoch);
   if (term.members.epoch > holding.term.members.epoch && order.has_outage_ms())
@@ -90,6 +91,7 @@ void ScriptedNode::release(const proto::Release& order) {
         << self_.node << " is still needed";
   }
   held_.erase(id);
+  claims_.let_go(machine_.now(), id);
   dropped_.insert(id);
 }
 
@@ -279,6 +281,8 @@ void ScriptedNode::report(bool complete) {
   if (all) figures_at_ = now + 1s;
   proto::Report report;
   report.set_complete(complete);
+  if (all) claims_.forget_expired(now);
+  if (complete) claims_.report(report);
   report.set_leaving(departure_.has_value());
   report.set_copies_diverged(diverged_.size());
   if (!diverged_.empty()) report.set_last_diverged(raw(diverged_.back()));

@@ -6,6 +6,7 @@
 
 #include "../sim/machine.h"
 #include "config/site.h"
+#include "io/claim_log.h"
 #include "node/controller_link.h"
 #include "node/departure.h"
 
@@ -106,6 +107,7 @@ class ScriptedNode final : public runtime::Node {
   std::optional<node::Departure> departure_;
   std::map<CustomerId, Holding> held_;
   std::set<CustomerId> dropped_;
+  io::ClaimLog claims_;
   std::vector<CustomerId> diverged_;
   std::vector<proto::FromNode> held_answers_;
   std::map<Incarnation, Process> watched_;

@@ -174,10 +174,14 @@ class HoldsAfterARestore : public SharedTargets {
  protected:
   HoldsAfterARestore() { store({outsider("florist")}); }
 
-  void add_and_delete_bank() {
+  void add_bank() {
     store({member("bank")});
     const Json identity = get("/v1/customers/bank")["config"]["identity"];
     heir_["identity"] = {{"address", identity["address"]}, {"label", identity["label"]}};
+  }
+
+  void add_and_delete_bank() {
+    add_bank();
     remove("bank");
   }
 
@@ -202,10 +206,54 @@ TEST_F(HoldsAfterARestore, CoverACustomerThatWasDeletedBeforeTheBackup) {
 }
 
 TEST_F(HoldsAfterARestore, CoverACustomerThatOnlyTheLostWritesKnew) {
-  const KnownBug bug("H2");
   const Json backup = get("/v1/backup");
   add_and_delete_bank();
   expect_holds_after_restoring(backup);
+}
+
+TEST_F(HoldsAfterARestore, CoverALostCustomerThatWasStillRunning) {
+  const Json backup = get("/v1/backup");
+  add_bank();
+  expect_holds_after_restoring(backup);
+}
+
+TEST_F(HoldsAfterARestore, CoverALostCustomerWhoseIoNodesHaveRestartedSince) {
+  const KnownBug bug("H3");
+  const Json backup = get("/v1/backup");
+  add_and_delete_bank();
+  for (const std::string& name : names("io")) {
+    power_off(name);
+    start(name);
+  }
+  expect_holds_after_restoring(backup);
+}
+
+TEST_F(HoldsAfterARestore, LetALostCustomerBeAppliedAgainAtOnce) {
+  const Listing before = etcd.list("");
+  add_bank();
+  const Json bank = get("/v1/customers/bank")["config"];
+  set_etcd_back_to(before);
+  ASSERT_TRUE(settles());
+  store({bank});
+}
+
+TEST_F(HoldsAfterARestore, CoverATargetThatOnlyTheLostWritesGaveToACustomer) {
+  const Listing before = etcd.list("");
+  store({member("florist")});
+  set_etcd_back_to(before);
+  run_for(100s);
+  expect_refusal({member("stranger")}, "was used by customer florist", 409);
+  run_for(30s);
+  store({member("stranger")});
+}
+
+TEST_F(HoldsAfterARestore, CoverWhatAnIoNodeThatIsCutOffMayKnow) {
+  const Listing before = etcd.list("");
+  add_and_delete_bank();
+  machine("io-0").pause();
+  set_etcd_back_to(before);
+  const Answer answer = apply({member("florist", {}, "64500:8")});
+  EXPECT_THAT(answer.message(), HasSubstr("no route target is free yet"));
 }
 
 TEST_F(SharedTargets, ARestoreIsCheckedLikeAnApply) {

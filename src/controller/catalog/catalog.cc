@@ -32,6 +32,12 @@ bool adds_vni(const config::Customer& before, const config::Customer& after) {
   });
 }
 
+bool adds_target(const config::Customer& before, const config::Customer& after) {
+  const auto target = &config::SharedTarget::target;
+  return !std::ranges::includes(config::targets_used_by(before), config::targets_used_by(after), {}, target,
+                                target);
+}
+
 // Fills in everything that a document may leave out, but for a new customer's identity.
 std::optional<Problem> inherit(CustomerRecord& record, const Customer* before) {
   config::Customer& config = record.config;
@@ -138,8 +144,10 @@ std::optional<Problem> Catalog::find_changes(const Edit& edit, const std::set<st
       replaced = plan.deletions.emplace_back(std::exchange(before, nullptr));
     CustomerId id = before ? before->id : CustomerId{plan.keeps_ids ? backup->ids.at(i) : 0};
     if (id == CustomerId{}) {
-      if (last_id >= kMaxCustomerId) return Problem{path_of(i), "the site has run out of customer ids"};
-      id = last_id = CustomerId{raw(last_id) + 1};
+      do {
+        if (last_id >= kMaxCustomerId) return Problem{path_of(i), "the site has run out of customer ids"};
+        id = last_id = CustomerId{raw(last_id) + 1};
+      } while (target_users_.is_used(own_target(id, *plan.site)));
     }
     const auto record =
         std::make_shared<CustomerRecord>(CustomerRecord{.revision = Revision{raw(revision_) + 1},
@@ -289,9 +297,14 @@ std::optional<Rejection> Catalog::check_free(const Plan& plan) const {
                         "or is fenced; see `perch status`"},
                        Rejection::Kind::not_free_yet};
     }
-    if (cell_.era.is_gathering && change.before && adds_vni(change.before->config(), change.record->config)) {
-      return Rejection{{path_of(change.index), "no VNI is free yet, as " + cell_.era.obstacle()},
-                       Rejection::Kind::not_free_yet};
+    if (!cell_.era.is_gathering || !change.before) continue;
+    const char* taken = adds_vni(change.before->config(), change.record->config)      ? "VNI"
+                        : adds_target(change.before->config(), change.record->config) ? "route target"
+                                                                                      : nullptr;
+    if (taken) {
+      return Rejection{
+          {path_of(change.index), fmt::format("no {} is free yet, as {}", taken, cell_.era.obstacle())},
+          Rejection::Kind::not_free_yet};
     }
   }
   return std::nullopt;

@@ -25,8 +25,6 @@ MacAddress mac_for(uint8_t site, uint32_t serial) {
   return mac;
 }
 
-// Any other site may have left its number out too. What tells them apart is their addresses, which the
-// backbone needs to be distinct anyway.
 bool is_unnumbered(const config::Site& site) { return site.number == 0; }
 
 uint64_t address_and_number(uint32_t address, uint32_t serial) {
@@ -128,14 +126,14 @@ std::optional<config::Problem> Claims::complete(config::Identity& identity, Cust
       return config::Problem{"identity.address", fmt::format("none is left in {}", pool)};
     identity.address = address_at(found);
   }
-  for (uint32_t serial = is_unnumbered(site) ? identity.address->value : raw(id); !identity.mac; ++serial) {
+  for (uint32_t serial = identity.address->value; !identity.mac; ++serial) {
     if (is_free(Kind::mac, number_of(mac_for(site.number, serial))))
       identity.mac = mac_for(site.number, serial);
   }
-  for (uint32_t serial = raw(id); !identity.rd; ++serial) {
-    const uint64_t rd = is_unnumbered(site)
-                            ? kRdByAddress << 48 | address_and_number(identity.address->value, serial)
-                            : config::as_and_number(site.asn, site.number, serial);
+  for (uint32_t step = 0; !identity.rd; ++step) {
+    const uint32_t address = identity.address->value;
+    const uint64_t rd = is_unnumbered(site) ? kRdByAddress << 48 | address_and_number(address, raw(id) + step)
+                                            : config::as_and_number(site.asn, site.number, address + step);
     if (is_free(Kind::rd, rd)) identity.rd = config::RouteDistinguisher{rd};
   }
   // A label means something only at its sandbox's address, so a site that outgrows its range does no harm.
@@ -163,14 +161,11 @@ std::optional<config::Problem> find_trespass(const config::Identity& identity, c
 }
 
 config::ExtendedCommunity own_target(CustomerId id, const config::Site& site) {
-  if (is_unnumbered(site)) {
-    const Prefix pool = site.core.sandbox_addresses.network();
-    const auto address = static_cast<uint32_t>(pool.address.v4().value + (raw(id) >> 16) % size_of(pool));
-    return config::ExtendedCommunity{(kByAddress | kRouteTarget) << 48 |
-                                     address_and_number(address, raw(id))};
-  }
-  return config::ExtendedCommunity{kRouteTarget << 48 |
-                                   config::as_and_number(site.asn, site.number, raw(id))};
+  const Prefix pool = site.core.sandbox_addresses.network();
+  const auto address = static_cast<uint32_t>(pool.address.v4().value + (raw(id) >> 8) % size_of(pool));
+  return config::ExtendedCommunity{
+      (kByAddress | kRouteTarget) << 48 |
+      address_and_number(address, uint32_t{site.number} << 8 | (raw(id) & 0xff))};
 }
 
 }  // namespace perch::controller

@@ -21,7 +21,8 @@ class Claims {
                                                      const config::Site& site) const;
 
   // Fills in what the identity lacks with what is free. Each follows from the id where it can, so what a
-  // deleted customer had is the last to be used again.
+  // deleted customer had is the last to be used again. MAC and RD hold both the site's number and the
+  // sandbox's address, since another site may have been given the same number.
   [[nodiscard]] std::optional<config::Problem> complete(config::Identity& identity, CustomerId id,
                                                         const config::Site& site);
 
@@ -49,7 +50,8 @@ class Claims {
 // number of the site that hands it out, and any address outside our pool may be in another's.
 std::optional<config::Problem> find_trespass(const config::Identity& identity, const config::Site& site);
 
-// A route target that no other customer of any site is given.
+// A route target that no site with another number or another pool hands out. It comes round again after 256
+// ids for each address of the pool.
 config::ExtendedCommunity own_target(CustomerId id, const config::Site& site);
 
 }  // namespace perch::controller

@@ -18,6 +18,10 @@ constexpr uint32_t kMostIdsOnOneWord = 100'000;
 
 constexpr size_t kMostAwaited = 1024;  // beyond which nodes can name no more
 
+// Of one I/O node. Each may become a record in etcd.
+constexpr size_t kMostClaims = 50'000;
+constexpr size_t kMaxClaimBytes = 256 << 10;
+
 // A witness may have invented the loss, and the operator would have to fence each gate that it invents.
 constexpr uint32_t kMostNamedByWitnesses = 4;
 
@@ -175,7 +179,30 @@ void Eras::take_terms(const Node& node, const proto::Report& report) {
       known = std::move(term);
   }
   if (era.awaited_gates.size() != awaited) cell_.save_era();
-  if (!cell_.is_blank()) restore_terms();
+  if (node.record.role == Role::io && era.is_gathering) take_claims(node, report);
+  if (cell_.is_blank()) return;
+  restore_terms();
+  restore_claims();
+}
+
+void Eras::take_claims(const Node& gate, const proto::Report& report) {
+  std::vector<config::Hold>& claims = claims_[gate.name()] = {};
+  for (const std::string& archived : report.claims()) {
+    if (claims.size() == kMostClaims) return;
+    auto claim = archived.size() <= kMaxClaimBytes ? load<config::Hold>(bytes_of(archived)) : std::nullopt;
+    if (claim && security::is_name(claim->name)) claims.push_back(*std::move(claim));
+  }
+}
+
+void Eras::restore_claims() {
+  if (claims_.empty()) return;
+  const LongStep step(cell_.ledger);
+  for (auto& [gate, claims] : std::exchange(claims_, {})) {
+    for (config::Hold& claim : claims) {
+      if (claim.id > 0 && claim.id <= raw(catalog_.last_id())) catalog_.vacated().hold_lost(std::move(claim));
+    }
+  }
+  catalog_.vacated().hold_back_heirs();
 }
 
 void Eras::restore_terms() {
@@ -224,6 +251,7 @@ void Eras::poll() {
   if (cell_.is_blank()) return;
   if (std::exchange(was_blank_, false)) {
     restore_terms();
+    restore_claims();
     cell_.ledger.then([this](Outcome outcome) {
       if (outcome == Outcome::committed) delete_strays();
     });

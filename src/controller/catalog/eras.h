@@ -37,7 +37,9 @@ class Eras {
   void end_on_word_of(const Process& node, uint64_t latest_era, CustomerId last_id = {});
   [[nodiscard]] bool is_unknown(CustomerId id, Revision revision, Epoch term) const;
   void take_terms(const Node& node, const proto::Report& report);
+  void take_claims(const Node& gate, const proto::Report& report);
   void restore_terms();
+  void restore_claims();
   void delete_strays();
 
   Cell& cell_;
@@ -45,8 +47,9 @@ class Eras {
   uint64_t generation_;
   bool was_blank_;
   bool is_committed_ = true;
-  Time gathering_since_;           // in listening time
-  std::set<Ipv4Address> doubted_;  // witnesses that have spoken again, as logged
+  Time gathering_since_;                                     // in listening time
+  std::set<Ipv4Address> doubted_;                            // witnesses that have spoken again, as logged
+  std::map<std::string, std::vector<config::Hold>> claims_;  // by I/O node, until the site has config
 };
 
 // The node, if it is reporting from the endpoint of `process`. Any other process that was there has ended.

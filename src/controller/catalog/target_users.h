@@ -26,6 +26,7 @@ class TargetUsers {
  public:
   void add(const std::string& customer, const std::vector<config::SharedTarget>& targets);
   void remove(const config::Customer& customer);
+  [[nodiscard]] bool is_used(config::ExtendedCommunity target) const { return users_.contains(target); }
 
   // Whether the edits, made together, leave two customers on one target without the consent of both. A
   // customer that gives a target up in them still counts against one that takes it.

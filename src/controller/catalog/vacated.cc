@@ -3,11 +3,8 @@
 namespace perch::controller {
 namespace {
 
-// The longest that a peer keeps a route which no sandbox sends any more (docs/guarantees.md).
-constexpr std::chrono::seconds kStaleRouteLifetime = 120s;
-
-// A router that has the route from a reflector may keep it as long again, if that reflector is lost.
-constexpr std::chrono::seconds kLabelHold = 2 * kStaleRouteLifetime + 60s;
+using config::kLongestHold;
+using config::kStaleRouteLifetime;
 
 // As archived. So many always fit into the room that config/size.h leaves in a backup.
 constexpr size_t kMaxHoldBytes = 256 << 10;
@@ -135,6 +132,34 @@ void Vacated::restore(const std::vector<config::Hold>& holds) {
   }
 }
 
+// Its time starts when the era has gathered, since the gates may be serving it until then.
+void Vacated::hold_lost(config::Hold claim) {
+  const CustomerId id{claim.id};
+  const Customer* customer = cell_.find(id);
+  const bool is_stored = customer && !customer->deleted;
+  if (is_stored) {
+    const std::vector<config::SharedTarget> kept = config::targets_used_by(customer->config());
+    std::erase_if(claim.targets, [&](const config::SharedTarget& use) {
+      return std::ranges::binary_search(kept, use.target, {}, &config::SharedTarget::target);
+    });
+    if (claim.targets.empty()) return;
+  }
+  VacatedRecord& record = records_[id];
+  if (record.customer.empty()) record.customer = is_stored ? customer->name() : claim.name;
+  if (is_stored) record.revision = std::max(record.revision, cell_.revision_of(*customer));
+  if (!is_stored && !record.label && claim.address && claim.label) {
+    record.address = claim.address;
+    record.label = claim.label;
+  }
+  std::set<config::ExtendedCommunity> held;
+  for (const config::SharedTarget& use : record.targets) held.insert(use.target);
+  for (config::SharedTarget& use : claim.targets) {
+    if (held.insert(use.target).second) record.targets.push_back(std::move(use));
+  }
+  let_go_at_.erase(id);
+  cell_.ledger.put(keys::vacated(id), record);
+}
+
 const Process* Vacated::awaited_gate() const {
   for (const auto& [id, record] : records_) {
     if (!record.gates.empty()) return &record.gates.front();
@@ -152,7 +177,7 @@ std::optional<config::Problem> Vacated::check_label(const config::Customer& cust
         fmt::format(
             "{} at {} was customer {}'s, whose packets may still be sent there; give another, or wait "
             "until {} s after that customer's sandbox has let it go",
-            raw(*record.label), *record.address, record.customer, kLabelHold.count())};
+            raw(*record.label), *record.address, record.customer, kLongestHold.count())};
   }
   return std::nullopt;
 }
@@ -187,7 +212,7 @@ void Vacated::tick() {
     if (record.gates.empty()) record.vnis.clear();
     const Duration age = let_go_for(id, record);
     if (age >= kStaleRouteLifetime) has_changed |= !std::exchange(record.targets, {}).empty();
-    if (!record.gates.empty() || !record.targets.empty() || (record.label && age < kLabelHold)) {
+    if (!record.gates.empty() || !record.targets.empty() || (record.label && age < kLongestHold)) {
       has_freed |= has_changed;
       if (has_changed) cell_.ledger.put(keys::vacated(id), record);
       ++it;

@@ -39,6 +39,9 @@ class Vacated {
   [[nodiscard]] std::vector<config::Hold> holds() const;
   void restore(const std::vector<config::Hold>& holds);
 
+  // Holds whatever a gate has known a customer to have, and the stored config does not give it.
+  void hold_lost(config::Hold claim);
+
   // Null if every gate has heard.
   [[nodiscard]] const Process* awaited_gate() const;
 
