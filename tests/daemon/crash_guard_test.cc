@@ -13,10 +13,22 @@ using host::Suspect;
 using node::GateAndHost;
 using testing::ExitedWithCode;
 
+struct DyingHost final : runtime::Node {
+  void on_message(runtime::StreamId /*stream*/, Bytes /*message*/) override {}
+  void on_closed(runtime::StreamId /*stream*/, runtime::CloseReason /*reason*/) override {}
+  Time poll() override { return kNever; }
+  void blame(CustomerId /*customer*/) override { last_words(); }
+
+  void (*last_words)() = nullptr;
+};
+
 // The guard starts the process again, which then comes back here and exits with the number of the culprit.
-void blame_for(auto work) {
+void blame_for(
+    void (*work)(), void (*last_words)() = [] {}) {
   if (const auto crash = take_previous_crash()) _exit(static_cast<int>(raw(crash->customer)));
-  guard_against_crashes(Incarnation{1}, {});
+  DyingHost host;
+  host.last_words = last_words;
+  guard_against_crashes(host, Incarnation{1}, {});
   work();
 }
 
@@ -77,6 +89,11 @@ void crash_after_a_nested_call() {
 
 TEST_F(CrashGuardDeathTest, ACustomerIsStillBlamedAfterANestedCallHasReturned) {
   EXPECT_EXIT(blame_for(crash_after_a_nested_call), ExitedWithCode(5), "");
+}
+
+TEST_F(CrashGuardDeathTest, LastWordsThatCrashOrBlockDoNotLoseTheBlame) {
+  EXPECT_EXIT(blame_for(crash_after_a_nested_call, [] { abort(); }), ExitedWithCode(5), "");
+  EXPECT_EXIT(blame_for(crash_after_a_nested_call, [] { sleep(60); }), ExitedWithCode(5), "");
 }
 
 }  // namespace
