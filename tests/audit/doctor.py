@@ -419,10 +419,39 @@ class Doctor:
     def false_health__an_uplink_is_lost(self):
         self._only_faults({"what": "cut_uplink", "cut": [("io-0", "edge-0")]})
         self._diary["drain"] = [drain for drain in self._diary["drain"] if drain["machine"] != "io-0"]
-        self._diary["status"] = [{"start": self._start + n, "at": self._start + n, "verdict": "healthy"} for n in range(20)]
+        self._call_it_healthy()
 
     def false_health__an_etcd_member_hangs(self):
         self._diary["hung_member"].append({"machine": "controller-1", "start": self._start - 60, "until": self._end})
+
+    def _call_it_healthy(self):
+        self._diary["status"] = [{"start": self._start + n, "at": self._start + n, "verdict": "healthy"} for n in range(20)]
+
+    def false_health__a_customer_loses_its_packets(self):
+        self._only_faults()
+        self._lose_the_first(15)
+        self._call_it_healthy()
+
+    def false_health__no_reflector_is_left(self):
+        self._only_faults({"down": plan.REFLECTORS})
+        self._call_it_healthy()
+
+    def false_protection__the_shadow_is_dead(self):
+        self._only_faults({"down": ["host-1"]})
+        self._place()
+        self._call_it_healthy()
+
+    def false_wait__the_routers_have_not_heard(self):
+        self._only_faults()
+        self._place()
+        self._diary["write"].append(self._writes[0] | {"value": 10**6, "at": self._start - 10, "waited": True})
+
+    def narrow_gate__a_drain_chooses_it(self):
+        self._only_faults({"what": "narrow_uplink", "side": ["io-2"], "hinders": True})
+        self._place(*[{}] * 13, {"gate": "io-2"})
+
+    def patch__leaves_out_a_node(self):
+        self._diary["patch"].append({"start": self._start, "at": self._end, "status": 0})
 
     def died__a_host(self):
         self._diary["died"].append({"at": self._start, "machine": "host-0", "status": -6})

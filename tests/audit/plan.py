@@ -106,7 +106,8 @@ CUSTOMERS = [Customer(0, 50), Customer(1, 500, md5=True), Customer(2, 20000), Cu
 # One more comes and goes, at the first edge. BIRD plays both its routers, and the one in FRR's place misbehaves.
 GUEST = Customer(8, 0, hold_s=30)
 GUEST_ROUTE_LIMIT = 100
-MISDEEDS = ["max_prefix", "silent_bfd", "route_limit"]
+GUEST_MEMORY_MB = 1
+MISDEEDS = ["max_prefix", "silent_bfd", "route_limit", "memory_limit"]
 GUEST_STEP_S = 3  # for a misdeed or a deletion to have its effect
 
 # And one is there only for a storm of updates, with all its routers on one circuit.

@@ -108,9 +108,23 @@ def test_both_hosts_may_stall_for_much_less_than_the_hold_time():
     assert [excuses(stalled, for_s=for_s).allow_reset(CUSTOMER, FAULT_AT + 3) for for_s in (2, 6)] == [False, True]
 
 
-def test_only_cuts_at_one_controller_let_config_through():
-    assert excuses(cut(["controller-0"], LAYOUT.forwarders)).lets_config_through(FAULT_AT + 3)
-    assert not excuses(cut(LAYOUT.controllers, ["host-0"])).lets_config_through(FAULT_AT + 3)
+@pytest.mark.parametrize("fault, passes", [
+    (cut(["controller-0"], LAYOUT.forwarders), True), (down("controller-0"), True), (down("host-1"), True),
+    (cut(LAYOUT.controllers, ["io-1"]), True), (cut(LAYOUT.controllers, ["host-0"]), False),
+    (down("controller-0", "controller-1"), False)])
+def test_config_must_get_through_while_gate_and_owner_reach_a_majority(fault, passes):
+    assert excuses(fault).lets_config_through(CUSTOMER, FAULT_AT + 3) == passes
+
+
+def test_a_lost_reflector_excuses_only_its_own_session():
+    made = excuses(down("reflector-frr"))
+    assert [made.allow_reset(CUSTOMER, FAULT_AT + 3, peer) for peer in plan.REFLECTORS] == [False, True]
+    assert seconds_of_loss(made) == 0
+
+
+def test_a_lossy_link_must_be_given_up():
+    made = excuses(cut(["io-0"], ["host-0"], "lossy_link") | {"percent": 40})
+    assert [made.allow_loss(CUSTOMER, FAULT_AT + after_s) for after_s in (14, 16)] == [True, False]
 
 
 def test_two_faults_do_not_add_up_if_the_site_was_well_between_them():
@@ -153,7 +167,8 @@ def test_a_quick_restart_of_all_forwarders_excuses_no_withdrawal():
     assert not excuses(down(*LAYOUT.forwarders), for_s=2).allow_withdrawal(CUSTOMER, FAULT_AT + 3)
     earlier = down("io-0", start=90, at=90, until=95)
     assert not excuses(earlier, down(*LAYOUT.forwarders), for_s=2).allow_withdrawal(CUSTOMER, FAULT_AT + 3)
-    assert excuses(down(*LAYOUT.forwarders), for_s=20).allow_withdrawal(CUSTOMER, FAULT_AT + 3)
+    assert [excuses(down(*LAYOUT.forwarders), for_s=20).allow_withdrawal(CUSTOMER, FAULT_AT + after_s)
+            for after_s in (3, 6)] == [False, True]
 
 
 def test_a_majority_is_controllers_that_run_and_reach_each_other():

@@ -2,6 +2,7 @@
 
 import bisect
 import collections
+import functools
 import itertools
 import math
 
@@ -42,9 +43,9 @@ def non_linearizable(writes, reads):
 
 
 def spans_of(record, key):
-    """When each write may have taken effect. One that was given up may still do so, but not after one that began later."""
+    """When each write may have taken effect. One that was given up may still do so, but not after one whose ticket is later."""
     writes = [write for write in record.diary["write"] if key in write["keys"]]
-    acknowledged = sorted((write["start"], write["at"]) for write in writes if write["outcome"] == "ok")
+    acknowledged = sorted((write.get("asked", write["start"]), write["at"]) for write in writes if write["outcome"] == "ok")
     first_end = [*itertools.accumulate((at for _, at in reversed(acknowledged)), min, initial=math.inf)][::-1]
     return {write["value"]: (write["start"], write["at"] if write["outcome"] == "ok" else
                              first_end[bisect.bisect(acknowledged, (write["at"], math.inf))]) for write in writes}
@@ -155,13 +156,13 @@ def check_in_effect(story, excuses):
 
 
 def check_delay(story, excuses, peer, heard, writes):
-    later = collections.deque(heard)
+    later, lets_through = collections.deque(heard), functools.partial(excuses.lets_config_through, story.customer)
     for write in writes.values():
         if write["outcome"] == "ok" and write["value"]:
             while later and later[0][1] < write["value"]:
                 later.popleft()
             seconds = range(int(write["at"]), int(later[0][0] if later else story.record.end))
-            if len(seconds) > IN_EFFECT_S and (calm := sum(map(excuses.lets_config_through, seconds))) > IN_EFFECT_S:
+            if len(seconds) > IN_EFFECT_S and (calm := sum(map(lets_through, seconds))) > IN_EFFECT_S:
                 yield Violation("config", "in_effect", write["at"],
                                 f"{peer} had not heard of {story.name}'s change {write['value']} after {calm} seconds with no excuse")
                 return

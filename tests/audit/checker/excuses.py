@@ -21,6 +21,7 @@ FAILOVER_S = 3  # after a customer has left a failed node: for switches to follo
 ONE_CRASH_S = 6  # to replace a gate that has no standby, an election included; it must fit in a hold time
 HOST_CRASH_S = 1  # its shadow stands in after 30 ms, and is promoted after 400
 GATE_CRASH_S, LOST_UPLINK_S = 0.1, 0.5  # until the standby serves
+LOSSY_LINK_S = 15  # until one that loses 40% is given up
 HARMLESS_STALL_S = 0.12  # of a gate
 FALSE_ALARM_S = 0.04  # a gate that stalls for longer may be replaced by its standby, which is then used up
 API_LAG_S = 0.3
@@ -29,7 +30,8 @@ CLOCKS_DIFFER_S = 0.05
 NEWS_S = 3  # until the API shows all that a fault has done
 LOSES_WRITES = {"lose_most_disks", "outlive_the_others", "lose_all_disks"}
 CHANGES_DISKS = {"empty_disk", "old_disk", "empty_a_minority_of_disks", *LOSES_WRITES}
-PARTITIONS = {"partition", "cut_off_the_customer"}
+PARTITIONS = {"partition", "outside partition", "cut_off_the_customer"}
+FAR_ROUTES_FROM = "reflector-bird"
 KILLS = {"kill", "kill_gate_and_shadow", "kill_gate_and_owner", "kill_customers_hosts"}
 
 
@@ -53,21 +55,29 @@ class Excuses:
         self._placements = {customer: Placements(record, customer) for customer in [*layout.customers, plan.GUEST]}
         self._stalls, self._led_at = record.diary["stall"], [look["start"] for look in record.diary["status"]]
         self.injected, self.starvations = list(faults.injected(record)), list(faults.starvations(record))
-        self._was_protected, self._beyond_one_crash = map(functools.cache, (self._was_protected, self._beyond_one_crash))
+        self._was_protected, self._beyond_one_crash, self._faults_near, self.lets_config_through = map(
+            functools.cache, (self._was_protected, self._beyond_one_crash, self._faults_near, self.lets_config_through))
 
     def faults_at(self, at, before_s=0):
-        return [fault for fault in self.starvations + self.injected
-                if fault["start"] - CLOCKS_DIFFER_S <= at <= fault["end"] + before_s]
+        return [fault for fault in self._faults_near(int(at)) if fault["start"] - CLOCKS_DIFFER_S <= at <= fault["end"] + before_s]
+
+    def _faults_near(self, second):
+        return [fault for fault in self.starvations + self.injected if fault["start"] - 2 <= second <= fault["end"] + HOLD_S]
 
     def is_calm(self, at):
-        return not any(fault["down"] or fault["cut"] for fault in self.faults_at(at))
+        return not any(fault["down"] or fault["cut"] or fault.get("hinders") for fault in self.faults_at(at))
 
-    def lets_config_through(self, at):
-        """It is calm, but for links between forwarders and one controller."""
-        harmful, forwarders = self._harmful_at(at), set(self._layout.forwarders)
-        links = [set(link) for fault in harmful for link in fault["cut"]]
-        return not any(fault["down"] for fault in harmful) and any(
-            all(link - forwarders == {name} for link in links) for name in self._layout.controllers)
+    def lets_config_through(self, customer, at):
+        """Its packets can pass, and its gate and its owner each reach a controller that no fault has parted from the others."""
+        harmful, controllers = self._harmful_at(at), set(self._layout.controllers)
+        placements = self._placements[customer]
+        if (not self.has_a_majority(at) or self._beyond_one_crash_lately(customer, at) or self.allow_loss(customer, at) or
+                any(fault.get("hinders") or set(fault["down"]) & set(plan.REFLECTORS) for fault in self.faults_at(at))):
+            return False
+        sound = [name for name in controllers if not any(name in fault["down"] or any(
+            name in link and controllers.issuperset(link) for link in fault["cut"]) for fault in harmful)]
+        return all(any(not any(hits(fault, {node, name}) for fault in harmful) for name in sound)
+                   for node in placements.gates(at, at) | placements.owners(at, at))
 
     def could_replace_the_killed(self, at):
         harmful = self._harmful_at(at)
@@ -113,8 +123,8 @@ class Excuses:
 
     def may_disturb(self, customer, start, end, by_controllers=False):
         """Whether any fault meanwhile hit a machine that had a part in it."""
-        members = self._placements[customer].members(start - FAILOVER_S, end)
-        return any(hits(fault, members) or by_controllers and self._hits_a_controller(fault)
+        members = self._placements[customer].members(start - FAILOVER_S, end) | set(plan.REFLECTORS)
+        return any(hits(fault, members) or by_controllers and (fault.get("hinders") or self._hits_a_controller(fault))
                    for fault in self.starvations + self.injected if fault["start"] < end and start < fault["end"])
 
     def _stalls_of(self, nodes, start, end):
@@ -146,7 +156,8 @@ class Excuses:
 
     def _leaves_enough(self, customer, fault):
         """A partition leaves the switch with the gate and a host, or with the standby and both hosts."""
-        seats = fault["what"] in PARTITIONS and self._placements[customer].settled_seats(fault["start"] - API_LAG_S, fault["complete"])
+        seats = fault["what"] in PARTITIONS and self._placements[customer].settled_seats(
+            fault["start"] - API_LAG_S, fault.get("complete", fault["start"]))
         return seats and self.has_controllers(fault["start"] - API_LAG_S) and self._was_protected(customer, fault["start"]) and any(
             not hits(fault, {seats[seat] for seat in enough})
             for enough in [("gate", "owner"), ("gate", "shadow"), ("standby", "owner", "shadow")])
@@ -179,8 +190,11 @@ class Excuses:
         moments = {min(at, fault["end"]) for fault in self._harmful_at(at, HOLD_S)}
         return [moment for moment in moments if self._beyond_one_crash(customer, moment)]
 
-    def allow_reset(self, customer, at):
-        return any(not self._is_a_brief_stall(customer, moment) for moment in self._beyond_one_crash_lately(customer, at))
+    def has_lost(self, reflector, at):
+        return any(reflector in fault["down"] for fault in self.faults_at(at, HOLD_S))
+
+    def allow_reset(self, customer, at, peer=None):
+        return self.has_lost(peer, at) or any(not self._is_a_brief_stall(customer, moment) for moment in self._beyond_one_crash_lately(customer, at))
 
     def _is_a_brief_stall(self, customer, at):
         """Of both hosts together, for much less than the hold time. The guest has BFD."""
@@ -188,17 +202,24 @@ class Excuses:
             fault["what"] == "stall_customers_hosts" and 2 * (fault["healed"] - fault["start"]) < min(customer.hold_s, HOLD_S)
             for fault in self._harmful_at(at))
 
+    def _has_woken(self, customer, at):
+        return self._is_a_brief_stall(customer, at) and all(at > fault["healed"] + HOST_CRASH_S for fault in self._harmful_at(at))
+
     def allow_withdrawal(self, customer, at):
         """Only if the sandbox could not hear its routers for a hold time, or nothing was left to replace it."""
         def is_a_quick_restart(fault):  # which graceful restart must hide, however old the leader is
             return set(fault["down"]) >= set(self._layout.forwarders) and fault["healed"] < fault["start"] + HOLD_S
 
-        return any(fault["cut"] or fault["what"] == "kill_all_hosts" or
-                   set(fault["down"]) & set(self._layout.io_nodes) and not is_a_quick_restart(fault)
-                   for moment in self._beyond_one_crash_lately(customer, at) for fault in self.faults_at(moment))
+        def may_outlast_a_hold_timer(fault):  # which began at the last keepalive before it
+            return min(at, fault["end"]) > fault["start"] + min(customer.hold_s, HOLD_S) / 2
+
+        return self.has_lost(FAR_ROUTES_FROM, at) or any(
+            may_outlast_a_hold_timer(fault) and (fault["cut"] or fault["what"] == "kill_all_hosts" or
+                                                 set(fault["down"]) & set(self._layout.io_nodes) and not is_a_quick_restart(fault))
+            for moment in self._beyond_one_crash_lately(customer, at) for fault in self.faults_at(moment))
 
     def allow_loss(self, customer, at, by_a_failover=True):
-        return self._beyond_one_crash(customer, at) or any(
+        return self.has_lost(FAR_ROUTES_FROM, at) or self._beyond_one_crash(customer, at) and not self._has_woken(customer, at) or any(
             self._is_an_outage(customer, fault, at, by_a_failover) or
             fault.get("flooding") == customer.name and at < fault["healed"] + 0.2
             for fault in self.faults_at(at + 0.2) + self.faults_at(at))
@@ -212,8 +233,10 @@ class Excuses:
         return by_a_failover and ("percent" in fault or at < self._end_of_failover(customer, fault, at))
 
     def _end_of_outage(self, fault):
-        if "percent" in fault:  # no time is promised in which a node or link that only loses packets is given up
-            return fault["healed"] + ONE_CRASH_S
+        if fault["what"] in ("lossy_uplink", "lossy_link"):
+            return fault["complete"] + LOSSY_LINK_S
+        if "percent" in fault:  # no time is promised in which a node that only loses packets is given up
+            return fault["healed"] + HOST_CRASH_S
         is_a_stall = "healed" not in fault  # nor need one be that is only slow
         only_hosts = not fault["cut"] and set(fault["down"]) <= set(self._layout.hosts)
         return fault["start"] + (HOST_CRASH_S if only_hosts and not is_a_stall else ONE_CRASH_S)
@@ -228,5 +251,5 @@ class Excuses:
                 return -float("inf")
             limit_s = GATE_CRASH_S
         else:
-            limit_s = LOST_UPLINK_S if fault["what"] == "cut_uplink" else HOST_CRASH_S
+            limit_s = LOST_UPLINK_S if fault["what"] in ("cut_uplink", "cut_present_uplink") else HOST_CRASH_S
         return fault["complete"] + limit_s + stalled_s

@@ -11,7 +11,7 @@ SERVED_WITHIN_S = 15  # its routers may first wait out an error, and BGP waits u
 BFD_DETECTION_S = 0.9
 STEADY, ROGUE = plan.ROUTER_ADDRESS
 CEASE, DECONFIGURED, HARD_RESET = 6, 3, 9
-CEASE_FOR = {"max_prefix": 1, "route_limit": 8, "silent_bfd": 10}  # RFC 4486 and 9384
+CEASE_FOR = {"max_prefix": 1, "route_limit": 8, "memory_limit": 8, "silent_bfd": 10}  # RFC 4486 and 9384
 
 Cease = collections.namedtuple("Cease", "at subcode")
 
@@ -62,7 +62,7 @@ class Lives:
     def _may_reset(self, peer, at):
         """BFD at 3 x 300 ms must survive every move and failover, but is not promised to survive a longer outage."""
         outage = any(self._excuses.allow_loss(plan.GUEST, at - ago, by_a_failover=False) for ago in (0, BFD_DETECTION_S))
-        return self._excuses.allow_reset(plan.GUEST, at) or outage and peer in plan.ROUTER_ADDRESS
+        return self._excuses.allow_reset(plan.GUEST, at, peer) or outage and peer in plan.ROUTER_ADDRESS
 
     def _check_deletion(self, life):
         start, end = life["deleting"], life["deleted"] + plan.GUEST_STEP_S

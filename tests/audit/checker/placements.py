@@ -1,6 +1,7 @@
 """Where the API said that a customer was, and whether it called it protected."""
 
 import collections
+import functools
 import itertools
 import math
 
@@ -34,12 +35,16 @@ class Placements:
         self._edge = record.layout.edge_of(customer)
         self._looks = [seen for seen in record.diary["seats"] if seen["customer"] == customer.name]
         self._spells = list(spells(self._looks, record.layout))
+        self._during = functools.lru_cache(64)(self._during)
 
     def _during(self, start, end):
         return [spell for spell in self._spells if spell.start <= end and start <= spell.end]
 
     def gates(self, start, end):
         return set().union(*(spell.gates for spell in self._during(start, end)))
+
+    def owners(self, start, end):
+        return set().union(*(spell.owners for spell in self._during(start, end)))
 
     def members(self, start, end):
         """The machines that had any part in it meanwhile."""

@@ -72,7 +72,7 @@ def check_one_voice(story, _):
 
 def check_resets(story, excuses):
     for peer, at, how in story.resets:
-        if not excuses.allow_reset(story.customer, at):
+        if not excuses.allow_reset(story.customer, at, peer):
             crash = any(set(fault["down"]) & set(story.record.layout.forwarders) for fault in excuses.faults_at(at, 9))
             yield Violation("crashes" if crash else "moves", "reset", at, f"{story.name} with {peer}: {how}")
 
@@ -104,18 +104,19 @@ def withdrawals(story):
                 unsent.difference_update(update.announced)
                 ends_of_rib += (is_empty := not update.announced and not update.withdrawn)
                 if gone := steady.intersection(update.withdrawn):
-                    yield update.at, f"{story.name} withdrew {min(gone)} from {peer}"
+                    yield update.at, peer, f"{story.name} withdrew {min(gone)} from {peer}"
                 elif ends_of_rib == 2 and is_empty and unsent:  # one for each family
-                    yield update.at, f"{story.name} sent {peer} End-of-RIB before {min(unsent)}"
+                    yield update.at, peer, f"{story.name} sent {peer} End-of-RIB before {min(unsent)}"
     for look in story.record.of_edge("reflector", story.customer):
         if f"{story.identity['rd']} 10.1.0.0/24" not in look["routes"]:
-            yield look["at"], f"{look['name']} had lost {story.name}'s routes"
+            yield look["at"], look["name"], f"{look['name']} had lost {story.name}'s routes"
 
 
 def check_withdrawals(story, excuses):
     told = set()
-    for at, what in withdrawals(story):
-        if at > story.record.start and int(at) not in told and not excuses.allow_withdrawal(story.customer, at):
+    for at, peer, what in withdrawals(story):
+        if (at > story.record.start and int(at) not in told and not excuses.has_lost(peer, at) and
+                not excuses.allow_withdrawal(story.customer, at)):
             told.add(int(at))
             yield Violation("crashes", "withdrawal", at, what)
 

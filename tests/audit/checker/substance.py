@@ -33,7 +33,8 @@ def of_any_run(record):
 
 def of_a_tour(record):
     struck = {fault.get("name") for fault in record.diary["fault"]}
-    return {f"the episode {name}": name in struck for name in record.diary["ready"][0]["tour"]}
+    return {f"the episode {name}": name in struck and (name != "patch" or record.diary["patch"])
+            for name in record.diary["ready"][0]["tour"]}
 
 
 def of_a_long_run(record):

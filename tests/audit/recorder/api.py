@@ -20,12 +20,15 @@ class Api:
 
     def ask(self, node, method, path, body=None, patience_s=3, **options):
         """Sends one request, once. A change that has no ticket is first given an admin's, from the same controller."""
-        if method != "GET" and "ticket=" not in path:
-            status, ticket = self.send(node, "GET", "ticket", patience_s=patience_s)
-            if status != 200:
-                return 0, None
-            path += f"{'&' if '?' in path else '?'}{urlencode(ticket)}"
-        return self.send(node, method, path, body, patience_s, **options)
+        path = self.with_ticket(node, method, path, patience_s)
+        return self.send(node, method, path, body, patience_s, **options) if path else (0, None)
+
+    def with_ticket(self, node, method, path, patience_s):
+        """None if it needs one, and none was given."""
+        if method == "GET" or "ticket=" in path:
+            return path
+        status, ticket = self.send(node, "GET", "ticket", patience_s=patience_s)
+        return f"{path}{'&' if '?' in path else '?'}{urlencode(ticket)}" if status == 200 else None
 
     def send(self, node, method, path, body=None, patience_s=3, token="admin", port=plan.API_PORT, trust=None):
         """The status is 0 if it was never sent, and None if it got no answer."""
@@ -57,9 +60,9 @@ class Api:
                 return answer
         return {}
 
-    def perch(self, *arguments, text=None):
+    def perch(self, *arguments, text=None, patience_s=None):
         return subprocess.run([self._kit.programs / "perch", "--config", self._kit.keys / "admin.yaml", *arguments],
-                              input=text, capture_output=True, text=True)
+                              input=text, capture_output=True, text=True, timeout=patience_s)
 
     def customers(self):
         """The audit's, and not the lab's."""

@@ -30,13 +30,16 @@ class Client:
         self._random = part.schedule.random("client", name)
         self._made = collections.deque(maxlen=500)
 
-    def ask(self, *request):
+    def ask(self, method, path, body=None):
+        """A change can take effect from its `start`, when it is sent, and ranks among others by its ticket, which it `asked` for."""
         # An impatient client leaves requests behind it, which is when their order matters.
         controller = self._random.choice(self._layout.controllers)
         self._part.wait_until_restored()
+        asked, patience_s = time.time(), self._random.choice([0.5, 3, 12])
+        path = self._api.with_ticket(controller, method, path, patience_s)
         start = time.time()
-        status, answer = self._api.ask(controller, *request, patience_s=self._random.choice([0.5, 3, 12]))
-        return {"start": start, "via": controller, "status": status}, answer
+        status, answer = self._api.send(controller, method, path, body, patience_s) if path else (0, None)
+        return {"asked": asked, "start": start, "via": controller, "status": status}, answer
 
     def _apply(self, keys, value, arguments=""):
         self._wait_until_safe()
@@ -53,10 +56,10 @@ class Client:
     def write_and_be_sure(self, keys):
         """Repeats what has an unknown outcome, as docs/api.md advises, and then takes the change for done."""
         self._wait_until_safe()
-        start = time.time()
+        asked = time.time()
         if not (ticket := self._api.get("ticket")):
             return
-        value, tries = next(self._values), []
+        value, tries, start = next(self._values), [], time.time()
         for _ in range(MOST_TRIES):
             facts = self._apply(keys, value, f"?{urlencode(ticket)}")
             tries.append(facts["outcome"])
@@ -64,7 +67,7 @@ class Client:
                 break
             time.sleep(0.1)
         outcome = next(each for each in ("ok", "unknown", "refused") if each in tries)
-        self._diary.write("write", keys=keys, value=value, outcome=outcome, start=start, tries=len(tries),
+        self._diary.write("write", keys=keys, value=value, outcome=outcome, asked=asked, start=start, tries=len(tries),
                           revision=facts["revision"])
         if outcome == "ok":
             self._made.append((keys, value, f"?{urlencode(ticket)}"))
@@ -77,6 +80,15 @@ class Client:
         done = self._api.perch("apply", "-f", "-", text=json.dumps(documents.change(self._layout, keys, value)))
         outcome = "ok" if not done.returncode else "unknown" if "perch: outcome unknown:" in done.stderr else "refused"
         self._diary.write("write", keys=keys, value=value, outcome=outcome, start=start, answer=done.stderr)
+
+    def write_and_wait(self, key):
+        """If the wait ends in vain, the change may be stored or not."""
+        self._wait_until_safe()
+        value, start = next(self._values), time.time()
+        done = self._api.perch("apply", "-f", "-", "--wait", "--timeout", "3s",
+                               text=json.dumps(documents.change(self._layout, [key], value)))
+        self._diary.write("write", keys=[key], value=value, outcome="unknown" if done.returncode else "ok", start=start,
+                          waited=not done.returncode)
 
     def see_through(self, method, path, body=None):
         """Tries until it is acknowledged, or the run is over. Each try has a new ticket, and overtakes those before it."""
@@ -115,6 +127,8 @@ class Client:
             return
         if key == plan.BY_COMMAND:
             self.write_by_command()
+        elif self._random.random() < 0.1:
+            self.write_and_wait(key)
         else:
             self.write_and_be_sure([key])
 

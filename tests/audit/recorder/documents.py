@@ -67,7 +67,8 @@ def guest(layout, misdeed=None):
     steady, rogue = (neighbour(plan.GUEST, place) | {"families": ["ipv4"], "bfd": {}} for place in plan.ROUTER_ADDRESS)
     if misdeed == "max_prefix":
         rogue["max_prefix"] = {"limit": plan.GUEST_ROUTE_LIMIT}
-    limits = {"limits": {"routes": plan.GUEST_ROUTE_LIMIT}} if misdeed == "route_limit" else {}
+    limits = {"route_limit": {"limits": {"routes": plan.GUEST_ROUTE_LIMIT}},
+              "memory_limit": {"limits": {"memory_mb": plan.GUEST_MEMORY_MB}}}.get(misdeed, {})
     return limits | {"name": plan.GUEST.name, "vpn": vpn(plan.GUEST), "neighbours": [steady, rogue],
                      "circuits": [circuit(layout, plan.GUEST, place) for place in plan.ROUTER_ADDRESS],
                      "policies": [{"name": "all", "terms": [ACCEPT]}]}

@@ -5,35 +5,41 @@ import time
 from .chores import Chores, sleep_until, wait_for
 from .lasting_faults import LastingFaults
 from .overloads import Overloads
+from .patching import Patching
 from .schedule import LOSES_WRITES, has, latest_end
 from .store_faults import StoreFaults
+from .strangers import Strangers
 
 AIMING_S = 0.3
+LATEST_S = 1.5  # for a machine to begin its share, if the API is slow
 
 
-class AllFaults(StoreFaults, LastingFaults, Overloads):
+class AllFaults(StoreFaults, LastingFaults, Overloads, Patching, Strangers):
     pass
 
 
 class Episodes:
     """Plays the schedule. It leaves out an episode unless the site is well, so that no fault hides another's harm."""
 
-    def __init__(self, part, node=None, world=None):
+    def __init__(self, part, node=None, world=None, only=None):
         self._part, self._api, self._node, self._world = part, part.api, node, world
+        self._episodes = [each for each in part.schedule.episodes if not only or each.name in only]
 
     def play(self):
-        for episode in self._part.schedule.episodes:
+        for episode in self._episodes:
             at = self._part.start + episode.at
             if time.time() < at and (seats := self._aim(episode, at)):
                 with Chores() as steps:
                     for number in range(len(episode.steps)):
                         steps.once(self._play_step, episode, number, seats)
                 sleep_until(self._part.start + latest_end(episode) + 1)  # the leader's view is a little behind
+            else:
+                self._part.diary.write("left_out", name=episode.name, customers=self._api.customers(), all_vote=self._api.all_vote())
 
     def _aim(self, episode, at):
         seats = {"customer": self._part.schedule.random("customer", episode.number).choice(self._part.layout.customers)}
         seats["survivor"] = self._part.schedule.random("survivor", episode.number).choice(self._part.layout.controllers)
-        if has(episode, "kill_all_hosts"):  # one host that thought otherwise would spoil it
+        if has(episode, "kill_all_hosts") or has(episode, "patch_the_site"):  # one host that thought otherwise would spoil it
             return seats
         loses_disks = any(has(episode, what) for what in LOSES_WRITES)  # one controller that stayed out would spoil that
         if not loses_disks and not wait_for(self._api.is_well, at - AIMING_S - time.time()):
@@ -43,7 +49,7 @@ class Episodes:
         sleep_until(at - AIMING_S)
         seats |= self._api.get(f"customers/{seats['customer'].name}?config=false")
         seats["leader"] = self._api.get("status").get("leader")
-        return (loses_disks or seats["leader"] and seats.get("owner") and time.time() < at + AIMING_S) and seats
+        return (loses_disks or seats["leader"] and seats.get("owner") and time.time() < at + LATEST_S) and seats
 
     def _play_step(self, episode, number, seats):
         step, which = episode.steps[number], {"episode": episode.number, "number": number}

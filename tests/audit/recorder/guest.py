@@ -37,7 +37,7 @@ class Guest:
         time.sleep(SETTLED_S)
 
         life["misbehaved"] = time.time()
-        with self._silencing_bfd() if misdeed == "silent_bfd" else self._leaking_routes():
+        with self._silencing_bfd() if misdeed == "silent_bfd" else self._leaking("heavy" if misdeed == "memory_limit" else "leak"):
             life["contained"] = wait_for(self._is_contained, PATIENCE_S) and time.time()
             time.sleep(1)
 
@@ -73,10 +73,10 @@ class Guest:
         return not any(self._is_at_the_reflectors())
 
     @contextlib.contextmanager
-    def _leaking_routes(self):
-        self._rogue.ask("enable leak")
+    def _leaking(self, routes):
+        self._rogue.ask(f"enable {routes}")
         yield
-        self._rogue.ask("disable leak")
+        self._rogue.ask(f"disable {routes}")
 
     def _silencing_bfd(self):
         """One way only, so that it is Perch that must notice."""

@@ -6,6 +6,7 @@ import re
 import secrets
 import socket
 import ssl
+import time
 
 from .. import plan
 from . import documents, traffic
@@ -118,6 +119,8 @@ class Intruder:
 
     def patch_twice(self):
         self._part.wait_until_writes_are_safe()
+        if self._part.schedule.is_patching(time.time() - self._part.start):
+            return
         first = f"patch/first-{secrets.token_hex(4)}"
         if self._api.ask(self._controller(), "POST", first, {"note": "audit"})[0] == 200:
             self._try("a second patch", "POST", "patch/second", body={"note": "audit"})

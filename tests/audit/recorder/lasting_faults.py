@@ -7,6 +7,7 @@ from .. import plan
 from .faults import Faults
 
 LOSSY_PERCENT = 40
+NARROW_MTU = 1450
 
 
 class LastingFaults(Faults):
@@ -29,6 +30,46 @@ class LastingFaults(Faults):
 
     def cut_owner_from_shadow(self):
         return self._dropping(plan.both_ways([self._seats["owner"]], [self._seats["shadow"]]))
+
+    def cut_gate_from_standby(self):
+        return self._dropping(plan.both_ways([self._seats["gate"]], [self._seats["standby"]]))
+
+    def cut_present_uplink(self):
+        gate = self._api.get(f"customers/{self._customer.name}?config=false").get("gate", self._seats["gate"])
+        return self._dropping(plan.both_ways([gate], self._layout.edges))
+
+    @contextlib.contextmanager
+    def _hindering(self, links, condition, victim):
+        """It spares all that a customer's packets and sessions need, and so excuses no loss of either."""
+        with self._dropping(links, condition) as facts:
+            yield facts and {"side": [victim], "hinders": True}
+
+    def cut_shadows_streams(self):
+        """Its datagrams still pass."""
+        shadow = self._seats["shadow"]
+        return self._hindering(plan.both_ways([shadow], self._layout.nodes), f"tcp sport != {plan.API_PORT}", shadow)
+
+    def narrow_uplink(self):
+        """The audit's packets still fit, but not all that the circuits' MTU allows."""
+        standby = self._seats["standby"]
+        return self._hindering(plan.links_between([standby], self._layout.edges), f"ip length > {NARROW_MTU}", standby)
+
+    @contextlib.contextmanager
+    def _without_reflectors(self, names):
+        """Their machines refuse BGP, as if the daemons had ended."""
+        if self._me not in self._layout.edges:
+            yield None
+            return
+        with contextlib.ExitStack() as undo:
+            for name in names:
+                undo.enter_context(self._world.firewall_of(name).rules("input", "ip protocol tcp reject with tcp reset"))
+            yield {"down": names}
+
+    def lose_a_reflector(self):
+        return self._without_reflectors(["reflector-frr"])
+
+    def lose_both_reflectors(self):
+        return self._without_reflectors(plan.REFLECTORS)
 
     def cut_off_the_customer(self):
         """Its four nodes reach each other and the routers, and no other node."""

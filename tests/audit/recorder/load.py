@@ -3,8 +3,11 @@
 import json
 
 from .chores import sleep_until
+from .episodes import Episodes
 from .machines import start
 from .node import STAYING_S
+
+PLAYED_HERE = {"strangers", "patch"}
 
 
 def scenario(layout, length_s):
@@ -30,4 +33,6 @@ def play(part):
                     "--sample", "0", "--out", part.scratch, *context)
         part.cleanup.callback(lab.kill)
     part.get_ready()
+    if part.name == layout.labs[0]:  # it also plays strangers, and patches the site
+        Episodes(part, only=PLAYED_HERE).play()
     sleep_until(part.end + STAYING_S)

@@ -33,7 +33,7 @@ class Bird:
 
 class Frr:
     def __init__(self, machine, start, scratch, config):
-        self._folder = scratch / machine.name
+        self.machine, self._folder = machine, scratch / machine.name
         self._folder.mkdir()
         file = self._folder / "bgpd.conf"
         file.write_text(config)
@@ -97,7 +97,14 @@ def bird_config(customer, provider_as):
 def guest_config(place, provider_as):
     number = plan.NUMBER[place]
     leaked = " ".join(f"route 10.200.{n}.0/24 unreachable;" for n in range(2 * plan.GUEST_ROUTE_LIMIT))
+    # Few routes with long attributes, which go no further than the sandbox (NO_ADVERTISE).
+    heavy = " ".join(f"route 10.{201 + (n >> 8)}.{n & 255}.0/24 unreachable {{ weigh({n}); }};" for n in range(1024))
     return f"""router id {plan.ROUTER_ADDRESS[place]};
+        function weigh(int n) {{
+          bgp_community.add((65535, 65282));
+          {" ".join(f"bgp_large_community.add(({plan.AUDIT_AS}, n, {part}));" for part in range(200))}
+        }}
+        protocol static heavy {{ disabled; ipv4; {heavy} }}
         protocol device {{}}
         protocol bfd {{ interface "wire" {{ interval 300 ms; multiplier 3; }}; }}
         protocol static {{ ipv4; route 10.{number}.0.0/24 unreachable; }}

@@ -12,6 +12,7 @@ BETWEEN_LONG_EPISODES_S = 300
 FAULTS_LAST_S = [0.1, 0.3, 0.5, 0.8, 1, 2, 4, 6, 12, 20]
 LOST_WRITES_S = 4  # the age of a sole survivor's disk
 RESTORING_S = 90  # a site may put off a restore while nodes are cut off
+PATCHING_S = 90
 PREPARING_S = {"clock_set_back": 2, "power_off_and_fence": 3, "lose_most_disks": LOST_WRITES_S + 1,
                "lose_all_disks": LOST_WRITES_S + 1, "outlive_the_others": 3, "storm": 5}
 LOSES_WRITES = {"lose_most_disks", "outlive_the_others", "lose_all_disks"}
@@ -81,8 +82,8 @@ STORE = {
 LASTING = {
     "refill_a_cut_off_host": [Step("refill_a_cut_off_host", 30)],
     "drain_beside_a_dead_gate": [Step("power_off", 25, "gate")],
-    "lossy_uplink": [Step("lossy_uplink", 20)],
-    "lossy_link": [Step("lossy_link", 20)],
+    "lossy_uplink": [Step("lossy_uplink", 25)],
+    "lossy_link": [Step("lossy_link", 25)],
     "cut_owner_from_leader": [Step("cut_owner_from_leader", 25)],
     "deafen_the_leader": [Step("deafen_the_leader", 25)],
     "crash_beside_a_cut_shadow": [Step("cut_owner_from_shadow", 30), Step("power_off", 4, "present_owner", after_s=25)],
@@ -91,12 +92,23 @@ LASTING = {
     "kill_gate_and_shadow": [Step("kill_gate_and_shadow", 20)],
     "kill_gate_and_owner": [Step("kill_gate_and_owner", 20)]}
 OVERLOAD = {"overload": [Step("overload", 20)], "storm": [Step("storm", 125)]}
-EPISODES = BRIEF | LONG | STORE | LASTING | OVERLOAD
+AROUND = {
+    "strangers": [Step("costly_hellos", 12), Step("scrapes", 12)],
+    "narrow_uplink": [Step("narrow_uplink", 35)],
+    "crash_beside_a_deaf_shadow": [Step("cut_shadows_streams", 25), Step("power_off", 4, "present_owner", after_s=20)],
+    "cut_gate_from_standby": [Step("cut_gate_from_standby", 20), Step("cut_present_uplink", 5, after_s=14)],
+    "patch": [Step("patch_the_site", PATCHING_S)],
+    # These come last, as a reflector may then keep the routes of the deleted guest for two minutes.
+    "lose_a_reflector": [Step("lose_a_reflector", 15)],
+    "lose_both_reflectors": [Step("lose_both_reflectors", 18)]}
+EPISODES = BRIEF | LONG | STORE | LASTING | OVERLOAD | AROUND
 TOURS = {name: [name] for name in EPISODES} | {
-    "brief": list(BRIEF), "long": list(LONG), "store": list(STORE), "lasting": list(LASTING), "heavy": list(OVERLOAD)}
+    "brief": list(BRIEF), "long": list(LONG), "store": list(STORE), "lasting": list(LASTING), "heavy": list(OVERLOAD),
+    "around": list(AROUND)}
 TOUR_CALM_S, TOUR_CALM_AFTER_RESTARTS_S = 6, 14
 RESTARTS = {*RARE, *LOSES_WRITES, "kill_all_hosts", "kill_last_controller", "empty_a_minority_of_disks", "kill_gate_and_shadow",
-            "kill_gate_and_owner", "stall_customers_hosts", "lossy_uplink", "lossy_link", "overload"}
+            "kill_gate_and_owner", "stall_customers_hosts", "lossy_uplink", "lossy_link", "overload", "lose_a_reflector",
+            "lose_both_reflectors", "narrow_uplink"}
 
 
 def next_slot(at):
@@ -120,13 +132,19 @@ class Schedule:
         chance = self.random("drains")
         self.drains = [Drain(slot * SLOT_S, chance.choice(layout.forwarders), chance.uniform(0.2, 1.5))
                        for slot in range(int(self.length_s / SLOT_S))]
-        for episode in (each for each in self.episodes if each.name == "drain_beside_a_dead_gate"):
+        for episode in (each for each in self.episodes if each.name in ("drain_beside_a_dead_gate", "narrow_uplink")):
             io_nodes = itertools.cycle(layout.io_nodes)
             self.drains = [drain._replace(node=next(io_nodes)) if episode.at + 4 < drain.at < latest_end(episode) - 6 else drain
                            for drain in self.drains]
-        # Faults that must hit several of one customer's seats miss if the machines see it at different points of a move.
-        aimed = [episode.at for episode in self.episodes if episode.name in STORE | LASTING]
-        self.drains = [drain for drain in self.drains if not any(at - 2 * SLOT_S <= drain.at < at for at in aimed)]
+        # A fault misses if the machines see its customer at different points of a move, which a tour cannot afford.
+        # A drain still begins together with each episode.
+        aimed = [(episode.at - SLOT_S * (1 if episode.name in BRIEF | LONG | OVERLOAD else 2), episode.at)
+                 for episode in self.episodes if episode.name]
+        self.drains = [drain for drain in self.drains
+                       if not any(first <= drain.at < at for first, at in aimed) and not self.is_patching(drain.at)]
+
+    def is_patching(self, at):
+        return any(episode.at - SLOT_S < at < latest_end(episode) for episode in self.episodes if has(episode, "patch_the_site"))
 
     def random(self, *purpose):
         return random.Random(f"{self.seed} {purpose}")

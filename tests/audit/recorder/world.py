@@ -8,7 +8,7 @@ from pathlib import Path
 from .. import plan
 from . import routers
 from .chores import insist
-from .machines import Namespace, inside, own_the_list_of_namespaces, run, start
+from .machines import Firewall, Namespace, inside, own_the_list_of_namespaces, run, start
 from .traffic import UNROUTED_SOURCE
 
 
@@ -104,6 +104,9 @@ class World:
         with inside(self._birds[customer].name):
             deleting = f"address delete {withdrawn} dev lo\n" if withdrawn else ""
             run("ip", "-batch", "-", text=f"address add {announced} dev lo\n{deleting}")
+
+    def firewall_of(self, daemon):
+        return Firewall("world", self._daemons[daemon].machine.run)
 
     def reflectors_have_started(self):
         return not self._daemons["reflector-frr"].is_delaying_updates()
