@@ -13,6 +13,7 @@ namespace perch::controller {
 namespace {
 
 constexpr Duration kTick = 50ms;
+constexpr Duration kLongestTick = 300ms;  // well within the nodes' patience
 constexpr Duration kLeadInterval = 100ms;
 constexpr Duration kAdmitGap = 2ms;
 constexpr Duration kControllerSilent = 1s;
@@ -49,7 +50,8 @@ Leader::Leader(const Options& options, uint64_t generation, runtime::Network& ne
       probes_(network, cell.fleet),
       outage_log_(cell, options, stored.outages),
       stored_totals_(stored.totals),
-      tick_at_(network.now()),
+      ticked_at_(network.now()),
+      tick_at_(ticked_at_),
       lead_at_(tick_at_) {
   cell.fleet.listen_from(tick_at_);
   cell.fleet.set_site_format(choose_format(cell));
@@ -74,6 +76,12 @@ void Leader::greet(runtime::StreamId stream, const proto::Hello& hello) {
   lead.set_recovery_updates_per_s(std::max(budget_.share_of(hello.process().node()), 1u));
   quarantine.add_orders(hello.process().node(), lead);
   const Node* node = cell.fleet.find(hello.process().node());
+  const uint64_t incarnation = hello.process().incarnation();
+  if (node && raw(node->process().incarnation) == incarnation)
+    lead.mutable_pace()->set_read_up_to_ns(node->report_sent_at_ns);
+  // The nodes' rounds begin at different ticks.
+  lead.mutable_pace()->set_round(
+      static_cast<uint32_t>((ticks_ + incarnation % kTicksPerSweep) / kTicksPerSweep));
   // Its peers will never speak to it again. This is said to it alone, as it is no fence until it has obeyed.
   if (node && node->is_written_off) lead.add_fenced(raw(node->process().incarnation));
   if (node && node->leaving && !cell.fleet.warming(cell.now())) {
@@ -190,14 +198,26 @@ void Leader::note_lateness() {
   tick_at_ = now;
 }
 
+// Ticks set the pace of all routine work, here and at the nodes. Time that goes to other work does not bring
+// the next tick nearer, so the slower the leader is, the less routine it has.
 Time Leader::poll() {
   note_lateness();
-  const Time now = cell.now();
+  const Time start = cell.now();
   if (cell.ledger.is_resigning()) return kNever;
+  const Time work_at = work(start);
+  const Time put_off = std::min(tick_at_ + (cell.now() - start), ticked_at_ + kLongestTick);
+  if (put_off > tick_at_) {
+    cell.fleet.excuse(put_off - tick_at_);
+    tick_at_ = put_off;
+  }
+  return std::min(work_at, tick_at_);
+}
+
+Time Leader::work(Time now) {
   eras.poll();
   outage_log_.note_first_config();
   if (now >= tick_at_) tick(now);
-  if (cell.fleet.warming(now)) return tick_at_;
+  if (cell.fleet.warming(now)) return kNever;
 
   errands.poll();
   plan_some();
@@ -209,10 +229,12 @@ Time Leader::poll() {
   }
   dispatch_some();
   if (!planning_.empty() || !cell.to_plan.empty() || !cell.to_dispatch.empty()) return now;
-  return std::min(tick_at_, admit_at_.value_or(kNever));
+  return admit_at_.value_or(kNever);
 }
 
 void Leader::tick(Time now) {
+  ++ticks_;
+  ticked_at_ = now;
   tick_at_ = now + kTick;
   cell.fleet.expire(now);
   probes_.tick();

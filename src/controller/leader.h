@@ -73,6 +73,7 @@ class Leader {
   std::optional<Incarnation> process_of(const std::string& name);  // see PatchClaim::ProcessOf
   Node* admit(runtime::StreamId stream, const proto::Hello& hello);
   void note_lateness();
+  Time work(Time now);
   void tick(Time now);
   void review_format();
   void note_changes_of_state();
@@ -94,6 +95,8 @@ class Leader {
   std::set<CustomerId> backed_up_;
   CustomerId swept_to_{};
   size_t doubted_turn_ = 0;
+  uint32_t ticks_ = 0;
+  Time ticked_at_;
   Time tick_at_;
   Time lead_at_;
   std::optional<Time> admit_at_;

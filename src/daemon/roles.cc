@@ -162,6 +162,8 @@ struct EtcdState {
 Result<> run_controller(const NodeConfig& config, Incarnation incarnation, EventLoop& loop,
                         const EtcdState& state) {
   etcd::EtcdStore store(config.etcd.value_or(cluster_of_controllers(config)), loop, state.may_use);
+  // A leader hears every node before it judges any, but not for so long that its heartbeat is late.
+  loop.set_stream_slice(100ms);
   PowerHook hook(config.power_status_command, loop);
   controller::Options options = options_for(config, incarnation, hook);
   options.is_voting = [&] { return state.standing().state == etcd::State::voting; };

@@ -95,6 +95,7 @@ void Member::on_message(runtime::StreamId stream, Bytes message) {
 
   const auto order = controllers_.on_message(stream, message);
   if (!order) return;
+  window_.on_message(*order);
   if (order->has_lead()) on_lead(now, order->lead());
   if (order->has_assign()) vouch_for_all_in(order->assign(), fabric_);
   on_order(now, *order);
@@ -148,13 +149,15 @@ void Member::report_soon(CustomerId customer) {
 Time Member::send_report(Time now) {
   if (!controllers_.can_send()) return kNever;
   const bool complete = controllers_.take_new_leader();
+  if (!complete && !window_.is_open(report_wanted_)) return kNever;
   const Time due = reported_at_ + (report_wanted_ ? kReportGap : kReportInterval);
   if (!complete && now < due) return due;
 
   proto::Report body;
-  const bool all = complete || now >= figures_at_;
+  const bool all = complete || (now >= figures_at_ && window_.wants_figures());
   if (all) figures_at_ = now + kFiguresInterval;
   body.set_complete(complete);
+  body.set_lacks_figures(!all);
   body.set_format(raw(format_));
   body.set_leaving(departure_.has_value());
   report(now, body, all);
@@ -162,6 +165,7 @@ Time Member::send_report(Time now) {
     (*body.mutable_counters())[fmt::format("dropped_{}", kRejectionNames[i])] = fabric_.rejections()[i];
   if (all) fabric_.report_mtus(*body.mutable_peer_mtus());
   add_silences(fabric_, body);
+  window_.on_sent(network_.now(), body);
   controllers_.send_report(std::move(body));
   report_wanted_ = false;
   reported_at_ = now;

@@ -7,6 +7,7 @@
 #include "node/controller_link.h"
 #include "node/departure.h"
 #include "node/fabric.h"
+#include "node/report_window.h"
 
 namespace perch::node {
 
@@ -61,6 +62,7 @@ class Member : public runtime::Node {
   runtime::Network& network_;
   Fabric fabric_;
   ControllerLink controllers_;
+  ReportWindow window_;
   std::optional<Departure> departure_;
   Format format_ = settings_.formats.oldest;
   bool fenced_ = false;

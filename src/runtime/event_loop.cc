@@ -22,7 +22,6 @@ constexpr uint64_t kWakeupToken = kPortToken + 3;
 
 constexpr std::array kSockets{Socket::fabric, Socket::outside};
 
-constexpr Duration kStreamSlice = 300us;
 constexpr Duration kCostlyRound = 40us;
 constexpr Duration kPortSlice = 400us;
 constexpr Duration kStall = 5ms;
@@ -75,7 +74,7 @@ void EventLoop::run(Node& node) {
     for (const epoll_event& event : events) dispatch(event, node);
     const Time read_at = now();
     stalls_.end_step(read_at, "events");
-    streams_.deliver(node, read_at + std::max(kStreamSlice, linger_ / 2));
+    streams_.deliver(node, read_at + std::max(stream_slice_, linger_ / 2));
     if (now() - polled_at > kStall + linger_) catch_up(node);
     stalls_.end_step(polled_at = now(), "messages");
 

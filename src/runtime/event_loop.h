@@ -39,6 +39,9 @@ class EventLoop final : public Network {
   // Under load, datagrams may be left to gather for this long, and timers be as late. Before run().
   void set_linger(Duration longest) { linger_ = longest; }
 
+  // For a node that has no packets to hurry for: it may read its streams this long before it is polled.
+  void set_stream_slice(Duration longest) { stream_slice_ = longest; }
+
   void run(Node& node);
 
   // From any thread or a signal handler. The round under way is finished.
@@ -88,6 +91,7 @@ class EventLoop final : public Network {
   std::array<Drops, 2> logged_drops_{};
   Time log_drops_at_{};
   Duration linger_{};
+  Duration stream_slice_ = 300us;
   Time round_at_{};
   Time read_at_{};  // when the last round began that read a datagram
   Time dense_until_{};

@@ -208,6 +208,7 @@ void Fleet::heard(Node& node, const proto::Report& report, Time now,
   proven_gone_.erase(node.process().incarnation);
   node.writes = report.format() == 0 ? std::nullopt : std::optional(format_or(report.format(), kFirstFormat));
   node.reported_after = std::clamp(Time{report.lead_sent_at_ns() * 1ns}, now - kLongestOutage, now);
+  if (!report.lacks_figures()) node.figures_after = node.reported_after;
   node.report_sent_at_ns = report.sent_at_ns();
   node.hears.clear();
   for (const uint64_t incarnation : report.heard()) node.hears.push_back(Incarnation{incarnation});

@@ -49,6 +49,7 @@ struct Node {
   Time audible_since{};  // the same, in listening time
   Time arrived_at = Time::min();
   Time reported_after = Time::min();     // its latest report was written no earlier
+  Time figures_after = Time::min();      // the same, of the latest that had every customer's figures
   int64_t report_sent_at_ns = 0;         // by its own clock
   Process succeeded;                     // the one before, at the same address
   std::set<std::string> written_off_by;  // the machines that hold its present process for gone
