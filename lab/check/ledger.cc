@@ -87,6 +87,9 @@ void Ledger::went_astray(Time now, Entry& entry, const Arrival& arrival) {
     entry.apart = true;
     return deliver(now, entry, arrival);
   }
+  // It is too late to be anything but lost, and its route has changed while it was on its way.
+  if (witness_.overtaken(entry, now))
+    return recorder_.note(arrival.customer, now, [](Figures& figures) { ++figures.packets_late; });
   Suspect suspect{entry, arrival, witness_.detours_of(entry, arrival.exit)};
   if (judge(suspect, false)) return;
   if (suspects_.size() < kMaxDescribedSuspects) {

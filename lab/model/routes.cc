@@ -6,9 +6,6 @@ namespace {
 // A router may tell its peers of a change a moment before it forwards by it.
 constexpr Duration kForwardingLag = 50ms;
 
-// How long a change is given to take effect when it has been delivered and no peer has heard of it.
-constexpr Duration kUnobserved = 2s;
-
 }  // namespace
 
 bool RouteChange::came_or_went(Time from, Time until) const {
@@ -48,6 +45,11 @@ void Routes::stop_awaiting(Time now, RouteIndex route, bool heard) {
   RouteChange& change = changes_[route];
   change.heard = change.heard || heard;
   if (--change.awaited == 0) change.settled = now + (change.heard ? kForwardingLag : kUnobserved);
+}
+
+void Routes::note_unread(Time now, RouteIndex route) {
+  RouteChange& change = changes_[route];
+  if (!change.heard) change.settled = now + kUnobserved;
 }
 
 Lookup Routes::look_up(Time now, const ShortPrefix& address) const {

@@ -12,6 +12,9 @@ namespace perch::lab {
 // A packet may overtake a route change or be overtaken by it, as they take different ways through a router.
 inline constexpr Duration kOvertaking = 250ms;
 
+// How long a change that no peer has heard of is given to take effect, from when it was last seen unread.
+inline constexpr Duration kUnobserved = 2s;
+
 struct RouteState {
   Variant variant = 0;
   bool withdrawn = false;
@@ -60,6 +63,7 @@ class Routes {
   [[nodiscard]] bool may_change(Time now, RouteIndex route) const;
   void await(RouteIndex route) { ++changes_[route].awaited; }
   void stop_awaiting(Time now, RouteIndex route, bool heard = false);
+  void note_unread(Time now, RouteIndex route);  // the sandbox has been seen not to have read its change yet
 
   // One of this member's routers, or one of a namesake's in another site.
   [[nodiscard]] bool is_own(Origin origin) const { return !origin.is_backbone() && origin.member == member_; }

@@ -10,6 +10,7 @@
 #include "lab/speakers/listener.h"
 #include "lab/speakers/restart_helper.h"
 #include "lab/speakers/schedule.h"
+#include "lab/speakers/unread_changes.h"
 
 namespace perch::lab {
 
@@ -91,6 +92,7 @@ class Peer final : public Scheduled {
   void establish(Time now);
   void heard(Time now);
   void run_timers(Time now);
+  void note_unread_changes(Time now, const tcp::Connection& connection);
   size_t write(Time now);
   void send_keepalive(Time now);
   void notify(Time now, Notification notification, Ending ending, std::string_view why);
@@ -126,6 +128,7 @@ class Peer final : public Scheduled {
   Time stale_since_ = kNever;
   Time unacknowledged_since_ = kNever;
   std::vector<RouteIndex> undelivered_;  // that came or went, and that TCP may not have acknowledged
+  UnreadChanges unread_changes_;
   TokenBucket reading_;
   std::string last_ending_;
 };

@@ -155,6 +155,16 @@ Time Peer::BfdTurns::next_deadline() const {
   return peer_.bfd_ && peer_.running() ? peer_.bfd_->next_deadline() : kNever;
 }
 
+// A change that waits to be read counts toward the route delay, though no peer may ever hear of it.
+void Peer::note_unread_changes(Time now, const tcp::Connection& connection) {
+  Routes& routes = customer_.routes();
+  const auto late =
+      unread_changes_.look(now, connection.unacknowledged(), connection.unread_by_peer(), routes);
+  if (!late || !routes.last_change(*late)->timed) return;
+  const Time sent = routes.last_change(*late)->sent;
+  context_.recorder.note(plan_.index, sent, [&](Figures& figures) { figures.route_delay.add(now - sent); });
+}
+
 size_t Peer::write(Time now) {
   tcp::Connection& connection = listener_.connection();
   if (connection.unacknowledged() == 0) unacknowledged_since_ = kNever;
@@ -163,11 +173,13 @@ size_t Peer::write(Time now) {
   if (!table_written) bytes_after_table_ = 0;
   if (table_written && connection.unacknowledged() <= bytes_after_table_) table_delivered_ = true;
   if (feed_.backlog() == 0 && connection.unacknowledged() == 0) stop_awaiting_delivery(now);
+  note_unread_changes(now, connection);
   if (feed_.empty() || connection.writable() == 0) return 0;
   context_.output.clear();
   feed_.write(context_.output, std::min(connection.writable(), kBytesPerTurn));
   if (table_written) bytes_after_table_ += context_.output.size();
   connection.write(context_.output);
+  unread_changes_.on_written(context_.output.size(), feed_.backlog() == 0);
   unacknowledged_since_ = std::min(unacknowledged_since_, now);
   return context_.output.size();
 }
@@ -176,6 +188,7 @@ void Peer::send_keepalive(Time now) {
   context_.output.clear();
   encode_keepalive(context_.output);
   listener_.connection().write(context_.output);
+  unread_changes_.on_written(context_.output.size(), false);
   keepalive_at_ = hold_time_ > 0s ? now + jittered(hold_time_ / 3) : kNever;
 }
 
@@ -195,6 +208,7 @@ void Peer::leave_session(Time now, Ending ending, std::string_view why) {
   if (left != State::established) return;
   if (ending != Ending::own_crash && view_.holds_any()) stale_since_ = std::min(stale_since_, last_heard_);
   feed_.stop();
+  unread_changes_.clear();
   stop_awaiting_delivery(now);
   helper_.on_down(now, theirs_, ending);
   customer_.on_session_lost(now, index_, why);

@@ -69,6 +69,8 @@ class Connection {
   void write(Bytes bytes);
   [[nodiscard]] size_t writable() const { return may_write() ? sender_.writable() : 0; }
   [[nodiscard]] size_t unacknowledged() const { return sender_.queued(); }  // sent or not
+  // What the peer has acknowledged and not read, as far as its latest window shows.
+  [[nodiscard]] size_t unread_by_peer() const { return sender_.window_taken(); }
 
   // Sends a FIN after what was written. With polling, closed() follows within 10 s whatever the peer does.
   void close(Time now);

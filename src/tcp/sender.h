@@ -58,6 +58,7 @@ class Sender {
 
   [[nodiscard]] Sequence unacknowledged() const { return unacknowledged_; }
   [[nodiscard]] Sequence next() const { return next_; }
+  [[nodiscard]] uint32_t window_taken() const { return largest_window_ - std::min(window_, largest_window_); }
   [[nodiscard]] bool sack_permitted() const { return sack_permitted_; }
   RoundTrip& round_trip() { return round_trip_; }
   [[nodiscard]] const RoundTrip& round_trip() const { return round_trip_; }

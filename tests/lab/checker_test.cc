@@ -398,6 +398,50 @@ TEST(StaleOwner, IsReportedWhenItForwardsByARouteThatIsGone) {
   EXPECT_EQ(total.stale_accepted, total.packets_misdelivered);
 }
 
+// No router is sent these routes, so no peer hears when a change of one takes effect.
+class UnheardChanges : public testing::Test {
+ protected:
+  UnheardChanges() { rig.begin(); }
+
+  Figures after_not_reading_for(Duration span) {
+    rig.sandboxes_work = false;
+    rig.run_for(span);
+    rig.sandboxes_work = true;
+    rig.run_for(3s);
+    return rig.finish().total();
+  }
+
+  Rig rig{"[{group: a, count: 1, routes: 2000, from_backbone: 0.7, full_feeds: 0}]",
+          "{pps: 4000, churn_per_s: 60}"};
+};
+
+TEST_F(UnheardChanges, ThatASlowSandboxHasYetToReadAreARouteDelayAndNoSecondOwner) {
+  const Figures total = after_not_reading_for(7s);
+  EXPECT_EQ(total.packets_misdelivered + total.packets_lost + total.stale_accepted, 0);
+  EXPECT_GT(total.route_delay.max, 6s);
+}
+
+TEST_F(UnheardChanges, ExcuseNoSandboxThatHasStoppedReading) {
+  const Figures total = after_not_reading_for(16s);
+  EXPECT_GT(total.packets_misdelivered + total.packets_lost, 0);
+}
+
+TEST(UnreadChanges, PutOffOnlyWhatAFreshAcknowledgementShowsUnread) {
+  Rig rig("[{group: a, count: 1, routes: 200}]");
+  Routes routes(rig.plan().customer(0));
+  UnreadChanges unread;
+  const Time start = rig.now();
+  for (const RouteIndex route : {0, 1}) {
+    routes.change(start, route, routes.state_of(route).gone(), true);
+    unread.add(route);
+    unread.on_written(50, true);
+  }
+  unread.look(start + 1s, 0, 50, routes);
+  unread.look(start + 2s, 0, 50, routes);
+  EXPECT_EQ(routes.last_change(0)->settled, start + kUnobserved);
+  EXPECT_EQ(routes.last_change(1)->settled, start + 1s + kUnobserved);
+}
+
 TEST(GateWatch, GivesAReplacedGateOneSecondHoweverOftenGatesChange) {
   constexpr Endpoint kFirst{{1}, 4789};
   constexpr Endpoint kSecond{{2}, 4789};

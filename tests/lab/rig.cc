@@ -133,7 +133,7 @@ void Rig::step() {
   }
   for (const auto& each : sandboxes_) {
     call(each.first, [&](sandbox::Sandbox& sandbox, sandbox::Output out) {
-      if (sandbox.has_work(true)) sandbox.work(now_, 1000, out);
+      if (sandboxes_work && sandbox.has_work(true)) sandbox.work(now_, 1000, out);
       if (sandbox.next_deadline() <= now_) sandbox.poll(now_, out);
       if (sandbox.has_journal()) std::ignore = sandbox.take_journal(now_, false);
     });

@@ -52,7 +52,8 @@ class Rig {
   // Is shown each frame that a peer sends.
   std::function<void(const Frame&)> overhear;
   std::function<bool(SwitchId from, SwitchId to)> backbone_drops;
-  Duration shard_turn{};  // the least time between two slices of its work
+  Duration shard_turn{};       // the least time between two slices of its work
+  bool sandboxes_work = true;  // otherwise they only forward, and run TCP and their timers
 
  private:
   class Sink;
