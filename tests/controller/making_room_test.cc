@@ -126,6 +126,31 @@ TEST(MakingRoom, OutlastsATargetWhoseCopiesStand) {
   EXPECT_TRUE(site.drain_becomes("done", {"host-0"}, 30s));
 }
 
+// Four hosts with 112 MB each, of which small tables take about 80.
+class CrumbledSite : public TestSite {
+ public:
+  CrumbledSite() : TestSite({.hosts = 4, .host_memory_mb = kHostMb}) {
+    for (int round = 0; round < 8; ++round)
+      provision(fmt::format("table-{}", round), 4, {{"expected_routes", 100'000}});
+    run_for(2s);
+  }
+};
+
+TEST(MakingRoom, ANewCustomerGetsItsOwnerAndThenItsShadow) {
+  CrumbledSite site;
+  ASSERT_EQ(site.apply({customer_config("large", 9, {{"expected_routes", 800'000}})}).status, 200);
+  EXPECT_TRUE(site.settles(30s));
+  EXPECT_EQ(site.with_second_copy(), 33);
+}
+
+TEST(MakingRoom, NobodyIsMovedAsideForACustomerThatCannotFit) {
+  CrumbledSite site;
+  const int copies = site.stage.copies;
+  ASSERT_EQ(site.apply({customer_config("large", 9, {{"expected_routes", 1'300'000}})}).status, 200);
+  site.run_for(10s);
+  EXPECT_EQ(site.stage.copies, copies);
+}
+
 TEST(Packing, MovesAThirdCopyWhenTheOnlyRoomIsBesideTheTwin) {
   const PackingProblem problem{.free_bytes = {10, 0},
                                .copies = {{.bytes = 10, .twin = 1},

@@ -18,11 +18,9 @@ def shows(bug, file, *options):
 @pytest.mark.parametrize("file, options", [
     shows("O4", FILES / "lossy-host.yaml"),
     shows("O13", FILES / "slow-shadow.yaml"),
-    shows("L2", FILES / "slow-controllers.yaml"),
     shows("L7", FILES / "slow-hosts.yaml"),
     shows("Q11", ROOT / "scenarios/overload-is-not-healthy.yaml"),
     shows("Q11", ROOT / "scenarios/flood-at-slow-gates.yaml"),
-    shows("L5", ROOT / "scenarios/nearly-full.yaml", "--seed", 552901),
 ])
 def test_every_promise_holds(tmp_path, file, options):
     assert play(tmp_path, file, *options)["violations"] == []

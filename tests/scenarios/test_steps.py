@@ -45,6 +45,14 @@ def test_drains_outlive_controllers_that_return_on_bad_disks(tmp_path):
     assert outcomes(held(tmp_path, "leaders")) == ["done"] * 4
 
 
+def test_a_drain_and_config_go_on_under_a_slow_leader(tmp_path):
+    held(tmp_path, "slow-controllers")
+
+
+def test_a_host_is_drained_in_a_site_that_is_nearly_full(tmp_path):
+    assert play(tmp_path, ROOT / "scenarios/nearly-full.yaml", "--seed", 552901)["violations"] == []
+
+
 def test_partitions_and_loss(tmp_path):
     report = held(tmp_path, "network")
     assert report["steps"][3]["nodes"] == ["controller-0", "io-0", "host-0"]

@@ -18,8 +18,26 @@ void Errands::start_over() {
 
 void Errands::poll() {
   if (std::exchange(needs_rehearsal_, false)) hand_out(rehearse_drains(cell_));
+  if (errands_.empty() && cell_.now() >= seek_room_at_) make_room_for_one();
   forget_finished();
   release_next();
+}
+
+// In turn, so that one for which there is no room holds up nobody. Copies that are on their way out will
+// leave room by themselves.
+void Errands::make_room_for_one() {
+  seek_room_at_ = cell_.now() + kPatience;
+  const auto is_settling = [](const auto& entry) {
+    return entry.second.up && entry.second.usage.leaving > 0;
+  };
+  if (std::ranges::any_of(std::as_const(cell_.fleet).nodes(), is_settling)) return;
+  auto next = cell_.customers.upper_bound(helped_);
+  for (size_t n = 0; n < cell_.customers.size(); ++n, ++next) {
+    if (next == cell_.customers.end()) next = cell_.customers.begin();
+    if (!waits_for_room(next->second, cell_.fleet)) continue;
+    helped_ = next->first;
+    return hand_out(rehearse_room_for(next->second, cell_));
+  }
 }
 
 void Errands::tick() {

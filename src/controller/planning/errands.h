@@ -1,6 +1,7 @@
 #pragma once
 
-// Leads a drain through a site that is nearly full, by the packing that a rehearsal has found.
+// Leads a drain through a site that is nearly full, by the packing that a rehearsal has found. While no drain
+// needs that, it makes room in the same way for a new customer or a lost shadow.
 //
 // Each errand ties one seat to one host. They begin in order, each when its host has room, so that none takes
 // what an earlier one is waiting for. Nothing is stored, and nothing is mended: when a mark changes or the
@@ -24,6 +25,7 @@ class Errands {
 
  private:
   void hand_out(const Forecast& forecast);
+  void make_room_for_one();
   void forget_finished();
   void release_next();
   [[nodiscard]] bool has_begun(SeatOf seat) const;
@@ -32,6 +34,8 @@ class Errands {
   Cell& cell_;
   std::deque<SeatOf> errands_;  // in order
   bool needs_rehearsal_ = true;
+  CustomerId helped_{};  // the last for which room was sought
+  Time seek_room_at_{};
   Time active_at_{};  // when one last moved, or the last rehearsal
 };
 

@@ -78,10 +78,23 @@ Obstacles play_the_planner(Cell& cell) {
 
 // ---- Packed afresh
 
+// The seat that the customer waits for, if any.
+std::optional<Vacancy> empty_seat(const Customer& customer, const Fleet& fleet) {
+  if (customer.deleted || customer.obstacle.empty()) return std::nullopt;
+  if (!customer.latest()) return customer.held_back.empty() ? std::optional(Vacancy{}) : std::nullopt;
+  if (!may_move(customer, fleet) || sound_shadow(customer, fleet) || !customer.moves.empty())
+    return std::nullopt;
+  Vacancy vacancy = vacancy_for(customer, Seat::shadow);
+  if (const Process* lost = customer.standing_shadow()) std::erase(vacancy.excluded, lost->node);
+  return vacancy;
+}
+
 // The site as a PackingProblem, and the way back from its steps to errands.
 class Inventory {
  public:
-  explicit Inventory(const Cell& cell) : fleet_(cell.fleet) {
+  // For the seats on marked nodes, or else for the empty seat of `waiting`.
+  explicit Inventory(const Cell& cell, const Customer* waiting = nullptr)
+      : fleet_(cell.fleet), waiting_(waiting) {
     for (const auto& [name, node] : fleet_.nodes()) {
       if (node.record.role != Role::host || !node.in_service() || node.full) continue;
       hosts_.push_back(&node);
@@ -90,6 +103,7 @@ class Inventory {
     for (const auto& [id, customer] : cell.customers) {
       if (!customer.deleted && may_move(customer, fleet_)) add_copies_of(customer);
     }
+    if (waiting) add_leaving({waiting, empty_seat(*waiting, fleet_)->seat});
     problem_.surcharge = [this](size_t copy, size_t host) { return surcharge(seats_[copy], *hosts_[host]); };
   }
 
@@ -101,6 +115,7 @@ class Inventory {
     std::vector<std::pair<SeatOf, Errand>> errands;
     for (const auto& [copy, host] : pack(problem_).value_or(std::vector<PackingStep>())) {
       const Held& held = seats_[copy];
+      if (held.customer == waiting_) continue;
       errands.emplace_back(held.id(), Errand{.from = held.host(), .to = hosts_[host]->process()});
     }
     return errands;
@@ -120,7 +135,11 @@ class Inventory {
     for (const Seat seat : {Seat::owner, Seat::shadow}) {
       if (!customer.seated(seat) || customer.move(seat)) continue;
       const Held held{&customer, seat};
-      fleet_.draining(held.host()) ? add_leaving(held) : add_resident(held);
+      if (!fleet_.draining(held.host())) {
+        add_resident(held);
+      } else if (!waiting_) {
+        add_leaving(held);
+      }
     }
     if (seats_.size() != first + 2) return;
     problem_.copies[first].twin = first + 1;
@@ -151,17 +170,19 @@ class Inventory {
 
   // A customer that only makes room is left no worse off.
   [[nodiscard]] std::optional<int64_t> surcharge(const Held& held, const Node& host) const {
-    Vacancy vacancy = vacancy_for(*held.customer, held.seat);
+    const bool is_waiting = held.customer == waiting_;
+    Vacancy vacancy = is_waiting ? *empty_seat(*waiting_, fleet_) : vacancy_for(*held.customer, held.seat);
     vacancy.may_overcommit = true;
     if (!check_fit(*held.customer, vacancy, host, fleet_)) return std::nullopt;
     const int before = rack_risk(vacancy.company, fleet_);
     vacancy.company[held.seat] = &host.process();
     const int added = std::max(rack_risk(vacancy.company, fleet_) - before, 0);
-    if (added > 0 && !fleet_.draining(held.host())) return std::nullopt;
+    if (added > 0 && !is_waiting && !fleet_.draining(held.host())) return std::nullopt;
     return added * kPricePerRackRisk;
   }
 
   const Fleet& fleet_;
+  const Customer* waiting_;
   std::vector<const Node*> hosts_;
   std::vector<Held> seats_;  // of the problem's copies
   PackingProblem problem_;
@@ -178,6 +199,19 @@ Forecast rehearse_drains(Cell& cell) {
     forecast.obstacles.erase(seat);
     if (!cell.fleet.draining(errand.from)) ++forecast.moved_aside;
   }
+  return forecast;
+}
+
+bool waits_for_room(const Customer& customer, const Fleet& fleet) {
+  std::optional<Vacancy> vacancy = empty_seat(customer, fleet);
+  if (!vacancy || choose(customer, *vacancy, fleet)) return false;
+  vacancy->may_overcommit = true;
+  return static_cast<bool>(choose(customer, *vacancy, fleet));
+}
+
+Forecast rehearse_room_for(const Customer& customer, const Cell& cell) {
+  Forecast forecast{.errands = Inventory(cell, &customer).errands()};
+  forecast.moved_aside = forecast.errands.size();
   return forecast;
 }
 

@@ -23,4 +23,10 @@ struct Forecast {
 // Leaves everything as it was.
 Forecast rehearse_drains(Cell& cell);
 
+// It has never had an owner, or has no shadow, and only for want of room.
+bool waits_for_room(const Customer& customer, const Fleet& fleet);
+
+// Whom to move aside for a customer that does. It then takes the room by itself.
+Forecast rehearse_room_for(const Customer& customer, const Cell& cell);
+
 }  // namespace perch::controller
