@@ -1,15 +1,20 @@
-# Releases that behave differently make shadows useless, and a drain does not say so
+# Releases that behave differently made shadows useless, and a drain did not say so
 
-Bug M15. Open.
+Bug M15. Fixed.
 
 **How it showed.** With one host planted to differ, its copies diverged 62 times, and a drain onto it ended as done with customers
 unprotected.
 
-**Cause.** The journal holds inputs, so releases must behave alike. Nothing tests that, and the planner goes on choosing a host whose copies
-diverge.
+**Cause.** The journal holds inputs, so releases must behave alike. The leader only counted divergences. It went on choosing the host, and took
+each fresh copy for protection in the moment before it diverged.
 
-**Tried.** No fix has been tried yet.
+**Fix.** A host reports how often each of its copies has diverged. After the second time in 2 minutes under one owner, that host is no
+protection and no target for that customer (`controller/site/divergences.h`). Its shadow moves, or the drain is `blocked` with that
+reason. It is kept by customer, so that one which finds a fault in Perch closes no host to the others. For 2 minutes after any divergence, a drain
+rests only on shadows that have stayed in step for 5 s.
 
-**Test.** Expected to fail: `tests/cli/test_two_releases.py`: `test_a_drain_ends_or_says_why_not`.
+**Test.** `tests/controller/troubled_copies_test.cc`: `DivergingCopies.*`; `tests/cli/test_two_releases.py`:
+`test_a_drain_ends_or_says_why_not`.
 
-**Until it is fixed.** Run the lab with both releases before you patch, and stop at the first `diverged` event.
+**Cost.** One new field in a host's report. Drains take 5 s longer in a site where a copy has just diverged. A difference cannot show before
+the owner has sent what differs, so the first may come after a drain is done; the shadow then moves as above.

@@ -76,8 +76,8 @@ So it is probably the new cost, though the full tables go to as many hosts as be
 with tiny tables also takes longer to patch on one machine, 15.6 s against 13.6, though it makes 2,649 moves and not 4,401. **This is open.**
 
 Looking for it showed something older. If both of a customer's hosts are drained, both new copies may come from its shadow. When the new shadow is ready first, the
-old one is released, and the other copy begins again. That copies 10 MB more, in about half of all runs. [Holding the shadow back](../experiments/keep_the_source/keep_the_source.patch)
-ended that, but not the slowness: 2.22, 1.69 and 2.50 s against 2.22, 2.31 and 2.09. It is not applied.
+old one is released, and the other copy begins again. That copies 10 MB more, in about half of all runs. Holding the shadow back
+ended that, but not the slowness: 2.22, 1.69 and 2.50 s against 2.22, 2.31 and 2.09. It [has since been applied](bug-churn-holds-up-drain.md).
 
 ## Wrong guesses
 

@@ -12,9 +12,8 @@ constexpr Duration kAtOnce{};
 constexpr Duration kRetry = 100ms;
 constexpr Duration kRetryAfterError = 1s;
 
-// A source that is not the owner is given up if by then it has sent far less than a copy may take.
+// A source that is not the owner is given up if it crawls for this long.
 constexpr Duration kSourceJudgedAfter = 3s;
-constexpr uint64_t kCrawlShare = 40;  // a fortieth; the leader starts 14 copies to a host at most
 
 }  // namespace
 
@@ -106,16 +105,16 @@ void Follower::start_download(Time now) {
   const ownership::Process& source = preferred ? *preferred_source_ : owner_;
   spdlog::info("event=copying customer={} from={}", raw(customer_), source.node);
   download_ = std::make_unique<Download>(customer_, source, host_);
-  bytes_copied_ = 0;
+  bytes_copied_ = bytes_judged_ = 0;
   judge_source_at_ = source == owner_ ? kNever : now + kSourceJudgedAfter;
 }
 
-// The shadow may have no time to spare, while an owner that is being drained has more and more. This is asked
-// only once, as less would be thrown away now than later, and not if chunks are waiting for us.
+// The shadow may have no time to spare, while an owner that is being drained has more and more. It is not at
+// fault if chunks are waiting for us.
 void Follower::judge_source(Time now) {
-  judge_source_at_ = kNever;
-  const uint64_t possible = host_.downloads.bytes_per_s() * (kSourceJudgedAfter / 1s);
-  if (bytes_copied_ >= possible / kCrawlShare || download_->due_at() != kNever) return;
+  judge_source_at_ = now + kSourceJudgedAfter;
+  const uint64_t bytes = bytes_copied_ - std::exchange(bytes_judged_, bytes_copied_);
+  if (host_.downloads.time_to_crawl(bytes) >= kSourceJudgedAfter || download_->due_at() != kNever) return;
   spdlog::info("event=source_too_slow customer={} bytes={}", raw(customer_), bytes_copied_);
   download_.reset();
   retry(now, kAtOnce);
@@ -171,6 +170,7 @@ bool Follower::replay_one(Time now) {
   if (const auto replayed = holding_.sandbox()->replay(now, batch.bytes, host_.spoken); !replayed) {
     spdlog::error("event=replay_failed customer={} epoch={} index={} cause=\"{}\"", raw(customer_),
                   raw(batch.position.epoch), batch.position.index, replayed.error().message);
+    ++divergences_;
     ++host_.tally.copies_diverged;
     host_.tally.last_diverged = customer_;
     holding_.mark_astray();

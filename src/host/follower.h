@@ -38,6 +38,7 @@ class Follower {
   }
   [[nodiscard]] bool is_copying() const { return download_ != nullptr; }
   [[nodiscard]] uint64_t bytes_copied() const { return bytes_copied_; }
+  [[nodiscard]] uint32_t divergences() const { return divergences_; }
 
  private:
   enum class State : uint8_t { idle, asked, copying, following };
@@ -82,7 +83,9 @@ class Follower {
   Incarnation tried_source_{};
   std::unique_ptr<Download> download_;
   uint64_t bytes_copied_ = 0;
+  uint64_t bytes_judged_ = 0;
   Time judge_source_at_ = kNever;
+  uint32_t divergences_ = 0;
 };
 
 }  // namespace perch::host

@@ -36,14 +36,14 @@ const config::Router* Holding::unapplied_config() {
   return assigned_.get();
 }
 
-void Holding::on_fetch(runtime::StreamId stream, const Fetch& fetch) {
+void Holding::on_fetch(Time now, runtime::StreamId stream, const Fetch& fetch) {
   if (fetch.first) {
     end_upload(stream);
     if (!journal_.has_history()) return host_.channels.send(stream, {customer_, NoCopy{fetch.request}});
     uploads_.emplace_back(stream, fetch.request, *sandbox_);
   }
   const auto found = std::ranges::find(uploads_, stream, &Upload::stream);
-  if (found != uploads_.end() && found->request() == fetch.request) found->on_fetch();
+  if (found != uploads_.end() && found->request() == fetch.request) found->on_fetch(now, host_);
 }
 
 void Holding::end_upload(runtime::StreamId stream) {
@@ -57,6 +57,20 @@ Time Holding::upload_due_at() const {
 bool Holding::has_urgent_upload(Time now) const {
   return std::ranges::any_of(
       uploads_, [now](const Upload& upload) { return upload.due_at() <= now && upload.is_outpaced(); });
+}
+
+Time Holding::brakes_until() const {
+  Time until{};
+  for (const Upload& upload : uploads_) until = std::max(until, upload.brakes_until());
+  return until;
+}
+
+void Holding::end_losing_uploads(Time now) {
+  std::erase_if(uploads_, [&](const Upload& upload) {
+    if (!upload.is_losing(now)) return false;
+    host_.channels.send(upload.stream(), {customer_, NoCopy{upload.request()}});
+    return true;
+  });
 }
 
 void Holding::upload(Time now) {

@@ -34,11 +34,17 @@ class Holding {
     return assigned_ ? *assigned_ : sandbox_->config().outline();
   }
 
-  void on_fetch(runtime::StreamId stream, const Fetch& fetch);
+  void on_fetch(Time now, runtime::StreamId stream, const Fetch& fetch);
   void end_upload(runtime::StreamId stream);
   [[nodiscard]] Time upload_due_at() const;
   [[nodiscard]] bool has_urgent_upload(Time now) const;
   void upload(Time now);
+
+  // As in Upload, for any of them.
+  [[nodiscard]] Time brakes_until() const;
+
+  // Only an owner can brake its routes. A follower sends the receiver there instead.
+  void end_losing_uploads(Time now);
 
  private:
   void discard();

@@ -8,6 +8,7 @@ namespace {
 
 constexpr Duration kCorrectionGap = ownership::kRepeat;
 constexpr uint32_t kBatchesPerChunk = 64;
+constexpr Duration kLongestBrake = 500ms;  // between two slices of routing, for a copy's sake
 
 constexpr uint32_t kNoLimit = ~uint32_t{0};
 
@@ -114,7 +115,7 @@ void Replica::on_message(Time now, runtime::StreamId stream, Incarnation from, c
                  [&](const Cramped& report) { feed_.on_cramped(stream, report.cramped); },
                  [&](const Unfollow&) { feed_.remove(stream); },
                  [&](const Fetch& fetch) {
-                   if (!fetch.first || may_copy(from)) return holding_.on_fetch(stream, fetch);
+                   if (!fetch.first || may_copy(from)) return holding_.on_fetch(now, stream, fetch);
                    host_.channels.send(stream, {port_.customer, NoCopy{fetch.request}});
                  },
                  [&](const EndCopy&) { holding_.end_upload(stream); },
@@ -142,18 +143,22 @@ Time Replica::attend(Time now) {
     deadline = serve(now);
   } else if (is_following()) {
     (void)holding_.unapplied_config();  // lets go of what the journal has brought
+    holding_.end_losing_uploads(now);
     deadline = follower_.poll(now, fsm_.epoch(), fsm_.owner());
   }
   // Work that is due already is the scheduler's.
-  for (const Time due : {holding_.upload_due_at(), follower_.work_due_at()}) {
+  for (const Time due : {holding_.upload_due_at(), follower_.work_due_at(), braked_until()}) {
     if (due > now) deadline = std::min(deadline, due);
   }
   deadline = std::min({deadline, go_by_, fsm_.poll(now)});
   return is_stirred() ? now : deadline;
 }
 
+Time Replica::braked_until() const { return std::min(holding_.brakes_until(), worked_at_ + kLongestBrake); }
+
 bool Replica::has_own_work(Time now, bool with_allowance) const {
-  return is_running() && !deaf_since_ && sandbox()->has_work(with_allowance) && !feed_.is_crowded(now);
+  return is_running() && !deaf_since_ && sandbox()->has_work(with_allowance) && !feed_.is_crowded(now) &&
+         now >= braked_until();
 }
 
 bool Replica::has_work(Time now) const {
@@ -192,6 +197,7 @@ bool Replica::upload_may_wait(Time now) {
 
 uint32_t Replica::run_sandbox(Time now, uint32_t allowance) {
   has_worked_ = true;
+  worked_at_ = now;
   holding_.sandbox()->set_host_full(now, host_.room.is_full(now), outbox_.output());
   const bool room_for_feeds = host_.room.has_room_for_feeds(now) && !feed_.has_cramped_follower();
   return holding_.sandbox()->work(now, allowance, outbox_.output(), host_.format, room_for_feeds);
@@ -237,6 +243,7 @@ void Replica::report(Time now, proto::ReplicaReport& report) {
   report.set_assigned_revision(raw(holding_.latest_outline().revision));
   report.set_has_left_term(fsm_.has_left_latest_term());
   report.set_bytes_copied(follower_.bytes_copied());
+  report.set_divergences(follower_.divergences());
   if (sandbox() == nullptr) return;
   const sandbox::Summary summary = sandbox()->summary();
   report.set_revision_in_effect(raw(summary.revision));

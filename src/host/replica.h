@@ -122,6 +122,7 @@ class Replica final : public ownership::ReplicaControl {
   void on_stale_frame(Time now, const node::Link& gate, Epoch epoch);
 
   [[nodiscard]] bool is_following() const { return fsm_.epoch() != Epoch{} && !port_.is_self(fsm_.owner()); }
+  [[nodiscard]] Time braked_until() const;
   [[nodiscard]] bool has_own_work(Time now, bool with_allowance) const;
   bool upload_may_wait(Time now);
   uint32_t run_sandbox(Time now, uint32_t allowance);
@@ -149,6 +150,7 @@ class Replica final : public ownership::ReplicaControl {
   std::optional<Time> deaf_since_;
   Time counters_at_{};
   Time corrected_at_{};
+  Time worked_at_{};
   Time go_by_ = kNever;
   bool shut_down_ = false;
   bool has_worked_ = false;  // since the last batch

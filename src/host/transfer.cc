@@ -5,8 +5,19 @@ namespace {
 
 constexpr size_t kChunkBytes = 16 << 10;
 constexpr int kWindowChunks = 8;
+constexpr Duration kLongestTrust = 1s;
+constexpr Duration kLosingAfter = 3s;
 
 }  // namespace
+
+// A receiver that crawls or has stopped may not set the pace of routing, so each fetch earns only so much.
+void Upload::on_fetch(Time now, const Surroundings& host) {
+  ++credits_;
+  trusted_until_ =
+      std::min(std::max(trusted_until_, now) + host.uploads.time_to_crawl(kChunkBytes), now + kLongestTrust);
+}
+
+bool Upload::is_losing(Time now) const { return is_outpaced() && now - kLosingAfter >= kept_up_at_; }
 
 bool Upload::send_chunk(Time now, CustomerId customer, Position position, Surroundings& host) {
   if (!sender_->has_snapshot()) snapshot_at_ = position;
@@ -17,6 +28,7 @@ bool Upload::send_chunk(Time now, CustomerId customer, Position position, Surrou
   host.channels.send(stream_,
                      {customer, Chunk{request_, last ? std::optional(snapshot_at_) : std::nullopt, bytes}});
   --credits_;
+  if (kept_up_at_ == kNever || !is_outpaced()) kept_up_at_ = now;
   if (is_paced) paced_until_ = host.uploads.after(now, bytes.size());
   return last;
 }
@@ -41,7 +53,8 @@ Result<Download::Built> Download::add_chunk(Time now) {
   if (!sandbox) return sandbox.error();
   if ((*sandbox != nullptr) != chunk.last.has_value()) return fail("the copy ended in the wrong place");
 
-  paced_until_ = host_.downloads.after(now, chunk.bytes.size());
+  // A larger chunk holds TCP buffers, which the brake has filled, and is no more work. Its source paces it.
+  paced_until_ = host_.downloads.after(now, std::min(chunk.bytes.size(), kChunkBytes));
   if (!chunk.last) host_.channels.send(stream_, {customer_, Fetch{request_}});
   return Built{*std::move(sandbox), chunk.last.value_or(Position{})};
 }

@@ -17,9 +17,15 @@ class Upload {
   [[nodiscard]] runtime::StreamId stream() const { return stream_; }
   [[nodiscard]] Request request() const { return request_; }
 
-  void on_fetch() { ++credits_; }
+  void on_fetch(Time now, const Surroundings& host);
   [[nodiscard]] Time due_at() const { return credits_ > 0 ? paced_until_ : kNever; }
   [[nodiscard]] bool is_outpaced() const { return sender_->is_outpaced(); }
+
+  // Until when the sandbox should change no routes, so that the copy gains on it.
+  [[nodiscard]] Time brakes_until() const { return is_outpaced() ? trusted_until_ : Time{}; }
+
+  // It has been outpaced for long without a break.
+  [[nodiscard]] bool is_losing(Time now) const;
 
   // The source stands at `position`. True if that was the last chunk.
   bool send_chunk(Time now, CustomerId customer, Position position, Surroundings& host);
@@ -30,6 +36,8 @@ class Upload {
   std::unique_ptr<sandbox::CopySender> sender_;
   Position snapshot_at_;
   int credits_ = 0;
+  Time trusted_until_{};  // not to crawl
+  Time kept_up_at_ = kNever;
   Time paced_until_{};
 };
 

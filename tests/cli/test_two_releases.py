@@ -6,8 +6,7 @@ import pytest
 from perch_program import BIN, ROOT, running_lab
 
 
-@pytest.mark.parametrize("differs", [pytest.param(True, marks=pytest.mark.xfail(reason="M15", strict=False)), False],
-                         ids=["other_release", "control"])
+@pytest.mark.parametrize("differs", [True, False], ids=["other_release", "control"])
 def test_a_drain_ends_or_says_why_not(differs):
     preload = {"LD_PRELOAD": str(BIN.parent / "tests/libother_release.so")} if differs else {}
     with running_lab(ROOT / "tests/cli/two-releases.yaml", os.environ | preload) as perch:
@@ -18,3 +17,4 @@ def test_a_drain_ends_or_says_why_not(differs):
             assert "diverged" not in perch("events").stdout
         else:
             assert drain["state"] == "blocked", drain
+            assert differs and all("keep diverging" in blocker["reason"] for blocker in drain["blocked"]), drain

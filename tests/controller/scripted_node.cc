@@ -150,9 +150,10 @@ void ScriptedNode::step() {
   for (const auto& [incarnation, other] : watched_) {
     if (reach(other) || !heard_at_.contains(incarnation)) heard_at_[incarnation] = machine_.now();
   }
-  const double copy_bytes = stage_.stuck_copies.contains(self_.node)
-                                ? 0
-                                : kCopyBytesPerS * to_seconds(kStep) / std::max(copying, 1);
+  const double bytes_per_s = stage_.stuck_copies.contains(self_.node)  ? 0
+                             : stage_.slow_copies.contains(self_.node) ? 10e3
+                                                                       : kCopyBytesPerS;
+  const double copy_bytes = bytes_per_s * to_seconds(kStep) / std::max(copying, 1);
   for (auto& [id, holding] : held_)
     is_gate_ ? act_as_gate(id, holding) : act_as_host(id, holding, copy_bytes);
 }
@@ -173,7 +174,15 @@ void ScriptedNode::act_as_host(CustomerId id, Holding& holding, double copy_byte
   } else if (!holding_at(running.owner(), id)) {
     holding.follows.reset();
   } else if (holding.has_copy) {
-    holding.follows = running.epoch;
+    if (std::exchange(holding.follows, running.epoch) != running.epoch)
+      holding.follows_since = machine_.now();
+    const bool differs =
+        stage_.other_release.contains(self_.node) != stage_.other_release.contains(running.owner().node);
+    if (!differs || machine_.now() < holding.follows_since + 1s) return;
+    holding.has_copy = false;
+    holding.follows.reset();
+    ++holding.divergences;
+    diverge(id);
   } else if (!holding.bytes_to_copy) {
     holding.bytes_to_copy = static_cast<double>(size_of(holding.config));
     ++stage_.copies;
@@ -247,6 +256,7 @@ Replica ScriptedNode::replica_report(CustomerId id, const Holding& holding) cons
                                            : Replica::STATE_EMPTY);
   report.set_epoch(raw(serves ? running->second.epoch : holding.follows.value_or(Epoch{})));
   report.set_assigned_revision(raw(holding.config.revision));
+  report.set_divergences(holding.divergences);
   report.set_bytes_copied(holding.bytes_copied);
   if (!holding.has_copy) return report;
   report.set_revision_in_effect(raw(holding.config.revision));

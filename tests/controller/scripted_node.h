@@ -36,6 +36,9 @@ struct Stage {
   std::map<CustomerId, Running> running;
   std::set<std::string> hung_targets;  // hosts that never take over
   std::set<std::string> stuck_copies;  // hosts whose copies never finish
+  std::set<std::string> slow_copies;   // hosts whose copies come at 10 kB/s
+  std::set<std::string>
+      other_release;  // hosts whose copies of other hosts' customers diverge, and the reverse
   std::set<std::string> deaf_to_assigns;
   std::set<std::string> unpowered;
   std::map<std::string, uint32_t> packets_per_s;  // by customer
@@ -60,6 +63,8 @@ class ScriptedNode final : public runtime::Node {
     std::optional<Duration> outage;
     bool has_copy = false;
     std::optional<Epoch> follows;
+    Time follows_since{};
+    uint32_t divergences = 0;
     uint64_t bytes_copied = 0;
     std::optional<double> bytes_to_copy;
     Time recovering_until{};

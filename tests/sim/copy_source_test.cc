@@ -4,7 +4,7 @@ namespace perch::sim {
 namespace {
 
 class CopySource : public SiteTest {
- protected:
+ public:
   CopySource() : SiteTest(one_large_customer(), {.copy_bytes_per_s = 40'000'000}) {}
 
   static lab::Scenario one_large_customer() {
@@ -29,6 +29,28 @@ TEST_F(CopySource, IsTheOwnerAfterAllIfTheShadowCrawls) {
   EXPECT_EQ(call("GET", customer)["owner"], seats["owner"]);
   timeline.run_for(3s);
   EXPECT_EQ(call("GET", customer)["owner"], target.name());
+  expect_that_nobody_noticed();
+}
+
+class LateCrawl : public SiteTest {
+ protected:
+  LateCrawl() : SiteTest(CopySource::one_large_customer(), {.copy_bytes_per_s = 400'000}) {}
+};
+
+TEST_F(LateCrawl, SendsTheTargetToTheOwnerToo) {
+  start_customers();
+  const Json seats = call("GET", customer);
+  const auto hosts = site.hosts();
+  const Machine& shadow = **std::ranges::find(hosts, seats["shadow"].get<std::string>(), &Machine::name);
+  const Machine& target = **std::ranges::find_if(
+      hosts, [&](const Machine* host) { return host != &shadow && host->name() != seats["owner"]; });
+
+  call("POST", customer + "/move", {{"to", target.name()}});
+  timeline.run_for(3500ms);
+  ASSERT_EQ(call("GET", customer)["owner"], seats["owner"]);
+  underlay.set_delay(shadow.address(), target.address(), 14s);
+  EXPECT_TRUE(timeline.run_until(
+      30s, [&] { return call("GET", customer)["owner"] == target.name(); }, 1s));
   expect_that_nobody_noticed();
 }
 

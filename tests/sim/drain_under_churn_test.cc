@@ -1,7 +1,6 @@
 // A customer's routes change faster than a copy may be sent. As tests/interop/test_drain_under_churn.py, but
 // whatever the speed of the machine.
 
-#include "../known_bug.h"
 #include "seats_fixture.h"
 
 namespace perch::sim {
@@ -18,12 +17,21 @@ class DrainUnderChurn : public SeatsTest, public testing::WithParamInterface<int
 };
 
 TEST_P(DrainUnderChurn, Ends) {
-  const KnownBug bug("K9", GetParam() == kHeavyChurnPerS);
   start_customers();
   const std::string owner = holder_of("owner").name();
   call("POST", "drain", {{"nodes", {owner}}});
   EXPECT_TRUE(timeline.run_until(
       25s, [&] { return get("nodes/" + owner)["drain"]["state"] == "done"; }, 1s));
+}
+
+// The new owner's copy comes from the shadow at first, which cannot brake the routes.
+TEST_P(DrainUnderChurn, AMoveThatCopiesFromTheShadowEnds) {
+  start_customers();
+  const std::string target = spare(site.hosts()).name();
+  call("POST", customer + "/move", {{"to", target}});
+  EXPECT_TRUE(timeline.run_until(
+      25s, [&] { return get(customer)["owner"] == target; }, 1s));
+  EXPECT_EQ(resets(), 0);
 }
 
 // The last is the control.

@@ -9,6 +9,10 @@ namespace {
 
 // They are still tried, in case the fault is mended.
 std::optional<std::string> obstacle_to_moves(const Customer& customer) {
+  for (const auto& [seat, move] : customer.moves) {
+    if (move.is_overdue && move.phase == Phase::copying)
+      return fmt::format("its copy to {} is too slow, though it goes on", move.to.node);
+  }
   std::optional<std::string> obstacle;
   for (const auto& [seat, move] : customer.moves) {
     obstacle = customer.failed_targets.obstacle(move.to.node);
@@ -24,6 +28,19 @@ std::optional<std::string> obstacle_to_orders(const Customer& customer, const Fl
     if (fleet.is_out_of_reach(*member)) return member->node + " does not reach the controllers";
   }
   return std::nullopt;
+}
+
+bool waits_its_turn(const Customer& customer) {
+  return !customer.moves.empty() &&
+         std::ranges::all_of(customer.moves, [](auto& entry) { return entry.second.phase == Phase::queued; });
+}
+
+// A copy diverges only when its owner next sends something. So in a site where copies do, one that is in step
+// must stay so for a while before a drain rests on it.
+bool has_shadow_on_trial(const Customer& customer, const Cell& cell) {
+  constexpr Duration kTrial = 5s;
+  return cell.now() < cell.diverged_at + Divergences::kRemembered &&
+         cell.now() < customer.link(*customer.standing_shadow())->progress_at + kTrial;
 }
 
 using State = DrainProgress::State;
@@ -86,6 +103,7 @@ void Drains::on_marked(const Node& node) {
     Customer& customer = cell_.customers.at(id);
     customer.obstacle.clear();
     customer.failed_targets = {};
+    customer.had_slow_copy = false;
   }
   errands_.start_over();
   tick();
@@ -98,7 +116,7 @@ bool Drains::is_through(const Node& node, CustomerId id, bool was_protected) con
   if (customer->keeps_crashing()) return true;
   if (!is_served(*customer, cell_.fleet)) return false;
   if (customer->pending() || awaits_standby(*customer, cell_.fleet)) return false;
-  return has_shadow_in_step(*customer, cell_.fleet) ||
+  return (has_shadow_in_step(*customer, cell_.fleet) && !has_shadow_on_trial(*customer, cell_)) ||
          (!customer->move(Seat::shadow) && (!was_protected || node.mark() == DrainMark::allow_unprotected));
 }
 
@@ -171,6 +189,8 @@ DrainProgress Drains::progress_of_moves(const Node& node) const {
       if (!is_through(node, id, was_protected)) remaining.insert(id);
     }
   }
+  std::vector<DrainProgress::Blocker> in_line;
+  bool is_any_copy_held_up = false;
   for (const CustomerId id : remaining) {
     const Customer& customer = cell_.customers.at(id);
     const Link* link = customer.link(node.process());
@@ -178,10 +198,15 @@ DrainProgress Drains::progress_of_moves(const Node& node) const {
       progress.blocked.push_back({customer.name(), customer.obstacle});
     } else if (auto obstacle = obstacle_to_moves(customer)) {
       progress.blocked.push_back({customer.name(), *std::move(obstacle)});
+      is_any_copy_held_up = true;
     } else if (auto unreached = obstacle_to_orders(customer, cell_.fleet)) {
       progress.blocked.push_back({customer.name(), *std::move(unreached)});
+    } else if (waits_its_turn(customer)) {
+      in_line.push_back({customer.name(), "its copy waits behind others that do not end"});
     }
   }
+  if (is_any_copy_held_up && progress.blocked.size() + in_line.size() == remaining.size())
+    std::ranges::move(in_line, std::back_inserter(progress.blocked));
   progress.remaining = remaining.size();
   progress.total = std::max(progress.total, progress.remaining);
 

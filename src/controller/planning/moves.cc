@@ -17,19 +17,27 @@ constexpr Duration kCopyLagging = 60s;
 constexpr Duration kShunFor = 10s;
 constexpr Duration kCutRemembered = 10min;  // nobody tests a link that no term uses
 
+// For a whole copy, however it gets on: this, and a second for each megabyte.
+constexpr Duration kCopyOverdue = 1min;
+
 // A node must have been up this long before anything moves to it merely to improve matters.
 constexpr Duration kSettled = 3s;
 
 BOOST_DEFINE_FIXED_ENUM_CLASS(Reason, uint8_t, none, requested, drain, unprotected, crowded, preferred, racks,
                               idle_gate, refill, load, room, standby, lost_path)
 
-// As of the host's latest report, since it may have gone on while we did not hear.
+// As of the host's latest figures, since it may have gone on while we did not hear.
 bool is_stalled(const Customer& customer, const Node* node, Time since) {
   if (!node || customer.in_step(node->process())) return false;
   const Process& host = node->process();
   const Link* link = customer.link(host);
   const Time progress_at = link ? std::max(since, link->progress_at) : since;
-  return node->reported_after > progress_at + (customer.has_copy(host) ? kCopyLagging : kCopyStalled);
+  return node->figures_after > progress_at + (customer.has_copy(host) ? kCopyLagging : kCopyStalled);
+}
+
+bool is_overdue(const Customer& customer, const Node* node, Time since) {
+  return node && !customer.in_step(node->process()) &&
+         node->figures_after > since + kCopyOverdue + (customer.footprint() >> 20) * 1s;
 }
 
 // Once those that are leaving have left, with the customer, which is discharged.
@@ -164,7 +172,7 @@ class Review {
   [[nodiscard]] Reason reason_for_shadow() const {
     const Move* owner_move = customer_.move(Seat::owner);
     if (shadow_ && owner_move && owner_move->to == *shadow_) return Reason::none;  // they will swap
-    if (!shadow_) return Reason::unprotected;
+    if (!shadow_ || customer_.divergences.recur_on(shadow_->node)) return Reason::unprotected;
     if (must_leave(*shadow_, Seat::shadow)) return Reason::drain;
     const Node* node = fleet_.running(*shadow_);
     if (node && node->up) {
@@ -243,11 +251,27 @@ class Review {
     if (fleet_.gone(move.to)) return "it is gone";
     if (fleet_.unheard_for(move.to, now_) >= kHostLost) return "it is silent";
     if (has_lost_a_switch(move.to)) return "it cannot reach one of the switches";
-    if (move.phase != Phase::copying || !is_stalled(customer_, fleet_.running(move.to), move.since))
-      return std::nullopt;
+    if (move.phase != Phase::copying) return std::nullopt;
+    if (customer_.divergences.recur_on(move.to.node)) {
+      customer_.failed_targets.add(now_, move.to.node, FailedTargets::Kind::copy);
+      return "its copy keeps diverging";
+    }
+    if (!is_stalled(customer_, fleet_.running(move.to), move.since)) return slowness_of(seat);
     customer_.shunned[move.to.node] = now_ + kShunFor;
     customer_.failed_targets.add(now_, move.to.node, FailedTargets::Kind::copy);
     return "its copy did not catch up";
+  }
+
+  // The first copy that is too slow makes way for one to another host. If that is as slow, the fault is not
+  // the target's, and to begin once more would only keep it from ever ending.
+  [[nodiscard]] std::optional<std::string> slowness_of(Seat seat) {
+    Move& move = customer_.moves.at(seat);
+    move.is_overdue = seat != Seat::gate && is_overdue(customer_, fleet_.running(move.to), move.since);
+    if (!move.is_overdue || move.to.node == customer_.record.move_to ||
+        std::exchange(customer_.had_slow_copy, true))
+      return std::nullopt;
+    customer_.failed_targets.add(now_, move.to.node, FailedTargets::Kind::copy);
+    return "its copy is too slow";
   }
 
   // ---- Where to
@@ -345,6 +369,14 @@ const Process* ready_target(const Cell& cell, const Customer& customer, Seat sea
   return seat == Seat::gate || customer.in_step(move->to) ? &move->to : nullptr;
 }
 
+// A shadow that is replaced is released, and a copy that it was sending would begin again.
+bool is_shadow_a_source(const Customer& customer, const Fleet& fleet) {
+  const Move* move = customer.move(Seat::owner);
+  const Process* shadow = customer.standing_shadow();
+  return move && move->phase == Phase::copying && has_shadow_in_step(customer, fleet) &&
+         move->source == *shadow && !customer.has_copy(move->to);
+}
+
 // When nothing can replace the term's second host, it is still let go if it protects nothing, if it has no
 // room, or if the operator has allowed that.
 bool should_drop_second_host(const Cell& cell, const Customer& customer) {
@@ -380,7 +412,8 @@ void review_moves(Cell& cell, Customer& customer) { Review(cell, customer).run()
 
 std::optional<Members> members_after_moves(const Cell& cell, const Customer& customer) {
   const Process* owner = ready_target(cell, customer, Seat::owner);
-  const Process* shadow = ready_target(cell, customer, Seat::shadow);
+  const Process* shadow =
+      is_shadow_a_source(customer, cell.fleet) ? nullptr : ready_target(cell, customer, Seat::shadow);
   const Process* gate = ready_target(cell, customer, Seat::gate);
   Members next{.gate = gate ? *gate : customer.running()->gate,
                .owner = owner ? *owner : *customer.serving()};
@@ -412,7 +445,8 @@ Result<> check_named(const Customer& customer, const Node& node, const Fleet& fl
 Result<Process> choose_or_swap(const Customer& customer, const Fleet& fleet) {
   auto owner = choose(customer, vacancy_for(customer, Seat::owner), fleet);
   const Process* shadow = sound_shadow(customer, fleet);
-  return owner || !shadow || !fleet.up(*shadow) || fleet.draining(*shadow) ? owner : *shadow;
+  if (owner || !shadow || customer.divergences.recur_on(shadow->node)) return owner;
+  return !fleet.up(*shadow) || fleet.draining(*shadow) ? owner : *shadow;
 }
 
 Vacancy vacancy_for(const Customer& customer, Seat seat) {

@@ -41,6 +41,7 @@ enum class Misfit : uint8_t {
   format,
   switching,
   unreachable,
+  diverges,
   paths,
   memory,
   none
@@ -120,6 +121,7 @@ class Search {
       if (other->up && other->writes && !node.formats().has(*other->writes)) return Misfit::switching;
       if (fleet_.cut(other->process(), node.process())) return Misfit::unreachable;
     }
+    if (is_serving_owner() && customer_.divergences.recur_on(node.name())) return Misfit::diverges;
     if (!vacancy_.may_lack_paths && node.paths.lost_switch_of(customer_.config())) return Misfit::paths;
     const bool needs_room = host && !vacancy_.may_overcommit && !customer_.has_copy(node.process());
     return needs_room && (node.full || node.usage.memory + footprint_ > capacity(node)) ? Misfit::memory
@@ -161,6 +163,11 @@ class Search {
     int partners = 0;  // that have shadows of the owner's
     double lightest = std::numeric_limits<double>::max();
   };
+
+  [[nodiscard]] bool is_serving_owner() const {
+    return vacancy_.seat != Seat::gate && vacancy_.company.owner && customer_.serving() &&
+           *vacancy_.company.owner == *customer_.serving();
+  }
 
   static double fill(const Node& host, int64_t bytes) {
     return static_cast<double>(bytes) / static_cast<double>(std::max<int64_t>(capacity(host), 1));
@@ -230,6 +237,12 @@ class Search {
 
   [[nodiscard]] Error explain(Misfit nearest, const Node* node) const {
     const char* kind = vacancy_.seat == Seat::gate ? "I/O node" : "host";
+    const std::string* unlike = is_serving_owner() ? customer_.divergences.first_host() : nullptr;
+    if (unlike && nearest <= Misfit::diverges) {
+      return fail(
+          "its copies on {} keep diverging from {}, and no other host will do; do their releases differ?",
+          *unlike, customer_.serving()->node);
+    }
     switch (nearest) {
       case Misfit::memory:
         return fail("no host has {} MB free for its {}", (footprint_ >> 20) + 1, to_string(vacancy_.seat));
@@ -307,6 +320,7 @@ Result<> check_fit(const Customer& customer, const Vacancy& vacancy, const Node&
                                        "does not speak the site's format",
                                        "must wait for the rest of its term to change format",
                                        "cannot reach the rest of its term",
+                                       "keeps diverging from its owner",
                                        "cannot reach a switch",
                                        "has too little memory free"};
   const Misfit misfit = Search(customer, vacancy, fleet).misfit(node);

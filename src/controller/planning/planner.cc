@@ -49,6 +49,7 @@ void finish_moves(Cell& cell, Customer& customer) {
               seat == Seat::owner ? last_pause(customer) : std::nullopt});
     if (customer.record.move_to == customer.move(seat)->to.node) customer.record.move_to.clear();
     customer.moves.erase(seat);
+    if (customer.moves.empty()) customer.had_slow_copy = false;
   }
 }
 
@@ -229,6 +230,7 @@ void plan(Cell& cell, Customer& customer) {
   std::erase_if(customer.links, [&](const auto& entry) {
     return !cell.fleet.running(entry.second.process) || cell.fleet.gone(entry.second.process);
   });
+  if (customer.serving()) customer.divergences.forget_old(cell.now(), customer.serving()->incarnation);
   note_departure(cell, customer);
   note_start(cell, customer);
   note_false_start(cell, customer);

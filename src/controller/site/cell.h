@@ -58,6 +58,8 @@ struct Cell {
     proto::FromController message;
   } committed_switches;
 
+  Time diverged_at = Time::min();  // when any copy last did
+
   EraRecord era;
   bool deletes_strays = false;                // it is committed that the site is not blank
   std::map<CustomerId, Term> reported_terms;  // of earlier eras, by their gates; see catalog/eras.h

@@ -158,6 +158,7 @@ bool has_shadow_in_step(const Customer& customer, const Fleet& fleet) {
   const Process* shadow = customer.standing_shadow();
   const proto::GateReport* at_gate = shadow ? customer.gate_report(customer.running()->gate) : nullptr;
   if (at_gate && at_gate->awaits_expiry()) return false;
+  if (shadow && customer.divergences.recur_on(shadow->node)) return false;
   return shadow && customer.in_step(*shadow) && !fleet.gone(*shadow) &&
          !fleet.cut(customer.running()->gate, *shadow) && is_served(customer, fleet) &&
          !share_a_machine(*customer.serving(), *shadow);

@@ -4,6 +4,7 @@
 
 #include <memory>
 
+#include "controller/site/divergences.h"
 #include "controller/site/failed_targets.h"
 #include "controller/site/fleet.h"
 
@@ -32,6 +33,7 @@ struct Move {
   Time since{};                   // in this phase
   Time began_at{};
   std::string_view cause;
+  bool is_overdue = false;  // its copy goes on, but has taken too long
 };
 
 // Where a seat is to go, because a drain has little room; see planning/errands.h.
@@ -123,6 +125,8 @@ struct Customer {
   std::string obstacle;              // to whatever should happen next
   std::vector<Process> waiting_for;  // one of them must speak, or be proven gone
   FailedTargets failed_targets;
+  bool had_slow_copy = false;  // which was given up for another, since its last move
+  Divergences divergences;
   std::vector<Charge> charges;
 
   [[nodiscard]] const config::Customer& config() const { return stored->config; }

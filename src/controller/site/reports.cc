@@ -32,6 +32,10 @@ class Intake {
         before.revision_in_effect() != report.revision_in_effect()) {
       cell_.to_plan.insert(customer->id);
     }
+    if (report.divergences() > before.divergences() && customer->serving() && is_entitled(*customer)) {
+      customer->divergences.add(cell_.now(), node_.name(), customer->serving()->incarnation);
+      cell_.to_plan.insert(customer->id);
+    }
     if (report.bytes_copied() < before.bytes_copied()) {  // it has begun another copy
       count_bytes(cell_, link);
       link.bytes_counted = 0;
@@ -190,6 +194,7 @@ void count_divergences(Cell& cell, Node& host, const proto::Report& report) {
   if (report.copies_diverged() <= host.record.copies_diverged) return;
   const uint64_t added = report.copies_diverged() - host.record.copies_diverged;
   cell.totals.copies_diverged += added;
+  cell.diverged_at = cell.now();
   host.record.copies_diverged += added;
   cell.save(host);
   const Customer* customer = cell.find(CustomerId{report.last_diverged()});
