@@ -9,7 +9,7 @@
  *
  * With -DCONFIG=1 there is one change of config, which each host gets late or never.
  *
- * Left out: stand-ins; all failure detection; and the marker, which only makes a change of term lossless. A member may
+ * Left out: which packets a stand-in gets; all failure detection; and the marker, which only makes a change of term lossless. A member may
  * here leave a term whenever it is asked, which includes those moments.
  *
  * -DWEAKEN=n breaks one rule, to show that the checks notice:
@@ -33,6 +33,14 @@
  *   18  an owner acts on config that its gate has not noted (needs CONFIG)
  *   19  a gate promotes a shadow that lacks the noted config (needs CONFIG)
  *   20  a gate starts a term under a host that lacks it (needs CONFIG)
+ *   21  a gate promotes without a pledge
+ *   22  a gate starts a term under its shadow without a pledge
+ *   23  a shadow stands in without a pledge
+ *   24  a member pledges although it has left
+ *   25  a gate gives a pledge back although it has promoted
+ *   26  the owner and the standby end a term although one of them is pledged
+ *   27  the owner ends a term without the standby
+ *   28  the shadow and the standby end a term, as they would have to when gate and owner are both silent
  */
 
 #ifndef TERMS
@@ -77,6 +85,7 @@
 typedef Term {
   byte gate_id, owner, shadow;
   bool is_standby;   /* of the term before it */
+  bool pledged;      /* by its owner or its standby, to its gate */
   byte first_earlier /* it lists the terms from this one on as not known to be dead */
 };
 
@@ -240,12 +249,31 @@ active proctype controllers() {
 #define unexpired (WEAKEN == 4 || (WEAKEN == 13 && old_gate.gone) -> 0 : bit(self.asking))
 #define hides_earlier (self.asking > 1 && self.asking == term[self.next].first_earlier && WEAKEN != 14)
 #define is_mark_lost \
-  (is_mute(asked.shadow) || (!wrote_here(asked.shadow) && (is_mute(asked.owner) || (hides_earlier && !wrote_here(asked.owner)))))
+  (is_mute(asked.shadow) && !is_shadow_barred || \
+   (!wrote_here(asked.shadow) && (is_mute(asked.owner) || (hides_earlier && !wrote_here(asked.owner)))))
 
 /* TermFencing::has_promoted_shadow_left. A promotion is for good, so the term has had one host since. */
 #define has_promoted_shadow_left \
   (asked.shadow != NONE && has_left(host[asked.shadow], self.asking) && \
    (epoch_of(host[asked.shadow].wrote) == 2 * self.asking + 1 || WEAKEN == 15))
+
+/* Rule 8: where there is a standby, the shadow acts only on a pledge. So an owner and a standby that have both left, and
+   are not pledged, know that it never will. TermFencing::is_shadow_barred */
+#define standbys_gate(t) gate[term[((t) < SLOTS -> (t) + 1 : 0)].gate_id]
+#define may_use_shadow(t) (!has_standby(t) || term[t].pledged)
+#define is_shadow_barred \
+  (has_standby(self.asking) && (!asked.pledged || WEAKEN == 26) && \
+   (has_left(host[asked.owner], self.asking) || WEAKEN == 28 && has_left(host[asked.shadow], self.asking)) && \
+   (has_left(standbys_gate(self.asking), self.asking + 1) || WEAKEN == 27))
+
+/* Pledge::take. A member that is gone has forgotten its pledge, and also that it left. */
+#define may_pledge(m, t) (!m.gone && (!has_left(m, t) || WEAKEN == 24))
+#define pledge(t) \
+  d_step { \
+    (t) != 0 && has_standby(t) && term[t].shadow != NONE && !term[t].pledged && \
+      (may_pledge(host[term[t].owner], t) || may_pledge(standbys_gate(t), (t) + 1)); \
+    term[t].pledged = true \
+  }
 
 /* Outbound::let_out, and promise 2: the peers never hear an owner after one that replaced it. They may hear the
    present owner's frames late through its old gate, if those are of the history that it continues. */
@@ -291,7 +319,7 @@ active [GATES] proctype gates() provided (!gate[_pid - 1].gone) {
        self.asking != 0 &&
          (is_failover -> agrees(host[asked.owner]) && (asked.shadow == NONE || agrees(host[asked.shadow])) ||
                            has_promoted_shadow_left && agrees(host[asked.shadow])
-                       : old_gate.gone || has_promoted_shadow_left ||
+                       : old_gate.gone || has_promoted_shadow_left || is_shadow_barred ||
                            (is_out(asked.owner) && (WEAKEN == 2 || is_out(asked.shadow))));
        take_evidence(asked.owner);
        take_evidence(asked.shadow);
@@ -323,7 +351,8 @@ active [GATES] proctype gates() provided (!gate[_pid - 1].gone) {
        :: else
        fi;
        if
-       :: suits(host_at(higher(first, 2 * self.next))) || WEAKEN == 20 ->
+       :: (suits(host_at(higher(first, 2 * self.next))) || WEAKEN == 20) &&
+            (first % 2 == 0 || may_use_shadow(self.next) || WEAKEN == 22) ->
             self.owed = self.owed | self.awaited;
             if
             :: first == 0 -> expire(self.owed); self.owed = 0; first = 2 * self.next
@@ -350,8 +379,21 @@ active [GATES] proctype gates() provided (!gate[_pid - 1].gone) {
   /* ActiveTerm::try_to_promote: rule 1. */
   :: d_step {
        (self.owed == 0 || WEAKEN == 11) && self.running != 0 && self.running % 2 == 0 && host_at(self.running + 1) != NONE &&
-         (suits(host_at(self.running + 1)) || WEAKEN == 19);
+         (suits(host_at(self.running + 1)) || WEAKEN == 19) && (may_use_shadow(term_of(self.running)) || WEAKEN == 21);
        serve(self.running + 1)
+     }
+
+  /* Pledges::poll: rule 8. A gate asks for the term that it runs, or that it is about to start under the shadow. */
+  :: pledge(term_of(self.running))
+  :: pledge((self.asking == 0 && is_written(self.found) && host_at(epoch_of(self.found)) == term[self.next].shadow -> self.next : 0))
+  :: d_step { self.running != 0 && (self.running % 2 == 0 || WEAKEN == 25); term[term_of(self.running)].pledged = false }
+
+  /* GateFsm::lets_out: a stand-in's packet leaves. One that the shadow sent before it left is left to rule 4. */
+#define stand_in host[host_at(self.running + 1)]
+  :: d_step {
+       self.running != 0 && self.running % 2 == 0 && host_at(self.running + 1) != NONE && !stand_in.gone &&
+         !has_left(stand_in, term_of(self.running)) && (may_use_shadow(term_of(self.running)) || WEAKEN == 23);
+       assert(term_of(epoch_of(heard)) <= term_of(self.running))
      }
 
 #if CONFIG

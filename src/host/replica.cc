@@ -230,8 +230,8 @@ void Replica::tally() {
 bool Replica::take_change() {
   const sandbox::Summary summary = sandbox() != nullptr ? sandbox()->summary() : sandbox::Summary{};
   const News current{
-      state(),          fsm_.epoch(),       fsm_.latest_term(),         holding_.latest_outline().revision,
-      summary.revision, summary.recovering, fsm_.has_left_latest_term()};
+      state(),          fsm_.epoch(),       fsm_.latest_term(),          holding_.latest_outline().revision,
+      summary.revision, summary.recovering, fsm_.has_left_latest_term(), fsm_.pledged_term()};
   return std::exchange(reported_, current) != current;
 }
 
@@ -242,6 +242,7 @@ void Replica::report(Time now, proto::ReplicaReport& report) {
   report.set_term_epoch(raw(fsm_.latest_term()));
   report.set_assigned_revision(raw(holding_.latest_outline().revision));
   report.set_has_left_term(fsm_.has_left_latest_term());
+  report.set_pledged_term(raw(fsm_.pledged_term()));
   report.set_bytes_copied(follower_.bytes_copied());
   report.set_divergences(follower_.divergences());
   if (sandbox() == nullptr) return;

@@ -101,6 +101,7 @@ class Replica final : public ownership::ReplicaControl {
     Revision in_effect{};
     bool recovering = false;
     bool has_left_term = false;
+    Epoch pledged_term{};
 
     bool operator==(const News&) const = default;
   };

@@ -7,12 +7,14 @@ namespace perch::ownership {
 
 using enum ActiveTerm::State;
 
-ActiveTerm::ActiveTerm(Time now, SignalPort port, Members members, const Serve& serve)
+ActiveTerm::ActiveTerm(Time now, SignalPort port, Members members, const Serve& serve, Pledges pledges)
     : port_(port),
       members_(std::move(members)),
       serve_(serve),
-      state_(serve.epoch == members_.epoch ? owner_serves : shadow_promoted) {
+      state_(serve.epoch == members_.epoch ? owner_serves : shadow_promoted),
+      pledges_(std::move(pledges)) {
   PERCH_CHECK(members_.host_at(serve.epoch) != nullptr);
+  PERCH_CHECK(state_ != shadow_promoted || may_use_shadow());
   if (serve.outage && *serve.outage > Duration{}) fault_at_ = now - *serve.outage;
 }
 
@@ -104,7 +106,7 @@ Time ActiveTerm::promotion_due_at(Time now, const PromotionInputs& inputs) const
 bool ActiveTerm::try_to_promote(Time now, const PromotionInputs& inputs) {
   track_common_silence(now, inputs.after);
   promote_at_ = promotion_due_at(now, inputs);
-  if (now < promote_at_) return false;
+  if (now < promote_at_ || !may_use_shadow()) return false;
 
   fault_at_ = now - outage(now);
   enter(shadow_promoted);
@@ -121,19 +123,35 @@ bool ActiveTerm::try_to_promote(Time now, const PromotionInputs& inputs) {
   return true;
 }
 
+// The standby is asked as soon as the owner is in doubt. While the standby is silent the owner is asked in
+// advance, as it cannot be asked when it has failed. After a promotion nothing is given back.
+Time ActiveTerm::seek_pledges(Time now) {
+  lacks_pledge_ = false;
+  if (!members_.standby || !members_.shadow || state_ == shadow_promoted) return kNever;
+  const bool needs_shadow = port_.liveness(owner()) != Liveness::up && shadow_liveness() == Liveness::up;
+  const bool lacks_standby = port_.liveness(*members_.standby) >= Liveness::silent;
+  const Time ask_at = pledges_.poll(
+      now, {.owner = lacks_standby || (needs_shadow && pledges_.has_owners()), .standby = needs_shadow});
+  if (may_use_shadow() || promote_at_ == kNever) return ask_at;
+  const Time give_up_at = std::max(promote_at_, pledges_.overdue_at());
+  lacks_pledge_ = now >= give_up_at;
+  return lacks_pledge_ ? ask_at : std::min(ask_at, give_up_at);
+}
+
 Time ActiveTerm::poll(Time now) {
+  const Time pledges_at = seek_pledges(now);
   // The ServeAck that ends a recovery may be lost, and the next fault would then be dated from this one.
   if (fault_at_ && now >= serve_owner_at_ + kRepeatSlowly) owner_progress_ = Progress::unanswered;
   const bool awaits_recovery = fault_at_ && owner_progress_ == Progress::answered;
-  const bool should_stand_in =
-      port_.liveness(owner()) != Liveness::up && shadow_liveness() == Liveness::up && is_shadow_current();
+  const bool should_stand_in = port_.liveness(owner()) != Liveness::up && shadow_liveness() == Liveness::up &&
+                               is_shadow_current() && may_use_shadow();
   if (state_ == owner_serves && should_stand_in) enter(shadow_stands_in);
   if (state_ == shadow_stands_in && !should_stand_in) {
     enter(owner_serves);
     stood_in_until_ = now;
   }
-  return std::min(
-      {promote_at_, repeat_serve(now), awaits_recovery ? serve_owner_at_ + kRepeatSlowly : kNever});
+  return std::min({may_use_shadow() ? promote_at_ : kNever, pledges_at, repeat_serve(now),
+                   awaits_recovery ? serve_owner_at_ + kRepeatSlowly : kNever});
 }
 
 Time ActiveTerm::repeat_serve(Time now) {

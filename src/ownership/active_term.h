@@ -3,7 +3,7 @@
 // A term while its gate runs it: which host is let out, when the shadow stands in, and when the shadow is
 // promoted (rule 1).
 
-#include "ownership/signal_port.h"
+#include "ownership/pledges.h"
 
 namespace perch::ownership {
 
@@ -24,9 +24,10 @@ class ActiveTerm {
   };
 
   // `serve.epoch` is one of the two epochs of `members`.
-  ActiveTerm(Time now, SignalPort port, Members members, const Serve& serve);
+  ActiveTerm(Time now, SignalPort port, Members members, const Serve& serve, Pledges pledges);
 
   void on_serve_ack(const Process& from, const ServeAck& ack);
+  void on_pledged(const Process& from, const Pledged& pledged) { pledges_.on_pledged(from, pledged); }
   void on_shadow_left() { shadow_progress_ = Progress::left; }
 
   // Returns whether poll() now has something to do.
@@ -53,6 +54,11 @@ class ActiveTerm {
 
   // The host that is let out: the shadow, once it has been promoted.
   [[nodiscard]] const Process& owner() const { return *members_.host_at(serve_.epoch); }
+
+  [[nodiscard]] bool may_use_shadow() const { return pledges_.allow_shadow(); }
+
+  // The shadow would be promoted, but no pledge is to be had. Only a new term can give it the customer.
+  [[nodiscard]] bool lacks_pledge() const { return lacks_pledge_; }
 
   // The owner is up, and no frame that was sent to a stand-in is still on its way back.
   [[nodiscard]] bool is_quiescent() const;
@@ -93,12 +99,15 @@ class ActiveTerm {
   void review_shadow_progress();
   void track_common_silence(Time now, Duration longest_grace);
   [[nodiscard]] Time promotion_due_at(Time now, const PromotionInputs& inputs) const;
+  Time seek_pledges(Time now);
   Time repeat_serve(Time now);
 
   SignalPort port_;
   Members members_;
   Serve serve_;
   State state_;
+  Pledges pledges_;
+  bool lacks_pledge_ = false;
   Progress owner_progress_ = Progress::unanswered;   // of owner()
   Progress shadow_progress_ = Progress::unanswered;  // of the term's other host
   Replication replication_ = Replication::sync;

@@ -73,9 +73,21 @@ void GateFsm::on_signal(Time now, const Process& from, const Signal& signal) {
                    if (handover_) handover_->on_caught_up(from, caught_up);
                  },
                  [&](const ServeAck& ack) { on_serve_ack(now, from, ack); },
+                 [&](const PledgeRequest& request) { on_pledge_request(from, request); },
+                 [&](const Pledged& pledged) {
+                   if (active_) active_->on_pledged(from, pledged);
+                   if (pending_) pending_->on_pledged(from, pledged);
+                 },
                  [](const auto& /*for hosts*/) {},
              },
              signal);
+}
+
+// A standby that the leader cannot reach pledges all the same, without the term in hand.
+void GateFsm::on_pledge_request(const Process& from, const PledgeRequest& request) {
+  const Members* term = latest_ ? latest_->find(request.term) : nullptr;
+  if (term != nullptr && term->gate.incarnation != from.incarnation) return;
+  if (pledge_.take(request, left_.contains(next_term(request.term)))) port_.send(from, Pledged{request});
 }
 
 // Rule 7: the owner acts on new config only once a Serve has noted it. During a handover it must wait, as the
@@ -168,14 +180,12 @@ bool GateFsm::lets_segment_out(Incarnation sender, Epoch epoch, const wire::Prov
   return true;
 }
 
-// In the steady state a gate and its standby each exchange heartbeats with the hosts, but not with each
-// other.
 void GateFsm::for_each_peer(Time now, absl::FunctionRef<void(const Process&)> visit) const {
   const auto visit_other = [&](const Process& process) {
     if (!port_.is_self(process)) visit(process);
   };
   if (active_) active_->members().for_each_host(visit);
-  if (active_ && active_->members().standby && !paths_.lost.empty()) visit(*active_->members().standby);
+  if (active_ && active_->members().standby) visit(*active_->members().standby);
   if (request_) visit_other(request_->from);
   if (replaced_gate_) visit(*replaced_gate_);
   if (state_ == left) visit_other(next_gate());

@@ -78,7 +78,8 @@ class GateFsm {
     if (!active_) return false;
     // Before a promotion the shadow sends only what it was given to forward as a stand-in.
     const Process* host = epoch >= active_->epoch() ? active_->members().host_at(epoch) : nullptr;
-    return host != nullptr && host->incarnation == sender;
+    return host != nullptr && host->incarnation == sender &&
+           (epoch == active_->epoch() || active_->may_use_shadow());
   }
 
   // As lets_out(), for the owner alone; raises the high-water mark (rule 5).
@@ -96,6 +97,8 @@ class GateFsm {
   [[nodiscard]] Revision noted_revision() const { return revision_; }
   [[nodiscard]] bool is_member(const Process& process, Epoch term) const;
   [[nodiscard]] bool awaits_expiry() const { return awaits_expiry_; }
+  [[nodiscard]] Epoch pledged_term() const { return pledge_.term(); }
+  [[nodiscard]] bool lacks_pledge() const { return active_ && active_->lacks_pledge(); }
   [[nodiscard]] std::optional<Process> other_gate_of(Epoch term) const;
   [[nodiscard]] bool has_live_host() const { return active_ && !active_->all_hosts_are(Liveness::refused); }
   [[nodiscard]] bool is_awaiting_term() const { return pending_.has_value(); }
@@ -127,6 +130,7 @@ class GateFsm {
   void on_ready(Time now, const Process& from, const Ready& ready);
   void on_standby_check(Time now, const Process& from, const StandbyCheck& check);
   void on_leave_request(Time now, const Process& from, const LeaveRequest& request);
+  void on_pledge_request(const Process& from, const PledgeRequest& request);
   void on_stopped(Time now, const Process& from, const Stopped& stopped);
   void on_leave_ack(Time now, const Process& from, const LeaveAck& ack);
 
@@ -136,7 +140,7 @@ class GateFsm {
   PendingTerm* prepare_failover(Epoch term);
   Time ask_replaced_gate(Time now);
   void try_to_start(Time now, std::optional<PendingTerm>& pending);
-  void start(Time now, Members members, Epoch epoch, Inheritance inherited);
+  void start(Time now, Members members, Epoch epoch, Inheritance inherited, Pledges pledges);
 
   // gate_fsm_leave.cc
   Time report_lost_paths(Time now);
@@ -172,6 +176,7 @@ class GateFsm {
   Retries retries_;
 
   LeftTerms left_;
+  Pledge pledge_;        // as a standby
   Epoch started_{};      // the latest term that this gate has started
   Epoch successor_{};    // the term whose gate is to have the frames that still come here
   Epoch last_epoch_{};   // that it let out before it left

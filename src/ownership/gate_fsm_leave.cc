@@ -86,7 +86,8 @@ void GateFsm::try_to_leave(Time now, bool can_hold) {
   const Request request = *request_;
   const Process owner = active_->owner();
 
-  if (!active_->all_hosts_are(Liveness::down)) {
+  const bool is_only_way_on = active_->lacks_pledge() && next_owner().incarnation != owner.incarnation;
+  if (!active_->all_hosts_are(Liveness::down) && !is_only_way_on) {
     if (state_ == State::active && can_hold && may_begin_handover(now)) begin_handover(now);
     if (state_ != State::handing_over) return;
     if (!handover_->is_complete()) {
@@ -192,6 +193,7 @@ void GateFsm::tell_owner_of_leaving(Time now, const Process& owner) {
 
 LeaveAck GateFsm::leave_ack(Time now, Epoch term) const {
   LeaveAck ack{.term = term, .successor = left_.successor_of(term), .revision = revision_};
+  ack.is_unpledged = pledge_.is_free_in(previous_term(term));
   if (started_ == Epoch{} || started_ < term) return ack;
   ack.last_epoch = last_epoch_;
   ack.high_water_mark = inheritance_.high_water_mark;

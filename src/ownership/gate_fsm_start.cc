@@ -50,7 +50,7 @@ void GateFsm::try_to_start(Time now, std::optional<PendingTerm>& pending) {
   // Any host but the holder may have nothing but the config that it was assigned.
   const Process& owner = *pending->members().host_at(*epoch);
   if (owner.incarnation != pending->inheritance().holder) raise_revision(now, pending->assigned_to(owner));
-  start(now, pending->members(), *epoch, pending->inheritance());
+  start(now, pending->members(), *epoch, pending->inheritance(), pending->pledges());
 }
 
 // After a false alarm the old gate is back at once, and its word ends the wait of rule 4.
@@ -64,7 +64,7 @@ Time GateFsm::ask_replaced_gate(Time now) {
   return ask_replaced_gate_at_;
 }
 
-void GateFsm::start(Time now, Members members, Epoch epoch, Inheritance inherited) {
+void GateFsm::start(Time now, Members members, Epoch epoch, Inheritance inherited, Pledges pledges) {
   // The fencing has ended at a later term than the one that this gate runs, which is therefore dead.
   if (active_) leave(now, members.epoch);
   const bool was_gate = state_ == State::left && left_.successor_of(started_) == members.epoch &&
@@ -97,7 +97,7 @@ void GateFsm::start(Time now, Members members, Epoch epoch, Inheritance inherite
   started_ = members.epoch;
   left_.leave_below(started_);
   retries_ = {};
-  active_.emplace(now, port_, std::move(members), serve);
+  active_.emplace(now, port_, std::move(members), serve, std::move(pledges));
   enter(State::active);
   failover_.reset();
   prepare_latest();

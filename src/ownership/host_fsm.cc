@@ -75,6 +75,7 @@ void HostFsm::on_signal(Time now, const Process& from, const Signal& signal) {
                  [&](const Serve& serve) { on_serve(now, from, serve); },
                  [&](const Marker& marker) { on_marker(now, from, marker); },
                  [&](const LeaveRequest& request) { on_leave_request(now, from, request); },
+                 [&](const PledgeRequest& request) { on_pledge_request(from, request); },
                  [](const auto& /*for gates*/) {},
              },
              signal);
@@ -133,6 +134,12 @@ void HostFsm::on_marker(Time now, const Process& from, const Marker& marker) {
   repeat_stopped_at_ = now;
   marker_for_ = is_for_standby ? port_.self : latest_->members.owner.incarnation;
   replica_->stop(now, marker, marker_for_, first);
+}
+
+void HostFsm::on_pledge_request(const Process& from, const PledgeRequest& request) {
+  const std::optional<Members> term = resolve(request.term);
+  if (!term || term->gate.incarnation != from.incarnation) return;
+  if (pledge_.take(request, left_.contains(request.term))) port_.send(from, Pledged{request});
 }
 
 void HostFsm::on_caught_up(const Marker& marker) {

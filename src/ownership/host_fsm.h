@@ -6,7 +6,7 @@
 #include <absl/functional/function_ref.h>
 
 #include "ownership/left_terms.h"
-#include "ownership/signal_port.h"
+#include "ownership/pledges.h"
 #include "wire/fabric.h"
 
 namespace perch::ownership {
@@ -95,6 +95,8 @@ class HostFsm {
   [[nodiscard]] bool shares_term_with(Incarnation host) const { return latest_ && latest_->has_host(host); }
   [[nodiscard]] bool has_left_latest_term() const { return latest_ && left_.contains(latest_term()); }
 
+  [[nodiscard]] Epoch pledged_term() const { return pledge_.term(); }
+
   // Visits every I/O node whose liveness matters now, some more than once.
   void for_each_gate(absl::FunctionRef<void(const Process&)> visit) const;
 
@@ -113,6 +115,7 @@ class HostFsm {
   void on_serve(Time now, const Process& from, const Serve& serve);
   void take_over(Time now, const Serve& serve);
   void on_marker(Time now, const Process& from, const Marker& marker);
+  void on_pledge_request(const Process& from, const PledgeRequest& request);
   void step_down(Time now);
 
   // host_fsm_leave.cc
@@ -151,6 +154,7 @@ class HostFsm {
   std::optional<std::pair<ReplicaStatus, bool>> reported_;  // to it since, and whether that mark was reached
 
   LeftTerms left_;
+  Pledge pledge_;
   wire::Provenance wrote_;
   Ownership ownership_;
   std::optional<Process> old_gate_;  // which it left while that gate was silent, and has not heard since

@@ -13,7 +13,8 @@ PendingTerm::PendingTerm(SignalPort port, const Term& terms, Members members, Ep
     : port_(port),
       members_(std::move(members)),
       kind_(terms.find_parent(members_.epoch) != nullptr ? Kind::standby : Kind::committed),
-      fencing_(port, terms, members_.epoch, started) {
+      fencing_(port, terms, members_.epoch, started),
+      pledges_(port, members_) {
   terms.for_each_term([this](const Members& term) {
     if (term.epoch <= members_.epoch)
       term.for_each_host([this](const Process& host) { hosts_.push_back(host.incarnation); });
@@ -103,7 +104,10 @@ std::optional<Epoch> PendingTerm::poll(Time now, const Revisions& revisions, con
   if (kind_ == Kind::committed && lacks_config(revisions)) how.in_step = false;
   for (const auto& [host, ready] : ready_) how.served = std::max(how.served, ready.served);
   if (!paths.lost.empty()) how.paths = paths;
-  return fencing_.poll(now, how) ? first_epoch(now, revisions) : std::nullopt;
+  const std::optional<Epoch> epoch = fencing_.poll(now, how) ? first_epoch(now, revisions) : std::nullopt;
+  if (epoch != promoted(members_.epoch) || pledges_.allow_shadow()) return epoch;
+  pledges_.poll(now, {.owner = true, .standby = true});
+  return std::nullopt;
 }
 
 // Rule 4: the host that holds the journal goes on at once, as the old gate's late frames can only be its own.

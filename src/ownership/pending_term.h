@@ -2,6 +2,7 @@
 
 // A term that its gate has not started: what its members have said, and the fencing of the terms before it.
 
+#include "ownership/pledges.h"
 #include "ownership/term_fencing.h"
 
 namespace perch::ownership {
@@ -14,6 +15,8 @@ class PendingTerm {
   void on_ready(Time now, const Process& from, const Ready& ready);
   // As in TermFencing.
   bool on_leave_ack(Time now, const Process& from, const LeaveAck& ack);
+
+  void on_pledged(const Process& from, const Pledged& pledged) { pledges_.on_pledged(from, pledged); }
 
   // For a standby term: the parent's gate has the worse paths to the switches.
   void on_gate_wants_to_leave(Time now, Revision noted);
@@ -33,6 +36,7 @@ class PendingTerm {
 
   [[nodiscard]] const Members& members() const { return members_; }
   [[nodiscard]] const Inheritance& inheritance() const { return fencing_.inheritance(); }
+  [[nodiscard]] const Pledges& pledges() const { return pledges_; }
   [[nodiscard]] Revision assigned_to(const Process& host) const;
   [[nodiscard]] std::vector<std::string> waiting_for() const;
 
@@ -52,6 +56,7 @@ class PendingTerm {
   Kind kind_;
   std::vector<Incarnation> hosts_;  // of this term and the earlier ones
   TermFencing fencing_;
+  Pledges pledges_;
   std::map<Incarnation, Ready> ready_;
   std::map<Incarnation, Revision> assigned_;
   Revision noted_by_gate_{};  // of the parent

@@ -67,6 +67,9 @@ struct LeaveAck {
   Duration unexpired{};  // for this long, a gate that has not left could still let the holder's frames out
   Duration outage{};     // since the first fault from which the customer has not recovered
   bool handed_over = false;  // from a gate: the marker came back. From the owner: its gate has said so.
+
+  // From the owner, of `term`; from the gate of a standby term, of its parent: I am not pledged (rule 8).
+  bool is_unpledged = false;
 };
 
 // Gate to owner, behind the last frame.
@@ -124,7 +127,21 @@ struct StandbyCheck {
   Revision noted{};
 };
 
-using Signal =
-    std::variant<Ready, LeaveRequest, Marker, Stopped, CaughtUp, LeaveAck, Serve, ServeAck, StandbyCheck>;
+// The gate of `term` to its owner or its standby (rule 8). An odd round asks for a pledge, and the next gives
+// it back.
+struct PledgeRequest {
+  Epoch term{};
+  uint32_t round = 0;
+
+  [[nodiscard]] bool binds() const { return round % 2 == 1; }
+  auto operator<=>(const PledgeRequest&) const = default;
+};
+
+struct Pledged {
+  PledgeRequest request;
+};
+
+using Signal = std::variant<Ready, LeaveRequest, Marker, Stopped, CaughtUp, LeaveAck, Serve, ServeAck,
+                            StandbyCheck, PledgeRequest, Pledged>;
 
 }  // namespace perch::ownership

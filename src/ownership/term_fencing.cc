@@ -36,7 +36,11 @@ bool TermFencing::on_leave_ack(Time now, const Process& from, const LeaveAck& ac
   if (!answers_.try_emplace({ack.term, from.incarnation}, answer).second) return false;
   ask_at_ = now;
   // An owner that has handed over speaks for its gate too, whose own answer a cut link may keep from us.
-  if (ack.handed_over) answers_.try_emplace({ack.term, term->members.gate.incarnation}, answer);
+  if (ack.handed_over) {
+    Answer of_gate = answer;
+    of_gate.ack.is_unpledged = false;
+    answers_.try_emplace({ack.term, term->members.gate.incarnation}, of_gate);
+  }
   return true;
 }
 
@@ -94,6 +98,13 @@ bool TermFencing::has_vetoed(const Members& term, const Process& member) const {
 bool TermFencing::has_promoted_shadow_left(const Members& term) const {
   const Answer* found = term.shadow ? answer(term, *term.shadow) : nullptr;
   return found != nullptr && found->ack.high_water_mark.epoch == promoted(term.epoch);
+}
+
+// Rule 8: the shadow has not been promoted, and will never be let out. So the term has one host.
+bool TermFencing::is_shadow_barred(const Members& term) const {
+  if (!term.standby) return false;
+  const auto is_unpledged = [](const Answer* found) { return found != nullptr && found->ack.is_unpledged; };
+  return is_unpledged(answer(term, term.owner)) && is_unpledged(answer(term.standby_term(), *term.standby));
 }
 
 // A standby needs the consent of the gate or of every host, so the gate and any one host can bar it. An owner
@@ -166,7 +177,7 @@ bool TermFencing::is_dead_by_hosts(Time now, const Members& term) const {
     const Answer* found = answer(term, host);
     return found != nullptr && (gate != Liveness::up || now >= found->expires_at);
   };
-  if (all_hosts(has_answered)) return true;
+  if (all_hosts(has_answered) || (gate >= Liveness::silent && is_shadow_barred(term))) return true;
   return gate >= Liveness::silent && all_hosts([&](const Process& host) {
            return is_out(term, host) ||
                   (gate == Liveness::gone && port_.liveness(host) >= Liveness::long_down);
@@ -194,7 +205,7 @@ void TermFencing::take_hosts_evidence(Time now, const Members& term) {
   // Nor does an owner that wrote nothing say what was written in the terms that are no longer listed.
   const bool was_promoted = shadow != nullptr && shadow->ack.holder != Incarnation{};
   const bool is_mute = owner == nullptr || (term.epoch == oldest_ && owner->ack.holder == Incarnation{});
-  if ((term.shadow && shadow == nullptr) || (is_mute && !was_promoted))
+  if ((term.shadow && shadow == nullptr && !is_shadow_barred(term)) || (is_mute && !was_promoted))
     inheritance_ = {.high_water_mark = {next_, 0}, .expires_at = now + kExpiryWait};
 }
 
@@ -254,7 +265,12 @@ void TermFencing::ask_hosts(const Members& term, const Approach& approach) {
   if (first != nullptr) send(term, *first, approach);
   const bool is_first_done = first == nullptr || is_promoted ||
                              (term.epoch == parent_ ? has_consented(term, *first) : is_out(term, *first));
-  if (is_first_done || (term.epoch != parent_ && is_out(term, term.gate))) send(term, last, approach);
+  // Rule 8: the owner and the standby can do without a shadow that is down.
+  const bool can_do_without_first = !is_first_done && !shadow_is_last &&
+                                    port_.liveness(*first) >= Liveness::down && term.standby &&
+                                    port_.liveness(*term.standby) == Liveness::up;
+  if (is_first_done || (term.epoch != parent_ && (can_do_without_first || is_out(term, term.gate))))
+    send(term, last, approach);
 }
 
 void TermFencing::send(const Members& term, const Process& member, const Approach& approach) {

@@ -1,6 +1,6 @@
 #pragma once
 
-// A gate's proof that all earlier terms are dead, so that it may start the next (rules 2 to 4, and 6).
+// A gate's proof that all earlier terms are dead, so that it may start the next (rules 2 to 4, 6 and 8).
 //
 // The terms are taken newest first. To leave a term that never started harms nobody, and a term that did
 // start had outlived all before it. So the term that serves the customer is always the last to be asked, and
@@ -69,6 +69,7 @@ class TermFencing {
   [[nodiscard]] bool has_consented(const Members& term, const Process& member) const;
   [[nodiscard]] bool has_vetoed(const Members& term, const Process& member) const;
   [[nodiscard]] bool has_promoted_shadow_left(const Members& term) const;
+  [[nodiscard]] bool is_shadow_barred(const Members& term) const;
   [[nodiscard]] bool is_vetoed(const Members& parent) const;
 
   void note_proof(Time now, const Members& term);

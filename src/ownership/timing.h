@@ -31,6 +31,10 @@ inline constexpr Duration kDownAfter = 400ms;
 // The gate promotes a shadow that is behind, which costs the sessions.
 inline constexpr Duration kLongDownAfter = 1500ms;
 
+// A gate keeps a pledge this long after its last use for it, for the stand-in's last frames and the next
+// doubt.
+inline constexpr Duration kPledgeKeptFor = 400ms;
+
 // An I/O node with older config than the owner's waits this long before it takes a customer over. Meanwhile
 // the gate may come back, or the leader may name a better one.
 inline constexpr Duration kStaleGateWait = 1500ms;

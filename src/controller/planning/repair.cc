@@ -36,6 +36,14 @@ Duration longest_stall(const Customer& customer) {
   return wait;
 }
 
+// Rule 8: the gate may be using the shadow.
+bool is_pledged(const Customer& customer, const Members& members) {
+  const proto::ReplicaReport* at_owner = customer.replica(members.owner);
+  const proto::GateReport* at_standby = members.standby ? customer.gate_report(*members.standby) : nullptr;
+  return (at_owner && Epoch{at_owner->pledged_term()} >= members.epoch) ||
+         (at_standby && Epoch{at_standby->pledged_term()} >= members.epoch);
+}
+
 class Repairer {
  public:
   Repairer(const Customer& customer, const Fleet& fleet, Time now)
@@ -176,7 +184,14 @@ class Repairer {
 
   // ---- Hosts that are left
 
+  // The gate has given the owner up, but cannot promote the shadow by itself.
+  [[nodiscard]] bool lacks_pledge(const Process& gate) const {
+    const proto::GateReport* report = customer_.gate_report(gate);
+    return report && report->lacks_pledge() && Epoch{report->epoch()} == customer_.active;
+  }
+
   [[nodiscard]] bool lost(const Process& host, const Process& gate, Duration limit) const {
+    if (serving_ && host == *serving_ && lacks_pledge(gate)) return true;
     if (fleet_.gone(host) || fleet_.silence(gate, host) >= limit) return true;
     // A gate that shares a term with the host is the better witness, until that term is overdue.
     const auto joins = [&](const Members* term) {
@@ -247,7 +262,7 @@ class Repairer {
     const bool holds_back =
         shadow && report && std::ranges::count(report->crashed(), raw(serving_->incarnation)) != 0;
     return shadow && opened() && gate == latest_->gate && (stuck_for_ < kGrace || holds_back) &&
-           customer_.has_copy(*shadow) && !lost(*shadow, gate, kOwnerLost);
+           !lacks_pledge(gate) && customer_.has_copy(*shadow) && !lost(*shadow, gate, kOwnerLost);
   }
 
   // The only copies are on hosts that have not been silent for long, and the sessions live on if one wakes.
@@ -349,6 +364,9 @@ std::vector<Process> missing_witnesses(const Customer& customer, const Process& 
     if (is_out(members.owner) && (!members.shadow || is_out(*members.shadow))) return;
     // After a promotion the shadow speaks for both hosts, and the owner for neither.
     const bool is_promoted = customer.active == ownership::promoted(members.epoch);
+    if (!is_promoted && answers(members.owner) && members.standby && answers(*members.standby) &&
+        !is_pledged(customer, members))
+      return;
     const bool shadow_answers = members.shadow && answers(*members.shadow);
     const bool can_veto =
         answers(members.gate) && (shadow_answers || (!is_promoted && answers(members.owner)));

@@ -60,7 +60,8 @@ class Intake {
     Customer* customer = admit(report.customer(), report.state() == Gate::STATE_DROPPED);
     if (!customer) return;
     Link& link = link_of(*customer);
-    if (!link.gate || link.gate->state() != report.state() || link.gate->epoch() != report.epoch()) {
+    if (!link.gate || link.gate->state() != report.state() || link.gate->epoch() != report.epoch() ||
+        report.lacks_pledge()) {
       cell_.to_plan.insert(customer->id);
     }
     // Its last report may have been made between the two terms.
