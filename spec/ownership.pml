@@ -246,7 +246,10 @@ active proctype controllers() {
   :: else \
   fi; \
   self.noted = self.noted || (has_left(host[h], self.asking) && host[h].has_acted)
-#define unexpired (WEAKEN == 4 || (WEAKEN == 13 && old_gate.gone) -> 0 : bit(self.asking))
+/* TermFencing::unexpired. A gate that is gone leaves only what it owed itself, which a host of its term can date. */
+#define unexpired \
+  (WEAKEN == 4 || (WEAKEN == 13 && old_gate.gone) -> 0 \
+   : (old_gate.gone && old_gate.started >= self.asking -> old_gate.owed : bit(self.asking)))
 #define hides_earlier (self.asking > 1 && self.asking == term[self.next].first_earlier && WEAKEN != 14)
 #define is_mark_lost \
   (is_mute(asked.shadow) && !is_shadow_barred || \

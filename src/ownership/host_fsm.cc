@@ -98,6 +98,7 @@ void HostFsm::on_serve(Time now, const Process& from, const Serve& serve) {
   if (!continues) step_down(now);
   if (!current_ || current_->epoch != term->epoch) {
     current_ = std::move(term);
+    current_since_ = now;
     settled_ = {};
     marker_ = {};
     ++gates_version_;

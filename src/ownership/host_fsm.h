@@ -142,6 +142,7 @@ class HostFsm {
   State state_ = State::following;
   Epoch epoch_{};
   std::optional<Members> current_;  // the term of the latest Serve
+  Time current_since_{};
   Process owner_;
   ReplicaControl* replica_ = nullptr;
   std::optional<Term> latest_;

@@ -64,6 +64,7 @@ void HostFsm::tell_if_left(Time now, const Process& gate, Epoch epoch) {
 LeaveAck HostFsm::leave_ack(Time now, Epoch term) const {
   LeaveAck ack{.term = term, .successor = left_.successor_of(term), .revision = wrote_.revision};
   ack.is_unpledged = pledge_.is_free_in(term);
+  if (current_ && current_->epoch == term) ack.started_for = now - current_since_;
   if (replica_ != nullptr) ack.assigned = replica_->status().assigned;
   if (wrote_.position.epoch == Epoch{} || wrote_.position.epoch < term) return ack;
   ack.high_water_mark = wrote_.position;

@@ -56,9 +56,10 @@ struct LeaveRequest {
 // I will never again act in `term`.
 struct LeaveAck {
   Epoch term{};
-  Epoch successor{};    // in whose favour I first left it, if I still know
-  Revision revision{};  // the latest config by which I know an owner to have acted
-  Revision assigned{};  // from a host, as in Ready
+  Epoch successor{};       // in whose favour I first left it, if I still know
+  Revision revision{};     // the latest config by which I know an owner to have acted
+  Revision assigned{};     // from a host, as in Ready
+  Duration started_for{};  // from a host: since its first Serve of `term`
 
   // The rest is empty unless the sender has run this term or a later one.
   Epoch last_epoch{};        // from a gate: the last that it let out

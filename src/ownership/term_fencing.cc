@@ -206,7 +206,19 @@ void TermFencing::take_hosts_evidence(Time now, const Members& term) {
   const bool was_promoted = shadow != nullptr && shadow->ack.holder != Incarnation{};
   const bool is_mute = owner == nullptr || (term.epoch == oldest_ && owner->ack.holder == Incarnation{});
   if ((term.shadow && shadow == nullptr && !is_shadow_barred(term)) || (is_mute && !was_promoted))
-    inheritance_ = {.high_water_mark = {next_, 0}, .expires_at = now + kExpiryWait};
+    inheritance_ = {.high_water_mark = {next_, 0},
+                    .expires_at = std::max(inheritance_.expires_at, now + unexpired(term))};
+}
+
+// Rule 4, if nobody can say. A gate that is gone lets nothing out, but its predecessor's frames may last for
+// as long from the start of the term.
+Duration TermFencing::unexpired(const Members& term) const {
+  if (port_.liveness(term.gate) != Liveness::gone) return kExpiryWait;
+  Duration started_for{};
+  term.for_each_host([&](const Process& host) {
+    if (const Answer* found = answer(term, host)) started_for = std::max(started_for, found->ack.started_for);
+  });
+  return kExpiryWait - std::min(started_for, kExpiryWait);
 }
 
 // ---- The questions

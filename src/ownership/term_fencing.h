@@ -78,6 +78,7 @@ class TermFencing {
   [[nodiscard]] bool is_dead_by_hosts(Time now, const Members& term) const;
   void take_evidence(const Answer& answer);
   void take_hosts_evidence(Time now, const Members& term);
+  [[nodiscard]] Duration unexpired(const Members& term) const;
 
   void ask(Time now, const Earlier& term, const Approach& approach);
   [[nodiscard]] const Process* stopped_owner(const Members& term) const;
