@@ -122,6 +122,12 @@ class GateFsm {
     Time not_before{};
   };
 
+  // What the gate whose standby this is has last said of its paths.
+  struct GatesLoss {
+    std::vector<Ipv4Address> switches;
+    Time heard_at{};
+  };
+
   void enter(State next);
   // Some gate has left in favour of `term`. Returns whether that is news.
   bool note_successor(Epoch term) { return term > std::exchange(successor_, std::max(successor_, term)); }
@@ -139,6 +145,7 @@ class GateFsm {
   void prepare_latest();
   PendingTerm* prepare_failover(Epoch term);
   Time ask_replaced_gate(Time now);
+  [[nodiscard]] bool has_worse_paths(Time now) const;
   void try_to_start(Time now, std::optional<PendingTerm>& pending);
   void start(Time now, Members members, Epoch epoch, Inheritance inherited, Pledges pledges);
 
@@ -192,6 +199,7 @@ class GateFsm {
 
   Duration promote_after_ = kDownAfter;
   SwitchPaths paths_;
+  GatesLoss gates_loss_;
   Time report_paths_at_{};
   Duration last_pause_{};
   Duration last_failover_{};

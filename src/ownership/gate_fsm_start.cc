@@ -37,15 +37,24 @@ void GateFsm::on_standby_check(Time now, const Process& from, const StandbyCheck
     return;
   }
   port_.send(from, Ready{term->epoch});
-  if (!paths_.are_better_than(check.paths)) return;
+  gates_loss_ = {check.paths.lost, now};
+  const Process& owner = check.is_promoted && term->shadow ? *term->shadow : term->owner;
+  if (!paths_.are_better_than(check.paths) || port_.liveness(owner) != Liveness::up) return;
   if (PendingTerm* failover = prepare_failover(next_term(term->epoch)))
-    failover->on_gate_wants_to_leave(now, check.noted);
+    failover->on_gate_wants_to_leave(now, check);
+}
+
+// A switch that the gate had lost too makes this node no worse than the gate.
+bool GateFsm::has_worse_paths(Time now) const {
+  const bool is_fresh = now < gates_loss_.heard_at + kUnfitGateWait;
+  return !paths_.lost.empty() && !(is_fresh && std::ranges::includes(gates_loss_.switches, paths_.lost));
 }
 
 void GateFsm::try_to_start(Time now, std::optional<PendingTerm>& pending) {
   if (pending && !may_start(pending->members())) pending.reset();
   if (!pending) return;
-  const auto epoch = pending->poll(now, {revision_, own_revision_, active_.has_value()}, paths_);
+  const auto epoch =
+      pending->poll(now, {revision_, own_revision_, active_.has_value()}, paths_, has_worse_paths(now));
   if (!epoch) return;
   // Any host but the holder may have nothing but the config that it was assigned.
   const Process& owner = *pending->members().host_at(*epoch);

@@ -15,6 +15,7 @@ PendingTerm::PendingTerm(SignalPort port, const Term& terms, Members members, Ep
       kind_(terms.find_parent(members_.epoch) != nullptr ? Kind::standby : Kind::committed),
       fencing_(port, terms, members_.epoch, started),
       pledges_(port, members_) {
+  if (kind_ == Kind::standby) parents_gate_ = terms.find_parent(members_.epoch)->gate;
   terms.for_each_term([this](const Members& term) {
     if (term.epoch <= members_.epoch)
       term.for_each_host([this](const Process& host) { hosts_.push_back(host.incarnation); });
@@ -27,6 +28,7 @@ void PendingTerm::on_ready(Time now, const Process& from, const Ready& ready) {
   if (ready.term != members_.epoch || (!is_host && !is_standby)) return;
   ready_[from.incarnation] = ready;
   assigned_[from.incarnation] = ready.assigned;
+  served_ = std::max(served_, ready.served);
   const bool is_owner = from.incarnation == members_.owner.incarnation;
   if (is_owner || kind_ == Kind::standby) note_wanted(now);
 }
@@ -42,10 +44,11 @@ bool PendingTerm::on_leave_ack(Time now, const Process& from, const LeaveAck& ac
   return fencing_.on_leave_ack(now, from, ack);
 }
 
-void PendingTerm::on_gate_wants_to_leave(Time now, Revision noted) {
+void PendingTerm::on_gate_wants_to_leave(Time now, const StandbyCheck& check) {
   note_wanted(now);
   gate_wants_to_leave_until_ = wanted_until_;
-  noted_by_gate_ = noted;
+  noted_by_gate_ = check.noted;
+  if (check.is_promoted) served_ = std::max(served_, promoted(check.term));
 }
 
 const Ready* PendingTerm::ready_of(const Process& member) const {
@@ -71,7 +74,8 @@ TermFencing::Approach PendingTerm::approach(Time now) const {
   if (kind_ == Kind::standby) {
     const auto latest =
         std::ranges::max_element(ready_, {}, [](const auto& entry) { return entry.second.served; });
-    return {.in_step = true,
+    const bool is_promoted = members_.shadow && served_ == promoted(previous_term(members_.epoch));
+    return {.in_step = port_.liveness(is_promoted ? *members_.shadow : members_.owner) == Liveness::up,
             .likely_owner =
                 latest != ready_.end() && latest->second.served != Epoch{} ? latest->first : Incarnation{},
             .gate_wants_to_leave = now < gate_wants_to_leave_until_};
@@ -91,7 +95,8 @@ void PendingTerm::check_standby(Time now) {
   port_.send(*members_.standby, StandbyCheck{members_.epoch});
 }
 
-std::optional<Epoch> PendingTerm::poll(Time now, const Revisions& revisions, const SwitchPaths& paths) {
+std::optional<Epoch> PendingTerm::poll(Time now, const Revisions& revisions, const SwitchPaths& paths,
+                                       bool has_worse_paths) {
   if (!is_wanted(now)) return std::nullopt;
   // No working term is given up for an owner that this gate cannot reach.
   const bool reaches_owner = port_.liveness(members_.owner) == Liveness::up;
@@ -99,10 +104,16 @@ std::optional<Epoch> PendingTerm::poll(Time now, const Revisions& revisions, con
   // A gate with old config would undo a change. It is better than no gate, but never than one that works.
   const bool is_stale = lacks_config(revisions) && !fencing_.has_begun();
   if (is_stale && now < wanted_since_ + kStaleGateWait) return std::nullopt;
+  // Nothing fails back, so a standby that has lost a switch does not act on what may be a false alarm.
+  if (kind_ == Kind::standby && has_worse_paths && !fencing_.has_begun()) {
+    const bool may_return =
+        port_.liveness(parents_gate_) < Liveness::refused && now < wanted_since_ + kUnfitGateWait;
+    if (may_return || paths.reached.empty()) return std::nullopt;
+  }
   check_standby(now);
   TermFencing::Approach how = approach(now);
   if (kind_ == Kind::committed && lacks_config(revisions)) how.in_step = false;
-  for (const auto& [host, ready] : ready_) how.served = std::max(how.served, ready.served);
+  how.served = served_;
   if (!paths.lost.empty()) how.paths = paths;
   const std::optional<Epoch> epoch = fencing_.poll(now, how) ? first_epoch(now, revisions) : std::nullopt;
   if (epoch != promoted(members_.epoch) || pledges_.allow_shadow()) return epoch;

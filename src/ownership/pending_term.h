@@ -19,7 +19,7 @@ class PendingTerm {
   void on_pledged(const Process& from, const Pledged& pledged) { pledges_.on_pledged(from, pledged); }
 
   // For a standby term: the parent's gate has the worse paths to the switches.
-  void on_gate_wants_to_leave(Time now, Revision noted);
+  void on_gate_wants_to_leave(Time now, const StandbyCheck& check);
 
   // The gate pursues a term only while a member keeps asking for it, or once there is no way back.
   [[nodiscard]] bool is_wanted(Time now) const { return now < wanted_until_ || fencing_.is_committed(); }
@@ -31,8 +31,10 @@ class PendingTerm {
     bool is_in_use = false;  // it is the customer's gate already
   };
 
-  // The epoch at which the term may start now, if it may.
-  std::optional<Epoch> poll(Time now, const Revisions& revisions, const SwitchPaths& paths);
+  // The epoch at which the term may start now, if it may. `has_worse_paths` than the gate of a standby term's
+  // parent.
+  std::optional<Epoch> poll(Time now, const Revisions& revisions, const SwitchPaths& paths,
+                            bool has_worse_paths);
 
   [[nodiscard]] const Members& members() const { return members_; }
   [[nodiscard]] const Inheritance& inheritance() const { return fencing_.inheritance(); }
@@ -54,12 +56,14 @@ class PendingTerm {
   SignalPort port_;
   Members members_;
   Kind kind_;
+  Process parents_gate_;            // of a standby term
   std::vector<Incarnation> hosts_;  // of this term and the earlier ones
   TermFencing fencing_;
   Pledges pledges_;
   std::map<Incarnation, Ready> ready_;
   std::map<Incarnation, Revision> assigned_;
   Revision noted_by_gate_{};  // of the parent
+  Epoch served_{};            // the latest epoch at which a member says that a host was the owner
   Time wanted_since_{};
   Time wanted_until_{};
   Time gate_wants_to_leave_until_{};

@@ -126,6 +126,7 @@ struct StandbyCheck {
   Epoch term{};
   SwitchPaths paths;
   Revision noted{};
+  bool is_promoted = false;
 };
 
 // The gate of `term` to its owner or its standby (rule 8). An odd round asks for a pledge, and the next gives

@@ -39,6 +39,9 @@ inline constexpr Duration kPledgeKeptFor = 400ms;
 // the gate may come back, or the leader may name a better one.
 inline constexpr Duration kStaleGateWait = 1500ms;
 
+// So does a standby that has lost a switch which the gate had.
+inline constexpr Duration kUnfitGateWait = kStaleGateWait;
+
 // The shortest silence that a customer's BFD may have to allow for, if its sessions are to outlive a
 // failover.
 inline constexpr Duration kShortestBfdSilence = 150ms;
