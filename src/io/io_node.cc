@@ -151,7 +151,6 @@ void IoNode::on_signal(Time now, const node::Bundle& bundle, const wire::Record&
   const auto signal = load<ownership::Signal>(record.payload);
   if (!signal) return drops_.count(Drop::malformed);
   const bool is_only_for_gates = std::holds_alternative<ownership::LeaveRequest>(*signal) ||
-                                 std::holds_alternative<ownership::StandbyCheck>(*signal) ||
                                  std::holds_alternative<ownership::PledgeRequest>(*signal);
   if (bundle.from_host && is_only_for_gates) return fabric().reject(node::Rejection::wrong_role);
   // Frames that were let out before this must really have left before the gate can say that it has.

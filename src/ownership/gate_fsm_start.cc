@@ -32,11 +32,11 @@ void GateFsm::on_ready(Time now, const Process& from, const Ready& ready) {
 
 void GateFsm::on_standby_check(Time now, const Process& from, const StandbyCheck& check) {
   const Members* term = latest_ ? latest_->find(check.term) : nullptr;
-  if (term == nullptr || term->gate.incarnation != from.incarnation || !term->standby ||
+  if (term == nullptr || !term->has_member(from.incarnation) || !term->standby ||
       !port_.is_self(*term->standby)) {
     return;
   }
-  port_.send(from, Ready{term->epoch});
+  if (from.incarnation == term->gate.incarnation) port_.send(from, Ready{term->epoch});
   gates_loss_ = {check.paths.lost, now};
   const Process& owner = check.is_promoted && term->shadow ? *term->shadow : term->owner;
   if (!paths_.are_better_than(check.paths) || port_.liveness(owner) != Liveness::up) return;

@@ -75,6 +75,7 @@ void HostFsm::on_signal(Time now, const Process& from, const Signal& signal) {
                  [&](const Serve& serve) { on_serve(now, from, serve); },
                  [&](const Marker& marker) { on_marker(now, from, marker); },
                  [&](const LeaveRequest& request) { on_leave_request(now, from, request); },
+                 [&](const StandbyCheck& check) { on_standby_check(now, from, check); },
                  [&](const PledgeRequest& request) { on_pledge_request(from, request); },
                  [](const auto& /*for gates*/) {},
              },
@@ -101,6 +102,7 @@ void HostFsm::on_serve(Time now, const Process& from, const Serve& serve) {
     current_since_ = now;
     settled_ = {};
     marker_ = {};
+    gate_wants_to_leave_until_ = {};
     ++gates_version_;
   }
   settled_ = std::max(settled_, serve.settled);

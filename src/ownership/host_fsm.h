@@ -119,8 +119,9 @@ class HostFsm {
   void step_down(Time now);
 
   // host_fsm_leave.cc
+  void on_standby_check(Time now, const Process& from, const StandbyCheck& check);
   void on_leave_request(Time now, const Process& from, const LeaveRequest& request);
-  [[nodiscard]] bool may_leave(const Process& asker, const LeaveRequest& request) const;
+  [[nodiscard]] bool may_leave(Time now, const Process& asker, const LeaveRequest& request) const;
   void leave(Time now, const Process& asker, const LeaveRequest& request);
   void note_end_of_ownership(Time now);
   [[nodiscard]] LeaveAck leave_ack(Time now, Epoch term) const;
@@ -147,11 +148,12 @@ class HostFsm {
   ReplicaControl* replica_ = nullptr;
   std::optional<Term> latest_;
 
-  Marker marker_;                                           // the latest that stopped it
-  Incarnation marker_for_{};                                // the next owner, for that marker
-  Attempt settled_{};                                       // by the gate of the current term
-  Position high_water_mark_;                                // in its last Serve
-  Revision noted_{};                                        // likewise
+  Marker marker_;             // the latest that stopped it
+  Incarnation marker_for_{};  // the next owner, for that marker
+  Attempt settled_{};         // by the gate of the current term
+  Position high_water_mark_;  // in its last Serve
+  Revision noted_{};          // likewise
+  Time gate_wants_to_leave_until_{};
   std::optional<std::pair<ReplicaStatus, bool>> reported_;  // to it since, and whether that mark was reached
 
   LeftTerms left_;

@@ -6,19 +6,30 @@
 
 namespace perch::ownership {
 
+void HostFsm::on_standby_check(Time now, const Process& from, const StandbyCheck& check) {
+  if (!current_ || current_->epoch != check.term || current_->gate.incarnation != from.incarnation ||
+      !current_->standby)
+    return;
+  gate_wants_to_leave_until_ = now + kWantedFor;
+  if (is_owner()) port_.send(*current_->standby, check);
+}
+
 void HostFsm::on_leave_request(Time now, const Process& from, const LeaveRequest& request) {
   if (!left_.contains(request.term)) {
-    if (!may_leave(from, request)) return;
+    if (!may_leave(now, from, request)) return;
     leave(now, from, request);
   }
   port_.send(from, leave_ack(now, request.term));
 }
 
-bool HostFsm::may_leave(const Process& asker, const LeaveRequest& request) const {
+bool HostFsm::may_leave(Time now, const Process& asker, const LeaveRequest& request) const {
   const bool is_running = current_ && current_->epoch == request.term;
   if (!is_running || request.gate_unexpired) return true;
-  // A host never leaves a gate that it hears, nor for a gate that it does not.
-  if (port_.liveness(current_->gate) < Liveness::silent || port_.liveness(asker) != Liveness::up)
+  // A host never leaves a gate that it hears, unless that gate asks it to, nor for a gate that it does not
+  // hear.
+  const bool is_asked_to = now < gate_wants_to_leave_until_ && current_->has_standby_term(request.next);
+  if ((port_.liveness(current_->gate) < Liveness::silent && !is_asked_to) ||
+      port_.liveness(asker) != Liveness::up)
     return false;
   // The owner leaves only with the next term in hand.
   return !is_owner() || (resolve(request.next) &&

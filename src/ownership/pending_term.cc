@@ -3,11 +3,6 @@
 #include "ownership/timing.h"
 
 namespace perch::ownership {
-namespace {
-
-constexpr Duration kWantedFor = 4 * kRepeat;
-
-}  // namespace
 
 PendingTerm::PendingTerm(SignalPort port, const Term& terms, Members members, Epoch started)
     : port_(port),

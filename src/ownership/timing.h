@@ -100,6 +100,9 @@ inline constexpr Duration kRepeatUrgent = 5ms;
 inline constexpr Duration kRepeat = 50ms;
 inline constexpr Duration kRepeatSlowly = 500ms;
 
+// A wish that is not repeated lapses.
+inline constexpr Duration kWantedFor = 4 * kRepeat;
+
 // A handover is called off after the first of these, which doubles with each failure up to the second.
 inline constexpr Duration kHandoverLimit = 25ms;
 inline constexpr Duration kLongestHandover = 400ms;
