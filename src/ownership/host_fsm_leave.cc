@@ -125,6 +125,8 @@ Time HostFsm::ask_for_failover(Time now, Ready ready) {
     repeat_failover_at_ = now + std::clamp((now - failover_wanted_since_) / 4, kRepeatUrgent, kRepeat);
     ready.term = term->epoch;
     port_.send(term->gate, ready);
+    // The standby may have missed this host's consent, and would not ask for it again before the other's.
+    tell_if_left(now, term->gate, previous_term(term->epoch));
   }
   return repeat_failover_at_;
 }

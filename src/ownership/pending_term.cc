@@ -130,8 +130,11 @@ std::optional<Epoch> PendingTerm::first_epoch(Time now, const Revisions& revisio
            (!assigned_.contains(host.incarnation) || assigned_to(host) >= revision);
   };
   const auto& shadow = members_.shadow;
-  if (shadow && may_go_on(*shadow) && port_.liveness(*shadow) == Liveness::up)
-    return promoted(members_.epoch);
+  if (shadow && may_go_on(*shadow) && port_.liveness(*shadow) == Liveness::up) {
+    if (kind_ == Kind::standby || ready_of(*shadow) != nullptr) return promoted(members_.epoch);
+    // A host that was never sent the term would ignore its Serve.
+    if (now < wanted_since_ + kDownAfter) return std::nullopt;
+  }
   if (may_go_on(members_.owner)) return members_.epoch;
   if (now < inherited.expires_at || assigned_to(members_.owner) < revision) return std::nullopt;
   return members_.epoch;

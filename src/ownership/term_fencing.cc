@@ -31,7 +31,7 @@ bool TermFencing::on_leave_ack(Time now, const Process& from, const LeaveAck& ac
   const auto term = std::ranges::find_if(remaining_, is_member);
   // A mark that is not below this term is false, or comes of a later term, and then this one is dead.
   if (term == remaining_.end() || ack.high_water_mark.epoch >= next_) return false;
-  const Answer answer{ack, now + std::clamp(ack.unexpired, Duration{}, kExpiryWait),
+  const Answer answer{ack, now, now + std::clamp(ack.unexpired, Duration{}, kExpiryWait),
                       now - std::clamp<Duration>(ack.outage, {}, 24h)};
   if (!answers_.try_emplace({ack.term, from.incarnation}, answer).second) return false;
   ask_at_ = now;
@@ -229,11 +229,23 @@ void TermFencing::ask(Time now, const Earlier& term, const Approach& approach) {
 
   const Members& parent = *term.parent;
   if (const Process* owner = stopped_owner(parent)) return send(parent, *owner, approach);
+  if (is_standbys_turn(now, parent)) return;
   ask_members(parent, approach);
   // A standby term protects its parent, so the standby is not asked while the parent may still be running.
   const auto has_left = [&](const Process& member) { return answer(parent, member) != nullptr; };
   if (has_left(parent.gate) || any_host(parent, has_left) || is_dead_by_hosts(now, parent))
     ask_members(term.members, approach);
+}
+
+// A failover that has begun is given time to finish. It keeps the sessions, and needs no member to have been
+// sent a later term.
+bool TermFencing::is_standbys_turn(Time now, const Members& parent) const {
+  const auto vetoed = [&](const Process& member) { return has_vetoed(parent, member); };
+  const auto has_just_consented = [&](const Process& host) {
+    return has_consented(parent, host) && now < answer(parent, host)->heard_at + kDownAfter;
+  };
+  return port_.liveness(*parent.standby) == Liveness::up && !any_host(parent, vetoed) &&
+         any_host(parent, has_just_consented) && answer(parent, parent.gate) == nullptr;
 }
 
 // After a handover, the old owner is the only one to be asked for the second veto. The owner so learns that

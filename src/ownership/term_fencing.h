@@ -60,6 +60,7 @@ class TermFencing {
 
   struct Answer {
     LeaveAck ack;
+    Time heard_at;
     Time expires_at;
     Time fault_at;
   };
@@ -82,6 +83,7 @@ class TermFencing {
 
   void ask(Time now, const Earlier& term, const Approach& approach);
   [[nodiscard]] const Process* stopped_owner(const Members& term) const;
+  [[nodiscard]] bool is_standbys_turn(Time now, const Members& parent) const;
   void ask_for_consent(const Members& parent, const Approach& approach);
   void ask_members(const Members& term, const Approach& approach);
   void ask_hosts(const Members& term, const Approach& approach);
