@@ -191,7 +191,10 @@ Steering GateFsm::onward_steering() const {
 
 void GateFsm::tell_owner_of_leaving(Time now, const Process& owner) {
   const LeaveAck ack = leave_ack(now, started_);
-  port_.send(owner, LeaveRequest{.term = ack.term, .next = ack.successor, .gate_unexpired = ack.unexpired});
+  port_.send(owner, LeaveRequest{.term = ack.term,
+                                 .next = ack.successor,
+                                 .gate_unexpired = ack.unexpired,
+                                 .gate_mark = ack.high_water_mark});
 }
 
 LeaveAck GateFsm::leave_ack(Time now, Epoch term) const {

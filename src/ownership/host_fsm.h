@@ -109,6 +109,7 @@ class HostFsm {
     std::optional<Time> expires_at;  // once it has stepped down or left: rule 4
     Time fault_at = kNever;    // from which the customer had not recovered when this host took over or left
     Incarnation next_owner{};  // to which it has handed over, by the word of its own gate
+    std::optional<Position> gate_mark;  // likewise
   };
 
   void enter(State next);

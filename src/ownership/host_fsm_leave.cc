@@ -46,8 +46,10 @@ void HostFsm::leave(Time now, const Process& asker, const LeaveRequest& request)
     } else {
       old_gate_ = current_->gate;
     }
-    if (is_by_own_gate && state_ == State::stopped && request.next == marker_.next)
+    if (is_by_own_gate && state_ == State::stopped && request.next == marker_.next) {
       ownership_.next_owner = marker_for_;
+      ownership_.gate_mark = request.gate_mark;
+    }
     // A stopped owner stays as it is. Its followers still read its journal, and the next term may be its own.
     if (state_ != State::stopped) step_down(now);
   }
@@ -82,6 +84,7 @@ LeaveAck HostFsm::leave_ack(Time now, Epoch term) const {
   ack.unexpired = ownership_.expires_at ? std::max(*ownership_.expires_at - now, Duration{}) : kExpiryWait;
   ack.outage = now - std::min(now, ownership_.fault_at);
   ack.handed_over = term == term_of(wrote_.position.epoch) && ownership_.next_owner != Incarnation{};
+  if (ack.handed_over) ack.gate_mark = ownership_.gate_mark;
   ack.holder = ack.handed_over ? ownership_.next_owner : port_.self;
   return ack;
 }

@@ -51,6 +51,7 @@ struct LeaveRequest {
 
   // For a host. Present if the gate of `term` has left it, and then the `unexpired` of that gate's LeaveAck.
   std::optional<Duration> gate_unexpired;
+  std::optional<Position> gate_mark;  // from that gate itself
 };
 
 // I will never again act in `term`.
@@ -68,6 +69,7 @@ struct LeaveAck {
   Duration unexpired{};  // for this long, a gate that has not left could still let the holder's frames out
   Duration outage{};     // since the first fault from which the customer has not recovered
   bool handed_over = false;  // from a gate: the marker came back. From the owner: its gate has said so.
+  std::optional<Position> gate_mark;  // from such an owner
 
   // From the owner, of `term`; from the gate of a standby term, of its parent: I am not pledged (rule 8).
   bool is_unpledged = false;

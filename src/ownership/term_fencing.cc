@@ -39,6 +39,8 @@ bool TermFencing::on_leave_ack(Time now, const Process& from, const LeaveAck& ac
   if (ack.handed_over) {
     Answer of_gate = answer;
     of_gate.ack.is_unpledged = false;
+    // The owner's last batches may have let nothing out, and then the shadow need not have them.
+    if (ack.gate_mark) of_gate.ack.high_water_mark = std::min(ack.high_water_mark, *ack.gate_mark);
     answers_.try_emplace({ack.term, term->members.gate.incarnation}, of_gate);
   }
   return true;
