@@ -1,0 +1,121 @@
+// Two members of a term are lost at once, and nobody fences them. The simulator's fence check watches for a
+// second owner all the while.
+
+#include <gmock/gmock.h>
+
+#include "seats_fixture.h"
+
+namespace perch::sim {
+namespace {
+
+class TwoMembersLost : public SeatsTest {
+ protected:
+  TwoMembersLost() : SeatsTest({.name = "c", .bfd = 1}) {}
+
+  void SetUp() override {
+    start_customers();
+    gate = &holder_of("gate");
+    standby = &holder_of("standby");
+    owner = &holder_of("owner");
+    shadow = &holder_of("shadow");
+  }
+
+  // Every node still reaches the switches.
+  void part_from_the_rest(const Site::Machines& together) {
+    for (const Machine* other : site.all()) {
+      if (std::ranges::count(together, other) == 0) cut(*other, together);
+    }
+  }
+
+  void expect_to_be_served_without_a_reset() {
+    timeline.run_for(10s);
+    EXPECT_EQ(sessions_down(), 0u);
+    EXPECT_EQ(resets(), 0u);
+    const lab::Figures figures = finish();
+    EXPECT_LT(figures.packets_lost, 1000u) << "a second's worth";
+    EXPECT_EQ(figures.packets_duplicated, 0u);
+  }
+
+  Machine* gate = nullptr;
+  Machine* standby = nullptr;
+  Machine* owner = nullptr;
+  Machine* shadow = nullptr;
+};
+
+TEST_F(TwoMembersLost, TheOwnerGoesOnWhenGateAndShadowLosePower) {
+  gate->power_off();
+  shadow->power_off();
+  expect_to_be_served_without_a_reset();
+}
+
+TEST_F(TwoMembersLost, TheOwnerGoesOnWhenGateAndShadowCrash) {
+  gate->kill();
+  shadow->kill();
+  expect_to_be_served_without_a_reset();
+}
+
+// The gate has given back the pledge that it took for the stand-in.
+TEST_F(TwoMembersLost, TheOwnerGoesOnAlthoughItWasOnceInDoubt) {
+  stall_briefly(*owner);
+  timeline.run_for(1s);
+  gate->power_off();
+  shadow->power_off();
+  expect_to_be_served_without_a_reset();
+}
+
+TEST_F(TwoMembersLost, AGateAndAShadowThatAreCutOffLetNothingOut) {
+  part_from_the_rest({gate, shadow});
+  expect_to_be_served_without_a_reset();
+  EXPECT_EQ(&holder_of("owner"), owner);
+}
+
+// The leader must not take a pledged standby's word for proof.
+TEST_F(TwoMembersLost, AShadowThatWasPromotedBeforeTheCutStaysTheOnlyOwner) {
+  at_next<ownership::Pledged>([&] { part_from_the_rest({gate, shadow}); }, 1ms);
+  cut(*owner, {gate, shadow});
+  expect_to_be_served_without_a_reset();
+  EXPECT_THAT(get("status")["problems"].dump(), testing::HasSubstr("waiting_for_fence"));
+}
+
+TEST_F(TwoMembersLost, AGateAndAnOwnerThatAreCutOffGoOn) {
+  part_from_the_rest({gate, owner});
+  expect_to_be_served_without_a_reset();
+}
+
+TEST_F(TwoMembersLost, TheLeaderGivesTheShadowTheCustomerWhenOwnerAndStandbyLosePower) {
+  owner->power_off();
+  standby->power_off();
+  expect_to_be_served_without_a_reset();
+}
+
+TEST_F(TwoMembersLost, TheShadowTakesOverWithNoControllerIfTheStandbyWasLostFirst) {
+  switch_off_controllers();
+  standby->power_off();
+  timeline.run_for(100ms);
+  owner->power_off();
+  expect_to_be_served_without_a_reset();
+}
+
+TEST_F(TwoMembersLost, TheShadowTakesOverWithNoControllerThoughTheGateDoesNotReachTheStandby) {
+  switch_off_controllers();
+  cut(*gate, {standby});
+  timeline.run_for(1s);
+  owner->power_off();
+  expect_to_be_served_without_a_reset();
+}
+
+// Their successors prove them gone, and a gate that is gone has no late frames to wait out.
+TEST_F(TwoMembersLost, TheShadowForwardsAsSoonAsGateAndOwnerHaveRestarted) {
+  timeline.run_for(1s);
+  gate->kill();
+  owner->kill();
+  timeline.run_for(3s);
+  gate->start();
+  owner->start();
+  timeline.run_for(10s);
+  EXPECT_EQ(sessions_down(), 0u);
+  EXPECT_LT(finish().packets_lost, 3700u);
+}
+
+}  // namespace
+}  // namespace perch::sim
