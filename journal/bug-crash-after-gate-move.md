@@ -1,15 +1,14 @@
-# An owner's crash just after a gate's move resets every session
+# An owner's crash just after a gate's move reset every session
 
-Bug O15. Open.
+Bug O15. Fixed.
 
-**How it showed.** It needs the owner's LeaveAck to overtake the old gate's.
+**How it showed.** It needed the owner's LeaveAck to overtake the old gate's.
 
-**Cause.** The owner's answer carries the last batch written and not the last let out, so a shadow that has all that peers saw is taken to
-be behind.
+**Cause.** The owner's answer stands in for the gate's, but carried the last batch written and not the last let out. So a shadow that had all
+that the peers saw was taken to be behind.
 
-**Tried.** No fix has been tried yet.
+**Fix.** The old gate tells the owner its mark when it leaves, and the owner passes that on.
 
-**Test.** Expected to fail: `tests/sim/crash_after_gate_change_test.cc`:
-`CrashAfterGateMove.ResetsNoSessionIfTheOwnersLeaveAckOvertookTheGates`.
+**Test.** `tests/sim/crash_after_gate_change_test.cc`: `CrashAfterGateMove.ResetsNoSessionIfTheOwnersLeaveAckOvertookTheGates`.
 
-**Until it is fixed.** Nothing prevents it. The sessions restart gracefully.
+**Cost.** `LeaveRequest` and `LeaveAck` each have one more field.

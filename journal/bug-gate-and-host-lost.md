@@ -1,15 +1,34 @@
-# A gate and one host crash, even only the shadow, and the customer is down until somebody fences them
+# A gate and its owner crash together, and the customer is down until somebody fences them
 
-Bug Q2, L6. Open.
+Bug Q2. Open.
 
-**How it showed.** It was still down after 124 s, with owner, standby and controllers all well, and nothing was withdrawn until the peers'
-timers ran out.
+**How it showed.** A gate and either host were killed. The customer was still down after 124 s, with the other host, the standby and the
+controllers all well, and nothing was withdrawn until the peers' timers ran out.
 
-**Cause.** The standby needs the consent of every host, and a refused connection is no proof.
+**Cause.** A term was dead only by the word of its gate or of both hosts, as the gate and either host could be serving by themselves. A
+refused connection is no proof.
 
-**Tried.** No fix has been tried yet.
+**Tried.** The loss of the gate and the **shadow** is mended, by rule 8 of [ownership.md](../docs/ownership.md#the-rules). The gate lets the
+shadow out only on a pledge of the standby's or the owner's. So those two, having left unpledged, know that it never will. The leader names a
+new gate within a second, and the owner keeps the sessions whose BFD allows that.
 
-**Test.** Expected to fail: `tests/interop/test_brief_promises.py`:
-`test_a_customer_is_served_again_after_its_gate_and_one_host_have_crashed`.
+For the gate and the **owner** no rule exists. Promise 5 has them go on forwarding when they are cut off together with the peers, for as long
+as that lasts, so they act on nobody else's word. The shadow, the standby and the controllers receive exactly the same in that partition as
+after the two crashes: nothing, or refusals that a firewall can send. Whatever they do in the one case they do in the other. To serve makes a
+second owner. So does an explicit withdrawal, which must be sent from the customer's address, and would end the sessions of an owner that
+is serving. Weakening 28 of the model is that rule, and fails. The routes go by the timers that we offered, within 120 s.
 
-**Until it is fixed.** Configure the power-status hook, or run the `perch fence` that the status gives.
+The same argument holds for a gate and a shadow that are lost while a pledge is out: after a promotion, or within 400 ms of a doubt of
+the owner or a silence of the standby.
+
+**Test.** `tests/sim/two_members_lost_test.cc`; `tests/ownership/pledges_test.cc`; weakenings 21 to 28 in `tests/spec/test_model.py`.
+`tests/interop/test_brief_promises.py`: `test_a_customer_is_served_again_after_its_gate_and_one_host_have_crashed`, whose case `owner` is
+expected to fail.
+
+**Cost.** An owner and a standby that are lost within 50 ms of each other now need a controller, where the gate used to promote by itself.
+That cannot be avoided: if gate and shadow could go on alone, owner and standby never could. With a leader the shadow then takes over at the
+usual time and keeps the sessions, but does not stand in before. Without one, the customer is down until one of the three is back. A
+stand-in begins a round trip later. Gates and standbys exchange heartbeats. There are two new signals, a field in `LeaveAck` and three in reports.
+
+**Until it is fixed.** Have the service manager restart `perchd`, which gives the proof after a crash. For machines that fail, configure the
+power-status hook, or run the `perch fence` that the status gives.

@@ -1,15 +1,17 @@
-# A cut between a gate and its standby is invisible, and a lost uplink is then an outage
+# A cut between a gate and its standby was invisible, and a lost uplink was then an outage
 
-Bug O7. Open.
+Bug O7. Fixed.
 
 **How it showed.** Two I/O nodes could not reach each other, and the site was `healthy`. When the gate lost its uplink, every session fell
 and stayed down.
 
-**Cause.** Gate and standby exchange no heartbeats, and hosts never leave a gate that they hear.
+**Cause.** Gate and standby exchanged no heartbeats, and hosts never left a gate that they heard.
 
-**Tried.** No fix has been tried yet.
+**Fix.** The gate watches its standby, and so reports the cut. If it has lost a switch and does not hear the standby, it sends its
+`StandbyCheck` to the hosts. The owner passes it on. A standby with better paths asks the hosts, which consent as their gate has asked them
+to. That is an ordinary failover, and needs no controller.
 
-**Test.** Expected to fail: `tests/sim/unfit_standby_test.cc`: `UnfitStandby.ThatDoesNotReachTheGateIsNotCalledProtectionOrElseTakesOver`.
+**Test.** `tests/sim/unfit_standby_test.cc`: `ThatDoesNotReachTheGateIsNotCalledProtectionOrElseTakesOver`,
+`ThatDoesNotReachTheGateTakesOverWithNoController`.
 
-**Until it is fixed.** Check by other means that all I/O nodes reach each other's fabric port. Stop a gate that has lost its uplink and
-keeps its customers.
+**Cost.** A heartbeat every 10 ms between two I/O nodes that share a customer. A host may send a `StandbyCheck` for a term of its own.

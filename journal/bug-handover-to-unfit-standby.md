@@ -1,15 +1,18 @@
-# A working gate hands over to a standby that reaches no host, or no switch
+# A working gate handed over to a standby that reached no host, or no switch
 
-Bug O6. Open.
+Bug O6. Fixed.
 
 **How it showed.** All sessions stayed down beside a sound gate; with a leader, the customer was passed to and fro.
 
-**Cause.** A standby looks neither at its hosts nor at its paths before it asks for the term.
+**Cause.** A standby looked neither at its hosts nor at its paths before it asked for the term.
 
-**Tried.** No fix has been tried yet.
+**Fix.** It asks the gate for a handover only while it hears the host that serves. If it has lost a switch that the gate had not, it asks the
+hosts only after 1.5 s, in which a gate that was merely late comes back, or once the gate's port refuses connections. If it reaches no
+switch it does not ask.
 
-**Test.** Expected to fail: `tests/sim/unfit_standby_test.cc`: `UnfitStandby.ThatReachesNoHostIsNotHandedTheCustomerInAPartition`,
-`UnfitStandby.ThatReachesNoHostIsNotHandedTheCustomerAgainAndAgain`,
-`UnfitStandby.ThatReachesNoSwitchDoesNotKeepTheCustomerAfterAFalseAlarm`.
+**Test.** `tests/sim/unfit_standby_test.cc`: `ThatReachesNoHostIsNotHandedTheCustomerInAPartition`,
+`ThatReachesNoHostIsNotHandedTheCustomerAgainAndAgain`, `ThatReachesNoSwitchDoesNotKeepTheCustomerAfterAFalseAlarm`.
+`tests/ownership/standby_test.cc`: `ThatHasLostASwitchWaitsUnlessTheGateHadLostItToo`.
 
-**Until it is fixed.** Stop an I/O node that has lost its hosts or its switches.
+**Cost.** If the gate really has fallen silent, such a standby's other circuits wait 1.5 s, or for the leader, instead of 50 ms. The
+customer is not called protected in that state. `StandbyCheck` has one more field.

@@ -1,14 +1,15 @@
-# Brief cuts with no controller leave a customer with no owner
+# Brief cuts with no controller left a customer with no owner
 
-Bug O12. Open.
+Bug O12. Fixed.
 
-**How it showed.** In two ways: a standby that missed the gate's consent, and a term that starts under a host which was never sent it.
+**How it showed.** In two ways: a standby that missed the gate's consent, and a term that started under a host which was never sent it.
 
-**Cause.** The standby asks the gate only after a host's consent; and a pending term bars the standby's though it cannot serve.
+**Cause.** The standby asked the gate only after a host's consent, and the owner did not repeat its own. The gate of a pending term barred a
+failover that had begun, and then served a host that could not know what it meant.
 
-**Tried.** No fix has been tried yet.
+**Fix.** A host that has consented says so each time that it asks for the standby. A later term's gate gives a failover that has begun
+400 ms to finish. It starts under the shadow only if that has said that it holds the term, and otherwise under the owner.
 
-**Test.** Expected to fail: `tests/sim/healed_without_leader_test.cc`:
-`HealedWithoutLeader.AStandbyThatMissedTheGatesConsentAsksForItAgain`, `HealedWithoutLeader.NoTermStartsUnderAHostThatLacksIt`.
+**Test.** `tests/sim/healed_without_leader_test.cc`: `AStandbyThatMissedTheGatesConsentAsksForItAgain`, `NoTermStartsUnderAHostThatLacksIt`.
 
-**Until it is fixed.** Bring the controllers back.
+**Cost.** A repair that follows a failover which cannot finish comes up to 400 ms later.

@@ -1,14 +1,23 @@
-# A partition inside a handover stops a customer whose nodes and peers are together
+# A partition inside a handover stops a customer whose old nodes and peers are together
 
 Bug O14. Open.
 
-**How it showed.** All sessions were down for as long as the partition lasted. The window is under 1 ms.
+**How it showed.** All sessions were down for as long as the partition lasted. The window is two round trips between nodes, under 1 ms in a
+rack.
 
-**Cause.** The gate leaves before the next term has started, and the old owner has no epoch to return to.
+**Cause.** The gate has left the old term, and the new members have not heard so.
 
-**Tried.** No fix has been tried yet.
+**Tried.** No protocol can close the window. Call the old gate and owner one side, and the node that is to take over, with the rest of the
+site, the other. Say that a side *can serve* if it would, were the two parted for good at that instant. Before the move the first side can,
+by promise 5. After it the first cannot, or its node could not be switched off, and the second can. They never both can, by promise 2.
+What a side can do changes only by an event on that side, and no event is on both. So the first side loses the power before the second
+gains it, and in between neither has it. This is the problem of the two generals. To let the gate go back to the old owner, as it could in an
+owner's move, only shifts the window to the moment at which it gives up going back.
+
+The gate already leaves only on a fresh answer from the next gate and the next owner, and its word travels two ways, directly and through the old owner. So the
+loss of one link or one node in the window does no harm. It takes a partition that parts both of them from the rest.
 
 **Test.** Expected to fail: `tests/sim/split_handover_test.cc`: `SplitHandover.OfAGateStopsNoForwarding`,
 `SplitHandover.OfAnOwnerStopsNoForwarding`.
 
-**Until it is fixed.** Mend the partition; do not drain while the network is unstable.
+**Until it is fixed.** Mend the partition, or switch the old gate and owner off and fence them. Do not drain while the network is unstable.

@@ -49,6 +49,9 @@
 #ifndef STANDBYS
 #define STANDBYS TERMS /* so many of the first terms may have one */
 #endif
+#ifndef BARE
+#define BARE 0 /* but they come after so many that have none */
+#endif
 #ifndef GATES
 #define GATES 3
 #endif
@@ -163,12 +166,14 @@ inline add_term(new_gate, new_owner, new_shadow, standby) {
 /* note_start: a gate or a host reports a term that has started, and the earlier ones are listed no more. */
 #define hear_of(t) seen_started = higher(seen_started, t)
 
+#define brings_standby (commits > BARE && commits <= BARE + STANDBYS)
+
 active proctype controllers() {
   byte g, o, s;
   d_step { /* gates are alike and so are hosts, so the first term needs no choice */
     commits++;
     add_term(0, 0, 1, false);
-    if :: STANDBYS > 0 -> add_term(1, 0, 1, true) :: else fi
+    if :: brings_standby -> add_term(1, 0, 1, true) :: else fi
   }
   do
   :: atomic {
@@ -184,9 +189,9 @@ active proctype controllers() {
        fi;
        add_term(g, o, s, false);
        if
-       :: commits <= STANDBYS -> add_term((g + 1) % GATES, o, s, true)
-       :: commits <= STANDBYS && GATES == 3 -> add_term((g + 2) % GATES, o, s, true)
-       :: commits > STANDBYS
+       :: brings_standby -> add_term((g + 1) % GATES, o, s, true)
+       :: brings_standby && GATES == 3 -> add_term((g + 2) % GATES, o, s, true)
+       :: !brings_standby
        fi;
        g = 0; o = 0; s = 0
      }

@@ -145,6 +145,16 @@ TEST_F(Standby, TakesOverOnlyIfItHasEveryPathOfTheGatesAndMore) {
   EXPECT_TRUE(peers.take<LeaveRequest>(kGate));
 }
 
+TEST_F(Standby, ThatHasLostASwitchWaitsUnlessTheGateHadLostItToo) {
+  const SwitchPaths paths{.reached = {kOtherSwitch}, .lost = {kSwitch}};
+  const Ready ready{.term = Epoch{4}, .served = Epoch{2}};
+  gate.set_paths(paths);
+  tell(kOwner, ready);
+  EXPECT_FALSE(peers.take<LeaveRequest>(kShadow));
+  tell(kGate, StandbyCheck{Epoch{2}, paths});
+  EXPECT_TRUE(peers.take<LeaveRequest>(kShadow));
+}
+
 class GateOfALaterTerm : public GateTest {
  protected:
   GateOfALaterTerm() : GateTest(kOtherGate) {}

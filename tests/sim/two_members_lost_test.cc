@@ -3,6 +3,7 @@
 
 #include <gmock/gmock.h>
 
+#include "fence_check.h"
 #include "seats_fixture.h"
 
 namespace perch::sim {
@@ -10,9 +11,10 @@ namespace {
 
 class TwoMembersLost : public SeatsTest {
  protected:
-  TwoMembersLost() : SeatsTest({.name = "c", .bfd = 1}) {}
+  explicit TwoMembersLost(lab::Group group = {.name = "c"}) : SeatsTest(std::move(group)) {}
 
   void SetUp() override {
+    for (Machine* node : site.io_nodes()) node->set_tap(std::bind_front(&FenceCheck::observe, &fence));
     start_customers();
     gate = &holder_of("gate");
     standby = &holder_of("standby");
@@ -36,10 +38,17 @@ class TwoMembersLost : public SeatsTest {
     EXPECT_EQ(figures.packets_duplicated, 0u);
   }
 
+  FenceCheck fence{[](const std::string& what) { ADD_FAILURE() << what; }};
   Machine* gate = nullptr;
   Machine* standby = nullptr;
   Machine* owner = nullptr;
   Machine* shadow = nullptr;
+};
+
+// A promotion fits inside BFD's time, even if it needs the leader. The replacement of a silent gate does not.
+class TwoMembersLostWithBfd : public TwoMembersLost {
+ protected:
+  TwoMembersLostWithBfd() : TwoMembersLost({.name = "c", .bfd = 1, .bfd_ms = 100}) {}
 };
 
 TEST_F(TwoMembersLost, TheOwnerGoesOnWhenGateAndShadowLosePower) {
@@ -82,13 +91,13 @@ TEST_F(TwoMembersLost, AGateAndAnOwnerThatAreCutOffGoOn) {
   expect_to_be_served_without_a_reset();
 }
 
-TEST_F(TwoMembersLost, TheLeaderGivesTheShadowTheCustomerWhenOwnerAndStandbyLosePower) {
+TEST_F(TwoMembersLostWithBfd, TheLeaderGivesTheShadowTheCustomerWhenOwnerAndStandbyLosePower) {
   owner->power_off();
   standby->power_off();
   expect_to_be_served_without_a_reset();
 }
 
-TEST_F(TwoMembersLost, TheShadowTakesOverWithNoControllerIfTheStandbyWasLostFirst) {
+TEST_F(TwoMembersLostWithBfd, TheShadowTakesOverWithNoControllerIfTheStandbyWasLostFirst) {
   switch_off_controllers();
   standby->power_off();
   timeline.run_for(100ms);
@@ -96,7 +105,7 @@ TEST_F(TwoMembersLost, TheShadowTakesOverWithNoControllerIfTheStandbyWasLostFirs
   expect_to_be_served_without_a_reset();
 }
 
-TEST_F(TwoMembersLost, TheShadowTakesOverWithNoControllerThoughTheGateDoesNotReachTheStandby) {
+TEST_F(TwoMembersLostWithBfd, TheShadowTakesOverWithNoControllerThoughTheGateDoesNotReachTheStandby) {
   switch_off_controllers();
   cut(*gate, {standby});
   timeline.run_for(1s);
