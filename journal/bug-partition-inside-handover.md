@@ -2,8 +2,8 @@
 
 Bug O14. Open.
 
-**How it showed.** All sessions were down for as long as the partition lasted. The window is two round trips between nodes, under 1 ms in a
-rack.
+**How it showed.** All sessions were down for as long as the partition lasted. The window is one round trip between nodes for a gate's
+move, and about two for an owner's: under 1 ms in a rack.
 
 **Cause.** The gate has left the old term, and the new members have not heard so.
 
@@ -14,10 +14,11 @@ What a side can do changes only by an event on that side, and no event is on bot
 gains it, and in between neither has it. This is the problem of the two generals. To let the gate go back to the old owner, as it could in an
 owner's move, only shifts the window to the moment at which it gives up going back.
 
-The gate already leaves only on a fresh answer from the next gate and the next owner, and its word travels two ways, directly and through the old owner. So the
+What could be done is to shorten it. The gate used to leave on an answer of the next gate's that was up to 30 ms old. It now asks that gate last
+of all, which holds the frames of a gate's move for one more round trip. Its word then travels two ways, directly and through the old owner. So the
 loss of one link or one node in the window does no harm. It takes a partition that parts both of them from the rest.
 
-**Test.** Expected to fail: `tests/sim/split_handover_test.cc`: `SplitHandover.OfAGateStopsNoForwarding`,
-`SplitHandover.OfAnOwnerStopsNoForwarding`.
+**Test.** `tests/sim/split_handover_test.cc`: `OfAGateStopsNoForwarding` passes. Expected to fail:
+`OfAGateStopsNoForwardingOnceTheNextGateHasAnswered`, `OfAnOwnerStopsNoForwarding`.
 
 **Until it is fixed.** Mend the partition, or switch the old gate and owner off and fence them. Do not drain while the network is unstable.

@@ -72,6 +72,9 @@ void GateFsm::on_signal(Time now, const Process& from, const Signal& signal) {
                  [&](const CaughtUp& caught_up) {
                    if (handover_) handover_->on_caught_up(from, caught_up);
                  },
+                 [&](const Marker& marker) {
+                   if (pending_ || failover_) port_.send(from, CaughtUp{marker.attempt});
+                 },
                  [&](const ServeAck& ack) { on_serve_ack(now, from, ack); },
                  [&](const PledgeRequest& request) { on_pledge_request(from, request); },
                  [&](const Pledged& pledged) {

@@ -93,11 +93,11 @@ void GateFsm::try_to_leave(Time now, bool can_hold) {
   if (!active_->all_hosts_are(Liveness::down) && !is_only_way_on) {
     if (state_ == State::active && can_hold && may_begin_handover(now)) begin_handover(now);
     if (state_ != State::handing_over) return;
+    if (handover_->are_hosts_done() && !is_heard_by(port_, request.from, now)) return call_off(now);
     if (!handover_->is_complete()) {
       if (handover_->is_overdue(now) || !can_hold) return call_off(now);
       return handover_->poll(now, port_);
     }
-    if (!is_heard_by(port_, request.from, now)) return call_off(now);
   }
   leave(now, request.signal.next);
   port_.send(request.from, leave_ack(now, request.signal.term));
@@ -124,7 +124,8 @@ void GateFsm::begin_handover(Time now) {
   const Duration limit = std::min({port_.stretched(kHandoverLimit) * (1 << std::min(retries_.failures, 8)),
                                    kLongestHandover, promote_after_});
   handover_.emplace(now, limit, Marker{active_->epoch(), request_->signal.next, attempt_}, active_->owner(),
-                    next_owner().incarnation);
+                    next_owner().incarnation,
+                    port_.is_self(request_->from) ? std::nullopt : std::optional(request_->from));
   enter(State::handing_over);
 }
 

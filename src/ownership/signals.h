@@ -75,7 +75,7 @@ struct LeaveAck {
   bool is_unpledged = false;
 };
 
-// Gate to owner, behind the last frame.
+// Gate to owner, behind the last frame. When the hosts have answered, it goes to the next gate too.
 struct Marker {
   Epoch epoch{};
   Epoch next{};
@@ -87,7 +87,7 @@ struct Stopped {
   Attempt attempt{};
 };
 
-// Next owner to gate: the marker has come through the journal.
+// Next owner to gate: the marker has come through the journal. Next gate to gate: it has come.
 struct CaughtUp {
   Attempt attempt{};
 };

@@ -70,6 +70,7 @@ TEST_F(Standby, PassesTheRestOfTheExpiryOnToTheNextGate) {
   gate.assign(now, {{Epoch{6}, kOtherGate, kOwner, kShadow}, {kProtected}}, Duration{});
   tell(kOtherGate, LeaveRequest{Epoch{4}, Epoch{6}, true});
   tell(kOwner, Stopped{peers.take<Marker>(kOwner)->attempt});
+  tell(kOtherGate, CaughtUp{peers.take<Marker>(kOtherGate)->attempt});
   EXPECT_EQ(peers.take<LeaveAck>(kOtherGate)->unexpired, kExpiryWait - 100ms);
 }
 
