@@ -7,8 +7,15 @@
 namespace perch::controller {
 namespace {
 
-bool shares_rack(const Node& node, const Node* gate) {
-  return gate != nullptr && !node.record.rack.empty() && node.record.rack == gate->record.rack;
+bool shares_rack(const Node& node, const Node* other) {
+  return other != nullptr && !node.record.rack.empty() && node.record.rack == other->record.rack;
+}
+
+// A standby is of no use when the gate's rack fails. When the owner's does, only the leader could give the
+// shadow the customer (rule 8 of ownership).
+std::pair<bool, bool> rack_risk_of(const Node& standby, const Members& members, const Fleet& fleet) {
+  return {shares_rack(standby, fleet.running(members.gate)),
+          shares_rack(standby, fleet.running(members.owner))};
 }
 
 // Each gate's load is spread evenly over the other nodes, so that a failover overloads none of them, and so
@@ -19,7 +26,8 @@ const Node* best_standby(const Customer& customer, const Members& members, const
                         .excluded = {members.gate.node}};
   const Node* gate = fleet.running(members.gate);
   const auto rank = [&](const Node* node) {
-    return std::tuple(shares_rack(*node, gate), gate != nullptr ? load_with(*gate, node->name()) : 0,
+    return std::tuple(rack_risk_of(*node, members, fleet),
+                      gate != nullptr ? load_with(*gate, node->name()) : 0,
                       mix(raw(node->process().incarnation) + raw(customer.id)));
   };
   const Node* best = nullptr;
@@ -70,12 +78,12 @@ std::optional<Process> choose_standby(const Customer& customer, const Members& m
     present = nullptr;
   // It could not be sent the term, and the gate would wait for it to be ready.
   if (present && fleet.is_out_of_reach(present->process())) present = nullptr;
-  const Node* gate = fleet.running(members.gate);
+  const auto risk = [&](const Node* node) { return rack_risk_of(*node, members, fleet); };
   const bool is_sound = present && !is_impaired(customer, *present, members, fleet);
-  if (is_sound && !shares_rack(*present, gate)) return present->process();
+  if (is_sound && risk(present) == std::pair(false, false)) return present->process();
 
   const Node* best = best_standby(customer, members, fleet);
-  const bool is_no_better = best == nullptr || (is_sound && shares_rack(*best, gate));
+  const bool is_no_better = best == nullptr || (is_sound && risk(best) >= risk(present));
   const Node* chosen = present && is_no_better ? present : best;
   if (!chosen && latest) chosen = drained_standby(customer, members, fleet);
   return chosen ? std::optional(chosen->process()) : std::nullopt;
