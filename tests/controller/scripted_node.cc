@@ -206,6 +206,10 @@ bool ScriptedNode::may_start(CustomerId id, const Term& term) const {
   const auto has_left = [&](const Process& member) { return knows_gone(member) || reach(member); };
   return std::ranges::all_of(term.earlier, [&](const Members& members) {
     if (has_left(members.owner) && (!members.shadow || has_left(*members.shadow))) return true;
+    const auto running = stage_.running.find(id);
+    const bool is_promoted =
+        running != stage_.running.end() && running->second.epoch == ownership::promoted(members.epoch);
+    if (!is_promoted && reach(members.owner) && members.standby && reach(*members.standby)) return true;
     const bool is_vetoed =
         reach(members.gate) && (reach(members.owner) || (members.shadow && reach(*members.shadow)));
     return has_left(members.gate) && (!members.standby || is_vetoed || has_left(*members.standby));
