@@ -60,6 +60,10 @@ class GateFsm {
 
   void on_signal(Time now, const Process& from, const Signal& signal);
 
+  // The leader cannot reach the gate that lets `epoch` out, whose standby this is. Asks that gate for a
+  // handover; to be repeated.
+  void relieve_gate(Time now, Epoch epoch);
+
   // Some gate has relayed a frame for `term`. Returns whether that is news.
   bool note_relayed(Time now, Epoch term);
 

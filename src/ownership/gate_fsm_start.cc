@@ -44,6 +44,11 @@ void GateFsm::on_standby_check(Time now, const Process& from, const StandbyCheck
     failover->on_gate_wants_to_leave(now, check);
 }
 
+void GateFsm::relieve_gate(Time now, Epoch epoch) {
+  if (PendingTerm* failover = prepare_failover(next_term(epoch)))
+    failover->on_gate_wants_to_leave(now, {.term = term_of(epoch), .is_promoted = epoch != term_of(epoch)});
+}
+
 // A switch that the gate had lost too makes this node no worse than the gate.
 bool GateFsm::has_worse_paths(Time now) const {
   const bool is_fresh = now < gates_loss_.heard_at + kUnfitGateWait;
