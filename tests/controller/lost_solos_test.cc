@@ -1,6 +1,8 @@
 // A quarantined customer runs in two solos, of which etcd loses all record. A host ends a solo as soon as a
 // leader's orders leave it out.
 
+#include <gmock/gmock.h>
+
 #include "controller/store/records.h"
 #include "ownership/solo.h"
 #include "test_site.h"
@@ -89,10 +91,12 @@ TEST_F(LostSolos, AreNotStoppedWhileTheyServeAfterASoleSurvivor) {
 }
 
 TEST_F(LostSolos, AreNotStoppedIfTheEraHasGatheredBeforeTheyHaveCalled) {
-  for (const std::string& name : names()) stage.deaf_to_assigns.insert(name);
+  for (const std::string& name : names("host")) stage.deaf_to_assigns.insert(name);
+  stage.gates_recall_terms = true;
   pause_solos();
   set_etcd_back_to(before_quarantine);
   run_for(5s);
+  ASSERT_THAT(get("/v1/status").dump(), testing::Not(testing::HasSubstr("etcd has lost")));
   EXPECT_EQ(stage.solos_stopped.size(), 0);
 }
 

@@ -75,6 +75,7 @@ void ScriptedNode::assign(const proto::Assign& order) {
   if (config) holding.config = *config;
   if (config && is_gate_) claims_.note(machine_.now(), *config);
   const Term term = ownership::from_proto(order.term());
+  if (stage_.gates_recall_terms && term.members.epoch < holding.term.members.epoch) return;
   EXPECT_GE(term.members.epoch, holding.term.members.epoch);
   if (term.members.epoch > holding.term.members.epoch && order.has_outage_ms())
     holding.outage = order.outage_ms() * 1ms;
@@ -307,6 +308,10 @@ void ScriptedNode::report(bool complete) {
   for (auto& [id, holding] : held_) {
     is_gate_ ? add_if_changed(holding, gate_report(id, holding), report.mutable_gates())
              : add_if_changed(holding, replica_report(id, holding), report.mutable_replicas());
+  }
+  for (proto::GateReport& gate : *report.mutable_gates()) {
+    if (complete && stage_.gates_recall_terms)
+      to_proto(held_.at(CustomerId{gate.customer()}).term, *gate.mutable_term());
   }
   for (const CustomerId id : std::exchange(dropped_, {})) {
     const auto drop = [id](auto* entry) {

@@ -40,6 +40,7 @@ struct Stage {
   std::set<std::string>
       other_release;  // hosts whose copies of other hosts' customers diverge, and the reverse
   std::set<std::string> deaf_to_assigns;
+  bool gates_recall_terms = false;  // that etcd has lost, as real ones do
   std::set<std::string> unpowered;
   std::map<std::string, uint32_t> packets_per_s;  // by customer
   std::map<std::string, uint32_t> sessions_down;  // by customer
