@@ -7,9 +7,9 @@ customer's deletion and the restore, all within 5 minutes.
 
 **Cause.** Then no disk and no process of the site knows what that customer had.
 
-**Tried.** The fix of H2 covers all that a running I/O node knows. The rest could only be guarded blindly: after any restore
-with a restarted I/O node, no new customer could start for 300 s, since any label may be the lost one. That would delay the
-lost customers themselves in every recovery from a blackout, and was not built.
+**Tried.** The fix of H2 covers all that a running I/O node knows. The rest can only be guarded blindly, by refusing
+hand-written labels and targets for 300 s after any era in which an I/O node had restarted. That has not been built yet. By
+reading, it should also cover a running customer to which a restore gives back a target that the lost writes had passed on.
 
 **Test.** `tests/controller/shared_targets_test.cc`: `CoverALostCustomerWhoseIoNodesHaveRestartedSince`, expected to fail
 

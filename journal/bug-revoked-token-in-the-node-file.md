@@ -10,8 +10,8 @@ a backup from before the revocation. The token works again. So it does on empty 
 **Tried.** All other tokens are [suspended](bug-revoked-token-after-lost-writes.md). To suspend this one too would make each recovery
 need a new hash and a restart of the controllers, and cannot be done on empty disks, which look like a first start. To refuse the
 revocation until the files are changed would leave a stolen token working meanwhile. `perch token revoke` now says to change them.
-No rule can tell a site that has lost the revocation from one that never had it, as their disks and files are the same, and the second must let
-this token in. So this is given up.
+If nothing of the site is left running, no rule can tell empty disks from a first start. In the other cases running nodes could remember
+the revocation, as [I/O nodes remember labels](bug-holds-of-lost-customers.md); that has not been built.
 
 **Test.** `test_a_sole_survivor_does_not_revive_a_revoked_token_that_the_node_files_still_name` in `tests/daemon/test_old_decisions.py`.
 

@@ -89,9 +89,16 @@ def test_a_member_whose_proxy_is_killed_resumes_on_its_disk(site):
     assert site[1].member_id() == before
 
 
-def test_handshakes_that_are_never_finished_keep_no_controller_out(site):
+@pytest.mark.parametrize("addresses", [1, 600])
+def test_handshakes_that_are_never_finished_keep_no_controller_out(site, addresses):
     site.await_whole()
     with ExitStack() as held:
-        for _ in range(600):
-            held.enter_context(socket.create_connection((site[0].address, 7479))).send(b"\x16")
-        assert site[0].etcdctl("endpoint", "status")
+        for n in range(600):
+            source = f"127.250.{n % addresses >> 7}.{1 + (n % addresses & 127)}", 0
+            held.enter_context(socket.create_connection((site[0].address, 7479), source_address=source)).send(b"\x16")
+            time.sleep(0.002)
+        tls = ssl.create_default_context(cafile=site[0].keys / "ca.pem")
+        tls.load_cert_chain(site[0].keys / "node.pem")
+        with tls.wrap_socket(socket.create_connection((site[0].address, 7479)), server_hostname="controller.perch") as own:
+            own.send(b"GET /version HTTP/1.0\r\n\r\n")
+            assert b" 200 " in own.recv(4096)

@@ -5,9 +5,6 @@
 namespace perch::cli {
 namespace {
 
-// A drain can look blocked for a moment, as while a new leader waits for the hosts' reports.
-constexpr Duration kBlockedForGood = 5s;
-
 // Those of `nodes`, in that order.
 Json drains_of(const Json& answer, const std::vector<std::string>& nodes) {
   const Json& all = answer.at("drains");

@@ -7,6 +7,10 @@
 
 namespace perch::cli {
 
+// A drain can look blocked for a moment, as while a new leader waits for the hosts' reports, or an I/O node
+// that has come back tests its paths.
+inline constexpr Duration kBlockedForGood = 5s;
+
 // The DRAIN of each node in the request, in their order.
 Json begin_drains(Client& client, const Json& request, bool dry_run);
 

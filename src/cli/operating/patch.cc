@@ -124,11 +124,22 @@ class SitePatch {
   Names next_batch(const std::string& role, Names names) {
     wait_until_all_is_well();
     names.resize(std::min(names.size(), most_at_once(role)));
-    while (role != "controller") {
-      const Json drains = begin_drains(client_, {{"nodes", names}}, /*dry_run=*/true);
+    if (role == "controller") return names;
+    Json drains;
+    const auto can_be_drained = [&] {
+      drains = begin_drains(client_, {{"nodes", names}}, /*dry_run=*/true);
+      return count_in(drains, "blocked") == 0;
+    };
+    while (!can_be_drained()) {
+      if (names.size() > 1) {
+        names.pop_back();
+        continue;
+      }
+      const Duration give_up_at = tally_.stopwatch.elapsed() + kBlockedForGood;
+      wait_until("a place for the customers of " + names[0],
+                 [&] { return can_be_drained() || tally_.stopwatch.elapsed() >= give_up_at; });
       if (count_in(drains, "blocked") == 0) break;
-      if (names.size() == 1) give_up(Cause::failed, "{} cannot be drained{}", names[0], blockers(drains));
-      names.pop_back();
+      give_up(Cause::failed, "{} cannot be drained{}", names[0], blockers(drains));
     }
     return names;
   }

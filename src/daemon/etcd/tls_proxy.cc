@@ -69,6 +69,11 @@ class Port {
   }
 
  private:
+  struct Waiting {
+    uint32_t address;
+    int socket;
+  };
+
   void accept_all() {
     runtime::set_option(listener_, IPPROTO_TCP, TCP_DEFER_ACCEPT, 1);  // so that no turn is spent on nothing
     for (pollfd wanted{listener_.get(), POLLIN};; poll(&wanted, 1, -1)) {
@@ -84,7 +89,7 @@ class Port {
     note_waiting(address, socket.get());
     handshakes_.end_turn();
     const bool is_done = relay.shake_hands(runtime::monotonic_now() + kHandshakeTime);
-    stop_waiting(address, socket.get());
+    stop_waiting(socket.get());
     if (const auto list = is_done ? read_file(revocations_file(config_)) : fail("no handshake"))
       (void)config_.credentials->revoke(*list);
     const std::optional<security::Identity> peer = is_done ? relay.peer() : std::nullopt;
@@ -93,23 +98,22 @@ class Port {
     if (const Descriptor member = connect_to_member(config_, socket_name_)) relay.run(member);
   }
 
-  // If too many wait, the address that has the most loses its oldest.
+  // If too many wait, the oldest goes of the addresses that have the most. A controller's is soon done.
   void note_waiting(uint32_t address, int socket) {
     const std::scoped_lock lock(mutex_);
-    waiting_[address].push_back(socket);
-    size_t all = 0;
-    for (const auto& [each, sockets] : waiting_) all += sockets.size();
-    if (all <= kMaxHandshakes) return;
-    auto& most =
-        std::ranges::max_element(waiting_, {}, [](auto& entry) { return entry.second.size(); })->second;
-    shutdown(most.front(), SHUT_RDWR);
-    most.pop_front();
+    waiting_.push_back({address, socket});
+    if (waiting_.size() <= kMaxHandshakes) return;
+    std::map<uint32_t, size_t> counts;
+    for (const Waiting& each : waiting_) ++counts[each.address];
+    const auto oldest =
+        std::ranges::max_element(waiting_, {}, [&](const Waiting& each) { return counts[each.address]; });
+    shutdown(oldest->socket, SHUT_RDWR);
+    waiting_.erase(oldest);
   }
 
-  void stop_waiting(uint32_t address, int socket) {
+  void stop_waiting(int socket) {
     const std::scoped_lock lock(mutex_);
-    std::erase(waiting_[address], socket);
-    if (waiting_[address].empty()) waiting_.erase(address);
+    std::erase_if(waiting_, [&](const Waiting& each) { return each.socket == socket; });
   }
 
   const NodeConfig& config_;
@@ -118,7 +122,7 @@ class Port {
   security::Owned<SSL_CTX, SSL_CTX_free> tls_{SSL_CTX_new(TLS_server_method())};
   HandshakeQueue handshakes_{{}};
   std::mutex mutex_;
-  std::map<uint32_t, std::deque<int>> waiting_;  // by address
+  std::vector<Waiting> waiting_;  // the oldest first
 };
 
 }  // namespace

@@ -99,9 +99,10 @@ void TlsRelay::run(const runtime::Descriptor& plain) {
     const Flow::State out = outward.advance(take, ends[1], encrypt, ends[0]);
     if (in == Flow::State::ended || out == Flow::State::ended) break;
     if (in == Flow::State::moving || out == Flow::State::moving) continue;
+    for (pollfd& end : ends) {
+      if (end.events == 0) end.fd = -1;  // or, once it has hung up, it would wake us without pause
+    }
     poll(ends.data(), ends.size(), -1);
-    // An end that has hung up while it is not being read would wake us without pause.
-    if (std::ranges::any_of(ends, [](pollfd end) { return end.revents != 0 && end.events == 0; })) break;
   }
   SSL_shutdown(tls_.get());
 }
