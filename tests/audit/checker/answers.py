@@ -10,8 +10,7 @@ from .record import Violation
 NOTICING_S = 5
 ARRIVING_S = 1
 PATH_SEARCH_S = 10  # docs/paths.md: a narrow path is found "within a few seconds"
-SEAT_LINKS = [("gate", "owner"), ("gate", "shadow"), ("owner", "shadow"), ("standby", "owner"), ("standby", "shadow"),
-              ("gate", "standby")]
+SEAT_LINKS = [("gate", "owner"), ("gate", "shadow"), ("owner", "shadow"), ("standby", "owner"), ("standby", "shadow")]
 
 
 def check_health_in_gaps(story, _):
@@ -47,7 +46,7 @@ def breaks_protection(fault, seats):
 
 
 def check_protected(story, excuses):
-    """A customer is not protected while one of its four nodes is down, or two of them cannot talk."""
+    """A customer is not protected while one of its four nodes is down, or a host cannot talk to another of them."""
     looks = [seen for seen in story.record.diary["seats"] if seen["customer"] == story.name]
     for seen, following in itertools.pairwise([*looks, {"not_before": story.record.end}]):
         for fault in excuses.injected if seen["protected"] else []:

@@ -31,6 +31,7 @@ NEWS_S = 3  # until the API shows all that a fault has done
 LOSES_WRITES = {"lose_most_disks", "outlive_the_others", "lose_all_disks"}
 CHANGES_DISKS = {"empty_disk", "old_disk", "empty_a_minority_of_disks", *LOSES_WRITES}
 PARTITIONS = {"partition", "outside partition", "cut_off_the_customer"}
+STRANGERS = {"costly_hellos", "scrapes"}
 FAR_ROUTES_FROM = "reflector-bird"
 KILLS = {"kill", "kill_gate_and_shadow", "kill_gate_and_owner", "kill_customers_hosts"}
 
@@ -54,7 +55,10 @@ class Excuses:
         self._layout = layout = record.layout
         self._placements = {customer: Placements(record, customer) for customer in [*layout.customers, plan.GUEST]}
         self._stalls, self._led_at = record.diary["stall"], [look["start"] for look in record.diary["status"]]
-        self.injected, self.starvations = list(faults.injected(record)), list(faults.starvations(record))
+        self.injected = list(faults.injected(record))
+        # Nodes that work for a stranger take each other's cores.
+        self.starvations = [each for each in faults.starvations(record) if not any(
+            fault["what"] in STRANGERS and fault["start"] < each["start"] < fault["well"] for fault in self.injected)]
         self._was_protected, self._beyond_one_crash, self._faults_near, self.lets_config_through = map(
             functools.cache, (self._was_protected, self._beyond_one_crash, self._faults_near, self.lets_config_through))
 

@@ -18,10 +18,12 @@ ANSWERS = {
     "half of a document is wrong": {400}, "a write is based on an old revision": {409}, "a second patch": {409},
     "a policy has an empty condition": {400}, "an heir has a deleted customer's address": {400, 409},
     "a stale file has a deleted customer": {409},
+    "a document is right": {200}, "a key is unknown": {400}, "a hold time is too short": {400},
+    "a VNI is another customer's": {400}, "a route target is another customer's": {400},
     "no TLS": set(), "TLS 1.2": set(), "etcd with no certificate": set(), "etcd with a host's certificate": set(),
     "etcd with a controller's certificate": {200}, "metrics": {200}}
 MAY_NAME_CUSTOMERS = {"an admin reads the config", "an admin takes a backup", "half of a document is wrong",
-                      "a write is based on an old revision"}
+                      "a write is based on an old revision", "a VNI is another customer's", "a route target is another customer's"}
 
 
 def check_attempts(record):

@@ -33,7 +33,7 @@ class Intruder:
         made = [self._new_token(role="customer", customer=plan.CUSTOMERS[0].name), self._new_token(role="operator")]
         if all(made):
             self._customer, self._operator = (token for _, token in made)
-            self._turns = itertools.cycle([*self._requests().items(), *self._connections().items()])
+            self._turns = itertools.cycle((self._requests() | self._mistakes() | self._connections()).items())
         return all(made)
 
     def _controller(self):
@@ -78,6 +78,16 @@ class Intruder:
             "half of a document is wrong": ("POST", "apply", {"keys": plan.PAIR[:1], "also": [broken]}),
             "a write is based on an old revision": ("POST", "apply", {"keys": plan.SHARED[:1], "based_on": 1}),
             "a stale file has a deleted customer": ("POST", "apply", {"keys": [plan.LONG_GONE], "based_on": self._stale_revision})}
+
+    def _mistakes(self):
+        """Each is a document that would be right but for that."""
+        other, circuit = plan.CUSTOMERS[0], documents.circuit(self._layout, plan.CUSTOMERS[1], "bird") | {"vni": plan.FIRST_VNI - 1}
+        right = {"name": "newcomer", "circuits": [circuit], "neighbours": [{"address": plan.ROUTER_ADDRESS["bird"], "asn": plan.BIRD_AS}]}
+        return {what: ("POST", "apply?dry_run=true", {"body": {"customers": [right | mistake]}}) for what, mistake in {
+            "a document is right": {}, "a key is unknown": {"neighbors": []},
+            "a hold time is too short": {"neighbours": [right["neighbours"][0] | {"hold_s": 2}]},
+            "a VNI is another customer's": {"circuits": [circuit | {"vni": other.vni("bird")}]},
+            "a route target is another customer's": {"vpn": documents.vpn(other)}}.items()}
 
     def _connections(self):
         etcd = {"port": plan.ETCD_PORT, "token": None}

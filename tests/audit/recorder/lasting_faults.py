@@ -32,7 +32,8 @@ class LastingFaults(Faults):
         return self._dropping(plan.both_ways([self._seats["owner"]], [self._seats["shadow"]]))
 
     def cut_gate_from_standby(self):
-        return self._dropping(plan.both_ways([self._seats["gate"]], [self._seats["standby"]]))
+        """If the customer is still called protected, it must outlive the next fault as a first one."""
+        return self._hindering(plan.both_ways([self._seats["gate"]], [self._seats["standby"]]), "", self._seats["standby"])
 
     def cut_present_uplink(self):
         gate = self._api.get(f"customers/{self._customer.name}?config=false").get("gate", self._seats["gate"])
