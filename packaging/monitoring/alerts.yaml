@@ -115,6 +115,11 @@ groups:
         for: 30s
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.site }}: {{ $value }} I/O nodes cannot reach switch {{ $labels.switch }}, which others do"}
+      - alert: PerchPathLossy
+        expr: max by (site) (perch_paths_lossy) > 0
+        for: 30s
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.site }}: {{ $value }} nodes have a path that loses packets or flaps"}
       - alert: PerchSwitchSilent
         expr: max by (site, switch) (perch_switches_silent) > 0
         for: 30s

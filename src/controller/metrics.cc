@@ -91,6 +91,12 @@ void measure_paths(const Leader& leader, Metrics& metrics) {
   for (const Ipv4Address address : leader.paths.silent())
     metrics.add(kSilent, 1, "switch", to_string(address));
 
+  const auto has_lossy_path = [](const auto& entry) {
+    return entry.second.up && entry.second.paths.has_lossy_path();
+  };
+  metrics.add({"paths_lossy", "Nodes that find a path to a switch or another node lossy or flapping."},
+              static_cast<size_t>(std::ranges::count_if(leader.cell.fleet.nodes(), has_lossy_path)));
+
   constexpr Metrics::Family kNarrow{"paths_too_narrow",
                                     "Nodes whose path has a smaller MTU than the config needs."};
   size_t between_nodes = 0;

@@ -63,6 +63,11 @@ struct Customer {
   uint32_t turns = 0;      // how often it has begun to collect the customer's frames
   Epoch inherited_term{};  // the latest that another gate has handed over to this node
   Time inherited_at{};
+  Time opened_at{};
+  Time left_at{};
+  absl::flat_hash_map<uint64_t, Time> reminded_at;  // by switch and VNI; see Inbound::on_relayed()
+  Ipv4Address unheeding_switch;                     // still sends here, long after this gate has left
+  Time unheeded_until{};
   Epoch logged_epoch{};
   bool lacks_stand_in = false;  // since its frames last flowed
   uint64_t paths_version = 0;   // of the Reachability, when the gate was last given its paths

@@ -107,6 +107,7 @@ void Inbound::admit(Time now, Customer& customer, const Circuit& circuit, const 
     if (!customer.control_policer.admit(now, customer.attachment, circuit, is_multicast(frame),
                                         frame.bytes.size()))
       return drop(Drop::control_limit);
+    if (!circuit.is_core) reachability_.note_neighbour(now, customer.id, frame);
   } else if (!customer.data_policer.admit(now, customer.attachment, circuit)) {
     return drop(Drop::data_limit);
   }
@@ -117,6 +118,8 @@ void Inbound::admit(Time now, Customer& customer, const Circuit& circuit, const 
     const Drop reason = customer.gate.is_awaiting_term() ? Drop::no_term : Drop::not_our_customer;
     return customer.gate.state() == State::idle ? drop_stray(now, frame, reason) : drop(reason);
   }
+  if (customer.steering == Kind::relay) [[unlikely]]
+    on_straggler(now, customer, frame);
   if (now < customer.relayed_until) [[unlikely]]
     return admit_after_move(now, customer, *plane, frame);
   dispatcher_.steer(now, customer, *plane, frame);
@@ -129,18 +132,19 @@ void Inbound::admit(Time now, Customer& customer, const Circuit& circuit, const 
   may_overtake ? customer.merge->hold(now, frame) : dispatcher_.steer(now, customer, plane, frame);
 }
 
-void Inbound::on_relayed(Time now, Customer& customer, const wire::Frame& frame, Ipv4Address by, Epoch term) {
+void Inbound::on_relayed(Time now, Customer& customer, const wire::Frame& frame, node::Link& by, Epoch term) {
   const Circuit* circuit = customer.attachment.find_circuit(frame.port.vni);
   if (circuit == nullptr) return drop(Drop::wrong_circuit);
   const auto plane = customer.attachment.admit(*circuit, frame);
   if (!plane) return drop(plane.error());
-  customer.relayed_until = now + kRelayMayResume;
+  customer.relayed_until = std::max(customer.relayed_until, now + kRelayMayResume);
+  if (!is_multicast(frame)) answer_straggler(now, customer, *circuit, frame.port, by);
   // If the customer has been elsewhere since that term, the gate in between has had its own flooded copy.
   const bool is_for_earlier_turn =
       term < customer.opened_in || (term == customer.opened_in && customer.steering == Kind::closed);
   if (is_for_earlier_turn && flooding_.floods(now, frame.port, customer.attachment.mac()))
     return drop(Drop::not_our_customer);
-  if (is_duplicate(now, customer, frame, by)) return drop(Drop::not_our_customer);
+  if (is_duplicate(now, customer, frame, by.peer().endpoint.address)) return drop(Drop::not_our_customer);
   if (customer.merge && *plane == Plane::data) customer.merge->on_relayed();
   // The word that the old gate has left may have been lost, and will come again.
   customer.steering == Kind::closed ? dispatcher_.hold(now, customer, frame)
@@ -198,9 +202,13 @@ std::optional<Time> Inbound::postpones_opening(Time now, const Customer& custome
 }
 
 void Inbound::on_opened(Time now, Customer& customer) {
+  customer.opened_at = now;
+  customer.reminded_at.clear();
   // A customer's first gate has no forerunner.
-  if (ownership::term_of(customer.gate.epoch()) != ownership::kFirstEpoch)
-    customer.relayed_until = now + kRelayMayResume;
+  if (ownership::term_of(customer.gate.epoch()) == ownership::kFirstEpoch) return;
+  // An old gate that cannot reach this one holds its copies, and may send them at any time until it stops.
+  const bool has_copies = !flooded_ports(now, customer).empty();
+  customer.relayed_until = now + kRelayMayResume + (has_copies ? ownership::kLongestRelay : Duration{});
 }
 
 void Inbound::on_leave_ack(Time now, Customer& customer, const ownership::LeaveAck& ack) {

@@ -10,6 +10,9 @@
 // so none of its frames is ever dropped. A switch that is known to flood sends each by both: the new gate
 // first reads past the copies of what the old gate has forwarded, and then the DuplicateFilter pairs up the
 // rest.
+//
+// A switch that goes on sending to the old gate alone has missed the sandbox's announcements. The new gate
+// has it told again, and the old gate relays for as long as it takes; see inbound_learning.cc.
 
 #include "io/classifier.h"
 #include "io/dispatcher.h"
@@ -31,10 +34,17 @@ class Inbound {
 
   void on_datagram(Time now, const Datagram& datagram);
   // `term` is the one for which the gate `by` has relayed the frame.
-  void on_relayed(Time now, Customer& customer, const wire::Frame& frame, Ipv4Address by, Epoch term);
+  void on_relayed(Time now, Customer& customer, const wire::Frame& frame, node::Link& by, Epoch term);
 
   // This has just become the customer's gate.
-  static void on_opened(Time now, Customer& customer);
+  void on_opened(Time now, Customer& customer);
+
+  // The switch answers again, for the first time since `answered_at`. It may have missed a new gate's
+  // announcements.
+  void on_switch_back(Time now, Customer& customer, Ipv4Address its_switch, Time answered_at);
+
+  // The customers that have a new `unheeding_switch`.
+  [[nodiscard]] std::vector<CustomerId> take_unheeded() { return std::exchange(unheeded_, {}); }
 
   // While this node was the gate, it could not see which switches flood. So a gate that is asked to leave
   // tells the asker.
@@ -69,6 +79,10 @@ class Inbound {
   void drop_stray(Time now, const wire::Frame& frame, Drop reason);
   bool is_duplicate(Time now, const Customer& customer, const wire::Frame& frame, Ipv4Address way);
   [[nodiscard]] std::vector<wire::Port> flooded_ports(Time now, const Customer& customer) const;
+  void on_straggler(Time now, Customer& customer, const wire::Frame& frame);
+  void answer_straggler(Time now, Customer& customer, const Circuit& circuit, wire::Port port,
+                        node::Link& by);
+  void remind_switch(Time now, Customer& customer, const Circuit& circuit, Ipv4Address its_switch);
   Time merge(Time now);
   void drop(Drop reason) { drops_.count(reason); }
 
@@ -81,6 +95,7 @@ class Inbound {
   FloodingSwitches flooding_;
   DuplicateFilter duplicates_;
   std::vector<Customer*> merging_;
+  std::vector<CustomerId> unheeded_;
   absl::flat_hash_map<Ipv4Address, TokenBucket> announcements_;  // by core neighbour
   uint64_t admitted_ = 0;
 };

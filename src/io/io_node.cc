@@ -60,7 +60,7 @@ class IoNode final : public node::Member {
 
   Customer& find_or_add(CustomerId id);
   void attend(Time now, Customer& customer);
-  void update_paths(Customer& customer);
+  void update_paths(Time now, Customer& customer);
   void watch_peers(Time now, Customer& customer);
   void follow_steering(Time now, Customer& customer);
   Time retire(Time now, Customer& customer);
@@ -68,7 +68,7 @@ class IoNode final : public node::Member {
   Drops drops_;
   Classifier classifier_;
   Dispatcher dispatcher_{fabric(), drops_};
-  Reachability reachability_{settings().self.node, network()};
+  Reachability reachability_{settings().self.node, network(), mix(raw(settings().self.incarnation))};
   Inbound inbound_{fabric(), classifier_, dispatcher_, reachability_, drops_};
   Outbound outbound_;
   std::array<Outbound::Leaver, Outbound::kGroup> leavers_{};
@@ -143,8 +143,7 @@ void IoNode::on_record_of_gate(Time now, const node::Bundle& bundle, const wire:
   if (record.header.kind == wire::RecordKind::flooding)
     return inbound_.on_flooding(now, customer, record.header.port);
   if (customer.gate.note_relayed(now, record.header.epoch)) attend(now, customer);
-  inbound_.on_relayed(now, customer, {record.header.port, record.payload},
-                      bundle.from->peer().endpoint.address, record.header.epoch);
+  inbound_.on_relayed(now, customer, {record.header.port, record.payload}, *bundle.from, record.header.epoch);
 }
 
 void IoNode::on_signal(Time now, const node::Bundle& bundle, const wire::Record& record) {
@@ -165,6 +164,11 @@ void IoNode::on_signal(Time now, const node::Bundle& bundle, const wire::Record&
   if (request != nullptr && customer.gate.epoch() != Epoch{} &&
       request->term == ownership::term_of(customer.gate.epoch()))
     inbound_.tell_of_flooding(now, customer, *bundle.from);
+  // Whether a path is clean matters only against another node's that is not, and is looked up only then.
+  const auto* check = std::get_if<ownership::StandbyCheck>(&*signal);
+  if ((check != nullptr && check->paths.are_impaired()) ||
+      (request != nullptr && request->paths.are_impaired()))
+    update_paths(now, customer);
   customer.gate.on_signal(now, bundle.from->peer(), *signal);
   attend(now, customer);
 }
@@ -210,7 +214,7 @@ void IoNode::assign(Time now, const proto::Assign& order) {
     claims_.note(now, *config);
     customer.gate.set_revision(config->revision);
     customer.gate.set_bfd_silence(config::bfd_silence(config->customer));
-    update_paths(customer);
+    update_paths(now, customer);
   } else if (customer.state == State::dropped) {
     // The leader takes this for the answer to an Assign that it sent without config, and sends that.
     return report_soon(customer.id);
@@ -254,14 +258,20 @@ Time IoNode::work(Time now, bool liveness_changed) {
   if (reachability_.take_change_of_mtus()) fabric().set_switch_mtus(reachability_.mtus());
   if (liveness_changed || reachability_.version() != paths_version_) agenda_.wake(held_);
   paths_version_ = reachability_.version();
+  for (const auto& [its_switch, answered_at] : reachability_.take_returns()) {
+    for (const CustomerId id : held_)
+      inbound_.on_switch_back(now, *customers_.at(id), its_switch, answered_at);
+  }
+  for (const CustomerId id : inbound_.take_unheeded()) agenda_.wake(id);
   for (const CustomerId id : agenda_.take_due(now)) attend(now, *customers_.at(id));
   return std::min({inbound_.poll(now), dispatcher_.poll(now), agenda_.next(), captures_.poll(now), probe_at});
 }
 
 void IoNode::attend(Time now, Customer& customer) {
+  if (now >= customer.unheeded_until) customer.unheeding_switch = {};
   const Time retire_at = retire(now, customer);
   const Time crashes_at = customer.crashes.poll(now);
-  if (customer.paths_version != reachability_.version()) update_paths(customer);
+  if (customer.paths_version != reachability_.version()) update_paths(now, customer);
   const std::optional<Time> open_at = inbound_.postpones_opening(
       now, customer, [this] { return network().drained_at(runtime::Socket::outside); });
   const Time gate_at = open_at ? *open_at : customer.gate.poll(now, dispatcher_.can_hold(customer));
@@ -278,7 +288,7 @@ void IoNode::attend(Time now, Customer& customer) {
   }
 }
 
-void IoNode::update_paths(Customer& customer) {
+void IoNode::update_paths(Time now, Customer& customer) {
   std::set<Ipv4Address> switches;
   const auto add = [&](const Circuit& circuit) {
     for (const Endpoint& each : circuit.switches) switches.insert(each.address);
@@ -290,6 +300,8 @@ void IoNode::update_paths(Customer& customer) {
   for (const Ipv4Address address : switches) {
     if (reachability_.reaches_for(customer.id, address)) paths.reached.push_back(address);
     if (reachability_.has_lost(address)) paths.lost.push_back(address);
+    if (reachability_.is_poor_for(customer.id, address)) paths.poor.push_back(address);
+    if (reachability_.is_clean_for(now, customer.id, address)) paths.clean.push_back(address);
   }
   customer.gate.set_paths(std::move(paths));
   customer.paths_version = reachability_.version();
@@ -309,9 +321,11 @@ void IoNode::follow_steering(Time now, Customer& customer) {
       customer.opened_in != ownership::term_of(steering.epoch)) {
     customer.opened_in = ownership::term_of(steering.epoch);
     if (customer.steering != Kind::closed) ++customer.turns;
-    Inbound::on_opened(now, customer);
+    inbound_.on_opened(now, customer);
   }
   if (customer.steering != Kind::closed && steering.kind == Kind::closed) ++customer.turns;
+  if (steering.kind == Kind::open) customer.left_at = {};
+  if (steering.kind == Kind::relay && customer.left_at == Time{}) customer.left_at = now;
   customer.steering = customer.state == State::dropped ? Kind::closed : steering.kind;
 
   // The gate lists each of these among its peers, so the link outlives this Watch.
@@ -337,7 +351,8 @@ Time IoNode::retire(Time now, Customer& customer) {
     customer.drop_at = customer.gate.has_live_host() ? customer.drop_by : now;
   } else if (now >= customer.drop_at && customer.gate.state() == ownership::GateFsm::State::left) {
     const bool quiet = customer.drop_at != Time{} && customer.packets == 0;
-    if (!quiet) customer.drop_at = std::min(now + kQuiet, customer.drop_by);
+    if (!quiet)
+      customer.drop_at = std::min(now + kQuiet, std::max(customer.drop_by, customer.unheeded_until));
     customer.packets = 0;
   }
   if (now < customer.drop_at) return customer.drop_at;

@@ -20,7 +20,7 @@ struct ProbeDatagram final : wire::FrameSink {
   Buffer bytes;
 };
 
-Buffer make_probe(const ProbeTarget& target, MacAddress from) {
+Buffer make_probe(const ProbeTarget& target, MacAddress from, bool has_address = true) {
   ProbeDatagram datagram;
   const wire::Port port{target.vni};
   if (target.router.family == Family::ipv4) {
@@ -28,8 +28,10 @@ Buffer make_probe(const ProbeTarget& target, MacAddress from) {
     wire::write_arp_frame(frame, MacAddress::broadcast(), {.sender_mac = from, .target = target.router.v4()});
   } else {
     const IpAddress group = wire::solicited_node(target.router);
-    wire::add_nd_frame(datagram, {port, from, wire::multicast_mac(group)}, wire::link_local_of(from), group,
-                       {.target = target.router, .mac = from});
+    wire::add_nd_frame(
+        datagram, {port, from, wire::multicast_mac(group)},
+        has_address ? wire::link_local_of(from) : IpAddress::from(Family::ipv6, std::array<uint8_t, 16>{}),
+        group, {.target = target.router, .mac = has_address ? std::optional(from) : std::nullopt});
   }
   return std::move(datagram.bytes);
 }
@@ -41,7 +43,7 @@ MacAddress probe_mac(std::string_view node, Ipv4Address its_switch) {
   for (const uint8_t byte : bytes_of(node)) hash = mix(hash) + byte;
   MacAddress mac;
   store_be(&mac.octets[0], kProbeMacPrefix);
-  store_be(&mac.octets[2], static_cast<uint32_t>(mix(hash)) << 1);
+  store_be(&mac.octets[2], static_cast<uint32_t>(mix(hash)) << 4);
   return mac;
 }
 
@@ -72,6 +74,24 @@ std::optional<IpAddress> sender_of_reply(const wire::EthernetFrame& frame) {
   const auto message = packet ? wire::parse_nd(*packet) : std::nullopt;
   if (!message || message->type != wire::NdType::advertisement) return std::nullopt;
   return message->target;
+}
+
+std::optional<IpAddress> sender_of(const wire::EthernetFrame& frame) {
+  if (frame.type == wire::EtherType::arp) {
+    const auto arp = wire::parse_arp(frame.payload);
+    return arp && arp->sender != Ipv4Address{} ? std::optional(IpAddress::from(arp->sender)) : std::nullopt;
+  }
+  const auto packet = frame.type == wire::EtherType::ipv6 ? wire::parse_ip(frame) : std::nullopt;
+  const auto message = packet ? wire::parse_nd(*packet) : std::nullopt;
+  if (!message) return std::nullopt;
+  const IpAddress sender = message->type == wire::NdType::advertisement ? message->target : packet->source;
+  return sender.is_unspecified() || sender.is_link_local() ? std::nullopt : std::optional(sender);
+}
+
+Buffer make_prompt(const IpAddress& own_address, MacAddress from) {
+  // From no address, so that the sandbox learns no neighbour.
+  const Buffer datagram = make_probe({.router = own_address}, from, /*has_address=*/false);
+  return copy_of(Bytes(datagram).subspan(wire::kVxlanHeaderBytes));
 }
 
 }  // namespace perch::io

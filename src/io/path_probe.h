@@ -26,11 +26,16 @@ inline constexpr uint16_t kProbeMacPrefix = 0x0e50;
 // Each pair has its own, so a bridge behind two switches never sees one address on two ports.
 MacAddress probe_mac(std::string_view node, Ipv4Address its_switch);
 
-// A reply does not show the size of its probe, so padded probes come from a second address.
-inline MacAddress padded_probe_mac(MacAddress mac) {
-  mac.octets.back() |= 1;
+// The last four bits of that address are a number; see probed_router.h.
+inline constexpr uint8_t kProbeAddresses = 8;
+inline uint8_t number_of_probe_mac(const MacAddress& mac) { return mac.octets.back() & 0xf; }
+inline MacAddress numbered_probe_mac(MacAddress mac, uint8_t number) {
+  mac.octets.back() = static_cast<uint8_t>((mac.octets.back() & 0xf0) | number);
   return mac;
 }
+
+// A reply does not show the size of its probe, so padded probes come from one more address.
+inline MacAddress padded_probe_mac(MacAddress mac) { return numbered_probe_mac(mac, kProbeAddresses); }
 
 inline bool has_probe_destination(Bytes frame) {
   return frame.size() >= wire::kEthernetHeaderBytes && load_be<uint16_t>(frame.data()) == kProbeMacPrefix;
@@ -55,5 +60,12 @@ class ProbeSender {
 
 // The router that sent this ARP reply or neighbour advertisement. Nothing for any other frame.
 std::optional<IpAddress> sender_of_reply(const wire::EthernetFrame& frame);
+
+// The address of whoever sent this ARP or neighbour discovery message of any kind, if it shows one.
+std::optional<IpAddress> sender_of(const wire::EthernetFrame& frame);
+
+// Asks the sandbox for its own address, as if from behind that switch. The switch learns from the answer
+// where the sandbox is.
+Buffer make_prompt(const IpAddress& own_address, MacAddress from);
 
 }  // namespace perch::io

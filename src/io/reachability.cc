@@ -5,15 +5,15 @@
 namespace perch::io {
 namespace {
 
-std::vector<ProbeTarget> targets_of(const proto::Switch& its_switch) {
+std::vector<ProbeTarget> targets_of(const proto::Switch& its_switch, const auto& routers) {
   std::vector<ProbeTarget> targets;
-  for (const proto::Switch::Router& router : its_switch.routers()) {
+  for (const proto::Switch::Router& router : routers) {
     const Family family =
         router.address().size() == address_bytes(Family::ipv4) ? Family::ipv4 : Family::ipv6;
     targets.push_back({{{its_switch.address()}, static_cast<uint16_t>(router.switch_port())},
                        Vni{router.vni()},
                        IpAddress::from(family, bytes_of(router.address())),
-                       std::clamp<size_t>(router.mtu(), SwitchPath::kSmallestMtu, wire::kMaxFrameBytes),
+                       std::clamp<size_t>(router.mtu(), ProbedRouter::kSmallestMtu, wire::kMaxFrameBytes),
                        CustomerId{router.customer()}});
   }
   return targets;
@@ -27,50 +27,66 @@ void describe(const ProbeTarget& target, proto::Switch::Router& router) {
 
 }  // namespace
 
-Reachability::Reachability(std::string node, runtime::Network& network)
-    : node_(std::move(node)), probes_(network) {}
+Reachability::Reachability(std::string node, runtime::Network& network, uint64_t seed)
+    : node_(std::move(node)), probes_(network), socket_(network, runtime::Socket::outside), random_{seed} {}
 
 void Reachability::set_switches(Time now, const proto::Switches& switches) {
   std::map<Ipv4Address, SwitchPath> before = std::exchange(paths_, {});
+  // A new leader knows nothing yet of the witnesses that the config does not name.
+  for (const auto& [address, path] : before) {
+    for (const ProbeTarget& witness : path.witnesses()) neighbours_.note(now, witness);
+  }
   for (const proto::Switch& its_switch : switches.switches()) {
     const Ipv4Address address{its_switch.address()};
-    if (its_switch.routers().empty()) continue;
+    if (its_switch.routers().empty() && its_switch.spares().empty()) continue;
     paths_.insert(before.extract(address));
-    SwitchPath& path = paths_.try_emplace(address, probe_mac(node_, address)).first->second;
-    path.set_targets(targets_of(its_switch));
+    SwitchPath& path = paths_.try_emplace(address, probe_mac(node_, address), random_.next()).first->second;
+    path.set_targets(targets_of(its_switch, its_switch.routers()),
+                     targets_of(its_switch, its_switch.spares()));
   }
   poll_at_ = now;
-  gather_mtus();
+  has_news_ = true;
+  if (!before.empty()) gather_mtus();
 }
 
 bool Reachability::on_reply(Time now, const wire::Frame& frame) {
   const auto found = paths_.find(frame.port.via);
   if (found == paths_.end()) return false;
   SwitchPath& path = found->second;
-  const PathState before = path.state();
-  const std::optional<size_t> mtu_before = path.mtu();
-  const std::optional<ProbeTarget> witness_before = path.sole_witness();
-  if (!path.take_reply(now, frame)) return false;
-  if (path.sole_witness() != witness_before) ++version_;
-  if (path.mtu() != mtu_before) {
-    spdlog::warn("event=path_mtu switch={} mtu={}", found->first,
-                 path.mtu() ? std::to_string(*path.mtu()) : "enough");
-    gather_mtus();
-  }
-  note_change(found->first, before, path.state());
+  const SwitchPath::Findings before = path.findings();
+  const Time answered_at = path.answered_at();
+  if (!path.take_reply(now, frame, socket_)) return false;
+  const auto is_silent = [](PathState state) {
+    return state == PathState::unknown || state == PathState::down;
+  };
+  const bool was_tested = answered_at != Time{} || before.state == PathState::down;
+  if (was_tested && is_silent(before.state) && !is_silent(path.findings().state))
+    returns_.emplace_back(found->first, answered_at);
+  note_changes(found->first, before, path.findings());
   poll_at_ = std::min(poll_at_, path.next_deadline());
   return true;
 }
 
+void Reachability::note_neighbour(Time now, CustomerId customer, const wire::Frame& frame) {
+  const auto found = paths_.find(frame.port.via);
+  const SwitchPath* path = found == paths_.end() ? nullptr : &found->second;
+  if (path != nullptr && !path->wants_witness_of(customer)) return;
+  const auto ethernet = wire::parse_ethernet(frame.bytes);
+  const auto sender = ethernet ? sender_of(*ethernet) : std::nullopt;
+  if (!sender || (path != nullptr && path->has_router(frame.port.vni, *sender))) return;
+  has_news_ |= neighbours_.note(
+      now, {.its_switch = {frame.port.via}, .vni = frame.port.vni, .router = *sender, .customer = customer});
+}
+
 Time Reachability::poll(Time now) {
+  has_news_ |= neighbours_.expire(now);
   if (now < poll_at_) return poll_at_;
   poll_at_ = kNever;
+  socket_.poll(now);
   for (auto& [address, path] : paths_) {
-    const PathState before = path.state();
-    const std::optional<ProbeTarget> witness_before = path.sole_witness();
-    path.poll(now, probes_);
-    if (path.sole_witness() != witness_before) ++version_;
-    note_change(address, before, path.state());
+    const SwitchPath::Findings before = path.findings();
+    path.poll(now, probes_, socket_);
+    note_changes(address, before, path.findings());
     poll_at_ = std::min(poll_at_, path.next_deadline());
   }
   probes_.flush();
@@ -79,51 +95,83 @@ Time Reachability::poll(Time now) {
 
 PathState Reachability::state(Ipv4Address its_switch) const {
   const auto found = paths_.find(its_switch);
-  return found == paths_.end() ? PathState::unknown : found->second.state();
+  return found == paths_.end() ? PathState::unknown : found->second.findings().state;
 }
 
 bool Reachability::reaches_for(CustomerId customer, Ipv4Address its_switch) const {
   if (!reaches(its_switch)) return false;
-  const std::optional<ProbeTarget>& witness = paths_.at(its_switch).sole_witness();
+  const std::optional<ProbeTarget>& witness = paths_.at(its_switch).findings().sole_witness;
   return !witness || witness->customer == customer;
 }
 
+bool Reachability::is_poor_for(CustomerId customer, Ipv4Address its_switch) const {
+  const auto found = paths_.find(its_switch);
+  return found != paths_.end() && found->second.findings().is_poor_for(customer);
+}
+
+bool Reachability::is_clean_for(Time now, CustomerId customer, Ipv4Address its_switch) const {
+  const auto found = paths_.find(its_switch);
+  return found != paths_.end() && found->second.is_clean_for(now, customer);
+}
+
 void Reachability::report(proto::Report& report) {
-  if (reported_version_ == version_ && !report.complete()) return;
-  reported_version_ = version_;
-  proto::SwitchPaths& entries = *report.mutable_switch_paths();
+  if (!std::exchange(has_news_, false) && !report.complete()) return;
+  std::map<Ipv4Address, proto::SwitchPath*> entries;
+  const auto entry_of = [&, list = report.mutable_switch_paths()](Ipv4Address address) -> proto::SwitchPath& {
+    proto::SwitchPath*& entry = entries[address];
+    if (entry == nullptr) (entry = list->add_paths())->set_address(address.value);
+    return *entry;
+  };
   for (const auto& [address, path] : paths_) {
-    proto::SwitchPath& entry = *entries.add_paths();
-    entry.set_address(address.value);
-    entry.set_state(static_cast<proto::SwitchPath::State>(path.state()));
-    entry.set_mtu(static_cast<uint32_t>(path.mtu().value_or(0)));
+    const SwitchPath::Findings& found = path.findings();
+    proto::SwitchPath& entry = entry_of(address);
+    entry.set_state(static_cast<proto::SwitchPath::State>(found.state));
+    entry.set_mtu(static_cast<uint32_t>(found.mtu.value_or(0)));
+    entry.set_is_measuring(!found.is_measured);
     entry.set_has_answered(path.has_ever_answered());
-    if (path.sole_witness()) describe(*path.sole_witness(), *entry.mutable_sole_witness());
+    entry.set_grade(static_cast<proto::Grade>(found.grade));
+    if (found.sole_witness) describe(*found.sole_witness, *entry.mutable_sole_witness());
+    if (found.sole_loser) describe(*found.sole_loser, *entry.mutable_sole_loser());
+    for (const ProbeTarget& witness : path.witnesses()) describe(witness, *entry.add_heard());
   }
+  neighbours_.for_each([&](const ProbeTarget& neighbour) {
+    describe(neighbour, *entry_of(neighbour.its_switch.address).add_heard());
+  });
 }
 
 void Reachability::measure(Metrics& metrics) const {
   constexpr std::array<std::string_view, 4> kNames{"unknown", "up", "down", "recovering"};
   std::array<size_t, kNames.size()> counts{};
-  for (const auto& [address, path] : paths_) ++counts[raw(path.state())];
+  for (const auto& [address, path] : paths_) ++counts[raw(path.findings().state)];
   metrics.add_each({"switch_paths", "This node's paths to the switches, by state."}, counts, "state", kNames);
 }
 
 void Reachability::gather_mtus() {
   mtus_ = {};
   for (const auto& [address, path] : paths_) {
-    if (path.mtu()) mtus_.set(address, *path.mtu());
+    if (const auto mtu = path.findings().mtu) mtus_.set(address, *mtu);
   }
   mtus_have_changed_ = true;
   ++version_;
 }
 
-void Reachability::note_change(Ipv4Address its_switch, PathState from, PathState to) {
+void Reachability::note_changes(Ipv4Address its_switch, const SwitchPath::Findings& from,
+                                const SwitchPath::Findings& to) {
   if (from == to) return;
-  ++version_;
-  if (to == PathState::down && from != PathState::recovering)
+  has_news_ = true;
+  const bool is_poor = to.grade >= node::Grade::flapping;
+  const bool is_regraded = is_poor != (from.grade >= node::Grade::flapping);
+  if (is_regraded || from.state != to.state || from.sole_witness != to.sole_witness ||
+      from.sole_loser != to.sole_loser || from.is_failing != to.is_failing)
+    ++version_;
+  if (is_regraded) spdlog::warn("event=path_{} switch={}", is_poor ? "lossy" : "sound", its_switch);
+  if (from.mtu != to.mtu) {
+    spdlog::warn("event=path_mtu switch={} mtu={}", its_switch, to.mtu ? std::to_string(*to.mtu) : "enough");
+    gather_mtus();
+  }
+  if (to.state == PathState::down && from.state != PathState::down && from.state != PathState::recovering)
     spdlog::warn("event=path_down switch={}", its_switch);
-  if (to == PathState::up && from == PathState::recovering)
+  if (to.state == PathState::up && from.state == PathState::recovering)
     spdlog::info("event=path_up switch={}", its_switch);
 }
 

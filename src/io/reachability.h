@@ -9,6 +9,7 @@
 
 #include <map>
 
+#include "io/heard_neighbours.h"
 #include "io/switch_path.h"
 #include "proto/control.pb.h"
 #include "wire/switch_mtus.h"
@@ -17,7 +18,8 @@ namespace perch::io {
 
 class Reachability {
  public:
-  Reachability(std::string node, runtime::Network& network);
+  // No customer may know `seed`.
+  Reachability(std::string node, runtime::Network& network, uint64_t seed = 0);
 
   // Replaces the list of switches. A switch that was in the last list keeps its state.
   void set_switches(Time now, const proto::Switches& switches);
@@ -26,6 +28,9 @@ class Reachability {
   [[nodiscard]] bool take_reply(Time now, const wire::Frame& frame) {
     return has_probe_destination(frame.bytes) && on_reply(now, frame);
   }
+
+  // For an ARP or neighbour discovery frame on a customer's circuit.
+  void note_neighbour(Time now, CustomerId customer, const wire::Frame& frame);
 
   // Sends the probes that are due. Returns when to call it again.
   Time poll(Time now);
@@ -41,14 +46,22 @@ class Reachability {
   // As above, but not on the word of one other customer alone.
   [[nodiscard]] bool reaches_for(CustomerId customer, Ipv4Address its_switch) const;
 
+  // See SwitchPath. Unlike all the rest, is_clean_for() changes with time alone.
+  [[nodiscard]] bool is_poor_for(CustomerId customer, Ipv4Address its_switch) const;
+  [[nodiscard]] bool is_clean_for(Time now, CustomerId customer, Ipv4Address its_switch) const;
+
+  // The switches that have answered again since the last call, and when each had last answered before.
+  [[nodiscard]] std::vector<std::pair<Ipv4Address, Time>> take_returns() {
+    return std::exchange(returns_, {});
+  }
+
   [[nodiscard]] const wire::SwitchMtus& mtus() const { return mtus_; }
   [[nodiscard]] bool take_change_of_mtus() { return std::exchange(mtus_have_changed_, false); }
 
-  // Rises whenever state(), reaches_for() or mtus() changes for any switch, and when the list of switches
-  // does.
+  // Rises whenever state(), reaches_for(), is_poor_for() or mtus() changes for any switch.
   [[nodiscard]] uint64_t version() const { return version_; }
 
-  [[nodiscard]] const std::map<Ipv4Address, SwitchPath>& paths() const { return paths_; }
+  [[nodiscard]] MacAddress mac_toward(Ipv4Address its_switch) const { return probe_mac(node_, its_switch); }
 
   // Adds the paths if they have changed since the last report, or if this one is to be complete.
   void report(proto::Report& report);
@@ -57,16 +70,20 @@ class Reachability {
  private:
   bool on_reply(Time now, const wire::Frame& frame);
   void gather_mtus();
-  void note_change(Ipv4Address its_switch, PathState from, PathState to);
+  void note_changes(Ipv4Address its_switch, const SwitchPath::Findings& from, const SwitchPath::Findings& to);
 
   std::string node_;
   ProbeSender probes_;
+  node::SocketWatch socket_;
+  Random random_;
+  HeardNeighbours neighbours_;
+  std::vector<std::pair<Ipv4Address, Time>> returns_;
   wire::SwitchMtus mtus_;
   bool mtus_have_changed_ = false;
   std::map<Ipv4Address, SwitchPath> paths_;
   Time poll_at_ = kNever;
   uint64_t version_ = 0;
-  uint64_t reported_version_ = 0;
+  bool has_news_ = false;  // for the leader
 };
 
 }  // namespace perch::io

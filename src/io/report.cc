@@ -25,6 +25,7 @@ proto::GateReport report_of(const Customer& customer) {
   report.set_awaits_expiry(customer.gate.awaits_expiry());
   report.set_pledged_term(raw(customer.gate.pledged_term()));
   report.set_lacks_pledge(customer.gate.lacks_pledge());
+  report.set_unheeding_switch(customer.unheeding_switch.value);
   report.set_pause_us(static_cast<uint32_t>(customer.gate.last_pause() / 1us));
   for (std::string& node : customer.gate.waiting_for()) report.add_waiting_for(std::move(node));
   customer.crashes.for_each_crashed([&](Incarnation host) { report.add_crashed(raw(host)); });

@@ -7,76 +7,137 @@
 namespace perch::io {
 namespace {
 
+using node::Grade;
+
+constexpr Duration kRemembered = 500ms;  // a router that has answered, so that loss does not hide it
+constexpr Duration kFresh = SwitchPath::kInterval + SwitchPath::kRetryInterval / 2;
+static_assert(kFresh < SwitchPath::kRetriesUntilUnknown * SwitchPath::kRetryInterval);
+
+// When a switch returns, the others' retries are answered within this time of ours.
+constexpr int kRetriesUntilUnsteady = 3;
+constexpr Duration kUnsteadyFor = 200ms;
+
+constexpr int kRoundsOfBurst = 20;
+constexpr int kAnswersThatClear = 3;  // in a row
+constexpr int kFewestRoundsMeasured = 3;
+constexpr int kMostRoundsMeasured = 1000;  // one router can keep a search from ending
+
+constexpr size_t kSparesPerRound = 2;
+constexpr size_t kSparesPerRetry = 8;
+constexpr size_t kMostSparesInUse = 3;
+
 // The first time after `now` that is `phase` past a multiple of `interval`.
 Time next_tick(Time now, Duration interval, Duration phase) {
   return now + interval - (now.time_since_epoch() + interval - phase % interval) % interval;
 }
 
+// Whose routers say something.
+class Voices {
+ public:
+  Voices(const std::vector<ProbedRouter>& routers, auto says) {
+    for (const ProbedRouter& router : routers) {
+      if (!says(router)) continue;
+      const CustomerId customer = router.target.customer;
+      are_enough_ |= customer == CustomerId{} || (first_ != nullptr && first_->customer != customer);
+      if (first_ == nullptr) first_ = &router.target;
+    }
+  }
+
+  [[nodiscard]] bool empty() const { return first_ == nullptr; }
+
+  // The core's word counts for everybody, and so does that of two customers.
+  [[nodiscard]] bool are_enough() const { return are_enough_; }
+  [[nodiscard]] std::optional<ProbeTarget> sole() const {
+    return empty() || are_enough_ ? std::nullopt : std::optional(*first_);
+  }
+
+ private:
+  const ProbeTarget* first_ = nullptr;
+  bool are_enough_ = false;
+};
+
+bool is_alive(const ProbedRouter& router) { return router.is_alive(); }
+
 }  // namespace
 
-void SwitchPath::set_targets(const std::vector<ProbeTarget>& targets) {
-  PERCH_CHECK(!targets.empty());
-  const std::vector<Router> before = std::exchange(routers_, {});
-  for (const ProbeTarget& target : targets) {
-    const auto known = std::ranges::find(before, target, &Router::target);
-    routers_.push_back(known != before.end() ? *known : Router{target, {kSmallestMtu, target.mtu}});
+void SwitchPath::set_targets(const std::vector<ProbeTarget>& targets,
+                             const std::vector<ProbeTarget>& spares) {
+  PERCH_CHECK(!targets.empty() || !spares.empty());
+  const std::vector<ProbedRouter> before = std::exchange(routers_, {});
+  for (const auto* list : {&targets, &spares}) {
+    for (const ProbeTarget& target : *list) {
+      const auto known = std::ranges::find(before, target, &ProbedRouter::target);
+      routers_.push_back(known != before.end() ? *known : ProbedRouter(target));
+    }
   }
+  first_spare_ = targets.size();
 }
 
-bool SwitchPath::take_reply(Time now, const wire::Frame& frame) {
+bool SwitchPath::take_reply(Time now, const wire::Frame& frame, node::SocketWatch& socket) {
   const auto ethernet = wire::parse_ethernet(frame.bytes);
-  const bool is_padded = ethernet && ethernet->destination == padded_probe_mac(mac_);
-  if (!ethernet || (ethernet->destination != mac_ && !is_padded)) return false;
+  if (!ethernet || padded_probe_mac(ethernet->destination) != padded_probe_mac(mac_)) return false;
+  const uint8_t address = number_of_probe_mac(ethernet->destination);
   const std::optional<IpAddress> sender = sender_of_reply(*ethernet);
-  for (Router& router : routers_) {
+  for (ProbedRouter& router : routers_) {
     if (router.target.vni != frame.port.vni || router.target.router != sender) continue;
-    if (is_padded) {
+    if (address >= kProbeAddresses) {
       router.mtu.on_acknowledged(router.mtu.last_probe().value_or(0));
-    } else {
-      router.unanswered = 0;
-      router.has_answered = true;
-      // The first reply to a retry does not show that the other routers are silent.
-      if (state_ != PathState::up || sole_witness_) review_witnesses();
-      review_mtu();
-      on_answered(now);
+    } else if (const auto tally = router.take_reply(now, address)) {
+      on_answer(now, router, *tally, socket);
     }
   }
   return true;
 }
 
-void SwitchPath::on_answered(Time now) {
-  has_ever_answered_ = true;
-  awaits_reply_ = false;
+void SwitchPath::on_answer(Time now, ProbedRouter& router, ProbedRouter::Tally tally,
+                           node::SocketWatch& socket) {
+  if (tally.answered > 0 && (tally.lost == 0 || !socket.has_overflowed(now))) {
+    if (tally.lost > 0 && router.loss.grade() != Grade::lossy) quick_rounds_ = kRoundsOfBurst;
+    router.loss.add(tally.answered, tally.lost);
+  }
+  if (retries_ > 0) quick_rounds_ = std::max(quick_rounds_, 1);  // which tells lost from late
+  if (retries_ >= kRetriesUntilUnsteady) unsteady_until_ = now + kUnsteadyFor;
+  // The first reply to a retry does not show that the other routers are silent.
+  if (found_.state != PathState::up || found_.sole_witness) review_witnesses();
+  review_mtu();
+
+  if (found_.state == PathState::down) {
+    if (has_ever_answered() && !socket.has_overflowed(now)) flaps_.note_return(now);
+    found_.state = PathState::recovering;
+    hold_down_until_ = now + kHoldDown;
+  } else if (found_.state == PathState::unknown || now >= hold_down_until_) {
+    found_.state = PathState::up;
+  }
+  answered_at_ = now;
+  awaits_reply_ = found_.is_failing = false;
   retries_ = 0;
+  review_grade(now);
   // Paths share a few deadlines, so that a node with many switches neither wakes often nor probes all at
   // once.
   const Duration phase = mac_.octets[4] % (kInterval / kRetryInterval) * kRetryInterval;
   probe_at_ = next_tick(now, interval(), phase);
-  if (state_ == PathState::down) {
-    state_ = PathState::recovering;
-    hold_down_until_ = now + kHoldDown;
-  } else if (state_ == PathState::unknown || now >= hold_down_until_) {
-    state_ = PathState::up;
-  }
 }
 
 // A router that has missed a probe is soon asked again, so that this node stops counting it as a witness
 // before a node that hears no other router says `down`.
 Duration SwitchPath::interval() const {
-  if (std::ranges::any_of(routers_, [](const Router& r) { return r.unanswered > 0 && r.is_alive(); }))
-    return kRetryInterval;
-  return is_searching() ? node::MtuSearch::kProbeGap : kInterval;
+  const auto is_late = [](const ProbedRouter& router) {
+    return router.is_alive() && router.unanswered() > 0;
+  };
+  if (quick_rounds_ > 0 || std::ranges::any_of(routers_, is_late)) return kRetryInterval;
+  return is_searching() || !found_.is_measured ? node::MtuSearch::kProbeGap : kInterval;
 }
 
 bool SwitchPath::is_searching() const {
-  return std::ranges::any_of(routers_, [](const Router& r) { return r.is_alive() && r.mtu.is_searching(); });
+  return std::ranges::any_of(routers_,
+                             [](const ProbedRouter& r) { return r.is_alive() && r.mtu.is_searching(); });
 }
 
 // A customer's router can ignore what it likes, so one customer's word sets no limit for another.
 bool SwitchPath::is_confirmed(size_t limit) const {
   std::set<CustomerId> affected;
   std::set<CustomerId> witnesses;
-  for (const Router& router : routers_) {
+  for (const ProbedRouter& router : routers_) {
     if (router.target.mtu <= limit) continue;
     affected.insert(router.target.customer);
     if (router.is_alive() && router.mtu.falls_short() && router.mtu.passes())
@@ -89,78 +150,149 @@ bool SwitchPath::is_confirmed(size_t limit) const {
 void SwitchPath::review_mtu() {
   size_t largest = 0;
   size_t largest_that_falls_short = 0;
-  for (const Router& router : routers_) {
-    const size_t passes = router.is_alive() ? router.mtu.passes().value_or(0) : 0;
+  size_t wanted = 0;
+  for (const ProbedRouter& router : routers_) {
+    if (!router.is_alive()) continue;
+    const size_t passes = router.mtu.passes().value_or(0);
     largest = std::max(largest, passes);
+    wanted = std::max(wanted, router.target.mtu);
     if (router.mtu.falls_short()) largest_that_falls_short = std::max(largest_that_falls_short, passes);
   }
+  const bool is_wide_enough = std::ranges::any_of(routers_, [&](const ProbedRouter& router) {
+    return router.is_alive() && router.mtu.passes() == wanted && !router.mtu.is_searching();
+  });
+  // What was known before the path went down is checked in the first few rounds.
+  found_.is_measured |= rounds_measured_ >= kMostRoundsMeasured ||
+                        (rounds_measured_ >= kFewestRoundsMeasured && (!is_searching() || is_wide_enough));
   if (largest > 0 && largest == largest_that_falls_short && is_confirmed(largest)) {
-    mtu_ = largest;
+    found_.mtu = largest;
   } else if (!is_searching()) {
-    mtu_.reset();
-  } else if (mtu_) {
-    mtu_ = std::max(*mtu_, largest);  // one router can keep a search from ending
+    // Routers that a lossy path has hidden for a moment take no limit with them.
+    if (quick_rounds_ == 0 && found_.grade != Grade::lossy) found_.mtu.reset();
+    if (found_.mtu && largest > *found_.mtu) found_.mtu.reset();
+  } else if (found_.mtu) {
+    found_.mtu = std::max(*found_.mtu, largest);  // one router can keep a search from ending
   }
 }
 
 void SwitchPath::review_witnesses() {
-  std::optional<ProbeTarget> witness;
-  for (const Router& router : routers_) {
-    if (!router.has_answered || !router.is_alive()) continue;
-    const CustomerId customer = router.target.customer;
-    if (customer == CustomerId{} || (witness && witness->customer != customer)) return sole_witness_.reset();
-    if (!witness) witness = router.target;
-  }
-  if (witness) sole_witness_ = witness;
+  if (const Voices alive(routers_, is_alive); !alive.empty()) found_.sole_witness = alive.sole();
 }
 
-void SwitchPath::poll(Time now, ProbeSender& out) {
+// A router can drop what it likes, so one that loses nothing clears the path. One that has only just been
+// heard has had no time to lose anything.
+void SwitchPath::review_grade(Time now) {
+  const auto graded = [&](Grade grade, int samples) {
+    return Voices(routers_, [&](const ProbedRouter& router) {
+      return router.has_answered_since(now - kRemembered) && router.loss.grade() == grade &&
+             router.loss.sound_samples() >= samples;
+    });
+  };
+  const Voices lossy = graded(Grade::lossy, 0);
+  Grade grade =
+      graded(Grade::clean, lossy.empty() ? 0 : kAnswersThatClear).empty() ? Grade::doubtful : Grade::clean;
+  if (grade != Grade::clean && !lossy.empty()) grade = Grade::lossy;
+  found_.sole_loser = grade == Grade::lossy ? lossy.sole() : std::nullopt;
+  found_.grade = std::max(grade, flaps_.grade(now));
+}
+
+bool SwitchPath::is_clean_for(Time now, CustomerId customer) const {
+  if (found_.state != PathState::up || found_.grade != Grade::clean || now < unsteady_until_) return false;
+  const Voices fresh(routers_, [&](const ProbedRouter& r) { return r.has_answered_since(now - kFresh); });
+  return fresh.are_enough() || (fresh.sole() && fresh.sole()->customer == customer);
+}
+
+bool SwitchPath::has_router(Vni vni, const IpAddress& address) const {
+  return std::ranges::any_of(
+      routers_, [&](const ProbedRouter& r) { return r.target.vni == vni && r.target.router == address; });
+}
+
+std::vector<ProbeTarget> SwitchPath::witnesses() const {
+  std::vector<ProbeTarget> witnesses;
+  for (const ProbedRouter& router : routers_) {
+    if (!router.has_answered_since(answered_at_ - kRemembered)) continue;
+    if (router.target.customer == CustomerId{}) return {};
+    if (witnesses.empty() || (witnesses.size() == 1 && witnesses[0].customer != router.target.customer))
+      witnesses.push_back(router.target);
+  }
+  return witnesses;
+}
+
+void SwitchPath::poll(Time now, ProbeSender& out, node::SocketWatch& socket) {
   if (now < probe_at_) return;
-  if (awaits_reply_) {
-    count_retry();
-    probe_all(out);
+  const bool is_retry = std::exchange(awaits_reply_, true);
+  if (is_retry) {
+    count_retry(now, socket);
   } else {
     review_witnesses();
-    probe_one(now, out);
+    quick_rounds_ = std::max(quick_rounds_ - 1, 0);
+    if (!found_.is_measured) ++rounds_measured_;
   }
-  awaits_reply_ = true;
-  probe_at_ = now + (state_ == PathState::down ? kIntervalWhenDown : kRetryInterval);
+  const bool needs_spares =
+      !Voices(routers_, is_alive).are_enough() && (is_retry || has_ever_answered() || first_spare_ == 0);
+  probe_routers(now, out, is_retry);
+  const bool is_down = found_.state == PathState::down;
+  if (needs_spares) probe_spares(now, out, is_retry && !is_down ? kSparesPerRetry : kSparesPerRound);
+  probe_at_ = now + (is_down ? kIntervalWhenDown : kRetryInterval);
 }
 
-void SwitchPath::count_retry() {
-  if (state_ == PathState::down) return;
+void SwitchPath::count_retry(Time now, node::SocketWatch& socket) {
+  if (found_.state == PathState::down) return;
   ++retries_;
-  if (retries_ == kRetriesUntilUnknown && state_ == PathState::up) state_ = PathState::unknown;
-  if (retries_ == kRetriesUntilDown) state_ = PathState::down;
+  if (retries_ == kRetriesUntilUnknown && found_.state == PathState::up) {
+    found_.state = PathState::unknown;
+    found_.is_failing = !socket.has_overflowed(now) && socket.has_read_up_to(now - 2 * kRetryInterval);
+  }
+  if (retries_ < kRetriesUntilDown) return;
+  found_.state = PathState::down;
+  found_.is_measured = false;
+  rounds_measured_ = 0;
+  for (ProbedRouter& router : routers_) {
+    router.forget_losses();
+    router.mtu.recheck_now();
+  }
 }
 
-// Probes the next router that answered its latest probe. A padded probe goes first, so that its reply, if it
-// has one, has come by the time of the other's. While a router falls short, or only one customer answers,
-// the silent ones are probed too, as they may have returned and can give a second opinion.
-void SwitchPath::probe_one(Time now, ProbeSender& out) {
-  const bool is_narrow =
-      std::ranges::any_of(routers_, [](const Router& r) { return r.is_alive() && r.mtu.falls_short(); });
-  for (size_t tried = 0; tried < routers_.size(); ++tried) {
-    turn_ = (turn_ + 1) % routers_.size();
-    Router& router = routers_[turn_];
-    if (router.unanswered > 0) {
-      if (is_narrow || sole_witness_ || router.is_alive()) probe(router, out);
+// A padded probe goes first, so that its reply, if it has one, has come by the time of the other's. While a
+// router falls short, or only one customer answers, the silent ones are probed too, as they may have returned
+// and can give a second opinion.
+void SwitchPath::probe_routers(Time now, ProbeSender& out, bool is_retry) {
+  const bool is_narrow = std::ranges::any_of(
+      routers_, [](const ProbedRouter& r) { return r.is_alive() && r.mtu.falls_short(); });
+  const bool asks_all = is_retry || is_narrow || found_.sole_witness;
+  size_t spares = 0;
+  for (size_t i = 0; i < routers_.size(); ++i) {
+    ProbedRouter& router = routers_[i];
+    const bool has_answered = router.has_answered_since(answered_at_ - kRemembered);
+    if (i < first_spare_) {
+      if (!has_answered && !asks_all && router.unanswered() >= 2) continue;
+    } else if (!has_answered || (router.is_alive() && ++spares > kMostSparesInUse)) {
+      router.set_aside();
       continue;
     }
-    if (const auto mtu = router.mtu.next_probe(now))
+    const bool may_pad = router.is_alive() && router.unanswered() == 0;
+    if (const auto mtu =
+            may_pad ? router.mtu.next_probe(now, router.loss.grade() != Grade::clean) : std::nullopt)
       out.send_padded(router.target, padded_probe_mac(mac_), *mtu);
-    return probe(router, out);
+    probe(now, router, out);
   }
-  probe_all(out);
 }
 
-void SwitchPath::probe_all(ProbeSender& out) {
-  for (Router& router : routers_) probe(router, out);
+// Those of a customer that answers already would add nothing.
+void SwitchPath::probe_spares(Time now, ProbeSender& out, size_t count) {
+  const size_t spares = routers_.size() - first_spare_;
+  const std::optional<ProbeTarget> witness = Voices(routers_, is_alive).sole();
+  for (size_t tried = 0; tried < spares && count > 0; ++tried) {
+    ProbedRouter& router = routers_[first_spare_ + next_spare_++ % spares];
+    if (router.has_answered_since(Time{}) || (witness && witness->customer == router.target.customer))
+      continue;
+    probe(now, router, out);
+    --count;
+  }
 }
 
-void SwitchPath::probe(Router& router, ProbeSender& out) const {
-  router.unanswered = std::min(router.unanswered + 1, Router::kUnansweredIfDead);
-  out.send(router.target, mac_);
+void SwitchPath::probe(Time now, ProbedRouter& router, ProbeSender& out) {
+  out.send(router.target, numbered_probe_mac(mac_, router.note_probe(now, random_)));
 }
 
 }  // namespace perch::io

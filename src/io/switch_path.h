@@ -2,8 +2,9 @@
 
 // The state of the path between one I/O node and one switch, and the probes that measure it.
 //
-// One router behind the switch is probed at each interval, the routers in turn. While a probe is unanswered,
-// all of them are probed at a shorter interval, so a dead router or a lost frame costs one retry.
+// At each interval the routers that have been answering are probed. While none of them replies, all the
+// routers are probed at a shorter interval, so a dead router or a lost frame costs one retry. Spare routers
+// are asked too, a few at a time, whenever fewer than two customers answer.
 //
 //     unknown <--- 6 retries --- up <--- replies for 1 s --- recovering
 //      |   |                     ^                            ^     |
@@ -13,13 +14,14 @@
 //
 // Retries are counted and not timed, so a stall of this node costs one retry at most.
 //
-// Now and then a probe has a padded one before it, by which the MTU toward that router is found.
+// Now and then a probe has a padded one before it, by which the MTU toward that router is found. A lost probe
+// is followed by a burst, which soon shows whether the path is lossy.
 
 #include <vector>
 
 #include "base/time.h"
-#include "io/path_probe.h"
-#include "node/mtu_search.h"
+#include "io/probed_router.h"
+#include "node/socket_watch.h"
 
 namespace perch::io {
 
@@ -39,7 +41,6 @@ class SwitchPath {
   static constexpr int kRetriesUntilUnknown = 6;
   static constexpr int kRetriesUntilDown = 17;
   static constexpr Duration kHoldDown = 1s;
-  static constexpr size_t kSmallestMtu = 576;  // a router that answers no probe this long tells nothing
 
   // When a switch dies, every node has stopped saying `up`, and has had time to tell the others, before the
   // first says `down`. When it returns, every node has stopped saying `down` before the first says `up`.
@@ -47,59 +48,84 @@ class SwitchPath {
                 kRetriesUntilDown * kRetryInterval);
   static_assert(kHoldDown >= 10 * kIntervalWhenDown);
 
-  explicit SwitchPath(MacAddress mac) : mac_(mac) {}
+  // What the probes have found.
+  struct Findings {
+    PathState state = PathState::unknown;
 
-  void set_targets(const std::vector<ProbeTarget>& targets);
+    // A router that answers, if all that do belong to one customer. That customer can answer some nodes and
+    // not others, so the path then counts as reached for it alone.
+    std::optional<ProbeTarget> sole_witness;
 
-  // False if the frame is not addressed to this path's probes.
-  [[nodiscard]] bool take_reply(Time now, const wire::Frame& frame);
+    // The largest IP packet that the path carries in a frame, if that is less than a circuit's MTU.
+    std::optional<size_t> mtu;
+    bool is_measured = false;  // the search for that has ended since the path came up
 
-  void poll(Time now, ProbeSender& out);
-  [[nodiscard]] Time next_deadline() const { return probe_at_; }
-  [[nodiscard]] PathState state() const { return state_; }
-  [[nodiscard]] bool has_ever_answered() const { return has_ever_answered_; }
+    node::Grade grade = node::Grade::clean;
+    std::optional<ProbeTarget> sole_loser;  // as `sole_witness`, for the grade `lossy`
+    bool is_failing = false;                // replies are overdue, and not through this node's own backlog
 
-  // A router that answers, if all that do belong to one customer. That customer can answer some nodes and not
-  // others, so the path then counts as reached for it alone.
-  [[nodiscard]] const std::optional<ProbeTarget>& sole_witness() const { return sole_witness_; }
-
-  // The largest IP packet that the path carries in a frame, if that is less than a circuit's MTU.
-  [[nodiscard]] std::optional<size_t> mtu() const { return mtu_; }
-
- private:
-  struct Router {
-    static constexpr int kUnansweredIfDead = 2;  // one may be under way
-
-    [[nodiscard]] bool is_alive() const { return unanswered < kUnansweredIfDead; }
-
-    ProbeTarget target;
-    node::MtuSearch mtu;
-    int unanswered = 0;  // probes since its last reply
-    bool has_answered = false;
+    // Whether a node whose path is clean would serve the customer better.
+    [[nodiscard]] bool is_poor_for(CustomerId customer) const {
+      return is_failing ||
+             (grade >= node::Grade::flapping && (!sole_loser || sole_loser->customer == customer));
+    }
+    bool operator==(const Findings&) const = default;
   };
 
-  void on_answered(Time now);
-  void count_retry();
+  SwitchPath(MacAddress mac, uint64_t seed) : mac_(mac), random_{seed} {}
+
+  void set_targets(const std::vector<ProbeTarget>& targets, const std::vector<ProbeTarget>& spares);
+
+  // False if the frame is not addressed to this path's probes.
+  [[nodiscard]] bool take_reply(Time now, const wire::Frame& frame, node::SocketWatch& socket);
+
+  void poll(Time now, ProbeSender& out, node::SocketWatch& socket);
+  [[nodiscard]] Time next_deadline() const { return probe_at_; }
+  [[nodiscard]] const Findings& findings() const { return found_; }
+  [[nodiscard]] Time answered_at() const { return answered_at_; }
+  [[nodiscard]] bool has_ever_answered() const { return answered_at_ != Time{}; }
+
+  // Routers that answer, of two customers if there are that many. None if one of the core does.
+  [[nodiscard]] std::vector<ProbeTarget> witnesses() const;
+  [[nodiscard]] bool has_router(Vni vni, const IpAddress& address) const;
+  [[nodiscard]] bool wants_witness_of(CustomerId customer) const {
+    return found_.state == PathState::down ||
+           (found_.sole_witness && found_.sole_witness->customer != customer);
+  }
+
+  // The path loses nothing, and has just carried a reply from the core, from this customer, or from two
+  // others. That reply is younger than the silence of any node that `is_failing`, so a dead switch is clean
+  // to no node while another's path to it is poor.
+  [[nodiscard]] bool is_clean_for(Time now, CustomerId customer) const;
+
+ private:
+  void on_answer(Time now, ProbedRouter& router, ProbedRouter::Tally tally, node::SocketWatch& socket);
+  void count_retry(Time now, node::SocketWatch& socket);
   [[nodiscard]] Duration interval() const;
   [[nodiscard]] bool is_searching() const;
   [[nodiscard]] bool is_confirmed(size_t limit) const;
   void review_mtu();
   void review_witnesses();
-  void probe_one(Time now, ProbeSender& out);
-  void probe_all(ProbeSender& out);
-  void probe(Router& router, ProbeSender& out) const;
+  void review_grade(Time now);
+  void probe_routers(Time now, ProbeSender& out, bool is_retry);
+  void probe_spares(Time now, ProbeSender& out, size_t count);
+  void probe(Time now, ProbedRouter& router, ProbeSender& out);
 
   MacAddress mac_;
-  std::vector<Router> routers_;
-  std::optional<size_t> mtu_;
-  std::optional<ProbeTarget> sole_witness_;
-  size_t turn_ = 0;
-  PathState state_ = PathState::unknown;
-  bool has_ever_answered_ = false;
+  Random random_;
+  std::vector<ProbedRouter> routers_;
+  size_t first_spare_ = 0;  // of `routers_`
+  size_t next_spare_ = 0;
+  Findings found_;
+  node::FlapCounter flaps_;
   bool awaits_reply_ = false;
   int retries_ = 0;
+  int quick_rounds_ = 0;  // that are left of a burst
+  int rounds_measured_ = 0;
   Time probe_at_{};
+  Time answered_at_{};
   Time hold_down_until_{};
+  Time unsteady_until_{};
 };
 
 }  // namespace perch::io

@@ -95,6 +95,7 @@ std::optional<Bundle> Fabric::receive(Time now, const Datagram& datagram) {
     if (link.liveness_ == Liveness::gone) return std::nullopt;
     if (header->echo > link.refused_at_) judge(link, Liveness::doubted);
   }
+  count_arrival(now, link, *header);
   if (!header->has_records() && !unwrap(link, *header, in)) return std::nullopt;
   note_heard(now, link, *header);
   const bool expired = header->echo == Time{} || now - header->echo > ownership::kExpiry;
@@ -179,11 +180,13 @@ Duration Fabric::own_stall(Time now) const {
 Time Fabric::poll(Time now) {
   if (now < tend_at_) return tend_at_;
 
+  sample_losses(now);
   const Duration stall = own_stall(now);
   tend_at_ = kNever;
   for (auto entry = links_.begin(); entry != links_.end();) {
     Link& link = *entry->second;
-    link.watched_ = entry->second.use_count() > 1;
+    const bool is_suspect = link.loss_.grade >= Grade::flapping && link.liveness_ < Liveness::long_down;
+    link.watched_ = entry->second.use_count() > 1 || is_suspect;
     if (link.watched_) link.used_at_ = now;
     if (now - link.used_at_ > kForgetAfter) {
       end_probe(link);

@@ -8,7 +8,7 @@
 //
 // A peer that someone holds a Watch on is sent heartbeats, and is judged by its silence: up, doubted, silent,
 // down, long down. Only proof makes it gone; see fabric_proof.cc. fabric_trust.cc decides whose datagrams
-// count, and fabric_mtu.cc how long they may be.
+// count, fabric_mtu.cc how long they may be, and fabric_loss.cc counts those that are missing.
 
 #include <map>
 #include <memory>
@@ -17,6 +17,7 @@
 
 #include "node/link.h"
 #include "node/seals.h"
+#include "node/socket_watch.h"
 #include "ownership/signal_port.h"
 #include "ownership/timing.h"
 #include "proto/control.pb.h"
@@ -67,6 +68,10 @@ class Fabric final : public ownership::Peers {
 
   // Adds the peers to which the path carries less than `bundle_bytes`.
   void report_mtus(proto::PeerMtus& report) const;
+
+  // Adds the peers whose datagrams go missing.
+  void report_losses(proto::Report& report) const;
+  bool take_new_grade() { return std::exchange(has_new_grade_, false); }
 
   // Sends heartbeats and judges silences.
   Time poll(Time now);
@@ -124,6 +129,10 @@ class Fabric final : public ownership::Peers {
   void probe(Time now, Link& link);
   void end_probe(Link& link);
 
+  // fabric_loss.cc
+  void count_arrival(Time now, Link& link, const wire::FabricHeader& header);
+  void sample_losses(Time now);
+
   // fabric_mtu.cc
   [[nodiscard]] wire::FabricHeader header_for(const Link& to, wire::BundleKind kind) const;
   void probe_mtu(Time now, Link& link);
@@ -136,6 +145,9 @@ class Fabric final : public ownership::Peers {
   Incarnation self_;
   uint16_t port_;
   runtime::Network& network_;
+  SocketWatch socket_{network_, runtime::Socket::fabric};
+  Time sampled_at_{};
+  bool has_new_grade_ = false;
   wire::Batcher batcher_;
   std::optional<Seals> seals_;
   std::vector<Datagram> sealed_;

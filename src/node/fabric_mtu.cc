@@ -25,7 +25,7 @@ void Fabric::probe_mtu(Time now, Link& link) {
   // A probe leaves at once, so a bundle with the same stamp has left after it.
   const bool is_overtaken = link.echo_ >= mtu.probed_at && now >= mtu.probed_at + MtuSearch::kProbeGap;
   if (link.liveness_ != ownership::Liveness::up || !is_overtaken) return;
-  const std::optional<size_t> size = mtu.search->next_probe(now);
+  const std::optional<size_t> size = mtu.search->next_probe(now, link.loss_.grade != Grade::clean);
   follow_mtu_search(link);
   if (!size) return;
 

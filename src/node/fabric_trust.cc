@@ -38,6 +38,12 @@ void Fabric::transmit(std::span<const Datagram> datagrams) {
 
 void Fabric::seal(Time now, Endpoint to, MutableBytes datagram) {
   if (seals_ && !seals_->seal(now, to, datagram)) return introduce(now, to, BundleKind::hello);
+  if (!seals_) {
+    Reader in(datagram);
+    const auto link = links_.find(wire::read_fabric_header(in).value().to);
+    if (link != links_.end())
+      store_be(&datagram[wire::FabricHeader::kSequenceAt], link->second->loss_.sent += 2);
+  }
   sealed_.push_back({to, datagram});
 }
 

@@ -4,6 +4,7 @@
 
 #include "base/cost.h"
 #include "base/token_bucket.h"
+#include "node/loss_meter.h"
 #include "node/mtu_search.h"
 #include "ownership/signal_port.h"
 #include "runtime/node.h"
@@ -20,6 +21,22 @@ struct PathMtu {
   std::optional<MtuSearch> search;
   Time probed_at{};
   wire::Reassembly parts;
+};
+
+// See fabric_loss.cc.
+struct PathLoss {
+  uint64_t sent = 0;     // numbers the datagrams in a site without seals
+  uint64_t highest = 0;  // of the numbers that have come
+  Time arrived_at{};
+
+  // In the present sample.
+  int64_t arrived = 0;
+  int64_t missing = 0;
+  bool had_outage = false;
+
+  LossMeter meter{1};
+  FlapCounter flaps;
+  Grade grade = Grade::clean;
 };
 
 // What the Fabric knows of one other process.
@@ -53,6 +70,7 @@ class Link {
   uint64_t header_round_ = 0;
   bool watched_ = false;
   PathMtu mtu_;
+  PathLoss loss_;
 
   Time heard_at_{};       // moved forward by our own stalls
   Time last_heard_at_{};  // never moved

@@ -135,6 +135,7 @@ Time Member::poll() {
   fabric_.poll(now);
   const bool liveness_changed = fabric_.take_change();
   report_wanted_ |= liveness_changed;
+  report_wanted_ |= fabric_.take_new_grade();
   const Time work_at = work(now, liveness_changed);
   const Time fabric_at = fabric_.poll(now);  // work() may have begun to watch someone
   fabric_.flush();
@@ -165,6 +166,7 @@ Time Member::send_report(Time now) {
     (*body.mutable_counters())[fmt::format("dropped_{}", kRejectionNames[i])] = fabric_.rejections()[i];
   if (all) fabric_.report_mtus(*body.mutable_peer_mtus());
   add_silences(fabric_, body);
+  fabric_.report_losses(body);
   window_.on_sent(network_.now(), body);
   controllers_.send_report(std::move(body));
   report_wanted_ = false;

@@ -4,8 +4,8 @@
 
 namespace perch::node {
 
-std::optional<size_t> MtuSearch::next_probe(Time now) {
-  if (unacknowledged_) on_lost(*unacknowledged_);
+std::optional<size_t> MtuSearch::next_probe(Time now, bool is_lossy) {
+  if (unacknowledged_) on_lost(*unacknowledged_, is_lossy ? kLossesOnLossyPath : kLossesUntilTooBig);
   unacknowledged_ = choose_size(now);
   if (unacknowledged_) recheck_at_ = now + kRecheckInterval;
   return unacknowledged_;
@@ -29,12 +29,12 @@ void MtuSearch::on_acknowledged(size_t size) {
   recheck_ = Recheck::none;
 }
 
-void MtuSearch::on_lost(size_t size) {
+void MtuSearch::on_lost(size_t size, int patience) {
   if (recheck_ == Recheck::above) {  // as expected
     recheck_ = passes() ? Recheck::below : Recheck::none;
     return;
   }
-  if (++losses_ < kLossesUntilTooBig) return;
+  if (++losses_ < patience) return;
   losses_ = 0;
   recheck_ = Recheck::none;
   fails_ = size;

@@ -15,6 +15,7 @@ namespace perch::node {
 class MtuSearch {
  public:
   static constexpr int kLossesUntilTooBig = 10;
+  static constexpr int kLossesOnLossyPath = 60;
   static constexpr Duration kRecheckInterval = 2s;
   static constexpr Duration kProbeGap = 10ms;  // for callers, while is_searching()
 
@@ -23,8 +24,9 @@ class MtuSearch {
 
   // The size of the probe to send now, if one is due. The last one counts as lost unless it has been
   // acknowledged, so call this only when something that was sent after it has been answered.
-  [[nodiscard]] std::optional<size_t> next_probe(Time now);
+  [[nodiscard]] std::optional<size_t> next_probe(Time now, bool is_lossy = false);
   void on_acknowledged(size_t size);
+  void recheck_now() { recheck_at_ = {}; }
 
   [[nodiscard]] std::optional<size_t> last_probe() const { return unacknowledged_; }
   [[nodiscard]] bool is_searching() const { return passes_ + 1 < fails_ || losses_ > 0; }
@@ -40,7 +42,7 @@ class MtuSearch {
  private:
   enum class Recheck : uint8_t { none, above, below };
 
-  void on_lost(size_t size);
+  void on_lost(size_t size, int patience);
   std::optional<size_t> choose_size(Time now);
 
   size_t smallest_;

@@ -8,7 +8,7 @@ namespace perch::node {
 // Admits each sequence number once, in any order within the window (RFC 4303, section 3.4.3).
 class ReplayWindow {
  public:
-  static constexpr uint64_t kSize = 4096;  // 40 ms of full bundles at 2 Mpps
+  static constexpr uint64_t kSize = 8192;  // 40 ms of full bundles at 2 Mpps, which use every other number
 
   [[nodiscard]] bool admit(uint64_t sequence) {
     if (sequence <= highest_ && (highest_ - sequence >= kSize || seen_[sequence % kSize])) return false;

@@ -50,14 +50,16 @@ bool Seals::seal(Time now, Endpoint to, MutableBytes datagram) {
   Peer& peer = peers_[to.address];
   if (!peer.is_trusted()) return false;
   Reader in(datagram);
-  const Incarnation theirs = wire::read_fabric_header(in).value().to;
+  const FabricHeader header = wire::read_fabric_header(in).value();
+  const Incarnation theirs = header.to;
   Session* session = find_session(now, peer, theirs);
   if (session == nullptr)
     session = &add_session(peer, theirs, std::make_unique<Keys>(peer.known, local_.address, self_, theirs));
 
-  ++sealed_;
+  sealed_ += 2;
+  session->sequence = wire::next_sequence(session->sequence, header.kind);
   const MutableBytes covered = datagram.subspan(FabricHeader::kSequenceAt);
-  store_be(covered.data(), ++session->sequence);
+  store_be(covered.data(), session->sequence);
   std::ranges::copy(session->keys->out.tag(nonce_for(local_, to, session->sequence), covered),
                     &datagram[FabricHeader::kTagAt]);
   return true;

@@ -67,6 +67,11 @@ class GateFsm {
   // Some gate has relayed a frame for `term`. Returns whether that is news.
   bool note_relayed(Time now, Epoch term);
 
+  // A switch still sends here, so a gate that has left goes on relaying.
+  void keep_relaying(Time now) {
+    if (state_ == State::left) left_at_ = now;
+  }
+
   // Call after anything else, and when the liveness of a member has changed. Returns when to call again.
   // Without room to hold more frames, the gate begins no handover and calls off one that has begun.
   Time poll(Time now, bool can_hold = true);

@@ -70,7 +70,7 @@ void GateFsm::on_stopped(Time now, const Process& from, const Stopped& stopped) 
 
 Time GateFsm::report_lost_paths(Time now) {
   const Members& members = active_->members();
-  if (paths_.lost.empty() || !members.standby) return kNever;
+  if (!paths_.are_impaired() || !members.standby) return kNever;
   if (now >= report_paths_at_) {
     // The first ones may be spent on an exchange of keys.
     const bool is_heard = port_.liveness(*members.standby) != Liveness::doubted;

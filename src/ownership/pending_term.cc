@@ -109,7 +109,7 @@ std::optional<Epoch> PendingTerm::poll(Time now, const Revisions& revisions, con
   TermFencing::Approach how = approach(now);
   if (kind_ == Kind::committed && lacks_config(revisions)) how.in_step = false;
   how.served = served_;
-  if (!paths.lost.empty()) how.paths = paths;
+  if (paths.are_impaired()) how.paths = paths;
   const std::optional<Epoch> epoch = fencing_.poll(now, how) ? first_epoch(now, revisions) : std::nullopt;
   if (epoch != promoted(members_.epoch) || pledges_.allow_shadow()) return epoch;
   pledges_.poll(now, {.owner = true, .standby = true});

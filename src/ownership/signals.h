@@ -19,13 +19,20 @@ enum class Attempt : uint32_t {};
 struct SwitchPaths {
   std::vector<Ipv4Address> reached;
   std::vector<Ipv4Address> lost;
+  std::vector<Ipv4Address> poor;   // that lose packets, or have just stopped answering
+  std::vector<Ipv4Address> clean;  // reached, and losing none
 
-  // These have every path that `other` has, and one that `other` has lost.
+  [[nodiscard]] bool are_impaired() const { return !lost.empty() || !poor.empty(); }
+
+  // These have every path that `other` has. And they have one that `other` has lost, or are clean where it is
+  // poor and poor nowhere else.
   [[nodiscard]] bool are_better_than(const SwitchPaths& other) const {
-    const auto is_reached = [this](Ipv4Address address) {
-      return std::ranges::binary_search(reached, address);
+    const auto in = [](const std::vector<Ipv4Address>& list) {
+      return [&list](Ipv4Address address) { return std::ranges::binary_search(list, address); };
     };
-    return std::ranges::all_of(other.reached, is_reached) && std::ranges::any_of(other.lost, is_reached);
+    if (!std::ranges::all_of(other.reached, in(reached))) return false;
+    return std::ranges::any_of(other.lost, in(reached)) ||
+           (std::ranges::any_of(other.poor, in(clean)) && std::ranges::all_of(poor, in(other.poor)));
   }
 };
 
@@ -47,7 +54,7 @@ struct LeaveRequest {
   // For a gate that runs `term`.
   bool in_step = false;  // the members of `next` could take a handover now
   Revision assigned{};   // to the owner of `next`
-  SwitchPaths paths;     // of the asker, if it has lost any
+  SwitchPaths paths;     // of the asker, if they are impaired
 
   // For a host. Present if the gate of `term` has left it, and then the `unexpired` of that gate's LeaveAck.
   std::optional<Duration> gate_unexpired;

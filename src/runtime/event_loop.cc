@@ -132,6 +132,11 @@ bool EventLoop::read_port(Socket socket, Node& node) {
   return !port->drained();
 }
 
+uint64_t EventLoop::overflows(Socket socket) const {
+  const Port* port = ports_[raw(socket)].get();
+  return port == nullptr ? 0 : port->receive_drops() + port->send_drops();
+}
+
 Time EventLoop::drained_at(Socket socket) const {
   PERCH_CHECK(ports_[raw(socket)] != nullptr);
   const Time asked_at = now();

@@ -59,6 +59,7 @@ class EventLoop final : public Network {
   void send(Socket socket, std::span<const Datagram> datagrams) override;
   void send_unfragmented(Socket socket, const Datagram& datagram) override;
   [[nodiscard]] Time drained_at(Socket socket) const override;
+  [[nodiscard]] uint64_t overflows(Socket socket) const override;
   StreamId connect(Endpoint to) override { return streams_.connect(to); }
   void send(StreamId stream, Bytes message) override { streams_.send(stream, message); }
   void close(StreamId stream) override { streams_.close(stream); }

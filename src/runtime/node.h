@@ -43,6 +43,9 @@ class Network {
   // The Node has been given every datagram that arrived before this time.
   [[nodiscard]] virtual Time drained_at(Socket /*socket*/) const { return now(); }
 
+  // How many datagrams this machine has dropped at the socket, either way.
+  [[nodiscard]] virtual uint64_t overflows(Socket /*socket*/) const { return 0; }
+
   // Messages may be sent before the connection is up. A node listens at the port of its fabric socket.
   virtual StreamId connect(Endpoint to) = 0;
   virtual void send(StreamId stream, Bytes message) = 0;  // ignored on a closed stream

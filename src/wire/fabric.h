@@ -46,6 +46,13 @@ struct FabricHeader {
   [[nodiscard]] bool needs_link() const { return has_records() || kind >= BundleKind::mtu_probe; }
 };
 
+// A gap among the even sequence numbers is a loss. A probe of the MTU is often lost on a sound path, so it
+// takes an odd one.
+constexpr bool counts_for_loss(uint64_t sequence) { return sequence != 0 && sequence % 2 == 0; }
+constexpr uint64_t next_sequence(uint64_t last, BundleKind kind) {
+  return kind == BundleKind::mtu_probe ? (last + 1) | 1 : (last | 1) + 1;
+}
+
 enum class RecordKind : uint8_t {
   frame,
   segment,       // host to gate: a Provenance, then a TCP frame or nothing

@@ -32,11 +32,12 @@ std::vector<uint32_t> probed_vnis(const Switches& switches) {
 
 TEST(Switches, AFewRoutersAreProbedAndOfDifferentCustomersHoweverManyThereAre) {
   Switches switches;
-  for (uint32_t id = 1; id <= 4; ++id) switches.set_customer(CustomerId{id}, customer_with(50, 100 * id));
+  for (uint32_t id = 1; id <= 32; ++id) switches.set_customer(CustomerId{id}, customer_with(50, 100 * id));
   const uint64_t version = switches.version();
-  for (uint32_t id = 5; id <= 100; ++id) switches.set_customer(CustomerId{id}, customer_with(50, 100 * id));
+  for (uint32_t id = 33; id <= 100; ++id) switches.set_customer(CustomerId{id}, customer_with(50, 100 * id));
   switches.set_customer(CustomerId{1}, customer_with(60, 100));
   EXPECT_THAT(probed_vnis(switches), ElementsAre(100, 200, 300, 400));
+  EXPECT_EQ(switches.to_proto().switches(0).spares_size(), Switches::kSpareRouters);
   EXPECT_EQ(switches.version(), version);
 
   switches.remove_customer(CustomerId{2});
@@ -68,11 +69,32 @@ TEST(Switches, TheLargestMtuOfAnotherCustomerIsProbedSoThatNoneSetsTheLimitAlone
 
 TEST(Switches, EveryRouterGetsItsTurnWhileTheSwitchDoesNotAnswer) {
   Switches switches;
-  switches.set_customer(CustomerId{1}, customer_with(6, 100));
+  switches.set_customer(CustomerId{1}, customer_with(34, 100));
   switches.probe_other_routers(kSwitch.address);
-  EXPECT_THAT(probed_vnis(switches), ElementsAre(104, 105, 100, 101));
+  EXPECT_THAT(probed_vnis(switches), ElementsAre(132, 133, 100, 101));
   switches.probe_other_routers(kSwitch.address);
   EXPECT_THAT(probed_vnis(switches), ElementsAre(100, 101, 102, 103));
+}
+
+TEST(Switches, AHostThatNodesHaveHeardIsProbedIfItIsOnTheCustomersCircuit) {
+  Switches switches;
+  config::Customer customer = customer_with(1, 100);
+  customer.neighbours.clear();
+  switches.set_customer(CustomerId{1}, customer);
+  const auto hear = [&](uint32_t vni, const char* address) {
+    proto::Switch::Router router;
+    router.set_customer(1);
+    router.set_vni(vni);
+    const IpAddress host = *IpAddress::parse(address);
+    router.set_address(host.bytes().data(), host.bytes().size());
+    switches.keep({{kSwitch.address, {router}}}, [&](CustomerId /*id*/) { return &customer; });
+    return switches.size();
+  };
+  EXPECT_EQ(hear(101, "10.0.0.7") + hear(100, "10.0.1.7") + hear(100, "10.0.0.1"), 0);
+  ASSERT_EQ(hear(100, "10.0.0.7"), 1);
+  EXPECT_EQ(switches.to_proto().switches(0).spares_size(), 1);
+  switches.remove_customer(CustomerId{1});
+  EXPECT_EQ(switches.size(), 0);
 }
 
 TEST(Switches, AStaticRoutesNextHopIsProbedAndASwitchWithNoRouterIsNot) {

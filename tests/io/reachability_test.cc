@@ -35,7 +35,8 @@ class Path final : public runtime::Network, wire::FrameSink {
 
   void run_for(Duration time) {
     for (const Time end = now_ + time; now_ < end; now_ += 1ms) {
-      for (const auto& [port, bytes] : std::exchange(replies_, {}))
+      const bool is_late = now_.time_since_epoch() % 100ms < replies_wait;
+      for (const auto& [port, bytes] : is_late ? decltype(replies_){} : std::exchange(replies_, {}))
         EXPECT_TRUE(node.take_reply(now_, {port, bytes}));
       node.poll(now_);
     }
@@ -49,6 +50,25 @@ class Path final : public runtime::Network, wire::FrameSink {
     }
     node.set_switches(now_, list);
   }
+  // All but the first `count`.
+  void make_spares(int count) {
+    proto::Switch& its_switch = *list.mutable_switches(0);
+    for (int i = count; i < its_switch.routers_size(); ++i) *its_switch.add_spares() = its_switch.routers(i);
+    its_switch.mutable_routers()->DeleteSubrange(count, its_switch.routers_size() - count);
+    node.set_switches(now_, list);
+  }
+  // The router replies to that one of the probes' addresses, whether or not it has been asked.
+  void reply_unasked(Vni vni, uint8_t number) {
+    Writer out(add_frame({vni, kSwitch}, wire::kArpFrameBytes));
+    wire::write_arp_frame(out, numbered_probe_mac(probe_mac("io-0", kSwitch), number),
+                          {wire::ArpOperation::reply, kRouterMac, kRouter});
+  }
+  [[nodiscard]] bool is_poor_for(uint32_t customer) const {
+    return node.is_poor_for(CustomerId{customer}, kSwitch);
+  }
+  [[nodiscard]] bool is_clean_for(uint32_t customer) const {
+    return node.is_clean_for(now_, CustomerId{customer}, kSwitch);
+  }
   void stall(Duration time) { now_ += time; }
   [[nodiscard]] size_t mtu() const { return node.mtus().toward(kSwitch); }
   [[nodiscard]] PathState state() const { return node.state(kSwitch); }
@@ -57,6 +77,9 @@ class Path final : public runtime::Network, wire::FrameSink {
   Reachability node{"io-0", *this};
   double loss_out = 0;
   double loss_back = 0;
+  std::map<Vni, double> router_losses;
+  Duration replies_wait{};  // in every 100 ms
+  bool is_overflowing = false;
   std::set<Vni> dead_routers;
   size_t probes = 0;  // not counting padded ones
   size_t underlay_mtu = 9216;
@@ -77,6 +100,7 @@ class Path final : public runtime::Network, wire::FrameSink {
     EXPECT_TRUE(wire::for_each_frame(datagram.bytes, [&](Vni vni, Bytes bytes) {
       const wire::EthernetFrame frame = wire::parse_ethernet(bytes).value();
       const bool is_too_long = router_mtus.contains(vni) && frame.payload.size() > router_mtus[vni];
+      if (router_losses.contains(vni) && random_.chance(router_losses[vni])) return;
       if (!dead_routers.contains(vni) && !is_too_long) answer({vni, kSwitch}, frame);
     }));
   }
@@ -98,6 +122,9 @@ class Path final : public runtime::Network, wire::FrameSink {
   }
 
   [[nodiscard]] Time now() const override { return now_; }
+  [[nodiscard]] uint64_t overflows(runtime::Socket /*socket*/) const override {
+    return is_overflowing ? now_.time_since_epoch().count() : 0;
+  }
   runtime::StreamId connect(Endpoint /*to*/) override { return {}; }
   void send(runtime::StreamId /*stream*/, Bytes /*message*/) override {}
   void close(runtime::StreamId /*stream*/) override {}
@@ -132,13 +159,96 @@ TEST(Reachability, ALostPathIsKnownWithin225Milliseconds) {
   }
 }
 
-TEST(Reachability, FivePercentLossEachWayChangesNothingInAnHour) {
+TEST(Reachability, FivePercentLossEachWayIsFoundAndThenChangesNothingInAnHour) {
   Path path;
   path.run_for(1s);
-  const uint64_t version = path.node.version();
   path.loss_out = path.loss_back = 0.05;
+  for (int ms = 0; ms < 10'000; ++ms) {
+    path.run_for(1ms);
+    ASSERT_EQ(path.state(), PathState::up);
+  }
+  EXPECT_TRUE(path.is_poor_for(1));
+  const uint64_t version = path.node.version();
   path.run_for(1h);
   EXPECT_EQ(path.node.version(), version);
+  path.loss_out = path.loss_back = 0;
+  path.run_for(11s);
+  EXPECT_TRUE(path.is_clean_for(1));
+}
+
+TEST(Reachability, ALossOfOneInTwoHundredChangesNothingInAnHour) {
+  Path path(2);
+  path.run_for(1s);
+  const uint64_t version = path.node.version();
+  path.loss_out = 0.005;
+  path.run_for(1h);
+  EXPECT_EQ(path.node.version(), version);
+}
+
+TEST(Reachability, RepliesThatAreLateOrThatThisNodeDropsMakeNoPathLossy) {
+  Path path(2);
+  path.run_for(1s);
+  const uint64_t version = path.node.version();
+  path.replies_wait = 45ms;
+  path.run_for(1min);
+  EXPECT_EQ(path.node.version(), version);
+  path.replies_wait = {};
+  path.is_overflowing = true;
+  path.loss_back = 0.5;
+  for (int ms = 0; ms < 60'000; ++ms) {
+    path.run_for(1ms);
+    ASSERT_FALSE(path.is_poor_for(1));
+  }
+}
+
+TEST(Reachability, RoutersThatDropProbesMakeThePathPoorForNoOtherCustomer) {
+  Path path(3);
+  path.set_owners({{1, 1500}, {2, 1500}, {3, 1500}});
+  path.run_for(1s);
+  path.router_losses = {{Vni{1}, 0.3}, {Vni{2}, 0.3}};
+  path.run_for(10s);
+  EXPECT_FALSE(path.is_poor_for(4));
+  path.dead_routers = {Vni{2}, Vni{3}};
+  path.run_for(10s);
+  EXPECT_TRUE(path.is_poor_for(1));
+  EXPECT_FALSE(path.is_poor_for(4));
+}
+
+TEST(Reachability, RoutersThatGuessAtTheProbesHideNoLostPath) {
+  for (const Duration gap : {1ms, 10ms, 50ms, 150ms}) {
+    for (const uint8_t at_once : {1, 2, 8}) {
+      Path path(2);
+      path.run_for(1s);
+      path.loss_out = 1;
+      Random random{2};
+      for (Duration time{}; time < 20s; time += gap) {
+        const uint64_t first = random.below(kProbeAddresses);
+        for (uint8_t n = 0; n < at_once; ++n) {
+          for (const Vni vni : {Vni{1}, Vni{2}}) path.reply_unasked(vni, (first + n) % kProbeAddresses);
+        }
+        path.run_for(gap);
+        ASSERT_TRUE(time < 1s || !path.node.reaches(kSwitch)) << gap / 1ms << " ms, " << int{at_once};
+      }
+    }
+  }
+}
+
+TEST(Reachability, SparesAreAskedBeforeThePathIsGivenUp) {
+  Path path(32);
+  std::vector<std::pair<uint32_t, uint32_t>> owners;
+  for (uint32_t customer = 1; customer <= 32; ++customer) owners.emplace_back(customer, 1500);
+  path.set_owners(owners);
+  path.make_spares(4);
+  path.run_for(1s);
+  path.probes = 0;
+  path.run_for(1s);
+  EXPECT_EQ(path.probes, 80);
+  for (uint32_t vni = 1; vni <= 30; ++vni) path.dead_routers.insert(Vni{vni});
+  for (int ms = 0; ms < 1000; ++ms) {
+    path.run_for(1ms);
+    ASSERT_EQ(path.state(), PathState::up);
+  }
+  EXPECT_TRUE(path.is_clean_for(40));
 }
 
 TEST(Reachability, RoutersThatDieChangeNothingWhileOneAnswers) {
@@ -194,6 +304,8 @@ TEST(Reachability, NoNodeReachesASwitchThatDiesOrReturnsWhileAnotherHasLostIt) {
       for (int ms = 0; ms < 2003; ++ms) {
         one.run_for(1ms);
         other.run_for(1ms);
+        ASSERT_FALSE(one.is_poor_for(1) && other.is_clean_for(1));
+        ASSERT_FALSE(other.is_poor_for(1) && one.is_clean_for(1));
         ASSERT_NE((std::set{one.state(), other.state()}), (std::set{PathState::up, PathState::down}));
       }
       EXPECT_EQ(one.state(), loss == 1 ? PathState::down : PathState::up);
@@ -224,6 +336,18 @@ TEST(PathMtu, IsFoundToTheByteAndFollowedBothWaysDespiteLoss) {
       path.run_for(15s);
       EXPECT_EQ(path.mtu(), underlay < 9050 ? underlay - 50 : wire::kMaxFrameBytes);
       EXPECT_TRUE(path.node.reaches(kSwitch));
+    }
+  }
+}
+
+TEST(PathMtu, HeavyLossIsNotTakenForALimit) {
+  for (const double loss : {0.3, 0.5, 0.7}) {
+    Path path(2);
+    path.run_for(1s);
+    path.loss_out = path.loss_back = loss;
+    for (int step = 0; step < 3000; ++step) {
+      path.run_for(100ms);
+      ASSERT_EQ(path.mtu(), wire::kMaxFrameBytes) << loss;
     }
   }
 }

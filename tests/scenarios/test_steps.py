@@ -90,6 +90,10 @@ def test_a_standby_that_reaches_no_controller_holds_up_no_drain(tmp_path):
     held(tmp_path, "standby-without-leader")
 
 
+def test_a_host_that_loses_packets_is_given_up(tmp_path):
+    held(tmp_path, "lossy-host")
+
+
 def test_a_deleted_customers_peers_are_told_through_a_fault(tmp_path):
     assert outcomes(held(tmp_path, "deletion")) == ["done"] * 4
 

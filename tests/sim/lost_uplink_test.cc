@@ -1,6 +1,5 @@
 // A gate loses its uplink under the fastest BFD timers of which `perch apply` does not warn.
 
-#include "../known_bug.h"
 #include "ownership/timing.h"
 #include "seats_fixture.h"
 
@@ -15,7 +14,6 @@ class LostUplink : public SeatsTest, public testing::WithParamInterface<uint32_t
 };
 
 TEST_P(LostUplink, ResetsNoBfdSession) {
-  const KnownBug bug("M19", GetParam() == kFastestMs);
   start_customers();
   // Whether a session falls depends on where in its interval the fault strikes.
   for (int fault = 0; fault < 8; ++fault) {

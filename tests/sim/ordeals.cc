@@ -144,7 +144,7 @@ constexpr std::array kOrdeals{
     with_standby("gate_down", 8, take_out_io_node, 100ms),
     with_standby("gate_stall", 3, stall_io_node, kNoLoss),
     with_standby("stalls", 4, stall_nodes, kNoLoss, /*bfd_ms=*/300),
-    with_standby("uplink", 4, cut_one_uplink, 500ms, /*bfd_ms=*/150),
+    with_standby("uplink", 4, cut_one_uplink, 500ms),
     Ordeal{"chaos", 33, cause_chaos},
     Ordeal{"firewall", 8, misconfigure_firewalls},
     Ordeal{.name = "late_frames", .weight = 2, .plan_faults = restart_hosts_in_a_pause, .pps = 2000},

@@ -27,6 +27,30 @@ Json lost_path_problem(const Cell& cell, const Node& node) {
                  {node.name()}, std::move(customers));
 }
 
+void add_lossy_paths(const Cell& cell, const Node& node, Json& problems) {
+  const std::set<Ipv4Address> switches = node.paths.lossy_switches();
+  if (!node.up || switches.empty()) return;
+  problems.push_back(problem(
+      "path_lossy", fmt::format("{} loses packets to {}", node.name(), cell.switches.names_of(switches)),
+      {node.name()}));
+}
+
+void add_lossy_links(const Cell& cell, Json& problems) {
+  std::set<std::string> nodes;
+  std::set<std::string> links;
+  for (const auto& [name, node] : cell.fleet.nodes()) {
+    if (!node.up || node.paths.count_lossy_peers() == 0) continue;
+    for (const auto& [other_name, other] : cell.fleet.nodes()) {
+      if (!other.up || !cell.fleet.is_lossy(node.process(), other.process())) continue;
+      nodes.insert({name, other_name});
+      links.insert(fmt::format("{} and {}", std::min(name, other_name), std::max(name, other_name)));
+    }
+  }
+  if (links.empty()) return;
+  problems.push_back(
+      problem("path_lossy", "packets are lost between " + list_some({links.begin(), links.end()}), nodes));
+}
+
 }  // namespace
 
 void add_paths(const Leader& leader, Json& status) {
@@ -35,7 +59,9 @@ void add_paths(const Leader& leader, Json& status) {
   status["switches"] = {{"ready", leader.paths.reached()}, {"desired", cell.switches.size()}};
   for (const auto& [name, node] : cell.fleet.nodes()) {
     if (!node.paths.lost.empty()) problems.push_back(lost_path_problem(cell, node));
+    add_lossy_paths(cell, node, problems);
   }
+  add_lossy_links(cell, problems);
   if (const auto& silent = leader.paths.silent(); !silent.empty()) {
     problems.push_back(
         problem("switch_silent", "no I/O node gets an answer through " + cell.switches.names_of(silent), {}));

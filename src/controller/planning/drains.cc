@@ -194,7 +194,11 @@ DrainProgress Drains::progress_of_moves(const Node& node) const {
   for (const CustomerId id : remaining) {
     const Customer& customer = cell_.customers.at(id);
     const Link* link = customer.link(node.process());
-    if (customer.moves.empty() && !customer.obstacle.empty() && !(link && link->released)) {
+    if (const uint32_t its_switch = link && link->gate ? link->gate->unheeding_switch() : 0) {
+      progress.blocked.push_back(
+          {customer.name(),
+           fmt::format("switch {} still sends its packets to this node", Ipv4Address{its_switch})});
+    } else if (customer.moves.empty() && !customer.obstacle.empty() && !(link && link->released)) {
       progress.blocked.push_back({customer.name(), customer.obstacle});
     } else if (auto obstacle = obstacle_to_moves(customer)) {
       progress.blocked.push_back({customer.name(), *std::move(obstacle)});

@@ -7,6 +7,7 @@
 #include "controller/planning/refills.h"
 #include "controller/planning/repair.h"
 #include "controller/planning/standby.h"
+#include "controller/site/better_paths.h"
 
 namespace perch::controller {
 namespace {
@@ -24,7 +25,7 @@ constexpr Duration kCopyOverdue = 1min;
 constexpr Duration kSettled = 3s;
 
 BOOST_DEFINE_FIXED_ENUM_CLASS(Reason, uint8_t, none, requested, drain, unprotected, crowded, preferred, racks,
-                              idle_gate, refill, load, room, standby, lost_path)
+                              idle_gate, refill, load, room, standby, lost_path, lossy_path, lossy_link)
 
 // As of the host's latest figures, since it may have gone on while we did not hear.
 bool is_stalled(const Customer& customer, const Node* node, Time since) {
@@ -98,6 +99,7 @@ class Review {
     if (requested && seat == (requested->record.role == Role::io ? Seat::gate : Seat::owner)) {
       return Reason::requested;
     }
+    if (relief(seat)) return Reason::lossy_link;
     if (errand(seat)) return must_leave(*present()[seat], seat) ? Reason::drain : Reason::room;
     if (seat == Seat::shadow) return reason_for_shadow();
     if (must_leave(seat == Seat::gate ? gate_ : owner_, seat)) return Reason::drain;
@@ -112,6 +114,14 @@ class Review {
     if (owner_.node != preferred && spoils_standby(Seat::owner)) return Reason::standby;
     if (is_asked_to_relieve(Seat::owner)) return Reason::load;
     return refill_target(Seat::owner) ? Reason::refill : Reason::none;
+  }
+
+  // The member that is to have the seat because of a lossy link.
+  [[nodiscard]] const Process* relief(Seat seat) const {
+    const Process* better = better_linked(customer_, seat, fleet_);
+    return better && !must_leave(*better, seat) && check_named(customer_, *fleet_.running(*better), fleet_)
+               ? better
+               : nullptr;
   }
 
   // A preference that cannot be met must not hide the weaker reasons.
@@ -140,9 +150,11 @@ class Review {
       Company after = present();
       after[seat] = &host->process();
       if (*after.owner == *after.shadow && seat == Seat::owner) after.shadow = &owner_;  // they swap
-      const bool usable = host->process() != owner_ && !customer_.shunned.contains(host->name()) &&
-                          check_fit(customer_, {.seat = seat, .company = {.gate = &gate_}}, *host, fleet_) &&
-                          !fleet_.cut(owner_, host->process());
+      const bool usable =
+          host->process() != owner_ && !customer_.shunned.contains(host->name()) &&
+          check_fit(customer_, {.seat = seat, .company = {.gate = &gate_}, .must_be_no_worse = true}, *host,
+                    fleet_) &&
+          !fleet_.cut(owner_, host->process());
       const bool wanted =
           move ? move->to == host->process() : !would_overload(customer_, seat, *host, fleet_);
       if (usable && wanted && rack_risk(after, fleet_) <= rack_risk(present(), fleet_)) return host;
@@ -160,8 +172,14 @@ class Review {
     return node && node->paths.lost_switch_of(customer_.config());
   }
 
+  [[nodiscard]] bool has_poor_path(const Process& io_node) const {
+    const Node* node = fleet_.running(io_node);
+    return node && node->paths.poor.used_by(customer_.config());
+  }
+
   [[nodiscard]] Reason reason_for_gate() const {
     if (has_lost_a_switch(gate_)) return Reason::lost_path;
+    if (has_poor_path(gate_)) return Reason::lossy_path;
     if (gate_.node == customer_.record.chosen_gate) return Reason::none;
     if (racks_could_improve(Seat::gate)) return Reason::racks;
     if (is_asked_to_relieve(Seat::gate)) return Reason::load;
@@ -181,6 +199,7 @@ class Review {
       }
       if (!has_room(*shadow_)) return Reason::crowded;
     }
+    if (has_lossy_shadow(customer_, fleet_)) return Reason::lossy_path;
     if (spoils_standby(Seat::shadow)) return Reason::standby;
     if (refill_target(Seat::shadow)) return Reason::refill;
     return racks_could_improve(Seat::shadow) ? Reason::racks : Reason::none;
@@ -231,6 +250,9 @@ class Review {
     if (target == owner_ || target == gate_ || taken || must_leave(target, seat)) return false;
     Company after = present();
     after[seat] = &target;
+    if (reason == Reason::lossy_link) return relief(seat) && target == *relief(seat);
+    if (reason == Reason::lossy_path)
+      return !has_poor_path(target) && !fleet_.is_lossy(target, seat == Seat::gate ? owner_ : gate_);
     const bool is_improvement =
         reason == Reason::racks || reason == Reason::load || reason == Reason::standby;
     if (is_improvement && customer_.cut_from_standby.contains(target.node)) return false;
@@ -251,6 +273,9 @@ class Review {
     if (fleet_.gone(move.to)) return "it is gone";
     if (fleet_.unheard_for(move.to, now_) >= kHostLost) return "it is silent";
     if (has_lost_a_switch(move.to)) return "it cannot reach one of the switches";
+    if (const Node* target = fleet_.running(move.to); target && seat == Seat::gate) {
+      if (auto worse = worse_paths(customer_, *target, fleet_.running(gate_))) return worse;
+    }
     if (move.phase != Phase::copying) return std::nullopt;
     if (customer_.divergences.recur_on(move.to.node)) {
       customer_.failed_targets.add(now_, move.to.node, FailedTargets::Kind::copy);
@@ -287,7 +312,8 @@ class Review {
     if (reason == Reason::unprotected && would_burst(*fleet_.running(*target), customer_))
       return on_no_target(seat, reason, "no host has room for its shadow");
     const bool optional = reason == Reason::racks || reason == Reason::crowded ||
-                          reason == Reason::idle_gate || reason == Reason::load || reason == Reason::standby;
+                          reason == Reason::idle_gate || reason == Reason::load ||
+                          reason == Reason::standby || reason == Reason::lossy_path;
     if (optional && (now_ - fleet_.running(*target)->up_since < kSettled || !serves(reason, seat, *target)))
       return;
     const Process* from = present()[seat];
@@ -313,6 +339,7 @@ class Review {
   }
 
   [[nodiscard]] Result<Process> target_for(Seat seat, Reason reason) const {
+    if (reason == Reason::lossy_link) return *relief(seat);
     if (reason == Reason::refill) {
       const Node* host = refill_target(seat);
       return host ? Result<Process>(host->process()) : fail("no host is to be refilled");
@@ -439,19 +466,23 @@ void fail_move(Cell& cell, Customer& customer, Seat seat, std::string_view cause
 Result<> check_named(const Customer& customer, const Node& node, const Fleet& fleet) {
   if (node.record.role == Role::io)
     return check_fit(customer, vacancy_for(customer, Seat::gate), node, fleet);
-  return check_fit(customer, {.company = {.gate = &customer.running()->gate}}, node, fleet);
+  return check_fit(customer, {.company = {.gate = &customer.running()->gate}, .must_be_no_worse = true}, node,
+                   fleet);
 }
 
 Result<Process> choose_or_swap(const Customer& customer, const Fleet& fleet) {
   auto owner = choose(customer, vacancy_for(customer, Seat::owner), fleet);
   const Process* shadow = sound_shadow(customer, fleet);
   if (owner || !shadow || customer.divergences.recur_on(shadow->node)) return owner;
-  return !fleet.up(*shadow) || fleet.draining(*shadow) ? owner : *shadow;
+  if (!fleet.up(*shadow) || fleet.draining(*shadow)) return owner;
+  const Process& gate = customer.running()->gate;
+  return fleet.is_lossy(gate, *shadow) && fleet.is_clean(gate, *customer.serving()) ? owner : *shadow;
 }
 
 Vacancy vacancy_for(const Customer& customer, Seat seat) {
   Vacancy vacancy{.seat = seat,
-                  .company = {customer.serving(), customer.standing_shadow(), &customer.running()->gate}};
+                  .company = {customer.serving(), customer.standing_shadow(), &customer.running()->gate},
+                  .must_be_no_worse = true};
   for (const Seat each : kSeats) {
     if (const Process* now = vacancy.company[each]) vacancy.excluded.push_back(now->node);
     if (const Move* move = customer.move(each); move && each != seat) vacancy.company[each] = &move->to;

@@ -1,5 +1,7 @@
 #include "controller/planning/placement.h"
 
+#include "controller/site/better_paths.h"
+
 namespace perch::controller {
 namespace {
 
@@ -43,6 +45,7 @@ enum class Misfit : uint8_t {
   unreachable,
   diverges,
   paths,
+  worse,
   memory,
   none
 };
@@ -59,7 +62,8 @@ std::string lost_path(const Customer& customer, const Node& node) {
 
 // An I/O node that has lost a switch is empty for a reason, and is not refilled.
 bool is_sound_gate(const Node& node) {
-  return node.record.role == Role::io && node.in_service() && !node.paths.lost.has_one_for_all_customers();
+  return node.record.role == Role::io && node.in_service() && !node.paths.lost.has_one_for_all_customers() &&
+         !node.paths.poor.has_one_for_all_customers();
 }
 
 // Of the customers on the gates in service.
@@ -123,9 +127,24 @@ class Search {
     }
     if (is_serving_owner() && customer_.divergences.recur_on(node.name())) return Misfit::diverges;
     if (!vacancy_.may_lack_paths && node.paths.lost_switch_of(customer_.config())) return Misfit::paths;
+    if (vacancy_.must_be_no_worse && why_worse(node)) return Misfit::worse;
     const bool needs_room = host && !vacancy_.may_overcommit && !customer_.has_copy(node.process());
     return needs_room && (node.full || node.usage.memory + footprint_ > capacity(node)) ? Misfit::memory
                                                                                         : Misfit::none;
+  }
+
+  [[nodiscard]] std::optional<std::string> why_worse(const Node& node) const {
+    const Process* holder = customer_.seated(vacancy_.seat);
+    for (const Node* other : others_) {
+      // The shadow's link carries no packets, and does not keep the owner's from being mended.
+      const bool is_worth_it = other != owner_ && vacancy_.seat == Seat::gate && holder && owner_ &&
+                               fleet_.is_lossy(*holder, owner_->process());
+      if (holder && !is_worth_it && fleet_.is_lossy(node.process(), other->process()) &&
+          fleet_.is_clean(*holder, other->process()) && !has_failing_uplink(*holder))
+        return fmt::format("packets are lost between {} and {}", node.name(), other->name());
+    }
+    if (vacancy_.seat != Seat::gate) return std::nullopt;
+    return worse_paths(customer_, node, holder ? fleet_.running(*holder) : nullptr);
   }
 
   [[nodiscard]] Result<Process> best() const {
@@ -144,7 +163,7 @@ class Search {
     const auto rank = [&](const Node* node) {
       Company company = vacancy_.company;
       company[vacancy_.seat] = &node->process();
-      return std::tuple(!node->paths.has_passed_for(customer_.config()),
+      return std::tuple(!node->paths.has_passed_for(customer_.config()), flaws(*node),
                         customer_.failed_targets.turns(node->name()), rack_risk(company, fleet_),
                         !is_familiar(*node, means), !is_favoured(*node, means), !is_partner(*node, means),
                         cost(*node, means));
@@ -167,6 +186,20 @@ class Search {
   [[nodiscard]] bool is_serving_owner() const {
     return vacancy_.seat != Seat::gate && vacancy_.company.owner && customer_.serving() &&
            *vacancy_.company.owner == *customer_.serving();
+  }
+
+  [[nodiscard]] bool has_failing_uplink(const Process& process) const {
+    const Node* node = fleet_.running(process);
+    return node && node->paths.lost_switch_of(customer_.config());
+  }
+
+  // A node with several lossy links is most likely at fault itself, and would have more.
+  [[nodiscard]] std::tuple<bool, bool, bool> flaws(const Node& node) const {
+    const auto is_lossy = [&](const Node* other) {
+      return fleet_.is_lossy(node.process(), other->process());
+    };
+    return {std::ranges::any_of(others_, is_lossy), worse_paths(customer_, node, nullptr).has_value(),
+            node.paths.count_lossy_peers() > 1};
   }
 
   static double fill(const Node& host, int64_t bytes) {
@@ -250,6 +283,8 @@ class Search {
         return fail("no other {} can reach the rest of its term", kind);
       case Misfit::paths:
         return fail("no other {} will do: {}", kind, lost_path(customer_, *node));
+      case Misfit::worse:
+        return fail("no other {} will do: {}", kind, *why_worse(*node));
       case Misfit::format:
         return fail("no other {} will do: {}", kind, format_mismatch(*node, fleet_));
       case Misfit::switching:
@@ -322,8 +357,11 @@ Result<> check_fit(const Customer& customer, const Vacancy& vacancy, const Node&
                                        "cannot reach the rest of its term",
                                        "keeps diverging from its owner",
                                        "cannot reach a switch",
+                                       "has worse paths",
                                        "has too little memory free"};
-  const Misfit misfit = Search(customer, vacancy, fleet).misfit(node);
+  const Search search(customer, vacancy, fleet);
+  const Misfit misfit = search.misfit(node);
+  if (misfit == Misfit::worse) return Error{*search.why_worse(node)};
   if (misfit == Misfit::none) return Ok{};
   if (misfit == Misfit::format) return Error{format_mismatch(node, fleet)};
   if (misfit == Misfit::paths) return Error{lost_path(customer, node)};

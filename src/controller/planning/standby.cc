@@ -2,6 +2,7 @@
 
 #include "base/random.h"
 #include "controller/planning/placement.h"
+#include "controller/site/better_paths.h"
 #include "ownership/timing.h"
 
 namespace perch::controller {
@@ -18,15 +19,28 @@ std::pair<bool, bool> rack_risk_of(const Node& standby, const Members& members, 
           shares_rack(standby, fleet.running(members.owner))};
 }
 
+// A failover to it would leave the customer with worse paths than it has.
+bool is_worse(const Customer& customer, const Node& standby, const Members& members, const Fleet& fleet) {
+  bool is_lossy = false;
+  members.for_each_host([&](const Process& host) {
+    is_lossy = is_lossy || (fleet.is_lossy(standby.process(), host) && fleet.is_clean(members.gate, host));
+  });
+  return is_lossy || worse_paths(customer, standby, fleet.running(members.gate));
+}
+
+Vacancy vacancy_of_standby(const Members& members) {
+  return {.seat = Seat::gate,
+          .company = {.owner = &members.owner, .shadow = holder(members, Seat::shadow)},
+          .excluded = {members.gate.node}};
+}
+
 // Each gate's load is spread evenly over the other nodes, so that a failover overloads none of them, and so
 // that they share the work of announcing the circuits.
 const Node* best_standby(const Customer& customer, const Members& members, const Fleet& fleet) {
-  const Vacancy vacancy{.seat = Seat::gate,
-                        .company = {.owner = &members.owner, .shadow = holder(members, Seat::shadow)},
-                        .excluded = {members.gate.node}};
+  const Vacancy vacancy = vacancy_of_standby(members);
   const Node* gate = fleet.running(members.gate);
   const auto rank = [&](const Node* node) {
-    return std::tuple(rack_risk_of(*node, members, fleet),
+    return std::tuple(is_worse(customer, *node, members, fleet), rack_risk_of(*node, members, fleet),
                       gate != nullptr ? load_with(*gate, node->name()) : 0,
                       mix(raw(node->process().incarnation) + raw(customer.id)));
   };
@@ -80,19 +94,32 @@ std::optional<Process> choose_standby(const Customer& customer, const Members& m
   if (present && fleet.is_out_of_reach(present->process())) present = nullptr;
   const auto risk = [&](const Node* node) { return rack_risk_of(*node, members, fleet); };
   const bool is_sound = present && !is_impaired(customer, *present, members, fleet);
-  if (is_sound && risk(present) == std::pair(false, false)) return present->process();
+  const bool is_good = is_sound && !is_worse(customer, *present, members, fleet);
+  if (is_good && risk(present) == std::pair(false, false)) return present->process();
 
   const Node* best = best_standby(customer, members, fleet);
-  const bool is_no_better = best == nullptr || (is_sound && risk(best) >= risk(present));
+  const bool is_best_worse = best && is_worse(customer, *best, members, fleet);
+  const bool is_no_better =
+      best == nullptr || (is_sound && is_best_worse) || (is_good && risk(best) >= risk(present));
   const Node* chosen = present && is_no_better ? present : best;
-  if (!chosen && latest) chosen = drained_standby(customer, members, fleet);
+  if (latest && (!chosen || (chosen != present && is_best_worse))) {
+    const Node* drained = drained_standby(customer, members, fleet);
+    if (drained && (!chosen || !is_worse(customer, *drained, members, fleet))) chosen = drained;
+  }
   return chosen ? std::optional(chosen->process()) : std::nullopt;
 }
 
 Result<> check_drain_of_standby(const Customer& customer, const Members& members, const Fleet& fleet) {
   const std::optional<Process> standby = choose_standby(customer, members, fleet);
-  if (standby && fleet.draining(*standby)) return fail("no other I/O node can be its standby");
-  return Ok{};
+  if (!standby || !fleet.draining(*standby)) return Ok{};
+  // A node that has just started tests its paths first, which holds a drain up and does not block it.
+  const Vacancy vacancy = vacancy_of_standby(members);
+  for (const auto& [name, node] : fleet.nodes()) {
+    if (!node.paths.has_passed_for(customer.config()) && check_fit(customer, vacancy, node, fleet) &&
+        !is_worse(customer, node, members, fleet))
+      return Ok{};
+  }
+  return fail("no other I/O node can be its standby");
 }
 
 bool needs_new_standby(const Customer& customer, const Fleet& fleet) {

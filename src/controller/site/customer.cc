@@ -1,5 +1,6 @@
 #include "controller/site/customer.h"
 
+#include "controller/site/better_paths.h"
 #include "ownership/solo.h"
 
 namespace perch::controller {
@@ -173,7 +174,8 @@ bool has_ready_standby(const Customer& customer, const Fleet& fleet) {
   bool is_cut_off = false;
   running->for_each_host([&](const Process& host) { is_cut_off = is_cut_off || fleet.cut(standby, host); });
   return report && Epoch{report->term_epoch()} >= running->epoch && !is_cut_off &&
-         !fleet.running(standby)->paths.lost_switch_of(customer.config());
+         !fleet.running(standby)->paths.lost_switch_of(customer.config()) &&
+         !worse_paths(customer, *fleet.running(standby), fleet.running(running->gate));
 }
 
 bool has_begun_failover(const Customer& customer) {

@@ -115,6 +115,22 @@ bool Fleet::cut(const Process& a, const Process& b) const {
   return silence_between(a, b) >= ownership::kCutAfter;
 }
 
+proto::Grade Fleet::grade(const Process& witness, const Process& subject) const {
+  const Node* node = running(witness);
+  if (!node || !node->up) return proto::GRADE_DOUBTFUL;
+  const auto found = node->paths.peer_grades.find(subject.incarnation);
+  return found == node->paths.peer_grades.end() ? proto::GRADE_CLEAN : found->second;
+}
+
+bool Fleet::is_lossy(const Process& a, const Process& b) const {
+  return std::max(grade(a, b), grade(b, a)) >= proto::GRADE_FLAPPING;
+}
+
+bool Fleet::is_clean(const Process& a, const Process& b) const {
+  return std::max(grade(a, b), grade(b, a)) == proto::GRADE_CLEAN &&
+         std::ranges::count(running(a)->hears, b.incarnation) != 0;
+}
+
 bool Fleet::allows_standbys() const {
   return std::ranges::count_if(nodes_, [](const auto& entry) {
            return entry.second.record.role == Role::io && !entry.second.draining();
@@ -236,6 +252,10 @@ void Fleet::heard(Node& node, const proto::Report& report, Time now,
     for (const auto& path : report.switch_paths().paths()) node.paths.reported[{path.address()}] = path;
     node.paths.has_news = true;
   }
+  std::map<Incarnation, proto::Grade> grades;
+  for (const auto& entry : report.peer_grades()) grades[Incarnation{entry.incarnation()}] = entry.grade();
+  node.paths.has_new_grades |= grades != node.paths.peer_grades;
+  node.paths.peer_grades = std::move(grades);
   if (report.has_peer_mtus()) {
     std::map<Incarnation, size_t> narrow;
     for (const auto& entry : report.peer_mtus().entries())

@@ -133,6 +133,10 @@ class Fleet {
   // Either says that it cannot hear the other, for longer than a busy machine stalls.
   [[nodiscard]] bool cut(const Process& a, const Process& b) const;
 
+  // Either says that the other's datagrams go missing; or the two are in touch, and both say that none do.
+  [[nodiscard]] bool is_lossy(const Process& a, const Process& b) const;
+  [[nodiscard]] bool is_clean(const Process& a, const Process& b) const;
+
   // The site has two I/O nodes that are not drained.
   [[nodiscard]] bool allows_standbys() const;
 
@@ -177,6 +181,7 @@ class Fleet {
   Node& add(const std::string& name);
 
   [[nodiscard]] std::set<Incarnation> accused() const;
+  [[nodiscard]] proto::Grade grade(const Process& witness, const Process& subject) const;
   void note_arrival(Node& node, Time now);
 
   Nodes nodes_;

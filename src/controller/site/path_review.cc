@@ -7,6 +7,7 @@ using Path = proto::SwitchPath;
 
 // Each choice of other routers sends the list of switches to every I/O node.
 constexpr uint64_t kTicksPerChoiceOfRouters = 40;
+constexpr uint64_t kTicksPerKeeping = 10;
 
 bool is_io(const Node& node) { return node.record.role == Role::io; }
 
@@ -19,11 +20,36 @@ Path::State state_of(const Node& node, Ipv4Address address) {
 
 void PathReview::tick() {
   ++ticks_;
-  if (take_news() || awaits_confirmation_) review();
+  const bool has_news = take_news();
+  has_unkept_news_ |= has_news;
+  if (has_news || awaits_confirmation_) review();
+  review_links();
+  if (ticks_ % kTicksPerKeeping == 0 && std::exchange(has_unkept_news_, false)) keep_heard_routers();
   if (ticks_ % kTicksPerChoiceOfRouters != 0) return;
-  for (const Ipv4Address address : unanswered_) cell_.switches.probe_other_routers(address);
-  for (const auto& [address, witness] : sole_witnesses_)
-    cell_.switches.seek_second_customer(address, witness);
+  for (const Ipv4Address address : short_of_witnesses_) cell_.switches.probe_other_routers(address);
+  sole_words_.review(sole_witnesses_);
+}
+
+// A customer's way off a lossy link depends on the grades of its other links too.
+void PathReview::review_links() {
+  bool has_news = false;
+  for (auto& [name, node] : cell_.fleet.nodes()) has_news |= std::exchange(node.paths.has_new_grades, false);
+  for (const auto& [name, node] : cell_.fleet.nodes()) {
+    if (has_news && node.paths.count_lossy_peers() > 0) cell_.replan_customers_of(node);
+  }
+}
+
+void PathReview::keep_heard_routers() {
+  Switches::Heard heard;
+  for (const auto& [name, node] : cell_.fleet.nodes()) {
+    if (!node.up) continue;
+    for (const auto& [address, path] : node.paths.reported)
+      heard[address].insert(heard[address].end(), path.heard().begin(), path.heard().end());
+  }
+  cell_.switches.keep(heard, [this](CustomerId id) {
+    const Customer* customer = cell_.find(id);
+    return customer && !customer->deleted ? &customer->config() : nullptr;
+  });
 }
 
 bool PathReview::take_news() {
@@ -43,7 +69,9 @@ void PathReview::review() {
   seen_before_ = std::exchange(seen_since_, {});
   awaits_confirmation_ = false;
   for (auto& [name, node] : cell_.fleet.nodes()) {
-    if (is_io(node)) review_node(node);
+    if (!is_io(node)) continue;
+    review_node(node);
+    review_quality(node);
   }
   review_unanswered();
   review_mtus();
@@ -54,6 +82,8 @@ void PathReview::survey() {
   confirmed_.clear();
   sole_witnesses_.clear();
   unanswered_.clear();
+  best_grades_.clear();
+  short_of_witnesses_.clear();
   std::set<Ipv4Address> answering;
   bool is_changed = std::erase_if(has_answered_, [this](Ipv4Address address) {
                       return !cell_.switches.contains(address);
@@ -65,6 +95,7 @@ void PathReview::survey() {
       if (path.has_answered()) is_changed |= has_answered_.insert(address).second;
       if (path.state() == Path::STATE_UP) note_reached(address, path);
       if (path.state() == Path::STATE_DOWN) unanswered_.insert(address);
+      if (path.state() == Path::STATE_DOWN || path.has_sole_witness()) short_of_witnesses_.insert(address);
       if (path.state() == Path::STATE_UP || path.state() == Path::STATE_RECOVERING) answering.insert(address);
     }
   }
@@ -74,6 +105,8 @@ void PathReview::survey() {
 
 void PathReview::note_reached(Ipv4Address address, const Path& path) {
   reached_.insert(address);
+  proto::Grade& best = best_grades_.try_emplace(address, path.grade()).first->second;
+  best = std::min(best, path.grade());
   if (path.has_sole_witness()) {
     const auto& first = sole_witnesses_.try_emplace(address, path.sole_witness()).first->second;
     if (first.customer() == path.sole_witness().customer()) return;
@@ -101,12 +134,12 @@ void PathReview::review_node(Node& node) {
   SwitchSet lost;
   for (const Ipv4Address address : reached_) {
     const Path::State state = state_of(node, address);
-    if (state == Path::STATE_UP) continue;
+    if (state == Path::STATE_UP && !node.paths.reported.at(address).is_measuring()) continue;
     insert(unproven, address);
     // A path that answers again stays lost until it is up, but does not become so: it may only be congested.
     const bool is_failing = state == Path::STATE_DOWN || (state == Path::STATE_RECOVERING &&
                                                           node.paths.lost.addresses().contains(address));
-    if (node.up && is_failing && confirm({node.name(), address})) insert(lost, address);
+    if (node.up && is_failing && confirm({node.name(), address, false})) insert(lost, address);
   }
   if (unproven != node.paths.unproven) cell_.to_plan.insert(cell_.moving.begin(), cell_.moving.end());
   if (lost != node.paths.lost) {
@@ -115,6 +148,27 @@ void PathReview::review_node(Node& node) {
   }
   node.paths.unproven = std::move(unproven);
   node.paths.lost = std::move(lost);
+}
+
+void PathReview::review_quality(Node& node) {
+  SwitchSet poor;
+  std::map<Ipv4Address, NodePaths::Narrow> narrow;
+  for (const auto& [address, path] : node.paths.reported) {
+    const bool is_core = cell_.switches.is_core(address);
+    if (path.mtu() != 0) narrow[address] = {path.mtu(), is_core};
+    if (!node.up || path.grade() < proto::GRADE_FLAPPING || !best_grades_.contains(address)) continue;
+    const bool was_poor = node.paths.poor.addresses().contains(address);
+    if (best_grades_.at(address) > (was_poor ? proto::GRADE_DOUBTFUL : proto::GRADE_CLEAN)) continue;
+    if (!confirm({node.name(), address, true})) continue;
+    path.has_sole_loser() ? poor.insert_for(address, Vni{path.sole_loser().vni()}) : insert(poor, address);
+    if (was_poor) continue;
+    cell_.log(
+        {.kind = "path_lossy",
+         .message = fmt::format("{} loses packets to {}", node.name(), cell_.switches.name_of(address))});
+  }
+  if (poor != node.paths.poor || narrow != node.paths.narrow) cell_.replan_customers_of(node);
+  node.paths.poor = std::move(poor);
+  node.paths.narrow = std::move(narrow);
 }
 
 void PathReview::log_changes(const Node& node, const SwitchSet& lost) {
@@ -131,10 +185,12 @@ void PathReview::log_changes(const Node& node, const SwitchSet& lost) {
   }
 }
 
-// A switch that has never answered is not a fault: it may not have been set up yet.
+// A switch that has never answered is not a fault: it may not have been set up yet. Nor is one behind which
+// the config names no router: its hosts may just have left.
 void PathReview::review_unanswered() {
   for (const Ipv4Address address : unanswered_) {
-    if (!has_answered_.contains(address) || !confirm({"", address}) || !silent_.insert(address).second)
+    if (!has_answered_.contains(address) || !cell_.switches.has_named_router(address) ||
+        !confirm({"", address, false}) || !silent_.insert(address).second)
       continue;
     cell_.log({.kind = "switch_silent",
                .message = fmt::format("{} answers no I/O node", cell_.switches.name_of(address))});

@@ -3,6 +3,7 @@
 // Compares the I/O nodes' reports of their paths to the switches, and keeps each node's NodePaths.
 
 #include "controller/site/narrow_paths.h"
+#include "controller/site/sole_words.h"
 
 namespace perch::controller {
 
@@ -25,8 +26,8 @@ class PathReview {
   [[nodiscard]] size_t reached() const { return reached_.size(); }
 
  private:
-  // A node and a switch. With no node, the switch answers none.
-  using Fault = std::pair<std::string, Ipv4Address>;
+  // A node and a switch, and whether the path is only poor. With no node, the switch answers none.
+  using Fault = std::tuple<std::string, Ipv4Address, bool>;
 
   bool take_news();
   void survey();
@@ -34,14 +35,20 @@ class PathReview {
   void insert(SwitchSet& set, Ipv4Address address) const;
   bool confirm(Fault fault);
   void review_node(Node& node);
+  void review_quality(Node& node);
+  void review_links();
+  void keep_heard_routers();
   void review_unanswered();
   void review_mtus();
   void log_changes(const Node& node, const SwitchSet& lost);
 
   Cell& cell_;
-  std::set<Ipv4Address> reached_;     // by some node that is up
-  std::set<Ipv4Address> unanswered_;  // by every node that is up and has tested them
-  std::set<Ipv4Address> confirmed_;   // reached on the word of the core, or of two customers
+  SoleWords sole_words_{cell_};
+  std::map<Ipv4Address, proto::Grade> best_grades_;  // among the nodes that reach them
+  std::set<Ipv4Address> short_of_witnesses_;         // at some node
+  std::set<Ipv4Address> reached_;                    // by some node that is up
+  std::set<Ipv4Address> unanswered_;                 // by every node that is up and has tested them
+  std::set<Ipv4Address> confirmed_;                  // reached on the word of the core, or of two customers
   std::map<Ipv4Address, proto::Switch::Router> sole_witnesses_;  // where a node hears only one customer
   std::set<Ipv4Address> has_answered_;  // stored, since a patch restarts all who have seen it
   std::set<Ipv4Address> silent_;
@@ -52,6 +59,7 @@ class PathReview {
   uint64_t switches_version_ = 0;
   uint64_t ticks_ = 0;
   bool awaits_confirmation_ = false;
+  bool has_unkept_news_ = false;
 };
 
 }  // namespace perch::controller

@@ -24,4 +24,12 @@ std::optional<Ipv4Address> SwitchSet::used_by(const config::Customer& customer) 
   return std::nullopt;
 }
 
+std::set<Ipv4Address> NodePaths::lossy_switches() const {
+  std::set<Ipv4Address> switches = poor.addresses();
+  for (const auto& [address, path] : reported) {
+    if (path.grade() == proto::GRADE_LOSSY && !path.has_sole_loser()) switches.insert(address);
+  }
+  return switches;
+}
+
 }  // namespace perch::controller

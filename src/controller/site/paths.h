@@ -26,6 +26,7 @@ class SwitchSet {
   [[nodiscard]] const std::set<Ipv4Address>& addresses() const { return addresses_; }
   [[nodiscard]] bool empty() const { return addresses_.empty(); }
   [[nodiscard]] bool has_one_for_all_customers() const { return addresses_.size() > only_for_.size(); }
+  [[nodiscard]] bool is_for_one_customer(Ipv4Address address) const { return only_for_.contains(address); }
   bool operator==(const SwitchSet&) const = default;
 
  private:
@@ -36,11 +37,32 @@ class SwitchSet {
 
 struct NodePaths {
   std::map<Ipv4Address, proto::SwitchPath> reported;
-  std::map<Incarnation, size_t> narrow_peers;  // the longest datagram, where that is less than a bundle
-  bool has_news = false;                       // for PathReview, which keeps the rest
+  std::map<Incarnation, size_t> narrow_peers;       // the longest datagram, where that is less than a bundle
+  std::map<Incarnation, proto::Grade> peer_grades;  // all but the clean ones
+  bool has_new_grades = false;
+  bool has_news = false;  // for PathReview, which keeps the rest
 
-  SwitchSet unproven;  // another node reaches them, and this one has not said that it does
+  SwitchSet unproven;  // another node reaches them, and this one has not said that it does, and with what MTU
   SwitchSet lost;      // those of them that this one has failed to reach for a while
+  SwitchSet poor;      // this one's path loses packets or flaps, and another node's is clean
+
+  struct Narrow {
+    size_t mtu = 0;
+    bool is_core = false;
+
+    bool operator==(const Narrow&) const = default;
+  };
+  std::map<Ipv4Address, Narrow> narrow;
+
+  [[nodiscard]] size_t count_lossy_peers() const {
+    return std::ranges::count_if(peer_grades,
+                                 [](const auto& entry) { return entry.second >= proto::GRADE_FLAPPING; });
+  }
+
+  // Whether or not another node's are better. One customer's routers that drop the probes of every node are
+  // that customer's own affair.
+  [[nodiscard]] std::set<Ipv4Address> lossy_switches() const;
+  [[nodiscard]] bool has_lossy_path() const { return count_lossy_peers() > 0 || !lossy_switches().empty(); }
 
   // Whether the node may become the customer's gate now. This fails for a moment when a node has just
   // started, or a switch has just died or returned, so wait for it and do not give up.

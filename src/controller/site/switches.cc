@@ -90,6 +90,7 @@ std::vector<Ipv4Address> Switches::remove_routers(CustomerId id) {
   if (!entry) return {};
   for (const Ipv4Address address : entry.mapped()) {
     Switch& its_switch = switches_[address];
+    std::erase_if(its_switch.kept, [id](const Router& router) { return router.customer == id; });
     for (Rank rank{0, id}; const auto router = its_switch.on_circuits.extract(rank); ++rank.within_customer)
       its_switch.widest_first.erase({-router.mapped().mtu, rank});
   }
@@ -97,34 +98,61 @@ std::vector<Ipv4Address> Switches::remove_routers(CustomerId id) {
 }
 
 void Switches::probe_other_routers(Ipv4Address address) {
-  if (!contains(address)) return;
-  advance(switches_.at(address), CustomerId{});
+  constexpr size_t kListed = kProbedRouters + kSpareRouters;
+  if (!contains(address) || switches_.at(address).on_circuits.size() <= kListed) return;
+  Switch& its_switch = switches_.at(address);
+  const auto& routers = its_switch.on_circuits;
+  auto next = routers.lower_bound(its_switch.first_probed);
+  for (size_t n = 0; n < kListed && next != routers.end(); ++n) ++next;
+  its_switch.first_probed = next == routers.end() ? Rank{} : next->first;
   choose_routers(address);
 }
 
-void Switches::seek_second_customer(Ipv4Address address, const proto::Switch::Router& witness) {
-  if (!contains(address)) return;
-  Switch& its_switch = switches_.at(address);
-  for (Rank rank{0, CustomerId{witness.customer()}}; its_switch.on_circuits.contains(rank);
-       ++rank.within_customer) {
-    const Router& router = its_switch.on_circuits.at(rank);
-    if (router.vni != Vni{witness.vni()} ||
-        !std::ranges::equal(router.address.bytes(), bytes_of(witness.address())))
-      continue;
-    its_switch.kept = rank;
-    advance(its_switch, rank.customer);
-    return choose_routers(address);
+// A node's word is taken only for an address on one of that customer's circuits at that switch.
+std::optional<Switches::Router> Switches::find_router(const config::Customer& config, Ipv4Address address,
+                                                      const proto::Switch::Router& heard) {
+  const Family family = heard.address().size() == address_bytes(Family::ipv4) ? Family::ipv4 : Family::ipv6;
+  const auto circuit = std::ranges::find(config.circuits, Vni{heard.vni()}, &config::Circuit::vni);
+  if (circuit == config.circuits.end() || heard.address().size() != address_bytes(family))
+    return std::nullopt;
+  const IpAddress router = IpAddress::from(family, bytes_of(heard.address()));
+  const auto its_switch = std::ranges::find(circuit->switches, address, &Endpoint::address);
+  const auto has_it = [&](const Prefix& own) { return own.contains(router) && own.address != router; };
+  if (its_switch == circuit->switches.end() || std::ranges::none_of(circuit->addresses, has_it))
+    return std::nullopt;
+  return Router{its_switch->port, circuit->vni, router, circuit->mtu, CustomerId{heard.customer()}};
+}
+
+void Switches::keep(const Heard& heard, const std::function<const config::Customer*(CustomerId)>& config_of) {
+  constexpr size_t kMostKept = 8;
+  constexpr ptrdiff_t kMostKeptEach = 2;
+  std::map<Ipv4Address, std::vector<Router>> kept;
+  for (const auto& [address, its_switch] : switches_) kept[address];
+  for (const auto& [address, routers] : heard) {
+    std::vector<Router> found;
+    for (const proto::Switch::Router& each : routers) {
+      const config::Customer* config = config_of(CustomerId{each.customer()});
+      const auto router = config ? find_router(*config, address, each) : std::nullopt;
+      if (router && found.size() < kMostKept && std::ranges::count(found, *router) == 0 &&
+          std::ranges::count(found, router->customer, &Router::customer) < kMostKeptEach)
+        found.push_back(*router);
+    }
+    std::ranges::sort(found, {}, [](const Router& router) { return std::pair(router.vni, router.address); });
+    if (!found.empty()) kept[address] = std::move(found);
+  }
+  for (auto& [address, routers] : kept) {
+    if (std::exchange(switches_[address].kept, routers) != routers) choose_routers(address);
   }
 }
 
-// Goes on to the next few routers, starting at one that does not belong to `skipped`.
-void Switches::advance(Switch& its_switch, CustomerId skipped) {
-  const auto& routers = its_switch.on_circuits;
-  if (routers.size() <= kProbedRouters) return;
-  auto next = routers.lower_bound(its_switch.first_probed);
-  for (size_t n = 0; n < kProbedRouters && next != routers.end(); ++n) ++next;
-  while (next != routers.end() && next->first.customer == skipped) ++next;
-  its_switch.first_probed = next == routers.end() ? Rank{} : next->first;
+bool Switches::disregard(Ipv4Address address, CustomerId customer) {
+  if (!contains(address) || !switches_.at(address).disregarded.insert(customer).second) return false;
+  ++version_;
+  return true;
+}
+
+bool Switches::has_named_router(Ipv4Address address) const {
+  return contains(address) && !switches_.at(address).probed.empty();
 }
 
 void Switches::choose_routers(Ipv4Address address) {
@@ -136,17 +164,25 @@ void Switches::choose_routers(Ipv4Address address) {
     if (next == routers.end()) next = routers.begin();
     probed.push_back(next->second);
   }
-  const auto kept = its_switch.kept ? routers.find(*its_switch.kept) : routers.end();
-  if (kept != routers.end() && std::ranges::count(probed, kept->second) == 0) probed.push_back(kept->second);
+  std::vector<Router> spares;
+  for (size_t n = kProbedRouters; n < std::min(kProbedRouters + kSpareRouters, routers.size()); ++n, ++next) {
+    if (next == routers.end()) next = routers.begin();
+    spares.push_back(next->second);
+  }
+  for (const Router& router : its_switch.kept) {
+    if (std::ranges::count(spares, router) == 0) spares.push_back(router);
+  }
   const uint16_t widest = probed.empty() ? 0 : std::ranges::max(probed, {}, &Router::mtu).mtu;
   for (size_t n = 0; const auto& [negated_mtu, rank] : its_switch.widest_first) {
     if (n++ == kWidestRouters || -negated_mtu <= widest) break;
     probed.push_back(routers.at(rank));
   }
   if (!probed.empty()) add_second_witness(its_switch, probed);
-  if (probed != its_switch.probed) ++version_;
+  std::erase_if(spares, [&](const Router& router) { return std::ranges::count(probed, router) != 0; });
+  if (probed != its_switch.probed || spares != its_switch.spares) ++version_;
   its_switch.probed = std::move(probed);
-  if (its_switch.probed.empty()) switches_.erase(address);
+  its_switch.spares = std::move(spares);
+  if (its_switch.probed.empty() && its_switch.spares.empty()) switches_.erase(address);
 }
 
 // An I/O node takes one customer's word for an MTU only if no other customer's is larger, so it must know of
@@ -166,14 +202,19 @@ proto::Switches Switches::to_proto() const {
   for (const auto& [address, its_switch] : switches_) {
     proto::Switch& entry = *message.add_switches();
     entry.set_address(address.value);
-    for (const Router& router : its_switch.probed) {
-      proto::Switch::Router& probed = *entry.add_routers();
-      probed.set_switch_port(router.switch_port);
-      probed.set_mtu(router.mtu);
-      probed.set_customer(raw(router.customer));
-      probed.set_vni(raw(router.vni));
-      probed.set_address(router.address.bytes().data(), router.address.bytes().size());
-    }
+    const auto add = [&disregarded = its_switch.disregarded](const std::vector<Router>& routers, auto& list) {
+      for (const Router& router : routers) {
+        if (disregarded.contains(router.customer)) continue;
+        proto::Switch::Router& probed = *list.Add();
+        probed.set_switch_port(router.switch_port);
+        probed.set_mtu(router.mtu);
+        probed.set_customer(raw(router.customer));
+        probed.set_vni(raw(router.vni));
+        probed.set_address(router.address.bytes().data(), router.address.bytes().size());
+      }
+    };
+    add(its_switch.probed, *entry.mutable_routers());
+    add(its_switch.spares, *entry.mutable_spares());
   }
   return message;
 }

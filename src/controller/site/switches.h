@@ -3,6 +3,7 @@
 // The site's switches, the routers behind each, and the few of those routers that the I/O nodes probe to test
 // their paths (docs/paths.md). Every node is told the same routers, so a dead router looks the same to all.
 
+#include <functional>
 #include <map>
 #include <set>
 
@@ -17,6 +18,7 @@ namespace perch::controller {
 class Switches {
  public:
   static constexpr size_t kProbedRouters = 4;  // of customers, for each switch
+  static constexpr size_t kSpareRouters = 28;  // which a node asks by itself when too few of those answer
   static constexpr size_t kWidestRouters = 2;  // more, if their circuits have a larger MTU than those
 
   void set_site(const config::Site* site);
@@ -26,15 +28,22 @@ class Switches {
   // Each counts once for each switch that it may be behind.
   static size_t count_routers(const config::Customer& config);
 
-  // For a switch that answers no node: the routers that were probed may all be dead.
+  // For a switch where some node hears too few routers: names the next ones, if there are more than it has.
   void probe_other_routers(Ipv4Address address);
 
-  // For a switch where only one customer answers: goes on probing `witness`, and other customers' routers.
-  void seek_second_customer(Ipv4Address address, const proto::Switch::Router& witness);
+  // Has these probed as spares, beside any that are named anyway, in place of the last such list. They are
+  // what the nodes have heard behind each switch, whether or not the config names them.
+  using Heard = std::map<Ipv4Address, std::vector<proto::Switch::Router>>;
+  void keep(const Heard& heard, const std::function<const config::Customer*(CustomerId)>& config_of);
 
-  // These know only the switches that can be tested, which are those with a router in the config.
+  // Has none of the customer's routers behind the switch probed any more. Returns whether that is news.
+  bool disregard(Ipv4Address address, CustomerId customer);
+
+  // These know only the switches that can be tested, which are those with a router in the config or one that
+  // has been heard.
   [[nodiscard]] size_t size() const { return switches_.size(); }
   [[nodiscard]] bool contains(Ipv4Address address) const { return switches_.contains(address); }
+  [[nodiscard]] bool has_named_router(Ipv4Address address) const;
   [[nodiscard]] bool is_core(Ipv4Address address) const { return std::ranges::count(of_core_, address) != 0; }
 
   // As the operator is told of it.
@@ -71,12 +80,15 @@ class Switches {
     absl::btree_map<Rank, Router> on_circuits;           // a large site has millions in all
     absl::btree_set<std::pair<int, Rank>> widest_first;  // by the negated MTU
     Rank first_probed;
-    std::optional<Rank> kept;  // probed as well, as it was once the only one to answer
+    std::vector<Router> kept;
+    std::set<CustomerId> disregarded;
     std::vector<Router> probed;
+    std::vector<Router> spares;
   };
 
   std::vector<Ipv4Address> remove_routers(CustomerId id);
-  static void advance(Switch& its_switch, CustomerId skipped);
+  static std::optional<Router> find_router(const config::Customer& config, Ipv4Address address,
+                                           const proto::Switch::Router& heard);
   void choose_routers(Ipv4Address address);
   static void add_second_witness(const Switch& its_switch, std::vector<Router>& probed);
 

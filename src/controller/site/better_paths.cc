@@ -1,0 +1,65 @@
+#include "controller/site/better_paths.h"
+
+namespace perch::controller {
+namespace {
+
+// The largest packet that the customer sends to that switch, or zero.
+size_t mtu_needed(const config::Customer& customer, Ipv4Address address) {
+  size_t mtu = 0;
+  for (const config::Circuit& circuit : customer.circuits) {
+    if (std::ranges::count(circuit.switches, address, &Endpoint::address) != 0)
+      mtu = std::max<size_t>(mtu, circuit.mtu);
+  }
+  return mtu;
+}
+
+}  // namespace
+
+const Process* better_linked(const Customer& customer, Seat seat, const Fleet& fleet) {
+  const Members& members = *customer.running();
+  const Process& gate = members.gate;
+  const Process& owner = *customer.serving();
+  const Process* shadow = customer.standing_shadow();
+  const bool harms_owner = fleet.is_lossy(gate, owner);
+  if (!harms_owner && !(shadow && fleet.is_lossy(gate, *shadow))) return nullptr;
+
+  const auto reaches = [&](const Process* io_node, const Process* host) {
+    return io_node && host && fleet.is_clean(*io_node, *host);
+  };
+  const Process* standby = members.standby && !fleet.draining(*members.standby) ? &*members.standby : nullptr;
+  if (standby && (fleet.running(*standby) == nullptr ||
+                  fleet.running(*standby)->paths.lost_switch_of(customer.config()) ||
+                  worse_paths(customer, *fleet.running(*standby), fleet.running(gate))))
+    standby = nullptr;
+  if (reaches(standby, &owner) && (harms_owner || reaches(standby, shadow)))
+    return seat == Seat::gate ? standby : nullptr;
+  if (!harms_owner) return nullptr;
+  if (reaches(&gate, shadow)) return seat == Seat::owner && customer.in_step(*shadow) ? shadow : nullptr;
+  // Gate and owner are both at fault. The gate goes first.
+  return seat == Seat::gate && reaches(standby, shadow) ? standby : nullptr;
+}
+
+bool has_lossy_shadow(const Customer& customer, const Fleet& fleet) {
+  const Process& gate = customer.running()->gate;
+  const Process* shadow = customer.standing_shadow();
+  return shadow && fleet.is_lossy(gate, *shadow) && fleet.is_clean(gate, *customer.serving()) &&
+         !better_linked(customer, Seat::gate, fleet);
+}
+
+std::optional<std::string> worse_paths(const Customer& customer, const Node& node, const Node* gate) {
+  // Part of its packets is better than none.
+  if (gate == &node || (gate && gate->paths.lost_switch_of(customer.config()))) return std::nullopt;
+  const auto poor = node.paths.poor.used_by(customer.config());
+  if (poor && !(gate && gate->paths.poor.used_by(customer.config())))
+    return fmt::format("{} loses packets to switch {}", node.name(), *poor);
+  for (const auto& [address, narrow] : node.paths.narrow) {
+    if (!narrow.is_core && mtu_needed(customer.config(), address) <= narrow.mtu) continue;
+    if (gate && gate->paths.narrow.contains(address) && gate->paths.narrow.at(address).mtu <= narrow.mtu)
+      continue;
+    return fmt::format("the path from {} to switch {} carries only {} bytes", node.name(), address,
+                       narrow.mtu);
+  }
+  return std::nullopt;
+}
+
+}  // namespace perch::controller

@@ -1,0 +1,21 @@
+#pragma once
+
+// What a customer does about a link between its members that loses packets or flaps, and about a path to a
+// switch that does. A seat moves only to where the path is known to be better. So when all links are lossy,
+// as in a congested site, nothing moves.
+
+#include "controller/site/customer.h"
+
+namespace perch::controller {
+
+// The member that should take the seat over: the standby for the gate, or the shadow for the owner. Neither
+// needs a copy, and their links are measured all the time.
+const Process* better_linked(const Customer& customer, Seat seat, const Fleet& fleet);
+
+// Its link to the gate is lossy, and that is not the gate's doing.
+bool has_lossy_shadow(const Customer& customer, const Fleet& fleet);
+
+// Why `node` would serve the customer worse than `gate` does, by its paths to the switches, if it would.
+std::optional<std::string> worse_paths(const Customer& customer, const Node& node, const Node* gate);
+
+}  // namespace perch::controller

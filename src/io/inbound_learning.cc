@@ -1,0 +1,62 @@
+// The part of Inbound that sees to it that the switches learn a customer's new gate.
+//
+// A straggler is a unicast frame that a switch sends to the old gate. If the switch floods, the new gate says
+// so, and the old gate stops in its usual time. Otherwise the new gate prompts the sandbox to speak to that
+// switch. It says nothing itself, so that only an owner can draw a switch to a gate.
+
+#include "io/inbound.h"
+
+namespace perch::io {
+namespace {
+
+using Kind = ownership::Steering::Kind;
+
+constexpr Duration kReminderGap = 200ms;   // and the first announcements have had their effect by then
+constexpr Duration kAnnouncingTakes = 3s;  // see forwarding/neighbours.cc
+constexpr Duration kQuiet = 2s;
+
+}  // namespace
+
+// At the old gate.
+[[gnu::noinline]] void Inbound::on_straggler(Time now, Customer& customer, const wire::Frame& frame) {
+  if (now < customer.left_at + kAnnouncingTakes ||
+      flooding_.floods(now, frame.port, customer.attachment.mac()))
+    return;
+  customer.gate.keep_relaying(now);
+  customer.unheeded_until = now + kQuiet;
+  if (now < customer.left_at + ownership::kLongestRelay || customer.unheeding_switch != Ipv4Address{}) return;
+  customer.unheeding_switch = frame.port.via;
+  unheeded_.push_back(customer.id);
+}
+
+// At the new gate.
+void Inbound::answer_straggler(Time now, Customer& customer, const Circuit& circuit, wire::Port port,
+                               node::Link& by) {
+  if (customer.steering != Kind::open || now < customer.opened_at + kReminderGap ||
+      circuit.find_switch(port.via) == nullptr)
+    return;
+  Time& reminded_at = customer.reminded_at[uint64_t{raw(port.vni)} << 32 | port.via.value];
+  if (now < reminded_at + kReminderGap) return;
+  reminded_at = now;
+  if (flooding_.floods(now, port, customer.attachment.mac()))
+    fabric_.add(by, {wire::RecordKind::flooding, customer.id, {}, port}, 0);
+  remind_switch(now, customer, circuit, port.via);
+}
+
+void Inbound::on_switch_back(Time now, Customer& customer, Ipv4Address its_switch, Time answered_at) {
+  const bool has_missed_it = answered_at < customer.opened_at + kAnnouncingTakes;
+  if (customer.steering != Kind::open || !has_missed_it) return;
+  const auto remind = [&](const Circuit& circuit) {
+    if (circuit.find_switch(its_switch) != nullptr) remind_switch(now, customer, circuit, its_switch);
+  };
+  remind(customer.attachment.core());
+  std::ranges::for_each(customer.attachment.circuits(), remind);
+}
+
+void Inbound::remind_switch(Time now, Customer& customer, const Circuit& circuit, Ipv4Address its_switch) {
+  if (circuit.addresses.empty()) return;
+  const Buffer prompt = make_prompt(circuit.addresses.front(), reachability_.mac_toward(its_switch));
+  dispatcher_.steer(now, customer, Plane::control, {{circuit.vni, its_switch}, prompt});
+}
+
+}  // namespace perch::io

@@ -1,0 +1,45 @@
+#include "io/probed_router.h"
+
+namespace perch::io {
+namespace {
+
+constexpr Duration kOvertakenFor = 60ms;  // too short for every address to have been used
+constexpr int kDistrustPerGuess = 50;     // the first is forgiven
+constexpr int kMostCounted = 1000;
+
+}  // namespace
+
+uint8_t ProbedRouter::note_probe(Time now, Random& random) {
+  if (unanswered_ == 0) {
+    previous_address_ = address_;
+    address_ = static_cast<uint8_t>((address_ + 1 + random.below(kProbeAddresses - 1)) % kProbeAddresses);
+    previous_ = std::exchange(present_, {});
+    // Probes that it missed before it was first heard, or while it was not asked, are no loss.
+    if (!std::exchange(is_counted_, true)) previous_ = {};
+  }
+  unanswered_ = std::min(unanswered_ + 1, kMostCounted);
+  present_.lost = std::min(present_.lost + 1, kMostCounted);
+  distrust_ = std::max(distrust_ - 1, 0);
+  used_at_[address_] = now;
+  if (!answered_at_) is_counted_ = false;
+  return address_;
+}
+
+std::optional<ProbedRouter::Tally> ProbedRouter::take_reply(Time now, uint8_t address) {
+  if (address != address_ && address != previous_address_) {
+    if (now > used_at_[address] + kOvertakenFor)
+      distrust_ = std::min(distrust_ + kDistrustPerGuess, 2 * kDistrustPerGuess);
+    return std::nullopt;
+  }
+  if (distrust_ > kDistrustPerGuess) return std::nullopt;
+  if (Tally& tally = address == address_ ? present_ : previous_; tally.lost > 0) {
+    --tally.lost;
+    ++tally.answered;
+  }
+  if (address != address_ || unanswered_ == 0) return std::nullopt;
+  unanswered_ = 0;
+  answered_at_ = now;
+  return std::exchange(previous_, {});
+}
+
+}  // namespace perch::io

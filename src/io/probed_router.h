@@ -1,0 +1,66 @@
+#pragma once
+
+// One router behind a switch, as one I/O node's probes find it.
+//
+// A reply shows nothing of its probe but the source MAC address. So a probe comes from one of a few
+// addresses, drawn at random, and only its retries come from the same one. A router that cannot hear the
+// probes would have to guess, and one that guesses wrong is not believed for a while.
+//
+// Replies come in order. So once a probe from the next address has been answered, the replies that are still
+// missing are lost, and not merely late.
+
+#include "base/random.h"
+#include "io/path_probe.h"
+#include "node/loss_meter.h"
+#include "node/mtu_search.h"
+
+namespace perch::io {
+
+class ProbedRouter {
+ public:
+  static constexpr size_t kSmallestMtu = 576;  // a router that answers no probe this long tells nothing
+
+  // What the first reply to the present address shows of the probes from the one before.
+  struct Tally {
+    int answered = 0;
+    int lost = 0;
+  };
+
+  explicit ProbedRouter(const ProbeTarget& its_target)
+      : target(its_target), mtu(kSmallestMtu, its_target.mtu) {}
+
+  // Returns the number of the address to send it from.
+  uint8_t note_probe(Time now, Random& random);
+
+  // Nothing unless the reply shows that the path works now.
+  std::optional<Tally> take_reply(Time now, uint8_t address);
+
+  // The path has been down, which says nothing of how much it loses when it is up.
+  void forget_losses() { is_counted_ = false; }
+
+  // For a spare that is needed no longer.
+  void set_aside() { answered_at_.reset(); }
+
+  [[nodiscard]] int unanswered() const { return unanswered_; }
+  [[nodiscard]] bool is_alive() const { return answered_at_ && unanswered_ < kUnansweredIfDead; }
+  [[nodiscard]] bool has_answered_since(Time time) const { return answered_at_ && *answered_at_ >= time; }
+
+  ProbeTarget target;
+  node::MtuSearch mtu;
+  node::LossMeter loss{node::LossMeter::kMostPerSample};  // one short outage leaves it clean
+
+ private:
+  static constexpr int kUnansweredIfDead = 2;  // one may be under way
+
+  uint8_t address_ = 0;
+  uint8_t previous_address_ = 0;
+  std::array<Time, kProbeAddresses> used_at_{};
+  int unanswered_ = 0;  // probes since its last reply
+  Tally present_;
+  Tally previous_;
+  bool is_counted_ = false;
+  int distrust_ = 0;  // in probes
+  std::optional<Time> answered_at_;
+};
+
+}  // namespace perch::io

@@ -1,0 +1,68 @@
+// The part of the Fabric that measures what each link loses on its way here, by the gaps in the peer's
+// sequence numbers. A peer that is busy or paused leaves no gaps, and what this node's own socket has dropped
+// is not counted.
+//
+// A lossy link goes on carrying heartbeats when no customer uses it any more, so that it is known to be lossy
+// for as long as it is.
+
+#include <spdlog/spdlog.h>
+
+#include "node/fabric.h"
+
+namespace perch::node {
+namespace {
+
+constexpr Duration kSampleInterval = 50ms;
+
+}  // namespace
+
+void Fabric::count_arrival(Time now, Link& link, const wire::FabricHeader& header) {
+  if (!wire::counts_for_loss(header.sequence)) return;
+  PathLoss& loss = link.loss_;
+  const uint64_t number = header.sequence / 2;
+  if (number > loss.highest) {
+    const uint64_t skipped = loss.highest == 0 ? 0 : number - loss.highest - 1;
+    loss.had_outage |= skipped > 1 && now - loss.arrived_at >= doubt_after();
+    loss.missing += static_cast<int64_t>(skipped);
+    loss.highest = number;
+  } else {
+    --loss.missing;  // it was only overtaken
+  }
+  loss.arrived_at = now;
+  ++loss.arrived;
+}
+
+void Fabric::sample_losses(Time now) {
+  if (now < sampled_at_ + kSampleInterval) return;
+  const Time previous = std::exchange(sampled_at_, now);
+  // What has been overtaken may still be waiting in a socket.
+  const bool is_own_fault = socket_.has_overflowed(now) || own_stall(now) > kSampleInterval ||
+                            !socket_.has_read_up_to(std::max(previous, now - kSampleInterval));
+  for (const auto& [incarnation, link] : links_) {
+    PathLoss& loss = link->loss_;
+    if (loss.arrived > 0 && !is_own_fault) {
+      loss.meter.add(loss.arrived, std::max<int64_t>(loss.missing, 0));
+      if (loss.had_outage && loss.missing > 0) loss.flaps.note_return(now);
+    }
+    loss.arrived = loss.missing = 0;
+    loss.had_outage = false;
+
+    const Grade grade = std::max(loss.meter.grade(), loss.flaps.grade(now));
+    const Grade before = std::exchange(loss.grade, grade);
+    has_new_grade_ |= grade != before;
+    if ((grade >= Grade::flapping) != (before >= Grade::flapping))
+      spdlog::warn("event=peer_{} peer={}", grade >= Grade::flapping ? "lossy" : "sound",
+                   link->peer_.endpoint.address);
+  }
+}
+
+void Fabric::report_losses(proto::Report& report) const {
+  for (const auto& [incarnation, link] : links_) {
+    if (link->loss_.grade == Grade::clean || link->liveness_ >= ownership::Liveness::long_down) continue;
+    proto::PeerGrade& entry = *report.add_peer_grades();
+    entry.set_incarnation(raw(incarnation));
+    entry.set_grade(static_cast<proto::Grade>(link->loss_.grade));
+  }
+}
+
+}  // namespace perch::node
