@@ -1,18 +1,20 @@
-# A drain moves customers onto a narrow or untested path, and says "safe to switch off"
+# A drain moved customers onto a narrow or untested path, and said "safe to switch off"
 
-Bug K6, N4. Open.
+Bug K6, N4. Fixed.
 
 **How it showed.** The status already reported `path_mtu` for an I/O node. A drain chose it all the same; full-size packets were lost and a
-session was reset. A switch with no router in the config is never tested at all.
+session was reset. A switch with no router in the config was never tested at all.
 
-**Cause.** Placement looks at lost paths and never at narrow ones, and open TCP connections keep their MSS.
+**Cause.** Placement looked at lost paths and never at narrow ones, and only routers that the config named were probed.
 
-**Tried.** No fix has been tried yet.
+**Fix.** No planned move takes a customer to a node whose path is narrower than it needs and than its gate's, or lossy where its gate's is
+not (`controller/site/better_paths.h`). The drain and its dry run say `blocked`, and why. A node that has just started gets no customer
+until it has measured its paths. A narrow standby is the last choice, and is no protection. Nodes report the hosts whose ARP or neighbour
+discovery they see behind a switch that has too few witnesses, and the leader has all nodes probe them.
 
-**Test.** Expected to fail: `tests/sim/narrow_gate_test.cc`: `NarrowGate.IsNotGivenSessionsThatItWouldReset`,
-`NarrowGate.IsNotPreferredToASoundOne`; `tests/interop/test_drain_onto_a_bad_path.py`:
-`test_sessions_outlive_a_move_to_a_gate_whose_path_is_known_to_be_narrow`,
-`test_hosts_are_not_cut_off_by_a_move_to_a_gate_that_cannot_reach_their_switch`; `tests/interop/test_drain_targets.py`:
-`test_a_drain_sends_nobody_to_an_io_node_whose_mtu_is_known_to_be_too_small`.
+**Test.** `tests/sim/narrow_gate_test.cc`: `NarrowGate.*`; `tests/controller/switches_test.cc`:
+`AHostThatNodesHaveHeardIsProbedIfItIsOnTheCustomersCircuit`; `tests/interop/test_drain_onto_a_bad_path.py`;
+`tests/interop/test_drain_targets.py`: `test_a_drain_sends_nobody_to_an_io_node_whose_mtu_is_known_to_be_too_small`.
 
-**Until it is fixed.** Mend every `path_mtu` problem before you drain an I/O node, and name a neighbour or next hop behind every switch.
+**Cost.** Such drains are now blocked. A new I/O node waits about 30 ms for its first customer, or some seconds if its path is narrow or the
+routers ignore padded probes. Customers' hosts may get probes.

@@ -1,14 +1,16 @@
-# One customer can hold up its gate's drain for ever
+# One customer could hold up its gate's drain for ever, though other customers showed the paths to be sound
 
-Bug M6. Open.
+Bug M6. Fixed.
 
 **How it showed.** Its router was the only one that answered probes, and it answered only its gate. The drain was blocked for good, which
-stops `perch patch`.
+stopped `perch patch`.
 
-**Cause.** One customer's word decides its own paths, and nothing can override it.
+**Cause.** One customer's word decided its own paths, and nothing could override it.
 
-**Tried.** No fix has been tried yet.
+**Fix.** If another customer's session runs through that switch and a node that the router ignores, and outlasts its hold time, the path
+works. The leader then has the first customer's routers there probed no longer (`controller/site/sole_words.h`). Where nobody else can show
+it, see [U10](bug-lone-customer-blocks-drain.md).
 
-**Test.** Expected to fail: `tests/sim/selective_answers_test.cc`: `SelectiveAnswers.OfOneCustomerBlockNoDrainOfItsGate`.
+**Test.** `tests/sim/selective_answers_test.cc`: `SelectiveAnswers.OfOneCustomerBlockNoDrainOfItsGate`.
 
-**Until it is fixed.** Have the router of a second customer answer behind every switch.
+**Cost.** The drain is blocked for one hold time first, and again under a new leader.

@@ -1,15 +1,20 @@
-# One customer hides a lost uplink from all, and two take all gates
+# One customer hid a lost uplink from all, and two took all gates
 
-Bug K5, M7. Open.
+Bug K5, M7. Fixed.
 
 **How it showed.** A router that repeated an old probe reply kept ten customers on a gate with no uplink. Two that answered only one node
-drew all 30 gates to it.
+drew all 30 gates to it. With one customer answering, a lost path was mended for that one alone until the leader had found a second.
 
-**Cause.** A reply names no probe, and silent routers are replaced only when fewer than two customers answer.
+**Cause.** A reply named no probe, and only the leader replaced silent routers, and only when fewer than two customers answered.
 
-**Tried.** No fix has been tried yet.
+**Fix.** Each probe comes from one of eight MAC addresses, drawn at random. Only a reply to the present one counts, and a router that
+replies to others is not believed for a while. So an answer proves a path, whoever gives it. Silence proves nothing, so each node has 28
+spare routers, which it asks by itself before it gives a path up and whenever fewer than two customers answer. The leader names the next 32
+while any node hears too few.
 
-**Test.** Expected to fail: `tests/sim/selective_answers_test.cc`: `SelectiveAnswers.OfTwoCustomersMoveNoOtherAndBlockNoDrain`,
-`UnaskedReplies.HideNoLostUplinkFromTheOtherCustomers`.
+**Test.** `tests/sim/selective_answers_test.cc`: `OfTwoCustomersMoveNoOtherAndBlockNoDrain`,
+`UnaskedReplies.HideNoLostUplinkFromTheOtherCustomers`, `OfOneCustomerDoNotLeaveTheOthersOnALostUplinkWithNoLeader`;
+`tests/io/reachability_test.cc`: `RoutersThatGuessAtTheProbesHideNoLostPath`, `SparesAreAskedBeforeThePathIsGivenUp`,
+`RoutersThatDropProbesMakeThePathPoorForNoOtherCustomer`.
 
-**Until it is fixed.** Check `path_lost` problems against the switch itself, and stop an I/O node whose uplink is down.
+**Cost.** A switch learns nine addresses for each I/O node on a probed circuit, not two. The list of switches is up to eight times as long.
