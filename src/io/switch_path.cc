@@ -198,6 +198,7 @@ void SwitchPath::review_grade(Time now) {
 
 bool SwitchPath::is_clean_for(Time now, CustomerId customer) const {
   if (found_.state != PathState::up || found_.grade != Grade::clean || now < unsteady_until_) return false;
+  if (found_.mtu || !found_.is_measured) return false;
   const Voices fresh(routers_, [&](const ProbedRouter& r) { return r.has_answered_since(now - kFresh); });
   return fresh.are_enough() || (fresh.sole() && fresh.sole()->customer == customer);
 }

@@ -93,9 +93,9 @@ class SwitchPath {
            (found_.sole_witness && found_.sole_witness->customer != customer);
   }
 
-  // The path loses nothing, and has just carried a reply from the core, from this customer, or from two
-  // others. That reply is younger than the silence of any node that `is_failing`, so a dead switch is clean
-  // to no node while another's path to it is poor.
+  // The path loses nothing, is wide enough, and has just carried a reply from the core, from this customer,
+  // or from two others. That reply is younger than the silence of any node that `is_failing`, so a dead
+  // switch is clean to no node while another's path to it is poor.
   [[nodiscard]] bool is_clean_for(Time now, CustomerId customer) const;
 
  private:
