@@ -82,7 +82,7 @@ def test_a_hundred_moves_lose_no_ping_and_leak_nothing(world):
 
 def learned_gates(host):
     entries = [line.split() for line in host.run(f"bridge fdb show dev {host.device}").splitlines()]
-    return [entry[2] for entry in entries if entry[0] != "00:00:00:00:00:00"]
+    return [entry[2] for entry in entries if not entry[0].startswith(("00:00:00:00:00:00", "0e:50"))]  # flooding, and probes
 
 
 @pytest.mark.parametrize("learning", [True, False], ids=["learns", "always_floods"])
