@@ -1,13 +1,16 @@
-# One absent neighbour makes a second crash drop live routes
+# One absent neighbour made a second crash drop live routes
 
-Bug R10. Open.
+Bug R10. Fixed.
 
 **How it showed.** A neighbour had always been down. At a second takeover 100 s after a crash, a live route was dropped at once.
 
-**Cause.** A recovery lasts 120 s for the absent peer, and the next inherits its date for all peers. The gate dates it alike.
+**Cause.** A recovery lasts 120 s for the absent peer, and the next inherited its date for all peers. The gate dates it alike.
 
-**Tried.** No fix has been tried yet.
+**Fix.** A copy knows which peers have acknowledged End-of-RIB, and dates the second fault from when it last heard one of them. The
+others keep the first date, and so do routes that have not been sent again since. The gate still gives the first date, from which the copy
+learns how much time its own clock has missed. [A second crash that leaves no copy](bug-absent-neighbour-and-no-copy.md) is left.
 
-**Test.** Expected to fail: `tests/bgp/early_end_of_rib_test.cc`: `EarlyEndOfRib.IsNotSentAtASecondCrashBecauseSomeRouterHasAlwaysBeenAway`.
+**Test.** `tests/bgp/early_end_of_rib_test.cc`: `EarlyEndOfRib.IsNotSentAtASecondCrashBecauseSomeRouterHasAlwaysBeenAway`,
+`IsSentAtASecondCrashThatIsFoundLate`, `IsSentToTheRouterThatWasAwayThroughBothCrashes`.
 
-**Until it is fixed.** Give `shutdown` to neighbours that are known to be away.
+**Cost.** The layout of a copy changed.

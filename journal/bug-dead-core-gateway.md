@@ -1,13 +1,17 @@
-# A dead core gateway blackholes its flows for 12 s beside a live one
+# A dead core gateway blackholed its flows for 12 s beside a live one
 
-Bug K11. Open.
+Bug K11. Fixed.
 
 **How it showed.** The gap was 10 to 12 s.
 
-**Cause.** I/O nodes probe these gateways, but tell no host which has stopped answering.
+**Cause.** Only each sandbox's own ARP, every 10 s, could find that a gateway had died.
 
-**Tried.** No fix has been tried yet.
+**Fix.** With two gateways or more, each I/O node probes them all every 100 ms (`io/gateway_watch.h`). When one has missed ten probes
+while another answers, which takes under 600 ms, the node tells the owners of its customers. That is a journalled input: the sandbox takes the gateway for
+silent, asks it by ARP, and uses it again when it answers. So a false alarm costs a round trip on another gateway.
 
-**Test.** Expected to fail: `tests/interop/test_dead_next_hop.py`: `test_flows_leave_a_dead_core_gateway`.
+**Test.** `tests/interop/test_dead_next_hop.py`: `test_flows_leave_a_dead_core_gateway`, with Linux as the gateways;
+`tests/io/gateway_watch_test.cc`.
 
-**Until it is fixed.** Take a gateway out of the site's config before you work on it.
+**Cost.** Ten ARP probes a second to each gateway from each I/O node, and one ARP request from every sandbox at an alarm. Bundles have
+a new record, and the journal a new input.

@@ -9,7 +9,7 @@ far router held it until 240 s. A prefix that moved to another PE was forwarded 
 equals.
 
 **Fix.** They are flushed as soon as another reflector is up and has sent its table. With no such other they go 115 s
-after the reflector was last heard, its hold time included. [One order of faults](bug-last-reflector.md) is left.
+after the reflector was last heard, its hold time included. [One order of faults](bug-last-reflector.md) needed more.
 
 **Test.** `tests/bgp/dead_reflector_test.cc`: `DeadReflector.*`, `SilentReflector.*`.
 `tests/interop/test_dead_reflector.py`, with BIRD.

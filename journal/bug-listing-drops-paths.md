@@ -1,13 +1,13 @@
-# `perch show routes` drops and repeats paths while the best path changes
+# `perch show routes` dropped and repeated paths while the best path changed
 
-Bug V10. Open.
+Bug V10. Fixed.
 
 **How it showed.** Of 40,000 listings of paths that never changed, 14 to 22 were missing and 10 to 17 were there twice.
 
-**Cause.** The cursor is a place in an order by status, which changes between slices.
+**Cause.** The cursor was a place in an order by status, which changes between slices. `perch explain` had the same.
 
-**Tried.** No fix has been tried yet.
+**Fix.** The best path is listed first, and the others by peer and RD. The cursor names the first and the next.
 
-**Test.** Expected to fail: `tests/interop/test_listing_under_churn.py`: `test_a_steady_path_is_listed_once_while_another_flaps`.
+**Test.** `tests/interop/test_listing_under_churn.py`: `test_a_steady_path_is_listed_once_while_another_flaps`.
 
-**Until it is fixed.** Confirm a path that seems missing with `perch explain`.
+**Cost.** Behind the best path, the paths of a prefix are sorted by status only within a slice of about twenty, and not at all in `perch explain`.

@@ -1,16 +1,19 @@
-# A retried move resets BFD
+# A retried move reset BFD
 
-Bug O9, K14. Open.
+Bug O9, K14. Fixed.
 
 **How it showed.** At 3 x 40 ms or faster, or with a lower multiplier at the router, a handover that was called off reset sessions.
 
-**Cause.** A hold may always last 100 ms, whatever silence BFD allows; the router's multiplier is ignored; and held BFD packets queue behind
-data.
+**Cause.** A hold could always last 100 ms, whatever silence BFD allowed, and was called off up to 5 ms late. Meanwhile the sandbox's own
+detection time, which the router's multiplier sets, ran on, and the held BFD packets waited behind data.
 
-**Tried.** No fix has been tried yet.
+**Fix.** A hold lasts two thirds of the silence at most, to the microsecond. With a multiplier of 1 that silence is a tenth of an interval.
+The sandbox's timers stand still from the marker on, also at an owner that lacks the next term. At the end a journalled input moves each
+detection time on by twice the hold, and sends a packet. If no handover fits, `perch events` says so at each try, and the drain
+is blocked with BFD as its reason.
 
-**Test.** Expected to fail: `tests/sim/long_handover_test.cc`: `LongHandoverWithFastBfd.ResetsNoSession`,
-`LongHandoverUnderLoad.ResetsNoSessionWhoseRouterHasTheLowerBfdMultiplier`; `tests/sim/fast_bfd_move_test.cc`:
+**Test.** `tests/sim/long_handover_test.cc`: `LongHandoverWithFastBfd.*`, `LongHandoverUnderLoad.*`; `tests/sim/fast_bfd_move_test.cc`:
 `FastBfdMove.IsCalledOffInTimeIfTheMarkerCannotGetThrough`.
 
-**Until it is fixed.** Use 3 x 100 ms or slower, with the same multiplier at both ends.
+**Cost.** A customer with fast BFD cannot be moved over slow paths. The bound goes by Perch's own config, which a router can only
+slow down, so it may be shorter than needed. A router that fails during a handover is found up to twice the hold later. The journal has a new input.

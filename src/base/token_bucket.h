@@ -10,6 +10,7 @@ namespace perch {
 struct Rate {
   uint64_t per_s = 0;  // zero is unlimited
   Duration burst = 100ms;
+  Duration waited{};  // what asks for tokens may have come this long ago, so those since then are not lost
 };
 
 // A token bucket kept as one time (the generic cell rate algorithm). The rate stays with the caller's config.
@@ -25,7 +26,7 @@ struct TokenBucket {
 
   void charge(Time now, Rate rate, uint64_t tokens) {
     if (rate.per_s != 0)
-      paid_until = std::max(paid_until, now) + Duration(tokens * 1'000'000'000 / rate.per_s);
+      paid_until = std::max(paid_until, now - rate.waited) + Duration(tokens * 1'000'000'000 / rate.per_s);
   }
 
   void refund(Rate rate, uint64_t tokens = 1) {

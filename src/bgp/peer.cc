@@ -22,6 +22,9 @@ constexpr Duration kPeersMargin = 20s;
 // offers, they go within the promise's 120 s, with time left to withdraw them.
 constexpr Duration kLongestWithoutReflector = 115s;
 
+// A reflector withdraws the routes of a sandbox 110 s after its crash at the latest.
+constexpr Duration kWithdrawnWithin = 112s;
+
 }  // namespace
 
 void Peer::configure(PeerContext& context, const PeerConfig& config) {
@@ -40,7 +43,7 @@ void Peer::configure(PeerContext& context, const PeerConfig& config) {
       config.neighbour() != before.neighbour() || customer.limits != old_customer.limits;
   if (limits_may_differ && context.now < session_.idle_until()) session_.release(context.now);
 
-  context.table.set_import_rules(id_, config.import_rules(context.table));
+  context.table.set_import_rules(id_, import_rules(context));
   if (!is_reflector() && !before.is_reflector() &&
       !std::ranges::equal(config.addresses(), before.addresses()))
     renumber(context);
@@ -48,17 +51,32 @@ void Peer::configure(PeerContext& context, const PeerConfig& config) {
   update_export(context, before);
 }
 
+// A reflector that has been heard since it should have withdrawn a silent PE's routes still hears that PE.
+// One that has not may have died with them.
+routing::ImportRules Peer::import_rules(const PeerContext& context) const {
+  routing::ImportRules rules = config_.import_rules(context.table);
+  if (!is_reflector()) return rules;
+  const Channel* channel = session_.established();
+  const bool is_in_step = channel != nullptr && stale_.phase() == StaleRoutes::Phase::none;
+  for (const auto& [address, since] : context.silent_pes) {
+    const Time due = since + kWithdrawnWithin;
+    const bool is_lost = context.now >= due && !(is_in_step && channel->last_heard() >= due);
+    (is_lost ? rules.lost_next_hops : rules.silent_next_hops).push_back(address);
+  }
+  return rules;
+}
+
 void Peer::enrol(PeerContext& context, const PeerConfig& config) {
   const IpAddress address = key().address;
   config_ = config;
   id_ = context.table.add_peer(address, is_reflector() ? routing::Protocol::ibgp : routing::Protocol::ebgp,
-                               config.import_rules(context.table));
+                               import_rules(context));
   session_ = Session(config.session_settings(address));
   session_.start(context.now);
   counters_ = {};
   has_sent_table_ = true;  // it had none before the restart
   told_ = false;
-  stale_there_until_ = resumed_after_ = kNever;
+  stale_there_until_ = resumed_after_ = earlier_fault_ = kNever;
 }
 
 void Peer::retire(PeerContext& context) {
@@ -68,13 +86,31 @@ void Peer::retire(PeerContext& context) {
   config_ = {};
 }
 
+void Peer::on_new_recovery(const Recovery& recovery, Time previous_fault) {
+  if (previous_fault == kNever || last_heard_if_told()) {
+    earlier_fault_ = kNever;
+  } else if (previous_fault < recovery.fault()) {
+    earlier_fault_ = std::min(earlier_fault_, previous_fault);
+  }
+}
+
+std::optional<Time> Peer::last_heard_if_told() const {
+  const Channel* channel = session_.established();
+  if (!told_ || channel == nullptr || !channel->has_delivered_end_of_rib()) return std::nullopt;
+  return channel->last_heard();
+}
+
 void Peer::restart(PeerContext& context) {
+  // Routes that it has not sent again since an earlier fault keep their deadline.
+  const Time stale_until =
+      std::min(context.recovery.stale_deadline(),
+               stale_.phase() == StaleRoutes::Phase::inherited ? stale_.deadline() : kNever);
   session_.start(context.now);
   stop_export(context.table);
   awaited_ = {};
   has_sent_table_ = told_ = false;
-  if (context.recovery.stale_deadline() > context.now) {
-    stale_.inherit(routes(context), context.recovery.stale_deadline());
+  if (stale_until > context.now) {
+    stale_.inherit(routes(context), stale_until);
   } else {
     stale_.flush_all(routes(context));
   }
@@ -111,7 +147,7 @@ bool Peer::on_segment(PeerContext& context, const tcp::Segment& segment, uint8_t
   // An End-of-RIB counts once it has arrived: the connection may yet be lost with it.
   if (const Channel* channel = session_.established();
       channel != nullptr && channel->has_delivered_end_of_rib()) {
-    stale_there_until_ = resumed_after_ = kNever;
+    stale_there_until_ = resumed_after_ = earlier_fault_ = kNever;
     context.eventful |= !told_ && context.recovery.active();
     told_ = true;
   }

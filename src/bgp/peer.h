@@ -17,6 +17,8 @@ namespace perch::bgp {
 
 class Monitor;
 
+using routing::SilentPe;
+
 // What the peers of a speaker share, lent to one for the length of a call.
 struct PeerContext {
   Time now;
@@ -25,8 +27,10 @@ struct PeerContext {
   Random& random;
   Duration beat_offset;
   Budget budget;
-  Monitor* monitor = nullptr;  // if there is a collector
-  bool eventful = false;       // set by a peer when something has happened that may concern the others
+  const std::vector<SilentPe>& silent_pes;
+  Monitor* monitor = nullptr;       // if there is a collector
+  bool eventful = false;            // set by a peer when something has happened that may concern the others
+  bool has_unowned_excess = false;  // set by a peer that has added to an excess which is not its own
 
   [[nodiscard]] Usage usage() const { return {table, budget}; }
 };
@@ -58,8 +62,13 @@ class Peer {
   void configure(PeerContext& context, const PeerConfig& config);
   // After loading, for the config that it was saved with.
   void rebind(const PeerConfig& config) { config_ = config; }
+  [[nodiscard]] routing::ImportRules import_rules(const PeerContext& context) const;
   // It lingers until its connections have closed.
   void retire(PeerContext& context);
+  // Another recovery has begun. `previous_fault` is that of the one which was under way, if any.
+  void on_new_recovery(const Recovery& recovery, Time previous_fault);
+  // When it was last heard, if it holds no route from before the latest restart.
+  [[nodiscard]] std::optional<Time> last_heard_if_told() const;
   void restart(PeerContext& context);
   void resume(Time now, Duration outage);
   void on_bfd_down(PeerContext& context, bool by_packet);
@@ -112,8 +121,8 @@ class Peer {
   template <class Archive>
   void fields(Archive& archive) {
     archive(circuit_, id_, session_, stale_, counters_, last_update_, stale_there_until_, resumed_after_,
-            awaited_, refreshes_, exporting_, owes_end_of_rib_, view_changed_, awaits_bfd_, refused_next_hop_,
-            overstepped_, has_sent_table_, told_);
+            earlier_fault_, awaited_, refreshes_, exporting_, owes_end_of_rib_, view_changed_, awaits_bfd_,
+            refused_next_hop_, overstepped_, has_sent_table_, told_);
     archive.require(!exporting_ || session_.established() != nullptr);
   }
 
@@ -160,6 +169,7 @@ class Peer {
   Time last_update_{};
   Time stale_there_until_ = kNever;    // while the peer may hold routes from a session that was reset
   Time resumed_after_ = kNever;        // the fault, while the peer may hold stale routes from before it
+  Time earlier_fault_ = kNever;        // than the recovery's, if the peer has not been told since
   AfiSafiSet awaited_;                 // the End-of-RIBs that have yet to come in this session
   routing::ByFamily<bool> refreshes_;  // that it has asked for, and that have yet to start
   bool exporting_ = false;
@@ -188,8 +198,8 @@ class Peer::Listener final : public SessionListener {
   [[nodiscard]] size_t prefixes_read() const { return prefixes_read_; }
 
   [[nodiscard]] Open offer() const override {
-    return context_.recovery.offer(context_.now, peer_.session_.settings(), peer_.told_,
-                                   peer_.resumed_after_);
+    return context_.recovery.offer(context_.now, peer_.session_.settings(), peer_.told_, peer_.resumed_after_,
+                                   peer_.earlier_fault_);
   }
   void on_established(const Channel& channel) override { peer_.on_established(context_, channel); }
   void on_down(const Channel& channel, bool graceful) override { peer_.on_down(context_, channel, graceful); }

@@ -5,6 +5,8 @@
 namespace perch::bgp {
 namespace {
 
+constexpr Duration kPauseInATable = 1s;
+
 // A message costs about as much as this many prefixes, for its attributes.
 constexpr size_t kMessageCost = 3;
 constexpr size_t kBytesForAPrefix = 64;  // to parse this much costs as much as one prefix
@@ -39,6 +41,7 @@ Peer::Effort Peer::read(PeerContext& context, size_t budget) {
   Effort effort;
   Usage usage = context.usage();
   const size_t unread_before = unread_bytes(session_);
+  const bool was_sending = context.now - last_update_ < kPauseInATable;
   for (size_t messages = 1; effort.cost < budget; ++messages) {
     if (context.table.spent() >= until || context.table.is_congested()) break;
     // Routes that are on their way out may be all that is over the limit.
@@ -52,6 +55,12 @@ Peer::Effort Peer::read(PeerContext& context, size_t budget) {
     if (session_.established() == nullptr) break;
     const Usage before = std::exchange(usage, context.usage());
     if (!usage.has_overstepped_since(before)) continue;
+    // Memory is measured between slices, and can have jumped past the limit by another peer's doing.
+    const uint64_t excess = before.excess_memory_bytes();
+    if (excess != 0 && !(was_sending && context.table.memory_bytes(id_) >= excess)) {
+      context.has_unowned_excess = true;
+      break;
+    }
     if (settling) {
       overstepped_ = true;  // Speaker::enforce_limits() will judge
     } else {

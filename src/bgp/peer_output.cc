@@ -23,10 +23,12 @@ bool contains(std::span<const config::ExtendedCommunity> targets, config::Extend
 
 }  // namespace
 
-// A peer that cannot have kept our routes has nothing to gain from waiting.
+// A peer that cannot have kept our routes has nothing to gain from waiting, and one that may hold those
+// from before an earlier fault has no time for it.
 void Peer::start_export_if_allowed(PeerContext& context) {
   const Channel* channel = session_.established();
-  if (exporting_ || channel == nullptr || (context.recovery.deferring() && channel->graceful())) return;
+  if (exporting_ || channel == nullptr) return;
+  if (context.recovery.deferring() && channel->graceful() && earlier_fault_ == kNever) return;
   context.table.set_export_view(id_, config_.export_view(context.table, *channel));
   exporting_ = true;
 }
@@ -94,7 +96,7 @@ void Peer::send_end_of_rib(PeerContext& context) {
 Time Peer::end_of_rib_deadline(const Recovery& recovery) const {
   if (!owes_end_of_rib_ || !exporting_) return kNever;
   return std::min({stale_there_until_, Recovery::end_of_rib_deadline(resumed_after_),
-                   told_ ? kNever : recovery.end_of_rib_deadline()});
+                   told_ ? kNever : recovery.forced_end_of_rib(earlier_fault_)});
 }
 
 // A peer that reads too slowly would keep a predecessor's routes for as long as the session lasts. A reset
@@ -104,7 +106,7 @@ Time Peer::delivery_deadline(const Recovery& recovery) const {
   const Channel* channel = session_.established();
   if (channel == nullptr || !channel->graceful() || channel->sent().graceful_restart->forwarding.empty())
     return kNever;
-  return recovery.end_of_rib_deadline() + kDeliveryTime;
+  return recovery.forced_end_of_rib(earlier_fault_) + kDeliveryTime;
 }
 
 void Peer::Listener::on_route_refresh(AfiSafi kind) {

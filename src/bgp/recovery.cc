@@ -22,6 +22,7 @@ constexpr Duration kEndOfRibAfter = kWholeRetention.total - kShortRetention.tota
 constexpr Duration kGiveUpAfter = kEndOfRibAfter - 5s;
 // One peer that stays away holds back End-of-RIB, but not for long what the others have to say.
 constexpr Duration kWaitForMissingPeers = 5s;
+constexpr Duration kDatesAgreeWithin = 1s;
 
 void offer_restart(Open& open, Retention retention, bool restarted, bool forwarding) {
   const AfiSafiSet preserved = forwarding ? open.families : AfiSafiSet{};
@@ -37,11 +38,19 @@ void offer_restart(Open& open, Retention retention, bool restarted, bool forward
 
 }  // namespace
 
-void Recovery::begin(Time now, std::optional<Duration> outage) {
-  const Time fault = std::min(outage ? now - *outage : kNever, active() ? fault_ : kNever);
+void Recovery::begin(Time now, std::optional<Duration> outage, std::optional<Time> last_heard) {
+  const Time reported = outage ? now - *outage : kNever;
+  const Time first_fault = std::min(reported, active() ? first_fault_ : kNever);
+  Time fault = std::min(reported, this->fault());
+  if (active() && last_heard) {
+    // The gate's date for the first fault shows how much time the clock of this copy has missed.
+    const bool is_first = reported <= first_fault_ + kDatesAgreeWithin;
+    fault = std::max(fault, is_first ? *last_heard - (first_fault_ - first_fault) : std::min(reported, now));
+  }
   *this = {};
   if (fault == kNever) return;
   fault_ = fault;
+  first_fault_ = first_fault;
   began_ = now;
   stage_ = Stage::deferring;
 }
@@ -70,11 +79,12 @@ Time Recovery::next_deadline(Time now) const {
   return next;
 }
 
-Open Recovery::offer(Time now, const SessionSettings& settings, bool told, Time resumed_after) const {
+Open Recovery::offer(Time now, const SessionSettings& settings, bool told, Time resumed_after,
+                     Time earlier_fault) const {
   const bool restarted = active() && !told;
   // A recovery's own deadline is the one that resets a session, though a resumption may have a later date.
   const bool continues_predecessor =
-      restarted ? now < end_of_rib_deadline()
+      restarted ? now < forced_end_of_rib(earlier_fault)
                 : resumed_after != kNever && now < end_of_rib_deadline(resumed_after);
   const Retention retention = continues_predecessor ? kShortRetention : kWholeRetention;
   const seconds longest_hold = (settings.graceful_restart ? retention : kWholeRetention).longest_hold;
@@ -89,7 +99,9 @@ Open Recovery::offer(Time now, const SessionSettings& settings, bool told, Time 
 }
 
 // GoBGP keeps old routes even when the F bits are clear, so after a late start End-of-RIB is due at once.
-Time Recovery::end_of_rib_deadline() const { return end_of_rib_deadline(active() ? fault_ : kNever); }
+Time Recovery::forced_end_of_rib(Time earlier_fault) const {
+  return active() ? end_of_rib_deadline(std::min(fault_, earlier_fault)) : kNever;
+}
 
 Time Recovery::end_of_rib_deadline(Time fault) { return fault == kNever ? kNever : fault + kEndOfRibAfter; }
 

@@ -26,15 +26,19 @@ class Recovery {
     bool sending = false;   // a reflector has yet to be sent some routes
   };
 
-  // With no outage there is nothing to recover.
-  void begin(Time now, std::optional<Duration> outage);
+  // With no outage there is nothing to recover. A fault that comes during a recovery is dated from the first,
+  // unless some peer had been told: `last_heard` is then when such a peer was last heard.
+  void begin(Time now, std::optional<Duration> outage, std::optional<Time> last_heard = {});
   void advance(Time now, const Progress& progress);
   [[nodiscard]] Time next_deadline(Time now) const;
 
   // `told` is whether this peer has acknowledged an End-of-RIB since the restart. `resumed_after` is the
   // fault after which its session was resumed, for as long as the peer has not shown that it went on too.
-  [[nodiscard]] Open offer(Time now, const SessionSettings& settings, bool told, Time resumed_after) const;
+  // `earlier_fault` is one before this recovery's, from before which the peer may still hold routes.
+  [[nodiscard]] Open offer(Time now, const SessionSettings& settings, bool told, Time resumed_after,
+                           Time earlier_fault) const;
   [[nodiscard]] static Time end_of_rib_deadline(Time fault);
+  [[nodiscard]] Time fault() const { return active() ? fault_ : kNever; }
 
   // It lasts for as long as some peer may hold routes from before the fault.
   [[nodiscard]] bool active() const { return stage_ != Stage::over; }
@@ -45,12 +49,12 @@ class Recovery {
   [[nodiscard]] bool whole_for(bool reflector) const { return customers_ && (reflector || backbone_); }
   // When we stop waiting for tables, and our own routes from before the restart must go.
   [[nodiscard]] Time stale_deadline() const;
-  // When the peers must be told to drop theirs, however little they have been sent.
-  [[nodiscard]] Time end_of_rib_deadline() const;
+  // When a peer must be told to drop its own, however little it has been sent.
+  [[nodiscard]] Time forced_end_of_rib(Time earlier_fault) const;
 
   template <class Archive>
   void fields(Archive& archive) {
-    archive(fault_, began_, stage_, customers_, backbone_);
+    archive(fault_, first_fault_, began_, stage_, customers_, backbone_);
     archive.require(stage_ <= Stage::over);
   }
 
@@ -60,6 +64,7 @@ class Recovery {
   [[nodiscard]] Time deferral_deadline() const;
 
   Time fault_{};
+  Time first_fault_{};  // by which the gate dates every fault until the recovery is over
   Time began_{};
   Stage stage_ = Stage::over;
   bool customers_ = false;

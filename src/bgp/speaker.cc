@@ -111,7 +111,7 @@ void Speaker::configure(Time now, std::shared_ptr<const config::Packed> config) 
   if (is_host_full()) size_when_host_filled_ = std::max(*size_when_host_filled_, table_.memory_bytes());
   const config::Limits& limits = config_->outline().customer.limits;
   const config::Limits& old_limits = before->outline().customer.limits;
-  limits_lowered_ |= limits.routes < old_limits.routes || limits.memory_mb < old_limits.memory_mb;
+  has_unowned_excess_ |= limits.routes < old_limits.routes || limits.memory_mb < old_limits.memory_mb;
   if (running_) apply_config(context);
   configure_monitor(now);
   review(context);
@@ -128,7 +128,7 @@ void Speaker::resume(Time now, Duration outage) {
   // The peers that have ended their sessions meanwhile hold stale routes, as after a restart.
   Duration silence{};
   for (const Peer& peer : peers_) silence = std::max(silence, peer.session().overdue_silence(now));
-  if (silence != 0s) recovery_.begin(now, silence);
+  if (silence != 0s) begin_recovery(now, silence);
   PeerContext context = context_at(now);
   for (Peer& peer : peers_) {
     if (peer.session().overdue_silence(now) != 0s) {
@@ -145,7 +145,7 @@ void Speaker::resume(Time now, Duration outage) {
 void Speaker::restart(Time now, std::optional<Duration> outage) {
   // A copy that is behind would otherwise draw the very ports that the last owner went on to use.
   random_.state ^= mix(static_cast<uint64_t>(now.time_since_epoch().count()));
-  recovery_.begin(now, outage);
+  begin_recovery(now, outage);
   refusals_.clear();
   drop(peers_, [](const Peer& peer) { return peer.retired(); });
   PeerContext context = context_at(now);
@@ -155,6 +155,23 @@ void Speaker::restart(Time now, std::optional<Duration> outage) {
   configure_monitor(now);
   review(context);
   glance_at_all();
+}
+
+void Speaker::begin_recovery(Time now, std::optional<Duration> outage) {
+  std::optional<Time> last_heard;
+  for (const Peer& peer : peers_) last_heard = std::max(last_heard, peer.last_heard_if_told());
+  const Time previous_fault = recovery_.fault();
+  recovery_.begin(now, outage, last_heard);
+  for (Peer& peer : peers_) peer.on_new_recovery(recovery_, previous_fault);
+}
+
+void Speaker::set_silent_pes(Time now, std::vector<SilentPe> silent) {
+  if (silent.empty() && silent_pes_.empty()) return;
+  silent_pes_ = std::move(silent);
+  PeerContext context = context_at(now);
+  for (Peer& peer : peers_) {
+    if (peer.is_reflector()) context.table.set_import_rules(peer.id(), peer.import_rules(context));
+  }
 }
 
 void Speaker::shut_down(Time now) {

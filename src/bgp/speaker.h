@@ -67,6 +67,9 @@ class Speaker {
   // ARP or neighbour discovery has just found the peer, so what was dropped for want of it is sent again.
   void on_resolved(const PeerKey& key);
 
+  // The other PEs that have stopped answering, in order. Call it every few seconds while there are any.
+  void set_silent_pes(Time now, std::vector<SilentPe> silent);
+
   // Runs the timers that are due and sends what other calls left to send.
   void poll(Time now, SegmentSink& out);
   [[nodiscard]] Time next_deadline() const {
@@ -134,17 +137,18 @@ class Speaker {
   template <class Archive>
   void saved_fields(Archive& archive) {
     archive(peers_, refusals_, recovery_, random_, beat_offset_, revision_, configured_at_, review_at_,
-            next_reader_, next_writer_, next_polled_, running_, limits_lowered_, readers_awaited_until_,
-            size_when_host_filled_);
+            next_reader_, next_writer_, next_polled_, running_, has_unowned_excess_, readers_awaited_until_,
+            size_when_host_filled_, silent_pes_);
     archive.require(size_when_host_filled_.value_or(0) < uint64_t{1} << 48);
     archive.since(kMonitoringFormat, monitor_);
   }
 
   PeerContext context_at(Time now) {
-    return {now, table_, recovery_, random_, beat_offset_, budget(), monitor_.get()};
+    return {now, table_, recovery_, random_, beat_offset_, budget(), silent_pes_, monitor_.get()};
   }
   [[nodiscard]] std::optional<size_t> find(const PeerKey& key) const;
   void refuse(const Envelope& envelope, const tcp::Segment& segment, std::string_view md5_key);
+  void begin_recovery(Time now, std::optional<Duration> outage);
   void apply_config(PeerContext& context);
   void poll_peers(PeerContext& context, SegmentSink& out);
   void forget_retired_peers();
@@ -178,6 +182,7 @@ class Speaker {
   Peers peers_;  // in order of key
   std::vector<Refusal> refusals_;
   Recovery recovery_;
+  std::vector<SilentPe> silent_pes_;
   Random random_;
   Duration beat_offset_{};
   Revision revision_{};  // in effect
@@ -188,7 +193,7 @@ class Speaker {
   uint32_t next_writer_ = 0;
   uint32_t next_polled_ = 0;
   bool running_ = false;
-  bool limits_lowered_ = false;                    // and the table may not be within them yet
+  bool has_unowned_excess_ = false;  // perhaps: a limit was lowered, or memory has jumped past it
   std::optional<uint64_t> size_when_host_filled_;  // of the table
   std::unique_ptr<Monitor> monitor_;               // only while the site has a collector
 

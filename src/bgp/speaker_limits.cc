@@ -43,6 +43,7 @@ Budget Speaker::budget() const {
   const uint64_t growth = growth_on_a_full_host(*size_when_host_filled_);
   const int64_t ceiling = static_cast<int64_t>(*size_when_host_filled_ + growth) + other_memory_bytes_;
   budget.memory_bytes = std::min<uint64_t>(limit, std::max<int64_t>(ceiling, 0));
+  budget.is_cut_by_host = budget.memory_bytes < limit;
   budget.free_queue_bytes = std::min(budget.free_queue_bytes, growth);
   return budget;
 }
@@ -76,22 +77,22 @@ bool Speaker::shed_slow_readers(PeerContext& context) {
 }
 
 // An excess can be judged only once the table has settled, as routes that are on their way out may be all of
-// it. It is that of the peer whose UPDATE made it or, if a limit was lowered, of the one that uses most of
-// it.
+// it. It is that of the peer whose UPDATE made it or, if there is no such, of the one that uses most of the
+// limit.
 void Speaker::enforce_limits(PeerContext& context) {
   const Usage usage = context.usage();
   if (usage.is_over_by_queues() || (usage.is_over() && table_.has_work())) return;
   for (Peer& peer : peers_) {
     if (peer.take_overstep() && usage.is_over()) return peer.stop_for_limit(context);
   }
-  if (!limits_lowered_ || peers_.empty()) return;
+  if (!has_unowned_excess_ || peers_.empty()) return;
   const auto share_of = [&](const Peer& peer) -> uint64_t {
     const uint32_t routes = peer.retired() ? 0 : peer.received_routes(table_);
     return routes == 0 || usage.has_room_for(0) ? routes : table_.memory_bytes(peer.id());
   };
   Peer& largest = *std::ranges::max_element(peers_, {}, share_of);
-  limits_lowered_ = usage.is_over() && share_of(largest) != 0;
-  if (limits_lowered_) largest.stop_for_limit(context);
+  has_unowned_excess_ = usage.is_over() && share_of(largest) != 0;
+  if (has_unowned_excess_) largest.stop_for_limit(context);
 }
 
 }  // namespace perch::bgp

@@ -22,6 +22,10 @@ uint32_t Speaker::work(Time now, uint32_t backbone_allowance, SegmentSink& out) 
   is_shedding || changes_wait ? table_.tidy() : work_on_table();
   enforce_limits(context);
   if (!changes_wait && !is_behind_with_sending(backbone_allowance)) read(context);
+  if (context.has_unowned_excess) {
+    has_unowned_excess_ = true;
+    enforce_limits(context);
+  }
   review(context);
   const uint32_t paced = is_shedding ? 0 : write(context, backbone_allowance);
   if (readers_awaited_until_ != kNever && !context.usage().is_over_by_queues())

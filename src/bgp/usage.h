@@ -11,6 +11,7 @@ struct Budget {
   uint64_t memory_bytes = 0;
   uint64_t free_queue_bytes = 0;   // so much of what waits to be sent does not count
   int64_t other_memory_bytes = 0;  // what the sandbox has allocated beyond Table::memory_bytes()
+  bool is_cut_by_host = false;     // `memory_bytes` is what a full host allows, and not the customer's limit
 };
 
 class Usage {
@@ -26,6 +27,10 @@ class Usage {
     return memory_bytes_ + bytes <= budget_.memory_bytes;
   }
   [[nodiscard]] bool is_over() const { return routes_ > budget_.routes || !has_room_for(0); }
+  // Beyond the customer's own limit.
+  [[nodiscard]] uint64_t excess_memory_bytes() const {
+    return budget_.is_cut_by_host || has_room_for(0) ? 0 : memory_bytes_ - budget_.memory_bytes;
+  }
   // The excess is for the peers that are slow to read to answer for, and not for those that send.
   [[nodiscard]] bool is_over_by_queues() const {
     return !has_room_for(0) && queued_bytes_ > budget_.free_queue_bytes;

@@ -6,8 +6,12 @@
 namespace perch::config {
 
 // For how long the sandbox can fall silent before the neighbour's BFD declares it down. The silence may begin
-// just before a packet is due, which uses up one interval (RFC 5880, 6.8.4).
-inline Duration bfd_silence(const Bfd& bfd) { return (bfd.multiplier - 1) * bfd.interval_ms * 1ms; }
+// just before a packet is due, which uses up one interval (RFC 5880, 6.8.4), or with a multiplier of 1 nine
+// tenths of one (6.8.7).
+inline Duration bfd_silence(const Bfd& bfd) {
+  const Duration interval = bfd.interval_ms * 1ms;
+  return bfd.multiplier > 1 ? (bfd.multiplier - 1) * interval : interval / 10;
+}
 
 // The least among the customer's neighbours.
 inline Duration bfd_silence(const Customer& customer) {

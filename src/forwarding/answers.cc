@@ -6,6 +6,7 @@ namespace {
 
 constexpr Rate kErrorRate{500, 200ms};  // the burst lets a whole traceroute through at once
 constexpr Rate kEchoRate{2000, 200ms};
+constexpr Rate kProbeRate{20'000, 1s};
 
 // RFC 1812, 4.3.2.3; RFC 4443, 2.4 (c).
 constexpr size_t longest_error(Family family) { return family == Family::ipv4 ? 576 : 1280; }
@@ -24,9 +25,18 @@ bool deserves_error(const wire::IpPacket& packet) {
 Passage::Outcome Passage::answer_echo(const wire::IpPacket& packet) {
   auto message = wire::parse_icmp(packet);
   if (!message) return Drop::malformed;
-  if (message->kind != wire::kEchoRequest.in(packet.family())) return take_answer(packet, *message);
-  if (!meters_.echoes.take(now_, kEchoRate)) return Drop::echo_limit;
-  message->kind = wire::kEchoReply.in(packet.family());
+  const bool is_from_core = in_->core && !tunnelled_;
+  if (is_from_core && message->kind == wire::kExtendedEchoReply.ipv4 &&
+      forwarder_.links_.pes().watches(packet.source.v4()))
+    return refer_to_control(packet.source);
+  if (const auto reply = is_from_core ? reply_to_probe(*message, interfaces_.core_address()) : std::nullopt) {
+    if (!meters_.probes.take(now_, kProbeRate)) return Drop::echo_limit;
+    message = reply;
+  } else {
+    if (message->kind != wire::kEchoRequest.in(packet.family())) return take_answer(packet, *message);
+    if (!meters_.echoes.take(now_, kEchoRate)) return Drop::echo_limit;
+    message->kind = wire::kEchoReply.in(packet.family());
+  }
   return answer({.source = packet.destination,
                  .destination = packet.source,
                  .protocol = packet.protocol,

@@ -91,6 +91,13 @@ void BfdSession::resume(Time now) {
   transmit_at_ = now;
 }
 
+// The packets that were held are behind data, which may take as long again to arrive. A whole detection time
+// from now would never run out while handovers are tried in quick succession.
+void BfdSession::end_hold(Time now, Duration held) {
+  if (detect_at_ != kNever) detect_at_ += 2 * held;
+  transmit_at_ = now;
+}
+
 // To go down here instead would fail the session of a peer that has held it up.
 void BfdSession::allow_for_slow_peer(Time now) {
   detect_at_ = std::max(detect_at_, now + 3 * microseconds(kSlowIntervalUs));

@@ -25,6 +25,9 @@ class BfdSession {
   // Grants the peer a whole detection time from now, and speaks at once.
   void resume(Time now);
 
+  // The peer's packets have been kept from us for `held`, and ours from it.
+  void end_hold(Time now, Duration held);
+
   // After an outage in which the peer's session may have gone down, so that it now speaks slowly.
   void allow_for_slow_peer(Time now);
 

@@ -165,9 +165,10 @@ inline void Express::prefetch_neighbours(std::span<const Shortcut> shortcuts) {
   const bool is_large = shortcut.packet_bytes + wire::kMplsInUdpBytes > wire::kLeastPathMtu;
   if (is_large && shortcut.packet_bytes > exit.mtu(out, hop->port.via)) return false;
   CircuitMeters& circuit = meters_.circuits[in.index];
-  if (!circuit.policer.is_ready(now, in.rate()) || !meters_.data.take(now, {data_pps_})) return false;
+  if (!circuit.policer.is_ready(now, in.rate()) || !meters_.data.take(now, as_of_arrival(now, {data_pps_})))
+    return false;
 
-  circuit.policer.charge(now, in.rate(), shortcut.frame_bytes);
+  circuit.policer.charge(now, as_of_arrival(now, in.rate()), shortcut.frame_bytes);
   circuit.received.count(shortcut.frame_bytes);
   ++meters_.forwarded;
   const auto send = [&](size_t written) {

@@ -13,6 +13,8 @@ constexpr size_t kLeastWaitingBytes = 1024;  // what a small frame counts for, s
 
 constexpr Duration kSwitchCheckInterval = 100ms;
 
+constexpr Duration kBacklogDrainsWithin = 1s;  // or the gate drops it
+
 constexpr size_t kBulkFrameBytes = 256;  // more than any ACK, keepalive or reset
 
 }  // namespace
@@ -48,6 +50,20 @@ Referral Forwarder::on_frame(Time now, const wire::Frame& frame, wire::FrameSink
 
 void Forwarder::stand_in(Time now, const wire::Frame& frame, wire::FrameSink& out) {
   Passage(*this, now, frame, Passage::Mode::stand_in, out).run();
+}
+
+void Forwarder::expect_late_frames(Time now, Duration held) {
+  held_ = held;
+  late_frames_until_ = now + kBacklogDrainsWithin;
+}
+
+void Forwarder::refill_policers(Duration time) {
+  meters_.data.paid_until -= time;
+  meters_.control.frames.paid_until -= time;
+  for (CircuitMeters& circuit : meters_.circuits) {
+    circuit.policer.paid_until -= time;
+    circuit.control.frames.paid_until -= time;
+  }
 }
 
 void Forwarder::end_switch_check(Time now, const Interface& in) {

@@ -43,6 +43,13 @@ class Forwarder {
   // In place of either of those. False, with nothing changed, if the frame needs them after all.
   [[nodiscard]] bool take(Time now, const Shortcut& shortcut, wire::FrameSink& out);
 
+  // The gate has kept frames waiting for up to `held`, and the policers are to judge them as of their
+  // arrival.
+  void expect_late_frames(Time now, Duration held);
+
+  // Gives the policers what they would have gained in that time.
+  void refill_policers(Duration time);
+
   // Before the links or the table change.
   void close_shortcuts() { ++generation_; }
 
@@ -102,6 +109,10 @@ class Forwarder {
 
   bool has_room_to_wait_for(Vni circuit, const IpAddress& neighbour);
   [[nodiscard]] Rate control_rate() const;
+  [[nodiscard]] Rate as_of_arrival(Time now, Rate rate) const {
+    if (now < late_frames_until_) rate.waited = held_;
+    return rate;
+  }
   SharedRate share_of(const Interface& interface, TokenBucket ControlBuckets::*bucket, Rate rate);
 
   void prefetch(const Interface& interface) const {
@@ -116,6 +127,8 @@ class Forwarder {
   std::shared_ptr<const Interfaces> interfaces_;
   uint64_t generation_ = 0;  // rises whenever the links or the table may change
   uint32_t data_pps_ = 0;
+  Time late_frames_until_{};
+  Duration held_{};
   Time check_switches_at_{};
   std::bitset<64> switches_checked_;  // until then, by circuit; some of very many share a bit
   Meters meters_;

@@ -66,6 +66,8 @@ void Links::on_packet(Time now, const Interface& in, const wire::Hop& back, cons
     listener.on_segment(in.vni, packet);
   } else if (packet.protocol == wire::Protocol::udp) {
     on_bfd_packet(now, in, packet, listener);
+  } else if (packet.protocol == wire::Protocol::icmp) {
+    if (in.core) pes_.on_reply(now, packet.source.v4());
   } else if (const auto message = wire::parse_nd(packet)) {
     on_resolved(now, in, neighbours_.on_nd(now, in, back, packet, *message, out), listener);
   }
@@ -125,6 +127,20 @@ void Links::resume(Time now) {
   if (!bfd_.empty()) bfd_at_ = now;
 }
 
+void Links::end_hold(Time now, Duration held) {
+  for (BfdPeer& peer : bfd_) peer.session.end_hold(now, held);
+  if (!bfd_.empty()) bfd_at_ = now;
+}
+
+void Links::doubt_gateway(Time now, Ipv4Address gateway) {
+  neighbours_.doubt(now, interfaces_->core(), IpAddress::from(gateway));
+}
+
+bool Links::relies_on_gateway(Ipv4Address gateway) const {
+  const Neighbour* known = neighbours_.find(interfaces_->core(), IpAddress::from(gateway));
+  return known != nullptr && known->configured && known->resolved && !known->is_silent();
+}
+
 // The old gate may have lost BFD packets both ways, and the next periodic one could be the last in time.
 void Links::announce(Time now) {
   neighbours_.announce(now);
@@ -156,7 +172,7 @@ size_t Links::memory_bytes() const {
   const size_t circuit_bytes = sizeof(CircuitMeters) + sizeof(std::vector<Neighbour>);
   return interfaces_->config().memory_bytes() + interfaces_->memory_bytes() +
          interfaces_->all().size() * circuit_bytes + neighbours_.size() * sizeof(Neighbour) * 4 / 3 +
-         bfd_.size() * sizeof(BfdPeer);
+         bfd_.size() * sizeof(BfdPeer) + pes_.memory_bytes();
 }
 
 BfdSession* Links::find_bfd(const IpAddress& neighbour) { return const_cast<BfdSession*>(bfd(neighbour)); }

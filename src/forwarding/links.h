@@ -5,6 +5,7 @@
 
 #include "forwarding/bfd_session.h"
 #include "forwarding/neighbours.h"
+#include "forwarding/pe_watch.h"
 
 namespace perch::forwarding {
 
@@ -33,8 +34,16 @@ class Links {
   void poll(Time now, wire::FrameSink& out, LinkListener& listener);
   [[nodiscard]] Time next_deadline() const;
 
+  // When pes() has a deadline.
+  void probe_pes(Time now, const routing::RemotePes& in_table, wire::FrameSink& out) {
+    pes_.poll(now, in_table, *interfaces_, neighbours_, out);
+  }
+  [[nodiscard]] const PeWatch& pes() const { return pes_; }
+
   // As in sandbox::Sandbox. Each leaves something to send, so poll() next.
   void resume(Time now);
+  void end_hold(Time now, Duration held);
+  void doubt_gateway(Time now, Ipv4Address gateway);
   void restart(Time now);
   void announce(Time now);
   void shut_down(Time now);
@@ -42,12 +51,14 @@ class Links {
   [[nodiscard]] const std::shared_ptr<const Interfaces>& interfaces() const { return interfaces_; }
   [[nodiscard]] const Neighbours& neighbours() const { return neighbours_; }
   [[nodiscard]] const BfdSession* bfd(const IpAddress& neighbour) const;
+  [[nodiscard]] bool relies_on_gateway(Ipv4Address gateway) const;
+  [[nodiscard]] bool has_bfd() const { return !bfd_.empty(); }
   [[nodiscard]] size_t memory_bytes() const;  // roughly, and in constant time
 
   // To load, construct it with the config that the saved one had.
   template <class Archive>
   void fields(Archive& a) {
-    a(started_, neighbours_, bfd_, bfd_at_, random_);
+    a(started_, neighbours_, bfd_, bfd_at_, pes_, random_);
   }
 
  private:
@@ -71,6 +82,7 @@ class Links {
   Neighbours neighbours_;
   std::vector<BfdPeer> bfd_;  // by address
   Time bfd_at_ = kNever;      // no later than any session's deadline
+  PeWatch pes_;
   Random random_;
 };
 

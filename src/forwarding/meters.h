@@ -53,6 +53,7 @@ struct Meters {
   TokenBucket errors;
   TokenBucket too_big_errors;
   TokenBucket echoes;
+  TokenBucket probes;  // from other PEs
 };
 
 }  // namespace perch::forwarding

@@ -8,7 +8,7 @@ namespace perch::forwarding {
 namespace {
 
 constexpr Duration kRefresh = 60s;
-constexpr Duration kCoreRefresh = 10s;  // nothing else tells us that a gateway has died
+constexpr Duration kCoreRefresh = 10s;  // in case the gate's word of a dead gateway does not come
 constexpr Duration kRetry = 1s;         // RFC 1122, 2.3.2.1; RFC 4861, 10
 constexpr Duration kSlowRetry = 4s;
 constexpr uint8_t kTries = 3;  // directly, and then as many by broadcast
@@ -220,6 +220,13 @@ void Neighbours::resolve(Time now, const Interface& on, const IpAddress& address
   } else {
     ++version_;
   }
+}
+
+void Neighbours::doubt(Time now, const Interface& on, const IpAddress& address) {
+  Neighbour* neighbour = find_mutable(on, address);
+  if (neighbour == nullptr) return;
+  neighbour->unanswered = kTries + 1;
+  schedule(*neighbour, now);
 }
 
 void Neighbours::restart(Time now) {

@@ -57,6 +57,9 @@ class Neighbours {
   // Starts to ask for an address, if there is room for it. One that is past asking gets one more request.
   void resolve(Time now, const Interface& on, const IpAddress& address);
 
+  // Takes a neighbour for silent until it answers, and asks for it at once.
+  void doubt(Time now, const Interface& on, const IpAddress& address);
+
   // Asks for every neighbour again, as the table may be old, and announces our addresses.
   void restart(Time now);
 

@@ -151,7 +151,8 @@ Passage::Outcome Passage::refer_to_control(const IpAddress& sender, bool is_sign
   if (stranger && !forwarder_.share_of(*in_, &ControlBuckets::strangers, kStrangerRate).take(now_))
     return Drop::control_limit;
   const uint64_t packets = config::control_packets_in(frame_.bytes.size(), is_signed);
-  if (!forwarder_.share_of(*in_, &ControlBuckets::frames, forwarder_.control_rate()).take(now_, packets))
+  const Rate rate = forwarder_.as_of_arrival(now_, forwarder_.control_rate());
+  if (!forwarder_.share_of(*in_, &ControlBuckets::frames, rate).take(now_, packets))
     return Drop::control_limit;
   referral_.kind = Referral::Kind::control;
   return std::nullopt;

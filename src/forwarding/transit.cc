@@ -96,9 +96,10 @@ Passage::Outcome Passage::admit(const wire::IpPacket& packet) {
   }
   if (mode_ == Mode::second_try) return std::nullopt;
   enter(Stage::policer);
-  if (!meters_.circuits[in_->index].policer.take(now_, in_->rate(), frame_.bytes.size()))
-    return Drop::policer;
-  if (!meters_.data.take(now_, {forwarder_.data_pps_})) return Drop::data_limit;
+  const Rate rate = forwarder_.as_of_arrival(now_, in_->rate());
+  if (!meters_.circuits[in_->index].policer.take(now_, rate, frame_.bytes.size())) return Drop::policer;
+  if (!meters_.data.take(now_, forwarder_.as_of_arrival(now_, {forwarder_.data_pps_})))
+    return Drop::data_limit;
   return std::nullopt;
 }
 

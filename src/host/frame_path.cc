@@ -16,7 +16,10 @@ void FramePath::on_bundle(Time now, const node::Bundle& bundle) {
       ++malformed_;
       break;
     }
-    if (arrival.record.header.kind != wire::RecordKind::frame && !arrival.head) {
+    if (arrival.record.header.kind == wire::RecordKind::silent_gateway) {
+      forward_group();
+      on_silent_gateway(now, *bundle.from, arrival.record.header);
+    } else if (arrival.record.header.kind != wire::RecordKind::frame && !arrival.head) {
       forward_group();
       on_signal(now, *bundle.from, arrival.record);
     } else if (++size == group_.size()) {
@@ -103,7 +106,17 @@ void FramePath::on_signal(Time now, const node::Link& gate, const wire::Record& 
   if (auto* serve = std::get_if<ownership::Serve>(&*signal); serve != nullptr && serve->outage)
     *serve->outage += now - gate.last_heard_at();
   replicas_.fsm(record.header.customer).on_signal(now, gate.peer(), *signal);
+  if (Replica* replica = replicas_.find(record.header.customer))
+    replica->on_signal(now, gate.incarnation(), *signal);
   agenda_.wake(record.header.customer);
+}
+
+void FramePath::on_silent_gateway(Time now, const node::Link& gate, const wire::RecordHeader& header) {
+  const Suspect suspect(header.customer);
+  Replica* replica = replicas_.find(header.customer);
+  if (replica == nullptr) return;
+  replica->on_silent_gateway(now, gate, header.epoch, header.port.via);
+  if (replica->is_stirred()) agenda_.wake(header.customer);
 }
 
 }  // namespace perch::host

@@ -78,6 +78,7 @@ void Replica::on_assign(Time now, const proto::Assign& order, std::optional<conf
 
   const ownership::Term term = ownership::from_proto(order.term());
   const std::pair span(term.oldest().epoch, term.members.epoch);
+  if (term.members.epoch > fsm_.latest_term()) term_assigned_at_ = now;
   fsm_.assign(term);
   learners_.clear();
   for (const proto::Process& learner : order.learners())
@@ -157,8 +158,8 @@ Time Replica::attend(Time now) {
 Time Replica::braked_until() const { return std::min(holding_.brakes_until(), worked_at_ + kLongestBrake); }
 
 bool Replica::has_own_work(Time now, bool with_allowance) const {
-  return is_running() && !deaf_since_ && sandbox()->has_work(with_allowance) && !feed_.is_crowded(now) &&
-         now >= braked_until();
+  return is_running() && !deaf_since_ && !hold_.has_begun() && sandbox()->has_work(with_allowance) &&
+         !feed_.is_crowded(now) && now >= braked_until();
 }
 
 bool Replica::has_work(Time now) const {

@@ -9,6 +9,7 @@
 // Both serve copies to other hosts. A follower forwards packets only while it stands in.
 
 #include "host/follower.h"
+#include "host/hold.h"
 #include "host/outbox.h"
 #include "node/rate_meter.h"
 #include "ownership/host_fsm.h"
@@ -49,6 +50,10 @@ class Replica final : public ownership::ReplicaControl {
 
   // Whether on_frame() has left something for attend() to do.
   [[nodiscard]] bool is_stirred() const { return is_running() && holding_.sandbox()->has_journal(); }
+
+  // After the HostFsm has had it.
+  void on_signal(Time now, Incarnation gate, const ownership::Signal& signal);
+  void on_silent_gateway(Time now, const node::Link& gate, Epoch epoch, Ipv4Address gateway);
 
   void on_assign(Time now, const proto::Assign& order, std::optional<config::Router> config);
   void on_message(Time now, runtime::StreamId stream, Incarnation from, const Message& message);
@@ -131,6 +136,7 @@ class Replica final : public ownership::ReplicaControl {
   void apply_config(Time now);
   Time serve(Time now);
   bool mind_gate(Time now);
+  void mind_hold(Time now);
   void write_journal(Time now, bool with_counters);
   void watch_gates();
   [[nodiscard]] bool may_copy(Incarnation host) const;
@@ -149,6 +155,8 @@ class Replica final : public ownership::ReplicaControl {
   std::vector<node::Watch> gates_;
   uint64_t watched_version_ = 0;
   std::optional<Time> deaf_since_;
+  Hold hold_;
+  Time term_assigned_at_{};  // the latest
   Time counters_at_{};
   Time corrected_at_{};
   Time worked_at_{};

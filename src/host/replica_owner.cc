@@ -41,7 +41,14 @@ void Replica::take_over(Time now, const ownership::Serve& serve) {
     sandbox.restart(now, serve.outage, outbox_.output());
   } else if (!serve.handed_over) {
     sandbox.resume(now, serve.outage.value_or(0s), outbox_.output());
+  } else if (hold_.has_begun()) {
+    sandbox.end_hold(now, hold_.end(now), /*takes_over=*/false, outbox_.output());
+  } else {
+    // No handover begins before its next owner has the term.
+    const Duration held = std::min(now - term_assigned_at_, ownership::kLongestHandover);
+    sandbox.end_hold(now, held, /*takes_over=*/true, outbox_.output());
   }
+  hold_ = {};
   if (serve.new_gate) announce(now);
   apply_config(now);
   write_journal(now, /*with_counters=*/true);
@@ -74,6 +81,7 @@ void Replica::stop(Time now, const ownership::Marker& marker, Incarnation next_o
 void Replica::step_down(Time now) {
   tally();
   tallied_.reset();
+  hold_ = {};
   // Inputs of this round have changed the sandbox, so its position must show them.
   if (holding_.sandbox()->has_journal()) write_journal(now, /*with_counters=*/false);
   outbox_.close();
@@ -104,13 +112,34 @@ bool Replica::mind_gate(Time now) {
   return true;
 }
 
+void Replica::on_signal(Time now, Incarnation gate, const ownership::Signal& signal) {
+  const auto* marker = std::get_if<ownership::Marker>(&signal);
+  if (marker != nullptr && fsm_.owns(gate, marker->epoch) && hold_.on_marker(now, marker->attempt))
+    holding_.sandbox()->begin_hold(now, ownership::kLongestHandover);
+  const auto* serve = std::get_if<ownership::Serve>(&signal);
+  if (serve != nullptr && fsm_.owns(gate, serve->epoch)) hold_.on_serve(serve->settled);
+  mind_hold(now);
+}
+
+void Replica::mind_hold(Time now) {
+  if (is_running() && hold_.has_begun() && now >= hold_.ends_by())
+    holding_.sandbox()->end_hold(now, hold_.end(now), /*takes_over=*/false, outbox_.output());
+}
+
+void Replica::on_silent_gateway(Time now, const node::Link& gate, Epoch epoch, Ipv4Address gateway) {
+  if (runs_for(gate, epoch) && !hold_.has_begun())
+    holding_.sandbox()->doubt_gateway(now, gateway, outbox_.output());
+}
+
 Time Replica::serve(Time now) {
   sandbox::Sandbox& sandbox = *holding_.sandbox();
   const bool hears_gate = mind_gate(now);
+  mind_hold(now);
+  const auto timers_at = [&] { return hold_.has_begun() ? hold_.ends_by() : sandbox.next_deadline(); };
   if (is_running()) {
     apply_config(now);
     if (go_by_ != kNever && !std::exchange(shut_down_, true)) sandbox.shut_down(now, outbox_.output());
-    if (hears_gate && sandbox.next_deadline() <= now) sandbox.poll(now, outbox_.output());
+    if (hears_gate && timers_at() <= now) sandbox.poll(now, outbox_.output());
     if (sandbox.has_journal()) write_journal(now, now >= counters_at_);
   }
   const Incarnation shadow = fsm_.shadow();
@@ -118,7 +147,7 @@ Time Replica::serve(Time now) {
   const Time release_at = outbox_.release(
       now, shadow == Incarnation{} ? Feed::Status{Feed::Progress::absent} : feed_.status_of(shadow),
       holding_.journal().head().index, hears_gate);
-  return std::min({feed_at, release_at, is_running() && hears_gate ? sandbox.next_deadline() : kNever});
+  return std::min({feed_at, release_at, is_running() && hears_gate ? timers_at() : kNever});
 }
 
 }  // namespace perch::host

@@ -59,6 +59,7 @@ class IoNode final : public node::Member {
   Result<nlohmann::json> read_capture(Time now, const proto::Query& query);
 
   Customer& find_or_add(CustomerId id);
+  Time watch_gateways(Time now);
   void attend(Time now, Customer& customer);
   void update_paths(Time now, Customer& customer);
   void watch_peers(Time now, Customer& customer);
@@ -214,6 +215,7 @@ void IoNode::assign(Time now, const proto::Assign& order) {
     claims_.note(now, *config);
     customer.gate.set_revision(config->revision);
     customer.gate.set_bfd_silence(config::bfd_silence(config->customer));
+    reachability_.gateways().configure(now, config->revision, config->site.core);
     update_paths(now, customer);
   } else if (customer.state == State::dropped) {
     // The leader takes this for the answer to an Assign that it sent without config, and sends that.
@@ -254,7 +256,7 @@ Result<nlohmann::json> IoNode::read_capture(Time now, const proto::Query& query)
 
 Time IoNode::work(Time now, bool liveness_changed) {
   outbound_.flush();
-  const Time probe_at = reachability_.poll(now);
+  const Time probe_at = std::min(reachability_.poll(now), watch_gateways(now));
   if (reachability_.take_change_of_mtus()) fabric().set_switch_mtus(reachability_.mtus());
   if (liveness_changed || reachability_.version() != paths_version_) agenda_.wake(held_);
   paths_version_ = reachability_.version();
@@ -265,6 +267,19 @@ Time IoNode::work(Time now, bool liveness_changed) {
   for (const CustomerId id : inbound_.take_unheeded()) agenda_.wake(id);
   for (const CustomerId id : agenda_.take_due(now)) attend(now, *customers_.at(id));
   return std::min({inbound_.poll(now), dispatcher_.poll(now), agenda_.next(), captures_.poll(now), probe_at});
+}
+
+Time IoNode::watch_gateways(Time now) {
+  for (const Ipv4Address gateway : reachability_.gateways().poll(now)) {
+    for (const CustomerId id : held_) {
+      const Customer& customer = *customers_.at(id);
+      if (customer.steering != Kind::open || format() < kSilentGatewayFormat) continue;
+      const wire::Port port{customer.attachment.core().vni, gateway};
+      fabric().add(*customer.control.link,
+                   {wire::RecordKind::silent_gateway, id, customer.control.epoch, port}, 0);
+    }
+  }
+  return reachability_.gateways().next_deadline();
 }
 
 void IoNode::attend(Time now, Customer& customer) {

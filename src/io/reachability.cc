@@ -28,7 +28,11 @@ void describe(const ProbeTarget& target, proto::Switch::Router& router) {
 }  // namespace
 
 Reachability::Reachability(std::string node, runtime::Network& network, uint64_t seed)
-    : node_(std::move(node)), probes_(network), socket_(network, runtime::Socket::outside), random_{seed} {}
+    : node_(std::move(node)),
+      probes_(network),
+      gateways_(node_, network),
+      socket_(network, runtime::Socket::outside),
+      random_{seed} {}
 
 void Reachability::set_switches(Time now, const proto::Switches& switches) {
   std::map<Ipv4Address, SwitchPath> before = std::exchange(paths_, {});

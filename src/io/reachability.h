@@ -9,6 +9,7 @@
 
 #include <map>
 
+#include "io/gateway_watch.h"
 #include "io/heard_neighbours.h"
 #include "io/switch_path.h"
 #include "proto/control.pb.h"
@@ -26,8 +27,10 @@ class Reachability {
 
   // Consumes a frame from outside if it is addressed to one of this node's probes.
   [[nodiscard]] bool take_reply(Time now, const wire::Frame& frame) {
-    return has_probe_destination(frame.bytes) && on_reply(now, frame);
+    return has_probe_destination(frame.bytes) && (on_reply(now, frame) || gateways_.take_reply(frame));
   }
+
+  GatewayWatch& gateways() { return gateways_; }
 
   // For an ARP or neighbour discovery frame on a customer's circuit.
   void note_neighbour(Time now, CustomerId customer, const wire::Frame& frame);
@@ -74,6 +77,7 @@ class Reachability {
 
   std::string node_;
   ProbeSender probes_;
+  GatewayWatch gateways_;
   node::SocketWatch socket_;
   Random random_;
   HeardNeighbours neighbours_;

@@ -147,6 +147,7 @@ Time GateFsm::poll(Time now, bool can_hold) {
   };
   if (request_ || is_wanted(pending_) || is_wanted(failover_))
     poll_at_ = std::min(poll_at_, now + port_.stretched(kRepeatUrgent));
+  if (handover_) poll_at_ = std::min(poll_at_, handover_->ends_at());
   return poll_at_;
 }
 

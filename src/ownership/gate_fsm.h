@@ -45,7 +45,10 @@ class GateFsm {
   void assign(Time now, const Term& term, std::optional<Duration> outage);
 
   // The silence that the customer's fastest BFD session allows.
-  void set_bfd_silence(Duration silence) { promote_after_ = promote_after(silence); }
+  void set_bfd_silence(Duration silence) {
+    promote_after_ = promote_after(silence);
+    longest_handover_ = longest_handover(silence);
+  }
   // Of the config that this node runs.
   void set_revision(Revision revision) { own_revision_ = revision; }
 
@@ -117,6 +120,11 @@ class GateFsm {
   [[nodiscard]] Duration last_failover() const { return last_failover_; }
   [[nodiscard]] std::vector<std::string> waiting_for() const;
 
+  // What the customer's BFD allows a handover, if the latest one was called off for taking longer.
+  [[nodiscard]] std::optional<Duration> missed_bfd_limit() const {
+    return retries_.is_cut_short_by_bfd ? std::optional(longest_handover_) : std::nullopt;
+  }
+
  private:
   // A request to leave the active term. Its sender repeats it for as long as it holds.
   struct Request {
@@ -129,6 +137,7 @@ class GateFsm {
   struct Retries {
     int failures = 0;
     Time not_before{};
+    bool is_cut_short_by_bfd = false;  // the latest
   };
 
   // What the gate whose standby this is has last said of its paths.
@@ -207,6 +216,7 @@ class GateFsm {
   bool awaits_expiry_ = false;  // it runs a term, and may not yet promote (rule 4)
 
   Duration promote_after_ = kDownAfter;
+  Duration longest_handover_ = kLongestHandover;
   SwitchPaths paths_;
   GatesLoss gates_loss_;
   Time report_paths_at_{};

@@ -120,9 +120,8 @@ bool GateFsm::may_begin_handover(Time now) const {
 
 void GateFsm::begin_handover(Time now) {
   attempt_ = Attempt{raw(attempt_) + 1};
-  // BFD packets are held too, so the customer's BFD bounds a handover as it does a promotion.
-  const Duration limit = std::min({port_.stretched(kHandoverLimit) * (1 << std::min(retries_.failures, 8)),
-                                   kLongestHandover, promote_after_});
+  const Duration limit =
+      std::min(port_.stretched(kHandoverLimit) * (1 << std::min(retries_.failures, 8)), longest_handover_);
   handover_.emplace(now, limit, Marker{active_->epoch(), request_->signal.next, attempt_}, active_->owner(),
                     next_owner().incarnation,
                     port_.is_self(request_->from) ? std::nullopt : std::optional(request_->from));
@@ -131,7 +130,9 @@ void GateFsm::begin_handover(Time now) {
 
 void GateFsm::call_off(Time now) {
   // The customer runs for a good deal longer than it was held before it is held again.
-  retries_ = {retries_.failures + 1, now + std::max(4 * (now - handover_->began_at()), kRepeat)};
+  const Duration held = now - handover_->began_at();
+  retries_ = {retries_.failures + 1, now + std::max(4 * held, kRepeat),
+              longest_handover_ < kLongestHandover && held >= longest_handover_};
   handover_.reset();
   active_->call_off(now, attempt_);
   enter(State::active);

@@ -29,6 +29,7 @@ class Handover {
   [[nodiscard]] bool is_complete() const { return state_ == State::complete; }
   [[nodiscard]] bool is_overdue(Time now) const { return now >= ends_at_; }
   [[nodiscard]] Time began_at() const { return began_at_; }
+  [[nodiscard]] Time ends_at() const { return ends_at_; }
   [[nodiscard]] Incarnation next_owner() const { return next_owner_; }
 
  private:

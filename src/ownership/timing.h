@@ -107,6 +107,12 @@ inline constexpr Duration kWantedFor = 4 * kRepeat;
 inline constexpr Duration kHandoverLimit = 25ms;
 inline constexpr Duration kLongestHandover = 400ms;
 
+// The owner sends no BFD packets during a handover. Unlike a promotion, a handover can wait for a better
+// time.
+constexpr Duration longest_handover(Duration bfd_silence) {
+  return std::min(bfd_silence / 3 * 2, kLongestHandover);
+}
+
 // A gate that has left passes frames on to its successor for this long, while the switches learn.
 inline constexpr Duration kLongestRelay = 10s;
 

@@ -60,6 +60,8 @@ class Contest {
 void keep_equal_cost(Contest& contest) {
   using C = const Candidate&;
   contest.keep_lowest(Step::protocol, [](C c) { return std::min(c.source->protocol, Protocol::ebgp); });
+  contest.keep_lowest(Step::silent_next_hop,
+                      [](C c) { return c.path->verdict.kind == Verdict::Kind::silent_next_hop; });
   contest.keep_lowest(Step::long_lived_stale,
                       [](C c) { return c.path->merit.long_lived_stale; });                      // RFC 9494
   contest.keep_lowest(Step::local_pref, [](C c) { return ~c.path->merit.local_pref; });         // 9.1.1

@@ -14,6 +14,8 @@ struct ImportRules {
   bool blackhole = false;          // discard packets to routes that carry BLACKHOLE, and add NO_EXPORT
   std::optional<ExtendedCommunity> site_of_origin;        // added to every route
   std::optional<std::vector<ExtendedCommunity>> targets;  // a VPN route must carry one of them
+  std::vector<Ipv4Address> silent_next_hops;              // in order; routes by these PEs are a last resort
+  std::vector<Ipv4Address> lost_next_hops;                // in order; routes by these are filtered
 
   [[nodiscard]] bool discards(const Attributes& attributes) const {
     const auto is_carried = [&](ExtendedCommunity target) { return attributes.has(target); };

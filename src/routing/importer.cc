@@ -13,8 +13,9 @@ Importer::Importer(Paths& paths, const ImportRules& rules, Family family, Source
       spent_(spent),
       route_cost_(rules.policy.route_cost(paths[received].bytes().size())) {
   spent_ += route_cost_;
-  if (has_as_loop()) {
-    fixed_ = *outcomes_.emplace_back(Outcome{{}, reject({Verdict::Kind::as_loop})}).path;
+  if (const bool loops = has_as_loop(); loops || has_next_hop_in(rules.lost_next_hops)) {
+    const Verdict verdict{loops ? Verdict::Kind::as_loop : Verdict::Kind::lost_next_hop};
+    fixed_ = *outcomes_.emplace_back(Outcome{{}, reject(verdict)}).path;
     return;
   }
   narrowed_ = rules.policy.narrow(family, attributes);
@@ -25,6 +26,10 @@ bool Importer::has_as_loop() const {
   size_t own = 0;
   for (const Asn asn : rules_.own_asns) own = std::max(own, attributes_.as_path.count(asn));
   return own > rules_.allowas_in;
+}
+
+bool Importer::has_next_hop_in(const std::vector<Ipv4Address>& pes) const {
+  return !pes.empty() && std::ranges::binary_search(pes, paths_[source_].via.next_hop.address.v4());
 }
 
 PathId Importer::decide(const Prefix& prefix) {
@@ -44,6 +49,7 @@ PathId Importer::decide(const Prefix& prefix) {
 
 Held<PathId> Importer::accept(config::Set edit) {
   Verdict verdict;
+  if (has_next_hop_in(rules_.silent_next_hops)) verdict.kind = Verdict::Kind::silent_next_hop;
   if (rules_.site_of_origin) compose(edit, {.add_communities = {.extended = {*rules_.site_of_origin}}});
   // RFC 8326, 4.
   if (rules_.graceful_shutdown) compose(edit, {.add_communities = {.standard = {kGracefulShutdown}}});

@@ -21,6 +21,7 @@ class Importer {
   };
 
   [[nodiscard]] bool has_as_loop() const;
+  [[nodiscard]] bool has_next_hop_in(const std::vector<Ipv4Address>& pes) const;
   PathId decide(const Prefix& prefix);
   Held<PathId> accept(config::Set edit);
   Held<PathId> reject(Verdict verdict);

@@ -26,14 +26,6 @@ enum class ListId : uint32_t {};
 
 inline constexpr PathId kNoPath{};
 
-// A prefix has one path of each name at most.
-struct PathName {
-  PeerId peer;
-  config::RouteDistinguisher rd;  // numbers the local routes
-
-  auto operator<=>(const PathName&) const = default;
-};
-
 struct Source {
   PeerId peer = kNoPeer;
   Protocol protocol = Protocol::connected;
@@ -68,12 +60,20 @@ struct Edit {
 };
 
 struct Verdict {
-  enum class Kind : uint8_t { accepted, blackholed, as_loop, rejected_by_term, no_term_accepts };
+  enum class Kind : uint8_t {
+    accepted,
+    blackholed,
+    silent_next_hop,
+    lost_next_hop,
+    as_loop,
+    rejected_by_term,
+    no_term_accepts
+  };
 
   Kind kind = Kind::accepted;
   uint16_t term = 0;
 
-  [[nodiscard]] bool accepted() const { return kind <= Kind::blackholed; }
+  [[nodiscard]] bool accepted() const { return kind <= Kind::silent_next_hop; }
   bool operator==(const Verdict&) const = default;
 };
 

@@ -15,6 +15,7 @@ constexpr size_t kBytesPerCandidate = 16;
 std::string_view name_of(Step step) {
   constexpr std::array<std::string_view, raw(Step::won)> kNames{"import",
                                                                 "protocol",
+                                                                "liveness of the next hop",
                                                                 "long-lived staleness",
                                                                 "local preference",
                                                                 "AS path length",
@@ -33,6 +34,8 @@ std::string why_filtered(Verdict verdict, const Peer& peer) {
   switch (verdict.kind) {
     case Verdict::Kind::as_loop:
       return "our own AS is in the path";
+    case Verdict::Kind::lost_next_hop:
+      return "its next hop has long been silent, and so has the reflector";
     case Verdict::Kind::rejected_by_term:
       if (peer.revisit || verdict.term >= terms.size() || terms[verdict.term].name.empty()) {
         return fmt::format("rejected by term {} of the import policy", verdict.term + 1);
@@ -100,21 +103,28 @@ RoutePart report_route(TableState& table, const Prefix& prefix, Entry entry, con
   const Choice choice = choose(table.paths, paths, entry.is_list() ? table.paths[entry.list()].max_paths : 1);
   std::vector<size_t> order(paths.size());
   std::iota(order.begin(), order.end(), 0);
-  std::ranges::stable_sort(order, {}, [&](size_t index) { return status_of(choice, index); });
+  const auto name_at = [&](size_t index) { return table.paths.source_of(paths[index]).name(); };
+  if (const auto& from = selection.from) {
+    std::erase_if(order,
+                  [&](size_t index) { return name_at(index) == from->first || name_at(index) < from->next; });
+  } else {
+    std::ranges::stable_partition(order,
+                                  [&](size_t index) { return status_of(choice, index) == Status::best; });
+  }
 
   RoutePart part{{.prefix = prefix, .next_hops = {choice.hops.begin(), choice.hops.end()}}};
-  for (size_t place = selection.first; place < order.size() && !part.next_path; ++place) {
-    const size_t index = order[place];
+  for (const size_t index : order) {
     if (!is_from(table.paths.source_of(paths[index]), selection.peer)) continue;
     if (part.bytes >= selection.bytes) {
-      part.next_path = place;
-    } else {
-      PathReport& path =
-          part.route.paths.emplace_back(report_path(table, prefix.family(), paths[index], choice, index));
-      path.status = status_of(choice, index);
-      part.bytes += kBytesPerReport + std::max(list_bytes(path.received), list_bytes(path.attributes));
+      part.next_path = {selection.from ? selection.from->first : name_at(order.front()), name_at(index)};
+      break;
     }
+    PathReport& path =
+        part.route.paths.emplace_back(report_path(table, prefix.family(), paths[index], choice, index));
+    path.status = status_of(choice, index);
+    part.bytes += kBytesPerReport + std::max(list_bytes(path.received), list_bytes(path.attributes));
   }
+  std::ranges::stable_sort(part.route.paths, {}, &PathReport::status);
   part.bytes += kBytesPerCandidate * paths.size();
   return part;
 }
@@ -133,7 +143,7 @@ std::optional<RoutePart> Table::read_part(const Prefix& from, PathSelection sele
   const PrefixMap::Slice slice = state_->entries.read(from, std::nullopt, 1);
   if (slice.items.empty()) return std::nullopt;
   const auto& [prefix, value] = slice.items.front();
-  if (prefix != from) selection.first = 0;
+  if (prefix != from) selection.from.reset();
   RoutePart part = report_route(*state_, prefix, Entry(value), selection);
   part.next = slice.end;
   return part;

@@ -34,17 +34,24 @@ struct RoutePage {
   std::optional<Prefix> next;  // where the next page starts
 };
 
+// Where a listing stands among the paths of a route. It takes the best one first and the others in the order
+// of their names, so a path that stays is listed once however the others change.
+struct PathCursor {
+  PathName first;
+  PathName next;
+};
+
 // Which paths of a route to report. One route can have megabytes of attributes.
 struct PathSelection {
-  size_t first = 0;               // by its place in RouteReport::paths
+  std::optional<PathCursor> from;
   std::optional<IpAddress> peer;  // only those from this peer
   size_t bytes = SIZE_MAX;        // ends the selection once it has so many, counted as RoutePart::bytes
 };
 
 struct RoutePart {
   RouteReport route;
-  std::optional<size_t> next_path;  // the first that did not fit
-  std::optional<Prefix> next;       // the route after this one
+  std::optional<PathCursor> next_path;  // the first that did not fit
+  std::optional<Prefix> next;           // the route after this one
   size_t bytes = 0;  // a measure of the work: the lists of the reported paths, and a little for every path
 };
 

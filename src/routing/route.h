@@ -4,6 +4,7 @@
 
 #include "base/address.h"
 #include "base/ids.h"
+#include "base/time.h"
 #include "config/identifiers.h"
 
 namespace perch::routing {
@@ -69,6 +70,20 @@ struct PathPosition {
   config::RouteDistinguisher rd{};
 
   auto operator<=>(const PathPosition&) const = default;
+};
+
+// A prefix has one path of each name at most.
+struct PathName {
+  PeerId peer;
+  config::RouteDistinguisher rd;  // numbers the local routes
+
+  auto operator<=>(const PathName&) const = default;
+};
+
+// Another PE that has answered our probes, and no longer does.
+struct SilentPe {
+  Ipv4Address address;
+  Time since{};
 };
 
 struct PeerCounts {

@@ -20,6 +20,7 @@ struct TableState : Ledger {
   uint64_t routes = 0;              // the sum of the peers' tallies
   uint64_t backlogs = 0;            // the sum of their backlogs' sizes, and of their early prefixes
   uint64_t pinned_by_backlogs = 0;  // the most that their paths can take
+  RemotePes remote_pes;
 
   Cost spent = 0;  // by this copy, so only differences may affect behaviour
 
@@ -31,6 +32,13 @@ struct TableState : Ledger {
 
   void note_change(MapName map, const Prefix& prefix, bool existed, bool exists) {
     for (CopyProgress* copy : copies) copy->note(map, prefix, existed, exists);
+  }
+
+  void count_next_hop(const NextHop& hop, int64_t change) {
+    if (hop.kind != NextHop::Kind::backbone || change == 0) return;
+    const auto pe = remote_pes.try_emplace(hop.address.v4()).first;
+    pe->second = static_cast<uint32_t>(pe->second + change);
+    if (pe->second == 0) remote_pes.erase(pe);
   }
 
   void count_policies();

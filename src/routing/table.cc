@@ -348,6 +348,8 @@ void Table::lookup(std::span<Lookup> lookups) {
   }
 }
 
+const RemotePes& Table::remote_pes() const { return state_->remote_pes; }
+
 uint64_t Table::prefixes() const { return state_->entries.size(); }
 
 uint64_t Table::routes() const { return state_->routes; }

@@ -6,6 +6,8 @@
 // It is deterministic: equal calls on a table and on its copy give equal results. No call takes long. What
 // concerns many routes is only noted, and then done by work() and pull() a slice at a time.
 
+#include <map>
+
 #include "routing/export_view.h"
 #include "routing/import_rules.h"
 #include "routing/received_path.h"
@@ -17,6 +19,9 @@ struct TableState;
 class Table;
 
 inline constexpr size_t kMostLookups = 32;
+
+// The next hops of the paths from the backbone, and how many paths each has.
+using RemotePes = std::map<Ipv4Address, uint32_t>;
 
 struct Lookup {
   const Table* table = nullptr;
@@ -123,7 +128,7 @@ class Table {
 
   // In order, IPv4 first. Prefix{} is the start.
   [[nodiscard]] RoutePage read(const Prefix& from, size_t limit) const;
-  // The first route that read() would give. `selection.first` counts only if that is `from` itself.
+  // The first route that read() would give. `selection.from` counts only if that is `from` itself.
   [[nodiscard]] std::optional<RoutePart> read_part(const Prefix& from, PathSelection selection) const;
   [[nodiscard]] std::optional<Prefix> longest_match(const IpAddress& destination) const;
 
@@ -137,6 +142,7 @@ class Table {
   // For a peer that has an export view.
   [[nodiscard]] ExportReport explain_export(PeerId peer, const Prefix& prefix) const;
 
+  [[nodiscard]] const RemotePes& remote_pes() const;
   [[nodiscard]] uint64_t prefixes() const;
   [[nodiscard]] uint64_t routes() const;  // paths from peers, filtered ones included
 

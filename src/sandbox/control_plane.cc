@@ -66,7 +66,21 @@ class ControlPlane::Step final : wire::FrameSink, bgp::SegmentSink, forwarding::
 
   void on(input::HostMemory memory) { speaker_.set_host_full(memory.full); }
 
+  void on(input::EndHold hold) {
+    links_.end_hold(now_, hold.held_us * 1us);
+    poll();
+  }
+
+  void on(input::DoubtGateway gateway) {
+    links_.doubt_gateway(now_, gateway.address);
+    poll();
+  }
+
   void poll() {
+    if (const auto& in_table = plane_.table_.remote_pes(); links_.pes().next_deadline(in_table) <= now_) {
+      links_.probe_pes(now_, in_table, *this);
+      speaker_.set_silent_pes(now_, links_.pes().silent());
+    }
     links_.poll(now_, *this, *this);
     speaker_.poll(now_, *this);
   }

@@ -20,7 +20,8 @@ class ControlPlane {
   uint32_t apply(Time time, const Input& input, Output out);
 
   [[nodiscard]] Time next_deadline() const {
-    return std::min(links_.next_deadline(), speaker_.next_deadline());
+    return std::min(
+        {links_.next_deadline(), links_.pes().next_deadline(table_.remote_pes()), speaker_.next_deadline()});
   }
   [[nodiscard]] const Progress& progress() const { return progress_; }
 

@@ -73,10 +73,19 @@ struct HostMemory {
   bool full = false;
 };
 
+struct EndHold {
+  uint32_t held_us = 0;
+};
+
+// The gate has found that a gateway of the core does not answer.
+struct DoubtGateway {
+  Ipv4Address address;
+};
+
 }  // namespace input
 
-using Input =
-    std::variant<wire::Frame, input::Poll, input::Work, input::Resolve, input::Configure, input::Restart,
-                 input::Resume, input::Announce, input::ShutDown, input::HostMemory>;
+using Input = std::variant<wire::Frame, input::Poll, input::Work, input::Resolve, input::Configure,
+                           input::Restart, input::Resume, input::Announce, input::ShutDown, input::HostMemory,
+                           input::EndHold, input::DoubtGateway>;
 
 }  // namespace perch::sandbox

@@ -118,6 +118,22 @@ void Sandbox::resume(Time now, Duration outage, Output out) {
   state_->journal_and_apply(now, input::Resume{outage}, out);
 }
 
+void Sandbox::begin_hold(Time now, Duration longest) {
+  state_->forwarder.expect_late_frames(state_->clock(now), longest);
+}
+
+void Sandbox::end_hold(Time now, Duration held, bool takes_over, Output out) {
+  state_->forwarder.expect_late_frames(state_->clock(now), takes_over ? 2 * held : held);
+  if (takes_over) state_->forwarder.refill_policers(held);
+  if (state_->control.links().has_bfd())
+    state_->journal_and_apply(now, input::EndHold{static_cast<uint32_t>(held / 1us)}, out);
+}
+
+void Sandbox::doubt_gateway(Time now, Ipv4Address gateway, Output out) {
+  if (state_->control.links().relies_on_gateway(gateway))
+    state_->journal_and_apply(now, input::DoubtGateway{gateway}, out);
+}
+
 void Sandbox::restart(Time now, std::optional<Duration> outage, Output out) {
   state_->diverged = false;
   state_->journal_and_apply(now, input::Restart{outage}, out);

@@ -75,9 +75,18 @@ class Sandbox {
   [[nodiscard]] bool has_work(bool with_backbone_allowance) const;
 
   // Takes over from an owner that failed, with TCP intact: retransmits at once, and gives peers a whole
-  // hold and BFD detection time from now, as it was we who were deaf. A planned move needs no call. `outage`
-  // is at least as long as the peers have heard nothing.
+  // hold and BFD detection time from now, as it was we who were deaf. `outage` is at least as long as the
+  // peers have heard nothing.
   void resume(Time now, Duration outage, Output out);
+
+  // The gate holds the customer's frames for a handover. Policers and BFD take them as of their arrival, so
+  // they are told for how long that may last, and then for how long it did. The clock of a copy that
+  // `takes_over` has missed that time.
+  void begin_hold(Time now, Duration longest);
+  void end_hold(Time now, Duration held, bool takes_over, Output out);
+
+  // The gate no longer hears that gateway of the core. Flows take the others until it answers us.
+  void doubt_gateway(Time now, Ipv4Address gateway, Output out);
 
   // Drops all TCP state without a word and opens the sessions anew, keeping the routes as stale. `outage` is
   // how long ago the last owner was known to work, or nothing for a customer that has never had one.

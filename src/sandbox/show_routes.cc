@@ -1,4 +1,5 @@
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 
 #include "config/text.h"
 #include "sandbox/show.h"
@@ -58,27 +59,43 @@ json path_json(const forwarding::Interfaces& interfaces, const routing::PathRepo
   return row;
 }
 
-// Where a slice of the table starts. As text it is the prefix, and "~N" if N of its paths have been shown.
+// Where a slice of the table starts. As text it is the prefix and, if some of its paths have been shown, the
+// numbers of a routing::PathCursor, each after a "~".
 struct Cursor {
   Prefix prefix;
-  size_t path = 0;
+  std::optional<routing::PathCursor> path;
 
   static std::optional<Cursor> parse(const std::string& text) {
-    const size_t mark = text.find(Question::kPathMark);
-    const auto prefix = Prefix::parse(text.substr(0, mark));
-    size_t path = 0;
-    if (!prefix || (mark != std::string::npos && !absl::SimpleAtoi(text.substr(mark + 1), &path)))
+    const std::vector<std::string> parts = absl::StrSplit(text, Question::kPathMark);
+    const auto prefix = Prefix::parse(parts[0]);
+    if (!prefix || (parts.size() != 1 && parts.size() != 5)) return std::nullopt;
+    if (parts.size() == 1) return Cursor{prefix->network()};
+    const auto first = parse_name(parts[1], parts[2]);
+    const auto next = parse_name(parts[3], parts[4]);
+    if (!first || !next) return std::nullopt;
+    return Cursor{prefix->network(), {{*first, *next}}};
+  }
+
+  static std::optional<routing::PathName> parse_name(const std::string& peer_text,
+                                                     const std::string& rd_text) {
+    uint32_t peer = 0;
+    uint64_t rd = 0;
+    if (!absl::SimpleAtoi(peer_text, &peer) || peer > UINT16_MAX || !absl::SimpleAtoi(rd_text, &rd))
       return std::nullopt;
-    return Cursor{prefix->network(), path};
+    return {{static_cast<routing::PeerId>(peer), config::RouteDistinguisher{rd}}};
   }
 
   [[nodiscard]] std::string text() const {
-    return path == 0 ? to_string(prefix) : fmt::format("{}{}{}", prefix, Question::kPathMark, path);
+    std::string text = to_string(prefix);
+    if (!path) return text;
+    for (const routing::PathName name : {path->first, path->next})
+      text += fmt::format("{0}{1}{0}{2}", Question::kPathMark, raw(name.peer), raw(name.rd));
+    return text;
   }
 };
 
 std::optional<Cursor> cursor_after(const routing::RoutePart& part, bool with_paths) {
-  if (with_paths && part.next_path) return Cursor{part.route.prefix, *part.next_path};
+  if (with_paths && part.next_path) return Cursor{part.route.prefix, part.next_path};
   return part.next ? std::optional(Cursor{*part.next}) : std::nullopt;
 }
 
@@ -148,27 +165,28 @@ Result<json> show_fib(const routing::Table& table, const forwarding::Interfaces&
   });
 }
 
-// Each row runs a policy, so a slice has one. The cursor counts the peers, and then the paths.
+// Each row runs a policy, so a slice has one. The cursor counts the peers, and is a Cursor among the paths.
 Result<json> show_explanation(const routing::Table& table, const forwarding::Interfaces& interfaces,
                               const bgp::Speaker& speaker, const Question& question) {
   if (!question.within && !question.address) return fail("prefix: is missing");
-  const auto place = question.first_row();
+  const std::optional<Cursor> cursor = Cursor::parse(question.after);
+  const auto place = cursor ? Result<size_t>(SIZE_MAX) : question.first_row();
   if (!place) return place.error();
-  const Prefix prefix = prefix_to_explain(table, question);
+  const Prefix prefix = cursor ? cursor->prefix : prefix_to_explain(table, question);
   json answer{{"prefix", to_string(prefix)}, {"paths", json::array()}, {"peers", json::array()}};
   if (*place < speaker.peer_places()) {
     if (const auto row = speaker.explain(prefix, *place)) answer["peers"].push_back(advertisement_json(*row));
     answer["next"] = std::to_string(*place + 1);
     return answer;
   }
-  const auto part = table.read_part(prefix, {.first = *place - speaker.peer_places(), .bytes = 1});
+  const auto part = table.read_part(prefix, {.from = cursor ? cursor->path : std::nullopt, .bytes = 1});
   if (!part || part->route.prefix != prefix) return answer;
   for (const routing::PathReport& path : part->route.paths) {
     json& row = answer["paths"].emplace_back(path_json(interfaces, path, false));
     row["terms"] = table.import_terms(prefix, path);
     row["received"] = attributes_json(path.received);
   }
-  if (part->next_path) answer["next"] = std::to_string(*place + 1);
+  if (part->next_path) answer["next"] = Cursor{prefix, part->next_path}.text();
   return answer;
 }
 

@@ -65,7 +65,8 @@ enum class RecordKind : uint8_t {
   refusal,   // host to gate: the Ticket of a frame that it needs whole
   sequel,    // host to gate: the Ticket of a frame that it has answered, then another frame that comes of it
   flooding,  // gate to next gate, with no payload: the port's switch floods the customer's unicast frames
-  last_words,  // host to gate, with no payload: it is crashing while it works for the customer
+  last_words,      // host to gate, with no payload: it is crashing while it works for the customer
+  silent_gateway,  // gate to owner, with no payload: the core's gateway at `port.via` has stopped answering
 };
 
 constexpr bool is_between_gates(RecordKind kind) {
@@ -145,7 +146,7 @@ inline bool read_record(Reader& in, Record& record) {
   record.header.customer = CustomerId{fields.u32()};
   record.header.epoch = Epoch{fields.u32()};
   record.payload = in.take(size);
-  return in.ok() && size <= kMaxPayloadBytes && record.header.kind <= RecordKind::last_words;
+  return in.ok() && size <= kMaxPayloadBytes && record.header.kind <= RecordKind::silent_gateway;
 }
 
 inline std::optional<Record> read_record(Reader& in) {

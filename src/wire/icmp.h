@@ -29,6 +29,8 @@ struct IcmpMeaning {
 
 inline constexpr IcmpMeaning kEchoRequest{{8, 0}, {128, 0}};
 inline constexpr IcmpMeaning kEchoReply{{0, 0}, {129, 0}};
+inline constexpr IcmpMeaning kExtendedEchoRequest{{42, 0}, {160, 0}};  // RFC 8335
+inline constexpr IcmpMeaning kExtendedEchoReply{{43, 0}, {161, 0}};
 inline constexpr IcmpMeaning kNoRoute{{3, 0}, {1, 0}};
 inline constexpr IcmpMeaning kHostUnreachable{{3, 1}, {1, 3}};
 inline constexpr IcmpMeaning kPortUnreachable{{3, 3}, {1, 4}};

@@ -136,7 +136,7 @@ def test_a_capture_has_every_packet_while_owner_and_gate_move(network):
     eventually(lambda: ", 0 missed" in log.read_text())
 
     rows = [line.split() for line in site.world.run(
-        "tshark -n -r near.pcapng -Y icmp -T fields -e icmp.seq -e frame.interface_name -e frame.packet_flags_direction "
+        "tshark -n -r near.pcapng -Y icmp.seq -T fields -e icmp.seq -e frame.interface_name -e frame.packet_flags_direction "
         "-e icmp.type").splitlines()]
     west = network.west.circuit["name"]
     for number in range(1, sent + 1):

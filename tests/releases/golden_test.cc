@@ -64,7 +64,8 @@ Buffer make_batch(Format format, const config::Router& config) {
            wire::Frame{{Vni{9}, {10}}, kFrame}, input::Poll{}, input::Work{11},
            input::Resolve{Vni{12}, ip("192.0.2.1")},
            input::Configure{std::make_shared<config::Packed>(config)}, input::Restart{13s}, input::Resume{7s},
-           input::Announce{}, input::ShutDown{}, input::HostMemory{true}}) {
+           input::Announce{}, input::ShutDown{}, input::HostMemory{true}, input::EndHold{14},
+           input::DoubtGateway{{15}}}) {
     batch.inputs.emplace_back(sandbox::kBirth + batch.inputs.size() * 1ms, each);
   }
   EXPECT_EQ(batch.inputs.size(), std::variant_size_v<sandbox::Input>) << kAdvice;

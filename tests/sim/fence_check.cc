@@ -1,6 +1,7 @@
 #include "fence_check.h"
 
 #include "base/archive.h"
+#include "io/gateway_watch.h"
 #include "io/parking.h"
 #include "io/path_probe.h"
 #include "lab/world/path_probes.h"
@@ -19,7 +20,9 @@ size_t digest(Bytes frame) { return std::hash<std::string_view>{}(text_of(frame)
 bool is_path_probe(const Machine& gate, Endpoint to, Bytes bytes) {
   const auto frame = wire::parse_ethernet(bytes);
   return frame && lab::parse_path_probe(*frame) &&
-         io::padded_probe_mac(frame->source) == io::padded_probe_mac(io::probe_mac(gate.name(), to.address));
+         (io::padded_probe_mac(frame->source) ==
+              io::padded_probe_mac(io::probe_mac(gate.name(), to.address)) ||
+          frame->source == io::gateway_probe_mac(gate.name(), to.address));
 }
 
 }  // namespace

@@ -71,8 +71,9 @@ class Parking : public SiteTest {
       const auto packet = wire::parse_ip(ethernet);
       if (!packet || packet->family() != Family::ipv4) return;
       if (sent && std::ranges::count(frame.last(kFillSeen), kFill) == kFillSeen) ++fragments[copy_of(frame)];
-      if (sent && packet->protocol == wire::Protocol::icmp)
-        quoted_bytes.push_back(wire::parse_icmp(*packet)->body.size());
+      const auto icmp = wire::parse_icmp(*packet);
+      if (sent && icmp && icmp->kind != wire::kExtendedEchoRequest.ipv4)
+        quoted_bytes.push_back(icmp->body.size());
       if (!sent && packet->protocol == wire::Protocol::udp && packet->bytes.size() == kPacketBytes)
         expiring_[ethernet.destination] = {
             datagram.peer, {machine.address(), kOutsidePort}, expiring_copy(vni, frame)};

@@ -14,11 +14,12 @@ constexpr Duration kRemembered = 10min;  // after the customer's last failure, t
 
 }  // namespace
 
-void FailedTargets::add(Time now, const std::string& node, Kind kind) {
+void FailedTargets::add(Time now, const std::string& node, Kind kind, Duration bfd_limit) {
   Failures& failures = failures_.try_emplace(node, Failures{now}).first->second;
   failures.last_at = now;
   failures.weight += raw(kind);
   failures.last_kind = kind;
+  failures.bfd_limit = bfd_limit;
 }
 
 // All at once, or a long round of tries would begin again before it had reached the last node.
@@ -35,6 +36,10 @@ int FailedTargets::turns(const std::string& node) const {
 std::optional<std::string> FailedTargets::obstacle(const std::string& node) const {
   const auto found = failures_.find(node);
   if (turns(node) < 2 || found->second.last_at - found->second.first_at < kHopelessAfter) return std::nullopt;
+  if (found->second.bfd_limit != Duration{}) {
+    return fmt::format("its BFD timers allow a handover {:.3g} ms, and none to {} has ended in that time",
+                       to_seconds(found->second.bfd_limit) * 1000, node);
+  }
   return fmt::format("its {} to {} keep failing, and no other node does better; see `perch events`",
                      found->second.last_kind == Kind::copy ? "copies" : "handovers", node);
 }

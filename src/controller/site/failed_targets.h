@@ -18,7 +18,8 @@ class FailedTargets {
   // its copy is worth a second try.
   enum class Kind : uint8_t { handover = 1, copy = 2 };
 
-  void add(Time now, const std::string& node, Kind kind);
+  // `bfd_limit` is what the customer's BFD allowed a handover, if that is what ended it.
+  void add(Time now, const std::string& node, Kind kind, Duration bfd_limit = {});
   void forget(const std::string& node) { failures_.erase(node); }
   void forget_old(Time now);
 
@@ -34,6 +35,7 @@ class FailedTargets {
     Time last_at{};
     int weight = 0;
     Kind last_kind{};
+    Duration bfd_limit{};
   };
 
   std::map<std::string, Failures> failures_;

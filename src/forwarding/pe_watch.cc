@@ -1,0 +1,113 @@
+#include "forwarding/pe_watch.h"
+
+#include "forwarding/exit.h"
+
+namespace perch::forwarding {
+namespace {
+
+constexpr Duration kInterval = 3s;
+constexpr Duration kRetryInterval = 1s;
+constexpr Duration kIntervalIfNeverHeard = 60s;
+constexpr Duration kLeastGap = 100ms;  // between polls
+constexpr size_t kMostProbesInAPoll = 80;
+
+// Longer than a failover or a promotion takes. Probes are counted and not timed, so an outage of our own
+// costs one.
+constexpr uint8_t kProbesUntilSilent = 6;
+
+constexpr uint32_t kAsksOfLocalInterface = 0x01;
+constexpr uint32_t kActiveWithIpv4 = 0x06;
+
+// An extension (RFC 4884, 7) that names an interface by its address (RFC 8335, 2.1).
+std::array<uint8_t, 16> name_interface(Ipv4Address address) {
+  std::array<uint8_t, 16> body{0x20, 0, 0, 0, 0, 12, 3, 3, 0, 1, 4, 0};
+  store_be(&body[12], address.value);
+  store_be(&body[2], wire::checksum(body));
+  return body;
+}
+
+// Retries take other flows, and so other gateways.
+void probe(Time now, Ipv4Address pe, uint8_t attempt, const Interfaces& interfaces, Neighbours& neighbours,
+           wire::FrameSink& out) {
+  const auto flow = static_cast<uint32_t>(mix(uint64_t{pe.value} << 8 | attempt));
+  const auto neighbour = core_neighbour(interfaces, neighbours, pe, flow);
+  if (!neighbour) return;
+  const auto hop = neighbours.hop_to(interfaces.core(), IpAddress::from(*neighbour));
+  if (!hop) return neighbours.resolve(now, interfaces.core(), IpAddress::from(*neighbour));
+  const auto body = name_interface(pe);
+  const wire::IcmpMessage request{wire::kExtendedEchoRequest.ipv4, kAsksOfLocalInterface, body};
+  const wire::IpHeader header{IpAddress::from(interfaces.core_address()), IpAddress::from(pe),
+                              wire::Protocol::icmp, 64, wire::kNetworkControl};
+  wire::write_icmp(wire::add_ip_frame(out, *hop, header, request.size()), header, request);
+}
+
+}  // namespace
+
+std::optional<wire::IcmpMessage> reply_to_probe(const wire::IcmpMessage& message, Ipv4Address own) {
+  if (message.kind != wire::kExtendedEchoRequest.ipv4 ||
+      !std::ranges::equal(message.body, name_interface(own)))
+    return std::nullopt;
+  return {{wire::kExtendedEchoReply.ipv4, (message.parameter & ~uint32_t{0xff}) | kActiveWithIpv4}};
+}
+
+bool PeWatch::is_silent(const Pe& pe) { return pe.heard_at && pe.unanswered >= kProbesUntilSilent; }
+
+// Whole intervals, so that the probes of a sandbox share one entry in its journal.
+Time PeWatch::due_at(const Pe& pe) {
+  const bool is_retried = pe.unanswered > 0 && pe.unanswered < kProbesUntilSilent;
+  const Duration interval = is_retried                          ? kRetryInterval
+                            : pe.heard_at || pe.unanswered == 0 ? kInterval
+                                                                : kIntervalIfNeverHeard;
+  return pe.probed_at + interval - (is_retried ? 0s : pe.probed_at.time_since_epoch() % kInterval);
+}
+
+void PeWatch::on_reply(Time now, Ipv4Address from) {
+  const auto pe = std::ranges::lower_bound(pes_, from, {}, &Pe::address);
+  if (pe == pes_.end() || pe->address != from) return;
+  const bool was_silent = is_silent(*pe);
+  pe->unanswered = 0;
+  pe->heard_at = now;
+  poll_at_ = std::min(poll_at_, was_silent ? now : due_at(*pe));
+}
+
+void PeWatch::follow(const routing::RemotePes& in_table) {
+  const std::vector<Pe> before = std::exchange(pes_, {});
+  pes_.reserve(std::min(in_table.size(), kMostPes));
+  auto known = before.begin();
+  for (const auto& [address, paths] : in_table) {
+    if (pes_.size() == kMostPes) break;
+    while (known != before.end() && known->address < address) ++known;
+    pes_.push_back(known != before.end() && known->address == address ? *known : Pe{address});
+  }
+}
+
+void PeWatch::poll(Time now, const routing::RemotePes& in_table, const Interfaces& interfaces,
+                   Neighbours& neighbours, wire::FrameSink& out) {
+  follow(in_table);
+  polled_at_ = now;
+  poll_at_ = kNever;
+  size_t sent = 0;
+  for (Pe& pe : pes_) {
+    if ((pe.probed_at == Time{} || due_at(pe) <= now) && sent++ < kMostProbesInAPoll) {
+      probe(now, pe.address, pe.unanswered, interfaces, neighbours, out);
+      pe.probed_at = now;
+      if (pe.unanswered < kProbesUntilSilent) ++pe.unanswered;
+    }
+    poll_at_ = std::min(poll_at_, due_at(pe));
+  }
+}
+
+Time PeWatch::next_deadline(const routing::RemotePes& in_table) const {
+  const bool has_changed = std::min(in_table.size(), kMostPes) != pes_.size();
+  return has_changed ? polled_at_ + kLeastGap : std::max(poll_at_, polled_at_ + kLeastGap);
+}
+
+std::vector<routing::SilentPe> PeWatch::silent() const {
+  std::vector<routing::SilentPe> silent;
+  for (const Pe& pe : pes_) {
+    if (is_silent(pe)) silent.push_back({pe.address, *pe.heard_at});
+  }
+  return silent;
+}
+
+}  // namespace perch::forwarding

@@ -1,0 +1,57 @@
+#pragma once
+
+// Finds out which of the other PEs have died. Reflectors keep the routes of a sandbox for nearly two minutes,
+// for its replacement's sake, and do not say which they hold as stale.
+//
+// A probe is an Extended Echo Request (RFC 8335). Sandboxes answer it, and other routers only if they are
+// told to. A PE that has never answered is never taken for silent; its own hold timer withdraws its routes.
+
+#include "forwarding/neighbours.h"
+#include "routing/table.h"
+#include "wire/icmp.h"
+
+namespace perch::forwarding {
+
+class PeWatch {
+ public:
+  static constexpr size_t kMostPes = 2048;
+
+  void on_reply(Time now, Ipv4Address from);
+
+  // Sends the probes that are due, to the PEs of the table.
+  void poll(Time now, const routing::RemotePes& in_table, const Interfaces& interfaces,
+            Neighbours& neighbours, wire::FrameSink& out);
+  [[nodiscard]] Time next_deadline(const routing::RemotePes& in_table) const;
+
+  [[nodiscard]] bool watches(Ipv4Address address) const {
+    return std::ranges::binary_search(pes_, address, {}, &Pe::address);
+  }
+  [[nodiscard]] std::vector<routing::SilentPe> silent() const;
+  [[nodiscard]] size_t memory_bytes() const { return pes_.size() * sizeof(Pe); }
+
+  template <class Archive>
+  void fields(Archive& a) {
+    a(pes_, polled_at_, poll_at_);
+  }
+
+ private:
+  struct Pe {
+    Ipv4Address address;
+    uint8_t unanswered = 0;
+    std::optional<Time> heard_at;
+    Time probed_at{};
+  };
+
+  [[nodiscard]] static bool is_silent(const Pe& pe);
+  [[nodiscard]] static Time due_at(const Pe& pe);
+  void follow(const routing::RemotePes& in_table);
+
+  std::vector<Pe> pes_;  // in order
+  Time polled_at_{};
+  Time poll_at_ = kNever;
+};
+
+// The answer to a probe, if that is what `message` is and it asks for `own`.
+std::optional<wire::IcmpMessage> reply_to_probe(const wire::IcmpMessage& message, Ipv4Address own);
+
+}  // namespace perch::forwarding
