@@ -22,3 +22,4 @@ a lossy path the search for the MTU needs 60 losses in a row, not 10.
 **Cost.** Every router that answers is probed every 50 ms, not one of them: four times the probes for a customers' switch. The fabric's
 sequence numbers step by two, and reports and the signals between gates have new fields. A mended link counts as lossy for 8 to 12 s more.
 Loss of up to 2% is not acted on.
+BFD can still fall first: see [U11](bug-heavy-loss-outruns-bfd.md).

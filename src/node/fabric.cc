@@ -163,10 +163,13 @@ void Fabric::send(const ownership::Process& to, CustomerId customer, const owner
   if (link.liveness_ == Liveness::gone) return;
   const Buffer bytes = save(signal);
   std::ranges::copy(bytes, add(link, {wire::RecordKind::signal, customer}, bytes.size()).begin());
+  if (link.loss_.grade >= Grade::flapping) repeats_.push_back({link.incarnation(), customer, bytes});
 }
 
 void Fabric::flush() {
   batcher_.flush();
+  if (!repeats_.empty()) [[unlikely]]
+    repeat_signals();
   writing_.erase(writing_.begin(), writing_.end());
   ++round_;
 }
@@ -219,6 +222,9 @@ Time Fabric::tend(Time now, Link& link) {
 
   if (!link.watched_ && now >= link.wanted_until_) return kNever;
   probe_mtu(now, link);
+  // A handover begins only while the peer is heard, so on a lossy link both ends try harder.
+  if (link.loss_.grade == Grade::lossy && link.liveness_ != Liveness::up && link.liveness_ < Liveness::down)
+    link.heartbeat_at_ = std::min(link.heartbeat_at_, link.sent_at_ + kQuickAnswer);
   // Heartbeats that are nearly due go now, so that they leave together.
   if (now + kQuickAnswer / 2 >= link.heartbeat_at_ && link.header_round_ != round_) room(link, 0);
   const Time heartbeat_at = std::max(link.heartbeat_at_, now + kQuickAnswer / 2);

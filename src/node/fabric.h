@@ -132,6 +132,7 @@ class Fabric final : public ownership::Peers {
   // fabric_loss.cc
   void count_arrival(Time now, Link& link, const wire::FabricHeader& header);
   void sample_losses(Time now);
+  void repeat_signals();
 
   // fabric_mtu.cc
   [[nodiscard]] wire::FabricHeader header_for(const Link& to, wire::BundleKind kind) const;
@@ -146,6 +147,7 @@ class Fabric final : public ownership::Peers {
   uint16_t port_;
   runtime::Network& network_;
   SocketWatch socket_{network_, runtime::Socket::fabric};
+  std::vector<std::tuple<Incarnation, CustomerId, Buffer>> repeats_;  // this round's signals on lossy links
   Time sampled_at_{};
   bool has_new_grade_ = false;
   wire::Batcher batcher_;

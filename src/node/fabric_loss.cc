@@ -56,6 +56,21 @@ void Fabric::sample_losses(Time now) {
   }
 }
 
+// The handover that gives a lossy link up has to cross it, several times and within milliseconds. A signal
+// may come twice, so each is sent again in more datagrams.
+void Fabric::repeat_signals() {
+  constexpr int kRepeats = 8;
+  for (int repeat = 0; repeat < kRepeats; ++repeat) {
+    for (const auto& [peer, customer, bytes] : repeats_) {
+      if (const auto link = links_.find(peer); link != links_.end())
+        std::ranges::copy(bytes,
+                          add(*link->second, {wire::RecordKind::signal, customer}, bytes.size()).begin());
+    }
+    batcher_.flush();
+  }
+  repeats_.clear();
+}
+
 void Fabric::report_losses(proto::Report& report) const {
   for (const auto& [incarnation, link] : links_) {
     if (link->loss_.grade == Grade::clean || link->liveness_ >= ownership::Liveness::long_down) continue;
