@@ -1,4 +1,4 @@
-# BFD can fall before a link that loses nearly everything is given up
+# BFD can fall before a link that loses most of its packets is given up
 
 Bug U11. Open.
 
@@ -12,6 +12,6 @@ that gives it up must cross it.
 **Tried.** Signals on a lossy link are sent nine times, and heartbeats every millisecond while the peer is in doubt. That took the resets at
 90% from 18 in 100 to 5. What is left to try is for the gate to promote the shadow, whose link is clean, with no handover.
 
-**Test.** Expected to fail: `tests/sim/lossy_link_test.cc`: `LossyLink.ThatLosesNearlyAllIsGivenUpBeforeBfdNotices`.
+**Test.** Expected to fail: `tests/sim/lossy_link_test.cc`: `LossyLinkUnderFastBfd.IsGivenUpBeforeBfdNotices`.
 
 **Until it is fixed.** Use BFD at 3 x 1,000 ms or slower where links are known to degrade rather than fail.
