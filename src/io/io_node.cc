@@ -224,6 +224,7 @@ void IoNode::assign(Time now, const proto::Assign& order) {
   customer.state = State::assigned;
   customer.term = order.term().SerializeAsString();
   held_.insert(customer.id);
+  customer.relieve_epoch = Epoch{order.relieve_epoch()};
   if (order.captured()) captures_.keep(now, customer);
   if (order.revision() != 0)
     customer.gate.limit_revision(Revision{order.revision()}, Time{order.outage_at_ns() * 1ns});
@@ -287,6 +288,7 @@ void IoNode::attend(Time now, Customer& customer) {
   const Time retire_at = retire(now, customer);
   const Time crashes_at = customer.crashes.poll(now);
   if (customer.paths_version != reachability_.version()) update_paths(now, customer);
+  if (customer.relieve_epoch != Epoch{}) customer.gate.relieve_gate(now, customer.relieve_epoch);
   const std::optional<Time> open_at = inbound_.postpones_opening(
       now, customer, [this] { return network().drained_at(runtime::Socket::outside); });
   const Time gate_at = open_at ? *open_at : customer.gate.poll(now, dispatcher_.can_hold(customer));

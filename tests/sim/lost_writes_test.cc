@@ -236,9 +236,10 @@ using ConfigInEffect = LostWrites;
 
 TEST_F(ConfigInEffect, IsNotClaimedWhileTheGateLacksIt) {
   start_customers();
-  const std::string gate = call("GET", customer)["gate"];
-  const Ipv4Address address = (*std::ranges::find(site.io_nodes(), gate, &Machine::name))->address();
-  for (const Machine* controller : site.controllers()) underlay.cut(controller->address(), address);
+  for (const Machine* io_node : site.io_nodes()) {  // or the standby would take over, with the change
+    for (const Machine* controller : site.controllers())
+      underlay.cut(controller->address(), io_node->address());
+  }
   const uint64_t revision = name_circuit("later");
   timeline.run_for(5s);
   EXPECT_LT(call("GET", customer)["revision_in_effect"], revision);

@@ -22,8 +22,11 @@ std::optional<std::string> obstacle_to_moves(const Customer& customer) {
 }
 
 // Nothing can be moved without orders to the gate and the owner.
-std::optional<std::string> obstacle_to_orders(const Customer& customer, const Fleet& fleet) {
+std::optional<std::string> obstacle_to_orders(const Customer& customer, const Fleet& fleet, Time now) {
+  constexpr Duration kReliefTakes = 5s;
   if (!customer.serving()) return std::nullopt;
+  if (needs_relief(customer, fleet) && now < customer.relief_since.value_or(now) + kReliefTakes)
+    return std::nullopt;
   for (const Process* member : {&customer.running()->gate, customer.serving()}) {
     if (fleet.is_out_of_reach(*member)) return member->node + " does not reach the controllers";
   }
@@ -203,7 +206,7 @@ DrainProgress Drains::progress_of_moves(const Node& node) const {
     } else if (auto obstacle = obstacle_to_moves(customer)) {
       progress.blocked.push_back({customer.name(), *std::move(obstacle)});
       is_any_copy_held_up = true;
-    } else if (auto unreached = obstacle_to_orders(customer, cell_.fleet)) {
+    } else if (auto unreached = obstacle_to_orders(customer, cell_.fleet, cell_.now())) {
       progress.blocked.push_back({customer.name(), *std::move(unreached)});
     } else if (waits_its_turn(customer)) {
       in_line.push_back({customer.name(), "its copy waits behind others that do not end"});

@@ -81,6 +81,9 @@ class Repairer {
     if (awaits_promotion(*gate) || awaits_failover(*gate) || awaits_stalled_host(*gate)) return {};
 
     auto missing = missing_witnesses(customer_, *gate, fleet_);
+    if (!missing.empty() && overdue()) {
+      if (const auto members = members_behind_better_witness(*gate)) return {.next = members};
+    }
     if (!missing.empty()) return {.obstacle = "it waits for a fence", .waiting_for = std::move(missing)};
     if (keeper) {
       return {.next = Members{.gate = *gate, .owner = *keeper, .shadow = surviving_shadow(*keeper, *gate)},
@@ -180,6 +183,20 @@ class Repairer {
     // Every node has lost some switch of the customer's. Part of its circuits is better than none.
     vacancy.may_lack_paths = true;
     return choose(customer_, vacancy, fleet_);
+  }
+
+  // Another I/O node may reach the members whose word this one lacks.
+  [[nodiscard]] std::optional<Members> members_behind_better_witness(const Process& gate) const {
+    if (!serving_ || !fleet_.up(*serving_)) return std::nullopt;
+    for (std::vector<std::string> tried{gate.node};;) {
+      const auto other = new_gate({.owner = serving_}, tried);
+      if (!other) return std::nullopt;
+      // The hosts would not leave a gate that works, so that gate would have to hand over.
+      const bool is_kept_out = fleet_.cut(*other, running_->gate) && !gate_failed(*running_);
+      if (!is_kept_out && missing_witnesses(customer_, *other, fleet_).empty())
+        return Members{.gate = *other, .owner = *serving_, .shadow = surviving_shadow(*serving_, *other)};
+      tried.push_back(other->node);
+    }
   }
 
   // ---- Hosts that are left

@@ -122,6 +122,23 @@ Result<> check_drain_of_standby(const Customer& customer, const Members& members
   return fail("no other I/O node can be its standby");
 }
 
+bool needs_relief(const Customer& customer, const Fleet& fleet) {
+  const Members* running = customer.running();
+  if (!running || !fleet.is_out_of_reach(running->gate) || !running->standby) return false;
+  const Process& standby = *running->standby;
+  if (!fleet.up(standby) || fleet.cut(standby, *customer.serving())) return false;
+  const Node& node = *fleet.running(standby);
+  if (node.draining() || node.paths.lost_switch_of(customer.config())) return false;
+  bool is_drained = fleet.draining(running->gate);
+  running->for_each_host([&](const Process& host) { is_drained |= fleet.draining(host); });
+  const Process* shadow = customer.standing_shadow();
+  const proto::GateReport* at_gate = customer.gate_report(running->gate);
+  const bool lacks_config = at_gate ? Revision{at_gate->assigned_revision()} < customer.committed.revision
+                                    : true;  // for all that a new leader knows
+  return is_drained || lacks_config || customer.pending() || !customer.record.move_to.empty() || !shadow ||
+         !fleet.is_heard(*shadow) || !fleet.is_heard(*customer.serving());
+}
+
 bool needs_new_standby(const Customer& customer, const Fleet& fleet) {
   const Members& running = *customer.running();
   const std::optional<Process> chosen = choose_standby(customer, running, fleet);

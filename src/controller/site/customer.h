@@ -51,6 +51,7 @@ struct Orders {
   Epoch serving{};
   Incarnation copy_from{};
   std::vector<Incarnation> learners;
+  Epoch relieve_epoch{};
 
   bool operator==(const Orders&) const = default;
 };
@@ -114,6 +115,8 @@ struct Customer {
   Epoch promotion_told{};  // in an event
   std::string down_cause;
   Time captured_until = Time::min();
+
+  std::optional<Time> relief_since;  // its standby is to take over from a gate that takes no orders
 
   std::map<std::string, Incarnation> given_to;  // each host's latest process that we have sent it to
   std::map<Seat, Move> moves;

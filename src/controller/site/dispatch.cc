@@ -73,6 +73,8 @@ class Dispatcher {
     Orders orders{.revision = customer_.committed.revision,
                   .term = term_.members.epoch,
                   .earlier = term_.earlier.size()};
+    const Members* running = customer_.relief_since ? term_.find(customer_.active) : nullptr;
+    if (running && running->standby == node.process()) orders.relieve_epoch = customer_.active;
     if (node.record.role == Role::io) return orders;
     if (serving_) orders.serving = customer_.active;
     if (const Process* source = source_for(node.process())) orders.copy_from = source->incarnation;
@@ -94,6 +96,7 @@ class Dispatcher {
     assign.set_customer(raw(customer_.id));
     if (reported_revision(link) != orders.revision) add_config(assign);
     to_proto(term_, *assign.mutable_term());
+    assign.set_relieve_epoch(raw(orders.relieve_epoch));
     node->record.role == Role::io ? fill_for_gate(assign, *node) : fill_for_host(assign, process);
     send(cell_, node->stream, message);
 
