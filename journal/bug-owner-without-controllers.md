@@ -2,7 +2,9 @@
 
 Bug J2. Open.
 
-**How it showed.** `perch-sim 60 --ordeal lost_link`: one host was cut from every controller for good, and from nobody else.
+**How it showed.** `perch-sim 60 --ordeal lost_link`: one host was cut from every controller for good, and from nobody else. As it had only just
+begun to serve, the status called its customer down, though it forwarded. Such an owner also gets no new shadow (`23 --ordeal second_fault`), and a gate that has
+no standby to relieve it stays on old config likewise (`7 --ordeal second_fault`).
 
 **Cause.** An owner stops for a handover only with the next term in hand, and gives a copy only to a host that its orders name.
 
