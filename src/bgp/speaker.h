@@ -14,6 +14,7 @@
 
 #include "base/archive.h"
 #include "bgp/monitor.h"
+#include "bgp/session_states.h"
 
 namespace perch::bgp {
 
@@ -106,6 +107,7 @@ class Speaker {
 
   [[nodiscard]] Summary summary() const;  // takes constant time
   [[nodiscard]] uint32_t resets() const;  // of all its sessions
+  [[nodiscard]] SessionStates session_states() const;
 
   // For `perch show peers` and `perch show bmp`; see docs/bgp.md.
   [[nodiscard]] nlohmann::json describe_peers(Time now, const PeerSelection& selection = {}) const;

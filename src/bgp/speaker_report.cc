@@ -12,6 +12,25 @@ uint32_t Speaker::resets() const {
   return resets;
 }
 
+SessionStates Speaker::session_states() const {
+  SessionStates states{.reflectors_down = config_->outline().site.reflectors};
+  for (const Peer& peer : peers_) {
+    if (peer.retired()) continue;
+    const bool is_up = peer.session().established() != nullptr;
+    const bool has_fallen = !is_up && peer.session().resets() > 0 && !peer.session().settings().shutdown;
+    if (peer.is_reflector()) {
+      states.has_reflector_fallen |= has_fallen;
+      if (is_up)
+        std::erase_if(states.reflectors_down,
+                      [&](Ipv4Address each) { return IpAddress::from(each) == peer.key().address; });
+    } else {
+      states.neighbours_up += is_up ? 1 : 0;
+      states.neighbours_fallen += has_fallen ? 1 : 0;
+    }
+  }
+  return states;
+}
+
 Summary Speaker::summary() const {
   const size_t sessions = config_->neighbour_count() + config_->outline().site.reflectors.size();
   const size_t monitor_bytes = monitor_ ? monitor_->memory_bytes() : 0;

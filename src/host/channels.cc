@@ -5,9 +5,11 @@
 namespace perch::host {
 namespace {
 
-constexpr Duration kTick = 250ms;
-constexpr int kMaxSilentTicks = 8;
-constexpr int kTicksBetweenPings = 3;
+constexpr Duration kTick = 100ms;
+constexpr int kMaxSilentTicks = 21;
+constexpr int kTicksBetweenPings = 7;
+constexpr int kTicksBetweenPartnersPings = 2;
+constexpr int kTicksUntilPartnerIsSilent = 6;
 constexpr size_t kMostWaiting = 24;  // too few for an owner to think its follower is falling behind
 constexpr size_t kMaxScratchBytes = 1 << 20;
 
@@ -70,6 +72,8 @@ std::optional<Channels::Received> Channels::receive(runtime::StreamId stream, By
     return std::nullopt;
   }
   channel->second.silent_ticks = 0;
+  if (const auto partner = partners_.find(channel->second.peer); partner != partners_.end())
+    partner->second = 0;
   if (std::holds_alternative<Ping>(message->body)) return std::nullopt;
   return Received{channel->second.peer, *std::move(message)};
 }
@@ -83,6 +87,19 @@ void Channels::on_closed(runtime::StreamId stream) {
   if (channels_.erase(stream) == 0) return;
   std::erase_if(opened_, [stream](const auto& entry) { return entry.second == stream; });
   on_closed_(stream);
+}
+
+void Channels::set_partners(const std::set<Incarnation>& partners) {
+  std::erase_if(partners_, [&](const auto& entry) { return !partners.contains(entry.first); });
+  for (const Incarnation partner : partners) partners_.try_emplace(partner);
+}
+
+std::map<Incarnation, Duration> Channels::silent_partners() const {
+  std::map<Incarnation, Duration> silent;
+  for (const auto& [partner, ticks] : partners_) {
+    if (ticks >= kTicksUntilPartnerIsSilent) silent[partner] = (ticks - 1) * kTick;
+  }
+  return silent;
 }
 
 Time Channels::poll(Time now) {
@@ -103,8 +120,11 @@ Time Channels::poll(Time now) {
 
 void Channels::tick() {
   std::vector<runtime::StreamId> silent;
+  for (auto& [partner, ticks] : partners_) ++ticks;
   for (auto& [stream, channel] : channels_) {
-    if (++channel.idle_ticks >= kTicksBetweenPings) send(stream, {.body = Ping{}});
+    const int between_pings =
+        partners_.contains(channel.peer) ? kTicksBetweenPartnersPings : kTicksBetweenPings;
+    if (++channel.idle_ticks >= between_pings) send(stream, {.body = Ping{}});
     if (++channel.silent_ticks > kMaxSilentTicks) silent.push_back(stream);
   }
   for (const runtime::StreamId stream : silent) close(stream);

@@ -3,6 +3,7 @@
 #include <deque>
 #include <functional>
 #include <map>
+#include <set>
 
 #include "host/messages.h"
 #include "runtime/node.h"
@@ -44,6 +45,12 @@ class Channels {
   void close(runtime::StreamId stream);
   void on_closed(runtime::StreamId stream);
 
+  // Two hosts are partners if one is to be the shadow of the other. They ping each other often, so
+  // that a cut between them shows within half a second even while their customers are quiet.
+  void set_partners(const std::set<Incarnation>& partners);
+  [[nodiscard]] bool is_tick_due(Time now) const { return now >= tick_at_; }
+  [[nodiscard]] std::map<Incarnation, Duration> silent_partners() const;
+
   // Sends what has waited long enough, pings, and closes streams that have fallen silent.
   Time poll(Time now);
 
@@ -64,6 +71,7 @@ class Channels {
   OnClosed on_closed_;
   std::map<runtime::StreamId, Channel> channels_;
   std::map<std::pair<Incarnation, Lane>, runtime::StreamId> opened_;
+  std::map<Incarnation, int> partners_;  // the ticks since each was heard, with or without a stream
   Buffer scratch_;
   Time tick_at_{};
   std::deque<std::pair<Time, runtime::StreamId>> waits_;  // when each began; some have ended

@@ -183,6 +183,7 @@ Time Host::work(Time now, bool liveness_changed) {
     fabric().flush();  // packets do not wait for long work
     take_turn(now);
   }
+  if (channels_.is_tick_due(now)) channels_.set_partners(replicas_.partners());
   const Time channels_at = channels_.poll(now);
   return has_long_work() ? now : std::min({pings_at, channels_at, agenda_.next(), recovery_.due_at()});
 }
@@ -268,6 +269,11 @@ void Host::report(Time now, proto::Report& report, bool all) {
   report.set_full(surroundings_.room.is_full(now));
   report.set_copies_diverged(surroundings_.tally.copies_diverged);
   report.set_last_diverged(raw(surroundings_.tally.last_diverged));
+  for (const auto& [partner, length] : channels_.silent_partners()) {
+    proto::Silence& silence = *report.add_silences();
+    silence.set_incarnation(raw(partner));
+    silence.set_for_ms(static_cast<uint32_t>(std::min<Duration>(length, 24h) / 1ms));
+  }
   std::set<CustomerId> customers = take_changed();
   if (all) {
     customers.insert(replicas_.ids().begin(), replicas_.ids().end());

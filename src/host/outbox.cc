@@ -10,6 +10,9 @@ namespace {
 // A shadow that is this close is waited for again.
 constexpr uint64_t kCloseBatches = 8;
 
+// One that has been slow is trusted again when it has been prompt for this long.
+constexpr Duration kPromptFor = 250ms;
+
 bool is_bare_ack(const wire::Frame& frame) {
   const auto ethernet = wire::parse_ethernet(frame.bytes);
   const auto packet = ethernet ? wire::parse_ip(*ethernet) : std::nullopt;
@@ -22,25 +25,31 @@ void Outbox::open(node::Fabric& fabric, node::Watch gate, CustomerId customer, E
   sink_ = GateSink(fabric, *gate, customer, epoch);
   gate_ = std::move(gate);
   written_ = {};
-  alone_ = seems_alone_ = awaits_first_copy_ = false;
+  released_through_ = 0;
+  alone_ = seems_alone_ = awaits_first_copy_ = shadow_has_all_ = is_following_ = false;
+  slow_at_.reset();
 }
 
 bool Outbox::on_written(Time now, const wire::Provenance& provenance) {
   // New config goes to the shadow at once, and the gate learns of the batch even if no peer does.
-  if (std::exchange(written_, provenance).revision != provenance.revision) unwritten_.push({});
+  if (std::exchange(written_, provenance).revision != provenance.revision || now >= probe_at())
+    unwritten_.push({});
   const bool awaited = !unwritten_.all_of(is_bare_ack);
-  if (!unwritten_.empty()) held_.push_back({provenance, now, std::exchange(unwritten_, {})});
+  if (!unwritten_.empty()) held_.push_back({provenance, held_at_ = now, std::exchange(unwritten_, {})});
   return awaited;
 }
 
 Time Outbox::release(Time now, Feed::Status shadow, uint64_t head, bool hears_gate) {
-  if (shadow.progress == Feed::Progress::following) {
+  is_following_ = shadow.progress == Feed::Progress::following;
+  if (is_following_) {
     awaits_first_copy_ = false;
     if (head - shadow.applied <= kCloseBatches) alone_ = false;
     // The gate goes by the last segment, and the next may be a keepalive's time away.
-    if (!alone_ && seems_alone_ && held_.empty()) held_.emplace_back(Held{written_, now}).segments.push({});
-    release_through(shadow.applied);
+    if (!alone_ && seems_alone_ && held_.empty())
+      held_.emplace_back(Held{written_, now, {}, /*is_new_batch=*/false}).segments.push({});
+    release_through(now, shadow.applied);
   }
+  shadow_has_all_ = is_following_ && !alone_ && !slow_at_ && shadow.applied >= released_through_;
   // An owner that hears nobody is itself the likely fault, and going on alone would spoil its shadow.
   if (!hears_gate) return kNever;
   const auto overdue_at = [&] {
@@ -48,17 +57,24 @@ Time Outbox::release(Time now, Feed::Status shadow, uint64_t head, bool hears_ga
     const bool slow = shadow.progress_at > held_.front().at + ownership::kSyncAckTimeout / 2;
     return held_.front().at + (slow ? ownership::kSyncAckTimeout : ownership::kSilentShadowTimeout);
   };
+  if (now >= overdue_at()) slow_at_ = now;
   alone_ =
       alone_ || now >= overdue_at() || (shadow.progress == Feed::Progress::absent && !awaits_first_copy_);
-  if (alone_) release_through(head);
+  if (alone_) {
+    shadow_has_all_ = false;
+    release_through(now, head);
+  }
   return overdue_at();
 }
 
-void Outbox::release_through(uint64_t index) {
+void Outbox::release_through(Time now, uint64_t index) {
   const auto kind = alone_ ? wire::RecordKind::lone_segment : wire::RecordKind::segment;
   for (; !held_.empty() && held_.front().provenance.position.index <= index; held_.pop_front()) {
     Held& held = held_.front();
     seems_alone_ = alone_;
+    released_through_ = held.provenance.position.index;
+    if (now - held.at > ownership::kSyncAckTimeout) slow_at_ = now;
+    if (!alone_ && held.is_new_batch && slow_at_ && held.at >= *slow_at_ + kPromptFor) slow_at_.reset();
     held.segments.drain([&](const wire::Frame& frame) { sink_.add_segment(kind, held.provenance, frame); });
   }
 }

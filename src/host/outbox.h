@@ -31,20 +31,39 @@ class Outbox {
 
   [[nodiscard]] bool empty() const { return held_.empty(); }
 
+  // As of the last release(): the shadow has the journal behind every segment that has left, and is waited
+  // for.
+  // A shadow that has just been slow to acknowledge does not count: a change of gate would wait for it
+  // too.
+  [[nodiscard]] bool shadow_has_all() const { return shadow_has_all_; }
+
+  // When to write a batch even if it is empty, to see whether the shadow is still slow.
+  [[nodiscard]] Time probe_at() const {
+    return is_following_ && slow_at_ && !alone_ && held_.empty() ? held_at_ + kProbeInterval : kNever;
+  }
+
  private:
+  static constexpr Duration kProbeInterval = 50ms;
+
   struct Held {
     wire::Provenance provenance;
     Time at;
     wire::FrameQueue segments;
+    bool is_new_batch = true;
   };
 
-  void release_through(uint64_t index);
+  void release_through(Time now, uint64_t index);
 
   GateSink sink_;
   node::Watch gate_;
   wire::FrameQueue unwritten_;
   std::list<Held> held_;
   wire::Provenance written_;  // of the last batch
+  uint64_t released_through_ = 0;
+  bool shadow_has_all_ = false;
+  bool is_following_ = false;
+  std::optional<Time> slow_at_;  // the last time, until it has been prompt for a while
+  Time held_at_{};               // the latest batch
   bool awaits_first_copy_ = false;
   bool alone_ = false;
   bool seems_alone_ = false;  // to the gate

@@ -12,6 +12,13 @@ constexpr Duration kLongestBrake = 500ms;  // between two slices of routing, for
 
 constexpr uint32_t kNoLimit = ~uint32_t{0};
 
+void to_proto(const bgp::SessionStates& states, proto::ReplicaReport::Sessions& report) {
+  for (const Ipv4Address reflector : states.reflectors_down) report.add_reflectors_down(reflector.value);
+  report.set_has_reflector_fallen(states.has_reflector_fallen);
+  report.set_neighbours_up(states.neighbours_up);
+  report.set_neighbours_fallen(states.neighbours_fallen);
+}
+
 }  // namespace
 
 Replica::Replica(ownership::SignalPort port, ownership::HostFsm& fsm, config::Router config,
@@ -80,6 +87,9 @@ void Replica::on_assign(Time now, const proto::Assign& order, std::optional<conf
   const std::pair span(term.oldest().epoch, term.members.epoch);
   if (term.members.epoch > fsm_.latest_term()) term_assigned_at_ = now;
   fsm_.assign(term);
+  is_shadow_ = false;
+  term.for_each_term(
+      [&](const ownership::Members& each) { is_shadow_ |= each.shadow && port_.is_self(*each.shadow); });
   learners_.clear();
   for (const proto::Process& learner : order.learners())
     learners_.push_back(Incarnation{learner.incarnation()});
@@ -159,7 +169,7 @@ Time Replica::braked_until() const { return std::min(holding_.brakes_until(), wo
 
 bool Replica::has_own_work(Time now, bool with_allowance) const {
   return is_running() && !deaf_since_ && !hold_.has_begun() && sandbox()->has_work(with_allowance) &&
-         !feed_.is_crowded(now) && now >= braked_until();
+         !waits_for_followers(now) && now >= braked_until();
 }
 
 bool Replica::has_work(Time now) const {
@@ -228,11 +238,22 @@ void Replica::tally() {
   host_.tally.add(before, *tallied_);
 }
 
+Incarnation Replica::partner() const {
+  if (fsm_.is_owner()) return fsm_.shadow();
+  return is_shadow_ && is_following() ? fsm_.owner().incarnation : Incarnation{};
+}
+
 bool Replica::take_change() {
   const sandbox::Summary summary = sandbox() != nullptr ? sandbox()->summary() : sandbox::Summary{};
-  const News current{
-      state(),          fsm_.epoch(),       fsm_.latest_term(),          holding_.latest_outline().revision,
-      summary.revision, summary.recovering, fsm_.has_left_latest_term(), fsm_.pledged_term()};
+  const News current{state(),
+                     fsm_.epoch(),
+                     fsm_.latest_term(),
+                     holding_.latest_outline().revision,
+                     summary.revision,
+                     summary.recovering,
+                     fsm_.has_left_latest_term(),
+                     fsm_.pledged_term(),
+                     outbox_.shadow_has_all()};
   return std::exchange(reported_, current) != current;
 }
 
@@ -255,6 +276,8 @@ void Replica::report(Time now, proto::ReplicaReport& report) {
   report.set_established(summary.established);
   report.set_resets(sandbox()->resets());
   report.set_recovering(summary.recovering);
+  report.set_shadow_has_all(outbox_.shadow_has_all());
+  if (fsm_.is_owner()) to_proto(sandbox()->session_states(), *report.mutable_session_states());
   // A follower's count jumps with each batch of counters.
   if (!fsm_.is_owner()) meter_ = {};
   report.set_packets_per_s(meter_.per_s(now, summary.packets));

@@ -8,6 +8,7 @@
 //
 // Both serve copies to other hosts. A follower forwards packets only while it stands in.
 
+#include "host/brake.h"
 #include "host/follower.h"
 #include "host/hold.h"
 #include "host/outbox.h"
@@ -86,6 +87,9 @@ class Replica final : public ownership::ReplicaControl {
     if (sandbox() != nullptr) holding_.sandbox()->forget_echo(token);
   }
 
+  // An owner's shadow, or a shadow's owner; or none.
+  [[nodiscard]] Incarnation partner() const;
+
   // Whether the leader should hear of it at once.
   bool take_change();
   void report(Time now, proto::ReplicaReport& report);
@@ -107,6 +111,7 @@ class Replica final : public ownership::ReplicaControl {
     bool recovering = false;
     bool has_left_term = false;
     Epoch pledged_term{};
+    bool shadow_has_all = false;
 
     bool operator==(const News&) const = default;
   };
@@ -130,6 +135,10 @@ class Replica final : public ownership::ReplicaControl {
   [[nodiscard]] bool is_following() const { return fsm_.epoch() != Epoch{} && !port_.is_self(fsm_.owner()); }
   [[nodiscard]] Time braked_until() const;
   [[nodiscard]] bool has_own_work(Time now, bool with_allowance) const;
+  [[nodiscard]] bool waits_for_followers(Time now) const {
+    return feed_.is_crowded(now) && brake_.may_wait(now);
+  }
+  Time mind_brake(Time now);
   bool upload_may_wait(Time now);
   uint32_t run_sandbox(Time now, uint32_t allowance);
   void start_from_config(Time now, const ownership::Serve& serve);
@@ -148,9 +157,11 @@ class Replica final : public ownership::ReplicaControl {
   Holding holding_;
   Outbox outbox_;
   Feed feed_;
+  Brake brake_;
   Follower follower_;
 
   std::pair<Epoch, Epoch> terms_;  // the oldest and the latest that it was assigned
+  bool is_shadow_ = false;         // in any of those terms
   std::vector<Incarnation> learners_;
   std::vector<node::Watch> gates_;
   uint64_t watched_version_ = 0;

@@ -28,6 +28,7 @@ void Replica::take_over(Time now, const ownership::Serve& serve) {
   deaf_since_.reset();
   refused_series_.reset();
   shut_down_ = false;
+  brake_ = {};
   outbox_.open(host_.fabric, host_.fabric.watch(fsm_.gate()), port_.customer, serve.epoch);
 
   // Rule 5: TCP goes on only from a copy that has everything that the gate let out.
@@ -131,6 +132,12 @@ void Replica::on_silent_gateway(Time now, const node::Link& gate, Epoch epoch, I
     holding_.sandbox()->doubt_gateway(now, gateway, outbox_.output());
 }
 
+Time Replica::mind_brake(Time now) {
+  using enum Brake::Routing;
+  if (!sandbox()->has_work(true)) return brake_.note(now, idle);
+  return brake_.note(now, waits_for_followers(now) ? waiting : working);
+}
+
 Time Replica::serve(Time now) {
   sandbox::Sandbox& sandbox = *holding_.sandbox();
   const bool hears_gate = mind_gate(now);
@@ -140,14 +147,16 @@ Time Replica::serve(Time now) {
     apply_config(now);
     if (go_by_ != kNever && !std::exchange(shut_down_, true)) sandbox.shut_down(now, outbox_.output());
     if (hears_gate && timers_at() <= now) sandbox.poll(now, outbox_.output());
-    if (sandbox.has_journal()) write_journal(now, now >= counters_at_);
+    if (sandbox.has_journal() || now >= outbox_.probe_at()) write_journal(now, now >= counters_at_);
   }
   const Incarnation shadow = fsm_.shadow();
   const Time feed_at = feed_.poll(now, fsm_.epoch(), shadow);
   const Time release_at = outbox_.release(
       now, shadow == Incarnation{} ? Feed::Status{Feed::Progress::absent} : feed_.status_of(shadow),
       holding_.journal().head().index, hears_gate);
-  return std::min({feed_at, release_at, is_running() && hears_gate ? timers_at() : kNever});
+  const Time probe_at = is_running() ? outbox_.probe_at() : kNever;
+  return std::min(
+      {feed_at, release_at, probe_at, mind_brake(now), is_running() && hears_gate ? timers_at() : kNever});
 }
 
 }  // namespace perch::host

@@ -12,6 +12,13 @@ void Replicas::remove(CustomerId id) {
   ids_.erase(id);
 }
 
+std::set<Incarnation> Replicas::partners() const {
+  std::set<Incarnation> partners;
+  for (const auto& [id, replica] : replicas_) partners.insert(replica->partner());
+  partners.erase(Incarnation{});
+  return partners;
+}
+
 void Replicas::measure(Metrics& metrics) {
   std::array<size_t, proto::ReplicaReport::State_ARRAYSIZE> states{};
   sandbox::Summary owned;

@@ -18,6 +18,9 @@ class Replicas {
 
   [[nodiscard]] const std::set<CustomerId>& ids() const { return ids_; }
 
+  // Of all replicas; see Channels::set_partners().
+  [[nodiscard]] std::set<Incarnation> partners() const;
+
   Replica& add(CustomerId id, config::Router config);
   void remove(CustomerId id);
 

@@ -53,10 +53,14 @@ void vouch_for_all_in(const proto::Assign& order, Fabric& fabric) {
 
 uint32_t whole_millis(Duration span) { return static_cast<uint32_t>(std::min(to_millis(span), 1e9)); }
 
-void add_silences(const Fabric& fabric, proto::Report& report) {
+void add_silences(Time now, const Fabric& fabric, proto::Report& report) {
   fabric.for_each_watched([&](Incarnation peer) {
     const ownership::Liveness liveness = fabric.liveness(peer);
-    if (liveness < ownership::Liveness::down) return report.add_heard(raw(peer));
+    if (liveness < ownership::Liveness::down) {
+      if (liveness != ownership::Liveness::up && !fabric.has_answered(peer, now - ownership::kDownAfter))
+        report.add_unmet(raw(peer));
+      return report.add_heard(raw(peer));
+    }
     proto::Silence& silence = *report.add_silences();
     silence.set_incarnation(raw(peer));
     silence.set_for_ms(whole_millis(fabric.observed_silence(peer)));
@@ -165,8 +169,8 @@ Time Member::send_report(Time now) {
   for (size_t i = 0; all && i < kRejectionNames.size(); ++i)
     (*body.mutable_counters())[fmt::format("dropped_{}", kRejectionNames[i])] = fabric_.rejections()[i];
   if (all) fabric_.report_mtus(*body.mutable_peer_mtus());
-  add_silences(fabric_, body);
   fabric_.report_losses(body);
+  add_silences(now, fabric_, body);
   window_.on_sent(network_.now(), body);
   controllers_.send_report(std::move(body));
   report_wanted_ = false;

@@ -66,6 +66,12 @@ class ActiveTerm {
   // The owner is in doubt, and the shadow would stand in if it had replayed the noted config.
   [[nodiscard]] bool lacks_stand_in() const;
 
+  // As far as the gate has been told, the shadow could be promoted at short notice and resume the sessions.
+  [[nodiscard]] bool has_ready_shadow() const {
+    return state_ != State::shadow_promoted && shadow_progress_ != Progress::left && can_shadow_resume() &&
+           shadow_status_.assigned >= serve_.noted;
+  }
+
   // No host that could serve in this term has fared better than `liveness`.
   [[nodiscard]] bool all_hosts_are(Liveness liveness) const;
 

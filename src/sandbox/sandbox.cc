@@ -230,6 +230,8 @@ Cost Sandbox::spent() const { return state_->control.table().spent(); }
 
 uint32_t Sandbox::resets() const { return state_->control.speaker().resets(); }
 
+bgp::SessionStates Sandbox::session_states() const { return state_->control.speaker().session_states(); }
+
 Counts Sandbox::counts() const {
   const forwarding::Meters& meters = state_->forwarder.meters();
   Counts counts{meters.forwarded, state_->control.speaker().summary().sessions_lost};

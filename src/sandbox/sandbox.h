@@ -16,6 +16,7 @@
 #include "base/format.h"
 #include "base/result.h"
 #include "base/time.h"
+#include "bgp/session_states.h"
 #include "config/packed.h"
 #include "forwarding/drop.h"
 #include "forwarding/express.h"
@@ -136,6 +137,7 @@ class Sandbox {
   [[nodiscard]] const config::Packed& config() const;
   [[nodiscard]] Summary summary() const;  // takes constant time
   [[nodiscard]] uint32_t resets() const;  // of all its sessions
+  [[nodiscard]] bgp::SessionStates session_states() const;
   [[nodiscard]] Counts counts() const;
   [[nodiscard]] Cost spent() const;  // on routes, by this copy
 

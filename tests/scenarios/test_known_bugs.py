@@ -16,7 +16,6 @@ def shows(bug, file, *options):
 
 
 @pytest.mark.parametrize("file, options", [
-    shows("O13", FILES / "slow-shadow.yaml"),
     shows("L7", FILES / "slow-hosts.yaml"),
     shows("Q11", ROOT / "scenarios/overload-is-not-healthy.yaml"),
     shows("Q11", ROOT / "scenarios/flood-at-slow-gates.yaml"),

@@ -1,0 +1,17 @@
+#pragma once
+
+#include <vector>
+
+#include "base/address.h"
+
+namespace perch::bgp {
+
+// What the site's health depends on. A session has fallen if it is down and has been up.
+struct SessionStates {
+  std::vector<Ipv4Address> reflectors_down;
+  bool has_reflector_fallen = false;
+  uint32_t neighbours_up = 0;
+  uint32_t neighbours_fallen = 0;
+};
+
+}  // namespace perch::bgp
