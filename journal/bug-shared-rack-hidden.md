@@ -1,15 +1,16 @@
 # The status hides that one rack's loss would leave customers down
 
-Bug K12. Open.
+Bug K12. Fixed.
 
 **How it showed.** With a host drained, the site was `healthy` and all were protected. A rack lost power, and two of six customers were
 still down ten minutes later.
 
-**Cause.** The planner's measure of the risk reaches neither `protected` nor the status. A gate that is lost with a host needs a fence (bug
-Q2).
+**Cause.** The planner's measure of the risk did not reach the status. A gate and a host that lose power together must be fenced.
 
-**Tried.** No fix has been tried yet.
+**Fix.** A customer now outlives the loss of its gate with its shadow (bug Q2). For those whose gate shares a rack with their owner, the
+status has the problem `shared_rack`, unless there is a power-status hook. A site that was built in one rack says so under `lacks`, as it
+would otherwise never be healthy.
 
-**Test.** Expected to fail: `tests/controller/shared_rack_test.cc`: `SharedRack.IsNotCalledHealthyIfOneRacksLossWouldNeedAnOperator`.
+**Test.** `tests/controller/shared_rack_test.cc`: `SharedRack.*`.
 
-**Until it is fixed.** Use three racks or more, and configure the power-status hook.
+**Cost.** A site with no hook is `degraded` while drains leave a gate and its owner only one rack.

@@ -125,6 +125,11 @@ groups:
         for: 30s
         labels: {severity: page}
         annotations: {summary: "{{ $labels.site }}: no I/O node gets an answer through switch {{ $labels.switch }}"}
+      - alert: PerchSessionsDown
+        expr: max by (site, problem) (perch_customers_without_sessions) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.site }}: {{ $value }} customers lack BGP sessions ({{ $labels.problem }})"}
       - alert: PerchPathMtuTooSmall
         expr: max by (site, to) (perch_paths_too_narrow) > 0
         for: 1m

@@ -1,5 +1,6 @@
 #include "controller/metrics.h"
 
+#include "controller/api/session_problems.h"
 #include "controller/api/views.h"
 #include "controller/site/outages.h"
 
@@ -23,17 +24,18 @@ class Census {
   std::map<std::string_view, uint64_t> counts_;
 };
 
-void measure_customers(const Cell& cell, Metrics& metrics) {
+void measure_customers(const Leader& leader, Metrics& metrics) {
+  const Cell& cell = leader.cell;
   Census states{"unplaced", "starting", "serving", "recovering", "down", "waiting"};
   size_t unprotected = 0;
-  size_t behind = 0;
+  size_t behind = leader.catalog.vacated().deletions_not_in_effect().size();
   size_t quarantined = 0;
   Time down_since = cell.now();
   for (const auto& [id, customer] : cell.customers) {
     if (customer.deleted) continue;
     const std::string_view state = state_of(customer, cell.fleet);
     states.count(state);
-    unprotected += state == "serving" && !is_protected(customer, cell.fleet) ? 1 : 0;
+    unprotected += state == "serving" && !is_protected(customer, cell.fleet, cell.now()) ? 1 : 0;
     behind += customer.revision_in_effect() < cell.revision_of(customer) ? 1 : 0;
     quarantined += customer.strikes() >= kStrikesUntilQuarantine ? 1 : 0;
     down_since = std::min(down_since, customer.down_since.value_or(kNever));
@@ -49,6 +51,17 @@ void measure_customers(const Cell& cell, Metrics& metrics) {
   metrics.add({"customers_quarantined", "Customers that have crashed two hosts."}, quarantined);
   metrics.add({"longest_outage_seconds", "Since the oldest fault from which a customer has not recovered."},
               to_seconds(cell.now() - down_since));
+}
+
+void measure_sessions(const Cell& cell, Metrics& metrics) {
+  std::map<std::string_view, std::set<std::string>> customers{{"reflector_down", {}}, {"sessions_down", {}}};
+  for (const SessionFault& fault : find_session_faults(cell))
+    customers[fault.kind].insert(fault.customers.begin(), fault.customers.end());
+  for (const auto& [kind, names] : customers) {
+    metrics.add(
+        {"customers_without_sessions", "Customers that lack a reflector, or lost their routers together."},
+        names.size(), "problem", kind);
+  }
 }
 
 void measure_nodes(const Leader& leader, Metrics& metrics) {
@@ -114,7 +127,8 @@ void measure_paths(const Leader& leader, Metrics& metrics) {
 void measure_site(const Leader& leader, Metrics& metrics) {
   const Cell& cell = leader.cell;
   if (cell.fleet.warming(cell.now())) return;
-  measure_customers(cell, metrics);
+  measure_customers(leader, metrics);
+  measure_sessions(cell, metrics);
   measure_nodes(leader, metrics);
   measure_paths(leader, metrics);
   metrics.add({"config_revision", "The latest that is stored."}, raw(leader.catalog.revision()));

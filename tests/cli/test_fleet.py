@@ -28,7 +28,16 @@ def fleet():
 def perch(fleet):
     perch = Perch(fleet.file)
     perch.environment["PERCH_PATIENCE"] = "60"  # a busy machine must not look like a silent site
-    eventually(lambda: perch.json("status", exits=None)["verdict"] == "healthy")
+
+    def is_expected(problem):
+        """The lab's reflectors do not know the customers that these tests add."""
+        return problem["kind"] == "reflector_down" and not any(name.startswith("branch-") for name in problem["customers"])
+
+    def is_well():
+        status = perch.json("status", exits=None)
+        return not status["collisions"] and all(is_expected(each) for site in status["sites"] for each in site["problems"])
+
+    eventually(is_well)
     return perch
 
 

@@ -135,16 +135,36 @@ Time ScriptedNode::poll() {
   return std::min(step_at_, link_.poll(now));
 }
 
+// The only other host that a host minds: an owner its shadow, and a shadow its owner.
+const Process* ScriptedNode::partner_for(CustomerId id) const {
+  const auto found = stage_.running.find(id);
+  if (is_gate_ || found == stage_.running.end()) return nullptr;
+  const Stage::Running& running = found->second;
+  if (running.owner() != self_) return running.members.shadow == self_ ? &running.owner() : nullptr;
+  return running.epoch == running.members.epoch && running.members.shadow ? &*running.members.shadow
+                                                                          : nullptr;
+}
+
+bool ScriptedNode::is_shadow_in_step(CustomerId id) const {
+  const Stage::Running& running = stage_.running.at(id);
+  if (running.epoch != running.members.epoch || !running.members.shadow) return false;
+  const Process& shadow = *running.members.shadow;
+  const Holding* copy = holding_at(shadow, id);
+  return copy && copy->follows == running.epoch && !stage_.slow_followers.contains(shadow.node);
+}
+
 void ScriptedNode::step() {
   watched_.clear();
-  const auto watch = [this](const Members& members) {
-    members.for_each_io_node([this](const Process& node) { watched_.try_emplace(node.incarnation, node); });
-    members.for_each_host([this](const Process& host) { watched_.try_emplace(host.incarnation, host); });
+  const auto add = [this](const Process& other) { watched_.try_emplace(other.incarnation, other); };
+  const auto watch = [&](const Members& members) {
+    members.for_each_io_node(add);
+    if (is_gate_) members.for_each_host(add);
   };
   int copying = 0;
   for (const auto& [id, holding] : held_) {
     watch(holding.term.members);
     std::ranges::for_each(holding.term.earlier, watch);
+    if (const Process* partner = partner_for(id)) add(*partner);
     copying += holding.bytes_to_copy ? 1 : 0;
   }
   std::erase_if(heard_at_, [this](const auto& entry) { return !watched_.contains(entry.first); });
@@ -270,6 +290,8 @@ Replica ScriptedNode::replica_report(CustomerId id, const Holding& holding) cons
   report.set_sessions(holding.config.customer.neighbours.size() + 2);
   report.set_established(report.sessions() - stage_.sessions_down[holding.config.customer.name]);
   report.set_recovering(machine_.now() < holding.recovering_until);
+  report.set_shadow_has_all(serves && is_shadow_in_step(id));
+  if (serves) *report.mutable_session_states() = stage_.session_states[holding.config.customer.name];
   if (serves && stage_.packets_per_s.contains(holding.config.customer.name)) {
     report.set_packets_per_s(stage_.packets_per_s.at(holding.config.customer.name));
   }
@@ -286,6 +308,7 @@ proto::GateReport ScriptedNode::gate_report(CustomerId id, const Holding& holdin
     report.set_state(proto::GateReport::STATE_OPEN);
     report.set_epoch(raw(running->second.epoch));
     report.set_recovering(running->second.recovering);
+    report.set_has_ready_shadow(is_shadow_in_step(id));
   }
   return report;
 }
@@ -321,15 +344,18 @@ void ScriptedNode::report(bool complete) {
     is_gate_ ? drop(report.add_gates()) : drop(report.add_replicas());
   }
   for (const auto& [incarnation, other] : watched_) {
-    if (silence_of(other) < kDown && !knows_gone(other)) {
-      if (other != self_) report.add_heard(raw(incarnation));
+    // Hosts exchange only streams, which prove nothing and vouch for nobody.
+    const bool is_partner = !is_gate_ && other.node.starts_with("host");
+    const bool is_gone = !is_partner && knows_gone(other);
+    if (silence_of(other) < kDown && !is_gone) {
+      if (other != self_ && !is_partner) report.add_heard(raw(incarnation));
       continue;
     }
     proto::Silence& silence = *report.add_silences();
     silence.set_incarnation(raw(incarnation));
     silence.set_for_ms(static_cast<uint32_t>(silence_of(other) / 1ms));
     silence.set_last_heard_ms_ago(silence.for_ms());
-    silence.set_gone(knows_gone(other));
+    silence.set_gone(is_gone);
   }
   if (!all && now < report_at_ && report.replicas().empty() && report.gates().empty()) return;
   report_at_ = now + 100ms;

@@ -39,6 +39,8 @@ struct Stage {
   std::set<std::string> slow_copies;   // hosts whose copies come at 10 kB/s
   std::set<std::string>
       other_release;  // hosts whose copies of other hosts' customers diverge, and the reverse
+  std::set<std::string> slow_followers;  // hosts that say they are in step, and leave their owners alone
+  std::map<std::string, proto::ReplicaReport::Sessions> session_states;  // by customer
   std::set<std::string> deaf_to_assigns;
   bool gates_recall_terms = false;  // that etcd has lost, as real ones do
   std::set<std::string> unpowered;
@@ -102,6 +104,8 @@ class ScriptedNode final : public runtime::Node {
 
   [[nodiscard]] const ScriptedNode* reach(const Process& other) const;
   [[nodiscard]] const Holding* holding_at(const Process& other, CustomerId id) const;
+  [[nodiscard]] const Process* partner_for(CustomerId id) const;
+  [[nodiscard]] bool is_shadow_in_step(CustomerId id) const;
   [[nodiscard]] bool knows_gone(const Process& other) const;
   [[nodiscard]] Duration silence_of(const Process& other) const;
 

@@ -51,6 +51,7 @@ FAULTS = [
     ("PerchSwitchPathLost", 'perch_switch_paths_lost{switch="192.0.2.1"}', "1x20"),
     ("PerchPathLossy", "perch_paths_lossy{}", "1x20"),
     ("PerchSwitchSilent", 'perch_switches_silent{switch="192.0.2.1"}', "1x20"),
+    ("PerchSessionsDown", 'perch_customers_without_sessions{problem="reflector_down"}', "5x20"),
     ("PerchPathMtuTooSmall", 'perch_paths_too_narrow{to="nodes"}', "2x20"),
     ("PerchCertificateExpiring", "perch_certificate_left_seconds{}", "7000000x20"),
     ("PerchNotScraped", "up{}", "0x20"),

@@ -81,7 +81,8 @@ void wait_if_asked(Client& client, const Arguments& arguments, const Json& answe
   names.merge(answer.at("created").get<std::set<std::string>>());
   for (const config::Customer& customer : document.customers) names.insert(customer.name);
   const bool all = document.site || answer.at("site") != "unchanged";
-  wait_until_in_effect(client, names, all, answer.at("revision"), arguments.timeout_s);
+  wait_until_in_effect(client, {names, all, answer.value("deleted", std::set<std::string>())},
+                       answer.at("revision"), arguments.timeout_s);
   // A later revision counts as this one, and may be its rollback.
   if (answer.contains("confirmation") &&
       client.get("/v1/history/" + text_at(answer, "revision")).at("confirmation") == "rolled_back") {

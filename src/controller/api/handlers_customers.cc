@@ -9,9 +9,9 @@
 namespace perch::controller {
 namespace {
 
-bool is_troubled(const Customer& customer, const Fleet& fleet) {
+bool is_troubled(const Customer& customer, const Cell& cell) {
   const proto::ReplicaReport* report = customer.owner_report();
-  return !is_protected(customer, fleet) || !report || report->recovering() ||
+  return !is_protected(customer, cell.fleet, cell.now()) || !report || report->recovering() ||
          report->established() < report->sessions();
 }
 
@@ -50,14 +50,18 @@ Answer list_customers(const Call& call) {
   for (const auto& [name, id] : cell.ids) {
     const Customer& customer = cell.customers.at(id);
     if ((node && !node->customers.contains(id)) || !search.matches(customer.config())) continue;
-    if (only_troubled && !is_troubled(customer, cell.fleet)) continue;
+    if (only_troubled && !is_troubled(customer, cell)) continue;
     ++total;
     if (name <= after) continue;
     more = views.size() == *limit;
     if (!more) views.push_back(customer_view(cell, customer, false));
   }
-  return deferred([views = std::move(views), total, more] {
+  Json deleting = Json::array();
+  for (const Vacated::Deletion& each : call.leader.catalog.vacated().deletions_not_in_effect())
+    deleting.push_back({{"name", each.customer}, {"revision", raw(each.revision)}, {"nodes", each.nodes}});
+  return deferred([views = std::move(views), deleting = std::move(deleting), total, more] {
     Json page{{"customers", Json::array()}, {"total", total}};
+    if (!deleting.empty()) page["deleting"] = deleting;
     for (const Deferred& view : views) page["customers"].push_back(view());
     if (more) page["next"] = page["customers"].back()["name"];
     return page;

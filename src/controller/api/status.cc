@@ -3,7 +3,9 @@
 #include <fmt/ranges.h>
 
 #include "controller/api/path_problems.h"
+#include "controller/api/session_problems.h"
 #include "controller/api/views.h"
+#include "controller/planning/placement.h"
 
 namespace perch::controller {
 namespace {
@@ -51,6 +53,12 @@ Trouble trouble_of_waiting(const Customer& customer, const Cell& cell) {
   return {Trouble::Kind::out_of_reach, awaited_nodes(customer)};
 }
 
+// The members' reports of a new term do not arrive together.
+bool is_changing_term(const Customer& customer, const Cell& cell) {
+  return customer.pending() && customer.standing_shadow() &&
+         cell.now() < customer.stuck_since.value_or(cell.now()) + kTimeToTakeEffect;
+}
+
 std::optional<Trouble> trouble_of(const Customer& customer, std::string_view state, const Cell& cell) {
   using Kind = Trouble::Kind;
   if (state == "waiting") return trouble_of_waiting(customer, cell);
@@ -60,9 +68,11 @@ std::optional<Trouble> trouble_of(const Customer& customer, std::string_view sta
     if (customer.revision_in_effect() < customer.committed.revision &&
         cell.now() > customer.revised_at + kTimeToTakeEffect)
       return Trouble{Kind::behind};
-    if (is_protected(customer, cell.fleet) || (customer.pending() && customer.standing_shadow()))
+    if (is_protected(customer, cell.fleet, cell.now()) || is_changing_term(customer, cell))
       return std::nullopt;
-    if (has_shadow_in_step(customer, cell.fleet)) return Trouble{Kind::no_standby};
+    if (has_shadow_in_step(customer, cell.fleet) && !has_ready_standby(customer, cell.fleet) &&
+        cell.fleet.allows_standbys())
+      return Trouble{Kind::no_standby};
     return Trouble{.kind = Kind::unprotected, .cause = customer.obstacle};
   }
   Trouble trouble{.kind = Kind::not_serving, .cause = customer.obstacle};
@@ -108,6 +118,13 @@ Json node_problem(std::string_view kind, const std::string& node, const std::str
           {"count", 0}};
 }
 
+Json customers_problem(std::string_view kind, const std::string& message, const std::set<std::string>& nodes,
+                       std::vector<std::string> customers) {
+  const size_t count = customers.size();
+  customers.resize(std::min(count, kMaxCustomersShown));
+  return {{"kind", kind}, {"message", message}, {"nodes", nodes}, {"customers", customers}, {"count", count}};
+}
+
 Json quarantine_problem(const Customer& customer) {
   const bool quarantined = customer.strikes() >= kStrikesUntilQuarantine;
   return {{"kind", quarantined ? "quarantined" : "crashed_host"},
@@ -130,7 +147,7 @@ void add_customers(const Cell& cell, Json& status) {
     const Customer& customer = cell.customers.at(id);
     const std::string_view state = state_of(customer, cell.fleet);
     served.add(state == "serving" || state == "recovering");
-    with_shadow += is_protected(customer, cell.fleet) ? 1 : 0;
+    with_shadow += is_protected(customer, cell.fleet, cell.now()) ? 1 : 0;
     in_effect += customer.revision_in_effect() >= cell.revision_of(customer) ? 1 : 0;
     if (const proto::ReplicaReport* report = customer.owner_report()) routes += report->routes();
     if (const auto trouble = trouble_of(customer, state, cell)) troubles[*trouble].push_back(name);
@@ -143,6 +160,55 @@ void add_customers(const Cell& cell, Json& status) {
   status["customers"]["in_effect"] = in_effect;
   status["routes"] = routes;
   if (served.ready < served.desired) status["verdict"] = "down";
+}
+
+void add_sessions(const Cell& cell, Json& status) {
+  for (SessionFault& fault : find_session_faults(cell))
+    status["problems"].push_back(
+        customers_problem(fault.kind, fault.message, fault.nodes, std::move(fault.customers)));
+}
+
+void add_deletions(const Leader& leader, Json& status) {
+  std::vector<std::string> customers;
+  std::set<std::string> nodes;
+  for (Vacated::Deletion& deletion : leader.catalog.vacated().deletions_not_in_effect()) {
+    if (leader.cell.now() <= deletion.at + kTimeToTakeEffect) continue;
+    customers.push_back(std::move(deletion.customer));
+    nodes.merge(deletion.nodes);
+  }
+  if (customers.empty()) return;
+  const std::string message =
+      fmt::format("{} deleted {} may still be routing, with no word from {} of letting go", customers.size(),
+                  customers.size() == 1 ? "customer" : "customers", fmt::join(nodes, " and "));
+  status["problems"].push_back(
+      customers_problem("config_not_in_effect", message, nodes, std::move(customers)));
+}
+
+// A gate and an owner that lose power together must be fenced, and only the power-status hook does that
+// unasked.
+void add_racks(const Leader& leader, Json& status) {
+  const Cell& cell = leader.cell;
+  if (leader.options.power_status) return;
+  std::vector<std::string> customers;
+  for (const auto& [name, id] : cell.ids) {
+    const Customer& customer = cell.customers.at(id);
+    const Process* gate = customer.seated(Seat::gate);
+    if (!gate || !customer.moves.empty()) continue;
+    if (rack_risk({.owner = customer.serving(), .gate = gate}, cell.fleet) > 0) customers.push_back(name);
+  }
+  if (customers.empty()) return;
+  std::set<std::string_view> racks;
+  for (const auto& [name, node] : cell.fleet.nodes()) racks.insert(node.record.rack);
+  if (racks.size() == 1) {  // it was built so, and nothing is amiss
+    const std::string lack =
+        "a second rack or a power-status hook, so a loss of power would need `perch fence`";
+    status["lacks"] = status.contains("lacks") ? status["lacks"].get<std::string>() + "; " + lack : lack;
+    return;
+  }
+  const std::string message =
+      fmt::format("{} {} gate and owner in one rack, and would wait for `perch fence` if it lost power",
+                  customers.size(), customers.size() == 1 ? "customer has" : "customers have");
+  status["problems"].push_back(customers_problem("shared_rack", message, {}, std::move(customers)));
 }
 
 void add_nodes(const Leader& leader, Json& status) {
@@ -257,6 +323,9 @@ Json status_view(const Leader& leader) {
   if (const auto& patch = leader.patch.holder()) status["patch"] = {{"by", patch->by}, {"note", patch->note}};
   add_customers(cell, status);
   add_nodes(leader, status);
+  add_sessions(cell, status);
+  add_deletions(leader, status);
+  add_racks(leader, status);
   add_paths(leader, status);
   add_era(cell, status);
   add_certificates(leader, status);

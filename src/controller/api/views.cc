@@ -96,7 +96,7 @@ Whereabouts whereabouts_of(const Cell& cell, const Customer& customer) {
   const Company company = seated(customer);
   Whereabouts whereabouts{.name = customer.name(),
                           .state = state_of(customer, cell.fleet),
-                          .is_protected = is_protected(customer, cell.fleet),
+                          .is_protected = is_protected(customer, cell.fleet, cell.now()),
                           .shadow_in_step = has_shadow_in_step(customer, cell.fleet),
                           .epoch = customer.active,
                           .gate = name_of(company.gate),

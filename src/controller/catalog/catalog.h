@@ -53,6 +53,7 @@ class Catalog {
   [[nodiscard]] Revision revision() const { return revision_; }
   [[nodiscard]] CustomerId last_id() const { return last_id_; }
   Vacated& vacated() { return vacated_; }
+  [[nodiscard]] const Vacated& vacated() const { return vacated_; }
   History& history() { return history_; }
   [[nodiscard]] const History& history() const { return history_; }
 

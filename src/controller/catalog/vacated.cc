@@ -44,6 +44,12 @@ void Vacated::note(const Customer& customer, const config::Customer* next, Revis
   if (!next) {
     record.address = customer.config().identity.address;
     record.label = customer.config().identity.label;
+    Dismissal& dismissal = dismissals_[customer.id] = {cell_.now()};
+    if (const std::optional<Term>& term = customer.record.term) {
+      term->for_each_term([&](const Members& members) {
+        members.for_each_host([&](const Process& host) { dismissal.hosts.push_back(host); });
+      });
+    }
   }
   const auto add_gate = [&](const Process& gate) {
     if (std::ranges::count(record.gates, gate) == 0) record.gates.push_back(gate);
@@ -192,6 +198,25 @@ bool Vacated::has_heard(const Process& gate, CustomerId id, Revision revision) c
   return report ? Revision{report->assigned_revision()} >= revision : !customer->link(gate);
 }
 
+std::vector<Vacated::Deletion> Vacated::deletions_not_in_effect() const {
+  std::vector<Deletion> deletions;
+  for (const auto& entry : records_) {
+    const VacatedRecord& record = entry.second;
+    if (!record.address || record.gates.empty()) continue;
+    Deletion deletion{record.customer, record.revision};
+    if (const auto found = dismissals_.find(entry.first); found != dismissals_.end()) {
+      const auto has_let_go = [&](const Process& host) {
+        return has_heard(host, entry.first, record.revision);
+      };
+      if (std::ranges::all_of(found->second.hosts, has_let_go)) continue;
+      deletion.at = found->second.at;
+    }
+    for (const Process& gate : record.gates) deletion.nodes.insert(gate.node);
+    deletions.push_back(std::move(deletion));
+  }
+  return deletions;
+}
+
 // A deleted customer sends no route once its gates have heard. Any other must be running the new config.
 Duration Vacated::let_go_for(CustomerId id, const VacatedRecord& record) {
   const Customer* customer = cell_.find(id);
@@ -209,7 +234,10 @@ void Vacated::tick() {
     bool has_changed = std::erase_if(record.gates, [&](const Process& gate) {
                          return has_heard(gate, id, record.revision);
                        }) > 0;
-    if (record.gates.empty()) record.vnis.clear();
+    if (record.gates.empty()) {
+      record.vnis.clear();
+      dismissals_.erase(id);
+    }
     const Duration age = let_go_for(id, record);
     if (age >= kStaleRouteLifetime) has_changed |= !std::exchange(record.targets, {}).empty();
     if (!record.gates.empty() || !record.targets.empty() || (record.label && age < kLongestHold)) {

@@ -45,11 +45,25 @@ class Vacated {
   // Null if every gate has heard.
   [[nodiscard]] const Process* awaited_gate() const;
 
+  // A deleted customer may go on routing until all its I/O nodes have let it go, or all its hosts have.
+  struct Deletion {
+    std::string customer;
+    Revision revision{};
+    std::set<std::string> nodes;  // the I/O nodes that are awaited
+    Time at = Time::min();        // unless an earlier leader made it
+  };
+  [[nodiscard]] std::vector<Deletion> deletions_not_in_effect() const;
+
   void tick();
 
   [[nodiscard]] const std::map<CustomerId, VacatedRecord>& records() const { return records_; }
 
  private:
+  struct Dismissal {
+    Time at;
+    std::vector<Process> hosts;
+  };
+
   [[nodiscard]] TargetUsers former_users() const;
   [[nodiscard]] bool has_heard(const Process& gate, CustomerId id, Revision revision) const;
   [[nodiscard]] Duration let_go_for(CustomerId id, const VacatedRecord& record);
@@ -57,7 +71,8 @@ class Vacated {
   Cell& cell_;
   std::set<CustomerId> heirs_;
   std::map<CustomerId, VacatedRecord> records_;
-  std::map<CustomerId, Time> let_go_at_;  // not stored, so a new leader waits the whole time again
+  std::map<CustomerId, Dismissal> dismissals_;  // not stored, so a new leader goes by the I/O nodes alone
+  std::map<CustomerId, Time> let_go_at_;        // not stored, so a new leader waits the whole time again
 };
 
 }  // namespace perch::controller

@@ -51,11 +51,27 @@ using State = DrainProgress::State;
 // For so long a node that has stopped on SIGTERM still counts as drained, and not as missing.
 constexpr Duration kRestartTakes = 10s;
 
+constexpr Duration kStrandedAfter = 5s;
+
 // The customer is about to get a standby, or has one that has yet to report.
 bool awaits_standby(const Customer& customer, const Fleet& fleet) {
   const std::optional<Process>& standby = customer.running()->standby;
-  return needs_new_standby(customer, fleet) ||
-         (standby && fleet.up(*standby) && !customer.gate_report(*standby));
+  if (needs_new_standby(customer, fleet)) return true;
+  if (!standby || !fleet.up(*standby)) return false;
+  const proto::GateReport* report = customer.gate_report(*standby);
+  return !report || Epoch{report->term_epoch()} < customer.running()->epoch;
+}
+
+// It has been cut off for longer than it takes to replace any member, and nothing is under way that could
+// change that.
+bool has_no_sound_standby(const Customer& customer, const Fleet& fleet) {
+  const Members& running = *customer.running();
+  Duration silence = fleet.silence_between(*running.standby, running.gate);
+  running.for_each_host([&](const Process& host) {
+    silence = std::max(silence, fleet.silence_between(*running.standby, host));
+  });
+  return silence >= kStrandedAfter && customer.moves.empty() && !customer.pending() &&
+         !needs_new_standby(customer, fleet);
 }
 
 DrainProgress outcome_for(const Node& node, const Forecast& forecast, const Cell& cell) {
@@ -81,7 +97,8 @@ std::string describe(const std::vector<LostSessions>& losses) {
 
 Drains::Drains(Cell& cell, Errands& errands, const Stored& stored) : cell_(cell), errands_(errands) {
   for (const auto& [node, record] : stored.drains)
-    drains_[node] = {record.had_shadow, SessionWatch(record.sessions), record.had_shadow.size()};
+    drains_[node] = {record.had_shadow, SessionWatch(record.sessions), record.had_shadow.size(),
+                     record.had_standby};
 }
 
 void Drains::mark(Node& node, DrainMark mark) {
@@ -112,6 +129,15 @@ void Drains::on_marked(const Node& node) {
   tick();
 }
 
+// Nodes find out whether they reach each other only once they share a term.
+bool Drains::has_stranded_standby(const Node& node, const Customer& customer) const {
+  const auto drain = drains_.find(node.name());
+  const Members* running = customer.running();
+  return drain != drains_.end() && drain->second.had_standby.contains(customer.id) &&
+         node.mark() != DrainMark::allow_unprotected && running && running->standby &&
+         cell_.fleet.up(*running->standby) && !is_standby_in_touch(*running, cell_.fleet);
+}
+
 bool Drains::is_through(const Node& node, CustomerId id, bool was_protected) const {
   const Customer* customer = cell_.find(id);
   if (!customer) return true;
@@ -119,6 +145,7 @@ bool Drains::is_through(const Node& node, CustomerId id, bool was_protected) con
   if (customer->keeps_crashing()) return true;
   if (!is_served(*customer, cell_.fleet)) return false;
   if (customer->pending() || awaits_standby(*customer, cell_.fleet)) return false;
+  if (has_stranded_standby(node, *customer)) return false;
   return (has_shadow_in_step(*customer, cell_.fleet) && !has_shadow_on_trial(*customer, cell_)) ||
          (!customer->move(Seat::shadow) && (!was_protected || node.mark() == DrainMark::allow_unprotected));
 }
@@ -148,6 +175,7 @@ void Drains::tick() {
       if (drain.customers.contains(id)) continue;
       const Customer& customer = cell_.customers.at(id);
       drain.customers[id] = customer.running() && customer.running()->shadow;
+      if (has_ready_standby(customer, cell_.fleet)) drain.had_standby.insert(id);
       drain.sessions.add(customer);
       ++drain.total;
     }
@@ -158,7 +186,8 @@ void Drains::tick() {
     // Not for each customer that is through: a new leader sees that for itself.
     if (drain.total != total_before || drain.sessions.before().size() != watched_before ||
         (had_customers && drain.customers.empty()))
-      cell_.ledger.put(keys::drain(node.name()), DrainRecord{drain.customers, drain.sessions.before()});
+      cell_.ledger.put(keys::drain(node.name()),
+                       DrainRecord{drain.customers, drain.sessions.before(), drain.had_standby});
     const bool done = emptied && !drain.sessions.is_waiting(cell_);
     if (done && !drain.announced)
       cell_.log({.kind = "drained", .message = node.name() + describe(drain.sessions.losses(cell_))});
@@ -210,6 +239,11 @@ DrainProgress Drains::progress_of_moves(const Node& node) const {
       progress.blocked.push_back({customer.name(), *std::move(unreached)});
     } else if (waits_its_turn(customer)) {
       in_line.push_back({customer.name(), "its copy waits behind others that do not end"});
+    } else if (has_stranded_standby(node, customer) && has_no_sound_standby(customer, cell_.fleet)) {
+      progress.blocked.push_back(
+          {customer.name(),
+           fmt::format("its standby {} does not reach the rest of its term, and no other does better",
+                       customer.running()->standby->node)});
     }
   }
   if (is_any_copy_held_up && progress.blocked.size() + in_line.size() == remaining.size())

@@ -46,11 +46,13 @@ class Drains {
     std::map<CustomerId, bool> customers;
     SessionWatch sessions{};
     size_t total = 0;
+    std::set<CustomerId> had_standby;
     bool announced = false;
   };
 
   void on_marked(const Node& node);
   [[nodiscard]] DrainProgress progress_of_moves(const Node& node) const;
+  [[nodiscard]] bool has_stranded_standby(const Node& node, const Customer& customer) const;
   [[nodiscard]] bool is_through(const Node& node, CustomerId id, bool was_protected) const;
 
   Cell& cell_;

@@ -25,7 +25,8 @@ constexpr Duration kCopyOverdue = 1min;
 constexpr Duration kSettled = 3s;
 
 BOOST_DEFINE_FIXED_ENUM_CLASS(Reason, uint8_t, none, requested, drain, unprotected, crowded, preferred, racks,
-                              idle_gate, refill, load, room, standby, lost_path, lossy_path, lossy_link)
+                              idle_gate, refill, load, room, standby, lost_path, lossy_path, lossy_link,
+                              lagging)
 
 // As of the host's latest figures, since it may have gone on while we did not hear.
 bool is_stalled(const Customer& customer, const Node* node, Time since) {
@@ -71,11 +72,20 @@ class Review {
     const std::string& requested = customer_.record.move_to;
     const bool is_met = requested == owner_.node || requested == gate_.node;
     if (is_met || (!requested.empty() && !fleet_.find(requested))) end_request();
+    note_lag();
     // The gate before the shadow: where either would mend the racks, it needs no copy.
     for (const Seat seat : {Seat::owner, Seat::gate, Seat::shadow}) review(seat);
   }
 
  private:
+  // A shadow that is making a new copy is judged by the progress of that.
+  void note_lag() {
+    const proto::ReplicaReport* at_owner = customer_.owner_report();
+    const bool is_behind = shadow_ && at_owner && !at_owner->shadow_has_all() && customer_.has_copy(*shadow_);
+    customer_.shadow_lag.note(now_, shadow_ ? shadow_->incarnation : Incarnation{}, is_behind);
+    if (is_behind && customer_.shadow_lag.is_lasting()) cell_.fleet.find(shadow_->node)->lagged_at = now_;
+  }
+
   void review(Seat seat) {
     Reason reason = reason_for(seat);
     if (customer_.move(seat)) {
@@ -84,6 +94,7 @@ class Review {
       } else if (const auto fault = fault_of(seat)) {
         fail_move(cell_, customer_, seat, *fault);
         if (reason == Reason::requested) return end_request();
+        if (reason == Reason::lagging) customer_.shadow_lag.wait_again();
       } else {
         return;
       }
@@ -154,7 +165,8 @@ class Review {
           host->process() != owner_ && !customer_.shunned.contains(host->name()) &&
           check_fit(customer_, {.seat = seat, .company = {.gate = &gate_}, .must_be_no_worse = true}, *host,
                     fleet_) &&
-          !fleet_.cut(owner_, host->process());
+          !fleet_.cut(owner_, host->process()) &&
+          !customer_.shadow_lag.has_left(host->process().incarnation, now_);
       const bool wanted =
           move ? move->to == host->process() : !would_overload(customer_, seat, *host, fleet_);
       if (usable && wanted && rack_risk(after, fleet_) <= rack_risk(present(), fleet_)) return host;
@@ -201,6 +213,7 @@ class Review {
     }
     if (has_lossy_shadow(customer_, fleet_)) return Reason::lossy_path;
     if (spoils_standby(Seat::shadow)) return Reason::standby;
+    if (customer_.shadow_lag.is_too_long()) return Reason::lagging;
     if (refill_target(Seat::shadow)) return Reason::refill;
     return racks_could_improve(Seat::shadow) ? Reason::racks : Reason::none;
   }
@@ -316,10 +329,14 @@ class Review {
                           reason == Reason::standby || reason == Reason::lossy_path;
     if (optional && (now_ - fleet_.running(*target)->up_since < kSettled || !serves(reason, seat, *target)))
       return;
+    // Or the seat would go back and forth.
+    if (optional && reason != Reason::crowded && customer_.shadow_lag.has_left(target->incarnation, now_))
+      return;
     const Process* from = present()[seat];
     if (reason == Reason::load &&
         !evens_load(customer_, *fleet_.find(from->node), *fleet_.find(target->node)))
       return;
+    if (reason == Reason::lagging) customer_.shadow_lag.note_try();
     queue(seat, *target, reason);
   }
 
@@ -359,6 +376,11 @@ class Review {
     }
     if (seat == Seat::shadow && !shadow_ && customer_.standing_shadow()) {
       std::erase(vacancy.excluded, customer_.standing_shadow()->node);  // it may have restarted
+    }
+    if (reason == Reason::lagging) {
+      for (const auto& [name, node] : fleet_.nodes()) {
+        if (now_ < node.lagged_at + ShadowLag::kHostSuspectFor) vacancy.excluded.push_back(name);
+      }
     }
     return choose(customer_, vacancy, fleet_);
   }
@@ -426,8 +448,11 @@ bool may_move(const Customer& customer, const Fleet& fleet) {
 const Process* sound_shadow(const Customer& customer, const Fleet& fleet) {
   const Process* shadow = customer.standing_shadow();
   if (!shadow || fleet.gone(*shadow) || share_a_machine(*customer.serving(), *shadow)) return nullptr;
-  const Duration silence =
-      std::max(fleet.silence(customer.running()->gate, *shadow), fleet.silence(*customer.serving(), *shadow));
+  // A shadow that we hear, and that misses nothing, has only been late in learning whom to follow.
+  const Process& owner = *customer.serving();
+  const bool believes_owner = !fleet.up(*shadow) || fleet.silence(*shadow, owner) > 0s;
+  const Duration silence = std::max(fleet.silence(customer.running()->gate, *shadow),
+                                    believes_owner ? fleet.silence(owner, *shadow) : 0s);
   return silence < kHostLost ? shadow : nullptr;
 }
 

@@ -47,6 +47,7 @@ const Node* best_standby(const Customer& customer, const Members& members, const
   const Node* best = nullptr;
   for (const auto& [name, node] : fleet.nodes()) {
     if (node.record.role != Role::io || !node.paths.has_passed_for(customer.config())) continue;
+    if (fleet.cut(members.gate, node.process())) continue;
     if ((best == nullptr || rank(&node) < rank(best)) && check_fit(customer, vacancy, node, fleet))
       best = &node;
   }
@@ -55,7 +56,8 @@ const Node* best_standby(const Customer& customer, const Members& members, const
 
 // Another node is to be preferred, if there is one.
 bool is_impaired(const Customer& customer, const Node& standby, const Members& members, const Fleet& fleet) {
-  bool is_cut_off = false;
+  bool is_cut_off =
+      standby.up && fleet.silence_between(members.gate, standby.process()) >= ownership::kGateCutOff;
   bool is_heard = standby.up;
   members.for_each_host([&](const Process& host) {
     const bool is_witness = fleet.up(host);

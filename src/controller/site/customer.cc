@@ -157,12 +157,16 @@ bool share_a_machine(const Process& a, const Process& b) {
 
 bool has_shadow_in_step(const Customer& customer, const Fleet& fleet) {
   const Process* shadow = customer.standing_shadow();
-  const proto::GateReport* at_gate = shadow ? customer.gate_report(customer.running()->gate) : nullptr;
-  if (at_gate && at_gate->awaits_expiry()) return false;
-  if (shadow && customer.divergences.recur_on(shadow->node)) return false;
-  return shadow && customer.in_step(*shadow) && !fleet.gone(*shadow) &&
-         !fleet.cut(customer.running()->gate, *shadow) && is_served(customer, fleet) &&
-         !share_a_machine(*customer.serving(), *shadow);
+  if (!shadow || !customer.in_step(*shadow) || !is_served(customer, fleet)) return false;
+  if (customer.divergences.recur_on(shadow->node)) return false;
+  const Process& owner = *customer.serving();
+  const Process& gate = customer.running()->gate;
+  const Replica* at_owner = customer.replica(owner);
+  const proto::GateReport* at_gate = customer.gate_report(gate);
+  return at_owner && at_owner->shadow_has_all() && Epoch{at_owner->epoch()} == customer.active && at_gate &&
+         at_gate->has_ready_shadow() && Epoch{at_gate->epoch()} == customer.active &&
+         !at_gate->awaits_expiry() && fleet.up(owner) && fleet.up(*shadow) && fleet.up(gate) &&
+         !fleet.cut(gate, *shadow) && !fleet.cut(owner, *shadow) && !share_a_machine(owner, *shadow);
 }
 
 bool has_ready_standby(const Customer& customer, const Fleet& fleet) {
@@ -171,11 +175,19 @@ bool has_ready_standby(const Customer& customer, const Fleet& fleet) {
     return false;
   const Process& standby = *running->standby;
   const proto::GateReport* report = customer.gate_report(standby);
-  bool is_cut_off = false;
-  running->for_each_host([&](const Process& host) { is_cut_off = is_cut_off || fleet.cut(standby, host); });
-  return report && Epoch{report->term_epoch()} >= running->epoch && !is_cut_off &&
-         !fleet.running(standby)->paths.lost_switch_of(customer.config()) &&
+  const proto::GateReport* at_gate = customer.gate_report(running->gate);
+  // With older config than the owner's it would wait before it took over.
+  if (!report || !at_gate || report->assigned_revision() < at_gate->noted_revision()) return false;
+  return Epoch{report->term_epoch()} >= running->epoch && is_standby_in_touch(*running, fleet) &&
+         fleet.running(standby)->paths.has_passed_for(customer.config()) &&
          !worse_paths(customer, *fleet.running(standby), fleet.running(running->gate));
+}
+
+bool is_standby_in_touch(const Members& members, const Fleet& fleet) {
+  bool in_touch = fleet.are_in_touch(*members.standby, members.gate);
+  members.for_each_host(
+      [&](const Process& host) { in_touch = in_touch && fleet.are_in_touch(*members.standby, host); });
+  return in_touch;
 }
 
 bool has_begun_failover(const Customer& customer) {
@@ -184,9 +196,12 @@ bool has_begun_failover(const Customer& customer) {
   return report && report->has_left_term() && Epoch{report->term_epoch()} == customer.running()->epoch;
 }
 
-bool is_protected(const Customer& customer, const Fleet& fleet) {
-  return has_shadow_in_step(customer, fleet) &&
-         (has_ready_standby(customer, fleet) || !fleet.allows_standbys());
+bool is_protected(const Customer& customer, const Fleet& fleet, Time now) {
+  if (!has_shadow_in_step(customer, fleet)) return false;
+  const Members& members = *customer.running();
+  const auto is_fresh = [&](const Process& member) { return fleet.has_fresh_report(member, now); };
+  return is_fresh(members.owner) && is_fresh(*members.shadow) && is_fresh(members.gate) &&
+         ((has_ready_standby(customer, fleet) && is_fresh(*members.standby)) || !fleet.allows_standbys());
 }
 
 }  // namespace perch::controller

@@ -7,6 +7,7 @@
 #include "controller/site/divergences.h"
 #include "controller/site/failed_targets.h"
 #include "controller/site/fleet.h"
+#include "controller/site/shadow_lag.h"
 
 namespace perch::controller {
 
@@ -111,6 +112,7 @@ struct Customer {
   std::optional<Time> down_since;   // the first fault from which it has not fully recovered
   Time healthy_at = Time::min();    // no later than that fault; see outages.h
 
+  Time lacks_reflector_since = kNever;  // by its owners' reports
   Time promoted_at = Time::min();
   Epoch promotion_told{};  // in an event
   std::string down_cause;
@@ -130,6 +132,7 @@ struct Customer {
   FailedTargets failed_targets;
   bool had_slow_copy = false;  // which was given up for another, since its last move
   Divergences divergences;
+  ShadowLag shadow_lag;
   std::vector<Charge> charges;
 
   [[nodiscard]] const config::Customer& config() const { return stored->config; }
@@ -192,20 +195,24 @@ bool is_served(const Customer& customer, const Fleet& fleet);
 // go next. This holds for a short while after `fault_at`, until all its hosts are heard.
 bool awaits_blame(const Customer& customer, const Fleet& fleet, Time fault_at, Time now);
 
-// It is served, and would stay so if the owner died.
+// It is served, and would keep its sessions if the owner died. Owner, shadow and gate must all say so, and be
+// heard: each knows something that the others do not.
 bool has_shadow_in_step(const Customer& customer, const Fleet& fleet);
 
 // A solo is a node of its own, but dies with its host.
 bool share_a_machine(const Process& a, const Process& b);
 
-// Its standby holds the running term, and reaches the hosts and the switches.
+// Its standby holds the running term and the config, and reaches the gate, the hosts and the switches.
 bool has_ready_standby(const Customer& customer, const Fleet& fleet);
+
+// With the gate and both hosts. The term must have a standby.
+bool is_standby_in_touch(const Members& members, const Fleet& fleet);
 
 // A host has left the running term for the standby, which has not taken over.
 bool has_begun_failover(const Customer& customer);
 
-// It has both. A site with one undrained I/O node can give no customer a standby, and there a shadow is
-// enough.
-bool is_protected(const Customer& customer, const Fleet& fleet);
+// It has both, by fresh reports. A site with one undrained I/O node can give no customer a standby, and there
+// a shadow is enough.
+bool is_protected(const Customer& customer, const Fleet& fleet, Time now);
 
 }  // namespace perch::controller

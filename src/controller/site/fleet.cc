@@ -12,6 +12,7 @@ constexpr Duration kGatherAfterArrival = 700ms;
 constexpr Duration kGatherAtMost = 3s;
 constexpr Duration kBetweenArrivals = 10s;
 constexpr Duration kWaverAtMost = 3s;
+constexpr Duration kFreshFor = 900ms;
 constexpr Duration kLongUnheard = 3s;
 
 // An I/O node is trusted with the frames of every customer, but one host must not be able to restart others.
@@ -50,6 +51,10 @@ const Node* Fleet::running(const Process& process) const {
 bool Fleet::up(const Process& process) const {
   const Node* node = running(process);
   return node && node->up && !proven_gone(process);
+}
+
+bool Fleet::has_fresh_report(const Process& process, Time now) const {
+  return up(process) && now - running(process)->reported_after < kFreshFor;
 }
 
 bool Fleet::gone(const Process& process) const {
@@ -129,6 +134,14 @@ bool Fleet::is_lossy(const Process& a, const Process& b) const {
 bool Fleet::is_clean(const Process& a, const Process& b) const {
   return std::max(grade(a, b), grade(b, a)) == proto::GRADE_CLEAN &&
          std::ranges::count(running(a)->hears, b.incarnation) != 0;
+}
+
+bool Fleet::are_in_touch(const Process& a, const Process& b) const {
+  const auto awaits = [this](const Process& witness, const Process& subject) {
+    const Node* node = running(witness);
+    return node && std::ranges::count(node->unmet, subject.incarnation) != 0;
+  };
+  return !cut(a, b) && !awaits(a, b) && !awaits(b, a);
 }
 
 bool Fleet::allows_standbys() const {
@@ -228,6 +241,8 @@ void Fleet::heard(Node& node, const proto::Report& report, Time now,
   node.report_sent_at_ns = report.sent_at_ns();
   node.hears.clear();
   for (const uint64_t incarnation : report.heard()) node.hears.push_back(Incarnation{incarnation});
+  node.unmet.clear();
+  for (const uint64_t incarnation : report.unmet()) node.unmet.push_back(Incarnation{incarnation});
   node.silences.clear();
   node.last_heard.clear();
   for (const auto& silence : report.silences()) {

@@ -54,7 +54,9 @@ struct Node {
   Process succeeded;                     // the one before, at the same address
   std::set<std::string> written_off_by;  // the machines that hold its present process for gone
   bool is_written_off = false;           // on evidence that no one stolen host key can make up
+  Time lagged_at = Time::min();          // a shadow on it; see shadow_lag.h
   std::vector<Incarnation> hears;
+  std::vector<Incarnation> unmet;  // of those, the ones that have yet to answer it
   std::map<Incarnation, Duration> silences;
   std::map<Incarnation, Time> last_heard;  // of the same processes; no later than the truth
   std::map<std::string, uint64_t> counters;
@@ -102,6 +104,10 @@ class Fleet {
 
   [[nodiscard]] bool up(const Process& process) const;
 
+  // That, and its latest report is known to have been written within the last second. Our own lateness is no
+  // excuse here: it is what an answer to the operator may rest on.
+  [[nodiscard]] bool has_fresh_report(const Process& process, Time now) const;
+
   // It has been fenced, or we have heard another process at its address. No node's word can make this wrong.
   [[nodiscard]] bool certainly_gone(const Process& process) const;
 
@@ -136,6 +142,9 @@ class Fleet {
   // Either says that the other's datagrams go missing; or the two are in touch, and both say that none do.
   [[nodiscard]] bool is_lossy(const Process& a, const Process& b) const;
   [[nodiscard]] bool is_clean(const Process& a, const Process& b) const;
+
+  // They are not cut off from each other, and neither is still waiting to find out.
+  [[nodiscard]] bool are_in_touch(const Process& a, const Process& b) const;
 
   // The site has two I/O nodes that are not drained.
   [[nodiscard]] bool allows_standbys() const;

@@ -50,6 +50,9 @@ class Intake {
     if (report.state() != Replica::STATE_SERVING || !has_seat(*customer, Seat::owner, epoch)) return;
     note_epoch(*customer, epoch);
     if (epoch != customer->active) return;
+    Time& lacking_since = customer->lacks_reflector_since;
+    lacking_since =
+        report.session_states().reflectors_down().empty() ? kNever : std::min(lacking_since, cell_.now());
     // An owner that has restarted the sessions takes a while to have its config in effect again.
     customer->revision_at_owner =
         std::min(std::max(customer->revision_at_owner, Revision{report.revision_in_effect()}),

@@ -1,0 +1,85 @@
+#include "controller/api/session_problems.h"
+
+namespace perch::controller {
+namespace {
+
+using Sessions = proto::ReplicaReport::Sessions;
+
+constexpr Duration kTimeToConnect = 3s;  // for a session that has never been up
+
+// Null unless it is served in full. Whatever else it is, the status says so already.
+const Sessions* sessions_of(const Customer& customer, const Cell& cell) {
+  const proto::ReplicaReport* report = customer.owner_report();
+  return report && !report->recovering() && is_served(customer, cell.fleet) ? &report->session_states()
+                                                                            : nullptr;
+}
+
+bool has_lost_all_routers(const Sessions& sessions) {
+  return sessions.neighbours_up() == 0 && sessions.neighbours_fallen() > 0;
+}
+
+// The customers behind one gate or switch that have ever had a session with a router.
+struct Group {
+  size_t size = 0;
+  std::vector<std::string> fallen;
+
+  void add(const Customer& customer, const Sessions& sessions) {
+    if (sessions.neighbours_up() + sessions.neighbours_fallen() > 0) ++size;
+    if (has_lost_all_routers(sessions)) fallen.push_back(customer.name());
+  }
+  [[nodiscard]] bool has_fallen_together() const { return fallen.size() > 1 && 2 * fallen.size() > size; }
+};
+
+void add_router_faults(const Cell& cell, std::vector<SessionFault>& faults) {
+  std::map<std::string, Group> gates;
+  std::map<Ipv4Address, Group> switches;
+  for (const auto& [name, id] : cell.ids) {
+    const Customer& customer = cell.customers.at(id);
+    const Sessions* sessions = sessions_of(customer, cell);
+    if (!sessions) continue;
+    gates[customer.running()->gate.node].add(customer, *sessions);
+    std::set<Ipv4Address> used;
+    for (const config::Circuit& circuit : customer.config().circuits) {
+      for (const Endpoint& each : circuit.switches) used.insert(each.address);
+    }
+    for (const Ipv4Address address : used) switches[address].add(customer, *sessions);
+  }
+  const auto add = [&](Group& group, const std::string& place, std::set<std::string> nodes) {
+    if (!group.has_fallen_together()) return;
+    faults.push_back({"sessions_down",
+                      fmt::format("{} of {} customers behind {} have lost the sessions to all their routers",
+                                  group.fallen.size(), group.size, place),
+                      std::move(nodes), std::move(group.fallen)});
+  };
+  for (auto& [gate, group] : gates) add(group, gate, {gate});
+  for (auto& [address, group] : switches) add(group, cell.switches.name_of(address), {});
+}
+
+}  // namespace
+
+std::vector<SessionFault> find_session_faults(const Cell& cell) {
+  std::map<Ipv4Address, std::vector<std::string>> lacking;
+  size_t without_routers = 0;
+  for (const auto& [name, id] : cell.ids) {
+    const Customer& customer = cell.customers.at(id);
+    const Sessions* sessions = sessions_of(customer, cell);
+    if (!sessions) continue;
+    without_routers += has_lost_all_routers(*sessions) ? 1 : 0;
+    if (!sessions->has_reflector_fallen() && cell.now() - kTimeToConnect < customer.lacks_reflector_since)
+      continue;
+    for (const uint32_t reflector : sessions->reflectors_down()) {
+      if (cell.site && std::ranges::count(cell.site->reflectors, Ipv4Address{reflector}) != 0)
+        lacking[{reflector}].push_back(name);
+    }
+  }
+  std::vector<SessionFault> faults;
+  for (auto& [reflector, customers] : lacking) {
+    std::string message = fmt::format("{} {} no session to reflector {}", customers.size(),
+                                      customers.size() == 1 ? "customer has" : "customers have", reflector);
+    faults.push_back({"reflector_down", std::move(message), {}, std::move(customers)});
+  }
+  if (without_routers > 1) add_router_faults(cell, faults);
+  return faults;
+}
+
+}  // namespace perch::controller

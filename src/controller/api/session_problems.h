@@ -1,0 +1,20 @@
+#pragma once
+
+// Sessions that are down through no one customer's doing.
+
+#include "controller/api/views.h"
+
+namespace perch::controller {
+
+struct SessionFault {
+  std::string_view kind;
+  std::string message;
+  std::set<std::string> nodes;
+  std::vector<std::string> customers;
+};
+
+// One for each reflector to which customers lack a session, and for each gate or switch behind which most
+// customers have lost all their routers.
+std::vector<SessionFault> find_session_faults(const Cell& cell);
+
+}  // namespace perch::controller

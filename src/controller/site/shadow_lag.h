@@ -1,0 +1,62 @@
+#pragma once
+
+// When to replace a shadow that is alive, but so far behind that its owner goes on alone.
+//
+// The cause may be the shadow's host, or a load that no host could follow, and a copy only adds to that. So a
+// host on which a shadow has lagged is given none for that reason, and each try doubles a customer's
+// patience.
+
+#include <algorithm>
+#include <utility>
+
+#include "base/ids.h"
+#include "base/time.h"
+
+namespace perch::controller {
+
+class ShadowLag {
+ public:
+  static constexpr Duration kHostSuspectFor = 60s;
+
+  // At least once a second. A shadow that catches up only for a moment is still lagging.
+  void note(Time now, Incarnation shadow, bool is_behind) {
+    if (now > behind_at_ + kForgivenAfter) tries_ = 0;
+    if (std::exchange(shadow_, shadow) != shadow || (!is_behind && now > behind_at_ + kCaughtUpAfter))
+      since_ = kNever;
+    if (!is_behind) return;
+    if (since_ == kNever) patience_ = kPatience * (1 << std::min(tries_, kMostDoublings));
+    since_ = std::min(since_, now);
+    behind_at_ = now;
+  }
+
+  void note_try() {
+    ++tries_;
+    left_ = shadow_;
+  }
+
+  // Lately, because it lagged there.
+  [[nodiscard]] bool has_left(Incarnation host, Time now) const {
+    return host == left_ && host != shadow_ && now < behind_at_ + kHostSuspectFor;
+  }
+
+  // The try has failed.
+  void wait_again() { since_ = kNever; }
+
+  [[nodiscard]] bool is_lasting() const { return since_ != kNever && behind_at_ - since_ >= kCaughtUpAfter; }
+  [[nodiscard]] bool is_too_long() const { return since_ != kNever && behind_at_ - since_ >= patience_; }
+
+ private:
+  static constexpr Duration kPatience = 5s;
+  static constexpr Duration kCaughtUpAfter = 1500ms;
+  static constexpr Duration kForgivenAfter = 10min;
+  static constexpr int kMostDoublings = 7;
+
+  Incarnation shadow_{};
+  Incarnation left_{};
+  Time since_ = kNever;
+  Time behind_at_ = Time::min();
+  Duration patience_ = kPatience;
+  int tries_ = 0;
+};
+
+}  // namespace perch::controller
