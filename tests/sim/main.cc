@@ -6,6 +6,7 @@
 #include <CLI/CLI.hpp>
 #include <spdlog/spdlog.h>
 
+#include "claims.h"
 #include "lasting.h"
 
 int main(int argc, char** argv) {
@@ -19,6 +20,8 @@ int main(int argc, char** argv) {
   for (const Ordeal& ordeal : ordeals())
     by_name.emplace(ordeal.name, [&ordeal](uint64_t seed) { return simulate(seed, ordeal); });
   for (const LastingOrdeal& ordeal : lasting_ordeals()) by_name.emplace(ordeal.name, ordeal.simulate);
+  by_name.emplace("claims",
+                  [](uint64_t seed) { return Outcome{.violations = test_a_claim(seed).violations}; });
   std::string chosen;
   app.add_option("--ordeal", chosen, "Give every seed this one")->check(CLI::IsMember(by_name));
   CLI11_PARSE(app, argc, argv);
