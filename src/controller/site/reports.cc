@@ -140,7 +140,12 @@ class Intake {
     const Members& parent = *term->find_parent(epoch);
     const Node* old_gate = cell_.fleet.running(parent.gate);
     const bool lost_path = old_gate && old_gate->up && !old_gate->paths.has_passed_for(customer.config());
-    const char* cause = lost_path                       ? " cannot reach a switch"
+    const bool is_lossy =
+        old_gate && old_gate->up && std::ranges::any_of(old_gate->paths.reported, [](const auto& entry) {
+          return entry.second.grade() >= proto::GRADE_FLAPPING;
+        });
+    const char* cause = is_lossy                        ? " loses packets to a switch"
+                        : lost_path                     ? " cannot reach a switch"
                         : cell_.fleet.gone(parent.gate) ? " is gone"
                                                         : " fell silent";
     cell_.log(
