@@ -38,6 +38,8 @@ void Routes::change(Time now, RouteIndex route, RouteState state, bool timed) {
 
 bool Routes::may_change(Time now, RouteIndex route) const {
   const RouteChange* change = last_change(route);
+  // One reflector's copy of the last change may come after the other's copy of the next, and rightly undo it.
+  if (change != nullptr && now < change->lagged_at + kUnobserved) return false;
   return change == nullptr || (!change->under_way(now) && now > change->sent + kOvertaking + kForwardingLag);
 }
 
@@ -50,6 +52,7 @@ void Routes::stop_awaiting(Time now, RouteIndex route, bool heard) {
 void Routes::note_unread(Time now, RouteIndex route) {
   RouteChange& change = changes_[route];
   if (!change.heard) change.settled = now + kUnobserved;
+  if (now > change.sent + kForwardingLag) change.lagged_at = now;
 }
 
 Lookup Routes::look_up(Time now, const ShortPrefix& address) const {

@@ -30,9 +30,10 @@ struct RouteChange : RouteState {
   bool heard = false;    // by some peer, so the sandbox has it
   uint16_t awaited = 0;  // peers that have yet to hear of it, or to get it across to the sandbox
   Time sent{};
-  Time settled{};      // from when packets must follow it, once nobody awaits it
-  Time went = kNever;  // when the route was last withdrawn, by this change or an earlier one
-  Time came = kNever;  // when it last came back
+  Time settled{};                // from when packets must follow it, once nobody awaits it
+  Time lagged_at = Time::min();  // when a session was last seen to be slow to read it
+  Time went = kNever;            // when the route was last withdrawn, by this change or an earlier one
+  Time came = kNever;            // when it last came back
 
   [[nodiscard]] bool under_way(Time now) const { return awaited != 0 || now < settled; }
   [[nodiscard]] bool came_or_went(Time from, Time until) const;

@@ -442,6 +442,42 @@ TEST(UnreadChanges, PutOffOnlyWhatAFreshAcknowledgementShowsUnread) {
   EXPECT_EQ(routes.last_change(1)->settled, start + 1s + kUnobserved);
 }
 
+TEST(UnreadChanges, KeepARouteAsItIsWhileOneReflectorsCopyLags) {
+  Rig rig("[{group: a, count: 1, routes: 200}]");
+  Routes routes(rig.plan().customer(0));
+  const Time start = rig.now();
+  routes.change(start, 0, routes.state_of(0).gone(), true);
+  routes.await(0);
+  routes.stop_awaiting(start, 0, /*heard=*/true);
+  routes.note_unread(start + 3s, 0);
+  EXPECT_FALSE(routes.last_change(0)->under_way(start + 3s));
+  EXPECT_FALSE(routes.may_change(start + 4s, 0));
+  EXPECT_TRUE(routes.may_change(start + 6s, 0));
+}
+
+TEST(LatePacket, IsLostAndNotMisdeliveredIfItsRouteChangedMeanwhile) {
+  struct : Witness {
+    [[nodiscard]] bool overtaken(const SentPacket& packet, Time until) const override {
+      return until > packet.at + 2100ms;
+    }
+    [[nodiscard]] std::vector<Detour> detours_of(const SentPacket&, Exit) const override { return {}; }
+    [[nodiscard]] bool lapsed(const SentPacket&, Exit) const override { return false; }
+    [[nodiscard]] std::string describe_routes(const SentPacket&) const override { return ""; }
+  } witness;
+  Rig rig("[{group: a, count: 1, routes: 200}]");
+  Recorder recorder(rig.plan());
+  recorder.start(rig.now());
+  Ledger ledger(rig.plan(), witness, recorder);
+  for (const Duration delay : {2050ms, 2200ms}) {
+    const uint64_t number = ledger.sent({.at = rig.now(), .exit = {0, 2}});
+    ledger.arrived(rig.now() + delay, {.exit = {0, 3}, .number = number});
+  }
+  ledger.close(kNever);
+  const Figures total = recorder.take().total();
+  EXPECT_EQ(total.packets_lost, 2);
+  EXPECT_EQ(total.packets_misdelivered, 1);
+}
+
 TEST(GateWatch, GivesAReplacedGateOneSecondHoweverOftenGatesChange) {
   constexpr Endpoint kFirst{{1}, 4789};
   constexpr Endpoint kSecond{{2}, 4789};
