@@ -11,10 +11,12 @@ began to crawl after the first 3 s of a copy was never given up, and a copy bega
 that crawls or stops does not set the pace, and routing gets a slice every 500 ms at least. A shadow cannot brake, so after 3 s of being
 outpaced it sends the target to the owner. The target judges such a source every 3 s. The leader keeps a shadow while it is the source of the
 next owner's copy. A copy that has taken a minute, and a second for each megabyte, makes way for one to another host. If that is as slow, it
-goes on, and the drain is `blocked` and says so.
+goes on, and the drain is `blocked` and says so. A customer that waits as long for anything but a move blocks it too, with what it lacks. An owner
+whose other targets have failed hands over to its shadow.
 
 **Test.** `tests/sim/drain_under_churn_test.cc`: `DrainUnderChurn.*`; `tests/sim/copy_source_test.cc`: `LateCrawl.*`;
-`tests/controller/troubled_copies_test.cc`: `SlowCopies.*`; `tests/interop/test_drain_under_churn.py`.
+`tests/controller/troubled_copies_test.cc`: `SlowCopies.*`; `tests/sim/drain_across_cuts_test.cc`;
+`tests/interop/test_drain_under_churn.py`.
 
 **Cost.** While it is copied, a customer's routes change no faster than its share of `copy_mb_per_s` allows, at 128 bytes a change, or four
 times its attributes if that is more. A copy from a shadow may begin again once, from the owner. The TCP buffers at the end of a copy are paced

@@ -74,6 +74,16 @@ bool has_no_sound_standby(const Customer& customer, const Fleet& fleet) {
          !needs_new_standby(customer, fleet);
 }
 
+// What a customer that has no other obstacle waits for, if that has taken too long.
+std::optional<std::string> overdue_wait(const Customer& customer, const Fleet& fleet, Duration waited) {
+  if (waited < 1min + (customer.footprint() >> 20) * 1s) return std::nullopt;
+  if (!is_served(customer, fleet)) return "it is not being served";
+  if (customer.pending()) return "its next term does not start";
+  if (awaits_standby(customer, fleet)) return "it waits for a standby";
+  if (has_shadow_in_step(customer, fleet)) return std::nullopt;
+  return fmt::format("it has no shadow that keeps up with {}", customer.serving()->node);
+}
+
 DrainProgress outcome_for(const Node& node, const Forecast& forecast, const Cell& cell) {
   DrainProgress outcome{.total = node.customers.size(),
                         .remaining = node.customers.size(),
@@ -181,6 +191,7 @@ void Drains::tick() {
     }
     std::erase_if(drain.customers,
                   [&](const auto& each) { return is_through(node, each.first, each.second); });
+    note_waits(drain, node);
     const bool emptied = drain.customers.empty() && progress_of_moves(node).state == State::done;
     drain.sessions.tick(cell_, emptied);
     // Not for each customer that is through: a new leader sees that for itself.
@@ -196,6 +207,21 @@ void Drains::tick() {
   if (std::ranges::all_of(drains_, [](const auto& entry) { return entry.second.announced; })) {
     for (auto& [name, node] : cell_.fleet.nodes()) node.favoured = false;
   }
+}
+
+void Drains::note_waits(Drain& drain, const Node& node) {
+  const Time now = cell_.fleet.listening_time(cell_.now());
+  std::erase_if(drain.waits_since, [&](const auto& each) { return !drain.customers.contains(each.first); });
+  for (const auto& [id, was_protected] : drain.customers) {
+    Time& since = drain.waits_since.try_emplace(id, now).first->second;
+    if (node.customers.contains(id) && cell_.moving.contains(id)) since = now;
+  }
+}
+
+Duration Drains::waited(const Node& node, CustomerId id) const {
+  const auto drain = drains_.find(node.name());
+  if (drain == drains_.end() || !drain->second.waits_since.contains(id)) return 0s;
+  return cell_.fleet.listening_time(cell_.now()) - drain->second.waits_since.at(id);
 }
 
 DrainProgress Drains::progress(const Node& node) const {
@@ -237,6 +263,8 @@ DrainProgress Drains::progress_of_moves(const Node& node) const {
       is_any_copy_held_up = true;
     } else if (auto unreached = obstacle_to_orders(customer, cell_.fleet, cell_.now())) {
       progress.blocked.push_back({customer.name(), *std::move(unreached)});
+    } else if (auto wait = overdue_wait(customer, cell_.fleet, waited(node, id))) {
+      progress.blocked.push_back({customer.name(), *std::move(wait)});
     } else if (waits_its_turn(customer)) {
       in_line.push_back({customer.name(), "its copy waits behind others that do not end"});
     } else if (has_stranded_standby(node, customer) && has_no_sound_standby(customer, cell_.fleet)) {

@@ -48,9 +48,12 @@ class Drains {
     size_t total = 0;
     std::set<CustomerId> had_standby;
     bool announced = false;
+    std::map<CustomerId, Time> waits_since{};  // for anything but a move off the node; in listening time
   };
 
   void on_marked(const Node& node);
+  void note_waits(Drain& drain, const Node& node);
+  [[nodiscard]] Duration waited(const Node& node, CustomerId id) const;
   [[nodiscard]] DrainProgress progress_of_moves(const Node& node) const;
   [[nodiscard]] bool has_stranded_standby(const Node& node, const Customer& customer) const;
   [[nodiscard]] bool is_through(const Node& node, CustomerId id, bool was_protected) const;

@@ -498,7 +498,12 @@ Result<> check_named(const Customer& customer, const Node& node, const Fleet& fl
 Result<Process> choose_or_swap(const Customer& customer, const Fleet& fleet) {
   auto owner = choose(customer, vacancy_for(customer, Seat::owner), fleet);
   const Process* shadow = sound_shadow(customer, fleet);
-  if (owner || !shadow || customer.divergences.recur_on(shadow->node)) return owner;
+  if (!shadow || customer.divergences.recur_on(shadow->node)) return owner;
+  // The shadow is a target too, once the others have had their turn. It cannot spare a copy that is only
+  // slow.
+  const FailedTargets& failed = customer.failed_targets;
+  if (owner && (customer.had_slow_copy || failed.turns(owner->node) <= failed.turns(shadow->node)))
+    return owner;
   if (!fleet.up(*shadow) || fleet.draining(*shadow)) return owner;
   const Process& gate = customer.running()->gate;
   return fleet.is_lossy(gate, *shadow) && fleet.is_clean(gate, *customer.serving()) ? owner : *shadow;
