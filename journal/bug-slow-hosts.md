@@ -1,14 +1,22 @@
-# On slow hosts routing takes a minute, and packets follow withdrawn routes
+# The lab took a slow host's unread route changes for a second owner
 
-Bug L7. Open.
+Bug L7. Fixed.
 
-**How it showed.** With every host short of CPU and one crash, a few packets left by routes that had been withdrawn seconds before, at
-another exit of their own customer. The lab calls that a second owner.
+**How it showed.** With every host short of CPU, a few packets left by routes that had been withdrawn seconds before, or missed routes that had
+come back, at another exit of their own customer. The lab called that misdelivery and a second owner.
 
-**Cause.** Not traced. It is not yet known whether Perch or the lab is wrong.
+**Cause.** The lab was wrong, in three ways. Perch forwarded by what it had read, and promises no time for reading when it lacks the CPU.
 
-**Tried.** No fix has been tried yet.
+- A change that no peer is to hear of was due 2 s after TCP had acknowledged it. The receive buffer holds many seconds of a slow host's work.
+- A route was changed again once a peer had heard of its last change, which one reflector's copy can bring about. The other's copy came later, and
+  rightly brought the older state back.
+- A packet that took over 2 s was judged by the routes of its first 2 s.
 
-**Test.** Expected to fail: `tests/scenarios/test_known_bugs.py`: `slow-hosts`.
+**Fix.** The lab reads from each acknowledgement's window how much the sandbox has yet to read (`lab/speakers/unread_changes.h`). A change is due 2 s
+after it was last seen unread, and the route is left alone until then. The wait counts as route delay, and a sandbox that reads nothing for 9 s gets
+no more of it. So a sandbox that keeps up is judged as before. The late packet counts as lost.
 
-**Until it is fixed.** Give each host a core of its own.
+**Test.** `tests/lab/checker_test.cc`: `UnheardChanges.*`, `UnreadChanges.*`, `LatePacket.*`. `tests/scenarios/files/slow-hosts.yaml` then had no
+misdelivery in three runs, but it shows [I2](bug-crash-on-slow-hosts.md).
+
+**Cost.** None known.

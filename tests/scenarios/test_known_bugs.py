@@ -16,7 +16,7 @@ def shows(bug, file, *options):
 
 
 @pytest.mark.parametrize("file, options", [
-    shows("L7", FILES / "slow-hosts.yaml"),
+    shows("I2", FILES / "slow-hosts.yaml"),
     shows("Q11", ROOT / "scenarios/overload-is-not-healthy.yaml"),
     shows("Q11", ROOT / "scenarios/flood-at-slow-gates.yaml"),
 ])
