@@ -1,4 +1,4 @@
-# A sandbox that has never heard another PE does not find out that it is dead
+# A sandbox that has never heard a PE of another site does not find out that it is dead
 
 Bug T11. Open.
 
@@ -8,7 +8,8 @@ the reflectors keep that one's routes after its loss. For it [K10](bug-dual-home
 
 **Cause.** A dead sandbox and a living router that ignores probes look the same, and a route does not say which sent it.
 
-**Tried.** To take every PE that does not answer for silent would put a Perch backup before any other make of primary. Sandboxes could
+**Tried.** Within a site it is fixed: an address in `sandbox_addresses` is a sandbox, which is taken for silent if some other PE answers.
+To take every PE that does not answer for silent would put a Perch backup before any other make of primary. Sandboxes could
 mark their routes with a community, which changes every route that they send; that was not built.
 
 **Test.** Expected to fail: `tests/sandbox/pe_watch_test.cc`: `PeProbes.FindAPeThatWasDeadBeforeTheFirst`.

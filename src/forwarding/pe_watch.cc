@@ -86,8 +86,14 @@ void PeWatch::poll(Time now, const routing::RemotePes& in_table, const Interface
   follow(in_table);
   polled_at_ = now;
   poll_at_ = kNever;
+  // Any PE in the site's pool is a sandbox, and would answer if it lived, unless the core drops all probes.
+  const Prefix& pool = interfaces.config().outline().site.core.sandbox_addresses;
+  const bool probes_pass =
+      std::ranges::any_of(pes_, [](const Pe& pe) { return pe.heard_at && pe.unanswered == 0; });
   size_t sent = 0;
   for (Pe& pe : pes_) {
+    if (probes_pass && !pe.heard_at && pe.unanswered > 0 && pool.contains(IpAddress::from(pe.address)))
+      pe.heard_at = now;
     if ((pe.probed_at == Time{} || due_at(pe) <= now) && sent++ < kMostProbesInAPoll) {
       probe(now, pe.address, pe.unanswered, interfaces, neighbours, out);
       pe.probed_at = now;

@@ -4,7 +4,7 @@
 // for its replacement's sake, and do not say which they hold as stale.
 //
 // A probe is an Extended Echo Request (RFC 8335). Sandboxes answer it, and other routers only if they are
-// told to. A PE that has never answered is never taken for silent; its own hold timer withdraws its routes.
+// told to. So a PE that has never answered is not taken for silent, unless it is a sandbox of this site.
 
 #include "forwarding/neighbours.h"
 #include "routing/table.h"
