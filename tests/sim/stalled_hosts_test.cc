@@ -32,6 +32,17 @@ INSTANTIATE_TEST_SUITE_P(
     testing::ValuesIn(std::vector<std::pair<Duration, Duration>>{
         {2s, 2s}, {2s, 2100ms}, {2100ms, 2s}, {4s, 4s}, {4s, 8s}, {8s, 4s}, {3500ms, 3s}}));
 
+TEST_F(StalledHosts, KeepTheSessionsThoughTheGateWasAboutToMove) {
+  const std::string target = spare(site.io_nodes()).name();
+  for (Machine* host : hosts) host->pause();
+  call("POST", customer + "/move", {{"to", target}});
+  timeline.run_for(3s);
+  for (Machine* host : hosts) host->resume();
+  timeline.run_for(30s);
+  EXPECT_EQ(resets(), 0u);
+  EXPECT_EQ(get(customer)["protected"], true);
+}
+
 TEST_F(StalledHosts, ThatAreDeadAreReplacedBeforeAnyRouteIsWithdrawn) {
   for (Machine* host : hosts) host->power_off();
   timeline.run_for(5500ms);

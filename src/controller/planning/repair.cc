@@ -284,12 +284,13 @@ class Repairer {
 
   // The only copies are on hosts that have not been silent for long, and the sessions live on if one wakes.
   [[nodiscard]] bool awaits_stalled_host(const Process& gate) const {
-    if (!running_ || gate != running_->gate || first_usable(gate, /*needs_copy=*/true, {})) return false;
+    if (!running_ || first_usable(gate, /*needs_copy=*/true, {})) return false;
+    const Process& witness = fleet_.up(running_->gate) ? running_->gate : gate;
     const auto may_wake = [&](const Process* host) {
       if (!host || fleet_.gone(*host)) return false;
       const proto::ReplicaReport* report = customer_.replica(*host);
       if (report && report->established() == 0) return false;
-      const Duration silence = fleet_.silence(gate, *host);
+      const Duration silence = fleet_.silence(witness, *host);
       return silence > 0s && silence < longest_stall(customer_);
     };
     return may_wake(serving_) || may_wake(customer_.standing_shadow());
