@@ -4,7 +4,7 @@ Bug I1. Open.
 
 **How it showed.** In the simulator's `cut_drains`, seeds 24, 43, 299 and 390. The link between the target and the shadow was cut for good. The
 target took its copy from the owner and took over, and the old owner was released. The customer was served, but unprotected. If the new owner
-reaches no other host either, it stays so. The drain is not called done, and after a minute it is `blocked` and says so.
+reaches no other host either, it stays so. The drain is not called done, but `blocked`, and says why.
 
 **Cause.** Hosts learn whether they reach each other only by trying. Nothing tries the link from the next owner to the shadow before the handover.
 

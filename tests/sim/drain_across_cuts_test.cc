@@ -36,11 +36,20 @@ TEST_F(DrainAcrossCuts, AnOwnerThatReachesOnlyItsShadowHandsOverToThat) {
   EXPECT_EQ(resets(), 0);
 }
 
-TEST_F(DrainAcrossCuts, ANewOwnerThatReachesNoShadowBlocksTheDrainInAMinute) {
+TEST_F(DrainAcrossCuts, ANewOwnerThatReachesNoShadowBlocksTheDrain) {
   cut(*shadow, spares);
   cut(*spares[0], {spares[1]});
   ASSERT_TRUE(drain_becomes("blocked", 70s)) << drain;
-  EXPECT_THAT(drain.dump(), testing::HasSubstr("shadow"));
+  EXPECT_THAT(drain.dump(), testing::HasSubstr("can reach the rest of its term"));
+}
+
+// Each copy gets in step, and none acknowledges in time to be protection.
+TEST_F(DrainAcrossCuts, ShadowsThatAllLagBlockTheDrainInAMinute) {
+  for (const Machine* from : site.hosts()) {
+    for (const Machine* to : spares) underlay.set_delay(from->address(), to->address(), 400ms);
+  }
+  ASSERT_TRUE(drain_becomes("blocked", 80s)) << drain;
+  EXPECT_THAT(drain.dump(), testing::HasSubstr("no shadow that keeps up"));
 }
 
 TEST_F(DrainAcrossCuts, LeavesNobodyWithoutTheProtectionThatItHad) {
