@@ -124,7 +124,7 @@ def test_a_lost_reflector_excuses_only_its_own_session():
 
 def test_a_lossy_link_must_be_given_up():
     made = excuses(cut(["io-0"], ["host-0"], "lossy_link") | {"percent": 40})
-    assert [made.allow_loss(CUSTOMER, FAULT_AT + after_s) for after_s in (14, 16)] == [True, False]
+    assert [made.allow_loss(CUSTOMER, FAULT_AT + after_s) for after_s in (4, 6)] == [True, False]
 
 
 def test_two_faults_do_not_add_up_if_the_site_was_well_between_them():

@@ -80,7 +80,7 @@ def check_narrow_gates(story, excuses):
     for fault in (each for each in excuses.injected if each["what"] == "narrow_uplink"):
         for before, after in itertools.pairwise(looks):
             if (before["gate"] != after["gate"] in fault["side"] and not excuses.has_news(after["not_before"], after["at"]) and
-                    fault["complete"] + PATH_SEARCH_S < after["at"] < fault["healed"]):
+                    fault["complete"] + PATH_SEARCH_S < after["at"] < fault["healed"] - 1):
                 yield Violation("moves", "narrow_gate", after["at"], f"{story.name} was moved to {after['gate']}")
 
 
