@@ -1,14 +1,22 @@
-# A site that is short of CPU fails over and repairs without end
+# A site that was short of CPU failed over and repaired without end
 
-Bug L8. Open.
+Bug L8. Fixed.
 
 **How it showed.** `scenarios/fleet-on-one-machine.yaml` never settled: 171,817 failovers and 46,253 repairs with no fault. One of its sites
-on one core fails over likewise.
+on one core failed over likewise.
 
-**Cause.** A busy node is taken for a dead one, and each failover adds load.
+**Cause.** A gate has the most to do, so it waits longest for its share of a busy core: rounds of 4 ms took 180. Its heartbeats waited with it. Three loops followed from that.
 
-**Tried.** No fix has been tried yet.
+1. Its hosts turned to the standby, which then was the busier one. The leader made the first gate the new standby, and it all went back.
+2. With failovers out of the way, the site still stopped converging. Whenever a host had not heard its gate for 50 ms, each of its sandboxes resumed: it journalled that, and sent again all that was unacknowledged, to the gate that had yet to read it.
+3. Whenever one host was doubted or heard again, a gate attended to all its customers.
 
-**Test.** Expected to fail: `tests/scenarios/test_known_bugs.py`: `test_a_site_that_is_only_short_of_cpu_fails_nothing_over`.
+**Fix.** Liveness no longer depends on load. A second thread with nothing else to do says that the first is busy, for as long as that is runnable, late and getting through its rounds
+([docs/overload.md](../docs/overload.md)). A host then takes its gate for heard, so neither of the first two loops starts. A gate attends only to the customers of the peer that changed.
 
-**Until it is fixed.** Give each node a core of its own.
+Longer or adaptive timeouts were not tried again: they slow down every real failover, and the first long wait still looks like death.
+
+**Test.** `tests/scenarios/test_overload.py`: `test_a_site_that_is_only_short_of_cpu_fails_nothing_over`; `tests/node/fabric_busy_test.cc`; `tests/runtime/deputy_test.cc`.
+
+**Cost.** A node that alone is kept from its core is waited for, for up to 3 s, where it used to be replaced. One that falls silent while it is late is given 125 ms and not 50. A thread in each host and I/O node, and
+a system call about once a heartbeat. The fabric has a new kind of datagram, `busy`.

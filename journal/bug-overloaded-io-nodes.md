@@ -1,14 +1,21 @@
-# Overloaded I/O nodes reset sessions, drop light customers' packets and fail over, and the status can say "healthy"
+# Overloaded I/O nodes reset sessions, dropped light customers' packets and failed over, and the status could say "healthy"
 
-Bug L1, Q11, M21. Open.
+Bug L1, Q11, M21. Fixed.
 
 **How it showed.** In `scenarios/overloaded-gates.yaml`: 86 resets, 1,081 failovers, and 27% of the light customers' packets lost.
 
-**Cause.** All customers and all control traffic share one socket, a busy gate is taken for a dead one, and the status knows nothing of
-overflows.
+**Cause.** All customers and all control traffic shared one socket, which dropped blindly. After each stall a gate read that socket for 10 ms of its own time before it sent a heartbeat, so it was taken for dead.
+The leader knew nothing of any of this.
 
-**Tried.** No fix has been tried yet.
+**Fix.** See [docs/overload.md](../docs/overload.md). Nothing changes until a queue stands: it has not been empty for 80 ms and its wait has not fallen, which a stall or a burst does not do. The kernel then sorts control, data and the heaviest
+senders' data into three sockets, which are read in that order. No rate is estimated: the heavy get the time that is left. Within what it reads, a gate that is behind serves the customers' backlogs in turn.
+Nodes report overload, the status names it, and no owner or gate is moved to such a node.
 
-**Test.** Expected to fail: `tests/scenarios/test_known_bugs.py`: `overload-is-not-healthy`, `flood-at-slow-gates`.
+Two things failed on the way. To read the excess in full batches put light customers 50 ms behind it, and then had them diverted as the heaviest that were left; it is now read 8 kB at a time, and small senders are
+never diverted. And a small excess buffer would lose a burst that the one large socket used to keep, so it shrinks only once data has waited there for 0.5 s.
 
-**Until it is fixed.** Keep I/O nodes well below their rate, police at the switches, and alert on their dropped datagrams.
+**Test.** `tests/scenarios/test_overload.py`: `overload-is-not-healthy`, `flood-at-slow-gates`; `tests/runtime/overload_test.cc`; `tests/io/window_test.cc`: `AnOverloadedGateShedsOnlyWhoeverSendsMost`,
+`AGateThatIsBehindForAMomentLosesNothing`; `tests/controller/overload_test.cc`.
+
+**Cost.** The kernel stamps each datagram, and runs a program for each that comes from outside. Packets may be reordered as an overload begins and ends. A customer that overloads the only other I/O node blocks a drain, until
+it is limited or `--allow-unprotected` is given. Reports have two more fields.

@@ -93,7 +93,7 @@ groups:
       - alert: PerchNodeOverloaded
         expr: >
           sum by (site, node) (rate(perch_socket_overflows_total[1m])) > 0
-          or sum by (site, node) (rate(perch_packets_dropped_total{reason="hold_overflow"}[1m])) > 0
+          or sum by (site, node) (rate(perch_packets_dropped_total{reason=~"hold_overflow|overload"}[1m])) > 0
         for: 2m
         labels: {severity: page}
         annotations: {summary: "{{ $labels.site }}: {{ $labels.node }} drops packets for lack of room"}

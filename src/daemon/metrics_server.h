@@ -28,6 +28,9 @@ class MetricsServer final : private runtime::Node {
   void on_datagrams(runtime::Socket socket, std::span<const Datagram> datagrams) override {
     node_.on_datagrams(socket, datagrams);
   }
+  [[nodiscard]] std::optional<runtime::Sender> sender_of(const Datagram& datagram) const override {
+    return node_.sender_of(datagram);
+  }
   void on_message(runtime::StreamId stream, Bytes message) override { node_.on_message(stream, message); }
   void on_closed(runtime::StreamId stream, runtime::CloseReason reason) override {
     node_.on_closed(stream, reason);

@@ -1,6 +1,7 @@
 #include "io/classifier.h"
 
 #include "wire/arp.h"
+#include "wire/vxlan.h"
 
 namespace perch::io {
 namespace {
@@ -36,6 +37,23 @@ void Classifier::remove(const Customer& customer) {
   Customer* customer = on_core(frame.bytes);
   if (customer == nullptr || customer->attachment.core().vni != frame.port.vni) return {};
   return {customer, &customer->attachment.core()};
+}
+
+// A customer chooses every byte of a frame on its own circuit, but not the VNI.
+std::optional<runtime::Sender> Classifier::sender_of(Bytes datagram) const {
+  std::optional<runtime::Sender> sender;
+  if (datagram.empty() || (datagram[0] & wire::kVxlanValidVni) == 0) return sender;
+  std::ignore = wire::for_each_frame(datagram, [&](Vni vni, Bytes frame) {
+    const Customer* customer = classify({{vni}, frame}).customer;
+    const CustomerId id = customer != nullptr ? customer->id : CustomerId{};
+    const bool is_core = !by_address_.empty() && by_address_.begin()->second->attachment.core().vni == vni;
+    if (!is_core) {
+      sender = {id, {.is_vni = true, .value = raw(vni)}};
+    } else if (const auto ethernet = wire::parse_ethernet(frame)) {
+      sender = {id, {.value = load_be<uint32_t>(&ethernet->destination.octets[2])}};
+    }
+  });
+  return sender;
 }
 
 Customer* Classifier::on_core(Bytes frame) const {

@@ -19,6 +19,7 @@ class Classifier {
   void remove(const Customer& customer);
 
   [[nodiscard]] Match classify(const wire::Frame& frame) const;
+  [[nodiscard]] std::optional<runtime::Sender> sender_of(Bytes datagram) const;
   void prefetch(Vni vni) const { by_vni_.prefetch(vni); }
 
   [[nodiscard]] const auto& by_address() const { return by_address_; }

@@ -43,11 +43,14 @@ struct Customer {
   ownership::Steering::Kind steering = ownership::Steering::Kind::closed;
   bool relays_backlog = false;  // to `data`, although the steering is closed
   bool draws_on_pool = false;   // see dispatcher.h
+  bool is_shed = false;         // likewise
   Target data;
   Target control;
   Backlog backlog;
   Parked parked;
   uint64_t packets = 0;
+  uint32_t spell = 0;  // see dispatcher.h
+  uint32_t passed_in_spell = 0;
   Time relayed_until{};  // an earlier gate may be relaying
   std::unique_ptr<Capture> capture;
   Attachment attachment;

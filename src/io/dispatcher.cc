@@ -18,6 +18,13 @@ constexpr Duration kLongestHold = 1s;
 constexpr Duration kSweepInterval = 1s;
 static_assert(kSweepInterval > ownership::kExpiry, "no answer that would be let out may find its frame gone");
 
+// While the gate is overloaded.
+constexpr uint32_t kFramesInSpell = 32;
+constexpr uint32_t kRoundsPerHeavyTurn = 16;  // while it is behind
+constexpr size_t kLightBytes = 64 << 10;
+constexpr Duration kShedAfter = 200ms;
+constexpr Duration kReleaseSlice = 50us;
+
 constexpr Cost kWindowPool = 8 * kMillisecond;  // for each host, so one customer alone gets half
 constexpr Cost kLeastWindow = 50 * kMicrosecond;
 constexpr Duration kWindowProbe = 5ms;  // heads or answers may be lost, so a full window lets one more by
@@ -40,8 +47,14 @@ bool awaits_answer(Time now, const Customer& customer) {
   if (customer.steering == Kind::closed) return drop(Drop::no_term);
   const bool must_wait =
       customer.steering == Kind::hold ||
-      (plane == Plane::data && (!customer.backlog.empty() || customer.data.link->is_congested()));
+      (plane == Plane::data && (!customer.backlog.empty() || customer.data.link->is_congested() ||
+                                (load_.is_overloaded && has_had_its_share(customer))));
   if (must_wait || !pass_on(now, customer, plane, frame)) hold(now, customer, frame);
+}
+
+bool Dispatcher::has_had_its_share(Customer& customer) const {
+  if (std::exchange(customer.spell, spell_) != spell_) customer.passed_in_spell = 0;
+  return ++customer.passed_in_spell > kFramesInSpell;
 }
 
 // False if the frame must wait after all.
@@ -85,6 +98,9 @@ bool Dispatcher::park(Time now, Customer& customer, const wire::Frame& frame) {
   const size_t before = customer.backlog.bytes();
   // Part of the room is kept for customers that use little of it, and the last part for handovers.
   const bool is_handover = customer.steering == Kind::hold;
+  customer.is_shed =
+      load_.is_overloaded && before != 0 && (customer.is_shed || now - customer.backlog.since() > kShedAfter);
+  if (customer.is_shed && !is_handover && before >= kModestBytes) return drop(Drop::overload);
   size_t limit = is_handover || held_bytes_ < kPlentyBytes ? kMaxHeldBytesEach : kModestBytes;
   if (!is_handover && has_full_window(customer)) limit = std::min(limit, kMaxBytesBehindWindow);
   if (before >= limit || held_bytes_ >= (is_handover ? kMaxHeldBytes : kMaxQueuedBytes))
@@ -127,6 +143,8 @@ void Dispatcher::send_again(Customer& customer, Backlog frames) {
 }
 
 Time Dispatcher::poll(Time now) {
+  load_ = network_.load();
+  if (!load_.is_behind) ++spell_;
   count_pools();
   const Time release_at = release(now);
   return std::min(release_at, sweep(now));
@@ -165,19 +183,26 @@ void Dispatcher::count_pools() {
 }
 
 Time Dispatcher::release(Time now) {
+  const Time until = load_.is_overloaded ? network_.now() + kReleaseSlice : kNever;
+  bool is_time_up = false;
+  const bool serves_heavy =
+      !load_.is_overloaded || !load_.is_behind || ++rounds_behind_ % kRoundsPerHeavyTurn == 0;
   for (int blocks = 0; !waiting_.empty();) {
     const int before = blocks;
     // Those who were served go to the back, so that the next opening goes to someone else.
     std::vector<Customer*> served;
     std::erase_if(waiting_, [&](Customer* customer) {
-      if (!release_block(now, *customer)) return false;
+      if (is_time_up || (customer->backlog.bytes() > kLightBytes && !serves_heavy) ||
+          !release_block(now, *customer))
+        return false;
+      is_time_up = load_.is_overloaded && network_.now() >= until;
       ++blocks;
       if (!customer->backlog.empty()) served.push_back(customer);
       return true;
     });
     waiting_.insert(waiting_.end(), served.begin(), served.end());
     if (blocks == before) return now + kLongestHold;  // a bundle or a signal will come first
-    if (blocks >= kBlocksInRound) return now;
+    if (blocks >= kBlocksInRound || is_time_up) return now;
   }
   return kNever;
 }

@@ -11,6 +11,10 @@
 // wait in its backlog, and not in the host's socket, where heartbeats and other customers' frames would be
 // behind them. The windows of one host's customers come out of one pool.
 //
+// An overloaded gate must read on, as its socket would drop blindly. So in each *spell*, which lasts until
+// it has read everything, a customer may pass only a few frames. The rest take turns in the backlogs, for the
+// time that reading leaves. A customer whose backlog stands is *shed*: it keeps only a short one.
+//
 // Of a data frame the owner is sent only the head, as a rule; see parking.h.
 
 #include <absl/container/flat_hash_map.h>
@@ -21,7 +25,8 @@ namespace perch::io {
 
 class Dispatcher {
  public:
-  Dispatcher(node::Fabric& fabric, Drops& drops) : fabric_(fabric), drops_(drops) {}
+  Dispatcher(node::Fabric& fabric, const runtime::Network& network, Drops& drops)
+      : fabric_(fabric), network_(network), drops_(drops) {}
 
   // The site's, which says what heads every host understands.
   void set_format(Format format) { format_ = format; }
@@ -49,6 +54,7 @@ class Dispatcher {
   void measure(Metrics& metrics) const;
 
  private:
+  bool has_had_its_share(Customer& customer) const;
   bool pass_on(Time now, Customer& customer, Plane plane, const wire::Frame& frame);
   bool park(Time now, Customer& customer, const wire::Frame& frame);
   void keep(Time now, Backlog& frames, const wire::Frame& frame);
@@ -63,7 +69,12 @@ class Dispatcher {
   void drop(Drop reason) { drops_.count(reason); }
 
   node::Fabric& fabric_;
+  const runtime::Network& network_;
   Drops& drops_;
+
+  runtime::Load load_;  // as of the last round
+  uint32_t spell_ = 0;
+  uint32_t rounds_behind_ = 0;
 
   std::vector<Customer*> waiting_;  // those with a backlog, in turn
   size_t held_bytes_ = 0;

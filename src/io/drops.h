@@ -21,12 +21,13 @@ enum class Drop : uint8_t {
   stale_epoch,
   wrong_circuit,
   wrong_source,
+  overload,
 };
 
-inline constexpr std::array<std::string_view, 12> kDropNames{
-    "malformed", "not_our_customer", "wrong_switch",  "wrong_destination",
-    "no_term",   "hold_overflow",    "control_limit", "data_limit",
-    "expired",   "stale_epoch",      "wrong_circuit", "wrong_source"};
+inline constexpr std::array<std::string_view, 13> kDropNames{
+    "malformed",     "not_our_customer", "wrong_switch", "wrong_destination", "no_term",
+    "hold_overflow", "control_limit",    "data_limit",   "expired",           "stale_epoch",
+    "wrong_circuit", "wrong_source",     "overload"};
 
 class Drops {
  public:

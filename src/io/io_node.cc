@@ -40,6 +40,9 @@ class IoNode final : public node::Member {
 
  private:
   void on_outside(Time now, const Datagram& datagram) override { inbound_.on_datagram(now, datagram); }
+  [[nodiscard]] std::optional<runtime::Sender> sender_of(const Datagram& datagram) const override {
+    return classifier_.sender_of(datagram.bytes);
+  }
   void on_bundle(Time now, const node::Bundle& bundle) override;
   void on_order(Time now, const proto::FromController& order) override;
   void on_peer_message(Time /*now*/, runtime::StreamId stream, Bytes /*message*/) override {
@@ -60,6 +63,7 @@ class IoNode final : public node::Member {
 
   Customer& find_or_add(CustomerId id);
   Time watch_gateways(Time now);
+  void wake_watchers();
   void attend(Time now, Customer& customer);
   void update_paths(Time now, Customer& customer);
   void watch_peers(Time now, Customer& customer);
@@ -68,7 +72,7 @@ class IoNode final : public node::Member {
 
   Drops drops_;
   Classifier classifier_;
-  Dispatcher dispatcher_{fabric(), drops_};
+  Dispatcher dispatcher_{fabric(), network(), drops_};
   Reachability reachability_{settings().self.node, network(), mix(raw(settings().self.incarnation))};
   Inbound inbound_{fabric(), classifier_, dispatcher_, reachability_, drops_};
   Outbound outbound_;
@@ -259,7 +263,8 @@ Time IoNode::work(Time now, bool liveness_changed) {
   outbound_.flush();
   const Time probe_at = std::min(reachability_.poll(now), watch_gateways(now));
   if (reachability_.take_change_of_mtus()) fabric().set_switch_mtus(reachability_.mtus());
-  if (liveness_changed || reachability_.version() != paths_version_) agenda_.wake(held_);
+  if (reachability_.version() != paths_version_) agenda_.wake(held_);
+  if (liveness_changed) wake_watchers();
   paths_version_ = reachability_.version();
   for (const auto& [its_switch, answered_at] : reachability_.take_returns()) {
     for (const CustomerId id : held_)
@@ -281,6 +286,14 @@ Time IoNode::watch_gateways(Time now) {
     }
   }
   return reachability_.gateways().next_deadline();
+}
+
+// A busy host is doubted and heard again all the time, which must not make its gates busy too.
+void IoNode::wake_watchers() {
+  const auto has_changed = [this](const node::Watch& watch) { return fabric().has_changed(*watch); };
+  for (const CustomerId id : held_) {
+    if (std::ranges::any_of(customers_.at(id)->watches, has_changed)) agenda_.wake(id);
+  }
 }
 
 void IoNode::attend(Time now, Customer& customer) {

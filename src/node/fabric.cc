@@ -33,6 +33,7 @@ Fabric::Fabric(const ownership::Process& self, size_t bundle_bytes, runtime::Net
 }
 
 Fabric::~Fabric() {
+  if (!notice_readers_.empty()) network_.set_busy_notices(nullptr);
   for (const auto& [incarnation, link] : links_) end_probe(*link);
 }
 
@@ -95,7 +96,7 @@ std::optional<Bundle> Fabric::receive(Time now, const Datagram& datagram) {
     if (link.liveness_ == Liveness::gone) return std::nullopt;
     if (header->echo > link.refused_at_) judge(link, Liveness::doubted);
   }
-  count_arrival(now, link, *header);
+  header->kind == wire::BundleKind::busy ? on_busy(now, link) : count_arrival(now, link, *header);
   if (!header->has_records() && !unwrap(link, *header, in)) return std::nullopt;
   note_heard(now, link, *header);
   const bool expired = header->echo == Time{} || now - header->echo > ownership::kExpiry;
@@ -106,10 +107,12 @@ void Fabric::note_heard(Time now, Link& link, const wire::FabricHeader& header) 
   link.used_at_ = now;
   // A peer counts as heard only while it hears us: its echo must advance, and must not lag far behind.
   if (header.echo > link.echo_) link.echo_advanced_at_ = now;
-  const Time heard_at =
-      std::min({now, link.echo_advanced_at_ + heartbeat(), header.echo + ownership::kEchoSlack});
-  link.last_heard_at_ = std::max(link.last_heard_at_, heard_at);
-  link.heard_at_ = std::max(link.heard_at_, link.last_heard_at_);
+  const Time latest = std::min(now, link.echo_advanced_at_ + heartbeat());
+  const Time fresh_until = header.echo + ownership::kEchoSlack;
+  link.last_heard_at_ = std::max(link.last_heard_at_, std::min(latest, fresh_until));
+  // The time that the bundle lay in our own socket is not the peer's.
+  link.heard_at_ = std::max(link.heard_at_, std::min(latest, fresh_until + network_.load().fabric_wait));
+  if (link.heard_at_ == now) link.is_busy_ = false;
   link.echo_ = std::max(link.echo_, header.echo);
   if (header.echo >= link.window_at_) {
     link.unread_older_ = std::exchange(link.unread_newer_, 0);
@@ -200,16 +203,18 @@ Time Fabric::poll(Time now) {
     tend_at_ = std::min({tend_at_, tend(now, link), now + kForgetAfter});
     ++entry;
   }
+  prepare_busy_notices(now);
   return promised_at_ = tend_at_;
 }
 
 Time Fabric::tend(Time now, Link& link) {
   if (link.liveness_ == Liveness::gone) return kNever;
 
+  const bool is_given_longer = link.is_busy_ || now < link.false_alarm_until_;
   const Duration silent_after =
-      now < link.false_alarm_until_ ? ownership::kFailOverAfterFalseAlarm : ownership::kFailOverAfter;
+      is_given_longer ? ownership::kFailOverAfterFalseAlarm : ownership::kFailOverAfter;
   const std::array thresholds{
-      Threshold{doubt_after(), Liveness::up},
+      Threshold{doubt_after(link), Liveness::up},
       Threshold{std::min(stretched(silent_after), ownership::kDownAfter), Liveness::doubted},
       Threshold{ownership::kDownAfter, Liveness::silent},
       Threshold{ownership::kLongDownAfter, Liveness::down}};
@@ -236,6 +241,7 @@ void Fabric::judge(Link& link, Liveness liveness) {
   const Liveness before = std::exchange(link.liveness_, liveness);
   if (before == liveness || !link.watched_) return;
   changed_ = true;
+  link.changed_in_ = changes_taken_ + 1;
   if (liveness >= Liveness::refused) {
     spdlog::warn("event=peer_{} peer={}", liveness == Liveness::gone ? "gone" : "refused", link.peer_.node);
   } else if ((before >= Liveness::down) != (liveness >= Liveness::down)) {

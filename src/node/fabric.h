@@ -8,8 +8,10 @@
 //
 // A peer that someone holds a Watch on is sent heartbeats, and is judged by its silence: up, doubted, silent,
 // down, long down. Only proof makes it gone; see fabric_proof.cc. fabric_trust.cc decides whose datagrams
-// count, fabric_mtu.cc how long they may be, and fabric_loss.cc counts those that are missing.
+// count, fabric_mtu.cc how long they may be, fabric_loss.cc counts those that are missing, and fabric_busy.cc
+// excuses a late peer.
 
+#include <atomic>
 #include <map>
 #include <memory>
 
@@ -34,6 +36,14 @@ struct Bundle {
   bool from_host = false;  // by its certificate; so it may not say what only a gate may
 };
 
+struct NoticeReader {
+  Incarnation incarnation{};
+  Endpoint endpoint;
+  std::optional<security::Gmac::Key> key;
+
+  bool operator==(const NoticeReader&) const = default;
+};
+
 class Fabric final : public ownership::Peers {
  public:
   Fabric(const ownership::Process& self, size_t bundle_bytes, runtime::Network& network,
@@ -42,6 +52,9 @@ class Fabric final : public ownership::Peers {
 
   // Lateness up to this is the node's own choice, and does not excuse a peer's silence.
   void set_linger(Duration linger) { linger_ = linger; }
+
+  // A busy peer is then doubted, and not up. That suits a gate, which has a stand-in to turn to.
+  void doubt_busy_peers() { doubts_busy_peers_ = true; }
 
   Watch watch(const ownership::Process& peer);
 
@@ -77,7 +90,13 @@ class Fabric final : public ownership::Peers {
   Time poll(Time now);
 
   // Whether the liveness of a watched peer has changed since the last call.
-  bool take_change() { return std::exchange(changed_, false); }
+  bool take_change() {
+    if (changed_) ++changes_taken_;
+    return std::exchange(changed_, false);
+  }
+
+  // Whether it was among those of which take_change() last told.
+  [[nodiscard]] bool has_changed(const Link& link) const { return link.changed_in_ >= changes_taken_; }
 
   void reject(Rejection why) { ++rejections_[raw(why)]; }
   [[nodiscard]] const auto& rejections() const { return rejections_; }
@@ -134,6 +153,11 @@ class Fabric final : public ownership::Peers {
   void sample_losses(Time now);
   void repeat_signals();
 
+  // fabric_busy.cc
+  void prepare_busy_notices(Time now);
+  void on_busy(Time now, Link& link);
+  [[nodiscard]] Duration doubt_after(const Link& link) const;
+
   // fabric_mtu.cc
   [[nodiscard]] wire::FabricHeader header_for(const Link& to, wire::BundleKind kind) const;
   void probe_mtu(Time now, Link& link);
@@ -165,7 +189,11 @@ class Fabric final : public ownership::Peers {
   Duration linger_{};
   Time tend_at_{};
   Time promised_at_ = kNever;
+  bool doubts_busy_peers_ = false;
   bool changed_ = false;
+  uint64_t changes_taken_ = 0;
+  std::vector<NoticeReader> notice_readers_;
+  std::shared_ptr<std::atomic<uint64_t>> notices_sent_ = std::make_shared<std::atomic<uint64_t>>();
 };
 
 }  // namespace perch::node

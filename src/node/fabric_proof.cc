@@ -22,6 +22,7 @@ constexpr Rate kProbesInDoubt{1, 3s};
 
 void Fabric::probe(Time now, Link& link) {
   if (link.liveness_ == Liveness::up || !link.watched_) return end_probe(link);
+  if (link.is_busy_ && link.liveness_ == Liveness::doubted) return;
   if (now < link.probe_at_ || (link.liveness_ < Liveness::down && !link.probes_.take(now, kProbesInDoubt)))
     return;
   end_probe(link);

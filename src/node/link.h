@@ -69,6 +69,8 @@ class Link {
   std::array<uint8_t, wire::FabricHeader::kBytes> header_{};
   uint64_t header_round_ = 0;
   bool watched_ = false;
+  bool is_busy_ = false;     // by its own word, since it was last heard
+  uint64_t changed_in_ = 0;  // see Fabric::has_changed()
   PathMtu mtu_;
   PathLoss loss_;
 

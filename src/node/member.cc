@@ -78,6 +78,7 @@ Member::Member(const Settings& settings, proto::Role role, runtime::Network& net
       fabric_(settings.self, settings.bundle_bytes, network, settings.introducer),
       controllers_(hello_of(settings, role), settings.controllers, network) {
   fabric_.set_linger(settings.linger);
+  if (role == proto::ROLE_IO) fabric_.doubt_busy_peers();
 }
 
 void Member::on_datagrams(runtime::Socket socket, std::span<const Datagram> datagrams) {
@@ -164,6 +165,8 @@ Time Member::send_report(Time now) {
   body.set_complete(complete);
   body.set_lacks_figures(!all);
   body.set_format(raw(format_));
+  body.set_overloaded(network_.load().has_lasted);
+  body.set_short_of_cpu(network_.load().is_short_of_cpu);
   body.set_leaving(departure_.has_value());
   report(now, body, all);
   for (size_t i = 0; all && i < kRejectionNames.size(); ++i)

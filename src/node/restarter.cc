@@ -16,6 +16,10 @@ class Restarter final : public runtime::Node {
     member_->on_datagrams(socket, datagrams);
   }
 
+  [[nodiscard]] std::optional<runtime::Sender> sender_of(const Datagram& datagram) const override {
+    return member_->sender_of(datagram);
+  }
+
   void on_message(runtime::StreamId stream, Bytes message) override {
     member_->on_message(stream, message);
     if (!member_->is_fenced()) return;

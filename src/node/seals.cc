@@ -6,6 +6,7 @@ namespace {
 using wire::FabricHeader;
 
 constexpr size_t kMaxSessionsEach = 64;
+constexpr uint64_t kNoticeBit = uint64_t{1} << 63;  // of a sequence number
 constexpr Duration kIntroductionGap = 5ms;
 constexpr Duration kKeepKeysWhileHeard = 100ms;
 
@@ -43,7 +44,8 @@ Seals::Seals(Incarnation self, Endpoint local, std::shared_ptr<const security::I
 
 Seals::Keys::Keys(Known known, Ipv4Address local, Incarnation ours, Incarnation theirs)
     : peer(std::move(known)),
-      out(key_for(peer->secret, {local, ours}, {peer->identity.address, theirs})),
+      out_key(key_for(peer->secret, {local, ours}, {peer->identity.address, theirs})),
+      out(out_key),
       in(key_for(peer->secret, {peer->identity.address, theirs}, {local, ours})) {}
 
 bool Seals::seal(Time now, Endpoint to, MutableBytes datagram) {
@@ -63,6 +65,23 @@ bool Seals::seal(Time now, Endpoint to, MutableBytes datagram) {
   std::ranges::copy(session->keys->out.tag(nonce_for(local_, to, session->sequence), covered),
                     &datagram[FabricHeader::kTagAt]);
   return true;
+}
+
+std::optional<security::Gmac::Key> Seals::key_toward(Time now, Ipv4Address at, Incarnation theirs) {
+  const auto found = peers_.find(at);
+  if (found == peers_.end() || !found->second.is_trusted()) return std::nullopt;
+  const Session* session = find_session(now, found->second, theirs);
+  return session == nullptr ? std::nullopt : std::optional(session->keys->out_key);
+}
+
+void Seals::seal_notice(const security::Gmac::Key& key, uint16_t from_port, uint16_t to_port, uint64_t number,
+                        MutableBytes datagram) {
+  const uint64_t sequence = kNoticeBit | number;
+  const MutableBytes covered = datagram.subspan(FabricHeader::kSequenceAt);
+  store_be(covered.data(), sequence);
+  std::ranges::copy(
+      security::Gmac(key).tag(nonce_for({.port = from_port}, {.port = to_port}, sequence), covered),
+      &datagram[FabricHeader::kTagAt]);
 }
 
 Result<security::NodeRole, Rejection> Seals::open(Time now, Endpoint from, const FabricHeader& header,
@@ -86,7 +105,12 @@ Result<security::NodeRole, Rejection> Seals::open(Time now, Endpoint from, const
   if (header.to != self_) return keys.peer->identity.role;
 
   if (session == nullptr) session = &add_session(peer, header.from, std::move(new_keys));
-  if (!session->window.admit(header.sequence)) return Rejection::replayed;
+  if (header.kind == wire::BundleKind::busy) {
+    if (header.sequence <= session->latest_notice) return Rejection::replayed;
+    session->latest_notice = header.sequence;
+  } else if (!session->window.admit(header.sequence)) {
+    return Rejection::replayed;
+  }
   session->heard_at = now;
   session->echo = std::max(session->echo, header.echo);
   return keys.peer->identity.role;

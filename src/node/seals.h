@@ -34,6 +34,11 @@ class Seals {
   // Fills in the sequence number and tag. False if the node at `to` has yet to be met.
   [[nodiscard]] bool seal(Time now, Endpoint to, MutableBytes datagram);
 
+  // Busy notices are sealed by another thread, which is given the key. They are numbered apart.
+  [[nodiscard]] std::optional<security::Gmac::Key> key_toward(Time now, Ipv4Address at, Incarnation theirs);
+  static void seal_notice(const security::Gmac::Key& key, uint16_t from_port, uint16_t to_port,
+                          uint64_t number, MutableBytes datagram);
+
   // The role of the node at `from`, if the datagram is its own and new.
   Result<security::NodeRole, Rejection> open(Time now, Endpoint from, const wire::FabricHeader& header,
                                              Bytes datagram);
@@ -51,6 +56,7 @@ class Seals {
     Keys(Known known, Ipv4Address local, Incarnation ours, Incarnation theirs);
 
     Known peer;
+    security::Gmac::Key out_key;
     security::Gmac out;
     security::Gmac in;
   };
@@ -62,6 +68,7 @@ class Seals {
     ReplayWindow window;
     Time heard_at{};
     Time echo{};
+    uint64_t latest_notice = 0;
   };
 
   struct Peer {

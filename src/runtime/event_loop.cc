@@ -2,11 +2,9 @@
 
 #include <thread>
 
-#include <poll.h>
 #include <spdlog/spdlog.h>
 #include <sys/eventfd.h>
 
-#include "base/check.h"
 #include "base/ids.h"
 #include "runtime/system.h"
 #include "runtime/tcp_socket.h"
@@ -15,10 +13,10 @@
 namespace perch::runtime {
 namespace {
 
-// Tokens in the Poller, above every stream's id. A port's is kPortToken plus its Socket.
+// Tokens in the Poller, above every stream's id. A port's is kPortToken plus its number in the Intake.
 constexpr uint64_t kPortToken = uint64_t{1} << 63;
-constexpr uint64_t kListenerToken = kPortToken + 2;
-constexpr uint64_t kWakeupToken = kPortToken + 3;
+constexpr uint64_t kListenerToken = kPortToken + Intake::kSources;
+constexpr uint64_t kWakeupToken = kListenerToken + 1;
 
 constexpr std::array kSockets{Socket::fabric, Socket::outside};
 
@@ -30,38 +28,37 @@ constexpr Duration kLongestBatch = 1ms;
 constexpr Duration kLongestWait = 1s;
 constexpr Duration kDropLogInterval = 1s;
 
-Result<std::unique_ptr<Port>> open_port(std::optional<Endpoint> local) {
-  if (!local) return std::unique_ptr<Port>();
-  auto socket = UdpSocket::open(*local);
-  if (!socket) return socket.error();
-  if (const size_t granted = (*socket)->receive_buffer_bytes(); granted < UdpSocket::kDefaultBufferBytes) {
-    spdlog::info("event=small_buffer socket={} bytes={} remedy=\"raise net.core.rmem_max\"", *local, granted);
-  }
-  return std::unique_ptr<Port>(*std::move(socket));
-}
-
 }  // namespace
 
 Result<std::unique_ptr<EventLoop>> EventLoop::open(Endpoint fabric, std::optional<Endpoint> outside) {
   auto listener = listen_tcp(fabric);
   if (!listener) return listener.error();
-  auto fabric_port = open_port(fabric);
-  if (!fabric_port) return fabric_port.error();
-  auto outside_port = open_port(outside);
-  if (!outside_port) return outside_port.error();
-  return std::make_unique<EventLoop>(*std::move(listener), *std::move(fabric_port), *std::move(outside_port));
+  auto intake = Intake::open(fabric, outside);
+  if (!intake) return intake.error();
+  return std::make_unique<EventLoop>(*std::move(listener), *std::move(intake));
 }
 
-EventLoop::EventLoop(Descriptor listener, std::unique_ptr<Port> fabric, std::unique_ptr<Port> outside)
+EventLoop::EventLoop(Descriptor listener, Intake intake)
     : listener_(std::move(listener)),
-      ports_{std::move(fabric), std::move(outside)},
+      intake_(std::move(intake)),
       streams_(poller_, local_endpoint(listener_).address),
       wakeup_(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)) {
   poller_.watch(listener_.get(), kListenerToken, EPOLLIN);
   poller_.watch(wakeup_.get(), kWakeupToken, EPOLLIN);
-  for (const Socket socket : kSockets) {
-    if (const auto& port = ports_[raw(socket)]) poller_.watch(port->fd(), kPortToken + raw(socket), EPOLLIN);
-  }
+  intake_.for_each_source([this](size_t source, Socket, const UdpSocket& port) {
+    poller_.watch(port.fd(), kPortToken + source, EPOLLIN);
+  });
+}
+
+Load EventLoop::load() const {
+  Load load = intake_.load();
+  load.is_short_of_cpu = deputy_ && deputy_->is_in_demand();
+  return load;
+}
+
+void EventLoop::set_busy_notices(std::shared_ptr<const BusyNotices> notices) {
+  if (notices && !deputy_) deputy_.emplace(intake_.port(Socket::fabric).fd(), linger_);
+  if (deputy_) deputy_->set_notices(std::move(notices));
 }
 
 void EventLoop::run(Node& node) {
@@ -71,7 +68,8 @@ void EventLoop::run(Node& node) {
   while (!stopping_) {
     const auto events = wait(deadline);
     stalls_.end_step(round_at_ = now(), "waking");
-    for (const epoll_event& event : events) dispatch(event, node);
+    for (const epoll_event& event : events) dispatch(event);
+    intake_.read(node, std::max(kPortSlice, linger_));
     const Time read_at = now();
     stalls_.end_step(read_at, "events");
     streams_.deliver(node, read_at + std::max(stream_slice_, linger_ / 2));
@@ -80,16 +78,21 @@ void EventLoop::run(Node& node) {
 
     deadline = node.poll();
     if (streams_.flush()) deadline = std::min(deadline, polled_at);
-    stalls_.end_step(now(), "polling");
+    const Time ended_at = now();
+    stalls_.end_step(ended_at, "polling");
+    intake_.end_round(ended_at, deadline <= ended_at);
+    if (deputy_) deputy_->end_round(ended_at, deadline, intake_.is_fabric_drained());
     if (polled_at >= log_drops_at_) log_drops();
     if (leave_within_.load() != Duration::max()) see_off(node);
   }
+  deputy_.reset();
 }
 
 std::span<const epoll_event> EventLoop::wait(Time deadline) {
   if (!streams_.has_deliveries()) linger(deadline);
   const Time start = now();
-  const Time wake_at = streams_.has_deliveries() ? start : std::clamp(deadline, start, start + kLongestWait);
+  const bool has_work = streams_.has_deliveries() || !intake_.is_drained();
+  const Time wake_at = has_work ? start : std::clamp(deadline, start, start + kLongestWait);
   stalls_.excuse(wake_at - start);
   return poller_.wait(wake_at - start);
 }
@@ -99,49 +102,27 @@ std::span<const epoll_event> EventLoop::wait(Time deadline) {
 // gather, and messages and timers with them, the longer the more the last round cost. A lone packet waits
 // for nothing, and nor does work that is left over.
 void EventLoop::linger(Time deadline) {
-  if (std::exchange(has_read_, false) && round_at_ - std::exchange(read_at_, round_at_) < 2 * linger_)
+  if (intake_.take_activity() && round_at_ - std::exchange(read_at_, round_at_) < 2 * linger_)
     dense_until_ = round_at_ + 2 * linger_;
   const Time start = now();
-  const bool drained = std::ranges::all_of(ports_, [](const auto& port) { return !port || port->drained(); });
-  if (start >= dense_until_ || !drained || deadline <= start) return;
+  if (start >= dense_until_ || !intake_.is_drained() || deadline <= start) return;
   const Duration cost = std::min(start - round_at_, kCostlyRound);
   const Duration pause = round_at_ + linger_ * cost.count() / kCostlyRound.count() - start;
   stalls_.excuse(std::max(pause, Duration{}));
   std::this_thread::sleep_for(pause);
 }
 
-void EventLoop::dispatch(const epoll_event& event, Node& node) {
+void EventLoop::dispatch(const epoll_event& event) {
   const uint64_t token = event.data.u64;
   if (token == kWakeupToken) return run_posted();
   if (token == kListenerToken) return streams_.accept_from(listener_);
   if (token < kPortToken) return streams_.on_event(StreamId{token}, event.events);
-  // The further behind a node is, the fuller the bundles of its rounds, and so the less each packet costs it.
-  const Time until = now() + std::max(kPortSlice, linger_);
-  while (read_port(static_cast<Socket>(token - kPortToken), node) && now() < until) {
-  }
-}
-
-// Returns whether more may be waiting.
-bool EventLoop::read_port(Socket socket, Node& node) {
-  Port* port = ports_[raw(socket)].get();
-  if (port == nullptr) return false;
-  const auto datagrams = port->receive();
-  has_read_ |= !datagrams.empty();
-  if (!datagrams.empty()) node.on_datagrams(socket, datagrams);
-  if (port->drained()) drained_at_[raw(socket)] = round_at_;
-  return !port->drained();
+  intake_.note_readable(token - kPortToken);
 }
 
 uint64_t EventLoop::overflows(Socket socket) const {
-  const Port* port = ports_[raw(socket)].get();
-  return port == nullptr ? 0 : port->receive_drops() + port->send_drops();
-}
-
-Time EventLoop::drained_at(Socket socket) const {
-  PERCH_CHECK(ports_[raw(socket)] != nullptr);
-  const Time asked_at = now();
-  pollfd port{.fd = ports_[raw(socket)]->fd(), .events = POLLIN};
-  return ::poll(&port, 1, 0) == 0 ? asked_at : drained_at_[raw(socket)];
+  const Drops drops = count_drops()[raw(socket)].value_or(Drops{});
+  return drops.receiving + drops.sending;
 }
 
 // After a stall of our own, timers would find every peer silent while its heartbeats sit in the socket.
@@ -150,8 +131,7 @@ void EventLoop::catch_up(Node& node) {
   for (Duration spent{}; more && spent < kCatchUpLimit;) {
     const Time start = now();
     const Duration cpu_at_start = thread_cpu_time();
-    more = false;
-    for (const Socket socket : kSockets) more |= read_port(socket, node);
+    more = intake_.catch_up(node);
     const Duration took = now() - start;
     more |= took > kStall;  // stalled again, so "empty" is old news
     // Time without the CPU hardly counts, but work counts in full, or peers would find us silent.
@@ -204,33 +184,44 @@ void EventLoop::run_posted() {
 Time EventLoop::now() const { return monotonic_now(); }
 
 void EventLoop::send(Socket socket, std::span<const Datagram> datagrams) {
-  PERCH_CHECK(ports_[raw(socket)] != nullptr);
-  ports_[raw(socket)]->send(datagrams);
+  intake_.port(socket).send(datagrams);
 }
 
 void EventLoop::send_unfragmented(Socket socket, const Datagram& datagram) {
-  PERCH_CHECK(ports_[raw(socket)] != nullptr);
-  ports_[raw(socket)]->send_unfragmented(datagram);
+  intake_.port(socket).send_unfragmented(datagram);
+}
+
+std::array<std::optional<EventLoop::Drops>, 2> EventLoop::count_drops() const {
+  std::array<std::optional<Drops>, 2> drops;
+  intake_.for_each_source([&](size_t, Socket socket, const UdpSocket& port) {
+    Drops sum = drops[raw(socket)].value_or(Drops{socket == Socket::outside ? intake_.stale_datagrams() : 0});
+    sum.receiving += port.receive_drops();
+    sum.sending += port.send_drops();
+    drops[raw(socket)] = sum;
+  });
+  return drops;
 }
 
 void EventLoop::measure(Metrics& metrics) const {
+  metrics.add({"overloaded", "Whether datagrams come faster than this node can deal with them."},
+              load().has_lasted);
+  const auto drops = count_drops();
   for (const Socket socket : kSockets) {
-    const auto& port = ports_[raw(socket)];
-    if (!port) continue;
+    const std::optional<Drops>& total = drops[raw(socket)];
+    if (!total) continue;
     const char* name = socket == Socket::fabric ? "fabric" : "outside";
-    metrics.add({"socket_overflows_total", "Datagrams that arrived at a full socket."}, port->receive_drops(),
+    metrics.add({"socket_overflows_total", "Datagrams that arrived at a full socket."}, total->receiving,
                 "socket", name);
-    metrics.add({"socket_send_failures_total", "Datagrams that the kernel would not take."},
-                port->send_drops(), "socket", name);
+    metrics.add({"socket_send_failures_total", "Datagrams that the kernel would not take."}, total->sending,
+                "socket", name);
   }
 }
 
 void EventLoop::log_drops() {
   log_drops_at_ = now() + kDropLogInterval;
+  const auto drops = count_drops();
   for (const Socket socket : kSockets) {
-    const auto& port = ports_[raw(socket)];
-    if (!port) continue;
-    const Drops total{port->receive_drops(), port->send_drops()};
+    const Drops total = drops[raw(socket)].value_or(Drops{});
     const Drops before = std::exchange(logged_drops_[raw(socket)], total);
     if (total.receiving == before.receiving && total.sending == before.sending) continue;
     spdlog::warn("event=datagrams_dropped socket={} receiving={} sending={}",

@@ -3,10 +3,10 @@
 // Runs a Node on real sockets, on one thread. Each round:
 //
 //   1. waits for an event or the node's deadline, and under load lets datagrams gather for a moment;
-//   2. reads each port that has any for a bounded time, so that neither starves the other;
+//   2. reads each port that has any for a bounded time, so that none starves the others (intake.h);
 //   3. runs what other threads have posted;
 //   4. gives streams their turns for a bounded time, so that a copy never holds up packets;
-//   5. if the round came late, reads the ports until they are empty;
+//   5. if the round came late, reads on until it has every sign of life;
 //   6. calls poll(), and writes to each stream, once, all that the round sent to it.
 
 #include <atomic>
@@ -17,9 +17,10 @@
 #include <vector>
 
 #include "base/result.h"
+#include "runtime/deputy.h"
+#include "runtime/intake.h"
 #include "runtime/node.h"
 #include "runtime/poller.h"
-#include "runtime/port.h"
 #include "runtime/stalls.h"
 #include "runtime/stream_set.h"
 
@@ -30,8 +31,7 @@ class EventLoop final : public Network {
   // Binds UDP and TCP at `fabric`, and UDP at `outside` if there is one.
   static Result<std::unique_ptr<EventLoop>> open(Endpoint fabric, std::optional<Endpoint> outside = {});
 
-  // `outside` may be null.
-  EventLoop(Descriptor listener, std::unique_ptr<Port> fabric, std::unique_ptr<Port> outside);
+  EventLoop(Descriptor listener, Intake intake);
 
   // Makes all streams mutual TLS. Before run().
   void secure_streams(const security::Credentials& credentials) { streams_.secure(credentials); }
@@ -58,8 +58,10 @@ class EventLoop final : public Network {
   [[nodiscard]] Time now() const override;
   void send(Socket socket, std::span<const Datagram> datagrams) override;
   void send_unfragmented(Socket socket, const Datagram& datagram) override;
-  [[nodiscard]] Time drained_at(Socket socket) const override;
   [[nodiscard]] uint64_t overflows(Socket socket) const override;
+  [[nodiscard]] Time drained_at(Socket socket) const override { return intake_.drained_at(socket); }
+  [[nodiscard]] Load load() const override;
+  void set_busy_notices(std::shared_ptr<const BusyNotices> notices) override;
   StreamId connect(Endpoint to) override { return streams_.connect(to); }
   void send(StreamId stream, Bytes message) override { streams_.send(stream, message); }
   void close(StreamId stream) override { streams_.close(stream); }
@@ -77,18 +79,18 @@ class EventLoop final : public Network {
 
   std::span<const epoll_event> wait(Time deadline);
   void linger(Time deadline);
-  void dispatch(const epoll_event& event, Node& node);
-  bool read_port(Socket socket, Node& node);
+  void dispatch(const epoll_event& event);
   void catch_up(Node& node);
   void run_posted();
   void wake();
+  [[nodiscard]] std::array<std::optional<Drops>, 2> count_drops() const;  // by Socket
   void log_drops();
   void see_off(Node& node);
 
   Poller poller_;
   Descriptor listener_;
-  std::array<std::unique_ptr<Port>, 2> ports_;  // by Socket
-  std::array<Time, 2> drained_at_{};
+  Intake intake_;
+  std::optional<Deputy> deputy_;
   std::array<Drops, 2> logged_drops_{};
   Time log_drops_at_{};
   Duration linger_{};
@@ -96,7 +98,6 @@ class EventLoop final : public Network {
   Time round_at_{};
   Time read_at_{};  // when the last round began that read a datagram
   Time dense_until_{};
-  bool has_read_ = false;
   StreamSet streams_;
   Stalls stalls_;
 

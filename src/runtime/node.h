@@ -3,7 +3,11 @@
 // The seam between a node's logic and the world. perchd implements Network with sockets; the simulator
 // implements it with a queue of events, and runs the same Nodes in virtual time.
 
+#include <memory>
+#include <optional>
 #include <span>
+
+#include <absl/functional/function_ref.h>
 
 #include "base/datagram.h"
 #include "base/ids.h"
@@ -27,6 +31,37 @@ enum class CloseReason : uint8_t {
   lost,     // anything else
 };
 
+// How a node keeps up with its sockets; see intake.h.
+struct Load {
+  bool is_overloaded = false;
+  bool has_lasted = false;       // so the overload is more than a burst
+  bool is_short_of_cpu = false;  // it has been late for much of the last few seconds
+  bool is_behind = false;        // this round has left datagrams unread
+  Duration fabric_wait{};        // of those that are being read
+};
+
+// Whose a datagram from outside is, and how the kernel can tell the like of it.
+struct Sender {
+  struct Mark {
+    bool is_vni = false;
+    uint32_t value = 0;  // a VNI, or the last four bytes of the destination's MAC address
+
+    auto operator<=>(const Mark&) const = default;
+  };
+
+  CustomerId customer{};  // zero for a frame that is nobody's
+  Mark mark;
+};
+
+// What is sent on the fabric for a node that is late; see deputy.h. Used by another thread than the node's.
+class BusyNotices {
+ public:
+  static constexpr Duration kInterval = 40ms;
+
+  virtual ~BusyNotices() = default;
+  virtual void write(absl::FunctionRef<void(const Datagram&)> send) const = 0;
+};
+
 // No call here calls back into the Node.
 class Network {
  public:
@@ -45,6 +80,9 @@ class Network {
 
   // How many datagrams this machine has dropped at the socket, either way.
   [[nodiscard]] virtual uint64_t overflows(Socket /*socket*/) const { return 0; }
+
+  [[nodiscard]] virtual Load load() const { return {}; }
+  virtual void set_busy_notices(std::shared_ptr<const BusyNotices> /*notices*/) {}
 
   // Messages may be sent before the connection is up. A node listens at the port of its fabric socket.
   virtual StreamId connect(Endpoint to) = 0;
@@ -70,6 +108,9 @@ class Node {
   virtual void on_datagrams(Socket /*socket*/, std::span<const Datagram> /*datagrams*/) {}
   virtual void on_message(StreamId stream, Bytes message) = 0;
   virtual void on_closed(StreamId stream, CloseReason reason) = 0;
+
+  // Asked of some datagrams from outside while the node is overloaded. Nothing for a bundle.
+  [[nodiscard]] virtual std::optional<Sender> sender_of(const Datagram& /*datagram*/) const { return {}; }
 
   // Called after every round of events and at the deadline that it last returned. Runs timers and one short
   // slice of background work, and returns a time not later than now if there is more.

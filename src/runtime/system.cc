@@ -16,15 +16,12 @@
 #include "base/check.h"
 
 namespace perch::runtime {
-namespace {
 
 Duration read_clock(clockid_t clock) {
   timespec reading{};
   clock_gettime(clock, &reading);
   return std::chrono::seconds(reading.tv_sec) + Duration(reading.tv_nsec);
 }
-
-}  // namespace
 
 Time monotonic_now() { return Time(read_clock(CLOCK_BOOTTIME)); }
 Duration thread_cpu_time() { return read_clock(CLOCK_THREAD_CPUTIME_ID); }

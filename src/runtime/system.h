@@ -14,6 +14,8 @@
 
 namespace perch::runtime {
 
+Duration read_clock(clockid_t clock);
+
 // Counts the time that the machine was suspended too, so that nothing outlives its expiry by sleeping.
 Time monotonic_now();
 

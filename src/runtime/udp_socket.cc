@@ -17,9 +17,6 @@ constexpr size_t kSlotBytes = 65'536 + 64;
 constexpr size_t kMostInRun = 64;
 constexpr size_t kMostRunBytes = 65'507;
 
-// A batch should still be in the processor's own cache when its turn comes, and not take long.
-constexpr size_t kBatchBytes = 192 << 10;
-
 void ask_to_segment(msghdr& message, MutableBytes room, uint16_t size) {
   message.msg_control = room.data();
   message.msg_controllen = room.size();
@@ -52,16 +49,27 @@ std::array<uint32_t, SK_MEMINFO_VARS> memory_of(const Descriptor& socket) {
   return memory;
 }
 
-}  // namespace
-
-Result<std::unique_ptr<UdpSocket>> UdpSocket::open(Endpoint local, size_t buffer_bytes) {
+Result<std::unique_ptr<UdpSocket>> open_socket(Endpoint local, size_t buffer_bytes, bool shares_port) {
   Descriptor socket(::socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (!socket) return system_failure("cannot open a UDP socket");
   size_buffer(socket, SO_RCVBUFFORCE, SO_RCVBUF, buffer_bytes);
   size_buffer(socket, SO_SNDBUFFORCE, SO_SNDBUF, buffer_bytes);
   set_option(socket, SOL_UDP, UDP_GRO, 1);
+  if (shares_port) set_option(socket, SOL_SOCKET, SO_REUSEPORT, 1);
   if (!bind_to(socket, local)) return system_failure(fmt::format("cannot bind UDP {}", local));
   return std::make_unique<UdpSocket>(std::move(socket));
+}
+
+}  // namespace
+
+Result<std::unique_ptr<UdpSocket>> UdpSocket::open(Endpoint local, size_t buffer_bytes) {
+  return open_socket(local, buffer_bytes, /*shares_port=*/false);
+}
+
+// The first socket is bound before it offers to share, so it still fails on a port that is in use.
+Result<std::unique_ptr<UdpSocket>> UdpSocket::open_sibling() const {
+  set_option(socket_, SOL_SOCKET, SO_REUSEPORT, 1);
+  return open_socket(local(), kDefaultBufferBytes, /*shares_port=*/true);
 }
 
 UdpSocket::Headers::Headers() {
@@ -74,6 +82,10 @@ UdpSocket::Headers::Headers() {
 UdpSocket::UdpSocket(Descriptor socket)
     : socket_(std::move(socket)), slots_(std::make_unique_for_overwrite<uint8_t[]>(kBatch * kSlotBytes)) {
   for (size_t i = 0; i < kBatch; ++i) in_.vectors[i] = {&slots_[i * kSlotBytes], kSlotBytes};
+}
+
+void UdpSocket::resize_receive_buffer(size_t bytes) {
+  size_buffer(socket_, SO_RCVBUFFORCE, SO_RCVBUF, bytes);
 }
 
 void UdpSocket::time_arrivals() {
@@ -105,7 +117,7 @@ std::span<const Datagram> UdpSocket::receive() {
     cut_run(i);
     bytes += in_.messages[i].msg_len;
   }
-  if (bytes > 0) wanted_ = std::clamp<size_t>(kBatchBytes * count / bytes, 1, kBatch);
+  if (bytes > 0) wanted_ = std::clamp<size_t>(batch_bytes_ * count / bytes, 1, kBatch);
   return received_;
 }
 

@@ -8,6 +8,7 @@
 #include <sys/socket.h>
 
 #include "base/result.h"
+#include "runtime/bpf_program.h"
 #include "runtime/descriptor.h"
 #include "runtime/port.h"
 
@@ -24,6 +25,17 @@ class UdpSocket final : public Port {
 
   // Port 0 takes any free one. Without CAP_NET_ADMIN the kernel caps the buffers at net.core.[rw]mem_max.
   static Result<std::unique_ptr<UdpSocket>> open(Endpoint local, size_t buffer_bytes = kDefaultBufferBytes);
+
+  // Another socket at the same port. The sorter says which of them gets a datagram, counting from this one.
+  [[nodiscard]] Result<std::unique_ptr<UdpSocket>> open_sibling() const;
+  [[nodiscard]] bool sort_with(const BpfProgram& sorter) const { return sorter.attach(socket_); }
+
+  void resize_receive_buffer(size_t bytes);
+
+  // What receive() takes at once, roughly. A batch should still be in the processor's own cache when its turn
+  // comes, and not take long.
+  static constexpr size_t kDefaultBatchBytes = 192 << 10;
+  void set_batch_bytes(size_t bytes) { batch_bytes_ = bytes; }
 
   explicit UdpSocket(Descriptor socket);
   UdpSocket(const UdpSocket&) = delete;
@@ -75,6 +87,7 @@ class UdpSocket final : public Port {
   std::unique_ptr<uint8_t[]> slots_;     // only the pages that datagrams reach become resident
   std::array<Notes, kBatch> notes_{};
   std::vector<Datagram> received_;
+  size_t batch_bytes_ = kDefaultBatchBytes;
   size_t wanted_ = kBatch;  // messages, going by the size of the last
   bool timed_ = false;
   timespec received_at_{};  // by the wall clock, as the kernel's stamps are

@@ -27,6 +27,7 @@ enum class BundleKind : uint8_t {
   mtu_probe,  // zeros, up to the size that is being tried
   mtu_ack,    // the size of a probe that has come, or zero; then the sender's SwitchMtus
   part,       // see wire/bundle_parts.h
+  busy,       // no body, stamp or echo; see node/fabric_busy.cc
 };
 
 struct FabricHeader {
@@ -120,7 +121,7 @@ inline std::optional<FabricHeader> read_fabric_header(Reader& in) {
   const uint64_t sequence = in.u64();
   const FabricHeader header{
       BundleKind{in.u8()}, Incarnation{in.u64()}, Incarnation{in.u64()}, time(), time(), sequence};
-  if (!in.ok() || header.kind > BundleKind::part) return std::nullopt;
+  if (!in.ok() || header.kind > BundleKind::busy) return std::nullopt;
   return header;
 }
 

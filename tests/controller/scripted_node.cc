@@ -321,6 +321,7 @@ void ScriptedNode::report(bool complete) {
   report.set_complete(complete);
   if (all) claims_.forget_expired(now);
   if (complete) claims_.report(report);
+  report.set_overloaded(stage_.overloaded.contains(self_.node));
   report.set_leaving(departure_.has_value());
   report.set_copies_diverged(diverged_.size());
   if (!diverged_.empty()) report.set_last_diverged(raw(diverged_.back()));

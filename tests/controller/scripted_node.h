@@ -44,6 +44,7 @@ struct Stage {
   std::set<std::string> deaf_to_assigns;
   bool gates_recall_terms = false;  // that etcd has lost, as real ones do
   std::set<std::string> unpowered;
+  std::set<std::string> overloaded;
   std::map<std::string, uint32_t> packets_per_s;  // by customer
   std::map<std::string, uint32_t> sessions_down;  // by customer
   std::map<std::string, int> solos_stopped;       // by host

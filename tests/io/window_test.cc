@@ -1,4 +1,5 @@
-// How many of a customer's frames a gate lets be at its host, by what its ACLs may cost there.
+// How many of a customer's frames a gate lets be at its host: by what its ACLs may cost there, and by the
+// time that the gate has.
 
 #include <gtest/gtest.h>
 
@@ -55,7 +56,7 @@ class Window : public testing::Test {
   node::Fabric fabric{{"io", Incarnation{1}, {{1}, 7400}}, 9000, network, nullptr};
   node::Watch host = fabric.watch({"host", Incarnation{2}, {{2}, 7400}});
   Drops drops;
-  Dispatcher dispatcher{fabric, drops};
+  Dispatcher dispatcher{fabric, network, drops};
   std::deque<Customer> customers;
   std::map<CustomerId, uint32_t> next_ticket;
 };
@@ -101,6 +102,41 @@ TEST_F(Window, OpensAgainThoughAllItsHeadsWereLost) {
   EXPECT_EQ(answer(customer), 1u);
   poll();
   EXPECT_EQ(answer(customer), 99u);
+}
+
+TEST_F(Window, AnOverloadedGateShedsOnlyWhoeverSendsMost) {
+  Customer& heavy = add_customer(1);
+  Customer& light = add_customer(1);
+  network.present_load = {.is_overloaded = true, .is_behind = true};
+  size_t heavy_frames = 0;
+  for (uint64_t round = 0; round < 2000; ++round) {
+    // No host echoes here, so a link would soon count as congested.
+    host = fabric.watch({"host", Incarnation{10 + round}, {{2}, 7400}});
+    heavy.data = heavy.control = light.data = light.control = {host.get(), Epoch{2}};
+    dispatcher.poll(network.time += 1ms);
+    offer(heavy, 1000);
+    offer(light, 10);
+    heavy_frames += answer(heavy);
+    answer(light);
+    ASSERT_LE(light.backlog.bytes(), 10 * (packet.frame().bytes.size() + 10));
+  }
+  EXPECT_GE(next_ticket[light.id], 19'990u);
+  EXPECT_GT(heavy_frames, 0u);
+  EXPECT_LT(heavy_frames, 1'000'000u);
+  EXPECT_GT(drops.counts()[raw(Drop::overload)], 0u);
+}
+
+TEST_F(Window, AGateThatIsBehindForAMomentLosesNothing) {
+  Customer& customer = add_customer(1);
+  network.present_load = {.is_overloaded = true, .is_behind = true};
+  size_t frames = 0;
+  for (int round = 0; round < 100; ++round, frames += answer(customer)) {
+    dispatcher.poll(network.time += 1ms);
+    offer(customer, 100);
+  }
+  network.present_load = {};
+  poll();
+  EXPECT_EQ(frames + answer(customer), 10'000u);
 }
 
 TEST_F(Window, AFloodLeavesRoomForAHandover) {

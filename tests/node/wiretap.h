@@ -21,7 +21,13 @@ struct Wiretap final : runtime::Network {
   void send(runtime::StreamId /*stream*/, Bytes message) override { messages.push_back(copy_of(message)); }
   void close(runtime::StreamId /*stream*/) override {}
   [[nodiscard]] size_t backlog(runtime::StreamId /*stream*/) const override { return 0; }
+  [[nodiscard]] runtime::Load load() const override { return present_load; }
+  void set_busy_notices(std::shared_ptr<const runtime::BusyNotices> latest) override {
+    notices = std::move(latest);
+  }
 
+  runtime::Load present_load;
+  std::shared_ptr<const runtime::BusyNotices> notices;
   Time time{100s};
   uint64_t streams = 0;
   std::vector<Sent> sent;

@@ -1,12 +1,8 @@
 """Scenarios that show bugs which are still open. The limits are in the files. Move each to test_steps.py with its fix."""
 
-import os
-import signal
-import time
-
 import pytest
 
-from lab_program import FILES, ROOT, Lab, play
+from lab_program import FILES, play
 
 pytestmark = pytest.mark.alone  # they are judged in real time, or overload the machine
 
@@ -17,21 +13,6 @@ def shows(bug, file, *options):
 
 @pytest.mark.parametrize("file, options", [
     shows("I2", FILES / "slow-hosts.yaml"),
-    shows("Q11", ROOT / "scenarios/overload-is-not-healthy.yaml"),
-    shows("Q11", ROOT / "scenarios/flood-at-slow-gates.yaml"),
 ])
 def test_every_promise_holds(tmp_path, file, options):
     assert play(tmp_path, file, *options)["violations"] == []
-
-
-@pytest.mark.xfail(reason="L8", strict=False)
-def test_a_site_that_is_only_short_of_cpu_fails_nothing_over(tmp_path):
-    one_core = ("taskset", "-c", str(max(os.sched_getaffinity(0))))
-    with Lab(tmp_path, "run", FILES / "slow-site.yaml", "--no-pin", "--logs", "logs", before=one_core) as lab:
-        lab.wait_for("The fleet is up")
-        time.sleep(40)
-        lab.process.send_signal(signal.SIGINT)
-        lab.finish()
-    log = (tmp_path / "logs/controller-0.log").read_text()
-    assert "event=placed" in log
-    assert (log.count("event=failed_over"), log.count("event=repaired")) == (0, 0)

@@ -228,6 +228,11 @@ void add_nodes(const Leader& leader, Json& status) {
     counts[node.record.role].add(state == "up");
     if (state != "up")
       problems.push_back(node_problem("node_down", name, fmt::format("{} is {}", name, state)));
+    if (state == "up" && (node.overloaded || node.short_of_cpu)) {
+      const char* sign = node.overloaded ? "it delays or drops the data of those who send most"
+                                         : "it is short of CPU time, and delays packets";
+      problems.push_back(node_problem("overloaded", name, fmt::format("{} is overloaded: {}", name, sign)));
+    }
     if (!node.draining()) continue;
     if (const DrainProgress drain = leader.drains.progress(node);
         drain.state == DrainProgress::State::blocked) {

@@ -161,12 +161,15 @@ class Review {
       Company after = present();
       after[seat] = &host->process();
       if (*after.owner == *after.shadow && seat == Seat::owner) after.shadow = &owner_;  // they swap
-      const bool usable =
-          host->process() != owner_ && !customer_.shunned.contains(host->name()) &&
-          check_fit(customer_, {.seat = seat, .company = {.gate = &gate_}, .must_be_no_worse = true}, *host,
-                    fleet_) &&
-          !fleet_.cut(owner_, host->process()) &&
-          !customer_.shadow_lag.has_left(host->process().incarnation, now_);
+      const bool usable = host->process() != owner_ && !customer_.shunned.contains(host->name()) &&
+                          check_fit(customer_,
+                                    {.seat = seat,
+                                     .company = {.gate = &gate_},
+                                     .must_be_no_worse = true,
+                                     .may_be_overloaded = false},
+                                    *host, fleet_) &&
+                          !fleet_.cut(owner_, host->process()) &&
+                          !customer_.shadow_lag.has_left(host->process().incarnation, now_);
       const bool wanted =
           move ? move->to == host->process() : !would_overload(customer_, seat, *host, fleet_);
       if (usable && wanted && rack_risk(after, fleet_) <= rack_risk(present(), fleet_)) return host;
@@ -342,7 +345,8 @@ class Review {
 
   void begin_errand(Seat seat, Reason reason) {
     const Node* target = fleet_.running(errand(seat)->to);
-    if (errand(seat)->is_due && target && check_fit(customer_, vacancy_for(customer_, seat), *target, fleet_))
+    if (errand(seat)->is_due && target &&
+        check_fit(customer_, vacancy_for(customer_, seat, fleet_), *target, fleet_))
       queue(seat, target->process(), reason);
   }
 
@@ -368,7 +372,8 @@ class Review {
       const auto fit = check_named(customer_, *node, fleet_);
       return fit ? Result<Process>(node->process()) : fit.error();
     }
-    Vacancy vacancy = vacancy_for(customer_, seat);
+    Vacancy vacancy = vacancy_for(customer_, seat, fleet_);
+    vacancy.may_be_overloaded |= reason == Reason::lost_path;
     if (reason == Reason::standby) {
       for (const auto& [name, until] : customer_.cut_from_standby) vacancy.excluded.push_back(name);
     } else if (seat == Seat::owner && reason != Reason::load) {
@@ -490,13 +495,16 @@ void fail_move(Cell& cell, Customer& customer, Seat seat, std::string_view cause
 
 Result<> check_named(const Customer& customer, const Node& node, const Fleet& fleet) {
   if (node.record.role == Role::io)
-    return check_fit(customer, vacancy_for(customer, Seat::gate), node, fleet);
-  return check_fit(customer, {.company = {.gate = &customer.running()->gate}, .must_be_no_worse = true}, node,
-                   fleet);
+    return check_fit(customer, vacancy_for(customer, Seat::gate, fleet), node, fleet);
+  return check_fit(
+      customer,
+      {.company = {.gate = &customer.running()->gate}, .must_be_no_worse = true, .may_be_overloaded = false},
+      node, fleet);
 }
 
 Result<Process> choose_or_swap(const Customer& customer, const Fleet& fleet) {
-  auto owner = choose(customer, vacancy_for(customer, Seat::owner), fleet);
+  const Vacancy vacancy = vacancy_for(customer, Seat::owner, fleet);
+  auto owner = choose(customer, vacancy, fleet);
   const Process* shadow = sound_shadow(customer, fleet);
   if (!shadow || customer.divergences.recur_on(shadow->node)) return owner;
   // The shadow is a target too, once the others have had their turn. It cannot spare a copy that is only
@@ -505,11 +513,12 @@ Result<Process> choose_or_swap(const Customer& customer, const Fleet& fleet) {
   if (owner && (customer.had_slow_copy || failed.turns(owner->node) <= failed.turns(shadow->node)))
     return owner;
   if (!fleet.up(*shadow) || fleet.draining(*shadow)) return owner;
+  if (!vacancy.may_be_overloaded && fleet.running(*shadow)->overloaded) return owner;
   const Process& gate = customer.running()->gate;
   return fleet.is_lossy(gate, *shadow) && fleet.is_clean(gate, *customer.serving()) ? owner : *shadow;
 }
 
-Vacancy vacancy_for(const Customer& customer, Seat seat) {
+Vacancy vacancy_for(const Customer& customer, Seat seat, const Fleet& fleet) {
   Vacancy vacancy{.seat = seat,
                   .company = {customer.serving(), customer.standing_shadow(), &customer.running()->gate},
                   .must_be_no_worse = true};
@@ -517,6 +526,9 @@ Vacancy vacancy_for(const Customer& customer, Seat seat) {
     if (const Process* now = vacancy.company[each]) vacancy.excluded.push_back(now->node);
     if (const Move* move = customer.move(each); move && each != seat) vacancy.company[each] = &move->to;
   }
+  // A shadow brings no packets. And a node that goes whatever happens leaves no choice.
+  const Node* from = vacancy.company[seat] ? fleet.find(vacancy.company[seat]->node) : nullptr;
+  vacancy.may_be_overloaded = seat == Seat::shadow || (from && from->mark() == DrainMark::allow_unprotected);
   for (const auto& [name, until] : customer.shunned) vacancy.excluded.push_back(name);
   return vacancy;
 }

@@ -34,6 +34,6 @@ Result<> check_named(const Customer& customer, const Node& node, const Fleet& fl
 Result<Process> choose_or_swap(const Customer& customer, const Fleet& fleet);
 
 // The seat as placement should see it, given the moves that are under way for the others.
-Vacancy vacancy_for(const Customer& customer, Seat seat);
+Vacancy vacancy_for(const Customer& customer, Seat seat, const Fleet& fleet);
 
 }  // namespace perch::controller

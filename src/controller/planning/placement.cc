@@ -46,6 +46,7 @@ enum class Misfit : uint8_t {
   diverges,
   paths,
   worse,
+  overloaded,
   memory,
   none
 };
@@ -62,8 +63,8 @@ std::string lost_path(const Customer& customer, const Node& node) {
 
 // An I/O node that has lost a switch is empty for a reason, and is not refilled.
 bool is_sound_gate(const Node& node) {
-  return node.record.role == Role::io && node.in_service() && !node.paths.lost.has_one_for_all_customers() &&
-         !node.paths.poor.has_one_for_all_customers();
+  return node.record.role == Role::io && node.in_service() && !node.overloaded &&
+         !node.paths.lost.has_one_for_all_customers() && !node.paths.poor.has_one_for_all_customers();
 }
 
 // Of the customers on the gates in service.
@@ -128,6 +129,7 @@ class Search {
     if (is_serving_owner() && customer_.divergences.recur_on(node.name())) return Misfit::diverges;
     if (!vacancy_.may_lack_paths && node.paths.lost_switch_of(customer_.config())) return Misfit::paths;
     if (vacancy_.must_be_no_worse && why_worse(node)) return Misfit::worse;
+    if (!vacancy_.may_be_overloaded && node.overloaded) return Misfit::overloaded;
     const bool needs_room = host && !vacancy_.may_overcommit && !customer_.has_copy(node.process());
     return needs_room && (node.full || node.usage.memory + footprint_ > capacity(node)) ? Misfit::memory
                                                                                         : Misfit::none;
@@ -163,7 +165,7 @@ class Search {
     const auto rank = [&](const Node* node) {
       Company company = vacancy_.company;
       company[vacancy_.seat] = &node->process();
-      return std::tuple(!node->paths.has_passed_for(customer_.config()), flaws(*node),
+      return std::tuple(!node->paths.has_passed_for(customer_.config()), node->overloaded, flaws(*node),
                         customer_.failed_targets.turns(node->name()), rack_risk(company, fleet_),
                         !is_familiar(*node, means), !is_favoured(*node, means), !is_partner(*node, means),
                         cost(*node, means));
@@ -285,6 +287,8 @@ class Search {
         return fail("no other {} will do: {}", kind, lost_path(customer_, *node));
       case Misfit::worse:
         return fail("no other {} will do: {}", kind, *why_worse(*node));
+      case Misfit::overloaded:
+        return fail("no other {} will do: {} is overloaded", kind, node->name());
       case Misfit::format:
         return fail("no other {} will do: {}", kind, format_mismatch(*node, fleet_));
       case Misfit::switching:
@@ -358,6 +362,7 @@ Result<> check_fit(const Customer& customer, const Vacancy& vacancy, const Node&
                                        "keeps diverging from its owner",
                                        "cannot reach a switch",
                                        "has worse paths",
+                                       "is overloaded",
                                        "has too little memory free"};
   const Search search(customer, vacancy, fleet);
   const Misfit misfit = search.misfit(node);

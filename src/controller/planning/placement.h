@@ -3,9 +3,10 @@
 // Chooses a node for one seat of one customer. journal/placement.md gives the reasons.
 //
 // A node must be up, undrained, speak the site's format and have room, and an I/O node must not have lost
-// a switch of the customer's. Of those, a passed test of the paths decides first; then their quality; then
-// racks; then a copy that is there already; then the cost, which is how much the customer would add to the
-// unevenness of memory and load. The customer must be discharged, so that it is not counted against itself.
+// a switch of the customer's. Of those, a passed test of the paths decides first; then overload; then their
+// quality; then racks; then a copy that is there already; then the cost, which is how much the customer would
+// add to the unevenness of memory and load. The customer must be discharged, so that it is not counted
+// against itself.
 
 #include "base/result.h"
 #include "controller/site/customer.h"
@@ -31,6 +32,7 @@ struct Vacancy {
   bool may_overcommit = false;
   bool may_lack_paths = false;
   bool must_be_no_worse = false;  // in its paths, than the seat's present holder
+  bool may_be_overloaded = true;  // as a repair must take what there is
 };
 
 // The load of the nodes in service that could have a seat of one kind.

@@ -49,7 +49,7 @@ void choose_targets(Customer& customer, Fleet& fleet, Obstacles& obstacles) {
   for (const Seat seat : {Seat::owner, Seat::gate, Seat::shadow}) {
     const Process* from = customer.seated(seat);
     if (!from || !fleet.draining(*from) || customer.move(seat)) continue;
-    if (const auto target = choose(customer, vacancy_for(customer, seat), fleet)) {
+    if (const auto target = choose(customer, vacancy_for(customer, seat, fleet), fleet)) {
       customer.moves[seat] = {.to = *target};
     } else if (!may_be_given_up(customer, seat, *fleet.find(from->node), fleet)) {
       obstacles[{customer.id, seat}] = target.error().message;
@@ -84,7 +84,7 @@ std::optional<Vacancy> empty_seat(const Customer& customer, const Fleet& fleet) 
   if (!customer.latest()) return customer.held_back.empty() ? std::optional(Vacancy{}) : std::nullopt;
   if (!may_move(customer, fleet) || sound_shadow(customer, fleet) || !customer.moves.empty())
     return std::nullopt;
-  Vacancy vacancy = vacancy_for(customer, Seat::shadow);
+  Vacancy vacancy = vacancy_for(customer, Seat::shadow, fleet);
   if (const Process* lost = customer.standing_shadow()) std::erase(vacancy.excluded, lost->node);
   return vacancy;
 }
@@ -171,7 +171,8 @@ class Inventory {
   // A customer that only makes room is left no worse off.
   [[nodiscard]] std::optional<int64_t> surcharge(const Held& held, const Node& host) const {
     const bool is_waiting = held.customer == waiting_;
-    Vacancy vacancy = is_waiting ? *empty_seat(*waiting_, fleet_) : vacancy_for(*held.customer, held.seat);
+    Vacancy vacancy =
+        is_waiting ? *empty_seat(*waiting_, fleet_) : vacancy_for(*held.customer, held.seat, fleet_);
     vacancy.may_overcommit = true;
     if (!check_fit(*held.customer, vacancy, host, fleet_)) return std::nullopt;
     const int before = rack_risk(vacancy.company, fleet_);

@@ -279,6 +279,8 @@ void Fleet::heard(Node& node, const proto::Report& report, Time now,
     node.paths.narrow_peers = std::move(narrow);
   }
   node.full = report.full();
+  node.short_of_cpu = report.short_of_cpu();
+  node.overloaded = report.overloaded();
   if (!report.counters().empty()) node.counters = {report.counters().begin(), report.counters().end()};
 }
 

@@ -65,6 +65,8 @@ struct Node {
 
   std::set<CustomerId> customers;  // whose terms or moves name it, or which it holds
   bool full = false;               // by its own word
+  bool overloaded = false;         // likewise
+  bool short_of_cpu = false;       // likewise
   std::set<CustomerId> strays;     // deleted, but it still holds them
   Usage usage;
 

@@ -1,0 +1,77 @@
+// The part of the Fabric that tells a busy process from a dead one.
+//
+// To replace a process that is only short of CPU moves its load to the next, and adds the work of the move.
+// So while a node's thread is late, its deputy (runtime/deputy.h) sends notices that say so. Their receivers
+// do not count that time as silence. A gate still lets a shadow stand in. A host does nothing at all: if it
+// doubted its gate, it would afterwards send again what the gate has yet to read.
+//
+// A notice does not prove that its sender hears us. So notices count only for a while after the last proof.
+
+#include <atomic>
+
+#include "node/fabric.h"
+
+namespace perch::node {
+namespace {
+
+// A third of the shortest hold time that is in common use.
+constexpr Duration kLongestExcuse = 3s;
+
+static_assert(ownership::kDoubtAfter + 2 * runtime::BusyNotices::kInterval <
+                  ownership::kFailOverAfterFalseAlarm,
+              "one lost notice must start no failover");
+
+class Notices final : public runtime::BusyNotices {
+ public:
+  Notices(Incarnation self, uint16_t port, std::vector<NoticeReader> readers,
+          std::shared_ptr<std::atomic<uint64_t>> sent)
+      : self_(self), port_(port), readers_(std::move(readers)), sent_(std::move(sent)) {}
+
+  void write(absl::FunctionRef<void(const Datagram&)> send) const override {
+    const uint64_t number = ++*sent_;
+    for (const auto& [incarnation, endpoint, key] : readers_) {
+      std::array<uint8_t, wire::FabricHeader::kBytes> bytes{};
+      Writer out(bytes);
+      wire::write(out, {.kind = wire::BundleKind::busy, .from = self_, .to = incarnation});
+      if (key) Seals::seal_notice(*key, port_, endpoint.port, number, bytes);
+      send({endpoint, bytes});
+    }
+  }
+
+ private:
+  Incarnation self_;
+  uint16_t port_;
+  std::vector<NoticeReader> readers_;
+  std::shared_ptr<std::atomic<uint64_t>> sent_;
+};
+
+}  // namespace
+
+void Fabric::prepare_busy_notices(Time now) {
+  std::vector<NoticeReader> readers;
+  readers.reserve(links_.size());
+  for (const auto& [incarnation, link] : links_) {
+    if (link->liveness_ == ownership::Liveness::gone) continue;
+    const Endpoint at = link->peer_.endpoint;
+    const auto key = seals_ ? seals_->key_toward(now, at.address, incarnation) : std::nullopt;
+    if (key || !seals_) readers.push_back({incarnation, at, key});
+  }
+  if (readers == notice_readers_) return;
+  notice_readers_ = readers;
+  network_.set_busy_notices(std::make_shared<Notices>(self_, port_, std::move(readers), notices_sent_));
+}
+
+void Fabric::on_busy(Time now, Link& link) {
+  if (now - link.last_heard_at_ > kLongestExcuse) return;
+  link.heard_at_ = std::max(link.heard_at_, doubts_busy_peers_ ? now - doubt_after() : now);
+  link.is_busy_ = true;
+  if (link.liveness_ > (doubts_busy_peers_ ? ownership::Liveness::doubted : ownership::Liveness::up))
+    tend_at_ = {};
+}
+
+Duration Fabric::doubt_after(const Link& link) const {
+  const bool awaits_notice = link.is_busy_ && !doubts_busy_peers_;
+  return doubt_after() + (awaits_notice ? 2 * runtime::BusyNotices::kInterval : Duration{});
+}
+
+}  // namespace perch::node

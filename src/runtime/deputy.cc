@@ -1,0 +1,93 @@
+#include "runtime/deputy.h"
+
+#include <fcntl.h>
+#include <sys/timerfd.h>
+
+#include "runtime/system.h"
+
+namespace perch::runtime {
+namespace {
+
+// With a heartbeat's interval, less than the silence after which a peer is doubted.
+constexpr Duration kPatience = 10ms;
+constexpr Duration kRearmGap = 4ms;
+
+// Of CPU time in one round, after which the thread is stuck rather than busy.
+constexpr Duration kLongestRound = 50ms;
+
+constexpr int kNoticesInLateSecond = 1s / BusyNotices::kInterval / 3;
+constexpr int kLateSecondsInDemand = 3;
+
+timespec to_timespec(Duration span) { return {span / 1s, (span % 1s).count()}; }
+
+}  // namespace
+
+Deputy::Deputy(int socket, Duration linger)
+    : socket_(socket),
+      patience_(kPatience + 2 * linger),
+      timer_(timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC)),
+      state_(::open("/proc/thread-self/stat", O_RDONLY | O_CLOEXEC)) {
+  pthread_getcpuclockid(pthread_self(), &cpu_clock_);
+  if (timer_) thread_ = std::jthread(std::bind_front(&Deputy::run, this));
+}
+
+Deputy::~Deputy() {
+  thread_.request_stop();
+  arm(1ns);
+}
+
+void Deputy::set_notices(std::shared_ptr<const BusyNotices> notices) { notices_ = std::move(notices); }
+
+void Deputy::end_round(Time now, Time deadline, bool has_caught_up) {
+  rounds_.fetch_add(1, std::memory_order_relaxed);
+  if (now >= review_at_) {
+    review_at_ = now + 1s;
+    late_seconds_ = spoken_.exchange(0) >= kNoticesInLateSecond ? late_seconds_ + 1 : 0;
+  }
+  const Time late_at = std::clamp(deadline, now, now + 1h) + patience_;
+  // The timer is set in steps, as each costs a system call.
+  if (!has_caught_up || (armed_for_ >= late_at && armed_for_ <= late_at + 2 * patience_)) return;
+  armed_for_ = late_at + kRearmGap;
+  arm(armed_for_ - now);
+}
+
+bool Deputy::is_in_demand() const { return late_seconds_ >= kLateSecondsInDemand; }
+
+void Deputy::arm(Duration after) {
+  const itimerspec setting{to_timespec(BusyNotices::kInterval), to_timespec(after)};
+  timerfd_settime(timer_.get(), 0, &setting, nullptr);
+}
+
+void Deputy::run(const std::stop_token& stop) {
+  pthread_setname_np(pthread_self(), "deputy");
+  ask_for_short_turns();
+  uint64_t rounds = UINT64_MAX;
+  Duration cpu_before{};
+  while (!stop.stop_requested()) {
+    uint64_t expiries = 0;
+    if (::read(timer_.get(), &expiries, sizeof expiries) <= 0) continue;
+    const Duration cpu = read_clock(cpu_clock_);
+    if (const uint64_t latest = rounds_; std::exchange(rounds, latest) != latest) cpu_before = cpu;
+    if (cpu - cpu_before < kLongestRound && is_runnable()) speak();
+  }
+}
+
+// The state follows the thread's name, which is in brackets and has 15 bytes at most.
+bool Deputy::is_runnable() const {
+  std::array<char, 40> text{};
+  if (pread(state_.get(), text.data(), text.size(), 0) <= 0) return false;
+  return std::string_view(text.data(), text.size()).find(") R ") != std::string_view::npos;
+}
+
+void Deputy::speak() {
+  const auto notices = notices_.load();
+  if (!notices) return;
+  ++spoken_;
+  notices->write([this](const Datagram& notice) {
+    const sockaddr_in to = to_sockaddr(notice.peer);
+    sendto(socket_, notice.bytes.data(), notice.bytes.size(), 0, reinterpret_cast<const sockaddr*>(&to),
+           sizeof to);
+  });
+}
+
+}  // namespace perch::runtime

@@ -1,0 +1,52 @@
+#pragma once
+
+// Speaks for a node's thread while that is late, and only for want of CPU time.
+//
+// The scheduler makes a thread with much to do wait for its share of a busy core, and its heartbeats wait
+// with it. The deputy is a thread with next to nothing to do, and so gets the core at once. It sleeps for as
+// long as the node's thread is on time. It says nothing for a thread that is blocked or stuck in one round,
+// and it stops with the process.
+
+#include <atomic>
+#include <thread>
+
+#include "runtime/descriptor.h"
+#include "runtime/node.h"
+
+namespace perch::runtime {
+
+class Deputy {
+ public:
+  // For the calling thread. Notices leave by `socket`.
+  Deputy(int socket, Duration linger);
+  ~Deputy();
+
+  void set_notices(std::shared_ptr<const BusyNotices> notices);
+
+  // The next round is due at `deadline`. A thread that has not read all of the fabric is late already.
+  void end_round(Time now, Time deadline, bool has_caught_up);
+
+  // The thread has been late for a good part of each of the last few seconds.
+  [[nodiscard]] bool is_in_demand() const;
+
+ private:
+  void arm(Duration after);
+  void run(const std::stop_token& stop);
+  [[nodiscard]] bool is_runnable() const;
+  void speak();
+
+  int socket_;
+  Duration patience_;
+  Descriptor timer_;
+  Descriptor state_;  // the node's thread's, in /proc
+  clockid_t cpu_clock_{};
+  Time armed_for_{};
+  Time review_at_{};
+  int late_seconds_ = 0;         // in a row
+  std::atomic<int> spoken_ = 0;  // since the last review
+  std::atomic<uint64_t> rounds_ = 0;
+  std::atomic<std::shared_ptr<const BusyNotices>> notices_;
+  std::jthread thread_;
+};
+
+}  // namespace perch::runtime

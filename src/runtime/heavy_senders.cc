@@ -1,0 +1,50 @@
+#include "runtime/heavy_senders.h"
+
+#include <algorithm>
+
+namespace perch::runtime {
+
+void HeavySenders::count(Queue queue, const Sender& sender) {
+  Count& count = counts_[raw(queue)][sender.customer];
+  ++count.samples;
+  if (count.marks.size() < kMostDiversions / 2) count.marks.insert(sender.mark);
+}
+
+uint64_t HeavySenders::most_in(const Counts& counts) {
+  uint64_t most = 0;
+  for (const auto& [customer, count] : counts) most = std::max(most, count.samples);
+  return most;
+}
+
+bool HeavySenders::divert_from(Queue queue) {
+  constexpr uint64_t kLeastSamples = 16;  // fewer may be chance, and to divert them would gain nothing
+  const Counts counts = std::exchange(counts_[raw(queue)], {});
+  const uint64_t most = most_in(counts);
+  const size_t before = diverted_.size();
+  for (const auto& [customer, count] : counts) {
+    if (2 * count.samples < most || count.samples < kLeastSamples) continue;
+    for (const Sender::Mark mark : count.marks) {
+      if (diverted_.size() < kMostDiversions) diverted_.emplace(customer, queue, mark);
+    }
+  }
+  return diverted_.size() != before;
+}
+
+bool HeavySenders::pardon_light() {
+  constexpr uint64_t kLightPart = 8;
+  const Counts counts = std::exchange(counts_[raw(Queue::excess)], {});
+  const uint64_t most = most_in(counts);
+  if (most < kLightPart * kLightPart) return false;  // too few to tell
+  return std::erase_if(diverted_, [&](const auto& entry) {
+           const auto found = counts.find(std::get<CustomerId>(entry));
+           return kLightPart * (found == counts.end() ? 0 : found->second.samples) < most;
+         }) != 0;
+}
+
+std::vector<Diversion> HeavySenders::diversions() const {
+  std::vector<Diversion> diversions;
+  for (const auto& [customer, queue, mark] : diverted_) diversions.push_back({queue, mark});
+  return diversions;
+}
+
+}  // namespace perch::runtime

@@ -1,0 +1,186 @@
+#include "runtime/intake.h"
+
+#include <poll.h>
+#include <spdlog/spdlog.h>
+
+#include "base/check.h"
+#include "base/random.h"
+#include "runtime/system.h"
+
+namespace perch::runtime {
+namespace {
+
+constexpr Duration kCalm = 1s;  // without a sign of overload, after which it is over
+constexpr Duration kNoRespite = 50ms;
+constexpr Duration kLongestWait = 750ms;
+constexpr size_t kSampleGap = 16;
+
+// The excess queue keeps a burst whole. Once its wait shows that there is no end to it, it keeps little.
+constexpr Duration kLongestBurst = 500ms;
+constexpr size_t kShortExcessBytes = 256 << 10;
+constexpr size_t kExcessBatchBytes = 8 << 10;
+constexpr uint64_t kRoundsPerExcessTurn = 16;  // if there is no time to spare
+
+Result<std::unique_ptr<UdpSocket>> open_port(Endpoint local) {
+  auto socket = UdpSocket::open(local);
+  if (!socket) return socket.error();
+  if (const size_t granted = (*socket)->receive_buffer_bytes(); granted < UdpSocket::kDefaultBufferBytes)
+    spdlog::info("event=small_buffer socket={} bytes={} remedy=\"raise net.core.rmem_max\"", local, granted);
+  return socket;
+}
+
+}  // namespace
+
+Result<Intake> Intake::open(Endpoint fabric, std::optional<Endpoint> outside) {
+  Intake intake;
+  const auto add = [&](size_t source, Result<std::unique_ptr<UdpSocket>> port) -> Result<> {
+    if (!port) return port.error();
+    (*port)->time_arrivals();
+    intake.sources_[source].port = *std::move(port);
+    return Ok{};
+  };
+  Result<> added = add(kFabric, open_port(fabric));
+  if (added && outside) {
+    added = add(kData, open_port(*outside));
+    UdpSocket* first = intake.sources_[kData].port.get();
+    if (added) added = add(kControl, first->open_sibling());
+    if (added) added = add(kExcess, first->open_sibling());
+    if (added && !first->sort_with(no_sorter())) return system_failure("cannot sort UDP datagrams");
+  }
+  if (!added) return added.error();
+  return intake;
+}
+
+UdpSocket& Intake::port(Socket socket) const {
+  const auto& port = sources_[socket == Socket::fabric ? kFabric : kData].port;
+  PERCH_CHECK(port != nullptr);
+  return *port;
+}
+
+void Intake::read(Node& node, Duration slice) {
+  for (const size_t source : {kFabric, kControl, kData}) read_for(node, source, slice);
+  if (sources_[kExcess].has_more) read_excess(node);
+}
+
+// A little at a time, as the work that comes of it will be in the way of whatever arrives next.
+void Intake::read_excess(Node& node) {
+  if ((is_behind() || has_more_work_) && ++rounds_ % kRoundsPerExcessTurn != 0) return;
+  Source& excess = sources_[kExcess];
+  read_batch(node, kExcess);
+  excess.port->set_batch_bytes(excess.wait > kLongestWait ? UdpSocket::kDefaultBatchBytes
+                                                          : kExcessBatchBytes);
+  if (excess.wait > kLongestBurst && is_overloaded()) excess.port->resize_receive_buffer(kShortExcessBytes);
+}
+
+// The further behind a node is, the fuller the bundles of its rounds, and so the less each packet costs it.
+void Intake::read_for(Node& node, size_t source, Duration slice) {
+  if (!sources_[source].has_more) return;
+  const Time until = monotonic_now() + slice;
+  do {
+    read_batch(node, source);
+  } while (sources_[source].has_more && monotonic_now() < until);
+}
+
+bool Intake::catch_up(Node& node) {
+  const size_t outside = is_overloaded() ? kControl : kData;
+  read_batch(node, kFabric);
+  if (sources_[outside].port) read_batch(node, outside);
+  return sources_[kFabric].has_more || sources_[outside].has_more;
+}
+
+void Intake::read_batch(Node& node, size_t index) {
+  Source& source = sources_[index];
+  const Time now = monotonic_now();
+  const auto datagrams = source.port->receive();
+  has_read_ |= !datagrams.empty();
+  source.has_more = !source.port->drained();
+  source.wait = source.has_more ? source.port->waited(datagrams.size() - 1) : Duration{};
+
+  const bool is_sorted = is_overloaded() && index != kFabric;
+  const auto queue = static_cast<Queue>(index);
+  if (index == kExcess ? is_sorted : index != kFabric && source.has_more) sample(node, queue, datagrams);
+  if (is_sorted && !datagrams.empty() && source.port->waited(datagrams.size() - 1) > kLongestWait) {
+    stale_ += datagrams.size();
+  } else if (!datagrams.empty()) {
+    node.on_datagrams(socket_of(index), datagrams);
+  }
+
+  if (!source.has_more) {
+    source.drained_at = now;
+    source.standing.on_empty();
+    if (index == kData || index == kControl) senders_.forget_counts(queue);
+  } else if (index != kExcess && source.standing.on_read(now, source.wait)) {
+    on_standing(now, index);
+  }
+}
+
+void Intake::sample(const Node& node, Queue queue, std::span<const Datagram> datagrams) {
+  for (size_t i = mix(++samples_) % kSampleGap; i < datagrams.size(); i += kSampleGap) {
+    if (const auto sender = node.sender_of(datagrams[i])) senders_.count(queue, *sender);
+  }
+}
+
+void Intake::on_standing(Time now, size_t source) {
+  overloaded_at_ = now;
+  const bool is_new = !is_overloaded();
+  if (is_new) {
+    spdlog::warn("event=overloaded socket={}", source == kFabric ? "fabric" : "outside");
+    overloaded_since_ = now;
+  }
+  const bool has_diverted = source != kFabric && senders_.divert_from(static_cast<Queue>(source));
+  if (has_diverted) {
+    senders_.forget_counts(Queue::excess);
+    pardon_at_ = now + kCalm;
+  }
+  if (is_new || has_diverted) sort();
+}
+
+void Intake::end_round(Time now, bool more_work) {
+  has_more_work_ = more_work;
+  if (!more_work && is_drained()) idle_at_ = now;
+  if (!is_overloaded()) return;
+  // An I/O node that sheds keeps its queues short, but has no time to spare. Nor has a host with long work.
+  if (sources_[kData].port && now - idle_at_ > kNoRespite) overloaded_at_ = now;
+  if (now - overloaded_at_ > kCalm) {
+    spdlog::info("event=overload_over lasted_ms={}", (overloaded_at_ - overloaded_since_) / 1ms);
+    overloaded_since_ = kNever;
+    senders_ = {};
+    if (const auto& port = sources_[kExcess].port)
+      port->resize_receive_buffer(UdpSocket::kDefaultBufferBytes);
+    sort();
+  } else if (now >= pardon_at_) {
+    pardon_at_ = now + kCalm;
+    if (senders_.pardon_light()) sort();
+  }
+}
+
+void Intake::sort() {
+  const auto& port = sources_[kData].port;
+  if (port && !port->sort_with(is_overloaded() ? queue_sorter(senders_.diversions()) : no_sorter()))
+    spdlog::warn("event=sorter_refused cause=\"{}\"",
+                 system_failure("net.core.optmem_max may be low").message);
+}
+
+bool Intake::is_behind() const {
+  return sources_[kFabric].has_more || sources_[kControl].has_more || sources_[kData].has_more;
+}
+
+bool Intake::is_drained() const { return std::ranges::none_of(sources_, &Source::has_more); }
+
+Time Intake::drained_at(Socket socket) const {
+  Time at = monotonic_now();
+  for_each_source([&](size_t source, Socket its_socket, const UdpSocket& port) {
+    pollfd readable{.fd = port.fd(), .events = POLLIN};
+    if (its_socket == socket && ::poll(&readable, 1, 0) != 0) at = std::min(at, sources_[source].drained_at);
+  });
+  return at;
+}
+
+Load Intake::load() const {
+  return {.is_overloaded = is_overloaded(),
+          .has_lasted = is_overloaded() && overloaded_at_ - overloaded_since_ >= kCalm,
+          .is_behind = is_behind(),
+          .fabric_wait = sources_[kFabric].wait};
+}
+
+}  // namespace perch::runtime

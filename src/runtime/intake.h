@@ -1,0 +1,93 @@
+#pragma once
+
+// A node's UDP sockets, and the order in which they are read.
+//
+// As a rule all that comes from outside waits in one queue, in order. When a queue stands
+// (standing_queue.h) the node is *overloaded*, until it has time to spare again. An I/O node then has the
+// kernel sort what comes from outside (queue_sorter.h):
+//
+//   control   is read first, like the fabric, so that no amount of data delays or displaces it;
+//   data      is read to the end if possible, as the node sheds fairly and the kernel blindly;
+//   excess    takes the heaviest senders of a queue that stands, and is read in the time that is
+//   left.
+
+#include "runtime/heavy_senders.h"
+#include "runtime/standing_queue.h"
+#include "runtime/udp_socket.h"
+
+namespace perch::runtime {
+
+class Intake {
+ public:
+  static constexpr size_t kSources = 4;
+
+  static Result<Intake> open(Endpoint fabric, std::optional<Endpoint> outside);
+
+  // For sending.
+  [[nodiscard]] UdpSocket& port(Socket socket) const;
+
+  void for_each_source(auto visit) const {
+    for (size_t i = 0; i < kSources; ++i) {
+      if (sources_[i].port) visit(i, socket_of(i), *sources_[i].port);
+    }
+  }
+
+  void note_readable(size_t source) { sources_[source].has_more = true; }
+
+  // Reads each readable socket for about `slice`.
+  void read(Node& node, Duration slice);
+
+  // One more batch from each socket that holds signs of life. Returns whether those may have more.
+  bool catch_up(Node& node);
+
+  // Ends a round. The node has `more_work` if it will not sleep.
+  void end_round(Time now, bool more_work);
+
+  // Whether any datagram has been read since the last call.
+  bool take_activity() { return std::exchange(has_read_, false); }
+
+  [[nodiscard]] bool is_drained() const;
+  [[nodiscard]] bool is_fabric_drained() const { return !sources_[kFabric].has_more; }
+  [[nodiscard]] Time drained_at(Socket socket) const;
+  [[nodiscard]] Load load() const;
+
+  // Read too late to be of use.
+  [[nodiscard]] uint64_t stale_datagrams() const { return stale_; }
+
+ private:
+  // The outside's are by Queue.
+  enum : size_t { kData, kControl, kExcess, kFabric };
+
+  struct Source {
+    std::unique_ptr<UdpSocket> port;
+    bool has_more = false;
+    Time drained_at{};
+    Duration wait{};  // of the last datagram, if more are behind it
+    StandingQueue standing;
+  };
+
+  static Socket socket_of(size_t source) { return source == kFabric ? Socket::fabric : Socket::outside; }
+
+  [[nodiscard]] bool is_overloaded() const { return overloaded_since_ != kNever; }
+  [[nodiscard]] bool is_behind() const;
+  void read_for(Node& node, size_t source, Duration slice);
+  void read_excess(Node& node);
+  void read_batch(Node& node, size_t source);
+  void sample(const Node& node, Queue queue, std::span<const Datagram> datagrams);
+  void on_standing(Time now, size_t source);
+  void sort();
+
+  std::array<Source, kSources> sources_;
+  bool has_read_ = false;
+  bool has_more_work_ = false;
+  uint64_t rounds_ = 0;
+  Time overloaded_since_ = kNever;
+  Time overloaded_at_{};  // the latest sign of it
+  Time idle_at_{};
+  Time pardon_at_{};
+  HeavySenders senders_;
+  uint64_t samples_ = 0;
+  uint64_t stale_ = 0;
+};
+
+}  // namespace perch::runtime

@@ -1,0 +1,192 @@
+#include "runtime/queue_sorter.h"
+
+#include <netinet/in.h>
+
+#include "base/ids.h"
+
+namespace perch::runtime {
+namespace {
+
+using Label = BpfProgram::Label;
+
+// Offsets in the UDP payload, which is all that the program sees.
+constexpr uint32_t kVniAt = 4;
+constexpr uint32_t kMacEndAt = 10;  // the last four bytes of the destination
+constexpr uint32_t kEtherTypeAt = 20;
+constexpr uint32_t kIpAt = 22;
+constexpr uint32_t kIpv4Bytes = 20;
+constexpr uint32_t kIpv6Bytes = 40;
+
+constexpr uint32_t kValidVni = 0x08;
+constexpr uint32_t kIpv4 = 0x0800;
+constexpr uint32_t kArp = 0x0806;
+constexpr uint32_t kIpv6 = 0x86dd;
+constexpr uint32_t kFragmentOffset = 0x1fff;
+constexpr uint32_t kBgpPort = 179;
+constexpr uint32_t kBfdPort = 3784;
+constexpr uint32_t kSolicitation = 135;
+constexpr uint32_t kAdvertisement = 136;
+
+constexpr uint32_t kLeastDatagramBytes = 8 + 42;
+constexpr int kMostInRun = 64;
+
+constexpr uint16_t kLoadByte = BPF_LD | BPF_B | BPF_ABS;
+constexpr uint16_t kLoadHalf = BPF_LD | BPF_H | BPF_ABS;
+constexpr uint16_t kLoadWord = BPF_LD | BPF_W | BPF_ABS;
+constexpr uint16_t kLoadLength = BPF_LD | BPF_W | BPF_LEN;
+constexpr uint16_t kAToX = BPF_MISC | BPF_TAX;
+
+// Words of scratch memory.
+enum Slot : uint32_t { kSize, kOffset, kFirstMac };
+
+void sort_by_transport(BpfProgram& program, uint32_t protocol_at, uint32_t ports_at, Label control,
+                       Label data) {
+  const Label tcp = program.new_label();
+  const Label udp = program.new_label();
+  program.add(kLoadByte, protocol_at);
+  program.jump_if(BPF_JEQ, IPPROTO_TCP, tcp);
+  program.jump_if(BPF_JEQ, IPPROTO_UDP, udp);
+  program.jump_if(BPF_JEQ, IPPROTO_ICMPV6, Label::next, data);
+  program.add(kLoadByte, ports_at);
+  program.jump_if(BPF_JEQ, kSolicitation, control);
+  program.jump_if(BPF_JEQ, kAdvertisement, control, data);
+
+  program.place(udp);
+  program.add(kLoadHalf, ports_at + 2);
+  program.jump_if(BPF_JEQ, kBfdPort, control, data);
+
+  program.place(tcp);
+  program.add(kLoadHalf, ports_at);
+  program.jump_if(BPF_JEQ, kBgpPort, control);
+  program.add(kLoadHalf, ports_at + 2);
+  program.jump_if(BPF_JEQ, kBgpPort, control, data);
+}
+
+void sort_by_plane(BpfProgram& program, Label control, Label data) {
+  const Label ipv6 = program.new_label();
+  program.add(kLoadHalf, kEtherTypeAt);
+  program.jump_if(BPF_JEQ, kArp, control);
+  program.jump_if(BPF_JEQ, kIpv6, ipv6);
+  program.jump_if(BPF_JEQ, kIpv4, Label::next, data);
+  program.add(kLoadHalf, kIpAt + 6);
+  program.jump_if(BPF_JSET, kFragmentOffset, data);
+  sort_by_transport(program, kIpAt + 9, kIpAt + kIpv4Bytes, control, data);
+  program.place(ipv6);
+  sort_by_transport(program, kIpAt + 6, kIpAt + kIpv6Bytes, control, data);
+}
+
+// Chooses the queue, unless the datagram is diverted from it.
+void choose_unless_diverted(BpfProgram& program, Queue queue, std::span<const Diversion> diversions,
+                            Label diverted) {
+  const Label found = program.new_label();
+  for (const bool is_vni : {true, false}) {
+    program.add(kLoadWord, is_vni ? kVniAt : kMacEndAt);
+    if (is_vni) program.add(BPF_ALU | BPF_RSH, 8);
+    for (const auto& [from, mark] : diversions) {
+      if (from == queue && mark.is_vni == is_vni) program.jump_if(BPF_JEQ, mark.value, found);
+    }
+  }
+  program.add(BPF_RET, raw(queue));
+  program.place(found);
+  program.jump(diverted);
+}
+
+// Datagrams of one size from one switch may come as one (UDP_GRO), and the kernel then asks only once. Such a
+// run is diverted only if all of it is for one destination, or others would lose their frames with it.
+void divert_unless_mixed(BpfProgram& program) {
+  const Label ipv6 = program.new_label();
+  const Label sized = program.new_label();
+  const Label single = program.new_label();
+  const Label several = program.new_label();
+  program.add(kLoadHalf, kEtherTypeAt);
+  program.jump_if(BPF_JEQ, kIpv6, ipv6);
+  program.jump_if(BPF_JEQ, kIpv4, Label::next, single);
+  program.add(kLoadHalf, kIpAt + 2);
+  program.jump(sized);
+  program.place(ipv6);
+  program.add(kLoadHalf, kIpAt + 4);
+  program.add(BPF_ALU | BPF_ADD, kIpv6Bytes);
+  program.place(sized);
+  program.add(BPF_ALU | BPF_ADD, kIpAt);
+  program.add(BPF_ST, kSize);
+  // A length that does not fit is the sender's own, and must not get it out of the excess queue.
+  program.jump_if(BPF_JGE, kLeastDatagramBytes, Label::next, single);
+  program.add(BPF_ALU | BPF_ADD, kLeastDatagramBytes);
+  program.add(kAToX);
+  program.add(kLoadLength);
+  program.jump_if(BPF_JGE | BPF_X, 0, Label::next, single);
+  program.add(BPF_LDX | BPF_MEM, kSize);
+  program.add(BPF_LD | BPF_W | BPF_IND, 0);
+  program.jump_if(BPF_JEQ, kValidVni << 24, several);
+  program.place(single);
+  program.add(BPF_RET, raw(Queue::excess));
+
+  // The last of a run may be shorter, and is then most likely control.
+  const Label whole = program.new_label();
+  program.place(several);
+  program.add(kLoadWord, kMacEndAt);
+  program.add(BPF_ST, kFirstMac);
+  program.add(kLoadLength);
+  program.add(BPF_ALU | BPF_MOD | BPF_X);
+  program.jump_if(BPF_JEQ, 0, whole);
+  program.add(BPF_RET, raw(Queue::data));
+  program.place(whole);
+  for (int i = 1; i < kMostInRun; ++i) {  // X is the offset of the next datagram
+    const Label more = program.new_label();
+    const Label same = program.new_label();
+    program.add(kLoadLength);
+    program.jump_if(BPF_JGT | BPF_X, 0, more);
+    program.add(BPF_RET, raw(Queue::excess));
+    program.place(more);
+    program.add(BPF_STX, kOffset);
+    program.add(BPF_LD | BPF_W | BPF_IND, kMacEndAt);
+    program.add(BPF_LDX | BPF_MEM, kFirstMac);
+    program.jump_if(BPF_JEQ | BPF_X, 0, same);
+    program.add(BPF_RET, raw(Queue::data));
+    program.place(same);
+    program.add(BPF_LDX | BPF_MEM, kOffset);
+    program.add(BPF_LD | BPF_MEM, kSize);
+    program.add(BPF_ALU | BPF_ADD | BPF_X);
+    program.add(kAToX);
+  }
+  program.add(BPF_RET, raw(Queue::excess));
+}
+
+}  // namespace
+
+BpfProgram no_sorter() {
+  BpfProgram program;
+  program.add(BPF_RET, raw(Queue::data));
+  return program;
+}
+
+BpfProgram queue_sorter(std::span<const Diversion> diversions) {
+  BpfProgram program;
+  const Label plain = program.new_label();
+  const Label control = program.new_label();
+  const Label data = program.new_label();
+  const Label to_data = program.new_label();
+  const Label diverted = program.new_label();
+  // The kernel refuses a program unless it can see that scratch memory is written before it is read.
+  program.add(kLoadByte, 0);
+  for (const Slot slot : {kSize, kOffset, kFirstMac}) program.add(BPF_ST, slot);
+  program.jump_if(BPF_JSET, kValidVni, plain);
+  program.add(BPF_RET, raw(Queue::data));
+  program.place(plain);
+  sort_by_plane(program, control, to_data);
+  program.place(to_data);
+  program.jump(data);
+  program.place(control);
+  choose_unless_diverted(program, Queue::control, diversions, diverted);
+  program.place(data);
+  choose_unless_diverted(program, Queue::data, diversions, diverted);
+  program.place(diverted);
+  if (diversions.empty()) {
+    program.add(BPF_RET, raw(Queue::data));
+  } else {
+    divert_unless_mixed(program);
+  }
+  return program;
+}
+
+}  // namespace perch::runtime

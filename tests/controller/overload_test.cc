@@ -1,0 +1,67 @@
+// What the leader makes of a node that says that it is overloaded.
+
+#include <gmock/gmock.h>
+
+#include "test_site.h"
+
+namespace perch::controller::test {
+namespace {
+
+using testing::HasSubstr;
+
+int count_on(TestSite& site, const char* seat, const std::string& node) {
+  const Json customers = site.customers();
+  return static_cast<int>(
+      std::ranges::count_if(customers, [&](const Json& each) { return each[seat] == node; }));
+}
+
+void overload(TestSite& site, std::set<std::string> nodes) {
+  site.stage.overloaded = std::move(nodes);
+  site.run_for(300ms);
+}
+
+TEST(Overload, TheStatusNamesIt) {
+  TestSite site;
+  site.provision("acme", 4);
+  overload(site, {"io-1"});
+  const Json status = site.get("/v1/status");
+  EXPECT_EQ(status["verdict"], "degraded");
+  EXPECT_EQ(status["problems"][0]["kind"], "overloaded");
+  EXPECT_EQ(status["problems"][0]["nodes"], Json::array({"io-1"}));
+  overload(site, {});
+  EXPECT_EQ(site.get("/v1/status")["verdict"], "healthy");
+}
+
+TEST(Overload, ADrainWaitsForAGateThatCanCarryItsCustomers) {
+  TestSite site;
+  site.provision("acme", 8);
+  const int before = count_on(site, "gate", "io-1");
+  overload(site, {"io-1"});
+  site.post("drain", {"io-0"});
+  site.run_for(3s);
+  EXPECT_EQ(count_on(site, "gate", "io-1"), before);
+  EXPECT_THAT(site.get("/v1/status")["problems"].dump(), HasSubstr("will do: io-1 is overloaded"));
+  overload(site, {});
+  EXPECT_TRUE(site.drain_becomes("done", {"io-0"}));
+}
+
+TEST(Overload, ADrainPassesOverAnOverloadedHost) {
+  TestSite site;
+  site.provision("acme", 16);
+  const int before = count_on(site, "owner", "host-1");
+  overload(site, {"host-1"});
+  site.post("drain", {"host-0"});
+  EXPECT_TRUE(site.drain_becomes("done", {"host-0"}));
+  EXPECT_EQ(count_on(site, "owner", "host-1"), before);
+}
+
+TEST(Overload, AnOverloadedGateIsBetterThanNone) {
+  TestSite site;
+  site.provision("acme", 8);
+  overload(site, {"io-1"});
+  site.power_off("io-0");
+  EXPECT_TRUE(site.within(10s, [&] { return site.served() == 8; }));
+}
+
+}  // namespace
+}  // namespace perch::controller::test

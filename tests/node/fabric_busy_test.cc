@@ -1,0 +1,116 @@
+// A peer whose deputy says that it is busy.
+
+#include "fabric_fixture.h"
+
+namespace perch::node {
+namespace {
+
+using ownership::Liveness;
+
+class BusyPeer : public FabricTest {
+ protected:
+  BusyPeer() { gate.fabric.doubt_busy_peers(); }
+
+  Buffer notice() {
+    Buffer bytes;
+    host.network.notices->write([&](const Datagram& datagram) { bytes = copy_of(datagram.bytes); });
+    return bytes;
+  }
+
+  // The host's own thread does not run. Returns the worst that the gate has thought of it.
+  Liveness stall_for(Duration span, const std::function<Buffer()>& say) {
+    Liveness worst = Liveness::up;
+    for (Duration done{}; done < span; done += 1ms) {
+      host.network.time = gate.network.time += 1ms;
+      if (done % runtime::BusyNotices::kInterval == 15ms)
+        gate.fabric.receive(gate.network.time, {host.self.endpoint, say()});
+      gate.poll();
+      worst = std::max(worst, host_liveness());
+    }
+    return worst;
+  }
+
+  Liveness be_busy_for(Duration span) {
+    return stall_for(span, [this] { return notice(); });
+  }
+};
+
+TEST_F(BusyPeer, IsDoubtedButNotReplaced) {
+  const uint64_t probes = gate.network.streams;
+  EXPECT_EQ(be_busy_for(2s), Liveness::doubted);
+  EXPECT_LT(gate.fabric.observed_silence(host.self.incarnation), ownership::promote_after(Duration{}));
+  EXPECT_EQ(gate.network.streams, probes);
+  run_for(30ms);
+  EXPECT_EQ(host_liveness(), Liveness::up);
+}
+
+TEST_F(BusyPeer, IsUpForAHost) {
+  const Watch its_gate = host.fabric.watch(gate.self);
+  run_for(50ms);
+  for (Duration done{}; done < 2s; done += 1ms) {
+    host.network.time += 1ms;
+    if (done % runtime::BusyNotices::kInterval == 15ms) {
+      gate.network.notices->write([&](const Datagram& datagram) {
+        host.fabric.receive(host.network.time, {gate.self.endpoint, datagram.bytes});
+      });
+    }
+    host.poll();
+    ASSERT_EQ(host.fabric.liveness(gate.self.incarnation), Liveness::up);
+  }
+}
+
+TEST_F(BusyPeer, IsSilentSoonAfterItsLastNotice) {
+  be_busy_for(500ms);
+  run_for(ownership::kFailOverAfterFalseAlarm, true, false);
+  EXPECT_EQ(host_liveness(), Liveness::silent);
+}
+
+TEST_F(BusyPeer, IsGivenNoLongerThanOthersOnceItHasCaughtUp) {
+  be_busy_for(500ms);
+  run_for(30ms);
+  run_for(ownership::kFailOverAfter + 1ms, true, false);
+  EXPECT_EQ(host_liveness(), Liveness::silent);
+}
+
+TEST_F(BusyPeer, IsNotExcusedForEver) { EXPECT_EQ(be_busy_for(5s), Liveness::long_down); }
+
+TEST_F(BusyPeer, IsNotExcusedByANoticeThatIsReplayedOrForged) {
+  Buffer bytes = notice();
+  EXPECT_EQ(stall_for(600ms, [&] { return bytes; }), Liveness::down);
+  run_for(50ms);
+  const auto forge = [&] {
+    ++bytes[wire::FabricHeader::kSequenceAt + 7];
+    return bytes;
+  };
+  EXPECT_EQ(stall_for(600ms, forge), Liveness::down);
+}
+
+TEST_F(BusyPeer, IsNotBlamedForTheTimeThatItsBundlesLayInOurSocket) {
+  std::deque<std::vector<Wiretap::Sent>> socket;
+  for (Duration done{}; done < 2s; done += 1ms) {
+    host.network.time = gate.network.time += 1ms;
+    gate.poll();
+    host.hear(gate);
+    host.poll();
+    socket.push_back(std::exchange(host.network.sent, {}));
+    if (done % 2ms == 0ms) continue;  // the gate reads half as fast as it should
+    gate.network.present_load.fabric_wait = socket.size() * 1ms;
+    for (const auto& sent : socket.front())
+      gate.fabric.receive(gate.network.time, {host.self.endpoint, sent.bytes});
+    socket.pop_front();
+    ASSERT_LE(host_liveness(), Liveness::doubted);
+  }
+}
+
+TEST_F(BusyPeer, DoesNotConcernThoseWhoWatchAnother) {
+  const Watch other = gate.fabric.watch({"other", Incarnation{3}, {{3}, 7400}});
+  run_for(2s);
+  gate.fabric.take_change();
+  be_busy_for(100ms);
+  ASSERT_TRUE(gate.fabric.take_change());
+  EXPECT_TRUE(gate.fabric.has_changed(*watch));
+  EXPECT_FALSE(gate.fabric.has_changed(*other));
+}
+
+}  // namespace
+}  // namespace perch::node

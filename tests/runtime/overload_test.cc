@@ -1,0 +1,137 @@
+// The queues of an I/O node's outside port, in the real kernel.
+
+#include <gmock/gmock.h>
+#include <poll.h>
+
+#include "../loopback.h"
+#include "base/writer.h"
+#include "runtime/intake.h"
+
+namespace perch::runtime {
+namespace {
+
+constexpr uint8_t kValidVni = 0x08;
+constexpr uint32_t kHeavy = 7;
+constexpr uint32_t kLight = 8;
+
+// Plain VXLAN, on a circuit and for a MAC address that both have the sender's number.
+Buffer datagram_of(uint32_t sender, uint8_t protocol, uint16_t port, uint16_t ip_bytes = 100,
+                   bool v6 = false) {
+  Buffer bytes(8 + 14 + ip_bytes);
+  bytes[0] = kValidVni;
+  store_be(&bytes[4], sender << 8);
+  store_be(&bytes[10], sender);
+  store_be<uint16_t>(&bytes[20], v6 ? 0x86dd : 0x0800);
+  store_be<uint16_t>(&bytes[v6 ? 26 : 24], v6 ? ip_bytes - 40 : ip_bytes);
+  bytes[v6 ? 28 : 31] = protocol;
+  store_be(&bytes[v6 ? 62 : 42], protocol == IPPROTO_ICMPV6 ? uint32_t{port} << 24 : port);
+  return bytes;
+}
+
+Buffer data_of(uint32_t sender) { return datagram_of(sender, IPPROTO_UDP, 53); }
+Buffer bfd_of(uint32_t sender) { return datagram_of(sender, IPPROTO_UDP, 3784, 52); }
+
+class Sorter : public testing::Test {
+ protected:
+  Sorter() {
+    sockets[0] = *UdpSocket::open({test::own_address(), 0});
+    for (const size_t i : {1, 2}) sockets[i] = *sockets[0]->open_sibling();
+  }
+
+  // They are sent at once, so those of one size come as a run.
+  Queue queue_of(const std::vector<Buffer>& run) {
+    std::vector<Datagram> datagrams;
+    for (const Buffer& bytes : run) datagrams.push_back({sockets[0]->local(), bytes});
+    peer->send(datagrams);
+    std::array<pollfd, 3> ready{};
+    for (size_t i = 0; i < ready.size(); ++i) ready[i] = {.fd = sockets[i]->fd(), .events = POLLIN};
+    EXPECT_EQ(::poll(ready.data(), ready.size(), 30'000), 1);
+    const size_t index = std::ranges::max_element(ready, {}, &pollfd::revents) - ready.begin();
+    EXPECT_EQ(sockets[index]->receive().size(), run.size());
+    return static_cast<Queue>(index);
+  }
+
+  std::array<std::unique_ptr<UdpSocket>, 3> sockets;
+  std::unique_ptr<UdpSocket> peer = *UdpSocket::open({test::own_address(1), 0});
+};
+
+TEST_F(Sorter, KeepsOneOrderAsARule) {
+  ASSERT_TRUE(sockets[0]->sort_with(no_sorter()));
+  EXPECT_EQ(queue_of({bfd_of(kLight)}), Queue::data);
+}
+
+TEST_F(Sorter, TellsControlFromData) {
+  ASSERT_TRUE(sockets[0]->sort_with(queue_sorter({})));
+  for (const bool v6 : {false, true}) {
+    EXPECT_EQ(queue_of({datagram_of(kLight, IPPROTO_UDP, 3784, 100, v6)}), Queue::control);
+    EXPECT_EQ(queue_of({datagram_of(kLight, IPPROTO_TCP, 179, 100, v6)}), Queue::control);
+    EXPECT_EQ(queue_of({datagram_of(kLight, IPPROTO_TCP, 80, 100, v6)}), Queue::data);
+    EXPECT_EQ(queue_of({datagram_of(kLight, IPPROTO_UDP, 179, 100, v6)}), Queue::data);
+  }
+  EXPECT_EQ(queue_of({datagram_of(kLight, IPPROTO_ICMPV6, 135, 100, true)}), Queue::control);
+  EXPECT_EQ(queue_of({datagram_of(kLight, IPPROTO_ICMPV6, 128, 100, true)}), Queue::data);
+  Buffer arp = data_of(kLight);
+  store_be<uint16_t>(&arp[20], 0x0806);
+  EXPECT_EQ(queue_of({arp}), Queue::control);
+  EXPECT_EQ(queue_of({Buffer{kValidVni}}), Queue::data);
+}
+
+TEST_F(Sorter, DivertsASendersDataButNeitherItsControlNorARunThatOthersShare) {
+  for (const bool is_vni : {false, true}) {
+    std::vector<Diversion> diversions(kMostDiversions, {Queue::data, {is_vni, 99}});
+    diversions.front().mark.value = kHeavy;
+    ASSERT_TRUE(sockets[0]->sort_with(queue_sorter(diversions)));
+    std::vector run(64, data_of(kHeavy));
+    EXPECT_EQ(queue_of({data_of(kHeavy)}), Queue::excess);
+    EXPECT_EQ(queue_of(run), Queue::excess);
+    EXPECT_EQ(queue_of({data_of(kLight)}), Queue::data);
+    EXPECT_EQ(queue_of({bfd_of(kHeavy)}), Queue::control);
+    EXPECT_EQ(queue_of({data_of(kHeavy), bfd_of(kHeavy)}), Queue::data);
+    run.back() = data_of(kLight);
+    EXPECT_EQ(queue_of(run), Queue::data);
+  }
+}
+
+TEST_F(Sorter, DivertsAFloodThatLooksLikeControl) {
+  ASSERT_TRUE(sockets[0]->sort_with(queue_sorter({{{Queue::control, {true, kHeavy}}}})));
+  EXPECT_EQ(queue_of({bfd_of(kHeavy)}), Queue::excess);
+  EXPECT_EQ(queue_of({bfd_of(kLight)}), Queue::control);
+}
+
+TEST_F(Sorter, APortThatIsSharedIsStillInUseForOthers) { EXPECT_FALSE(UdpSocket::open(sockets[0]->local())); }
+
+TEST(StandingQueue, IsOneWhoseWaitDoesNotFall) {
+  const auto stands = [](Duration first_wait, Duration growth) {
+    StandingQueue queue;
+    bool has_stood = false;
+    for (int i = 0; i < 400; ++i) has_stood |= queue.on_read(Time{100s} + i * 1ms, first_wait + i * growth);
+    return has_stood;
+  };
+  EXPECT_TRUE(stands(0ms, 500us));
+  EXPECT_TRUE(stands(300ms, 0us));
+  EXPECT_FALSE(stands(300ms, -500us));
+  EXPECT_FALSE(stands(1ms, 0us));
+}
+
+TEST(HeavySenders, AreDivertedUntilTheySendLittle) {
+  HeavySenders senders;
+  const auto count = [&](Queue queue, uint32_t sender, int samples) {
+    while (samples-- > 0) senders.count(queue, {CustomerId{sender}, {true, sender}});
+  };
+  count(Queue::data, kLight, 10);
+  EXPECT_FALSE(senders.divert_from(Queue::data));
+
+  for (const auto& [sender, samples] : {std::pair{kHeavy, 1000}, {kLight, 100}, {9, 600}})
+    count(Queue::data, sender, samples);
+  EXPECT_TRUE(senders.divert_from(Queue::data));
+  EXPECT_EQ(senders.diversions().size(), 2);
+
+  count(Queue::excess, kHeavy, 1000);
+  count(Queue::excess, 9, 10);
+  EXPECT_TRUE(senders.pardon_light());
+  ASSERT_EQ(senders.diversions().size(), 1);
+  EXPECT_EQ(senders.diversions().front().mark.value, kHeavy);
+}
+
+}  // namespace
+}  // namespace perch::runtime

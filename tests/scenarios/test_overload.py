@@ -1,0 +1,28 @@
+"""Nodes that are short of CPU. The limits are in the files."""
+
+import os
+import signal
+import time
+
+import pytest
+
+from lab_program import FILES, ROOT, Lab, play
+
+pytestmark = pytest.mark.alone  # they are judged in real time, or overload the machine
+
+
+@pytest.mark.parametrize("name", ["overload-is-not-healthy", "flood-at-slow-gates"])
+def test_every_promise_holds(tmp_path, name):
+    assert play(tmp_path, ROOT / f"scenarios/{name}.yaml")["violations"] == []
+
+
+def test_a_site_that_is_only_short_of_cpu_fails_nothing_over(tmp_path):
+    one_core = ("taskset", "-c", str(max(os.sched_getaffinity(0))))
+    with Lab(tmp_path, "run", FILES / "slow-site.yaml", "--no-pin", "--logs", "logs", before=one_core) as lab:
+        lab.wait_for("The fleet is up")
+        time.sleep(40)
+        lab.process.send_signal(signal.SIGINT)
+        lab.finish()
+    log = (tmp_path / "logs/controller-0.log").read_text()
+    assert "event=placed" in log
+    assert (log.count("event=failed_over"), log.count("event=repaired")) == (0, 0)
