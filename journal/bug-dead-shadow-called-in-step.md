@@ -16,3 +16,4 @@ it does not hear its shadow, which is then replaced after 1.5 s.
 
 **Cost.** A customer with a member that the controllers do not hear is shown as unprotected even if it would survive, and a drain waits for
 it.
+So is every customer, now and then, under a leader so slow that it reads reports a second late.
