@@ -10,7 +10,7 @@ Bug Q9, L4. Fixed.
 time of 9 s may give up after 6 s, and would then drop the routes, which a graceful restart before that keeps. For a shorter configured hold
 time it waits two thirds of that less 1.5 s, but at least the 1.5 s of before. Hosts that refuse connections, have restarted or are fenced are not waited for.
 
-**Test.** `tests/sim/stalled_hosts_test.cc`; `tests/interop/test_brief_promises.py`:
+**Test.** `tests/sim/stalled_hosts_test.cc`, also with a move of the gate pending; `tests/interop/test_brief_promises.py`:
 `test_two_hosts_that_stall_for_less_than_the_hold_time_reset_no_session`; `tests/scenarios/test_steps.py`:
 `test_hosts_that_stall_together_for_seconds_reset_no_session`. `TwoHostsAreReplacedAtOnceIfGoneButNotIfOnlySilent` had the old wait in it, and now has the new.
 

@@ -15,6 +15,8 @@ namespace {
 
 constexpr char kVariable[] = "PERCH_CRASH";
 constexpr std::array kFatalSignals{SIGSEGV, SIGBUS, SIGILL, SIGFPE, SIGABRT};
+constexpr int kHandlerFlags =
+    SA_ONSTACK | SA_NODEFER | SA_RESTART;  // a blocked signal would stay so across exec
 
 // A hang is one call that lasts so many ticks of CPU time, which a pause or a busy machine does not use up. A
 // slice takes under a millisecond; and the controllers must hear of a hang before they replace a silent host.
@@ -107,7 +109,19 @@ void on_watchdog(int /*number*/) {
 void handle(int number, void (*handler)(int)) {
   struct sigaction action {};
   action.sa_handler = handler;
-  action.sa_flags = SA_ONSTACK | SA_NODEFER | SA_RESTART;  // a blocked signal would stay so across exec
+  action.sa_flags = kHandlerFlags;
+  sigaction(number, &action, nullptr);
+}
+
+// A signal that another process has sent is no customer's fault.
+void handle_fault(int number) {
+  struct sigaction action {};
+  action.sa_sigaction = [](int caught, siginfo_t* info, void* /*context*/) {
+    if (info->si_code > 0 || info->si_pid == getpid()) return on_fatal_signal(caught);
+    signal(caught, SIG_DFL);
+    raise(caught);
+  };
+  action.sa_flags = kHandlerFlags | SA_SIGINFO;
   sigaction(number, &action, nullptr);
 }
 
@@ -143,7 +157,7 @@ void guard_against_crashes(runtime::Node& host, Incarnation self, Duration delay
   backtrace(frame.data(), 1);  // its first call loads a library
   const stack_t stack{plan.stack.data(), 0, plan.stack.size()};
   sigaltstack(&stack, nullptr);
-  for (const int number : kFatalSignals) handle(number, on_fatal_signal);
+  for (const int number : kFatalSignals) handle_fault(number);
   start_watchdog();
 }
 

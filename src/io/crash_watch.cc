@@ -1,5 +1,7 @@
 #include "io/crash_watch.h"
 
+#include "config/bfd_timers.h"
+
 namespace perch::io {
 namespace {
 
@@ -8,8 +10,17 @@ constexpr Duration kTimeForOthers = 3s;
 
 }  // namespace
 
+void CrashWatch::configure(const config::Router& config) {
+  constexpr Duration kSilence = kTimeForOthers + 1s;
+  const auto allows = [&](uint16_t hold_s) { return hold_s * 2s >= 3 * kSilence; };
+  const config::Customer& customer = config.customer;
+  can_wait_ = config::bfd_silence(customer) >= kSilence &&
+              allows(customer.vpn.hold_s != 0 ? customer.vpn.hold_s : config.site.hold_s) &&
+              std::ranges::all_of(customer.neighbours, allows, &config::Neighbour::hold_s);
+}
+
 void CrashWatch::on_last_words(Time now, Incarnation host, bool conceal) {
-  if (crashed_.try_emplace(host, now + kTimeForOthers).second && conceal) concealed_ = host;
+  if (crashed_.try_emplace(host, now + kTimeForOthers).second && conceal && can_wait_) concealed_ = host;
 }
 
 Time CrashWatch::poll(Time now) {

@@ -9,6 +9,7 @@
 
 #include <map>
 
+#include "config/site.h"
 #include "ownership/signal_port.h"
 
 namespace perch::io {
@@ -16,6 +17,9 @@ namespace perch::io {
 class CrashWatch final : public ownership::Peers {
  public:
   explicit CrashWatch(ownership::Peers& real) : real_(real) {}
+
+  // A customer whose sessions would not outlive the wait is spared it, as it may be blamed by mistake.
+  void configure(const config::Router& config);
 
   // Only the first from each process counts.
   void on_last_words(Time now, Incarnation host, bool conceal);
@@ -48,6 +52,7 @@ class CrashWatch final : public ownership::Peers {
   ownership::Peers& real_;
   std::map<Incarnation, Time> crashed_;  // and until when that is news
   std::optional<Incarnation> concealed_;
+  bool can_wait_ = false;
 };
 
 }  // namespace perch::io

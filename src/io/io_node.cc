@@ -217,6 +217,7 @@ void IoNode::assign(Time now, const proto::Assign& order) {
     customer.attachment = Attachment(*config);
     classifier_.add(customer);
     claims_.note(now, *config);
+    customer.crashes.configure(*config);
     customer.gate.set_revision(config->revision);
     customer.gate.set_bfd_silence(config::bfd_silence(config->customer));
     reachability_.gateways().configure(now, config->revision, config->site.core);

@@ -91,6 +91,17 @@ TEST_F(CrashGuardDeathTest, ACustomerIsStillBlamedAfterANestedCallHasReturned) {
   EXPECT_EXIT(blame_for(crash_after_a_nested_call), ExitedWithCode(5), "");
 }
 
+void be_aborted_by_another_process() {
+  const Suspect suspect(CustomerId{5});
+  const pid_t self = getpid();
+  if (fork() == 0) _exit(kill(self, SIGABRT));
+  sleep(60);
+}
+
+TEST_F(CrashGuardDeathTest, ASignalFromAnotherProcessIsBlamedOnNobody) {
+  EXPECT_EXIT(blame_for(be_aborted_by_another_process), testing::KilledBySignal(SIGABRT), "");
+}
+
 TEST_F(CrashGuardDeathTest, LastWordsThatCrashOrBlockDoNotLoseTheBlame) {
   EXPECT_EXIT(blame_for(crash_after_a_nested_call, [] { abort(); }), ExitedWithCode(5), "");
   EXPECT_EXIT(blame_for(crash_after_a_nested_call, [] { sleep(60); }), ExitedWithCode(5), "");

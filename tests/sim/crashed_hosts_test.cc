@@ -2,6 +2,7 @@
 
 #include "bundles.h"
 #include "operations_fixture.h"
+#include "seats_fixture.h"
 
 namespace perch::sim {
 namespace {
@@ -62,6 +63,18 @@ TEST_F(CrashedHosts, ACustomerThatIsBlamedByMistakeKeepsItsSessions) {
   timeline.run_for(20s);
   EXPECT_EQ(outside.shard().progress().session_resets, 0u);
   EXPECT_TRUE(outside.shard().progress().converged());
+}
+
+class CrashedHostOfACustomerWithBfd : public SeatsTest {
+ protected:
+  CrashedHostOfACustomerWithBfd() : SeatsTest({.name = "c", .bfd = 1}) {}
+};
+
+TEST_F(CrashedHostOfACustomerWithBfd, ThatIsBlamedByMistakeResetsNoSession) {
+  start_customers();
+  holder_of("owner").crash_for(CustomerId{get(customer)["id"]});
+  timeline.run_for(10s);
+  EXPECT_EQ(resets(), 0u);
 }
 
 }  // namespace
