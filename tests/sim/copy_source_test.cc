@@ -34,7 +34,7 @@ TEST_F(CopySource, IsTheOwnerAfterAllIfTheShadowCrawls) {
 
 class LateCrawl : public SiteTest {
  protected:
-  LateCrawl() : SiteTest(CopySource::one_large_customer(), {.copy_bytes_per_s = 400'000}) {}
+  LateCrawl() : SiteTest(CopySource::one_large_customer(), {.copy_bytes_per_s = 4'000'000}) {}
 };
 
 TEST_F(LateCrawl, SendsTheTargetToTheOwnerToo) {
@@ -45,12 +45,13 @@ TEST_F(LateCrawl, SendsTheTargetToTheOwnerToo) {
   const Machine& target = **std::ranges::find_if(
       hosts, [&](const Machine* host) { return host != &shadow && host->name() != seats["owner"]; });
 
+  underlay.set_delay(shadow.address(), target.address(), 500ms);
   call("POST", customer + "/move", {{"to", target.name()}});
   timeline.run_for(3500ms);
   ASSERT_EQ(call("GET", customer)["owner"], seats["owner"]);
-  underlay.set_delay(shadow.address(), target.address(), 14s);
+  underlay.set_delay(shadow.address(), target.address(), 1600ms);  // too little to close the stream
   EXPECT_TRUE(timeline.run_until(
-      30s, [&] { return call("GET", customer)["owner"] == target.name(); }, 1s));
+      8s, [&] { return call("GET", customer)["owner"] == target.name(); }, 1s));
   expect_that_nobody_noticed();
 }
 
