@@ -19,5 +19,6 @@ whose other targets have failed hands over to its shadow.
 `tests/interop/test_drain_under_churn.py`.
 
 **Cost.** While it is copied, a customer's routes change no faster than its share of `copy_mb_per_s` allows, at 128 bytes a change, or four
-times its attributes if that is more. A copy from a shadow may begin again once, from the owner. The TCP buffers at the end of a copy are paced
+times its attributes if that is more. A slow target lowers that share, to a fortieth of the pace at worst, for the whole copy.
+A copy from a shadow may begin again once, from the owner. The TCP buffers at the end of a copy are paced
 in bytes by their source alone.

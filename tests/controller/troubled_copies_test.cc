@@ -88,5 +88,23 @@ TEST(DivergingCopies, BlockADrainUnlessItMayLeaveCustomersUnprotected) {
   EXPECT_EQ(site.served(), 4);
 }
 
+TEST(DivergingCopies, OfLongAgoAreNotCountedAgainAtEachReconnect) {
+  TestSite site({.hosts = 2});
+  site.provision("acme", 1);
+  const std::string shadow = site.customer("acme-0")["shadow"];
+  site.stage.other_release = {shadow};
+  ASSERT_TRUE(site.within(5s, [&] { return site.get("/v1/moves")["copies_diverged"] == 1; }));
+  site.stage.other_release = {};
+  site.run_for(10min);
+  for (int blip = 0; blip < 2; ++blip) {
+    site.cut({shadow}, site.names("controller"));
+    site.run_for(3s);
+    site.heal();
+    site.run_for(5s);
+  }
+  EXPECT_EQ(site.get("/v1/moves")["copies_diverged"], 1);
+  EXPECT_EQ(site.customer("acme-0")["protected"], true) << site.get("/v1/status")["problems"];
+}
+
 }  // namespace
 }  // namespace perch::controller::test

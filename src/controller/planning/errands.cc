@@ -28,7 +28,7 @@ void Errands::poll() {
 void Errands::make_room_for_one() {
   seek_room_at_ = cell_.now() + kPatience;
   const auto is_settling = [](const auto& entry) {
-    return entry.second.up && entry.second.usage.leaving > 0;
+    return entry.second.in_service() && entry.second.usage.leaving > 0;
   };
   if (std::ranges::any_of(std::as_const(cell_.fleet).nodes(), is_settling)) return;
   auto next = cell_.customers.upper_bound(helped_);

@@ -32,7 +32,9 @@ class Intake {
         before.revision_in_effect() != report.revision_in_effect()) {
       cell_.to_plan.insert(customer->id);
     }
-    if (report.divergences() > before.divergences() && customer->serving() && is_entitled(*customer)) {
+    // A first report, as after a reconnection, counts those of long ago too.
+    if (link.replica && report.divergences() > before.divergences() && customer->serving() &&
+        is_entitled(*customer)) {
       customer->divergences.add(cell_.now(), node_.name(), customer->serving()->incarnation);
       cell_.to_plan.insert(customer->id);
     }
