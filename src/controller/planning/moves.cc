@@ -82,6 +82,12 @@ class Review {
   void note_lag() {
     const proto::ReplicaReport* at_owner = customer_.owner_report();
     const bool is_behind = shadow_ && at_owner && !at_owner->shadow_has_all() && customer_.has_copy(*shadow_);
+    if (shadow_) {
+      // If the gate misses either of them too, a host has stalled.
+      const bool is_cut =
+          fleet_.cut(owner_, *shadow_) && !fleet_.cut(gate_, *shadow_) && !fleet_.cut(gate_, owner_);
+      customer_.shadow_lag.note_link(now_, shadow_->incarnation, is_cut);
+    }
     customer_.shadow_lag.note(now_, shadow_ ? shadow_->incarnation : Incarnation{}, is_behind);
     if (is_behind && customer_.shadow_lag.is_lasting()) cell_.fleet.find(shadow_->node)->lagged_at = now_;
   }
@@ -216,7 +222,7 @@ class Review {
     }
     if (has_lossy_shadow(customer_, fleet_)) return Reason::lossy_path;
     if (spoils_standby(Seat::shadow)) return Reason::standby;
-    if (customer_.shadow_lag.is_too_long()) return Reason::lagging;
+    if (customer_.shadow_lag.is_too_long() || customer_.shadow_lag.is_flapping()) return Reason::lagging;
     if (refill_target(Seat::shadow)) return Reason::refill;
     return racks_could_improve(Seat::shadow) ? Reason::racks : Reason::none;
   }

@@ -19,9 +19,9 @@ std::pair<bool, bool> rack_risk_of(const Node& standby, const Members& members, 
           shares_rack(standby, fleet.running(members.owner))};
 }
 
-// A failover to it would leave the customer with worse paths than it has.
+// A failover to it would leave the customer with worse paths than it has, or be hard to make.
 bool is_worse(const Customer& customer, const Node& standby, const Members& members, const Fleet& fleet) {
-  bool is_lossy = false;
+  bool is_lossy = fleet.is_lossy(standby.process(), members.gate);
   members.for_each_host([&](const Process& host) {
     is_lossy = is_lossy || (fleet.is_lossy(standby.process(), host) && fleet.is_clean(members.gate, host));
   });

@@ -29,6 +29,13 @@ class ShadowLag {
     behind_at_ = now;
   }
 
+  // Hosts send each other no datagrams, so only its cuts show that the link between the two flaps.
+  void note_link(Time now, Incarnation shadow, bool is_cut) {
+    if (shadow != shadow_ || now > cut_at_ + kCutRemembered) cuts_ = 0;
+    if (is_cut) cut_at_ = now;
+    if (std::exchange(is_cut_, is_cut) && !is_cut) ++cuts_;
+  }
+
   void note_try() {
     ++tries_;
     left_ = shadow_;
@@ -40,7 +47,12 @@ class ShadowLag {
   }
 
   // The try has failed.
-  void wait_again() { since_ = kNever; }
+  void wait_again() {
+    since_ = kNever;
+    cuts_ = 0;
+  }
+
+  [[nodiscard]] bool is_flapping() const { return cuts_ >= kCutsUntilFlapping; }
 
   [[nodiscard]] bool is_lasting() const { return since_ != kNever && behind_at_ - since_ >= kCaughtUpAfter; }
   [[nodiscard]] bool is_too_long() const { return since_ != kNever && behind_at_ - since_ >= patience_; }
@@ -49,6 +61,8 @@ class ShadowLag {
   static constexpr Duration kPatience = 5s;
   static constexpr Duration kCaughtUpAfter = 1500ms;
   static constexpr Duration kForgivenAfter = 10min;
+  static constexpr Duration kCutRemembered = 15s;
+  static constexpr int kCutsUntilFlapping = 3;
   static constexpr int kMostDoublings = 7;
 
   Incarnation shadow_{};
@@ -57,6 +71,9 @@ class ShadowLag {
   Time behind_at_ = Time::min();
   Duration patience_ = kPatience;
   int tries_ = 0;
+  int cuts_ = 0;  // that have ended, each soon after the last
+  Time cut_at_{};
+  bool is_cut_ = false;
 };
 
 }  // namespace perch::controller
