@@ -8,7 +8,7 @@ Bug O2. Fixed.
 
 **Fix.** No new term names a standby that other nodes hear, but no controller has for 3 s. If another I/O node will do, it is replaced at
 once. If none will, it stays for as long as its term does, in which it can still take over. Such a node is some customers' gate too, and without
-the next term a gate leaves only for its standby. So when one of those customers needs orders, the leader has its standby ask for a handover.
+the next term a gate leaves only for its standby. So when one of those customers needs orders, or after 30 s if there is a third I/O node, the leader has its standby ask for a handover.
 
 **Test.** `tests/sim/leaderless_member_test.cc`: `AStandbyDoesNotKeepTheCustomerFromANewShadow`, `AStandbyDoesNotHoldUpTheDrainOfAHost`,
 `AGateIsLeftAloneUntilItHoldsUpTheDrainOfAHost`, `AGateDoesNotKeepTheCustomerFromANewShadow`, `AGateDoesNotKeepItFromTakingEffect`;

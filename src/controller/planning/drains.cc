@@ -25,7 +25,7 @@ std::optional<std::string> obstacle_to_moves(const Customer& customer) {
 std::optional<std::string> obstacle_to_orders(const Customer& customer, const Fleet& fleet, Time now) {
   constexpr Duration kReliefTakes = 5s;
   if (!customer.serving()) return std::nullopt;
-  if (needs_relief(customer, fleet) && now < customer.relief_since.value_or(now) + kReliefTakes)
+  if (needs_relief(customer, fleet, now) && now < customer.relief_since.value_or(now) + kReliefTakes)
     return std::nullopt;
   for (const Process* member : {&customer.running()->gate, customer.serving()}) {
     if (fleet.is_out_of_reach(*member)) return member->node + " does not reach the controllers";

@@ -195,7 +195,7 @@ void decide(Cell& cell, Customer& customer) {
     cell.in_line.insert(customer.id);
     return;
   }
-  const bool is_relieved = needs_relief(customer, cell.fleet);
+  const bool is_relieved = needs_relief(customer, cell.fleet, cell.now());
   customer.relief_since =
       is_relieved ? std::optional(customer.relief_since.value_or(cell.now())) : std::nullopt;
   Repair needed = plan_repair(customer, cell.fleet, cell.now());

@@ -124,13 +124,18 @@ Result<> check_drain_of_standby(const Customer& customer, const Members& members
   return fail("no other I/O node can be its standby");
 }
 
-bool needs_relief(const Customer& customer, const Fleet& fleet) {
+bool needs_relief(const Customer& customer, const Fleet& fleet, Time now) {
+  constexpr Duration kLongestWithoutOrders = 30s;
   const Members* running = customer.running();
   if (!running || !fleet.is_out_of_reach(running->gate) || !running->standby) return false;
   const Process& standby = *running->standby;
   if (!fleet.up(standby) || fleet.cut(standby, *customer.serving())) return false;
   const Node& node = *fleet.running(standby);
   if (node.draining() || node.paths.lost_switch_of(customer.config())) return false;
+  // With nothing to be done, only if the customer would have a standby afterwards.
+  if (fleet.unheard_for(running->gate, now) >= kLongestWithoutOrders &&
+      best_standby(customer, {.gate = standby, .owner = running->owner, .shadow = running->shadow}, fleet))
+    return true;
   bool is_drained = fleet.draining(running->gate);
   running->for_each_host([&](const Process& host) { is_drained |= fleet.draining(host); });
   const Process* shadow = customer.standing_shadow();
