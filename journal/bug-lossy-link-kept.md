@@ -13,7 +13,9 @@ to a standby whose path is clean, with no controller. For a link between nodes t
 shadow, whichever has a clean link. Nobody moves when all paths are alike. The status has a problem `path_lossy`, and there is an alert. On
 a lossy path the search for the MTU needs 60 losses in a row, not 10.
 
-**Test.** `tests/sim/lossy_link_test.cc`: `LossyLink.*`; `tests/io/reachability_test.cc`:
+A standby whose link to the gate flaps is replaced, and so is a shadow that is cut from its owner three times in quick succession.
+
+**Test.** `tests/sim/lossy_link_test.cc`: `SlowlyFlappingLink.*`, `LossyLink.*`; `tests/io/reachability_test.cc`:
 `FivePercentLossEachWayIsFoundAndThenChangesNothingInAnHour`, `RepliesThatAreLateOrThatThisNodeDropsMakeNoPathLossy`,
 `HeavyLossIsNotTakenForALimit`; `tests/scenarios/test_steps.py`: `test_a_host_that_loses_packets_is_given_up`;
 `tests/interop/test_brief_promises.py`: `test_one_lossy_link_resets_no_session`,

@@ -28,6 +28,13 @@ struct Customer {
     bool operator==(const Target&) const = default;
   };
 
+  // A port whose frames an old gate still relays; see inbound_learning.cc.
+  struct Straggling {
+    Time reminded_at{};
+    bool came_directly = false;  // since then
+    int times_both_ways = 0;     // in a row
+  };
+
   enum class State : uint8_t {
     dropped,
     assigned,
@@ -68,8 +75,8 @@ struct Customer {
   Time inherited_at{};
   Time opened_at{};
   Time left_at{};
-  absl::flat_hash_map<uint64_t, Time> reminded_at;  // by switch and VNI; see Inbound::on_relayed()
-  Ipv4Address unheeding_switch;                     // still sends here, long after this gate has left
+  absl::flat_hash_map<uint64_t, Straggling> straggling;  // by VNI and switch
+  Ipv4Address unheeding_switch;                          // still sends here, long after this gate has left
   Time unheeded_until{};
   Epoch logged_epoch{};
   Epoch relieve_epoch{};        // see Assign

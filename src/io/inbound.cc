@@ -127,6 +127,7 @@ void Inbound::admit(Time now, Customer& customer, const Circuit& circuit, const 
 
 [[gnu::noinline]] void Inbound::admit_after_move(Time now, Customer& customer, Plane plane,
                                                  const wire::Frame& frame) {
+  if (!customer.straggling.empty() && !is_multicast(frame)) note_direct(customer, frame.port);
   if (is_duplicate(now, customer, frame, DuplicateFilter::kDirect)) return drop(Drop::not_our_customer);
   const bool may_overtake = customer.merge && plane == Plane::data && customer.steering != Kind::closed;
   may_overtake ? customer.merge->hold(now, frame) : dispatcher_.steer(now, customer, plane, frame);
@@ -203,7 +204,7 @@ std::optional<Time> Inbound::postpones_opening(Time now, const Customer& custome
 
 void Inbound::on_opened(Time now, Customer& customer) {
   customer.opened_at = now;
-  customer.reminded_at.clear();
+  customer.straggling.clear();
   // A customer's first gate has no forerunner.
   if (ownership::term_of(customer.gate.epoch()) == ownership::kFirstEpoch) return;
   // An old gate that cannot reach this one holds its copies, and may send them at any time until it stops.

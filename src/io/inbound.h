@@ -82,6 +82,7 @@ class Inbound {
   void on_straggler(Time now, Customer& customer, const wire::Frame& frame);
   void answer_straggler(Time now, Customer& customer, const Circuit& circuit, wire::Port port,
                         node::Link& by);
+  static void note_direct(Customer& customer, wire::Port port);
   void remind_switch(Time now, Customer& customer, const Circuit& circuit, Ipv4Address its_switch);
   Time merge(Time now);
   void drop(Drop reason) { drops_.count(reason); }

@@ -14,6 +14,9 @@ using Kind = ownership::Steering::Kind;
 constexpr Duration kReminderGap = 200ms;   // and the first announcements have had their effect by then
 constexpr Duration kAnnouncingTakes = 3s;  // see forwarding/neighbours.cc
 constexpr Duration kQuiet = 2s;
+constexpr int kTimesUntilFlooding = 3;
+
+uint64_t key_of(wire::Port port) { return uint64_t{raw(port.vni)} << 32 | port.via.value; }
 
 }  // namespace
 
@@ -35,12 +38,21 @@ void Inbound::answer_straggler(Time now, Customer& customer, const Circuit& circ
   if (customer.steering != Kind::open || now < customer.opened_at + kReminderGap ||
       circuit.find_switch(port.via) == nullptr)
     return;
-  Time& reminded_at = customer.reminded_at[uint64_t{raw(port.vni)} << 32 | port.via.value];
-  if (now < reminded_at + kReminderGap) return;
-  reminded_at = now;
+  Customer::Straggling& seen = customer.straggling[key_of(port)];
+  if (now < seen.reminded_at + kReminderGap) return;
+  seen.reminded_at = now;
+  customer.relayed_until = std::max(customer.relayed_until, now + ownership::kLongestRelay);
+  // The switch may have begun to flood only since the move, when neither gate takes a frame for a stray.
+  seen.times_both_ways = std::exchange(seen.came_directly, false) ? seen.times_both_ways + 1 : 0;
+  if (seen.times_both_ways >= kTimesUntilFlooding) flooding_.note(now, port, customer.attachment.mac());
   if (flooding_.floods(now, port, customer.attachment.mac()))
     fabric_.add(by, {wire::RecordKind::flooding, customer.id, {}, port}, 0);
   remind_switch(now, customer, circuit, port.via);
+}
+
+void Inbound::note_direct(Customer& customer, wire::Port port) {
+  const auto found = customer.straggling.find(key_of(port));
+  if (found != customer.straggling.end()) found->second.came_directly = true;
 }
 
 void Inbound::on_switch_back(Time now, Customer& customer, Ipv4Address its_switch, Time answered_at) {

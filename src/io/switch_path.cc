@@ -17,6 +17,11 @@ static_assert(kFresh < SwitchPath::kRetriesUntilUnknown * SwitchPath::kRetryInte
 constexpr int kRetriesUntilUnsteady = 3;
 constexpr Duration kUnsteadyFor = 200ms;
 
+// A node that is behind with its socket may have the replies there. It must have read through this much
+// silence before it says `down`, unless it stays behind.
+constexpr Duration kSilenceRead = 150ms;
+constexpr int kRetriesWhileBehind = 100;
+
 constexpr int kRoundsOfBurst = 20;
 constexpr int kAnswersThatClear = 3;  // in a row
 constexpr int kFewestRoundsMeasured = 3;
@@ -245,6 +250,7 @@ void SwitchPath::count_retry(Time now, node::SocketWatch& socket) {
     found_.is_failing = !socket.has_overflowed(now) && socket.has_read_up_to(now - 2 * kRetryInterval);
   }
   if (retries_ < kRetriesUntilDown) return;
+  if (retries_ < kRetriesWhileBehind && !socket.has_read_up_to(answered_at_ + kSilenceRead)) return;
   found_.state = PathState::down;
   found_.is_measured = false;
   rounds_measured_ = 0;

@@ -35,7 +35,7 @@ class Path final : public runtime::Network, wire::FrameSink {
 
   void run_for(Duration time) {
     for (const Time end = now_ + time; now_ < end; now_ += 1ms) {
-      const bool is_late = now_.time_since_epoch() % 100ms < replies_wait;
+      const bool is_late = now_.time_since_epoch() % 100ms < replies_wait || now_ < behind_until;
       for (const auto& [port, bytes] : is_late ? decltype(replies_){} : std::exchange(replies_, {}))
         EXPECT_TRUE(node.take_reply(now_, {port, bytes}));
       node.poll(now_);
@@ -78,7 +78,10 @@ class Path final : public runtime::Network, wire::FrameSink {
   double loss_out = 0;
   double loss_back = 0;
   std::map<Vni, double> router_losses;
-  Duration replies_wait{};  // in every 100 ms
+  Duration replies_wait{};     // in every 100 ms
+  Time behind_since = kNever;  // the replies lie in the node's own socket
+  Time behind_until{};
+  void fall_behind_for(Duration time) { behind_until = (behind_since = now_) + time; }
   bool is_overflowing = false;
   std::set<Vni> dead_routers;
   size_t probes = 0;  // not counting padded ones
@@ -125,6 +128,9 @@ class Path final : public runtime::Network, wire::FrameSink {
   [[nodiscard]] uint64_t overflows(runtime::Socket /*socket*/) const override {
     return is_overflowing ? now_.time_since_epoch().count() : 0;
   }
+  [[nodiscard]] Time drained_at(runtime::Socket /*socket*/) const override {
+    return now_ < behind_until ? behind_since : now_;
+  }
   runtime::StreamId connect(Endpoint /*to*/) override { return {}; }
   void send(runtime::StreamId /*stream*/, Bytes /*message*/) override {}
   void close(runtime::StreamId /*stream*/) override {}
@@ -145,6 +151,18 @@ TEST(Reachability, ASwitchIsReachedOnceARouterOfEitherFamilyAnswers) {
     EXPECT_FALSE(path.node.reaches({kSwitch.value + 1}));
     EXPECT_FALSE(path.node.has_lost({kSwitch.value + 1}));
   }
+}
+
+TEST(Reachability, RepliesThatLieInTheNodesOwnSocketLoseNoPath) {
+  Path path(2);
+  path.run_for(3s);
+  path.fall_behind_for(400ms);
+  path.run_for(390ms);
+  EXPECT_FALSE(path.node.has_lost(kSwitch));
+  path.loss_out = 1;
+  path.fall_behind_for(1min);
+  path.run_for(1s);
+  EXPECT_TRUE(path.node.has_lost(kSwitch));
 }
 
 TEST(Reachability, ALostPathIsKnownWithin225Milliseconds) {
