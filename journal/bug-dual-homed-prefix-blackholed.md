@@ -16,4 +16,4 @@ Long-lived staleness at the reflector would need no probes, but [freezes FRR 8.4
 `tests/bgp/silent_pe_test.cc`; `tests/sandbox/pe_watch_test.cc`; `tests/forwarding/pe_watch_test.cc`.
 
 **Cost.** A probe and a journalled answer every 3 s for each other sandbox of the VPN, one probe a minute for any other PE, and a walk of
-the table when one falls silent or returns. The backbone must pass ICMP types 42 and 43 between sandboxes. The layout of a copy changed.
+the table when one falls silent or returns. Probes and answers count against `control_pps`, up to 80 at once, so a hub needs 320 or more. The backbone must pass ICMP types 42 and 43 between sandboxes. The layout of a copy changed.

@@ -115,8 +115,17 @@ void GateFsm::limit_revision(Revision revision, Time time) {
   if (active_) active_->note_revision(revision_);
 }
 
+// An owner that falls silent during a hold has sent no BFD packet since that began.
+Duration GateFsm::patience_with_owner(Time now) const {
+  const Duration usual = promote_after(bfd_silence_);
+  const Time heard_at = now - port_.observed_silence(active_->owner());
+  if (heard_at <= last_hold_from_ || heard_at > last_hold_until_ + kHeartbeat) return usual;
+  return std::clamp(bfd_silence_ / 3 * 2 - (heard_at - last_hold_from_), kDoubtAfter + kHeartbeat, usual);
+}
+
 Time GateFsm::poll(Time now, bool can_hold) {
-  if (active_ && active_->try_to_promote(now, {promote_after_, inheritance_.expires_at,
+  if (handover_) last_hold_until_ = now;
+  if (active_ && active_->try_to_promote(now, {patience_with_owner(now), inheritance_.expires_at,
                                                inheritance_.high_water_mark, attempt_})) {
     last_failover_ = active_->outage(now);
     raise_revision(now, active_->noted());

@@ -45,10 +45,7 @@ class GateFsm {
   void assign(Time now, const Term& term, std::optional<Duration> outage);
 
   // The silence that the customer's fastest BFD session allows.
-  void set_bfd_silence(Duration silence) {
-    promote_after_ = promote_after(silence);
-    longest_handover_ = longest_handover(silence);
-  }
+  void set_bfd_silence(Duration silence) { bfd_silence_ = silence; }
   // Of the config that this node runs.
   void set_revision(Revision revision) { own_revision_ = revision; }
 
@@ -123,7 +120,7 @@ class GateFsm {
 
   // What the customer's BFD allows a handover, if the latest one was called off for taking longer.
   [[nodiscard]] std::optional<Duration> missed_bfd_limit() const {
-    return retries_.is_cut_short_by_bfd ? std::optional(longest_handover_) : std::nullopt;
+    return retries_.is_cut_short_by_bfd ? std::optional(longest_handover(bfd_silence_)) : std::nullopt;
   }
 
  private:
@@ -148,6 +145,7 @@ class GateFsm {
   };
 
   void enter(State next);
+  [[nodiscard]] Duration patience_with_owner(Time now) const;
   // Some gate has left in favour of `term`. Returns whether that is news.
   bool note_successor(Epoch term) { return term > std::exchange(successor_, std::max(successor_, term)); }
   void raise_revision(Time now, Revision revision);
@@ -216,8 +214,9 @@ class GateFsm {
   Revision own_revision_{};
   bool awaits_expiry_ = false;  // it runs a term, and may not yet promote (rule 4)
 
-  Duration promote_after_ = kDownAfter;
-  Duration longest_handover_ = kLongestHandover;
+  Duration bfd_silence_ = Duration::max();
+  Time last_hold_from_{};  // of the latest handover, ended or not
+  Time last_hold_until_{};
   SwitchPaths paths_;
   GatesLoss gates_loss_;
   Time report_paths_at_{};

@@ -120,8 +120,13 @@ bool GateFsm::may_begin_handover(Time now) const {
 
 void GateFsm::begin_handover(Time now) {
   attempt_ = Attempt{raw(attempt_) + 1};
+  last_hold_from_ = last_hold_until_ = now;
+  // To leave a lost switch behind cannot wait for a better time, any more than a promotion can.
+  const bool mends_path =
+      !port_.is_self(request_->from) && !std::ranges::includes(request_->signal.paths.lost, paths_.lost);
+  const Duration longest = mends_path ? promote_after(bfd_silence_) : longest_handover(bfd_silence_);
   const Duration limit =
-      std::min(port_.stretched(kHandoverLimit) * (1 << std::min(retries_.failures, 8)), longest_handover_);
+      std::min(port_.stretched(kHandoverLimit) * (1 << std::min(retries_.failures, 8)), longest);
   handover_.emplace(now, limit, Marker{active_->epoch(), request_->signal.next, attempt_}, active_->owner(),
                     next_owner().incarnation,
                     port_.is_self(request_->from) ? std::nullopt : std::optional(request_->from));
@@ -131,8 +136,9 @@ void GateFsm::begin_handover(Time now) {
 void GateFsm::call_off(Time now) {
   // The customer runs for a good deal longer than it was held before it is held again.
   const Duration held = now - handover_->began_at();
+  const Duration allowed = longest_handover(bfd_silence_);
   retries_ = {retries_.failures + 1, now + std::max(4 * held, kRepeat),
-              longest_handover_ < kLongestHandover && held >= longest_handover_};
+              allowed < kLongestHandover && held >= allowed};
   handover_.reset();
   active_->call_off(now, attempt_);
   enter(State::active);

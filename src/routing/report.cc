@@ -108,8 +108,8 @@ RoutePart report_route(TableState& table, const Prefix& prefix, Entry entry, con
     std::erase_if(order,
                   [&](size_t index) { return name_at(index) == from->first || name_at(index) < from->next; });
   } else {
-    std::ranges::stable_partition(order,
-                                  [&](size_t index) { return status_of(choice, index) == Status::best; });
+    std::stable_partition(order.begin(), order.end(),
+                          [&](size_t index) { return status_of(choice, index) == Status::best; });
   }
 
   RoutePart part{{.prefix = prefix, .next_hops = {choice.hops.begin(), choice.hops.end()}}};
