@@ -18,8 +18,8 @@ after the two crashes: nothing, or refusals that a firewall can send. Whatever t
 second owner. So does an explicit withdrawal, which must be sent from the customer's address, and would end the sessions of an owner that
 is serving. Weakening 28 of the model is that rule, and fails. The routes go by the timers that we offered, within 120 s.
 
-The same argument holds for a gate and a shadow that are lost while a pledge is out: after a promotion, or within 400 ms of a doubt of
-the owner or a silence of the standby. If a partition swallows the pledge on its way to the gate, neither side can go on, as in
+The same argument holds for a gate and a shadow that are lost while a pledge is out: after a promotion; within 400 ms of a doubt of
+the owner, a silence of the standby or a time without a leader; and where one rack holds the owner, the standby and the controllers' majority. If a partition swallows the pledge on its way to the gate, neither side can go on, as in
 [a handover](bug-partition-inside-handover.md).
 
 **Test.** `tests/sim/two_members_lost_test.cc`; `tests/ownership/pledges_test.cc`; weakenings 21 to 28 in `tests/spec/test_model.py`.
@@ -28,8 +28,8 @@ expected to fail.
 
 **Cost.** An owner and a standby that are lost within 50 ms of each other now need a controller, where the gate used to promote by itself.
 That cannot be avoided: if gate and shadow could go on alone, owner and standby never could. With a leader the shadow then takes over at the
-usual time and keeps the sessions, but does not stand in before. Without one, the customer is down until one of the three is back. A
-stand-in begins a round trip later. Gates and standbys exchange heartbeats. There are two new signals, a field in `LeaveAck` and three in reports.
+usual time and keeps the sessions, but does not stand in before. [Without one](bug-owner-standby-and-controllers-lost.md), the customer is down. A
+stand-in begins a round trip later. Gates and standbys exchange heartbeats. There are two new signals, a field in `LeaveAck` three in reports and one in `Assign`.
 
 **Until it is fixed.** Have the service manager restart `perchd`, which gives the proof after a crash. For machines that fail, configure the
 power-status hook, or run the `perch fence` that the status gives.

@@ -56,11 +56,23 @@ Leader::Leader(const Options& options, uint64_t generation, runtime::Network& ne
   cell.fleet.listen_from(tick_at_);
   cell.fleet.set_site_format(choose_format(cell));
   cell.log({.kind = "leading", .message = fmt::format("{}, generation {}", options.name, generation)});
+  note_rack(options.name, options.rack);
+}
+
+void Leader::note_rack(const std::string& controller, const std::string& rack) {
+  if (std::exchange(controllers_racks_[controller], rack) == rack) return;
+  std::map<std::string, size_t> held;
+  for (const auto& [name, each] : controllers_racks_) ++held[each];
+  cell.vital_racks.clear();
+  for (const auto& [each, count] : held) {
+    if (!each.empty() && 2 * count >= options.controllers.size()) cell.vital_racks.insert(each);
+  }
 }
 
 void Leader::greet(runtime::StreamId stream, const proto::Hello& hello) {
   if (hello.role() == proto::ROLE_CONTROLLER) {
     followers_[hello.process().node()] = {hello.process().address()};
+    note_rack(hello.process().node(), hello.rack());
     return;
   }
   eras.check(hello);

@@ -72,6 +72,7 @@ class Leader {
  private:
   std::optional<Incarnation> process_of(const std::string& name);  // see PatchClaim::ProcessOf
   Node* admit(runtime::StreamId stream, const proto::Hello& hello);
+  void note_rack(const std::string& controller, const std::string& rack);
   void note_lateness();
   Time work(Time now);
   void tick(Time now);
@@ -84,6 +85,7 @@ class Leader {
 
   Callers& callers_;
   std::map<std::string, Ipv4Address> followers_;
+  std::map<std::string, std::string> controllers_racks_;
   Probes probes_;
   OutageLog outage_log_;
   Balance balance_{cell};

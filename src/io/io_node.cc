@@ -84,6 +84,8 @@ class IoNode final : public node::Member {
   std::set<CustomerId> held_;                                             // those that are not dropped
   node::Agenda agenda_;
   uint64_t paths_version_ = 0;
+  Time led_at_{};
+  bool is_leaderless_ = false;
 };
 
 void log_new_epoch(Customer& customer) {
@@ -229,6 +231,7 @@ void IoNode::assign(Time now, const proto::Assign& order) {
   customer.state = State::assigned;
   customer.term = order.term().SerializeAsString();
   held_.insert(customer.id);
+  customer.keeps_pledge = order.keeps_pledge();
   customer.relieve_epoch = Epoch{order.relieve_epoch()};
   if (order.captured()) captures_.keep(now, customer);
   if (order.revision() != 0)
@@ -267,6 +270,9 @@ Time IoNode::work(Time now, bool liveness_changed) {
   if (reachability_.version() != paths_version_) agenda_.wake(held_);
   if (liveness_changed) wake_watchers();
   paths_version_ = reachability_.version();
+  if (has_leader()) led_at_ = now;
+  const bool is_leaderless = now >= led_at_ + ownership::kLeaderlessAfter;
+  if (std::exchange(is_leaderless_, is_leaderless) != is_leaderless) agenda_.wake(held_);
   for (const auto& [its_switch, answered_at] : reachability_.take_returns()) {
     for (const CustomerId id : held_)
       inbound_.on_switch_back(now, *customers_.at(id), its_switch, answered_at);
@@ -302,6 +308,7 @@ void IoNode::attend(Time now, Customer& customer) {
   const Time retire_at = retire(now, customer);
   const Time crashes_at = customer.crashes.poll(now);
   if (customer.paths_version != reachability_.version()) update_paths(now, customer);
+  customer.gate.keep_pledge(customer.keeps_pledge || is_leaderless_);
   if (customer.relieve_epoch != Epoch{}) customer.gate.relieve_gate(now, customer.relieve_epoch);
   const std::optional<Time> open_at = inbound_.postpones_opening(
       now, customer, [this] { return network().drained_at(runtime::Socket::outside); });

@@ -47,6 +47,7 @@ class Member : public runtime::Node {
   [[nodiscard]] const Settings& settings() const { return settings_; }
   [[nodiscard]] runtime::Network& network() const { return network_; }
   Fabric& fabric() { return fabric_; }
+  [[nodiscard]] bool has_leader() const { return controllers_.has_leader(); }
 
   // The site's, or the nearest to it that we speak.
   [[nodiscard]] const Format& format() const { return format_; }

@@ -125,21 +125,22 @@ bool ActiveTerm::try_to_promote(Time now, const PromotionInputs& inputs) {
 
 // The standby is asked as soon as the owner is in doubt. While the standby is silent the owner is asked in
 // advance, as it cannot be asked when it has failed. After a promotion nothing is given back.
-Time ActiveTerm::seek_pledges(Time now) {
+Time ActiveTerm::seek_pledges(Time now, bool keeps_pledge) {
   lacks_pledge_ = false;
   if (!members_.standby || !members_.shadow || state_ == shadow_promoted) return kNever;
   const bool needs_shadow = port_.liveness(owner()) != Liveness::up && shadow_liveness() == Liveness::up;
   const bool lacks_standby = port_.liveness(*members_.standby) >= Liveness::silent;
-  const Time ask_at = pledges_.poll(
-      now, {.owner = lacks_standby || (needs_shadow && pledges_.has_owners()), .standby = needs_shadow});
+  const Time ask_at =
+      pledges_.poll(now, {.owner = keeps_pledge || lacks_standby || (needs_shadow && pledges_.has_owners()),
+                          .standby = needs_shadow});
   if (may_use_shadow() || promote_at_ == kNever) return ask_at;
   const Time give_up_at = std::max(promote_at_, pledges_.overdue_at());
   lacks_pledge_ = now >= give_up_at;
   return lacks_pledge_ ? ask_at : std::min(ask_at, give_up_at);
 }
 
-Time ActiveTerm::poll(Time now) {
-  const Time pledges_at = seek_pledges(now);
+Time ActiveTerm::poll(Time now, bool keeps_pledge) {
+  const Time pledges_at = seek_pledges(now, keeps_pledge);
   // The ServeAck that ends a recovery may be lost, and the next fault would then be dated from this one.
   if (fault_at_ && now >= serve_owner_at_ + kRepeatSlowly) owner_progress_ = Progress::unanswered;
   const bool awaits_recovery = fault_at_ && owner_progress_ == Progress::answered;

@@ -43,7 +43,7 @@ class ActiveTerm {
   bool try_to_promote(Time now, const PromotionInputs& inputs);
 
   // Starts and ends a stand-in, and repeats Serve to hosts that have not answered.
-  Time poll(Time now);
+  Time poll(Time now, bool keeps_pledge);
 
   [[nodiscard]] State state() const { return state_; }
   [[nodiscard]] const Members& members() const { return members_; }
@@ -105,7 +105,7 @@ class ActiveTerm {
   void review_shadow_progress();
   void track_common_silence(Time now, Duration longest_grace);
   [[nodiscard]] Time promotion_due_at(Time now, const PromotionInputs& inputs) const;
-  Time seek_pledges(Time now);
+  Time seek_pledges(Time now, bool keeps_pledge);
   Time repeat_serve(Time now);
 
   SignalPort port_;

@@ -145,7 +145,7 @@ Time GateFsm::poll(Time now, bool can_hold) {
     relay_ends_at_ = kNever;
   }
 
-  poll_at_ = active_ ? std::min(active_->poll(now), report_lost_paths(now)) : kNever;
+  poll_at_ = active_ ? std::min(active_->poll(now, keeps_pledge_), report_lost_paths(now)) : kNever;
   awaits_expiry_ = active_ && now < inheritance_.expires_at;
   if (awaits_expiry_) poll_at_ = std::min(poll_at_, inheritance_.expires_at);
   poll_at_ = std::min(poll_at_, ask_replaced_gate(now));

@@ -53,6 +53,9 @@ class GateFsm {
   // spoke of a later one well before then was lying.
   void limit_revision(Revision revision, Time time);
 
+  // No leader could be relied on to give the shadow the customer, so the owner's pledge is held in advance.
+  void keep_pledge(bool keep) { keeps_pledge_ = keep; }
+
   void set_paths(SwitchPaths paths) { paths_ = std::move(paths); }
 
   // Leaves every term below `started`. False, with nothing changed, if this gate has a later one.
@@ -217,6 +220,7 @@ class GateFsm {
   Duration bfd_silence_ = Duration::max();
   Time last_hold_from_{};  // of the latest handover, ended or not
   Time last_hold_until_{};
+  bool keeps_pledge_ = false;
   SwitchPaths paths_;
   GatesLoss gates_loss_;
   Time report_paths_at_{};

@@ -35,6 +35,9 @@ inline constexpr Duration kLongDownAfter = 1500ms;
 // doubt.
 inline constexpr Duration kPledgeKeptFor = 400ms;
 
+// A gate that has had no leader for longer than an election takes keeps the owner's pledge.
+inline constexpr Duration kLeaderlessAfter = 2s;
+
 // An I/O node with older config than the owner's waits this long before it takes a customer over. Meanwhile
 // the gate may come back, or the leader may name a better one.
 inline constexpr Duration kStaleGateWait = 1500ms;

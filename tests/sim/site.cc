@@ -60,7 +60,7 @@ Site::Site(Timeline& timeline, Underlay& underlay, Shape shape, uint64_t seed)
     return [this, make, role](Machine& machine) {
       node::Settings settings{
           .self = {machine.name(), Incarnation{random_.next()}, {machine.address(), kFabricPort}},
-          .rack = machine.name(),
+          .rack = shape_.racks.try_emplace(machine.name(), machine.name()).first->second,
           .formats = shape_.formats.try_emplace(machine.name(), kFormats).first->second,
           .copy_bytes_per_s = shape_.copy_bytes_per_s,
           .resident_bytes = [this, &machine] { return resident_bytes_[machine.name()]; },
@@ -98,7 +98,7 @@ Machine* Site::at(Ipv4Address address) const {
 
 std::unique_ptr<runtime::Node> Site::boot_controller(Machine& machine) {
   controller::Options options{.name = machine.name(),
-                              .rack = machine.name(),
+                              .rack = shape_.racks.try_emplace(machine.name(), machine.name()).first->second,
                               .self = {machine.address(), kFabricPort},
                               .incarnation = Incarnation{random_.next()},
                               .seed = random_.next()};

@@ -17,7 +17,8 @@ struct Shape {
   int hosts = 3;
   double drift = 0;  // each clock's is drawn from within this much either way
   uint64_t copy_bytes_per_s = 1'000'000;
-  std::map<std::string, Formats> formats;  // of the nodes that do not speak all
+  std::map<std::string, Formats> formats;    // of the nodes that do not speak all
+  std::map<std::string, std::string> racks;  // of the nodes that have none of their own
 };
 
 class Site {

@@ -3,6 +3,7 @@
 
 #include <gmock/gmock.h>
 
+#include "../known_bug.h"
 #include "fence_check.h"
 #include "seats_fixture.h"
 
@@ -112,6 +113,46 @@ TEST_F(TwoMembersLostWithBfd, TheShadowTakesOverWithNoControllerThoughTheGateDoe
   owner->power_off();
   expect_to_be_served_without_a_reset();
 }
+
+TEST_F(TwoMembersLostWithBfd, TheShadowTakesOverFromOwnerAndStandbyIfTheControllersWereLostFirst) {
+  switch_off_controllers();
+  timeline.run_for(5s);
+  owner->power_off();
+  standby->power_off();
+  expect_to_be_served_without_a_reset();
+}
+
+TEST_F(TwoMembersLost, TheShadowTakesOverFromOwnerAndStandbyIfTheControllersAreLostWithThem) {
+  const KnownBug bug("C1");
+  switch_off_controllers();
+  owner->power_off();
+  standby->power_off();
+  expect_to_be_served_without_a_reset();
+}
+
+// The standby cannot be kept out of the owner's rack. The parameter is the rack that has two controllers.
+class TwoRacks : public SeatsTest, public testing::WithParamInterface<const char*> {
+ protected:
+  static std::map<std::string, std::string> racks() {
+    return {{"controller-0", "a"}, {"io-0", "a"}, {"host-0", "a"}, {"controller-2", GetParam()},
+            {"controller-1", "b"}, {"io-1", "b"}, {"host-1", "b"}};
+  }
+  TwoRacks() : SeatsTest({.name = "c"}, {.io_nodes = 2, .hosts = 2, .racks = racks()}) {}
+};
+
+TEST_P(TwoRacks, TheShadowTakesOverWhenTheOwnersRackLosesPower) {
+  start_customers();
+  timeline.run_for(2s);
+  const std::string rack = racks().at(holder_of("owner").name());
+  ASSERT_EQ(racks().at(holder_of("standby").name()), rack);
+  for (Machine* machine : site.all()) {
+    if (racks().at(machine->name()) == rack) machine->power_off();
+  }
+  timeline.run_for(20s);
+  EXPECT_EQ(sessions_down() + resets(), 0u);
+}
+
+INSTANTIATE_TEST_SUITE_P(MajorityInEither, TwoRacks, testing::Values("a", "b"));
 
 // Their successors prove them gone, and a gate that is gone has no late frames to wait out.
 TEST_F(TwoMembersLost, TheShadowForwardsAsSoonAsGateAndOwnerHaveRestarted) {

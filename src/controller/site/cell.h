@@ -60,6 +60,8 @@ struct Cell {
 
   Time diverged_at = Time::min();  // when any copy last did
 
+  std::set<std::string> vital_racks;  // without one of which the controllers have no majority
+
   EraRecord era;
   bool deletes_strays = false;                // it is committed that the site is not blank
   std::map<CustomerId, Term> reported_terms;  // of earlier eras, by their gates; see catalog/eras.h

@@ -53,6 +53,7 @@ struct Orders {
   Incarnation copy_from{};
   std::vector<Incarnation> learners;
   Epoch relieve_epoch{};
+  bool keeps_pledge = false;
 
   bool operator==(const Orders&) const = default;
 };

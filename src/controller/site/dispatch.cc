@@ -69,12 +69,23 @@ class Dispatcher {
     return nullptr;
   }
 
+  // Rule 8 of ownership. If one rack held the owner, the standby and the controllers' majority, nobody could
+  // give the shadow the customer after its loss.
+  [[nodiscard]] bool would_lose_pledges_and_majority() const {
+    const Members& members = term_.members;
+    const Node* owner = cell_.fleet.running(members.owner);
+    const Node* standby = members.standby ? cell_.fleet.running(*members.standby) : nullptr;
+    return owner && standby && owner->record.rack == standby->record.rack &&
+           cell_.vital_racks.contains(owner->record.rack);
+  }
+
   [[nodiscard]] Orders orders_for(const Node& node) const {
     Orders orders{.revision = customer_.committed.revision,
                   .term = term_.members.epoch,
                   .earlier = term_.earlier.size()};
     const Members* running = customer_.relief_since ? term_.find(customer_.active) : nullptr;
     if (running && running->standby == node.process()) orders.relieve_epoch = customer_.active;
+    orders.keeps_pledge = node.record.role == Role::io && would_lose_pledges_and_majority();
     if (node.record.role == Role::io) return orders;
     if (serving_) orders.serving = customer_.active;
     if (const Process* source = source_for(node.process())) orders.copy_from = source->incarnation;
@@ -96,6 +107,7 @@ class Dispatcher {
     assign.set_customer(raw(customer_.id));
     if (reported_revision(link) != orders.revision) add_config(assign);
     to_proto(term_, *assign.mutable_term());
+    assign.set_keeps_pledge(orders.keeps_pledge);
     assign.set_relieve_epoch(raw(orders.relieve_epoch));
     node->record.role == Role::io ? fill_for_gate(assign, *node) : fill_for_host(assign, process);
     send(cell_, node->stream, message);

@@ -1,0 +1,24 @@
+# An owner, its standby and most controllers fail at once, and the shadow cannot take over
+
+Bug C1. Open.
+
+**How it showed.** The gate and the shadow were well, and the customer was down until a leader was back. Before
+[rule 8](../docs/ownership.md#the-rules) the gate promoted the shadow by itself.
+
+**Cause.** The gate has no pledge, and nobody is left to give one or to make a term. That the owner and the standby have restarted does not
+help: they may have left the term first, for one that now runs on other nodes.
+
+**Tried.** The gate now holds the owner's pledge in advance wherever one fault could do this: when the standby is silent, when it has had no
+leader for 2 s, and when one rack holds the owner, the standby and the controllers' majority. A standby is kept out of the owner's rack if
+that can be had. What is left takes the failure of three kinds of node, in more than one rack, within seconds.
+
+That cannot be mended without undoing [the mend for a gate and a shadow that are lost](bug-gate-and-host-lost.md). The gate and the shadow see the
+same as when they are cut off from the rest of the site, which then goes on without them. So one of the two cases must wait, and this is
+the rarer: it takes four failures, and the other two. It also ends by itself when the controllers return.
+
+**Test.** `tests/sim/two_members_lost_test.cc`: `TheShadowTakesOverFromOwnerAndStandbyIfTheControllersWereLostFirst`,
+`TheShadowTakesOverWhenTheOwnersRackLosesPower`. Expected to fail: `TheShadowTakesOverFromOwnerAndStandbyIfTheControllersAreLostWithThem`.
+
+**Cost.** If a rack takes the owner, the standby and only the leader with it, the customer is down for the election, which resets its BFD sessions.
+
+**Until it is fixed.** Bring a majority of the controllers back. With an I/O node in each of three racks, no standby shares its owner's.
