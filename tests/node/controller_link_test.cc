@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "../known_bug.h"
 #include "wiretap.h"
 
 namespace perch::node {
@@ -39,6 +40,18 @@ TEST_F(Following, GrowsPatientWithALeaderThatKeepsFallingSilent) {
   }
   hear_leader_for(11s);
   EXPECT_EQ(hear_nothing_for(2s), 1);
+}
+
+// Each new stream costs the leader a handshake, and begins the wait again.
+TEST_F(Following, ReachesALeaderThatTakesASecondToAnswerANewStream) {
+  const KnownBug bug("I3");
+  hear_nothing_for(10s);
+  int longest_wait = 0;
+  for (int tick = 0, waited = 0; tick < 300; ++tick) {
+    waited = hear_nothing_for(100ms) == 0 ? waited + 1 : 0;
+    longest_wait = std::max(longest_wait, waited);
+  }
+  EXPECT_GE(longest_wait * 100ms, 1s);
 }
 
 TEST_F(Following, AddsToAnOutageTheTimeForWhichTheOrderWaited) {
