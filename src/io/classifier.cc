@@ -1,6 +1,7 @@
 #include "io/classifier.h"
 
 #include "wire/arp.h"
+#include "wire/ip.h"
 #include "wire/vxlan.h"
 
 namespace perch::io {
@@ -11,6 +12,21 @@ Ipv4Address address_of(const Customer& customer) { return customer.attachment.co
 // A number is hashed in a fraction of the time that six bytes take.
 uint64_t key_of(const MacAddress& mac) {
   return uint64_t{load_be<uint16_t>(&mac.octets[4])} << 32 | load_be<uint32_t>(&mac.octets[0]);
+}
+
+// See runtime::Sender::Mark. None if the kernel would take the frame for one of the sandbox's own.
+std::array<uint32_t, 4> addresses_to_spare(const Circuit& circuit, Bytes frame) {
+  const auto end_of = [](const IpAddress& address) {
+    return load_be<uint32_t>(address.bytes().last(4).data());
+  };
+  const auto ethernet = wire::parse_ethernet(frame);
+  const auto packet = ethernet ? wire::parse_ip(*ethernet) : std::nullopt;
+  if (!packet || (packet->destination.family == Family::ipv6 && packet->destination.bytes()[0] >= 0xfe))
+    return {};
+  std::array<uint32_t, 4> own{};
+  for (size_t i = 0; i < std::min(own.size(), circuit.addresses.size()); ++i)
+    own[i] = end_of(circuit.addresses[i]);
+  return std::ranges::count(own, end_of(packet->destination)) == 0 ? own : decltype(own){};
 }
 
 }  // namespace
@@ -44,11 +60,12 @@ std::optional<runtime::Sender> Classifier::sender_of(Bytes datagram) const {
   std::optional<runtime::Sender> sender;
   if (datagram.empty() || (datagram[0] & wire::kVxlanValidVni) == 0) return sender;
   std::ignore = wire::for_each_frame(datagram, [&](Vni vni, Bytes frame) {
-    const Customer* customer = classify({{vni}, frame}).customer;
+    const auto [customer, circuit] = classify({{vni}, frame});
     const CustomerId id = customer != nullptr ? customer->id : CustomerId{};
     const bool is_core = !by_address_.empty() && by_address_.begin()->second->attachment.core().vni == vni;
     if (!is_core) {
       sender = {id, {.is_vni = true, .value = raw(vni)}};
+      if (circuit != nullptr) sender->mark.own_addresses = addresses_to_spare(*circuit, frame);
     } else if (const auto ethernet = wire::parse_ethernet(frame)) {
       sender = {id, {.value = load_be<uint32_t>(&ethernet->destination.octets[2])}};
     }

@@ -33,6 +33,11 @@ Cost unanswered_cost(const Customer& customer) {
   return customer.parked.unanswered() * customer.attachment.acl_cost();
 }
 
+void watch_backlog(Time now, Customer& customer) {
+  customer.backlog_seen_at = now;
+  customer.backlog_seen_bytes = customer.backlog.bytes();
+}
+
 bool goes_to_owner(const Customer& customer) {
   return customer.steering == Kind::open && customer.data.link == customer.control.link;
 }
@@ -98,9 +103,14 @@ bool Dispatcher::park(Time now, Customer& customer, const wire::Frame& frame) {
   const size_t before = customer.backlog.bytes();
   // Part of the room is kept for customers that use little of it, and the last part for handovers.
   const bool is_handover = customer.steering == Kind::hold;
-  customer.is_shed =
-      load_.is_overloaded && before != 0 && (customer.is_shed || now - customer.backlog.since() > kShedAfter);
-  if (customer.is_shed && !is_handover && before >= kModestBytes) return drop(Drop::overload);
+  if (!load_.is_overloaded || before == 0 || is_handover) {
+    customer.is_shed = false;
+    watch_backlog(now, customer);
+  } else if (now - customer.backlog_seen_at > kShedAfter) {
+    customer.is_shed |= before > customer.backlog_seen_bytes;
+    watch_backlog(now, customer);
+  }
+  if (customer.is_shed && before >= kModestBytes) return drop(Drop::overload);
   size_t limit = is_handover || held_bytes_ < kPlentyBytes ? kMaxHeldBytesEach : kModestBytes;
   if (!is_handover && has_full_window(customer)) limit = std::min(limit, kMaxBytesBehindWindow);
   if (before >= limit || held_bytes_ >= (is_handover ? kMaxHeldBytes : kMaxQueuedBytes))
@@ -213,8 +223,10 @@ bool Dispatcher::release_block(Time now, Customer& customer) {
   const bool has_way =
       customer.steering == Kind::open || customer.steering == Kind::relay || customer.relays_backlog;
   if (!useless && (!has_way || customer.data.link->is_congested() || awaits_answer(now, customer) ||
-                   awaits_window(now, customer)))
+                   awaits_window(now, customer))) {
+    watch_backlog(now, customer);
     return false;
+  }
 
   Backlog::Block block = customer.backlog.pop();
   held_bytes_ -= block.frames.bytes();

@@ -13,7 +13,8 @@
 //
 // An overloaded gate must read on, as its socket would drop blindly. So in each *spell*, which lasts until
 // it has read everything, a customer may pass only a few frames. The rest take turns in the backlogs, for the
-// time that reading leaves. A customer whose backlog stands is *shed*: it keeps only a short one.
+// time that reading leaves. A customer whose backlog grows although it has its turns is *shed*: it keeps only
+// a short one.
 //
 // Of a data frame the owner is sent only the head, as a rule; see parking.h.
 

@@ -39,7 +39,10 @@ Deputy::~Deputy() {
 void Deputy::set_notices(std::shared_ptr<const BusyNotices> notices) { notices_ = std::move(notices); }
 
 void Deputy::end_round(Time now, Time deadline, bool has_caught_up) {
-  rounds_.fetch_add(1, std::memory_order_relaxed);
+  if (now >= round_at_.load() + kRearmGap) {
+    cpu_at_round_ = thread_cpu_time();
+    round_at_ = now;
+  }
   if (now >= review_at_) {
     review_at_ = now + 1s;
     late_seconds_ = spoken_.exchange(0) >= kNoticesInLateSecond ? late_seconds_ + 1 : 0;
@@ -61,15 +64,18 @@ void Deputy::arm(Duration after) {
 void Deputy::run(const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "deputy");
   ask_for_short_turns();
-  uint64_t rounds = UINT64_MAX;
-  Duration cpu_before{};
   while (!stop.stop_requested()) {
     uint64_t expiries = 0;
     if (::read(timer_.get(), &expiries, sizeof expiries) <= 0) continue;
-    const Duration cpu = read_clock(cpu_clock_);
-    if (const uint64_t latest = rounds_; std::exchange(rounds, latest) != latest) cpu_before = cpu;
-    if (cpu - cpu_before < kLongestRound && is_runnable()) speak();
+    if (!is_stuck() && is_runnable()) speak();
   }
+}
+
+// It has had the core, and has not got through its round.
+bool Deputy::is_stuck() const {
+  const Duration took = monotonic_now() - round_at_.load();
+  const Duration worked = read_clock(cpu_clock_) - cpu_at_round_.load();
+  return worked >= kLongestRound || (took >= patience_ && worked >= took / 4 * 3);
 }
 
 // The state follows the thread's name, which is in brackets and has 15 bytes at most.

@@ -32,6 +32,7 @@ class Deputy {
  private:
   void arm(Duration after);
   void run(const std::stop_token& stop);
+  [[nodiscard]] bool is_stuck() const;
   [[nodiscard]] bool is_runnable() const;
   void speak();
 
@@ -42,9 +43,10 @@ class Deputy {
   clockid_t cpu_clock_{};
   Time armed_for_{};
   Time review_at_{};
-  int late_seconds_ = 0;         // in a row
-  std::atomic<int> spoken_ = 0;  // since the last review
-  std::atomic<uint64_t> rounds_ = 0;
+  int late_seconds_ = 0;          // in a row
+  std::atomic<int> spoken_ = 0;   // since the last review
+  std::atomic<Time> round_at_{};  // the end of a recent one
+  std::atomic<Duration> cpu_at_round_{};
   std::atomic<std::shared_ptr<const BusyNotices>> notices_;
   std::jthread thread_;
 };

@@ -7,7 +7,8 @@ namespace perch::runtime {
 void HeavySenders::count(Queue queue, const Sender& sender) {
   Count& count = counts_[raw(queue)][sender.customer];
   ++count.samples;
-  if (count.marks.size() < kMostDiversions / 2) count.marks.insert(sender.mark);
+  if (count.marks.size() < kMostDiversions / 2 || count.marks.contains(sender.mark))
+    ++count.marks[sender.mark];
 }
 
 uint64_t HeavySenders::most_in(const Counts& counts) {
@@ -23,7 +24,9 @@ bool HeavySenders::divert_from(Queue queue) {
   const size_t before = diverted_.size();
   for (const auto& [customer, count] : counts) {
     if (2 * count.samples < most || count.samples < kLeastSamples) continue;
-    for (const Sender::Mark mark : count.marks) {
+    for (const auto& [mark, samples] : count.marks) {
+      // Its own sessions are among the samples too, and are no part of the flood.
+      if (queue == Queue::control && 2 * samples * count.marks.size() < count.samples) continue;
       if (diverted_.size() < kMostDiversions) diverted_.emplace(customer, queue, mark);
     }
   }

@@ -28,7 +28,7 @@ class HeavySenders {
  private:
   struct Count {
     uint64_t samples = 0;
-    std::set<Sender::Mark> marks;
+    std::map<Sender::Mark, uint64_t> marks;  // and their samples
   };
   using Counts = std::map<CustomerId, Count>;
 

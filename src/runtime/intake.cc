@@ -105,8 +105,8 @@ void Intake::read_batch(Node& node, size_t index) {
     node.on_datagrams(socket_of(index), datagrams);
   }
 
+  source.drained_at = now - source.wait;
   if (!source.has_more) {
-    source.drained_at = now;
     source.standing.on_empty();
     if (index == kData || index == kControl) senders_.forget_counts(queue);
   } else if (index != kExcess && source.standing.on_read(now, source.wait)) {
@@ -171,7 +171,9 @@ Time Intake::drained_at(Socket socket) const {
   Time at = monotonic_now();
   for_each_source([&](size_t source, Socket its_socket, const UdpSocket& port) {
     pollfd readable{.fd = port.fd(), .events = POLLIN};
-    if (its_socket == socket && ::poll(&readable, 1, 0) != 0) at = std::min(at, sources_[source].drained_at);
+    // What is diverted is meant to wait.
+    if (its_socket == socket && source != kExcess && ::poll(&readable, 1, 0) != 0)
+      at = std::min(at, sources_[source].drained_at);
   });
   return at;
 }

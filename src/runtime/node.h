@@ -3,6 +3,7 @@
 // The seam between a node's logic and the world. perchd implements Network with sockets; the simulator
 // implements it with a queue of events, and runs the same Nodes in virtual time.
 
+#include <array>
 #include <memory>
 #include <optional>
 #include <span>
@@ -45,6 +46,10 @@ struct Sender {
   struct Mark {
     bool is_vni = false;
     uint32_t value = 0;  // a VNI, or the last four bytes of the destination's MAC address
+
+    // For a packet in transit: the last four bytes of the sandbox's own addresses. What looks like control is
+    // then diverted only if it is for none of them, so that the sender's router keeps its sessions.
+    std::array<uint32_t, 4> own_addresses{};
 
     auto operator<=>(const Mark&) const = default;
   };

@@ -24,6 +24,8 @@ constexpr uint32_t kIpv6 = 0x86dd;
 constexpr uint32_t kFragmentOffset = 0x1fff;
 constexpr uint32_t kBgpPort = 179;
 constexpr uint32_t kBfdPort = 3784;
+constexpr uint32_t kExtendedEcho = 42;      // and its reply is the next (RFC 8335)
+constexpr uint32_t kFirstLocalByte = 0xfe;  // of IPv6 addresses: link-local, then multicast
 constexpr uint32_t kSolicitation = 135;
 constexpr uint32_t kAdvertisement = 136;
 
@@ -37,19 +39,26 @@ constexpr uint16_t kLoadLength = BPF_LD | BPF_W | BPF_LEN;
 constexpr uint16_t kAToX = BPF_MISC | BPF_TAX;
 
 // Words of scratch memory.
-enum Slot : uint32_t { kSize, kOffset, kFirstMac };
+enum Slot : uint32_t { kSize, kOffset, kFirstMac, kDestination };
 
 void sort_by_transport(BpfProgram& program, uint32_t protocol_at, uint32_t ports_at, Label control,
                        Label data) {
   const Label tcp = program.new_label();
   const Label udp = program.new_label();
+  const Label icmp = program.new_label();
   program.add(kLoadByte, protocol_at);
   program.jump_if(BPF_JEQ, IPPROTO_TCP, tcp);
   program.jump_if(BPF_JEQ, IPPROTO_UDP, udp);
+  program.jump_if(BPF_JEQ, IPPROTO_ICMP, icmp);
   program.jump_if(BPF_JEQ, IPPROTO_ICMPV6, Label::next, data);
   program.add(kLoadByte, ports_at);
   program.jump_if(BPF_JEQ, kSolicitation, control);
   program.jump_if(BPF_JEQ, kAdvertisement, control, data);
+
+  program.place(icmp);
+  program.add(kLoadByte, ports_at);
+  program.jump_if(BPF_JEQ, kExtendedEcho, control);
+  program.jump_if(BPF_JEQ, kExtendedEcho + 1, control, data);
 
   program.place(udp);
   program.add(kLoadHalf, ports_at + 2);
@@ -75,6 +84,48 @@ void sort_by_plane(BpfProgram& program, Label control, Label data) {
   sort_by_transport(program, kIpAt + 6, kIpAt + kIpv6Bytes, control, data);
 }
 
+bool is_of_transit(const Diversion& diversion) {
+  return diversion.from == Queue::control && diversion.mark.own_addresses.front() != 0;
+}
+
+// Falls through unless the datagram only looks like control, and is on a circuit that floods with such.
+void divert_transit(BpfProgram& program, std::span<const Diversion> diversions, Label diverted) {
+  const Label ipv4 = program.new_label();
+  const Label routed = program.new_label();
+  const Label local = program.new_label();
+  const Label end = program.new_label();
+  program.add(kLoadHalf, kEtherTypeAt);
+  program.jump_if(BPF_JEQ, kIpv4, ipv4);
+  program.jump_if(BPF_JEQ, kIpv6, Label::next, local);
+  program.add(kLoadByte, kIpAt + 24);
+  program.jump_if(BPF_JGE, kFirstLocalByte, local);
+  program.add(kLoadWord, kIpAt + kIpv6Bytes - 4);
+  program.jump(routed);
+  program.place(local);
+  program.jump(end);
+  program.place(ipv4);
+  program.add(kLoadWord, kIpAt + kIpv4Bytes - 4);
+  program.place(routed);
+  program.add(BPF_ST, kDestination);
+  program.add(kLoadWord, kVniAt);
+  program.add(BPF_ALU | BPF_RSH, 8);
+  for (const Diversion& diversion : diversions) {
+    if (!is_of_transit(diversion)) continue;
+    const Label own = program.new_label();
+    const Label other = program.new_label();
+    program.jump_if(BPF_JEQ, diversion.mark.value, Label::next, other);
+    program.add(BPF_LD | BPF_MEM, kDestination);
+    for (const uint32_t address : diversion.mark.own_addresses) {
+      if (address != 0) program.jump_if(BPF_JEQ, address, own);
+    }
+    program.jump(diverted);
+    program.place(own);
+    program.jump(end);
+    program.place(other);
+  }
+  program.place(end);
+}
+
 // Chooses the queue, unless the datagram is diverted from it.
 void choose_unless_diverted(BpfProgram& program, Queue queue, std::span<const Diversion> diversions,
                             Label diverted) {
@@ -82,8 +133,9 @@ void choose_unless_diverted(BpfProgram& program, Queue queue, std::span<const Di
   for (const bool is_vni : {true, false}) {
     program.add(kLoadWord, is_vni ? kVniAt : kMacEndAt);
     if (is_vni) program.add(BPF_ALU | BPF_RSH, 8);
-    for (const auto& [from, mark] : diversions) {
-      if (from == queue && mark.is_vni == is_vni) program.jump_if(BPF_JEQ, mark.value, found);
+    for (const Diversion& each : diversions) {
+      if (each.from == queue && each.mark.is_vni == is_vni && !is_of_transit(each))
+        program.jump_if(BPF_JEQ, each.mark.value, found);
     }
   }
   program.add(BPF_RET, raw(queue));
@@ -169,7 +221,7 @@ BpfProgram queue_sorter(std::span<const Diversion> diversions) {
   const Label diverted = program.new_label();
   // The kernel refuses a program unless it can see that scratch memory is written before it is read.
   program.add(kLoadByte, 0);
-  for (const Slot slot : {kSize, kOffset, kFirstMac}) program.add(BPF_ST, slot);
+  for (const Slot slot : {kSize, kOffset, kFirstMac, kDestination}) program.add(BPF_ST, slot);
   program.jump_if(BPF_JSET, kValidVni, plain);
   program.add(BPF_RET, raw(Queue::data));
   program.place(plain);
@@ -177,6 +229,7 @@ BpfProgram queue_sorter(std::span<const Diversion> diversions) {
   program.place(to_data);
   program.jump(data);
   program.place(control);
+  divert_transit(program, diversions, diverted);
   choose_unless_diverted(program, Queue::control, diversions, diverted);
   program.place(data);
   choose_unless_diverted(program, Queue::data, diversions, diverted);

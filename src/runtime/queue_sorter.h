@@ -23,7 +23,8 @@ inline constexpr size_t kMostDiversions = 200;
 // Sends everything to the data queue, so that all stays in order.
 BpfProgram no_sorter();
 
-// Sends ARP, neighbour discovery, BFD and BGP to the control queue. A bundle is always data.
+// Sends ARP, neighbour discovery, BFD, BGP and the probes between PEs to the control queue. A bundle is
+// always data.
 BpfProgram queue_sorter(std::span<const Diversion> diversions);
 
 }  // namespace perch::runtime

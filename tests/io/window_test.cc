@@ -139,6 +139,23 @@ TEST_F(Window, AGateThatIsBehindForAMomentLosesNothing) {
   EXPECT_EQ(frames + answer(customer), 10'000u);
 }
 
+TEST_F(Window, AnOverloadedGateDoesNotShedALightCustomerForAHold) {
+  Customer& light = add_customer(1);
+  network.present_load = {.is_overloaded = true, .is_behind = true};
+  light.steering = ownership::Steering::Kind::hold;
+  for (int ms = 0; ms < 300; ++ms) {
+    dispatcher.poll(network.time += 1ms);
+    offer(light, 20);
+  }
+  light.steering = ownership::Steering::Kind::open;
+  for (int ms = 0; ms < 100; ++ms) {
+    dispatcher.poll(network.time += 1ms);
+    offer(light, 20);
+    answer(light);
+  }
+  EXPECT_EQ(drops.counts()[raw(Drop::overload)], 0u);
+}
+
 TEST_F(Window, AFloodLeavesRoomForAHandover) {
   Customer& customer = add_customer(1000);
   offer(customer, 300'000);

@@ -24,7 +24,8 @@ Buffer datagram_of(uint32_t sender, uint8_t protocol, uint16_t port, uint16_t ip
   store_be<uint16_t>(&bytes[20], v6 ? 0x86dd : 0x0800);
   store_be<uint16_t>(&bytes[v6 ? 26 : 24], v6 ? ip_bytes - 40 : ip_bytes);
   bytes[v6 ? 28 : 31] = protocol;
-  store_be(&bytes[v6 ? 62 : 42], protocol == IPPROTO_ICMPV6 ? uint32_t{port} << 24 : port);
+  store_be(&bytes[v6 ? 62 : 42],
+           protocol == IPPROTO_ICMPV6 || protocol == IPPROTO_ICMP ? uint32_t{port} << 24 : port);
   return bytes;
 }
 
@@ -70,6 +71,8 @@ TEST_F(Sorter, TellsControlFromData) {
   }
   EXPECT_EQ(queue_of({datagram_of(kLight, IPPROTO_ICMPV6, 135, 100, true)}), Queue::control);
   EXPECT_EQ(queue_of({datagram_of(kLight, IPPROTO_ICMPV6, 128, 100, true)}), Queue::data);
+  EXPECT_EQ(queue_of({datagram_of(kLight, IPPROTO_ICMP, 43)}), Queue::control);
+  EXPECT_EQ(queue_of({datagram_of(kLight, IPPROTO_ICMP, 8)}), Queue::data);
   Buffer arp = data_of(kLight);
   store_be<uint16_t>(&arp[20], 0x0806);
   EXPECT_EQ(queue_of({arp}), Queue::control);
@@ -95,6 +98,25 @@ TEST_F(Sorter, DivertsASendersDataButNeitherItsControlNorARunThatOthersShare) {
 TEST_F(Sorter, DivertsAFloodThatLooksLikeControl) {
   ASSERT_TRUE(sockets[0]->sort_with(queue_sorter({{{Queue::control, {true, kHeavy}}}})));
   EXPECT_EQ(queue_of({bfd_of(kHeavy)}), Queue::excess);
+  EXPECT_EQ(queue_of({bfd_of(kLight)}), Queue::control);
+}
+
+TEST_F(Sorter, SparesTheSessionsOfACircuitWhoseFloodIsInTransit) {
+  const auto to = [](uint32_t address, bool v6) {
+    Buffer bytes = datagram_of(kHeavy, IPPROTO_TCP, 179, 100, v6);
+    store_be(&bytes[v6 ? 58 : 38], address);
+    return bytes;
+  };
+  std::vector<Diversion> diversions(kMostDiversions, {Queue::control, {true, 99, {1, 2}}});
+  diversions.back().mark.value = kHeavy;
+  ASSERT_TRUE(sockets[0]->sort_with(queue_sorter(diversions)));
+  for (const bool v6 : {false, true}) {
+    EXPECT_EQ(queue_of({to(2, v6)}), Queue::control);
+    EXPECT_EQ(queue_of({to(3, v6)}), Queue::excess);
+  }
+  Buffer link_local = to(3, true);
+  link_local[46] = 0xfe;
+  EXPECT_EQ(queue_of({link_local}), Queue::control);
   EXPECT_EQ(queue_of({bfd_of(kLight)}), Queue::control);
 }
 
