@@ -1,7 +1,7 @@
 #include "io/classifier.h"
 
 #include "wire/arp.h"
-#include "wire/ip.h"
+#include "wire/ip_frame.h"
 #include "wire/vxlan.h"
 
 namespace perch::io {

@@ -5,7 +5,8 @@
 // do not count that time as silence. A gate still lets a shadow stand in. A host does nothing at all: if it
 // doubted its gate, it would afterwards send again what the gate has yet to read.
 //
-// A notice does not prove that its sender hears us. So notices count only for a while after the last proof.
+// A notice does not prove that its sender hears us. So notices count only for a while after its echo last
+// advanced.
 
 #include <atomic>
 
@@ -62,7 +63,7 @@ void Fabric::prepare_busy_notices(Time now) {
 }
 
 void Fabric::on_busy(Time now, Link& link) {
-  if (now - link.last_heard_at_ > kLongestExcuse) return;
+  if (now - link.echo_advanced_at_ > kLongestExcuse) return;
   link.heard_at_ = std::max(link.heard_at_, doubts_busy_peers_ ? now - doubt_after() : now);
   link.is_busy_ = true;
   if (link.liveness_ > (doubts_busy_peers_ ? ownership::Liveness::doubted : ownership::Liveness::up))

@@ -67,6 +67,9 @@ void Deputy::run(const std::stop_token& stop) {
   while (!stop.stop_requested()) {
     uint64_t expiries = 0;
     if (::read(timer_.get(), &expiries, sizeof expiries) <= 0) continue;
+    // A thread that has had its core so far may lose it before the next notice is due.
+    for (Duration waited{}; is_stuck() && waited < BusyNotices::kInterval / 2; waited += kRearmGap)
+      std::this_thread::sleep_for(kRearmGap);
     if (!is_stuck() && is_runnable()) speak();
   }
 }

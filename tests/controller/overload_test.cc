@@ -55,6 +55,18 @@ TEST(Overload, ADrainPassesOverAnOverloadedHost) {
   EXPECT_EQ(count_on(site, "owner", "host-1"), before);
 }
 
+TEST(Overload, ATermIsNotReplacedWhileItsGateIsShortOfCpu) {
+  for (const bool is_short : {false, true}) {
+    TestSite site;
+    site.provision("acme", 1);
+    site.stage.deaf_to_assigns = {"io-0", "io-1"};
+    if (is_short) site.stage.short_of_cpu = site.stage.deaf_to_assigns;
+    site.apply({customer_config("late", 777)});
+    site.run_for(20s);
+    EXPECT_EQ(site.get("/v1/events").dump().find("repaired") == std::string::npos, is_short);
+  }
+}
+
 TEST(Overload, AnOverloadedGateIsBetterThanNone) {
   TestSite site;
   site.provision("acme", 8);

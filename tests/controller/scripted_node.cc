@@ -322,6 +322,7 @@ void ScriptedNode::report(bool complete) {
   if (all) claims_.forget_expired(now);
   if (complete) claims_.report(report);
   report.set_overloaded(stage_.overloaded.contains(self_.node));
+  report.set_short_of_cpu(stage_.short_of_cpu.contains(self_.node));
   report.set_leaving(departure_.has_value());
   report.set_copies_diverged(diverged_.size());
   if (!diverged_.empty()) report.set_last_diverged(raw(diverged_.back()));

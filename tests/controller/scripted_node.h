@@ -45,6 +45,7 @@ struct Stage {
   bool gates_recall_terms = false;  // that etcd has lost, as real ones do
   std::set<std::string> unpowered;
   std::set<std::string> overloaded;
+  std::set<std::string> short_of_cpu;
   std::map<std::string, uint32_t> packets_per_s;  // by customer
   std::map<std::string, uint32_t> sessions_down;  // by customer
   std::map<std::string, int> solos_stopped;       // by host

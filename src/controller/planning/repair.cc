@@ -118,12 +118,19 @@ class Repairer {
     return fleet_.listening_time(fleet_.running(member)->reported_after) - link->term_sent_at;
   }
 
+  // It will get to its orders, and another term would be one more of them.
+  [[nodiscard]] bool is_only_slow(const Process& member) const {
+    const Node* node = fleet_.running(member);
+    return node && node->short_of_cpu && fleet_.is_heard(member);
+  }
+
   [[nodiscard]] bool overdue() const {
     const size_t failed = std::max<size_t>(customer_.record.term->earlier.size(), 1) - 1;
-    const Duration patience = kPatience * (1 << std::min(failed, kMaxDoublings));
-    if (stuck_for_ <= patience) return false;
     const Process& gate = latest_->gate;
     const Process& owner = expected_owner();
+    const bool is_slow = is_only_slow(gate) || is_only_slow(owner);
+    const Duration patience = kPatience * (1 << (is_slow ? kMaxDoublings : std::min(failed, kMaxDoublings)));
+    if (stuck_for_ <= patience) return false;
     if (fleet_.up(gate) && fleet_.up(owner))
       return std::min(has_had_term_for(gate), has_had_term_for(owner)) > patience;
     // A term that has opened needs nothing more from us, so only a member can say that it is broken.
