@@ -87,7 +87,9 @@ std::optional<Bundle> Fabric::receive(Time now, const Datagram& datagram) {
   }
   if (links_.size() >= kMaxLinks && !links_.contains(header->from)) return std::nullopt;
 
+  const size_t known = links_.size();
   Link& link = *link_to({.incarnation = header->from, .endpoint = datagram.peer});
+  if (links_.size() != known) prepare_busy_notices(now);  // to meet many peers makes for a long round
   if (seals_ && link.peer_.endpoint.address != datagram.peer.address) {
     reject(Rejection::impostor);
     return std::nullopt;

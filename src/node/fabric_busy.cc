@@ -63,7 +63,7 @@ void Fabric::prepare_busy_notices(Time now) {
 }
 
 void Fabric::on_busy(Time now, Link& link) {
-  if (now - link.echo_advanced_at_ > kLongestExcuse) return;
+  if (now - std::max(link.echo_advanced_at_, link.last_heard_at_) > kLongestExcuse) return;
   link.heard_at_ = std::max(link.heard_at_, doubts_busy_peers_ ? now - doubt_after() : now);
   link.is_busy_ = true;
   if (link.liveness_ > (doubts_busy_peers_ ? ownership::Liveness::doubted : ownership::Liveness::up))

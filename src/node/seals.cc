@@ -70,8 +70,12 @@ bool Seals::seal(Time now, Endpoint to, MutableBytes datagram) {
 std::optional<security::Gmac::Key> Seals::key_toward(Time now, Ipv4Address at, Incarnation theirs) {
   const auto found = peers_.find(at);
   if (found == peers_.end() || !found->second.is_trusted()) return std::nullopt;
-  const Session* session = find_session(now, found->second, theirs);
-  return session == nullptr ? std::nullopt : std::optional(session->keys->out_key);
+  Peer& peer = found->second;
+  const Session* session = find_session(now, peer, theirs);
+  // The round that sends the first bundle may be the last for a while.
+  if (session == nullptr)
+    session = &add_session(peer, theirs, std::make_unique<Keys>(peer.known, local_.address, self_, theirs));
+  return session->keys->out_key;
 }
 
 void Seals::seal_notice(const security::Gmac::Key& key, uint16_t from_port, uint16_t to_port, uint64_t number,

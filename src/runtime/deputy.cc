@@ -13,7 +13,7 @@ constexpr Duration kPatience = 10ms;
 constexpr Duration kRearmGap = 4ms;
 
 // Of CPU time in one round, after which the thread is stuck rather than busy.
-constexpr Duration kLongestRound = 50ms;
+constexpr Duration kLongestRound = 250ms;
 
 constexpr int kNoticesInLateSecond = 1s / BusyNotices::kInterval / 3;
 constexpr int kLateSecondsInDemand = 3;

@@ -42,7 +42,7 @@ TEST_F(DeputyTest, SpeaksForAThreadThatWorksOnButIsBehind) {
 }
 
 TEST_F(DeputyTest, SaysNothingForAThreadThatIsStuckInARound) {
-  EXPECT_EQ(notices_during([] { work_for(300ms); }, [] { work_for(300ms); }), 0);
+  EXPECT_EQ(notices_during([] { work_for(500ms); }, [] { work_for(300ms); }), 0);
 }
 
 TEST_F(DeputyTest, SaysNothingForAThreadThatIsBlocked) {
