@@ -18,7 +18,9 @@ on one core failed over likewise.
 To read orders while catching up on the fabric made it worse: the gate fell seconds behind its heartbeats.
 Longer or adaptive timeouts were not tried again: they slow down every real failover, and the first long wait still looks like death.
 
-**Test.** `tests/scenarios/test_overload.py`: `test_a_site_that_is_only_short_of_cpu_fails_nothing_over`; `tests/node/fabric_busy_test.cc`; `tests/runtime/deputy_test.cc`; `tests/controller/overload_test.cc`: `ATermIsNotReplacedWhileItsGateIsShortOfCpu`.
+Three of the fleet's sites on seven cores now converge in 38 s, where they never did. A starved gate can still be taken for dead once, as it first meets its hosts: see [Z1](bug-starved-gate-meets-its-hosts.md).
+
+**Test.** `tests/node/fabric_busy_test.cc`; `tests/runtime/deputy_test.cc`; `tests/controller/overload_test.cc`: `ATermIsNotReplacedWhileItsGateIsShortOfCpu`.
 
 **Cost.** A node that alone is kept from its core is waited for, for up to 3 s, where it used to be replaced. One that falls silent while it is late is given 125 ms and not 50. A thread in each host and I/O node, and
 a system call about once a heartbeat. The fabric has a new kind of datagram, `busy`.

@@ -14,8 +14,11 @@ Nodes report overload, the status names it, and no owner or gate is moved to suc
 Two things failed on the way. To read the excess in full batches put light customers 50 ms behind it, and then had them diverted as the heaviest that were left; it is now read 8 kB at a time, and small senders are
 never diverted. And a small excess buffer would lose a burst that the one large socket used to keep, so it shrinks only once data has waited there for 0.5 s.
 
+Two more were found by attacking it. A flood in transit to the port of BFD or BGP took its sender's own sessions into the excess queue, which now spares what is for the sandbox's addresses. And a backlog that a handover had
+left was shed for its age; it must now grow while it has its turns.
+
 **Test.** `tests/scenarios/test_overload.py`: `overload-is-not-healthy`, `flood-at-slow-gates`; `tests/runtime/overload_test.cc`; `tests/io/window_test.cc`: `AnOverloadedGateShedsOnlyWhoeverSendsMost`,
-`AGateThatIsBehindForAMomentLosesNothing`; `tests/controller/overload_test.cc`.
+`AGateThatIsBehindForAMomentLosesNothing`, `AnOverloadedGateDoesNotShedALightCustomerForAHold`; `tests/controller/overload_test.cc`.
 
 **Cost.** The kernel stamps each datagram, and runs a program for each that comes from outside. Packets may be reordered as an overload begins and ends. A customer that overloads the only other I/O node blocks a drain, until
 it is limited or `--allow-unprotected` is given. Reports have two more fields.
