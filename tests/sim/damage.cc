@@ -120,10 +120,11 @@ bool Damage::takes_orders(const Machine& node) const {
   });
 }
 
-bool Damage::reaches_its_kind(const Machine& node) const {
+bool Damage::reaches_its_kind(const Machine& node, const Machine& spared) const {
   const Site& site = stage_.site;
-  return std::ranges::any_of(std::ranges::count(site.hosts(), &node) != 0 ? site.hosts() : site.io_nodes(),
-                             [&](const Machine* other) { return other != &node && is_sound(node, *other); });
+  return std::ranges::any_of(
+      std::ranges::count(site.hosts(), &node) != 0 ? site.hosts() : site.io_nodes(),
+      [&](const Machine* other) { return other != &node && other != &spared && is_sound(node, *other); });
 }
 
 bool Damage::leaves(size_t of_each, const Machine* spared) const { return can_add({}, of_each, spared); }

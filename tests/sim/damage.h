@@ -32,7 +32,7 @@ class Damage {
   [[nodiscard]] bool leaves(size_t of_each, const Machine* spared = nullptr) const;
 
   // A planned move needs a link from the node to its successor.
-  [[nodiscard]] bool reaches_its_kind(const Machine& node) const;
+  [[nodiscard]] bool reaches_its_kind(const Machine& node, const Machine& spared) const;
 
   [[nodiscard]] const std::vector<std::string>& story() const { return story_; }
 

@@ -109,12 +109,15 @@ class HardDrains {
   // Only a lack of sound links, or BFD that allows no handover, can be in the way here.
   bool is_rightly_blocked(const Machine& node, const Json& drain) {
     const Json blocked = drain.value("blocked", Json::array());
-    const auto blames_bfd = [](const Json& one) {
-      return one.value("reason", "").find("BFD") != std::string::npos;
+    const auto is_stuck = [&](const Json& one) {
+      if (hardships_.fast_bfd && one.value("reason", "").find("BFD") != std::string::npos) return true;
+      const Json customer = stage_.get("customers/" + one.value("customer", ""));
+      return customer.contains("owner") && customer["owner"].is_string() &&
+             !damage_.reaches_its_kind(stage_.machine(customer["owner"]), node);
     };
     return drain.value("state", "") == "blocked" && !blocked.empty() &&
-           (!damage_.leaves(2, &node) || !damage_.reaches_its_kind(node) ||
-            (hardships_.fast_bfd && std::ranges::all_of(blocked, blames_bfd)));
+           (!damage_.leaves(2, &node) || !damage_.reaches_its_kind(node, node) ||
+            std::ranges::all_of(blocked, is_stuck));
   }
 
   bool patch(Machine& node) {

@@ -24,6 +24,12 @@ def test_the_ordeals_that_few_seeds_draw(ordeal):
     assert done.stdout.startswith(f"{ordeal}: 25, ") and done.returncode == 0, done.stdout + done.stderr
 
 
+@pytest.mark.parametrize("ordeal", ["lost_node", "lossy_link", "lost_controllers", "tight_drains", "bfd_drains", "slow_switch_drains"])
+def test_faults_that_never_end_and_drains_under_hardship(ordeal):
+    done = simulate("--ordeal", ordeal, "--seeds", "10")
+    assert done.stdout.startswith(f"{ordeal}: 10, ") and done.returncode == 0, done.stdout + done.stderr
+
+
 def test_an_unknown_ordeal_is_an_error_that_names_the_known_ones():
     done = simulate("--ordeal", "earthquake", "--seeds", "25")
     assert (done.returncode, done.stdout) == (2, "") and "chaos" in done.stderr
