@@ -82,8 +82,10 @@ def check_revisions(record):
 
 def check_available(record, excuses):
     """A majority of controllers that can all talk to each other acknowledges changes."""
-    # The writers stop with the schedule, and the record can be far longer. That time counts if their last try failed.
-    last = max(record.diary["write"], key=lambda write: write["at"], default=None)
+    # The writers stop with the schedule, and the record can be far longer. That time counts if their last try failed,
+    # unless it was turned away because a change on trial awaited confirmation.
+    tries = [write for write in record.diary["write"] if write.get("status") != 409 and "awaits" not in write.get("answer", "")]
+    last = max(tries, key=lambda write: write["at"], default=None)
     end = last["at"] if last and last["outcome"] == "ok" else record.end
     acknowledged = [record.start, *(write["at"] for write in record.diary["write"]
                                     if write["outcome"] == "ok" and write["at"] > record.start), end]

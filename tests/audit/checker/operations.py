@@ -12,7 +12,8 @@ def check_drains(record, excuses):
     """The kill that follows each drain excuses no loss and no reset, so the other checks judge it too."""
     for drain in record.diary["drain"]:
         seconds = [*range(int(drain["start"]) + 1, int(drain["at"])), drain["start"], drain["at"]]
-        if drain["status"] and all(map(excuses.is_calm, seconds)):
+        is_overloaded = any(fault["what"] == "overload" for fault in excuses.faults_at(drain["at"]))
+        if drain["status"] and all(map(excuses.is_calm, seconds)) and not (is_overloaded and "overloaded" in drain["said"]):
             yield Violation("drains", "drain_failed", drain["at"], f"{drain['machine']}, with no fault: {drain['said']}")
         if drain["left"] and not excuses.may_need_a_drained_node(drain["at"]):
             yield Violation("drains", "left_behind", drain["at"], f"{drain['machine']} still had a part in {drain['left']}")
