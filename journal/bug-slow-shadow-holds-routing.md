@@ -14,3 +14,4 @@ that back, as only then have the peers' queues emptied. It then outruns the shad
 
 **Cost.** In a long burst, such as a full table, a shadow that is over 2 s slower than its owner is left behind, and the customer is
 unprotected until it has caught up.
+An owner that is never idle earns nothing back, so a shadow that is always a little slower stays behind until it is replaced.

@@ -47,6 +47,16 @@ TEST(Health, IsLostWithTheRoutersBehindOneGateButNotWithOneCustomers) {
   EXPECT_EQ(problem(site, "sessions_down")["nodes"], Json::array({customers[0]["gate"]}));
 }
 
+TEST(Health, IsLostWithRoutersThatNeverReturnToSandboxesStartedFromConfig) {
+  TestSite site;
+  site.provision("acme", 2);
+  for (const char* name : {"acme-0", "acme-1"}) site.stage.session_states[name].set_neighbours_up(1);
+  site.run_for(1s);
+  site.stage.session_states = {};
+  site.run_for(1s);
+  EXPECT_EQ(problem(site, "sessions_down")["count"], 2);
+}
+
 TEST(Health, NamesADeletionThatHasNotReachedItsNodesUnderAnyLeader) {
   TestSite site;
   site.provision("acme", 1);
@@ -82,6 +92,8 @@ TEST(Health, AMemberThatIsNotHeardIsNoProtection) {
     site.cut({site.customer("acme-0")[seat]}, site.names("controller"));
     site.run_for(700ms);
     EXPECT_EQ(site.customer("acme-0")["protected"], false) << seat;
+    if (seat == std::string("standby")) continue;
+    EXPECT_EQ(problem(site, "unprotected")["nodes"], Json::array({site.customer("acme-0")[seat]})) << seat;
   }
 }
 

@@ -59,7 +59,6 @@ class Trial {
     timeline_.run_for(kTimeToNotice + from_seconds(6 * std::pow(random_.unit(), 3)));
     drains ? switch_off_when_safe() : strike_when_protected();
     if (claim_.blow.empty()) return claim_;
-    operator_.set_mean_gap(1h);
     timeline_.run_for(kAftermath);
     find_resets();
     return claim_;
@@ -154,6 +153,7 @@ class Trial {
     const Fault fault = draw_older_fault();
     narrate(timeline_, fault.what);
     has_cut_customers_switch_ |= fault.what.ends_with("customers' switch");
+    has_delayed_journals_ |= fault.what.starts_with("delay");
     fault.begin();
   }
 
@@ -162,6 +162,7 @@ class Trial {
   void strike(const Fault& blow) {
     claim_.blow = blow.what;
     struck_at_ = timeline_.now();
+    operator_.rest();  // a drain after the blow would be a second blow
     narrate(timeline_, "BLOW " + blow.what);
     if (strikes_) blow.begin();
   }
@@ -223,6 +224,8 @@ class Trial {
       strike({"switch off the drained " + node.name(), [&node] { node.power_off(); }});
       // One customer's word alone condemns no I/O node, or that customer could hold up any drain.
       if (plan_.customers().size() == 1 && has_cut_customers_switch_) return;
+      // A slow journal takes protection away by itself, whenever the next segment waits for it.
+      if (has_delayed_journals_) return;
       return check_that_still_protected(before);
     }
   }
@@ -260,6 +263,7 @@ class Trial {
   Time struck_at_{};
   std::set<lab::CustomerIndex> promised_;
   bool has_cut_customers_switch_ = false;
+  bool has_delayed_journals_ = false;
   Claim claim_;
 };
 

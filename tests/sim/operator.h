@@ -27,6 +27,8 @@ class Operator {
   void start(Habits habits);
   void set_mean_gap(Duration gap) { habits_.mean_gap = gap; }
 
+  void rest() { stopped_ = true; }
+
   // Makes no more changes, and takes the drain marks off.
   void stop();
 

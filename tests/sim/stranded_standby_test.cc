@@ -34,5 +34,40 @@ TEST_F(StrandedStandby, IsNeverCalledProtectionAndBlocksTheDrainUntilTheLinkIsMe
   EXPECT_TRUE(within(2s, [&] { return drain_of(owner)["state"] == "done"; }));
 }
 
+class LonelyGate : public OperationsTest {
+ protected:
+  LonelyGate() : OperationsTest(1, {.io_nodes = 3, .hosts = 3}) {}
+};
+
+TEST_F(LonelyGate, ThatReachesNoOtherIoNodeTriesThemLessAndLessOftenAndFindsOneThatIsMended) {
+  start_customers();
+  const std::string gate = seat("gate");
+  std::set<std::string> others{"io-0", "io-1", "io-2"};
+  others.erase(gate);
+  cut({gate}, {others.begin(), others.end()});
+  timeline.run_for(1min);
+  EXPECT_LE(call("GET", customer)["epoch"], 2 + 4 * 4);
+
+  others.erase(seat("standby"));
+  underlay.mend(machine(gate).address(), machine(*others.begin()).address());
+  underlay.mend(machine(*others.begin()).address(), machine(gate).address());
+  EXPECT_TRUE(within(90s, [&] { return call("GET", customer)["protected"] == true; }));
+}
+
+class NewGateWithoutASwitch : public OperationsTest {
+ protected:
+  NewGateWithoutASwitch() : OperationsTest(3, {.io_nodes = 2, .hosts = 3}) {}
+};
+
+// The path fails just before the handover, so nobody knows yet.
+TEST_F(NewGateWithoutASwitch, KeepsTheOldOneFromBeingCalledDrained) {
+  start_customers();
+  const std::string gate = seat("gate");
+  underlay.cut(machine(seat("standby")).address(), switch_address(lab::SwitchRole::customers));
+  drain({gate});
+  EXPECT_FALSE(within(30s, [&] { return drain_of(gate)["state"] == "done"; }));
+  EXPECT_EQ(drain_of(gate)["state"], "blocked") << drain_of(gate);
+}
+
 }  // namespace
 }  // namespace perch::sim

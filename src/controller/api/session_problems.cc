@@ -14,8 +14,11 @@ const Sessions* sessions_of(const Customer& customer, const Cell& cell) {
                                                                             : nullptr;
 }
 
-bool has_lost_all_routers(const Sessions& sessions) {
-  return sessions.neighbours_up() == 0 && sessions.neighbours_fallen() > 0;
+bool has_lost_all_routers(const Customer& customer, const Sessions& sessions) {
+  if (sessions.neighbours_up() > 0) return false;
+  return sessions.neighbours_fallen() > 0 ||
+         (customer.had_router &&
+          !std::ranges::all_of(customer.config().neighbours, &config::Neighbour::shutdown));
 }
 
 // The customers behind one gate or switch that have ever had a session with a router.
@@ -24,8 +27,12 @@ struct Group {
   std::vector<std::string> fallen;
 
   void add(const Customer& customer, const Sessions& sessions) {
-    if (sessions.neighbours_up() + sessions.neighbours_fallen() > 0) ++size;
-    if (has_lost_all_routers(sessions)) fallen.push_back(customer.name());
+    if (has_lost_all_routers(customer, sessions)) {
+      fallen.push_back(customer.name());
+    } else if (sessions.neighbours_up() == 0) {
+      return;
+    }
+    ++size;
   }
   [[nodiscard]] bool has_fallen_together() const { return fallen.size() > 1 && 2 * fallen.size() > size; }
 };
@@ -64,7 +71,7 @@ std::vector<SessionFault> find_session_faults(const Cell& cell) {
     const Customer& customer = cell.customers.at(id);
     const Sessions* sessions = sessions_of(customer, cell);
     if (!sessions) continue;
-    without_routers += has_lost_all_routers(*sessions) ? 1 : 0;
+    without_routers += has_lost_all_routers(customer, *sessions) ? 1 : 0;
     if (!sessions->has_reflector_fallen() && cell.now() - kTimeToConnect < customer.lacks_reflector_since)
       continue;
     for (const uint32_t reflector : sessions->reflectors_down()) {

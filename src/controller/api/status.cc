@@ -59,6 +59,16 @@ bool is_changing_term(const Customer& customer, const Cell& cell) {
          cell.now() < customer.stuck_since.value_or(cell.now()) + kTimeToTakeEffect;
 }
 
+// A gate or a host that the others hear, and that may well be in step.
+const Process* unheard_member(const Customer& customer, const Cell& cell) {
+  if (!customer.standing_shadow()) return nullptr;
+  for (const Seat seat : kSeats) {
+    const Process& member = *customer.seated(seat);
+    if (!cell.fleet.has_fresh_report(member, cell.now()) && cell.fleet.is_heard(member)) return &member;
+  }
+  return nullptr;
+}
+
 std::optional<Trouble> trouble_of(const Customer& customer, std::string_view state, const Cell& cell) {
   using Kind = Trouble::Kind;
   if (state == "waiting") return trouble_of_waiting(customer, cell);
@@ -70,6 +80,10 @@ std::optional<Trouble> trouble_of(const Customer& customer, std::string_view sta
       return Trouble{Kind::behind};
     if (is_protected(customer, cell.fleet, cell.now()) || is_changing_term(customer, cell))
       return std::nullopt;
+    if (const Process* unheard = unheard_member(customer, cell))
+      return Trouble{.kind = Kind::unprotected,
+                     .nodes = {unheard->node},
+                     .cause = "as far as is known, with no fresh report from " + unheard->node};
     if (has_shadow_in_step(customer, cell.fleet) && !has_ready_standby(customer, cell.fleet) &&
         cell.fleet.allows_standbys())
       return Trouble{Kind::no_standby};

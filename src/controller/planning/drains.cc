@@ -51,7 +51,7 @@ using State = DrainProgress::State;
 // For so long a node that has stopped on SIGTERM still counts as drained, and not as missing.
 constexpr Duration kRestartTakes = 10s;
 
-constexpr Duration kStrandedAfter = 5s;
+constexpr Duration kStrandedAfter = 4s;
 
 // The customer is about to get a standby, or has one that has yet to report.
 bool awaits_standby(const Customer& customer, const Fleet& fleet) {
@@ -64,14 +64,16 @@ bool awaits_standby(const Customer& customer, const Fleet& fleet) {
 
 // It has been cut off for longer than it takes to replace any member, and nothing is under way that could
 // change that.
-bool has_no_sound_standby(const Customer& customer, const Fleet& fleet) {
-  const Members& running = *customer.running();
-  Duration silence = fleet.silence_between(*running.standby, running.gate);
-  running.for_each_host([&](const Process& host) {
-    silence = std::max(silence, fleet.silence_between(*running.standby, host));
-  });
-  return silence >= kStrandedAfter && customer.moves.empty() && !customer.pending() &&
-         !needs_new_standby(customer, fleet);
+bool has_no_sound_standby(const Customer& customer, Time now) {
+  return customer.moves.empty() && customer.cut_standbys.lasted(now, *customer.running()) >= kStrandedAfter;
+}
+
+// The drained node reaches a switch that the customer's new gate has lost, and not only on its own word.
+bool has_lost_a_path(const Node& drained, const Customer& customer, const Fleet& fleet) {
+  const Node* gate = customer.running() ? fleet.running(customer.running()->gate) : nullptr;
+  return drained.record.role == Role::io && drained.up && drained.paths.has_passed_for(customer.config()) &&
+         gate && gate->paths.lost_switch_of(customer.config()) &&
+         gate->paths.lost.has_one_for_all_customers();
 }
 
 // What a customer that has no other obstacle waits for, if that has taken too long.
@@ -155,7 +157,7 @@ bool Drains::is_through(const Node& node, CustomerId id, bool was_protected) con
   if (customer->keeps_crashing()) return true;
   if (!is_served(*customer, cell_.fleet)) return false;
   if (customer->pending() || awaits_standby(*customer, cell_.fleet)) return false;
-  if (has_stranded_standby(node, *customer)) return false;
+  if (has_stranded_standby(node, *customer) || has_lost_a_path(node, *customer, cell_.fleet)) return false;
   return (has_shadow_in_step(*customer, cell_.fleet) && !has_shadow_on_trial(*customer, cell_)) ||
          (!customer->move(Seat::shadow) && (!was_protected || node.mark() == DrainMark::allow_unprotected));
 }
@@ -258,6 +260,10 @@ DrainProgress Drains::progress_of_moves(const Node& node) const {
            fmt::format("switch {} still sends its packets to this node", Ipv4Address{its_switch})});
     } else if (customer.moves.empty() && !customer.obstacle.empty() && !(link && link->released)) {
       progress.blocked.push_back({customer.name(), customer.obstacle});
+    } else if (customer.moves.empty() && has_lost_a_path(node, customer, cell_.fleet)) {
+      progress.blocked.push_back(
+          {customer.name(), fmt::format("its gate {} has lost a switch that this node reaches",
+                                        customer.running()->gate.node)});
     } else if (auto obstacle = obstacle_to_moves(customer)) {
       progress.blocked.push_back({customer.name(), *std::move(obstacle)});
       is_any_copy_held_up = true;
@@ -267,7 +273,7 @@ DrainProgress Drains::progress_of_moves(const Node& node) const {
       progress.blocked.push_back({customer.name(), *std::move(wait)});
     } else if (waits_its_turn(customer)) {
       in_line.push_back({customer.name(), "its copy waits behind others that do not end"});
-    } else if (has_stranded_standby(node, customer) && has_no_sound_standby(customer, cell_.fleet)) {
+    } else if (has_stranded_standby(node, customer) && has_no_sound_standby(customer, cell_.now())) {
       progress.blocked.push_back(
           {customer.name(),
            fmt::format("its standby {} does not reach the rest of its term, and no other does better",

@@ -204,6 +204,7 @@ void decide(Cell& cell, Customer& customer) {
   if (needed.next) return repair(cell, customer, needed);
 
   if (!may_move(customer, cell.fleet)) return;
+  note_cut_standby(customer, cell.fleet, cell.now());
   review_moves(cell, customer);
   if (const auto members = members_after_moves(cell, customer)) return hand_over(cell, customer, *members);
   if (needs_new_standby(customer, cell.fleet)) return renew_standby(cell, customer);

@@ -40,7 +40,8 @@ const Node* best_standby(const Customer& customer, const Members& members, const
   const Vacancy vacancy = vacancy_of_standby(members);
   const Node* gate = fleet.running(members.gate);
   const auto rank = [&](const Node* node) {
-    return std::tuple(is_worse(customer, *node, members, fleet), rack_risk_of(*node, members, fleet),
+    return std::tuple(customer.cut_standbys.contains(node->process().incarnation, members),
+                      is_worse(customer, *node, members, fleet), rack_risk_of(*node, members, fleet),
                       gate != nullptr ? load_with(*gate, node->name()) : 0,
                       mix(raw(node->process().incarnation) + raw(customer.id)));
   };
@@ -54,18 +55,21 @@ const Node* best_standby(const Customer& customer, const Members& members, const
   return best;
 }
 
+bool is_cut_off(const Node& standby, const Members& members, const Fleet& fleet) {
+  const auto is_cut_from = [&](const Process& member) {
+    return fleet.silence_between(member, standby.process()) >= ownership::kGateCutOff;
+  };
+  bool is_cut = standby.up && is_cut_from(members.gate);
+  members.for_each_host(
+      [&](const Process& host) { is_cut = is_cut || (fleet.up(host) && is_cut_from(host)); });
+  return is_cut;
+}
+
 // Another node is to be preferred, if there is one.
 bool is_impaired(const Customer& customer, const Node& standby, const Members& members, const Fleet& fleet) {
-  bool is_cut_off =
-      standby.up && fleet.silence_between(members.gate, standby.process()) >= ownership::kGateCutOff;
   bool is_heard = standby.up;
-  members.for_each_host([&](const Process& host) {
-    const bool is_witness = fleet.up(host);
-    is_cut_off = is_cut_off ||
-                 (is_witness && fleet.silence_between(host, standby.process()) >= ownership::kGateCutOff);
-    is_heard = is_heard || is_witness;
-  });
-  return is_cut_off || !is_heard || standby.paths.lost_switch_of(customer.config());
+  members.for_each_host([&](const Process& host) { is_heard = is_heard || fleet.up(host); });
+  return is_cut_off(standby, members, fleet) || !is_heard || standby.paths.lost_switch_of(customer.config());
 }
 
 // A drain takes no customer's last standby unless the operator allows it, or the site has too few I/O nodes
@@ -100,6 +104,7 @@ std::optional<Process> choose_standby(const Customer& customer, const Members& m
   if (is_good && risk(present) == std::pair(false, false)) return present->process();
 
   const Node* best = best_standby(customer, members, fleet);
+  if (present && best && customer.cut_standbys.contains(best->process().incarnation, members)) best = nullptr;
   const bool is_best_worse = best && is_worse(customer, *best, members, fleet);
   const bool is_no_better =
       best == nullptr || (is_sound && is_best_worse) || (is_good && risk(best) >= risk(present));
@@ -122,6 +127,14 @@ Result<> check_drain_of_standby(const Customer& customer, const Members& members
       return Ok{};
   }
   return fail("no other I/O node can be its standby");
+}
+
+void note_cut_standby(Customer& customer, const Fleet& fleet, Time now) {
+  const Members& running = *customer.running();
+  customer.cut_standbys.tick(now);
+  if (running.standby && fleet.up(*running.standby) &&
+      is_cut_off(*fleet.running(*running.standby), running, fleet))
+    customer.cut_standbys.add(now, running);
 }
 
 bool needs_relief(const Customer& customer, const Fleet& fleet, Time now) {

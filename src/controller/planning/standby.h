@@ -20,4 +20,8 @@ bool needs_relief(const Customer& customer, const Fleet& fleet, Time now);
 // Fails if the standby for `members` would have to be a node that is being drained.
 Result<> check_drain_of_standby(const Customer& customer, const Members& members, const Fleet& fleet);
 
+// Remembers a standby that does not reach the rest of the running term, so that it is not chosen again at
+// once.
+void note_cut_standby(Customer& customer, const Fleet& fleet, Time now);
+
 }  // namespace perch::controller

@@ -4,6 +4,7 @@
 
 #include <memory>
 
+#include "controller/site/cut_standbys.h"
 #include "controller/site/divergences.h"
 #include "controller/site/failed_targets.h"
 #include "controller/site/fleet.h"
@@ -114,6 +115,7 @@ struct Customer {
   Time healthy_at = Time::min();    // no later than that fault; see outages.h
 
   Time lacks_reflector_since = kNever;  // by its owners' reports
+  bool had_router = false;  // a session with one, which a sandbox that starts from config would not know
   Time promoted_at = Time::min();
   Epoch promotion_told{};  // in an event
   std::string down_cause;
@@ -134,6 +136,7 @@ struct Customer {
   bool had_slow_copy = false;  // which was given up for another, since its last move
   Divergences divergences;
   ShadowLag shadow_lag;
+  CutStandbys cut_standbys;
   std::vector<Charge> charges;
 
   [[nodiscard]] const config::Customer& config() const { return stored->config; }

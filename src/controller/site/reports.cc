@@ -52,6 +52,7 @@ class Intake {
     if (report.state() != Replica::STATE_SERVING || !has_seat(*customer, Seat::owner, epoch)) return;
     note_epoch(*customer, epoch);
     if (epoch != customer->active) return;
+    customer->had_router |= report.session_states().neighbours_up() > 0;
     Time& lacking_since = customer->lacks_reflector_since;
     lacking_since =
         report.session_states().reflectors_down().empty() ? kNever : std::min(lacking_since, cell_.now());
