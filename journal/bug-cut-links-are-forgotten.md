@@ -9,7 +9,8 @@ called blocked (`248 --ordeal cut_drains`). No packet or session was seen to be 
 
 **Cause.** By the logs, the leader knows that a link is cut only while its two ends share a term. The new term starts, so no move counts as failed.
 
-**Tried.** Nothing yet. The leader could remember a cut for a minute after it has replaced a member for it, as it does a failed move.
+**Tried.** Standbys that were cut off are now remembered (bug P4), and the drain of seed 248 is blocked, though a move of the gate would end it.
+Shadows are not. The leader could remember a cut for a minute after it has replaced a member for it, as it does a failed move.
 
 **Test.** Expected to fail: `tests/sim/forgotten_cut_test.cc`: `ForgottenCut.DoesNotSendTheShadowBackAndForth/2`.
 
