@@ -18,7 +18,8 @@ on one core failed over likewise.
 To read orders while catching up on the fabric made it worse: the gate fell seconds behind its heartbeats.
 Longer or adaptive timeouts were not tried again: they slow down every real failover, and the first long wait still looks like death.
 
-Three of the fleet's sites on seven cores now converge in 38 s, where they never did. A starved gate can still be taken for dead once, as it first meets its hosts: see [Z1](bug-starved-gate-meets-its-hosts.md).
+Three of the fleet's sites on seven cores now converge in under 40 s, with no failover and no repair. They have not passed the rest of that scenario: on a machine that was otherwise
+full, patching filled the cores, and packets were lost. A starved gate can still be taken for dead once, as it first meets its hosts: see [Z1](bug-starved-gate-meets-its-hosts.md).
 
 **Test.** `tests/node/fabric_busy_test.cc`; `tests/runtime/deputy_test.cc`; `tests/controller/overload_test.cc`: `ATermIsNotReplacedWhileItsGateIsShortOfCpu`.
 
