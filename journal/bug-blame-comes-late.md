@@ -16,4 +16,4 @@ host, and the waits for it, remain for that case and for a datagram that is lost
 `tests/controller/failure_test.cc`: `HostsThatEndAsTheyTakeInAChangeAreGivenTimeToSayWhoseFaultItWas`.
 
 **Cost.** A new kind of record, `last_words`, and a field in a gate's report. A customer whose hosts are both killed during a change is restarted
-up to 2.3 s later.
+up to 2.3 s later. A stolen I/O node's key can have a customer quarantined.

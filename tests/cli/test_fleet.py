@@ -35,7 +35,7 @@ def perch(fleet):
 
     def is_well():
         status = perch.json("status", exits=None)
-        return not status["collisions"] and all(is_expected(each) for site in status["sites"] for each in site["problems"])
+        return not status["collisions"] and not status["unreachable"] and all(is_expected(each) for site in status["sites"] for each in site["problems"])
 
     eventually(is_well)
     return perch

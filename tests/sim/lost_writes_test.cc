@@ -246,5 +246,22 @@ TEST_F(ConfigInEffect, IsNotClaimedWhileTheGateLacksIt) {
   EXPECT_TRUE(has_problem("config_not_in_effect"));
 }
 
+TEST_F(ConfigInEffect, IsNotClaimedBeforeTheStandbyHasRelievedAGateThatLacksIt) {
+  start_customers();
+  const std::string gate = call("GET", customer)["gate"];
+  for (const Machine* io_node : site.io_nodes()) {
+    for (const Machine* controller : site.controllers()) {
+      if (io_node->name() == gate) underlay.cut(controller->address(), io_node->address());
+    }
+  }
+  const uint64_t revision = name_circuit("later");
+  for (int look = 0; look < 200; ++look) {
+    const auto shown = call("GET", customer);
+    ASSERT_TRUE(shown["revision_in_effect"] < revision || shown["gate"] != gate) << shown;
+    timeline.run_for(50ms);
+  }
+  EXPECT_EQ(call("GET", customer)["revision_in_effect"], revision);
+}
+
 }  // namespace
 }  // namespace perch::sim
