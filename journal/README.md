@@ -148,7 +148,7 @@ fail names its bug by one of them, and so does [the list of promises](../docs/pr
 | S4 | [An election before a restore gave two owners, or reset every customer](bug-election-before-a-restore.md) | fixed |
 | N15 | [`perch delete node` took a refused connection for proof, and one VNI served two customers](bug-delete-node-without-proof.md) | fixed |
 | K8 | [Two sites without a number gave different customers the same route target and RD](bug-unnumbered-sites.md) | fixed |
-| M5 | [Two sites can still be given one number, or two customers one hand-written RD or route target](bug-numbers-collide-between-sites.md) | open |
+| M5 | [Customers of two sites can be given one hand-written RD or route target](bug-numbers-collide-between-sites.md) | open |
 | K7 | [An empty list in a policy's condition accepted every route](bug-empty-condition.md) | fixed |
 | R1 | [One peer that kept flapping stopped all of a sandbox's updates, withdrawals and flushes](bug-update-storm.md) | fixed |
 | R2 | [A dead reflector's stale routes outvoted the living one, and kept a dead route for 240 s](bug-dead-reflector.md) | fixed |
@@ -180,20 +180,20 @@ fail names its bug by one of them, and so does [the list of promises](../docs/pr
 
 | ids | bug | state |
 | --- | --- | --- |
-| O3 | [A shadow that is far behind is called in step](bug-lagging-shadow-called-in-step.md) | open |
-| N5 | [A shadow that has been dead for minutes is called in step, and is never replaced](bug-dead-shadow-called-in-step.md) | open |
-| K16, N13, Q13 | [A shadow that its owner cannot reach is called in step for 2 s, and then kept for a minute](bug-shadow-cut-off-from-owner.md) | open |
+| O3 | [A shadow that is far behind is called in step](bug-lagging-shadow-called-in-step.md) | fixed |
+| N5 | [A shadow that has been dead for minutes is called in step, and is never replaced](bug-dead-shadow-called-in-step.md) | fixed |
+| K16, N13, Q13 | [A shadow that its owner cannot reach is called in step for 2 s, and then kept for a minute](bug-shadow-cut-off-from-owner.md) | fixed |
 | O10 | [For 825 ms after a failover a protected customer's shadow could not be promoted](bug-unprotected-after-failover.md) | fixed |
-| O7 | [A cut between a gate and its standby is invisible, and a lost uplink is then an outage](bug-gate-cut-from-standby.md) | open |
+| O7 | [A cut between a gate and its standby was invisible, and a lost uplink was then an outage](bug-gate-cut-from-standby.md) | fixed |
 | N10 | [A shadow in a solo on its owner's own machine counted as protection](bug-shadow-on-owners-machine.md) | fixed |
-| K12 | [The status hides that one rack's loss would leave customers down](bug-shared-rack-hidden.md) | open |
+| K12 | [The status hides that one rack's loss would leave customers down](bug-shared-rack-hidden.md) | fixed |
 | N9, Q8 | [A drain took every customer's last standby, and said "safe to switch off"](bug-drain-takes-last-standby.md) | fixed |
-| K6, N4 | [A drain moves customers onto a narrow or untested path, and says "safe to switch off"](bug-drain-onto-narrow-path.md) | open |
+| K6, N4 | [A drain moved customers onto a narrow or untested path, and said "safe to switch off"](bug-drain-onto-narrow-path.md) | fixed |
 | K18 | [An election turned a drain's lost sessions into "safe to switch off"](bug-election-forgets-lost-sessions.md) | fixed |
 | N7 | [`perch patch` refilled a host that somebody had just been told was safe to switch off](bug-patch-undrains.md) | fixed |
-| K17, N11, Q14 | [The site is "healthy" with every session to the backbone down](bug-healthy-without-sessions.md) | open |
+| K17, N11, Q14 | [The site is "healthy" with every session to the backbone down](bug-healthy-without-sessions.md) | fixed |
 | V1 | [Patching turned a dead switch into "healthy"](bug-patch-forgets-dead-switch.md) | fixed |
-| Q12, N16b | [A deleted customer goes on forwarding, and neither `--wait` nor the status says so](bug-deletion-not-in-effect.md) | open |
+| Q12, N16b | [A deleted customer goes on forwarding, and neither `--wait` nor the status says so](bug-deletion-not-in-effect.md) | fixed |
 | R9 | [A revision was reported in effect before its withdrawals had been sent](bug-in-effect-before-withdrawals.md) | fixed |
 | N17 | [Three alerts could not fire for their faults](bug-alerts-that-cannot-fire.md) | fixed |
 | V8 | [The count of session resets missed the worst ones](bug-resets-not-counted.md) | fixed |
@@ -201,7 +201,7 @@ fail names its bug by one of them, and so does [the list of promises](../docs/pr
 | V5 | [BMP stalled for good on a narrow core, and a dead collector was "in step"](bug-bmp-stalls.md) | fixed |
 | V9 | [A BMP collector kept a deleted customer's table](bug-bmp-keeps-deleted-customer.md) | fixed |
 | V7 | [`perch capture` said "0 missed" after missing nearly all](bug-capture-misses-uncounted.md) | fixed |
-| V10 | [`perch show routes` drops and repeats paths while the best path changes](bug-listing-drops-paths.md) | open |
+| V10 | [`perch show routes` dropped and repeated paths while the best path changed](bug-listing-drops-paths.md) | fixed |
 | V11 | [`perch diff` hid that BFD was turned on or off](bug-diff-hides-bfd.md) | fixed |
 
 ### Wrong routes, needless resets and black holes
@@ -211,7 +211,7 @@ fail names its bug by one of them, and so does [the list of promises](../docs/pr
 | R6, M8 | [A router that kept asking for a refresh, or read slowly, kept the old export policy for ever](bug-repeated-refresh.md) | fixed |
 | R7, F7 | [Next hops were not judged again when a circuit's subnets changed](bug-renumbered-circuit.md) | fixed |
 | R8 | [A reflector that restarted late was sent End-of-RIB before any route](bug-early-end-of-rib.md) | fixed |
-| R10 | [One absent neighbour makes a second crash drop live routes](bug-absent-neighbour-dates-crash.md) | open |
+| R10 | [One absent neighbour made a second crash drop live routes](bug-absent-neighbour-dates-crash.md) | fixed |
 | O16 | [One lost datagram made a later crash withdraw the customer's routes](bug-lost-end-of-recovery.md) | fixed |
 | K15, M10 | [Routes stayed stale for over 120 s after a restore and a loss of power, or after a clock stood still](bug-outage-dated-too-late.md) | fixed |
 | M11 | [`perch reflector-config` printed for a reflector that never withdraws](bug-openbgpd-as-reflector.md) | fixed |
@@ -222,8 +222,8 @@ fail names its bug by one of them, and so does [the list of promises](../docs/pr
 | V6 | [A stalled BMP collector reset a customer's BGP session](bug-collector-charged-to-customer.md) | fixed |
 | F3 | [When one of two switches died, sessions were reset although the router was heard through the other](bug-second-switch.md) | fixed |
 | F4 | [The gate dropped gratuitous ARP on the core, so a gateway's failover blackholed backbone traffic for 12 s](bug-gratuitous-arp-on-core.md) | fixed |
-| K11 | [A dead core gateway blackholes its flows for 12 s beside a live one](bug-dead-core-gateway.md) | open |
-| K10 | [A dual-homed prefix is blackholed for 109 s beside a live backup](bug-dual-homed-prefix-blackholed.md) | open |
+| K11 | [A dead core gateway blackholed its flows for 12 s beside a live one](bug-dead-core-gateway.md) | fixed |
+| K10 | [A dual-homed prefix was blackholed for 109 s beside a live backup](bug-dual-homed-prefix-blackholed.md) | fixed |
 | F8 | [A circuit with link-local addresses was a path MTU black hole for every other site](bug-link-local-too-big.md) | fixed |
 | F10 | [An anycast or proxied IPv6 next hop never recovered from a new MAC](bug-anycast-next-hop.md) | fixed |
 | F12 | [ACL rules for IPv6's extension headers were accepted, but matched nothing](bug-acl-extension-headers.md) | fixed |
@@ -237,50 +237,51 @@ fail names its bug by one of them, and so does [the list of promises](../docs/pr
 | ids | bug | state |
 | --- | --- | --- |
 | R3 | [A drain reset the sessions of customers that were near their memory limit](bug-copy-charged-to-customer.md) | fixed |
-| O8, F6 | [A retried move loses up to 350 ms of a policed customer's packets](bug-retried-move-and-policers.md) | open |
-| O9, K14 | [A retried move resets BFD](bug-retried-move-resets-bfd.md) | open |
+| O8, F6 | [A retried move lost up to 350 ms of a policed customer's packets](bug-retried-move-and-policers.md) | fixed |
+| O9, K14 | [A retried move reset BFD](bug-retried-move-resets-bfd.md) | fixed |
 | K13 | [One flooded frame makes a later move of the gate reset BFD](bug-flooded-frame-resets-bfd.md) | fixed |
-| Q10 | [A gate's move blackholes a circuit whose switch missed the announcements](bug-switch-misses-new-gate.md) | open |
-| O14 | [A partition inside a handover stops a customer whose nodes and peers are together](bug-partition-inside-handover.md) | open |
-| O15 | [An owner's crash just after a gate's move resets every session](bug-crash-after-gate-move.md) | open |
-| O17 | [An old gate duplicates a second of traffic behind a switch that floods](bug-old-gate-duplicates.md) | open |
-| K9, M14 | [One customer's churn, or a source that slows, holds up a drain for ever](bug-churn-holds-up-drain.md) | open |
+| Q10 | [A gate's move blackholed a circuit whose switch had missed the announcements](bug-switch-misses-new-gate.md) | fixed |
+| O14 | [A partition inside a handover stops a customer whose old nodes and peers are together](bug-partition-inside-handover.md) | open |
+| O15 | [An owner's crash just after a gate's move reset every session](bug-crash-after-gate-move.md) | fixed |
+| O17 | [An old gate duplicated a second of traffic behind a switch that floods](bug-old-gate-duplicates.md) | fixed |
+| K9, M14 | [One customer's churn, or a source that slows, held up a drain for ever](bug-churn-holds-up-drain.md) | fixed |
 | N6 | [Drains and new shadows tried the same unreachable nodes for ever](bug-unreachable-targets-retried.md) | fixed |
 | N18 | [Customers that waited for a fence kept others from a shadow](bug-waiting-customers-hold-lanes.md) | fixed |
 | N14 | [A `preferred_host` that could not be had kept a customer on a full host, or was tried for ever](bug-preferred-host-traps-customer.md) | fixed |
-| M6 | [One customer can hold up its gate's drain for ever](bug-probe-answers-block-drain.md) | open |
-| L5, M20 | [A drain that should fit is blocked, and only drains make room](bug-drain-blocked-for-room.md) | open |
+| M6 | [One customer could hold up its gate's drain for ever, though other customers showed the paths to be sound](bug-probe-answers-block-drain.md) | fixed |
+| L5, M20 | [A drain was blocked for room that did not exist, and only drains made room](bug-drain-blocked-for-room.md) | fixed |
 
 ### Customers left down though the site could serve them
 
 | ids | bug | state |
 | --- | --- | --- |
 | K4 | [After a promotion the standby could not take over](bug-standby-useless-after-promotion.md) | fixed |
-| Q9, L4 | [Two hosts that stall for 2 s lose all their shared customers' sessions](bug-two-hosts-stall.md) | open |
-| O4, Q3 | [A link that loses packets or flaps is never given up, and the site is "healthy"](bug-lossy-link-kept.md) | open |
-| S5 | [A leader that reaches no node leads for ever](bug-deaf-leader.md) | open |
-| N12, Q7 | [One cut link to the leader stops config and repairs for that node's customers](bug-one-cut-link-to-leader.md) | open |
-| O2 | [A standby that cannot reach the controllers blocks its customers' moves and new shadows](bug-standby-without-leader.md) | open |
+| Q9, L4 | [Two hosts that stall for 2 s lose all their shared customers' sessions](bug-two-hosts-stall.md) | fixed |
+| O4, Q3 | [A link that lost packets or flapped was never given up, and the site was "healthy"](bug-lossy-link-kept.md) | fixed |
+| S5 | [A leader that reaches no node leads for ever](bug-deaf-leader.md) | fixed |
+| N12, Q7 | [One cut link to the leader stops config and repairs for that node's customers](bug-one-cut-link-to-leader.md) | fixed |
+| O2 | [A standby that cannot reach the controllers blocks its customers' moves and new shadows](bug-standby-without-leader.md) | fixed |
 | O5 | [A term that was provably dead was never replaced](bug-dead-term-never-replaced.md) | fixed |
-| O6 | [A working gate hands over to a standby that reaches no host, or no switch](bug-handover-to-unfit-standby.md) | open |
-| O11 | [With a gate fenced, a usable I/O node is never used](bug-usable-gate-never-used.md) | open |
-| O12 | [Brief cuts with no controller leave a customer with no owner](bug-no-owner-after-brief-cuts.md) | open |
-| K5, M7 | [One customer hides a lost uplink from all, and two take all gates](bug-probe-answers-move-gates.md) | open |
-| G4 | [A clone of a node, run for 3 s, leaves the leader making terms without end](bug-cloned-node.md) | open |
-| M19 | [A lost uplink resets BFD timers of which `perch apply` does not warn](bug-uplink-resets-unwarned-bfd.md) | open |
+| O6 | [A working gate handed over to a standby that reached no host, or no switch](bug-handover-to-unfit-standby.md) | fixed |
+| O11 | [With a gate fenced, a usable I/O node is never used](bug-usable-gate-never-used.md) | fixed |
+| O12 | [Brief cuts with no controller left a customer with no owner](bug-no-owner-after-brief-cuts.md) | fixed |
+| K5, M7 | [One customer hid a lost uplink from all, and two took all gates](bug-probe-answers-move-gates.md) | fixed |
+| G4 | [A clone of a node, run for 3 s, leaves the leader making terms without end](bug-cloned-node.md) | fixed |
+| M19 | [A lost uplink reset BFD timers of which `perch apply` does not warn](bug-uplink-resets-unwarned-bfd.md) | fixed |
 | M9 | [A customer that crashes two hosts resets innocent ones](bug-crashes-reset-innocents.md) | open |
-| Q2, L6 | [A gate and one host crash, even only the shadow, and the customer is down until somebody fences them](bug-gate-and-host-lost.md) | open |
+| L6 | [After a gate and an owner had restarted, the customer waited another 825 ms for nothing](bug-wait-for-a-gate-that-is-gone.md) | fixed |
+| Q2 | [A gate and its owner crash together, and the customer is down until somebody fences them](bug-gate-and-host-lost.md) | open |
 | Q5 | [With no copy left, packets are dropped while the replacement rebuilds](bug-no-copy-drops-packets.md) | open |
 
 ### Overload
 
 | ids | bug | state |
 | --- | --- | --- |
-| L1, Q11, M21 | [Overloaded I/O nodes reset sessions, drop light customers' packets and fail over, and the status can say "healthy"](bug-overloaded-io-nodes.md) | open |
-| L2 | [A slow leader falls behind without limit](bug-slow-leader-falls-behind.md) | open |
-| O13 | [A slow shadow holds up routing for 25 s](bug-slow-shadow-holds-routing.md) | open |
-| L7 | [On slow hosts routing takes a minute, and packets follow withdrawn routes](bug-slow-hosts.md) | open |
-| L8 | [A site that is short of CPU fails over and repairs without end](bug-busy-site-does-not-settle.md) | open |
+| L1, Q11, M21 | [Overloaded I/O nodes reset sessions, dropped light customers' packets and failed over, and the status could say "healthy"](bug-overloaded-io-nodes.md) | fixed |
+| L2 | [A slow leader fell behind without limit](bug-slow-leader-falls-behind.md) | fixed |
+| O13 | [A slow shadow holds up routing for 25 s](bug-slow-shadow-holds-routing.md) | fixed |
+| L7 | [The lab took a slow host's unread route changes for a second owner](bug-slow-hosts.md) | fixed |
+| L8 | [A site that was short of CPU failed over and repaired without end](bug-busy-site-does-not-settle.md) | fixed |
 
 ### Recovery that does not work, and the other security holes
 
@@ -292,7 +293,7 @@ fail names its bug by one of them, and so does [the list of promises](../docs/pr
 | S16 | [`perch replace-controller` left a `replaces` that kept a controller out](bug-replaces-key.md) | fixed |
 | S17 | [`perch restore --replace` was refused by a site that had moved on](bug-restore-with-replace.md) | fixed |
 | S18 | [After a restore, a host with a leftover copy could never be drained](bug-leftover-copy-after-a-restore.md) | fixed |
-| M15 | [Releases that behave differently make shadows useless, and a drain does not say so](bug-releases-that-differ.md) | open |
+| M15 | [Releases that behave differently made shadows useless, and a drain did not say so](bug-releases-that-differ.md) | fixed |
 | M18 | [A patch's claim lapsed while its command could still restart a node](bug-late-patch-command.md) | fixed |
 | X11 | [With no key, a "gone" could be forged wherever a solo runs](bug-reflected-gone.md) | fixed |
 | X9 | [An operator's token made a controller take 2.2 GB](bug-config-parsed-for-an-operator.md) | fixed |
@@ -311,16 +312,39 @@ fail names its bug by one of them, and so does [the list of promises](../docs/pr
 | A11 | [A revoked token that the controllers' files still name comes back if its revocation is lost](bug-revoked-token-in-the-node-file.md) | open |
 | A12 | [`perch` gave up after one try if it had itself been stopped meanwhile](bug-cli-gives-up-after-its-own-stall.md) | fixed |
 | B1 | [Handing out labels to many new customers took a time that grew with the square of their number](bug-label-search.md) | fixed |
+| B10 | [`perch patch` stopped with nothing wrong, because the I/O node before had not yet tested its paths](bug-patch-gives-up-at-once.md) | fixed |
+| B11 | [With two links cut, a shadow or a standby is put back again and again on a node that cannot serve](bug-cut-links-are-forgotten.md) | open |
+| C1 | [An owner, its standby and most controllers fail at once, and the shadow cannot take over](bug-owner-standby-and-controllers-lost.md) | open |
 | D11 | [The event of a move often lacked its pause](bug-move-without-its-pause.md) | fixed |
-| E1 | [With no key, a few handshakes a second at etcd's ports can cost the site its leader](bug-costly-handshakes-at-etcd.md) | open |
+| E1 | [With no key, a few handshakes a second at etcd's ports could cost the site its leader](bug-costly-handshakes-at-etcd.md) | fixed |
 | E2 | [A revoked controller stayed in etcd if it had changed its member's URLs beforehand](bug-thief-changes-its-urls.md) | fixed |
 | E3 | [A revoked token could keep a patch's claim for ever](bug-revoked-token-keeps-claim.md) | fixed |
 | H1 | [An era could give away a VNI that a gate still held by the lost config](bug-vnis-of-lost-config.md) | fixed |
-| H2 | [The label and route targets of a customer that only etcd's lost writes knew are not held](bug-holds-of-lost-customers.md) | open |
-| T1 | [A route of a crashed sandbox can live for 225 s if the last reflector dies while it holds that route as stale](bug-last-reflector.md) | open |
+| H2 | [The label and route targets of a customer that only etcd's lost writes knew were not held](bug-holds-of-lost-customers.md) | fixed |
+| H3 | [A lost customer's label and route targets are not held if its I/O nodes have restarted too](bug-holds-lost-with-io-nodes.md) | open |
+| I1 | [A move can give a customer an owner that cannot reach its shadow](bug-new-owner-cut-from-shadow.md) | open |
+| I2 | [On hosts that are very short of CPU, one crash can reset sessions](bug-crash-on-slow-hosts.md) | open |
+| I3 | [A starved leader that has lost its nodes' streams may not get them back](bug-starved-leader-loses-streams.md) | open |
+| J1 | [A customer whose only possible standby cannot reach one of its hosts stays unprotected](bug-standby-cut-from-a-host.md) | fixed |
+| J2 | [An owner that reaches no controller keeps its customer on old config, though the shadow takes orders](bug-owner-without-controllers.md) | open |
+| J3 | [A customer waits for a fence that another I/O node would not need](bug-gate-is-a-poor-witness.md) | fixed |
+| P1 | [A drain is "done" though it has moved a customer to where its standby cannot reach it](bug-drain-strands-standby.md) | fixed |
+| P2 | [A shadow that answers just in time is called protection, though a change of gate would wait for it too long](bug-distant-shadow-called-protection.md) | fixed |
+| P3 | [With one undrained I/O node, customers are called protected though that node's loss would reset them](bug-lone-gate-called-protection.md) | open |
+| P4 | [A gate that reaches no other I/O node has its standby changed every second](bug-standbys-changed-without-end.md) | fixed |
+| P5 | [An I/O node is called drained though its customers' new gate has lost a switch that it reaches](bug-drained-though-new-gate-lost-a-switch.md) | fixed |
+| T1 | [A route of a crashed sandbox could live for 225 s if the last reflector died while it held that route as stale](bug-last-reflector.md) | fixed |
 | T2 | [After a resumption and then an overdue restart, every new session was reset at once](bug-sessions-reset-after-overdue-restart.md) | fixed |
+| T10 | [With an absent neighbour, a second crash that leaves no copy has the peers drop live routes until they are sent again](bug-absent-neighbour-and-no-copy.md) | open |
+| T11 | [A sandbox that has never heard a PE of another site does not find out that it is dead](bug-pe-never-heard.md) | open |
+| T12 | [Memory that jumped past the limit got the next session that grew closed](bug-memory-jump-blames-next.md) | fixed |
 | U1 | [A restore forgot the labels and route targets that were held for deleted customers](bug-restore-forgets-holds.md) | fixed |
-| W1 | [A customer that crashes its hosts kills two more if they are slow to come back](bug-blame-comes-late.md) | open |
+| U10 | [A customer whose word nobody can check can hold up its gate's drain](bug-lone-customer-blocks-drain.md) | open |
+| U11 | [BFD can fall before a link that loses most of its packets is given up](bug-heavy-loss-outruns-bfd.md) | open |
+| U12 | [A gate that was behind with its socket took its paths for lost](bug-backlog-loses-path.md) | fixed |
+| U13 | [A switch that began to flood just after a move kept the old gate relaying for ever](bug-late-flooding-prolongs-relay.md) | fixed |
+| W1 | [A customer that crashes its hosts kills two more if they are slow to come back](bug-blame-comes-late.md) | fixed |
 | Y1 | [A leader whose etcd had lost writes stopped both solos of a quarantined customer](bug-lost-writes-stop-solos.md) | fixed |
 | Y2 | [An era did not wait for a new I/O node, because others had been started again](bug-witness-names-too-few.md) | fixed |
-| Y3 | [A solo that a host's key registers while an era gathers is kept, and can later be given its customer](bug-unordered-solo-is-kept.md) | open |
+| Y3 | [A solo that a host's key registered while an era gathered was kept, and could later be given its customer](bug-unordered-solo-is-kept.md) | fixed |
+| Z1 | [A gate that is short of CPU can be taken for dead as it first meets its hosts](bug-starved-gate-meets-its-hosts.md) | open |
