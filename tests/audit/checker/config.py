@@ -80,11 +80,16 @@ def check_revisions(record):
         last_to_begin[write["machine"]] = max(lower, write, key=lambda each: each["start"])
 
 
+def is_kept_out_by_a_trial(record, write):
+    return (write.get("status") == 409 or "awaits `perch confirm`" in write.get("answer", "")) and any(
+        trial["start"] < write["at"] and write["start"] < trial["at"] for trial in record.diary["trial"])
+
+
 def check_available(record, excuses):
     """A majority of controllers that can all talk to each other acknowledges changes."""
     # The writers stop with the schedule, and the record can be far longer. That time counts if their last try failed,
     # unless it was turned away because a change on trial awaited confirmation.
-    tries = [write for write in record.diary["write"] if write.get("status") != 409 and "awaits" not in write.get("answer", "")]
+    tries = [write for write in record.diary["write"] if not is_kept_out_by_a_trial(record, write)]
     last = max(tries, key=lambda write: write["at"], default=None)
     end = last["at"] if last and last["outcome"] == "ok" else record.end
     acknowledged = [record.start, *(write["at"] for write in record.diary["write"]

@@ -197,6 +197,10 @@ class Excuses:
     def has_lost(self, reflector, at):
         return any(reflector in fault["down"] for fault in self.faults_at(at, HOLD_S))
 
+    def may_lack_the_far_route(self, at):
+        """Only one reflector has it, and what a lost one sent goes as soon as the other has sent its table."""
+        return self.has_lost(FAR_ROUTES_FROM, at)
+
     def allow_reset(self, customer, at, peer=None):
         return self.has_lost(peer, at) or any(not self._is_a_brief_stall(customer, moment) for moment in self._beyond_one_crash_lately(customer, at))
 
@@ -217,13 +221,13 @@ class Excuses:
         def may_outlast_a_hold_timer(fault):  # which began at the last keepalive before it
             return min(at, fault["end"]) > fault["start"] + min(customer.hold_s, HOLD_S) / 2
 
-        return self.has_lost(FAR_ROUTES_FROM, at) or any(
+        return any(
             may_outlast_a_hold_timer(fault) and (fault["cut"] or fault["what"] == "kill_all_hosts" or
                                                  set(fault["down"]) & set(self._layout.io_nodes) and not is_a_quick_restart(fault))
             for moment in self._beyond_one_crash_lately(customer, at) for fault in self.faults_at(moment))
 
     def allow_loss(self, customer, at, by_a_failover=True):
-        return self.has_lost(FAR_ROUTES_FROM, at) or self._beyond_one_crash(customer, at) and not self._has_woken(customer, at) or any(
+        return self._beyond_one_crash(customer, at) and not self._has_woken(customer, at) or any(
             self._is_an_outage(customer, fault, at, by_a_failover) or
             fault.get("flooding") == customer.name and at < fault["healed"] + 0.2
             for fault in self.faults_at(at + 0.2) + self.faults_at(at))

@@ -70,7 +70,8 @@ def unexcused_windows(story, excuses):
     def allowed(at):
         return any(-0.05 < at - reset < RECONNECTING_S for reset in resets) or excuses.allow_loss(story.customer, at)
 
-    return windows(packet for packet in story.lost if not allowed(round(packet.at, 2)))
+    return windows(packet for packet in story.lost if not allowed(round(packet.at, 2)) and
+                   not (plan.FLOWS[packet.flow][1] == "far" and excuses.may_lack_the_far_route(packet.at)))
 
 
 def describe(story, window):

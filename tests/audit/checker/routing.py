@@ -94,7 +94,7 @@ def check_updates(story, _):
                 sent.update(steady.intersection(update.announced))
 
 
-def withdrawals(story):
+def withdrawals(story, excuses):
     """Each time that a steady route was taken from a peer: outright, or by an End-of-RIB that came before it."""
     for peer, sessions in story.updates.items():
         steady = story.customer.routes_for(peer)
@@ -103,7 +103,8 @@ def withdrawals(story):
             for update in updates:
                 unsent.difference_update(update.announced)
                 ends_of_rib += (is_empty := not update.announced and not update.withdrawn)
-                if gone := steady.intersection(update.withdrawn):
+                gone = steady.intersection(update.withdrawn)
+                if gone and not (gone <= plan.FIXED_ROUTES["far"] and excuses.may_lack_the_far_route(update.at)):
                     yield update.at, peer, f"{story.name} withdrew {min(gone)} from {peer}"
                 elif ends_of_rib == 2 and is_empty and unsent:  # one for each family
                     yield update.at, peer, f"{story.name} sent {peer} End-of-RIB before {min(unsent)}"
@@ -114,7 +115,7 @@ def withdrawals(story):
 
 def check_withdrawals(story, excuses):
     told = set()
-    for at, peer, what in withdrawals(story):
+    for at, peer, what in withdrawals(story, excuses):
         if (at > story.record.start and int(at) not in told and not excuses.has_lost(peer, at) and
                 not excuses.allow_withdrawal(story.customer, at)):
             told.add(int(at))

@@ -136,12 +136,10 @@ class Schedule:
             io_nodes = itertools.cycle(layout.io_nodes)
             self.drains = [drain._replace(node=next(io_nodes)) if episode.at + 4 < drain.at < latest_end(episode) - 6 else drain
                            for drain in self.drains]
-        # A fault misses if the machines see its customer at different points of a move, which a tour cannot afford.
-        # A drain still begins together with each episode.
-        aimed = [(episode.at - SLOT_S * (1 if episode.name in BRIEF | LONG | OVERLOAD else 2), episode.at)
-                 for episode in self.episodes if episode.name]
+        # Faults that must hit several of one customer's seats miss if the machines see it at different points of a move.
+        aimed = [episode.at for episode in self.episodes if episode.name in STORE | LASTING | AROUND]
         self.drains = [drain for drain in self.drains
-                       if not any(first <= drain.at < at for first, at in aimed) and not self.is_patching(drain.at)]
+                       if not any(at - 2 * SLOT_S <= drain.at < at for at in aimed) and not self.is_patching(drain.at)]
 
     def is_patching(self, at):
         return any(episode.at - SLOT_S < at < latest_end(episode) for episode in self.episodes if has(episode, "patch_the_site"))
