@@ -345,7 +345,8 @@ class Doctor:
         self._only_faults()
         self._diary["trial"].append({
             "before": 1, "value": 2, "revision": revision, "start": self._start, "applied": self._start, "ending": ending,
-            "status": status, "reads": [{"start": self._start + s, "at": self._start + s, "value": value} for s, value in reads]})
+            "at": self._start, "status": status,
+            "reads": [{"start": self._start + s, "at": self._start + s, "value": value} for s, value in reads]})
 
     def confirming__a_confirmed_change_is_undone(self):
         self._trial("confirm", 200, (3, 1))
