@@ -281,7 +281,7 @@ fail names its bug by one of them, and so does [the list of promises](../docs/pr
 | L2 | [A slow leader fell behind without limit](bug-slow-leader-falls-behind.md) | fixed |
 | O13 | [A slow shadow holds up routing for 25 s](bug-slow-shadow-holds-routing.md) | fixed |
 | L7 | [The lab took a slow host's unread route changes for a second owner](bug-slow-hosts.md) | fixed |
-| L8 | [A site that was short of CPU failed over and repaired without end](bug-busy-site-does-not-settle.md) | fixed |
+| L8 | [A fleet that is short of CPU goes on failing over, and does not settle](bug-busy-site-does-not-settle.md) | open |
 
 ### Recovery that does not work, and the other security holes
 
@@ -325,6 +325,7 @@ fail names its bug by one of them, and so does [the list of promises](../docs/pr
 | I1 | [A move can give a customer an owner that cannot reach its shadow](bug-new-owner-cut-from-shadow.md) | open |
 | I2 | [On hosts that are very short of CPU, one crash can reset sessions](bug-crash-on-slow-hosts.md) | open |
 | I3 | [A starved leader that has lost its nodes' streams may not get them back](bug-starved-leader-loses-streams.md) | open |
+| I4 | [Packets that wait for a neighbour's answer are lost in a move](bug-move-loses-waiting-packets.md) | open |
 | J1 | [A customer whose only possible standby cannot reach one of its hosts stays unprotected](bug-standby-cut-from-a-host.md) | fixed |
 | J2 | [An owner that reaches no controller keeps its customer on old config, though the shadow takes orders](bug-owner-without-controllers.md) | open |
 | J3 | [A customer waits for a fence that another I/O node would not need](bug-gate-is-a-poor-witness.md) | fixed |
@@ -333,6 +334,7 @@ fail names its bug by one of them, and so does [the list of promises](../docs/pr
 | P3 | [With one undrained I/O node, customers are called protected though that node's loss would reset them](bug-lone-gate-called-protection.md) | open |
 | P4 | [A gate that reaches no other I/O node has its standby changed every second](bug-standbys-changed-without-end.md) | fixed |
 | P5 | [An I/O node is called drained though its customers' new gate has lost a switch that it reaches](bug-drained-though-new-gate-lost-a-switch.md) | fixed |
+| P6 | [An election makes a site "healthy" whose routers have not returned after a start from config](bug-election-forgets-fallen-routers.md) | open |
 | T1 | [A route of a crashed sandbox could live for 225 s if the last reflector died while it held that route as stale](bug-last-reflector.md) | fixed |
 | T2 | [After a resumption and then an overdue restart, every new session was reset at once](bug-sessions-reset-after-overdue-restart.md) | fixed |
 | T10 | [With an absent neighbour, a second crash that leaves no copy has the peers drop live routes until they are sent again](bug-absent-neighbour-and-no-copy.md) | open |

@@ -16,5 +16,4 @@ lost all their routers. One customer's own routers make no problem. `PerchSessio
 `test_a_site_is_not_healthy_while_no_customer_reaches_the_backbone`.
 
 **Cost.** A few bytes in each owner's report. A site is `degraded` while a reflector has not been told of a new customer.
-The status looks at every customer's sessions. After a start from config only the leader knows that a session was once up, so a later
-leader takes routers that have still not returned for ones that were never there.
+The status looks at every customer's sessions. [One case is left](bug-election-forgets-fallen-routers.md).

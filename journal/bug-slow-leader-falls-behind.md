@@ -14,7 +14,7 @@ twenty of the leader's ticks, and time spent planning puts off the next tick, so
 reads all its streams before it is polled. A copy is judged by its host's latest figures, not by its latest report.
 
 **Test.** `tests/node/report_window_test.cc`: `Reporting.*`; `tests/scenarios/test_steps.py`: `slow-controllers`, whose drain took 39 s and now
-takes 10 to 23 with a leader that runs 3% of the time. `scenarios/slow-leader.yaml` itself has not been run on enough free cores since. A leader that is
+takes 10 to 23 with a leader that runs 3% of the time. `scenarios/slow-leader.yaml` itself, with seed 90217, failed on five busy cores, where packets were lost, and passed on twelve: the patch took 59 s, and config 0.5 s. A leader that is
 slower still can lose its nodes' streams: see [I3](bug-starved-leader-loses-streams.md).
 
 **Cost.** New fields in Lead and Report. A slow leader's figures are older, by as much as it is slow. A node whose Leads are held up for over

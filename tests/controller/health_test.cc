@@ -1,5 +1,6 @@
 // What the status says of sessions, of deletions, and of members that it has not heard lately.
 
+#include "../known_bug.h"
 #include "test_site.h"
 
 namespace perch::controller::test {
@@ -55,6 +56,19 @@ TEST(Health, IsLostWithRoutersThatNeverReturnToSandboxesStartedFromConfig) {
   site.stage.session_states = {};
   site.run_for(1s);
   EXPECT_EQ(problem(site, "sessions_down")["count"], 2);
+}
+
+TEST(Health, IsStillLostWithRoutersThatNeverReturnAfterAnElection) {
+  const KnownBug bug("P6");
+  TestSite site;
+  site.provision("acme", 2);
+  for (const char* name : {"acme-0", "acme-1"}) site.stage.session_states[name].set_neighbours_up(1);
+  site.run_for(1s);
+  site.stage.session_states = {};
+  site.run_for(1s);
+  site.replace_leader();
+  site.run_for(10s);
+  EXPECT_FALSE(problem(site, "sessions_down").is_null());
 }
 
 TEST(Health, NamesADeletionThatHasNotReachedItsNodesUnderAnyLeader) {
