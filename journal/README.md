@@ -314,6 +314,8 @@ fail names its bug by one of them, and so does [the list of promises](../docs/pr
 | B1 | [Handing out labels to many new customers took a time that grew with the square of their number](bug-label-search.md) | fixed |
 | B10 | [`perch patch` stopped with nothing wrong, because the I/O node before had not yet tested its paths](bug-patch-gives-up-at-once.md) | fixed |
 | B11 | [With two links cut, a shadow or a standby is put back again and again on a node that cannot serve](bug-cut-links-are-forgotten.md) | open |
+| B12 | [A planned move takes a customer onto a lossy link once the node at its end has restarted](bug-restart-forgets-lossy-link.md) | open |
+| B13 | [A customer that was deleted inside its gate's handover told no peer](bug-deletion-inside-gate-move.md) | fixed |
 | C1 | [An owner, its standby and most controllers fail at once, and the shadow cannot take over](bug-owner-standby-and-controllers-lost.md) | open |
 | D11 | [The event of a move often lacked its pause](bug-move-without-its-pause.md) | fixed |
 | E1 | [With no key, a few handshakes a second at etcd's ports could cost the site its leader](bug-costly-handshakes-at-etcd.md) | fixed |

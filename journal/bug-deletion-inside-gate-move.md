@@ -1,17 +1,15 @@
-# A customer that is deleted inside its gate's handover tells no peer
+# A customer that was deleted inside its gate's handover told no peer
 
-Bug B13. Open.
+Bug B13. Fixed.
 
 **How it showed.** In `scripts/audit --tour heavy --seed 9107`, a customer was deleted 40 ms after its gate began to move. No peer was sent a
 Cease, and a reflector kept its routes for 110 s.
 
-**Cause.** By reading: an I/O node drops a deleted customer at once unless it is running its term. Between the old gate's leaving and the next one's
-start neither is, so the owner has no way out.
+**Cause.** An I/O node dropped a deleted customer at once unless it was running its term. Between the old gate's leaving and the next one's
+start neither is, so the owner had no way out.
 
-**Tried.** Nothing yet. The next gate could keep the customer while it pursues its term.
+**Fix.** A node that is pursuing a term keeps the customer too, for the same 10 s at most. No rule of ownership changes.
 
-**Test.** Expected to fail: `tests/sim/deletion_in_move_test.cc`: `DeletionInAGatesMove.EndsEverySessionBeforeTheNextGateHasStarted`
+**Test.** `tests/sim/deletion_in_move_test.cc`: `DeletionInAGatesMove`, whose case with lost `LeaveAck`s showed it.
 
 **Cost.** None known.
-
-**Until it is fixed.** Do not delete customers while an I/O node drains. The routes go by the peers' timers, within 120 s.

@@ -386,7 +386,9 @@ void IoNode::follow_steering(Time now, Customer& customer) {
 Time IoNode::retire(Time now, Customer& customer) {
   if (customer.state == State::assigned || customer.state == State::dropped) return kNever;
   if (customer.state == State::deleted) {
-    customer.drop_at = customer.gate.has_live_host() ? customer.drop_by : now;
+    // The owner has yet to tell the peers, and the gate before this one may have left.
+    const bool is_needed = customer.gate.has_live_host() || customer.gate.is_pursuing_term(now);
+    customer.drop_at = is_needed ? customer.drop_by : now;
   } else if (now >= customer.drop_at && customer.gate.state() == ownership::GateFsm::State::left) {
     const bool quiet = customer.drop_at != Time{} && customer.packets == 0;
     if (!quiet)

@@ -115,6 +115,7 @@ class GateFsm {
   [[nodiscard]] bool has_live_host() const { return active_ && !active_->all_hosts_are(Liveness::refused); }
   [[nodiscard]] bool has_ready_shadow() const { return active_ && active_->has_ready_shadow(); }
   [[nodiscard]] bool is_awaiting_term() const { return pending_.has_value(); }
+  [[nodiscard]] bool is_pursuing_term(Time now) const { return pending_ && pending_->is_wanted(now); }
   [[nodiscard]] bool is_new_gate() const { return active_ && active_->is_new_gate(); }
   [[nodiscard]] bool is_recovering() const { return active_ && active_->is_recovering(); }
   [[nodiscard]] Duration last_pause() const { return last_pause_; }

@@ -1,40 +1,38 @@
 // A customer is deleted while its gate moves. Its peers must be told, or they keep its routes until their
 // timers run out.
 
-#include "../known_bug.h"
 #include "seats_fixture.h"
 
 namespace perch::sim {
 namespace {
 
-class DeletionInAGatesMove : public SeatsTest {
- protected:
-  // The old gate's word that it has left is lost for `delay`.
-  void expect_every_session_to_end(Duration delay) {
-    start_customers();
-    std::optional<Time> left_at;
-    underlay.set_filter([&](Ipv4Address /*from*/, const Datagram& datagram) {
-      if (!has_signal<ownership::LeaveAck>(datagram)) return false;
-      if (!left_at) left_at = timeline.now();
-      return timeline.now() < *left_at + delay;
-    });
-    call("POST", customer + "/move", {{"to", holder_of("standby").name()}});
-    ASSERT_TRUE(timeline.run_until(
-        5s, [&] { return left_at.has_value(); }, 1ms));
-    timeline.run_for(5ms);
-    call("DELETE", customer);
-    timeline.run_for(2s);
-    underlay.set_filter({});
-    EXPECT_EQ(outside.shard().progress().established, 0u);
-  }
-};
+// Signals of one kind are lost for 50 ms, and the deletion comes meanwhile.
+template <class Kind>
+class DeletionInAGatesMove : public SeatsTest {};
 
-// The control.
-TEST_F(DeletionInAGatesMove, EndsEverySessionOnceTheNextGateHasStarted) { expect_every_session_to_end(0ms); }
+using Steps = testing::Types<ownership::Ready, ownership::LeaveRequest, ownership::Marker, ownership::Stopped,
+                             ownership::LeaveAck, ownership::Serve>;
+TYPED_TEST_SUITE(DeletionInAGatesMove, Steps);
 
-TEST_F(DeletionInAGatesMove, EndsEverySessionBeforeTheNextGateHasStarted) {
-  const KnownBug bug("B13");
-  expect_every_session_to_end(50ms);
+TYPED_TEST(DeletionInAGatesMove, EndsEverySessionAtOnce) {
+  Timeline& timeline = this->timeline;
+  this->start_customers();
+  const std::string next = this->holder_of("standby").name();
+  std::optional<Time> first_at;
+  this->underlay.set_filter([&](Ipv4Address /*from*/, const Datagram& datagram) {
+    if (!this->template has_signal<TypeParam>(datagram)) return false;
+    if (!first_at) first_at = timeline.now();
+    return timeline.now() < *first_at + 50ms;
+  });
+  this->call("POST", this->customer + "/move", {{"to", next}});
+  ASSERT_TRUE(timeline.run_until(
+      5s, [&] { return first_at.has_value(); }, 1ms));
+  timeline.run_for(5ms);
+  this->call("DELETE", this->customer);
+  timeline.run_for(2s);
+  this->underlay.set_filter({});
+  EXPECT_EQ(this->outside.shard().progress().established, 0u);
+  EXPECT_TRUE(this->becomes("status", "/verdict", "healthy")) << this->get("status");
 }
 
 }  // namespace
