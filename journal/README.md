@@ -316,6 +316,7 @@ fail names its bug by one of them, and so does [the list of promises](../docs/pr
 | B11 | [With two links cut, a shadow or a standby is put back again and again on a node that cannot serve](bug-cut-links-are-forgotten.md) | open |
 | B12 | [A planned move takes a customer onto a lossy link once the node at its end has restarted](bug-restart-forgets-lossy-link.md) | open |
 | B13 | [A customer that was deleted inside its gate's handover told no peer](bug-deletion-inside-gate-move.md) | fixed |
+| B14 | [A customer that is deleted just after its gate or owner has failed tells no peer](bug-deletion-inside-failover.md) | open |
 | C1 | [An owner, its standby and most controllers fail at once, and the shadow cannot take over](bug-owner-standby-and-controllers-lost.md) | open |
 | D11 | [The event of a move often lacked its pause](bug-move-without-its-pause.md) | fixed |
 | E1 | [With no key, a few handshakes a second at etcd's ports could cost the site its leader](bug-costly-handshakes-at-etcd.md) | fixed |
@@ -352,3 +353,4 @@ fail names its bug by one of them, and so does [the list of promises](../docs/pr
 | Y2 | [An era did not wait for a new I/O node, because others had been started again](bug-witness-names-too-few.md) | fixed |
 | Y3 | [A solo that a host's key registered while an era gathered was kept, and could later be given its customer](bug-unordered-solo-is-kept.md) | fixed |
 | Z1 | [A gate that is short of CPU can be taken for dead as it first meets its hosts](bug-starved-gate-meets-its-hosts.md) | open |
+| Z2 | [A host's key could keep its gate deriving keys for busy notices](bug-notices-for-many-incarnations.md) | fixed |

@@ -31,5 +31,5 @@ That cannot be avoided: if gate and shadow could go on alone, owner and standby 
 usual time and keeps the sessions, but does not stand in before. [Without one](bug-owner-standby-and-controllers-lost.md), the customer is down. A
 stand-in begins a round trip later. Gates and standbys exchange heartbeats. There are two new signals, a field in `LeaveAck` three in reports and one in `Assign`.
 
-**Until it is fixed.** Have the service manager restart `perchd`, which gives the proof after a crash. For machines that fail, configure the
+**Until it is fixed.** With only two racks, or no leader, this also holds for a gate and its shadow. Have the service manager restart `perchd`, which gives the proof after a crash. For machines that fail, configure the
 power-status hook, or run the `perch fence` that the status gives.

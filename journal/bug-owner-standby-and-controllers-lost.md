@@ -19,6 +19,7 @@ the rarer: it takes four failures, and the other two. It also ends by itself whe
 **Test.** `tests/sim/two_members_lost_test.cc`: `TheShadowTakesOverFromOwnerAndStandbyIfTheControllersWereLostFirst`,
 `TheShadowTakesOverWhenTheOwnersRackLosesPower`. Expected to fail: `TheShadowTakesOverFromOwnerAndStandbyIfTheControllersAreLostWithThem`.
 
-**Cost.** If a rack takes the owner, the standby and only the leader with it, the customer is down for the election, which resets its BFD sessions.
+**Cost.** While a pledge is held in advance, the loss of the gate and the shadow needs a fence, as it did before rule 8. With two racks, that is the loss of the one that has
+the minority of the controllers. If a rack takes the owner, the standby and only the leader with it, the customer is down for the election, which resets its BFD sessions.
 
 **Until it is fixed.** Bring a majority of the controllers back. With an I/O node in each of three racks, no standby shares its owner's.

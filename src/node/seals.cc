@@ -72,6 +72,8 @@ std::optional<security::Gmac::Key> Seals::key_toward(Time now, Ipv4Address at, I
   if (found == peers_.end() || !found->second.is_trusted()) return std::nullopt;
   Peer& peer = found->second;
   const Session* session = find_session(now, peer, theirs);
+  // To make room would cost a derivation for each of that peer's links, in every round.
+  if (session == nullptr && peer.sessions.size() == kMaxSessionsEach) return std::nullopt;
   // The round that sends the first bundle may be the last for a while.
   if (session == nullptr)
     session = &add_session(peer, theirs, std::make_unique<Keys>(peer.known, local_.address, self_, theirs));
