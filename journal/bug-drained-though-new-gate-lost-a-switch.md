@@ -7,8 +7,9 @@ Bug P5. Fixed.
 **Cause.** Paths were looked at before a gate's move, and not after it.
 
 **Fix.** The drain is blocked while a new gate has lost a switch that the drained node reaches. The old gate relays for a second, which is longer
-than it takes to find that out. The customers do not go back by themselves: `perch undrain`, which the status suggests, brings them back.
+than it takes to find that out. The customers then [go back to it](bug-drained-gate-not-used.md).
 
-**Test.** `tests/sim/stranded_standby_test.cc`: `NewGateWithoutASwitch.KeepsTheOldOneFromBeingCalledDrained`.
+**Test.** `tests/sim/stranded_standby_test.cc`: `NewGateWithoutASwitch.DoesSoThoughThePathFailsJustAfterTheHandover`. In
+`KeepsTheOldOneFromBeingCalledDrained` the path fails before it, which the handover itself finds out.
 
 **Cost.** None known.

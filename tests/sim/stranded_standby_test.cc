@@ -69,5 +69,34 @@ TEST_F(NewGateWithoutASwitch, KeepsTheOldOneFromBeingCalledDrained) {
   EXPECT_EQ(drain_of(gate)["state"], "blocked") << drain_of(gate);
 }
 
+TEST_F(NewGateWithoutASwitch, DoesSoThoughThePathFailsJustAfterTheHandover) {
+  start_customers();
+  const std::string gate = seat("gate");
+  const std::string next = seat("standby");
+  drain({gate});
+  ASSERT_EQ(seat("gate"), next);
+  underlay.cut(machine(next).address(), switch_address(lab::SwitchRole::customers));
+  EXPECT_FALSE(timeline.run_until(
+      30s, [&] { return drain_of(gate)["state"] == "done"; }, 10ms));
+  EXPECT_EQ(drain_of(gate)["state"], "blocked") << drain_of(gate);
+}
+
+TEST_F(NewGateWithoutASwitch, GivesItsCustomersToADrainedNodeUntilThePathIsMended) {
+  start_customers();
+  const std::string gate = seat("gate");
+  const std::string next = seat("standby");
+  drain({gate});
+  ASSERT_TRUE(within(5s, [&] { return drain_of(gate)["state"] == "done"; }));
+  underlay.cut(machine(next).address(), switch_address(lab::SwitchRole::customers));
+  timeline.run_for(30s);
+  EXPECT_EQ(seat("gate"), gate);
+  EXPECT_EQ(drain_of(gate)["state"], "blocked") << drain_of(gate);
+  EXPECT_FALSE(drain_of(gate).contains("lost_sessions")) << drain_of(gate);
+
+  underlay.mend(machine(next).address(), switch_address(lab::SwitchRole::customers));
+  EXPECT_TRUE(within(30s, [&] { return drain_of(gate)["state"] == "done"; })) << drain_of(gate);
+  EXPECT_EQ(seat("gate"), next);
+}
+
 }  // namespace
 }  // namespace perch::sim

@@ -193,6 +193,12 @@ class Review {
     return node && node->paths.lost_switch_of(customer_.config());
   }
 
+  // The gate has lost a switch, and not only on this customer's word. Even a drained node is better.
+  [[nodiscard]] bool may_use_drained(Seat seat) const {
+    return seat == Seat::gate && has_lost_a_switch(gate_) &&
+           fleet_.running(gate_)->paths.lost.has_one_for_all_customers();
+  }
+
   [[nodiscard]] bool has_poor_path(const Process& io_node) const {
     const Node* node = fleet_.running(io_node);
     return node && node->paths.poor.used_by(customer_.config());
@@ -269,7 +275,8 @@ class Review {
     const Move* owner_move = customer_.move(Seat::owner);
     const bool taken =
         seat == Seat::shadow && ((shadow_ && target == *shadow_) || (owner_move && owner_move->to == target));
-    if (target == owner_ || target == gate_ || taken || must_leave(target, seat)) return false;
+    if (target == owner_ || target == gate_ || taken) return false;
+    if (must_leave(target, seat) && !may_use_drained(seat)) return false;
     Company after = present();
     after[seat] = &target;
     if (reason == Reason::lossy_link) return relief(seat) && target == *relief(seat);
@@ -393,6 +400,9 @@ class Review {
         if (now_ < node.lagged_at + ShadowLag::kHostSuspectFor) vacancy.excluded.push_back(name);
       }
     }
+    auto target = choose(customer_, vacancy, fleet_);
+    if (target || !may_use_drained(seat)) return target;
+    vacancy.may_use_drained = true;
     return choose(customer_, vacancy, fleet_);
   }
 
