@@ -16,15 +16,18 @@ TARGETS = {
     "64500:70000": struct.pack("!HHI", 0x0002, 64500, 70000),
     "192.0.2.1:7": struct.pack("!H4BH", 0x0102, 192, 0, 2, 1, 7),
     "4200000000:7": struct.pack("!HIH", 0x0202, 4200000000, 7),
+    "64500L:8": struct.pack("!HIH", 0x0202, 64500, 8),
     "64500:7": struct.pack("!HHI", 0x0002, 64500, 7),
 }
-SHORT_AS, ADDRESS, LONG_AS, UNWANTED = TARGETS
+SHORT_AS, ADDRESS, LONG_AS, FORCED_LONG_AS, UNWANTED = TARGETS
 # Name: the target that it exports, those that it imports, and so whose routes it should be sent.
 CUSTOMERS = {
     "hub": (SHORT_AS, [ADDRESS, LONG_AS], {"east", "west"}),
     "east": (ADDRESS, [SHORT_AS], {"hub"}),
     "west": (LONG_AS, [SHORT_AS], {"hub"}),
     "deaf": (UNWANTED, [], set()),
+    "odd": (FORCED_LONG_AS, [], set()),
+    "even": (UNWANTED, [FORCED_LONG_AS], {"odd"}),
 }
 ADDRESSES = {name: f"100.64.128.{i + 1}" for i, name in enumerate(CUSTOMERS)}
 DAEMONS = {

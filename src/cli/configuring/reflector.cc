@@ -17,6 +17,8 @@ struct Sandbox {
   std::string name;
   Ipv4Address address;
   std::vector<std::string> targets;  // as "64500:7"
+  // As 64500L:7, with a short AS number in a four-byte field. No daemon has a notation for these.
+  std::vector<config::ExtendedCommunity> padded_targets;
 };
 
 struct Reflector {
@@ -54,6 +56,9 @@ template bgp perch {{
     for (std::string target : client.targets)
       accept += fmt::format("  if (rt, {}) ~ bgp_ext_community then accept;\n",
                             target.replace(target.find(':'), 1, ", "));
+    for (const config::ExtendedCommunity target : client.padded_targets)
+      accept += fmt::format("  if (generic, {:#x}, {:#x}) ~ bgp_ext_community then accept;\n",
+                            raw(target) >> 32, raw(target) & UINT32_MAX);
     std::string id = to_string(client.address);
     std::ranges::replace(id, '.', '_');
     out += fmt::format(R"(
@@ -88,6 +93,13 @@ std::string for_frr(const Reflector& reflector) {
         client.targets.empty()
             ? fmt::format("route-map to-{} deny 10\nexit\n", client.address)
             : fmt::format("route-map to-{0} permit 10\n match extcommunity to-{0}\nexit\n", client.address);
+    // FRR prints both kinds of target alike, so this passes both. The sandbox drops what it does not import.
+    for (const config::ExtendedCommunity target : client.padded_targets)
+      filters += fmt::format("bgp extcommunity-list expanded like-{} permit RT:{}:{}_\n", client.address,
+                             raw(target) >> 16 & UINT32_MAX, raw(target) & UINT16_MAX);
+    if (!client.padded_targets.empty())
+      filters +=
+          fmt::format("route-map to-{0} permit 5\n match extcommunity like-{0}\nexit\n", client.address);
     neighbours += fmt::format(" neighbor {0} peer-group perch\n neighbor {0} description {1}\n",
                               client.address, client.name);
     bindings += fmt::format("  neighbor {0} route-map to-{0} out\n", client.address);
@@ -124,6 +136,8 @@ std::string for_openbgpd(const Reflector& reflector) {
     neighbours += fmt::format("  neighbor {}  # {}\n", client.address, client.name);
     for (const std::string& target : client.targets)
       filters += fmt::format("allow to {} ext-community rt {}\n", client.address, target);
+    if (!client.padded_targets.empty())
+      filters += fmt::format("allow to {}  # imports a target that cannot be written here\n", client.address);
   }
   return fmt::format(R"(# WARNING: OpenBGPD 7.7, which Debian 12 has, ignores every withdrawal of a VPN route,
 # and every request to refresh those routes.
@@ -191,9 +205,11 @@ Sandbox sandbox_of(const config::Customer& customer) {
   Sandbox sandbox{customer.name, *customer.identity.address};
   for (const config::ExtendedCommunity target : customer.vpn.import_targets) {
     const std::string text = config::to_string(target);
-    if (text.find('L') != std::string::npos)
-      give_up(Cause::failed, "customer {}: reflectors have no way to write {}", customer.name, text);
-    sandbox.targets.push_back(text.substr(text.find(':') + 1));
+    if (text.find('L') != std::string::npos) {
+      sandbox.padded_targets.push_back(target);
+    } else {
+      sandbox.targets.push_back(text.substr(text.find(':') + 1));
+    }
   }
   return sandbox;
 }
