@@ -63,7 +63,7 @@ class Forwarder {
   void count_control_sent(Vni circuit, size_t size);
 
   // What on_frame() would do. Changes nothing.
-  [[nodiscard]] Trace trace(Time now, const wire::Frame& frame) const;
+  [[nodiscard]] Trace trace(Time now, const wire::Frame& frame, const wire::SwitchMtus& mtus) const;
 
   // Sends it and listens for the answer until forget_echo(), unless it refers a next hop to be resolved
   // first.

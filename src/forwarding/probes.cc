@@ -8,14 +8,17 @@ namespace {
 
 class Recorder final : public wire::FrameSink {
  public:
-  explicit Recorder(Trace& trace) : trace_(trace) {}
+  Recorder(Trace& trace, const wire::SwitchMtus& mtus) : trace_(trace), mtus_(mtus) {}
 
   MutableBytes add_frame(wire::Port port, size_t size) override {
     return trace_.sent.emplace_back(port, Buffer(size)).second;
   }
 
+  [[nodiscard]] size_t path_mtu(Ipv4Address its_switch) const override { return mtus_.toward(its_switch); }
+
  private:
   Trace& trace_;
+  const wire::SwitchMtus& mtus_;
 };
 
 // The token of the echo request that a message answers or quotes, if it does.
@@ -33,11 +36,11 @@ std::optional<uint32_t> token_in(Family family, const wire::IcmpMessage& message
 }  // namespace
 
 // The packet is given to a twin, whose meters are thrown away.
-Trace Forwarder::trace(Time now, const wire::Frame& frame) const {
+Trace Forwarder::trace(Time now, const wire::Frame& frame, const wire::SwitchMtus& mtus) const {
   Forwarder twin(links_, table_);
   twin.meters_ = meters_;
   Trace trace;
-  Recorder recorder(trace);
+  Recorder recorder(trace, mtus);
   trace.for_control =
       Passage(twin, now, frame, Passage::Mode::owner, recorder, &trace).run().kind == Referral::Kind::control;
   return trace;

@@ -9,6 +9,7 @@
 #include "routing/route.h"
 #include "wire/frame.h"
 #include "wire/icmp.h"
+#include "wire/switch_mtus.h"
 
 namespace perch::forwarding {
 

@@ -238,7 +238,7 @@ int Host::work_for(Time now, CustomerId id, int most_slices) {
   const Suspect suspect(id);
   int slices = 0;
   Time done_at = now;
-  queries_.work(now, id);
+  if (queries_.has_work(id)) queries_.work(now, id, replica.switch_mtus());
   do {
     replica.work(now, 0);
     attend(now, id, replica);

@@ -22,6 +22,9 @@ class Outbox {
   void await_first_copy() { awaits_first_copy_ = true; }
 
   sandbox::Output output() { return {sink_, unwritten_}; }
+  [[nodiscard]] wire::SwitchMtus switch_mtus() const {
+    return gate_ ? gate_->switch_mtus() : wire::SwitchMtus{};
+  }
 
   // The segments since the last call came of this batch. False if they say nothing that a peer waits for.
   bool on_written(Time now, const wire::Provenance& provenance);

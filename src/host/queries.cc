@@ -29,7 +29,7 @@ void Queries::forget(CustomerId customer) {
   for (const Open& each : open.mapped()) reply_(each.query, no_copy());
 }
 
-void Queries::work(Time now, CustomerId customer) {
+void Queries::work(Time now, CustomerId customer, const wire::SwitchMtus& mtus) {
   const auto found = open_.find(customer);
   if (found == open_.end()) return;
   const sandbox::Sandbox* sandbox = sandbox_of_(customer);
@@ -38,7 +38,7 @@ void Queries::work(Time now, CustomerId customer) {
   std::deque<Open>& open = found->second;
   auto [query, page] = std::move(open.front());
   open.pop_front();
-  auto slice = sandbox->query(now, page.what(), page.arguments());
+  auto slice = sandbox->query(now, page.what(), page.arguments(), mtus);
   if (!slice) {
     reply_(query, slice.error());
   } else if (page.add(now, *std::move(slice))) {

@@ -31,7 +31,7 @@ class Queries {
   [[nodiscard]] bool has_work(CustomerId customer) const { return open_.contains(customer); }
 
   // One slice of one of its pages, which take turns.
-  void work(Time now, CustomerId customer);
+  void work(Time now, CustomerId customer, const wire::SwitchMtus& mtus = {});
 
  private:
   struct Open {

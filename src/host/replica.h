@@ -75,6 +75,7 @@ class Replica final : public ownership::ReplicaControl {
   uint32_t work(Time now, uint32_t allowance);
 
   [[nodiscard]] const sandbox::Sandbox* sandbox() const { return holding_.sandbox(); }
+  [[nodiscard]] wire::SwitchMtus switch_mtus() const { return outbox_.switch_mtus(); }
   [[nodiscard]] const config::Limits& limits() const { return holding_.latest_outline().customer.limits; }
 
   [[nodiscard]] bool is_running() const { return fsm_.state() == ownership::HostFsm::State::serving; }

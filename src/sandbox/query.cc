@@ -55,12 +55,13 @@ Result<size_t> Question::first_row() const {
 
 Error Question::bad_cursor() const { return fail("after: '{}' is not the `next` of a page", after); }
 
-Result<json> Sandbox::query(Time now, std::string_view what, const json& arguments) const {
+Result<json> Sandbox::query(Time now, std::string_view what, const json& arguments,
+                            const wire::SwitchMtus& mtus) const {
   const ControlPlane& control = state_->control;
   if (what == "bmp") return control.speaker().describe_monitor();
   const forwarding::Interfaces& interfaces = *control.links().interfaces();
   if (what == "trace")
-    return show_trace(state_->clock(now), control.table(), interfaces, state_->forwarder, arguments);
+    return show_trace(state_->clock(now), control.table(), interfaces, state_->forwarder, mtus, arguments);
   const auto question = read_question(arguments);
   if (!question) return question.error();
 

@@ -141,9 +141,9 @@ class Sandbox {
   [[nodiscard]] Counts counts() const;
   [[nodiscard]] Cost spent() const;  // on routes, by this copy
 
-  // Answers `perch show`, a short slice at a time; see sandbox/show.h.
-  [[nodiscard]] Result<nlohmann::json> query(Time now, std::string_view what,
-                                             const nlohmann::json& arguments) const;
+  // Answers `perch show`, a short slice at a time; see sandbox/show.h. `mtus` are those of the gate's paths.
+  [[nodiscard]] Result<nlohmann::json> query(Time now, std::string_view what, const nlohmann::json& arguments,
+                                             const wire::SwitchMtus& mtus = {}) const;
 
   // Frees a slice of the tables, so that dropping a large sandbox stalls no neighbour. True when the rest is
   // small. Nothing but this and the destructor may be called afterwards.

@@ -45,7 +45,8 @@ Result<nlohmann::json> show_explanation(const routing::Table& table, const forwa
                                         const bgp::Speaker& speaker, const Question& question);
 Result<nlohmann::json> show_trace(Time now, const routing::Table& table,
                                   const forwarding::Interfaces& interfaces,
-                                  const forwarding::Forwarder& forwarder, const nlohmann::json& arguments);
+                                  const forwarding::Forwarder& forwarder, const wire::SwitchMtus& mtus,
+                                  const nlohmann::json& arguments);
 
 nlohmann::json next_hop_json(const forwarding::Interfaces& interfaces, const routing::NextHop& next);
 

@@ -228,12 +228,13 @@ class Narrator {
 }  // namespace
 
 Result<json> show_trace(Time now, const routing::Table& table, const Interfaces& interfaces,
-                        const forwarding::Forwarder& forwarder, const json& arguments) {
+                        const forwarding::Forwarder& forwarder, const wire::SwitchMtus& mtus,
+                        const json& arguments) {
   const auto specimen = read_specimen(table, interfaces, arguments);
   if (!specimen) return specimen.error();
   const Buffer frame = make_frame(interfaces, *specimen);
   const wire::IpPacket packet = wire::parse_ip(Bytes(frame).last(specimen->size)).value();
-  const forwarding::Trace trace = forwarder.trace(now, {{specimen->in->vni}, frame});
+  const forwarding::Trace trace = forwarder.trace(now, {{specimen->in->vni}, frame}, mtus);
   return Narrator(table, interfaces, *specimen->in, packet, trace).tell();
 }
 

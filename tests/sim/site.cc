@@ -134,8 +134,8 @@ void Site::call(std::string method, const std::string& path, const nlohmann::jso
   const std::pair<std::string, std::string> target = absl::StrSplit(path, '?');
   controller::Request request{
       .method = std::move(method), .path = target.first, .body = body.is_null() ? "" : body.dump()};
-  if (!target.second.empty())
-    request.query.insert(std::pair<std::string, std::string>(absl::StrSplit(target.second, '=')));
+  for (const auto argument : absl::StrSplit(target.second, '&', absl::SkipEmpty()))
+    request.query.insert(std::pair<std::string, std::string>(absl::StrSplit(argument, '=')));
   Machine& controller = *controllers_[random_.below(controllers_.size())];
   if (request.method == "GET" || request.query.contains("ticket"))
     return ask(controller, std::move(request), shared);
