@@ -22,6 +22,11 @@ constexpr Duration kRetryDirect = 10s;
 constexpr int kMostPatience = 4;
 constexpr Duration kSteady = 10s;
 
+// A controller whose machine takes a stream and that does not answer may be slow, and a fresh stream would go
+// to the back of its queue. So each such stream is given twice as long as the last. One that was not taken is
+// lost in a partition, and is tried again as often as ever.
+constexpr int kMostSlowness = 16;
+
 constexpr size_t kMaxControllers = 64;  // with all that have been replaced while this node ran
 constexpr size_t kMaxBacklogBytes = 4 << 20;
 
@@ -55,6 +60,7 @@ std::optional<proto::FromController> ControllerLink::on_message(runtime::StreamI
   if (peer != nullptr && peer->role != security::NodeRole::controller) return std::nullopt;
   proto::FromController parsed;
   if (!parsed.ParseFromArray(message.data(), static_cast<int>(message.size()))) return std::nullopt;
+  controller_at(stream).has_answered = true;
   if (parsed.has_leader()) {
     controller_at(stream).follows = true;
     learn_of({parsed.leader().address()});
@@ -101,7 +107,10 @@ void ControllerLink::on_closed(Time now, runtime::StreamId stream) {
 Time ControllerLink::poll(Time now) {
   if (now < tick_at_) return tick_at_;
   if (++silent_ticks_ >= kTicksUntilRefresh) troubled_at_ = now;
-  if (now - troubled_at_ > kSteady) patience_ = 1;
+  if (now - troubled_at_ > kSteady) {
+    patience_ = 1;
+    for (Controller& controller : controllers_) controller.slowness = 1;
+  }
   if (silent_ticks_ >= kTicksUntilRelay * patience_ && relay_ == runtime::StreamId{}) ask_for_relay(now);
   for (Controller& controller : controllers_) {
     const bool closed = controller.stream == runtime::StreamId{};
@@ -124,19 +133,26 @@ void ControllerLink::ask_for_relay(Time now) {
   }
 }
 
+bool ControllerLink::is_awaited(const Controller& controller) const {
+  return controller.stream != runtime::StreamId{} && !controller.has_answered &&
+         network_.is_connected(controller.stream);
+}
+
 bool ControllerLink::is_stale(Time now, const Controller& controller) const {
   const bool may_be_direct =
       has_leader() && leader_ == relay_ && controller.stream != relay_ && !controller.follows;
   if (may_be_direct && now - controller.connected_at >= kRetryDirect) return true;
   const int limit = controller.stream == leader_ ? kTicksUntilLeaderLost : kTicksUntilRefresh;
-  return silent_ticks_ >= limit * patience_ && now - controller.connected_at >= kYoungStream * patience_;
+  const int waits = is_awaited(controller) ? std::max(patience_, controller.slowness) : patience_;
+  return silent_ticks_ >= limit * patience_ && now - controller.connected_at >= kYoungStream * waits;
 }
 
 void ControllerLink::reconnect(Time now, Controller& controller) {
+  if (is_awaited(controller)) controller.slowness = std::min(2 * controller.slowness, kMostSlowness);
   if (controller.stream != runtime::StreamId{}) network_.close(controller.stream);
   if (controller.stream == leader_) leader_ = {};
   if (controller.stream == relay_) relay_ = {};
-  controller.follows = false;
+  controller.follows = controller.has_answered = false;
   controller.stream = network_.connect(controller.endpoint);
   controller.connected_at = now;
   hello_.mutable_hello()->set_generation(generation_);

@@ -35,9 +35,12 @@ class ControllerLink {
     runtime::StreamId stream{};
     Time connect_at{};
     Time connected_at{};
-    bool follows = false;  // it has named a leader on this stream
+    bool follows = false;       // it has named a leader on this stream
+    bool has_answered = false;  // on this stream
+    int slowness = 1;           // doubles with each stream that its machine took and it did not answer
   };
 
+  [[nodiscard]] bool is_awaited(const Controller& controller) const;
   [[nodiscard]] bool is_stale(Time now, const Controller& controller) const;
   Controller& controller_at(runtime::StreamId stream);
   void ask_for_relay(Time now);

@@ -65,6 +65,7 @@ class EventLoop final : public Network {
   StreamId connect(Endpoint to) override { return streams_.connect(to); }
   void send(StreamId stream, Bytes message) override { streams_.send(stream, message); }
   void close(StreamId stream) override { streams_.close(stream); }
+  [[nodiscard]] bool is_connected(StreamId stream) const override { return streams_.is_connected(stream); }
   [[nodiscard]] size_t backlog(StreamId stream) const override { return streams_.backlog(stream); }
   [[nodiscard]] const security::Identity* identity(StreamId stream) const override {
     return streams_.identity(stream);

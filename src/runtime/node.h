@@ -49,7 +49,8 @@ struct Sender {
 
     // For a packet in transit: the last four bytes of the sandbox's own addresses. What looks like control is
     // then diverted only if it is for none of them, so that the sender's router keeps its sessions.
-    std::array<uint32_t, 4> own_addresses{};
+    using Addresses = std::array<uint32_t, 16>;  // as many as a circuit may have
+    Addresses own_addresses{};
 
     auto operator<=>(const Mark&) const = default;
   };
@@ -86,6 +87,10 @@ class Network {
   // How many datagrams this machine has dropped at the socket, either way.
   [[nodiscard]] virtual uint64_t overflows(Socket /*socket*/) const { return 0; }
 
+  // Those two for only what an overloaded node sorts into its control queue; see intake.h.
+  [[nodiscard]] virtual Time control_drained_at() const { return drained_at(Socket::outside); }
+  [[nodiscard]] virtual uint64_t control_overflows() const { return overflows(Socket::outside); }
+
   [[nodiscard]] virtual Load load() const { return {}; }
   virtual void set_busy_notices(std::shared_ptr<const BusyNotices> /*notices*/) {}
 
@@ -93,6 +98,9 @@ class Network {
   virtual StreamId connect(Endpoint to) = 0;
   virtual void send(StreamId stream, Bytes message) = 0;  // ignored on a closed stream
   virtual void close(StreamId stream) = 0;                // drops what is unsent; no on_closed() follows
+
+  // The machine at the other end has taken the connection, though its process may have yet to.
+  [[nodiscard]] virtual bool is_connected(StreamId /*stream*/) const { return true; }
 
   // Bytes accepted by send() that have not left this process. Senders bound it.
   [[nodiscard]] virtual size_t backlog(StreamId stream) const = 0;

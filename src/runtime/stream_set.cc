@@ -14,6 +14,7 @@ namespace {
 constexpr size_t kNotableBacklogBytes = 16 << 10;
 
 constexpr size_t kMaxStrangers = 1024;
+constexpr size_t kAcceptsInRound = kMaxStrangers / 16;  // so that each has rounds enough for its handshake
 constexpr Duration kStrangersTime = 5s;
 constexpr Rate kHandshakesFromOneAddress{100, 1s};
 constexpr Rate kComplaints{1, 10s};
@@ -34,11 +35,15 @@ StreamId StreamSet::connect(Endpoint to) {
 }
 
 void StreamSet::accept_from(const Descriptor& listener) {
-  Descriptor socket = accept_tcp(listener);
-  if (!socket || connections_.size() >= kMaxStreams) return;
-  const Ipv4Address peer = remote_address(socket);
-  const StreamId id = add(std::move(socket), peer, /*connecting=*/false);
-  if (tls_) strangers_.emplace_back(id, monotonic_now() + kStrangersTime);
+  for (size_t n = 0; n < kAcceptsInRound; ++n) {
+    Descriptor socket = accept_tcp(listener);
+    if (!socket) return;
+    // A caller that gave up while it waited is not worth a handshake.
+    if (connections_.size() >= kMaxStreams || (tls_ && has_hung_up(socket))) continue;
+    const Ipv4Address peer = remote_address(socket);
+    const StreamId id = add(std::move(socket), peer, /*connecting=*/false);
+    if (tls_) strangers_.emplace_back(id, monotonic_now() + kStrangersTime);
+  }
 }
 
 // The oldest make room, so that idle connections cannot keep a node out.
@@ -97,6 +102,11 @@ void StreamSet::close(StreamId id) {
   if (connection == nullptr) return;
   end(id, *connection, CloseReason::lost);
   connections_.erase(id);
+}
+
+bool StreamSet::is_connected(StreamId id) const {
+  const Connection* connection = find(id);
+  return connection != nullptr && !connection->connecting;
 }
 
 size_t StreamSet::backlog(StreamId id) const {

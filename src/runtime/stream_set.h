@@ -34,6 +34,7 @@ class StreamSet {
   void accept_from(const Descriptor& listener);
   void send(StreamId id, Bytes message);
   void close(StreamId id);
+  [[nodiscard]] bool is_connected(StreamId id) const;
   [[nodiscard]] size_t backlog(StreamId id) const;
   [[nodiscard]] const security::Identity* identity(StreamId id) const;
   [[nodiscard]] Buffer certificate(StreamId id) const;

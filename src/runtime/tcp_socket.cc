@@ -3,6 +3,7 @@
 #include <cerrno>
 
 #include <netinet/tcp.h>
+#include <poll.h>
 #include <sys/socket.h>
 
 #include "runtime/system.h"
@@ -57,6 +58,11 @@ Ipv4Address remote_address(const Descriptor& socket) {
 bool has_input(const Descriptor& socket) {
   char byte = 0;
   return recv(socket.get(), &byte, 1, MSG_PEEK) == 1;
+}
+
+bool has_hung_up(const Descriptor& socket) {
+  pollfd ended{.fd = socket.get(), .events = POLLRDHUP};
+  return ::poll(&ended, 1, 0) == 1;
 }
 
 Result<Descriptor, int> connect_tcp(Ipv4Address from, Endpoint to) {

@@ -19,6 +19,9 @@ Ipv4Address remote_address(const Descriptor& socket);
 // Whether a byte waits to be read.
 bool has_input(const Descriptor& socket);
 
+// Whether the other end has closed, though bytes of its may still wait.
+bool has_hung_up(const Descriptor& socket);
+
 // Starts to connect, or gives errno. The socket turns writable when the attempt has ended.
 Result<Descriptor, int> connect_tcp(Ipv4Address from, Endpoint to);
 

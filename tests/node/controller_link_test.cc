@@ -2,7 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "../known_bug.h"
 #include "wiretap.h"
 
 namespace perch::node {
@@ -44,7 +43,6 @@ TEST_F(Following, GrowsPatientWithALeaderThatKeepsFallingSilent) {
 
 // Each new stream costs the leader a handshake, and begins the wait again.
 TEST_F(Following, ReachesALeaderThatTakesASecondToAnswerANewStream) {
-  const KnownBug bug("I3");
   hear_nothing_for(10s);
   int longest_wait = 0;
   for (int tick = 0, waited = 0; tick < 300; ++tick) {
@@ -52,6 +50,18 @@ TEST_F(Following, ReachesALeaderThatTakesASecondToAnswerANewStream) {
     longest_wait = std::max(longest_wait, waited);
   }
   EXPECT_GE(longest_wait * 100ms, 1s);
+}
+
+TEST_F(Following, TriesAsOftenAsEverThroughAPartition) {
+  hear_nothing_for(30s);
+  network.connects = false;
+  EXPECT_GE(hear_nothing_for(7s), 10);
+}
+
+TEST_F(Following, ForgetsThatALeaderWasSlowOnceItHasBeenSteady) {
+  hear_nothing_for(30s);
+  hear_leader_for(11s);
+  EXPECT_EQ(hear_nothing_for(2500ms), 2);
 }
 
 TEST_F(Following, AddsToAnOutageTheTimeForWhichTheOrderWaited) {

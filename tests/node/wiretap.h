@@ -20,6 +20,7 @@ struct Wiretap final : runtime::Network {
   runtime::StreamId connect(Endpoint /*to*/) override { return runtime::StreamId{++streams}; }
   void send(runtime::StreamId /*stream*/, Bytes message) override { messages.push_back(copy_of(message)); }
   void close(runtime::StreamId /*stream*/) override {}
+  [[nodiscard]] bool is_connected(runtime::StreamId /*stream*/) const override { return connects; }
   [[nodiscard]] size_t backlog(runtime::StreamId /*stream*/) const override { return 0; }
   [[nodiscard]] runtime::Load load() const override { return present_load; }
   void set_busy_notices(std::shared_ptr<const runtime::BusyNotices> latest) override {
@@ -30,6 +31,7 @@ struct Wiretap final : runtime::Network {
   std::shared_ptr<const runtime::BusyNotices> notices;
   Time time{100s};
   uint64_t streams = 0;
+  bool connects = true;
   std::vector<Sent> sent;
   std::vector<Buffer> messages;  // on any stream
 };

@@ -137,6 +137,36 @@ TEST_F(Loop, DropsAPeerThatAnnouncesTooLongAMessage) {
   EXPECT_THAT(messages, ElementsAre("ok"));
 }
 
+// The rounds of a node that is short of CPU are long, and its callers do not wait for ever.
+TEST_F(Loop, MeetsManyCallersInAFewRoundsThoughOthersGaveUpAheadOfThem) {
+  constexpr size_t kCallers = 30;
+  loop.reset();
+  loop = *EventLoop::open(fabric);  // without TLS, for peers that write their own bytes
+  loop->set_stream_slice(1min);
+  std::vector<Descriptor> callers;
+  for (size_t n = 0; n < 2 * kCallers; ++n) {
+    Descriptor socket = *connect_tcp(test::own_address(1), fabric);
+    pollfd connected{.fd = socket.get(), .events = POLLOUT};
+    ::poll(&connected, 1, -1);
+    if (n < kCallers) continue;
+    ASSERT_EQ(write(socket.get(), "\0\0\0\2ok", 6), 6);
+    callers.push_back(std::move(socket));
+  }
+  int rounds = 0;
+  on_poll = [&] { return ++rounds, kNever; };
+
+  run_until([&] { return messages.size() == kCallers; });
+  EXPECT_LE(rounds, 10);
+}
+
+TEST_F(Loop, AStreamIsConnectedOnceTheOtherMachineHasTakenIt) {
+  const Endpoint other{test::own_address(1), 7400};
+  const Descriptor listener = *listen_tcp(other);  // which accepts nothing
+  const StreamId stream = loop->connect(other);
+  EXPECT_FALSE(loop->is_connected(stream));
+  run_until([&] { return loop->is_connected(stream); });
+}
+
 TEST_F(Loop, ConnectsFromTheNodesOwnAddress) {
   const Endpoint other{test::own_address(1), 7400};
   const Descriptor listener = *listen_tcp(other);

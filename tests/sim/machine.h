@@ -60,6 +60,9 @@ class Machine final : public Station, public runtime::Network {
   runtime::StreamId connect(Endpoint to) override { return underlay_.connect(address_, to.address); }
   void send(runtime::StreamId stream, Bytes message) override { underlay_.send(stream, message); }
   void close(runtime::StreamId stream) override;
+  [[nodiscard]] bool is_connected(runtime::StreamId stream) const override {
+    return underlay_.is_connected(stream);
+  }
   [[nodiscard]] size_t backlog(runtime::StreamId stream) const override { return underlay_.backlog(stream); }
 
  private:

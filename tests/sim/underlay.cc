@@ -79,6 +79,11 @@ void Underlay::close(StreamId stream) {
   pump_soon(stream);
 }
 
+bool Underlay::is_connected(StreamId stream) const {
+  const auto end = ends_.find(stream);
+  return end != ends_.end() && end->second.established;
+}
+
 size_t Underlay::backlog(StreamId stream) const {
   const auto end = ends_.find(stream);
   return end == ends_.end() ? 0 : end->second.unsent_bytes;

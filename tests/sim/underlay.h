@@ -62,6 +62,7 @@ class Underlay {
   runtime::StreamId connect(Ipv4Address from, Ipv4Address to);
   void send(runtime::StreamId stream, Bytes message);
   void close(runtime::StreamId stream);
+  [[nodiscard]] bool is_connected(runtime::StreamId stream) const;
   [[nodiscard]] size_t backlog(runtime::StreamId stream) const;
 
   // The process at `address` has ended. Its kernel tells the other ends, unless that went too.
