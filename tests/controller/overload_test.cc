@@ -67,6 +67,19 @@ TEST(Overload, ATermIsNotReplacedWhileItsGateIsShortOfCpu) {
   }
 }
 
+TEST(Overload, AGateThatIsShortOfCpuDoesNotDelayTheRepairOfADeadOwner) {
+  TestSite site;
+  site.provision("acme", 1);
+  site.stage.short_of_cpu = site.stage.deaf_to_assigns = {"io-0", "io-1"};
+  site.apply({customer_config("late", 777)});
+  site.run_for(1s);
+  const std::string events = site.get("/v1/events").dump();
+  const size_t named_at = events.rfind("owner host-") + std::strlen("owner ");
+  site.power_off(events.substr(named_at, std::strlen("host-0")));
+  site.run_for(10s);
+  EXPECT_THAT(site.get("/v1/events").dump(), HasSubstr("repaired"));
+}
+
 TEST(Overload, AnOverloadedGateIsBetterThanNone) {
   TestSite site;
   site.provision("acme", 8);

@@ -128,7 +128,9 @@ class Repairer {
     const size_t failed = std::max<size_t>(customer_.record.term->earlier.size(), 1) - 1;
     const Process& gate = latest_->gate;
     const Process& owner = expected_owner();
-    const bool is_slow = is_only_slow(gate) || is_only_slow(owner);
+    // A slow member will not start the term if the other is dead.
+    const bool is_slow = (is_only_slow(gate) || is_only_slow(owner)) && !fleet_.may_be_off(gate, now_) &&
+                         !fleet_.may_be_off(owner, now_);
     const Duration patience = kPatience * (1 << (is_slow ? kMaxDoublings : std::min(failed, kMaxDoublings)));
     if (stuck_for_ <= patience) return false;
     if (fleet_.up(gate) && fleet_.up(owner))
