@@ -25,7 +25,8 @@ constexpr size_t kLightBytes = 64 << 10;
 constexpr Duration kShedAfter = 200ms;
 constexpr Duration kReleaseSlice = 50us;
 
-constexpr Cost kWindowPool = 8 * kMillisecond;  // for each host, so one customer alone gets half
+constexpr Duration kAllPools = 32ms;  // at one host
+static_assert(kAllPools < ownership::kEchoSlack, "a host that is so far behind must still count as heard");
 constexpr Cost kLeastWindow = 50 * kMicrosecond;
 constexpr Duration kWindowProbe = 5ms;  // heads or answers may be lost, so a full window lets one more by
 
@@ -47,6 +48,11 @@ bool awaits_answer(Time now, const Customer& customer) {
 }
 
 }  // namespace
+
+void Dispatcher::set_io_nodes(uint32_t count) {
+  const auto all = static_cast<Cost>(fabric_.stretched(kAllPools) / 1us) * kMicrosecond;
+  pool_ = std::min<Cost>(kLargestPool, all / std::max(count, 1u));
+}
 
 [[gnu::flatten]] void Dispatcher::steer(Time now, Customer& customer, Plane plane, const wire::Frame& frame) {
   if (customer.steering == Kind::closed) return drop(Drop::no_term);
@@ -166,7 +172,7 @@ bool Dispatcher::has_full_window(const Customer& customer) const {
   if (own < kLeastWindow) [[likely]]
     return false;
   const auto used = pools_used_.find(customer.data.link);
-  return used != pools_used_.end() && own + used->second >= kWindowPool;
+  return used != pools_used_.end() && own + used->second >= pool_;
 }
 
 bool Dispatcher::awaits_window(Time now, const Customer& customer) const {

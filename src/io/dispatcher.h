@@ -9,7 +9,8 @@
 // Bytes say little about the work that a long ACL makes. So each customer also has a *window*: the frames
 // that its host has not answered may add up to a few milliseconds of ACLs, at the worst. Its further frames
 // wait in its backlog, and not in the host's socket, where heartbeats and other customers' frames would be
-// behind them. The windows of one host's customers come out of one pool.
+// behind them. The windows of one host's customers come out of one pool, which is smaller in a site of many
+// gates.
 //
 // An overloaded gate must read on, as its socket would drop blindly. So in each *spell*, which lasts until
 // it has read everything, a customer may pass only a few frames. The rest take turns in the backlogs, for the
@@ -31,6 +32,9 @@ class Dispatcher {
 
   // The site's, which says what heads every host understands.
   void set_format(Format format) { format_ = format; }
+
+  // Of the site, as each of them may be filling its pool at the same host.
+  void set_io_nodes(uint32_t count);
 
   void steer(Time now, Customer& customer, Plane plane, const wire::Frame& frame);
   void hold(Time now, Customer& customer, const wire::Frame& frame);
@@ -55,6 +59,8 @@ class Dispatcher {
   void measure(Metrics& metrics) const;
 
  private:
+  static constexpr Cost kLargestPool = 8 * kMillisecond;  // for each host, so one customer alone gets half
+
   bool has_had_its_share(Customer& customer) const;
   bool pass_on(Time now, Customer& customer, Plane plane, const wire::Frame& frame);
   bool park(Time now, Customer& customer, const wire::Frame& frame);
@@ -80,6 +86,7 @@ class Dispatcher {
   std::vector<Customer*> waiting_;  // those with a backlog, in turn
   size_t held_bytes_ = 0;
 
+  Cost pool_ = kLargestPool;
   std::vector<Customer*> drawing_;                           // those that use more than the least window
   absl::flat_hash_map<const node::Link*, Cost> pools_used_;  // by them; the links are only keys
 

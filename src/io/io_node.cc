@@ -198,6 +198,7 @@ void IoNode::on_last_words(Time now, const node::Link& host, CustomerId id) {
 
 void IoNode::on_order(Time now, const proto::FromController& order) {
   dispatcher_.set_format(format());
+  if (order.has_lead()) dispatcher_.set_io_nodes(order.lead().io_nodes());
   if (order.has_assign()) assign(now, order.assign());
   if (order.has_release()) release(now, order.release());
   if (order.has_switches()) reachability_.set_switches(now, order.switches());

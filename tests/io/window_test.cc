@@ -92,6 +92,19 @@ TEST_F(Window, FloodersAtOneHostShareAPoolAndLeaveALightCustomerItsWay) {
   EXPECT_EQ(answer(light), 400u);
 }
 
+// Every other gate may be doing the same to that host.
+TEST_F(Window, FloodersBehindManyGatesDoNotAddUpAtOneHost) {
+  constexpr uint32_t kGates = 27;
+  dispatcher.set_io_nodes(kGates);
+  for (int i = 0; i < 2; ++i) offer(add_customer(1000), 2000);
+  for (int round = 0; round < 3; ++round, poll()) {
+    size_t frames = 0;
+    for (Customer& each : customers) frames += answer(each);
+    EXPECT_GT(frames, 0u);
+    EXPECT_LE(kGates * frames * customers.front().attachment.acl_cost() / kMillisecond, 32u) << "ms";
+  }
+}
+
 TEST_F(Window, OpensAgainThoughAllItsHeadsWereLost) {
   Customer& customer = add_customer(1000);
   offer(customer, 500);

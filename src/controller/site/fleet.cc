@@ -144,6 +144,11 @@ bool Fleet::are_in_touch(const Process& a, const Process& b) const {
   return !cut(a, b) && !awaits(a, b) && !awaits(b, a);
 }
 
+uint32_t Fleet::count_io_nodes() const {
+  return static_cast<uint32_t>(
+      std::ranges::count_if(nodes_, [](const auto& entry) { return entry.second.record.role == Role::io; }));
+}
+
 bool Fleet::allows_standbys() const {
   return std::ranges::count_if(nodes_, [](const auto& entry) {
            return entry.second.record.role == Role::io && !entry.second.draining();

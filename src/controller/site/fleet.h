@@ -148,6 +148,8 @@ class Fleet {
   // They are not cut off from each other, and neither is still waiting to find out.
   [[nodiscard]] bool are_in_touch(const Process& a, const Process& b) const;
 
+  [[nodiscard]] uint32_t count_io_nodes() const;
+
   // The site has two I/O nodes that are not drained.
   [[nodiscard]] bool allows_standbys() const;
 
