@@ -177,6 +177,11 @@ const sandbox::Sandbox* Host::sandbox_of(CustomerId id) const {
 
 Time Host::work(Time now, bool liveness_changed) {
   if (liveness_changed) agenda_.wake(replicas_.ids());
+  if (fabric().take_stall()) {
+    for (const CustomerId id : replicas_.ids()) {
+      if (replicas_.find(id)->has_bfd()) agenda_.wake(id);
+    }
+  }
   const Time pings_at = pings_.poll(now);
   attend_to_due(now);
   if (has_long_work() || now >= recovery_.due_at()) {

@@ -1,6 +1,7 @@
 #include "host/replica.h"
 
 #include "base/overloaded.h"
+#include "config/bfd_timers.h"
 #include "ownership/timing.h"
 
 namespace perch::host {
@@ -21,14 +22,16 @@ void to_proto(const bgp::SessionStates& states, proto::ReplicaReport::Sessions& 
 
 }  // namespace
 
-Replica::Replica(ownership::SignalPort port, ownership::HostFsm& fsm, config::Router config,
-                 Surroundings& host)
+Replica::Replica(ownership::SignalPort port, ownership::HostFsm& fsm, node::StarvationWatch& starvation,
+                 config::Router config, Surroundings& host)
     : port_(port),
       fsm_(fsm),
+      starvation_(starvation),
       host_(host),
       holding_(port.customer, host),
       feed_(port.customer, holding_.journal(), host.channels),
       follower_(port.customer, holding_, host) {
+  bfd_silence_ = config::bfd_silence(config.customer);
   holding_.assign(std::move(config));
   fsm_.attach(this);
 }
@@ -81,6 +84,8 @@ void Replica::on_stale_frame(Time now, const node::Link& gate, Epoch epoch) {
 }
 
 void Replica::on_assign(Time now, const proto::Assign& order, std::optional<config::Router> config) {
+  if (config && config->revision > holding_.latest_outline().revision)
+    bfd_silence_ = config::bfd_silence(config->customer);
   if (config) holding_.assign(*std::move(config));
 
   const ownership::Term term = ownership::from_proto(order.term());
@@ -149,6 +154,7 @@ bool Replica::may_go(Time now) const {
 
 Time Replica::attend(Time now) {
   if (fsm_.gates_version() != watched_version_) watch_gates();
+  const Time starvation_at = starvation_.poll(now, bfd_silence_, gates_);
   Time deadline = kNever;
   if (fsm_.is_owner()) {
     deadline = serve(now);
@@ -161,7 +167,7 @@ Time Replica::attend(Time now) {
   for (const Time due : {holding_.upload_due_at(), follower_.work_due_at(), braked_until()}) {
     if (due > now) deadline = std::min(deadline, due);
   }
-  deadline = std::min({deadline, go_by_, fsm_.poll(now)});
+  deadline = std::min({deadline, go_by_, starvation_at, fsm_.poll(now)});
   return is_stirred() ? now : deadline;
 }
 

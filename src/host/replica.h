@@ -13,6 +13,7 @@
 #include "host/hold.h"
 #include "host/outbox.h"
 #include "node/rate_meter.h"
+#include "node/starvation_watch.h"
 #include "ownership/host_fsm.h"
 #include "proto/control.pb.h"
 
@@ -20,7 +21,8 @@ namespace perch::host {
 
 class Replica final : public ownership::ReplicaControl {
  public:
-  Replica(ownership::SignalPort port, ownership::HostFsm& fsm, config::Router config, Surroundings& host);
+  Replica(ownership::SignalPort port, ownership::HostFsm& fsm, node::StarvationWatch& starvation,
+          config::Router config, Surroundings& host);
   ~Replica() override { fsm_.attach(nullptr); }
   Replica(const Replica&) = delete;
 
@@ -78,6 +80,7 @@ class Replica final : public ownership::ReplicaControl {
   [[nodiscard]] wire::SwitchMtus switch_mtus() const { return outbox_.switch_mtus(); }
   [[nodiscard]] const config::Limits& limits() const { return holding_.latest_outline().customer.limits; }
 
+  [[nodiscard]] bool has_bfd() const { return bfd_silence_ != Duration::max(); }
   [[nodiscard]] bool is_running() const { return fsm_.state() == ownership::HostFsm::State::serving; }
 
   // As in sandbox::Sandbox; the first only while it is running.
@@ -153,6 +156,7 @@ class Replica final : public ownership::ReplicaControl {
 
   ownership::SignalPort port_;
   ownership::HostFsm& fsm_;
+  node::StarvationWatch& starvation_;  // through which `fsm_` sees its gates
   Surroundings& host_;
   std::optional<uint8_t> refused_series_;  // the gate is about to send all these again
   Holding holding_;
@@ -166,6 +170,7 @@ class Replica final : public ownership::ReplicaControl {
   std::vector<Incarnation> learners_;
   std::vector<node::Watch> gates_;
   uint64_t watched_version_ = 0;
+  Duration bfd_silence_ = Duration::max();
   std::optional<Time> deaf_since_;
   Hold hold_;
   Time term_assigned_at_{};  // the latest

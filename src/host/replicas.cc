@@ -4,7 +4,9 @@ namespace perch::host {
 
 Replica& Replicas::add(CustomerId id, config::Router config) {
   ids_.insert(id);
-  return *(replicas_[id] = std::make_unique<Replica>(port(id), fsm(id), std::move(config), host_));
+  const ownership::SignalPort port{self_, id, &host_.fabric};
+  return *(replicas_[id] =
+               std::make_unique<Replica>(port, fsm(id), seat(id).starvation, std::move(config), host_));
 }
 
 void Replicas::remove(CustomerId id) {

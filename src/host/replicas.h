@@ -25,16 +25,24 @@ class Replicas {
   void remove(CustomerId id);
 
   // It outlives the replica, so that a host which has left a term can say so for good.
-  ownership::HostFsm& fsm(CustomerId id) { return fsms_.try_emplace(id, port(id)).first->second; }
+  ownership::HostFsm& fsm(CustomerId id) { return seat(id).fsm; }
 
   void measure(Metrics& metrics);
 
  private:
-  ownership::SignalPort port(CustomerId id) { return {self_, id, &host_.fabric}; }
+  struct Seat {
+    Seat(Incarnation self, CustomerId id, node::Fabric& fabric)
+        : starvation(fabric), fsm({self, id, &starvation}) {}
+
+    node::StarvationWatch starvation;
+    ownership::HostFsm fsm;
+  };
+
+  Seat& seat(CustomerId id) { return seats_.try_emplace(id, self_, id, host_.fabric).first->second; }
 
   Incarnation self_;
   Surroundings& host_;
-  std::map<CustomerId, ownership::HostFsm> fsms_;
+  std::map<CustomerId, Seat> seats_;
   absl::flat_hash_map<CustomerId, std::unique_ptr<Replica>> replicas_;
   std::set<CustomerId> ids_;  // of replicas_, so that no walk depends on the order of a hash table
 };

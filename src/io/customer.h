@@ -11,14 +11,15 @@
 #include "io/parking.h"
 #include "node/fabric.h"
 #include "node/rate_meter.h"
+#include "node/starvation_watch.h"
 #include "ownership/gate_fsm.h"
 
 namespace perch::io {
 
 // A customer at an I/O node. What every frame needs comes first.
 struct Customer {
-  explicit Customer(ownership::SignalPort port)
-      : id(port.customer), crashes(*port.peers), gate({port.self, port.customer, &crashes}) {}
+  Customer(Incarnation self, CustomerId customer, node::Fabric& fabric)
+      : id(customer), starvation(fabric), crashes(starvation), gate({self, customer, &crashes}) {}
 
   // Where frames of one plane go, and under which epoch.
   struct Target {
@@ -65,6 +66,8 @@ struct Customer {
   Attachment attachment;
   DataPolicer data_policer;
   ControlPolicer control_policer;
+  Duration bfd_silence = Duration::max();
+  node::StarvationWatch starvation;
   CrashWatch crashes;
   ownership::GateFsm gate;
 

@@ -99,8 +99,7 @@ void log_new_epoch(Customer& customer) {
 
 Customer& IoNode::find_or_add(CustomerId id) {
   auto& customer = customers_[id];
-  if (!customer)
-    customer = std::make_unique<Customer>(ownership::SignalPort{settings().self.incarnation, id, &fabric()});
+  if (!customer) customer = std::make_unique<Customer>(settings().self.incarnation, id, fabric());
   return *customer;
 }
 
@@ -222,7 +221,8 @@ void IoNode::assign(Time now, const proto::Assign& order) {
     claims_.note(now, *config);
     customer.crashes.configure(*config);
     customer.gate.set_revision(config->revision);
-    customer.gate.set_bfd_silence(config::bfd_silence(config->customer));
+    customer.bfd_silence = config::bfd_silence(config->customer);
+    customer.gate.set_bfd_silence(customer.bfd_silence);
     reachability_.gateways().configure(now, config->revision, config->site.core);
     update_paths(now, customer);
   } else if (customer.state == State::dropped) {
@@ -308,6 +308,7 @@ void IoNode::attend(Time now, Customer& customer) {
   if (now >= customer.unheeded_until) customer.unheeding_switch = {};
   const Time retire_at = retire(now, customer);
   const Time crashes_at = customer.crashes.poll(now);
+  const Time starvation_at = customer.starvation.poll(now, customer.bfd_silence, customer.watches);
   if (customer.paths_version != reachability_.version()) update_paths(now, customer);
   customer.gate.keep_pledge(customer.keeps_pledge || is_leaderless_);
   if (customer.relieve_epoch != Epoch{}) customer.gate.relieve_gate(now, customer.relieve_epoch);
@@ -319,7 +320,7 @@ void IoNode::attend(Time now, Customer& customer) {
   watch_peers(now, customer);
   follow_steering(now, customer);
 
-  agenda_.set(customer.id, std::min({gate_at, retire_at, crashes_at}));
+  agenda_.set(customer.id, std::min({gate_at, retire_at, crashes_at, starvation_at}));
 
   if (std::string news = report_of(customer).SerializeAsString(); news != customer.reported) {
     customer.reported = std::move(news);

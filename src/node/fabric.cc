@@ -59,6 +59,7 @@ Watch Fabric::watch(const ownership::Process& peer) {
     // Its silence until now means nothing, as it was not asked to speak.
     link->peer_ = peer;
     link->watched_ = true;
+    link->worked_at_ = network_.now();
     link->heard_at_ = std::max(link->heard_at_, network_.now() - doubt_after());
     if (link->liveness_ != Liveness::gone) link->liveness_ = std::min(link->liveness_, Liveness::doubted);
     tend_at_ = {};
@@ -114,7 +115,7 @@ void Fabric::note_heard(Time now, Link& link, const wire::FabricHeader& header) 
   link.last_heard_at_ = std::max(link.last_heard_at_, std::min(latest, fresh_until));
   // The time that the bundle lay in our own socket is not the peer's.
   link.heard_at_ = std::max(link.heard_at_, std::min(latest, fresh_until + network_.load().fabric_wait));
-  if (link.heard_at_ == now) link.is_busy_ = false;
+  if (link.heard_at_ == now) on_caught_up(link);
   link.echo_ = std::max(link.echo_, header.echo);
   if (header.echo >= link.window_at_) {
     link.unread_older_ = std::exchange(link.unread_newer_, 0);
@@ -122,7 +123,7 @@ void Fabric::note_heard(Time now, Link& link, const wire::FabricHeader& header) 
   }
   if (header.stamp > link.stamp_) {
     link.stamp_ = header.stamp;
-    link.stamped_at_ = now;
+    link.stamped_at_ = link.worked_at_ = now;
   }
   const bool was_wanted = now < link.wanted_until_;
   if (header.kind == wire::BundleKind::watching) link.wanted_until_ = now + ownership::kDownAfter;
@@ -202,6 +203,7 @@ Time Fabric::poll(Time now) {
       continue;
     }
     link.heard_at_ = std::min(now, link.heard_at_ + stall);
+    link.worked_at_ = std::min(now, link.worked_at_ + stall);
     tend_at_ = std::min({tend_at_, tend(now, link), now + kForgetAfter});
     ++entry;
   }

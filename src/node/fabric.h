@@ -98,6 +98,17 @@ class Fabric final : public ownership::Peers {
   // Whether it was among those of which take_change() last told.
   [[nodiscard]] bool has_changed(const Link& link) const { return link.changed_in_ >= changes_taken_; }
 
+  // The peer has said that it is busy, has sent nothing else for as long as a failover takes, and has yet to
+  // catch up. take_stall() says whether that has begun or ended for any peer since its last call.
+  [[nodiscard]] bool has_stalled(Incarnation peer) const;
+  bool take_stall() { return std::exchange(has_stall_news_, false); }
+
+  // Since the peer's own thread last sent anything, less our own stalls.
+  [[nodiscard]] Duration idle_for(Time now, const Link& link) const;
+
+  // It is up, and has not stalled of late.
+  [[nodiscard]] bool is_prompt(Time now, const Link& link) const;
+
   void reject(Rejection why) { ++rejections_[raw(why)]; }
   [[nodiscard]] const auto& rejections() const { return rejections_; }
 
@@ -156,6 +167,7 @@ class Fabric final : public ownership::Peers {
   // fabric_busy.cc
   void prepare_busy_notices(Time now);
   void on_busy(Time now, Link& link);
+  void on_caught_up(Link& link);
   [[nodiscard]] Duration doubt_after(const Link& link) const;
 
   // fabric_mtu.cc
@@ -191,6 +203,7 @@ class Fabric final : public ownership::Peers {
   Time promised_at_ = kNever;
   bool doubts_busy_peers_ = false;
   bool changed_ = false;
+  bool has_stall_news_ = false;
   uint64_t changes_taken_ = 0;
   std::vector<NoticeReader> notice_readers_;
   std::shared_ptr<std::atomic<uint64_t>> notices_sent_ = std::make_shared<std::atomic<uint64_t>>();

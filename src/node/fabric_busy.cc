@@ -6,7 +6,7 @@
 // doubted its gate, it would afterwards send again what the gate has yet to read.
 //
 // A notice does not prove that its sender hears us. So notices count only for a while after its echo last
-// advanced.
+// advanced. A customer with BFD may wait less long; see starvation_watch.h.
 
 #include <atomic>
 
@@ -66,8 +66,30 @@ void Fabric::on_busy(Time now, Link& link) {
   if (now - std::max(link.echo_advanced_at_, link.last_heard_at_) > kLongestExcuse) return;
   link.heard_at_ = std::max(link.heard_at_, doubts_busy_peers_ ? now - doubt_after() : now);
   link.is_busy_ = true;
+  if (link.watched_ && link.stamped_at_ && idle_for(now, link) >= stretched(ownership::kFailOverAfter)) {
+    link.suspect_until_ = now + ownership::kFalseAlarmRemembered;
+    has_stall_news_ |= !std::exchange(link.has_stalled_, true);
+  }
   if (link.liveness_ > (doubts_busy_peers_ ? ownership::Liveness::doubted : ownership::Liveness::up))
     tend_at_ = {};
+}
+
+void Fabric::on_caught_up(Link& link) {
+  link.is_busy_ = false;
+  has_stall_news_ |= std::exchange(link.has_stalled_, false);
+}
+
+bool Fabric::has_stalled(Incarnation peer) const {
+  const Link* link = find(peer);
+  return link != nullptr && link->has_stalled_;
+}
+
+Duration Fabric::idle_for(Time now, const Link& link) const {
+  return std::max(now - link.worked_at_ - own_stall(now), Duration{});
+}
+
+bool Fabric::is_prompt(Time now, const Link& link) const {
+  return link.liveness_ == ownership::Liveness::up && !link.has_stalled_ && now >= link.suspect_until_;
 }
 
 Duration Fabric::doubt_after(const Link& link) const {

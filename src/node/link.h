@@ -69,13 +69,16 @@ class Link {
   std::array<uint8_t, wire::FabricHeader::kBytes> header_{};
   uint64_t header_round_ = 0;
   bool watched_ = false;
-  bool is_busy_ = false;     // by its own word, since it was last heard
-  uint64_t changed_in_ = 0;  // see Fabric::has_changed()
+  bool is_busy_ = false;      // by its own word, since it was last heard
+  bool has_stalled_ = false;  // in that time; see Fabric::has_stalled()
+  uint64_t changed_in_ = 0;   // see Fabric::has_changed()
   PathMtu mtu_;
   PathLoss loss_;
 
   Time heard_at_{};       // moved forward by our own stalls
+  Time worked_at_{};      // when its latest stamp came, moved likewise
   Time last_heard_at_{};  // never moved
+  Time suspect_until_{};  // for its last stall
   Time stamp_{};          // the peer's latest, by its clock
   Time echo_{};           // our latest that it has echoed
   Time echo_advanced_at_{};

@@ -62,7 +62,19 @@ void Machine::stop(bool politely) {
   tasks_.clear();
 }
 
+void Machine::starve() {
+  pause();
+  timeline_.after(20ms, [this, starvation = ++starvation_] { send_notices(starvation); });
+}
+
+void Machine::send_notices(uint32_t starvation) {
+  if (starvation != starvation_ || !paused_ || !notices_) return;
+  notices_->write([this](const Datagram& notice) { underlay_.send({address_, kFabricPort}, notice); });
+  timeline_.after(runtime::BusyNotices::kInterval, [=, this] { send_notices(starvation); });
+}
+
 void Machine::resume() {
+  ++starvation_;
   paused_ = false;
   run_at(timeline_.now());
 }

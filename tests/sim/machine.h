@@ -46,6 +46,9 @@ class Machine final : public Station, public runtime::Network {
   void pause() { paused_ = true; }
   void resume();
 
+  // A pause in which the process's deputy goes on saying that it is busy.
+  void starve();
+
   // A real process can be up to date with one socket and behind with the other.
   void leave_outside_unread_for(Duration span) { outside_unread_until_ = timeline_.now() + span; }
 
@@ -57,6 +60,9 @@ class Machine final : public Station, public runtime::Network {
   [[nodiscard]] Time true_time() const { return timeline_.now(); }
   void send(runtime::Socket socket, std::span<const Datagram> datagrams) override;
   [[nodiscard]] Time drained_at(runtime::Socket socket) const override;
+  void set_busy_notices(std::shared_ptr<const runtime::BusyNotices> notices) override {
+    notices_ = std::move(notices);
+  }
   runtime::StreamId connect(Endpoint to) override { return underlay_.connect(address_, to.address); }
   void send(runtime::StreamId stream, Bytes message) override { underlay_.send(stream, message); }
   void close(runtime::StreamId stream) override;
@@ -80,6 +86,7 @@ class Machine final : public Station, public runtime::Network {
   void stop(bool politely);
   void run_at(Time when);
   void run();
+  void send_notices(uint32_t starvation);
 
   std::string name_;
   Ipv4Address address_;
@@ -90,6 +97,8 @@ class Machine final : public Station, public runtime::Network {
   Boot boot_;
   Tap tap_;
 
+  std::shared_ptr<const runtime::BusyNotices> notices_;
+  uint32_t starvation_ = 0;  // changes when one ends
   std::unique_ptr<runtime::Node> node_;
   uint32_t life_ = 0;
   bool powered_ = true;
