@@ -15,7 +15,7 @@ uint64_t key_of(const MacAddress& mac) {
 }
 
 // See runtime::Sender::Mark. None if the kernel would take the frame for one of the sandbox's own.
-std::array<uint32_t, 4> addresses_to_spare(const Circuit& circuit, Bytes frame) {
+runtime::Sender::Mark::Addresses addresses_to_spare(const Circuit& circuit, Bytes frame) {
   const auto end_of = [](const IpAddress& address) {
     return load_be<uint32_t>(address.bytes().last(4).data());
   };
@@ -23,7 +23,7 @@ std::array<uint32_t, 4> addresses_to_spare(const Circuit& circuit, Bytes frame) 
   const auto packet = ethernet ? wire::parse_ip(*ethernet) : std::nullopt;
   if (!packet || (packet->destination.family == Family::ipv6 && packet->destination.bytes()[0] >= 0xfe))
     return {};
-  std::array<uint32_t, 4> own{};
+  runtime::Sender::Mark::Addresses own{};
   for (size_t i = 0; i < std::min(own.size(), circuit.addresses.size()); ++i)
     own[i] = end_of(circuit.addresses[i]);
   return std::ranges::count(own, end_of(packet->destination)) == 0 ? own : decltype(own){};

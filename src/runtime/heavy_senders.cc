@@ -22,12 +22,15 @@ bool HeavySenders::divert_from(Queue queue) {
   const Counts counts = std::exchange(counts_[raw(queue)], {});
   const uint64_t most = most_in(counts);
   const size_t before = diverted_.size();
+  size_t weight = 0;
+  for (const auto& entry : diverted_) weight += weight_of(std::get<Sender::Mark>(entry));
   for (const auto& [customer, count] : counts) {
     if (2 * count.samples < most || count.samples < kLeastSamples) continue;
     for (const auto& [mark, samples] : count.marks) {
       // Its own sessions are among the samples too, and are no part of the flood.
       if (queue == Queue::control && 2 * samples * count.marks.size() < count.samples) continue;
-      if (diverted_.size() < kMostDiversions) diverted_.emplace(customer, queue, mark);
+      if (weight + weight_of(mark) <= kMostDiversions && diverted_.emplace(customer, queue, mark).second)
+        weight += weight_of(mark);
     }
   }
   return diverted_.size() != before;

@@ -2,6 +2,7 @@
 
 // How the kernel sorts VXLAN datagrams among the three sockets that share an I/O node's outside port.
 
+#include <algorithm>
 #include <span>
 
 #include "runtime/bpf_program.h"
@@ -19,6 +20,15 @@ struct Diversion {
 };
 
 inline constexpr size_t kMostDiversions = 200;
+
+// As how many diversions it counts. The kernel limits a program's size, and each address takes a step.
+inline size_t weight_of(const Sender::Mark& mark) {
+  const size_t addresses = mark.own_addresses.size() - std::ranges::count(mark.own_addresses, 0u);
+  return 1 + (addresses + 3) / 8;
+}
+
+// Whether a datagram has the mark of a sender whose data is diverted. It may be control all the same.
+bool has_diverted_mark(Bytes datagram, std::span<const Diversion> diversions);
 
 // Sends everything to the data queue, so that all stays in order.
 BpfProgram no_sorter();

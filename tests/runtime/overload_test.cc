@@ -1,5 +1,8 @@
 // The queues of an I/O node's outside port, in the real kernel.
 
+#include <numeric>
+#include <thread>
+
 #include <gmock/gmock.h>
 #include <poll.h>
 
@@ -120,7 +123,86 @@ TEST_F(Sorter, SparesTheSessionsOfACircuitWhoseFloodIsInTransit) {
   EXPECT_EQ(queue_of({bfd_of(kLight)}), Queue::control);
 }
 
+TEST_F(Sorter, HasRoomForAsManyCircuitsWithAllTheirAddressesAsAreDiverted) {
+  HeavySenders senders;
+  for (uint32_t sender = 1; sender <= kMostDiversions; ++sender) {
+    Sender::Mark mark{true, sender};
+    std::iota(mark.own_addresses.begin(), mark.own_addresses.end(), 1);
+    for (int sample = 0; sample < 100; ++sample) senders.count(Queue::control, {CustomerId{sender}, mark});
+  }
+  ASSERT_TRUE(senders.divert_from(Queue::control));
+  ASSERT_TRUE(sockets[0]->sort_with(queue_sorter(senders.diversions())));
+  Buffer bytes = bfd_of(kHeavy);
+  store_be(&bytes[38], uint32_t{16});
+  EXPECT_EQ(queue_of({bytes}), Queue::control);
+  store_be(&bytes[38], uint32_t{17});
+  EXPECT_EQ(queue_of({bytes}), Queue::excess);
+}
+
 TEST_F(Sorter, APortThatIsSharedIsStillInUseForOthers) { EXPECT_FALSE(UdpSocket::open(sockets[0]->local())); }
+
+// An I/O node that takes 20 ms for each batch of the heavy sender's datagrams. Its socket has 2 s of those,
+// and then one of the light sender's.
+class FloodedIntake : public testing::Test, public Node {
+ protected:
+  FloodedIntake() {
+    const Buffer heavy = data_of(kHeavy);
+    const Buffer light = data_of(kLight);
+    intake.port(Socket::outside).set_batch_bytes(heavy.size() * 200);
+    peer->send(std::vector(20'000, Datagram{outside, heavy}));
+    peer->send(std::vector{Datagram{outside, light}});
+    sent_by = monotonic_now();
+  }
+
+  void read() {
+    intake.for_each_source([&](size_t source, Socket, const UdpSocket&) { intake.note_readable(source); });
+    intake.read(*this, {});
+  }
+
+  void on_datagrams(Socket /*socket*/, std::span<const Datagram> datagrams) override {
+    const size_t before = received[kHeavy];
+    for (const Datagram& datagram : datagrams) ++received[sender_of(datagram)->mark.value];
+    if (received[kHeavy] != before) std::this_thread::sleep_for(20ms);
+  }
+  [[nodiscard]] std::optional<Sender> sender_of(const Datagram& datagram) const override {
+    const uint32_t vni = load_be<uint32_t>(&datagram.bytes[4]) >> 8;
+    return Sender{CustomerId{vni}, {true, vni}};
+  }
+  void on_message(StreamId /*stream*/, Bytes /*message*/) override {}
+  void on_closed(StreamId /*stream*/, CloseReason /*reason*/) override {}
+  Time poll() override { return kNever; }
+
+  const Endpoint outside{test::own_address(), 4789};
+  Intake intake = *Intake::open({test::own_address(), 7400}, outside);
+  std::unique_ptr<UdpSocket> peer = *UdpSocket::open({test::own_address(1), 0});
+  const Time began_at = monotonic_now();
+  Time sent_by;
+  std::map<uint32_t, size_t> received;
+};
+
+TEST_F(FloodedIntake, LetsNobodysDataGrowStaleBehindWhatWasQueuedBeforeTheDiversion) {
+  while (monotonic_now() < sent_by + 500ms) read();
+  const size_t heavy = received[kHeavy];
+  if (!intake.load().is_overloaded || heavy < 2000) GTEST_SKIP() << "this machine is too busy";
+  for (read(); !intake.is_drained();) read();
+  EXPECT_LE(received[kHeavy], heavy + 500);
+  EXPECT_TRUE(received[kLight] == 1 || monotonic_now() > began_at + 750ms);
+}
+
+TEST_F(FloodedIntake, IsUpToDateWithControlOnceItHasReadWhatWasNotSorted) {
+  while (!intake.load().is_overloaded && monotonic_now() < sent_by + 1s) read();
+  if (intake.is_drained()) GTEST_SKIP() << "this machine is too busy";
+  EXPECT_LE(intake.control_drained_at(), sent_by + 10ms);
+  for (read(); !intake.is_drained();) read();
+
+  const Buffer light = data_of(kLight);
+  intake.port(Socket::outside).resize_receive_buffer(16 << 10);
+  const uint64_t overflows = intake.control_overflows();
+  peer->send(std::vector(5000, Datagram{outside, light}));
+  const Time now = monotonic_now();
+  EXPECT_GE(intake.control_drained_at(), now);
+  EXPECT_EQ(intake.control_overflows(), overflows);
+}
 
 TEST(StandingQueue, IsOneWhoseWaitDoesNotFall) {
   const auto stands = [](Duration first_wait, Duration growth) {
