@@ -36,7 +36,8 @@ void Inbound::on_datagram(Time now, const Datagram& datagram) {
   const bool sound = wire::for_each_frame(datagram.bytes, [&](Vni vni, Bytes bytes) {
     classifier_.prefetch(vni);
     arrivals_[size].frame = {{vni, datagram.peer.address}, bytes};
-    if (reachability_.take_reply(now, arrivals_[size].frame)) [[unlikely]]
+    if (reachability_.take_reply(now, arrivals_[size].frame, datagram.bytes[0] == wire::kBundleMark))
+        [[unlikely]]
       return;
     if (++size == kGroup) admit_group(now, std::span(arrivals_).first(std::exchange(size, 0)));
   });

@@ -32,6 +32,7 @@ Reachability::Reachability(std::string node, runtime::Network& network, uint64_t
       probes_(network),
       gateways_(node_, network),
       socket_(network, runtime::Socket::outside),
+      control_(node::SocketWatch::of_control(network)),
       random_{seed} {}
 
 void Reachability::set_switches(Time now, const proto::Switches& switches) {
@@ -53,13 +54,14 @@ void Reachability::set_switches(Time now, const proto::Switches& switches) {
   if (!before.empty()) gather_mtus();
 }
 
-bool Reachability::on_reply(Time now, const wire::Frame& frame) {
+bool Reachability::on_reply(Time now, const wire::Frame& frame, bool is_bundled) {
   const auto found = paths_.find(frame.port.via);
   if (found == paths_.end()) return false;
   SwitchPath& path = found->second;
   const SwitchPath::Findings before = path.findings();
   const Time answered_at = path.answered_at();
-  if (!path.take_reply(now, frame, socket_)) return false;
+  if (!path.take_reply(now, frame, is_bundled ? socket_ : socket_for(found->first))) return false;
+  if (is_bundled) bundling_.insert(found->first);
   const auto is_silent = [](PathState state) {
     return state == PathState::unknown || state == PathState::down;
   };
@@ -87,9 +89,10 @@ Time Reachability::poll(Time now) {
   if (now < poll_at_) return poll_at_;
   poll_at_ = kNever;
   socket_.poll(now);
+  control_.poll(now);
   for (auto& [address, path] : paths_) {
     const SwitchPath::Findings before = path.findings();
-    path.poll(now, probes_, socket_);
+    path.poll(now, probes_, socket_for(address));
     note_changes(address, before, path.findings());
     poll_at_ = std::min(poll_at_, path.next_deadline());
   }

@@ -8,6 +8,7 @@
 // address of their own, so what the switch has learned about sandboxes is not disturbed.
 
 #include <map>
+#include <set>
 
 #include "io/gateway_watch.h"
 #include "io/heard_neighbours.h"
@@ -26,8 +27,9 @@ class Reachability {
   void set_switches(Time now, const proto::Switches& switches);
 
   // Consumes a frame from outside if it is addressed to one of this node's probes.
-  [[nodiscard]] bool take_reply(Time now, const wire::Frame& frame) {
-    return has_probe_destination(frame.bytes) && (on_reply(now, frame) || gateways_.take_reply(frame));
+  [[nodiscard]] bool take_reply(Time now, const wire::Frame& frame, bool is_bundled = false) {
+    return has_probe_destination(frame.bytes) &&
+           (on_reply(now, frame, is_bundled) || gateways_.take_reply(frame));
   }
 
   GatewayWatch& gateways() { return gateways_; }
@@ -71,7 +73,10 @@ class Reachability {
   void measure(Metrics& metrics) const;
 
  private:
-  bool on_reply(Time now, const wire::Frame& frame);
+  bool on_reply(Time now, const wire::Frame& frame, bool is_bundled);
+  node::SocketWatch& socket_for(Ipv4Address its_switch) {
+    return bundling_.contains(its_switch) ? socket_ : control_;
+  }
   void gather_mtus();
   void note_changes(Ipv4Address its_switch, const SwitchPath::Findings& from, const SwitchPath::Findings& to);
 
@@ -79,6 +84,8 @@ class Reachability {
   ProbeSender probes_;
   GatewayWatch gateways_;
   node::SocketWatch socket_;
+  node::SocketWatch control_;
+  std::set<Ipv4Address> bundling_;  // the switches whose replies wait with the data
   Random random_;
   HeardNeighbours neighbours_;
   std::vector<std::pair<Ipv4Address, Time>> returns_;

@@ -60,6 +60,8 @@ class EventLoop final : public Network {
   void send_unfragmented(Socket socket, const Datagram& datagram) override;
   [[nodiscard]] uint64_t overflows(Socket socket) const override;
   [[nodiscard]] Time drained_at(Socket socket) const override { return intake_.drained_at(socket); }
+  [[nodiscard]] Time control_drained_at() const override { return intake_.control_drained_at(); }
+  [[nodiscard]] uint64_t control_overflows() const override { return intake_.control_overflows(); }
   [[nodiscard]] Load load() const override;
   void set_busy_notices(std::shared_ptr<const BusyNotices> notices) override;
   StreamId connect(Endpoint to) override { return streams_.connect(to); }

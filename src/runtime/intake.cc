@@ -101,6 +101,9 @@ void Intake::read_batch(Node& node, size_t index) {
   if (index == kExcess ? is_sorted : index != kFabric && source.has_more) sample(node, queue, datagrams);
   if (is_sorted && !datagrams.empty() && source.port->waited(datagrams.size() - 1) > kLongestWait) {
     stale_ += datagrams.size();
+    if (index == kControl) stale_control_ += datagrams.size();
+  } else if (is_sorted && index == kData && source.wait > kLongestBurst) {
+    pass_all_but_excess(node, datagrams);
   } else if (!datagrams.empty()) {
     node.on_datagrams(socket_of(index), datagrams);
   }
@@ -112,6 +115,17 @@ void Intake::read_batch(Node& node, size_t index) {
   } else if (index != kExcess && source.standing.on_read(now, source.wait)) {
     on_standing(now, index);
   }
+}
+
+// What a heavy sender had queued before it was diverted is ahead of everybody's data. If it were all dealt
+// with, that would grow stale behind it.
+void Intake::pass_all_but_excess(Node& node, std::span<const Datagram> datagrams) {
+  std::vector<Datagram> kept;
+  for (const Datagram& datagram : datagrams) {
+    if (!has_diverted_mark(datagram.bytes, diversions_)) kept.push_back(datagram);
+  }
+  stale_ += datagrams.size() - kept.size();
+  if (!kept.empty()) node.on_datagrams(Socket::outside, kept);
 }
 
 void Intake::sample(const Node& node, Queue queue, std::span<const Datagram> datagrams) {
@@ -133,6 +147,7 @@ void Intake::on_standing(Time now, size_t source) {
     pardon_at_ = now + kCalm;
   }
   if (is_new || has_diverted) sort();
+  if (is_new && sources_[kData].port) data_drops_before_ = sources_[kData].port->receive_drops();
 }
 
 void Intake::end_round(Time now, bool more_work) {
@@ -145,6 +160,8 @@ void Intake::end_round(Time now, bool more_work) {
     spdlog::info("event=overload_over lasted_ms={}", (overloaded_at_ - overloaded_since_) / 1ms);
     overloaded_since_ = kNever;
     senders_ = {};
+    if (const auto& port = sources_[kData].port)
+      sorted_data_drops_ += port->receive_drops() - data_drops_before_;
     if (const auto& port = sources_[kExcess].port)
       port->resize_receive_buffer(UdpSocket::kDefaultBufferBytes);
     sort();
@@ -156,7 +173,8 @@ void Intake::end_round(Time now, bool more_work) {
 
 void Intake::sort() {
   const auto& port = sources_[kData].port;
-  if (port && !port->sort_with(is_overloaded() ? queue_sorter(senders_.diversions()) : no_sorter()))
+  diversions_ = senders_.diversions();
+  if (port && !port->sort_with(is_overloaded() ? queue_sorter(diversions_) : no_sorter()))
     spdlog::warn("event=sorter_refused cause=\"{}\"",
                  system_failure("net.core.optmem_max may be low").message);
 }
@@ -169,13 +187,31 @@ bool Intake::is_drained() const { return std::ranges::none_of(sources_, &Source:
 
 Time Intake::drained_at(Socket socket) const {
   Time at = monotonic_now();
-  for_each_source([&](size_t source, Socket its_socket, const UdpSocket& port) {
-    pollfd readable{.fd = port.fd(), .events = POLLIN};
+  for_each_source([&](size_t source, Socket its_socket, const UdpSocket& /*port*/) {
     // What is diverted is meant to wait.
-    if (its_socket == socket && source != kExcess && ::poll(&readable, 1, 0) != 0)
-      at = std::min(at, sources_[source].drained_at);
+    if (its_socket == socket && source != kExcess) at = std::min(at, source_drained_at(source));
   });
   return at;
+}
+
+Time Intake::source_drained_at(size_t source) const {
+  const Time now = monotonic_now();
+  pollfd readable{.fd = sources_[source].port->fd(), .events = POLLIN};
+  return ::poll(&readable, 1, 0) != 0 ? sources_[source].drained_at : now;
+}
+
+// Control that came before the sorting began is in the data queue.
+Time Intake::control_drained_at() const {
+  const bool is_apart = sources_[kData].port && source_drained_at(kData) > overloaded_since_;
+  return is_apart ? source_drained_at(kControl) : drained_at(Socket::outside);
+}
+
+uint64_t Intake::control_overflows() const {
+  const auto& data = sources_[kData].port;
+  if (!data) return 0;
+  const uint64_t unsorted =
+      (is_overloaded() ? data_drops_before_ : data->receive_drops()) - sorted_data_drops_;
+  return unsorted + sources_[kControl].port->receive_drops() + stale_control_ + data->send_drops();
 }
 
 Load Intake::load() const {

@@ -51,6 +51,10 @@ class Intake {
   [[nodiscard]] Time drained_at(Socket socket) const;
   [[nodiscard]] Load load() const;
 
+  // For the datagrams that are control, in whichever queue they were put.
+  [[nodiscard]] Time control_drained_at() const;
+  [[nodiscard]] uint64_t control_overflows() const;
+
   // Read too late to be of use.
   [[nodiscard]] uint64_t stale_datagrams() const { return stale_; }
 
@@ -73,9 +77,11 @@ class Intake {
   void read_for(Node& node, size_t source, Duration slice);
   void read_excess(Node& node);
   void read_batch(Node& node, size_t source);
+  void pass_all_but_excess(Node& node, std::span<const Datagram> datagrams);
   void sample(const Node& node, Queue queue, std::span<const Datagram> datagrams);
   void on_standing(Time now, size_t source);
   void sort();
+  [[nodiscard]] Time source_drained_at(size_t source) const;
 
   std::array<Source, kSources> sources_;
   bool has_read_ = false;
@@ -86,8 +92,12 @@ class Intake {
   Time idle_at_{};
   Time pardon_at_{};
   HeavySenders senders_;
+  std::vector<Diversion> diversions_;  // in force
   uint64_t samples_ = 0;
   uint64_t stale_ = 0;
+  uint64_t stale_control_ = 0;
+  uint64_t sorted_data_drops_ = 0;  // of the data socket, in overloads that are over
+  uint64_t data_drops_before_ = 0;  // the present one
 };
 
 }  // namespace perch::runtime

@@ -3,6 +3,7 @@
 #include <netinet/in.h>
 
 #include "base/ids.h"
+#include "base/reader.h"
 
 namespace perch::runtime {
 namespace {
@@ -205,6 +206,15 @@ void divert_unless_mixed(BpfProgram& program) {
 }
 
 }  // namespace
+
+bool has_diverted_mark(Bytes datagram, std::span<const Diversion> diversions) {
+  if (datagram.size() < kIpAt || (datagram[0] & kValidVni) == 0) return false;
+  const uint32_t vni = load_be<uint32_t>(&datagram[kVniAt]) >> 8;
+  const auto mac = load_be<uint32_t>(&datagram[kMacEndAt]);
+  return std::ranges::any_of(diversions, [&](const Diversion& each) {
+    return each.from == Queue::data && each.mark.value == (each.mark.is_vni ? vni : mac);
+  });
+}
 
 BpfProgram no_sorter() {
   BpfProgram program;

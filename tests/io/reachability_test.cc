@@ -37,7 +37,7 @@ class Path final : public runtime::Network, wire::FrameSink {
     for (const Time end = now_ + time; now_ < end; now_ += 1ms) {
       const bool is_late = now_.time_since_epoch() % 100ms < replies_wait || now_ < behind_until;
       for (const auto& [port, bytes] : is_late ? decltype(replies_){} : std::exchange(replies_, {}))
-        EXPECT_TRUE(node.take_reply(now_, {port, bytes}));
+        EXPECT_TRUE(node.take_reply(now_, {port, bytes}, bundles_replies));
       node.poll(now_);
     }
   }
@@ -83,6 +83,8 @@ class Path final : public runtime::Network, wire::FrameSink {
   Time behind_until{};
   void fall_behind_for(Duration time) { behind_until = (behind_since = now_) + time; }
   bool is_overflowing = false;
+  bool is_flooded = false;  // with data, which overflows and waits for 500 ms
+  bool bundles_replies = false;
   std::set<Vni> dead_routers;
   size_t probes = 0;  // not counting padded ones
   size_t underlay_mtu = 9216;
@@ -126,11 +128,15 @@ class Path final : public runtime::Network, wire::FrameSink {
 
   [[nodiscard]] Time now() const override { return now_; }
   [[nodiscard]] uint64_t overflows(runtime::Socket /*socket*/) const override {
+    return is_flooded ? now_.time_since_epoch().count() : control_overflows();
+  }
+  [[nodiscard]] uint64_t control_overflows() const override {
     return is_overflowing ? now_.time_since_epoch().count() : 0;
   }
   [[nodiscard]] Time drained_at(runtime::Socket /*socket*/) const override {
-    return now_ < behind_until ? behind_since : now_;
+    return is_flooded ? now_ - 500ms : control_drained_at();
   }
+  [[nodiscard]] Time control_drained_at() const override { return now_ < behind_until ? behind_since : now_; }
   runtime::StreamId connect(Endpoint /*to*/) override { return {}; }
   void send(runtime::StreamId /*stream*/, Bytes /*message*/) override {}
   void close(runtime::StreamId /*stream*/) override {}
@@ -163,6 +169,20 @@ TEST(Reachability, RepliesThatLieInTheNodesOwnSocketLoseNoPath) {
   path.fall_behind_for(1min);
   path.run_for(1s);
   EXPECT_TRUE(path.node.has_lost(kSwitch));
+}
+
+TEST(Reachability, AFloodOfDataHidesNoLostPathUnlessTheRepliesWaitBehindIt) {
+  for (const bool bundles_replies : {false, true}) {
+    Path path(2);
+    path.bundles_replies = bundles_replies;
+    path.is_flooded = true;
+    path.run_for(3s);
+    path.loss_out = 1;
+    path.run_for(115ms);
+    EXPECT_EQ(path.is_poor_for(1), !bundles_replies);
+    path.run_for(110ms);
+    EXPECT_EQ(path.node.has_lost(kSwitch), !bundles_replies);
+  }
 }
 
 TEST(Reachability, ALostPathIsKnownWithin225Milliseconds) {

@@ -9,6 +9,7 @@
 #include "../loopback.h"
 #include "base/writer.h"
 #include "runtime/intake.h"
+#include "runtime/system.h"
 
 namespace perch::runtime {
 namespace {
