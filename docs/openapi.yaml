@@ -648,7 +648,7 @@ components:
         next: *text
     Customer:
       type: object
-      required: [name, id, revision, revision_in_effect, state, protected, shadow_in_step, epoch, gate, owner, shadow, standby, holders, routes,
+      required: [name, id, revision, revision_in_effect, state, protected, protected_as_site_allows, shadow_in_step, epoch, gate, owner, shadow, standby, holders, routes,
                  memory_bytes, packets_per_s, sessions, established]
       properties:
         name: *text
@@ -657,6 +657,7 @@ components:
         revision_in_effect: *count
         state: {enum: [unplaced, starting, serving, recovering, down, waiting]}
         protected: *flag
+        protected_as_site_allows: *flag
         shadow_in_step: *flag
         epoch: *count
         gate: *node
@@ -684,8 +685,8 @@ components:
           type: array
           items:
             type: object
-            required: [name, state, protected, shadow_in_step, epoch, gate, owner, shadow, standby, holders]
-            properties: {name: *text, state: *text, protected: *flag, shadow_in_step: *flag, epoch: *count, gate: *node, owner: *node,
+            required: [name, state, protected, protected_as_site_allows, shadow_in_step, epoch, gate, owner, shadow, standby, holders]
+            properties: {name: *text, state: *text, protected: *flag, protected_as_site_allows: *flag, shadow_in_step: *flag, epoch: *count, gate: *node, owner: *node,
                          shadow: *node, standby: *node, holders: *names}
 
     Nodes:

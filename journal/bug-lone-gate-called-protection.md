@@ -1,14 +1,16 @@
-# With one undrained I/O node, customers are called protected though that node's loss would reset them
+# With one undrained I/O node, customers were called protected though that node's loss would reset them
 
-Bug P3. Open.
+Bug P3. Fixed.
 
 **How it showed.** One of two I/O nodes was drained and switched off. The status had `lacks`, but every customer was `protected`. The
-simulator's test of the API's claims has to spare the gate in such a site.
+simulator's test of the API's claims had to spare the gate in such a site.
 
-**Cause.** `protected` asks for no standby where the site can have none, so that `perch patch` and the lab, which wait for it, go on.
+**Cause.** `protected` asked for no standby where the site can have none, so that `perch patch` and the lab, which wait for it, went on.
 
-**Tried.** No fix has been tried yet. The word would have to be split: those two would wait for `shadow_in_step` while the status has `lacks`.
+**Fix.** The word is split. `protected`, its count in the status and the metric always ask for a standby. `perch patch` and the lab wait for the
+new `protected_as_site_allows`. The verdict goes by that too, so a sound site stays healthy while one of two I/O nodes is patched, and has `lacks`.
 
-**Test.** Expected to fail: `tests/controller/lone_gate_test.cc`: `LoneGate.IsNotCalledProtection`.
+**Test.** `tests/controller/lone_gate_test.cc`: `LoneGate.IsNotCalledProtection`. `perch-sim --ordeal claims` now spares no member of a
+customer that is `protected`.
 
-**Until it is fixed.** While `perch status` says that the site lacks standby gates, take `protected` to cover the hosts only. Use three I/O nodes.
+**Cost.** One more field in the API. `PerchCustomersUnprotected` fires once a site has had only one undrained I/O node for 5 minutes.

@@ -105,7 +105,7 @@ class Perch:
         return {"site": {"name": "bench", "asn": ROUTER_ASN, "core": core}, "customers": [customer]}
 
     def has_shadow(self):
-        return self.site.customer("acme")["protected"]
+        return self.site.customer("acme")["protected_as_site_allows"]
 
     def check(self):
         if not self.has_shadow() or self.site.json("show circuits acme")["drops"].get("control_limit"):

@@ -103,7 +103,7 @@ def provision(site):
     for first in range(0, len(customers), 500):
         site("POST", "/v1/apply", {"customers": customers[first:first + 500]})
     deadline = time.monotonic() + 120
-    while (status := site("GET", "/v1/status")).get("customers", {}).get("protected") != CUSTOMERS:
+    while (status := site("GET", "/v1/status")).get("customers", {}).get("ready") != CUSTOMERS or status["problems"]:
         if time.monotonic() > deadline:
             raise Invalid(f"{site.name} did not come up: {status}")
         time.sleep(0.5)

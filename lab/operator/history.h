@@ -35,7 +35,7 @@ struct Placement {
   Nodes holders;  // every host but the owner that has any of its state
   uint64_t epoch = 0;
   bool serving = false;
-  bool is_protected = false;
+  bool is_protected = false;        // as far as its site allows
   std::optional<NodeName> standby;  // the gate that would take over
   bool shadow_in_step = false;
 

@@ -28,7 +28,7 @@ Placement placement_of(const Json& customer, uint32_t site) {
   }
   placement.epoch = field<uint64_t>(customer, "epoch");
   placement.serving = field<std::string>(customer, "state") == "serving";
-  placement.is_protected = field<bool>(customer, "protected");
+  placement.is_protected = field<bool>(customer, "protected_as_site_allows");
   placement.shadow_in_step = field<bool>(customer, "shadow_in_step");
   placement.standby = node_at(customer, "standby", site);
   return placement;

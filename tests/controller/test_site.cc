@@ -202,8 +202,12 @@ bool TestSite::settles(Duration limit) {
     const Json status = get("/v1/status");
     if (!status.contains("customers")) return false;
     const Json& counts = status["customers"];
-    return counts["protected"] == counts["desired"] && counts["in_effect"] == counts["desired"] &&
-           status["moving"] == 0 && with_second_copy() == counts["desired"];
+    const auto has_shadow = [](const Json& customer) { return customer["protected_as_site_allows"] == true; };
+    const bool is_protected = status.value("lacks", "").starts_with("standby gates")
+                                  ? std::ranges::all_of(customers(), has_shadow)
+                                  : counts["protected"] == counts["desired"];
+    return is_protected && counts["in_effect"] == counts["desired"] && status["moving"] == 0 &&
+           with_second_copy() == counts["desired"];
   });
 }
 

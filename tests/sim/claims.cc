@@ -167,10 +167,11 @@ class Trial {
     if (strikes_) blow.begin();
   }
 
-  // A site with one undrained I/O node says in its status that it lacks standbys.
-  Fault draw_blow(const Json& customer, bool lacks_standbys) {
+  Fault draw_blow(const Json& customer) {
     std::vector<Machine*> members{&machine(customer["owner"]), &machine(customer["shadow"])};
-    if (lacks_standbys) return random_.chance(0.7) ? stop(*any(members)) : cut(*members[0], *members[1]);
+    // In a site with one undrained I/O node, the claim is only about the hosts.
+    if (customer["protected"] != true)
+      return random_.chance(0.7) ? stop(*any(members)) : cut(*members[0], *members[1]);
     members.insert(members.end(), {&machine(customer["gate"]), &machine(customer["standby"])});
     // The owner and the gate have most to lose.
     Machine& victim = random_.chance(0.5) ? *members[2 * random_.below(2)] : *any(members);
@@ -180,24 +181,15 @@ class Trial {
     return cut(victim, *any(members));
   }
 
-  // To drain an I/O node may end standbys at any moment.
-  bool lacks_standbys() {
-    const Json nodes = call("GET", "nodes");
-    return nodes.is_null() || std::ranges::count_if(nodes["nodes"], [](const Json& node) {
-                                return node["role"] == "io" && !node.contains("drain");
-                              }) < 2;
-  }
-
   // Often at the very moment at which the claim is made again.
   void strike_when_protected() {
     const auto index = static_cast<lab::CustomerIndex>(random_.below(plan_.customers().size()));
     for (const Time end = timeline_.now() + 10s; timeline_.now() < end; timeline_.run_for(20ms)) {
-      const bool lacked = lacks_standbys();
       const Json customer = call("GET", "customers/" + plan_.customer(index).local_name + "?config=false");
-      if (customer.is_null() || customer["protected"] != true) continue;
+      if (customer.is_null() || customer["protected_as_site_allows"] != true) continue;
       narrate(timeline_, customer.dump());
       promised_ = {index};
-      return strike(draw_blow(customer, lacked || customer["standby"].is_null()));
+      return strike(draw_blow(customer));
     }
   }
 
@@ -205,7 +197,7 @@ class Trial {
     std::set<std::string> names;
     const Json answer = call("GET", "customers");
     for (const Json& customer : answer.is_null() ? Json::array() : answer["customers"]) {
-      if (customer["protected"] == true) names.insert(customer["name"]);
+      if (customer["protected_as_site_allows"] == true) names.insert(customer["name"]);
     }
     return names;
   }

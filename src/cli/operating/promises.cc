@@ -58,7 +58,7 @@ void Promises::check_customers(Doubts& doubts) {
       doubts[fmt::format("customer {} is not being served", name)] = kUnheard;
       continue;
     }
-    if (customer.at("protected") != true)
+    if (customer.at("protected_as_site_allows") != true)
       doubts[fmt::format("customer {} is not protected", name)] = kUnprotected;
     uint64_t& known = resets_.emplace(id, resets).first->second;
     if (resets <= known) continue;

@@ -12,6 +12,7 @@ struct Whereabouts {
   std::string name;
   std::string_view state;
   bool is_protected = false;
+  bool is_protected_as_site_allows = false;
   bool shadow_in_step = false;
   Epoch epoch{};
   std::string gate, owner, shadow, standby;

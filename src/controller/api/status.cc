@@ -78,7 +78,7 @@ std::optional<Trouble> trouble_of(const Customer& customer, std::string_view sta
     if (customer.revision_in_effect() < customer.committed.revision &&
         cell.now() > customer.revised_at + kTimeToTakeEffect)
       return Trouble{Kind::behind};
-    if (is_protected(customer, cell.fleet, cell.now()) || is_changing_term(customer, cell))
+    if (is_protected_as_site_allows(customer, cell.fleet, cell.now()) || is_changing_term(customer, cell))
       return std::nullopt;
     if (const Process* unheard = unheard_member(customer, cell))
       return Trouble{.kind = Kind::unprotected,

@@ -94,15 +94,17 @@ std::string_view state_of(const Customer& customer, const Fleet& fleet) {
 
 Whereabouts whereabouts_of(const Cell& cell, const Customer& customer) {
   const Company company = seated(customer);
-  Whereabouts whereabouts{.name = customer.name(),
-                          .state = state_of(customer, cell.fleet),
-                          .is_protected = is_protected(customer, cell.fleet, cell.now()),
-                          .shadow_in_step = has_shadow_in_step(customer, cell.fleet),
-                          .epoch = customer.active,
-                          .gate = name_of(company.gate),
-                          .owner = name_of(company.owner),
-                          .shadow = name_of(company.shadow),
-                          .standby = name_of(standby_of(customer))};
+  Whereabouts whereabouts{
+      .name = customer.name(),
+      .state = state_of(customer, cell.fleet),
+      .is_protected = is_protected(customer, cell.fleet, cell.now()),
+      .is_protected_as_site_allows = is_protected_as_site_allows(customer, cell.fleet, cell.now()),
+      .shadow_in_step = has_shadow_in_step(customer, cell.fleet),
+      .epoch = customer.active,
+      .gate = name_of(company.gate),
+      .owner = name_of(company.owner),
+      .shadow = name_of(company.shadow),
+      .standby = name_of(standby_of(customer))};
   for (const auto& [name, link] : customer.links) {
     if (link.replica && name != whereabouts.owner) whereabouts.holders.push_back(name);
   }
@@ -113,6 +115,7 @@ Json whereabouts_view(const Whereabouts& whereabouts) {
   return {{"name", whereabouts.name},
           {"state", whereabouts.state},
           {"protected", whereabouts.is_protected},
+          {"protected_as_site_allows", whereabouts.is_protected_as_site_allows},
           {"shadow_in_step", whereabouts.shadow_in_step},
           {"epoch", raw(whereabouts.epoch)},
           {"gate", name_or_null(whereabouts.gate)},

@@ -15,6 +15,12 @@ constexpr int64_t kBytesPerRoute = 100;
 // Makes idle customers count for something, so that they spread too.
 constexpr int64_t kBaseLoad = 100;
 
+bool has_fresh_shadow(const Customer& customer, const Fleet& fleet, Time now) {
+  return has_shadow_in_step(customer, fleet) && std::ranges::all_of(kSeats, [&](Seat seat) {
+           return fleet.has_fresh_report(*customer.seated(seat), now);
+         });
+}
+
 }  // namespace
 
 std::string_view to_string(Seat seat) { return std::array{"owner", "shadow", "gate"}[raw(seat)]; }
@@ -197,11 +203,13 @@ bool has_begun_failover(const Customer& customer) {
 }
 
 bool is_protected(const Customer& customer, const Fleet& fleet, Time now) {
-  if (!has_shadow_in_step(customer, fleet)) return false;
-  const Members& members = *customer.running();
-  const auto is_fresh = [&](const Process& member) { return fleet.has_fresh_report(member, now); };
-  return is_fresh(members.owner) && is_fresh(*members.shadow) && is_fresh(members.gate) &&
-         ((has_ready_standby(customer, fleet) && is_fresh(*members.standby)) || !fleet.allows_standbys());
+  return has_fresh_shadow(customer, fleet, now) && has_ready_standby(customer, fleet) &&
+         fleet.has_fresh_report(*customer.running()->standby, now);
+}
+
+bool is_protected_as_site_allows(const Customer& customer, const Fleet& fleet, Time now) {
+  return is_protected(customer, fleet, now) ||
+         (!fleet.allows_standbys() && has_fresh_shadow(customer, fleet, now));
 }
 
 }  // namespace perch::controller

@@ -215,8 +215,10 @@ bool is_standby_in_touch(const Members& members, const Fleet& fleet);
 // A host has left the running term for the standby, which has not taken over.
 bool has_begun_failover(const Customer& customer);
 
-// It has both, by fresh reports. A site with one undrained I/O node can give no customer a standby, and there
-// a shadow is enough.
+// It has both, by fresh reports.
 bool is_protected(const Customer& customer, const Fleet& fleet, Time now);
+
+// That, or it lacks only a standby in a site that has too few undrained I/O nodes to give it one.
+bool is_protected_as_site_allows(const Customer& customer, const Fleet& fleet, Time now);
 
 }  // namespace perch::controller
