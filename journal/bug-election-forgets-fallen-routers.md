@@ -1,16 +1,14 @@
-# An election makes a site "healthy" whose routers have not returned after a start from config
+# An election made a site "healthy" whose routers had not returned after a start from config
 
-Bug P6. Open.
+Bug P6. Fixed.
 
 **How it showed.** With scripted nodes. Two customers were started from config, their routers stayed away, and the status said
 `sessions_down`. Under the next leader it no longer did.
 
-**Cause.** A sandbox that starts from config has no session that has fallen. Only the leader's memory says that one was once up.
+**Cause.** A sandbox that starts from config has no session that has fallen. Only the leader's memory said that one was once up.
 
-**Tried.** Nothing yet. The customer's record in etcd could say so.
+**Fix.** The customer's term record in etcd says so.
 
-**Test.** Expected to fail: `tests/controller/health_test.cc`: `Health.IsStillLostWithRoutersThatNeverReturnAfterAnElection`
+**Test.** `tests/controller/health_test.cc`: `Health.IsStillLostWithRoutersThatNeverReturnAfterAnElection`
 
-**Cost.** None known.
-
-**Until it is fixed.** After customers have lost both their hosts, check `perch get customers --troubled`, and not only the verdict.
+**Cost.** One more write to etcd in each customer's life. The term record's format has changed.

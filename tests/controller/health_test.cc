@@ -1,6 +1,5 @@
 // What the status says of sessions, of deletions, and of members that it has not heard lately.
 
-#include "../known_bug.h"
 #include "test_site.h"
 
 namespace perch::controller::test {
@@ -59,7 +58,6 @@ TEST(Health, IsLostWithRoutersThatNeverReturnToSandboxesStartedFromConfig) {
 }
 
 TEST(Health, IsStillLostWithRoutersThatNeverReturnAfterAnElection) {
-  const KnownBug bug("P6");
   TestSite site;
   site.provision("acme", 2);
   for (const char* name : {"acme-0", "acme-1"}) site.stage.session_states[name].set_neighbours_up(1);

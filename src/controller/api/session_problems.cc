@@ -17,7 +17,7 @@ const Sessions* sessions_of(const Customer& customer, const Cell& cell) {
 bool has_lost_all_routers(const Customer& customer, const Sessions& sessions) {
   if (sessions.neighbours_up() > 0) return false;
   return sessions.neighbours_fallen() > 0 ||
-         (customer.had_router &&
+         (customer.record.had_router &&
           !std::ranges::all_of(customer.config().neighbours, &config::Neighbour::shutdown));
 }
 

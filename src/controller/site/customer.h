@@ -115,7 +115,6 @@ struct Customer {
   Time healthy_at = Time::min();    // no later than that fault; see outages.h
 
   Time lacks_reflector_since = kNever;  // by its owners' reports
-  bool had_router = false;  // a session with one, which a sandbox that starts from config would not know
   Time promoted_at = Time::min();
   Epoch promotion_told{};  // in an event
   std::string down_cause;

@@ -52,7 +52,8 @@ class Intake {
     if (report.state() != Replica::STATE_SERVING || !has_seat(*customer, Seat::owner, epoch)) return;
     note_epoch(*customer, epoch);
     if (epoch != customer->active) return;
-    customer->had_router |= report.session_states().neighbours_up() > 0;
+    if (report.session_states().neighbours_up() > 0 && !std::exchange(customer->record.had_router, true))
+      cell_.save(*customer);
     Time& lacking_since = customer->lacks_reflector_since;
     lacking_since =
         report.session_states().reflectors_down().empty() ? kNever : std::min(lacking_since, cell_.now());
