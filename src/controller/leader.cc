@@ -8,6 +8,7 @@
 #include "controller/site/dispatch.h"
 #include "controller/site/reports.h"
 #include "controller/site/site_format.h"
+#include "controller/site/trials.h"
 
 namespace perch::controller {
 namespace {
@@ -240,6 +241,7 @@ Time Leader::work(Time now) {
     admitted_at_ = now;
     admit_at_.reset();
   }
+  run_trials(cell);
   dispatch_some();
   if (!planning_.empty() || !cell.to_plan.empty() || !cell.to_dispatch.empty()) return now;
   return admit_at_.value_or(kNever);
@@ -263,6 +265,7 @@ void Leader::tick(Time now) {
   if (cell.fleet.warming(now)) return;
 
   note_changes_of_state();
+  review_trials(cell);
   replan_the_doubted();
   if (may_start_another(cell)) cell.to_plan.merge(std::exchange(cell.in_line, {}));
   sweep();

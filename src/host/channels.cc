@@ -65,6 +65,7 @@ std::optional<Channels::Received> Channels::receive(runtime::StreamId stream, By
   const Open* open = message ? std::get_if<Open>(&message->body) : nullptr;
   if (channel == channels_.end() && open != nullptr && open->to == self_) {
     channels_[stream] = {open->from};
+    send(stream, {.body = Ping{}});
     return std::nullopt;
   }
   if (channel == channels_.end() || !message || open != nullptr) {
@@ -72,10 +73,14 @@ std::optional<Channels::Received> Channels::receive(runtime::StreamId stream, By
     return std::nullopt;
   }
   channel->second.silent_ticks = 0;
+  has_first_answer_ |= !std::exchange(channel->second.has_answered, true);
   if (const auto partner = partners_.find(channel->second.peer); partner != partners_.end())
     partner->second = 0;
-  if (std::holds_alternative<Ping>(message->body)) return std::nullopt;
-  return Received{channel->second.peer, *std::move(message)};
+  if (!std::holds_alternative<Ping>(message->body))
+    return Received{channel->second.peer, *std::move(message)};
+  // The peer may have this host on trial, and then expects a partner's pace.
+  if (channel->second.idle_ticks >= kTicksBetweenPartnersPings) send(stream, {.body = Ping{}});
+  return std::nullopt;
 }
 
 void Channels::close(runtime::StreamId stream) {
@@ -89,7 +94,24 @@ void Channels::on_closed(runtime::StreamId stream) {
   on_closed_(stream);
 }
 
-void Channels::set_partners(const std::set<Incarnation>& partners) {
+void Channels::set_trials(std::vector<ownership::Process> hosts) {
+  trials_ = std::move(hosts);
+  for (const ownership::Process& host : trials_) open(host, Lane::journal);
+}
+
+std::set<Incarnation> Channels::reached() const {
+  std::set<Incarnation> reached;
+  for (const auto& [stream, channel] : channels_) {
+    if (channel.has_answered && channel.silent_ticks <= kTicksBetweenPings + 1) reached.insert(channel.peer);
+  }
+  return reached;
+}
+
+void Channels::set_partners(std::set<Incarnation> partners) {
+  for (const ownership::Process& host : trials_) {
+    open(host, Lane::journal);
+    partners.insert(host.incarnation);
+  }
   std::erase_if(partners_, [&](const auto& entry) { return !partners.contains(entry.first); });
   for (const Incarnation partner : partners) partners_.try_emplace(partner);
 }

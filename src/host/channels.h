@@ -47,9 +47,16 @@ class Channels {
 
   // Two hosts are partners if one is to be the shadow of the other. They ping each other often, so
   // that a cut between them shows within half a second even while their customers are quiet.
-  void set_partners(const std::set<Incarnation>& partners);
+  void set_partners(std::set<Incarnation> partners);
   [[nodiscard]] bool is_tick_due(Time now) const { return now >= tick_at_; }
   [[nodiscard]] std::map<Incarnation, Duration> silent_partners() const;
+
+  // These count as partners too, and a stream to each is kept open.
+  void set_trials(std::vector<ownership::Process> hosts);
+
+  // The hosts that have lately spoken on a stream, and whether one has done so for the first time.
+  [[nodiscard]] std::set<Incarnation> reached() const;
+  bool take_first_answer() { return std::exchange(has_first_answer_, false); }
 
   // Sends what has waited long enough, pings, and closes streams that have fallen silent.
   Time poll(Time now);
@@ -59,6 +66,7 @@ class Channels {
     Incarnation peer{};
     int silent_ticks = 0;  // ticks, not time, so that a stall of our own does not count
     int idle_ticks = 0;    // since we last sent
+    bool has_answered = false;
     std::vector<Buffer> waiting;
     Time waiting_since{};
   };
@@ -72,6 +80,8 @@ class Channels {
   std::map<runtime::StreamId, Channel> channels_;
   std::map<std::pair<Incarnation, Lane>, runtime::StreamId> opened_;
   std::map<Incarnation, int> partners_;  // the ticks since each was heard, with or without a stream
+  std::vector<ownership::Process> trials_;
+  bool has_first_answer_ = false;
   Buffer scratch_;
   Time tick_at_{};
   std::deque<std::pair<Time, runtime::StreamId>> waits_;  // when each began; some have ended

@@ -47,6 +47,11 @@ void Feed::remove(runtime::StreamId stream) {
   subscribers_.erase(found);
 }
 
+void Feed::on_closed(Time now, runtime::StreamId stream) {
+  if (std::ranges::count(subscribers_, stream, &Subscriber::stream) != 0) spare_until_ = now + kSpareTail;
+  remove(stream);
+}
+
 void Feed::keep_only(const std::function<bool(Incarnation)>& may_follow) {
   std::erase_if(subscribers_, [&](const Subscriber& subscriber) {
     if (may_follow(subscriber.host)) return false;
@@ -113,7 +118,8 @@ bool Feed::send_batches(Subscriber& subscriber) {
 void Feed::trim(Time now, Incarnation shadow) {
   uint64_t wanted_from = journal_.head().index + 1;
   Duration tail = kSpareTail;
-  bool spare = shadow != Incarnation{} && status_of(shadow).progress != Progress::following;
+  bool spare =
+      now < spare_until_ || (shadow != Incarnation{} && status_of(shadow).progress != Progress::following);
   for (const Subscriber& subscriber : subscribers_) {
     if (subscriber.state == State::following) wanted_from = std::min(wanted_from, subscriber.applied + 1);
     spare |= subscriber.state != State::following;

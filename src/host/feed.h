@@ -16,6 +16,7 @@ class Feed {
   void on_applied(Time now, runtime::StreamId stream, Position position);
   void on_cramped(runtime::StreamId stream, bool cramped);
   void remove(runtime::StreamId stream);
+  void on_closed(Time now, runtime::StreamId stream);
   void keep_only(const std::function<bool(Incarnation)>& may_follow);
 
   // Nobody waits for the batch that was just written, so it need not travel alone.
@@ -73,6 +74,7 @@ class Feed {
   std::vector<Subscriber> subscribers_;
   Position unhurried_;
   Incarnation lost_{};  // the latest whose stream closed
+  Time spare_until_{};  // as a follower whose stream has broken may come back
 };
 
 }  // namespace perch::host

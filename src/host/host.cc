@@ -49,6 +49,7 @@ class Host final : public node::Member {
   void on_channel_closed(runtime::StreamId stream);
 
   void follow_lead(const proto::Lead& lead);
+  void try_hosts(const proto::Trials& trials);
   void assign(Time now, const proto::Assign& order);
   void release(Time now, const proto::Release& order);
   void forget(CustomerId id);
@@ -83,6 +84,7 @@ void Host::on_bundle(Time now, const node::Bundle& bundle) {
 
 void Host::on_peer_message(Time now, runtime::StreamId stream, Bytes bytes) {
   const auto received = channels_.receive(stream, bytes);
+  if (channels_.take_first_answer()) report_soon();
   if (!received) return;
   if (const auto rejection = check_peer(stream, received->from)) {
     fabric().reject(*rejection);
@@ -118,6 +120,7 @@ void Host::on_order(Time now, const proto::FromController& order) {
   if (order.has_lead()) follow_lead(order.lead());
   if (order.has_assign()) assign(now, order.assign());
   if (order.has_release()) release(now, order.release());
+  if (order.has_trials()) try_hosts(order.trials());
   if (order.has_query()) start_query(now, order.query());
   if (order.has_cancel()) queries_.cancel(order.cancel());
 }
@@ -128,6 +131,12 @@ void Host::follow_lead(const proto::Lead& lead) {
   std::set<CustomerId> customers;
   for (const uint32_t customer : lead.solos().customers()) customers.insert(CustomerId{customer});
   settings().run_solos(std::move(customers));
+}
+
+void Host::try_hosts(const proto::Trials& trials) {
+  std::vector<ownership::Process> hosts;
+  for (const proto::Process& host : trials.hosts()) hosts.push_back(ownership::from_proto(host));
+  channels_.set_trials(std::move(hosts));
 }
 
 void Host::assign(Time now, const proto::Assign& order) {
@@ -279,6 +288,7 @@ void Host::report(Time now, proto::Report& report, bool all) {
     silence.set_incarnation(raw(partner));
     silence.set_for_ms(static_cast<uint32_t>(std::min<Duration>(length, 24h) / 1ms));
   }
+  for (const Incarnation host : channels_.reached()) report.add_hosts_reached(raw(host));
   std::set<CustomerId> customers = take_changed();
   if (all) {
     customers.insert(replicas_.ids().begin(), replicas_.ids().end());

@@ -141,7 +141,7 @@ void Replica::on_message(Time now, runtime::StreamId stream, Incarnation from, c
 }
 
 void Replica::on_closed(Time now, runtime::StreamId stream) {
-  feed_.remove(stream);
+  feed_.on_closed(now, stream);
   holding_.end_upload(stream);
   follower_.on_closed(now, stream);
 }

@@ -84,6 +84,7 @@ class Fabric final : public ownership::Peers {
 
   // Adds the peers whose datagrams go missing.
   void report_losses(proto::Report& report) const;
+  [[nodiscard]] bool has_measured(Incarnation peer) const;  // for long enough that its grade means something
   bool take_new_grade() { return std::exchange(has_new_grade_, false); }
 
   // Sends heartbeats and judges silences.

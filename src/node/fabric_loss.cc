@@ -14,6 +14,9 @@ namespace {
 
 constexpr Duration kSampleInterval = 50ms;
 
+// A link that loses a fifth of its heartbeats is still called clean after this time once in a hundred.
+constexpr Duration kMeasuredAfter = 350ms;
+
 }  // namespace
 
 void Fabric::count_arrival(Time now, Link& link, const wire::FabricHeader& header) {
@@ -28,8 +31,15 @@ void Fabric::count_arrival(Time now, Link& link, const wire::FabricHeader& heade
   } else {
     --loss.missing;  // it was only overtaken
   }
+  if (now - loss.arrived_at >= ownership::kDownAfter) loss.arriving_since = now;
   loss.arrived_at = now;
   ++loss.arrived;
+}
+
+bool Fabric::has_measured(Incarnation peer) const {
+  const Link* link = find(peer);
+  return link != nullptr && network_.now() - link->loss_.arrived_at < ownership::kDownAfter &&
+         link->loss_.arrived_at - link->loss_.arriving_since >= kMeasuredAfter;
 }
 
 void Fabric::sample_losses(Time now) {

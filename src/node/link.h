@@ -28,6 +28,7 @@ struct PathLoss {
   uint64_t sent = 0;     // numbers the datagrams in a site without seals
   uint64_t highest = 0;  // of the numbers that have come
   Time arrived_at{};
+  Time arriving_since{};  // with no long pause
 
   // In the present sample.
   int64_t arrived = 0;

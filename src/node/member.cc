@@ -59,6 +59,7 @@ void add_silences(Time now, const Fabric& fabric, proto::Report& report) {
     if (liveness < ownership::Liveness::down) {
       if (liveness != ownership::Liveness::up && !fabric.has_answered(peer, now - ownership::kDownAfter))
         report.add_unmet(raw(peer));
+      if (!fabric.has_measured(peer)) report.add_unmeasured(raw(peer));
       return report.add_heard(raw(peer));
     }
     proto::Silence& silence = *report.add_silences();
@@ -103,7 +104,16 @@ void Member::on_message(runtime::StreamId stream, Bytes message) {
   window_.on_message(*order);
   if (order->has_lead()) on_lead(now, order->lead());
   if (order->has_assign()) vouch_for_all_in(order->assign(), fabric_);
+  if (order->has_trials()) on_trials(order->trials());
   on_order(now, *order);
+}
+
+void Member::on_trials(const proto::Trials& trials) {
+  std::vector<Watch> watches;
+  for (const proto::Process& peer : trials.on_fabric())
+    watches.push_back(fabric_.watch(ownership::from_proto(peer)));
+  trials_ = std::move(watches);
+  report_wanted_ = true;
 }
 
 void Member::on_lead(Time now, const proto::Lead& lead) {
@@ -185,7 +195,8 @@ void Member::measure(Metrics& metrics) {
   size_t unheard = 0;
   fabric_.for_each_watched(
       [&](Incarnation peer) { unheard += fabric_.liveness(peer) >= ownership::Liveness::down ? 1 : 0; });
-  metrics.add({"peers_unheard", "Processes that share a customer with this one, and are silent or gone."},
+  metrics.add({"peers_unheard",
+               "Processes that share a customer with this one or have done, and are silent or gone."},
               unheard);
   metrics.add({"hears_leader", "Whether this node is in touch with a leading controller."},
               controllers_.has_leader());

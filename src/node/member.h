@@ -40,6 +40,7 @@ class Member : public runtime::Node {
   virtual void report(Time now, proto::Report& report, bool all) = 0;
 
   void report_soon(CustomerId customer);
+  void report_soon() { report_wanted_ = true; }
   std::set<CustomerId> take_changed() { return std::exchange(changed_, {}); }
 
   void answer(uint64_t query, Result<std::string> json);
@@ -57,11 +58,13 @@ class Member : public runtime::Node {
 
  private:
   void on_lead(Time now, const proto::Lead& lead);
+  void on_trials(const proto::Trials& trials);
   Time send_report(Time now);
 
   Settings settings_;
   runtime::Network& network_;
   Fabric fabric_;
+  std::vector<Watch> trials_;
   ControllerLink controllers_;
   ReportWindow window_;
   std::optional<Departure> departure_;

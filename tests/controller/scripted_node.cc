@@ -44,6 +44,12 @@ void ScriptedNode::on_message(runtime::StreamId stream, Bytes message) {
   if (order->has_lead() && departure_) departure_->on_lead(machine_.now(), order->lead().drain());
   if (order->has_assign() && !stage_.deaf_to_assigns.contains(self_.node)) assign(order->assign());
   if (order->has_release()) release(order->release());
+  if (order->has_trials()) {
+    trials_.clear();
+    for (const auto* peers : {&order->trials().on_fabric(), &order->trials().hosts()}) {
+      for (const proto::Process& peer : *peers) trials_.push_back(ownership::from_proto(peer));
+    }
+  }
   if (order->has_cancel()) stage_.cancelled_queries.push_back(order->cancel().query());
   if (order->has_query()) {
     proto::FromNode answer;
@@ -160,6 +166,7 @@ void ScriptedNode::step() {
     members.for_each_io_node(add);
     if (is_gate_) members.for_each_host(add);
   };
+  std::ranges::for_each(trials_, add);
   int copying = 0;
   for (const auto& [id, holding] : held_) {
     watch(holding.term.members);
@@ -351,6 +358,9 @@ void ScriptedNode::report(bool complete) {
     const bool is_gone = !is_partner && knows_gone(other);
     if (silence_of(other) < kDown && !is_gone) {
       if (other != self_ && !is_partner) report.add_heard(raw(incarnation));
+      if (is_partner && reach(other)) report.add_hosts_reached(raw(incarnation));
+      if (!is_partner && !reach(other) && std::ranges::count(trials_, other) != 0)
+        report.add_unmet(raw(incarnation));
       continue;
     }
     proto::Silence& silence = *report.add_silences();
@@ -359,7 +369,10 @@ void ScriptedNode::report(bool complete) {
     silence.set_last_heard_ms_ago(silence.for_ms());
     silence.set_gone(is_gone);
   }
-  if (!all && now < report_at_ && report.replicas().empty() && report.gates().empty()) return;
+  const int answering = report.heard_size() + report.hosts_reached_size();
+  const bool has_news = std::exchange(answering_, answering) != answering || !report.replicas().empty() ||
+                        !report.gates().empty();
+  if (!all && now < report_at_ && !has_news) return;
   report_at_ = now + 100ms;
   link_.send_report(std::move(report));
 }

@@ -123,6 +123,8 @@ class ScriptedNode final : public runtime::Node {
   std::vector<CustomerId> diverged_;
   std::vector<proto::FromNode> held_answers_;
   std::map<Incarnation, Process> watched_;
+  std::vector<Process> trials_;
+  int answering_ = 0;  // peers, in its latest report
   std::map<Incarnation, Time> heard_at_;
   std::set<Incarnation> fenced_;
   uint32_t recovery_share_ = 0;

@@ -2,7 +2,6 @@
 
 #include <gmock/gmock.h>
 
-#include "../known_bug.h"
 #include "seats_fixture.h"
 
 namespace perch::sim {
@@ -53,7 +52,6 @@ TEST_F(DrainAcrossCuts, ShadowsThatAllLagBlockTheDrainInAMinute) {
 }
 
 TEST_F(DrainAcrossCuts, LeavesNobodyWithoutTheProtectionThatItHad) {
-  const KnownBug bug("I1");
   cut(*shadow, spares);
   cut(*spares[0], {spares[1]});
   drain_becomes("blocked", 70s);

@@ -1,6 +1,5 @@
 // A gate cannot reach two of the hosts. Others would do for the shadow.
 
-#include "../known_bug.h"
 #include "operations_fixture.h"
 
 namespace perch::sim {
@@ -13,7 +12,6 @@ class ForgottenCut : public OperationsTest, public testing::WithParamInterface<s
 };
 
 TEST_P(ForgottenCut, DoesNotSendTheShadowBackAndForth) {
-  const KnownBug bug("B11", GetParam() > 1);
   start_customers();
   const std::string gate = seat("gate");
   for (size_t cuts = 0; cuts < GetParam(); ++cuts) {

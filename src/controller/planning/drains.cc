@@ -51,8 +51,6 @@ using State = DrainProgress::State;
 // For so long a node that has stopped on SIGTERM still counts as drained, and not as missing.
 constexpr Duration kRestartTakes = 10s;
 
-constexpr Duration kStrandedAfter = 4s;
-
 // The customer is about to get a standby, or has one that has yet to report.
 bool awaits_standby(const Customer& customer, const Fleet& fleet) {
   const std::optional<Process>& standby = customer.running()->standby;
@@ -64,8 +62,10 @@ bool awaits_standby(const Customer& customer, const Fleet& fleet) {
 
 // It has been cut off for longer than it takes to replace any member, and nothing is under way that could
 // change that.
-bool has_no_sound_standby(const Customer& customer, Time now) {
-  return customer.moves.empty() && customer.cut_standbys.lasted(now, *customer.running()) >= kStrandedAfter;
+bool has_no_sound_standby(const Customer& customer, const Fleet& fleet) {
+  const Members& running = *customer.running();
+  return customer.moves.empty() && !needs_new_standby(customer, fleet) &&
+         cut_off_for(*running.standby, running, fleet) >= kStrandedAfter;
 }
 
 // The drained node reaches a switch that the customer's new gate has lost, and not only on its own word.
@@ -141,7 +141,7 @@ void Drains::on_marked(const Node& node) {
   tick();
 }
 
-// Nodes find out whether they reach each other only once they share a term.
+// A link can fail after its trial.
 bool Drains::has_stranded_standby(const Node& node, const Customer& customer) const {
   const auto drain = drains_.find(node.name());
   const Members* running = customer.running();
@@ -273,7 +273,7 @@ DrainProgress Drains::progress_of_moves(const Node& node) const {
       progress.blocked.push_back({customer.name(), *std::move(wait)});
     } else if (waits_its_turn(customer)) {
       in_line.push_back({customer.name(), "its copy waits behind others that do not end"});
-    } else if (has_stranded_standby(node, customer) && has_no_sound_standby(customer, cell_.now())) {
+    } else if (has_stranded_standby(node, customer) && has_no_sound_standby(customer, cell_.fleet)) {
       progress.blocked.push_back(
           {customer.name(),
            fmt::format("its standby {} does not reach the rest of its term, and no other does better",

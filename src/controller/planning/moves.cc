@@ -207,6 +207,7 @@ class Review {
   [[nodiscard]] Reason reason_for_gate() const {
     if (has_lost_a_switch(gate_)) return Reason::lost_path;
     if (has_poor_path(gate_)) return Reason::lossy_path;
+    if (way_out()) return Reason::standby;
     if (gate_.node == customer_.record.chosen_gate) return Reason::none;
     if (racks_could_improve(Seat::gate)) return Reason::racks;
     if (is_asked_to_relieve(Seat::gate)) return Reason::load;
@@ -235,12 +236,31 @@ class Review {
 
   // The only I/O node that can be the standby has long been cut off from this host, and from it alone.
   [[nodiscard]] bool spoils_standby(Seat seat) const {
-    const std::optional<Process>& standby = customer_.running()->standby;
-    if (!standby || !is_quiet_but_for(seat)) return false;
+    const Process* standby = is_quiet_but_for(seat) ? lasting_standby(customer_, fleet_) : nullptr;
+    if (!standby) return false;
     const Process& host = seat == Seat::owner ? owner_ : *shadow_;
     const Process& other = seat == Seat::owner ? *shadow_ : owner_;
     return std::min(fleet_.silence(*standby, host), fleet_.silence(host, *standby)) >= kSettled &&
            !fleet_.cut(*standby, other) && !needs_new_standby(customer_, fleet_);
+  }
+
+  // The gate reaches no undrained I/O node, but some of those reach each other. Its drained standby is the
+  // only way to them.
+  [[nodiscard]] const Process* way_out() const {
+    const std::optional<Process>& standby = customer_.running()->standby;
+    if (!standby || !fleet_.draining(*standby) || !has_ready_standby(customer_, fleet_)) return nullptr;
+    std::vector<const Process*> others;
+    for (const auto& [name, node] : fleet_.nodes()) {
+      if (node.record.role != Role::io || !node.in_service() || node.process() == gate_) continue;
+      if (!fleet_.is_severed(gate_, node.process())) return nullptr;
+      others.push_back(&node.process());
+    }
+    for (const Process* one : others) {
+      for (const Process* other : others) {
+        if (one != other && !fleet_.cut(*standby, *one) && !fleet_.cut(*one, *other)) return &*standby;
+      }
+    }
+    return nullptr;
   }
 
   [[nodiscard]] bool has_room(const Process& host) const {
@@ -272,6 +292,7 @@ class Review {
 
   // Whether moving the seat to `target` would answer the reason.
   [[nodiscard]] bool serves(Reason reason, Seat seat, const Process& target) const {
+    if (reason == Reason::standby && seat == Seat::gate) return target == *way_out();
     const Move* owner_move = customer_.move(Seat::owner);
     const bool taken =
         seat == Seat::shadow && ((shadow_ && target == *shadow_) || (owner_move && owner_move->to == target));
@@ -302,8 +323,9 @@ class Review {
     if (fleet_.gone(move.to)) return "it is gone";
     if (fleet_.unheard_for(move.to, now_) >= kHostLost) return "it is silent";
     if (has_lost_a_switch(move.to)) return "it cannot reach one of the switches";
-    if (const Node* target = fleet_.running(move.to); target && seat == Seat::gate) {
-      if (auto worse = worse_paths(customer_, *target, fleet_.running(gate_))) return worse;
+    if (const Node* target = fleet_.running(move.to); target && !(shadow_ && move.to == *shadow_)) {
+      if (auto fault = fault_of_links(customer_, vacancy_for(customer_, seat, fleet_), *target, fleet_))
+        return fault;
     }
     if (move.phase != Phase::copying) return std::nullopt;
     if (customer_.divergences.recur_on(move.to.node)) {
@@ -374,6 +396,7 @@ class Review {
 
   [[nodiscard]] Result<Process> target_for(Seat seat, Reason reason) const {
     if (reason == Reason::lossy_link) return *relief(seat);
+    if (reason == Reason::standby && seat == Seat::gate) return *way_out();
     if (reason == Reason::refill) {
       const Node* host = refill_target(seat);
       return host ? Result<Process>(host->process()) : fail("no host is to be refilled");
@@ -495,7 +518,8 @@ std::optional<Members> members_after_moves(const Cell& cell, const Customer& cus
   }
   if (!shadow) shadow = sound_shadow(customer, cell.fleet);
   // An owner that hands over is the best shadow there is, until a better one is in step.
-  if (owner && (!shadow || share_a_machine(*shadow, *owner))) shadow = customer.serving();
+  if (owner && (!shadow || share_a_machine(*shadow, *owner) || cell.fleet.is_severed(*shadow, *owner)))
+    shadow = customer.serving();
   if (shadow) next.shadow = *shadow;
   return next;
 }

@@ -124,8 +124,9 @@ class Search {
     if (!node.formats().has(fleet_.site_format().format)) return Misfit::format;
     for (const Node* other : others_) {
       if (other->up && other->writes && !node.formats().has(*other->writes)) return Misfit::switching;
-      if (fleet_.cut(other->process(), node.process())) return Misfit::unreachable;
+      if (must_reach(*other) && fleet_.cut(other->process(), node.process())) return Misfit::unreachable;
     }
+    if (misses_predecessor(node)) return Misfit::unreachable;
     if (is_serving_owner() && customer_.divergences.recur_on(node.name())) return Misfit::diverges;
     if (!vacancy_.may_lack_paths && node.paths.lost_switch_of(customer_.config())) return Misfit::paths;
     if (vacancy_.must_be_no_worse && why_worse(node)) return Misfit::worse;
@@ -145,8 +146,19 @@ class Search {
           fleet_.is_clean(*holder, other->process()) && !has_failing_uplink(*holder))
         return fmt::format("packets are lost between {} and {}", node.name(), other->name());
     }
+    if (holder && would_cost_standby(node, *holder))
+      return fmt::format("{} reaches no I/O node that could be its standby", node.name());
     if (vacancy_.seat != Seat::gate) return std::nullopt;
     return worse_paths(customer_, node, holder ? fleet_.running(*holder) : nullptr);
+  }
+
+  [[nodiscard]] std::optional<std::string> fault_of_links(const Node& node) const {
+    const auto is_missed = [&](const Node* other) {
+      return must_reach(*other) && fleet_.is_severed(other->process(), node.process());
+    };
+    if (misses_predecessor(node) || std::ranges::any_of(others_, is_missed))
+      return "it cannot reach the rest of its term";
+    return why_worse(node);
   }
 
   [[nodiscard]] Result<Process> best() const {
@@ -190,6 +202,40 @@ class Search {
            *vacancy_.company.owner == *customer_.serving();
   }
 
+  // An owner that hands over can take the place of a shadow that its successor does not reach.
+  [[nodiscard]] bool must_reach(const Node& other) const {
+    const bool is_handover = vacancy_.must_be_no_worse && vacancy_.seat == Seat::owner;
+    return !vacancy_.may_be_cut_off && !(is_handover && other.record.role == Role::host);
+  }
+
+  [[nodiscard]] bool misses_predecessor(const Node& node) const {
+    const Process* holder = customer_.seated(vacancy_.seat);
+    return vacancy_.must_be_no_worse && vacancy_.seat != Seat::shadow && holder &&
+           fleet_.is_severed(*holder, node.process());
+  }
+
+  [[nodiscard]] bool would_cost_standby(const Node& node, const Process& holder) const {
+    const Process* gate = vacancy_.seat == Seat::gate ? &node.process() : vacancy_.company.gate;
+    const auto could_stand_by = [&](const Node* other) {
+      return other && other->record.role == Role::io && other->in_service() && other->process() != *gate;
+    };
+    const Members& running = *customer_.running();
+    if (!running.standby) return false;
+    if (could_stand_by(fleet_.running(*running.standby)) && !fleet_.cut(*running.standby, node.process()))
+      return false;
+    const Node* from = fleet_.running(holder);
+    if (!is_standby_in_touch(running, fleet_) || !from || !from->up ||
+        from->mark() == DrainMark::allow_unprotected || has_failing_uplink(holder))
+      return false;
+    bool is_severed = false;
+    for (const auto& [name, other] : fleet_.nodes()) {
+      if (!could_stand_by(&other)) continue;
+      if (!fleet_.cut(other.process(), node.process())) return false;
+      is_severed |= fleet_.is_severed(other.process(), node.process());
+    }
+    return is_severed;
+  }
+
   [[nodiscard]] bool has_failing_uplink(const Process& process) const {
     const Node* node = fleet_.running(process);
     return node && node->paths.lost_switch_of(customer_.config());
@@ -197,10 +243,11 @@ class Search {
 
   // A node with several lossy links is most likely at fault itself, and would have more.
   [[nodiscard]] std::tuple<bool, bool, bool> flaws(const Node& node) const {
-    const auto is_lossy = [&](const Node* other) {
-      return fleet_.is_lossy(node.process(), other->process());
+    const auto is_faulty = [&](const Node* other) {
+      return fleet_.is_lossy(node.process(), other->process()) ||
+             fleet_.cut(node.process(), other->process());
     };
-    return {std::ranges::any_of(others_, is_lossy), worse_paths(customer_, node, nullptr).has_value(),
+    return {std::ranges::any_of(others_, is_faulty), worse_paths(customer_, node, nullptr).has_value(),
             node.paths.count_lossy_peers() > 1};
   }
 
@@ -371,6 +418,11 @@ Result<> check_fit(const Customer& customer, const Vacancy& vacancy, const Node&
   if (misfit == Misfit::format) return Error{format_mismatch(node, fleet)};
   if (misfit == Misfit::paths) return Error{lost_path(customer, node)};
   return fail("{} {}", node.name(), kReasons[raw(misfit)]);
+}
+
+std::optional<std::string> fault_of_links(const Customer& customer, const Vacancy& vacancy, const Node& node,
+                                          const Fleet& fleet) {
+  return Search(customer, vacancy, fleet).fault_of_links(node);
 }
 
 bool has_its_share(const Process& gate, const Fleet& fleet) {

@@ -31,6 +31,7 @@ struct Vacancy {
   bool may_use_drained = false;
   bool may_overcommit = false;
   bool may_lack_paths = false;
+  bool may_be_cut_off = false;    // from the company
   bool must_be_no_worse = false;  // in its paths, than the seat's present holder
   bool may_be_overloaded = true;  // as a repair must take what there is
 };
@@ -60,6 +61,10 @@ int rack_risk(const Company& company, const Fleet& fleet);
 
 // Why `node` cannot take the seat, if it cannot.
 Result<> check_fit(const Customer& customer, const Vacancy& vacancy, const Node& node, const Fleet& fleet);
+
+// Why `node`, which did fit, no longer does by what has been found of its links, if that is so.
+std::optional<std::string> fault_of_links(const Customer& customer, const Vacancy& vacancy, const Node& node,
+                                          const Fleet& fleet);
 
 // The gate has at least the mean number of customers.
 bool has_its_share(const Process& gate, const Fleet& fleet);

@@ -1,6 +1,7 @@
 #include "controller/planning/planner.h"
 
 #include "controller/planning/moves.h"
+#include "controller/planning/new_links.h"
 #include "controller/planning/repair.h"
 #include "controller/planning/standby.h"
 #include "controller/site/outages.h"
@@ -157,8 +158,13 @@ void repair(Cell& cell, Customer& customer, const Repair& needed) {
   cell.log({first ? "placed" : "repaired", customer.name(), std::nullopt, describe(*customer.latest())});
 }
 
-void hand_over(Cell& cell, Customer& customer, const Members& members) {
+void hand_over(Cell& cell, Customer& customer, Members members) {
   if (!missing_witnesses(customer, members.gate, cell.fleet).empty()) return;
+  members.standby = choose_standby(customer, members, cell.fleet);
+  if (awaits_trials(cell, customer, members)) {
+    cell.awaiting_trials.insert(customer.id);
+    return;
+  }
   if (has_lost_a_host(customer, cell.fleet)) ++cell.totals.repairs;
   propose(cell, customer, members, /*planned=*/true);
   for (auto& [seat, move] : customer.moves) {
@@ -204,8 +210,8 @@ void decide(Cell& cell, Customer& customer) {
   if (needed.next) return repair(cell, customer, needed);
 
   if (!may_move(customer, cell.fleet)) return;
-  note_cut_standby(customer, cell.fleet, cell.now());
   review_moves(cell, customer);
+  try_links_of_moves(cell, customer);
   if (const auto members = members_after_moves(cell, customer)) return hand_over(cell, customer, *members);
   if (needs_new_standby(customer, cell.fleet)) return renew_standby(cell, customer);
   const Members& running = *customer.running();

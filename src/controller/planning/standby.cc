@@ -31,7 +31,19 @@ bool is_worse(const Customer& customer, const Node& standby, const Members& memb
 Vacancy vacancy_of_standby(const Members& members) {
   return {.seat = Seat::gate,
           .company = {.owner = &members.owner, .shadow = holder(members, Seat::shadow)},
-          .excluded = {members.gate.node}};
+          .excluded = {members.gate.node},
+          .may_be_cut_off = true};
+}
+
+// Such a standby is better than none, as that host can then be replaced.
+int hosts_missed(const Node& standby, const Members& members, const Fleet& fleet) {
+  int missed = 0;
+  members.for_each_host([&](const Process& host) { missed += fleet.cut(standby.process(), host) ? 1 : 0; });
+  return missed;
+}
+
+bool misses_a_host(const Node& standby, const Members& members, const Fleet& fleet) {
+  return hosts_missed(standby, members, fleet) > 0;
 }
 
 // Each gate's load is spread evenly over the other nodes, so that a failover overloads none of them, and so
@@ -40,8 +52,8 @@ const Node* best_standby(const Customer& customer, const Members& members, const
   const Vacancy vacancy = vacancy_of_standby(members);
   const Node* gate = fleet.running(members.gate);
   const auto rank = [&](const Node* node) {
-    return std::tuple(customer.cut_standbys.contains(node->process().incarnation, members),
-                      is_worse(customer, *node, members, fleet), rack_risk_of(*node, members, fleet),
+    return std::tuple(hosts_missed(*node, members, fleet), is_worse(customer, *node, members, fleet),
+                      rack_risk_of(*node, members, fleet),
                       gate != nullptr ? load_with(*gate, node->name()) : 0,
                       mix(raw(node->process().incarnation) + raw(customer.id)));
   };
@@ -104,14 +116,17 @@ std::optional<Process> choose_standby(const Customer& customer, const Members& m
   if (is_good && risk(present) == std::pair(false, false)) return present->process();
 
   const Node* best = best_standby(customer, members, fleet);
-  if (present && best && customer.cut_standbys.contains(best->process().incarnation, members)) best = nullptr;
-  const bool is_best_worse = best && is_worse(customer, *best, members, fleet);
+  if (present && best && misses_a_host(*best, members, fleet)) best = nullptr;
+  const bool is_best_worse =
+      best && (is_worse(customer, *best, members, fleet) || misses_a_host(*best, members, fleet));
   const bool is_no_better =
       best == nullptr || (is_sound && is_best_worse) || (is_good && risk(best) >= risk(present));
   const Node* chosen = present && is_no_better ? present : best;
   if (latest && (!chosen || (chosen != present && is_best_worse))) {
     const Node* drained = drained_standby(customer, members, fleet);
-    if (drained && (!chosen || !is_worse(customer, *drained, members, fleet))) chosen = drained;
+    if (drained && (!chosen || !(is_worse(customer, *drained, members, fleet) ||
+                                 misses_a_host(*drained, members, fleet))))
+      chosen = drained;
   }
   return chosen ? std::optional(chosen->process()) : std::nullopt;
 }
@@ -126,15 +141,30 @@ Result<> check_drain_of_standby(const Customer& customer, const Members& members
         !is_worse(customer, node, members, fleet))
       return Ok{};
   }
+  // So does one that misses a host, until there has been time to move that.
+  const Node* best = best_standby(customer, members, fleet);
+  if (best && misses_a_host(*best, members, fleet) &&
+      cut_off_for(best->process(), members, fleet) < kStrandedAfter)
+    return Ok{};
   return fail("no other I/O node can be its standby");
 }
 
-void note_cut_standby(Customer& customer, const Fleet& fleet, Time now) {
+Duration cut_off_for(const Process& standby, const Members& members, const Fleet& fleet) {
+  Duration longest = fleet.silence_between(standby, members.gate);
+  members.for_each_host(
+      [&](const Process& host) { longest = std::max(longest, fleet.silence_between(standby, host)); });
+  return longest;
+}
+
+const Process* lasting_standby(const Customer& customer, const Fleet& fleet) {
   const Members& running = *customer.running();
-  customer.cut_standbys.tick(now);
-  if (running.standby && fleet.up(*running.standby) &&
-      is_cut_off(*fleet.running(*running.standby), running, fleet))
-    customer.cut_standbys.add(now, running);
+  if (!running.standby) return nullptr;
+  const Node* present = fleet.running(*running.standby);
+  if (present && present->in_service() && !fleet.cut(running.gate, present->process()) &&
+      !present->paths.lost_switch_of(customer.config()) && hosts_missed(*present, running, fleet) < 2)
+    return &*running.standby;
+  const Node* best = best_standby(customer, running, fleet);
+  return best ? &best->process() : nullptr;
 }
 
 bool needs_relief(const Customer& customer, const Fleet& fleet, Time now) {

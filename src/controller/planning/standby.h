@@ -20,8 +20,13 @@ bool needs_relief(const Customer& customer, const Fleet& fleet, Time now);
 // Fails if the standby for `members` would have to be a node that is being drained.
 Result<> check_drain_of_standby(const Customer& customer, const Members& members, const Fleet& fleet);
 
-// Remembers a standby that does not reach the rest of the running term, so that it is not chosen again at
-// once.
-void note_cut_standby(Customer& customer, const Fleet& fleet, Time now);
+// The longest silence between the standby and any of the others. Within `kStrandedAfter`, a member has begun
+// to move if that would help.
+Duration cut_off_for(const Process& standby, const Members& members, const Fleet& fleet);
+inline constexpr Duration kStrandedAfter = 4500ms;
+
+// That of the running term, unless it is being drained or no one move would make it of use. Then the best
+// other, or null.
+const Process* lasting_standby(const Customer& customer, const Fleet& fleet);
 
 }  // namespace perch::controller

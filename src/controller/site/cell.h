@@ -69,6 +69,7 @@ struct Cell {
   std::set<CustomerId> to_plan;
   std::set<CustomerId> to_dispatch;
   std::set<CustomerId> moving;
+  std::set<CustomerId> awaiting_trials;
   std::set<CustomerId> recovering;
   std::set<CustomerId> starting;  // in a first term or one for a new standby, which has not begun but can
   std::set<CustomerId> in_line;   // to be given one

@@ -4,7 +4,6 @@
 
 #include <memory>
 
-#include "controller/site/cut_standbys.h"
 #include "controller/site/divergences.h"
 #include "controller/site/failed_targets.h"
 #include "controller/site/fleet.h"
@@ -135,7 +134,6 @@ struct Customer {
   bool had_slow_copy = false;  // which was given up for another, since its last move
   Divergences divergences;
   ShadowLag shadow_lag;
-  CutStandbys cut_standbys;
   std::vector<Charge> charges;
 
   [[nodiscard]] const config::Customer& config() const { return stored->config; }

@@ -14,6 +14,19 @@ constexpr Duration kBetweenArrivals = 10s;
 constexpr Duration kWaverAtMost = 3s;
 constexpr Duration kFreshFor = 900ms;
 constexpr Duration kLongUnheard = 3s;
+constexpr Duration kInDoubtFor = 10s;  // longer than any repair waits
+
+// Returns whether it has changed.
+bool assign(std::vector<Incarnation>& list, const google::protobuf::RepeatedField<uint64_t>& reported) {
+  if (std::ranges::equal(list, reported, {}, [](Incarnation each) { return raw(each); })) return false;
+  list.clear();
+  for (const uint64_t incarnation : reported) list.push_back(Incarnation{incarnation});
+  return true;
+}
+
+bool lists(const std::vector<Incarnation>& list, const Process& process) {
+  return std::ranges::find(list, process.incarnation) != list.end();
+}
 
 // An I/O node is trusted with the frames of every customer, but one host must not be able to restart others.
 void note_written_off(Node& node, const Node& witness) {
@@ -120,6 +133,10 @@ bool Fleet::cut(const Process& a, const Process& b) const {
   return silence_between(a, b) >= ownership::kCutAfter;
 }
 
+bool Fleet::is_severed(const Process& a, const Process& b) const {
+  return silence_between(a, b) >= ownership::kGateCutOff && up(a) && up(b);
+}
+
 proto::Grade Fleet::grade(const Process& witness, const Process& subject) const {
   const Node* node = running(witness);
   if (!node || !node->up) return proto::GRADE_DOUBTFUL;
@@ -149,24 +166,41 @@ uint32_t Fleet::count_io_nodes() const {
       std::ranges::count_if(nodes_, [](const auto& entry) { return entry.second.record.role == Role::io; }));
 }
 
+bool Fleet::have_met(const Process& a, const Process& b) const {
+  const auto has_met = [this](const Process& witness, const Process& subject) {
+    const Node* node = up(witness) ? running(witness) : nullptr;
+    return node && (lists(node->hosts_reached, subject) ||
+                    (lists(node->hears, subject) && !lists(node->unmet, subject)));
+  };
+  return !cut(a, b) && (has_met(a, b) || has_met(b, a));
+}
+
+bool Fleet::is_measured(const Process& a, const Process& b) const {
+  const auto has_measured = [this](const Process& witness, const Process& subject) {
+    const Node* node = up(witness) ? running(witness) : nullptr;
+    return node && lists(node->hears, subject) && !lists(node->unmeasured, subject);
+  };
+  return has_measured(a, b) || has_measured(b, a);
+}
+
 bool Fleet::allows_standbys() const {
   return std::ranges::count_if(nodes_, [](const auto& entry) {
            return entry.second.record.role == Role::io && !entry.second.draining();
          }) >= 2;
 }
 
-std::set<Incarnation> Fleet::accused() const {
+std::set<Incarnation> Fleet::accused(Duration for_at_most) const {
   std::set<Incarnation> accused;
   for (const auto& [name, node] : nodes_) {
     for (const auto& [subject, length] : node.silences) {
-      if (node.up && length >= ownership::kCutAfter) accused.insert(subject);
+      if (node.up && length >= ownership::kCutAfter && length <= for_at_most) accused.insert(subject);
     }
   }
   return accused;
 }
 
 std::vector<const Node*> Fleet::in_doubt() const {
-  const std::set<Incarnation> silent = accused();
+  const std::set<Incarnation> silent = accused(kInDoubtFor);
   std::vector<const Node*> doubted;
   for (const auto& [name, node] : nodes_) {
     if (!up(node.process()) || silent.contains(node.process().incarnation)) doubted.push_back(&node);
@@ -209,6 +243,7 @@ Node& Fleet::admit(const proto::Hello& hello, runtime::StreamId stream, Time now
     if (node.process().endpoint == process.endpoint && !node.record.is_outdated)
       node.succeeded = node.process();
     node.paths = {};
+    node.trials.clear();
     node.record.copies_diverged = 0;
     note_arrival(node, now);
   }
@@ -224,6 +259,7 @@ Node& Fleet::admit(const proto::Hello& hello, runtime::StreamId stream, Time now
                  .newest_format = format_or(hello.newest_format(), Format{})};
   node.stream = stream;
   node.switches_sent = 0;
+  node.has_its_trials = false;
   return node;
 }
 
@@ -244,10 +280,10 @@ void Fleet::heard(Node& node, const proto::Report& report, Time now,
   node.reported_after = std::clamp(Time{report.lead_sent_at_ns() * 1ns}, now - kLongestOutage, now);
   if (!report.lacks_figures()) node.figures_after = node.reported_after;
   node.report_sent_at_ns = report.sent_at_ns();
-  node.hears.clear();
-  for (const uint64_t incarnation : report.heard()) node.hears.push_back(Incarnation{incarnation});
-  node.unmet.clear();
-  for (const uint64_t incarnation : report.unmet()) node.unmet.push_back(Incarnation{incarnation});
+  node.has_link_news |= assign(node.hears, report.heard());
+  node.has_link_news |= assign(node.unmet, report.unmet());
+  node.has_link_news |= assign(node.unmeasured, report.unmeasured());
+  node.has_link_news |= assign(node.hosts_reached, report.hosts_reached());
   node.silences.clear();
   node.last_heard.clear();
   for (const auto& silence : report.silences()) {

@@ -35,6 +35,13 @@ struct SiteFormat {
   Formats possible = kFormats;  // for the config, and for the nodes that have customers
 };
 
+// A node tests its link to this process; see trials.h.
+struct LinkTrial {
+  Process peer;
+  Time since{};  // in listening time
+  Time wanted_at{};
+};
+
 struct Node {
   NodeRecord record;
   runtime::StreamId stream{};  // set once it has sent a complete report on it
@@ -56,7 +63,12 @@ struct Node {
   bool is_written_off = false;           // on evidence that no one stolen host key can make up
   Time lagged_at = Time::min();          // a shadow on it; see shadow_lag.h
   std::vector<Incarnation> hears;
-  std::vector<Incarnation> unmet;  // of those, the ones that have yet to answer it
+  std::vector<Incarnation> unmet;       // of those, the ones that have yet to answer it
+  std::vector<Incarnation> unmeasured;  // and the ones whose links have no grade yet
+  std::vector<Incarnation> hosts_reached;
+  bool has_link_news = false;  // in those four
+  std::map<Incarnation, LinkTrial> trials;
+  bool has_its_trials = false;  // `stream` has carried them
   std::map<Incarnation, Duration> silences;
   std::map<Incarnation, Time> last_heard;  // of the same processes; no later than the truth
   std::map<std::string, uint64_t> counters;
@@ -141,6 +153,9 @@ class Fleet {
   // Either says that it cannot hear the other, for longer than a busy machine stalls.
   [[nodiscard]] bool cut(const Process& a, const Process& b) const;
 
+  // That has lasted, and we hear both: so it is the link that has failed, and neither node.
+  [[nodiscard]] bool is_severed(const Process& a, const Process& b) const;
+
   // Either says that the other's datagrams go missing; or the two are in touch, and both say that none do.
   [[nodiscard]] bool is_lossy(const Process& a, const Process& b) const;
   [[nodiscard]] bool is_clean(const Process& a, const Process& b) const;
@@ -150,10 +165,14 @@ class Fleet {
 
   [[nodiscard]] uint32_t count_io_nodes() const;
 
+  // One of them has lately had an answer from the other; and for long enough to grade the link.
+  [[nodiscard]] bool have_met(const Process& a, const Process& b) const;
+  [[nodiscard]] bool is_measured(const Process& a, const Process& b) const;
+
   // The site has two I/O nodes that are not drained.
   [[nodiscard]] bool allows_standbys() const;
 
-  // The nodes that are not up, or that somebody cannot hear.
+  // The nodes that are not up, or that somebody has lately ceased to hear.
   [[nodiscard]] std::vector<const Node*> in_doubt() const;
 
   // Nodes are coming up and others are still missing. Whoever chose now would put everything on the first.
@@ -193,7 +212,7 @@ class Fleet {
  private:
   Node& add(const std::string& name);
 
-  [[nodiscard]] std::set<Incarnation> accused() const;
+  [[nodiscard]] std::set<Incarnation> accused(Duration for_at_most = Duration::max()) const;
   [[nodiscard]] proto::Grade grade(const Process& witness, const Process& subject) const;
   void note_arrival(Node& node, Time now);
 
