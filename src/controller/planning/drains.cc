@@ -21,6 +21,19 @@ std::optional<std::string> obstacle_to_moves(const Customer& customer) {
   return obstacle;
 }
 
+// Unless a copy is under way, whose target is yet to be tried.
+std::optional<std::string> obstacle_of_bfd(const Customer& customer, const Node& node, Time now) {
+  const auto is_here = [&](Seat seat) {
+    return customer.seated(seat) && *customer.seated(seat) == node.process();
+  };
+  const auto is_copying = [&](const auto& entry) {
+    return entry.first != Seat::gate && !customer.in_step(entry.second.to);
+  };
+  if (std::ranges::none_of(kSeats, is_here) || std::ranges::any_of(customer.moves, is_copying))
+    return std::nullopt;
+  return customer.failed_targets.obstacle_of_bfd(now);
+}
+
 // Nothing can be moved without orders to the gate and the owner.
 std::optional<std::string> obstacle_to_orders(const Customer& customer, const Fleet& fleet, Time now) {
   constexpr Duration kReliefTakes = 5s;
@@ -267,6 +280,8 @@ DrainProgress Drains::progress_of_moves(const Node& node) const {
     } else if (auto obstacle = obstacle_to_moves(customer)) {
       progress.blocked.push_back({customer.name(), *std::move(obstacle)});
       is_any_copy_held_up = true;
+    } else if (auto bfd = obstacle_of_bfd(customer, node, cell_.now())) {
+      progress.blocked.push_back({customer.name(), *std::move(bfd)});
     } else if (auto unreached = obstacle_to_orders(customer, cell_.fleet, cell_.now())) {
       progress.blocked.push_back({customer.name(), *std::move(unreached)});
     } else if (auto wait = overdue_wait(customer, cell_.fleet, waited(node, id))) {

@@ -29,6 +29,10 @@ class FailedTargets {
   // Why a move to the node is not expected to end, if it is not.
   [[nodiscard]] std::optional<std::string> obstacle(const std::string& node) const;
 
+  // The customer's BFD has been ending its handovers for a minute. To return to its old members takes a
+  // handover too, so it may be long before any one node has had its turns.
+  [[nodiscard]] std::optional<std::string> obstacle_of_bfd(Time now) const;
+
  private:
   struct Failures {
     Time first_at{};
