@@ -32,6 +32,19 @@ TEST(SlowShadow, ThatSoonCatchesUpCostsNoCopy) {
   EXPECT_EQ(site.stage.copies, copies);
 }
 
+TEST(SlowShadow, ThatKeepsFallingBehindIsReplacedInTheEnd) {
+  TestSite site;
+  site.provision("acme", 1);
+  const std::string slow = site.customer("acme-0")["shadow"];
+  for (int spell = 0; spell < 10; ++spell) {
+    site.stage.slow_followers = {slow};
+    site.run_for(3s);
+    site.stage.slow_followers = {};
+    site.run_for(3s);
+  }
+  EXPECT_NE(site.customer("acme-0")["shadow"], slow);
+}
+
 TEST(SlowShadow, IsNotReplacedWhereEveryHostIsAsSlow) {
   TestSite site;
   site.provision("acme", 16);

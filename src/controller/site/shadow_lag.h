@@ -21,11 +21,13 @@ class ShadowLag {
   // At least once a second. A shadow that catches up only for a moment is still lagging.
   void note(Time now, Incarnation shadow, bool is_behind) {
     if (now > behind_at_ + kForgivenAfter) tries_ = 0;
-    if (std::exchange(shadow_, shadow) != shadow || (!is_behind && now > behind_at_ + kCaughtUpAfter))
-      since_ = kNever;
+    const bool is_new = std::exchange(shadow_, shadow) != shadow;
+    if (is_new || (!is_behind && now > behind_at_ + kCaughtUpAfter)) since_ = kNever;
+    if (is_new || now > behind_at_ + kCutRemembered) relapsing_since_ = kNever;
     if (!is_behind) return;
     if (since_ == kNever) patience_ = kPatience * (1 << std::min(tries_, kMostDoublings));
     since_ = std::min(since_, now);
+    relapsing_since_ = std::min(relapsing_since_, now);
     behind_at_ = now;
   }
 
@@ -48,18 +50,22 @@ class ShadowLag {
 
   // The try has failed.
   void wait_again() {
-    since_ = kNever;
+    since_ = relapsing_since_ = kNever;
     cuts_ = 0;
   }
 
   [[nodiscard]] bool is_flapping() const { return cuts_ >= kCutsUntilFlapping; }
 
   [[nodiscard]] bool is_lasting() const { return since_ != kNever && behind_at_ - since_ >= kCaughtUpAfter; }
-  [[nodiscard]] bool is_too_long() const { return since_ != kNever && behind_at_ - since_ >= patience_; }
+  [[nodiscard]] bool is_too_long() const {
+    return (since_ != kNever && behind_at_ - since_ >= patience_) ||
+           (relapsing_since_ != kNever && behind_at_ - relapsing_since_ >= kLongestRelapses + patience_);
+  }
 
  private:
   static constexpr Duration kPatience = 5s;
   static constexpr Duration kCaughtUpAfter = 1500ms;
+  static constexpr Duration kLongestRelapses = 40s;
   static constexpr Duration kForgivenAfter = 10min;
   static constexpr Duration kCutRemembered = 15s;
   static constexpr int kCutsUntilFlapping = 3;
@@ -68,6 +74,7 @@ class ShadowLag {
   Incarnation shadow_{};
   Incarnation left_{};
   Time since_ = kNever;
+  Time relapsing_since_ = kNever;  // it has caught up in between, but never for long
   Time behind_at_ = Time::min();
   Duration patience_ = kPatience;
   int tries_ = 0;
