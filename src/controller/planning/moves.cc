@@ -89,7 +89,9 @@ class Review {
       customer_.shadow_lag.note_link(now_, shadow_->incarnation, is_cut);
     }
     customer_.shadow_lag.note(now_, shadow_ ? shadow_->incarnation : Incarnation{}, is_behind);
-    if (is_behind && customer_.shadow_lag.is_lasting()) cell_.fleet.find(shadow_->node)->lagged_at = now_;
+    if (!is_behind || !customer_.shadow_lag.is_lasting()) return;
+    cell_.fleet.find(owner_.node)->outran[shadow_->node] = now_;
+    cell_.fleet.find(shadow_->node)->lagged_at = now_;
   }
 
   void review(Seat seat) {
@@ -129,8 +131,28 @@ class Review {
     const bool pinched = report && (report->established() < report->sessions() || customer_.move(seat));
     if (pinched && owner_.node != preferred && !can_take_tables(owner_)) return Reason::crowded;
     if (owner_.node != preferred && spoils_standby(Seat::owner)) return Reason::standby;
+    if (owner_.node != preferred && should_swap_for_lag()) return Reason::lagging;
     if (is_asked_to_relieve(Seat::owner)) return Reason::load;
     return refill_target(Seat::owner) ? Reason::refill : Reason::none;
+  }
+
+  [[nodiscard]] bool outruns_its_shadows(const Process& host) const {
+    const auto is_recent = [&](const auto& entry) {
+      return now_ < entry.second + ShadowLag::kHostSuspectFor;
+    };
+    return std::ranges::count_if(fleet_.running(host)->outran, is_recent) > 1;
+  }
+
+  // Not where load explains the lag, as a handover would only add a pause to that.
+  [[nodiscard]] bool should_swap_for_lag() const {
+    const ShadowLag& lag = customer_.shadow_lag;
+    if (!lag.is_too_long() || !is_quiet_but_for(Seat::owner) || !fleet_.up(*shadow_)) return false;
+    const auto is_busy = [&](const Process& host) {
+      return fleet_.running(host)->overloaded || fleet_.running(host)->short_of_cpu;
+    };
+    return (customer_.move(Seat::owner) || lag.may_swap(now_)) && customer_.in_step(*shadow_) &&
+           outruns_its_shadows(owner_) && !outruns_its_shadows(*shadow_) && !is_busy(owner_) &&
+           !is_busy(*shadow_) && check_named(customer_, *fleet_.running(*shadow_), fleet_);
   }
 
   // The member that is to have the seat because of a lossy link.
@@ -293,6 +315,7 @@ class Review {
   // Whether moving the seat to `target` would answer the reason.
   [[nodiscard]] bool serves(Reason reason, Seat seat, const Process& target) const {
     if (reason == Reason::standby && seat == Seat::gate) return target == *way_out();
+    if (reason == Reason::lagging && seat == Seat::owner) return target == *shadow_;
     const Move* owner_move = customer_.move(Seat::owner);
     const bool taken =
         seat == Seat::shadow && ((shadow_ && target == *shadow_) || (owner_move && owner_move->to == target));
@@ -374,7 +397,8 @@ class Review {
     if (reason == Reason::load &&
         !evens_load(customer_, *fleet_.find(from->node), *fleet_.find(target->node)))
       return;
-    if (reason == Reason::lagging) customer_.shadow_lag.note_try();
+    if (reason == Reason::lagging)
+      seat == Seat::owner ? customer_.shadow_lag.note_swap(now_) : customer_.shadow_lag.note_try();
     queue(seat, *target, reason);
   }
 
@@ -397,6 +421,7 @@ class Review {
   [[nodiscard]] Result<Process> target_for(Seat seat, Reason reason) const {
     if (reason == Reason::lossy_link) return *relief(seat);
     if (reason == Reason::standby && seat == Seat::gate) return *way_out();
+    if (reason == Reason::lagging && seat == Seat::owner) return *shadow_;
     if (reason == Reason::refill) {
       const Node* host = refill_target(seat);
       return host ? Result<Process>(host->process()) : fail("no host is to be refilled");

@@ -62,6 +62,7 @@ struct Node {
   std::set<std::string> written_off_by;  // the machines that hold its present process for gone
   bool is_written_off = false;           // on evidence that no one stolen host key can make up
   Time lagged_at = Time::min();          // a shadow on it; see shadow_lag.h
+  std::map<std::string, Time> outran;    // the hosts on which the shadows of its owners have lagged, and when
   std::vector<Incarnation> hears;
   std::vector<Incarnation> unmet;       // of those, the ones that have yet to answer it
   std::vector<Incarnation> unmeasured;  // and the ones whose links have no grade yet

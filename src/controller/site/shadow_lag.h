@@ -4,7 +4,8 @@
 //
 // The cause may be the shadow's host, or a load that no host could follow, and a copy only adds to that. So a
 // host on which a shadow has lagged is given none for that reason, and each try doubles a customer's
-// patience.
+// patience. Or the cause is the owner's own link, and then shadows lag wherever they are. An owner that has
+// outrun two hosts therefore changes seats with its shadow, once.
 
 #include <algorithm>
 #include <utility>
@@ -43,6 +44,9 @@ class ShadowLag {
     left_ = shadow_;
   }
 
+  [[nodiscard]] bool may_swap(Time now) const { return now > swapped_at_ + kForgivenAfter; }
+  void note_swap(Time now) { swapped_at_ = now; }
+
   // Lately, because it lagged there.
   [[nodiscard]] bool has_left(Incarnation host, Time now) const {
     return host == left_ && host != shadow_ && now < behind_at_ + kHostSuspectFor;
@@ -76,6 +80,7 @@ class ShadowLag {
   Time since_ = kNever;
   Time relapsing_since_ = kNever;  // it has caught up in between, but never for long
   Time behind_at_ = Time::min();
+  Time swapped_at_ = Time::min();
   Duration patience_ = kPatience;
   int tries_ = 0;
   int cuts_ = 0;  // that have ended, each soon after the last
