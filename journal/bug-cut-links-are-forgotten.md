@@ -1,19 +1,20 @@
-# With two links cut, a shadow or a standby is put back again and again on a node that cannot serve
+# With two links cut, a shadow or a standby was put back again and again on a node that could not serve
 
-Bug B11. Open.
+Bug B11. Fixed.
 
 **How it showed.** In about one seed of 120 of `perch-sim --ordeal second_fault`. At 9f2f967, seed 1473 cut a gate from two of five hosts. The
 leader gave the customer a shadow on each of those two in turn, every 1.5 s for ever, though two others were free. So it stayed unprotected, and
-some of the handovers took 370 ms. A standby goes round in the same way (seed 1101), and a drain that waits for it neither ends nor is
-called blocked (`248 --ordeal cut_drains`). No packet or session was seen to be lost by it.
+some of the handovers took 370 ms. A standby went round in the same way (seed 1101), and a drain that waited for it was blocked though a move of the
+gate would have ended it (`248 --ordeal cut_drains`).
 
-**Cause.** By the logs, the leader knows that a link is cut only while its two ends share a term. The new term starts, so no move counts as failed.
+**Cause.** Nodes watched a link only while its two ends shared a term. The new term started, so no move counted as failed.
 
-**Tried.** Standbys that were cut off are now remembered (bug P4), and the drain of seed 248 is blocked, though a move of the gate would end it.
-Shadows are not. The leader could remember a cut for a minute after it has replaced a member for it, as it does a failed move.
+**Fix.** The leader can put a link on trial: its ends then watch it as if they shared a term. A link that is found cut stays on trial until it is
+mended, so placement knows of it for exactly as long as it is true, under any leader. A planned term waits for the trials of its new links. The
+timed memory of cut standbys is gone. A target that would leave the customer with no possible standby is refused, and a gate that reaches only its
+drained standby goes by way of that to the other I/O nodes.
 
-**Test.** Expected to fail: `tests/sim/forgotten_cut_test.cc`: `ForgottenCut.DoesNotSendTheShadowBackAndForth/2`.
+**Test.** `tests/sim/forgotten_cut_test.cc`: `ForgottenCut.DoesNotSendTheShadowBackAndForth`. `tests/sim/link_trials_test.cc`: all.
 
-**Cost.** None known.
-
-**Until it is fixed.** If `perch events` shows a customer getting new shadows or standbys without end, move its gate, or drain the nodes that they go to.
+**Cost.** A cut link carries heartbeats for as long as it is cut. The leader has a new order and the nodes' reports two new lists, so all nodes
+must have them; moves to a node that lacks them wait 5 s. A repair still waits for no trial, and may use a cut link once.

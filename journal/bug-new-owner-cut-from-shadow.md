@@ -1,15 +1,16 @@
-# A move can give a customer an owner that cannot reach its shadow
+# A move could give a customer an owner that could not reach its shadow
 
-Bug I1. Open.
+Bug I1. Fixed.
 
 **How it showed.** In the simulator's `cut_drains`, seeds 24, 43, 299 and 390. The link between the target and the shadow was cut for good. The
-target took its copy from the owner and took over, and the old owner was released. The customer was served, but unprotected. If the new owner
-reaches no other host either, it stays so. The drain is not called done, but `blocked`, and says why.
+target took its copy from the owner and took over, and the old owner was released. The customer was served, but unprotected.
 
-**Cause.** Hosts learn whether they reach each other only by trying. Nothing tries the link from the next owner to the shadow before the handover.
+**Cause.** Hosts learned whether they reach each other only by trying. Nothing tried the link from the next owner to the shadow before the handover.
 
-**Tried.** No fix has been tried yet. The target could open a stream to the shadow while it copies, and report whether that was answered.
+**Fix.** That link is [put on trial](bug-cut-links-are-forgotten.md) while the target copies: the shadow opens the stream by which it would follow.
+If nothing answers for 1 s, the old owner becomes the shadow, and is replaced only by a host that is in step.
 
-**Test.** Expected to fail: `tests/sim/drain_across_cuts_test.cc`: `DrainAcrossCuts.LeavesNobodyWithoutTheProtectionThatItHad`.
+**Test.** `tests/sim/drain_across_cuts_test.cc`: `DrainAcrossCuts.LeavesNobodyWithoutTheProtectionThatItHad`.
+`tests/sim/link_trials_test.cc`: `LinkTrials.LetTheOldOwnerBeTheShadowOfOneThatMissesTheShadow`.
 
-**Until it is fixed.** Mend links between hosts before you drain. If a drain is blocked for want of a shadow, undrain the host, which can be one again.
+**Cost.** A handover waits for one stream to open, unless the two hosts have one. A host answers a new stream, and a ping, with a ping.

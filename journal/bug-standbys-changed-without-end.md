@@ -6,9 +6,8 @@ Bug P4. Fixed.
 
 **Cause.** A standby that is cut from its gate is replaced. The cut shows only while the two share a term, so it was forgotten at once.
 
-**Fix.** The leader remembers which standbys were cut from the present gate and hosts. It gives up the standby for one of those only after 20 s,
-and then after four times as long with each try, up to 10 minutes.
+**Fix.** The link [stays on trial](bug-cut-links-are-forgotten.md) while it is cut, so that node is not chosen again until it is mended.
 
 **Test.** `tests/sim/stranded_standby_test.cc`: `LonelyGate.*`.
 
-**Cost.** While the standby is cut off, a mended link to another I/O node is found only at the next try.
+**Cost.** The cut link carries heartbeats.

@@ -14,7 +14,7 @@ namespace {
 
 constexpr Duration kSampleInterval = 50ms;
 
-// A link that loses a fifth of its heartbeats is still called clean after this time once in a hundred.
+// A link that loses a fifth of its heartbeats is still called clean after this time once in 200.
 constexpr Duration kMeasuredAfter = 350ms;
 
 }  // namespace

@@ -196,7 +196,7 @@ void Member::measure(Metrics& metrics) {
   fabric_.for_each_watched(
       [&](Incarnation peer) { unheard += fabric_.liveness(peer) >= ownership::Liveness::down ? 1 : 0; });
   metrics.add({"peers_unheard",
-               "Processes that share a customer with this one or have done, and are silent or gone."},
+               "Processes that share a customer with this one or are on trial, and are silent or gone."},
               unheard);
   metrics.add({"hears_leader", "Whether this node is in touch with a leading controller."},
               controllers_.has_leader());

@@ -1,7 +1,7 @@
 #pragma once
 
-// The nodes to which a customer's moves have lately failed. A node can report to the leader and yet be out of
-// reach of the nodes that would move there, and only a try shows that. So the planner tries first what has
+// The nodes to which a customer's moves have lately failed. A node can pass the trials of its links and
+// yet be unable to take a copy or a handover, and only a try shows that. So the planner tries first what has
 // failed least, and a move whose best target keeps failing has nowhere to go.
 
 #include <map>
