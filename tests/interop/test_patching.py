@@ -51,7 +51,7 @@ def stop(site, name):
 
 
 def all_well(site):
-    return all(customer["protected"] for customer in site.json("get customers")["customers"])
+    return all(customer["protected_as_site_allows"] for customer in site.json("get customers")["customers"])
 
 
 def log_of(site, name):
