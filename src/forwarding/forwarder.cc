@@ -81,7 +81,7 @@ bool Forwarder::has_room_to_wait_for(Vni circuit, const IpAddress& neighbour) {
   size_t all = 0;
   size_t on_circuit = 0;
   size_t for_neighbour = 0;
-  for (const Waiting& each : waiting_) {
+  for (const WaitingPacket& each : waiting_) {
     const size_t bytes = std::max(each.frame.size(), kLeastWaitingBytes);
     all += bytes;
     if (each.circuit == circuit) on_circuit += bytes;
@@ -99,7 +99,7 @@ void Forwarder::release_waiting(Time now, wire::FrameSink& out) {
       std::exchange(neighbours_version_, links_.neighbours().version()) != links_.neighbours().version();
   if (waiting_.empty() || (!has_news && now - waiting_.front().since < kMaxWait)) return;
   no_room_ = {};
-  for (Waiting& packet : std::exchange(waiting_, {})) {
+  for (WaitingPacket& packet : std::exchange(waiting_, {})) {
     const Interface* on = interfaces_->find(packet.circuit);
     const Neighbour* neighbour = on == nullptr ? nullptr : links_.neighbours().find(*on, packet.neighbour);
     const bool is_overdue = now - packet.since >= kMaxWait;
@@ -116,6 +116,12 @@ void Forwarder::release_waiting(Time now, wire::FrameSink& out) {
 
 void Forwarder::forget_waiting() {
   waiting_.clear();
+  no_room_ = {};
+}
+
+void Forwarder::set_waiting(Time now, std::vector<WaitingPacket> packets) {
+  waiting_ = std::move(packets);
+  for (WaitingPacket& packet : waiting_) packet.since = std::clamp(packet.since, now - kMaxWait, now);
   no_room_ = {};
 }
 

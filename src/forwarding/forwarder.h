@@ -11,6 +11,7 @@
 #include "forwarding/links.h"
 #include "forwarding/meters.h"
 #include "forwarding/trace.h"
+#include "forwarding/waiting_packet.h"
 #include "routing/table.h"
 
 namespace perch::forwarding {
@@ -59,6 +60,10 @@ class Forwarder {
   // Another host is the owner now.
   void forget_waiting();
 
+  // For a handover. The packets replace any that wait here.
+  [[nodiscard]] const std::vector<WaitingPacket>& waiting() const { return waiting_; }
+  void set_waiting(Time now, std::vector<WaitingPacket> packets);
+
   // The control plane has sent a frame. One that carries much earns the peer the right to acknowledge it.
   void count_control_sent(Vni circuit, size_t size);
 
@@ -77,15 +82,6 @@ class Forwarder {
  private:
   friend class Express;
   friend class Passage;
-
-  struct Waiting {
-    Time since;
-    Vni circuit;
-    IpAddress neighbour;
-    wire::Port port;
-    Buffer frame;
-    std::optional<wire::Original> original;
-  };
 
   // What the last count of the waiting packets showed, so that a flood does not count them over and over.
   struct NoRoom {
@@ -132,7 +128,7 @@ class Forwarder {
   Time check_switches_at_{};
   std::bitset<64> switches_checked_;  // until then, by circuit; some of very many share a bit
   Meters meters_;
-  std::vector<Waiting> waiting_;     // oldest first
+  std::vector<WaitingPacket> waiting_;     // oldest first
   uint64_t neighbours_version_ = 0;  // when they were last gone through
   NoRoom no_room_;
   std::vector<Awaited> echoes_;

@@ -74,7 +74,10 @@ void Replica::apply_config(Time now) {
 }
 
 void Replica::stop(Time now, const ownership::Marker& marker, Incarnation next_owner, bool first) {
-  if (first) write_journal(now, /*with_counters=*/true);
+  if (first) {
+    holding_.sandbox()->pass_on_waiting_packets(now, host_.format);
+    write_journal(now, /*with_counters=*/true);
+  }
   feed_.pass(marker, next_owner);
   feed_.poll(now, fsm_.epoch(), fsm_.shadow());
 }

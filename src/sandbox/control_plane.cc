@@ -76,6 +76,8 @@ class ControlPlane::Step final : wire::FrameSink, bgp::SegmentSink, forwarding::
     poll();
   }
 
+  void on(const input::PassOn& /*for the data plane*/) {}
+
   void poll() {
     if (const auto& in_table = plane_.table_.remote_pes(); links_.pes().next_deadline(in_table) <= now_) {
       links_.probe_pes(now_, in_table, *this);

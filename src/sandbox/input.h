@@ -7,6 +7,7 @@
 
 #include "base/time.h"
 #include "config/packed.h"
+#include "forwarding/waiting_packet.h"
 #include "wire/frame.h"
 
 namespace perch::sandbox {
@@ -82,10 +83,17 @@ struct DoubtGateway {
   Ipv4Address address;
 };
 
+// The owner has stopped for a handover, and these packets still wait for their neighbours.
+struct PassOn {
+  static constexpr Format kFormat{4};  // the first that has this input
+
+  std::vector<forwarding::WaitingPacket> packets;
+};
+
 }  // namespace input
 
 using Input = std::variant<wire::Frame, input::Poll, input::Work, input::Resolve, input::Configure,
                            input::Restart, input::Resume, input::Announce, input::ShutDown, input::HostMemory,
-                           input::EndHold, input::DoubtGateway>;
+                           input::EndHold, input::DoubtGateway, input::PassOn>;
 
 }  // namespace perch::sandbox

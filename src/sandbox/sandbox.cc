@@ -37,6 +37,10 @@ uint32_t Sandbox::State::apply(Time time, const Input& input, Output out) {
   CountingSink segments(forwarder, out.segments);
   const uint32_t backbone_prefixes = control.apply(time, input, {frames, segments});
   if (std::holds_alternative<input::Configure>(input)) forwarder.configure();
+  if (const auto* passed = std::get_if<input::PassOn>(&input)) {
+    forwarder.set_waiting(time, passed->packets);
+    has_packets_passed_on = true;
+  }
   return backbone_prefixes;
 }
 
@@ -115,6 +119,7 @@ bool Sandbox::has_work(bool with_backbone_allowance) const {
 }
 
 void Sandbox::resume(Time now, Duration outage, Output out) {
+  state_->forget_packets_passed_on();
   state_->journal_and_apply(now, input::Resume{outage}, out);
 }
 
@@ -122,7 +127,17 @@ void Sandbox::begin_hold(Time now, Duration longest) {
   state_->forwarder.expect_late_frames(state_->clock(now), longest);
 }
 
+void Sandbox::pass_on_waiting_packets(Time now, Format format) {
+  if (format < input::PassOn::kFormat || state_->forwarder.waiting().empty()) return;
+  const Time time = state_->clock(now);
+  const Input input = input::PassOn{state_->forwarder.waiting()};
+  state_->journal.add(state_->control.progress(), time, input);
+  Discard nowhere;
+  state_->apply(time, input, {nowhere, nowhere});
+}
+
 void Sandbox::end_hold(Time now, Duration held, bool takes_over, Output out) {
+  state_->has_packets_passed_on = false;
   state_->forwarder.expect_late_frames(state_->clock(now), takes_over ? 2 * held : held);
   if (takes_over) state_->forwarder.refill_policers(held);
   if (state_->control.links().has_bfd())
@@ -136,6 +151,7 @@ void Sandbox::doubt_gateway(Time now, Ipv4Address gateway, Output out) {
 
 void Sandbox::restart(Time now, std::optional<Duration> outage, Output out) {
   state_->diverged = false;
+  state_->forget_packets_passed_on();
   state_->journal_and_apply(now, input::Restart{outage}, out);
 }
 

@@ -4,7 +4,7 @@
 //
 // Its control plane is a deterministic state machine. The owner writes every input into a journal, and a
 // follower that replays the journal holds the same state, down to TCP sequence numbers. The data plane only
-// reads that state, so packets are never journalled and any copy can forward them.
+// reads that state, so packets are not journalled and any copy can forward them.
 //
 // Times are the calling host's. A sandbox keeps a clock of its own that runs on from host to host.
 
@@ -85,6 +85,10 @@ class Sandbox {
   // `takes_over` has missed that time.
   void begin_hold(Time now, Duration longest);
   void end_hold(Time now, Duration held, bool takes_over, Output out);
+
+  // The last input before a handover. It gives followers the packets that wait for a neighbour, and only the
+  // copy that goes on with end_hold() sends them.
+  void pass_on_waiting_packets(Time now, Format format = kFormats.newest);
 
   // The gate no longer hears that gateway of the core. Flows take the others until it answers us.
   void doubt_gateway(Time now, Ipv4Address gateway, Output out);

@@ -19,11 +19,17 @@ struct Sandbox::State {
   uint32_t journal_and_apply(Time now, const Input& input, Output out);
   uint32_t apply(Time time, const Input& input, Output out);
 
+  // Outside a handover that has ended here, another copy may have sent them.
+  void forget_packets_passed_on() {
+    if (std::exchange(has_packets_passed_on, false)) forwarder.forget_waiting();
+  }
+
   Duration clock_offset{};
   ControlPlane control;
   forwarding::Forwarder forwarder;
   JournalWriter journal;
   bool diverged = false;
+  bool has_packets_passed_on = false;  // the forwarder's waiting packets are at other copies too
 };
 
 }  // namespace perch::sandbox

@@ -1,0 +1,87 @@
+// A packet waits at the owner for a host that is slow to answer ARP, and the customer moves meanwhile.
+
+#include "seats_fixture.h"
+#include "wire/arp.h"
+#include "wire/ip_frame.h"
+#include "wire/vxlan.h"
+
+namespace perch::sim {
+namespace {
+
+constexpr Ipv4Address kOurs{0x0afa0001};
+constexpr Ipv4Address kSender{0x0afa0002};
+constexpr Ipv4Address kSlowHost{0x0afa004d};
+constexpr MacAddress kHostMac{{2, 0, 0, 0, 0, 77}};
+
+class WaitingPacket : public SeatsTest, public testing::WithParamInterface<const char*> {
+ protected:
+  void SetUp() override {
+    start_customers();
+    Json config = lab_config();
+    config["circuits"][0]["addresses"].push_back("10.250.0.1/24");
+    vni_ = Vni{config["circuits"][0]["vni"]};
+    apply(config);
+    for (Machine* gate : site.io_nodes()) gate->set_tap(std::bind_front(&WaitingPacket::observe, this));
+    timeline.run_for(2s);
+  }
+
+  void send_packet() {
+    send(wire::kEthernetHeaderBytes + wire::kIpv4HeaderBytes, [&](Writer& out) {
+      wire::write_ethernet(out, {sandbox_mac_, kHostMac, wire::EtherType::ipv4});
+      wire::write_ip(out, {IpAddress::from(kSender), IpAddress::from(kSlowHost), wire::Protocol{253}, 64}, 0);
+    });
+  }
+
+  void answer_arp() {
+    send(wire::kArpFrameBytes, [&](Writer& out) {
+      wire::write_arp_frame(out, sandbox_mac_,
+                            {wire::ArpOperation::reply, kHostMac, kSlowHost, sandbox_mac_, kOurs});
+    });
+  }
+
+  int delivered = 0;
+
+ private:
+  void send(size_t size, const std::function<void(Writer&)>& write) {
+    Buffer datagram(wire::kVxlanHeaderBytes + size);
+    Writer out(datagram);
+    wire::write_vxlan(out, vni_);
+    write(out);
+    underlay.send({switch_address(lab::SwitchRole::customers), kOutsidePort},
+                  {{holder_of("gate").address(), kOutsidePort}, datagram});
+  }
+
+  void observe(const Machine& /*gate*/, runtime::Socket socket, bool sent, const Datagram& datagram) {
+    if (socket != runtime::Socket::outside || !sent) return;
+    std::ignore = wire::for_each_frame(datagram.bytes, [&](Vni vni, Bytes frame) {
+      const wire::EthernetFrame ethernet = wire::parse_ethernet(frame).value();
+      const auto packet = wire::parse_ip(ethernet);
+      if (!packet || vni != vni_) return;
+      if (packet->protocol == wire::Protocol::tcp) sandbox_mac_ = ethernet.source;
+      delivered += packet->destination == IpAddress::from(kSlowHost) ? 1 : 0;
+    });
+  }
+
+  Vni vni_{};
+  MacAddress sandbox_mac_;
+};
+
+TEST_P(WaitingPacket, IsDeliveredOnceAfterAMove) {
+  timeline.run_for(3s);  // for a keepalive, which shows the sandbox's MAC
+  const std::string to = GetParam();
+  const Machine& target = to == "spare" ? spare(site.hosts()) : holder_of(GetParam());
+  send_packet();
+  timeline.run_for(50ms);
+  call("POST", customer + "/move", {{"to", target.name()}});
+  ASSERT_TRUE(becomes(customer, to == "standby" ? "/gate" : "/owner", target.name()));
+  ASSERT_EQ(delivered, 0);
+  answer_arp();
+  timeline.run_for(4s);
+  EXPECT_EQ(delivered, 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(To, WaitingPacket, testing::Values("spare", "shadow", "standby"),
+                         [](const auto& test) { return test.param; });
+
+}  // namespace
+}  // namespace perch::sim
