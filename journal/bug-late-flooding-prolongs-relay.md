@@ -13,4 +13,4 @@ copies and tells the old one.
 
 **Test.** `tests/sim/flooded_relay_test.cc`: `LateFlooding.DoesNotKeepTheOldGateRelayingForEver`.
 
-**Cost.** None known. Packets come twice for the 0.6 s that this takes to notice.
+**Cost.** None known. Packets come twice for the 0.6 to 0.8 s that this takes to notice, which is [T13](bug-flooding-begins-after-move.md).
