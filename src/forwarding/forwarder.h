@@ -128,8 +128,8 @@ class Forwarder {
   Time check_switches_at_{};
   std::bitset<64> switches_checked_;  // until then, by circuit; some of very many share a bit
   Meters meters_;
-  std::vector<WaitingPacket> waiting_;     // oldest first
-  uint64_t neighbours_version_ = 0;  // when they were last gone through
+  std::vector<WaitingPacket> waiting_;  // oldest first
+  uint64_t neighbours_version_ = 0;     // when they were last gone through
   NoRoom no_room_;
   std::vector<Awaited> echoes_;
 };

@@ -34,7 +34,9 @@ class Host final : public node::Member {
         replicas_(settings.self.incarnation, surroundings_),
         pings_(replicas_, agenda_, std::bind_front(&Host::answer, this)),
         queries_(settings.self.node, std::bind_front(&Host::sandbox_of, this),
-                 std::bind_front(&Host::answer, this)) {}
+                 std::bind_front(&Host::answer, this)) {
+    fabric().name_customers_that_hang(&Suspect::lingering);
+  }
 
  private:
   void on_bundle(Time now, const node::Bundle& bundle) override;

@@ -4,6 +4,7 @@
 // handlers of daemon/crash_guard.cc read it.
 
 #include <atomic>
+#include <utility>
 
 #include <absl/functional/function_ref.h>
 
@@ -28,6 +29,13 @@ class Suspect {
   static Current current() {
     const uint64_t state = state_.load(std::memory_order_relaxed);
     return {static_cast<CustomerId>(state), static_cast<uint32_t>(state >> 32)};
+  }
+
+  // Whoever has been the Suspect ever since the calling thread last asked; or zero.
+  static CustomerId lingering() {
+    thread_local Current before;
+    const Current present = current();
+    return std::exchange(before, present) == present ? present.customer : CustomerId{};
   }
 
  private:

@@ -1,6 +1,7 @@
 #include "io/crash_watch.h"
 
 #include "config/bfd_timers.h"
+#include "ownership/timing.h"
 
 namespace perch::io {
 namespace {
@@ -20,13 +21,26 @@ void CrashWatch::configure(const config::Router& config) {
 }
 
 void CrashWatch::on_last_words(Time now, Incarnation host, bool conceal) {
-  if (crashed_.try_emplace(host, now + kTimeForOthers).second && conceal && can_wait_) concealed_ = host;
+  // After a hang, the wait that has begun goes on.
+  const bool was_stuck = stuck_ && stuck_->host == host;
+  const Time until =
+      was_stuck ? std::max(stuck_->wait_until, now + ownership::kReportInterval) : now + kTimeForOthers;
+  if (crashed_.try_emplace(host, until).second && conceal && can_wait_) concealed_ = host;
+}
+
+void CrashWatch::on_stuck(Time now, Incarnation host) {
+  if (!can_wait_) return;
+  if (!stuck_ || stuck_->host != host) stuck_ = {.host = host, .wait_until = now + kTimeForOthers};
+  stuck_->lapses_at = now + ownership::kDownAfter;
 }
 
 Time CrashWatch::poll(Time now) {
   std::erase_if(crashed_, [now](const auto& entry) { return now >= entry.second; });
   if (concealed_ && !crashed_.contains(*concealed_)) concealed_.reset();
-  Time next = kNever;
+  if (stuck_ && now >= stuck_->lapses_at) stuck_.reset();
+  if (stuck_) stuck_->is_awaited = now < stuck_->wait_until;
+  Time next = stuck_ ? stuck_->lapses_at : kNever;
+  if (has_stuck_host()) next = std::min(next, stuck_->wait_until);
   for (const auto& [host, until] : crashed_) next = std::min(next, until);
   return next;
 }

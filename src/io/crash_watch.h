@@ -6,6 +6,10 @@
 // The shadow would be given the same input, and would crash too. Its host has just taken over the other
 // customers of the first, and has their only copies. So the gate is not told of the owner's end until those
 // have had time to get new shadows. To the rules of ownership that is only a failure that is detected late.
+//
+// A host that hangs says its last words only after the gate would have promoted the shadow. So the wait
+// begins when its deputy says that it is stuck. The call may yet end, so that blames nobody, and the shadow
+// stands in.
 
 #include <map>
 
@@ -23,7 +27,10 @@ class CrashWatch final : public ownership::Peers {
 
   // Only the first from each process counts.
   void on_last_words(Time now, Incarnation host, bool conceal);
+  void on_stuck(Time now, Incarnation host);
   Time poll(Time now);
+
+  [[nodiscard]] bool has_stuck_host() const { return stuck_ && stuck_->is_awaited; }
 
   // Those that have crashed lately, for the leader.
   void for_each_crashed(auto visit) const {
@@ -39,7 +46,7 @@ class CrashWatch final : public ownership::Peers {
   }
   [[nodiscard]] Duration silence(Incarnation peer) const override { return real_.silence(peer); }
   [[nodiscard]] Duration observed_silence(Incarnation peer) const override {
-    return real_.observed_silence(peer);
+    return has_stuck_host() && stuck_->host == peer ? Duration{} : real_.observed_silence(peer);
   }
   void note_false_alarm(Incarnation peer) override { real_.note_false_alarm(peer); }
   [[nodiscard]] Duration stamp_age(Incarnation peer) const override { return real_.stamp_age(peer); }
@@ -49,9 +56,17 @@ class CrashWatch final : public ownership::Peers {
   }
 
  private:
+  struct Stuck {
+    Incarnation host{};
+    Time wait_until;
+    Time lapses_at;  // unless the deputy says it again
+    bool is_awaited = true;
+  };
+
   ownership::Peers& real_;
   std::map<Incarnation, Time> crashed_;  // and until when that is news
   std::optional<Incarnation> concealed_;
+  std::optional<Stuck> stuck_;
   bool can_wait_ = false;
 };
 

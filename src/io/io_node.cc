@@ -55,7 +55,7 @@ class IoNode final : public node::Member {
   void let_out(Time now, const node::Bundle& bundle, std::span<Outbound::Leaver> group);
   void on_record_of_gate(Time now, const node::Bundle& bundle, const wire::Record& record);
   void on_signal(Time now, const node::Bundle& bundle, const wire::Record& record);
-  void on_last_words(Time now, const node::Link& host, CustomerId id);
+  void on_blame(Time now, const node::Link& host, const wire::RecordHeader& blame);
   void assign(Time now, const proto::Assign& order);
   void release(Time now, const proto::Release& order);
 
@@ -116,9 +116,10 @@ void IoNode::on_bundle(Time now, const node::Bundle& bundle) {
     if (record.header.kind == wire::RecordKind::signal) {
       send_group();
       on_signal(now, bundle, record);
-    } else if (record.header.kind == wire::RecordKind::last_words) {
+    } else if (record.header.kind == wire::RecordKind::last_words ||
+               record.header.kind == wire::RecordKind::stuck) {
       send_group();
-      on_last_words(now, *bundle.from, record.header.customer);
+      on_blame(now, *bundle.from, record.header);
     } else if (wire::is_between_gates(record.header.kind)) {
       send_group();
       on_record_of_gate(now, bundle, record);
@@ -179,8 +180,8 @@ void IoNode::on_signal(Time now, const node::Bundle& bundle, const wire::Record&
   attend(now, customer);
 }
 
-void IoNode::on_last_words(Time now, const node::Link& host, CustomerId id) {
-  const auto found = customers_.find(id);
+void IoNode::on_blame(Time now, const node::Link& host, const wire::RecordHeader& blame) {
+  const auto found = customers_.find(blame.customer);
   proto::Term assigned;
   if (found == customers_.end() || !assigned.ParseFromString(found->second->term)) return;
   Customer& customer = *found->second;
@@ -191,7 +192,11 @@ void IoNode::on_last_words(Time now, const node::Link& host, CustomerId id) {
   const bool endangers_others = members && epoch == members->epoch &&
                                 members->owner.incarnation == host.incarnation() && members->shadow &&
                                 ownership::host_of(members->shadow->node) == members->shadow->node;
-  customer.crashes.on_last_words(now, host.incarnation(), endangers_others);
+  if (blame.kind == wire::RecordKind::last_words) {
+    customer.crashes.on_last_words(now, host.incarnation(), endangers_others);
+  } else if (endangers_others) {
+    customer.crashes.on_stuck(now, host.incarnation());
+  }
   attend(now, customer);
 }
 

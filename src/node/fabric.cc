@@ -99,6 +99,8 @@ std::optional<Bundle> Fabric::receive(Time now, const Datagram& datagram) {
     if (link.liveness_ == Liveness::gone) return std::nullopt;
     if (header->echo > link.refused_at_) judge(link, Liveness::doubted);
   }
+  if (header->kind == wire::BundleKind::busy && !in.empty()) [[unlikely]]
+    return Bundle{&link, /*expired=*/true, in.rest(), role == security::NodeRole::host};
   header->kind == wire::BundleKind::busy ? on_busy(now, link) : count_arrival(now, link, *header);
   if (!header->has_records() && !unwrap(link, *header, in)) return std::nullopt;
   note_heard(now, link, *header);

@@ -116,6 +116,9 @@ class Fabric final : public ownership::Peers {
   // To every watched peer, at once. It allocates nothing, and leaves alone the bundles that are half written.
   void send_last_words(CustomerId customer);
 
+  // For the deputy's thread, which asks now and then.
+  void name_customers_that_hang(CustomerId (*stuck_on)());
+
   void declare_gone(Incarnation peer);
   void note_false_alarm(Incarnation peer) override;
   void on_closed(runtime::StreamId stream, runtime::CloseReason reason);
@@ -206,6 +209,7 @@ class Fabric final : public ownership::Peers {
   bool changed_ = false;
   bool has_stall_news_ = false;
   uint64_t changes_taken_ = 0;
+  CustomerId (*stuck_on_)() = nullptr;
   std::vector<NoticeReader> notice_readers_;
   std::shared_ptr<std::atomic<uint64_t>> notices_sent_ = std::make_shared<std::atomic<uint64_t>>();
 };

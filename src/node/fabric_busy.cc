@@ -7,6 +7,9 @@
 //
 // A notice does not prove that its sender hears us. So notices count only for a while after its echo last
 // advanced. A customer with BFD may wait less long; see starvation_watch.h.
+//
+// A host's deputy also names the customer for whom one call does not end, which excuses nothing. Such a
+// notice has a record; see io/crash_watch.h.
 
 #include <atomic>
 
@@ -25,25 +28,34 @@ static_assert(ownership::kDoubtAfter + 2 * runtime::BusyNotices::kInterval <
 class Notices final : public runtime::BusyNotices {
  public:
   Notices(Incarnation self, uint16_t port, std::vector<NoticeReader> readers,
-          std::shared_ptr<std::atomic<uint64_t>> sent)
-      : self_(self), port_(port), readers_(std::move(readers)), sent_(std::move(sent)) {}
+          std::shared_ptr<std::atomic<uint64_t>> sent, CustomerId (*stuck_on)())
+      : self_(self), port_(port), readers_(std::move(readers)), sent_(std::move(sent)), stuck_on_(stuck_on) {}
 
-  void write(absl::FunctionRef<void(const Datagram&)> send) const override {
-    const uint64_t number = ++*sent_;
-    for (const auto& [incarnation, endpoint, key] : readers_) {
-      std::array<uint8_t, wire::FabricHeader::kBytes> bytes{};
-      Writer out(bytes);
-      wire::write(out, {.kind = wire::BundleKind::busy, .from = self_, .to = incarnation});
-      if (key) Seals::seal_notice(*key, port_, endpoint.port, number, bytes);
-      send({endpoint, bytes});
-    }
+  void write(absl::FunctionRef<void(const Datagram&)> send) const override { write(send, CustomerId{}); }
+
+  void write_if_stuck(absl::FunctionRef<void(const Datagram&)> send) const override {
+    const CustomerId customer = stuck_on_ != nullptr ? stuck_on_() : CustomerId{};
+    if (customer != CustomerId{}) write(send, customer);
   }
 
  private:
+  void write(absl::FunctionRef<void(const Datagram&)> send, CustomerId stuck_on) const {
+    const uint64_t number = ++*sent_;
+    for (const auto& [incarnation, endpoint, key] : readers_) {
+      std::array<uint8_t, wire::FabricHeader::kBytes + wire::RecordHeader::kBytes> room{};
+      Writer out(room);
+      wire::write(out, {.kind = wire::BundleKind::busy, .from = self_, .to = incarnation});
+      if (stuck_on != CustomerId{}) (void)wire::write(out, {wire::RecordKind::stuck, stuck_on}, 0);
+      if (key) Seals::seal_notice(*key, port_, endpoint.port, number, out.written());
+      send({endpoint, out.written()});
+    }
+  }
+
   Incarnation self_;
   uint16_t port_;
   std::vector<NoticeReader> readers_;
   std::shared_ptr<std::atomic<uint64_t>> sent_;
+  CustomerId (*stuck_on_)();
 };
 
 }  // namespace
@@ -59,7 +71,14 @@ void Fabric::prepare_busy_notices(Time now) {
   }
   if (readers == notice_readers_) return;
   notice_readers_ = readers;
-  network_.set_busy_notices(std::make_shared<Notices>(self_, port_, std::move(readers), notices_sent_));
+  network_.set_busy_notices(
+      std::make_shared<Notices>(self_, port_, std::move(readers), notices_sent_, stuck_on_));
+}
+
+void Fabric::name_customers_that_hang(CustomerId (*stuck_on)()) {
+  stuck_on_ = stuck_on;
+  notice_readers_.clear();
+  prepare_busy_notices(network_.now());
 }
 
 void Fabric::on_busy(Time now, Link& link) {

@@ -70,7 +70,7 @@ void Deputy::run(const std::stop_token& stop) {
     // A thread that has had its core so far may lose it before the next notice is due.
     for (Duration waited{}; is_stuck() && waited < BusyNotices::kInterval / 2; waited += kRearmGap)
       std::this_thread::sleep_for(kRearmGap);
-    if (!is_stuck() && is_runnable()) speak();
+    if (is_runnable()) speak(is_stuck());
   }
 }
 
@@ -88,15 +88,17 @@ bool Deputy::is_runnable() const {
   return std::string_view(text.data(), text.size()).find(") R ") != std::string_view::npos;
 }
 
-void Deputy::speak() {
+void Deputy::speak(bool is_stuck) {
   const auto notices = notices_.load();
   if (!notices) return;
-  ++spoken_;
-  notices->write([this](const Datagram& notice) {
+  const auto send = [this](const Datagram& notice) {
     const sockaddr_in to = to_sockaddr(notice.peer);
     sendto(socket_, notice.bytes.data(), notice.bytes.size(), 0, reinterpret_cast<const sockaddr*>(&to),
            sizeof to);
-  });
+  };
+  if (is_stuck) return notices->write_if_stuck(send);
+  ++spoken_;
+  notices->write(send);
 }
 
 }  // namespace perch::runtime

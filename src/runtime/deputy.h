@@ -4,7 +4,7 @@
 //
 // The scheduler makes a thread with much to do wait for its share of a busy core, and its heartbeats wait
 // with it. The deputy is a thread with next to nothing to do, and so gets the core at once. It sleeps for as
-// long as the node's thread is on time. It says nothing for a thread that is blocked or stuck in one round,
+// long as the node's thread is on time. It does not excuse a thread that is blocked or stuck in one round,
 // and it stops with the process.
 
 #include <atomic>
@@ -34,7 +34,7 @@ class Deputy {
   void run(const std::stop_token& stop);
   [[nodiscard]] bool is_stuck() const;
   [[nodiscard]] bool is_runnable() const;
-  void speak();
+  void speak(bool is_stuck);
 
   int socket_;
   Duration patience_;

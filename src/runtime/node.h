@@ -66,6 +66,9 @@ class BusyNotices {
 
   virtual ~BusyNotices() = default;
   virtual void write(absl::FunctionRef<void(const Datagram&)> send) const = 0;
+
+  // In place of write(), while the node's thread has the core and does not get through its round.
+  virtual void write_if_stuck(absl::FunctionRef<void(const Datagram&)> /*send*/) const {}
 };
 
 // No call here calls back into the Node.

@@ -27,7 +27,7 @@ enum class BundleKind : uint8_t {
   mtu_probe,  // zeros, up to the size that is being tried
   mtu_ack,    // the size of a probe that has come, or zero; then the sender's SwitchMtus
   part,       // see wire/bundle_parts.h
-  busy,       // no body, stamp or echo; see node/fabric_busy.cc
+  busy,       // no stamp or echo; see node/fabric_busy.cc
 };
 
 struct FabricHeader {
@@ -68,6 +68,7 @@ enum class RecordKind : uint8_t {
   flooding,  // gate to next gate, with no payload: the port's switch floods the customer's unicast frames
   last_words,      // host to gate, with no payload: it is crashing while it works for the customer
   silent_gateway,  // gate to owner, with no payload: the core's gateway at `port.via` has stopped answering
+  stuck,           // host to gate, in a busy notice, with no payload: one call for the customer does not end
 };
 
 constexpr bool is_between_gates(RecordKind kind) {
@@ -147,7 +148,7 @@ inline bool read_record(Reader& in, Record& record) {
   record.header.customer = CustomerId{fields.u32()};
   record.header.epoch = Epoch{fields.u32()};
   record.payload = in.take(size);
-  return in.ok() && size <= kMaxPayloadBytes && record.header.kind <= RecordKind::silent_gateway;
+  return in.ok() && size <= kMaxPayloadBytes && record.header.kind <= RecordKind::stuck;
 }
 
 inline std::optional<Record> read_record(Reader& in) {

@@ -74,7 +74,7 @@ def connections(perch, name):
     return {peer["peer"]: peer.get("session", {}).get("local_port") for peer in peers}
 
 
-@pytest.mark.parametrize("poison", [CRASH, pytest.param(HANG, marks=pytest.mark.xfail(reason="M9", strict=False))])
+@pytest.mark.parametrize("poison", [CRASH, HANG])
 def test_the_two_hosts_that_it_kills_cost_no_other_customer_a_session(tmp_path, poison):
     scenario = tmp_path / "three-hosts.yaml"
     scenario.write_text((ROOT / "tests/cli/quarantine.yaml").read_text().replace("hosts: 5", "hosts: 3"))

@@ -102,6 +102,25 @@ TEST_F(BusyPeer, IsNotBlamedForTheTimeThatItsBundlesLayInOurSocket) {
   }
 }
 
+TEST_F(BusyPeer, ThatIsStuckNamesItsCustomerAndIsNotExcused) {
+  host.fabric.name_customers_that_hang([] { return CustomerId{7}; });
+  const auto stuck = [&] {
+    Buffer bytes;
+    host.network.notices->write_if_stuck([&](const Datagram& datagram) { bytes = copy_of(datagram.bytes); });
+    return bytes;
+  };
+  const Buffer bytes = stuck();
+  const auto bundle = gate.fabric.receive(gate.network.time, {host.self.endpoint, bytes});
+  ASSERT_TRUE(bundle);
+  Reader in(bundle->records);
+  wire::Record record;
+  ASSERT_TRUE(wire::read_record(in, record));
+  EXPECT_EQ(record.header.kind, wire::RecordKind::stuck);
+  EXPECT_EQ(record.header.customer, CustomerId{7});
+  EXPECT_FALSE(gate.fabric.receive(gate.network.time, {host.self.endpoint, bytes})) << "replayed";
+  EXPECT_EQ(stall_for(600ms, stuck), Liveness::down);
+}
+
 TEST_F(BusyPeer, DoesNotConcernThoseWhoWatchAnother) {
   const Watch other = gate.fabric.watch({"other", Incarnation{3}, {{3}, 7400}});
   run_for(2s);

@@ -1,5 +1,6 @@
 // One customer's input kills every host that serves it, and the hosts are slow to come back.
 
+#include "../known_bug.h"
 #include "bundles.h"
 #include "operations_fixture.h"
 #include "seats_fixture.h"
@@ -63,6 +64,18 @@ TEST_F(CrashedHosts, ACustomerThatIsBlamedByMistakeKeepsItsSessions) {
   timeline.run_for(20s);
   EXPECT_EQ(outside.shard().progress().session_resets, 0u);
   EXPECT_TRUE(outside.shard().progress().converged());
+}
+
+// Its hold time, like most BFD, does not outlive the wait, so its shadow is promoted at once.
+TEST_F(CrashedHosts, OfACustomerThatCannotWaitCostNoOtherCustomerASession) {
+  const KnownBug bug("M9");
+  Json config = call("GET", customer)["config"];
+  config["neighbours"][0]["hold_s"] = 3;
+  call("POST", "apply", {{"customers", {config}}});
+  timeline.run_for(20s);
+  const uint64_t before = outside.shard().progress().session_resets;
+  crash_whoever_serves_for(20s);
+  EXPECT_LE(outside.shard().progress().session_resets - before, 4u);
 }
 
 class CrashedHostOfACustomerWithBfd : public SeatsTest {

@@ -283,10 +283,11 @@ class Repairer {
   // The gate needs no term to replace an owner by its shadow, and is quicker.
   [[nodiscard]] bool awaits_promotion(const Process& gate) const {
     const Process* shadow = customer_.standing_shadow();
-    // After a crash by this customer it takes its time; see io/crash_watch.h.
+    // After a crash or a hang by this customer it takes its time; see io/crash_watch.h.
     const proto::GateReport* report = customer_.gate_report(gate);
-    const bool holds_back =
-        shadow && report && std::ranges::count(report->crashed(), raw(serving_->incarnation)) != 0;
+    const bool holds_back = shadow && report &&
+                            (report->is_stuck_on_owner() ||
+                             std::ranges::count(report->crashed(), raw(serving_->incarnation)) != 0);
     return shadow && opened() && gate == latest_->gate && (stuck_for_ < kGrace || holds_back) &&
            !lacks_pledge(gate) && customer_.has_copy(*shadow) && !lost(*shadow, gate, kOwnerLost);
   }
