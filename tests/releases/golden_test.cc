@@ -59,16 +59,19 @@ Buffer after_table(Bytes chunk) {
 Buffer make_batch(Format format, const config::Router& config) {
   namespace input = sandbox::input;
   static constexpr std::array<uint8_t, 3> kFrame{1, 2, 3};
+  const forwarding::WaitingPacket waiting{
+      kNow, Vni{16}, ip("192.0.2.2"), {Vni{17}, {18}}, copy_of(kFrame), {{Epoch{19}, wire::Ticket{20}}}};
   sandbox::Batch batch{.start = {.inputs = 7}, .outcome = {.digest = 8, .clock = kNow}};
   for (const sandbox::Input& each : std::initializer_list<sandbox::Input>{
            wire::Frame{{Vni{9}, {10}}, kFrame}, input::Poll{}, input::Work{11},
            input::Resolve{Vni{12}, ip("192.0.2.1")},
            input::Configure{std::make_shared<config::Packed>(config)}, input::Restart{13s}, input::Resume{7s},
            input::Announce{}, input::ShutDown{}, input::HostMemory{true}, input::EndHold{14},
-           input::DoubtGateway{{15}}}) {
+           input::DoubtGateway{{15}}, input::PassOn{{waiting}}}) {
     batch.inputs.emplace_back(sandbox::kBirth + batch.inputs.size() * 1ms, each);
   }
   EXPECT_EQ(batch.inputs.size(), std::variant_size_v<sandbox::Input>) << kAdvice;
+  if (format < input::PassOn::kFormat) batch.inputs.pop_back();
   return write_batch(batch, format);
 }
 
