@@ -14,9 +14,10 @@ come back, at another exit of their own customer. The lab called that misdeliver
 
 **Fix.** The lab reads from each acknowledgement's window how much the sandbox has yet to read (`lab/speakers/unread_changes.h`). A change is due 2 s
 after it was last seen unread, and the route is left alone until then. The wait counts as route delay, and a sandbox that reads nothing for 9 s gets
-no more of it. So a sandbox that keeps up is judged as before. The late packet counts as lost.
+no more of it, nor does any after 120 s. So a sandbox that keeps up is judged as before. The late packet counts as lost.
 
-**Test.** `tests/lab/checker_test.cc`: `UnheardChanges.*`, `UnreadChanges.*`, `LatePacket.*`. `tests/scenarios/files/slow-hosts.yaml` then had no
+**Test.** `tests/lab/checker_test.cc`: `UnheardChanges.*`, `UnreadChanges.*`, `LatePacket.*`,
+`StaleOwner.IsReportedAlsoWhileTheSandboxIsBehindWithReading`. `tests/scenarios/files/slow-hosts.yaml` then had no
 misdelivery in three runs, but it shows [I2](bug-crash-on-slow-hosts.md).
 
 **Cost.** None known.

@@ -126,7 +126,7 @@ void Peer::originate(RouteIndex route) {
   if (established() && customer_.routes().last_change(route)->toggled) {
     customer_.routes().await(route);
     undelivered_.push_back(route);
-    unread_changes_.add(route);
+    unread_changes_.add(customer_.routes().last_change(route)->sent, route);
   }
   advertise(route);
 }

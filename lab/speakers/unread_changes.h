@@ -3,7 +3,7 @@
 // The route changes that a peer has written, and that may still lie in the sandbox's receive buffer. TCP
 // acknowledges them when they arrive, which on a slow host is long before BGP reads them. The window of each
 // acknowledgement says how much is unread, and no packet need follow a change that is, as long as the
-// sandbox goes on reading.
+// sandbox goes on reading. Nothing excuses a dead route for longer than promise 4 does after a crash.
 
 #include <vector>
 
@@ -13,7 +13,7 @@ namespace perch::lab {
 
 class UnreadChanges {
  public:
-  void add(RouteIndex route) { changes_.push_back({route}); }
+  void add(Time now, RouteIndex route) { changes_.push_back({route, now}); }
   void clear() { changes_.clear(); }
 
   // `with_all` if these bytes end with the last change that was added.
@@ -37,7 +37,9 @@ class UnreadChanges {
     is_behind_ = !changes_.empty();
     if (!is_behind_ || now < put_off_at_ + kPutOffGap || now > read_at_ + kStuckAfter) return std::nullopt;
     put_off_at_ = now;
-    for (const Change& change : changes_) routes.note_unread(now, change.route);
+    for (const Change& change : changes_) {
+      if (now + kUnobserved <= change.added + kLongestExcuse) routes.note_unread(now, change.route);
+    }
     const RouteIndex oldest = changes_.front().route;
     return now > routes.last_change(oldest)->sent + kUnobserved ? std::optional(oldest) : std::nullopt;
   }
@@ -47,9 +49,11 @@ class UnreadChanges {
   static constexpr int64_t kWindowRounding = 16;  // less than any message
   static constexpr Duration kPutOffGap = 100ms;
   static constexpr Duration kStuckAfter = 9s;  // the usual hold time
+  static constexpr Duration kLongestExcuse = 120s;
 
   struct Change {
     RouteIndex route = 0;
+    Time added{};
     int64_t end = kUnwritten;  // in the stream
   };
 

@@ -379,23 +379,47 @@ TEST_F(Checker, CallsACoveringRouteADetourIfTheSessionTurnsOutToBeGone) {
   EXPECT_GT(total.packets_detoured, 100);
 }
 
-TEST(StaleOwner, IsReportedWhenItForwardsByARouteThatIsGone) {
-  Rig rig("[{group: a, count: 1, routes: 200, from_backbone: 0}]", "{pps: 4000, churn_per_s: 100}");
-  const Routes at_first(rig.plan().customer(0));
-  rig.begin();
-  rig.doctor = [&](Frame frame) {
+void forward_by_the_first_routes(Rig& rig) {
+  rig.doctor = [&rig, first = std::make_shared<const Routes>(rig.plan().customer(0))](Frame frame) {
     const auto packet = wire::parse_ip(*wire::parse_ethernet(frame.bytes));
     if (const auto origin =
-            frame.is_data() ? at_first.look_up({}, shorten(packet->destination)).origin : std::nullopt) {
+            frame.is_data() ? first->look_up({}, shorten(packet->destination)).origin : std::nullopt) {
       frame.port.vni = vni_of(rig.plan().customer(0), origin->peer);
       std::ranges::copy(peer_mac(origin->peer).octets, frame.bytes.begin());
     }
     rig.deliver(frame);
   };
+}
+
+TEST(StaleOwner, IsReportedWhenItForwardsByARouteThatIsGone) {
+  Rig rig("[{group: a, count: 1, routes: 200, from_backbone: 0}]", "{pps: 4000, churn_per_s: 100}");
+  rig.begin();
+  forward_by_the_first_routes(rig);
   rig.run_for(5s);
   const Figures total = rig.finish().total();
   EXPECT_GT(total.stale_accepted, 0);
   EXPECT_EQ(total.stale_accepted, total.packets_misdelivered);
+}
+
+// Changes that are unread excuse no packet that ignores those which have been read.
+TEST(StaleOwner, IsReportedAlsoWhileTheSandboxIsBehindWithReading) {
+  for (const bool is_stale : {false, true}) {
+    Rig rig("[{group: a, count: 1, routes: 2000, from_backbone: 0}]", "{pps: 4000, churn_per_s: 100}");
+    rig.begin();
+    rig.shard().flap(0, 0.2, rig.now() + 11s);
+    rig.run_for(4s);
+    rig.sandboxes_work = false;
+    rig.run_for(3s);
+    if (is_stale) forward_by_the_first_routes(rig);
+    rig.run_for(3s);
+    rig.doctor = nullptr;
+    rig.sandboxes_work = true;
+    rig.run_for(3s);
+    const Figures total = rig.finish().total();
+    EXPECT_GT(total.route_delay.max, 5s);
+    EXPECT_EQ(total.stale_accepted > 0, is_stale);
+    EXPECT_EQ(total.stale_accepted, total.packets_misdelivered);
+  }
 }
 
 // No router is sent these routes, so no peer hears when a change of one takes effect.
@@ -433,13 +457,29 @@ TEST(UnreadChanges, PutOffOnlyWhatAFreshAcknowledgementShowsUnread) {
   const Time start = rig.now();
   for (const RouteIndex route : {0, 1}) {
     routes.change(start, route, routes.state_of(route).gone(), true);
-    unread.add(route);
+    unread.add(start, route);
     unread.on_written(50, true);
   }
   unread.look(start + 1s, 0, 50, routes);
   unread.look(start + 2s, 0, 50, routes);
   EXPECT_EQ(routes.last_change(0)->settled, start + kUnobserved);
   EXPECT_EQ(routes.last_change(1)->settled, start + 1s + kUnobserved);
+}
+
+TEST(UnreadChanges, AreDueAfter120SecondsThoughTheSandboxReadsOn) {
+  Rig rig("[{group: a, count: 1, routes: 200}]");
+  Routes routes(rig.plan().customer(0));
+  UnreadChanges unread;
+  const Time start = rig.now();
+  unread.on_written(100'000, false);
+  routes.change(start, 0, routes.state_of(0).gone(), true);
+  unread.add(start, 0);
+  unread.on_written(50, true);
+  for (size_t second = 1; second < 200; ++second) {
+    unread.on_written(100, false);
+    unread.look(start + second * 1s, 0, 100'050, routes);
+    EXPECT_EQ(routes.last_change(0)->under_way(start + second * 1s), second < 120) << second;
+  }
 }
 
 TEST(UnreadChanges, KeepARouteAsItIsWhileOneReflectorsCopyLags) {
