@@ -170,6 +170,26 @@ TEST_F(SharedTargets, ADeletedCustomersLabelIsHeldAtItsAddressForAsLongAsARouteT
   store({heir("stranger", 0)});
 }
 
+// One edit would delete the customer that has them, and bring back the one that had them long ago.
+TEST_F(SharedTargets, AHandWrittenAddressAndLabelDoNotPassOnAtOnceByARollback) {
+  const auto holder = [](const char* name) {
+    return Json{{"name", name}, {"identity", {{"address", "100.64.128.9"}, {"label", 5000}}}};
+  };
+  const Json revision = store({holder("bank")});
+  remove("bank");
+  run_for(305s);
+  store({holder("florist")});
+  const Answer answer = call("POST", "/v1/rollback", {{"to", revision}});
+  EXPECT_EQ(answer.status, 409);
+  EXPECT_THAT(answer.message(), HasSubstr("belongs to customer florist"));
+
+  remove("florist");
+  run_for(295s);
+  EXPECT_EQ(call("POST", "/v1/rollback", {{"to", revision}}).status, 409);
+  run_for(10s);
+  EXPECT_EQ(call("POST", "/v1/rollback", {{"to", revision}}).status, 200);
+}
+
 class HoldsAfterARestore : public SharedTargets {
  protected:
   HoldsAfterARestore() { store({outsider("florist")}); }
