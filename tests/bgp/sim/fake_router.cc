@@ -140,8 +140,10 @@ void FakeRouter::on_update(Bytes body) {
   for (const Announcement& announcement : update.announced) {
     announcement.nlri.for_each_run([&](VpnTag run_tag, std::span<const Prefix> prefixes) {
       const Route route{update.attributes, announcement.next_hop, run_tag};
-      for (const Prefix& prefix : prefixes)
+      for (const Prefix& prefix : prefixes) {
+        if (cares_for && !cares_for(prefix)) continue;
         ++(std::exchange(routes[prefix], route) != route ? announced : redundant);
+      }
     });
   }
   if (!update.end_of_rib) return;

@@ -2,6 +2,7 @@
 
 // A router at the other end of one session. It does the least that BGP asks, unless a test takes over.
 
+#include <functional>
 #include <map>
 
 #include "bgp/open.h"
@@ -44,14 +45,16 @@ class FakeRouter : private tcp::SegmentSink {
   bool resets_strangers = true;  // segments that are not of its one connection
   bool sends_open = true;
   bool reads = true;
-  size_t messages_per_poll = SIZE_MAX;  // that it reads
-  bool remembers = true;                // otherwise it only counts UPDATEs and announcements
-  bool silent = false;                  // neither hears nor speaks
+  size_t messages_per_poll = SIZE_MAX;           // that it reads
+  bool remembers = true;                         // otherwise it only counts UPDATEs and announcements
+  bool silent = false;                           // neither hears nor speaks
+  std::function<bool(const Prefix&)> cares_for;  // if set, announcements of other prefixes are ignored
 
   void connect();
   void close();
   void change_password(const std::string& password) { tcp_.change_md5_key(md5_password = password); }
   void send(Bytes bytes) { tcp_.write(bytes); }
+  [[nodiscard]] size_t unsent_bytes() const { return tcp_.unacknowledged(); }
   void notify(const Notification& notification);
   void announce(std::span<const Prefix> prefixes, const routing::Attributes& attributes);
   void announce(std::string_view text, const routing::Attributes& attributes) {
