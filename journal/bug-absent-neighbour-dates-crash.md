@@ -8,7 +8,7 @@ Bug R10. Fixed.
 
 **Fix.** A copy knows which peers have acknowledged End-of-RIB, and dates the second fault from when it last heard one of them. The
 others keep the first date, and so do routes that have not been sent again since. The gate still gives the first date, from which the copy
-learns how much time its own clock has missed. [A second crash that leaves no copy](bug-absent-neighbour-and-no-copy.md) is left.
+learns how much time its own clock has missed. [A second crash that leaves no copy](bug-absent-neighbour-and-no-copy.md) needed more.
 
 **Test.** `tests/bgp/early_end_of_rib_test.cc`: `EarlyEndOfRib.IsNotSentAtASecondCrashBecauseSomeRouterHasAlwaysBeenAway`,
 `IsSentAtASecondCrashThatIsFoundLate`, `IsSentToTheRouterThatWasAwayThroughBothCrashes`.

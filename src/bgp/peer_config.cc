@@ -25,6 +25,12 @@ routing::Policy vpn_policy(const routing::Table& table, const std::string& name)
 
 }  // namespace
 
+uint32_t PeerKey::digest() const {
+  uint64_t digest = mix(raw(circuit));
+  for (const uint8_t octet : address.bytes()) digest = mix(digest + octet);
+  return static_cast<uint32_t>(digest);
+}
+
 std::vector<std::pair<PeerKey, PeerConfig>> PeerConfig::all_of(const config::Packed& config) {
   std::vector<std::pair<PeerKey, PeerConfig>> peers;
   PeerConfig peer;

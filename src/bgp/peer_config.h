@@ -13,6 +13,7 @@ struct PeerKey {
   Vni circuit{};
   IpAddress address;
 
+  [[nodiscard]] uint32_t digest() const;  // the same on every node
   auto operator<=>(const PeerKey&) const = default;
 };
 

@@ -29,6 +29,8 @@ class Recovery {
   // With no outage there is nothing to recover. A fault that comes during a recovery is dated from the first,
   // unless some peer had been told: `last_heard` is then when such a peer was last heard.
   void begin(Time now, std::optional<Duration> outage, std::optional<Time> last_heard = {});
+  // The fault that counts for most peers is later than the one with which it began.
+  void redate(Time fault) { fault_ = std::max(fault_, fault); }
   void advance(Time now, const Progress& progress);
   [[nodiscard]] Time next_deadline(Time now) const;
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "base/address.h"
@@ -12,6 +13,8 @@ struct SessionStates {
   bool has_reflector_fallen = false;
   uint32_t neighbours_up = 0;
   uint32_t neighbours_fallen = 0;
+  // In a recovery in which some peer has been told, those that have not; see told_peers.h.
+  std::optional<std::vector<uint32_t>> untold;
 };
 
 }  // namespace perch::bgp

@@ -142,14 +142,18 @@ void Speaker::resume(Time now, Duration outage) {
   glance_at_all();
 }
 
-void Speaker::restart(Time now, std::optional<Duration> outage) {
+void Speaker::restart(Time now, std::optional<Duration> outage, const std::optional<ToldPeers>& told) {
   // A copy that is behind would otherwise draw the very ports that the last owner went on to use.
   random_.state ^= mix(static_cast<uint64_t>(now.time_since_epoch().count()));
   begin_recovery(now, outage);
   refusals_.clear();
   drop(peers_, [](const Peer& peer) { return peer.retired(); });
   PeerContext context = context_at(now);
-  if (!std::exchange(running_, true)) apply_config(context);
+  if (!std::exchange(running_, true)) {
+    apply_config(context);
+    // Only without a copy, whose own routes may be from before the first fault.
+    if (told && outage) redate_recovery(now, *told);
+  }
   for (Peer& peer : peers_) peer.restart(context);
   if (monitor_) monitor_->restart(now);
   configure_monitor(now);
@@ -163,6 +167,15 @@ void Speaker::begin_recovery(Time now, std::optional<Duration> outage) {
   const Time previous_fault = recovery_.fault();
   recovery_.begin(now, outage, last_heard);
   for (Peer& peer : peers_) peer.on_new_recovery(recovery_, previous_fault);
+}
+
+void Speaker::redate_recovery(Time now, const ToldPeers& told) {
+  const Time first_fault = recovery_.fault();
+  recovery_.redate(now - std::max(told.outage, Duration{}));
+  for (Peer& peer : peers_) {
+    if (std::ranges::count(told.but_for, peer.key().digest()) != 0)
+      peer.on_new_recovery(recovery_, first_fault);
+  }
 }
 
 void Speaker::set_silent_pes(Time now, std::vector<SilentPe> silent) {

@@ -15,6 +15,7 @@
 #include "base/archive.h"
 #include "bgp/monitor.h"
 #include "bgp/session_states.h"
+#include "bgp/told_peers.h"
 
 namespace perch::bgp {
 
@@ -91,7 +92,7 @@ class Speaker {
 
   // As in sandbox::Sandbox. Each leaves something to send, so poll() next.
   void resume(Time now, Duration outage);
-  void restart(Time now, std::optional<Duration> outage);
+  void restart(Time now, std::optional<Duration> outage, const std::optional<ToldPeers>& told = {});
   void shut_down(Time now);
 
   // It has been shut down, and every peer has acknowledged its NOTIFICATION.
@@ -151,6 +152,7 @@ class Speaker {
   [[nodiscard]] std::optional<size_t> find(const PeerKey& key) const;
   void refuse(const Envelope& envelope, const tcp::Segment& segment, std::string_view md5_key);
   void begin_recovery(Time now, std::optional<Duration> outage);
+  void redate_recovery(Time now, const ToldPeers& told);
   void apply_config(PeerContext& context);
   void poll_peers(PeerContext& context, SegmentSink& out);
   void forget_retired_peers();

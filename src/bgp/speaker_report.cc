@@ -14,8 +14,10 @@ uint32_t Speaker::resets() const {
 
 SessionStates Speaker::session_states() const {
   SessionStates states{.reflectors_down = config_->outline().site.reflectors};
+  if (recovery_.active() && std::ranges::any_of(peers_, &Peer::is_told)) states.untold.emplace();
   for (const Peer& peer : peers_) {
     if (peer.retired()) continue;
+    if (states.untold && !peer.is_told()) states.untold->push_back(peer.key().digest());
     const bool is_up = peer.session().established() != nullptr;
     const bool has_fallen = !is_up && peer.session().resets() > 0 && !peer.session().settings().shutdown;
     if (peer.is_reflector()) {

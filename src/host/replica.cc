@@ -92,6 +92,10 @@ void Replica::on_assign(Time now, const proto::Assign& order, std::optional<conf
   const std::pair span(term.oldest().epoch, term.members.epoch);
   if (term.members.epoch > fsm_.latest_term()) term_assigned_at_ = now;
   fsm_.assign(term);
+  if (order.has_untold()) {
+    untold_.emplace(order.untold().digests().begin(), order.untold().digests().end());
+    told_at_ = std::clamp(Time{order.outage_at_ns() * 1ns}, now - 24h, now) - order.told_outage_ms() * 1ms;
+  }
   is_shadow_ = false;
   term.for_each_term(
       [&](const ownership::Members& each) { is_shadow_ |= each.shadow && port_.is_self(*each.shadow); });
@@ -283,7 +287,12 @@ void Replica::report(Time now, proto::ReplicaReport& report) {
   report.set_resets(sandbox()->resets());
   report.set_recovering(summary.recovering);
   report.set_shadow_has_all(outbox_.shadow_has_all());
-  if (fsm_.is_owner()) to_proto(sandbox()->session_states(), *report.mutable_session_states());
+  if (fsm_.is_owner()) {
+    const bgp::SessionStates states = sandbox()->session_states();
+    to_proto(states, *report.mutable_session_states());
+    if (states.untold)
+      report.mutable_untold()->mutable_digests()->Assign(states.untold->begin(), states.untold->end());
+  }
   // A follower's count jumps with each batch of counters.
   if (!fsm_.is_owner()) meter_ = {};
   report.set_packets_per_s(meter_.per_s(now, summary.packets));

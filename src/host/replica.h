@@ -174,6 +174,8 @@ class Replica final : public ownership::ReplicaControl {
   std::optional<Time> deaf_since_;
   Hold hold_;
   Time term_assigned_at_{};  // the latest
+  Time told_at_{};           // by the leader's word, all peers but `untold_`
+  std::optional<std::vector<uint32_t>> untold_;
   Time counters_at_{};
   Time corrected_at_{};
   Time worked_at_{};

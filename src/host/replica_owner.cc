@@ -39,7 +39,8 @@ void Replica::take_over(Time now, const ownership::Serve& serve) {
   tally();
   tallied_ = std::make_unique<sandbox::Counts>(sandbox.counts());
   if (!resumes) {
-    sandbox.restart(now, serve.outage, outbox_.output());
+    const auto told = untold_ ? std::optional(bgp::ToldPeers{now - told_at_, *untold_}) : std::nullopt;
+    sandbox.restart(now, serve.outage, outbox_.output(), told);
   } else if (!serve.handed_over) {
     sandbox.resume(now, serve.outage.value_or(0s), outbox_.output());
   } else if (hold_.has_begun()) {

@@ -43,7 +43,7 @@ class ControlPlane::Step final : wire::FrameSink, bgp::SegmentSink, forwarding::
 
   void on(const input::Restart& restart) {
     links_.restart(now_);
-    speaker_.restart(now_, restart.outage);
+    speaker_.restart(now_, restart.outage, restart.told);
     poll();
   }
 

@@ -6,6 +6,7 @@
 #include <variant>
 
 #include "base/time.h"
+#include "bgp/told_peers.h"
 #include "config/packed.h"
 #include "forwarding/waiting_packet.h"
 #include "wire/frame.h"
@@ -61,6 +62,7 @@ struct Configure {
 
 struct Restart {
   std::optional<Duration> outage;
+  std::optional<bgp::ToldPeers> told;
 };
 
 struct Resume {

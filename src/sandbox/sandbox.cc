@@ -149,10 +149,11 @@ void Sandbox::doubt_gateway(Time now, Ipv4Address gateway, Output out) {
     state_->journal_and_apply(now, input::DoubtGateway{gateway}, out);
 }
 
-void Sandbox::restart(Time now, std::optional<Duration> outage, Output out) {
+void Sandbox::restart(Time now, std::optional<Duration> outage, Output out,
+                      const std::optional<bgp::ToldPeers>& told) {
   state_->diverged = false;
   state_->forget_packets_passed_on();
-  state_->journal_and_apply(now, input::Restart{outage}, out);
+  state_->journal_and_apply(now, input::Restart{outage, told}, out);
 }
 
 void Sandbox::announce(Time now, Output out) { state_->journal_and_apply(now, input::Announce{}, out); }

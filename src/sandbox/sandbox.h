@@ -17,6 +17,7 @@
 #include "base/result.h"
 #include "base/time.h"
 #include "bgp/session_states.h"
+#include "bgp/told_peers.h"
 #include "config/packed.h"
 #include "forwarding/drop.h"
 #include "forwarding/express.h"
@@ -95,7 +96,8 @@ class Sandbox {
 
   // Drops all TCP state without a word and opens the sessions anew, keeping the routes as stale. `outage` is
   // how long ago the last owner was known to work, or nothing for a customer that has never had one.
-  void restart(Time now, std::optional<Duration> outage, Output out);
+  void restart(Time now, std::optional<Duration> outage, Output out,
+               const std::optional<bgp::ToldPeers>& told = {});
 
   // Tells the switches, repeatedly, that the sandbox is now behind another gate.
   void announce(Time now, Output out);

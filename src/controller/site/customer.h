@@ -112,6 +112,8 @@ struct Customer {
   std::optional<Time> stuck_since;  // its latest term has not been running; each new term starts afresh
   std::optional<Time> down_since;   // the first fault from which it has not fully recovered
   Time healthy_at = Time::min();    // no later than that fault; see outages.h
+  Time told_at = Time::min();       // the same for all its peers but `untold`, if it is later
+  std::vector<uint32_t> untold;
 
   Time lacks_reflector_since = kNever;  // by its owners' reports
   Time promoted_at = Time::min();

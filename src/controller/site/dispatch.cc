@@ -109,7 +109,7 @@ class Dispatcher {
     to_proto(term_, *assign.mutable_term());
     assign.set_keeps_pledge(orders.keeps_pledge);
     assign.set_relieve_epoch(raw(orders.relieve_epoch));
-    node->record.role == Role::io ? fill_for_gate(assign, *node) : fill_for_host(assign, process);
+    node->record.role == Role::io ? fill_for_gate(assign, *node) : fill_for_host(assign, *node);
     send(cell_, node->stream, message);
 
     if (node->record.role == Role::host) customer_.given_to[process.node] = process.incarnation;
@@ -120,8 +120,13 @@ class Dispatcher {
     link.released = false;
   }
 
-  void fill_for_host(proto::Assign& assign, const Process& host) const {
-    if (const Process* source = source_for(host)) to_proto(*source, *assign.mutable_copy_from());
+  void fill_for_host(proto::Assign& assign, const Node& host) const {
+    if (const Process* source = source_for(host.process())) to_proto(*source, *assign.mutable_copy_from());
+    if (const auto outage = outage_of_told_peers(customer_, host.heard_at)) {
+      assign.mutable_untold()->mutable_digests()->Assign(customer_.untold.begin(), customer_.untold.end());
+      assign.set_told_outage_ms(static_cast<uint32_t>(*outage / 1ms));
+      assign.set_outage_at_ns(host.report_sent_at_ns);
+    }
     for (const Process* learner : learners_) to_proto(*learner, *assign.add_learners());
     if (!serving_) return;
     to_proto(*serving_, *assign.mutable_serving());

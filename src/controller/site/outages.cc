@@ -11,17 +11,21 @@ constexpr Duration kUsualAge = 2s;
 // Between the wall clocks of two controllers, rounding to seconds included.
 constexpr Duration kClockError = 3s;
 
+// More than a full site has sessions, and far less than etcd takes in a value.
+constexpr size_t kMostUntoldInARecord = 100'000;
+
 // When `witness` last heard `subject`, if it says that it has ceased to.
 std::optional<Time> last_heard(const Node& witness, const Process& subject) {
   const auto found = witness.last_heard.find(subject.incarnation);
   return found == witness.last_heard.end() ? std::nullopt : std::optional(found->second);
 }
 
-Time healthy_by_owner(const Customer& customer, const Fleet& fleet) {
+// The latest time at which the owner is known to have served as it reports.
+Time served_by_owner(const Customer& customer, const Fleet& fleet) {
   const Node* owner = fleet.running(*customer.serving());
   const proto::ReplicaReport* report = customer.owner_report();
   if (!owner || !report || report->state() != proto::ReplicaReport::STATE_SERVING ||
-      Epoch{report->epoch()} != customer.active || report->recovering()) {
+      Epoch{report->epoch()} != customer.active) {
     return Time::min();
   }
   const Process& gate = customer.running()->gate;
@@ -56,12 +60,26 @@ Duration age_of(const OutagesRecord& record, const Options& options) {
 
 void advance_healthy_at(Customer& customer, const Fleet& fleet) {
   if (!customer.serving()) return;
-  customer.healthy_at =
-      std::max({customer.healthy_at, healthy_by_owner(customer, fleet), healthy_by_gate(customer, fleet)});
+  customer.healthy_at = std::max(customer.healthy_at, healthy_by_gate(customer, fleet));
+  const Time served_at = served_by_owner(customer, fleet);
+  if (served_at == Time::min()) return;
+  const proto::ReplicaReport& report = *customer.owner_report();
+  if (!report.recovering()) {
+    customer.healthy_at = std::max(customer.healthy_at, served_at);
+    if (customer.told_at <= customer.healthy_at) customer.untold = {};
+  } else if (report.has_untold() && served_at >= customer.told_at) {
+    customer.told_at = served_at;
+    customer.untold.assign(report.untold().digests().begin(), report.untold().digests().end());
+  }
 }
 
 Duration longest_outage(const Customer& customer, Time time) {
   return time - std::clamp(customer.healthy_at, time - kLongestOutage, time);
+}
+
+std::optional<Duration> outage_of_told_peers(const Customer& customer, Time time) {
+  if (customer.told_at <= std::max(customer.healthy_at, time - kLongestOutage)) return std::nullopt;
+  return time - std::min(customer.told_at, time);
 }
 
 OutageLog::OutageLog(Cell& cell, const Options& options, const OutagesRecord& stored)
@@ -70,6 +88,10 @@ OutageLog::OutageLog(Cell& cell, const Options& options, const OutagesRecord& st
   for (auto& [id, customer] : cell.customers) {
     const auto longer = stored.longer.find(id);
     customer.healthy_at = written_at - (longer == stored.longer.end() ? stored.of_others : longer->second);
+    if (const auto told = stored.told.find(id); told != stored.told.end()) {
+      customer.told_at = written_at - told->second.outage;
+      customer.untold = told->second.but_for;
+    }
   }
 }
 
@@ -87,7 +109,13 @@ void OutageLog::tick() {
   OutagesRecord record{.unix_s = options_.wall_clock(),
                        .of_others = cell_.is_blank() ? kLongestOutage : kUsualAge,
                        .boot_id = options_.boot_id};
+  size_t untold = 0;
   for (const auto& [id, customer] : cell_.customers) {
+    const auto told_outage = outage_of_told_peers(customer, now);
+    if (told_outage && untold + customer.untold.size() <= kMostUntoldInARecord) {
+      untold += customer.untold.size();
+      record.told[id] = {*told_outage, customer.untold};
+    }
     if (const Duration outage = longest_outage(customer, now); outage > kUsualAge) record.longer[id] = outage;
   }
   cell_.ledger.put(keys::kOutages, record);

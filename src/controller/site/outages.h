@@ -6,6 +6,9 @@
 // which it has evidence that the customer was served and had recovered from every earlier fault. Missing or
 // late evidence makes an outage look longer, never shorter. For a new customer it starts at the creation. See
 // journal/dating-a-fault.md.
+//
+// One peer that stays away keeps a recovery going for two minutes. `Customer::told_at` is the same evidence
+// for the other peers, and goes to the hosts, in case one must start without a copy (bgp/told_peers.h).
 
 #include "controller/controller.h"
 #include "controller/site/cell.h"
@@ -17,6 +20,8 @@ void advance_healthy_at(Customer& customer, const Fleet& fleet);
 
 // The longest that the customer can have been out at `time`.
 Duration longest_outage(const Customer& customer, Time time);
+// The same for the peers that are not `Customer::untold`, if that is less.
+std::optional<Duration> outage_of_told_peers(const Customer& customer, Time time);
 
 // Passes every `healthy_at` on to the next leader, through etcd. That leader needs it only for customers
 // whose gate and owner can no longer report.

@@ -55,10 +55,16 @@ inline constexpr Duration kLongestOutage = 24h;
 
 // For how long at most each customer had been out when the record was written; see outages.h.
 struct OutagesRecord {
+  struct Told {
+    Duration outage{};
+    std::vector<uint32_t> but_for;
+  };
+
   int64_t unix_s = 0;
   Duration of_others = kLongestOutage;
   std::map<CustomerId, Duration> longer;
-  std::string boot_id;  // of the machine whose clock was read
+  std::string boot_id;              // of the machine whose clock was read
+  std::map<CustomerId, Told> told;  // those of `longer` that had been out for less at some of their peers
 };
 
 enum class Role : uint8_t { host, io };

@@ -1,0 +1,18 @@
+#pragma once
+
+// Which peers hold no route from before a sandbox's restart. Its recovery lasts for as long as any peer may,
+// and until then the gate dates every fault by the first. A copy knows for which peers that is too early. A
+// replacement that has no copy hears it from the leader.
+
+#include <vector>
+
+#include "base/time.h"
+
+namespace perch::bgp {
+
+struct ToldPeers {
+  Duration outage{};              // at most so long ago, a sandbox that was serving had told all its peers
+  std::vector<uint32_t> but_for;  // by PeerKey::digest(). Two that share one both keep the first date.
+};
+
+}  // namespace perch::bgp
