@@ -39,11 +39,16 @@ def add_feeder(world, link, asn):
     return feeder
 
 
-def in_mid_transfer(site, customer, link, size):
-    """Each of the sandbox's two sessions is part of the way through a table of that size, in each direction."""
+def transferred(site, customer, link):
+    """How many routes have passed each of the sandbox's two sessions, in each direction."""
     peers = site.peers(customer)
     sessions = [peers[link.neighbour["address"]], peers[REFLECTOR]]
-    return all(0 < session[way] < size for session in sessions for way in ("received", "advertised"))
+    return [session[way] for session in sessions for way in ("accepted", "advertised")]
+
+
+def in_mid_transfer(site, customer, link, size, after=0):
+    """All four are part of the way to a table of that size."""
+    return all(after < routes < size for routes in transferred(site, customer, link))
 
 
 def essence(routes):

@@ -8,11 +8,14 @@ import pytest
 from backbone import ASN, Backbone
 from cells import FULL, full_form_only
 from routers import DAEMONS, Bird, Route
-from tables import SLOW_LINK, add_feeder, assert_holds, in_mid_transfer, random_table, through
+from tables import add_feeder, assert_holds, in_mid_transfer, random_table, through, transferred
 from world import eventually
 
 ROUTES = 20_000
 KILLS = 3
+# At the first rate, one kill's share of the routes takes twice the hold time. The burst is the same, as a packet that was
+# queued under a larger one would never leave.
+CRAWLING_LINK, SLOW_LINK = (f"tbf rate {rate} burst 4k latency 200ms" for rate in ("128kbit", "1mbit"))
 PROMISE_S = 120
 SECOND_LOSS_S = 70
 LIVE, DEAD = ["10.1.0.0/16", "2001:db8:1::/48"], ["10.2.0.0/16", "2001:db8:2::/48"]
@@ -36,17 +39,23 @@ def test_killing_the_owner_in_mid_transfer_resets_no_session(world, daemon, reco
         feeders = add_feeder(world, near, 65101), add_feeder(world, far, 65102)
         backbone.start()
         tables = random_table(1, ROUTES), random_table(2, ROUTES)
-        for link, feeder, table in zip((near, far), feeders, tables):
-            link.router.machine.shape(SLOW_LINK)
-            feeder.announce(*table)
 
-        for _ in range(KILLS):
-            eventually(lambda: in_mid_transfer(site, "near", near, ROUTES))
+        # Each kill has its own part of the tables, which starts only when the site has got over the last.
+        for kill in range(KILLS):
+            start, end = ROUTES * kill // KILLS, ROUTES * (kill + 1) // KILLS
             eventually(lambda: protected(site, "far"))  # it may have had a part on the last host
+            eventually(lambda: protected(site, "near") and transferred(site, "near", near) == [start] * 4)
+            eventually(lambda: near.router.has_sent_all() and far.router.has_sent_all())  # FRR sends our routes back
+            for link, feeder, table in zip((near, far), feeders, tables):
+                link.router.machine.shape(CRAWLING_LINK)
+                feeder.announce(*table[start:end])
+            eventually(lambda: in_mid_transfer(site, "near", near, end, after=start))
             owner = eventually(lambda: protected(site, "near"))["owner"]
             site.kill(owner)
             eventually(lambda: site.customer("near")["owner"] not in (owner, None))
-            assert eventually(lambda: site.peers("near")) and in_mid_transfer(site, "near", near, ROUTES)
+            assert eventually(lambda: site.peers("near")) and in_mid_transfer(site, "near", near, end, after=start)
+            for link in near, far:
+                link.router.machine.shape(SLOW_LINK)
             site.start(owner)
 
         from_near, from_far = through([65001, 65101], tables[0]), through([65002, 65102], tables[1])

@@ -125,5 +125,9 @@ class Router:
         lines = self.run("ss -Htn state established '( sport = 179 or dport = 179 )'").splitlines()
         return {tuple(line.split()[2:4]) for line in lines}
 
+    def has_sent_all(self):
+        lines = self.run("ss -Htn state established '( sport = 179 or dport = 179 )'").splitlines()
+        return all(line.split()[1] == "0" for line in lines)
+
     def _write(self, config):
         (self.machine.folder / "config").write_text(config)
