@@ -98,6 +98,7 @@ class Backbone:
         self.reflector = (reflector or daemon)(machine)
         self.core_switches = [machine.address]
         self.site_config, self.core_config = {}, {}
+        self.edit_reflector_config = lambda printed: printed
 
     @property
     def links(self):
@@ -115,7 +116,8 @@ class Backbone:
 
     def configure_reflector(self):
         consent = " --despite-lost-withdrawals" if self.reflector.name == "openbgpd" else ""
-        self.reflector.reflect(self.site.perch(f"reflector-config {self.reflector.name}{consent}"))
+        printed = self.site.perch(f"reflector-config {self.reflector.name}{consent}")
+        self.reflector.reflect(self.edit_reflector_config(printed))
 
     def start_moves(self):
         if self.moving:

@@ -12,6 +12,9 @@ from world import REAL_ROOT, eventually
 
 A, B, C, A6 = "10.1.0.0/16", "10.2.0.0/16", "10.3.0.0/16", "2001:db8:1::/48"
 LLGR_STALE = "65535:6"
+SHORT_RESTART_TIME = {"bird": ("  rr client;\n", "  graceful restart time 30;\n"),
+                      "frr": (" bgp graceful-restart\n", " bgp graceful-restart restart-time 30\n"),
+                      "gobgp": ("notification-enabled = true, ", "restart-time = 30, ")}
 
 
 def add_site(backbone, name, *prefixes, imports=(TARGET,), exports=(TARGET,)):
@@ -189,6 +192,7 @@ def kill_the_reflector(backbone):
     backbone.start()
     backbone.expect_prefixes(far.router, A, B, A6)
     before = far.router.updates_from(far.session.address)
+    backbone.reflector.killed_at = time.monotonic()
     backbone.reflector.kill()
     backbone.expect(lambda: backbone.customers[1].peer()["stale"] == 3)
     assert far.router.updates_from(far.session.address) == before
@@ -220,6 +224,17 @@ def test_a_reflector_that_restarts_waits_for_every_sandbox(backbone):
 
 @as_reflector("long-lived restart (RFC 9494)", needs="llgr", short=0)
 def test_routes_of_a_lost_reflector_are_tagged_stale(backbone):
+    """With its usual restart time of 120 s, they would be gone before the long-lived time began."""
+    line, addition = SHORT_RESTART_TIME[backbone.reflector.name]
+    backbone.edit_reflector_config = lambda printed: printed.replace(line, line + addition)
     _, far = kill_the_reflector(backbone)
-    backbone.expect(lambda: [LLGR_STALE in route.communities for route in far.router.routes()] == [True] * 3,
-                    within_s=150)
+    backbone.expect(lambda: [LLGR_STALE in route.communities for route in far.router.routes()] == [True] * 3)
+
+
+@as_reflector("the last one's routes go within 120 s", needs="restart", short=0)
+def test_routes_of_a_lost_reflector_are_kept_for_nearly_the_whole_promise(backbone):
+    _, far = kill_the_reflector(backbone)
+    eventually(lambda: far.router.prefixes() != {A, B, A6}, within_s=150)
+    assert time.monotonic() - backbone.reflector.killed_at > 105
+    eventually(lambda: not far.router.prefixes())
+    assert time.monotonic() - backbone.reflector.killed_at < 120
