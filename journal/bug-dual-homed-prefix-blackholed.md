@@ -10,7 +10,7 @@ Bug K10. Fixed.
 become a last resort, so a backup PE also begins to advertise its own. Nothing is withdrawn or sent again where there is no other path. The probe is
 an Extended Echo (RFC 8335), which other routers ignore by default: they need no watching, and their limits on ICMP then cannot move traffic.
 Long-lived staleness at the reflector would need no probes, but [freezes FRR 8.4](second-loss.md).
-[Another site's PE that has never answered](bug-pe-never-heard.md) is left.
+[A PE that has never answered](bug-pe-never-heard.md) needed more.
 
 **Test.** `tests/interop/test_dead_next_hop.py`: `test_a_dual_homed_prefix_leaves_a_sandbox_that_is_down`, with BIRD;
 `tests/bgp/silent_pe_test.cc`; `tests/sandbox/pe_watch_test.cc`; `tests/forwarding/pe_watch_test.cc`.

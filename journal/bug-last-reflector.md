@@ -10,7 +10,7 @@ one had been dead.
 
 **Fix.** It now knows from [its own probes](bug-dual-homed-prefix-blackholed.md). 112 to 115 s after a PE's last answer its routes are
 filtered, unless their reflector is in step and has been heard since then, and so still hears that PE. The routes of living PEs still outlast
-the restart of a sole reflector. [A PE that has never answered](bug-pe-never-heard.md) is left.
+the restart of a sole reflector. [A PE that has never answered](bug-pe-never-heard.md) needed more.
 
 **Test.** `tests/bgp/dead_reflector_test.cc`: `DeadReflector.TheLastOneDoesNotProlong*`, `TheOtherKeepsTheRouteOfAPeThatItStillHears`;
 `tests/sandbox/pe_watch_test.cc`: `PeProbes.FindADeadPeAlsoAcrossAMove`.

@@ -28,6 +28,7 @@ constexpr uint8_t kTransitive = 0x40;
 constexpr uint8_t kExtendedLength = 0x10;
 constexpr uint8_t kAsSequence = 2;
 constexpr uint8_t kRouteTargetSubtype = 2;
+constexpr uint16_t kSandboxMarkType = 0xc050;
 constexpr uint8_t kLabelAndDistinguisherBits = 88;
 constexpr size_t kDistinguisherBytes = 8;
 constexpr uint32_t kWithdrawnLabelField = 0x800000;  // RFC 8277, 2.4
@@ -113,12 +114,12 @@ void read_as_path(Reader& in, Path& path) {
   }
 }
 
-void read_extended_communities(Reader& in, Path& path) {
+void read_extended_communities(Reader& in, Safi safi, Path& path) {
   while (!in.empty()) {
     const uint64_t community = in.u64();
     if ((community >> 48 & 0xff) == kRouteTargetSubtype) {
       path.targets.push_back(community);
-    } else {
+    } else if (safi != Safi::vpn || community >> 48 != kSandboxMarkType) {
       path.foreign = true;
     }
   }
@@ -153,7 +154,7 @@ bool read_attribute(Code code, Reader& in, Safi safi, Update& update) {
       read_mp_unreach(in, safi, update);
       return true;
     case Code::extended_communities:
-      read_extended_communities(in, update.path);
+      read_extended_communities(in, safi, update.path);
       return true;
     default:
       return false;

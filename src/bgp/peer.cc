@@ -24,6 +24,9 @@ constexpr Duration kLongestWithoutReflector = 115s;
 
 // A reflector withdraws the routes of a sandbox 110 s after its crash at the latest.
 constexpr Duration kWithdrawnWithin = 112s;
+// So it may be about to withdraw those of one that we never heard, and what is left of the promise is all
+// that we can wait for its next word.
+constexpr Duration kWaitForReflector = 5s;
 
 }  // namespace
 
@@ -57,10 +60,15 @@ routing::ImportRules Peer::import_rules(const PeerContext& context) const {
   routing::ImportRules rules = config_.import_rules(context.table);
   if (!is_reflector()) return rules;
   const Channel* channel = session_.established();
-  const bool is_in_step = channel != nullptr && stale_.phase() == StaleRoutes::Phase::none;
-  for (const auto& [address, since] : context.silent_pes) {
-    const Time due = since + kWithdrawnWithin;
-    const bool is_lost = context.now >= due && !(is_in_step && channel->last_heard() >= due);
+  const bool is_in_step =
+      channel != nullptr && !retired() && fresh_routes(context.table) == received_routes(context.table);
+  const auto is_heard_since = [&](Time time) { return is_in_step && channel->last_heard() >= time; };
+  for (const auto& [address, since, was_heard] : context.silent_pes) {
+    const Time withdrawn_by = since + kWithdrawnWithin;
+    // It lives, and our probes do not reach it.
+    if (!was_heard && is_heard_since(withdrawn_by)) continue;
+    const Time due = was_heard ? withdrawn_by : std::min(withdrawn_by, context.now - kWaitForReflector);
+    const bool is_lost = context.now >= due && !is_heard_since(due);
     (is_lost ? rules.lost_next_hops : rules.silent_next_hops).push_back(address);
   }
   return rules;

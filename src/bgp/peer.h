@@ -139,7 +139,7 @@ class Peer {
   // peer_input.cc
   void import(PeerContext& context, const Channel& channel, Update& update, UpdateSlice& slice);
   void announce(PeerContext& context, const Channel& channel, const Update& update,
-                const Announcement& routes, UpdateSlice& slice);
+                const Announcement& routes, bool is_from_sandbox, UpdateSlice& slice);
   void withdraw(PeerContext& context, const NlriList& nlri, UpdateSlice& slice);
   [[nodiscard]] std::optional<IpAddress> usable_next_hop(const Announcement& routes) const;
   void renumber(PeerContext& context);

@@ -2,6 +2,8 @@
 
 #include <map>
 
+#include "bgp/sandbox_mark.h"
+
 namespace perch::bgp {
 namespace {
 
@@ -136,6 +138,7 @@ routing::ExportView PeerConfig::export_view(const routing::Table& table, const C
   if (is_reflector()) {
     view.policy = vpn_policy(table, router().customer.vpn.export_policy);
     view.rewrite.targets = router().customer.vpn.export_targets;
+    view.rewrite.mark = sandbox_mark(own_next_hop({}, Family::ipv4)->v4());
     view.rewrite.backbone_filter = router().customer.vpn.backbone_filter;
   } else {
     view.policy = table.policy(neighbour.export_policy);

@@ -1,6 +1,7 @@
 // From a peer's UPDATEs to the table.
 
 #include "bgp/monitor.h"
+#include "bgp/sandbox_mark.h"
 
 namespace perch::bgp {
 namespace {
@@ -30,6 +31,19 @@ Notification prefix_limit(AfiSafiSet families, uint32_t limit) {
   data.u8(safi_number(kind));
   data.u32(limit);
   return notification;
+}
+
+// It is kept with the next hop, so that equal routes of different sandboxes still share their attributes.
+bool take_sandbox_mark(Update& update) {
+  auto& communities = update.attributes.extended_communities;
+  for (const Announcement& routes : update.announced) {
+    if (routes.nlri.empty() || routes.next_hop.family != Family::ipv4) continue;
+    const auto mark = std::ranges::find(communities, sandbox_mark(routes.next_hop.v4()));
+    if (mark == communities.end()) continue;
+    communities.erase(mark);
+    return true;
+  }
+  return false;
 }
 
 }  // namespace
@@ -93,20 +107,20 @@ void Peer::import(PeerContext& context, const Channel& channel, Update& update, 
   if (update.damage != Damage::none) counters_.last_damaged = update.damaged;
   if (update.end_of_rib) return on_end_of_rib(context, *update.end_of_rib);
 
-  if (!is_reflector()) {
-    // Only the operator's config may say which VPN a route belongs to.
-    auto& communities = update.attributes.extended_communities;
+  auto& communities = update.attributes.extended_communities;
+  const bool is_from_sandbox = is_reflector() && take_sandbox_mark(update);
+  // Only the operator's config may say which VPN a route belongs to.
+  if (!is_reflector())
     communities.erase(std::remove_if(communities.begin(), communities.end(), is_route_target),
                       communities.end());
-  }
   for (const NlriList& nlri : update.withdrawn) withdraw(context, nlri, slice);
   for (const Announcement& routes : update.announced) {
-    if (!routes.nlri.empty()) announce(context, channel, update, routes, slice);
+    if (!routes.nlri.empty()) announce(context, channel, update, routes, is_from_sandbox, slice);
   }
 }
 
 void Peer::announce(PeerContext& context, const Channel& channel, const Update& update,
-                    const Announcement& routes, UpdateSlice& slice) {
+                    const Announcement& routes, bool is_from_sandbox, UpdateSlice& slice) {
   // Our own route, reflected back (RFC 4456, 8).
   if (update.originator_id == session_.settings().router_id) return withdraw(context, routes.nlri, slice);
   const auto next_hop = usable_next_hop(routes);
@@ -121,7 +135,8 @@ void Peer::announce(PeerContext& context, const Channel& channel, const Update& 
   routing::Via via{.next_hop = is_reflector() ? routing::NextHop{Kind::backbone, *next_hop}
                                               : routing::NextHop{Kind::neighbour, *next_hop, circuit_},
                    .router_id = update.originator_id.value_or(channel.received().router_id),
-                   .cluster_list_length = update.cluster_list_length};
+                   .cluster_list_length = update.cluster_list_length,
+                   .is_sandbox = is_from_sandbox};
   routes.nlri.for_each_run([&](VpnTag tag, std::span<const Prefix> prefixes) {
     via.rd = tag.rd;
     via.next_hop.label = tag.label;

@@ -48,6 +48,7 @@ void prepare_for_backbone(const Rewrite& rewrite, const config::Set& edit, Attri
   remove_unknown(rewrite.backbone_filter, attributes);
   if (!attributes.local_pref) attributes.local_pref = routing::kDefaultLocalPref;
   for (const config::ExtendedCommunity target : rewrite.targets) attributes.add(target);
+  if (rewrite.mark) attributes.add(*rewrite.mark);
 }
 
 void encode_aggregator(Buffer& out, Type type, routing::Aggregator aggregator, bool four_byte_as) {
@@ -90,8 +91,8 @@ const char* why_withheld(const Rewrite& rewrite, const routing::Offer& offer) {
 
 // Empty if attributes of that size may be sent.
 std::string why_too_large(const Rewrite& rewrite, const Attributes& attributes, size_t encoded_bytes) {
-  std::string reason =
-      rewrite.internal ? why_over_limit(rewrite.backbone_filter, attributes, encoded_bytes) : "";
+  const size_t counted = encoded_bytes - (rewrite.mark ? sizeof(*rewrite.mark) : 0);
+  std::string reason = rewrite.internal ? why_over_limit(rewrite.backbone_filter, attributes, counted) : "";
   if (!reason.empty() || encoded_bytes <= kMaxAttributeBytes) return reason;
   return "its attributes do not fit an UPDATE";  // RFC 4271, 9.2
 }

@@ -50,15 +50,18 @@ std::optional<wire::IcmpMessage> reply_to_probe(const wire::IcmpMessage& message
   return {{wire::kExtendedEchoReply.ipv4, (message.parameter & ~uint32_t{0xff}) | kActiveWithIpv4}};
 }
 
-bool PeWatch::is_silent(const Pe& pe) { return pe.heard_at && pe.unanswered >= kProbesUntilSilent; }
+bool PeWatch::is_silent(const Pe& pe) {
+  return (pe.was_heard || pe.is_sandbox) && pe.unanswered >= kProbesUntilSilent;
+}
+
+bool PeWatch::is_retried(const Pe& pe) { return pe.unanswered > 0 && pe.unanswered < kProbesUntilSilent; }
 
 // Whole intervals, so that the probes of a sandbox share one entry in its journal.
 Time PeWatch::due_at(const Pe& pe) {
-  const bool is_retried = pe.unanswered > 0 && pe.unanswered < kProbesUntilSilent;
-  const Duration interval = is_retried                          ? kRetryInterval
-                            : pe.heard_at || pe.unanswered == 0 ? kInterval
-                                                                : kIntervalIfNeverHeard;
-  return pe.probed_at + interval - (is_retried ? 0s : pe.probed_at.time_since_epoch() % kInterval);
+  if (is_retried(pe)) return pe.probed_at + kRetryInterval;
+  const bool should_answer = pe.was_heard || pe.is_sandbox || pe.unanswered == 0;
+  return pe.probed_at + (should_answer ? kInterval : kIntervalIfNeverHeard) -
+         pe.probed_at.time_since_epoch() % kInterval;
 }
 
 void PeWatch::on_reply(Time now, Ipv4Address from) {
@@ -66,41 +69,46 @@ void PeWatch::on_reply(Time now, Ipv4Address from) {
   if (pe == pes_.end() || pe->address != from) return;
   const bool was_silent = is_silent(*pe);
   pe->unanswered = 0;
+  pe->was_heard = true;
   pe->heard_at = now;
   poll_at_ = std::min(poll_at_, was_silent ? now : due_at(*pe));
 }
 
-void PeWatch::follow(const routing::RemotePes& in_table) {
+void PeWatch::follow(Time now, const routing::RemotePes& in_table) {
   const std::vector<Pe> before = std::exchange(pes_, {});
   pes_.reserve(std::min(in_table.size(), kMostPes));
   auto known = before.begin();
-  for (const auto& [address, paths] : in_table) {
+  for (const auto& [address, counts] : in_table) {
     if (pes_.size() == kMostPes) break;
     while (known != before.end() && known->address < address) ++known;
-    pes_.push_back(known != before.end() && known->address == address ? *known : Pe{address});
+    const bool is_known = known != before.end() && known->address == address;
+    pes_.push_back(is_known ? *known : Pe{.address = address, .heard_at = now});
+    pes_.back().is_sandbox = counts.sandbox_paths != 0;
   }
 }
 
+// If more are due than one poll takes, those that have missed a probe go first, and the rest take turns.
 void PeWatch::poll(Time now, const routing::RemotePes& in_table, const Interfaces& interfaces,
                    Neighbours& neighbours, wire::FrameSink& out) {
-  follow(in_table);
+  follow(now, in_table);
   polled_at_ = now;
-  poll_at_ = kNever;
-  // Any PE in the site's pool is a sandbox, and would answer if it lived, unless the core drops all probes.
-  const Prefix& pool = interfaces.config().outline().site.core.sandbox_addresses;
-  const bool probes_pass =
-      std::ranges::any_of(pes_, [](const Pe& pe) { return pe.heard_at && pe.unanswered == 0; });
   size_t sent = 0;
+  const auto probe_if_due = [&](Pe& pe) {
+    if (sent == kMostProbesInAPoll || (pe.probed_at != Time{} && due_at(pe) > now)) return;
+    probe(now, pe.address, pe.unanswered, interfaces, neighbours, out);
+    pe.probed_at = now;
+    if (pe.unanswered < kProbesUntilSilent) ++pe.unanswered;
+    ++sent;
+  };
   for (Pe& pe : pes_) {
-    if (probes_pass && !pe.heard_at && pe.unanswered > 0 && pool.contains(IpAddress::from(pe.address)))
-      pe.heard_at = now;
-    if ((pe.probed_at == Time{} || due_at(pe) <= now) && sent++ < kMostProbesInAPoll) {
-      probe(now, pe.address, pe.unanswered, interfaces, neighbours, out);
-      pe.probed_at = now;
-      if (pe.unanswered < kProbesUntilSilent) ++pe.unanswered;
-    }
-    poll_at_ = std::min(poll_at_, due_at(pe));
+    if (is_retried(pe)) probe_if_due(pe);
   }
+  for (size_t turn = 0; turn < pes_.size() && sent < kMostProbesInAPoll; ++turn) {
+    next_probed_ %= pes_.size();
+    probe_if_due(pes_[next_probed_++]);
+  }
+  poll_at_ = kNever;
+  for (const Pe& pe : pes_) poll_at_ = std::min(poll_at_, due_at(pe));
 }
 
 Time PeWatch::next_deadline(const routing::RemotePes& in_table) const {
@@ -111,7 +119,7 @@ Time PeWatch::next_deadline(const routing::RemotePes& in_table) const {
 std::vector<routing::SilentPe> PeWatch::silent() const {
   std::vector<routing::SilentPe> silent;
   for (const Pe& pe : pes_) {
-    if (is_silent(pe)) silent.push_back({pe.address, *pe.heard_at});
+    if (is_silent(pe)) silent.push_back({pe.address, pe.heard_at, pe.was_heard});
   }
   return silent;
 }

@@ -4,7 +4,8 @@
 // for its replacement's sake, and do not say which they hold as stale.
 //
 // A probe is an Extended Echo Request (RFC 8335). Sandboxes answer it, and other routers only if they are
-// told to. So a PE that has never answered is not taken for silent, unless it is a sandbox of this site.
+// told to. So a PE that has never answered is not taken for silent, unless its routes say that it is a
+// sandbox.
 
 #include "forwarding/neighbours.h"
 #include "routing/table.h"
@@ -14,7 +15,7 @@ namespace perch::forwarding {
 
 class PeWatch {
  public:
-  static constexpr size_t kMostPes = 2048;
+  static constexpr size_t kMostPes = 32768;  // more than there are customers in all sites
 
   void on_reply(Time now, Ipv4Address from);
 
@@ -31,22 +32,26 @@ class PeWatch {
 
   template <class Archive>
   void fields(Archive& a) {
-    a(pes_, polled_at_, poll_at_);
+    a(pes_, next_probed_, polled_at_, poll_at_);
   }
 
  private:
   struct Pe {
     Ipv4Address address;
     uint8_t unanswered = 0;
-    std::optional<Time> heard_at;
+    bool is_sandbox = false;
+    bool was_heard = false;
+    Time heard_at{};  // or else found in the table
     Time probed_at{};
   };
 
   [[nodiscard]] static bool is_silent(const Pe& pe);
+  [[nodiscard]] static bool is_retried(const Pe& pe);
   [[nodiscard]] static Time due_at(const Pe& pe);
-  void follow(const routing::RemotePes& in_table);
+  void follow(Time now, const routing::RemotePes& in_table);
 
-  std::vector<Pe> pes_;  // in order
+  std::vector<Pe> pes_;       // in order
+  uint32_t next_probed_ = 0;  // if not all that were due had their turn
   Time polled_at_{};
   Time poll_at_ = kNever;
 };

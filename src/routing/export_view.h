@@ -24,6 +24,7 @@ struct Rewrite {
   std::optional<Asn> local_as;
   std::optional<Asn> as_override;  // the peer's AS, to be replaced by ours
   std::vector<ExtendedCommunity> targets;
+  std::optional<ExtendedCommunity> mark;   // of a sandbox; added like a target
   config::BackboneFilter backbone_filter;  // applies if `internal`
 
   bool operator==(const Rewrite&) const = default;

@@ -49,6 +49,7 @@ struct Via {
   NextHop next_hop;
   Ipv4Address router_id;  // ORIGINATOR_ID if there is one (RFC 4456, 9), else the peer's BGP identifier
   uint16_t cluster_list_length = 0;
+  bool is_sandbox = false;  // the next hop says that it is one
 
   bool operator==(const Via&) const = default;
 };
@@ -80,10 +81,11 @@ struct PathName {
   auto operator<=>(const PathName&) const = default;
 };
 
-// Another PE that has answered our probes, and no longer does.
+// Another PE that ought to answer our probes, and does not.
 struct SilentPe {
   Ipv4Address address;
-  Time since{};
+  Time since{};           // its last answer, or else our first probe
+  bool was_heard = true;  // otherwise it may have died long before that
 };
 
 struct PeerCounts {

@@ -74,7 +74,7 @@ void RouteWriter::count(Entry entry, Family family, int sign) {
     tally.received += sign;
     tally.accepted += path.verdict.accepted() ? sign : 0;
     table_.routes += sign;
-    table_.count_next_hop(source.via.next_hop, sign);
+    table_.count_next_hop(source.via, sign);
   });
 }
 

@@ -20,8 +20,14 @@ class Table;
 
 inline constexpr size_t kMostLookups = 32;
 
-// The next hops of the paths from the backbone, and how many paths each has.
-using RemotePes = std::map<Ipv4Address, uint32_t>;
+// A next hop of paths from the backbone.
+struct RemotePe {
+  uint32_t paths = 0;
+  uint32_t sandbox_paths = 0;  // those of them by which it is a sandbox
+
+  bool operator==(const RemotePe&) const = default;
+};
+using RemotePes = std::map<Ipv4Address, RemotePe>;
 
 struct Lookup {
   const Table* table = nullptr;

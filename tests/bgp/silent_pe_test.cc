@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "bgp/sandbox_mark.h"
 #include "sim.h"
 
 namespace perch::bgp::testing {
@@ -49,6 +50,20 @@ TEST_F(SilentPeRoutes, StayIfThereIsNoOtherAndAreNotSentAgain) {
     EXPECT_EQ(next_hop(), primary);
     EXPECT_EQ(sim.ce(0).updates.size(), updates);
   }
+}
+
+TEST_F(SilentPeRoutes, AreASandboxsOnlyByTheMarkOfTheirOwnNextHop) {
+  const auto sandbox_paths_with = [&](config::ExtendedCommunity mark) {
+    routing::Attributes attributes = from_backbone();
+    attributes.add(mark);
+    sim.reflector(0).announce(kPrefix, attributes);
+    sim.settle();
+    sim.move();
+    EXPECT_TRUE(sim.ce(0).route(kPrefix).attributes.extended_communities.empty());
+    return sim.table().remote_pes().at(primary.v4()).sandbox_paths;
+  };
+  EXPECT_EQ(sandbox_paths_with(sandbox_mark(primary.v4())), 1);
+  EXPECT_EQ(sandbox_paths_with(sandbox_mark(ip("100.65.0.10").v4())), 0);
 }
 
 }  // namespace

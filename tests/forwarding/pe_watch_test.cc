@@ -1,5 +1,7 @@
 // Which PEs are taken for silent although they have never answered.
 
+#include <set>
+
 #include <gtest/gtest.h>
 
 #include "edge.h"
@@ -7,31 +9,41 @@
 namespace perch::test {
 namespace {
 
-std::vector<Ipv4Address> silent_after_nine_seconds(bool one_answers) {
-  const Ipv4Address living = ip("100.64.128.1").v4();
-  const routing::RemotePes pes{{living, 1}, {ip("100.64.128.2").v4(), 1}, {ip("203.0.113.9").v4(), 1}};
-  config::Router config = edge_config();
-  config.site.core.sandbox_addresses = prefix("100.64.128.0/17");
-  const forwarding::Interfaces interfaces(std::make_shared<const config::Packed>(config));
+constexpr routing::RemotePe kSandbox{.paths = 1, .sandbox_paths = 1};
+
+// Those of `dead` never answer, and the others at once.
+std::vector<Ipv4Address> silent_after(Duration time, const routing::RemotePes& pes,
+                                      const std::set<Ipv4Address>& dead) {
+  const forwarding::Interfaces interfaces(std::make_shared<const config::Packed>(edge_config()));
   forwarding::Neighbours neighbours(interfaces, 1);
   forwarding::PeWatch watch;
   Capture sent;
-  for (Time now{1h}; now < Time{1h} + 9s; now += 10ms) {
+  for (Time now{1h}; now < Time{1h} + time; now += 10ms) {
     if (watch.next_deadline(pes) > now) continue;
     watch.poll(now, pes, interfaces, neighbours, sent);
-    if (one_answers) watch.on_reply(now, living);
+    for (const auto& [address, counts] : pes) {
+      if (!dead.contains(address)) watch.on_reply(now, address);
+    }
   }
   std::vector<Ipv4Address> silent;
   for (const routing::SilentPe& pe : watch.silent()) silent.push_back(pe.address);
   return silent;
 }
 
-TEST(UnheardPe, IsSilentOnlyIfItIsASandboxOfThisSite) {
-  EXPECT_EQ(silent_after_nine_seconds(/*one_answers=*/true), std::vector{ip("100.64.128.2").v4()});
+TEST(UnheardPe, IsSilentOnlyIfItsRoutesSayThatItIsASandbox) {
+  const Ipv4Address sandbox = ip("203.0.113.8").v4();
+  const Ipv4Address other = ip("203.0.113.9").v4();
+  const routing::RemotePes pes{
+      {ip("100.64.128.1").v4(), kSandbox}, {sandbox, kSandbox}, {other, {.paths = 1}}};
+  EXPECT_EQ(silent_after(9s, pes, {sandbox, other}), std::vector{sandbox});
 }
 
-TEST(UnheardPe, IsNotSilentIfTheCoreDropsAllProbes) {
-  EXPECT_TRUE(silent_after_nine_seconds(/*one_answers=*/false).empty());
+// A hub has more than the probes of one interval reach.
+TEST(UnheardPe, IsFoundAmongThousands) {
+  routing::RemotePes pes;
+  for (uint32_t n = 0; n < 4000; ++n) pes[Ipv4Address{ip("100.65.0.0").v4().value + n}] = kSandbox;
+  const Ipv4Address last = pes.rbegin()->first;
+  EXPECT_EQ(silent_after(12s, pes, {last}), std::vector{last});
 }
 
 }  // namespace

@@ -2,7 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "../known_bug.h"
 #include "net/vpn.h"
 
 namespace perch::test {
@@ -60,7 +59,6 @@ TEST_F(PeProbes, FindADeadPeAlsoAcrossAMove) {
 // As a sandbox does that starts after the crash, and is sent the stale route.
 TEST_F(PeProbes, FindAPeThatWasDeadBeforeTheFirst) {
   vpn.east.crash();
-  const KnownBug bug("T11");
   EXPECT_TRUE(turns_to("neighbour", 18s));
 }
 

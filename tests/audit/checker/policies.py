@@ -59,15 +59,19 @@ def distinguisher(text):
     return struct.pack("!HHI", 0, int(administrator), int(number))
 
 
+SANDBOX_MARK = b"\xc0\x50"  # docs/bgp.md, "Toward the backbone"
+
+
 def check_identity(story, _):
     """Wherever it runs, a sandbox has one next hop, label, RD and target. BIRD tries to add another customer's target."""
-    own = (socket.inet_aton(story.identity["address"]), struct.pack("!BBHI", 0, 2, plan.AUDIT_AS, story.customer.target),
+    address = socket.inet_aton(story.identity["address"])
+    own = (address, struct.pack("!BBHI", 0, 2, plan.AUDIT_AS, story.customer.target),
            {(story.identity["label"] << 4 | 1).to_bytes(3, "big") + distinguisher(story.identity["rd"])})
     for peer in plan.REFLECTORS:
         for update in (each for each in story.told(peer) if each.announced):
             attributes = update.attributes
             reach = attributes.get(wire.MP_REACH, bytes(4))
-            sent = (reach[reach[3]:4 + reach[3]], attributes.get(wire.EXTENDED),
+            sent = (reach[reach[3]:4 + reach[3]], attributes.get(wire.EXTENDED, b"").removesuffix(SANDBOX_MARK + address + bytes(2)),
                     {entry[1:12] for entry in wire.entries(reach[5 + reach[3]:])})
             if sent != own:
                 yield Violation("one_owner", "identity", update.at, f"{story.name} sent {update.announced[0]} to {peer} with {sent}")

@@ -13,6 +13,9 @@ namespace perch::bgp::testing {
 
 inline constexpr config::Asn kSiteAsn = 64500;
 
+// As the sandbox of default_config() adds it to its routes.
+inline const config::ExtendedCommunity kOwnMark = extended("0xc050644080010000");
+
 // AS 64500 with two reflectors. Customer router number N is 10.0.N.2 in AS 65001 + N.
 config::Router default_config(uint32_t customer_routers = 3);
 

@@ -21,7 +21,8 @@ def parse_path(rd, prefix, text):
     communities = set()
     for value in re.findall(r"\((.*?)\)", " ".join(v for k, v in attributes.items() if k.endswith("community"))):
         first, *rest = value.replace(" ", "").split(",")
-        communities.add(":".join([EXTENDED.get(first, first), *rest]))
+        if not value.startswith("generic, 0xc050"):  # the sandbox's mark
+            communities.add(":".join([EXTENDED.get(first, first), *rest]))
 
     def number(name):
         return int(attributes[name]) if name in attributes else None

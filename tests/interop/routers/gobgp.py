@@ -4,6 +4,7 @@ import signal
 from .router import Route, Router
 
 ESTABLISHED = 6
+SANDBOX_MARK = 0xc0
 AS_PATH, NEXT_HOP, MED, LOCAL_PREF, COMMUNITIES, MP_REACH, EXTENDED, LARGE = 2, 3, 4, 5, 8, 14, 16, 32
 
 
@@ -14,7 +15,8 @@ def parse_path(path):
         return attributes.get(kind, {}).get(key) or default
 
     communities = [f"{number >> 16}:{number & 0xffff}" for number in value(COMMUNITIES, "communities", [])]
-    communities += [f"{('target', 'origin')[c['subtype'] - 2]}:{c['value']}" for c in value(EXTENDED, "value", [])]
+    communities += [f"{('target', 'origin')[c['subtype'] - 2]}:{c['value']}" for c in value(EXTENDED, "value", [])
+                    if c["type"] != SANDBOX_MARK]
     communities += [f"{c['ASN']}:{c['LocalData1']}:{c['LocalData2']}" for c in value(LARGE, "value", [])]
     nlri = path["nlri"]
     return Route(nlri["prefix"], tuple(asn for segment in value(AS_PATH, "as_paths", []) for asn in segment["asns"]),

@@ -21,7 +21,7 @@ def parse_path(path):
     communities = [WELL_KNOWN.get(word, word) for word in path.get("communities", [])]
     communities += path.get("large_communities", [])
     communities += [c.replace("rt ", "target:").replace("soo ", "origin:")
-                    for c in path.get("extended_communities", [])]
+                    for c in path.get("extended_communities", []) if "0xc050" not in c]  # but for the sandbox's mark
     *rd, prefix = path["prefix"].removeprefix("rd ").split()
     return Route(prefix, tuple(map(int, path["aspath"].split())), frozenset(communities), path["metric"] or None,
                  path["localpref"], path["exit_nexthop"].removeprefix("::ffff:"), rd[0] if rd else None)
