@@ -81,7 +81,7 @@ protocol bgp perch_{0} from perch {{
 // long-lived restart; with `preserve-fw-state`, version 8.4 may never select a VPN route. `update-delay`
 // holds back its End-of-RIB until the other sandboxes have sent their routes again. FRR sends every route
 // anew when its route-map timer runs out, even after a start; a short timer gets that over before the first
-// feed.
+// feed. With `suppress-duplicates`, its default, version 8.4 may never pass on a route that comes back.
 std::string for_frr(const Reflector& reflector) {
   std::string filters;
   std::string neighbours;
@@ -110,6 +110,7 @@ std::string for_frr(const Reflector& reflector) {
  no bgp default ipv4-unicast
  bgp graceful-restart
  bgp long-lived-graceful-restart stale-time {4}
+ no bgp suppress-duplicates
  update-delay 60 15
  neighbor perch peer-group
  neighbor perch remote-as {1}
