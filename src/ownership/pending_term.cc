@@ -42,6 +42,7 @@ bool PendingTerm::on_leave_ack(Time now, const Process& from, const LeaveAck& ac
 void PendingTerm::on_gate_wants_to_leave(Time now, const StandbyCheck& check) {
   note_wanted(now);
   gate_wants_to_leave_until_ = wanted_until_;
+  if (!check.paths.are_impaired()) relieves_gate_until_ = wanted_until_;
   noted_by_gate_ = check.noted;
   if (check.is_promoted) served_ = std::max(served_, promoted(check.term));
 }
@@ -73,7 +74,8 @@ TermFencing::Approach PendingTerm::approach(Time now) const {
     return {.in_step = port_.liveness(is_promoted ? *members_.shadow : members_.owner) == Liveness::up,
             .likely_owner =
                 latest != ready_.end() && latest->second.served != Epoch{} ? latest->first : Incarnation{},
-            .gate_wants_to_leave = now < gate_wants_to_leave_until_};
+            .gate_wants_to_leave = now < gate_wants_to_leave_until_,
+            .is_for_paths = now < gate_wants_to_leave_until_ && now >= relieves_gate_until_};
   }
   // A planned change waits until the shadow and the standby hold the term too, so that it leaves no gap in
   // the customer's protection.

@@ -67,6 +67,7 @@ class PendingTerm {
   Time wanted_since_{};
   Time wanted_until_{};
   Time gate_wants_to_leave_until_{};
+  Time relieves_gate_until_{};  // whatever its paths
   Time check_standby_at_{};
 };
 

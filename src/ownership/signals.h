@@ -59,6 +59,9 @@ struct LeaveRequest {
   // For a host. Present if the gate of `term` has left it, and then the `unexpired` of that gate's LeaveAck.
   std::optional<Duration> gate_unexpired;
   std::optional<Position> gate_mark;  // from that gate itself
+
+  // For a gate: its standby asks only because of the paths in a StandbyCheck, which may have mended since.
+  bool is_for_paths = false;
 };
 
 // I will never again act in `term`.

@@ -36,7 +36,8 @@ class TermFencing {
     SwitchPaths paths;
     Incarnation likely_owner{};  // is asked after the other host
     bool gate_wants_to_leave = false;
-    Epoch served{};  // the latest at which a host says that it was the owner
+    bool is_for_paths = false;  // as in LeaveRequest
+    Epoch served{};             // the latest at which a host says that it was the owner
   };
 
   // Asks whoever has still to answer. Returns true once every earlier term is dead.
