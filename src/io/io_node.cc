@@ -15,6 +15,7 @@
 #include "io/claim_log.h"
 #include "io/inbound.h"
 #include "io/outbound.h"
+#include "io/path_comparison.h"
 #include "io/report.h"
 #include "node/agenda.h"
 #include "node/metrics.h"
@@ -65,7 +66,9 @@ class IoNode final : public node::Member {
   Time watch_gateways(Time now);
   void wake_watchers();
   void attend(Time now, Customer& customer);
-  void update_paths(Time now, Customer& customer);
+  void follow_paths(Time now);
+  [[nodiscard]] uint64_t paths_version() const { return reachability_.version() + comparison_.version(); }
+  bool update_paths(Time now, Customer& customer);
   void watch_peers(Time now, Customer& customer);
   void follow_steering(Time now, Customer& customer);
   Time retire(Time now, Customer& customer);
@@ -74,6 +77,7 @@ class IoNode final : public node::Member {
   Classifier classifier_;
   Dispatcher dispatcher_{fabric(), network(), drops_};
   Reachability reachability_{settings().self.node, network(), mix(raw(settings().self.incarnation))};
+  PathComparison comparison_{reachability_, fabric()};
   Inbound inbound_{fabric(), classifier_, dispatcher_, reachability_, drops_};
   Outbound outbound_;
   std::array<Outbound::Leaver, Outbound::kGroup> leavers_{};
@@ -83,7 +87,12 @@ class IoNode final : public node::Member {
   absl::flat_hash_map<CustomerId, std::unique_ptr<Customer>> customers_;  // never forgotten
   std::set<CustomerId> held_;                                             // those that are not dropped
   node::Agenda agenda_;
-  uint64_t paths_version_ = 0;
+  struct Plea {
+    ownership::Process standby;
+    ownership::LeaveRequest request;
+    Time arrived_at = kNever;
+  };
+  std::map<CustomerId, Plea> pleas_;  // to leave because of this node's paths
   Time led_at_{};
   bool is_leaderless_ = false;
 };
@@ -120,6 +129,10 @@ void IoNode::on_bundle(Time now, const node::Bundle& bundle) {
                record.header.kind == wire::RecordKind::stuck) {
       send_group();
       on_blame(now, *bundle.from, record.header);
+    } else if (wire::compares_paths(record.header.kind)) {
+      send_group();
+      bundle.from_host ? fabric().reject(node::Rejection::wrong_role)
+                       : comparison_.on_record(now, *bundle.from, record);
     } else if (wire::is_between_gates(record.header.kind)) {
       send_group();
       on_record_of_gate(now, bundle, record);
@@ -154,7 +167,7 @@ void IoNode::on_record_of_gate(Time now, const node::Bundle& bundle, const wire:
 }
 
 void IoNode::on_signal(Time now, const node::Bundle& bundle, const wire::Record& record) {
-  const auto signal = load<ownership::Signal>(record.payload);
+  auto signal = load<ownership::Signal>(record.payload);
   if (!signal) return drops_.count(Drop::malformed);
   const bool is_only_for_gates = std::holds_alternative<ownership::LeaveRequest>(*signal) ||
                                  std::holds_alternative<ownership::PledgeRequest>(*signal);
@@ -172,10 +185,17 @@ void IoNode::on_signal(Time now, const node::Bundle& bundle, const wire::Record&
       request->term == ownership::term_of(customer.gate.epoch()))
     inbound_.tell_of_flooding(now, customer, *bundle.from);
   // Whether a path is clean matters only against another node's that is not, and is looked up only then.
-  const auto* check = std::get_if<ownership::StandbyCheck>(&*signal);
+  auto* check = std::get_if<ownership::StandbyCheck>(&*signal);
   if ((check != nullptr && check->paths.are_impaired()) ||
       (request != nullptr && request->paths.are_impaired()))
     update_paths(now, customer);
+  if (check != nullptr) comparison_.discount_losses(now, bundle.from->incarnation(), check->paths.lost);
+  if (request != nullptr && request->is_for_paths &&
+      request->term == ownership::term_of(customer.gate.epoch())) {
+    Plea& plea = pleas_[customer.id];
+    plea = {bundle.from->peer(), *request, std::min(plea.arrived_at, now)};
+    return;
+  }
   customer.gate.on_signal(now, bundle.from->peer(), *signal);
   attend(now, customer);
 }
@@ -234,6 +254,8 @@ void IoNode::assign(Time now, const proto::Assign& order) {
     // The leader takes this for the answer to an Assign that it sent without config, and sends that.
     return report_soon(customer.id);
   }
+  if (term.members.standby && term.members.gate.incarnation == settings().self.incarnation)
+    comparison_.add_standby(*term.members.standby);
   customer.state = State::assigned;
   customer.term = order.term().SerializeAsString();
   held_.insert(customer.id);
@@ -273,9 +295,8 @@ Time IoNode::work(Time now, bool liveness_changed) {
   outbound_.flush();
   const Time probe_at = std::min(reachability_.poll(now), watch_gateways(now));
   if (reachability_.take_change_of_mtus()) fabric().set_switch_mtus(reachability_.mtus());
-  if (reachability_.version() != paths_version_) agenda_.wake(held_);
+  follow_paths(now);
   if (liveness_changed) wake_watchers();
-  paths_version_ = reachability_.version();
   if (has_leader()) led_at_ = now;
   const bool is_leaderless = now >= led_at_ + ownership::kLeaderlessAfter;
   if (std::exchange(is_leaderless_, is_leaderless) != is_leaderless) agenda_.wake(held_);
@@ -286,6 +307,28 @@ Time IoNode::work(Time now, bool liveness_changed) {
   for (const CustomerId id : inbound_.take_unheeded()) agenda_.wake(id);
   for (const CustomerId id : agenda_.take_due(now)) attend(now, *customers_.at(id));
   return std::min({inbound_.poll(now), dispatcher_.poll(now), agenda_.next(), captures_.poll(now), probe_at});
+}
+
+// Only a customer whose path is impaired has something to do at once. The others see a change when they are
+// next attended to, so a switch that falters does not keep its gates busy.
+void IoNode::follow_paths(Time now) {
+  comparison_.poll(now);
+  bool must_act = comparison_.take_new_verdict();
+  for (const Ipv4Address address : reachability_.take_impairments())
+    must_act |= reachability_.has_lost(address) || comparison_.is_outdone(address);
+  if (must_act) agenda_.wake(held_);
+
+  // The standby has heard the switch. If that has answered this node too, the reply is in the socket by then.
+  const Time read_up_to = pleas_.empty() ? Time{} : reachability_.read_up_to();
+  std::erase_if(pleas_, [&](const auto& entry) {
+    const auto& [id, plea] = entry;
+    if (plea.arrived_at > read_up_to) return false;
+    if (Customer& customer = *customers_.at(id); update_paths(now, customer)) {
+      customer.gate.on_signal(now, plea.standby, plea.request);
+      attend(now, customer);
+    }
+    return true;
+  });
 }
 
 Time IoNode::watch_gateways(Time now) {
@@ -314,14 +357,17 @@ void IoNode::attend(Time now, Customer& customer) {
   const Time retire_at = retire(now, customer);
   const Time crashes_at = customer.crashes.poll(now);
   const Time starvation_at = customer.starvation.poll(now, customer.bfd_silence, customer.watches);
-  if (customer.paths_version != reachability_.version()) update_paths(now, customer);
+  if (customer.paths_version != paths_version()) update_paths(now, customer);
   customer.gate.keep_pledge(customer.keeps_pledge || is_leaderless_);
   if (customer.relieve_epoch != Epoch{}) customer.gate.relieve_gate(now, customer.relieve_epoch);
   const std::optional<Time> open_at = inbound_.postpones_opening(
       now, customer, [this] { return network().drained_at(runtime::Socket::outside); });
   const Time gate_at = open_at ? *open_at : customer.gate.poll(now, dispatcher_.can_hold(customer));
   interruptions_.note(now, customer.id, customer.gate.steering(), fabric(), customer.seen);
-  if (customer.gate.epoch() != customer.logged_epoch) log_new_epoch(customer);
+  if (customer.gate.epoch() != customer.logged_epoch) {
+    log_new_epoch(customer);
+    if (!reachability_.troubled().empty()) update_paths(now, customer);
+  }
   watch_peers(now, customer);
   follow_steering(now, customer);
 
@@ -333,7 +379,8 @@ void IoNode::attend(Time now, Customer& customer) {
   }
 }
 
-void IoNode::update_paths(Time now, Customer& customer) {
+// Returns whether they are impaired. A gate complains of a poor path only if another node has done better.
+bool IoNode::update_paths(Time now, Customer& customer) {
   std::set<Ipv4Address> switches;
   const auto add = [&](const Circuit& circuit) {
     for (const Endpoint& each : circuit.switches) switches.insert(each.address);
@@ -345,11 +392,14 @@ void IoNode::update_paths(Time now, Customer& customer) {
   for (const Ipv4Address address : switches) {
     if (reachability_.reaches_for(customer.id, address)) paths.reached.push_back(address);
     if (reachability_.has_lost(address)) paths.lost.push_back(address);
-    if (reachability_.is_poor_for(customer.id, address)) paths.poor.push_back(address);
+    const bool counts = customer.gate.epoch() == Epoch{} || comparison_.is_outdone_for(customer.id, address);
+    if (counts && reachability_.is_poor_for(customer.id, address)) paths.poor.push_back(address);
     if (reachability_.is_clean_for(now, customer.id, address)) paths.clean.push_back(address);
   }
+  const bool are_impaired = paths.are_impaired();
   customer.gate.set_paths(std::move(paths));
-  customer.paths_version = reachability_.version();
+  customer.paths_version = paths_version();
+  return are_impaired;
 }
 
 void IoNode::watch_peers(Time now, Customer& customer) {

@@ -12,6 +12,7 @@ constexpr int kMostCounted = 1000;
 uint8_t ProbedRouter::note_probe(Time now, Random& random) {
   if (unanswered_ == 0) {
     previous_address_ = address_;
+    previously_asked_at_ = std::exchange(asked_at_, now);
     address_ = static_cast<uint8_t>((address_ + 1 + random.below(kProbeAddresses - 1)) % kProbeAddresses);
     previous_ = std::exchange(present_, {});
     // Probes that it missed before it was first heard, or while it was not asked, are no loss.
@@ -38,7 +39,10 @@ std::optional<ProbedRouter::Tally> ProbedRouter::take_reply(Time now, uint8_t ad
   }
   if (address != address_ || unanswered_ == 0) return std::nullopt;
   unanswered_ = 0;
+  if (!answered_at_ || now - *answered_at_ > kLongestGap || previous_.lost > 0) sound_since_ = now;
+  if (previous_.lost > 0) lost_at_ = {lost_at_[1], lost_at_[2], previously_asked_at_};
   answered_at_ = now;
+  proven_at_ = asked_at_;
   return std::exchange(previous_, {});
 }
 

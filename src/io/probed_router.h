@@ -45,6 +45,19 @@ class ProbedRouter {
   [[nodiscard]] bool is_alive() const { return answered_at_ && unanswered_ < kUnansweredIfDead; }
   [[nodiscard]] bool has_answered_since(Time time) const { return answered_at_ && *answered_at_ >= time; }
 
+  // Every probe since then has been answered, and there was no gap in which a loss could have gone unseen.
+  [[nodiscard]] bool is_sound_since(Time time) const { return answered_at_ && sound_since_ <= time; }
+
+  // When the first of the probes that were last answered was sent.
+  [[nodiscard]] Time proven_at() const { return proven_at_; }
+
+  // From then on it has lost as much as makes a path lossy.
+  [[nodiscard]] Time losing_since() const { return lost_at_.front(); }
+  [[nodiscard]] bool has_lost_since(Time time) const { return lost_at_.back() > std::max(time, Time{}); }
+
+  // With the interval between probes, three retries.
+  static constexpr Duration kLongestGap = 80ms;
+
   ProbeTarget target;
   node::MtuSearch mtu;
   node::LossMeter loss{node::LossMeter::kMostPerSample};  // one short outage leaves it clean
@@ -61,6 +74,11 @@ class ProbedRouter {
   bool is_counted_ = false;
   int distrust_ = 0;  // in probes
   std::optional<Time> answered_at_;
+  Time asked_at_{};  // first, from the present address
+  Time previously_asked_at_{};
+  Time proven_at_{};
+  Time sound_since_{};
+  std::array<Time, 3> lost_at_{};  // when the latest probes that had losses were sent, the oldest first
 };
 
 }  // namespace perch::io

@@ -49,6 +49,7 @@ void Reachability::set_switches(Time now, const proto::Switches& switches) {
     path.set_targets(targets_of(its_switch, its_switch.routers()),
                      targets_of(its_switch, its_switch.spares()));
   }
+  for (const auto& [address, path] : before) troubled_.erase(address);
   poll_at_ = now;
   has_news_ = true;
   if (!before.empty()) gather_mtus();
@@ -121,6 +122,22 @@ bool Reachability::is_clean_for(Time now, CustomerId customer, Ipv4Address its_s
   return found != paths_.end() && found->second.is_clean_for(now, customer);
 }
 
+std::optional<Time> Reachability::troubled_since(Ipv4Address its_switch) const {
+  if (!troubled_.contains(its_switch)) return std::nullopt;
+  return paths_.at(its_switch).troubled_since();
+}
+
+std::optional<CustomerId> Reachability::sound_for(Time now, Ipv4Address its_switch, Time since) const {
+  const auto found = paths_.find(its_switch);
+  return found == paths_.end() ? std::nullopt : found->second.sound_for(now, since);
+}
+
+Time Reachability::read_up_to() const {
+  const bool wait_with_data = std::ranges::any_of(
+      bundling_, [this](Ipv4Address address) { return troubled_.contains(address) || has_lost(address); });
+  return (wait_with_data ? socket_ : control_).read_up_to();
+}
+
 void Reachability::report(proto::Report& report) {
   if (!std::exchange(has_news_, false) && !report.complete()) return;
   std::map<Ipv4Address, proto::SwitchPath*> entries;
@@ -136,7 +153,9 @@ void Reachability::report(proto::Report& report) {
     entry.set_mtu(static_cast<uint32_t>(found.mtu.value_or(0)));
     entry.set_is_measuring(!found.is_measured);
     entry.set_has_answered(path.has_ever_answered());
-    entry.set_grade(static_cast<proto::Grade>(found.grade));
+    // The leader moves customers to a clean path, so that must have been seen to lose nothing.
+    const node::Grade best = found.is_spotless ? node::Grade::clean : node::Grade::doubtful;
+    entry.set_grade(static_cast<proto::Grade>(std::max(found.grade, best)));
     if (found.sole_witness) describe(*found.sole_witness, *entry.mutable_sole_witness());
     if (found.sole_loser) describe(*found.sole_loser, *entry.mutable_sole_loser());
     for (const ProbeTarget& witness : path.witnesses()) describe(witness, *entry.add_heard());
@@ -169,8 +188,11 @@ void Reachability::note_changes(Ipv4Address its_switch, const SwitchPath::Findin
   const bool is_poor = to.grade >= node::Grade::flapping;
   const bool is_regraded = is_poor != (from.grade >= node::Grade::flapping);
   if (is_regraded || from.state != to.state || from.sole_witness != to.sole_witness ||
-      from.sole_loser != to.sole_loser || from.is_failing != to.is_failing)
+      from.sole_loser != to.sole_loser || from.is_failing != to.is_failing) {
     ++version_;
+    if (to.is_troubled() || to.state == PathState::down) impairments_.insert(its_switch);
+  }
+  to.is_troubled() ? void(troubled_.insert(its_switch)) : void(troubled_.erase(its_switch));
   if (is_regraded) spdlog::warn("event=path_{} switch={}", is_poor ? "lossy" : "sound", its_switch);
   if (from.mtu != to.mtu) {
     spdlog::warn("event=path_mtu switch={} mtu={}", its_switch, to.mtu ? std::to_string(*to.mtu) : "enough");

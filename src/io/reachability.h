@@ -55,6 +55,21 @@ class Reachability {
   [[nodiscard]] bool is_poor_for(CustomerId customer, Ipv4Address its_switch) const;
   [[nodiscard]] bool is_clean_for(Time now, CustomerId customer, Ipv4Address its_switch) const;
 
+  // For PathComparison; see SwitchPath.
+  [[nodiscard]] const std::set<Ipv4Address>& troubled() const { return troubled_; }
+  [[nodiscard]] std::optional<Time> troubled_since(Ipv4Address its_switch) const;
+  [[nodiscard]] std::optional<CustomerId> sound_for(Time now, Ipv4Address its_switch, Time since) const;
+
+  // Every reply that had come by then has been read, of the switches whose paths are lost or troubled.
+  [[nodiscard]] Time read_up_to() const;
+
+  [[nodiscard]] bool outdoes_lost_path(Time now, Ipv4Address its_switch, Duration lost_for) const {
+    return reaches(its_switch) && paths_.at(its_switch).outdoes_lost_path(now, lost_for);
+  }
+
+  // The switches whose paths have changed since the last call, and are lost or troubled.
+  [[nodiscard]] std::set<Ipv4Address> take_impairments() { return std::exchange(impairments_, {}); }
+
   // The switches that have answered again since the last call, and when each had last answered before.
   [[nodiscard]] std::vector<std::pair<Ipv4Address, Time>> take_returns() {
     return std::exchange(returns_, {});
@@ -92,6 +107,8 @@ class Reachability {
   wire::SwitchMtus mtus_;
   bool mtus_have_changed_ = false;
   std::map<Ipv4Address, SwitchPath> paths_;
+  std::set<Ipv4Address> troubled_;
+  std::set<Ipv4Address> impairments_;
   Time poll_at_ = kNever;
   uint64_t version_ = 0;
   bool has_news_ = false;  // for the leader

@@ -22,6 +22,12 @@ constexpr Duration kUnsteadyFor = 200ms;
 constexpr Duration kSilenceRead = 150ms;
 constexpr int kRetriesWhileBehind = 100;
 
+// Longer than a path stays lossy or flapping after its last loss.
+constexpr Duration kLossMatters = 15s;
+
+// Where a switch loses most of what all nodes send it, one of them goes `down` now and then by chance.
+constexpr Duration kBeyondChance = 300ms;
+
 constexpr int kRoundsOfBurst = 20;
 constexpr int kAnswersThatClear = 3;  // in a row
 constexpr int kFewestRoundsMeasured = 3;
@@ -96,6 +102,7 @@ bool SwitchPath::take_reply(Time now, const wire::Frame& frame, node::SocketWatc
 
 void SwitchPath::on_answer(Time now, ProbedRouter& router, ProbedRouter::Tally tally,
                            node::SocketWatch& socket) {
+  review_record(now);
   if (tally.answered > 0 && (tally.lost == 0 || !socket.has_overflowed(now))) {
     if (tally.lost > 0 && router.loss.grade() != Grade::lossy) quick_rounds_ = kRoundsOfBurst;
     router.loss.add(tally.answered, tally.lost);
@@ -108,6 +115,7 @@ void SwitchPath::on_answer(Time now, ProbedRouter& router, ProbedRouter::Tally t
 
   if (found_.state == PathState::down) {
     if (has_ever_answered() && !socket.has_overflowed(now)) flaps_.note_return(now);
+    outage_began_at_ = answered_at_;
     found_.state = PathState::recovering;
     hold_down_until_ = now + kHoldDown;
   } else if (found_.state == PathState::unknown || now >= hold_down_until_) {
@@ -121,6 +129,19 @@ void SwitchPath::on_answer(Time now, ProbedRouter& router, ProbedRouter::Tally t
   // once.
   const Duration phase = mac_.octets[4] % (kInterval / kRetryInterval) * kRetryInterval;
   probe_at_ = next_tick(now, interval(), phase);
+}
+
+void SwitchPath::review_record(Time now) {
+  const Duration gap = now - answered_at_;
+  if (gap >= kSilenceRead) resumed_at_ = now;
+  // A gap that is full of retries was watched.
+  const bool has_stalled = gap > ProbedRouter::kLongestGap + retries_ * kRetryInterval;
+  if (has_ever_answered() && (has_stalled || found_.state == PathState::down))
+    may_have_missed_loss_until_ = now + kLossMatters;
+  found_.is_spotless =
+      now >= may_have_missed_loss_until_ && std::ranges::any_of(routers_, [&](const ProbedRouter& r) {
+        return r.is_alive() && !r.has_lost_since(now - kLossMatters);
+      });
 }
 
 // A router that has missed a probe is soon asked again, so that this node stops counting it as a witness
@@ -201,9 +222,41 @@ void SwitchPath::review_grade(Time now) {
   found_.grade = std::max(grade, flaps_.grade(now));
 }
 
+bool SwitchPath::may_be_clean(Time now) const {
+  return found_.state == PathState::up && found_.grade == Grade::clean && now >= unsteady_until_ &&
+         !found_.mtu && found_.is_measured;
+}
+
+std::optional<CustomerId> SwitchPath::sound_for(Time now, Time since) const {
+  const Voices sound(routers_, [&](const ProbedRouter& router) {
+    return router.has_answered_since(now - kFresh) && router.is_sound_since(since);
+  });
+  if (sound.empty() || !may_be_clean(now)) return std::nullopt;
+  return sound.sole().value_or(ProbeTarget{}).customer;
+}
+
+Time SwitchPath::troubled_since() const {
+  if (found_.is_failing) return answered_at_;
+  if (found_.grade != Grade::lossy) return outage_began_at_;
+  Time since = answered_at_;
+  for (const ProbedRouter& router : routers_) {
+    if (router.has_answered_since(answered_at_ - kRemembered) && router.loss.grade() == Grade::lossy)
+      since = std::min(since, router.losing_since());
+  }
+  return since;
+}
+
+bool SwitchPath::outdoes_lost_path(Time now, Duration lost_for) const {
+  // If the switch has only just returned, the other node has yet to find that out.
+  if (now < resumed_at_ + 2 * kIntervalWhenDown) return false;
+  return std::ranges::any_of(routers_, [&](const ProbedRouter& router) {
+    const bool is_steady = now >= unsteady_until_ && !router.has_lost_since(now - 2 * kSilenceRead);
+    return router.proven_at() >= now - kSilenceRead && (is_steady || lost_for >= kBeyondChance);
+  });
+}
+
 bool SwitchPath::is_clean_for(Time now, CustomerId customer) const {
-  if (found_.state != PathState::up || found_.grade != Grade::clean || now < unsteady_until_) return false;
-  if (found_.mtu || !found_.is_measured) return false;
+  if (!may_be_clean(now)) return false;
   const Voices fresh(routers_, [&](const ProbedRouter& r) { return r.has_answered_since(now - kFresh); });
   return fresh.are_enough() || (fresh.sole() && fresh.sole()->customer == customer);
 }

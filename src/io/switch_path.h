@@ -64,6 +64,12 @@ class SwitchPath {
     std::optional<ProbeTarget> sole_loser;  // as `sole_witness`, for the grade `lossy`
     bool is_failing = false;                // replies are overdue, and not through this node's own backlog
 
+    // Some router has lost nothing at all, and no loss can have gone unseen, for as long as another node's
+    // path could be poor from the same cause.
+    bool is_spotless = true;
+
+    [[nodiscard]] bool is_troubled() const { return is_failing || grade >= node::Grade::flapping; }
+
     // Whether a node whose path is clean would serve the customer better.
     [[nodiscard]] bool is_poor_for(CustomerId customer) const {
       return is_failing ||
@@ -98,12 +104,24 @@ class SwitchPath {
   // switch is clean to no node while another's path to it is poor.
   [[nodiscard]] bool is_clean_for(Time now, CustomerId customer) const;
 
+  // For whom it is clean, and has been sound without a break since then. No customer means everybody.
+  [[nodiscard]] std::optional<CustomerId> sound_for(Time now, Time since) const;
+
+  // When the silence, the losses or the outage began for which the path `is_troubled()`.
+  [[nodiscard]] Time troubled_since() const;
+
+  // Whether it is known to be better than another node's, which has been `down` for that long. A probe must
+  // have been answered that was sent within that node's silence.
+  [[nodiscard]] bool outdoes_lost_path(Time now, Duration lost_for) const;
+
  private:
+  [[nodiscard]] bool may_be_clean(Time now) const;
   void on_answer(Time now, ProbedRouter& router, ProbedRouter::Tally tally, node::SocketWatch& socket);
   void count_retry(Time now, node::SocketWatch& socket);
   [[nodiscard]] Duration interval() const;
   [[nodiscard]] bool is_searching() const;
   [[nodiscard]] bool is_confirmed(size_t limit) const;
+  void review_record(Time now);
   void review_mtu();
   void review_witnesses();
   void review_grade(Time now);
@@ -126,6 +144,9 @@ class SwitchPath {
   Time answered_at_{};
   Time hold_down_until_{};
   Time unsteady_until_{};
+  Time outage_began_at_{};  // the latest
+  Time resumed_at_{};       // after a silence in which another node may have said `down`
+  Time may_have_missed_loss_until_{};
 };
 
 }  // namespace perch::io

@@ -27,9 +27,10 @@ class SocketWatch {
     return now < excused_until_;
   }
 
-  [[nodiscard]] bool has_read_up_to(Time time) const {
-    return (is_of_control_ ? network_.control_drained_at() : network_.drained_at(socket_)) >= time;
+  [[nodiscard]] Time read_up_to() const {
+    return is_of_control_ ? network_.control_drained_at() : network_.drained_at(socket_);
   }
+  [[nodiscard]] bool has_read_up_to(Time time) const { return read_up_to() >= time; }
 
  private:
   static constexpr Duration kReadInterval = 200ms;

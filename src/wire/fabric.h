@@ -69,10 +69,17 @@ enum class RecordKind : uint8_t {
   last_words,      // host to gate, with no payload: it is crashing while it works for the customer
   silent_gateway,  // gate to owner, with no payload: the core's gateway at `port.via` has stopped answering
   stuck,           // host to gate, in a busy notice, with no payload: one call for the customer does not end
+  // Between I/O nodes, of the switch at `port.via`; see io/path_comparison.h.
+  path_question,
+  path_answer,
 };
 
 constexpr bool is_between_gates(RecordKind kind) {
   return kind == RecordKind::relayed || kind == RecordKind::flooding;
+}
+
+constexpr bool compares_paths(RecordKind kind) {
+  return kind == RecordKind::path_question || kind == RecordKind::path_answer;
 }
 
 constexpr bool is_segment(RecordKind kind) {
@@ -148,7 +155,7 @@ inline bool read_record(Reader& in, Record& record) {
   record.header.customer = CustomerId{fields.u32()};
   record.header.epoch = Epoch{fields.u32()};
   record.payload = in.take(size);
-  return in.ok() && size <= kMaxPayloadBytes && record.header.kind <= RecordKind::stuck;
+  return in.ok() && size <= kMaxPayloadBytes && record.header.kind <= RecordKind::path_answer;
 }
 
 inline std::optional<Record> read_record(Reader& in) {

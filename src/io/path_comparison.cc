@@ -1,0 +1,83 @@
+#include "io/path_comparison.h"
+
+namespace perch::io {
+namespace {
+
+constexpr size_t kQuestionBytes = 16;
+
+// The clocks differ, so a question gives an age. It may be this much older when it is read, and so the answer
+// covers this much more, and does not count if it takes longer.
+constexpr Duration kAnswerWithin = 100ms;
+
+// For all the customers' handovers, and their retries.
+constexpr Duration kVerdictHolds = 1s;
+
+}  // namespace
+
+void PathComparison::on_record(Time now, node::Link& from, const wire::Record& record) {
+  Reader in(record.payload);
+  const uint64_t troubled_since = in.u64();
+  const uint64_t asked_at = in.u64();
+  if (!in.ok() || troubled_since > asked_at || asked_at > uint64_t{1} << 62) return;
+  const Question question{Time{Duration(troubled_since)}, Time{Duration(asked_at)}};
+  const Ipv4Address its_switch = record.header.port.via;
+  if (record.header.kind == wire::RecordKind::path_answer) {
+    if (asked_.contains(its_switch) && question.asked_at <= now && now <= question.asked_at + kAnswerWithin)
+      answers_.try_emplace({its_switch, record.header.customer}, Answer{question, now});
+    return;
+  }
+  const Time since = now - (question.asked_at - question.troubled_since) - kAnswerWithin;
+  if (const auto sound_for = paths_.sound_for(now, its_switch, since))
+    send(from, wire::RecordKind::path_answer, {its_switch, *sound_for}, question);
+}
+
+void PathComparison::discount_losses(Time now, Incarnation gate, std::vector<Ipv4Address>& lost) {
+  std::erase_if(lost, [&](Ipv4Address its_switch) {
+    if (!paths_.reaches(its_switch)) return false;
+    Complaint& complaint = complaints_.try_emplace({gate, its_switch}, Complaint{now}).first->second;
+    complaint.last_at = now;
+    return !paths_.outdoes_lost_path(now, its_switch, now - complaint.first_at);
+  });
+}
+
+void PathComparison::poll(Time now) {
+  std::erase_if(complaints_,
+                [&](const auto& entry) { return now >= entry.second.last_at + ownership::kWantedFor; });
+  version_ += std::erase_if(verdicts_, [&](const auto& entry) { return now >= entry.second; });
+  weigh_answers(now);
+  std::erase_if(asked_, [this](const auto& entry) { return !paths_.troubled_since(entry.first); });
+  for (const Ipv4Address its_switch : paths_.troubled())
+    ask(now, its_switch, *paths_.troubled_since(its_switch));
+}
+
+// The switch answered this node's probes before the other's later ones, if at all. So they are lost, and not
+// late, once the socket has been read up to the answer's arrival.
+void PathComparison::weigh_answers(Time now) {
+  std::erase_if(answers_, [&](const auto& entry) {
+    const auto& [subject, answer] = entry;
+    if (paths_.troubled_since(subject.first) != answer.question.troubled_since) return true;
+    if (answer.arrived_at > paths_.read_up_to()) return false;
+    if (verdicts_.insert_or_assign(subject, now + kVerdictHolds).second) {
+      has_new_verdict_ = true;
+      ++version_;
+    }
+    return true;
+  });
+}
+
+void PathComparison::ask(Time now, Ipv4Address its_switch, Time troubled_since) {
+  Question& last = asked_[its_switch];
+  const bool is_urgent = !is_outdone_for({}, its_switch) && troubled_since != last.troubled_since;
+  if (!is_urgent && now < last.asked_at + ownership::kRepeat) return;
+  last = {troubled_since, now};
+  for (const auto& [name, standby] : standbys_)
+    send(*fabric_.watch(standby), wire::RecordKind::path_question, {its_switch, {}}, last);
+}
+
+void PathComparison::send(node::Link& to, wire::RecordKind kind, Subject subject, Question question) {
+  Writer out(fabric_.add(to, {kind, subject.second, {}, {{}, subject.first}}, kQuestionBytes));
+  out.u64(question.troubled_since.time_since_epoch().count());
+  out.u64(question.asked_at.time_since_epoch().count());
+}
+
+}  // namespace perch::io
