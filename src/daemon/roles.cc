@@ -230,6 +230,9 @@ Result<> run_node(const NodeConfig& config, Role role) {
 
   runtime::ask_for_short_turns();
   if (role == Role::host) return run_host(config, incarnation, loop);
+  // All the work of its hosts passes through it. With an equal share each, they would make more than it can
+  // pass, and then send it again.
+  runtime::ask_for_larger_share();
   return MetricsServer::run(config, loop, *io::make_io_node(settings_for(config, incarnation), loop));
 }
 

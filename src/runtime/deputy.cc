@@ -1,6 +1,5 @@
 #include "runtime/deputy.h"
 
-#include <fcntl.h>
 #include <sys/timerfd.h>
 
 #include "runtime/system.h"
@@ -26,8 +25,10 @@ Deputy::Deputy(int socket, Duration linger)
     : socket_(socket),
       patience_(kPatience + 2 * linger),
       timer_(timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC)),
-      state_(::open("/proc/thread-self/stat", O_RDONLY | O_CLOEXEC)) {
+      state_(open_thread_state()) {
   pthread_getcpuclockid(pthread_self(), &cpu_clock_);
+  // The thread may be behind from its first round on.
+  end_round(monotonic_now(), monotonic_now(), /*has_caught_up=*/true);
   if (timer_) thread_ = std::jthread(std::bind_front(&Deputy::run, this));
 }
 
@@ -36,7 +37,15 @@ Deputy::~Deputy() {
   arm(1ns);
 }
 
-void Deputy::set_notices(std::shared_ptr<const BusyNotices> notices) { notices_ = std::move(notices); }
+void Deputy::set_notices(std::shared_ptr<const BusyNotices> notices) {
+  const std::scoped_lock lock(mutex_);
+  notices_.swap(notices);
+}
+
+std::shared_ptr<const BusyNotices> Deputy::notices() {
+  const std::scoped_lock lock(mutex_);
+  return notices_;
+}
 
 void Deputy::end_round(Time now, Time deadline, bool has_caught_up) {
   if (now >= round_at_.load() + kRearmGap) {
@@ -63,14 +72,14 @@ void Deputy::arm(Duration after) {
 
 void Deputy::run(const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "deputy");
-  ask_for_short_turns();
+  if (!ask_for_real_time()) ask_for_short_turns();
   while (!stop.stop_requested()) {
     uint64_t expiries = 0;
     if (::read(timer_.get(), &expiries, sizeof expiries) <= 0) continue;
     // A thread that has had its core so far may lose it before the next notice is due.
     for (Duration waited{}; is_stuck() && waited < BusyNotices::kInterval / 2; waited += kRearmGap)
       std::this_thread::sleep_for(kRearmGap);
-    if (is_runnable()) speak(is_stuck());
+    if (is_runnable(state_)) speak(is_stuck());
   }
 }
 
@@ -81,15 +90,8 @@ bool Deputy::is_stuck() const {
   return worked >= kLongestRound || (took >= patience_ && worked >= took / 4 * 3);
 }
 
-// The state follows the thread's name, which is in brackets and has 15 bytes at most.
-bool Deputy::is_runnable() const {
-  std::array<char, 40> text{};
-  if (pread(state_.get(), text.data(), text.size(), 0) <= 0) return false;
-  return std::string_view(text.data(), text.size()).find(") R ") != std::string_view::npos;
-}
-
 void Deputy::speak(bool is_stuck) {
-  const auto notices = notices_.load();
+  const auto notices = this->notices();
   if (!notices) return;
   const auto send = [this](const Datagram& notice) {
     const sockaddr_in to = to_sockaddr(notice.peer);

@@ -3,11 +3,12 @@
 // Speaks for a node's thread while that is late, and only for want of CPU time.
 //
 // The scheduler makes a thread with much to do wait for its share of a busy core, and its heartbeats wait
-// with it. The deputy is a thread with next to nothing to do, and so gets the core at once. It sleeps for as
-// long as the node's thread is on time. It does not excuse a thread that is blocked or stuck in one round,
-// and it stops with the process.
+// with it. The deputy is a thread with next to nothing to do, and so gets the core soon: at once, where it
+// may have real-time priority. It sleeps for as long as the node's thread is on time. It does not excuse a
+// thread that is blocked or stuck in one round, and it stops with the process.
 
 #include <atomic>
+#include <mutex>
 #include <thread>
 
 #include "runtime/descriptor.h"
@@ -33,7 +34,7 @@ class Deputy {
   void arm(Duration after);
   void run(const std::stop_token& stop);
   [[nodiscard]] bool is_stuck() const;
-  [[nodiscard]] bool is_runnable() const;
+  [[nodiscard]] std::shared_ptr<const BusyNotices> notices();
   void speak(bool is_stuck);
 
   int socket_;
@@ -47,7 +48,8 @@ class Deputy {
   std::atomic<int> spoken_ = 0;   // since the last review
   std::atomic<Time> round_at_{};  // the end of a recent one
   std::atomic<Duration> cpu_at_round_{};
-  std::atomic<std::shared_ptr<const BusyNotices>> notices_;
+  std::mutex mutex_;  // an atomic pointer would spin, and keep its holder from the core
+  std::shared_ptr<const BusyNotices> notices_;
   std::jthread thread_;
 };
 

@@ -7,6 +7,7 @@
 #include <thread>
 
 #include <absl/strings/str_split.h>
+#include <fcntl.h>
 #include <sched.h>
 #include <sys/random.h>
 #include <sys/socket.h>
@@ -46,6 +47,22 @@ void ask_for_short_turns() {
     return;
   attributes.runtime_ns = Duration(300us).count();
   syscall(SYS_sched_setattr, 0, &attributes, 0);
+}
+
+bool ask_for_real_time() {
+  const sched_param lowest{.sched_priority = 1};
+  return sched_setscheduler(0, SCHED_FIFO | SCHED_RESET_ON_FORK, &lowest) == 0;
+}
+
+void ask_for_larger_share() { std::ignore = ::nice(-10); }
+
+Descriptor open_thread_state() { return Descriptor(::open("/proc/thread-self/stat", O_RDONLY | O_CLOEXEC)); }
+
+// The state follows the thread's name, which is in brackets and has 15 bytes at most.
+bool is_runnable(const Descriptor& thread_state) {
+  std::array<char, 40> text{};
+  if (pread(thread_state.get(), text.data(), text.size(), 0) <= 0) return false;
+  return std::string_view(text.data(), text.size()).find(") R ") != std::string_view::npos;
 }
 
 uint64_t random_bits() {

@@ -30,6 +30,18 @@ uint64_t resident_bytes();
 // Kernels before 6.12 ignore the wish.
 void ask_for_short_turns();
 
+// This thread then runs before all ordinary ones, so it must have next to nothing to do. False if the process
+// has neither CAP_SYS_NICE nor an RLIMIT_RTPRIO.
+bool ask_for_real_time();
+
+// Where this thread shares a core, it gets about nine times the share of an ordinary one. That takes
+// CAP_SYS_NICE or an RLIMIT_NICE, and without them nothing happens.
+void ask_for_larger_share();
+
+// For other threads to see whether the calling one has a core or is waiting for one.
+Descriptor open_thread_state();
+bool is_runnable(const Descriptor& thread_state);
+
 // Beside this program, as in a tarball; then on the PATH; then in the folders that only root's PATH has.
 Result<std::filesystem::path> find_program(std::string_view name);
 

@@ -159,6 +159,27 @@ TEST_F(Etcd, APulseBeatsOnlyForALeaderThatIsWorkingAndNotForEver) {
   EXPECT_LE(beats_while("us", 10s, [] { std::this_thread::sleep_for(1s); }), 2);
 }
 
+TEST_F(Etcd, APulseBeatsForALeaderThatIsKeptFromItsCore) {
+  ASSERT_EQ(commit({.puts = {{keys::kLeader, "us"}}}).outcome, Outcome::committed);
+  const StoreRevision before = read(keys::kLeader)->revision;
+  std::jthread([&] {
+    Pulse pulse("");
+    pulse.use(pb::KV::NewStub(open_channel(cluster_.endpoints[0], cluster_.tls)));
+    pulse.begin_step("us");
+    pulse.end_step();
+    cpu_set_t one_core{};
+    CPU_SET(sched_getcpu(), &one_core);
+    sched_setaffinity(0, sizeof one_core, &one_core);
+    const auto spin = [until = runtime::monotonic_now() + 2s] {
+      while (runtime::monotonic_now() < until) continue;
+    };
+    pulse.note_commit();
+    const std::array rivals{std::jthread(spin), std::jthread(spin), std::jthread(spin)};
+    spin();
+  }).join();
+  EXPECT_GT(read(keys::kLeader)->revision, before);
+}
+
 TEST_F(Etcd, GoesOnWhileEachLeaderInTurnFallsSilentAndTellsTheTruthMeanwhile) {
   std::map<std::string, Outcome> outcomes;
   for (int round = 0; round < 3; ++round) {

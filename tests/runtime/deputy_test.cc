@@ -14,10 +14,7 @@ class DeputyTest : public testing::Test {
     mutable std::atomic<int> count = 0;
   };
 
-  DeputyTest() {
-    deputy.set_notices(notices);
-    deputy.end_round(monotonic_now(), monotonic_now(), /*has_caught_up=*/true);
-  }
+  DeputyTest() { deputy.set_notices(notices); }
 
   static void work_for(Duration span) {
     for (const Duration until = thread_cpu_time() + span; thread_cpu_time() < until;) continue;
@@ -35,7 +32,7 @@ class DeputyTest : public testing::Test {
   Deputy deputy{-1, {}};
 };
 
-TEST_F(DeputyTest, SpeaksForAThreadThatWorksOnButIsBehind) {
+TEST_F(DeputyTest, SpeaksForAThreadThatWorksOnButIsBehindFromTheStart) {
   for (const Time until = monotonic_now() + 30s; notices->count < 3 && monotonic_now() < until; work_for(1ms))
     deputy.end_round(monotonic_now(), monotonic_now(), /*has_caught_up=*/false);
   EXPECT_GE(notices->count, 3);
