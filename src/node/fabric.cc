@@ -180,6 +180,9 @@ void Fabric::flush() {
     repeat_signals();
   writing_.erase(writing_.begin(), writing_.end());
   ++round_;
+  // To seal may have made a key that was missing, and this round may be the last for a while.
+  if (std::exchange(has_tended_, false) && notice_readers_.size() < links_.size())
+    prepare_busy_notices(network_.now());
 }
 
 // No peer is blamed for time in which this node was not listening.
@@ -193,6 +196,10 @@ Time Fabric::poll(Time now) {
 
   sample_losses(now);
   const Duration stall = own_stall(now);
+  const Duration since_tended = now - std::exchange(tended_at_, now);
+  // To meet a peer takes several datagrams, and each has to pass through this node's backlog.
+  const Duration backlog = network_.load().fabric_wait > heartbeat() ? since_tended : Duration{};
+  has_tended_ = true;
   tend_at_ = kNever;
   for (auto entry = links_.begin(); entry != links_.end();) {
     Link& link = *entry->second;
@@ -204,7 +211,9 @@ Time Fabric::poll(Time now) {
       entry = links_.erase(entry);
       continue;
     }
-    link.heard_at_ = std::min(now, link.heard_at_ + stall);
+    const Time unmet_at =
+        link.echo_ == Time{} ? std::min(link.heard_at_ + backlog, now - doubt_after()) : Time{};
+    link.heard_at_ = std::max(std::min(now, link.heard_at_ + stall), unmet_at);
     link.worked_at_ = std::min(now, link.worked_at_ + stall);
     tend_at_ = std::min({tend_at_, tend(now, link), now + kForgetAfter});
     ++entry;

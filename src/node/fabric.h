@@ -204,6 +204,8 @@ class Fabric final : public ownership::Peers {
   uint64_t round_ = 1;
   Duration linger_{};
   Time tend_at_{};
+  Time tended_at_{};
+  bool has_tended_ = false;  // in this round
   Time promised_at_ = kNever;
   bool doubts_busy_peers_ = false;
   bool changed_ = false;

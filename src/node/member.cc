@@ -62,6 +62,7 @@ void add_silences(Time now, const Fabric& fabric, proto::Report& report) {
       if (!fabric.has_measured(peer)) report.add_unmeasured(raw(peer));
       return report.add_heard(raw(peer));
     }
+    if (!fabric.has_answered(peer, Time{})) report.add_unmet(raw(peer));
     proto::Silence& silence = *report.add_silences();
     silence.set_incarnation(raw(peer));
     silence.set_for_ms(whole_millis(fabric.observed_silence(peer)));

@@ -80,6 +80,18 @@ TEST(Overload, AGateThatIsShortOfCpuDoesNotDelayTheRepairOfADeadOwner) {
   EXPECT_THAT(site.get("/v1/events").dump(), HasSubstr("repaired"));
 }
 
+TEST(Overload, AGateThatIsStillMeetingItsHostsIsNotReplacedAtOnce) {
+  TestSite site;
+  site.provision("acme", 8);
+  const auto has_repaired = [&] {
+    return site.get("/v1/events").dump().find("repaired") != std::string::npos;
+  };
+  site.stage.strangers["io-0"] = site.stage.timeline.now();
+  site.run_for(2500ms);
+  EXPECT_FALSE(has_repaired());
+  EXPECT_TRUE(site.within(2s, has_repaired));
+}
+
 TEST(Overload, AnOverloadedGateIsBetterThanNone) {
   TestSite site;
   site.provision("acme", 8);

@@ -356,6 +356,13 @@ void ScriptedNode::report(bool complete) {
     // Hosts exchange only streams, which prove nothing and vouch for nobody.
     const bool is_partner = !is_gate_ && other.node.starts_with("host");
     const bool is_gone = !is_partner && knows_gone(other);
+    if (const auto stranger = stage_.strangers.find(other.node); stranger != stage_.strangers.end()) {
+      proto::Silence& silence = *report.add_silences();
+      silence.set_incarnation(raw(incarnation));
+      silence.set_for_ms(static_cast<uint32_t>((stage_.timeline.now() - stranger->second) / 1ms));
+      report.add_unmet(raw(incarnation));
+      continue;
+    }
     if (silence_of(other) < kDown && !is_gone) {
       if (other != self_ && !is_partner) report.add_heard(raw(incarnation));
       if (is_partner && reach(other)) report.add_hosts_reached(raw(incarnation));

@@ -121,6 +121,30 @@ TEST_F(BusyPeer, ThatIsStuckNamesItsCustomerAndIsNotExcused) {
   EXPECT_EQ(stall_for(600ms, stuck), Liveness::down);
 }
 
+TEST_F(BusyPeer, ThatHasYetToBeMetIsNotBlamedForOurBacklog) {
+  const Watch stranger = gate.fabric.watch({"stranger", Incarnation{3}, {{3}, 7400}});
+  gate.network.present_load.fabric_wait = 300ms;
+  run_for(1s);
+  EXPECT_EQ(gate.fabric.liveness(stranger->incarnation()), Liveness::doubted);
+  gate.network.present_load.fabric_wait = {};
+  run_for(ownership::kDownAfter);
+  EXPECT_EQ(gate.fabric.liveness(stranger->incarnation()), Liveness::down);
+}
+
+TEST_F(BusyPeer, TellsANodeFromItsFirstRoundHoweverOftenThatHasRestarted) {
+  for (uint64_t incarnation = 10; incarnation < 100; ++incarnation) {
+    const Watch its_gate = host.fabric.watch({"node", Incarnation{incarnation}, gate.self.endpoint});
+    host.poll();
+    bool is_told = false;
+    host.network.notices->write([&](const Datagram& datagram) {
+      Reader in(datagram.bytes);
+      is_told |= wire::read_fabric_header(in).value().to == its_gate->incarnation();
+    });
+    ASSERT_TRUE(is_told) << incarnation;
+    host.network.time += 11s;
+  }
+}
+
 TEST_F(BusyPeer, DoesNotConcernThoseWhoWatchAnother) {
   const Watch other = gate.fabric.watch({"other", Incarnation{3}, {{3}, 7400}});
   run_for(2s);

@@ -16,7 +16,6 @@ def test_every_promise_holds(tmp_path, name):
     assert play(tmp_path, ROOT / f"scenarios/{name}.yaml")["violations"] == []
 
 
-@pytest.mark.xfail(reason="Z1", strict=False)
 def test_a_site_that_is_only_short_of_cpu_fails_nothing_over(tmp_path):
     one_core = ("taskset", "-c", str(max(os.sched_getaffinity(0))))
     with Lab(tmp_path, "run", FILES / "slow-site.yaml", "--no-pin", "--logs", "logs", before=one_core) as lab:

@@ -14,6 +14,7 @@ constexpr Duration kBetweenArrivals = 10s;
 constexpr Duration kWaverAtMost = 3s;
 constexpr Duration kFreshFor = 900ms;
 constexpr Duration kLongUnheard = 3s;
+constexpr Duration kLongestMeeting = 3s;
 constexpr Duration kInDoubtFor = 10s;  // longer than any repair waits
 
 // Returns whether it has changed.
@@ -122,7 +123,16 @@ Duration Fleet::silence(const Process& witness, const Process& subject) const {
   const Node* node = running(witness);
   if (!node || !node->up) return 0s;
   const auto found = node->silences.find(subject.incarnation);
-  return found == node->silences.end() ? 0s : found->second;
+  if (found == node->silences.end()) return 0s;
+  // A busy node can send no notice to one that it has yet to meet. If the two are cut off, it says so too,
+  // once it has got to the order that paired them.
+  const Node* other = running(subject);
+  if (found->second >= kLongestMeeting || !other || !other->up || !lists(node->unmet, subject))
+    return found->second;
+  const bool is_behind =
+      other->reported_after < node->last_heard.at(subject.incarnation) + ownership::kCutAfter / 2;
+  const bool agrees = other->silences.contains(witness.incarnation);
+  return lists(other->hears, witness) || (is_behind && !agrees) ? 0s : found->second;
 }
 
 Duration Fleet::silence_between(const Process& a, const Process& b) const {
