@@ -36,10 +36,17 @@ class Doctor:
         for entry in self._diary["traffic"][:seconds]:
             entry["arrived"].clear()
 
+    def _lose_nothing(self):
+        self._diary["traffic"][0]["arrived"] += [[0, to, 0, flow, 0, 10**6] for flow, (_, to, _) in enumerate(plan.FLOWS)]
+
     def _change_capture(self, peer, change):
         key = "edge-0", peer if peer in plan.REFLECTORS else f"{peer}-0"
         segments = change(list(self.record.captures[key]()))
         self.record.captures[key] = lambda: segments
+
+    def _put_real_resets_far_back(self):
+        for peer in self._story.sessions:
+            self._change_capture(peer, lambda segments: [dataclasses.replace(each, at=each.at - 1000) for each in segments])
 
     def _say(self, kind, body, peer="bird"):
         """Has Perch send one more message."""
@@ -79,6 +86,13 @@ class Doctor:
         self._only_faults({"down": self._layout.controllers[:1]})
         for write in self._diary["write"][1:]:
             write["outcome"] = "unknown"
+
+    def available__changes_are_kept_out_long_after_a_trial_should_have_ended(self):
+        self._trial("confirm", 200)
+        self._diary["trial"][-1]["at"] = self._end
+        for write in self._diary["write"][1:]:
+            write |= {"outcome": "refused", "status": 409} if write["at"] > self._start + 1 else {}
+        self._writes[0] |= {"outcome": "ok", "status": 200, "at": self._start + 1}
 
     def linearizable__an_acknowledged_write_is_lost(self):
         self._last_read(self.customer.name)[self.customer.name] = self._writes[-2]["value"]
@@ -121,6 +135,21 @@ class Doctor:
     def in_effect__a_change_never_reaches_the_routers(self):
         self._only_faults()
         self._diary["write"].append(self._writes[0] | {"value": 10**6})
+
+    def _hold_up_a_change(self, *faults):
+        self._place()
+        self._only_faults(*faults)
+        self._lose_nothing()
+        self._diary["write"].append(self._writes[0] | {"value": 10**6, "at": self._start})
+
+    def in_effect__while_a_reflector_is_lost(self):
+        self._hold_up_a_change({"down": ["reflector-frr"]})
+
+    def in_effect__while_a_standbys_path_is_narrow(self):
+        self._hold_up_a_change({"what": "narrow_uplink", "side": ["io-1"]})
+
+    def in_effect__while_the_customer_may_be_down_but_is_not(self):
+        self._hold_up_a_change({"cut": [("io-0", "host-0"), ("io-1", "host-1")]})
 
     def filtered__a_rejected_route_is_passed_on(self):
         self._announce(plan.REJECTED["path"], "frr")
@@ -198,9 +227,29 @@ class Doctor:
         self._only_faults({"down": ["io-0"]})
         self._lose_the_first(1)
 
+    def loss__for_seconds_in_a_partition_that_leaves_gate_and_shadow_together(self):
+        self._place()
+        side = ["io-0", "host-1"]
+        self._only_faults(outside=[{"partition": [side, self._layout.nodes], "complete": self._start}])
+        self._lose_the_first(3)
+
+    def loss__toward_the_far_route_while_its_reflector_has_a_session(self):
+        self._only_faults({"down": ["reflector-bird"]})
+        far = [to for _, to, _ in plan.FLOWS].index("far")
+        self._diary["traffic"][0]["arrived"] = [run for run in self._diary["traffic"][0]["arrived"] if run[3] != far]
+
     def ownerless__after_a_gate_and_a_shadow_were_killed(self):
         self._only_faults({"what": "kill_gate_and_shadow", "down": ["io-0", "host-1"]})
         self._lose_the_first(20)
+
+    def second_fault__a_gate_is_lost_after_a_promotion(self):
+        self._place()
+        self._only_faults({"name": "gate_after_a_promotion", "aimed_at": self.customer.name, "down": ["io-0", "host-0"]})
+        self._lose_the_first(6)
+
+    def order__a_packet_is_overtaken(self):
+        self._only_faults()
+        self._diary["traffic"][0]["arrived"].insert(0, [0, "frr", 0, 0, 10**5, 1])
 
     def rebuilding__packets_are_dropped_meanwhile(self):
         self._only_faults({"what": "kill_customers_hosts", "down": ["host-0", "host-1"]})
@@ -301,14 +350,44 @@ class Doctor:
         self._only_faults(*(loss | {"cut": [(owner, node)]} for node in self._layout.nodes))
         self._say(wire.NOTIFICATION, b"\4\0")
 
+    def reset__of_a_session_that_began_after_the_faults(self):
+        self._place()
+        self._only_faults({"down": ["host-0", "host-1"], "start": self._start - 1000})
+        self._diary["healed"][0]["at"], self._diary["well"] = self._start - 999, [{"start": self._end, "at": self._end}]
+        self._say(wire.NOTIFICATION, b"\4\0")
+
+    def reset__though_the_owner_lives_and_no_packet_was_lost(self):
+        self._place()
+        self._only_faults({"down": ["io-0", "host-1"]})
+        self._lose_nothing()
+        self._say(wire.NOTIFICATION, b"\4\0")
+
+    def reset__of_a_reflectors_session_that_began_after_its_loss(self):
+        self._only_faults({"down": ["reflector-frr"], "start": self._start - 1000, "at": self._start - 1000})
+        self._diary["well"] = [{"start": self._end, "at": self._end}]
+        self._say(wire.NOTIFICATION, b"\4\0", "reflector-frr")
+
     def unexplained_update__a_route_is_sent_again(self):
-        for peer in self._story.sessions:  # so that no real reset is near
-            self._change_capture(peer, lambda segments: [dataclasses.replace(each, at=each.at - 1000) for each in segments])
+        self._put_real_resets_far_back()
         self._announce("10.2.0.0/24")
 
     def withdrawal__of_a_steady_route(self):
         self._only_faults()
         self._say(wire.UPDATE, bytes([0, 4, 24, 10, 2, 0, 0, 0]))
+
+    def withdrawal__of_the_far_route_after_its_reflector_is_back(self):
+        self._only_faults({"down": ["reflector-bird"]})
+        self._say(wire.UPDATE, bytes([0, 4, 24, 10, 3, 0, 0, 0]))
+
+    def withdrawal__in_a_partition_that_cost_no_session(self):
+        self._place()
+        self._put_real_resets_far_back()
+        self._only_faults({"cut": [("io-0", "host-0"), ("io-0", "host-1")]})
+        self._say(wire.UPDATE, bytes([0, 4, 24, 10, 2, 0, 0, 0]))
+
+    def withdrawal__from_a_reflector_that_was_lost(self):
+        self._only_faults({"down": ["reflector-frr"]})
+        self._say(wire.UPDATE, bytes([0, 4, 24, 10, 1, 0, 0, 0]), "reflector-frr")
 
     def withdrawal__a_reflector_flushed(self):
         self._only_faults()
@@ -410,6 +489,28 @@ class Doctor:
         self._only_faults()
         self._diary["drain"].append(self._diary["drain"][0] | {"status": 1, "said": "it timed out"})
 
+    def _block_a_drain(self, fault, node, reason, at=None):
+        self._only_faults(fault)
+        at = at or self._start + 10
+        self._diary["drain"].append({"machine": node, "start": at - 5, "at": at, "status": 1, "left": [],
+                                     "said": f"  {node}: audit-0: {reason}"})
+
+    def drain_failed__of_a_host_while_gates_are_overloaded(self):
+        self._block_a_drain({"what": "overload"}, "host-0", "io-0 is overloaded")
+
+    def drain_failed__when_the_overload_is_over(self):
+        self._diary["well"] = [{"start": self._end, "at": self._end}]
+        self._block_a_drain({"what": "overload"}, "io-1", "no other I/O node will do: io-0 is overloaded", self._end)
+
+    def drain_failed__of_a_host_while_a_gates_path_is_narrow(self):
+        self._block_a_drain({"what": "narrow_uplink", "side": ["io-1"]}, "host-0", "no other host will do")
+
+    def drain_failed__beside_a_deaf_host_that_is_not_the_reason(self):
+        self._block_a_drain({"what": "cut_shadows_streams", "side": ["host-1"]}, "host-0", "no host has 96 MB free")
+
+    def drain_failed__while_one_controller_is_down(self):
+        self._block_a_drain({"down": ["controller-0"]}, "host-0", "no other host will do")
+
     def left_behind__the_node_is_still_an_owner(self):
         self._only_faults()
         self._diary["drain"][0]["left"] = [self.customer.name]
@@ -437,6 +538,26 @@ class Doctor:
         self._only_faults({"down": plan.REFLECTORS})
         self._call_it_healthy()
 
+    def false_health__a_change_is_not_in_effect(self):
+        self._only_faults()
+        self._diary["write"].append(self._writes[0] | {"value": 10**6, "at": self._start})
+        self._call_it_healthy()
+
+    def false_state__serving_while_all_packets_are_lost(self):
+        self._only_faults()
+        self._lose_the_first(15)
+        self._call_it_healthy()
+        self._diary["shown"] = [{"customer": self.customer.name, "at": 0, "state": "serving", "established": 4, "sessions": 4}]
+
+    def totals__go_back(self):
+        self._diary["counts"][-1]["moves"] = 0
+
+    def diverged__a_copy(self):
+        self._diary["counts"][-1]["copies_diverged"] = 1
+
+    def placements__a_change_is_missed(self):
+        self._diary["placements"][-1]["missed"] = [self._seats()]
+
     def false_protection__the_shadow_is_dead(self):
         self._only_faults({"down": ["host-1"]})
         self._place()
@@ -448,7 +569,7 @@ class Doctor:
         self._diary["write"].append(self._writes[0] | {"value": 10**6, "at": self._start - 10, "waited": True})
 
     def narrow_gate__a_drain_chooses_it(self):
-        self._only_faults({"what": "narrow_uplink", "side": ["io-2"], "hinders": True})
+        self._only_faults({"what": "narrow_uplink", "side": ["io-2"]})
         self._place(*[{}] * 13, {"gate": "io-2"})
 
     def patch__leaves_out_a_node(self):
@@ -470,6 +591,12 @@ class Doctor:
 
     def substance__no_drain_finished(self):
         self._diary["drain"].clear()
+
+    def substance__nodes_were_starved_throughout(self):
+        self._diary["end"][0]["at"] += 200
+        self._only_faults()
+        self._diary["stall"] = [{"machine": "host-0", "node": "host-0", "at": self._start + n, "for_s": 0.4, "how": "waited for a core"}
+                                for n in range(200)]
 
     def substance__the_lab_gave_no_load(self):
         self._diary["end"][0]["at"] += 1000

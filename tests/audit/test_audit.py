@@ -1,8 +1,11 @@
 """A short audit is clean, and every check fails when its record is doctored."""
 
+import functools
+import itertools
 import os
 import subprocess
 import sys
+from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -25,16 +28,23 @@ def test_a_controller_goes_on_after_its_clock_is_set_back():
     audit("--minutes", "0.05", "--only", "clock_set_back")
 
 
+@functools.cache
+def record_in(folder):
+    return load(folder)
+
+
+def is_missed(folder, doctoring):
+    doctor = Doctor(record_in(folder))
+    getattr(doctor, doctoring)()
+    found = set(Verdict(doctor.record, [doctor.customer]).violations) - doctor.blamed_anyway
+    return doctoring.split("__")[0] not in {violation.check for violation in found}
+
+
 def test_every_check_fails_on_a_doctored_record(tmp_path):
     audit("--minutes", "0.6", "--keep", tmp_path)
-    real, missed = load(tmp_path), []
-    for doctoring in (name for name in vars(Doctor) if "__" in name.strip("_")):
-        doctor = Doctor(real)
-        getattr(doctor, doctoring)()
-        found = set(Verdict(doctor.record, [doctor.customer]).violations) - doctor.blamed_anyway
-        if doctoring.split("__")[0] not in {violation.check for violation in found}:
-            missed.append(doctoring)
-    assert not missed
+    real, doctorings = record_in(tmp_path), [name for name in vars(Doctor) if "__" in name.strip("_")]
+    with ProcessPoolExecutor(4) as pool:
+        assert not list(itertools.compress(doctorings, pool.map(functools.partial(is_missed, tmp_path), doctorings)))
 
     real.diary["ready"].pop()
     assert substance.missing_machines(real)

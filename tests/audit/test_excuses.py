@@ -122,6 +122,17 @@ def test_a_lost_reflector_excuses_only_its_own_session():
     assert seconds_of_loss(made) == 0
 
 
+def test_no_fault_excuses_the_reset_of_a_later_session():
+    made = excuses(down("host-0", "host-1"), for_s=2)
+    assert [made.allow_reset(CUSTOMER, FAULT_AT + 8, "bird", established) for established in (0, FAULT_AT + 3)] == [True, False]
+
+
+def test_an_owner_that_is_left_alone_keeps_every_session_that_is_not_starved():
+    made = excuses(down("io-0", "host-1"))
+    assert [made.allow_reset(CUSTOMER, FAULT_AT + 8, is_starved=starved) for starved in (True, False)] == [True, False]
+    assert excuses(down("io-0", "host-0")).allow_reset(CUSTOMER, FAULT_AT + 8, is_starved=False)
+
+
 def test_a_lossy_link_must_be_given_up():
     made = excuses(cut(["io-0"], ["host-0"], "lossy_link") | {"percent": 40})
     assert [made.allow_loss(CUSTOMER, FAULT_AT + after_s) for after_s in (4, 6)] == [True, False]

@@ -35,6 +35,47 @@ def check_health_in_faults(record, excuses):
                                 f"{len(looks)} looks called the site healthy after {faults.describe(record, fault)}")
 
 
+def check_shown(story, excuses):
+    """A customer is not shown as serving while all its packets are lost, nor with a session that has long been over."""
+    looks = [seen for seen in story.record.diary["shown"] if seen["customer"] == story.name]
+    outages = packets.outages(story)
+    for seen, following in itertools.pairwise([*looks, {"not_before": story.record.end}]):
+        answered = [look["at"] for look in story.record.diary["status"] if seen["at"] < look["start"] and look["at"] < following["not_before"]]
+        for first, last in outages if seen["state"] == "serving" else []:
+            if late := [at for at in answered if first + NOTICING_S < at < last - ARRIVING_S]:
+                yield Violation("answers", "false_state", late[0], f"{story.name} was shown as serving {late[-1] - first:.0f} s into an outage")
+        for peer, first, last in story.course.absences() if seen["established"] == seen["sessions"] else []:
+            if late := [at for at in answered if first + NOTICING_S < at < last - ARRIVING_S]:
+                yield Violation("answers", "false_state", late[0], f"{story.name} was shown with its session to {peer}, {late[-1] - first:.0f} s after its end")
+
+
+def check_health_in_delays(story, excuses):
+    """No site is healthy while a change that it has acknowledged has not reached a router for seconds."""
+    heard = next(changes for peer, changes in config.changes_heard(story) if peer == "bird")
+    for write in (each for each in story.record.diary["write"] if each["outcome"] == "ok" and each["value"] and story.name in each["keys"]):
+        arrived = next((at for at, value in heard if value >= write["value"]), story.record.end)
+        if arrived - write["at"] > NOTICING_S and (looks := [
+                look["at"] for look in story.record.diary["status"] if look["verdict"] == "healthy" and
+                write["at"] + NOTICING_S < look["start"] and look["at"] < arrived - ARRIVING_S]):
+            yield Violation("answers", "false_health", looks[0], f"{len(looks)} looks called the site healthy, while {story.name} lacked {write['value']}")
+            return
+
+
+def check_totals(record, excuses):
+    """They outlive a leader, though not a loss of disks."""
+    for earlier, later in itertools.pairwise(record.diary["counts"]):
+        if any(later[each] < earlier[each] for each in ("moves", "repairs")) and not excuses.has_lost_writes(later["at"]):
+            yield Violation("answers", "totals", later["at"], f"they went back from {earlier} to {later}")
+    if diverged := next((look for look in record.diary["counts"] if look["copies_diverged"]), None):
+        yield Violation("crashes", "diverged", diverged["at"], "a copy could not replay its owner's journal")
+
+
+def check_placements(record, _):
+    for look in record.diary["placements"]:
+        if look["missed"] or look["extra"]:
+            yield Violation("answers", "placements", look["at"], f"following the changes missed {look['missed']}, and kept {look['extra']} too many")
+
+
 def breaks_protection(fault, seats):
     if "percent" in fault or fault["what"] == "full_disk":
         return False

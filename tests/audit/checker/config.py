@@ -2,7 +2,6 @@
 
 import bisect
 import collections
-import functools
 import itertools
 import math
 
@@ -80,17 +79,10 @@ def check_revisions(record):
         last_to_begin[write["machine"]] = max(lower, write, key=lambda each: each["start"])
 
 
-def is_kept_out_by_a_trial(record, write):
-    return (write.get("status") == 409 or "awaits `perch confirm`" in write.get("answer", "")) and any(
-        trial["start"] < write["at"] and write["start"] < trial["at"] for trial in record.diary["trial"])
-
-
 def check_available(record, excuses):
     """A majority of controllers that can all talk to each other acknowledges changes."""
-    # The writers stop with the schedule, and the record can be far longer. That time counts if their last try failed,
-    # unless it was turned away because a change on trial awaited confirmation.
-    tries = [write for write in record.diary["write"] if not is_kept_out_by_a_trial(record, write)]
-    last = max(tries, key=lambda write: write["at"], default=None)
+    # The operator's last write follows its last change on trial, and the record can be far longer. That time counts if it failed.
+    last = max(record.diary["write"], key=lambda write: write["at"], default=None)
     end = last["at"] if last and last["outcome"] == "ok" else record.end
     acknowledged = [record.start, *(write["at"] for write in record.diary["write"]
                                     if write["outcome"] == "ok" and write["at"] > record.start), end]
@@ -163,7 +155,10 @@ def check_in_effect(story, excuses):
 
 
 def check_delay(story, excuses, peer, heard, writes):
-    later, lets_through = collections.deque(heard), functools.partial(excuses.lets_config_through, story.customer)
+    def lets_through(second):
+        return story.course.carries(peer.split(",")[0], second) and excuses.lets_config_through(story.customer, second)
+
+    later = collections.deque(heard)
     for write in writes.values():
         if write["outcome"] == "ok" and write["value"]:
             while later and later[0][1] < write["value"]:

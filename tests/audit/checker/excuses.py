@@ -12,6 +12,7 @@ excuse nothing. A node whose machine stalled for long enough to be given up coun
 import bisect
 import functools
 import itertools
+import math
 
 from .. import plan
 from . import faults
@@ -40,6 +41,11 @@ def hits(fault, nodes):
     return not nodes.isdisjoint(fault["down"]) or any(map(nodes.issuperset, fault["cut"]))
 
 
+def deafens(fault, nodes):
+    """It takes all TCP from one of them."""
+    return fault["what"] == "cut_shadows_streams" and not nodes.isdisjoint(fault["side"])
+
+
 def is_one_failure(harmful, machines, edge):
     """Among those machines: one link is cut, or one node is down or cut off from all the other nodes."""
     down = {node for fault in harmful for node in fault["down"]} & machines
@@ -54,13 +60,14 @@ class Excuses:
     def __init__(self, record):
         self._layout = layout = record.layout
         self._placements = {customer: Placements(record, customer) for customer in [*layout.customers, plan.GUEST]}
-        self._stalls, self._led_at = record.diary["stall"], [look["start"] for look in record.diary["status"]]
+        self._stalls, self._led_at = faults.stalls(record), [look["start"] for look in record.diary["status"]]
         self.injected = list(faults.injected(record))
         # Nodes that work for a stranger take each other's cores.
         self.starvations = [each for each in faults.starvations(record) if not any(
             fault["what"] in STRANGERS and fault["start"] < each["start"] < fault["well"] for fault in self.injected)]
         self._was_protected, self._beyond_one_crash, self._faults_near, self.lets_config_through = map(
             functools.cache, (self._was_protected, self._beyond_one_crash, self._faults_near, self.lets_config_through))
+        self._beyond_one_crash_lately = functools.lru_cache(64)(self._beyond_one_crash_lately)
 
     def faults_at(self, at, before_s=0):
         return [fault for fault in self._faults_near(int(at)) if fault["start"] - CLOCKS_DIFFER_S <= at <= fault["end"] + before_s]
@@ -69,19 +76,24 @@ class Excuses:
         return [fault for fault in self.starvations + self.injected if fault["start"] - 2 <= second <= fault["end"] + HOLD_S]
 
     def is_calm(self, at):
-        return not any(fault["down"] or fault["cut"] or fault.get("hinders") for fault in self.faults_at(at))
+        return not self._harmful_at(at)
+
+    def may_hold_up_a_drain(self, at):
+        """A minority of the controllers may not."""
+        return not self.has_a_majority(at) or any(
+            not set(self._layout.controllers).issuperset(itertools.chain(fault["down"], *fault["cut"]))
+            for fault in self._harmful_at(at))
 
     def lets_config_through(self, customer, at):
-        """Its packets can pass, and its gate and its owner each reach a controller that no fault has parted from the others."""
+        """Its gate and its owner each reach a controller that no fault has parted from the others."""
         harmful, controllers = self._harmful_at(at), set(self._layout.controllers)
         placements = self._placements[customer]
-        if (not self.has_a_majority(at) or self._beyond_one_crash_lately(customer, at) or self.allow_loss(customer, at) or
-                any(fault.get("hinders") or set(fault["down"]) & set(plan.REFLECTORS) for fault in self.faults_at(at))):
+        nodes = placements.gates(at, at) | placements.owners(at, at)
+        if not self.has_a_majority(at) or any(deafens(fault, nodes) for fault in self.faults_at(at)):
             return False
         sound = [name for name in controllers if not any(name in fault["down"] or any(
             name in link and controllers.issuperset(link) for link in fault["cut"]) for fault in harmful)]
-        return all(any(not any(hits(fault, {node, name}) for fault in harmful) for name in sound)
-                   for node in placements.gates(at, at) | placements.owners(at, at))
+        return all(any(not any(hits(fault, {node, name}) for fault in harmful) for name in sound) for node in nodes)
 
     def could_replace_the_killed(self, at):
         harmful = self._harmful_at(at)
@@ -111,6 +123,10 @@ class Excuses:
         placements = self._placements[customer]
         return node in placements.members(at, at) | placements.standbys(at, at)
 
+    def was_settled(self, customer, at):
+        """It was protected, and every machine will have seen it on the same nodes."""
+        return bool(self._placements[customer].settled_seats(at - 2 * API_LAG_S, at - API_LAG_S / 2)) and self._was_protected(customer, at)
+
     def has_controllers(self, at):
         return not any(self._hits_a_controller(fault) for fault in self.faults_at(at))
 
@@ -128,8 +144,12 @@ class Excuses:
     def may_disturb(self, customer, start, end, by_controllers=False):
         """Whether any fault meanwhile hit a machine that had a part in it."""
         members = self._placements[customer].members(start - FAILOVER_S, end) | set(plan.REFLECTORS)
-        return any(hits(fault, members) or by_controllers and (fault.get("hinders") or self._hits_a_controller(fault))
+        return any(hits(fault, members) or by_controllers and (deafens(fault, members) or self._hits_a_controller(fault))
                    for fault in self.starvations + self.injected if fault["start"] < end and start < fault["end"])
+
+    def may_reorder(self, customer, start, end):
+        return self.may_disturb(customer, start, end) or bool(self._stalls_of(self._layout.forwarders, start, end)) or any(
+            fault["start"] < end and start < fault["end"] for fault in self.injected if fault["what"] in ("overload", *STRANGERS))
 
     def _stalls_of(self, nodes, start, end):
         first = bisect.bisect(self._stalls, start, key=lambda stall: stall["at"])
@@ -195,14 +215,27 @@ class Excuses:
         return [moment for moment in moments if self._beyond_one_crash(customer, moment)]
 
     def has_lost(self, reflector, at):
-        return any(reflector in fault["down"] for fault in self.faults_at(at, HOLD_S))
+        return any(reflector in fault["down"] for fault in self.faults_at(at))
 
-    def may_lack_the_far_route(self, at):
-        """Only one reflector has it, and what a lost one sent goes as soon as the other has sent its table."""
-        return self.has_lost(FAR_ROUTES_FROM, at)
+    def allow_reset(self, customer, at, peer=None, established=-math.inf, is_starved=True):
+        """Of a session that is older than the end of the faults, if it was starved or they may have taken its state."""
+        def found_it(fault):
+            return established < fault.get("healed", fault["end"])
 
-    def allow_reset(self, customer, at, peer=None):
-        return self.has_lost(peer, at) or any(not self._is_a_brief_stall(customer, moment) for moment in self._beyond_one_crash_lately(customer, at))
+        return any(peer in fault["down"] and established < fault["complete"] for fault in self.faults_at(at)
+                   if peer in plan.REFLECTORS) or any(
+            not self._is_a_brief_stall(customer, moment) and any(map(found_it, self._harmful_at(moment))) and
+            (is_starved or self._may_have_lost_its_state(customer, moment, at))
+            for moment in self._beyond_one_crash_lately(customer, at))
+
+    def _may_have_lost_its_state(self, customer, at, noticed):
+        """Its owner failed or was parted from a gate, and no successor has yet been seen with all its sessions."""
+        harmful, placements = self._harmful_at(at), self._placements[customer]
+        since = min(fault["start"] for fault in harmful)
+        owners, gates = placements.owners(since, at), placements.gates(since, at) | placements.standbys(since, at)
+        return noticed <= max(fault["end"] for fault in harmful) and any(
+            not owners.isdisjoint(fault["down"]) or any(owners & set(link) and gates & set(link) for link in fault["cut"])
+            for fault in harmful)
 
     def _is_a_brief_stall(self, customer, at):
         """Of both hosts together, for much less than the hold time. The guest has BFD."""

@@ -38,7 +38,8 @@ def from_outside(record):
         pairs = (itertools.combinations if told.get("one_way") else itertools.permutations)(sides, 2)
         yield {"what": "outside partition" if sides else "power loss", "side": sides[:1], "start": told["at"],
                "healed": told["at"] + told["for_s"], "down": names(told.get("power_loss", [])),
-               "cut": [link for pair in pairs for link in plan.links_between(*pair)]}
+               "cut": [link for pair in pairs for link in plan.links_between(*pair)]} | (
+                   {"complete": told["complete"]} if "complete" in told else {})
 
 
 def injected(record):
@@ -51,16 +52,28 @@ def injected(record):
         yield fault | {"well": well, "end": well + SETTLING_S}
 
 
+def stalls(record):
+    """Without the silence of a machine that had no power, which is a fault already."""
+    outages = [fault for fault in from_outside(record) if "complete" in fault]
+    return [stall for stall in record.diary["stall"] if not (stall["how"] == "was silent" and any(
+        stall["node"] in fault["down"] and stall["at"] - stall["for_s"] < fault["healed"] and fault["start"] < stall["at"]
+        for fault in outages))]
+
+
 def starvations(record):
     by_witness = collections.defaultdict(list)
-    for stall in record.diary["stall"]:
+    for stall in stalls(record):
         by_witness[stall["machine"], stall["node"]].append(stall)
-    for (_, node), stalls in by_witness.items():
-        for n, stall in enumerate(stalls):
-            near = [each for each in stalls[max(0, n - 20):n + 1] if each["at"] > stall["at"] - STARVED_WITHIN_S]
+    for (_, node), seen in by_witness.items():
+        for n, stall in enumerate(seen):
+            near = [each for each in seen[max(0, n - 20):n + 1] if each["at"] > stall["at"] - STARVED_WITHIN_S]
             if (total := sum(each["for_s"] for each in near)) >= STARVED_S:
                 yield {"what": stall["how"], "down": [node], "cut": [], "end": stall["at"] + SETTLING_S,
                        "start": stall["at"] - max(total + 0.1, STARVED_WITHIN_S)}
+
+
+def starved_seconds(record):
+    return len({second for each in starvations(record) for second in range(int(each["start"]), int(each["end"]))})
 
 
 def describe(record, fault):

@@ -1,6 +1,9 @@
 """What the operator was told, and whether the site kept working."""
 
+import re
+
 from . import faults
+from .excuses import deafens
 from .record import Violation
 
 RECOVERY_S = 120
@@ -8,13 +11,29 @@ NOTICING_S = 3
 HUNG_MEMBER_S = 10
 
 
+def is_blocked_for_cause(record, excuses, drain):
+    """It found no safe place for some customers while a fault lasted, and says so of each."""
+    reasons = re.findall(rf"^  {drain['machine']}: [\w-]+: (.*)", drain["said"], re.MULTILINE)
+    is_a_gate = drain["machine"] in record.layout.io_nodes
+    for fault in excuses.injected:
+        if not reasons or not fault["start"] < drain["at"] < fault["healed"] + NOTICING_S:
+            continue
+        if fault["what"] == "overload" and is_a_gate and all("is overloaded" in reason for reason in reasons):
+            return True
+        if fault["what"] in ("narrow_uplink", "cut_gate_from_standby") and is_a_gate and all("no other I/O node" in reason for reason in reasons):
+            return True
+        if fault["what"] == "cut_shadows_streams" and all(fault["side"][0] in reason for reason in reasons):
+            return True
+    return False
+
+
 def check_drains(record, excuses):
     """The kill that follows each drain excuses no loss and no reset, so the other checks judge it too."""
     for drain in record.diary["drain"]:
         seconds = [*range(int(drain["start"]) + 1, int(drain["at"])), drain["start"], drain["at"]]
-        is_overloaded = any(fault["what"] == "overload" for fault in excuses.faults_at(drain["at"]))
-        if drain["status"] and all(map(excuses.is_calm, seconds)) and not (is_overloaded and "overloaded" in drain["said"]):
-            yield Violation("drains", "drain_failed", drain["at"], f"{drain['machine']}, with no fault: {drain['said']}")
+        is_deaf = any(deafens(fault, {drain["machine"]}) for at in seconds for fault in excuses.faults_at(at))
+        if drain["status"] and not (any(map(excuses.may_hold_up_a_drain, seconds)) or is_deaf or is_blocked_for_cause(record, excuses, drain)):
+            yield Violation("drains", "drain_failed", drain["at"], f"{drain['machine']}, with no fault: {drain['said'][-300:]}")
         if drain["left"] and not excuses.may_need_a_drained_node(drain["at"]):
             yield Violation("drains", "left_behind", drain["at"], f"{drain['machine']} still had a part in {drain['left']}")
 

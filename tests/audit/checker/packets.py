@@ -13,7 +13,7 @@ RECONNECTING_S = 5  # the routers wait up to 4 s after an error
 ONE_GAP_S = 1  # losses closer than this count as one window
 
 Run = collections.namedtuple("Run", "where place customer flow first count")
-Packet = collections.namedtuple("Packet", "at flow")
+Packet = collections.namedtuple("Packet", "at flow turn")
 
 
 def arrivals(entries):
@@ -49,7 +49,7 @@ def lost(record, customer):
     for _, run in arrivals(entries):
         if run.customer == customer.index and run.flow < len(plan.FLOWS):
             mark(arrived[run.flow], run)
-    return [Packet(sent[turn], flow) for turn in range(len(sent)) for number, flow in [divmod(turn, len(plan.FLOWS))]
+    return [Packet(sent[turn], flow, turn) for turn in range(len(sent)) for number, flow in [divmod(turn, len(plan.FLOWS))]
             if not arrived[flow][number]]
 
 
@@ -62,16 +62,33 @@ def windows(packets):
     return found
 
 
+def outages(story):
+    """The first and last times of each run of packets of which none arrived."""
+    runs = ([packet for _, packet in run] for _, run in itertools.groupby(enumerate(story.lost), lambda each: each[1].turn - each[0]))
+    return [(run[0].at, run[-1].at) for run in runs if len(run) >= len(plan.FLOWS)]
+
+
+def check_order(story, excuses):
+    """The record has each second's arrivals, so any fault or stall of a forwarder within that second excuses it."""
+    ends = collections.Counter()
+    for entry in story.record.of_edge("traffic", story.customer):
+        for at, run in arrivals([entry]):
+            if run.customer == story.customer.index and run.flow < len(plan.FLOWS):
+                if run.first < ends[run.flow] and not excuses.may_reorder(story.customer, entry["start"] - 1, at):
+                    yield Violation("moves", "order", at, f"{run} arrived after number {ends[run.flow] - 1}, in the second before")
+                ends[run.flow] = max(ends[run.flow], run.first + run.count)
+
+
 def unexcused_windows(story, excuses):
     # A session may time out well after the fault that excuses it, and then takes its routes with it.
-    resets = [at for _, at, _ in story.resets if excuses.allow_reset(story.customer, at)]
+    resets = [at for peer, at, _ in story.resets if story.course.may_reset(peer, at) and not excuses.has_lost(peer, at)]
 
     @functools.cache
     def allowed(at):
         return any(-0.05 < at - reset < RECONNECTING_S for reset in resets) or excuses.allow_loss(story.customer, at)
 
     return windows(packet for packet in story.lost if not allowed(round(packet.at, 2)) and
-                   not (plan.FLOWS[packet.flow][1] == "far" and excuses.may_lack_the_far_route(packet.at)))
+                   not (plan.FLOWS[packet.flow][1] == "far" and story.course.may_lack_the_far_route(packet.at)))
 
 
 def describe(story, window):

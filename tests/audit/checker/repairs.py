@@ -8,6 +8,11 @@ from .record import Violation
 
 REPLACING_S = 15  # an election, a replacement from config, and its routers' tables
 PROTECTING_S = 20  # docs/controller.md gives up on a copy after 15 s without progress
+# Of the customer at which an episode is aimed, as two of its members are left that can go on.
+LONGEST_GAP_S = dict.fromkeys([
+    "promote_a_shadow_without_orders", "fail_over_to_a_standby_without_orders", "gate_after_a_promotion",
+    "stall_beside_a_cut_off_standby", "lose_gate_and_standby", "lose_gate_and_shadow", "lose_owner_and_standby",
+    "move_to_a_lost_standby", "lose_owner_and_standby_without_controllers"], 3) | {"restart_hosts_of_a_gate_without_orders": REPLACING_S}
 
 
 def longest_within(spans, start, end):
@@ -23,6 +28,14 @@ def check_ownerless(story, excuses):
     for first, last in gaps(story):
         if (seconds := sum(map(excuses.could_replace_the_killed, range(int(first) + 1, int(last))))) > REPLACING_S:
             yield Violation("one_owner", "ownerless", first, f"{story.name} was down for {seconds} s in which the site could have served it")
+
+
+def check_second_faults(story, excuses):
+    for _, steps in itertools.groupby(excuses.injected, key=lambda fault: fault.get("episode")):
+        first, *_ = steps = list(steps)
+        if first.get("name") in LONGEST_GAP_S and first["aimed_at"] == story.name and excuses.was_settled(story.customer, first["start"]):
+            if (gap_s := longest_within(gaps(story), first["start"], max(each["healed"] for each in steps))) > LONGEST_GAP_S[first["name"]]:
+                yield Violation("crashes", "second_fault", first["start"], f"{story.name} lost packets for {gap_s:.1f} s in {first['name']}")
 
 
 def check_rebuilding(story, excuses):

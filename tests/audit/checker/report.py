@@ -5,6 +5,7 @@ import itertools
 import math
 import statistics
 
+from .. import plan
 from . import faults, substance
 from .verdict import Verdict
 
@@ -20,11 +21,11 @@ def remark(record, excuses, fault):
     return f", {held} customers held to a failover" if held else ""
 
 
-def print_excuses(record, excuses):
-    moments = [(customer, record.start + n / 4) for customer in record.layout.customers
-               for n in range(int(4 * (record.end - record.start)))]
-    shares = {what: sum(allow(*moment) for moment in moments) / len(moments) for what, allow in [
-        ("loss", excuses.allow_loss), ("reset", excuses.allow_reset), ("withdrawal", excuses.allow_withdrawal)]}
+def print_excuses(record, verdict):
+    times, peers = [record.start + n + 0.25 for n in range(int(record.end - record.start))], [*plan.ROUTER_ADDRESS, *plan.REFLECTORS]
+    shares = {"loss": statistics.fmean(verdict.excuses.allow_loss(customer, at) for customer in record.layout.customers for at in times),
+              "reset": statistics.fmean(any(course.may_reset(peer, at) for peer in peers) for course in verdict.courses for at in times),
+              "withdrawal": statistics.fmean(course.may_withdraw(at) for course in verdict.courses for at in times)}
     print("of a customer's time, there was an excuse for", ", ".join(f"a {what} in {share:.0%}" for what, share in shares.items()))
 
 
@@ -58,8 +59,7 @@ def print_totals(record, verdict):
         print("the lab's load, at the median:", ", ".join(
             f"{statistics.median_low(each[figure] for each in diary['load']):.0f} {figure}"
             for figure in ("customers", "established", "routes", "packets_per_s")))
-    stalled = {second for each in verdict.excuses.starvations for second in range(int(each["start"]), int(each["end"]))}
-    print(f"in {len(stalled)} s some machine had stalled for long enough to count as a fault, losses of power included")
+    print(f"in {faults.starved_seconds(record)} s some machine had stalled for long enough to count as a fault")
 
 
 def print_by_episode(record, verdict):
@@ -78,7 +78,7 @@ def report(record):
     verdict, shown = Verdict(record), collections.Counter()
     print_faults(record, verdict)
     print_totals(record, verdict)
-    print_excuses(record, verdict.excuses)
+    print_excuses(record, verdict)
     for each in verdict.violations:
         shown[each.check] += 1
         if shown[each.check] <= SHOWN_OF_EACH_CHECK:

@@ -8,9 +8,9 @@ import math
 from .. import plan
 from . import policies, wire
 from .record import Violation
+from .sessions import RELEARNING_S
 
 DEAD_ROUTE_S = 120
-RELEARNING_S = 40
 CLOSING_S = 10  # docs/tcp.md
 BURST_S = 0.1
 STALE_VIEW_S = 3  # a deposed leader may answer for so long
@@ -72,7 +72,7 @@ def check_one_voice(story, _):
 
 def check_resets(story, excuses):
     for peer, at, how in story.resets:
-        if not excuses.allow_reset(story.customer, at, peer):
+        if not story.course.may_reset(peer, at):
             crash = any(set(fault["down"]) & set(story.record.layout.forwarders) for fault in excuses.faults_at(at, 9))
             yield Violation("crashes" if crash else "moves", "reset", at, f"{story.name} with {peer}: {how}")
 
@@ -104,20 +104,19 @@ def withdrawals(story, excuses):
                 unsent.difference_update(update.announced)
                 ends_of_rib += (is_empty := not update.announced and not update.withdrawn)
                 gone = steady.intersection(update.withdrawn)
-                if gone and not (gone <= plan.FIXED_ROUTES["far"] and excuses.may_lack_the_far_route(update.at)):
-                    yield update.at, peer, f"{story.name} withdrew {min(gone)} from {peer}"
+                if gone and not (gone <= plan.FIXED_ROUTES["far"] and story.course.may_lack_the_far_route(update.at)):
+                    yield update.at, f"{story.name} withdrew {min(gone)} from {peer}"
                 elif ends_of_rib == 2 and is_empty and unsent:  # one for each family
-                    yield update.at, peer, f"{story.name} sent {peer} End-of-RIB before {min(unsent)}"
+                    yield update.at, f"{story.name} sent {peer} End-of-RIB before {min(unsent)}"
     for look in story.record.of_edge("reflector", story.customer):
-        if f"{story.identity['rd']} 10.1.0.0/24" not in look["routes"]:
-            yield look["at"], look["name"], f"{look['name']} had lost {story.name}'s routes"
+        if f"{story.identity['rd']} 10.1.0.0/24" not in look["routes"] and not excuses.has_lost(look["name"], look["at"]):
+            yield look["at"], f"{look['name']} had lost {story.name}'s routes"
 
 
 def check_withdrawals(story, excuses):
     told = set()
-    for at, peer, what in withdrawals(story, excuses):
-        if (at > story.record.start and int(at) not in told and not excuses.has_lost(peer, at) and
-                not excuses.allow_withdrawal(story.customer, at)):
+    for at, what in withdrawals(story, excuses):
+        if at > story.record.start and int(at) not in told and not story.course.may_withdraw(at):
             told.add(int(at))
             yield Violation("crashes", "withdrawal", at, what)
 

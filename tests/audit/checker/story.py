@@ -6,10 +6,12 @@ import math
 
 from .. import plan
 from . import packets, wire
+from .sessions import Sessions
 
 
 class Story:
-    def __init__(self, record, customer):
+    def __init__(self, record, customer, excuses=None):
+        self._excuses = excuses
         self.record, self.customer, self.name = record, customer, customer.name
         world = record.of_edge("world", customer)[0]
         self._site = world["site"]
@@ -26,6 +28,10 @@ class Story:
     @functools.cached_property
     def lost(self):
         return packets.lost(self.record, self.customer)
+
+    @functools.cached_property
+    def course(self):
+        return Sessions(self, self._excuses)
 
     def _read(self, peer):
         edge = self.record.layout.edge_of(self.customer)

@@ -3,11 +3,12 @@
 import itertools
 
 from .. import plan
-from . import security
+from . import faults, security
 from .record import Violation
 
 LONGEST_WITHOUT_A_DRAIN_S = 240
 LONG_RUN_S = 180
+MOST_STARVED = 1 / 3  # of its time
 LONG_ENOUGH_FOR_THE_GUEST_S = 600  # faults get in the way of half its steps
 
 
@@ -43,6 +44,7 @@ def of_a_long_run(record):
     loaded = sum(entry["packets_per_s"] > 0 for entry in diary["load"])
     return ({f"an answer to '{what}'": False for what in security.never_judged(record)} |
             {f"a trial that ends in a {ending}": ending in endings for ending in plan.ENDINGS} |
+            {"enough CPU: starved nodes excused too much": faults.starved_seconds(record) < MOST_STARVED * (record.end - record.start)} |
             {"the lab's load, most of the time": not diary["ready"][0]["with_lab"] or 2 * loaded > len(diary["load"])})
 
 

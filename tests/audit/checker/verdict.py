@@ -9,13 +9,15 @@ NEVER_EXCUSED = [config.check_linearizable, config.check_revisions, config.check
                  security.check_revivals, routing.check_storms]
 OF_THE_SITE = [config.check_available, operations.check_drains, operations.check_recovery, operations.check_health,
                operations.check_deaths, operations.check_hung_members, trials.check_trials, config.check_late_requests,
-               config.check_members, answers.check_health_in_faults, answers.check_patches]
+               config.check_members, answers.check_health_in_faults, answers.check_patches, answers.check_totals,
+               answers.check_placements]
 OF_A_CUSTOMER = [substance.check_capture, config.check_in_effect, packets.check_losses, policies.check_policies,
                  policies.check_identity, routing.check_bytes, routing.check_epochs, routing.check_one_voice,
                  routing.check_resets, routing.check_updates, routing.check_withdrawals, routing.check_dead_routes,
                  routing.check_final_tables, repairs.check_ownerless, repairs.check_rebuilding, repairs.check_protection,
                  repairs.check_drained_protection, answers.check_health_in_gaps, answers.check_protected,
-                 answers.check_waiting, answers.check_narrow_gates]
+                 answers.check_waiting, answers.check_narrow_gates, answers.check_shown, answers.check_health_in_delays,
+                 repairs.check_second_faults, packets.check_order]
 
 
 class Verdict:
@@ -24,13 +26,14 @@ class Verdict:
     def __init__(self, record, customers=None):
         self.excuses = Excuses(record)
         self.gaps, self.resets, self.brief_losses, self.lost, self.oldest_dead_route_s = [], [], [], 0, 0
+        self.courses = []
         lives = guest.Lives(record, self.excuses)
         self.guest_steps = lives.judged
         self.violations = [*lives.violations, *substance.check_record(record, lives.judged)]
         self.violations += [each for check in NEVER_EXCUSED for each in check(record)]
         self.violations += [each for check in OF_THE_SITE for each in check(record, self.excuses)]
         for customer in customers or record.layout.customers:
-            self._judge(Story(record, customer))
+            self._judge(Story(record, customer, self.excuses))
         self.violations.sort(key=lambda each: each.at)
 
     def _judge(self, story):
@@ -39,5 +42,6 @@ class Verdict:
         self.brief_losses += [(window[0].at, packets.describe(story, window))
                               for window in packets.unexcused_windows(story, self.excuses)]
         self.resets += [at for _, at, _ in story.resets]
+        self.courses.append(story.course)
         self.lost += len(story.lost)
         self.oldest_dead_route_s = max(self.oldest_dead_route_s, max(routing.dead_route_ages(story))[0])

@@ -59,7 +59,8 @@ class Episodes:
         began = time.time()
         with fault as facts:
             if facts:
-                self._part.diary.write("fault", **which, what=step.what, name=episode.name, start=began, **facts)
+                self._part.diary.write("fault", **which, what=step.what, name=episode.name, start=began,
+                                       aimed_at=seats["customer"].name, **facts)
             time.sleep(step.for_s)
         if facts:
             self._part.diary.write("healed", **which)

@@ -28,6 +28,21 @@ class LastingFaults(Faults):
         """It still reaches the other controllers, and they reach every node."""
         return self._dropping(plan.both_ways([self._seats["leader"]], self._layout.forwarders))
 
+    def cut_from_controllers(self):
+        return self._dropping(plan.both_ways([self._seats[self._aim]], self._layout.controllers))
+
+    def cut_standbys_uplink(self):
+        return self._dropping(plan.both_ways([self._seats["standby"]], self._layout.edges))
+
+    def power_off_together(self):
+        return self._dark([self._seats[seat] for seat in self._aim])
+
+    @contextlib.contextmanager
+    def move_to_the_standby(self):
+        if self._me == self._seats["gate"]:
+            self._api.ask(self._seats["leader"], "POST", f"customers/{self._customer.name}/move", {"to": self._seats["standby"]})
+        yield None
+
     def cut_owner_from_shadow(self):
         return self._dropping(plan.both_ways([self._seats["owner"]], [self._seats["shadow"]]))
 
@@ -43,7 +58,7 @@ class LastingFaults(Faults):
     def _hindering(self, links, condition, victim):
         """It spares all that a customer's packets and sessions need, and so excuses no loss of either."""
         with self._dropping(links, condition) as facts:
-            yield facts and {"side": [victim], "hinders": True}
+            yield facts and {"side": [victim]}
 
     def cut_shadows_streams(self):
         """Its datagrams still pass."""

@@ -115,7 +115,7 @@ def patch(part, node, off_s):
     """Drains this node, and takes exit 0 at its word."""
     began, old_ticket = time.time(), part.api.get("ticket")
     done = part.api.perch("drain", part.name, "--timeout", "30s")
-    facts = {"start": began, "at": time.time(), "status": done.returncode, "said": done.stderr[-300:], "left": []}
+    facts = {"start": began, "at": time.time(), "status": done.returncode, "said": done.stderr[-3000:], "left": []}
     if not done.returncode:
         node.switch_off()
         facts["left"] = [each["name"] for each in part.api.get(f"customers?node={part.name}").get("customers", [])]

@@ -2,6 +2,7 @@
 
 import json
 import time
+from urllib.parse import urlencode
 
 from .. import plan
 from . import documents
@@ -17,7 +18,7 @@ from .trials import Trials
 
 class Watcher:
     def __init__(self, part):
-        self._part, self._seats = part, {}
+        self._part, self._seats, self._shown, self._copy, self._cursor = part, {}, {}, {}, None
         self._last_asked, self._last_well = 0, time.time()
 
     def note_seats(self):
@@ -32,7 +33,28 @@ class Watcher:
             if seats != self._seats.get(name):
                 self._seats[name] = seats
                 self._part.diary.write("seats", customer=name, not_before=self._last_asked, **seats)
+            shown = {fact: customers[name][fact] for fact in ("state", "established", "sessions")}
+            if shown != self._shown.get(name):
+                self._shown[name] = shown
+                self._part.diary.write("shown", customer=name, not_before=self._last_asked, **shown)
         self._last_asked = asked
+
+    def note_totals(self):
+        asked = time.time()
+        if totals := self._part.api.get("moves"):
+            self._part.diary.write("counts", start=asked, **{each: totals[each] for each in ("moves", "repairs", "copies_diverged")})
+
+    def follow_placements(self):
+        """The whole list differs from a copy that is kept by `since` only in what the next request brings."""
+        api = self._part.api
+        whole = api.get("placements")
+        if not (news := api.get(f"placements?{urlencode({'since': self._cursor})}" if self._cursor else "placements")):
+            return
+        changed = {each["name"]: each for each in news["customers"]}
+        if whole and not news["whole"]:
+            missed = [each for each in whole["customers"] if each["name"] not in changed and each != self._copy.get(each["name"])]
+            self._part.diary.write("placements", missed=missed[:3], extra=len(self._copy.keys() - {each["name"] for each in whole["customers"]}))
+        self._cursor, self._copy = news["cursor"], ({} if news["whole"] else self._copy) | changed
 
     def note_health(self):
         asked = time.time()
@@ -82,13 +104,16 @@ def play(part):
         watching.repeat(0.05, watcher.note_seats)
         watching.repeat(0.2, watcher.note_health)
         watching.repeat(0.2, watcher.note_status)
+        watching.repeat(1, watcher.note_totals)
+        watching.repeat(0.5, watcher.follow_placements)
         watching.repeat(5, watcher.note_load)
         watching.repeat(10, compare_members, part)
+        expendable = Client(part, plan.EXPENDABLE)
+        watching.repeat(0.5, expendable.write, [plan.EXPENDABLE])
         with Chores() as load:
             load.repeat(0.3, Client(part, "command").check_then_write, plan.BY_COMMAND)
             for number in range(4):
                 load.repeat(0.1, Client(part, number).do_anything)
-            load.repeat(0.5, Client(part, plan.EXPENDABLE).write, [plan.EXPENDABLE])
             load.repeat(5, Trials(part).hold_one)
             load.repeat(0.5, Latecomer(part).try_next)
             load.once(revoke_before_each_loss, part)
@@ -100,5 +125,6 @@ def play(part):
             sleep_until(part.end + 1)
         wait_for(watcher.note_health, 125)
         time.sleep(3)
+    wait_for(lambda: expendable.write([plan.EXPENDABLE]), 20)
     wait_for(Client(part, "last").read_all, 10)
     part.diary.write("totals", moves=part.api.get("moves").get("moves"))

@@ -96,10 +96,11 @@ class Rehearsal:
         names = chance.choice([[chance.choice(self._layout.nodes)]] * 3 + [self._layout.controllers])
         for name in names:
             self._machines[name].lose_power()
+        complete = time.time()
         time.sleep(for_s)
         for name in names:
             self._machines[name].boot("--start", str(self._start))
-        return {"power_loss": names}
+        return {"power_loss": names, "complete": complete}
 
     def _partition(self, chance, for_s):
         side = chance.sample(self._layout.nodes, 3)
@@ -108,8 +109,9 @@ class Rehearsal:
             for name in self._layout.nodes:
                 senders = ",".join(map(self._layout.address.get, others if name in side else side))
                 undo.enter_context(Firewall("outside", self._machines[name].run).rules("input", f"ip saddr {{ {senders} }} drop"))
+            complete = time.time()
             time.sleep(for_s)
-        return {"partition": [side, others]}
+        return {"partition": [side, others], "complete": complete}
 
     def finish(self):
         self._wait(lambda: all(self._machines[name].process.poll() == 0 for name in self._layout.edges + ["operator"]))

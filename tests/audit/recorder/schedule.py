@@ -91,6 +91,20 @@ LASTING = {
     "kill_the_replacement": [Step("kill_customers_hosts", 8), Step("kill", 4, "present_owner", after_s=2)],
     "kill_gate_and_shadow": [Step("kill_gate_and_shadow", 20)],
     "kill_gate_and_owner": [Step("kill_gate_and_owner", 20)]}
+# Members that take no orders, and two members that are lost at once or in turn. checker/repairs.py has each one's longest gap.
+TWICE = {
+    **{f"{aim}_without_orders": [Step("cut_from_controllers", 22, aim)] for aim in ("owner", "gate")},
+    "promote_a_shadow_without_orders": [Step("cut_from_controllers", 16, "shadow"), Step("power_off", 12, "owner", after_s=2)],
+    "fail_over_to_a_standby_without_orders": [Step("cut_from_controllers", 16, "standby"), Step("power_off", 12, "gate", after_s=2)],
+    "gate_after_a_promotion": [Step("kill_controllers", 16), Step("power_off", 14, "owner", after_s=1),
+                               Step("power_off", 11, "gate", after_s=4)],
+    "stall_beside_a_cut_off_standby": [Step("cut_standbys_uplink", 12), Step("pause", 0.1, "gate", after_s=1)],
+    "restart_hosts_of_a_gate_without_orders": [Step("cut_from_controllers", 30, "gate"), Step("kill_customers_hosts", 1, after_s=1)],
+    **{f"lose_{one}_and_{other}": [Step("power_off_together", 12, (one, other))]
+       for one, other in [("gate", "standby"), ("gate", "shadow"), ("owner", "standby")]},
+    "move_to_a_lost_standby": [Step("power_off_together", 12, ("owner", "standby")), Step("move_to_the_standby", 0, after_s=0.1)],
+    "lose_owner_and_standby_without_controllers": [Step("kill_controllers", 14),
+                                                   Step("power_off_together", 12, ("owner", "standby"), after_s=1)]}
 OVERLOAD = {"overload": [Step("overload", 20)], "storm": [Step("storm", 125)]}
 AROUND = {
     "strangers": [Step("costly_hellos", 12), Step("scrapes", 12)],
@@ -101,14 +115,14 @@ AROUND = {
     # These come last, as a reflector may then keep the routes of the deleted guest for two minutes.
     "lose_a_reflector": [Step("lose_a_reflector", 15)],
     "lose_both_reflectors": [Step("lose_both_reflectors", 18)]}
-EPISODES = BRIEF | LONG | STORE | LASTING | OVERLOAD | AROUND
+EPISODES = BRIEF | LONG | STORE | LASTING | TWICE | OVERLOAD | AROUND
 TOURS = {name: [name] for name in EPISODES} | {
     "brief": list(BRIEF), "long": list(LONG), "store": list(STORE), "lasting": list(LASTING), "heavy": list(OVERLOAD),
-    "around": list(AROUND)}
+    "around": list(AROUND), "twice": list(TWICE)}
 TOUR_CALM_S, TOUR_CALM_AFTER_RESTARTS_S = 6, 14
 RESTARTS = {*RARE, *LOSES_WRITES, "kill_all_hosts", "kill_last_controller", "empty_a_minority_of_disks", "kill_gate_and_shadow",
             "kill_gate_and_owner", "stall_customers_hosts", "lossy_uplink", "lossy_link", "overload", "lose_a_reflector",
-            "lose_both_reflectors", "narrow_uplink"}
+            "lose_both_reflectors", "narrow_uplink", "power_off_together"}
 
 
 def next_slot(at):
@@ -137,7 +151,7 @@ class Schedule:
             self.drains = [drain._replace(node=next(io_nodes)) if episode.at + 4 < drain.at < latest_end(episode) - 6 else drain
                            for drain in self.drains]
         # Faults that must hit several of one customer's seats miss if the machines see it at different points of a move.
-        aimed = [episode.at for episode in self.episodes if episode.name in STORE | LASTING | AROUND]
+        aimed = [episode.at for episode in self.episodes if episode.name in STORE | LASTING | TWICE | AROUND]
         self.drains = [drain for drain in self.drains
                        if not any(at - 2 * SLOT_S <= drain.at < at for at in aimed) and not self.is_patching(drain.at)]
 

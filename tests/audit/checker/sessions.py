@@ -1,0 +1,72 @@
+"""Which of a customer's resets, and which absence of the far route, the faults can really have caused.
+
+excuses.py says when a fault allows them at all. Here that is narrowed by what the sessions and the packets show.
+"""
+
+import collections
+import itertools
+import math
+
+from .. import plan
+from . import packets
+from .excuses import FAR_ROUTES_FROM, HOLD_S
+
+LEARNING_S = 1  # for a new session's first routes
+RELEARNING_S = 40  # and for all of them
+
+Span = collections.namedtuple("Span", "start end")
+
+
+def spans(sessions):
+    """A session that nobody closed ends with its successor's start."""
+    starts = [each.established for each in sessions] + [math.inf]
+    return [Span(each.established, min(each.ended[0] if each.ended else math.inf, replaced))
+            for each, replaced in zip(sessions, starts[1:])]
+
+
+class Sessions:
+    def __init__(self, story, excuses):
+        self._customer, self._excuses = story.customer, excuses
+        self._spans = {peer: spans(sessions) for peer, sessions in story.sessions.items()}
+        self._gaps = [Span(window[0].at, window[-1].at) for window in packets.windows(story.lost)
+                      if window[-1].at - window[0].at > packets.MOVE_LOSS_S]
+        self._without_far_route = list(self._find_far_route_gaps())
+
+    def _session(self, peer, at):
+        return next((span for span in self._spans[peer] if span.start < at <= span.end), None)
+
+    def carries(self, peer, second):
+        """Throughout that second the session was up, and no packet was lost."""
+        session = self._session(peer, second)
+        return bool(session) and session.end > second + 1 and not any(
+            gap.start < second + 1 and second < gap.end for gap in self._gaps)
+
+    def absences(self):
+        for peer, sessions in self._spans.items():
+            for lost, back in itertools.pairwise([*sessions, Span(math.inf, math.inf)]):
+                if lost.end < math.inf:
+                    yield peer, lost.end, back.start
+
+    def may_withdraw(self, at):
+        """A steady route goes only with a session. The peer may be the last to find that it is over."""
+        return any(lost - HOLD_S < at < back + RELEARNING_S for _, lost, back in self.absences()) and self._excuses.allow_withdrawal(
+            self._customer, at)
+
+    def may_reset(self, peer, at):
+        """A fault may end a session that it found, by taking its state or by starving it. It may end no later one."""
+        if not (session := self._session(peer, at)):
+            return False
+        hold_s = self._customer.hold_s if peer in plan.ROUTER_ADDRESS else HOLD_S
+        is_starved = sum(max(0, min(gap.end, at) - max(gap.start, at - hold_s)) for gap in self._gaps) > hold_s / 2
+        return self._excuses.allow_reset(self._customer, at, peer, session.start, is_starved)
+
+    def _find_far_route_gaps(self):
+        """Only one reflector has the far route. It is kept as stale until either has a session (docs/bgp.md, RFC 4724)."""
+        for peer, lost, back in self.absences():
+            if peer == FAR_ROUTES_FROM and self._excuses.has_lost(peer, lost):
+                first = min((max(span.start, lost) for name in plan.REFLECTORS for span in self._spans[name] if span.end > lost),
+                            default=math.inf)
+                yield Span(first - packets.MOVE_LOSS_S, back + LEARNING_S)
+
+    def may_lack_the_far_route(self, at):
+        return any(span.start < at < span.end for span in self._without_far_route)
