@@ -33,6 +33,6 @@ class Probe(Witness):
 
 
 @pytest.fixture
-def probe(tmp_path):
-    with closing(World(tmp_path)) as world, closing(Probe(world, customers=("acme", "zenith"))) as made:
+def probe(request, tmp_path):
+    with closing(World(tmp_path)) as world, closing(Probe(world, customers=("acme", "zenith"), **getattr(request, "param", {}))) as made:
         yield made

@@ -44,6 +44,14 @@ def test_p94_best_paths(probe):
     probe.assert_unharmed()
 
 
+def test_p76_no_more_than_90_s_is_offered(probe):
+    link = probe.customers[0].links[0]
+    link.neighbour["hold_s"] = link.session.hold_s = 3000
+    probe.apply()
+    link.router.reconfigure()
+    eventually(lambda: bool(re.search(r"Hold timer: +[\d.]+/90\n", link.router.describe(link.session.address))), 20)
+
+
 def test_p144_packets_wait_three_seconds_at_most(probe):
     west, east = probe.customers[0].links
     absent = east.theirs["ipv4"].removesuffix("2") + "77"

@@ -1,0 +1,93 @@
+"""What is promised of faults that the audit's site is not built for."""
+
+import signal
+import time
+
+import pytest
+from routers import Route
+from world import eventually
+
+FAST_BFD = {"neighbour": {"bfd": {"interval_ms": 100}, "session": {"bfd": True, "bfd_ms": 100}}}
+BFD = {"neighbour": {"bfd": {"interval_ms": 300}, "session": {"bfd": True}}}
+
+
+@pytest.mark.parametrize("probe", [{"racks": 3, "hosts": 6}], indirect=True)
+def test_p64_the_loss_of_a_rack_resets_nothing(probe):
+    site = probe.site
+    for rack in range(3):
+        seats = site.seats("acme")
+        assert len({int(seats[seat].split("-")[1]) % 3 for seat in ("gate", "owner", "shadow")}) == 3
+        with probe.powered_off(*(name for name in site.addresses if int(name.split("-")[1]) % 3 == rack)):
+            time.sleep(11)
+            assert probe.resets() == []
+        probe.wait_until_well()
+        eventually(lambda: len({int(name.split("-")[1]) % 3 for seat, name in site.seats("acme").items() if seat != "standby"}) == 3)
+        probe.wait_until_well()
+
+
+@pytest.mark.parametrize("probe", [FAST_BFD], indirect=True)
+@pytest.mark.parametrize("seat", ["gate", "owner", "shadow", "standby"])
+def test_p67_bfd_at_100_ms_outlives_a_silent_node(probe, seat):
+    eventually(lambda: all(link.router.bfd_is_up() for link in probe.links))
+    with probe.powered_off(probe.site.seats("acme")[seat]):
+        time.sleep(3)
+        assert probe.resets() == []
+
+
+@pytest.mark.parametrize("probe", [{}, BFD], indirect=True, ids=["plain", "bfd"])
+def test_p134_a_shadow_that_is_behind_forwards_and_restarts_gracefully(probe):
+    """The controllers are away, so the shadow is not replaced meanwhile."""
+    site, west = probe.site, probe.customers[0].links[0].router
+    seats = site.seats("acme")
+    site.kill(*site.names("controller"))
+    with probe.cut([seats["owner"]], [seats["shadow"]]):
+        west.announce(Route("10.44.0.0/24"))
+        eventually(lambda: "10.44.0.0/24" in probe.reflector.prefixes())
+        began = time.monotonic()
+        site.kill(seats["owner"])
+        while time.monotonic() < began + 8:
+            assert "10.44.0.0/24" in probe.reflector.prefixes()
+    assert west.machine.name in probe.resets() and west.established()
+    assert probe.traffic.longest_gap_s("acme", began) < 1
+
+
+def test_p43_p45_a_new_era_waits_for_every_io_node(probe):
+    site = probe.site
+    absent = next(name for name in site.names("io") if name not in site.seats("acme").values())
+    site.perch("backup site.backup")
+    site.processes[absent].signal(signal.SIGSTOP)
+    site.kill(*site.names("controller"))
+    for name in site.names("controller"):
+        probe.world.run(f"find /run/{name} -mindepth 1 -delete")
+        site.start(name)
+    eventually(lambda: site.attempt("restore site.backup")[0] == 0)
+    probe.store({"name": "newcomer"})
+    time.sleep(8)
+    assert probe.ask("GET", "customers/newcomer")[1].get("owner") is None
+    assert any(absent in problem["nodes"] for problem in site.status()["problems"])
+    site.processes[absent].signal(signal.SIGCONT)
+    eventually(lambda: probe.store({"name": "newcomer"}, options="--wait --timeout 5s")[0] == 0, 30)
+    assert probe.resets() == []
+
+
+def test_p126_p172_the_format_follows_the_oldest_node(probe):
+    site = probe.site
+    newest, spare = site.status()["format"], [name for name in site.names("host") if name not in site.seats("acme").values()]
+
+    def restart(name, setting):
+        site.perch(f"drain {name}")
+        site.kill(name)
+        probe.world.run(f"sed -i /_format:/d site/{name}/node.yaml; echo '{setting}' >> site/{name}/node.yaml")
+        site.start(name)
+        time.sleep(2)
+        site.perch(f"undrain {name}")
+
+    restart(spare[0], "newest_format: 1")
+    eventually(lambda: site.status()["format"] == 1, 20)
+    site.perch(f"move acme --to {spare[0]}")
+    restart(spare[1], f"oldest_format: {newest}")
+    status, said = site.attempt(f"move acme --to {spare[1]}")
+    assert status == 1 and "format" in said, said
+    restart(spare[0], "")
+    eventually(lambda: site.status()["format"] == newest, 20)
+    probe.assert_unharmed()
