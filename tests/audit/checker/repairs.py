@@ -12,7 +12,8 @@ PROTECTING_S = 20  # docs/controller.md gives up on a copy after 15 s without pr
 LONGEST_GAP_S = dict.fromkeys([
     "promote_a_shadow_without_orders", "fail_over_to_a_standby_without_orders", "gate_after_a_promotion",
     "stall_beside_a_cut_off_standby", "lose_gate_and_standby", "lose_gate_and_shadow", "lose_owner_and_standby",
-    "move_to_a_lost_standby", "lose_owner_and_standby_without_controllers"], 3) | {"restart_hosts_of_a_gate_without_orders": REPLACING_S}
+    "deafen_gate_and_shadow", "move_to_a_lost_standby", "lose_owner_and_standby_without_controllers"], 3) | {
+    "restart_hosts_of_a_gate_without_orders": REPLACING_S}
 
 
 def longest_within(spans, start, end):

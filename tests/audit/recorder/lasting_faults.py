@@ -34,6 +34,10 @@ class LastingFaults(Faults):
     def cut_standbys_uplink(self):
         return self._dropping(plan.both_ways([self._seats["standby"]], self._layout.edges))
 
+    def deafen_gate_and_shadow(self):
+        side = [self._seats["gate"], self._seats["shadow"]]
+        return self._dropping([(name, deaf) for deaf, name in plan.links_between(side, self._layout.nodes)], side=side)
+
     def power_off_together(self):
         return self._dark([self._seats[seat] for seat in self._aim])
 

@@ -102,6 +102,7 @@ TWICE = {
     "restart_hosts_of_a_gate_without_orders": [Step("cut_from_controllers", 30, "gate"), Step("kill_customers_hosts", 1, after_s=1)],
     **{f"lose_{one}_and_{other}": [Step("power_off_together", 12, (one, other))]
        for one, other in [("gate", "standby"), ("gate", "shadow"), ("owner", "standby")]},
+    "deafen_gate_and_shadow": [Step("deafen_gate_and_shadow", 12)],
     "move_to_a_lost_standby": [Step("power_off_together", 12, ("owner", "standby")), Step("move_to_the_standby", 0, after_s=0.1)],
     "lose_owner_and_standby_without_controllers": [Step("kill_controllers", 14),
                                                    Step("power_off_together", 12, ("owner", "standby"), after_s=1)]}
