@@ -126,6 +126,11 @@ void Daemon::resume() {
   if (--pauses_ == 0 && process_) process_->signal(SIGCONT);
 }
 
+std::optional<Turns> Daemon::turns() {
+  const std::lock_guard lock(signal_mutex_);
+  return process_ ? process_->turns() : std::nullopt;
+}
+
 Result<> Daemon::keep_disk() {
   if (!on_ || name_.role != Role::controller) return Ok{};
   pause();

@@ -32,9 +32,10 @@ class Daemon {
   void kill();
   Result<> release(Disk disk);
 
-  // These two may be called at any time by any thread, and the others only in turn.
+  // These three may be called at any time by any thread, and the others only in turn.
   void pause();
   void resume();
+  std::optional<Turns> turns();
 
   // Keeps a controller's disk as it is now, for release(Disk::old).
   Result<> keep_disk();

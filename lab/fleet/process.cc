@@ -97,6 +97,11 @@ Result<std::unique_ptr<Process>> Process::start(const Command& command) {
   return std::unique_ptr<Process>(new Process(pid, std::move(lifeline)));
 }
 
+Process::Process(pid_t pid, runtime::Descriptor lifeline)
+    : pid_(pid),
+      lifeline_(std::move(lifeline)),
+      schedstat_(::open(fmt::format("/proc/{}/schedstat", pid).c_str(), O_RDONLY | O_CLOEXEC)) {}
+
 Process::~Process() {
   signal(SIGKILL);
   while (::waitpid(-pid_, nullptr, 0) > 0 || errno == EINTR) {
@@ -118,11 +123,18 @@ std::optional<std::string> Process::ending(bool wait) {
 Usage Process::usage() const {
   Usage usage;
   add_usage(pid_, usage);
+  usage.cpu_wait = turns().value_or(Turns{}).waited;
+  return usage;
+}
+
+std::optional<Turns> Process::turns() const {
+  std::array<char, 80> text{};
+  if (::pread(schedstat_.get(), text.data(), text.size() - 1, 0) <= 0) return std::nullopt;
   int64_t ran_ns = 0;
   int64_t waited_ns = 0;
-  std::istringstream(read_text(fmt::format("/proc/{}/schedstat", pid_))) >> ran_ns >> waited_ns;
-  usage.cpu_wait = Duration(waited_ns);
-  return usage;
+  uint64_t count = 0;
+  std::istringstream(text.data()) >> ran_ns >> waited_ns >> count;
+  return count == 0 ? std::nullopt : std::optional(Turns{count, Duration(waited_ns)});
 }
 
 Result<> run_tool(std::vector<std::string> words, const Workspace& workspace, int network_namespace) {

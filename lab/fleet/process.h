@@ -25,6 +25,12 @@ struct Usage {
   uint64_t peak_bytes = 0;  // of the largest
 };
 
+// How often a process's first thread has been given a core, and how long it had waited for those in all.
+struct Turns {
+  uint64_t count = 0;
+  Duration waited{};
+};
+
 // A program in a process group of its own, which is signalled as a whole and killed with this object.
 class Process {
  public:
@@ -37,12 +43,14 @@ class Process {
   std::optional<std::string> ending(bool wait = false);
 
   [[nodiscard]] Usage usage() const;
+  [[nodiscard]] std::optional<Turns> turns() const;  // quick
 
  private:
-  Process(pid_t pid, runtime::Descriptor lifeline) : pid_(pid), lifeline_(std::move(lifeline)) {}
+  Process(pid_t pid, runtime::Descriptor lifeline);
 
   pid_t pid_;
   runtime::Descriptor lifeline_;
+  runtime::Descriptor schedstat_;
 };
 
 // Runs a helper such as nft to its end. The error has what it printed.

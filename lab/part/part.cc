@@ -140,8 +140,7 @@ void Part::follow(const cue::StepBegan& cue, Time at) {
                  },
                  [&](const step::Pause&) { set_paused(cue.sides[0], true); },
                  [&](const step::Slow& slow) {
-                   throttles_.try_emplace(cue.step, slow.percent,
-                                          std::bind_front(&Part::set_paused, this, cue.sides[0]));
+                   throttles_.try_emplace(cue.step, slow.percent, subjects_of(cue.sides[0]));
                  },
                  [&](const step::Partition& cut) { note(firewall_.partition(cue.step, cue.sides, cut)); },
                  [&](const step::Loss& loss) { note(firewall_.lose(cue.step, cue.sides[0], loss.percent)); },
@@ -211,6 +210,18 @@ void Part::for_daemons(const Nodes& nodes, const std::function<void(Daemon&)>& w
 void Part::set_paused(const Nodes& nodes, bool paused) {
   for_daemons(nodes, paused ? &Daemon::pause : &Daemon::resume);
   stop_peers(nodes, Running::paused, paused ? +1 : -1);
+}
+
+std::vector<Throttle::Subject> Part::subjects_of(const Nodes& nodes) {
+  std::vector<Throttle::Subject> subjects;
+  for (const NodeName node : nodes) {
+    const auto daemon = std::ranges::find(daemons_, node, &Daemon::name);
+    subjects.push_back({std::bind_front(&Part::set_paused, this, Nodes{node}),
+                        [found = daemon == daemons_.end() ? nullptr : &*daemon] {
+                          return found != nullptr ? found->turns() : std::nullopt;
+                        }});
+  }
+  return subjects;
 }
 
 void Part::stop_peers(const Nodes& nodes, Running how, int change) {

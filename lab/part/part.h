@@ -43,6 +43,7 @@ class Part : public Stage {
 
   void for_daemons(const Nodes& nodes, const std::function<void(Daemon&)>& work);
   void set_paused(const Nodes& nodes, bool paused);
+  std::vector<Throttle::Subject> subjects_of(const Nodes& nodes);
   void stop_peers(const Nodes& nodes, Running how, int change);
   void flood(uint32_t step);
   void mark_usage();
