@@ -257,7 +257,8 @@ class Teller {
     const std::vector<Placement> placements = placements_in({began, began + kSightingLag});
     if (placements.empty() || !placements.front().serving || !placements.front().is_protected) return false;
     const auto interferes = [&](const Fault& other) {
-      return &other != &fault && other.span.meets({last_known(began), began + kLongestFailover}) &&
+      return &other != &fault && other.kind != Fault::Kind::slow &&
+             other.span.meets({last_known(began), began + kLongestFailover}) &&
              strikes_any(other, customer_.name.site, placements);
     };
     return takes_one_replaceable_node(fault, customer_.name.site, placements) &&
