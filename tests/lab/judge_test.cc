@@ -358,6 +358,15 @@ TEST_F(Verdict, ExcusesLossAtASlowNodeButNoReset) {
   EXPECT_THAT(broken(), ElementsAre("forwarding", "sessions"));
 }
 
+TEST_F(Verdict, ASlowHostExcusesNoResetAtTheCrashOfAProtectedCustomer) {
+  history.faults.push_back({Fault::Kind::slow, {{host(0), host(1)}}, {10s, 40s}});
+  kill(20s, {host(0)});
+  reset(20500ms);
+  EXPECT_THAT(broken(), ElementsAre("crashes"));
+  unprotect(0);
+  EXPECT_THAT(broken(), IsEmpty());
+}
+
 TEST_F(Verdict, TimesFalseHealthWhileAnyCustomerLosesAllItsPackets) {
   seen.gaps = {{0, Direction::up, 5s, 14s}, {1, Direction::down, 13s, 30s}};
   history.healthy = {{{0s, 17s}, {29s, 200s}}};
