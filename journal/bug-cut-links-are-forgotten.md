@@ -12,7 +12,8 @@ gate would have ended it (`248 --ordeal cut_drains`).
 **Fix.** The leader can put a link on trial: its ends then watch it as if they shared a term. A link that is found cut stays on trial until it is
 mended, so placement knows of it for exactly as long as it is true, under any leader. A planned term waits for the trials of its new links. The
 timed memory of cut standbys is gone. A target that would leave the customer with no possible standby is refused, and a gate that reaches only its
-drained standby goes by way of that to the other I/O nodes.
+drained standby goes by way of that to the other I/O nodes. A gate that reaches no host that could be the shadow moves too. What no move can mend is
+[bug P10](bug-member-that-reaches-none-of-its-kind.md).
 
 **Test.** `tests/sim/forgotten_cut_test.cc`: `ForgottenCut.DoesNotSendTheShadowBackAndForth`. `tests/sim/link_trials_test.cc`: all.
 

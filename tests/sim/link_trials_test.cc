@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "../known_bug.h"
 #include "seats_fixture.h"
 
 namespace perch::sim {
@@ -109,6 +110,40 @@ TEST_F(LinkTrials, MoveAHostThatTheOnlyLivingStandbyMisses) {
   timeline.run_for(15s);
   EXPECT_EQ(get(customer)["protected"], true) << get(customer);
 }
+
+TEST_F(LinkTrials, MoveAGateThatMissesEveryHostThatCouldBeTheShadow) {
+  cut(holder_of("gate"), spares(site.hosts()));
+  holder_of("shadow").power_off();
+  timeline.run_for(15s);
+  EXPECT_EQ(get(customer)["protected"], true) << get(customer);
+  expect_that_nobody_noticed();
+}
+
+class LonelyMember : public LinkTrials, public testing::WithParamInterface<std::string> {};
+
+TEST_P(LonelyMember, IsReplacedByNodesThatReachEachOther) {
+  const KnownBug bug("P10");
+  const Machine& member = holder_of(GetParam().c_str());
+  Site::Machines others = GetParam() == "gate" ? site.io_nodes() : site.hosts();
+  std::erase(others, &member);
+  cut(member, others);
+  timeline.run_for(30s);
+  EXPECT_EQ(get(customer)["protected"], true);
+}
+
+TEST_P(LonelyMember, GoesOnServingAndIsNotCalledProtected) {
+  const Machine& member = holder_of(GetParam().c_str());
+  Site::Machines others = GetParam() == "gate" ? site.io_nodes() : site.hosts();
+  std::erase(others, &member);
+  cut(member, others);
+  timeline.run_for(30s);
+  EXPECT_EQ(get(customer)["protected"], false);
+  EXPECT_EQ(get("status")["verdict"], "degraded");
+  expect_that_nobody_noticed();
+}
+
+INSTANTIATE_TEST_SUITE_P(Seat, LonelyMember, testing::Values("gate", "owner"),
+                         [](const auto& test) { return test.param; });
 
 class LinkTrialsOfFourIoNodes : public LinkTrials {
  protected:

@@ -26,7 +26,7 @@ constexpr Duration kSettled = 3s;
 
 BOOST_DEFINE_FIXED_ENUM_CLASS(Reason, uint8_t, none, requested, drain, unprotected, crowded, preferred, racks,
                               idle_gate, refill, load, room, standby, lost_path, lossy_path, lossy_link,
-                              lagging)
+                              lagging, cut_link)
 
 // As of the host's latest figures, since it may have gone on while we did not hear.
 bool is_stalled(const Customer& customer, const Node* node, Time since) {
@@ -229,7 +229,7 @@ class Review {
   [[nodiscard]] Reason reason_for_gate() const {
     if (has_lost_a_switch(gate_)) return Reason::lost_path;
     if (has_poor_path(gate_)) return Reason::lossy_path;
-    if (way_out()) return Reason::standby;
+    if (gate_past_a_cut()) return Reason::cut_link;
     if (gate_.node == customer_.record.chosen_gate) return Reason::none;
     if (racks_could_improve(Seat::gate)) return Reason::racks;
     if (is_asked_to_relieve(Seat::gate)) return Reason::load;
@@ -264,6 +264,29 @@ class Review {
     const Process& other = seat == Seat::owner ? *shadow_ : owner_;
     return std::min(fleet_.silence(*standby, host), fleet_.silence(host, *standby)) >= kSettled &&
            !fleet_.cut(*standby, other) && !needs_new_standby(customer_, fleet_);
+  }
+
+  // The I/O node that should be the gate, because this one's cut links keep protection from the customer.
+  [[nodiscard]] const Process* gate_past_a_cut() const {
+    if (fleet_.running(gate_)->silences.empty()) return nullptr;
+    return shadow_ ? way_out() : gate_that_allows_a_shadow();
+  }
+
+  [[nodiscard]] const Process* gate_that_allows_a_shadow() const {
+    const auto allows_a_shadow = [&](const Process& gate) {
+      return static_cast<bool>(
+          choose(customer_, {.seat = Seat::shadow, .company = {.owner = &owner_, .gate = &gate}}, fleet_));
+    };
+    const auto is_missed = [&](const auto& entry) {
+      return entry.second.record.role == Role::host && fleet_.is_severed(gate_, entry.second.process());
+    };
+    if (std::ranges::none_of(fleet_.nodes(), is_missed) || allows_a_shadow(gate_)) return nullptr;
+    for (const auto& [name, node] : fleet_.nodes()) {
+      if (node.record.role == Role::io && check_named(customer_, node, fleet_) &&
+          allows_a_shadow(node.process()))
+        return &node.process();
+    }
+    return nullptr;
   }
 
   // The gate reaches no undrained I/O node, but some of those reach each other. Its drained standby is the
@@ -314,7 +337,7 @@ class Review {
 
   // Whether moving the seat to `target` would answer the reason.
   [[nodiscard]] bool serves(Reason reason, Seat seat, const Process& target) const {
-    if (reason == Reason::standby && seat == Seat::gate) return target == *way_out();
+    if (reason == Reason::cut_link) return target == *gate_past_a_cut();
     if (reason == Reason::lagging && seat == Seat::owner) return target == *shadow_;
     const Move* owner_move = customer_.move(Seat::owner);
     const bool taken =
@@ -420,7 +443,7 @@ class Review {
 
   [[nodiscard]] Result<Process> target_for(Seat seat, Reason reason) const {
     if (reason == Reason::lossy_link) return *relief(seat);
-    if (reason == Reason::standby && seat == Seat::gate) return *way_out();
+    if (reason == Reason::cut_link) return *gate_past_a_cut();
     if (reason == Reason::lagging && seat == Seat::owner) return *shadow_;
     if (reason == Reason::refill) {
       const Node* host = refill_target(seat);
