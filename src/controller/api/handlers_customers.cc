@@ -78,7 +78,7 @@ Answer get_customer(const Call& call) {
   const bool with_config = call.argument("config") != "false";
   if (with_config)
     call.leader.rate_limits.charge(call.cell().now(), call.request.caller, save(customer->config()).size());
-  return deferred(customer_view(call.cell(), *customer, with_config));
+  return deferred(customer_view(call.cell(), *customer, with_config, call.request.caller.access));
 }
 
 Answer pardon_customer(const Call& call) {

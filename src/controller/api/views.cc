@@ -125,7 +125,7 @@ Json whereabouts_view(const Whereabouts& whereabouts) {
           {"holders", whereabouts.holders}};
 }
 
-Deferred customer_view(const Cell& cell, const Customer& customer, bool with_config) {
+Deferred customer_view(const Cell& cell, const Customer& customer, bool with_config, Access reader) {
   CustomerFacts facts{.id = customer.id,
                       .stored = customer.stored,
                       .revision = cell.revision_of(customer),
@@ -133,6 +133,9 @@ Deferred customer_view(const Cell& cell, const Customer& customer, bool with_con
                       .whereabouts = whereabouts_of(cell, customer),
                       .move = first_move(cell, customer),
                       .problem = customer.obstacle};
+  // The reason for which it is held back may name another customer.
+  if (reader == Access::customer && !customer.latest() && !facts.problem.empty())
+    facts.problem = "it cannot be started yet; the site's operators can see why";
   if (const proto::ReplicaReport* report = customer.owner_report()) facts.figures = *report;
 
   return [facts = std::move(facts), with_config] { return to_json(facts, with_config); };

@@ -18,7 +18,8 @@ Json whereabouts_view(const Whereabouts& whereabouts);
 
 // Each copies what it shows, and leaves the slow part to whoever calls the result.
 using Deferred = std::function<Json()>;
-Deferred customer_view(const Cell& cell, const Customer& customer, bool with_config);
+Deferred customer_view(const Cell& cell, const Customer& customer, bool with_config,
+                       Access reader = Access::operations);
 
 Json numbering_view(const config::Site& site);
 Json identity_view(const config::Customer& customer);
