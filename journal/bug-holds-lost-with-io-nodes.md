@@ -1,19 +1,20 @@
-# A lost customer's label and route targets are not held if its I/O nodes have restarted too
+# A lost customer's label and route targets were not held if its I/O nodes had restarted too
 
-Bug H3. Open.
+Bug H3. Fixed.
 
 **How it showed.** With scripted nodes: as [H2](bug-holds-of-lost-customers.md), but with every I/O node restarted between the
 customer's deletion and the restore, all within 5 minutes.
 
 **Cause.** Then no disk and no process of the site knows what that customer had.
 
-**Tried.** The fix of H2 covers all that a running I/O node knows. The rest can only be guarded blindly, by refusing
-hand-written labels and targets for 300 s after any era in which an I/O node had restarted. That has not been built yet. By
-reading, it should also cover a running customer to which a restore gives back a target that the lost writes had passed on.
+**Fix.** The leader notices that it cannot know: an I/O node that the disk, the backup or a host names is fenced, or has another process
+that is less than 300 s old. It then holds every target for 120 s, and every label for 300 s, whose last user it does not know
+(`Vacated::hold_unknown`). A new customer that has one is stored, and starts when the time is over. Those that follow from a new
+id are free at once, and so are those that a stored customer or a known hold accounts for. A running customer is refused a target
+that is in doubt. What the stored config itself gives back is [A13](bug-restored-label-that-was-passed-on.md).
 
-**Test.** `tests/controller/shared_targets_test.cc`: `CoverALostCustomerWhoseIoNodesHaveRestartedSince`, expected to fail
+**Test.** `tests/controller/shared_targets_test.cc`: `HoldsAfterARestore.CoverALostCustomerWhoseIoNodes*` and
+`CoverACustomerThatIsCreatedBeforeTheRestartIsKnown`; as controls `DelayNothing*`.
 
-**Cost.** None known.
-
-**Until it is fixed.** For 5 minutes after the I/O nodes and most controllers' disks were lost together, give no customer a
-hand-written label or route target that another customer had before.
+**Cost.** Availability: after such a loss a new customer with a hand-written target waits up to 120 s, and one with a hand-written
+label 300 s, counted from the end of the era's gathering or from a later election. A complete report has the age of its process.

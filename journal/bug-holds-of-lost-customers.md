@@ -10,7 +10,7 @@ was for such a customer that the restore itself deletes, and for a target that o
 
 **Fix.** Each I/O node remembers its customers' labels and targets until 300 s after it has let them go (`io/claim_log.cc`), and
 tells a new leader. While an era gathers, the leader holds whichever the stored config does not give to that customer. The same name
-may take them again at once. If those I/O nodes have restarted too, [nobody knows](bug-holds-lost-with-io-nodes.md).
+may take them again at once. If those I/O nodes have restarted too, [all that is in doubt is held](bug-holds-lost-with-io-nodes.md).
 
 **Test.** `tests/controller/shared_targets_test.cc`: `HoldsAfterARestore.*`
 

@@ -28,6 +28,7 @@ constexpr Duration kSteady = 10s;
 constexpr int kMostSlowness = 16;
 
 constexpr size_t kMaxControllers = 64;  // with all that have been replaced while this node ran
+constexpr int kMaxRevokedTokens = 256;
 constexpr size_t kMaxBacklogBytes = 4 << 20;
 
 void update_outage(Time now, proto::Assign& order) {
@@ -73,6 +74,7 @@ std::optional<proto::FromController> ControllerLink::on_message(runtime::StreamI
     new_leader_ |= stream != leader_ || parsed.lead().generation() > generation_;
     generation_ = parsed.lead().generation();
     hello_.mutable_hello()->set_era_id(parsed.lead().era_id());
+    remember_revocations(parsed.lead());
     lead_sent_at_ns_ = parsed.lead().sent_at_ns();
     leader_ = stream;
   }
@@ -89,6 +91,16 @@ void ControllerLink::learn_of(Ipv4Address address) {
   if (controllers_.size() < kMaxControllers &&
       std::ranges::count(controllers_, endpoint, &Controller::endpoint) == 0)
     controllers_.push_back({endpoint});
+}
+
+// Also those that a later leader leaves out, since it may have lost them.
+void ControllerLink::remember_revocations(const proto::Lead& lead) {
+  auto& known = *hello_.mutable_hello()->mutable_revoked_tokens();
+  for (const uint64_t token : lead.revoked_tokens()) {
+    if (std::find(known.begin(), known.end(), token) != known.end()) continue;
+    if (known.size() == kMaxRevokedTokens) known.erase(known.begin());
+    known.Add(token);
+  }
 }
 
 ControllerLink::Controller& ControllerLink::controller_at(runtime::StreamId stream) {
@@ -170,6 +182,7 @@ void ControllerLink::send(const proto::FromNode& message) {
 void ControllerLink::send_report(proto::Report report) {
   report.set_sent_at_ns(network_.now().time_since_epoch() / 1ns);
   report.set_lead_sent_at_ns(lead_sent_at_ns_);
+  if (report.complete()) report.set_running_for_s(static_cast<uint32_t>((network_.now() - started_at_) / 1s));
   proto::FromNode message;
   *message.mutable_report() = std::move(report);
   send(message);

@@ -45,9 +45,11 @@ class ControllerLink {
   Controller& controller_at(runtime::StreamId stream);
   void ask_for_relay(Time now);
   void learn_of(Ipv4Address address);
+  void remember_revocations(const proto::Lead& lead);
   void reconnect(Time now, Controller& controller);
 
   runtime::Network& network_;
+  const Time started_at_ = network_.now();
   proto::FromNode hello_;
   std::vector<Controller> controllers_;
   runtime::StreamId leader_{};

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "../known_bug.h"
+#include "security/token.h"
 #include "test_site.h"
 
 namespace perch::controller::test {
@@ -197,7 +198,7 @@ class HoldsAfterARestore : public SharedTargets {
   void add_bank() {
     store({member("bank")});
     const Json identity = get("/v1/customers/bank")["config"]["identity"];
-    heir_["identity"] = {{"address", identity["address"]}, {"label", identity["label"]}};
+    heir["identity"] = {{"address", identity["address"]}, {"label", identity["label"]}};
   }
 
   void add_and_delete_bank() {
@@ -205,19 +206,50 @@ class HoldsAfterARestore : public SharedTargets {
     remove("bank");
   }
 
-  void expect_holds_after_restoring(const Json& backup) {
+  void restore(const Json& backup) {
     set_etcd_back_to({});
     ASSERT_TRUE(within(10s, [&] { return call("POST", "/v1/restore", backup).status == 200; }));
+  }
+
+  void expect_holds_after_restoring(const Json& backup) {
+    restore(backup);
     replace_leader();
     run_for(100s);
     expect_refusal({member("stranger")}, "was used by customer bank", 409);
-    expect_refusal({heir_}, "was customer bank's", 409);
+    expect_refusal({heir}, "was customer bank's", 409);
     run_for(210s);
-    EXPECT_EQ(apply({heir_, member("stranger")}).status, 200);
+    EXPECT_EQ(apply({heir, member("stranger")}).status, 200);
   }
 
- private:
-  Json heir_ = outsider("heir");
+  void restart_io_nodes() {
+    stage.gates_recall_terms = true;
+    for (const std::string& name : names("io")) {
+      power_off(name);
+      start(name);
+    }
+  }
+
+  bool has_started(const std::string& name) { return !customer(name)["owner"].is_null(); }
+
+  // Nobody can say what bank had, so whoever may be taking it is stored, and waits.
+  void expect_blind_holds() {
+    run_for(5s);
+    ASSERT_EQ(apply({heir, member("stranger")}).status, 200);
+    replace_leader();
+    run_for(100s);
+    expect_refusal({member("florist", {}, "64500:8")}, "may have been another customer's", 409);
+    EXPECT_THAT(customer("stranger").dump(), HasSubstr("target:64500:7 may have been another customer's"));
+    EXPECT_FALSE(has_started("stranger"));
+    run_for(30s);
+    EXPECT_TRUE(has_started("stranger"));
+    EXPECT_EQ(apply({member("florist", {}, "64500:8")}).status, 200);
+    run_for(160s);
+    EXPECT_FALSE(has_started("heir"));
+    EXPECT_TRUE(settles(20s));
+    EXPECT_EQ(call("POST", "/v1/restore?replace=true", get("/v1/backup")).status, 200);
+  }
+
+  Json heir = outsider("heir");
 };
 
 TEST_F(HoldsAfterARestore, CoverACustomerThatWasDeletedBeforeTheBackup) {
@@ -238,14 +270,74 @@ TEST_F(HoldsAfterARestore, CoverALostCustomerThatWasStillRunning) {
 }
 
 TEST_F(HoldsAfterARestore, CoverALostCustomerWhoseIoNodesHaveRestartedSince) {
-  const KnownBug bug("H3");
   const Json backup = get("/v1/backup");
   add_and_delete_bank();
-  for (const std::string& name : names("io")) {
-    power_off(name);
-    start(name);
-  }
-  expect_holds_after_restoring(backup);
+  restart_io_nodes();
+  restore(backup);
+  expect_blind_holds();
+}
+
+TEST_F(HoldsAfterARestore, CoverALostCustomerWhoseIoNodesHaveRestartedSinceAnOldDisk) {
+  const Listing before = etcd.list("");
+  add_and_delete_bank();
+  restart_io_nodes();
+  set_etcd_back_to(before);
+  expect_blind_holds();
+}
+
+TEST_F(HoldsAfterARestore, CoverALostCustomerWhoseIoNodesAreFenced) {
+  const Listing before = etcd.list("");
+  add_and_delete_bank();
+  for (const std::string& name : names("io")) power_off(name);
+  set_etcd_back_to(before);
+  ASSERT_EQ(post("fence", names("io")).status, 200);
+  for (const std::string& name : names("io")) start(name);
+  expect_blind_holds();
+}
+
+TEST_F(HoldsAfterARestore, CoverACustomerThatIsCreatedBeforeTheRestartIsKnown) {
+  const Listing before = etcd.list("");
+  power_off("io-0");
+  set_etcd_back_to(before);
+  ASSERT_EQ(apply({member("stranger")}).status, 200);
+  start("io-0");
+  run_for(100s);
+  EXPECT_FALSE(has_started("stranger"));
+  EXPECT_TRUE(settles(30s));
+}
+
+TEST_F(HoldsAfterARestore, DelayNothingThatNoLostCustomerCanHaveHad) {
+  store({member("bank", {"branch"})});
+  const Listing before = etcd.list("");
+  restart_io_nodes();
+  set_etcd_back_to(before);
+  store({outsider("new"), member("branch", {"bank"})});
+  store({customer_config("florist", 7)});
+}
+
+TEST_F(HoldsAfterARestore, DelayNothingIfTheRestartIsOlderThanAnyRoute) {
+  const Listing before = etcd.list("");
+  add_and_delete_bank();
+  restart_io_nodes();
+  run_for(300s);
+  set_etcd_back_to(before);
+  store({heir, member("stranger")});
+}
+
+// Between the backup and the loss, the label went from the restored customer to the lost one.
+TEST_F(HoldsAfterARestore, CoverALabelOfTheBackupThatTheLostWritesHadPassedOn) {
+  const KnownBug bug("A13");
+  add_bank();
+  const Json backup = get("/v1/backup");
+  remove("bank");
+  run_for(305s);
+  store({heir});
+  for (const std::string& name : names("host")) power_off(name);
+  restart_io_nodes();
+  for (const std::string& name : names("host")) start(name);
+  restore(backup);
+  run_for(20s);
+  EXPECT_FALSE(has_started("bank"));
 }
 
 TEST_F(HoldsAfterARestore, LetALostCustomerBeAppliedAgainAtOnce) {
@@ -274,6 +366,28 @@ TEST_F(HoldsAfterARestore, CoverWhatAnIoNodeThatIsCutOffMayKnow) {
   set_etcd_back_to(before);
   const Answer answer = apply({member("florist", {}, "64500:8")});
   EXPECT_THAT(answer.message(), HasSubstr("no route target is free yet"));
+}
+
+TEST(HeldBackCustomer, IsNotToldWhomItWaitsFor) {
+  TestSite site{{.admin_token = "admin"}};
+  ASSERT_EQ(site.apply({member("florist")}).status, 200);
+  const Json backup = site.get("/v1/backup");
+  ASSERT_EQ(site.call("DELETE", "/v1/customers/florist").status, 200);
+  site.run_for(125s);
+  ASSERT_EQ(site.apply({member("bank")}).status, 200);
+  ASSERT_TRUE(site.settles());
+  ASSERT_EQ(site.call("POST", "/v1/restore?replace=true", backup).status, 200);
+  site.run_for(2s);
+  ASSERT_THAT(site.customer("florist").dump(), HasSubstr("customer bank"));
+
+  const Json token{{"name", "own"},
+                   {"role", "customer"},
+                   {"customer", "florist"},
+                   {"sha256", security::hash_token("own")}};
+  ASSERT_EQ(site.call("POST", "/v1/tokens", token).status, 200);
+  site.token = "own";
+  EXPECT_TRUE(site.customer("florist").contains("problem"));
+  EXPECT_THAT(site.customer("florist").dump(), testing::Not(HasSubstr("bank")));
 }
 
 TEST_F(SharedTargets, ARestoreIsCheckedLikeAnApply) {

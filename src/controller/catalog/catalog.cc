@@ -297,7 +297,12 @@ std::optional<Rejection> Catalog::check_free(const Plan& plan) const {
                         "or is fenced; see `perch status`"},
                        Rejection::Kind::not_free_yet};
     }
-    if (!cell_.era.is_gathering || !change.before) continue;
+    if (!change.before) continue;
+    if (!cell_.era.is_gathering) {
+      const auto problem = vacated_.check_unknown(*change.before, change.record->config);
+      if (problem) return Rejection{problem->under(path_of(change.index)), Rejection::Kind::conflict};
+      continue;
+    }
     const char* taken = adds_vni(change.before->config(), change.record->config)      ? "VNI"
                         : adds_target(change.before->config(), change.record->config) ? "route target"
                                                                                       : nullptr;
@@ -358,7 +363,7 @@ void Catalog::store(const Edit& edit, Plan& plan) {
   for (Customer* customer : plan.deletions) remove(*customer);
   for (Change& change : plan.changes) store(change);
   store_catalog(plan.changes_site);
-  edit.replaces ? vacated_.hold_back_heirs() : vacated_.review_heirs();
+  edit.replaces || vacated_.holds_unknown() ? vacated_.hold_back_heirs() : vacated_.review_heirs();
 }
 
 void Catalog::skip_to(Revision revision, CustomerId last_id) {

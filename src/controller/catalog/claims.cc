@@ -31,6 +31,12 @@ uint64_t address_and_number(uint32_t address, uint32_t serial) {
   return uint64_t{address} << 16 | (serial & 0xffff);
 }
 
+uint64_t label_serial(CustomerId id, const config::Site& site) {
+  return site.number * kLabelsPerSite + raw(id) % kLabelsPerSite;
+}
+
+uint32_t label_at(uint64_t serial) { return kFirstLabel + static_cast<uint32_t>(serial % kLabels); }
+
 uint64_t size_of(const Prefix& prefix) { return uint64_t{1} << (32 - prefix.length); }
 
 std::optional<std::string> unusable(Ipv4Address address, const config::Site& site) {
@@ -138,12 +144,10 @@ std::optional<config::Problem> Claims::complete(config::Identity& identity, Cust
   }
   // A label means something only at its sandbox's address, so a site that outgrows its range does no harm.
   if (!identity.label) {
-    const auto label_at = [](uint64_t serial) {
-      return kFirstLabel + static_cast<uint32_t>(serial % kLabels);
-    };
-    identity.label = config::Label{
-        label_at(labels_.search(site.number * kLabelsPerSite + raw(id) % kLabelsPerSite, UINT64_MAX,
-                                [&](uint64_t serial) { return is_free(Kind::label, label_at(serial)); }))};
+    identity.label =
+        config::Label{label_at(labels_.search(label_serial(id, site), UINT64_MAX, [&](uint64_t serial) {
+          return is_free(Kind::label, label_at(serial));
+        }))};
   }
   return std::nullopt;
 }
@@ -158,6 +162,10 @@ std::optional<config::Problem> find_trespass(const config::Identity& identity, c
   if (!issuer || *issuer == site.number) return std::nullopt;
   return config::Problem{"identity.rd", fmt::format("{} is one that site number {} hands out",
                                                     config::to_string(*identity.rd), *issuer)};
+}
+
+config::Label own_label(CustomerId id, const config::Site& site) {
+  return config::Label{label_at(label_serial(id, site))};
 }
 
 config::ExtendedCommunity own_target(CustomerId id, const config::Site& site) {

@@ -50,6 +50,9 @@ class Claims {
 // number of the site that hands it out, and any address outside our pool may be in another's.
 std::optional<config::Problem> find_trespass(const config::Identity& identity, const config::Site& site);
 
+// The label that a customer is handed, unless it is taken.
+config::Label own_label(CustomerId id, const config::Site& site);
+
 // A route target that no site with another number or another pool hands out. It comes round again after 256
 // ids for each address of the pool.
 config::ExtendedCommunity own_target(CustomerId id, const config::Site& site);

@@ -168,6 +168,10 @@ void Eras::take_terms(const Node& node, const proto::Report& report) {
   };
   for (const proto::Process& gate : report.io_nodes()) await_named(ownership::from_proto(gate));
   if (node.record.role == Role::io && era.is_gathering) era.await(node.process());
+  if (node.record.role == Role::io) {
+    young_gates_.erase(node.name());
+    if (report.running_for_s() * 1s < config::kLongestHold) young_gates_.insert(node.name());
+  }
   for (const proto::GateReport& gate : report.gates()) {
     if (!gate.has_term() || node.record.role != Role::io) continue;
     const CustomerId id{gate.customer()};
@@ -235,7 +239,9 @@ void Eras::tick() {
   bool has_changed = false;
   for (const Process& gate : std::vector(era.awaited_gates)) {
     const Node* node = reporting_at(cell_.fleet, gate);
-    if (node && runs_stored_config(cell_, *node)) has_changed |= era.account_for(gate.incarnation);
+    if (!node || !runs_stored_config(cell_, *node)) continue;
+    if (node->process() != gate && young_gates_.contains(node->name())) catalog_.vacated().hold_unknown();
+    has_changed |= era.account_for(gate.incarnation);
   }
   if (era.awaited_gates.empty()) {
     era.is_gathering = false;
@@ -300,8 +306,9 @@ void note_restore(Cell& cell, const config::Document& backup, CustomerId last_id
   for (const config::IoNode& listed : backup.backup->io_nodes) {
     const Process gate = process_of(listed);
     const Node* known = cell.fleet.find(gate.node);
-    // The era has awaited whichever it knows.
-    if (!known || known->process().endpoint != gate.endpoint) era.await(gate);
+    // The era has awaited whichever it knows, but empty disks cannot tell that one has restarted.
+    if (!known || known->process().endpoint != gate.endpoint || (cell.is_blank() && known->process() != gate))
+      era.await(gate);
   }
   cell.save_era();
 }

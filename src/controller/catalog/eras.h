@@ -47,8 +47,9 @@ class Eras {
   uint64_t generation_;
   bool was_blank_;
   bool is_committed_ = true;
-  Time gathering_since_;                                     // in listening time
-  std::set<Ipv4Address> doubted_;                            // witnesses that have spoken again, as logged
+  Time gathering_since_;               // in listening time
+  std::set<std::string> young_gates_;  // that began so lately that a hold could be older
+  std::set<Ipv4Address> doubted_;      // witnesses that have spoken again, as logged
   std::map<std::string, std::vector<config::Hold>> claims_;  // by I/O node, until the site has config
 };
 

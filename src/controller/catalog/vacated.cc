@@ -1,5 +1,8 @@
 #include "controller/catalog/vacated.h"
 
+#include "config/text.h"
+#include "controller/catalog/claims.h"
+
 namespace perch::controller {
 namespace {
 
@@ -18,6 +21,13 @@ std::vector<config::SharedTarget> targets_given_up(const config::Customer& befor
     return std::ranges::binary_search(kept, use.target, {}, &config::SharedTarget::target);
   });
   return targets;
+}
+
+std::string doubt_about(const std::string& what, std::chrono::seconds held_for) {
+  return fmt::format(
+      "{} may have been another customer's in the writes that etcd has lost, and an I/O node that would know "
+      "has ended; it is free {} s after all I/O nodes have reported or are fenced",
+      what, held_for.count());
 }
 
 }  // namespace
@@ -77,7 +87,9 @@ Result<> Vacated::check(const config::Customer& customer, CustomerId id) const {
 
 TargetUsers Vacated::former_users() const {
   TargetUsers former;
-  for (const auto& [id, record] : records_) former.add(record.customer, record.targets);
+  for (const auto& [id, record] : records_) {
+    if (id != kUnknown) former.add(record.customer, record.targets);
+  }
   return former;
 }
 
@@ -93,11 +105,15 @@ void Vacated::review_heirs() {
   if (heirs_.empty()) return;
   const LongStep step(cell_.ledger);
   const TargetUsers former = former_users();
+  const Targets known = known_targets();
   const auto obstacle_to = [&](const Customer& heir) -> std::string {
     if (const auto free = check(heir.config(), heir.id); !free) return free.error().message;
     if (const auto problem = check_label(heir.config())) return problem->message;
     const auto conflict = former.check_as_former(std::array{CustomerEdit{nullptr, &heir.config()}});
-    return conflict ? conflict->problem.message : "";
+    if (conflict) return conflict->problem.message;
+    if (heir.id <= cell_.era.last_earlier_id) return "";
+    const std::string doubt = doubt_about_label(heir);
+    return doubt.empty() ? doubt_about_targets(heir.config(), known) : doubt;
   };
   std::erase_if(heirs_, [&](CustomerId id) {
     Customer* heir = cell_.find(id);
@@ -121,6 +137,7 @@ std::vector<config::Hold> Vacated::holds() const {
   std::vector<config::Hold> holds;
   size_t bytes = 0;
   for (const auto& [id, record] : records_) {
+    if (id == kUnknown) continue;
     config::Hold hold{raw(id), record.customer, record.address, record.label, record.targets};
     if ((bytes += save(hold).size()) > kMaxHoldBytes) break;
     if (hold.label || !hold.targets.empty()) holds.push_back(std::move(hold));
@@ -164,6 +181,59 @@ void Vacated::hold_lost(config::Hold claim) {
   }
   let_go_at_.erase(id);
   cell_.ledger.put(keys::vacated(id), record);
+}
+
+void Vacated::hold_unknown() {
+  let_go_at_.erase(kUnknown);
+  cell_.ledger.put(keys::vacated(kUnknown), records_[kUnknown] = {.targets = {{}}, .label = config::Label{}});
+  hold_back_heirs();
+}
+
+// Those whose last user is known, and whose consent is checked. Needed only while unknown ones are held.
+Vacated::Targets Vacated::known_targets() const {
+  Targets known;
+  if (!holds_unknown()) return known;
+  const auto add = [&](const std::vector<config::SharedTarget>& uses) {
+    for (const config::SharedTarget& use : uses) known.insert(use.target);
+  };
+  for (const auto& [id, record] : records_) {
+    if (id != kUnknown) add(record.targets);
+  }
+  for (const auto& [id, customer] : cell_.customers) {
+    if (customer.deleted) continue;
+    const bool is_older = id <= cell_.era.last_earlier_id;
+    if (is_older || customer.record.term) add(config::targets_used_by(customer.config()));
+    if (!is_older && customer.stored->own_target == own_target(id, *cell_.site))
+      known.insert(customer.stored->own_target);
+  }
+  return known;
+}
+
+std::string Vacated::doubt_about_targets(const config::Customer& customer, const Targets& known) const {
+  if (!holds_unknown() || records_.at(kUnknown).targets.empty()) return "";
+  for (const config::SharedTarget& use : config::targets_used_by(customer)) {
+    if (!known.contains(use.target)) return doubt_about(config::to_string(use.target), kStaleRouteLifetime);
+  }
+  return "";
+}
+
+std::string Vacated::doubt_about_label(const Customer& customer) const {
+  const config::Identity& identity = customer.config().identity;
+  const auto was_its_own = [&](const auto& entry) {
+    return entry.second.address == identity.address && entry.second.label == identity.label;
+  };
+  if (!holds_unknown() || identity.label == own_label(customer.id, *cell_.site) ||
+      std::ranges::any_of(records_, was_its_own))
+    return "";
+  return doubt_about(fmt::format("label {} at {}", raw(*identity.label), *identity.address), kLongestHold);
+}
+
+std::optional<config::Problem> Vacated::check_unknown(const Customer& customer,
+                                                      const config::Customer& next) const {
+  if (!holds_unknown() || !customer.held_back.empty() || targets_given_up(next, &customer.config()).empty())
+    return std::nullopt;
+  std::string doubt = doubt_about_targets(next, known_targets());
+  return doubt.empty() ? std::nullopt : std::optional(config::Problem{"vpn", std::move(doubt)});
 }
 
 const Process* Vacated::awaited_gate() const {

@@ -6,6 +6,9 @@
 // Route targets are held too, and for longer: the reflectors may keep the customer's routes for 120 s after
 // its sandbox has stopped sending them, and another customer that took the target would import those. So is a
 // deleted customer's label at its address, to which whoever keeps such a route goes on sending.
+//
+// When etcd has lost writes, the I/O nodes tell what those writes held. If one of them cannot, every label
+// and target is held that somebody else may have had: all but those that follow from a new customer's id.
 
 #include "config/document.h"
 #include "controller/catalog/target_users.h"
@@ -31,7 +34,7 @@ class Vacated {
   [[nodiscard]] std::optional<config::Problem> check_label(const config::Customer& customer) const;
 
   // Keeps each customer that has never had a term from starting while it uses anything that is not free yet.
-  // Only an Edit that `replaces` stores such a customer.
+  // Only an Edit that `replaces` stores such a customer, or any while unknown ones are held.
   void hold_back_heirs();
   void review_heirs();
 
@@ -41,6 +44,14 @@ class Vacated {
 
   // Holds whatever a gate has known a customer to have, and the stored config does not give it.
   void hold_lost(config::Hold claim);
+
+  // An I/O node has ended, and with it what it knew of the lost writes.
+  void hold_unknown();
+  [[nodiscard]] bool holds_unknown() const { return records_.contains(kUnknown); }
+
+  // Fails if a customer that runs takes a route target which that node may have known of.
+  [[nodiscard]] std::optional<config::Problem> check_unknown(const Customer& customer,
+                                                             const config::Customer& next) const;
 
   // Null if every gate has heard.
   [[nodiscard]] const Process* awaited_gate() const;
@@ -64,7 +75,16 @@ class Vacated {
     std::vector<Process> hosts;
   };
 
+  using Targets = std::set<config::ExtendedCommunity>;
+
+  // The key of a record that stands for any customer. Its target and its label are placeholders, which
+  // expire as real ones do.
+  static constexpr CustomerId kUnknown{UINT32_MAX};
+
   [[nodiscard]] TargetUsers former_users() const;
+  [[nodiscard]] Targets known_targets() const;
+  [[nodiscard]] std::string doubt_about_targets(const config::Customer& customer, const Targets& known) const;
+  [[nodiscard]] std::string doubt_about_label(const Customer& customer) const;
   [[nodiscard]] bool has_heard(const Process& gate, CustomerId id, Revision revision) const;
   [[nodiscard]] Duration let_go_for(CustomerId id, const VacatedRecord& record);
 

@@ -30,6 +30,18 @@ bool Fences::is_awaited(const Process& process) const {
   return found;
 }
 
+bool Fences::is_another_nodes(const Process& process) const {
+  bool found = false;
+  const auto check = [&](const Process& each) {
+    found |= each.incarnation == process.incarnation && each.node != process.node;
+  };
+  for (const auto& [name, node] : cell_.fleet.nodes()) check(node.process());
+  for (const auto& [id, customer] : cell_.customers) {
+    if (customer.record.term) for_each_member(*customer.record.term, check);
+  }
+  return found;
+}
+
 std::vector<Process> Fences::named_processes() const {
   std::map<Incarnation, const Process*> named;
   const auto add = [&](const Process& process) { named[process.incarnation] = &process; };
@@ -64,6 +76,7 @@ void Fences::forget_unnamed() {
 }
 
 void Fences::fence(const Process& process, std::string_view on_word_of) {
+  if (cell_.era.awaits(process.incarnation)) vacated_.hold_unknown();
   if (cell_.era.account_for(process.incarnation)) cell_.save_era();
   if (cell_.fleet.fenced().contains(process.incarnation)) return;
   cell_.fleet.fence(process.incarnation);

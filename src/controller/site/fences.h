@@ -9,7 +9,7 @@ namespace perch::controller {
 
 class Fences {
  public:
-  Fences(Cell& cell, const Vacated& vacated, const PowerStatus& power_status)
+  Fences(Cell& cell, Vacated& vacated, const PowerStatus& power_status)
       : cell_(cell), vacated_(vacated), power_status_(power_status), committed_(cell.fleet.fenced()) {}
 
   // The node's present process, and any other of that name that a term, a VNI or the era waits for. The node
@@ -21,6 +21,9 @@ class Fences {
 
   // A term, a VNI or the era would have to wait for its word.
   [[nodiscard]] bool is_awaited(const Process& process) const;
+
+  // Its incarnation is that of another node's process, present or still in a term. So it is an impostor.
+  [[nodiscard]] bool is_another_nodes(const Process& process) const;
 
   void fence(const Process& process, std::string_view on_word_of);
 
@@ -38,7 +41,7 @@ class Fences {
   [[nodiscard]] std::vector<Process> named_processes() const;
 
   Cell& cell_;
-  const Vacated& vacated_;
+  Vacated& vacated_;
   const PowerStatus& power_status_;
   std::set<Incarnation> committed_;
   Time next_round_{};
