@@ -9,7 +9,7 @@ step, so was any token that had been revoked since that disk.
 
 **Fix.** A backup has the revoked hashes, and a restore revokes them, even the one that it was made with. A token works only in the era
 in which an admin vouched for it, so a new era suspends all at once, with no write. `perch token reinstate` vouches again. The token
-that `admin_token_sha256` names is the way back in, and is not suspended, which leaves [A11](bug-revoked-token-in-the-node-file.md).
+that `admin_token_sha256` names is the way back in, and is not suspended, unless [a node knows better](bug-revoked-token-in-the-node-file.md).
 Tickets of an earlier era are void, or a late copy of the request that made a token would make it again.
 Of M4's other remarks, it is still true that browsers and Prometheus see no revocation list, and that backups hold BGP passwords in
 the clear; [security.md](../docs/security.md) promises neither.

@@ -1,21 +1,19 @@
-# A revoked token that the controllers' files still name comes back if its revocation is lost
+# A revoked token that the controllers' files still name came back if its revocation was lost
 
-Bug A11. Open.
+Bug A11. Fixed.
 
 **How it showed.** The token `admin` is revoked, and its hash is left in `admin_token_sha256`. Then the site is set back to a disk or
 a backup from before the revocation. The token works again. So it does on empty disks, until a later backup is restored.
 
-**Cause.** All that is left of the site is then just as if the token had never been revoked, and it is the only way in.
+**Cause.** Only etcd knew of the revocation, and that token is the one that [a new era does not suspend](bug-revoked-token-after-lost-writes.md).
 
-**Tried.** All other tokens are [suspended](bug-revoked-token-after-lost-writes.md). To suspend this one too would make each recovery
-need a new hash and a restart of the controllers, and cannot be done on empty disks, which look like a first start. To refuse the
-revocation until the files are changed would leave a stolen token working meanwhile. `perch token revoke` now says to change them.
-If nothing of the site is left running, no rule can tell empty disks from a first start. In the other cases running nodes could remember
-the revocation, as [I/O nodes remember labels](bug-holds-of-lost-customers.md); that has not been built.
+**Fix.** Once such a revocation is committed, the leader tells every host and I/O node the first 64 bits of the hash. Each repeats
+them in every Hello for as long as it runs, and a leader whose file names that token revokes it again. No node is told of a token that
+works, so a stolen key cannot lock the admins out. While an era gathers, a new leader holds requests for up to 3 s until the nodes
+that it knows have called. Empty disks know of none, so there the token ends when the first node calls, and the era that this
+begins suspends any that it has made. If no node has kept running, [nobody knows](bug-revoked-token-with-nothing-left-running.md).
 
-**Test.** `test_a_sole_survivor_does_not_revive_a_revoked_token_that_the_node_files_still_name` in `tests/daemon/test_old_decisions.py`.
+**Test.** `tests/controller/revoked_tokens_test.cc`: `RevokedTokenOfTheNodeFile.*`; `tests/daemon/test_old_decisions.py`:
+`test_a_sole_survivor_does_not_revive_a_revoked_token_that_the_node_files_still_name`.
 
-**Cost.** None known.
-
-**Until it is fixed.** When you revoke the token that `admin_token_sha256` names, put the hash of another admin token in each
-controller's file. It takes effect at the next restart, which any recovery includes.
+**Cost.** Availability: those 3 s, if a node is missing. Protocol: 8 bytes in each Lead and Hello for each such token.

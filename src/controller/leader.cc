@@ -28,6 +28,12 @@ constexpr size_t kSlice = 256;
 
 constexpr size_t kMostDoubted = 600;  // customers in one tick
 
+std::vector<const proto::Hello*> hellos_of(const Callers& callers) {
+  std::vector<const proto::Hello*> hellos;
+  for (const auto& [stream, caller] : callers) hellos.push_back(&caller.hello);
+  return hellos;
+}
+
 }  // namespace
 
 Leader::Leader(const Options& options, uint64_t generation, runtime::Network& network, Ledger& ledger,
@@ -43,7 +49,7 @@ Leader::Leader(const Options& options, uint64_t generation, runtime::Network& ne
       fences(cell, catalog.vacated(), options.power_status),
       quarantine(cell, drains),
       queries(cell, rate_limits, generation),
-      tokens(cell, stored, options.admin_token_hash),
+      tokens(cell, stored, options.admin_token_hash, hellos_of(callers)),
       audit(ledger, stored),
       receipts(ledger, generation, stored),
       patch(cell, stored, std::bind_front(&Leader::process_of, this)),
@@ -76,6 +82,7 @@ void Leader::greet(runtime::StreamId stream, const proto::Hello& hello) {
     note_rack(hello.process().node(), hello.rack());
     return;
   }
+  if (!cell.ledger.is_resigning()) tokens.take_revocations(hello);
   eras.check(hello);
   if (!eras.may_greet()) return;
   proto::FromController message;
@@ -88,6 +95,7 @@ void Leader::greet(runtime::StreamId stream, const proto::Hello& hello) {
   for (const Incarnation fenced : fences.committed()) lead.add_fenced(raw(fenced));
   lead.set_recovery_updates_per_s(std::max(budget_.share_of(hello.process().node()), 1u));
   if (hello.role() == proto::ROLE_IO) lead.set_io_nodes(cell.fleet.count_io_nodes());
+  tokens.tell_of_revocations(lead);
   quarantine.add_orders(hello.process().node(), lead);
   const Node* node = cell.fleet.find(hello.process().node());
   const uint64_t incarnation = hello.process().incarnation();
@@ -146,10 +154,7 @@ Node* Leader::admit(runtime::StreamId stream, const proto::Hello& hello) {
     callers_.erase(stream);
     return nullptr;
   }
-  for (const auto& [name, other] : cell.fleet.nodes()) {
-    if (name != process.node && other.process().incarnation == process.incarnation)
-      return nullptr;  // an impostor
-  }
+  if ((!known || known->process() != process) && fences.is_another_nodes(process)) return nullptr;
   const NodeRecord before = known ? known->record : NodeRecord{};
   Node& node = cell.fleet.admit(hello, stream, cell.now());
   if (hello.has_crash()) quarantine.on_crash(hello.crash(), process.node);
@@ -230,6 +235,7 @@ Time Leader::poll() {
 Time Leader::work(Time now) {
   eras.poll();
   outage_log_.note_first_config();
+  if (tokens.take_news()) lead_at_ = tick_at_ = std::min(tick_at_, now);
   if (now >= tick_at_) tick(now);
   if (cell.fleet.warming(now)) return kNever;
 

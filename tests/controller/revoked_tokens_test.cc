@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "../known_bug.h"
 #include "security/token.h"
 #include "test_site.h"
 
@@ -55,6 +56,74 @@ TEST_F(RevokedTokens, OfABackupAreRevokedByItsRestoreAndNotByADryRun) {
 TEST_F(RevokedTokens, WhoeverRevokesTheOneOfTheNodeFileIsToldSo) {
   ASSERT_EQ(create("second", "admin"), 200);
   EXPECT_EQ(as("second", "DELETE", "/v1/tokens/admin").body["in_node_file"], true);
+}
+
+// The files still name the token, and the disks have lost its revocation.
+class RevokedTokenOfTheNodeFile : public RevokedTokens {
+ protected:
+  RevokedTokenOfTheNodeFile() {
+    site.provision("old", 1);
+    EXPECT_EQ(create("second", "admin"), 200);
+    old_disk = site.etcd.list("");
+    EXPECT_EQ(as("second", "DELETE", "/v1/tokens/admin").status, 200);
+    site.run_for(5ms);
+  }
+
+  void restart_nodes() {
+    for (const char* role : {"host", "io"}) {
+      for (const std::string& name : site.names(role)) {
+        site.power_off(name);
+        site.start(name);
+      }
+    }
+  }
+
+  Listing old_disk;
+};
+
+TEST_F(RevokedTokenOfTheNodeFile, StaysRevokedOnAnOldDisk) {
+  site.set_etcd_back_to(old_disk);
+  EXPECT_THAT(who_is("admin").message(), HasSubstr("admin_token_sha256"));
+}
+
+TEST_F(RevokedTokenOfTheNodeFile, StaysRevokedOnEmptyDisks) {
+  site.set_etcd_back_to({});
+  EXPECT_EQ(who_is("admin").status, 401);
+}
+
+TEST_F(RevokedTokenOfTheNodeFile, IsToldByLaterLeadersToNodesThatHaveRestarted) {
+  site.token = "second";
+  site.replace_leader();
+  restart_nodes();
+  site.run_for(2s);
+  site.set_etcd_back_to(old_disk);
+  EXPECT_EQ(who_is("admin").status, 401);
+}
+
+TEST_F(RevokedTokenOfTheNodeFile, MakesNoOtherTokenBeforeTheNodesHaveCalled) {
+  site.isolate(site.names("controller"));
+  site.set_etcd_back_to(old_disk);
+  for (const std::string& name : site.names("controller")) site.power_off(name);
+  for (const std::string& name : site.names("controller")) site.start(name);
+  site.timeline.after(1s, [this] { site.heal(); });
+  EXPECT_EQ(create("thief", "admin"), 401);
+}
+
+TEST_F(RevokedTokenOfTheNodeFile, StaysRevokedIfNothingIsLeftRunning) {
+  const KnownBug bug("A14");
+  for (const std::string& name : site.names("controller")) site.power_off(name);
+  restart_nodes();
+  site.set_etcd_back_to({});
+  EXPECT_EQ(who_is("admin").status, 401);
+}
+
+TEST_F(RevokedTokens, TheOneOfTheNodeFileOutlivesLostWritesIfItWasNotRevoked) {
+  site.provision("old", 1);
+  const Listing old_disk = site.etcd.list("");
+  ASSERT_EQ(create("second", "admin"), 200);
+  ASSERT_EQ(site.call("DELETE", "/v1/tokens/second").status, 200);
+  site.set_etcd_back_to(old_disk);
+  EXPECT_EQ(create("third", "admin"), 200);
 }
 
 }  // namespace

@@ -171,7 +171,7 @@ Time FrontDesk::poll() {
 bool FrontDesk::serve(Visit& visit) {
   const Request& request = visit.request;
   const Time now = leader_.cell.now();
-  if (leader_.cell.ledger.is_resigning()) return false;
+  if (leader_.cell.ledger.is_resigning() || leader_.tokens.awaits_nodes()) return false;
   // Until the nodes have reported, every view would be of a dead site. Config does not depend on them.
   if (leader_.cell.fleet.warming(now) && !request.parsed && request.path != "/v1/ticket") return false;
 

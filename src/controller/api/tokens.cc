@@ -1,5 +1,7 @@
 #include "controller/api/tokens.h"
 
+#include <charconv>
+
 #include "security/token.h"
 
 namespace perch::controller {
@@ -14,6 +16,22 @@ constexpr char kNoAdmin[] =
     "restart "
     "them";
 
+constexpr size_t kMostTold = 64;  // in each Lead
+constexpr size_t kFingerprintDigits = 16;
+constexpr Duration kNodesCallWithin = 3s;
+
+uint64_t fingerprint_of(std::string_view hash) {
+  uint64_t fingerprint = 0;
+  std::from_chars(hash.data(), hash.data() + std::min(hash.size(), kFingerprintDigits), fingerprint, 16);
+  return fingerprint;
+}
+
+// A Hello that has more is guessing.
+bool says_revoked(const proto::Hello& hello, const std::string& hash) {
+  const auto& said = hello.revoked_tokens();
+  return said.size() <= 1024 && std::find(said.begin(), said.end(), fingerprint_of(hash)) != said.end();
+}
+
 }  // namespace
 
 std::string_view name_of(Access access) { return kAccessNames.at(raw(access)); }
@@ -24,9 +42,19 @@ std::optional<Access> parse_access(std::string_view name) {
   return static_cast<Access>(found - kAccessNames.begin());
 }
 
-Tokens::Tokens(Cell& cell, const Stored& stored, const std::string& admin_hash)
-    : cell_(cell), admin_hash_(admin_hash), records_(stored.tokens) {
+Tokens::Tokens(Cell& cell, const Stored& stored, const std::string& admin_hash,
+               const std::vector<const proto::Hello*>& hellos)
+    : cell_(cell),
+      admin_hash_(admin_hash),
+      records_(stored.tokens),
+      listening_since_(cell.fleet.listening_time(cell.now())) {
   if (admin_hash.empty()) return;
+  for (const auto& [hash, token] : records_) {
+    if (token.revoked && token.holder.name == kFirstName) note_for_nodes(hash);
+  }
+  if (const auto named = records_.find(admin_hash); named != records_.end() && named->second.revoked)
+    note_for_nodes(admin_hash);
+  for (const proto::Hello* hello : hellos) take_revocations(*hello);
   if (const auto named = records_.find(admin_hash); named == records_.end()) {
     if (const auto earlier = find_live(kFirstName); earlier != records_.end()) end(earlier);
     vouch_for(records_.emplace(admin_hash, TokenRecord{{kFirstName, Access::admin}}).first);
@@ -119,9 +147,41 @@ bool Tokens::are_hashes(const std::vector<std::string>& hashes) {
 void Tokens::revoke_hashes(const std::vector<std::string>& hashes) {
   for (const std::string& hash : hashes) {
     if (records_.size() >= kMaxRecords && !records_.contains(hash)) continue;
-    TokenRecord& token = records_[hash];
-    if (!std::exchange(token.revoked, true)) cell_.ledger.put(keys::token(hash), token);
+    mark_revoked(records_.try_emplace(hash).first);
   }
+}
+
+void Tokens::tell_of_revocations(proto::Lead& lead) const {
+  lead.mutable_revoked_tokens()->Add(told_.begin(), told_.end());
+}
+
+// Any other token is suspended if its revocation can have been lost.
+void Tokens::take_revocations(const proto::Hello& hello) {
+  if (!admin_hash_.empty() && says_revoked(hello, admin_hash_))
+    mark_revoked(records_.try_emplace(admin_hash_, TokenRecord{{kFirstName, Access::admin}}).first);
+}
+
+bool Tokens::awaits_nodes() const {
+  return !admin_hash_.empty() && cell_.era.is_gathering &&
+         cell_.fleet.listening_time(cell_.now()) < listening_since_ + kNodesCallWithin &&
+         std::ranges::any_of(cell_.fleet.nodes(), [](const auto& entry) { return !entry.second.up; });
+}
+
+void Tokens::mark_revoked(Records::iterator token) {
+  if (std::exchange(token->second.revoked, true)) return;
+  cell_.ledger.put(keys::token(token->first), token->second);
+  // One of that name has been in a file, and may still be in that of a controller that is down.
+  if (token->first != admin_hash_ && token->second.holder.name != kFirstName) return;
+  cell_.ledger.then([this, hash = token->first](Outcome outcome) {
+    if (outcome == Outcome::committed) note_for_nodes(hash);
+  });
+}
+
+void Tokens::note_for_nodes(const std::string& hash) {
+  std::erase(told_, fingerprint_of(hash));
+  if (told_.size() == kMostTold) told_.pop_front();
+  told_.push_back(fingerprint_of(hash));
+  has_news_ = true;
 }
 
 bool Tokens::is_working_admin(const TokenRecord& token) const {
@@ -141,10 +201,8 @@ void Tokens::vouch_for(Records::iterator token) {
 // Once half of the room is taken, only those are remembered that a controller's file is likely to name.
 void Tokens::end(Records::iterator token) {
   if (records_.size() < kMaxRecords / 2 || token->second.holder.access == Access::admin ||
-      token->first == admin_hash_) {
-    token->second.revoked = true;
-    return cell_.ledger.put(keys::token(token->first), token->second);
-  }
+      token->first == admin_hash_)
+    return mark_revoked(token);
   cell_.ledger.erase(keys::token(token->first));
   records_.erase(token);
 }

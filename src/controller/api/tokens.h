@@ -5,7 +5,11 @@
 //
 // A revoked token's hash is kept, and goes into backups, so that no controller's file can bring it back. When
 // etcd has lost writes nobody can tell which tokens those revoked, so a new era suspends them all, but for
-// the one that the leader's file names.
+// the one that the leader's file names. Hosts and I/O nodes outlive etcd's disks, so they are told which such
+// tokens are revoked, and say so in each Hello. They are told a fingerprint, the first 64 bits of the hash,
+// and never that of a token that works. So a stolen node's key cannot revoke one.
+
+#include <deque>
 
 #include "controller/api/api.h"
 #include "controller/site/cell.h"
@@ -19,7 +23,9 @@ class Tokens {
  public:
   // `admin_hash` is from node.yaml. If the site has never seen it, it becomes the token "admin". If it is
   // empty, the site is insecure and everybody is an admin.
-  Tokens(Cell& cell, const Stored& stored, const std::string& admin_hash);
+  // `hellos` are of the nodes that are connected.
+  Tokens(Cell& cell, const Stored& stored, const std::string& admin_hash,
+         const std::vector<const proto::Hello*>& hellos);
 
   [[nodiscard]] Result<Principal> authenticate(std::string_view token) const;
 
@@ -43,6 +49,16 @@ class Tokens {
   [[nodiscard]] static bool are_hashes(const std::vector<std::string>& hashes);
   void revoke_hashes(const std::vector<std::string>& hashes);
 
+  // For the nodes, and from one.
+  void tell_of_revocations(proto::Lead& lead) const;
+  void take_revocations(const proto::Hello& hello);
+
+  // Whether the nodes should be told at once. Asking clears it.
+  bool take_news() { return std::exchange(has_news_, false); }
+
+  // Writes have been lost, and a node that may know of a revocation has not had time to call.
+  [[nodiscard]] bool awaits_nodes() const;
+
   // By hash, revoked ones too.
   [[nodiscard]] const std::map<std::string, TokenRecord>& all() const { return records_; }
 
@@ -54,10 +70,15 @@ class Tokens {
   [[nodiscard]] ptrdiff_t working_admins() const;
   void vouch_for(Records::iterator token);
   void end(Records::iterator token);
+  void mark_revoked(Records::iterator token);
+  void note_for_nodes(const std::string& hash);
 
   Cell& cell_;
   std::string admin_hash_;
   Records records_;
+  std::deque<uint64_t> told_;  // the fingerprints of committed revocations
+  bool has_news_ = false;
+  Time listening_since_;  // in listening time
 };
 
 }  // namespace perch::controller
