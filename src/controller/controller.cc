@@ -5,6 +5,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/reader.h"
+#include "config/size.h"
 #include "controller/api/front_desk.h"
 #include "controller/api/views.h"
 #include "controller/metrics.h"
@@ -21,12 +23,43 @@ constexpr Duration kHelloInterval = 200ms;
 constexpr Duration kAnswersWithin = 3 * kHelloInterval;
 constexpr Duration kRestAfterBadState = 5s;
 constexpr size_t kMaxCallers = 4096;
+constexpr size_t kMaxNameBytes = 255;
+constexpr size_t kMaxHostsMessageBytes = 16 << 20;
 constexpr Rate kComplaints{1, 10s};
 
 bool is_valid(const proto::Hello& hello) {
   const bool has_role = hello.role() != proto::ROLE_UNSPECIFIED && proto::Role_IsValid(hello.role());
   const std::string& name = hello.process().node();
-  return has_role && hello.process().incarnation() != 0 && !name.empty() && name.size() <= 255;
+  return has_role && hello.process().incarnation() != 0 && !name.empty() && name.size() <= kMaxNameBytes &&
+         hello.rack().size() <= kMaxNameBytes;
+}
+
+// Counts down for each message or string within a message, and fails at zero. Each takes two bytes to send,
+// and up to a hundred times that to hold.
+bool take_parts(Bytes message, const google::protobuf::Descriptor& type, size_t& left) {
+  enum WireType : uint8_t { kVarint = 0, kFixed64 = 1, kDelimited = 2, kFixed32 = 5 };
+  for (Reader in(message); !in.empty();) {
+    const uint64_t tag = in.varint();
+    const auto wire_type = static_cast<WireType>(tag & 7);
+    if (wire_type == kVarint) {
+      in.varint();
+    } else if (wire_type == kFixed64 || wire_type == kFixed32) {
+      in.skip(wire_type == kFixed64 ? 8 : 4);
+    } else {
+      if (wire_type != kDelimited || left-- == 0) return false;
+      const Bytes part = in.take(in.varint());
+      const auto* field = type.FindFieldByNumber(static_cast<int>(static_cast<uint32_t>(tag) >> 3));
+      if (field && field->message_type() && !take_parts(part, *field->message_type(), left)) return false;
+    }
+  }
+  return true;
+}
+
+// An I/O node says more, and is trusted with more.
+bool could_be_a_hosts(Bytes message) {
+  size_t parts = 4 * config::kMaxCustomers;
+  return message.size() <= parts || (message.size() <= kMaxHostsMessageBytes &&
+                                     take_parts(message, *proto::FromNode::descriptor(), parts));
 }
 
 bool fits(const proto::Hello& hello, const security::Identity& identity) {
@@ -72,6 +105,9 @@ class Controller::State {
       return;
     }
     if (relays_.is_from_leader(stream)) return relays_.pass_to_node(stream, bytes) ? void() : hang_up(stream);
+    const auto caller = callers_.find(stream);
+    const bool is_from_gate = caller != callers_.end() && caller->second.hello.role() == proto::ROLE_IO;
+    if (!is_from_gate && !could_be_a_hosts(bytes)) return hang_up(stream);
     proto::FromNode message;
     if (!message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) return hang_up(stream);
     // The leader's end of a relay has the follower's certificate, which the node must not get the use of.
@@ -80,7 +116,6 @@ class Controller::State {
     if (relays_.is_from_node(stream)) return relays_.pass_to_leader(stream, bytes) ? void() : hang_up(stream);
     if (message.has_hello()) return on_hello(stream, message.hello(), network_.identity(stream));
     if (message.has_relayed()) return on_relayed(stream, message.relayed());
-    const auto caller = callers_.find(stream);
     if (caller == callers_.end() || caller->second.hello.role() == proto::ROLE_CONTROLLER)
       return hang_up(stream);
     if (message.has_relay()) return relay(stream, caller->second.hello);

@@ -59,6 +59,11 @@ void Channels::send_waiting(runtime::StreamId stream, Channel& channel) {
   channel.idle_ticks = 0;
 }
 
+std::optional<Incarnation> Channels::peer_on(runtime::StreamId stream) const {
+  const auto found = channels_.find(stream);
+  return found == channels_.end() ? std::nullopt : std::optional(found->second.peer);
+}
+
 std::optional<Channels::Received> Channels::receive(runtime::StreamId stream, Bytes bytes) {
   auto message = load<Message>(bytes);
   const auto channel = channels_.find(stream);

@@ -35,6 +35,9 @@ class Channels {
   void hurry(runtime::StreamId stream);
   [[nodiscard]] size_t backlog(runtime::StreamId stream) const { return network_.backlog(stream); }
 
+  // Whom the stream's Open has named, which may be a lie.
+  [[nodiscard]] std::optional<Incarnation> peer_on(runtime::StreamId stream) const;
+
   struct Received {
     Incarnation from{};
     Message message;  // points into the bytes

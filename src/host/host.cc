@@ -85,13 +85,14 @@ void Host::on_bundle(Time now, const node::Bundle& bundle) {
 }
 
 void Host::on_peer_message(Time now, runtime::StreamId stream, Bytes bytes) {
-  const auto received = channels_.receive(stream, bytes);
-  if (channels_.take_first_answer()) report_soon();
-  if (!received) return;
-  if (const auto rejection = check_peer(stream, received->from)) {
+  const std::optional<Incarnation> claimed = channels_.peer_on(stream);
+  if (const auto rejection = claimed ? check_peer(stream, *claimed) : std::nullopt) {
     fabric().reject(*rejection);
     return channels_.close(stream);
   }
+  const auto received = channels_.receive(stream, bytes);
+  if (channels_.take_first_answer()) report_soon();
+  if (!received) return;
   const auto& [id, body] = received->message;
   const Suspect suspect(id);
   if (Replica* replica = replicas_.find(id)) {

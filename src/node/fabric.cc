@@ -14,7 +14,8 @@ namespace {
 constexpr Duration kQuickAnswer = 1ms;
 constexpr Duration kForgetAfter = 10s;
 constexpr size_t kMaxLinks = 4096;
-constexpr size_t kDatagramOverhead = 1024;  // what the least of them takes of a socket's buffer
+constexpr ptrdiff_t kMaxLinksToOneAddress = 64;  // a host has up to 32 solos
+constexpr size_t kDatagramOverhead = 1024;       // what the least of them takes of a socket's buffer
 
 struct Threshold {
   Duration silence;
@@ -72,6 +73,13 @@ const Link* Fabric::find(Incarnation peer) const {
   return found == links_.end() ? nullptr : found->second.get();
 }
 
+// One key can speak for any number of processes, and each link costs time in every round.
+bool Fabric::has_room_for(Incarnation peer, Ipv4Address at) const {
+  const auto is_there = [at](const auto& entry) { return entry.second->peer_.endpoint.address == at; };
+  return links_.size() < kMaxLinks &&
+         (vouched_.contains(peer) || std::ranges::count_if(links_, is_there) < kMaxLinksToOneAddress);
+}
+
 std::optional<Bundle> Fabric::receive(Time now, const Datagram& datagram) {
   Reader in(datagram.bytes);
   auto header = wire::read_fabric_header(in);
@@ -86,7 +94,8 @@ std::optional<Bundle> Fabric::receive(Time now, const Datagram& datagram) {
     answer_gone(*header, datagram.peer);
     return std::nullopt;
   }
-  if (links_.size() >= kMaxLinks && !links_.contains(header->from)) return std::nullopt;
+  if (!links_.contains(header->from) && !has_room_for(header->from, datagram.peer.address))
+    return std::nullopt;
 
   const size_t known = links_.size();
   Link& link = *link_to({.incarnation = header->from, .endpoint = datagram.peer});

@@ -153,6 +153,7 @@ class Fabric final : public ownership::Peers {
   void introduce(Time now, Endpoint to, wire::BundleKind kind);
   std::optional<security::NodeRole> authenticate(Time now, const Datagram& datagram,
                                                  const wire::FabricHeader& header);
+  [[nodiscard]] bool has_room_for(Incarnation peer, Ipv4Address at) const;
   void note_heard(Time now, Link& link, const wire::FabricHeader& header);
   void on_gone(Ipv4Address from, Reader in);
   void answer_gone(const wire::FabricHeader& header, Endpoint asker);

@@ -21,6 +21,8 @@ class MessageReader {
   // Frees the buffer if every byte in it has been returned.
   void trim();
 
+  [[nodiscard]] size_t unread_bytes() const { return buffer_.size() - taken_; }
+
   // The peer announced a message over kMaxMessageBytes. Nothing more can be read.
   [[nodiscard]] bool broken() const { return broken_; }
 

@@ -13,6 +13,7 @@ namespace {
 
 constexpr size_t kNotableBacklogBytes = 16 << 10;
 
+constexpr size_t kUncountedBytes = 256 << 10;  // of one stream
 constexpr size_t kMaxStrangers = 1024;
 constexpr size_t kAcceptsInRound = kMaxStrangers / 16;  // so that each has rounds enough for its handshake
 constexpr Duration kStrangersTime = 5s;
@@ -61,6 +62,26 @@ bool StreamSet::may_read(const Stream& stream) {
   const Time now = monotonic_now();
   return handshakes_[stream.peer_address()].take(now, kHandshakesFromOneAddress) &&
          attempts_.take(now, stream.peer_address());
+}
+
+// A stolen key must not use up the streams or the memory that other nodes need. A controller's are not
+// counted, as it relays for many.
+bool StreamSet::is_over_its_share(Stream& stream, bool is_new) const {
+  if (stream.peer() == nullptr || stream.peer()->role == security::NodeRole::controller) return false;
+  if (!is_new && stream.messages().unread_bytes() + stream.backlog() < kUncountedBytes) return false;
+  size_t streams = 0;
+  size_t unread = 0;
+  size_t backlog = 0;
+  for (const auto& [id, connection] : connections_) {
+    Stream& other = connection->stream;
+    if (connection->ended || other.peer() == nullptr || other.peer_address() != stream.peer_address())
+      continue;
+    ++streams;
+    unread += other.messages().unread_bytes();
+    backlog += other.backlog();
+  }
+  return (is_new && streams > kMaxStreamsOfOneNode) || unread > 2 * kMaxMessageBytes ||
+         backlog > kMaxBacklogBytes + kMaxMessageBytes;
 }
 
 const security::Identity* StreamSet::identity(StreamId id) const {
@@ -202,6 +223,10 @@ std::optional<Bytes> StreamSet::read_message(StreamId id, Connection& connection
     unflushed_.push_back(id);
   }
   if (was_stranger && stream.peer() != nullptr) attempts_.note_success(stream.peer_address());
+  if (is_over_its_share(stream, was_stranger)) {
+    messages = {};
+    end(id, connection, CloseReason::lost);
+  }
   return messages.next();
 }
 

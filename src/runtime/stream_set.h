@@ -22,6 +22,7 @@ namespace perch::runtime {
 class StreamSet {
  public:
   static constexpr size_t kMaxStreams = 4096;
+  static constexpr size_t kMaxStreamsOfOneNode = 256;               // a host and its solos need 132
   static constexpr size_t kMaxBacklogBytes = 4 * kMaxMessageBytes;  // past it a stream is lost
 
   StreamSet(Poller& poller, Ipv4Address local) : poller_(poller), local_(local) {}
@@ -61,6 +62,7 @@ class StreamSet {
   StreamId add(Descriptor socket, Ipv4Address peer, bool connecting);
   void dismiss_strangers();
   [[nodiscard]] bool may_read(const Stream& stream);
+  [[nodiscard]] bool is_over_its_share(Stream& stream, bool is_new) const;
   [[nodiscard]] Connection* find(StreamId id) const;
   void write(StreamId id, Connection& connection);
   void end(StreamId id, Connection& connection, CloseReason reason);

@@ -11,6 +11,7 @@ struct Script {
   Duration report_every = 100ms;
   uint64_t incarnation = 7;
   uint32_t solo_for = 0;
+  std::string rack;
   bool was_sent_config = false;
 };
 
@@ -41,6 +42,7 @@ class Thief final : public runtime::Node {
     to_proto(Process{machine.name(), Incarnation{script.incarnation}, {machine.address(), sim::kFabricPort}},
              *hello.mutable_process());
     hello.set_role(proto::ROLE_HOST);  // with no memory, so placement would never choose it
+    hello.set_rack(script.rack);
     hello.set_oldest_format(raw(kFormats.oldest));
     hello.set_newest_format(raw(kFormats.newest));
     if (script.solo_for != 0) {
@@ -147,6 +149,42 @@ TEST_F(BystanderAttack, ASoloThatNobodyOrderedIsSentNoConfig) {
 
 TEST_F(BystanderAttack, ASoloThatNobodyOrderedDoesNotJoin) {
   script.solo_for = before["id"];
+  stolen.start();
+  site.run_for(3s);
+  EXPECT_EQ(site.get("/v1/nodes").dump().find("stolen"), std::string::npos);
+}
+
+TEST_F(BystanderAttack, DoesNotJoinAsAProcessThatATermStillNames) {
+  // With its gate and its standby paused, the customer stays in its term.
+  script.incarnation = raw(site.scripted(before["owner"])->self().incarnation);
+  for (const std::string& name : site.names("io")) site.machine(name).pause();
+  site.power_off(before["owner"]);
+  site.start(before["owner"]);
+  site.run_for(1s);
+  proto::ReplicaReport& replica = *script.report.add_replicas();
+  replica.set_customer(before["id"]);
+  replica.set_state(proto::ReplicaReport::STATE_SERVING);
+  replica.set_epoch(before["epoch"]);
+  replica.set_routes(123'456);
+  stolen.start();
+  site.run_for(3s);
+  EXPECT_EQ(site.get("/v1/nodes").dump().find("stolen"), std::string::npos);
+  EXPECT_NE(site.customer("victim-0")["routes"], 123'456);
+}
+
+TEST_F(BystanderAttack, PutsNothingLargeIntoEtcdAsItsRack) {
+  Random random{1};
+  while (script.rack.size() < 1 << 20) script.rack += std::to_string(random.next());
+  stolen.start();
+  site.run_for(3s);
+  stolen.power_off();
+  for (const Entry& entry : site.etcd.list("").entries) EXPECT_LT(entry.value.size(), 100'000) << entry.key;
+}
+
+// Each entry takes two bytes to send and over a hundred to hold.
+TEST_F(BystanderAttack, AReportOfMoreEntriesThanASiteHasIsNotDecoded) {
+  for (int n = 0; n < 300'000; ++n) script.report.add_replicas();
+  script.report_every = 1s;
   stolen.start();
   site.run_for(3s);
   EXPECT_EQ(site.get("/v1/nodes").dump().find("stolen"), std::string::npos);

@@ -17,5 +17,26 @@ TEST_F(ManyIncarnations, GetNoMoreKeysForNoticesThanANodeKeeps) {
   EXPECT_EQ(keys, 64);
 }
 
+TEST_F(ManyIncarnations, GetFewLinksUnlessTheLeaderHasNamedThem) {
+  const auto is_heard = [&](uint64_t incarnation) {
+    End invented(incarnation, host.self.endpoint.address.value, host.credentials);
+    invented.network.time = gate.network.time += 10ms;
+    std::optional<Bundle> heard;
+    for (int round = 0; round < 2; ++round) {  // the first is for the certificates
+      invented.fabric.send(gate.self, CustomerId{1}, ownership::Stopped{});
+      invented.fabric.flush();
+      heard = gate.hear(invented);
+      invented.hear(gate);
+    }
+    return heard.has_value();
+  };
+  int heard = 0;
+  for (uint64_t i = 1; i <= 200; ++i) heard += is_heard(1000 + i) ? 1 : 0;
+  EXPECT_EQ(heard, 63);
+
+  gate.fabric.vouch(Incarnation{7}, host.self.endpoint);
+  EXPECT_TRUE(is_heard(7));
+}
+
 }  // namespace
 }  // namespace perch::node

@@ -85,6 +85,28 @@ TEST_F(Loop, AMessageThatIsTooLongEndsItsStreamAndNotTheProcess) {
   EXPECT_THAT(messages, ElementsAre());
 }
 
+// Both ends of each stream are this node's.
+TEST_F(Loop, OneNodeGetsOnlyItsShareOfTheStreams) {
+  size_t opened = 0;
+  Time open_at{};
+  on_poll = [&] {
+    if (opened == messages.size() && closures.empty() && loop->now() >= open_at) {
+      loop->send(loop->connect(fabric), bytes_of("hello"));
+      ++opened;
+      open_at = loop->now() + 10ms;  // within the limit on handshakes
+    }
+    return open_at;
+  };
+  run_until([&] { return !closures.empty() || messages.size() > 200; });
+  EXPECT_EQ(messages.size(), 128);
+}
+
+TEST_F(Loop, OneNodesUnfinishedMessagesGetOnlyItsShareOfTheMemory) {
+  for (int n = 0; n < 4; ++n) loop->send(loop->connect(fabric), Buffer(kMaxMessageBytes));
+  run_until([&] { return !closures.empty() || !messages.empty(); });
+  EXPECT_TRUE(messages.empty());
+}
+
 TEST_F(Loop, SaysRefusedWhenNothingListens) {
   loop->connect({test::own_address(1), 7400});
   run_until([&] { return !closures.empty(); });

@@ -1,5 +1,6 @@
 #include "controller/site/reports.h"
 
+#include "config/size.h"
 #include "controller/site/dispatch.h"
 #include "controller/site/usage.h"
 
@@ -8,6 +9,8 @@ namespace {
 
 using Replica = proto::ReplicaReport;
 using Gate = proto::GateReport;
+
+constexpr size_t kMostStrays = 2 * config::kMaxCustomers;  // a node that names more has invented them
 
 class Intake {
  public:
@@ -96,6 +99,7 @@ class Intake {
     const CustomerId id{number};
     Customer* customer = cell_.find(id);
     if (!customer && dropped) node_.strays.erase(id);
+    if (!customer && node_.strays.size() >= kMostStrays) return nullptr;
     if (!customer && !dropped && node_.strays.insert(id).second && cell_.deletes_strays)
       send_deletion(cell_, node_, id);
     if (!customer || !dropped) return customer;
