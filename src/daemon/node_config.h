@@ -21,12 +21,14 @@ struct EtcdTls {  // in PEM
   std::string authority;
   std::string certificate;
   std::string key;
+  std::shared_ptr<const security::Credentials> site;  // if the members are those of its controllers
 };
 
 struct EtcdCluster {
   std::vector<std::string> endpoints;  // HOST:PORT
   std::optional<EtcdTls> tls;
-  std::string prefix;  // of every key
+  std::string prefix;      // of every key
+  std::string own_member;  // the endpoint on this machine, if any
 
   // Where `tls` comes from, if the operator runs the cluster. From the folder of node.yaml.
   std::filesystem::path ca_file;

@@ -147,7 +147,8 @@ Result<> run_host(const NodeConfig& config, Incarnation incarnation, EventLoop& 
 }
 
 EtcdCluster cluster_of_controllers(const NodeConfig& config) {
-  EtcdCluster cluster{.tls = etcd::own_tls(config)};
+  EtcdCluster cluster{.tls = etcd::own_tls(config),
+                      .own_member = to_string(Endpoint{config.address, config.etcd_client_port})};
   for (const Endpoint member : controllers_at(config, config.etcd_client_port))
     cluster.endpoints.push_back(to_string(member));
   return cluster;

@@ -204,6 +204,32 @@ TEST_F(Etcd, GoesOnWhileEachLeaderInTurnFallsSilentAndTellsTheTruthMeanwhile) {
   }
 }
 
+TEST_F(Etcd, PrefersItsOwnMemberSoThatAnothersDeathLeavesNoWriteInDoubt) {
+  const size_t own = leader();
+  const size_t other = (own + 1) % 3;
+  EtcdCluster cluster = cluster_;
+  cluster.own_member = cluster.endpoints[own];
+  std::atomic<bool> may_use_all = false;
+  std::optional<EtcdStore> second;
+  const auto put = [&] {
+    return running.await<Commit>([&](auto done) { second->commit({.puts = {{"/a", ""}}}, done); }).outcome;
+  };
+  running.await<bool>([&](auto done) {
+    second.emplace(cluster, running.loop(), [&](const std::string& member) {
+      return may_use_all || member == cluster.endpoints[other];
+    });
+    done(true);
+  });
+  for (int tries = 0; tries < 20 && put() != Outcome::committed; ++tries) {
+  }
+  may_use_all = true;
+  std::this_thread::sleep_for(2s);
+
+  freeze(*members[other]);
+  EXPECT_EQ(put(), Outcome::committed);
+  running.stop();
+}
+
 TEST_F(Etcd, AMinorityRefusesAndWhatItRefusedNeverAppears) {
   const size_t alone = leader();
   for (const size_t i : {1, 2}) freeze(*members[(alone + i) % 3]);

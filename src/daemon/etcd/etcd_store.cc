@@ -14,6 +14,7 @@ using controller::StoreRevision;
 constexpr Duration kProbeInterval = 100ms;
 constexpr Duration kProbeTimeout = 300ms;
 constexpr Duration kQuorumPatience = 1500ms;  // long enough for an election
+constexpr Duration kShunnedFor = 10s;         // or a member that stalls now and then would get many writes
 constexpr Duration kCallTimeout = 3s;
 constexpr size_t kCallBytesPerSecond = 4 << 20;  // a large transaction gets longer
 
@@ -149,8 +150,9 @@ void EtcdStore::tick() {
   }
   if (chosen_ != nullptr) {
     if (!std::exchange(chosen_->has_answered, false) || !requests_.empty()) probe(*chosen_);
-  } else {
-    for (Member& member : members_) probe(member);
+  }
+  for (Member& member : members_) {
+    if (chosen_ == nullptr || (chosen_ != &member && is_preferred(member))) probe(member);
   }
   refuse_overdue();
   timer_ = std::make_unique<grpc::Alarm>();
@@ -174,7 +176,8 @@ void EtcdStore::on_probed(Member& member, const grpc::Status& status, uint64_t t
   if (status.ok()) {
     member.failed_probes = 0;
     term_ = std::max(term_, term);
-    if (chosen_ == nullptr) {
+    // Only the chosen member is watched, so no call may be left with another.
+    if (chosen_ == nullptr || (chosen_ != &member && is_preferred(member) && requests_.empty())) {
       chosen_ = &member;
       pulse_.use(member.stub);
       spdlog::debug("event=etcd_member_chosen member={} raft_term={}", member.endpoint, term);
@@ -184,12 +187,17 @@ void EtcdStore::on_probed(Member& member, const grpc::Status& status, uint64_t t
     if (!is_worth_another_try(status)) member.stub.reset();
     if (chosen_ == &member) {
       chosen_ = nullptr;
+      member.lost_at = loop_.now();
       spdlog::info("event=etcd_member_lost member={} reason=\"{}\"", member.endpoint, status.error_message());
       for (Member& other : members_) probe(other);
     }
   }
   abandon_lost_calls();
   send_waiting();
+}
+
+bool EtcdStore::is_preferred(const Member& member) const {
+  return member.endpoint == cluster_.own_member && loop_.now() >= member.lost_at + kShunnedFor;
 }
 
 // Once there is a quorum to go on with, nobody should wait out the timeout of a call that went to a dead

@@ -7,6 +7,8 @@
 // members are, and the first to answer takes its place. Meanwhile requests wait here, where they can still be
 // refused with certainty. A transaction that has left is sent again only if etcd said that it did nothing
 // with it.
+//
+// The controller's own member is preferred, so that no write is in doubt because another machine has died.
 
 #include <list>
 #include <optional>
@@ -41,14 +43,16 @@ class EtcdStore final : public controller::Store {
     std::string endpoint;
     std::shared_ptr<pb::KV::Stub> stub;
     std::shared_ptr<Call> probe;
-    int failed_probes = 0;      // in a row
-    bool has_answered = false;  // a request, since the last tick
+    int failed_probes = 0;       // in a row
+    bool has_answered = false;   // a request, since the last tick
+    Time lost_at = Time::min();  // while it was the chosen one
   };
 
   void tick();
   void probe(Member& member);
   void on_probed(Member& member, const grpc::Status& status, uint64_t term);
   void abandon_lost_calls();
+  [[nodiscard]] bool is_preferred(const Member& member) const;
 
   void submit(pb::TxnRequest transaction, std::function<void(Request&)> done);
   void send_waiting();
