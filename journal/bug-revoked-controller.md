@@ -12,8 +12,8 @@ one stayed a voter. etcd was given the list only when it started. The controller
 certificates around, so each knows whose a revoked serial number is. When one of those is revoked, each restarts its
 member to end the connections that exist. From then on a member whose address has no good certificate is retired, and
 removed as far as [the rules](etcd-membership.md) allow, and the store sends it nothing. Retiring is a change that Raft
-must commit. So this shuts out whoever runs etcd as it is, but a thief who runs a changed one and leads Raft at that
-moment has to be cut off by the network.
+must commit. A thief who runs a changed etcd and leads Raft could ignore it, and is
+[not dialled](bug-revoked-key-that-is-dialled.md).
 
 **Test.** `tests/daemon/test_revoked_access.py`:
 `test_a_revoked_controller_that_keeps_running_is_out_of_etcd_and_does_not_lead`,

@@ -30,6 +30,7 @@ std::vector<char*> pointers_to(std::vector<std::string>& strings) {
   if (prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || getppid() != parent) _exit(kCannotRun);
   if (command.own_group) setpgid(0, 0);
   if (!command.folder.empty() && chdir(command.folder.c_str()) != 0) _exit(kCannotRun);
+  if (command.input >= 0) dup2(command.input, STDIN_FILENO);
   if (command.output >= 0) dup2(command.output, STDOUT_FILENO);
   closefrom(kFirstPrivateFd);  // the HTTP server's sockets would stay open across exec
   execve(arguments[0], arguments, environment);

@@ -17,6 +17,7 @@ struct Command {
   std::filesystem::path program;
   std::vector<std::string> arguments;
   std::optional<std::vector<std::string>> environment;  // ours if not given
+  int input = -1;                                       // its stdin; ours if not given
   int output = -1;                                      // its stdout; ours if not given
   bool own_group = false;                               // so that what it starts is killed with it
   std::filesystem::path folder;                         // that it runs in; ours if not given

@@ -33,13 +33,13 @@ def certificate(subject, issuer, key, signature, *extensions):
     return ssl.DER_cert_to_PEM_cert(der(0x30, body, SHA256_RSA, der(3, b"\0" + signature)))
 
 
-def costly_chain(size):
+def costly_chain(size, *extensions):
     key = ec.generate_private_key(ec.SECP256R1())
     own = key.public_key().public_bytes(serialization.Encoding.DER, serialization.PublicFormat.SubjectPublicKeyInfo)
     is_authority = der(0xa3, der(0x30, der(0x30, der(6, b"\x55\x1d\x13"), der(4, der(0x30, der(1, b"\xff"))))))
     huge = der(0x30, RSA, der(3, b"\0" + der(0x30, der(2, b"\x7f" + random.randbytes(size - 2) + b"\1"), der(2, b"\x7f\xff\xff\xff"))))
     return (key.private_bytes(PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()).decode()
-            + certificate(b"leaf", b"middle", own, b"\1" + random.randbytes(size - 1))
+            + certificate(b"leaf", b"middle", own, b"\1" + random.randbytes(size - 1), *extensions)
             + certificate(b"middle", b"root", huge, b"\1", is_authority))
 
 

@@ -1,6 +1,7 @@
 #include "daemon/etcd/server.h"
 
 #include "daemon/etcd/command.h"
+#include "daemon/etcd/dial_screen.h"
 #include "daemon/etcd/tls_proxy.h"
 #include "runtime/tcp_socket.h"
 
@@ -9,6 +10,7 @@ namespace perch::daemon::etcd {
 Result<Server> Server::start(const NodeConfig& config, const std::filesystem::path& program,
                              std::vector<std::string> flags) {
   Server server;
+  Command member = etcd_command(config, program, std::move(flags));
   if (!config.insecure) {
     // etcd does not replace a socket that is left over. Whoever can open one needs no certificate.
     const std::filesystem::path folder = sockets_folder(config);
@@ -17,11 +19,16 @@ Result<Server> Server::start(const NodeConfig& config, const std::filesystem::pa
     if (!error) create_directory(folder, error);
     if (!error) permissions(folder, std::filesystem::perms::owner_all, error);
     if (error) return fail("cannot make {}: {}", folder.string(), error.message());
-    auto proxy = Child::start(proxy_command(config));
+    const auto screen = DialScreen::listen();
+    if (!screen) return screen.error();
+    // Go leaves the proxy out for loopback addresses, at which only this machine can answer.
+    for (const char* variable : {"HTTPS_PROXY", "HTTP_PROXY"})
+      member.environment->push_back(fmt::format("{}=http://{}", variable, screen->endpoint));
+    auto proxy = Child::start(proxy_command(config, screen->socket));
     if (!proxy) return proxy.error();
     server.proxy = *std::move(proxy);
   }
-  auto etcd = Child::start(etcd_command(config, program, std::move(flags)));
+  auto etcd = Child::start(member);
   if (!etcd) return etcd.error();
   server.etcd = *std::move(etcd);
   return server;

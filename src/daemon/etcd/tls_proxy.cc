@@ -11,6 +11,7 @@
 
 #include "base/reader.h"
 #include "daemon/etcd/command.h"
+#include "daemon/etcd/dial_screen.h"
 #include "daemon/etcd/tls_relay.h"
 #include "daemon/files.h"
 #include "daemon/handshake_queue.h"
@@ -48,6 +49,10 @@ int choose_http2(SSL* /*connection*/, const uint8_t** chosen, uint8_t* size, con
   return SSL_TLSEXT_ERR_NOACK;
 }
 
+void read_revocations(const NodeConfig& config) {
+  if (const auto list = read_file(revocations_file(config))) (void)config.credentials->revoke(*list);
+}
+
 // One of the member's two. It lives as long as the process.
 class Port {
  public:
@@ -55,6 +60,7 @@ class Port {
       : config_(config), listener_(std::move(listener)), socket_name_(socket_name) {
     config.credentials->apply_to(*tls_);
     SSL_CTX_set_min_proto_version(tls_.get(), TLS1_2_VERSION);  // the newest that etcd 3.4 speaks
+    SSL_CTX_set_max_proto_version(tls_.get(), TLS1_2_VERSION);  // and that dial_screen.h can read
     SSL_CTX_set_cipher_list(tls_.get(), "ECDHE-ECDSA-AES128-GCM-SHA256");
     SSL_CTX_set_options(tls_.get(), SSL_OP_NO_RENEGOTIATION | SSL_OP_NO_TICKET);
     SSL_CTX_set_verify(tls_.get(), SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
@@ -90,8 +96,7 @@ class Port {
     handshakes_.end_turn();
     const bool is_done = relay.shake_hands(runtime::monotonic_now() + kHandshakeTime);
     stop_waiting(socket.get());
-    if (const auto list = is_done ? read_file(revocations_file(config_)) : fail("no handshake"))
-      (void)config_.credentials->revoke(*list);
+    if (is_done) read_revocations(config_);
     const std::optional<security::Identity> peer = is_done ? relay.peer() : std::nullopt;
     if (!peer || peer->role != Role::controller)
       return handshakes_.charge(address, runtime::thread_cpu_time());
@@ -127,12 +132,13 @@ class Port {
 
 }  // namespace
 
-Command proxy_command(const NodeConfig& config) {
+Command proxy_command(const NodeConfig& config, const Descriptor& dial_listener) {
   return {
       .program = "/proc/self/exe",
       .arguments = {std::string(kProxyCommand), to_string(Endpoint{config.address, config.etcd_peer_port}),
                     to_string(Endpoint{config.address, config.etcd_client_port}), config.key_file,
-                    config.ca_file, config.data_dir}};
+                    config.ca_file, config.data_dir},
+      .input = dial_listener.get()};
 }
 
 Error run_proxy(std::span<char*> arguments) {
@@ -154,6 +160,7 @@ Error run_proxy(std::span<char*> arguments) {
   if (!peers || !clients) return (peers ? clients : peers).error();
   const Port peer_port(config, *std::move(peers), kPeerSocket);
   const Port client_port(config, *std::move(clients), kClientSocket);
+  const DialScreen screen(Descriptor(STDIN_FILENO), config.credentials, [&] { read_revocations(config); });
   while (true) ::pause();
 }
 

@@ -2,8 +2,8 @@
 
 // Which machines may be members of etcd, once a controller's certificate has been revoked.
 //
-// etcd's proxy looks at the revocation list only when it accepts a connection. Those that exist stay, and
-// etcd dials any member, whatever that one's certificate. The list has only serial numbers, so the
+// etcd's proxy reads the revocation list only when a connection is made. Those that exist stay, and
+// a member that cannot be reached still counts toward the quorum. The list has only serial numbers, so the
 // controllers pass their certificates around in their Records. Each is signed, so it does not matter who
 // tells of it.
 
