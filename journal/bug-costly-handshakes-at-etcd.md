@@ -11,7 +11,7 @@ refuse members, since etcd does not bind its own connections.
 
 **Fix.** The member listens only on Unix sockets in a private folder. `daemon/etcd/tls_proxy.cc` takes its two ports, screens and
 rations handshakes as the API does, and relays controllers' connections. It is a process of its own, so a controller that stalls
-does not stall its member. The screening now reads TLS 1.2 too, as etcd 3.4 speaks no other. Those that the member
+does not stall its member. The screening now reads TLS 1.2 too. Those that the member
 dials are [screened too](bug-impostor-at-a-controllers-address.md).
 
 **Test.** `tests/daemon/test_costly_etcd_handshake.py`

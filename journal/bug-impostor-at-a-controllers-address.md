@@ -12,7 +12,7 @@ dial themselves.
 has shown one small certificate, of a controller at that address, that is not revoked. It can read that because the ports speak only
 TLS 1.2. A member's URL without TLS is refused. etcd leaves the proxy out for loopback addresses, where no other machine can answer.
 
-**Test.** `tests/security/test_impostor_controller.py`: `test_a_costly_chain_costs_those_who_call_it_nothing`
+**Test.** `tests/security/test_impostor_controller.py`: `test_a_costly_chain_costs_those_who_call_it_nothing`; `tests/daemon/dial_screen_test.cc`
 
-**Cost.** One more local hop on each connection to another controller's member, and two more ports on 127.0.0.1. The client port no longer
-offers TLS 1.3. A controller of this release cannot use the client port of an earlier one's member, which does.
+**Cost.** One more local hop on each connection to another controller's member, and two more ports on 127.0.0.1. etcd's ports no longer
+offer TLS 1.3, so a controller of this release cannot dial an earlier one's member, which does.

@@ -27,6 +27,7 @@ void freeze(const Child& child) {
 class Etcd : public testing::Test {
  protected:
   Etcd() {
+    cluster_.tls->site.reset();  // without their proxies the members speak TLS 1.3, which cannot be screened
     std::string cluster = "--initial-cluster=";
     for (uint32_t i = 0; i < 3; ++i) {
       cluster += fmt::format("{}m{}={}", i == 0 ? "" : ",", i, peer_url({}, test::own_address(i)));
@@ -83,7 +84,7 @@ class Etcd : public testing::Test {
 
   size_t leader() {
     for (size_t i = 0;; i = (i + 1) % 3) {
-      const auto status = Client(endpoints[i].address, {.credentials = credentials}).status();
+      const auto status = Client(cluster_.endpoints[i], cluster_.tls).status();
       if (status && status->leader() == status->header().member_id()) return i;
     }
   }

@@ -82,7 +82,7 @@ Bytes take_with_24_bit_length(Reader& in) {
 Result<Buffer> certificate_in_first_flight(Bytes flight) {
   Buffer handshake;
   for (Reader records(flight); records.ok() && !records.empty();) {
-    if (records.u8() != SSL3_RT_HANDSHAKE) break;
+    if (records.u8() != SSL3_RT_HANDSHAKE) return fail("not a handshake in the clear");
     records.skip(2);
     append(handshake, records.take(records.u16()));
   }

@@ -59,8 +59,8 @@ class Port {
   Port(const NodeConfig& config, Descriptor listener, std::string_view socket_name)
       : config_(config), listener_(std::move(listener)), socket_name_(socket_name) {
     config.credentials->apply_to(*tls_);
-    SSL_CTX_set_min_proto_version(tls_.get(), TLS1_2_VERSION);  // the newest that etcd 3.4 speaks
-    SSL_CTX_set_max_proto_version(tls_.get(), TLS1_2_VERSION);  // and that dial_screen.h can read
+    SSL_CTX_set_min_proto_version(tls_.get(), TLS1_2_VERSION);
+    SSL_CTX_set_max_proto_version(tls_.get(), TLS1_2_VERSION);  // which dial_screen.h can read
     SSL_CTX_set_cipher_list(tls_.get(), "ECDHE-ECDSA-AES128-GCM-SHA256");
     SSL_CTX_set_options(tls_.get(), SSL_OP_NO_RENEGOTIATION | SSL_OP_NO_TICKET);
     SSL_CTX_set_verify(tls_.get(), SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
