@@ -248,7 +248,10 @@ def test_only_controllers_reach_etcd(target, port):
     address = target.site.addresses["controller-0"]
 
     def gets_in(pem):
-        connection = tls_context(pem).wrap_socket(target.connect(address, "controller-0", port))
+        try:
+            connection = tls_context(pem).wrap_socket(target.connect(address, "controller-0", port))
+        except (ssl.SSLError, ConnectionError):  # TLS 1.2 refuses a client within the handshake
+            return False
         return b"etcdserver" in reply_to(connection, b"GET /version HTTP/1.0\r\n\r\n")
 
     assert gets_in(target.key_of("controller-0"))
