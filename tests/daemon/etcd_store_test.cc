@@ -221,8 +221,9 @@ TEST_F(Etcd, PrefersItsOwnMemberSoThatAnothersDeathLeavesNoWriteInDoubt) {
     });
     done(true);
   });
-  for (int tries = 0; tries < 20 && put() != Outcome::committed; ++tries) {
-  }
+  int tries = 0;
+  while (tries < 20 && put() != Outcome::committed) ++tries;
+  EXPECT_LT(tries, 20);
   may_use_all = true;
   std::this_thread::sleep_for(2s);
 
