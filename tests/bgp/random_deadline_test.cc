@@ -118,6 +118,7 @@ class RandomDeadline : public ::testing::TestWithParam<uint64_t> {
         while (router.unsent_bytes() < kMostUnread) send_update(actor, router);
         break;
       case Vice::refreshes:
+        router.reads = actor.per_update == 1 || tick % 4 == 0;
         if (is_due)
           router.send(
               message(MessageType::route_refresh, hex(is_reflector(router) ? "0001 00 80" : "0001 00 01")));
@@ -238,8 +239,8 @@ TEST_P(RandomDeadline, EveryChangeReachesEveryPeerThatReadsWithinTenSeconds) {
     // The last changes have all their time.
     if (sim.now < start + kLength - kDeadline - 1s) {
       if (random.below(tick < 100 ? 2 : 20) == 0) change_a_route();
-      if (random.below(50) == 0) change_a_policy(random.below(routers + 1));
-      if (random.below(500) == 0) reset_a_source();
+      if (random.below(200) <= routers) change_a_policy(random.below(routers + 1));
+      if (random.below(300) == 0) reset_a_source();
     }
     if (random.below(500) == 0) sim.move();
     for (size_t n = 0; n < actors.size(); ++n) {
