@@ -27,6 +27,7 @@ constexpr Duration kWithdrawnWithin = 112s;
 // So it may be about to withdraw those of one that we never heard, and what is left of the promise is all
 // that we can wait for its next word.
 constexpr Duration kWaitForReflector = 5s;
+constexpr Duration kLateKeepalive = 2s;
 
 }  // namespace
 
@@ -71,6 +72,16 @@ routing::ImportRules Peer::import_rules(const PeerContext& context) const {
     const bool is_lost = context.now >= due && !is_heard_since(due);
     (is_lost ? rules.lost_next_hops : rules.silent_next_hops).push_back(address);
   }
+  // A reflector that was lost soon after another sandbox's restart may have held routes from before that
+  // one's fault.
+  if (is_in_step && context.now <= channel->last_heard() + channel->hold_time() / 3 + kLateKeepalive)
+    return rules;
+  const Time last_heard = is_in_step ? channel->last_heard() : stale_since_;
+  for (const auto& [address, first_fault, last_fault] : context.restarted_pes) {
+    if (context.now >= first_fault + kWithdrawnWithin && last_heard < last_fault + kWithdrawnWithin)
+      rules.lost_next_hops.push_back(address);
+  }
+  std::ranges::sort(rules.lost_next_hops);
   return rules;
 }
 
@@ -113,6 +124,7 @@ void Peer::restart(PeerContext& context) {
   const Time stale_until =
       std::min(context.recovery.stale_deadline(),
                stale_.phase() == StaleRoutes::Phase::inherited ? stale_.deadline() : kNever);
+  if (const Channel* channel = session_.established()) note_stale_since(context, *channel);
   session_.start(context.now);
   stop_export(context.table);
   awaited_ = {};
@@ -227,12 +239,17 @@ void Peer::on_down(PeerContext& context, const Channel& channel, bool graceful) 
   if (graceful && is_reflector())
     stale_there_until_ = std::min(stale_there_until_, context.now + kLongestRefresh);
   if (graceful) {
+    note_stale_since(context, channel);
     stale_.keep(context.now, routes(context), channel,
                 is_reflector() ? channel.last_heard() + kLongestWithoutReflector : kNever);
   } else {
     stale_.flush_all(routes(context));
   }
   context.eventful = true;
+}
+
+void Peer::note_stale_since(const PeerContext& context, const Channel& channel) {
+  if (fresh_routes(context.table) == received_routes(context.table)) stale_since_ = channel.last_heard();
 }
 
 void Peer::stop_export(routing::Table& table) {

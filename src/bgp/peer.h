@@ -17,6 +17,7 @@ namespace perch::bgp {
 
 class Monitor;
 
+using routing::RestartedPe;
 using routing::SilentPe;
 
 // What the peers of a speaker share, lent to one for the length of a call.
@@ -28,6 +29,7 @@ struct PeerContext {
   Duration beat_offset;
   Budget budget;
   const std::vector<SilentPe>& silent_pes;
+  const std::vector<RestartedPe>& restarted_pes;
   Monitor* monitor = nullptr;       // if there is a collector
   bool eventful = false;            // set by a peer when something has happened that may concern the others
   bool has_unowned_excess = false;  // set by a peer that has added to an excess which is not its own
@@ -121,9 +123,9 @@ class Peer {
 
   template <class Archive>
   void fields(Archive& archive) {
-    archive(circuit_, id_, session_, stale_, counters_, last_update_, stale_there_until_, resumed_after_,
-            earlier_fault_, awaited_, refreshes_, exporting_, owes_end_of_rib_, view_changed_, awaits_bfd_,
-            refused_next_hop_, overstepped_, has_sent_table_, told_);
+    archive(circuit_, id_, session_, stale_, counters_, last_update_, stale_since_, stale_there_until_,
+            resumed_after_, earlier_fault_, awaited_, refreshes_, exporting_, owes_end_of_rib_, view_changed_,
+            awaits_bfd_, refused_next_hop_, overstepped_, has_sent_table_, told_);
     archive.require(!exporting_ || session_.established() != nullptr);
   }
 
@@ -134,6 +136,7 @@ class Peer {
   void stop(PeerContext& context, const Notification& why, Time until);
   void on_established(PeerContext& context, const Channel& channel);
   void on_down(PeerContext& context, const Channel& channel, bool graceful);
+  void note_stale_since(const PeerContext& context, const Channel& channel);
   void stop_export(routing::Table& table);
 
   // peer_input.cc
@@ -168,10 +171,11 @@ class Peer {
   StaleRoutes stale_;
   PeerCounters counters_;
   Time last_update_{};
-  Time stale_there_until_ = kNever;    // while the peer may hold routes from a session that was reset
-  Time resumed_after_ = kNever;        // the fault, while the peer may hold stale routes from before it
-  Time earlier_fault_ = kNever;        // than the recovery's, if the peer has not been told since
-  AfiSafiSet awaited_;                 // the End-of-RIBs that have yet to come in this session
+  Time stale_since_{};               // when it was last heard in the first session that has left stale routes
+  Time stale_there_until_ = kNever;  // while the peer may hold routes from a session that was reset
+  Time resumed_after_ = kNever;      // the fault, while the peer may hold stale routes from before it
+  Time earlier_fault_ = kNever;      // than the recovery's, if the peer has not been told since
+  AfiSafiSet awaited_;               // the End-of-RIBs that have yet to come in this session
   routing::ByFamily<bool> refreshes_;  // that it has asked for, and that have yet to start
   bool exporting_ = false;
   bool owes_end_of_rib_ = false;

@@ -178,8 +178,9 @@ void Speaker::redate_recovery(Time now, const ToldPeers& told) {
   }
 }
 
-void Speaker::set_silent_pes(Time now, std::vector<SilentPe> silent) {
-  if (silent.empty() && silent_pes_.empty()) return;
+void Speaker::set_silent_pes(Time now, std::vector<SilentPe> silent, std::vector<RestartedPe> restarted) {
+  if (silent.empty() && silent_pes_.empty() && restarted.empty() && restarted_pes_.empty()) return;
+  restarted_pes_ = std::move(restarted);
   silent_pes_ = std::move(silent);
   PeerContext context = context_at(now);
   for (Peer& peer : peers_) {

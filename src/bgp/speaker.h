@@ -69,8 +69,10 @@ class Speaker {
   // ARP or neighbour discovery has just found the peer, so what was dropped for want of it is sent again.
   void on_resolved(const PeerKey& key);
 
-  // The other PEs that have stopped answering, in order. Call it every few seconds while there are any.
-  void set_silent_pes(Time now, std::vector<SilentPe> silent);
+  // The other PEs that have stopped answering, and those that have restarted, each in order. Call it every
+  // few seconds while there are any.
+  void set_silent_pes(Time now, std::vector<SilentPe> silent, std::vector<RestartedPe> restarted = {});
+  [[nodiscard]] Time fault() const { return recovery_.fault(); }  // from which it is recovering
 
   // Runs the timers that are due and sends what other calls left to send.
   void poll(Time now, SegmentSink& out);
@@ -141,13 +143,14 @@ class Speaker {
   void saved_fields(Archive& archive) {
     archive(peers_, refusals_, recovery_, random_, beat_offset_, revision_, configured_at_, review_at_,
             next_reader_, next_writer_, next_polled_, running_, has_unowned_excess_, readers_awaited_until_,
-            size_when_host_filled_, silent_pes_);
+            size_when_host_filled_, silent_pes_, restarted_pes_);
     archive.require(size_when_host_filled_.value_or(0) < uint64_t{1} << 48);
     archive.since(kMonitoringFormat, monitor_);
   }
 
   PeerContext context_at(Time now) {
-    return {now, table_, recovery_, random_, beat_offset_, budget(), silent_pes_, monitor_.get()};
+    return {now,      table_,      recovery_,      random_,       beat_offset_,
+            budget(), silent_pes_, restarted_pes_, monitor_.get()};
   }
   [[nodiscard]] std::optional<size_t> find(const PeerKey& key) const;
   void refuse(const Envelope& envelope, const tcp::Segment& segment, std::string_view md5_key);
@@ -187,6 +190,7 @@ class Speaker {
   std::vector<Refusal> refusals_;
   Recovery recovery_;
   std::vector<SilentPe> silent_pes_;
+  std::vector<RestartedPe> restarted_pes_;
   Random random_;
   Duration beat_offset_{};
   Revision revision_{};  // in effect

@@ -67,7 +67,8 @@ void Links::on_packet(Time now, const Interface& in, const wire::Hop& back, cons
   } else if (packet.protocol == wire::Protocol::udp) {
     on_bfd_packet(now, in, packet, listener);
   } else if (packet.protocol == wire::Protocol::icmp) {
-    if (in.core) pes_.on_reply(now, packet.source.v4());
+    if (const auto reply = in.core ? wire::parse_icmp(packet) : std::nullopt)
+      pes_.on_reply(now, packet.source.v4(), reply->body);
   } else if (const auto message = wire::parse_nd(packet)) {
     on_resolved(now, in, neighbours_.on_nd(now, in, back, packet, *message, out), listener);
   }

@@ -38,6 +38,7 @@ class Links {
   void probe_pes(Time now, const routing::RemotePes& in_table, wire::FrameSink& out) {
     pes_.poll(now, in_table, *interfaces_, neighbours_, out);
   }
+  void note_own_fault(Time fault) { pes_.note_own_fault(fault); }
   [[nodiscard]] const PeWatch& pes() const { return pes_; }
 
   // As in sandbox::Sandbox. Each leaves something to send, so poll() next.

@@ -15,6 +15,9 @@ constexpr size_t kMostProbesInAPoll = 80;
 // costs one.
 constexpr uint8_t kProbesUntilSilent = 6;
 
+// A reflector may hold routes from before a fault for 112 s, and we may outlast that reflector by 115 s.
+constexpr Duration kFaultMatters = 230s;
+
 constexpr uint32_t kAsksOfLocalInterface = 0x01;
 constexpr uint32_t kActiveWithIpv4 = 0x06;
 
@@ -64,13 +67,18 @@ Time PeWatch::due_at(const Pe& pe) {
          pe.probed_at.time_since_epoch() % kInterval;
 }
 
-void PeWatch::on_reply(Time now, Ipv4Address from) {
+void PeWatch::on_reply(Time now, Ipv4Address from, Bytes body) {
   const auto pe = std::ranges::lower_bound(pes_, from, {}, &Pe::address);
   if (pe == pes_.end() || pe->address != from) return;
   const bool was_silent = is_silent(*pe);
   pe->unanswered = 0;
   pe->was_heard = true;
   pe->heard_at = now;
+  if (pe->is_sandbox && body.size() == sizeof(uint32_t)) {
+    const Time fault = now - Reader(body).u32() * 1ms;
+    const auto [first, last] = pe->faults.value_or(std::pair(fault, fault));
+    pe->faults = {std::min(first, fault), std::max(last, fault)};
+  }
   poll_at_ = std::min(poll_at_, was_silent ? now : due_at(*pe));
 }
 
@@ -83,7 +91,9 @@ void PeWatch::follow(Time now, const routing::RemotePes& in_table) {
     while (known != before.end() && known->address < address) ++known;
     const bool is_known = known != before.end() && known->address == address;
     pes_.push_back(is_known ? *known : Pe{.address = address, .heard_at = now});
-    pes_.back().is_sandbox = counts.sandbox_paths != 0;
+    Pe& pe = pes_.back();
+    pe.is_sandbox = counts.sandbox_paths != 0;
+    if (pe.faults && now >= pe.faults->second + kFaultMatters) pe.faults.reset();
   }
 }
 
@@ -122,6 +132,22 @@ std::vector<routing::SilentPe> PeWatch::silent() const {
     if (is_silent(pe)) silent.push_back({pe.address, pe.heard_at, pe.was_heard});
   }
   return silent;
+}
+
+std::vector<routing::RestartedPe> PeWatch::restarted() const {
+  std::vector<routing::RestartedPe> restarted;
+  for (const Pe& pe : pes_) {
+    if (pe.faults) restarted.push_back({pe.address, pe.faults->first, pe.faults->second});
+  }
+  return restarted;
+}
+
+// The fault's age in milliseconds.
+Buffer PeWatch::body_of_reply(Time now) const {
+  Buffer body;
+  if (own_fault_ && now < *own_fault_ + kFaultMatters)
+    Appender(body).u32(static_cast<uint32_t>(std::max(now - *own_fault_, Duration{}) / 1ms));
+  return body;
 }
 
 }  // namespace perch::forwarding

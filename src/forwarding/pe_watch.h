@@ -17,7 +17,7 @@ class PeWatch {
  public:
   static constexpr size_t kMostPes = 32768;  // more than there are customers in all sites
 
-  void on_reply(Time now, Ipv4Address from);
+  void on_reply(Time now, Ipv4Address from, Bytes body = {});
 
   // Sends the probes that are due, to the PEs of the table.
   void poll(Time now, const routing::RemotePes& in_table, const Interfaces& interfaces,
@@ -28,11 +28,16 @@ class PeWatch {
     return std::ranges::binary_search(pes_, address, {}, &Pe::address);
   }
   [[nodiscard]] std::vector<routing::SilentPe> silent() const;
+  [[nodiscard]] std::vector<routing::RestartedPe> restarted() const;
+
+  // Our own answers tell of the fault after which we last restarted the sessions.
+  void note_own_fault(Time fault) { own_fault_ = fault; }
+  [[nodiscard]] Buffer body_of_reply(Time now) const;
   [[nodiscard]] size_t memory_bytes() const { return pes_.size() * sizeof(Pe); }
 
   template <class Archive>
   void fields(Archive& a) {
-    a(pes_, next_probed_, polled_at_, poll_at_);
+    a(pes_, next_probed_, polled_at_, poll_at_, own_fault_);
   }
 
  private:
@@ -43,6 +48,7 @@ class PeWatch {
     bool was_heard = false;
     Time heard_at{};  // or else found in the table
     Time probed_at{};
+    std::optional<std::pair<Time, Time>> faults;  // the first and the last that it has lately told of
   };
 
   [[nodiscard]] static bool is_silent(const Pe& pe);
@@ -54,6 +60,7 @@ class PeWatch {
   uint32_t next_probed_ = 0;  // if not all that were due had their turn
   Time polled_at_{};
   Time poll_at_ = kNever;
+  std::optional<Time> own_fault_;
 };
 
 // The answer to a probe, if that is what `message` is and it asks for `own`.

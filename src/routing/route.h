@@ -88,6 +88,13 @@ struct SilentPe {
   bool was_heard = true;  // otherwise it may have died long before that
 };
 
+// Another sandbox that answers, but has lately restarted its sessions after faults between these times.
+struct RestartedPe {
+  Ipv4Address address;
+  Time first_fault{};
+  Time last_fault{};
+};
+
 struct PeerCounts {
   uint32_t received = 0;  // stale ones included, flushed ones not
   uint32_t accepted = 0;

@@ -44,12 +44,14 @@ class ControlPlane::Step final : wire::FrameSink, bgp::SegmentSink, forwarding::
   void on(const input::Restart& restart) {
     links_.restart(now_);
     speaker_.restart(now_, restart.outage, restart.told);
+    note_fault();
     poll();
   }
 
   void on(input::Resume resume) {
     links_.resume(now_);
     speaker_.resume(now_, resume.outage);
+    note_fault();
     poll();
   }
 
@@ -78,10 +80,14 @@ class ControlPlane::Step final : wire::FrameSink, bgp::SegmentSink, forwarding::
 
   void on(const input::PassOn& /*for the data plane*/) {}
 
+  void note_fault() {
+    if (speaker_.fault() != kNever) links_.note_own_fault(speaker_.fault());
+  }
+
   void poll() {
     if (const auto& in_table = plane_.table_.remote_pes(); links_.pes().next_deadline(in_table) <= now_) {
       links_.probe_pes(now_, in_table, *this);
-      speaker_.set_silent_pes(now_, links_.pes().silent());
+      speaker_.set_silent_pes(now_, links_.pes().silent(), links_.pes().restarted());
     }
     links_.poll(now_, *this, *this);
     speaker_.poll(now_, *this);

@@ -46,5 +46,26 @@ TEST(UnheardPe, IsFoundAmongThousands) {
   EXPECT_EQ(silent_after(12s, pes, {last}), std::vector{last});
 }
 
+TEST(RestartedPe, IsRememberedWithItsFirstAndLastFault) {
+  const forwarding::Interfaces interfaces(std::make_shared<const config::Packed>(edge_config()));
+  forwarding::Neighbours neighbours(interfaces, 1);
+  const Ipv4Address address = ip("203.0.113.8").v4();
+  forwarding::PeWatch watch;
+  forwarding::PeWatch far;
+  Capture sent;
+  const auto exchange_at = [&](Time now) {
+    watch.poll(now, {{address, kSandbox}}, interfaces, neighbours, sent);
+    watch.on_reply(now, address, far.body_of_reply(now));
+    return watch.restarted();
+  };
+  const Time start{1h};
+  far.note_own_fault(start);
+  exchange_at(start + 5s);
+  far.note_own_fault(start + 100s);
+  const routing::RestartedPe pe = exchange_at(start + 105s).at(0);
+  EXPECT_EQ(std::pair(pe.first_fault, pe.last_fault), std::pair(start, start + 100s));
+  EXPECT_TRUE(exchange_at(start + 331s).empty());
+}
+
 }  // namespace
 }  // namespace perch::test

@@ -62,5 +62,23 @@ TEST_F(PeProbes, FindAPeThatWasDeadBeforeTheFirst) {
   EXPECT_TRUE(turns_to("neighbour", 18s));
 }
 
+TEST_F(PeProbes, AreAnsweredWithTheAgeOfTheFaultForAsLongAsThatMatters) {
+  Buffer body;
+  vpn.tap = [&](const Sent& frame) {
+    const auto packet = wire::parse_ip(frame.ethernet());
+    const auto message = packet ? wire::parse_icmp(*packet) : std::nullopt;
+    if (message && message->kind == wire::kExtendedEchoReply.ipv4 && !message->body.empty())
+      body = copy_of(message->body);
+  };
+  settle();
+  EXPECT_TRUE(body.empty());
+  vpn.east.crash();
+  vpn.east.start_replacement(vpn.now, 9s);
+  vpn.run_for(20s);
+  EXPECT_NEAR(Reader(body).u32(), 27'500, 1500);
+  vpn.run_for(220s);
+  EXPECT_NEAR(Reader(body).u32(), 228'500, 1500);
+}
+
 }  // namespace
 }  // namespace perch::test
