@@ -201,13 +201,16 @@ Duration Fabric::own_stall(Time now) const {
 }
 
 Time Fabric::poll(Time now) {
+  has_strangers_waiting_ |= seals_ && seals_->end_round();
   if (now < tend_at_) return tend_at_;
 
   sample_losses(now);
   const Duration stall = own_stall(now);
   const Duration since_tended = now - std::exchange(tended_at_, now);
   // To meet a peer takes several datagrams, and each has to pass through this node's backlog.
-  const Duration backlog = network_.load().fabric_wait > heartbeat() ? since_tended : Duration{};
+  const bool is_behind =
+      std::exchange(has_strangers_waiting_, false) || network_.load().fabric_wait > heartbeat();
+  const Duration backlog = is_behind ? since_tended : Duration{};
   has_tended_ = true;
   tend_at_ = kNever;
   for (auto entry = links_.begin(); entry != links_.end();) {

@@ -206,6 +206,7 @@ class Fabric final : public ownership::Peers {
   Duration linger_{};
   Time tend_at_{};
   Time tended_at_{};
+  bool has_strangers_waiting_ = false;
   bool has_tended_ = false;  // in this round
   Time promised_at_ = kNever;
   bool doubts_busy_peers_ = false;

@@ -147,13 +147,16 @@ Result<Ok, Rejection> Seals::meet(Time now, Ipv4Address from, Bytes certificate)
   if (found != peers_.end() && found->second.is_trusted() &&
       std::ranges::equal(found->second.certificate, certificate))
     return Ok{};
-  if (!meetings_.is_ready(now, kMeetings) || !attempts_.take(now, from)) return Rejection::unknown_sender;
+  if (meetings_in_round_ == kMeetingsPerRound || !meetings_.is_ready(now, kMeetings) ||
+      !attempts_.take(now, from))
+    return Rejection::unknown_sender;
   meetings_.charge(now, kMeetings, 1);
   auto met = introducer_->meet(certificate);
   if (!met || met->identity.address != from) return Rejection::bad_certificate;
   if (met->identity.role == security::NodeRole::controller) return Rejection::wrong_role;
 
   attempts_.note_success(from);
+  ++meetings_in_round_;  // so strangers use up nothing of it
   Peer& peer = peers_[from];
   peer.known = std::make_shared<security::Acquaintance>(*std::move(met));
   peer.certificate = copy_of(certificate);

@@ -45,11 +45,17 @@ class Seals {
 
   Result<Ok, Rejection> meet(Time now, Ipv4Address from, Bytes certificate);
 
+  // Only a few certificates are checked in a round, so that a node that is short of CPU goes on reporting.
+  // Returns whether this one has had its fill.
+  bool end_round() { return std::exchange(meetings_in_round_, 0) == kMeetingsPerRound; }
+
   // Whether our certificate may be sent there now. Anybody can make us want to.
   [[nodiscard]] bool may_introduce(Time now, Ipv4Address to);
   [[nodiscard]] Bytes certificate() const { return introducer_->certificate(); }
 
  private:
+  static constexpr int kMeetingsPerRound = 4;
+
   using Known = std::shared_ptr<const security::Acquaintance>;
 
   struct Keys {
@@ -89,6 +95,7 @@ class Seals {
   absl::flat_hash_map<Ipv4Address, Peer> peers_;
   uint64_t sealed_ = 0;  // in all sessions, so one that is made again starts beyond its old nonces
   TokenBucket meetings_;
+  int meetings_in_round_ = 0;
   security::Attempts attempts_;
   TokenBucket strangers_;
 };

@@ -131,6 +131,23 @@ TEST_F(BusyPeer, ThatHasYetToBeMetIsNotBlamedForOurBacklog) {
   EXPECT_EQ(gate.fabric.liveness(stranger->incarnation()), Liveness::down);
 }
 
+TEST_F(BusyPeer, MeetsACrowdOverSeveralRoundsHoweverLongEachTakes) {
+  std::deque<End> crowd;
+  std::vector<Watch> watches;
+  for (uint32_t number = 10; number < 22; ++number)
+    watches.push_back(crowd.emplace_back(number, number, NodeRole::host).fabric.watch(gate.self));
+  for (const size_t met : {4, 8, 12}) {
+    gate.network.sent.clear();
+    for (End& end : crowd) {
+      end.network.time = gate.network.time += 20ms;
+      end.poll();
+      gate.hear(end);
+    }
+    EXPECT_EQ(gate.network.sent.size(), met);
+    gate.poll();
+  }
+}
+
 TEST_F(BusyPeer, TellsANodeFromItsFirstRoundHoweverOftenThatHasRestarted) {
   for (uint64_t incarnation = 10; incarnation < 100; ++incarnation) {
     const Watch its_gate = host.fabric.watch({"node", Incarnation{incarnation}, gate.self.endpoint});
