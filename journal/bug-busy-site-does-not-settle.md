@@ -1,33 +1,36 @@
-# A fleet that is short of CPU goes on failing over, and does not settle
+# A fleet that is short of CPU still moves a few gates, and may not settle
 
 Bug L8. Open.
 
-**How it showed.** `scenarios/fleet-on-one-machine.yaml` never settled: 171,817 failovers and 46,253 repairs with no fault. One of its sites
-on one core failed over likewise.
+**How it showed.** `scenarios/fleet-on-one-machine.yaml` never settled: 171,817 failovers and 46,253 repairs with no fault. After a first fix it made 34,837 failovers, and its leaders changed 95 times.
 
-**Cause.** A gate has the most to do, so it waits longest for its share of a busy core: rounds of 4 ms took 180. Its heartbeats waited with it. Four loops followed from that.
+**Cause.** A gate has the most to do, so it waits longest for its share of a busy core. Its heartbeats waited with it, and several loops followed.
 
-1. Its hosts turned to the standby, which then was the busier one. The leader made the first gate the new standby, and it all went back.
-2. With failovers out of the way, the site still stopped converging. Whenever a host had not heard its gate for 50 ms, each of its sandboxes resumed: it journalled that, and sent again all that was unacknowledged, to the gate that had yet to read it.
-3. Whenever one host was doubted or heard again, a gate attended to all its customers.
-4. A term that a slow gate had not started within 3 s was replaced by another, which was more orders for it to read.
+1. Its hosts turned to the standby, which then was the busier one. Sandboxes sent again what the gate had yet to read, and the leader replaced terms that it had yet to start.
+2. The lab's switches starve too. A gate gave up a path whose trouble its standby had not yet seen, had been too late to see, or had excused as its own. The leader moved gates on the same grounds.
+3. Each flicker of a path made the gate attend to all its customers, and complain for each of them every 50 ms. That was most of its work.
+4. Many of the "silent" gates were handovers for a late switch, which the leader names by what it has heard since. For the rest, the thread that says that a node is busy itself waited for a core, or had never been started ([Z1](bug-starved-gate-meets-its-hosts.md)).
+5. A leader's thread that waited a second for a core lost the lead.
 
-**Tried.** Liveness no longer depends on load. A second thread with nothing else to do says that the first is busy, for as long as that is runnable, late and getting through its rounds
-([docs/overload.md](../docs/overload.md)). A host then takes its gate for heard, so neither of the first two loops starts. A gate attends only to the customers of the peer that changed. The leader waits for a term whose members say that they are short of CPU.
+**Tried.** All five are mended ([docs/overload.md](../docs/overload.md), [docs/paths.md](../docs/paths.md#whose-fault-it-is)).
 
-To read orders while catching up on the fabric made it worse: the gate fell seconds behind its heartbeats.
-Longer or adaptive timeouts were not tried again: they slow down every real failover, and the first long wait still looks like death.
+- A deputy thread says that the node is busy, at real-time priority where it may. An I/O node asks for a larger share of its core.
+- A gate asks its standbys, once and not for each customer, about the interval in which its probes went missing. It complains only if one lost nothing then, and stays if its path has mended by the time that the standby asks.
+- The leader's pulse also beats for a thread that is kept from its core.
 
-Three of the fleet's sites on seven cores now converge in under 40 s, with no failover and no repair. They have not passed the rest of that scenario: on a machine that was otherwise
-full, patching filled the cores, and packets were lost. A starved gate can still be taken for dead once, as it first meets its hosts: see [Z1](bug-starved-gate-meets-its-hosts.md).
+With seed 178894 on 26 cores that other work shared, at a load of 600, all 900,000 sessions and their routes came up with 118 failovers, no repair and 6 changes of leader. Time 0 was not reached in 5.5 minutes: the machine stayed full,
+and most customers were truly not protected at any one moment. Three of its sites on 8 cores reach time 0, with no failover.
 
-The whole scenario still fails. With seed 178894 on 26 cores, at a load of 440, all 900,000 sessions and their routes came up, but time 0 was never reached. In four
-minutes there were 10 repairs and 34,837 failovers: 18,516 for a path to a switch that lost packets, 3,715 for one that was lost, and 12,606 for a silent gate. The leaders
-changed 95 times. The lab's switches starve too, and a gate gives up a path whose loss its standby has not yet seen. That is to be mended next; the silences are not traced.
+Two things remain. A switch that drops at random for every node can still, by chance, lose three of a gate's probes and none of the standby's fewer ones. More samples would tell the two cases apart, but would
+slow down the leaving of a path that is really lossy. Such a move is a handover, and does not repeat by itself. And a leader still steps down when its etcd answers no probe within 300 ms for 1.5 s.
 
-**Test.** Expected to fail: `tests/sim/lossy_link_test.cc`: `ASwitchThatFaltersForEveryNodeMovesNoGate`. These pass: `tests/node/fabric_busy_test.cc`; `tests/runtime/deputy_test.cc`; `tests/controller/overload_test.cc`: `ATermIsNotReplacedWhileItsGateIsShortOfCpu`.
+**Test.** Expected to fail: `tests/sim/lossy_link_test.cc`: `ASwitchThatLosesSomeAtRandomForEveryNodeMovesNoGate`. These pass: there, `ASwitchThatFaltersForEveryNodeMovesNoGate`, `ASwitchThatFaltersForEveryNodeMakesNoWorkForEachCustomer`,
+`ASwitchThatFaltersWhileTheStandbyIsStalledMovesNoGate`, `ToASwitchIsKeptIfItHasMendedByTheTimeThatTheStandbyIsHeard` and `ToASwitchThatIsLostIsGivenUpForAStandbyThatKeepsStalling`;
+`tests/daemon/etcd_store_test.cc`: `APulseBeatsForALeaderThatIsKeptFromItsCore`; `tests/node/fabric_busy_test.cc`; `tests/runtime/deputy_test.cc`.
 
-**Cost.** A node that alone is kept from its core is waited for, for up to 3 s, where it used to be replaced. One that falls silent while it is late is given 125 ms and not 50. A thread in each host and I/O node, and
-a system call about once a heartbeat. The fabric has a new kind of datagram, `busy`.
+**Cost.** A node that alone is kept from its core is waited for, for up to 3 s, unless BFD cannot wait; so is a leader. One that falls silent while it is late is given 125 ms and not 50.
+A gate leaves a failing or lossy path one round trip to its standby later. If the standby has itself just stalled or lost probes, or its routers take 30 ms to answer, a lost path is left up to 0.3 s later, and a lossy one
+when the standby has been sound for as long as the gate took to lose three probes. The unit no longer has `RestrictRealtime`, and allows a real-time priority of 1 and a nice value of -10.
+The fabric has the datagram `busy` and the records `path_question` and `path_answer`, and `LeaveRequest` has one more field.
 
 **Until it is fixed.** Give each node a core of its own.
