@@ -148,6 +148,9 @@ class Doctor:
     def in_effect__while_a_standbys_path_is_narrow(self):
         self._hold_up_a_change({"what": "narrow_uplink", "side": ["io-1"]})
 
+    def in_effect__while_the_owner_reaches_all_but_the_controllers(self):
+        self._hold_up_a_change({"cut": plan.both_ways(["host-0"], self._layout.controllers)})
+
     def in_effect__while_the_customer_may_be_down_but_is_not(self):
         self._hold_up_a_change({"cut": [("io-0", "host-0"), ("io-1", "host-1")]})
 

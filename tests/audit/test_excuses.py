@@ -110,9 +110,10 @@ def test_both_hosts_may_stall_for_much_less_than_the_hold_time():
 
 @pytest.mark.parametrize("fault, passes", [
     (cut(["controller-0"], LAYOUT.forwarders), True), (down("controller-0"), True), (down("host-1"), True),
-    (cut(LAYOUT.controllers, ["io-1"]), True), (cut(LAYOUT.controllers, ["host-0"]), False),
+    (cut(LAYOUT.controllers, ["io-1"]), True), (cut(LAYOUT.controllers, ["host-0"]), True), (cut(LAYOUT.controllers, ["io-0"]), True),
+    (cut(LAYOUT.controllers, ["io-0", "host-0"]), False), (cut(["host-0"], LAYOUT.nodes), False),
     (down("controller-0", "controller-1"), False)])
-def test_config_must_get_through_while_gate_and_owner_reach_a_majority(fault, passes):
+def test_config_must_get_through_unless_gate_and_owner_are_on_the_minority_side(fault, passes):
     assert excuses(fault).lets_config_through(CUSTOMER, FAULT_AT + 3) == passes
 
 

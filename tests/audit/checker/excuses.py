@@ -85,7 +85,9 @@ class Excuses:
             for fault in self._harmful_at(at))
 
     def lets_config_through(self, customer, at):
-        """Its gate and its owner each reach a controller that no fault has parted from the others."""
+        """Its gate and its owner each reach a controller that no fault has parted from the others.
+
+        Or only one of its nodes does not, and all reach each other: that one can be replaced."""
         harmful, controllers = self._harmful_at(at), set(self._layout.controllers)
         placements = self._placements[customer]
         nodes = placements.gates(at, at) | placements.owners(at, at)
@@ -93,7 +95,11 @@ class Excuses:
             return False
         sound = [name for name in controllers if not any(name in fault["down"] or any(
             name in link and controllers.issuperset(link) for link in fault["cut"]) for fault in harmful)]
-        return all(any(not any(hits(fault, {node, name}) for fault in harmful) for name in sound) for node in nodes)
+        members = placements.members(at, at) | placements.standbys(at, at)
+        without_orders = {node for node in members - set(self._layout.edges)
+                          if all(any(hits(fault, {node, name}) for fault in harmful) for name in sound)}
+        return without_orders.isdisjoint(nodes) or len(without_orders) == 1 and not any(
+            hits(fault, set(self._layout.forwarders)) for fault in harmful)
 
     def could_replace_the_killed(self, at):
         harmful = self._harmful_at(at)
