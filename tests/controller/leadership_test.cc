@@ -1,3 +1,4 @@
+#include "../known_bug.h"
 #include "controller/store/records.h"
 #include "test_site.h"
 
@@ -52,6 +53,22 @@ TEST(Leadership, AMinorityRefusesAndNeverSaysSoOfWhatItStored) {
   site.heal();
   site.run_for(3s);
   EXPECT_EQ(site.call("GET", "/v1/customers/acme").status, 404);
+}
+
+TEST(Leadership, AMinorityShowsNoRepairThatItCannotStore) {
+  const KnownBug bug("B17");
+  TestSite site({.hosts = 6});
+  site.provision("branch", 20);
+  const std::string leader = site.leader();
+  Names others = site.names("controller");
+  std::erase(others, leader);
+  site.cut({leader}, others);
+  site.power_off("host-0");
+  for (int look = 0; look < 100; ++look) {
+    const Answer answer = site.call_at(leader, "GET", "/v1/moves");
+    ASSERT_TRUE(answer.status != 200 || answer.body["repairs"] == 0) << answer.body;
+    site.run_for(20ms);
+  }
 }
 
 TEST(Leadership, APausedLeaderWakesAndAnswersNothingStale) {
