@@ -204,12 +204,20 @@ void decide(Cell& cell, Customer& customer) {
   const bool is_relieved = needs_relief(customer, cell.fleet, cell.now());
   customer.relief_since =
       is_relieved ? std::optional(customer.relief_since.value_or(cell.now())) : std::nullopt;
+  customer.failover_since = has_begun_failover(customer)
+                                ? std::optional(customer.failover_since.value_or(cell.now()))
+                                : std::nullopt;
   Repair needed = plan_repair(customer, cell.fleet, cell.now());
   customer.obstacle = std::move(needed.obstacle);
   customer.waiting_for = std::move(needed.waiting_for);
   if (needed.next) return repair(cell, customer, needed);
 
   if (!may_move(customer, cell.fleet)) return;
+  // The shadow's report of a failover comes first. A term that named the old gate would undo it.
+  if (customer.failover_since && cell.now() < *customer.failover_since + ownership::kDownAfter) {
+    cell.in_line.insert(customer.id);
+    return;
+  }
   review_moves(cell, customer);
   try_links_of_moves(cell, customer);
   if (const auto members = members_after_moves(cell, customer)) return hand_over(cell, customer, *members);

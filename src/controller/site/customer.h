@@ -121,7 +121,8 @@ struct Customer {
   std::string down_cause;
   Time captured_until = Time::min();
 
-  std::optional<Time> relief_since;  // its standby is to take over from a gate that takes no orders
+  std::optional<Time> failover_since;  // its shadow has consented to its standby
+  std::optional<Time> relief_since;    // its standby is to take over from a gate that takes no orders
 
   std::map<std::string, Incarnation> given_to;  // each host's latest process that we have sent it to
   std::map<Seat, Move> moves;
