@@ -1,5 +1,7 @@
 #include "routing/exporter.h"
 
+#include <numeric>
+
 #include "routing/backlog.h"
 #include "routing/stretches.h"
 
@@ -26,6 +28,7 @@ Exporter::Exporter(TableState& table, PeerId peer, Renderer render, BatchSink si
       feed_(feed_of(table, peer)),
       limit_(limit),
       stop_at_(table.spent + limit.cost),
+      must_stop_at_(stop_at_ + limit.cost),
       render_(render),
       batcher_(sink, table.peer(peer).protocol == Protocol::ibgp ? kVpnTagBytes : 0) {}
 
@@ -115,13 +118,18 @@ void Exporter::spill_log() {
     cost += table_.log[out_.cursor].count + 1;
     spill(table_, id_);
   }
+  // Changes can come just fast enough to use up every pull, and during a walk nothing makes them wait.
+  if (is_walking() && out_.cursor == table_.log.end())
+    stop_at_ = std::max(stop_at_, table_.spent + limit_.cost / 2);
 }
 
 void Exporter::drain_backlog(size_t limit) {
   const PrefixMap::Slice slice = backlog_.read(out_.backlog_from, std::nullopt, limit);
   out_.backlog_from = slice.end.value_or(Prefix{});
+  const Cost halfway = std::midpoint(table_.spent, stop_at_);
   for (const auto& [prefix, value] : slice.items) {
-    if (prefix != slice.items.front().first && (is_walking() ? is_half_spent() : should_stop())) {
+    const bool is_half_spent = table_.spent >= halfway || batcher_.bytes() >= limit_.bytes / 2;
+    if (prefix != slice.items.front().first && (is_walking() ? is_half_spent : should_stop())) {
       out_.backlog_from = prefix;
       break;
     }

@@ -33,10 +33,7 @@ class Exporter {
     return table_.spent >= stop_at_ || batcher_.bytes() >= limit_.bytes;
   }
   [[nodiscard]] bool must_stop() const {
-    return table_.spent >= stop_at_ + limit_.cost || batcher_.bytes() >= 2 * limit_.bytes;
-  }
-  [[nodiscard]] bool is_half_spent() const {
-    return table_.spent >= stop_at_ - limit_.cost / 2 || batcher_.bytes() >= limit_.bytes / 2;
+    return table_.spent >= must_stop_at_ || batcher_.bytes() >= 2 * limit_.bytes;
   }
   [[nodiscard]] size_t most_prefixes_at_once() const;
   [[nodiscard]] bool is_walking() const { return out_.sweeping() || feed_ != nullptr; }
@@ -74,6 +71,7 @@ class Exporter {
   Feed* feed_;
   PullLimit limit_;
   Cost stop_at_;
+  Cost must_stop_at_;
   size_t most_at_once_ = 0;  // prefixes that send_whole() may put through the policy
   Renderer render_;
   Batcher batcher_;

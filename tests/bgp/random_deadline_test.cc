@@ -43,6 +43,7 @@ struct Actor {
   uint32_t period = 1;  // in ticks
   uint64_t updates_sent = 0;
   int sessions_fed = 0;
+  int resets = 0;  // of a source
   Filter on_import;
   Filter on_export;
 };
@@ -147,10 +148,17 @@ class RandomDeadline : public ::testing::TestWithParam<uint64_t> {
     }
   }
 
+  // A fake router takes a session that it has closed for a new one, if it finds a KEEPALIVE unread.
+  bool is_up(size_t source) {
+    const nlohmann::json row = sim.peer(sim.routers[source]);
+    return sim.routers[source].established && row["state"] == "Established" &&
+           row["resets"] == actors[source].resets;
+  }
+
   void change_a_route() {
     Watched& route = watched[random.below(kWatched)];
     FakeRouter& source = sim.routers[route.source];
-    if (!source.established) return;
+    if (!is_up(route.source)) return;
     route.changed_at = sim.now;
     route.origin = route.origin != 0 && random.below(3) != 0 ? 0 : ++last_origin;
     route.origin == 0 ? source.withdraw(route.prefix)
@@ -160,7 +168,8 @@ class RandomDeadline : public ::testing::TestWithParam<uint64_t> {
   // Its routes must be flushed by a walk of the table.
   void reset_a_source() {
     const size_t source = random.below(2);
-    if (!sim.ce(source).established) return;
+    if (!is_up(source)) return;
+    ++actors[source].resets;
     sim.ce(source).notify({ErrorCode::administrative_reset});
     for (Watched& route : watched) {
       if (route.source == source) route = {route.prefix, source, 0, sim.now};
@@ -228,6 +237,10 @@ INSTANTIATE_TEST_SUITE_P(Seed, RandomDeadline,
                          ::testing::Range(from_environment("PERCH_SEED", 1),
                                           from_environment("PERCH_SEED", 1) +
                                               from_environment("PERCH_SEEDS", 4)),
+                         ::testing::PrintToStringParamName());
+
+// A router comes back during a storm, and its first feed goes by way of a backlog.
+INSTANTIATE_TEST_SUITE_P(FeedInAStorm, RandomDeadline, ::testing::Values(160),
                          ::testing::PrintToStringParamName());
 
 TEST_P(RandomDeadline, EveryChangeReachesEveryPeerThatReadsWithinTenSeconds) {
