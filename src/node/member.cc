@@ -110,6 +110,10 @@ void Member::on_message(runtime::StreamId stream, Bytes message) {
 }
 
 void Member::on_trials(const proto::Trials& trials) {
+  for (const auto* peers : {&trials.on_fabric(), &trials.hosts()}) {
+    for (const proto::Process& peer : *peers)
+      fabric_.vouch(Incarnation{peer.incarnation()}, ownership::from_proto(peer).endpoint);
+  }
   std::vector<Watch> watches;
   for (const proto::Process& peer : trials.on_fabric())
     watches.push_back(fabric_.watch(ownership::from_proto(peer)));
