@@ -150,6 +150,8 @@ TEST_F(BusyPeer, MeetsACrowdOverSeveralRoundsHoweverLongEachTakes) {
 
 TEST_F(BusyPeer, TellsANodeFromItsFirstRoundHoweverOftenThatHasRestarted) {
   for (uint64_t incarnation = 10; incarnation < 100; ++incarnation) {
+    host.network.time += 11s;
+    host.poll();  // which forgets the last one
     const Watch its_gate = host.fabric.watch({"node", Incarnation{incarnation}, gate.self.endpoint});
     host.poll();
     bool is_told = false;
@@ -158,7 +160,6 @@ TEST_F(BusyPeer, TellsANodeFromItsFirstRoundHoweverOftenThatHasRestarted) {
       is_told |= wire::read_fabric_header(in).value().to == its_gate->incarnation();
     });
     ASSERT_TRUE(is_told) << incarnation;
-    host.network.time += 11s;
   }
 }
 
