@@ -25,7 +25,7 @@ That mends crashes and hangs, for a culprit that can wait. The rest is given up,
 
 Three other designs were weighed. To catch the fault and carry on without the culprit would let a process that may have damaged the other
 sandboxes replicate that. A process for each shadow multiplies the heartbeats, sockets and memory of a host by its customers, and leaves nothing to
-bundle. A third copy would keep the others' routes, and was [built and not kept](bug-no-copy-drops-packets.md).
+bundle. A third member would change every rule of ownership. [A reserve](bug-no-copy-drops-packets.md) now keeps the others' routes where there is room, but not their sessions.
 
 **Test.** `tests/cli/test_quarantine.py`: `test_the_two_hosts_that_it_kills_cost_no_other_customer_a_session`; `tests/io/crash_watch_test.cc`;
 `tests/node/fabric_busy_test.cc`: `ThatIsStuckNamesItsCustomerAndIsNotExcused`; `tests/sim/crashed_hosts_test.cc`: `CostNoOtherCustomerASession`,

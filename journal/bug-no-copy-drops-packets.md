@@ -1,24 +1,23 @@
-# With no copy left, packets are dropped while the replacement rebuilds
+# With owner and shadow lost together, packets were dropped while the replacement rebuilt
 
-Bug Q5. Open.
+Bug Q5. Fixed.
 
 **How it showed.** For 19 s with one slow router, and about 1.5 s with 50 routes. The brief has the last routes keep forwarding.
 
-**Cause.** No forwarding table outlives both hosts.
+**Cause.** No forwarding table outlived both hosts.
 
-**Tried.** With no copy at all it cannot be done. The routes are then only at the peers, and gates hold none. A packet does not say behind which
-router its destination lives, so until that router speaks a sandbox could only guess, and a guess can be the wrong circuit. Every fix is
-therefore one more copy, and the bug returns when that is lost too, or where there is no room for it.
+**Fix.** A third host keeps [a reserve](../docs/controller.md#reserves): a copy that follows the journal, and is no part of any term. If both members are lost, the
+leader makes that host the replacement. To the rules of ownership it starts from config, but in place of an empty sandbox it restarts the reserve, as a
+shadow that is behind would. It does so only if the reserve has the very config that it was assigned, and was in step until 10 s before the fault.
+What is left when there is no reserve is [T14](bug-no-reserve-drops-packets.md).
 
-One more copy was built: the leader keeps a third host following the journal, as it does the target of a move, wherever a host is under half
-full. With both members killed the sessions then went on, and no gap was seen (one run). It was not kept:
+Two earlier attempts made the third copy an ordinary learner, like the target of a move. The second passed the test below, and broke 26 others. The
+planner took the copy for a seat: it counted it as memory in use, preferred its host, and so spread seats worse and found less room. Repairs turned to it
+at once, and so reset the sessions of hosts that had only stalled. Hence a reserve is known to the leader only by name, and is used only where an empty sandbox
+would have been. A snapshot every few seconds would cost less, but would announce again routes that had been withdrawn.
 
-- It takes half as much memory and replay again, and so does nothing for the full sites and the large tables that rebuild slowest.
-- It broke four tests of the simulator: two of a copy's source, one of the dating of a crash, and one in which peers saw 142 updates in a split
-  move. These were not traced.
-- The test below still failed, now because the reflector lost the slow router's route. Probably the third copy resumes that router's
-  session, which then runs into its hold time.
+**Test.** `tests/interop/test_brief_promises.py`: `test_the_last_routes_keep_forwarding_while_a_replacement_rebuilds`; `tests/sim/reserve_test.cc`:
+`LostHosts.LeaveTheLastRoutesForwarding` and its variants, `LeaveNoRoutesThatWereStaleLongBefore`, `LeaveNoRoutesOfOlderConfig`.
 
-**Test.** Expected to fail: `tests/interop/test_brief_promises.py`: `test_the_last_routes_keep_forwarding_while_a_replacement_rebuilds`.
-
-**Until it is fixed.** Keep owner and shadow in different racks.
+**Cost.** Where there is room, half as much memory, journal traffic and replay again. A reserve is as a rule copied anew after each change of term, once the site's
+moves are over. A third host has each customer's BGP passwords. The leader has a new order, and a host's report a new field.

@@ -43,7 +43,7 @@ void Feed::on_cramped(runtime::StreamId stream, bool cramped) {
 void Feed::remove(runtime::StreamId stream) {
   const auto found = std::ranges::find(subscribers_, stream, &Subscriber::stream);
   if (found == subscribers_.end()) return;
-  lost_ = found->host;
+  if (found->host != reserve_) lost_ = found->host;
   subscribers_.erase(found);
 }
 
@@ -68,6 +68,7 @@ void Feed::pass(const ownership::Marker& marker, Incarnation host) {
 }
 
 Time Feed::poll(Time now, Epoch epoch, Incarnation shadow) {
+  dismiss_lagging_reserve(now);
   bool blocked = false;
   for (Subscriber& subscriber : subscribers_) {
     if (subscriber.state == State::asked && subscriber.request.epoch <= epoch) answer(now, subscriber);
@@ -76,6 +77,15 @@ Time Feed::poll(Time now, Epoch epoch, Incarnation shadow) {
   trim(now, shadow);
   if (blocked) return now + 1ms;
   return journal_.first_index() <= journal_.head().index ? now + ownership::kSyncAckTimeout : kNever;
+}
+
+void Feed::dismiss_lagging_reserve(Time now) {
+  const auto found = std::ranges::find(subscribers_, reserve_, &Subscriber::host);
+  if (found == subscribers_.end() || found->state != State::following) return;
+  const Journal::Entry* next = journal_.find(found->applied + 1);
+  if (next == nullptr || now - std::max(found->joined_at, next->at) < kLongestLag) return;
+  channels_.send(found->stream, {customer_, NotServing{found->request.request}});
+  subscribers_.erase(found);
 }
 
 void Feed::answer(Time now, Subscriber& subscriber) {
@@ -87,7 +97,7 @@ void Feed::answer(Time now, Subscriber& subscriber) {
   subscriber.state = State::following;
   subscriber.sent = have->index;
   subscriber.applied = have->index;
-  subscriber.progress_at = now;
+  subscriber.joined_at = subscriber.progress_at = now;
   channels_.send(subscriber.stream, {customer_, Following{request, journal_.head().index}});
 }
 
@@ -106,8 +116,9 @@ bool Feed::send_batches(Subscriber& subscriber) {
     }
     const Message batch{customer_,
                         Batch{entry->previous, entry->position, journal_.first_index(), entry->bytes}};
-    entry->position == unhurried_ && !behind ? channels_.send_in_company(subscriber.stream, batch)
-                                             : channels_.send(subscriber.stream, batch);
+    (entry->position == unhurried_ || subscriber.host == reserve_) && !behind
+        ? channels_.send_in_company(subscriber.stream, batch)
+        : channels_.send(subscriber.stream, batch);
   }
   if (subscriber.marker && subscriber.sent == journal_.head().index) {
     channels_.send(subscriber.stream, {customer_, *std::exchange(subscriber.marker, std::nullopt)});
@@ -150,8 +161,9 @@ bool Feed::is_crowded(Time now) const {
     const bool is_far_behind =
         journal_.head().index - subscriber.applied > kCrowdedBatches ||
         journal_.cost_between(subscriber.applied + 1, journal_.head().index) > kCrowdedCost;
-    return subscriber.state == State::following && next != nullptr && is_far_behind &&
-           now - subscriber.progress_at < ownership::kSyncAckTimeout && now - next->at < kLongestLag;
+    return subscriber.state == State::following && subscriber.host != reserve_ && next != nullptr &&
+           is_far_behind && now - subscriber.progress_at < ownership::kSyncAckTimeout &&
+           now - next->at < kLongestLag;
   });
 }
 

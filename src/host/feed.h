@@ -19,6 +19,10 @@ class Feed {
   void on_closed(Time now, runtime::StreamId stream);
   void keep_only(const std::function<bool(Incarnation)>& may_follow);
 
+  // The host that keeps a reserve. Nothing waits for it, and it is dismissed if it falls behind.
+  void set_reserve(Incarnation host) { reserve_ = host; }
+  [[nodiscard]] Incarnation reserve() const { return reserve_; }
+
   // Nobody waits for the batch that was just written, so it need not travel alone.
   void let_head_wait() { unhurried_ = journal_.head(); }
 
@@ -60,10 +64,12 @@ class Feed {
     bool cramped = false;
     uint64_t sent = 0;
     uint64_t applied = 0;
+    Time joined_at{};
     Time progress_at{};
     std::optional<ownership::Marker> marker;
   };
 
+  void dismiss_lagging_reserve(Time now);
   void answer(Time now, Subscriber& subscriber);
   bool send_batches(Subscriber& subscriber);
   void trim(Time now, Incarnation shadow);
@@ -72,6 +78,7 @@ class Feed {
   Journal& journal_;
   Channels& channels_;
   std::vector<Subscriber> subscribers_;
+  Incarnation reserve_{};
   Position unhurried_;
   Incarnation lost_{};  // the latest whose stream closed
   Time spare_until_{};  // as a follower whose stream has broken may come back

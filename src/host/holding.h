@@ -19,6 +19,11 @@ class Holding {
 
   void replace(std::unique_ptr<sandbox::Sandbox> sandbox, Position position);
 
+  [[nodiscard]] std::unique_ptr<sandbox::Sandbox> take() {
+    mark_astray();
+    return std::move(sandbox_);
+  }
+
   // It still forwards, but nobody may resume from it or copy it.
   void mark_astray();
 

@@ -36,6 +36,15 @@ Replica::Replica(ownership::SignalPort port, ownership::HostFsm& fsm, node::Star
   fsm_.attach(this);
 }
 
+Replica::~Replica() {
+  fsm_.attach(nullptr);
+  scrap_last_copy();
+}
+
+void Replica::scrap_last_copy() {
+  if (last_copy_.sandbox) host_.scrapyard.add(std::move(last_copy_.sandbox));
+}
+
 bool Replica::on_head(Time now, node::Link& gate, Epoch epoch, const wire::Head& head,
                       const wire::Frame& start) {
   const bool follows_refusal = refused_series_ == head.series && fsm_.owns(gate.incarnation(), epoch);
@@ -102,6 +111,7 @@ void Replica::on_assign(Time now, const proto::Assign& order, std::optional<conf
   learners_.clear();
   for (const proto::Process& learner : order.learners())
     learners_.push_back(Incarnation{learner.incarnation()});
+  if (may_copy(feed_.reserve())) feed_.set_reserve({});
   // A new leader names no learner until it has planned the move again, and that must not cost the copy.
   if (std::exchange(terms_, span) != span) feed_.keep_only(std::bind_front(&Replica::may_copy, this));
   if (order.has_serving())
@@ -111,6 +121,12 @@ void Replica::on_assign(Time now, const proto::Assign& order, std::optional<conf
   follower_.prefer_source(order.has_copy_from() && !port_.is_self(source) ? std::optional(source)
                                                                           : std::nullopt);
   watch_gates();
+}
+
+void Replica::set_reserve(Incarnation host) {
+  const Incarnation former = feed_.reserve();
+  feed_.set_reserve(may_copy(host) ? Incarnation{} : host);
+  feed_.keep_only([&](Incarnation each) { return each != former || each == host; });
 }
 
 void Replica::watch_gates() {
@@ -126,16 +142,19 @@ bool Replica::may_copy(Incarnation host) const {
 }
 
 void Replica::on_message(Time now, runtime::StreamId stream, Incarnation from, const Message& message) {
+  const bool is_reserve = from != Incarnation{} && from == feed_.reserve();
   std::visit(Overloaded{
                  [&](const Follow& follow) {
-                   if (may_copy(from)) return feed_.on_follow(stream, from, follow);
+                   if (may_copy(from) || is_reserve) return feed_.on_follow(stream, from, follow);
                    host_.channels.send(stream, {port_.customer, NotServing{follow.request}});
                  },
                  [&](const Applied& applied) { feed_.on_applied(now, stream, applied.position); },
                  [&](const Cramped& report) { feed_.on_cramped(stream, report.cramped); },
                  [&](const Unfollow&) { feed_.remove(stream); },
                  [&](const Fetch& fetch) {
-                   if (!fetch.first || may_copy(from)) return holding_.on_fetch(now, stream, fetch);
+                   // A copy may brake an owner's routing, which a reserve is not worth.
+                   if (!fetch.first || may_copy(from) || (is_reserve && !fsm_.is_owner()))
+                     return holding_.on_fetch(now, stream, fetch);
                    host_.channels.send(stream, {port_.customer, NoCopy{fetch.request}});
                  },
                  [&](const EndCopy&) { holding_.end_upload(stream); },
@@ -159,6 +178,7 @@ bool Replica::may_go(Time now) const {
 Time Replica::attend(Time now) {
   if (fsm_.gates_version() != watched_version_) watch_gates();
   const Time starvation_at = starvation_.poll(now, bfd_silence_, gates_);
+  if (sandbox() != nullptr) scrap_last_copy();
   Time deadline = kNever;
   if (fsm_.is_owner()) {
     deadline = serve(now);

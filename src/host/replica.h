@@ -12,6 +12,7 @@
 #include "host/follower.h"
 #include "host/hold.h"
 #include "host/outbox.h"
+#include "host/reserves.h"
 #include "node/rate_meter.h"
 #include "node/starvation_watch.h"
 #include "ownership/host_fsm.h"
@@ -23,7 +24,7 @@ class Replica final : public ownership::ReplicaControl {
  public:
   Replica(ownership::SignalPort port, ownership::HostFsm& fsm, node::StarvationWatch& starvation,
           config::Router config, Surroundings& host);
-  ~Replica() override { fsm_.attach(nullptr); }
+  ~Replica() override;
   Replica(const Replica&) = delete;
 
   // False if the gate and this host disagree on the epoch.
@@ -59,6 +60,8 @@ class Replica final : public ownership::ReplicaControl {
   void on_silent_gateway(Time now, const node::Link& gate, Epoch epoch, Ipv4Address gateway);
 
   void on_assign(Time now, const proto::Assign& order, std::optional<config::Router> config);
+  void set_reserve(Incarnation host);
+  void inherit(LastCopy last) { last_copy_ = std::move(last); }
   void on_message(Time now, runtime::StreamId stream, Incarnation from, const Message& message);
   void on_closed(Time now, runtime::StreamId stream);
 
@@ -146,6 +149,7 @@ class Replica final : public ownership::ReplicaControl {
   bool upload_may_wait(Time now);
   uint32_t run_sandbox(Time now, uint32_t allowance);
   void start_from_config(Time now, const ownership::Serve& serve);
+  void scrap_last_copy();
   void apply_config(Time now);
   Time serve(Time now);
   bool mind_gate(Time now);
@@ -164,6 +168,7 @@ class Replica final : public ownership::ReplicaControl {
   Feed feed_;
   Brake brake_;
   Follower follower_;
+  LastCopy last_copy_;  // until it has a sandbox
 
   std::pair<Epoch, Epoch> terms_;  // the oldest and the latest that it was assigned
   bool is_shadow_ = false;         // in any of those terms

@@ -10,6 +10,7 @@ namespace perch::host {
 namespace {
 
 constexpr Duration kCountersInterval = 5s;
+constexpr Duration kStalestReserve = 10s;
 constexpr Duration kLongDeafness = ownership::kFailOverAfter;
 
 // A peer that sends this much at once may be waiting for the ACK to send more.
@@ -61,6 +62,11 @@ void Replica::take_over(Time now, const ownership::Serve& serve) {
 }
 
 void Replica::start_from_config(Time now, const ownership::Serve& serve) {
+  // A reserve does as a shadow that is behind would, unless it has missed config or had lost touch long
+  // before.
+  if (last_copy_.sandbox && serve.outage && last_copy_.in_step_at + kStalestReserve >= now - *serve.outage &&
+      last_copy_.sandbox->config().outline().revision == holding_.latest_outline().revision)
+    return holding_.replace(std::move(last_copy_.sandbox), {});
   const uint64_t seed = mix(raw(port_.self) ^ mix(uint64_t{raw(port_.customer)} << 32 | raw(serve.epoch)));
   holding_.replace(std::make_unique<sandbox::Sandbox>(now, holding_.latest_config(), seed), {});
   // Nobody is left to say which of the last owner's sessions were up.

@@ -16,7 +16,13 @@ class Room {
   // A feed's index adds up to two thirds to its table, and after a crash every table is fed at once.
   bool has_room_for_feeds(Time now) { return !exceeds(now, kFeedPercent); }
 
+  // Reserves go before they cost anybody that index.
+  bool has_room_for_reserves(Time now) { return !exceeds(now, kReservePercent); }
+  bool has_room_for_new_reserves(Time now) { return !exceeds(now, kNewReservePercent); }
+
  private:
+  static constexpr uint64_t kReservePercent = 50;
+  static constexpr uint64_t kNewReservePercent = 40;
   static constexpr uint64_t kFullPercent = 90;
   static constexpr uint64_t kFeedPercent = 54;
   static constexpr Duration kLookEvery = 10ms;

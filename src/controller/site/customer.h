@@ -83,6 +83,13 @@ struct Charge {
   std::vector<std::string> partners;
 };
 
+// What the hosts have been told; see reserves.h.
+struct Reserve {
+  std::optional<Process> holder;
+  Epoch epoch{};
+  Time rests_until{};
+};
+
 inline constexpr int64_t kReflectors = 2;
 inline constexpr size_t kStrikesUntilQuarantine = 2;
 
@@ -133,6 +140,7 @@ struct Customer {
   std::string held_back;             // why it may not have its first term yet; see catalog/vacated.h
   std::string obstacle;              // to whatever should happen next
   std::vector<Process> waiting_for;  // one of them must speak, or be proven gone
+  Reserve reserve;
   FailedTargets failed_targets;
   bool had_slow_copy = false;  // which was given up for another, since its last move
   Divergences divergences;

@@ -1,6 +1,7 @@
 #include "controller/site/dispatch.h"
 
 #include "controller/site/outages.h"
+#include "controller/site/reserves.h"
 
 namespace perch::controller {
 namespace {
@@ -193,7 +194,10 @@ void send(Cell& cell, runtime::StreamId stream, const proto::FromController& mes
 }
 
 bool dispatch(Cell& cell, Customer& customer) {
-  return customer.deleted || !customer.committed.term || Dispatcher(cell, customer).run();
+  if (customer.deleted || !customer.committed.term) return true;
+  if (!Dispatcher(cell, customer).run()) return false;
+  dispatch_reserve(cell, customer);
+  return true;
 }
 
 void send_switches(Cell& cell) {

@@ -81,8 +81,12 @@ struct Node {
   bool overloaded = false;         // likewise
   bool short_of_cpu = false;       // likewise
   std::set<CustomerId> strays;     // deleted, but it still holds them
+  std::vector<uint32_t> reserves;  // as reported
   Usage usage;
 
+  [[nodiscard]] bool has_reserve_of(CustomerId id) const {
+    return std::ranges::binary_search(reserves, raw(id));
+  }
   [[nodiscard]] const std::string& name() const { return record.process.node; }
   [[nodiscard]] const Process& process() const { return record.process; }
   [[nodiscard]] Formats formats() const {

@@ -237,6 +237,7 @@ void take_report(Cell& cell, Node& node, const proto::Report& report) {
     return node.record.role == Role::io || shares_a_term(cell, node, subject);
   });
   count_divergences(cell, node, report);
+  node.reserves.assign(report.reserves().begin(), report.reserves().end());
   if (report.complete()) intake.start_afresh();
   if (node.record.role == Role::io) {
     for (const Gate& gate : report.gates()) intake.take(gate);

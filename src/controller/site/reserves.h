@@ -1,0 +1,13 @@
+#pragma once
+
+// Finds each customer a third host, which keeps its routes in case owner and shadow are lost together; see
+// host/reserves.h. A reserve is no seat: it is not stored or charged, and no drain or move waits for it.
+
+#include "controller/site/cell.h"
+
+namespace perch::controller {
+
+// Chooses or withdraws the reserve, and tells the hosts.
+void dispatch_reserve(Cell& cell, Customer& customer);
+
+}  // namespace perch::controller

@@ -1,0 +1,123 @@
+// A customer loses its owner and its shadow together, and its routers are slow to come back.
+
+#include "../known_bug.h"
+#include "seats_fixture.h"
+#include "wire/ip_frame.h"
+#include "wire/vxlan.h"
+
+namespace perch::sim {
+namespace {
+
+class LostHosts : public SeatsTest {
+ protected:
+  LostHosts() : SeatsTest({.name = "c"}, {.io_nodes = 3, .hosts = 5}) {}
+
+  void SetUp() override {
+    start_customers();
+    timeline.run_for(2s);
+  }
+
+  // No session can open afterwards.
+  void kill_both_hosts() {
+    const std::array hosts{&holder_of("owner"), &holder_of("shadow")};
+    for (Machine* host : hosts) host->kill();
+    if (lost_with_them != nullptr) lost_with_them->kill();
+    for (Machine* host : restarted_with_them) {
+      host->kill();
+      host->start();
+    }
+    underlay.set_filter([](Ipv4Address /*from*/, const Datagram& datagram) {
+      bool has_segment = false;
+      if (datagram.peer.port != kFabricPort) return false;
+      for_each_record(datagram.bytes, [&](const wire::FabricHeader& /*header*/, const wire::Record& record) {
+        has_segment |= wire::is_segment(record.header.kind);
+      });
+      return has_segment;
+    });
+  }
+
+  // Whether most of a second's packets leave the site, that long after the crash.
+  bool forwards_after_losing_both_hosts(Duration wait = 2s) {
+    kill_both_hosts();
+    timeline.run_for(wait);
+    int packets = 0;
+    for (Machine* gate : site.io_nodes()) {
+      gate->set_tap(
+          [&](const Machine& /*gate*/, runtime::Socket socket, bool sent, const Datagram& datagram) {
+            if (socket != runtime::Socket::outside || !sent) return;
+            std::ignore = wire::for_each_frame(datagram.bytes, [&](Vni /*vni*/, Bytes frame) {
+              const auto packet = wire::parse_ip(wire::parse_ethernet(frame).value());
+              packets += packet && packet->protocol == wire::Protocol::udp && frame.size() > 128 ? 1 : 0;
+            });
+          });
+    }
+    timeline.run_for(1s);
+    for (Machine* gate : site.io_nodes()) gate->set_tap({});
+    return packets > 900;
+  }
+
+  Site::Machines other_hosts() {
+    Site::Machines others = site.hosts();
+    for (const char* seat : {"owner", "shadow"}) std::erase(others, &holder_of(seat));
+    return others;
+  }
+
+  Site::Machines restarted_with_them;
+  Machine* lost_with_them = nullptr;
+};
+
+TEST_F(LostHosts, LeaveTheLastRoutesForwarding) { EXPECT_TRUE(forwards_after_losing_both_hosts()); }
+
+TEST_F(LostHosts, LeaveTheLastRoutesForwardingAfterAMove) {
+  const std::string to = spare(site.hosts()).name();
+  call("POST", customer + "/move", {{"to", to}});
+  ASSERT_TRUE(becomes(customer, "/owner", to));
+  timeline.run_for(20s);
+  EXPECT_TRUE(forwards_after_losing_both_hosts());
+}
+
+TEST_F(LostHosts, LeaveTheLastRoutesForwardingAfterAnElection) {
+  const std::string leader = get("status")["leader"];
+  (*std::ranges::find(site.all(), leader, &Machine::name))->kill();
+  timeline.run_for(20s);
+  EXPECT_TRUE(forwards_after_losing_both_hosts());
+}
+
+TEST_F(LostHosts, LeaveTheLastRoutesForwardingAfterTheOthersHaveRestarted) {
+  for (Machine* host : other_hosts()) {
+    host->kill();
+    host->start();
+  }
+  timeline.run_for(20s);
+  EXPECT_TRUE(forwards_after_losing_both_hosts());
+}
+
+TEST_F(LostHosts, LeaveTheLastRoutesForwardingThoughTheyTakeTheLeaderWithThem) {
+  const std::string leader = get("status")["leader"];
+  lost_with_them = *std::ranges::find(site.all(), leader, &Machine::name);
+  EXPECT_TRUE(forwards_after_losing_both_hosts(10s));
+}
+
+TEST_F(LostHosts, LeaveNoRoutesThatWereStaleLongBefore) {
+  cut(holder_of("owner"), other_hosts());
+  timeline.run_for(30s);
+  EXPECT_FALSE(forwards_after_losing_both_hosts());
+}
+
+TEST_F(LostHosts, LeaveNoRoutesOfOlderConfig) {
+  cut(holder_of("owner"), other_hosts());
+  Json config = lab_config();
+  config["static_routes"].push_back({{"prefix", "10.250.0.0/24"}});
+  apply(config);
+  timeline.run_for(500ms);
+  EXPECT_FALSE(forwards_after_losing_both_hosts());
+}
+
+TEST_F(LostHosts, AndTheirReserveLeaveTheLastRoutesForwarding) {
+  const KnownBug bug("T14");
+  restarted_with_them = other_hosts();
+  EXPECT_TRUE(forwards_after_losing_both_hosts());
+}
+
+}  // namespace
+}  // namespace perch::sim
