@@ -49,7 +49,9 @@ Time Outbox::release(Time now, Feed::Status shadow, uint64_t head, bool hears_ga
       held_.emplace_back(Held{written_, now, {}, /*is_new_batch=*/false}).segments.push({});
     release_through(now, shadow.applied);
   }
-  shadow_has_all_ = is_following_ && !alone_ && !slow_at_ && shadow.applied >= released_through_;
+  // Until it has acknowledged the first batch of this epoch, nothing shows that it is prompt.
+  shadow_has_all_ =
+      is_following_ && !alone_ && !slow_at_ && released_through_ != 0 && shadow.applied >= released_through_;
   // An owner that hears nobody is itself the likely fault, and going on alone would spoil its shadow.
   if (!hears_gate) return kNever;
   const auto overdue_at = [&] {
