@@ -64,7 +64,8 @@ void Replica::take_over(Time now, const ownership::Serve& serve) {
 void Replica::start_from_config(Time now, const ownership::Serve& serve) {
   // A reserve does as a shadow that is behind would, unless it has missed config or had lost touch long
   // before.
-  if (last_copy_.sandbox && serve.outage && last_copy_.in_step_at + kStalestReserve >= now - *serve.outage &&
+  if (last_copy_.sandbox && serve.outage &&
+      last_copy_.in_step_at + kStalestReserve >= std::max(now - *serve.outage, told_at_) &&
       last_copy_.sandbox->config().outline().revision == holding_.latest_outline().revision)
     return holding_.replace(std::move(last_copy_.sandbox), {});
   const uint64_t seed = mix(raw(port_.self) ^ mix(uint64_t{raw(port_.customer)} << 32 | raw(serve.epoch)));
