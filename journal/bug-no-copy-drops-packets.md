@@ -8,7 +8,7 @@ Bug Q5. Fixed.
 
 **Fix.** A third host keeps [a reserve](../docs/controller.md#reserves): a copy that follows the journal, and is no part of any term. If both members are lost, the
 leader makes that host the replacement. To the rules of ownership it starts from config, but in place of an empty sandbox it restarts the reserve, as a
-shadow that is behind would. It does so only if the reserve has the very config that it was assigned, and was in step until 10 s before the fault.
+shadow that is behind would. It does so only if the reserve has the very config that it was assigned, and was in step until 1 s before the fault.
 What is left when there is no reserve is [T14](bug-no-reserve-drops-packets.md).
 
 Two earlier attempts made the third copy an ordinary learner, like the target of a move. The second passed the test below, and broke 26 others. The
@@ -20,4 +20,6 @@ would have been. A snapshot every few seconds would cost less, but would announc
 `LostHosts.LeaveTheLastRoutesForwarding` and its variants, `LeaveNoRoutesThatWereStaleLongBefore`, `LeaveNoRoutesOfOlderConfig`.
 
 **Cost.** Where there is room, half as much memory, journal traffic and replay again. A reserve is as a rule copied anew after each change of term, once the site's
-moves are over. A third host has each customer's BGP passwords. The leader has a new order, and a host's report a new field.
+moves are over. Like a shadow that is behind, it can announce again a route that was withdrawn just before
+the fault, until that router is back: 3 s before if its link was cut, as its stream takes 2 s to close, and 2 s more if it lagged. A third host has each customer's BGP
+passwords, until 80 s after a deletion. The leader has a new order, and a host's report a new field.

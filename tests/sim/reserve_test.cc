@@ -20,7 +20,7 @@ class LostHosts : public SeatsTest {
   // No session can open afterwards.
   void kill_both_hosts() {
     const std::array hosts{&holder_of("owner"), &holder_of("shadow")};
-    for (Machine* host : hosts) host->kill();
+    for (Machine* host : hosts) lose_power ? host->power_off() : host->kill();
     if (lost_with_them != nullptr) lost_with_them->kill();
     for (Machine* host : restarted_with_them) {
       host->kill();
@@ -64,9 +64,15 @@ class LostHosts : public SeatsTest {
 
   Site::Machines restarted_with_them;
   Machine* lost_with_them = nullptr;
+  bool lose_power = false;
 };
 
 TEST_F(LostHosts, LeaveTheLastRoutesForwarding) { EXPECT_TRUE(forwards_after_losing_both_hosts()); }
+
+TEST_F(LostHosts, LeaveTheLastRoutesForwardingThoughTheyFallSilent) {
+  lose_power = true;
+  EXPECT_TRUE(forwards_after_losing_both_hosts(6s));
+}
 
 TEST_F(LostHosts, LeaveTheLastRoutesForwardingAfterAMove) {
   const std::string to = spare(site.hosts()).name();
@@ -101,6 +107,12 @@ TEST_F(LostHosts, LeaveTheLastRoutesForwardingThoughTheyTakeTheLeaderWithThem) {
 TEST_F(LostHosts, LeaveNoRoutesThatWereStaleLongBefore) {
   cut(holder_of("owner"), other_hosts());
   timeline.run_for(30s);
+  EXPECT_FALSE(forwards_after_losing_both_hosts());
+}
+
+TEST_F(LostHosts, LeaveNoRoutesThatWereStaleSecondsBefore) {
+  cut(holder_of("owner"), other_hosts());
+  timeline.run_for(4s);
   EXPECT_FALSE(forwards_after_losing_both_hosts());
 }
 

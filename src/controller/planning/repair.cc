@@ -1,6 +1,7 @@
 #include "controller/planning/repair.h"
 
 #include "controller/planning/placement.h"
+#include "controller/site/reserves.h"
 
 namespace perch::controller {
 namespace {
@@ -342,19 +343,10 @@ class Repairer {
     return other && missing_witnesses(customer_, *other, fleet_).empty() ? *other : gate;
   }
 
-  // It would forward on the last routes. A new leader has only the hosts' word for which that is.
-  [[nodiscard]] const Node* reserve_holder() const {
-    const std::optional<Process>& chosen = customer_.reserve.holder;
-    for (const auto& [name, host] : fleet_.nodes()) {
-      if (latest_ && host.has_reserve_of(customer_.id) && (!chosen || *chosen == host.process()))
-        return &host;
-    }
-    return nullptr;
-  }
-
   [[nodiscard]] Result<Process> fresh_owner(const Process* gate) const {
     Vacancy vacancy{.seat = Seat::owner, .company = {.gate = gate}};
-    if (const Node* holder = reserve_holder(); holder && check_fit(customer_, vacancy, *holder, fleet_))
+    if (const Node* holder = reserve_holder(customer_, fleet_);
+        holder && check_fit(customer_, vacancy, *holder, fleet_))
       return holder->process();
     const Node* preferred = fleet_.find(customer_.config().preferred_host);
     if (preferred && !customer_.record.left_preferred && check_fit(customer_, vacancy, *preferred, fleet_)) {

@@ -18,13 +18,13 @@ bool can_hold_reserve(const Node& host, const Customer& customer, const Fleet& f
          host.usage.memory + customer.footprint() < static_cast<int64_t>(host.record.memory_bytes / 3);
 }
 
-// The present one, unless it has failed; then by racks; then the same for all of one owner's, so that they
+// Not one that has just failed; then by racks; then the same for all of one owner's, so that they
 // share a stream. Nothing that a host says of itself may draw copies to it, as they hold passwords.
 const Node* choose_holder(const Customer& customer, const Node& owner, const Node& shadow, const Fleet& fleet,
                           bool has_failed) {
   const auto rank = [&](const Node& host) {
     const std::hash<std::string> hash;
-    return std::tuple((host.process() == customer.reserve.holder) != has_failed,
+    return std::tuple(!(has_failed && host.process() == customer.reserve.holder),
                       host.record.rack != owner.record.rack && host.record.rack != shadow.record.rack,
                       mix(hash(host.name()) + mix(hash(owner.name()))));
   };
@@ -51,6 +51,19 @@ void tell(Cell& cell, const Customer& customer, const std::optional<Process>& fo
 }
 
 }  // namespace
+
+const Node* reserve_holder(const Customer& customer, const Fleet& fleet) {
+  const Members* running = customer.running();
+  const Node* owner = running ? fleet.find(running->owner.node) : nullptr;
+  const Node* shadow = running && running->shadow ? fleet.find(running->shadow->node) : nullptr;
+  const Node* holder = nullptr;
+  if (customer.reserve.holder) {
+    holder = fleet.running(*customer.reserve.holder);
+  } else if (owner && shadow) {
+    holder = choose_holder(customer, *owner, *shadow, fleet, /*has_failed=*/false);
+  }
+  return holder && holder->has_reserve_of(customer.id) ? holder : nullptr;
+}
 
 void dispatch_reserve(Cell& cell, Customer& customer) {
   // While a customer is in trouble, its reserve may turn out to be its last copy.

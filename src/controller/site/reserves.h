@@ -7,6 +7,10 @@
 
 namespace perch::controller {
 
+// Null unless the host that was chosen says that it has one. A new leader takes that for the one that it
+// would choose.
+const Node* reserve_holder(const Customer& customer, const Fleet& fleet);
+
 // Chooses or withdraws the reserve, and tells the hosts.
 void dispatch_reserve(Cell& cell, Customer& customer);
 
