@@ -70,6 +70,10 @@ def test_a_customer_with_no_copy_left_restarts_gracefully(tmp_path):
     assert len(held(tmp_path, "no-copy")["steps"][0]["nodes"]) == 2
 
 
+def test_customers_with_no_reserve_either_restart_gracefully(tmp_path):
+    assert len(held(tmp_path, "no-reserve")["steps"][0]["nodes"]) == 4
+
+
 def test_a_fence_frees_customers_that_wait_for_it(tmp_path):
     assert outcomes(held(tmp_path, "fence")) == ["done"] * 5
 
