@@ -46,6 +46,12 @@ class Channels {
   std::optional<Received> receive(runtime::StreamId stream, Bytes bytes);
 
   void close(runtime::StreamId stream);
+  // Unless the peer has proved to be at another address.
+  [[nodiscard]] bool may_be_from(runtime::StreamId stream, Ipv4Address address) const {
+    const security::Identity* peer = network_.identity(stream);
+    return peer == nullptr || peer->address == address;
+  }
+
   void on_closed(runtime::StreamId stream);
 
   // Two hosts are partners if one is to be the shadow of the other. They ping each other often, so

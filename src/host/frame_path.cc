@@ -107,7 +107,7 @@ void FramePath::on_signal(Time now, const node::Link& gate, const wire::Record& 
     *serve->outage += now - gate.last_heard_at();
   replicas_.fsm(record.header.customer).on_signal(now, gate.peer(), *signal);
   if (Replica* replica = replicas_.find(record.header.customer))
-    replica->on_signal(now, gate.incarnation(), *signal);
+    replica->on_signal(now, gate.peer(), *signal);
   agenda_.wake(record.header.customer);
 }
 

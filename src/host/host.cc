@@ -212,6 +212,7 @@ const sandbox::Sandbox* Host::sandbox_of(CustomerId id) const {
 }
 
 Time Host::work(Time now, bool liveness_changed) {
+  surroundings_.is_leaderless = is_leaderless(now);
   if (liveness_changed) agenda_.wake(replicas_.ids());
   if (fabric().take_stall()) {
     for (const CustomerId id : replicas_.ids()) {

@@ -109,6 +109,7 @@ void Replica::on_assign(Time now, const proto::Assign& order, std::optional<conf
   term.for_each_term(
       [&](const ownership::Members& each) { is_shadow_ |= each.shadow && port_.is_self(*each.shadow); });
   learners_.clear();
+  noticed_learners_.clear();
   for (const proto::Process& learner : order.learners())
     learners_.push_back(Incarnation{learner.incarnation()});
   if (may_copy(feed_.reserve())) feed_.set_reserve({});
@@ -141,11 +142,19 @@ bool Replica::may_copy(Incarnation host) const {
   return fsm_.shares_term_with(host) || std::ranges::count(learners_, host) != 0;
 }
 
+// No leader has vouched for such a process, so its address is checked here.
+bool Replica::is_noticed_learner(Incarnation host, runtime::StreamId stream) const {
+  return std::ranges::any_of(noticed_learners_, [&](const ownership::Notice::Learner& learner) {
+    return learner.incarnation == host && host_.channels.may_be_from(stream, learner.address);
+  });
+}
+
 void Replica::on_message(Time now, runtime::StreamId stream, Incarnation from, const Message& message) {
+  const auto is_entitled = [&] { return may_copy(from) || is_noticed_learner(from, stream); };
   const bool is_reserve = from != Incarnation{} && from == feed_.reserve();
   std::visit(Overloaded{
                  [&](const Follow& follow) {
-                   if (may_copy(from) || is_reserve) return feed_.on_follow(stream, from, follow);
+                   if (is_entitled() || is_reserve) return feed_.on_follow(stream, from, follow);
                    host_.channels.send(stream, {port_.customer, NotServing{follow.request}});
                  },
                  [&](const Applied& applied) { feed_.on_applied(now, stream, applied.position); },
@@ -153,7 +162,7 @@ void Replica::on_message(Time now, runtime::StreamId stream, Incarnation from, c
                  [&](const Unfollow&) { feed_.remove(stream); },
                  [&](const Fetch& fetch) {
                    // A copy may brake an owner's routing, which a reserve is not worth.
-                   if (!fetch.first || may_copy(from) || (is_reserve && !fsm_.is_owner()))
+                   if (!fetch.first || is_entitled() || (is_reserve && !fsm_.is_owner()))
                      return holding_.on_fetch(now, stream, fetch);
                    host_.channels.send(stream, {port_.customer, NoCopy{fetch.request}});
                  },

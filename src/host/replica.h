@@ -56,7 +56,7 @@ class Replica final : public ownership::ReplicaControl {
   [[nodiscard]] bool is_stirred() const { return is_running() && holding_.sandbox()->has_journal(); }
 
   // After the HostFsm has had it.
-  void on_signal(Time now, Incarnation gate, const ownership::Signal& signal);
+  void on_signal(Time now, const ownership::Process& from, const ownership::Signal& signal);
   void on_silent_gateway(Time now, const node::Link& gate, Epoch epoch, Ipv4Address gateway);
 
   void on_assign(Time now, const proto::Assign& order, std::optional<config::Router> config);
@@ -157,6 +157,7 @@ class Replica final : public ownership::ReplicaControl {
   void write_journal(Time now, bool with_counters);
   void watch_gates();
   [[nodiscard]] bool may_copy(Incarnation host) const;
+  [[nodiscard]] bool is_noticed_learner(Incarnation host, runtime::StreamId stream) const;
 
   ownership::SignalPort port_;
   ownership::HostFsm& fsm_;
@@ -173,6 +174,7 @@ class Replica final : public ownership::ReplicaControl {
   std::pair<Epoch, Epoch> terms_;  // the oldest and the latest that it was assigned
   bool is_shadow_ = false;         // in any of those terms
   std::vector<Incarnation> learners_;
+  std::vector<ownership::Notice::Learner> noticed_learners_;  // by the gate's word, since the last Assign
   std::vector<node::Watch> gates_;
   uint64_t watched_version_ = 0;
   Duration bfd_silence_ = Duration::max();

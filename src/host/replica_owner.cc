@@ -124,7 +124,11 @@ bool Replica::mind_gate(Time now) {
   return true;
 }
 
-void Replica::on_signal(Time now, Incarnation gate, const ownership::Signal& signal) {
+void Replica::on_signal(Time now, const ownership::Process& from, const ownership::Signal& signal) {
+  const Incarnation gate = from.incarnation;
+  const auto* notice = std::get_if<ownership::Notice>(&signal);
+  if (notice != nullptr && host_.is_leaderless && fsm_.on_notice(from, *notice))
+    noticed_learners_ = notice->learners;
   const auto* marker = std::get_if<ownership::Marker>(&signal);
   if (marker != nullptr && fsm_.owns(gate, marker->epoch) && hold_.on_marker(now, marker->attempt))
     holding_.sandbox()->begin_hold(now, ownership::kLongestHandover);

@@ -22,6 +22,7 @@ struct Surroundings {
   Scrapyard scrapyard;
   Request last_request{};
   Tally tally;
+  bool is_leaderless = false;
 
   Request next_request() { return last_request = Request{raw(last_request) + 1}; }
 };

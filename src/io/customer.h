@@ -85,7 +85,6 @@ struct Customer {
   Time unheeded_until{};
   Epoch logged_epoch{};
   Epoch relieve_epoch{};        // see Assign
-  bool keeps_pledge = false;    // by the leader's order
   bool lacks_stand_in = false;  // since its frames last flowed
   uint64_t paths_version = 0;   // of the Reachability, when the gate was last given its paths
   Time drop_at{};

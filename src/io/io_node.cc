@@ -93,7 +93,6 @@ class IoNode final : public node::Member {
     Time arrived_at = kNever;
   };
   std::map<CustomerId, Plea> pleas_;  // to leave because of this node's paths
-  Time led_at_{};
   bool is_leaderless_ = false;
 };
 
@@ -104,6 +103,15 @@ void log_new_epoch(Customer& customer) {
   spdlog::log(promoted ? spdlog::level::warn : spdlog::level::info,
               "event={} customer={} epoch={} pause_us={}", promoted ? "promoted" : usual, raw(customer.id),
               raw(epoch), customer.gate.last_pause() / 1us);
+}
+
+void pass_on(const proto::Assign& order, ownership::GateFsm& gate) {
+  std::vector<Incarnation> unreached;
+  for (const uint64_t host : order.unreached()) unreached.push_back(Incarnation{host});
+  std::vector<ownership::Notice::Learner> learners;
+  for (const proto::Process& host : order.learners())
+    learners.push_back({Incarnation{host.incarnation()}, {host.address()}});
+  gate.pass_on(std::move(unreached), std::move(learners));
 }
 
 Customer& IoNode::find_or_add(CustomerId id) {
@@ -259,7 +267,8 @@ void IoNode::assign(Time now, const proto::Assign& order) {
   customer.state = State::assigned;
   customer.term = order.term().SerializeAsString();
   held_.insert(customer.id);
-  customer.keeps_pledge = order.keeps_pledge();
+  customer.gate.keep_pledge(order.keeps_pledge());
+  pass_on(order, customer.gate);
   customer.relieve_epoch = Epoch{order.relieve_epoch()};
   if (order.captured()) captures_.keep(now, customer);
   if (order.revision() != 0)
@@ -297,9 +306,7 @@ Time IoNode::work(Time now, bool liveness_changed) {
   if (reachability_.take_change_of_mtus()) fabric().set_switch_mtus(reachability_.mtus());
   follow_paths(now);
   if (liveness_changed) wake_watchers();
-  if (has_leader()) led_at_ = now;
-  const bool is_leaderless = now >= led_at_ + ownership::kLeaderlessAfter;
-  if (std::exchange(is_leaderless_, is_leaderless) != is_leaderless) agenda_.wake(held_);
+  if (std::exchange(is_leaderless_, is_leaderless(now)) != is_leaderless(now)) agenda_.wake(held_);
   for (const auto& [its_switch, answered_at] : reachability_.take_returns()) {
     for (const CustomerId id : held_)
       inbound_.on_switch_back(now, *customers_.at(id), its_switch, answered_at);
@@ -358,7 +365,7 @@ void IoNode::attend(Time now, Customer& customer) {
   const Time crashes_at = customer.crashes.poll(now);
   const Time starvation_at = customer.starvation.poll(now, customer.bfd_silence, customer.watches);
   if (customer.paths_version != paths_version()) update_paths(now, customer);
-  customer.gate.keep_pledge(customer.keeps_pledge || is_leaderless_);
+  customer.gate.set_leaderless(is_leaderless_);
   if (customer.relieve_epoch != Epoch{}) customer.gate.relieve_gate(now, customer.relieve_epoch);
   const std::optional<Time> open_at = inbound_.postpones_opening(
       now, customer, [this] { return network().drained_at(runtime::Socket::outside); });

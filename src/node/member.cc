@@ -152,6 +152,7 @@ void Member::leave() {
 Time Member::poll() {
   const Time now = polled_at_ = network_.now();
   if (departure_) departure_->poll(now);
+  if (controllers_.has_leader()) led_at_ = now;
   fabric_.poll(now);
   const bool liveness_changed = fabric_.take_change();
   report_wanted_ |= liveness_changed;

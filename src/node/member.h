@@ -48,7 +48,7 @@ class Member : public runtime::Node {
   [[nodiscard]] const Settings& settings() const { return settings_; }
   [[nodiscard]] runtime::Network& network() const { return network_; }
   Fabric& fabric() { return fabric_; }
-  [[nodiscard]] bool has_leader() const { return controllers_.has_leader(); }
+  [[nodiscard]] bool is_leaderless(Time now) const { return now >= led_at_ + ownership::kLeaderlessAfter; }
 
   // The site's, or the nearest to it that we speak.
   [[nodiscard]] const Format& format() const { return format_; }
@@ -72,6 +72,7 @@ class Member : public runtime::Node {
   bool fenced_ = false;
   std::set<CustomerId> changed_;
   bool report_wanted_ = false;
+  Time led_at_{};
   Time polled_at_{};
   Time reported_at_{};
   Time figures_at_{};

@@ -81,6 +81,9 @@ void GateFsm::on_signal(Time now, const Process& from, const Signal& signal) {
                    if (active_) active_->on_pledged(from, pledged);
                    if (pending_) pending_->on_pledged(from, pledged);
                  },
+                 [&](const Leaderless& answer) {
+                   if (answer.epoch == epoch()) notices_.on_leaderless(now, from);
+                 },
                  [](const auto& /*for hosts*/) {},
              },
              signal);
@@ -132,6 +135,11 @@ Time GateFsm::poll(Time now, bool can_hold) {
     handover_.reset();
     if (state_ == handing_over) enter(active);
   }
+  // A Notice of the next term goes ahead of the marker.
+  const auto poll_notices = [&] {
+    return active_ ? notices_.poll(now, port_, active_->members(), epoch(), latest_->members) : kNever;
+  };
+  poll_notices();
   for (;;) {
     try_to_start(now, failover_);
     try_to_start(now, pending_);
@@ -145,7 +153,9 @@ Time GateFsm::poll(Time now, bool can_hold) {
     relay_ends_at_ = kNever;
   }
 
-  poll_at_ = active_ ? std::min(active_->poll(now, keeps_pledge_), report_lost_paths(now)) : kNever;
+  poll_at_ = active_ ? std::min(active_->poll(now, keeps_pledge_ || is_leaderless_), report_lost_paths(now))
+                     : kNever;
+  poll_at_ = std::min(poll_at_, poll_notices());
   awaits_expiry_ = active_ && now < inheritance_.expires_at;
   if (awaits_expiry_) poll_at_ = std::min(poll_at_, inheritance_.expires_at);
   poll_at_ = std::min(poll_at_, ask_replaced_gate(now));

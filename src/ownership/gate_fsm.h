@@ -9,6 +9,7 @@
 #include "ownership/active_term.h"
 #include "ownership/handover.h"
 #include "ownership/left_terms.h"
+#include "ownership/notices.h"
 #include "ownership/pending_term.h"
 #include "ownership/timing.h"
 #include "wire/fabric.h"
@@ -55,6 +56,13 @@ class GateFsm {
 
   // No leader could be relied on to give the shadow the customer, so the owner's pledge is held in advance.
   void keep_pledge(bool keep) { keeps_pledge_ = keep; }
+
+  void set_leaderless(bool is_leaderless) { is_leaderless_ = is_leaderless; }
+
+  // The hosts that the leader does not reach, and those to which they may give a copy.
+  void pass_on(std::vector<Incarnation> unreached, std::vector<Notice::Learner> learners) {
+    notices_.set(std::move(unreached), std::move(learners));
+  }
 
   void set_paths(SwitchPaths paths) { paths_ = std::move(paths); }
 
@@ -121,6 +129,9 @@ class GateFsm {
   [[nodiscard]] Duration last_pause() const { return last_pause_; }
   [[nodiscard]] Duration last_failover() const { return last_failover_; }
   [[nodiscard]] std::vector<std::string> waiting_for() const;
+  [[nodiscard]] std::vector<Incarnation> leaderless_hosts() const {
+    return active_ ? notices_.leaderless() : std::vector<Incarnation>();
+  }
 
   // What the customer's BFD allows a handover, if the latest one was called off for taking longer.
   [[nodiscard]] std::optional<Duration> missed_bfd_limit() const {
@@ -173,7 +184,7 @@ class GateFsm {
   // gate_fsm_leave.cc
   Time report_lost_paths(Time now);
   void try_to_leave(Time now, bool can_hold);
-  [[nodiscard]] const Process& next_owner() const;
+  [[nodiscard]] Incarnation next_owner() const;
   [[nodiscard]] bool may_begin_handover(Time now) const;
   void begin_handover(Time now);
   void call_off(Time now);
@@ -199,6 +210,7 @@ class GateFsm {
   std::optional<PendingTerm> pending_;     // the latest term, if this is to be its gate
   std::optional<PendingTerm> failover_;    // a standby term that a member has asked for
   std::optional<Request> request_;
+  std::optional<Request> granted_;        // the latest for which it has left
   std::optional<Process> replaced_gate_;  // by a failover to this node, while its late frames are waited out
   Time ask_replaced_gate_at_{};
   Retries retries_;
@@ -222,6 +234,8 @@ class GateFsm {
   Time last_hold_from_{};  // of the latest handover, ended or not
   Time last_hold_until_{};
   bool keeps_pledge_ = false;
+  bool is_leaderless_ = false;
+  Notices notices_;
   SwitchPaths paths_;
   GatesLoss gates_loss_;
   Time report_paths_at_{};

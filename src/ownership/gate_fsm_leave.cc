@@ -27,11 +27,15 @@ void GateFsm::on_leave_request(Time now, const Process& from, const LeaveRequest
       running.has_standby_term(request.next) && from.incarnation == running.standby->incarnation;
   const bool is_from_latest =
       request.next == latest_term() && from.incarnation == latest_->members.gate.incarnation;
-  if (!is_from_standby && !is_from_latest) return;
+  // Nobody else can tell a gate that has no leader of a later term. The owner stops only if that term is
+  // real.
+  const bool is_from_later = is_leaderless_ && request.next >= latest_->members.end();
+  if (!is_from_standby && !is_from_latest && !is_from_later) return;
   // The standby asks because the customer is suffering, so it goes before a planned change.
   const bool has_other = request_ && request_->signal.next != request.next;
   if (has_other && (state_ == State::handing_over || !is_from_standby)) return;
-  request_ = {is_from_standby ? *running.standby : latest_->members.gate, request, now + kRepeat};
+  const Process& asker = is_from_standby ? *running.standby : is_from_latest ? latest_->members.gate : from;
+  request_ = {asker, request, now + kRepeat};
 }
 
 void GateFsm::on_leave_ack(Time now, const Process& from, const LeaveAck& ack) {
@@ -89,7 +93,7 @@ void GateFsm::try_to_leave(Time now, bool can_hold) {
   const Request request = *request_;
   const Process owner = active_->owner();
 
-  const bool is_only_way_on = active_->lacks_pledge() && next_owner().incarnation != owner.incarnation;
+  const bool is_only_way_on = active_->lacks_pledge() && next_owner() != owner.incarnation;
   if (!active_->all_hosts_are(Liveness::down) && !is_only_way_on) {
     if (state_ == State::active && can_hold && may_begin_handover(now)) begin_handover(now);
     if (state_ != State::handing_over) return;
@@ -100,13 +104,15 @@ void GateFsm::try_to_leave(Time now, bool can_hold) {
     }
   }
   leave(now, request.signal.next);
+  granted_ = request;
   port_.send(request.from, leave_ack(now, request.signal.term));
   if (inheritance_.handed_over) tell_owner_of_leaving(now, owner);
 }
 
-const Process& GateFsm::next_owner() const {
-  const bool is_for_standby = active_->members().has_standby_term(request_->signal.next);
-  return is_for_standby ? active_->owner() : latest_->members.owner;
+Incarnation GateFsm::next_owner() const {
+  const LeaveRequest& request = request_->signal;
+  if (active_->members().has_standby_term(request.next)) return active_->owner().incarnation;
+  return request.next == latest_term() ? latest_->members.owner.incarnation : request.owner;
 }
 
 bool GateFsm::may_begin_handover(Time now) const {
@@ -114,7 +120,7 @@ bool GateFsm::may_begin_handover(Time now) const {
   if (paths_.are_better_than(request_->signal.paths)) return false;
   if (!is_heard_by(port_, request_->from, now)) return false;
   // Another host must not undo a change of config, and must wait out the expiry (rule 4).
-  return next_owner().incarnation == active_->owner().incarnation ||
+  return next_owner() == active_->owner().incarnation ||
          (request_->signal.assigned >= revision_ && now >= inheritance_.expires_at);
 }
 
@@ -127,8 +133,11 @@ void GateFsm::begin_handover(Time now) {
   const Duration longest = mends_path ? promote_after(bfd_silence_) : longest_handover(bfd_silence_);
   const Duration limit =
       std::min(port_.stretched(kHandoverLimit) * (1 << std::min(retries_.failures, 8)), longest);
+  // The owner may have no leader either.
+  if (request_->signal.next >= latest_->members.end())
+    port_.send(active_->owner(), Notice{active_->epoch(), request_->signal.next, next_owner()});
   handover_.emplace(now, limit, Marker{active_->epoch(), request_->signal.next, attempt_}, active_->owner(),
-                    next_owner().incarnation,
+                    next_owner(),
                     port_.is_self(request_->from) ? std::nullopt : std::optional(request_->from));
   enter(State::handing_over);
 }
@@ -170,8 +179,8 @@ const Process& GateFsm::next_gate() const {
 
 const Process* GateFsm::gate_of(Epoch term) const {
   if (const Members* listed = latest_->find(term)) return &listed->gate;
-  const Members* parent = latest_->find_parent(term);
-  return parent != nullptr ? &*parent->standby : nullptr;
+  if (const Members* parent = latest_->find_parent(term)) return &*parent->standby;
+  return term > latest_term() && granted_ && granted_->signal.next == term ? &granted_->from : nullptr;
 }
 
 bool GateFsm::note_relayed(Time now, Epoch term) {

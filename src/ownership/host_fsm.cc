@@ -129,14 +129,27 @@ void HostFsm::on_marker(Time now, const Process& from, const Marker& marker) {
   if (!owns(from.incarnation, marker.epoch)) return;
   if (marker.attempt <= settled_ || marker.attempt < marker_.attempt) return;
   const bool is_for_standby = current_->has_standby_term(marker.next);
-  if (!is_for_standby && marker.next != latest_term()) return;
+  // An owner needs the next term in hand only if it is to serve in it.
+  const bool is_noticed =
+      marker.next > latest_term() && marker.next == noticed_.first && noticed_.second != port_.self;
+  if (!is_for_standby && !is_noticed && marker.next != latest_term()) return;
 
   const bool first = state_ == serving;
   if (first) enter(flushing);
   marker_ = marker;
   repeat_stopped_at_ = now;
-  marker_for_ = is_for_standby ? port_.self : latest_->members.owner.incarnation;
+  marker_for_ = is_for_standby ? port_.self
+                : is_noticed   ? noticed_.second
+                               : latest_->members.owner.incarnation;
   replica_->stop(now, marker, marker_for_, first);
+}
+
+bool HostFsm::on_notice(const Process& from, const Notice& notice) {
+  if (!current_ || current_->gate.incarnation != from.incarnation || notice.epoch != epoch_) return false;
+  if (!is_in(*current_) || (port_.is_self(owner_) && !is_owner())) return false;
+  noticed_ = {notice.next, notice.next_owner};
+  port_.send(from, Leaderless{epoch_});
+  return true;
 }
 
 void HostFsm::on_pledge_request(const Process& from, const PledgeRequest& request) {

@@ -62,6 +62,9 @@ class HostFsm {
 
   void on_signal(Time now, const Process& from, const Signal& signal);
 
+  // For a host that has no leader. Returns whether the notice is from its gate, and is then answered.
+  bool on_notice(const Process& from, const Notice& notice);
+
   // The marker has come through the journal.
   void on_caught_up(const Marker& marker);
 
@@ -148,6 +151,8 @@ class HostFsm {
   Process owner_;
   ReplicaControl* replica_ = nullptr;
   std::optional<Term> latest_;
+
+  std::pair<Epoch, Incarnation> noticed_;  // the latest term and its owner, by the gate's word
 
   Marker marker_;             // the latest that stopped it
   Incarnation marker_for_{};  // the next owner, for that marker

@@ -111,6 +111,7 @@ std::optional<Epoch> PendingTerm::poll(Time now, const Revisions& revisions, con
   TermFencing::Approach how = approach(now);
   if (kind_ == Kind::committed && lacks_config(revisions)) how.in_step = false;
   how.served = served_;
+  if (kind_ == Kind::committed) how.owner = members_.owner.incarnation;
   if (paths.are_impaired()) how.paths = paths;
   const std::optional<Epoch> epoch = fencing_.poll(now, how) ? first_epoch(now, revisions) : std::nullopt;
   if (epoch != promoted(members_.epoch) || pledges_.allow_shadow()) return epoch;

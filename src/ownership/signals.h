@@ -55,6 +55,7 @@ struct LeaveRequest {
   bool in_step = false;  // the members of `next` could take a handover now
   Revision assigned{};   // to the owner of `next`
   SwitchPaths paths;     // of the asker, if they are impaired
+  Incarnation owner{};   // of `next`, for a gate that has no leader and so lacks that term
 
   // For a host. Present if the gate of `term` has left it, and then the `unexpired` of that gate's LeaveAck.
   std::optional<Duration> gate_unexpired;
@@ -156,7 +157,27 @@ struct Pledged {
   PledgeRequest request;
 };
 
+// The gate that lets `epoch` out, to a host that the leader does not reach: what its orders would have said.
+struct Notice {
+  struct Learner {
+    Incarnation incarnation{};
+    Ipv4Address address;
+
+    bool operator==(const Learner&) const = default;
+  };
+
+  Epoch epoch{};
+  Epoch next{};  // the latest term
+  Incarnation next_owner{};
+  std::vector<Learner> learners;  // may take a copy and follow the journal
+};
+
+// The answer to a Notice: I have my seat at `epoch`, and I have no leader.
+struct Leaderless {
+  Epoch epoch{};
+};
+
 using Signal = std::variant<Ready, LeaveRequest, Marker, Stopped, CaughtUp, LeaveAck, Serve, ServeAck,
-                            StandbyCheck, PledgeRequest, Pledged>;
+                            StandbyCheck, PledgeRequest, Pledged, Notice, Leaderless>;
 
 }  // namespace perch::ownership

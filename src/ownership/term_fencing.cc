@@ -303,6 +303,7 @@ void TermFencing::send(const Members& term, const Process& member, const Approac
   if (is_out(term, member)) return;
   LeaveRequest request{term.epoch, next_, approach.in_step, approach.assigned, approach.paths};
   request.is_for_paths = approach.is_for_paths && !has_begun();
+  request.owner = approach.owner;
   if (const Answer* from_gate = answer(term, term.gate)) request.gate_unexpired = from_gate->ack.unexpired;
   port_.send(member, request);
 }

@@ -34,6 +34,7 @@ class TermFencing {
     bool in_step = false;  // as in LeaveRequest
     Revision assigned{};
     SwitchPaths paths;
+    Incarnation owner{};
     Incarnation likely_owner{};  // is asked after the other host
     bool gate_wants_to_leave = false;
     bool is_for_paths = false;  // as in LeaveRequest

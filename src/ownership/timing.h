@@ -35,7 +35,8 @@ inline constexpr Duration kLongDownAfter = 1500ms;
 // doubt.
 inline constexpr Duration kPledgeKeptFor = 400ms;
 
-// A gate that has had no leader for longer than an election takes keeps the owner's pledge.
+// A node has had no leader for longer than an election takes. A gate then keeps the owner's pledge. And gates
+// and owners hand over to a term that they know of only from other members.
 inline constexpr Duration kLeaderlessAfter = 2s;
 
 // An I/O node with older config than the owner's waits this long before it takes a customer over. Meanwhile
@@ -102,6 +103,10 @@ inline constexpr Duration kExpiryWait = kExpiry + kExpiry / 10;
 inline constexpr Duration kRepeatUrgent = 5ms;
 inline constexpr Duration kRepeat = 50ms;
 inline constexpr Duration kRepeatSlowly = 500ms;
+
+// A Notice is repeated for as long as the leader asks for that.
+inline constexpr Duration kRepeatNotice = 200ms;
+inline constexpr Duration kNoticeAnswerHolds = 5 * kRepeatNotice;
 
 // A wish that is not repeated lapses.
 inline constexpr Duration kWantedFor = 4 * kRepeat;

@@ -87,7 +87,7 @@ void admit_moves(Cell& cell) {
     for (const auto& [seat, move] : customer.moves) {
       const Waiting waiting{shadow && customer.in_step(*shadow), customer.footprint(), id, seat};
       if (move.phase == Phase::queued) {
-        if (!customer.stuck_since) queue.push_back(waiting);
+        if (!customer.stuck_since || customer.relieved) queue.push_back(waiting);
       } else if (seat == Seat::gate || (move.phase == Phase::copying && !customer.in_step(move.to))) {
         lanes.occupy(move, waiting);
       }

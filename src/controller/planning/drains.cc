@@ -1,5 +1,6 @@
 #include "controller/planning/drains.h"
 
+#include "controller/planning/relief.h"
 #include "controller/planning/repair.h"
 #include "controller/planning/standby.h"
 #include "ownership/solo.h"
@@ -34,16 +35,10 @@ std::optional<std::string> obstacle_of_bfd(const Customer& customer, const Node&
   return customer.failed_targets.obstacle_of_bfd(now);
 }
 
-// Nothing can be moved without orders to the gate and the owner.
+// Nothing can be moved without orders to the gate or the owner.
 std::optional<std::string> obstacle_to_orders(const Customer& customer, const Fleet& fleet, Time now) {
-  constexpr Duration kReliefTakes = 5s;
-  if (!customer.serving()) return std::nullopt;
-  if (needs_relief(customer, fleet, now) && now < customer.relief_since.value_or(now) + kReliefTakes)
-    return std::nullopt;
-  for (const Process* member : {&customer.running()->gate, customer.serving()}) {
-    if (fleet.is_out_of_reach(*member)) return member->node + " does not reach the controllers";
-  }
-  return std::nullopt;
+  const Process* member = member_beyond_relief(customer, fleet, now);
+  return member ? std::optional(member->node + " does not reach the controllers") : std::nullopt;
 }
 
 bool waits_its_turn(const Customer& customer) {

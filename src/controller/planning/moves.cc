@@ -26,7 +26,7 @@ constexpr Duration kSettled = 3s;
 
 BOOST_DEFINE_FIXED_ENUM_CLASS(Reason, uint8_t, none, requested, drain, unprotected, crowded, preferred, racks,
                               idle_gate, refill, load, room, standby, lost_path, lossy_path, lossy_link,
-                              lagging, cut_link)
+                              lagging, cut_link, unreached)
 
 // As of the host's latest figures, since it may have gone on while we did not hear.
 bool is_stalled(const Customer& customer, const Node* node, Time since) {
@@ -114,6 +114,7 @@ class Review {
   // ---- Why
 
   [[nodiscard]] Reason reason_for(Seat seat) const {
+    if (customer_.relieved && seat != *customer_.relieved) return Reason::none;
     const Node* requested = fleet_.find(customer_.record.move_to);
     if (requested && seat == (requested->record.role == Role::io ? Seat::gate : Seat::owner)) {
       return Reason::requested;
@@ -122,6 +123,7 @@ class Review {
     if (errand(seat)) return must_leave(*present()[seat], seat) ? Reason::drain : Reason::room;
     if (seat == Seat::shadow) return reason_for_shadow();
     if (must_leave(seat == Seat::gate ? gate_ : owner_, seat)) return Reason::drain;
+    if (customer_.relieved) return Reason::unreached;
     if (seat == Seat::gate) return reason_for_gate();
     const std::string& preferred = customer_.config().preferred_host;
     const bool away = !preferred.empty() && !customer_.record.left_preferred && owner_.node != preferred;
@@ -458,6 +460,9 @@ class Review {
     }
     Vacancy vacancy = vacancy_for(customer_, seat, fleet_);
     vacancy.may_be_overloaded |= reason == Reason::lost_path;
+    // The standby has been asked already.
+    if (customer_.relieved && customer_.relief_since)
+      vacancy.excluded.push_back(customer_.running()->standby->node);
     if (reason == Reason::standby) {
       for (const auto& [name, until] : customer_.cut_from_standby) vacancy.excluded.push_back(name);
     } else if (seat == Seat::owner && reason != Reason::load) {
@@ -480,7 +485,8 @@ class Review {
   void on_no_target(Seat seat, Reason reason, const std::string& obstacle) {
     const bool must_go = reason == Reason::crowded && seat == Seat::shadow &&
                          would_burst(*fleet_.running(*shadow_), customer_);
-    if (reason == Reason::drain || reason == Reason::unprotected || reason == Reason::lost_path || must_go) {
+    if (reason == Reason::drain || reason == Reason::unprotected || reason == Reason::lost_path ||
+        reason == Reason::unreached || must_go) {
       if (customer_.obstacle.empty()) customer_.obstacle = obstacle;
     } else if (reason == Reason::requested) {
       ++cell_.totals.moves_failed;
@@ -540,6 +546,7 @@ bool may_move(const Customer& customer, const Fleet& fleet) {
 const Process* sound_shadow(const Customer& customer, const Fleet& fleet) {
   const Process* shadow = customer.standing_shadow();
   if (!shadow || fleet.gone(*shadow) || share_a_machine(*customer.serving(), *shadow)) return nullptr;
+  if (lacks_leader(customer, *shadow, fleet)) return nullptr;  // it could not be sent the next term
   // A shadow that we hear, and that misses nothing, has only been late in learning whom to follow.
   const Process& owner = *customer.serving();
   const bool believes_owner = !fleet.up(*shadow) || fleet.silence(*shadow, owner) > 0s;
@@ -567,7 +574,7 @@ std::optional<Members> members_after_moves(const Cell& cell, const Customer& cus
   if (!shadow) shadow = sound_shadow(customer, cell.fleet);
   // An owner that hands over is the best shadow there is, until a better one is in step.
   if (owner && (!shadow || share_a_machine(*shadow, *owner) || cell.fleet.is_severed(*shadow, *owner)))
-    shadow = customer.serving();
+    shadow = customer.relieved == Seat::owner ? nullptr : customer.serving();
   if (shadow) next.shadow = *shadow;
   return next;
 }

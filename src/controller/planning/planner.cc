@@ -2,6 +2,7 @@
 
 #include "controller/planning/moves.h"
 #include "controller/planning/new_links.h"
+#include "controller/planning/relief.h"
 #include "controller/planning/repair.h"
 #include "controller/planning/standby.h"
 #include "controller/site/outages.h"
@@ -70,11 +71,11 @@ void note_false_start(Cell& cell, Customer& customer) {
 
 // A host that serves proves every earlier term dead.
 void note_start(Cell& cell, Customer& customer) {
+  if (customer.active == customer.record.started || !customer.serving()) return;
   const proto::ReplicaReport* report = customer.owner_report();
-  if (customer.active == customer.record.started || !report ||
-      report->state() != proto::ReplicaReport::STATE_SERVING || Epoch{report->epoch()} != customer.active) {
-    return;
-  }
+  const bool says_so = report && report->state() == proto::ReplicaReport::STATE_SERVING &&
+                       Epoch{report->epoch()} == customer.active;
+  if (!says_so && !lacks_leader(customer, *customer.serving(), cell.fleet)) return;
   customer.record.started = customer.active;
   forget_dead_terms(customer);
   if (!customer.pending()) finish_moves(cell, customer);
@@ -188,6 +189,38 @@ void renew_standby(Cell& cell, Customer& customer) {
              .shadow = shadow ? std::optional(*shadow) : std::nullopt});
 }
 
+// No term that leaves such a member in its seat can start, so none is waited for or repaired.
+bool awaits_relief(const Customer& customer, const Fleet& fleet) {
+  if (!customer.relieved) return false;
+  const Members& latest = *customer.latest();
+  return !customer.pending() || *holder(latest, *customer.relieved) == *customer.seated(*customer.relieved) ||
+         (latest.owner == *customer.serving() && !fleet.up(latest.owner));
+}
+
+void relieve_gate_and_owner(Cell& cell, Customer& customer) {
+  customer.moves.clear();
+  const auto members = members_around_shadow(customer, cell.fleet);
+  if (!members) {
+    customer.obstacle = members.error().message;
+    return;
+  }
+  // Should the term not start, another gate is tried next.
+  hand_over(cell, customer, *members);
+  if (customer.latest()->gate == members->gate && customer.latest()->owner == members->owner)
+    customer.failed_targets.add(cell.now(), members->gate.node, FailedTargets::Kind::handover);
+}
+
+void relieve(Cell& cell, Customer& customer) {
+  customer.obstacle.clear();
+  customer.waiting_for.clear();
+  if (customer.relieved == Seat::gate && !cell.fleet.up(*customer.serving()))
+    return relieve_gate_and_owner(cell, customer);
+  review_moves(cell, customer);
+  const auto members = members_after_moves(cell, customer);
+  if (members && *holder(*members, *customer.relieved) != *customer.seated(*customer.relieved))
+    hand_over(cell, customer, *members);
+}
+
 void decide(Cell& cell, Customer& customer) {
   if (cell.era.is_gathering) {
     customer.obstacle = cell.era.obstacle();
@@ -201,12 +234,11 @@ void decide(Cell& cell, Customer& customer) {
     cell.in_line.insert(customer.id);
     return;
   }
-  const bool is_relieved = needs_relief(customer, cell.fleet, cell.now());
-  customer.relief_since =
-      is_relieved ? std::optional(customer.relief_since.value_or(cell.now())) : std::nullopt;
   customer.failover_since = has_begun_failover(customer)
                                 ? std::optional(customer.failover_since.value_or(cell.now()))
                                 : std::nullopt;
+  plan_relief(customer, cell.fleet, cell.now());
+  if (awaits_relief(customer, cell.fleet)) return relieve(cell, customer);
   Repair needed = plan_repair(customer, cell.fleet, cell.now());
   customer.obstacle = std::move(needed.obstacle);
   customer.waiting_for = std::move(needed.waiting_for);

@@ -76,7 +76,8 @@ class Repairer {
   [[nodiscard]] Repair next_term() const {
     const auto gate = next_gate();
     if (!gate) return blocked(gate.error());
-    if (!fleet_.up(*gate)) return {};  // its hosts still hear it
+    // Its hosts still hear it. A move away from it that has failed is called off all the same.
+    if (!fleet_.up(*gate) && customer_.relieved != Seat::gate) return {};
     const Process* keeper = surviving_owner(*gate);
     if (*gate == latest_->gate && keeper && *keeper == expected_owner() && !overdue()) return {};
     if (awaits_promotion(*gate) || awaits_failover(*gate) || awaits_stalled_host(*gate)) return {};
@@ -253,7 +254,8 @@ class Repairer {
   // Whether to call off a term that would take the customer from a working owner. One that may be starting at
   // this moment is let be: calling it off would only start a tug of war.
   [[nodiscard]] bool should_stay_with_serving(const Process& gate) const {
-    if (opened() || !serving_ || !is_served(customer_, fleet_) || !usable(*serving_, gate)) return false;
+    if (opened() || !serving_ || !is_served(customer_, fleet_)) return false;
+    if (!usable(*serving_, gate) && customer_.relieved != Seat::owner) return false;
     const bool promoted_since =
         *serving_ != running_->owner && customer_.active != customer_.record.proposed_over;
     return overdue() || promoted_since ||
@@ -386,7 +388,10 @@ Repair plan_repair(const Customer& customer, const Fleet& fleet, Time now) {
 }
 
 std::vector<Process> missing_witnesses(const Customer& customer, const Process& gate, const Fleet& fleet) {
-  const auto answers = [&](const Process& p) { return p == gate || (fleet.up(p) && !fleet.cut(gate, p)); };
+  const Process* relieved = customer.relieved ? customer.seated(*customer.relieved) : nullptr;
+  const auto answers = [&](const Process& p) {
+    return p == gate || ((fleet.up(p) || (relieved && p == *relieved)) && !fleet.cut(gate, p));
+  };
   const auto is_out = [&](const Process& p) { return answers(p) || fleet.proven_gone(p); };
   std::vector<Process> missing;
   const auto add_if_silent = [&](const Process& p) {

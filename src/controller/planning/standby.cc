@@ -167,26 +167,8 @@ const Process* lasting_standby(const Customer& customer, const Fleet& fleet) {
   return best ? &best->process() : nullptr;
 }
 
-bool needs_relief(const Customer& customer, const Fleet& fleet, Time now) {
-  constexpr Duration kLongestWithoutOrders = 30s;
-  const Members* running = customer.running();
-  if (!running || !fleet.is_out_of_reach(running->gate) || !running->standby) return false;
-  const Process& standby = *running->standby;
-  if (!fleet.up(standby) || fleet.cut(standby, *customer.serving())) return false;
-  const Node& node = *fleet.running(standby);
-  if (node.draining() || node.paths.lost_switch_of(customer.config())) return false;
-  // With nothing to be done, only if the customer would have a standby afterwards.
-  if (fleet.unheard_for(running->gate, now) >= kLongestWithoutOrders &&
-      best_standby(customer, {.gate = standby, .owner = running->owner, .shadow = running->shadow}, fleet))
-    return true;
-  bool is_drained = fleet.draining(running->gate);
-  running->for_each_host([&](const Process& host) { is_drained |= fleet.draining(host); });
-  const Process* shadow = customer.standing_shadow();
-  const proto::GateReport* at_gate = customer.gate_report(running->gate);
-  const bool lacks_config = at_gate ? Revision{at_gate->assigned_revision()} < customer.committed.revision
-                                    : true;  // for all that a new leader knows
-  return is_drained || lacks_config || customer.pending() || !customer.record.move_to.empty() || !shadow ||
-         !fleet.is_heard(*shadow) || !fleet.is_heard(*customer.serving());
+bool could_have_standby(const Customer& customer, const Members& members, const Fleet& fleet) {
+  return best_standby(customer, members, fleet) != nullptr;
 }
 
 bool needs_new_standby(const Customer& customer, const Fleet& fleet) {

@@ -13,9 +13,7 @@ std::optional<Process> choose_standby(const Customer& customer, const Members& m
 // The running term should be replaced by one with the same gate and hosts.
 bool needs_new_standby(const Customer& customer, const Fleet& fleet);
 
-// The gate takes no orders, and the customer needs some. Without the next term a gate leaves only for its
-// standby.
-bool needs_relief(const Customer& customer, const Fleet& fleet, Time now);
+bool could_have_standby(const Customer& customer, const Members& members, const Fleet& fleet);
 
 // Fails if the standby for `members` would have to be a node that is being drained.
 Result<> check_drain_of_standby(const Customer& customer, const Members& members, const Fleet& fleet);

@@ -134,6 +134,15 @@ int64_t Customer::load() const {
          std::max(at_owner ? at_owner->packets_per_s() : 0, at_gate ? at_gate->packets_per_s() : 0);
 }
 
+bool lacks_leader(const Customer& customer, const Process& host, const Fleet& fleet) {
+  if (std::ranges::count(customer.unreached, host.incarnation) == 0 || !customer.running()) return false;
+  const Process& gate = customer.running()->gate;
+  const proto::GateReport* report = customer.gate_report(gate);
+  return report && Epoch{report->epoch()} == customer.active &&
+         std::ranges::count(report->leaderless(), raw(host.incarnation)) != 0 && fleet.up(gate) &&
+         !fleet.up(host) && !fleet.gone(host);
+}
+
 bool is_served(const Customer& customer, const Fleet& fleet) {
   const Process* owner = customer.serving();
   if (!owner) return false;
@@ -141,7 +150,10 @@ bool is_served(const Customer& customer, const Fleet& fleet) {
   const Replica* replica = customer.replica(*owner);
   const proto::GateReport* at_gate = customer.gate_report(gate);
   // One of the two may be out of our hearing, as long as the other vouches for it.
-  const bool owner_serves = replica ? replica->state() == Replica::STATE_SERVING : !fleet.up(*owner);
+  const bool owner_serves = (replica ? replica->state() == Replica::STATE_SERVING : !fleet.up(*owner)) ||
+                            lacks_leader(customer, *owner, fleet);
+  // Its last report may be from before it took over.
+  if (at_gate && Epoch{at_gate->epoch()} < customer.active && fleet.is_out_of_reach(gate)) at_gate = nullptr;
   const bool gate_open = at_gate ? at_gate->state() == proto::GateReport::STATE_OPEN : !fleet.up(gate);
   return owner_serves && gate_open && (fleet.up(*owner) || fleet.up(gate)) && !fleet.gone(*owner) &&
          !fleet.gone(gate) && !fleet.cut(gate, *owner);

@@ -54,6 +54,7 @@ struct Orders {
   std::vector<Incarnation> learners;
   Epoch relieve_epoch{};
   bool keeps_pledge = false;
+  std::vector<Incarnation> unreached;
 
   bool operator==(const Orders&) const = default;
 };
@@ -129,7 +130,11 @@ struct Customer {
   Time captured_until = Time::min();
 
   std::optional<Time> failover_since;  // its shadow has consented to its standby
-  std::optional<Time> relief_since;    // its standby is to take over from a gate that takes no orders
+
+  // See planning/relief.h.
+  std::optional<Time> relief_since;    // its standby is to take over from the gate
+  std::vector<Incarnation> unreached;  // hosts that its gate is to ask whether they have a leader
+  std::optional<Seat> relieved;        // must change hands before any other can
 
   std::map<std::string, Incarnation> given_to;  // each host's latest process that we have sent it to
   std::map<Seat, Move> moves;
@@ -199,6 +204,10 @@ void for_each_member(const Term& term, auto visit) {
     members.for_each_host(visit);
   });
 }
+
+// We do not hear that host, and it has itself told the gate that it has its seat and no leader. So the fault
+// is not in our hearing.
+bool lacks_leader(const Customer& customer, const Process& host, const Fleet& fleet);
 
 // As far as anyone has told us, frames pass through its gate and an owner answers.
 bool is_served(const Customer& customer, const Fleet& fleet);

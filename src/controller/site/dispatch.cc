@@ -80,6 +80,10 @@ class Dispatcher {
            cell_.vital_racks.contains(owner->record.rack);
   }
 
+  [[nodiscard]] bool is_go_between(const Node& node) const {
+    return !customer_.unreached.empty() && serving_ && term_.find(customer_.active)->gate == node.process();
+  }
+
   [[nodiscard]] Orders orders_for(const Node& node) const {
     Orders orders{.revision = customer_.committed.revision,
                   .term = term_.members.epoch,
@@ -87,7 +91,12 @@ class Dispatcher {
     const Members* running = customer_.relief_since ? term_.find(customer_.active) : nullptr;
     if (running && running->standby == node.process()) orders.relieve_epoch = customer_.active;
     orders.keeps_pledge = node.record.role == Role::io && would_lose_pledges_and_majority();
-    if (node.record.role == Role::io) return orders;
+    if (node.record.role == Role::io) {
+      if (!is_go_between(node)) return orders;
+      orders.unreached = customer_.unreached;
+      for (const Process* learner : learners_) orders.learners.push_back(learner->incarnation);
+      return orders;
+    }
     if (serving_) orders.serving = customer_.active;
     if (const Process* source = source_for(node.process())) orders.copy_from = source->incarnation;
     for (const Process* learner : learners_) orders.learners.push_back(learner->incarnation);
@@ -135,6 +144,11 @@ class Dispatcher {
   }
 
   void fill_for_gate(proto::Assign& assign, const Node& gate) const {
+    if (is_go_between(gate)) {
+      for (const Incarnation host : customer_.unreached) assign.add_unreached(raw(host));
+      for (const Process* learner : learners_) to_proto(*learner, *assign.add_learners());
+      term_.members.for_each_host([&](const Process& host) { to_proto(host, *assign.add_learners()); });
+    }
     assign.set_captured(cell_.now() < customer_.captured_until);
     // Any term but the first may follow one that served unseen.
     if (term_.members.epoch == ownership::kFirstEpoch && customer_.committed.started == Epoch{}) return;

@@ -71,7 +71,7 @@ class Intake {
     if (!customer) return;
     Link& link = link_of(*customer);
     if (!link.gate || link.gate->state() != report.state() || link.gate->epoch() != report.epoch() ||
-        report.lacks_pledge()) {
+        report.lacks_pledge() || link.gate->leaderless_size() != report.leaderless_size()) {
       cell_.to_plan.insert(customer->id);
     }
     // Its last report may have been made between the two terms.
