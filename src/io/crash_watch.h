@@ -48,6 +48,9 @@ class CrashWatch final : public ownership::Peers {
   [[nodiscard]] Duration observed_silence(Incarnation peer) const override {
     return has_stuck_host() && stuck_->host == peer ? Duration{} : real_.observed_silence(peer);
   }
+  [[nodiscard]] ownership::Loss loss(Incarnation peer) const override {
+    return peer == concealed_ ? ownership::Loss{} : real_.loss(peer);
+  }
   void note_false_alarm(Incarnation peer) override { real_.note_false_alarm(peer); }
   [[nodiscard]] Duration stamp_age(Incarnation peer) const override { return real_.stamp_age(peer); }
   [[nodiscard]] Duration stretched(Duration time) const override { return real_.stretched(time); }

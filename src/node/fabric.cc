@@ -227,6 +227,7 @@ Time Fabric::poll(Time now) {
         link.echo_ == Time{} ? std::min(link.heard_at_ + backlog, now - doubt_after()) : Time{};
     link.heard_at_ = std::max(std::min(now, link.heard_at_ + stall), unmet_at);
     link.worked_at_ = std::min(now, link.worked_at_ + stall);
+    link.loss_.spell.excuse(stall);
     tend_at_ = std::min({tend_at_, tend(now, link), now + kForgetAfter});
     ++entry;
   }
@@ -251,6 +252,7 @@ Time Fabric::tend(Time now, Link& link) {
     judge(link, threshold == thresholds.end() ? Liveness::long_down : threshold->liveness);
     probe(now, link);
   }
+  judge_spell(now, link);
 
   if (!link.watched_ && now >= link.wanted_until_) return kNever;
   probe_mtu(now, link);
@@ -264,11 +266,16 @@ Time Fabric::tend(Time now, Link& link) {
                                        : std::min(heartbeat_at, link.heard_at_ + threshold->silence);
 }
 
+void Fabric::note_change(Link& link) {
+  if (!link.watched_) return;
+  changed_ = true;
+  link.changed_in_ = changes_taken_ + 1;
+}
+
 void Fabric::judge(Link& link, Liveness liveness) {
   const Liveness before = std::exchange(link.liveness_, liveness);
   if (before == liveness || !link.watched_) return;
-  changed_ = true;
-  link.changed_in_ = changes_taken_ + 1;
+  note_change(link);
   if (liveness >= Liveness::refused) {
     spdlog::warn("event=peer_{} peer={}", liveness == Liveness::gone ? "gone" : "refused", link.peer_.node);
   } else if ((before >= Liveness::down) != (liveness >= Liveness::down)) {

@@ -90,7 +90,7 @@ class Fabric final : public ownership::Peers {
   // Sends heartbeats and judges silences.
   Time poll(Time now);
 
-  // Whether the liveness of a watched peer has changed since the last call.
+  // Whether the liveness or the heavy loss of a watched peer has changed since the last call.
   bool take_change() {
     if (changed_) ++changes_taken_;
     return std::exchange(changed_, false);
@@ -126,6 +126,7 @@ class Fabric final : public ownership::Peers {
   [[nodiscard]] ownership::Liveness liveness(Incarnation peer) const override;
   [[nodiscard]] Duration silence(Incarnation peer) const override;
   [[nodiscard]] Duration observed_silence(Incarnation peer) const override;
+  [[nodiscard]] ownership::Loss loss(Incarnation peer) const override;
   [[nodiscard]] Duration stamp_age(Incarnation peer) const override;
   [[nodiscard]] Duration stretched(Duration time) const override;
   [[nodiscard]] bool has_answered(Incarnation peer, Time until) const override;
@@ -161,12 +162,14 @@ class Fabric final : public ownership::Peers {
   [[nodiscard]] const Link* find(Incarnation peer) const;
   Time tend(Time now, Link& link);
   void judge(Link& link, ownership::Liveness liveness);
+  void note_change(Link& link);
   void probe(Time now, Link& link);
   void end_probe(Link& link);
 
   // fabric_loss.cc
   void count_arrival(Time now, Link& link, const wire::FabricHeader& header);
   void sample_losses(Time now);
+  void judge_spell(Time now, Link& link);
   void repeat_signals();
 
   // fabric_busy.cc

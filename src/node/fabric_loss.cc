@@ -27,9 +27,11 @@ void Fabric::count_arrival(Time now, Link& link, const wire::FabricHeader& heade
     const uint64_t skipped = loss.highest == 0 ? 0 : number - loss.highest - 1;
     loss.had_outage |= skipped > 1 && now - loss.arrived_at >= doubt_after();
     loss.missing += static_cast<int64_t>(skipped);
+    loss.spell.on_arrival(loss.arrived_at, skipped);
     loss.highest = number;
   } else {
     --loss.missing;  // it was only overtaken
+    loss.spell.on_overtaken();
   }
   if (now - loss.arrived_at >= ownership::kDownAfter) loss.arriving_since = now;
   loss.arrived_at = now;
@@ -54,6 +56,7 @@ void Fabric::sample_losses(Time now) {
       loss.meter.add(loss.arrived, std::max<int64_t>(loss.missing, 0));
       if (loss.had_outage && loss.missing > 0) loss.flaps.note_return(now);
     }
+    if (is_own_fault) loss.spell.end();
     loss.arrived = loss.missing = 0;
     loss.had_outage = false;
 
@@ -64,6 +67,25 @@ void Fabric::sample_losses(Time now) {
       spdlog::warn("event=peer_{} peer={}", grade >= Grade::flapping ? "lossy" : "sound",
                    link->peer_.endpoint.address);
   }
+}
+
+void Fabric::judge_spell(Time now, Link& link) {
+  PathLoss& loss = link.loss_;
+  if (link.is_busy_) loss.spell.end();
+  const bool is_over = loss.spell.is_one_outage() && link.liveness_ == ownership::Liveness::up;
+  const bool is_heavy = loss.spell.is_on() && !is_over && now - loss.spell.since() >= doubt_after() &&
+                        link.liveness_ < ownership::Liveness::down;
+  if (std::exchange(loss.is_heavy, is_heavy) != is_heavy) note_change(link);
+}
+
+ownership::Loss Fabric::loss(Incarnation peer) const {
+  const Link* link = find(peer);
+  if (link == nullptr) return {};
+  const PathLoss& loss = link->loss_;
+  const Time now = network_.now();
+  const bool is_heavy = loss.is_heavy && loss.spell.is_on();
+  return {is_heavy ? std::max(now - loss.spell.since() - own_stall(now), Duration{}) : Duration{},
+          loss.grade == Grade::clean && !loss.spell.is_on()};
 }
 
 // The handover that gives a lossy link up has to cross it, several times and within milliseconds. A signal

@@ -37,6 +37,8 @@ struct PathLoss {
 
   LossMeter meter{1};
   FlapCounter flaps;
+  LossSpell spell;
+  bool is_heavy = false;  // the spell has been told to the watchers
   Grade grade = Grade::clean;
 };
 

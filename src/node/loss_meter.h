@@ -52,6 +52,36 @@ class LossMeter {
   bool was_lossy_ = false;
 };
 
+// Dates a spell in which a path loses over a quarter of its datagrams. It goes by each arrival, as BFD can
+// fall before a LossMeter has had its samples.
+class LossSpell {
+ public:
+  // `skipped` datagrams are missing between one that came at `previous_at` and this one.
+  void on_arrival(Time previous_at, uint64_t skipped) {
+    if (skipped == 0) return forgive(1);
+    if (debt_ == 0) since_ = previous_at;
+    gaps_ = debt_ == 0 ? 1 : 2;
+    debt_ = std::min(debt_ + kDebtPerLoss * std::min(skipped, kMostDebt), kMostDebt);
+  }
+  void on_overtaken() { forgive(kDebtPerLoss); }
+  void end() { debt_ = 0; }
+  void excuse(Duration stall) { since_ += stall; }
+
+  [[nodiscard]] bool is_on() const { return debt_ > 0; }
+  [[nodiscard]] bool is_one_outage() const { return gaps_ == 1; }
+  [[nodiscard]] Time since() const { return since_; }
+
+ private:
+  static constexpr uint64_t kDebtPerLoss = 3;
+  static constexpr uint64_t kMostDebt = 12;
+
+  void forgive(uint64_t debt) { debt_ -= std::min(debt_, debt); }
+
+  uint64_t debt_ = 0;
+  int gaps_ = 0;
+  Time since_{};
+};
+
 // A path flaps once it has come back from three outages, each soon after the one before.
 class FlapCounter {
  public:

@@ -26,6 +26,7 @@ class StarvationWatch final : public ownership::Peers {
     fabric_.send(to, customer, signal);
   }
   [[nodiscard]] Duration silence(Incarnation peer) const override { return fabric_.silence(peer); }
+  [[nodiscard]] ownership::Loss loss(Incarnation peer) const override { return fabric_.loss(peer); }
   void note_false_alarm(Incarnation peer) override { fabric_.note_false_alarm(peer); }
   [[nodiscard]] Duration stamp_age(Incarnation peer) const override { return fabric_.stamp_age(peer); }
   [[nodiscard]] Duration stretched(Duration time) const override { return fabric_.stretched(time); }

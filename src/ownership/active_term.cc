@@ -52,6 +52,13 @@ void ActiveTerm::review_shadow_progress() {
   shadow_progress_ = is_settled ? Progress::answered : Progress::unanswered;
 }
 
+void ActiveTerm::on_losing(Time now, const Process& from, const Losing& losing) {
+  if (!members_.has_host(from.incarnation)) return;
+  const Duration lasted = std::clamp<Duration>(losing.lasted, {}, 24h);
+  (from.incarnation == members_.owner.incarnation ? owners_loss_ : shadows_loss_) = {
+      now - lasted, lasted > Duration{} ? now + 2 * kRepeat : now};
+}
+
 bool ActiveTerm::on_segment(bool is_async) {
   const Replication before = replication_;
   replication_ = is_async ? Replication::async : Replication::sync;
@@ -92,15 +99,27 @@ void ActiveTerm::track_common_silence(Time now, Duration longest_grace) {
   }
 }
 
+// A link that loses most of its packets is never silent for long, and yet BFD falls. It counts against the
+// owner only if the shadow has a clean one, and would keep the sessions.
+Time ActiveTerm::lossy_since(Time now) const {
+  if (shadow_liveness() != Liveness::up || !can_shadow_resume()) return kNever;
+  if (!port_.loss(*members_.shadow).is_clean || now < shadows_loss_.holds_until) return kNever;
+  const Duration lasted = port_.loss(owner()).heavy_for;
+  return std::min(lasted > Duration{} ? now - lasted : kNever,
+                  now < owners_loss_.holds_until ? owners_loss_.since : kNever);
+}
+
 Time ActiveTerm::promotion_due_at(Time now, const PromotionInputs& inputs) const {
   const Liveness liveness = port_.liveness(owner());
-  if (liveness == Liveness::up || shadow_liveness() != Liveness::up) return kNever;
+  if (shadow_liveness() != Liveness::up) return kNever;
   // To have no owner for a while is better than to have one that undoes a change of config.
   if (shadow_status_.assigned < serve_.noted) return kNever;
   if (liveness >= Liveness::refused) return inputs.not_before;
   const Duration patience = can_shadow_resume() ? inputs.after : kLongDownAfter;
-  return std::max(
-      {now + patience - port_.observed_silence(owner()), common_silence_.grace_until, inputs.not_before});
+  Time due_at = liveness == Liveness::up ? kNever : now + patience - port_.observed_silence(owner());
+  if (const Time since = lossy_since(now); since != kNever)
+    due_at = std::min(due_at, since + inputs.after_loss);
+  return std::max({due_at, common_silence_.grace_until, inputs.not_before});
 }
 
 bool ActiveTerm::try_to_promote(Time now, const PromotionInputs& inputs) {
@@ -128,7 +147,8 @@ bool ActiveTerm::try_to_promote(Time now, const PromotionInputs& inputs) {
 Time ActiveTerm::seek_pledges(Time now, bool keeps_pledge) {
   lacks_pledge_ = false;
   if (!members_.standby || !members_.shadow || state_ == shadow_promoted) return kNever;
-  const bool needs_shadow = port_.liveness(owner()) != Liveness::up && shadow_liveness() == Liveness::up;
+  const bool is_in_doubt = port_.liveness(owner()) != Liveness::up || promote_at_ <= now + kDownAfter;
+  const bool needs_shadow = is_in_doubt && shadow_liveness() == Liveness::up;
   const bool lacks_standby = port_.liveness(*members_.standby) >= Liveness::silent;
   const Time ask_at =
       pledges_.poll(now, {.owner = keeps_pledge || lacks_standby || (needs_shadow && pledges_.has_owners()),

@@ -21,6 +21,7 @@ class ActiveTerm {
     Time not_before;  // rule 4
     Position high_water_mark;
     Attempt settled{};
+    Duration after_loss;  // or this much heavy loss on its link
   };
 
   // `serve.epoch` is one of the two epochs of `members`.
@@ -28,6 +29,7 @@ class ActiveTerm {
 
   void on_serve_ack(const Process& from, const ServeAck& ack);
   void on_pledged(const Process& from, const Pledged& pledged) { pledges_.on_pledged(from, pledged); }
+  void on_losing(Time now, const Process& from, const Losing& losing);
   void on_shadow_left() { shadow_progress_ = Progress::left; }
 
   // Returns whether poll() now has something to do.
@@ -93,6 +95,12 @@ class ActiveTerm {
     Time grace_until{};
   };
 
+  // What a host has said of the datagrams that it gets from this gate.
+  struct HostsLoss {
+    Time since = kNever;
+    Time holds_until{};
+  };
+
   void enter(State next);
   [[nodiscard]] Liveness shadow_liveness() const;
   [[nodiscard]] bool shadow_has_config() const {
@@ -104,6 +112,7 @@ class ActiveTerm {
   [[nodiscard]] bool is_shadow_current() const { return shadow_has_config() && can_shadow_resume(); }
   void review_shadow_progress();
   void track_common_silence(Time now, Duration longest_grace);
+  [[nodiscard]] Time lossy_since(Time now) const;
   [[nodiscard]] Time promotion_due_at(Time now, const PromotionInputs& inputs) const;
   Time seek_pledges(Time now, bool keeps_pledge);
   Time repeat_serve(Time now);
@@ -119,6 +128,8 @@ class ActiveTerm {
   Replication replication_ = Replication::sync;
   ReplicaStatus shadow_status_;  // the best that the shadow has reported
   CommonSilence common_silence_;
+  HostsLoss owners_loss_;
+  HostsLoss shadows_loss_;
   std::optional<Time> fault_at_;
   std::optional<Time> stood_in_until_;
   Time promote_at_ = kNever;

@@ -84,6 +84,9 @@ void GateFsm::on_signal(Time now, const Process& from, const Signal& signal) {
                  [&](const Leaderless& answer) {
                    if (answer.epoch == epoch()) notices_.on_leaderless(now, from);
                  },
+                 [&](const Losing& losing) {
+                   if (active_) active_->on_losing(now, from, losing);
+                 },
                  [](const auto& /*for hosts*/) {},
              },
              signal);
@@ -128,8 +131,9 @@ Duration GateFsm::patience_with_owner(Time now) const {
 
 Time GateFsm::poll(Time now, bool can_hold) {
   if (handover_) last_hold_until_ = now;
-  if (active_ && active_->try_to_promote(now, {patience_with_owner(now), inheritance_.expires_at,
-                                               inheritance_.high_water_mark, attempt_})) {
+  if (active_ && active_->try_to_promote(
+                     now, {patience_with_owner(now), inheritance_.expires_at, inheritance_.high_water_mark,
+                           attempt_, promote_after_loss(bfd_silence_)})) {
     last_failover_ = active_->outage(now);
     raise_revision(now, active_->noted());
     handover_.reset();

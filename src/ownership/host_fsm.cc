@@ -171,7 +171,8 @@ Time HostFsm::poll(Time now) {
   check_old_gate(now);
   const Time status_at = report_status(now, status);
   const Ready ready{.in_step = status.in_step, .assigned = status.assigned, .served = wrote_.position.epoch};
-  return std::min({status_at, report_stop(now), ask_for_latest(now, ready), ask_for_failover(now, ready)});
+  return std::min({status_at, report_stop(now), report_loss(now), ask_for_latest(now, ready),
+                   ask_for_failover(now, ready)});
 }
 
 // The owner's last segments wait for the shadow like any others, as the handover may yet be called off.
@@ -183,6 +184,18 @@ Time HostFsm::report_stop(Time now) {
     port_.send(gate(), Stopped{marker_.attempt});
   }
   return repeat_stopped_at_;
+}
+
+// The gate cannot see what is lost on the way here.
+Time HostFsm::report_loss(Time now) {
+  if (!current_ || !is_in(*current_)) return kNever;
+  const Duration lasted = port_.loss(current_->gate).heavy_for;
+  const bool is_losing = lasted > Duration{};
+  if (is_losing ? now >= repeat_losing_at_.value_or(now) : repeat_losing_at_.has_value()) {
+    port_.send(current_->gate, Losing{lasted});
+    repeat_losing_at_ = is_losing ? std::optional(now + kRepeat) : std::nullopt;
+  }
+  return repeat_losing_at_.value_or(kNever);
 }
 
 // A shadow follows a new epoch only once the owner has answered it. If it has reached the gate's mark it can

@@ -135,6 +135,7 @@ class HostFsm {
   void check_old_gate(Time now);
 
   Time report_stop(Time now);
+  Time report_loss(Time now);
   Time report_status(Time now, ReplicaStatus status);
   Time ask_for_latest(Time now, Ready ready);
 
@@ -172,6 +173,7 @@ class HostFsm {
   // When each signal is to be repeated.
   Time repeat_stopped_at_{};
   Time repeat_status_at_{};
+  std::optional<Time> repeat_losing_at_;
   Time repeat_ready_at_{};
   Time repeat_failover_at_{};
   Time failover_wanted_since_ = kNever;

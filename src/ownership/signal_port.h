@@ -15,6 +15,12 @@ enum class Liveness : uint8_t {
   gone,       // proven: the operator has fenced it, or another incarnation answers at its address
 };
 
+// Of the datagrams that a peer sends here.
+struct Loss {
+  Duration heavy_for{};  // so far
+  bool is_clean = true;
+};
+
 // All that the rules need of the network.
 class Peers {
  public:
@@ -25,6 +31,8 @@ class Peers {
   // Since the peer was last heard; and the part of that time in which this process was running.
   [[nodiscard]] virtual Duration silence(Incarnation peer) const = 0;
   [[nodiscard]] virtual Duration observed_silence(Incarnation peer) const = 0;
+
+  [[nodiscard]] virtual Loss loss(Incarnation peer) const = 0;
 
   // The peer was taken for silent, and has come back. For a while it is given longer.
   virtual void note_false_alarm(Incarnation peer) = 0;
@@ -56,6 +64,7 @@ struct SignalPort {
   }
 
   [[nodiscard]] Duration stretched(Duration time) const { return peers->stretched(time); }
+  [[nodiscard]] Loss loss(const Process& peer) const { return peers->loss(peer.incarnation); }
   [[nodiscard]] Duration silence(const Process& peer) const { return peers->silence(peer.incarnation); }
   [[nodiscard]] Duration observed_silence(const Process& peer) const {
     return peers->observed_silence(peer.incarnation);

@@ -177,7 +177,12 @@ struct Leaderless {
   Epoch epoch{};
 };
 
+// Host to gate: many of your datagrams have been going missing for this long. Zero when that is over.
+struct Losing {
+  Duration lasted{};
+};
+
 using Signal = std::variant<Ready, LeaveRequest, Marker, Stopped, CaughtUp, LeaveAck, Serve, ServeAck,
-                            StandbyCheck, PledgeRequest, Pledged, Notice, Leaderless>;
+                            StandbyCheck, PledgeRequest, Pledged, Notice, Leaderless, Losing>;
 
 }  // namespace perch::ownership

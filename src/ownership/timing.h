@@ -55,6 +55,11 @@ constexpr Duration promote_after(Duration bfd_silence) {
   return std::min(std::max(bfd_silence, kShortestBfdSilence) / 3 * 2, kDownAfter);
 }
 
+// Heavy loss on the owner's link is borne for as long as BFD allows, as a handover would cost no copy.
+constexpr Duration promote_after_loss(Duration bfd_silence) {
+  return std::min<Duration>(std::max(bfd_silence, kShortestBfdSilence) / 3 * 2, 24h);
+}
+
 // An owner releases TCP segments that a slow shadow has not acknowledged after the first of these, and those
 // of a silent shadow after the second. Silence may be the start of a partition that is about to cut off the
 // owner too, and then the shadow must not have been left behind.

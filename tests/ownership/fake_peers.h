@@ -53,6 +53,7 @@ class FakePeers final : public Peers {
 
   Time answered_until = kNever;
   int slowness = 1;
+  std::map<Incarnation, Loss> losses;
   std::vector<Incarnation> false_alarms;
 
   // The latest signal of this kind that was sent to `to`, once.
@@ -79,6 +80,9 @@ class FakePeers final : public Peers {
     return silence_.contains(peer) ? silence_.at(peer) : Duration{};
   }
   [[nodiscard]] Duration observed_silence(Incarnation peer) const override { return silence(peer); }
+  [[nodiscard]] Loss loss(Incarnation peer) const override {
+    return losses.contains(peer) ? losses.at(peer) : Loss{};
+  }
   [[nodiscard]] Duration stamp_age(Incarnation /*peer*/) const override { return 10ms; }
 
   [[nodiscard]] bool has_answered(Incarnation peer, Time until) const override {
