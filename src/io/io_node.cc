@@ -453,6 +453,8 @@ Time IoNode::retire(Time now, Customer& customer) {
     // The owner has yet to tell the peers, and the gate before this one may have left.
     const bool is_needed = customer.gate.has_live_host() || customer.gate.is_pursuing_term(now);
     customer.drop_at = is_needed ? customer.drop_by : now;
+    const std::optional<Time> ask_at = is_needed ? std::nullopt : customer.gate.await_farewells(now);
+    if (ask_at && now < customer.drop_by) return *ask_at;
   } else if (now >= customer.drop_at && customer.gate.state() == ownership::GateFsm::State::left) {
     const bool quiet = customer.drop_at != Time{} && customer.packets == 0;
     if (!quiet)

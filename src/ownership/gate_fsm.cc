@@ -62,6 +62,25 @@ bool GateFsm::release(Time now, Epoch started) {
   return true;
 }
 
+std::optional<Time> GateFsm::await_farewells(Time now) {
+  if (!latest_) return std::nullopt;
+  const bool is_due = now >= ask_farewells_at_;
+  if (is_due) ask_farewells_at_ = now + kRepeat;
+  bool is_needed = false;
+  latest_->for_each_term([&](const Members& term) {
+    if (!term.standby || !may_start(term.standby_term())) return;
+    // A host that has served goes only when the peers have been told.
+    if (std::ranges::any_of(farewells_, [&](const auto& entry) { return entry.second >= term.epoch; }))
+      return;
+    term.for_each_host([&](const Process& host) {
+      if (farewells_.contains(host.incarnation) || port_.liveness(host) >= Liveness::long_down) return;
+      is_needed = true;
+      if (is_due) port_.send(host, FarewellCheck{});
+    });
+  });
+  return is_needed ? std::optional(ask_farewells_at_) : std::nullopt;
+}
+
 void GateFsm::on_signal(Time now, const Process& from, const Signal& signal) {
   std::visit(Overloaded{
                  [&](const Ready& ready) { on_ready(now, from, ready); },
@@ -86,6 +105,10 @@ void GateFsm::on_signal(Time now, const Process& from, const Signal& signal) {
                  },
                  [&](const Losing& losing) {
                    if (active_) active_->on_losing(now, from, losing);
+                 },
+                 [&](const Farewell& farewell) {
+                   if (ask_farewells_at_ != Time{} && latest_->has_host(from.incarnation))
+                     farewells_[from.incarnation] = farewell.served;
                  },
                  [](const auto& /*for hosts*/) {},
              },

@@ -75,6 +75,10 @@ class GateFsm {
   // handover; to be repeated.
   void relieve_gate(Time now, Epoch epoch);
 
+  // For a deleted customer, whose hosts may yet need this node as their standby in order to tell the peers.
+  // Returns when to ask again, or nothing if they do not.
+  std::optional<Time> await_farewells(Time now);
+
   // Some gate has relayed a frame for `term`. Returns whether that is news.
   bool note_relayed(Time now, Epoch term);
 
@@ -236,6 +240,8 @@ class GateFsm {
   bool keeps_pledge_ = false;
   bool is_leaderless_ = false;
   Notices notices_;
+  std::map<Incarnation, Epoch> farewells_;
+  Time ask_farewells_at_{};
   SwitchPaths paths_;
   GatesLoss gates_loss_;
   Time report_paths_at_{};

@@ -77,6 +77,9 @@ void HostFsm::on_signal(Time now, const Process& from, const Signal& signal) {
                  [&](const LeaveRequest& request) { on_leave_request(now, from, request); },
                  [&](const StandbyCheck& check) { on_standby_check(now, from, check); },
                  [&](const PledgeRequest& request) { on_pledge_request(from, request); },
+                 [&](const FarewellCheck& /*check*/) {
+                   if (replica_ == nullptr) port_.send(from, Farewell{wrote_.position.epoch});
+                 },
                  [](const auto& /*for gates*/) {},
              },
              signal);

@@ -182,7 +182,14 @@ struct Losing {
   Duration lasted{};
 };
 
-using Signal = std::variant<Ready, LeaveRequest, Marker, Stopped, CaughtUp, LeaveAck, Serve, ServeAck,
-                            StandbyCheck, PledgeRequest, Pledged, Notice, Leaderless, Losing>;
+// The standby of a deleted customer, to its hosts. A host answers once it holds nothing of the customer.
+struct FarewellCheck {};
+struct Farewell {
+  Epoch served{};  // as in Ready
+};
+
+using Signal =
+    std::variant<Ready, LeaveRequest, Marker, Stopped, CaughtUp, LeaveAck, Serve, ServeAck, StandbyCheck,
+                 PledgeRequest, Pledged, Notice, Leaderless, Losing, FarewellCheck, Farewell>;
 
 }  // namespace perch::ownership

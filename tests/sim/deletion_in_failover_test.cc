@@ -1,7 +1,6 @@
 // A customer is deleted just after a member has failed. The others should stay until its peers have been
 // told.
 
-#include "../known_bug.h"
 #include "seats_fixture.h"
 
 namespace perch::sim {
@@ -20,27 +19,33 @@ class DeletionInAFailover : public SeatsTest {
 };
 
 TEST_F(DeletionInAFailover, InAGatesFailover) {
-  const KnownBug bug("B14");
   holder_of("gate").kill();
   expect_a_deletion_to_end_every_session();
 }
 
 TEST_F(DeletionInAFailover, WhenTheGateHasLostItsSwitches) {
-  const KnownBug bug("B14");
   cut_from_switches(holder_of("gate"));
   expect_a_deletion_to_end_every_session();
 }
 
 TEST_F(DeletionInAFailover, BeforeThePromotionForAKilledOwner) {
-  const KnownBug bug("B14");
   holder_of("owner").kill();
   expect_a_deletion_to_end_every_session();
 }
 
 TEST_F(DeletionInAFailover, BeforeThePromotionForASilentOwner) {
-  const KnownBug bug("B14");
   holder_of("owner").power_off();
   expect_a_deletion_to_end_every_session();
+}
+
+TEST_F(DeletionInAFailover, TheStandbyStaysNoLongerThanTheHosts) {
+  const std::string standby = holder_of("standby").name();
+  cut(holder_of("owner"), {&holder_of("shadow")});
+  call("DELETE", customer);
+  timeline.run_for(1500ms);
+  EXPECT_EQ(call("POST", "drain", {{"nodes", {standby}}}).contains("error"), false);
+  timeline.run_for(500ms);
+  EXPECT_EQ(get("nodes/" + standby)["drain"]["state"], "done");
 }
 
 }  // namespace
