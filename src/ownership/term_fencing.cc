@@ -47,6 +47,7 @@ bool TermFencing::on_leave_ack(Time now, const Process& from, const LeaveAck& ac
 }
 
 bool TermFencing::poll(Time now, const Approach& approach) {
+  pledged_ = approach.pledged;
   while (!remaining_.empty() && settle(now, remaining_.back())) {
     const Epoch dead = remaining_.back().members.epoch;
     remaining_.pop_back();
@@ -96,8 +97,10 @@ bool TermFencing::has_vetoed(const Members& term, const Process& member) const {
   return found != nullptr && found->ack.successor != Epoch{} && !has_consented(term, member);
 }
 
-// A promotion is for good, so the term has had one host since.
+// A promotion is for good, so the term has had one host since. A gate that is heard can speak for itself, so
+// that a shadow's stolen key cannot take the customer from an owner that works.
 bool TermFencing::has_promoted_shadow_left(const Members& term) const {
+  if (port_.liveness(term.gate) == Liveness::up && term.epoch != pledged_) return false;
   const Answer* found = term.shadow ? answer(term, *term.shadow) : nullptr;
   return found != nullptr && found->ack.high_water_mark.epoch == promoted(term.epoch);
 }

@@ -39,6 +39,7 @@ class TermFencing {
     bool gate_wants_to_leave = false;
     bool is_for_paths = false;  // as in LeaveRequest
     Epoch served{};             // the latest at which a host says that it was the owner
+    Epoch pledged{};  // the term whose gate holds this node's pledge, as it does after most promotions
   };
 
   // Asks whoever has still to answer. Returns true once every earlier term is dead.
@@ -94,6 +95,7 @@ class TermFencing {
 
   SignalPort port_;
   Epoch next_;
+  Epoch pledged_{};
   Epoch parent_{};                  // if `next_` is a standby term
   Epoch oldest_{};                  // that is listed, if this gate knows nothing of what came before it
   std::vector<Earlier> remaining_;  // oldest first

@@ -125,6 +125,14 @@ TEST_F(BystandersReport, ThatRunningMembersAreGoneIsNotBelieved) {
   expect_that_it_changes_nothing();
 }
 
+class ShadowsKey : public BystanderAttack {};
+
+TEST_F(ShadowsKey, CannotClaimAPromotionThatTheGateDoesNotReport) {
+  site.stage.claim_promotions.insert(before["shadow"].get<std::string>());
+  site.run_for(5s);
+  expect_no_change();
+}
+
 TEST_F(BystanderAttack, ACrashThatItBlamesOnTheCustomerQuarantinesNobody) {
   for (uint64_t life = 1; life <= 2; ++life) {
     script.incarnation = 100 + life;

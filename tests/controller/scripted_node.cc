@@ -287,6 +287,10 @@ Replica ScriptedNode::replica_report(CustomerId id, const Holding& holding) cons
                    : holding.bytes_to_copy ? Replica::STATE_COPYING
                                            : Replica::STATE_EMPTY);
   report.set_epoch(raw(serves ? running->second.epoch : holding.follows.value_or(Epoch{})));
+  if (holding.follows && stage_.claim_promotions.contains(self_.node)) {
+    report.set_state(Replica::STATE_SERVING);
+    report.set_epoch(raw(ownership::promoted(*holding.follows)));
+  }
   report.set_assigned_revision(raw(holding.config.revision));
   report.set_divergences(holding.divergences);
   report.set_bytes_copied(holding.bytes_copied);

@@ -47,6 +47,7 @@ struct Stage {
   std::set<std::string> overloaded;
   std::set<std::string> short_of_cpu;
   std::map<std::string, Time> strangers;          // nodes that the others have tried to meet since then
+  std::set<std::string> claim_promotions;         // falsely
   std::map<std::string, uint32_t> packets_per_s;  // by customer
   std::map<std::string, uint32_t> sessions_down;  // by customer
   std::map<std::string, int> solos_stopped;       // by host

@@ -1,5 +1,6 @@
 // Rule 6, and rule 4 as it bears on a failover.
 
+#include "../known_bug.h"
 #include "gate_fixture.h"
 
 namespace perch::ownership {
@@ -108,6 +109,29 @@ TEST_F(Standby, NeedsOnlyTheConsentOfAShadowThatWasPromoted) {
   EXPECT_TRUE(peers.take<LeaveRequest>(kShadow));
   tell(kShadow, left_as_owner(kShadow, {Epoch{3}, 9}, 4));
   EXPECT_EQ(gate.epoch(), Epoch{5});
+}
+
+TEST_F(Standby, AsksAGateThatItHearsBeforeItBelievesInAPromotion) {
+  tell(kShadow, Ready{.term = Epoch{4}, .served = Epoch{3}});
+  tell(kShadow, left_as_owner(kShadow, {Epoch{3}, 9}, 4));
+  EXPECT_EQ(gate.epoch(), Epoch{});
+  EXPECT_TRUE(peers.take<LeaveRequest>(kGate));
+}
+
+TEST_F(Standby, BelievesInAPromotionForWhichItHasPledged) {
+  tell(kGate, PledgeRequest{Epoch{2}, 1});
+  tell(kShadow, Ready{.term = Epoch{4}, .served = Epoch{3}});
+  tell(kShadow, left_as_owner(kShadow, {Epoch{3}, 9}, 4));
+  EXPECT_EQ(gate.epoch(), Epoch{5});
+}
+
+// The gate still lets the owner out.
+TEST_F(Standby, CutOffFromTheGateDoesNotBelieveAShadowThatLies) {
+  const KnownBug bug("C2");
+  peers.set(kGate, Liveness::long_down);
+  tell(kShadow, Ready{.term = Epoch{4}, .served = Epoch{3}});
+  tell(kShadow, left_as_owner(kShadow, {Epoch{3}, 9}, 4));
+  EXPECT_EQ(gate.epoch(), Epoch{});
 }
 
 TEST_F(Standby, WithOldConfigGivesABetterGateTimeToAppear) {

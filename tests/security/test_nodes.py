@@ -15,8 +15,8 @@ import pytest
 from backbone import CORE_VNI
 from hosts import Ping
 from intruder import (FABRIC_PORT, FRAME, GONE, HEAD, HEADER, REFUSAL, RELAYED, SIGNAL, SPLICE, FabricPeer, Tap, dribble,
-                      echo_request, ethernet, field, header_of, hello, message, record, reply_to, tls_context, udp_packet,
-                      udp_socket)
+                      echo_request, ethernet, field, header_of, hello, labelled, message, record, reply_to, tls_context,
+                      udp_packet, udp_socket)
 from target import shared_target, target  # noqa: F401
 from world import eventually
 
@@ -106,6 +106,16 @@ def test_an_owner_cannot_use_another_customers_address_on_the_backbone(target):
     owner, tap = Owner(target, target.mallory), Tap(target.backbone.reflector.machine)
     with target.dropped(owner.gate, "wrong_source"):
         owner.send_with_its_key(owner.frame(vni=CORE_VNI, source=target.victim.identity["address"]))
+    assert not tap.saw(POISON)
+
+
+@pytest.mark.xfail(reason="C3", strict=False)
+def test_an_owner_cannot_use_another_customers_label_on_the_backbone(target):
+    owner, victim, tap = Owner(target, target.mallory), target.victim.identity, Tap(target.backbone.reflector.machine)
+    payload = labelled(victim["label"], udp_packet("10.1.1.2", "10.1.2.2", 9, POISON))
+    packet = udp_packet(target.mallory.identity["address"], victim["address"], 6635, payload)
+    owner.send_with_its_key(record(FRAME, owner.id, owner.epoch, CORE_VNI, ethernet(victim["mac"], owner.mac, packet)))
+    time.sleep(0.5)
     assert not tap.saw(POISON)
 
 

@@ -53,7 +53,7 @@ class Intake {
     if (is_first) recharge(*customer, cell_.fleet);
     const Epoch epoch{report.epoch()};
     if (report.state() != Replica::STATE_SERVING || !has_seat(*customer, Seat::owner, epoch)) return;
-    note_epoch(*customer, epoch);
+    if (!awaits_gates_word(*customer, epoch)) note_epoch(*customer, epoch);
     if (epoch != customer->active) return;
     if (report.session_states().neighbours_up() > 0 && !std::exchange(customer->record.had_router, true))
       cell_.save(*customer);
@@ -113,6 +113,13 @@ class Intake {
     if (!members) return false;
     const Process* seated = seat == Seat::gate ? &members->gate : members->host_at(epoch);
     return seated != nullptr && seated->incarnation == node_.process().incarnation;
+  }
+
+  // A shadow is not believed to have been promoted while the gate can say so. The owner would be deposed.
+  [[nodiscard]] bool awaits_gates_word(const Customer& customer, Epoch epoch) const {
+    if (epoch == ownership::term_of(epoch)) return false;
+    const Process gate = customer.record.term->resolve(epoch)->gate;
+    return cell_.fleet.up(gate) || cell_.fleet.warming(cell_.now());
   }
 
   [[nodiscard]] bool is_entitled(const Customer& customer) const {
