@@ -15,8 +15,8 @@ from hosts that it has given the customer, and no word that a process is gone wh
 only on the stream that asked for them. An I/O node may still ask anybody to leave a term, as one that is cut off cannot
 know the asker.
 
-Eras and VNIs have [their own page](bug-forged-numbers.md). An owner can still put any label on its own packets, as gates hold
-no routes to check them by. A customer's shadow is trusted as its owner is: it could claim a promotion.
+Eras and VNIs have [their own page](bug-forged-numbers.md). So do the keys of a customer's own hosts: an owner's can
+[send any label](bug-owner-sends-any-label.md), and a shadow's can [claim a promotion](bug-shadow-claims-a-promotion.md) if its gate is silent.
 
 A second attack found more. A host could blame a crash on a customer that it never had, and join as that customer's
 solo, which got it the config. Now a crash counts only for a process that was given the customer, and a solo joins only

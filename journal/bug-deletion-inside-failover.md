@@ -1,16 +1,14 @@
-# A customer that is deleted just after its gate or owner has failed tells no peer
+# A customer that was deleted just after its gate or owner had failed told no peer
 
-Bug B14. Open.
+Bug B14. Fixed.
 
 **How it showed.** In the simulator, with the deletion within 20 ms of the crash, or 50 ms of a lost uplink. No Cease was sent, and the sessions
 lasted until their hold time.
 
-**Cause.** The standby drops a deleted customer at once, and then neither takes over nor pledges. [B13](bug-deletion-inside-gate-move.md) was the same in a planned move.
+**Cause.** The standby dropped a deleted customer at once, and then neither took over nor pledged. [B13](bug-deletion-inside-gate-move.md) was the same in a planned move.
 
-**Tried.** Keeping the deletion from the standby cured every case in a test. It would have to stay until the hosts have gone, and that has not been built.
+**Fix.** The standby asks the hosts every 50 ms whether they still hold the customer. It stays until one that has served says no, or each has said no or been silent for 1.5 s; and for 10 s at most.
 
-**Test.** Expected to fail: `tests/sim/deletion_in_failover_test.cc`
+**Test.** `tests/sim/deletion_in_failover_test.cc`
 
-**Cost.** None known.
-
-**Until it is fixed.** The routes go by the peers' timers, within 120 s.
+**Cost.** A deleted customer's VNIs are free up to 50 ms later. There are two new signals.

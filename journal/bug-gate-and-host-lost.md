@@ -13,8 +13,9 @@ shadow out only on a pledge of the standby's or the owner's. So those two, havin
 new gate within a second, and the owner keeps the sessions whose BFD allows that.
 
 For the gate and the **owner** no rule exists. Promise 5 has them go on forwarding when they are cut off together with the peers, for as long
-as that lasts, so they act on nobody else's word. The shadow, the standby and the controllers receive exactly the same in that partition as
-after the two crashes: nothing, or refusals that a firewall can send. Whatever they do in the one case they do in the other. To serve makes a
+as that lasts, so they act on nobody else's word. Let the switches be in reach of both sides. A switch passes nothing from one I/O node to
+another, and sends a customer's frames to the last gate whether that lives or not. So the shadow, the standby and the controllers receive exactly the same in that partition as
+after the two crashes: answers to their probes, and from gate and owner nothing, or refusals that a firewall can send. Whatever they do in the one case they do in the other. To serve makes a
 second owner. So does an explicit withdrawal, which must be sent from the customer's address, and would end the sessions of an owner that
 is serving. Weakening 28 of the model is that rule, and fails. The routes go by the timers that we offered, within 120 s.
 

@@ -1,17 +1,17 @@
-# BFD can fall before a link that loses most of its packets is given up
+# BFD could fall before a link that lost most of its packets was given up
 
-Bug U11. Open.
+Bug U11. Fixed.
 
-**How it showed.** In the simulator, with BFD at 3 x 300 ms and loss both ways between gate and owner, sessions were reset in none of 100
-trials at 20, 40, 60 or 80%, in 5 at 90% and in 19 at 95%. The link is given up within 2 s all the same. Faster BFD can fall at lighter
-loss, as its packets are lost during the 0.2 to 0.4 s that any lossy link is kept.
+**How it showed.** In the simulator, with BFD at 3 x 300 ms and loss both ways between gate and owner, sessions were reset in 5 of 100
+trials at 90% and in 19 at 95%. Faster BFD fell at lighter loss.
 
-**Cause.** Such a link is never silent for long enough to promote the shadow. Its loss shows only when something arrives, and the handover
-that gives it up must cross it.
+**Cause.** Such a link is never silent for long enough to promote the shadow. Its loss showed only after three samples, and the handover
+that gave it up had to cross it.
 
-**Tried.** Signals on a lossy link are sent nine times, and heartbeats every millisecond while the peer is in doubt. That took the resets at
-90% from 18 in 100 to 5. What is left to try is for the gate to promote the shadow, whose link is clean, with no handover.
+**Fix.** Each node dates the spell in which a peer's datagrams have been losing over a quarter of their number (`node/loss_meter.h`), and a host tells its gate of one. Once
+a spell has lasted two thirds of the silence that the customer's BFD allows, the gate promotes the shadow, if that is in step and its link is clean. That needs
+no controller, and crosses no bad link. Rule 1 lets a gate promote at any time, so the model is unchanged.
 
-**Test.** Expected to fail: `tests/sim/lossy_link_test.cc`: `LossyLinkUnderFastBfd.IsGivenUpBeforeBfdNotices`.
+**Test.** `tests/sim/lossy_link_test.cc`: `LossyLinkUnderFastBfd.*`, `QuietLossyLinkUnderFastBfd.*`.
 
-**Until it is fixed.** Use BFD at 3 x 1,000 ms or slower where links are known to degrade rather than fail.
+**Cost.** Where BFD is too fast to wait for the handover, a lossy link costs a copy, as a promotion does. There is one new signal.

@@ -24,5 +24,5 @@ A standby whose link to the gate flaps is replaced, and so is a shadow that is c
 **Cost.** Every router that answers is probed every 50 ms, not one of them: four times the probes for a customers' switch. The fabric's
 sequence numbers step by two, and reports and the signals between gates have new fields. A mended link counts as lossy for 8 to 12 s more.
 Loss of up to 2% is not acted on.
-BFD can still fall first: see [U11](bug-heavy-loss-outruns-bfd.md).
+For BFD that could fall first, see [U11](bug-heavy-loss-outruns-bfd.md).
 While probes are being lost a router gets 100 a second from each I/O node, which its policer of ARP must allow.

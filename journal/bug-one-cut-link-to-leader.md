@@ -11,7 +11,7 @@ reached the node. A drain that needed such a node ran for ever, with no reason g
 to the leader for that node alone, so order, generations and the end of a stream mean what they did. Only a controller may relay. It
 shows the certificate by which the node proved itself, and the leader checks that against the Hello and its own revocation list. On a
 relayed stream the node may send only reports and answers. A node that reaches no controller at all is the subject of [O2](bug-standby-without-leader.md) and
-[J2](bug-owner-without-controllers.md); a drain that cannot go on without it is `blocked`.
+[J2](bug-owner-without-controllers.md).
 
 **Test.** `tests/sim/out_of_reach_test.cc`: `OneCutLinkBetweenLeaderAndGateKeepsNoCustomerFromANewShadow`,
 `OneCutLinkBetweenLeaderAndOwnerKeepsNoConfigFromTakingEffect`; `tests/sim/drain_answers_test.cc`:

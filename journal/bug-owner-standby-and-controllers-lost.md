@@ -12,9 +12,13 @@ help: they may have left the term first, for one that now runs on other nodes.
 leader for 2 s, and when one rack holds the owner, the standby and the controllers' majority. A standby is kept out of the owner's rack if
 that can be had. What is left takes the failure of three kinds of node, in more than one rack, within seconds.
 
-That cannot be mended without undoing [the mend for a gate and a shadow that are lost](bug-gate-and-host-lost.md). The gate and the shadow see the
-same as when they are cut off from the rest of the site, which then goes on without them. So one of the two cases must wait, and this is
-the rarer: it takes four failures, and the other two. It also ends by itself when the controllers return.
+That cannot be mended without undoing [the mend for a gate and a shadow that are lost](bug-gate-and-host-lost.md). Take three runs. In the first, gate and shadow fail. In the
+second, owner, standby and the controllers' majority fail. In the third nothing fails, but the same two groups are parted, and both still reach the switches. The owner's group
+receives the same in the first and the third, and the gate's group in the second and the third. So rules that go on in both the first and the second make two owners in the third.
+Weakening 21 of the model is that pair of rules, and fails. A pledge held in advance only chooses which of the two waits.
+
+The mend caused this bug, and stays because the old bug was worse. That one took two failures, and this one takes at least four. That one lasted until an operator fenced a node, in a site
+that was otherwise well. This one ends by itself when the controllers return, which the operator must see to anyway.
 
 **Test.** `tests/sim/two_members_lost_test.cc`: `TheShadowTakesOverFromOwnerAndStandbyIfTheControllersWereLostFirst`,
 `TheShadowTakesOverWhenTheOwnersRackLosesPower`. Expected to fail: `TheShadowTakesOverFromOwnerAndStandbyIfTheControllersAreLostWithThem`.

@@ -1,19 +1,22 @@
-# An owner that reaches no controller keeps its customer on old config, though the shadow takes orders
+# An owner that reached no controller kept its customer on old config, though the shadow took orders
 
-Bug J2. Open.
+Bug J2. Fixed.
 
 **How it showed.** `perch-sim 60 --ordeal lost_link`: one host was cut from every controller for good, and from nobody else. As it had only just
-begun to serve, the status called its customer down, though it forwarded. Such an owner also gets no new shadow (`23 --ordeal second_fault`), and a gate that has
-no standby to relieve it stays on old config likewise (`7 --ordeal second_fault`).
+begun to serve, the status called its customer down, though it forwarded. Such an owner also got no new shadow (`23 --ordeal second_fault`), and a gate that had
+no standby to relieve it stayed on old config likewise (`7 --ordeal second_fault`).
 
-**Cause.** An owner stops for a handover only with the next term in hand, and gives a copy only to a host that its orders name.
+**Cause.** An owner and a gate stopped for a handover only with the next term in hand, and an owner gave a copy only to a host that its orders named.
 
-**Tried.** Two ways were thought through, and neither was built. The gate could be told to promote the shadow. But that repairs, on the leader's own
-hearing, a customer whose members are serving it, so a leader that is overloaded would set off promotions and copies. Or another node could pass the
-orders on. But a host's key must not be able to give orders, so that needs TLS from end to end inside a relay. Promise 1 excepts this case.
+**Fix.** Such a member is [replaced by an ordinary move](../docs/controller.md#reaching-the-nodes), which loses no packet. It does not need the next term
+for that, as it is not in it. The gate tells such an owner who may copy it and who is next (`ownership/notices.h`), and the next gate tells such a gate. Each
+believes that only after 2 s without a leader. A host is replaced only once it has itself told its gate so, so a leader that merely does not hear it sets off no copy.
+The model needed no change: a member there leaves a term whenever it is asked.
 
-**Test.** Expected to fail: `tests/sim/leaderless_member_test.cc`: `LeaderlessMemberAndAChange.AnOwnerDoesNotKeepItFromTakingEffect`.
+What is left is promise 5's minority side: a gate and an owner that both reach no controller, with neither a standby nor a shadow in step that does.
 
-**Cost.** None known.
+**Test.** `tests/sim/leaderless_member_test.cc`: `LeaderlessMemberAndAChange.*`, `AnOwnerIsLeftAloneUntilItIsDrained`, `AnOwnerDoesNotKeepTheCustomerFromANewShadow`,
+`AShadowIsReplacedInTheEnd`, `AnOwnerThatTheLeaderNeverSawServingIsReplacedToo`. `tests/ownership/gate_fsm_test.cc`: `HandsOverToATermThatItLacksOnlyIfItHasNoLeader`.
 
-**Until it is fixed.** If a running host is `silent` and its links to the controllers cannot be mended, kill its process. The shadows take over.
+**Cost.** A host that is cut off from the controllers for 30 s loses all its seats, at a copy each. There are two new signals, and a field each in `LeaveRequest`, `Assign` and
+`GateReport`. An I/O node's key can have a host that is without a leader give a copy of a customer whose gate it is; it has that customer's config and frames anyway.

@@ -61,6 +61,23 @@ TEST_F(RunningGate, PromotesInsideTheCustomersBfdTime) {
   EXPECT_EQ(gate.epoch(), Epoch{3});
 }
 
+TEST_F(RunningGate, HandsOverToATermThatItLacksOnlyIfItHasNoLeader) {
+  const LeaveRequest request{
+      .term = Epoch{2}, .next = Epoch{4}, .in_step = true, .owner = kOwner.incarnation};
+  tell(kOtherGate, request);
+  EXPECT_FALSE(peers.take<Marker>(kOwner));
+  gate.set_leaderless(true);
+  tell(kOtherGate, request);
+  const auto marker = peers.take<Marker>(kOwner);
+  ASSERT_TRUE(marker);
+  EXPECT_FALSE(peers.take<LeaveAck>(kOtherGate));
+  tell(kOwner, Stopped{marker->attempt});
+  tell(kOtherGate, CaughtUp{marker->attempt});
+  EXPECT_TRUE(peers.take<LeaveAck>(kOtherGate));
+  ASSERT_EQ(gate.steering().kind, Kind::relay);
+  EXPECT_EQ(*gate.steering().owner, kOtherGate);
+}
+
 TEST_F(RunningGate, CallsOffAHandoverBeforeItsFramesWouldOverflow) {
   propose(kMove);
   const Attempt attempt = peers.take<Marker>(kOwner)->attempt;
