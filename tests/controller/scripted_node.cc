@@ -86,6 +86,7 @@ void ScriptedNode::assign(const proto::Assign& order) {
   if (term.members.epoch > holding.term.members.epoch && order.has_outage_ms())
     holding.outage = order.outage_ms() * 1ms;
   holding.term = term;
+  holding.keeps_pledge = order.keeps_pledge();
   dropped_.erase(id);
 }
 
@@ -301,6 +302,8 @@ Replica ScriptedNode::replica_report(CustomerId id, const Holding& holding) cons
   report.set_sessions(holding.config.customer.neighbours.size() + 2);
   report.set_established(report.sessions() - stage_.sessions_down[holding.config.customer.name]);
   report.set_recovering(machine_.now() < holding.recovering_until);
+  const Holding* at_gate = serves ? holding_at(running->second.members.gate, id) : nullptr;
+  if (at_gate && at_gate->keeps_pledge) report.set_pledged_term(raw(running->second.members.epoch));
   report.set_shadow_has_all(serves && is_shadow_in_step(id));
   if (serves) *report.mutable_session_states() = stage_.session_states[holding.config.customer.name];
   if (serves && stage_.packets_per_s.contains(holding.config.customer.name)) {

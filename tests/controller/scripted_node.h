@@ -69,6 +69,7 @@ class ScriptedNode final : public runtime::Node {
     Term term;
     std::optional<Duration> outage;
     bool has_copy = false;
+    bool keeps_pledge = false;
     std::optional<Epoch> follows;
     Time follows_since{};
     uint32_t divergences = 0;

@@ -52,6 +52,23 @@ class TwoMembersLostWithBfd : public TwoMembersLost {
   TwoMembersLostWithBfd() : TwoMembersLost({.name = "c", .bfd = 1, .bfd_ms = 100}) {}
 };
 
+TEST_F(TwoMembersLost, AMoveToTheLostStandbyDoesNotKeepTheShadowFromTakingOver) {
+  owner->power_off();
+  standby->power_off();
+  call("POST", customer + "/move", {{"to", standby->name()}});
+  expect_to_be_served_without_a_reset();
+}
+
+TEST_F(TwoMembersLost, TheShadowTakesOverFromOwnerAndStandbyThatAreLostAsTheGateMovesThere) {
+  at_next<ownership::Ready>([this] {
+    owner->power_off();
+    standby->power_off();
+  });
+  call("POST", customer + "/move", {{"to", standby->name()}});
+  expect_to_be_served_without_a_reset();
+  EXPECT_FALSE(owner->is_up());
+}
+
 TEST_F(TwoMembersLost, TheOwnerGoesOnWhenGateAndShadowLosePower) {
   gate->power_off();
   shadow->power_off();

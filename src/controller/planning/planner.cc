@@ -159,6 +159,18 @@ void repair(Cell& cell, Customer& customer, const Repair& needed) {
   cell.log({first ? "placed" : "repaired", customer.name(), std::nullopt, describe(*customer.latest())});
 }
 
+// The running term's owner and standby could start `next` by themselves (rule 8 of ownership). Were they to
+// fail, nobody could rule that out, and only a pledge in the gate's hand would let the shadow take over.
+bool needs_owners_pledge(const Customer& customer, const Members& next) {
+  return customer.standing_shadow() && next.gate == customer.running()->standby &&
+         next.owner == customer.running()->owner && !customer.relieved;
+}
+
+bool is_owner_pledged(const Customer& customer) {
+  const proto::ReplicaReport* report = customer.owner_report();
+  return report && Epoch{report->pledged_term()} == customer.active;
+}
+
 void hand_over(Cell& cell, Customer& customer, Members members) {
   if (!missing_witnesses(customer, members.gate, cell.fleet).empty()) return;
   members.standby = choose_standby(customer, members, cell.fleet);
@@ -166,6 +178,8 @@ void hand_over(Cell& cell, Customer& customer, Members members) {
     cell.awaiting_trials.insert(customer.id);
     return;
   }
+  customer.needs_pledge = needs_owners_pledge(customer, members);
+  if (customer.needs_pledge && !is_owner_pledged(customer)) return;
   if (has_lost_a_host(customer, cell.fleet)) ++cell.totals.repairs;
   propose(cell, customer, members, /*planned=*/true);
   for (auto& [seat, move] : customer.moves) {
@@ -238,6 +252,8 @@ void decide(Cell& cell, Customer& customer) {
                                 ? std::optional(customer.failover_since.value_or(cell.now()))
                                 : std::nullopt;
   plan_relief(customer, cell.fleet, cell.now());
+  customer.needs_pledge =
+      customer.pending() && customer.record.planned && needs_owners_pledge(customer, *customer.latest());
   if (awaits_relief(customer, cell.fleet)) return relieve(cell, customer);
   Repair needed = plan_repair(customer, cell.fleet, cell.now());
   customer.obstacle = std::move(needed.obstacle);

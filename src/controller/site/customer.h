@@ -130,6 +130,7 @@ struct Customer {
   Time captured_until = Time::min();
 
   std::optional<Time> failover_since;  // its shadow has consented to its standby
+  bool needs_pledge = false;           // of its owner, while its gate moves to the standby
 
   // See planning/relief.h.
   std::optional<Time> relief_since;    // its standby is to take over from the gate

@@ -80,6 +80,10 @@ class Dispatcher {
            cell_.vital_racks.contains(owner->record.rack);
   }
 
+  [[nodiscard]] bool awaits_pledge_at(const Node& node) const {
+    return customer_.needs_pledge && customer_.running() && customer_.running()->gate == node.process();
+  }
+
   [[nodiscard]] bool is_go_between(const Node& node) const {
     return !customer_.unreached.empty() && serving_ && term_.find(customer_.active)->gate == node.process();
   }
@@ -90,7 +94,8 @@ class Dispatcher {
                   .earlier = term_.earlier.size()};
     const Members* running = customer_.relief_since ? term_.find(customer_.active) : nullptr;
     if (running && running->standby == node.process()) orders.relieve_epoch = customer_.active;
-    orders.keeps_pledge = node.record.role == Role::io && would_lose_pledges_and_majority();
+    orders.keeps_pledge =
+        node.record.role == Role::io && (would_lose_pledges_and_majority() || awaits_pledge_at(node));
     if (node.record.role == Role::io) {
       if (!is_go_between(node)) return orders;
       orders.unreached = customer_.unreached;

@@ -32,6 +32,7 @@ class Intake {
         !link.replica || before.state() != report.state() || before.epoch() != report.epoch();
     if (changed || before.bytes_copied() != report.bytes_copied()) link.progress_at = cell_.now();
     if (changed || before.recovering() != report.recovering() || report.has_left_term() ||
+        before.pledged_term() != report.pledged_term() ||
         before.revision_in_effect() != report.revision_in_effect()) {
       cell_.to_plan.insert(customer->id);
     }
