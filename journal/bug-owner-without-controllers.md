@@ -9,14 +9,14 @@ no standby to relieve it stayed on old config likewise (`7 --ordeal second_fault
 **Cause.** An owner and a gate stopped for a handover only with the next term in hand, and an owner gave a copy only to a host that its orders named.
 
 **Fix.** Such a member is [replaced by an ordinary move](../docs/controller.md#reaching-the-nodes), which loses no packet. It does not need the next term
-for that, as it is not in it. The gate tells such an owner who may copy it and who is next (`ownership/notices.h`), and the next gate tells such a gate. Each
+for that, as it is not in it. The gate tells such an owner who may copy it and who is next (`ownership/notices.h`), or that the customer is deleted, and the next gate tells such a gate. Each
 believes that only after 2 s without a leader. A host is replaced only once it has itself told its gate so, so a leader that merely does not hear it sets off no copy.
 The model needed no change: a member there leaves a term whenever it is asked.
 
 What is left is promise 5's minority side: a gate and an owner that both reach no controller, with neither a standby nor a shadow in step that does.
 
 **Test.** `tests/sim/leaderless_member_test.cc`: `LeaderlessMemberAndAChange.*`, `AnOwnerIsLeftAloneUntilItIsDrained`, `AnOwnerDoesNotKeepTheCustomerFromANewShadow`,
-`AShadowIsReplacedInTheEnd`, `AnOwnerThatTheLeaderNeverSawServingIsReplacedToo`. `tests/ownership/gate_fsm_test.cc`: `HandsOverToATermThatItLacksOnlyIfItHasNoLeader`.
+`AShadowIsReplacedInTheEnd`, `AnOwnerTellsThePeersOfADeletion`, `AnOwnerThatTheLeaderNeverSawServingIsReplacedToo`. `tests/ownership/gate_fsm_test.cc`: `HandsOverToATermThatItLacksOnlyIfItHasNoLeader`.
 
 **Cost.** A host that is cut off from the controllers for 30 s loses all its seats, at a copy each. There are two new signals, and a field each in `LeaveRequest`, `Assign` and
 `GateReport`. An I/O node's key can have a host that is without a leader give a copy of a customer whose gate it is; it has that customer's config and frames anyway.

@@ -127,8 +127,10 @@ bool Replica::mind_gate(Time now) {
 void Replica::on_signal(Time now, const ownership::Process& from, const ownership::Signal& signal) {
   const Incarnation gate = from.incarnation;
   const auto* notice = std::get_if<ownership::Notice>(&signal);
-  if (notice != nullptr && host_.is_leaderless && fsm_.on_notice(from, *notice))
+  if (notice != nullptr && host_.is_leaderless && fsm_.on_notice(from, *notice)) {
     noticed_learners_ = notice->learners;
+    if (notice->is_deleted) dismiss(now);
+  }
   const auto* marker = std::get_if<ownership::Marker>(&signal);
   if (marker != nullptr && fsm_.owns(gate, marker->epoch) && hold_.on_marker(now, marker->attempt))
     holding_.sandbox()->begin_hold(now, ownership::kLongestHandover);

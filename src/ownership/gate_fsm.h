@@ -64,6 +64,8 @@ class GateFsm {
     notices_.set(std::move(unreached), std::move(learners));
   }
 
+  void pass_on_deletion() { notices_.note_deletion(); }
+
   void set_paths(SwitchPaths paths) { paths_ = std::move(paths); }
 
   // Leaves every term below `started`. False, with nothing changed, if this gate has a later one.

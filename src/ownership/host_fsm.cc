@@ -53,7 +53,16 @@ bool HostFsm::release(Time now, Epoch started) {
 }
 
 void HostFsm::resign(Time now) {
-  if (latest_) release(now, latest_->members.end());
+  if (latest_ && wrote_.position.epoch == Epoch{}) {
+    // A shadow that has no copy goes first, and the owner may yet need its consent to the standby.
+    left_.leave_below(latest_->oldest().epoch);
+    latest_->for_each_term([this](const Members& term) {
+      left_.leave(term.epoch, term.standby ? next_term(term.epoch) : Epoch{});
+      if (term.standby) left_.leave(next_term(term.epoch), Epoch{});
+    });
+  } else if (latest_) {
+    release(now, latest_->members.end());
+  }
   if (current_) tell_if_left(now, current_->gate, current_->epoch);
 }
 

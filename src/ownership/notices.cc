@@ -21,17 +21,18 @@ void Notices::on_leaderless(Time now, const Process& from) {
 
 Time Notices::poll(Time now, const SignalPort& port, const Members& running, Epoch epoch,
                    const Members& latest) {
-  if (std::exchange(notice_.epoch, epoch) != epoch || unreached_.empty()) {
+  const bool is_idle = unreached_.empty() && !notice_.is_deleted;
+  if (std::exchange(notice_.epoch, epoch) != epoch || is_idle) {
     answers_.clear();
     repeat_at_ = {};
   }
-  if (unreached_.empty()) return kNever;
+  if (is_idle) return kNever;
   std::erase_if(answers_, [now](const auto& answer) { return now >= answer.second; });
   if (now < repeat_at_) return repeat_at_;
   notice_.next = latest.epoch;
   notice_.next_owner = latest.owner.incarnation;
   running.for_each_host([&](const Process& host) {
-    if (std::ranges::count(unreached_, host.incarnation) != 0) port.send(host, notice_);
+    if (notice_.is_deleted || std::ranges::count(unreached_, host.incarnation) != 0) port.send(host, notice_);
   });
   return repeat_at_ = now + kRepeatNotice;
 }

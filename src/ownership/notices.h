@@ -10,6 +10,8 @@ namespace perch::ownership {
 class Notices {
  public:
   void set(std::vector<Incarnation> unreached, std::vector<Notice::Learner> learners);
+  // From then on every host is told so, as the leader keeps no track of a deleted customer.
+  void note_deletion() { notice_.is_deleted = true; }
   void on_leaderless(Time now, const Process& from);
 
   // The gate lets `epoch` of `running` out. Returns when to call again.

@@ -170,6 +170,7 @@ struct Notice {
   Epoch next{};  // the latest term
   Incarnation next_owner{};
   std::vector<Learner> learners;  // may take a copy and follow the journal
+  bool is_deleted = false;        // the customer
 };
 
 // The answer to a Notice: I have my seat at `epoch`, and I have no leader.

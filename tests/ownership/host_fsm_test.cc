@@ -184,5 +184,14 @@ TEST_F(OwnerWithStandby, AnnouncesItselfAgainWhenTheOldGateWakes) {
   EXPECT_EQ(peers.false_alarms, std::vector{kGate.incarnation});
 }
 
+TEST(DeletedCustomer, AShadowThatGoesFirstConsentsToTheStandby) {
+  FakePeers peers;
+  HostFsm shadow(peers.port(kShadow));
+  shadow.assign({kProtected});
+  shadow.resign(Time{});
+  shadow.on_signal(Time{}, kStandby, LeaveRequest{Epoch{2}, Epoch{4}});
+  EXPECT_EQ(peers.take<LeaveAck>(kStandby)->successor, Epoch{4});
+}
+
 }  // namespace
 }  // namespace perch::ownership
