@@ -20,8 +20,8 @@ second owner. So does an explicit withdrawal, which must be sent from the custom
 is serving. Weakening 28 of the model is that rule, and fails. The routes go by the timers that we offered, within 120 s.
 
 The same argument holds for a gate and a shadow that are lost while a pledge is out: after a promotion; within 400 ms of a doubt of
-the owner, a silence of the standby or a time without a leader; and where one rack holds the owner, the standby and the controllers' majority. If a partition swallows the pledge on its way to the gate, neither side can go on, as in
-[a handover](bug-partition-inside-handover.md).
+the owner, a silence of the standby or a time without a leader; and where one rack holds the owner, the standby and the controllers' majority. A partition that
+swallows a pledge has [its own page](bug-partition-swallows-a-pledge.md).
 
 **Test.** `tests/sim/two_members_lost_test.cc`; `tests/ownership/pledges_test.cc`; weakenings 21 to 28 in `tests/spec/test_model.py`.
 `tests/interop/test_brief_promises.py`: `test_a_customer_is_served_again_after_its_gate_and_one_host_have_crashed`, whose case `owner` is

@@ -18,7 +18,8 @@ receives the same in the first and the third, and the gate's group in the second
 Weakening 21 of the model is that pair of rules, and fails. A pledge held in advance only chooses which of the two waits.
 
 The mend caused this bug, and stays because the old bug was worse. That one took two failures, and this one takes at least four. That one lasted until an operator fenced a node, in a site
-that was otherwise well. This one ends by itself when the controllers return, which the operator must see to anyway.
+that was otherwise well. This one ends by itself when the controllers return, which the operator must see to anyway. The mend also caused [B15](bug-move-to-a-lost-standby.md) and
+[B16](bug-one-way-cut-catches-a-pledge.md), which are fixed, and [C4](bug-partition-swallows-a-pledge.md), which takes one partition that forms in steps within milliseconds.
 
 **Test.** `tests/sim/two_members_lost_test.cc`: `TheShadowTakesOverFromOwnerAndStandbyIfTheControllersWereLostFirst`,
 `TheShadowTakesOverWhenTheOwnersRackLosesPower`. Expected to fail: `TheShadowTakesOverFromOwnerAndStandbyIfTheControllersAreLostWithThem`.

@@ -395,6 +395,7 @@ active [GATES] proctype gates() provided (!gate[_pid - 1].gone) {
   :: pledge(term_of(self.running))
   :: pledge((self.asking == 0 && is_written(self.found) && host_at(epoch_of(self.found)) == term[self.next].shadow -> self.next : 0))
   :: d_step { self.running != 0 && (self.running % 2 == 0 || WEAKEN == 25); term[term_of(self.running)].pledged = false }
+  :: d_step { self.next != 0 && self.asking == 0 && term[self.next].pledged; term[self.next].pledged = false }
 
   /* GateFsm::lets_out: a stand-in's packet leaves. One that the shadow sent before it left is left to rule 4. */
 #define stand_in host[host_at(self.running + 1)]

@@ -27,6 +27,9 @@ class Pledge {
 };
 
 // The gate's side, for one term. It gives a pledge back once it has had no use for it for a while.
+//
+// A pledge that is given but never arrives stops both sides of a partition. So the gate asks only a member
+// that it has just heard, and withdraws the request if that member falls silent without an answer.
 class Pledges {
  public:
   Pledges(SignalPort port, const Members& term);
@@ -44,7 +47,7 @@ class Pledges {
   [[nodiscard]] bool allow_shadow() const { return !has_standby_ || owner_.holds() || standby_.holds(); }
   [[nodiscard]] bool has_owners() const { return owner_.holds(); }
 
-  // From then on the standby, which has been asked, is not expected to answer.
+  // From then on the standby, whose pledge is needed, is not expected to answer.
   [[nodiscard]] Time overdue_at() const;
 
  private:
@@ -52,6 +55,7 @@ class Pledges {
     Process process;
     PledgeRequest request;
     bool is_answered = true;
+    Time needed_since = kNever;
     Time asked_at{};
     Time repeat_at{};
     Time give_back_at = kNever;

@@ -30,6 +30,15 @@ class TwoMembersLost : public SeatsTest {
     }
   }
 
+  // From the rest of the site toward the gate and the shadow, but for the standby's link to the gate.
+  void deafen_gate_and_shadow_except_to_standby() {
+    for (const Machine* other : site.all()) {
+      if (other == gate || other == shadow) continue;
+      underlay.cut(other->address(), shadow->address());
+      if (other != standby) underlay.cut(other->address(), gate->address());
+    }
+  }
+
   void expect_to_be_served_without_a_reset() {
     timeline.run_for(10s);
     EXPECT_EQ(sessions_down(), 0u);
@@ -51,6 +60,31 @@ class TwoMembersLostWithBfd : public TwoMembersLost {
  protected:
   TwoMembersLostWithBfd() : TwoMembersLost({.name = "c", .bfd = 1, .bfd_ms = 100}) {}
 };
+
+TEST_F(TwoMembersLost, ACutThatIsOneWayAtFirstCatchesNoPledge) {
+  deafen_gate_and_shadow_except_to_standby();
+  underlay.cut(standby->address(), gate->address());
+  timeline.run_for(40ms);
+  part_from_the_rest({gate, shadow});
+  expect_to_be_served_without_a_reset();
+}
+
+TEST_F(TwoMembersLost, AGateThatHearsNobodyWithdrawsItsRequestForAPledge) {
+  at_next<ownership::PledgeRequest>([this] { underlay.cut(standby->address(), gate->address()); });
+  deafen_gate_and_shadow_except_to_standby();
+  expect_to_be_served_without_a_reset();
+}
+
+TEST_F(TwoMembersLost, APartitionThatSwallowsAPledgeStopsNoForwarding) {
+  const KnownBug bug("C4");
+  underlay.set_filter([this](Ipv4Address /*from*/, const Datagram& datagram) {
+    if (!has_signal<ownership::Pledged>(datagram)) return false;
+    timeline.after({}, [this] { part_from_the_rest({gate, shadow}); });
+    return true;
+  });
+  deafen_gate_and_shadow_except_to_standby();
+  expect_to_be_served_without_a_reset();
+}
 
 TEST_F(TwoMembersLost, AMoveToTheLostStandbyDoesNotKeepTheShadowFromTakingOver) {
   owner->power_off();
