@@ -13,4 +13,4 @@ they fail after it, the gate promotes the shadow by itself.
 **Test.** `tests/sim/two_members_lost_test.cc`: `AMoveToTheLostStandbyDoesNotKeepTheShadowFromTakingOver`, `TheShadowTakesOverFromOwnerAndStandbyThatAreLostAsTheGateMovesThere`.
 
 **Cost.** A move of a gate to its standby takes two more round trips, before any frame is held. A gate and a shadow that are lost during those need a fence. If owner and standby fail after the term is committed, the customer is served, but gets no
-new shadow until one of them is back or fenced.
+new shadow until one of them is back or fenced. Both are cases of [Q2](bug-gate-and-host-lost.md): a pledge is out, or the gate and the owner of a committed term are silent.

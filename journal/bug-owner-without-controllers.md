@@ -16,7 +16,7 @@ The model needed no change: a member there leaves a term whenever it is asked.
 What is left is promise 5's minority side: a gate and an owner that both reach no controller, with neither a standby nor a shadow in step that does.
 
 **Test.** `tests/sim/leaderless_member_test.cc`: `LeaderlessMemberAndAChange.*`, `AnOwnerIsLeftAloneUntilItIsDrained`, `AnOwnerDoesNotKeepTheCustomerFromANewShadow`,
-`AShadowIsReplacedInTheEnd`, `AnOwnerTellsThePeersOfADeletion`, `AnOwnerThatTheLeaderNeverSawServingIsReplacedToo`. `tests/ownership/gate_fsm_test.cc`: `HandsOverToATermThatItLacksOnlyIfItHasNoLeader`.
+`AShadowIsReplacedInTheEnd`, `AnOwnerTellsThePeersOfADeletion*`, `AnElectionAloneMovesNoOwner`, `LeaderlessOneOfTwoHosts.*`, `AnOwnerThatTheLeaderNeverSawServingIsReplacedToo`. `tests/ownership/gate_fsm_test.cc`: `HandsOverToATermThatItLacksOnlyIfItHasNoLeader`.
 
-**Cost.** A host that is cut off from the controllers for 30 s loses all its seats, at a copy each. There are two new signals, and a field each in `LeaveRequest`, `Assign` and
+**Cost.** A host that is cut off from the controllers for 30 s loses all its seats, at a copy each, if two other hosts can have them. With only one other, a change of config costs the customer its shadow until the link is mended. There are two new signals, and a field each in `LeaveRequest`, `Assign` and
 `GateReport`. An I/O node's key can have a host that is without a leader give a copy of a customer whose gate it is; it has that customer's config and frames anyway.

@@ -66,6 +66,7 @@ std::optional<Time> GateFsm::await_farewells(Time now) {
   if (!latest_) return std::nullopt;
   const bool is_due = now >= ask_farewells_at_;
   if (is_due) ask_farewells_at_ = now + kRepeat;
+  awaits_farewells_since_ = std::min(awaits_farewells_since_, now);
   bool is_needed = false;
   latest_->for_each_term([&](const Members& term) {
     if (!term.standby || !may_start(term.standby_term())) return;
@@ -77,6 +78,10 @@ std::optional<Time> GateFsm::await_farewells(Time now) {
       is_needed = true;
       if (is_due) port_.send(host, FarewellCheck{});
     });
+    // Neither the gate nor the owner may have heard of the deletion. As the gate, this node can tell the
+    // owner.
+    if (is_needed && now >= awaits_farewells_since_ + kLeaderlessAfter)
+      relieve_gate(now, port_.liveness(term.owner) == Liveness::up ? term.epoch : promoted(term.epoch));
   });
   return is_needed ? std::optional(ask_farewells_at_) : std::nullopt;
 }

@@ -244,6 +244,7 @@ class GateFsm {
   Notices notices_;
   std::map<Incarnation, Epoch> farewells_;
   Time ask_farewells_at_{};
+  Time awaits_farewells_since_ = kNever;
   SwitchPaths paths_;
   GatesLoss gates_loss_;
   Time report_paths_at_{};

@@ -27,8 +27,7 @@ void GateFsm::on_leave_request(Time now, const Process& from, const LeaveRequest
       running.has_standby_term(request.next) && from.incarnation == running.standby->incarnation;
   const bool is_from_latest =
       request.next == latest_term() && from.incarnation == latest_->members.gate.incarnation;
-  // Nobody else can tell a gate that has no leader of a later term. The owner stops only if that term is
-  // real.
+  // Nobody else can tell a gate that has no leader of a later term.
   const bool is_from_later = is_leaderless_ && request.next >= latest_->members.end();
   if (!is_from_standby && !is_from_latest && !is_from_later) return;
   // The standby asks because the customer is suffering, so it goes before a planned change.

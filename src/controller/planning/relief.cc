@@ -29,11 +29,23 @@ bool gate_needs_orders(const Customer& customer, const Fleet& fleet) {
          needs_new_term(customer, fleet);
 }
 
-// A shadow gets its config through the journal.
+// An owner and a shadow could both be had from hosts that take orders.
+bool could_keep_two_copies(const Customer& customer, const Fleet& fleet) {
+  const Vacancy vacancy{.seat = Seat::shadow, .company = {.gate = &customer.running()->gate}};
+  const auto fits = [&](const auto& entry) -> bool {
+    return entry.second.record.role == Role::host && check_fit(customer, vacancy, entry.second, fleet);
+  };
+  return std::ranges::count_if(fleet.nodes(), fits) >= 2;
+}
+
+// A shadow gets its config through the journal. A new leader knows the owner's only from the gate.
 bool host_needs_orders(const Customer& customer, const Process& host, const Fleet& fleet, Time now) {
-  const bool lacks_config =
-      host == *customer.serving() && customer.revision_at_owner < customer.committed.revision;
-  return lacks_config || needs_new_term(customer, fleet) || has_waited(host, fleet, now);
+  const proto::GateReport* at_gate = customer.gate_report(customer.running()->gate);
+  const Revision known =
+      std::max(customer.revision_at_owner, Revision{at_gate ? at_gate->noted_revision() : 0});
+  const bool lacks_config = host == *customer.serving() && known < customer.committed.revision;
+  return lacks_config || needs_new_term(customer, fleet) ||
+         (has_waited(host, fleet, now) && could_keep_two_copies(customer, fleet));
 }
 
 bool has_fit_standby(const Customer& customer, const Fleet& fleet) {
