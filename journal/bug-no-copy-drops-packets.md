@@ -9,7 +9,7 @@ Bug Q5. Fixed.
 **Fix.** A third host keeps [a reserve](../docs/controller.md#reserves): a copy that follows the journal, and is no part of any term. If both members are lost, the
 leader makes that host the replacement. To the rules of ownership it starts from config, but in place of an empty sandbox it restarts the reserve, as a
 shadow that is behind would. It does so only if the reserve has the very config that it was assigned, and was in step until 1 s before the fault.
-What is left when there is no reserve is [T14](bug-no-reserve-drops-packets.md).
+What is left is [T14](bug-no-reserve-drops-packets.md), when there is no reserve, and [T16](bug-gap-before-the-replacement.md), the seconds until the replacement starts.
 
 Two earlier attempts made the third copy an ordinary learner, like the target of a move. The second passed the test below, and broke 26 others. The
 planner took the copy for a seat: it counted it as memory in use, preferred its host, and so spread seats worse and found less room. Repairs turned to it

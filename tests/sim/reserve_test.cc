@@ -125,6 +125,12 @@ TEST_F(LostHosts, LeaveNoRoutesOfOlderConfig) {
   EXPECT_FALSE(forwards_after_losing_both_hosts());
 }
 
+TEST_F(LostHosts, LeaveTheLastRoutesForwardingUntilTheReplacementStarts) {
+  const KnownBug bug("T16");
+  lose_power = true;
+  EXPECT_TRUE(forwards_after_losing_both_hosts(500ms));
+}
+
 TEST_F(LostHosts, AndTheirReserveLeaveTheLastRoutesForwarding) {
   const KnownBug bug("T14");
   restarted_with_them = other_hosts();

@@ -1,0 +1,19 @@
+# With owner and shadow lost together, nothing forwards until the leader has named a replacement
+
+Bug T16. Open.
+
+**How it showed.** In an audit, all packets were lost for 2.6 s after both hosts had been killed. Hosts that fall silent are awaited for up to 4.5 s, and
+with no leader the gap lasts. It is what [Q5](bug-no-copy-drops-packets.md) has left where there is a reserve.
+
+**Cause.** A gate lets out only the hosts of its term, which is promise 2, and only the leader makes terms. The leader first waits for the hosts to wake,
+or to say whose fault their crash was.
+
+**Tried.** A third copy to which the leader turned at once reset the sessions of hosts that had only stalled: seven cases of `StalledHostsThatWake` failed.
+Until they wake, such hosts cannot be told from dead ones, so a shorter wait costs sessions that are now kept. A reserve could stand in meanwhile
+only as a third host of the term, which every rule of ownership would have to allow for. That was not built, and the gap would return with the loss of three hosts.
+
+**Test.** Expected to fail: `tests/sim/reserve_test.cc`: `LostHosts.LeaveTheLastRoutesForwardingUntilTheReplacementStarts`.
+
+**Cost.** None known.
+
+**Until it is fixed.** Keep owner and shadow in different racks.
