@@ -7,7 +7,7 @@ customer's deletion and the restore, all within 5 minutes.
 
 **Cause.** Then no disk and no process of the site knows what that customer had.
 
-**Fix.** The leader notices that it cannot know: an I/O node that the disk, the backup or a host names is fenced, or has another process
+**Fix.** The leader notices that it cannot know: an awaited I/O node is fenced, or one has a process that the disk or the backup does not name, and
 that is less than 300 s old. It then holds every target for 120 s, and every label for 300 s, whose last user it does not know
 (`Vacated::hold_unknown`). A new customer that has one is stored, and starts when the time is over. Those that follow from a new
 id are free at once, and so are those that a stored customer or a known hold accounts for. A running customer is refused a target
@@ -17,4 +17,4 @@ that is in doubt. What the stored config itself gives back is [A13](bug-restored
 `CoverACustomerThatIsCreatedBeforeTheRestartIsKnown`; as controls `DelayNothing*`.
 
 **Cost.** Availability: after such a loss a new customer with a hand-written target waits up to 120 s, and one with a hand-written
-label 300 s, counted from the end of the era's gathering or from a later election. A complete report has the age of its process.
+label 300 s, counted from the end of the era's gathering or from a later election. A complete report has the age of its process, and a backup may have a hold with the id 4294967295.

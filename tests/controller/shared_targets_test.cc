@@ -295,6 +295,25 @@ TEST_F(HoldsAfterARestore, CoverALostCustomerWhoseIoNodesAreFenced) {
   expect_blind_holds();
 }
 
+TEST_F(HoldsAfterARestore, CoverALostCustomerWhoseIoNodesHaveRestartedAlsoInTheNextBackup) {
+  const Json backup = get("/v1/backup");
+  add_and_delete_bank();
+  restart_io_nodes();
+  restore(backup);
+  run_for(8s);
+  restore(get("/v1/backup"));
+  expect_blind_holds();
+}
+
+TEST_F(HoldsAfterARestore, CoverALostCustomerWhoseIoNodesHaveRestartedAndAreNotInTheBackup) {
+  Json backup = get("/v1/backup");
+  backup["backup"]["io_nodes"] = Json::array();
+  add_and_delete_bank();
+  restart_io_nodes();
+  restore(backup);
+  expect_blind_holds();
+}
+
 TEST_F(HoldsAfterARestore, CoverACustomerThatIsCreatedBeforeTheRestartIsKnown) {
   const Listing before = etcd.list("");
   power_off("io-0");

@@ -130,8 +130,9 @@ bool is_backup(const config::Document& document) {
   const config::Backup& backup = *document.backup;
   const size_t customers = document.customers.size();
   const auto was_given_out = [&](uint32_t id) { return id > 0 && id <= backup.last_id; };
+  const auto may_be_held = [&](uint32_t id) { return was_given_out(id) || id == raw(Vacated::kUnknown); };
   return std::ranges::all_of(backup.ids, was_given_out) && has_valid_io_nodes(backup) &&
-         std::ranges::all_of(backup.holds, was_given_out, &config::Hold::id) && *document.based_on > 0 &&
+         std::ranges::all_of(backup.holds, may_be_held, &config::Hold::id) && *document.based_on > 0 &&
          backup.own_targets.size() == customers && backup.ids.size() == customers &&
          std::set(backup.ids.begin(), backup.ids.end()).size() == customers &&
          Tokens::are_hashes(backup.revoked_tokens) && backup.last_id <= raw(kMaxCustomerId) &&
@@ -272,9 +273,11 @@ Answer restore(const Call& call) {
   for (const config::Customer& customer : document.customers) others.erase(customer.name);
   for (const auto& [name, id] : others) edit->deletions.push_back(name);
   edit->replaces = true;
+  const bool was_blank = cell.is_blank();
   Answer answer = submit(call, std::move(*edit), "restore");
-  if (answer && answer->status == 200 && !call.flag("dry_run"))
-    call.leader.tokens.revoke_hashes(document.backup->revoked_tokens);
+  if (!answer || answer->status != 200 || call.flag("dry_run")) return answer;
+  call.leader.tokens.revoke_hashes(document.backup->revoked_tokens);
+  if (was_blank) call.leader.eras.compare_gates_with(*document.backup);
   return answer;
 }
 

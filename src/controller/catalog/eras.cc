@@ -55,6 +55,9 @@ Eras::Eras(Cell& cell, Catalog& catalog, uint64_t generation, Incarnation self, 
       was_blank_(cell.is_blank()),
       gathering_since_(cell.fleet.listening_time(cell.now())) {
   cell_.deletes_strays = !was_blank_;
+  for (const auto& [name, node] : cell.fleet.nodes()) {
+    if (node.record.role == Role::io && !was_blank_) stored_gates_.insert(node.process().incarnation);
+  }
   if (const uint64_t era = generation / kGenerationsPerEra; era > cell.era.number) {
     begin(era, self);
   } else if (stored.history_lost) {
@@ -168,9 +171,9 @@ void Eras::take_terms(const Node& node, const proto::Report& report) {
   };
   for (const proto::Process& gate : report.io_nodes()) await_named(ownership::from_proto(gate));
   if (node.record.role == Role::io && era.is_gathering) era.await(node.process());
-  if (node.record.role == Role::io) {
-    young_gates_.erase(node.name());
-    if (report.running_for_s() * 1s < config::kLongestHold) young_gates_.insert(node.name());
+  if (node.record.role == Role::io && era.is_gathering) {
+    if (report.running_for_s() * 1s >= config::kLongestHold) old_gates_.insert(node.process().incarnation);
+    if (!cell_.is_blank()) doubt_if_new(node);
   }
   for (const proto::GateReport& gate : report.gates()) {
     if (!gate.has_term() || node.record.role != Role::io) continue;
@@ -187,6 +190,20 @@ void Eras::take_terms(const Node& node, const proto::Report& report) {
   if (cell_.is_blank()) return;
   restore_terms();
   restore_claims();
+}
+
+// An earlier process in its place may have served customers that only the lost writes knew.
+void Eras::doubt_if_new(const Node& gate) {
+  const Incarnation process = gate.process().incarnation;
+  if (!old_gates_.contains(process) && stored_gates_.insert(process).second)
+    catalog_.vacated().hold_unknown();
+}
+
+void Eras::compare_gates_with(const config::Backup& backup) {
+  for (const config::IoNode& listed : backup.io_nodes) stored_gates_.insert(Incarnation{listed.incarnation});
+  for (const auto& [name, node] : cell_.fleet.nodes()) {
+    if (node.record.role == Role::io) doubt_if_new(node);
+  }
 }
 
 void Eras::take_claims(const Node& gate, const proto::Report& report) {
@@ -239,9 +256,7 @@ void Eras::tick() {
   bool has_changed = false;
   for (const Process& gate : std::vector(era.awaited_gates)) {
     const Node* node = reporting_at(cell_.fleet, gate);
-    if (!node || !runs_stored_config(cell_, *node)) continue;
-    if (node->process() != gate && young_gates_.contains(node->name())) catalog_.vacated().hold_unknown();
-    has_changed |= era.account_for(gate.incarnation);
+    if (node && runs_stored_config(cell_, *node)) has_changed |= era.account_for(gate.incarnation);
   }
   if (era.awaited_gates.empty()) {
     era.is_gathering = false;
@@ -306,9 +321,8 @@ void note_restore(Cell& cell, const config::Document& backup, CustomerId last_id
   for (const config::IoNode& listed : backup.backup->io_nodes) {
     const Process gate = process_of(listed);
     const Node* known = cell.fleet.find(gate.node);
-    // The era has awaited whichever it knows, but empty disks cannot tell that one has restarted.
-    if (!known || known->process().endpoint != gate.endpoint || (cell.is_blank() && known->process() != gate))
-      era.await(gate);
+    // The era has awaited whichever it knows.
+    if (!known || known->process().endpoint != gate.endpoint) era.await(gate);
   }
   cell.save_era();
 }

@@ -23,6 +23,9 @@ class Eras {
   void check(const Node& node, const proto::Report& report);
   void check_backup(Revision based_on);
 
+  // Call when a blank site has been restored. Its empty disks could not tell which I/O nodes are new.
+  void compare_gates_with(const config::Backup& backup);
+
   // A node that obeys us forgets the era that it knew, so ours must be committed, and not about to end.
   [[nodiscard]] bool may_greet() const { return is_committed_ && !cell_.ledger.is_resigning(); }
 
@@ -38,6 +41,7 @@ class Eras {
   [[nodiscard]] bool is_unknown(CustomerId id, Revision revision, Epoch term) const;
   void take_terms(const Node& node, const proto::Report& report);
   void take_claims(const Node& gate, const proto::Report& report);
+  void doubt_if_new(const Node& gate);
   void restore_terms();
   void restore_claims();
   void delete_strays();
@@ -47,9 +51,10 @@ class Eras {
   uint64_t generation_;
   bool was_blank_;
   bool is_committed_ = true;
-  Time gathering_since_;               // in listening time
-  std::set<std::string> young_gates_;  // that began so lately that a hold could be older
-  std::set<Ipv4Address> doubted_;      // witnesses that have spoken again, as logged
+  Time gathering_since_;                // in listening time
+  std::set<Incarnation> stored_gates_;  // whose processes began before the disk or the backup ended
+  std::set<Incarnation> old_gates_;     // that began before any hold that is left
+  std::set<Ipv4Address> doubted_;       // witnesses that have spoken again, as logged
   std::map<std::string, std::vector<config::Hold>> claims_;  // by I/O node, until the site has config
 };
 

@@ -135,6 +135,7 @@ std::optional<TargetConflict> Vacated::check_targets(std::span<const CustomerEdi
 
 std::vector<config::Hold> Vacated::holds() const {
   std::vector<config::Hold> holds;
+  if (holds_unknown()) holds.push_back({raw(kUnknown), "unknown"});
   size_t bytes = 0;
   for (const auto& [id, record] : records_) {
     if (id == kUnknown) continue;
@@ -149,6 +150,10 @@ std::vector<config::Hold> Vacated::holds() const {
 void Vacated::restore(const std::vector<config::Hold>& holds) {
   for (const config::Hold& hold : holds) {
     const CustomerId id{hold.id};
+    if (id == kUnknown) {
+      hold_unknown();
+      continue;
+    }
     records_[id] = {
         .customer = hold.name, .address = hold.address, .targets = hold.targets, .label = hold.label};
     cell_.ledger.put(keys::vacated(id), records_[id]);

@@ -18,6 +18,10 @@ namespace perch::controller {
 
 class Vacated {
  public:
+  // The key of a record that stands for any customer. Its target and its label are placeholders, which
+  // expire as real ones do.
+  static constexpr CustomerId kUnknown{UINT32_MAX};
+
   Vacated(Cell& cell, std::map<CustomerId, VacatedRecord> records)
       : cell_(cell), records_(std::move(records)) {}
 
@@ -76,10 +80,6 @@ class Vacated {
   };
 
   using Targets = std::set<config::ExtendedCommunity>;
-
-  // The key of a record that stands for any customer. Its target and its label are placeholders, which
-  // expire as real ones do.
-  static constexpr CustomerId kUnknown{UINT32_MAX};
 
   [[nodiscard]] TargetUsers former_users() const;
   [[nodiscard]] Targets known_targets() const;
