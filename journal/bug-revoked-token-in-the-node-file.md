@@ -7,13 +7,13 @@ a backup from before the revocation. The token works again. So it does on empty 
 
 **Cause.** Only etcd knew of the revocation, and that token is the one that [a new era does not suspend](bug-revoked-token-after-lost-writes.md).
 
-**Fix.** Once such a revocation is committed, the leader tells every host and I/O node the first 64 bits of the hash. Each repeats
+**Fix.** Once the revocation of any admin's token is committed, the leader tells every host and I/O node the first 64 bits of the hash. Each repeats
 them in every Hello for as long as it runs, and a leader whose file names that token revokes it again. No node is told of a token that
-works, so a stolen key cannot lock the admins out. While an era gathers, a new leader holds requests for up to 3 s until the nodes
+works, so a stolen key cannot lock the admins out. While an era gathers, a new leader answers 503 for up to 3 s, until the nodes
 that it knows have called. Empty disks know of none, so there the token ends when the first node calls, and the era that this
 begins suspends any that it has made. If no node has kept running, [nobody knows](bug-revoked-token-with-nothing-left-running.md).
 
 **Test.** `tests/controller/revoked_tokens_test.cc`: `RevokedTokenOfTheNodeFile.*`; `tests/daemon/test_old_decisions.py`:
 `test_a_sole_survivor_does_not_revive_a_revoked_token_that_the_node_files_still_name`.
 
-**Cost.** Availability: those 3 s, if a node is missing. Protocol: 8 bytes in each Lead and Hello for each such token.
+**Cost.** Availability: those 3 s, if a node is missing. Protocol: 8 bytes in each Hello for each such token, and up to 64 of them in each Lead.

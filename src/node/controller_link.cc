@@ -28,7 +28,6 @@ constexpr Duration kSteady = 10s;
 constexpr int kMostSlowness = 16;
 
 constexpr size_t kMaxControllers = 64;  // with all that have been replaced while this node ran
-constexpr int kMaxRevokedTokens = 256;
 constexpr size_t kMaxBacklogBytes = 4 << 20;
 
 void update_outage(Time now, proto::Assign& order) {
@@ -95,11 +94,12 @@ void ControllerLink::learn_of(Ipv4Address address) {
 
 // Also those that a later leader leaves out, since it may have lost them.
 void ControllerLink::remember_revocations(const proto::Lead& lead) {
-  auto& known = *hello_.mutable_hello()->mutable_revoked_tokens();
+  auto& known = *hello_.mutable_hello()->mutable_revoked_tokens();  // in order
   for (const uint64_t token : lead.revoked_tokens()) {
-    if (std::find(known.begin(), known.end(), token) != known.end()) continue;
-    if (known.size() == kMaxRevokedTokens) known.erase(known.begin());
+    const auto place = std::lower_bound(known.begin(), known.end(), token) - known.begin();
+    if (place < known.size() && known[static_cast<int>(place)] == token) continue;
     known.Add(token);
+    std::rotate(known.begin() + place, known.end() - 1, known.end());
   }
 }
 

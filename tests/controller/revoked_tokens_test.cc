@@ -100,6 +100,34 @@ TEST_F(RevokedTokenOfTheNodeFile, IsToldByLaterLeadersToNodesThatHaveRestarted) 
   EXPECT_EQ(who_is("admin").status, 401);
 }
 
+TEST_F(RevokedTokenOfTheNodeFile, MayBeAnyOfManyThatTheFilesNameOnlyFromTheNextRestartOn) {
+  site.token = "second";
+  for (int n = 0; n < 300; ++n) {
+    ASSERT_EQ(create(fmt::format("other-{}", n), "admin"), 200);
+    ASSERT_EQ(site.call("DELETE", fmt::format("/v1/tokens/other-{}", n)).status, 200);
+    site.run_for(100ms);
+  }
+  restart_nodes();
+  site.run_for(3s);
+  for (int n = 0; n < 300; n += 33) {
+    site.name_admin_token(fmt::format("other-{}", n));
+    site.set_etcd_back_to(old_disk);
+    EXPECT_EQ(who_is(fmt::format("other-{}", n)).status, 401) << n;
+  }
+}
+
+// Requests that waited would fill the token's places, and then have it throttled.
+TEST_F(RevokedTokens, WhileTheNodesAreAwaitedARequestIsRefusedAtOnce) {
+  site.provision("old", 1);
+  site.power_off("io-0");
+  site.set_etcd_back_to(site.etcd.list(""));
+  for (const std::string& name : site.names("controller")) site.power_off(name);
+  for (const std::string& name : site.names("controller")) site.start(name);
+  site.run_for(2s);
+  EXPECT_THAT(site.call_at("controller-0", "GET", "/v1/ticket").body.dump(), HasSubstr("yet to hear"));
+  EXPECT_EQ(site.call("GET", "/v1/ticket").status, 200);
+}
+
 TEST_F(RevokedTokenOfTheNodeFile, MakesNoOtherTokenBeforeTheNodesHaveCalled) {
   site.isolate(site.names("controller"));
   site.set_etcd_back_to(old_disk);

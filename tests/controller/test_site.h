@@ -91,6 +91,9 @@ class TestSite {
   // Restarts the controllers on what `etcd.list("")` gave, as docs/perchd.md says; or on empty disks.
   void set_etcd_back_to(const Listing& snapshot);
 
+  // In each controller's file, and so from its next start.
+  void name_admin_token(const std::string& named) { shape_.admin_token = named; }
+
   [[nodiscard]] Names names(std::string_view prefix = "") const;
 
   // ---- The truth

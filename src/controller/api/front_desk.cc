@@ -124,6 +124,8 @@ void FrontDesk::handle(Request request, Reply reply) {
 }
 
 void FrontDesk::admit(Request request, Reply reply) {
+  if (leader_.tokens.awaits_nodes())
+    return reply(refused("etcd has lost writes, and the leader has yet to hear the nodes; try again"));
   const auto caller = leader_.tokens.authenticate(request.token);
   if (!caller) return turn_away(leader_, request, unauthenticated(caller.error().message), reply);
   reply = [reply = std::move(reply)](Response response) {
@@ -171,7 +173,7 @@ Time FrontDesk::poll() {
 bool FrontDesk::serve(Visit& visit) {
   const Request& request = visit.request;
   const Time now = leader_.cell.now();
-  if (leader_.cell.ledger.is_resigning() || leader_.tokens.awaits_nodes()) return false;
+  if (leader_.cell.ledger.is_resigning()) return false;
   // Until the nodes have reported, every view would be of a dead site. Config does not depend on them.
   if (leader_.cell.fleet.warming(now) && !request.parsed && request.path != "/v1/ticket") return false;
 

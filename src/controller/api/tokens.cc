@@ -16,7 +16,7 @@ constexpr char kNoAdmin[] =
     "restart "
     "them";
 
-constexpr size_t kMostTold = 64;  // in each Lead
+constexpr size_t kMostTold = 32;  // in each Lead: so many of the latest, and as many of the others in turn
 constexpr size_t kFingerprintDigits = 16;
 constexpr Duration kNodesCallWithin = 3s;
 
@@ -26,10 +26,15 @@ uint64_t fingerprint_of(std::string_view hash) {
   return fingerprint;
 }
 
-// A Hello that has more is guessing.
+// Any admin's may be in a controller's file by the next restart. A backup does not say whose a hash was.
+bool may_be_an_admins(const TokenRecord& token) {
+  return token.holder.access == Access::admin || token.holder.name.empty();
+}
+
+// A node lists them in order.
 bool says_revoked(const proto::Hello& hello, const std::string& hash) {
   const auto& said = hello.revoked_tokens();
-  return said.size() <= 1024 && std::find(said.begin(), said.end(), fingerprint_of(hash)) != said.end();
+  return std::binary_search(said.begin(), said.end(), fingerprint_of(hash));
 }
 
 }  // namespace
@@ -50,10 +55,8 @@ Tokens::Tokens(Cell& cell, const Stored& stored, const std::string& admin_hash,
       listening_since_(cell.fleet.listening_time(cell.now())) {
   if (admin_hash.empty()) return;
   for (const auto& [hash, token] : records_) {
-    if (token.revoked && token.holder.name == kFirstName) note_for_nodes(hash);
+    if (token.revoked && may_be_an_admins(token)) told_.push_back(fingerprint_of(hash));
   }
-  if (const auto named = records_.find(admin_hash); named != records_.end() && named->second.revoked)
-    note_for_nodes(admin_hash);
   for (const proto::Hello* hello : hellos) take_revocations(*hello);
   if (const auto named = records_.find(admin_hash); named == records_.end()) {
     if (const auto earlier = find_live(kFirstName); earlier != records_.end()) end(earlier);
@@ -151,8 +154,11 @@ void Tokens::revoke_hashes(const std::vector<std::string>& hashes) {
   }
 }
 
-void Tokens::tell_of_revocations(proto::Lead& lead) const {
-  lead.mutable_revoked_tokens()->Add(told_.begin(), told_.end());
+void Tokens::tell_of_revocations(proto::Lead& lead, size_t turn) const {
+  const size_t others = told_.size() - std::min(told_.size(), kMostTold);
+  for (size_t i = others; i < told_.size(); ++i) lead.add_revoked_tokens(told_[i]);
+  for (size_t i = 0; i < std::min(others, kMostTold); ++i)
+    lead.add_revoked_tokens(told_[(turn * kMostTold + i) % others]);
 }
 
 // Any other token is suspended if its revocation can have been lost.
@@ -170,18 +176,12 @@ bool Tokens::awaits_nodes() const {
 void Tokens::mark_revoked(Records::iterator token) {
   if (std::exchange(token->second.revoked, true)) return;
   cell_.ledger.put(keys::token(token->first), token->second);
-  // One of that name has been in a file, and may still be in that of a controller that is down.
-  if (token->first != admin_hash_ && token->second.holder.name != kFirstName) return;
-  cell_.ledger.then([this, hash = token->first](Outcome outcome) {
-    if (outcome == Outcome::committed) note_for_nodes(hash);
+  if (token->first != admin_hash_ && !may_be_an_admins(token->second)) return;
+  cell_.ledger.then([this, fingerprint = fingerprint_of(token->first)](Outcome outcome) {
+    if (outcome != Outcome::committed) return;
+    told_.push_back(fingerprint);
+    has_news_ = true;
   });
-}
-
-void Tokens::note_for_nodes(const std::string& hash) {
-  std::erase(told_, fingerprint_of(hash));
-  if (told_.size() == kMostTold) told_.pop_front();
-  told_.push_back(fingerprint_of(hash));
-  has_news_ = true;
 }
 
 bool Tokens::is_working_admin(const TokenRecord& token) const {

@@ -5,11 +5,9 @@
 //
 // A revoked token's hash is kept, and goes into backups, so that no controller's file can bring it back. When
 // etcd has lost writes nobody can tell which tokens those revoked, so a new era suspends them all, but for
-// the one that the leader's file names. Hosts and I/O nodes outlive etcd's disks, so they are told which such
-// tokens are revoked, and say so in each Hello. They are told a fingerprint, the first 64 bits of the hash,
-// and never that of a token that works. So a stolen node's key cannot revoke one.
-
-#include <deque>
+// the one that the leader's file names. Hosts and I/O nodes outlive etcd's disks, so they are told which
+// admins' tokens are revoked, and say so in each Hello. They are told a fingerprint, the first 64 bits of the
+// hash, and never that of a token that works. So a stolen node's key cannot revoke one.
 
 #include "controller/api/api.h"
 #include "controller/site/cell.h"
@@ -50,7 +48,7 @@ class Tokens {
   void revoke_hashes(const std::vector<std::string>& hashes);
 
   // For the nodes, and from one.
-  void tell_of_revocations(proto::Lead& lead) const;
+  void tell_of_revocations(proto::Lead& lead, size_t turn) const;
   void take_revocations(const proto::Hello& hello);
 
   // Whether the nodes should be told at once. Asking clears it.
@@ -71,12 +69,11 @@ class Tokens {
   void vouch_for(Records::iterator token);
   void end(Records::iterator token);
   void mark_revoked(Records::iterator token);
-  void note_for_nodes(const std::string& hash);
 
   Cell& cell_;
   std::string admin_hash_;
   Records records_;
-  std::deque<uint64_t> told_;  // the fingerprints of committed revocations
+  std::vector<uint64_t> told_;  // the fingerprints of committed revocations
   bool has_news_ = false;
   Time listening_since_;  // in listening time
 };
