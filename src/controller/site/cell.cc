@@ -63,6 +63,7 @@ Revision Cell::revision_of(const Customer& customer) const {
 }
 
 void Cell::save(Customer& customer) {
+  if (customer.deleted) return;  // its nodes report on it until that is committed
   ledger.put(keys::term(customer.id), customer.record);
   publish(customer);
 }
