@@ -45,6 +45,19 @@ TEST(SlowShadow, ThatKeepsFallingBehindIsReplacedInTheEnd) {
   EXPECT_NE(site.customer("acme-0")["shadow"], slow);
 }
 
+TEST(SlowShadow, ThatIsBehindOnlyForMomentsStays) {
+  TestSite site;
+  site.provision("acme", 1);
+  const int copies = site.stage.copies;
+  for (int spell = 0; spell < 20; ++spell) {
+    site.stage.slow_followers = {site.customer("acme-0")["shadow"].get<std::string>()};
+    site.run_for(1s);
+    site.stage.slow_followers = {};
+    site.run_for(5s);
+  }
+  EXPECT_EQ(site.stage.copies, copies);
+}
+
 TEST(SlowShadow, IsNotReplacedWhereEveryHostIsAsSlow) {
   TestSite site;
   site.provision("acme", 16);

@@ -24,12 +24,14 @@ class ShadowLag {
     if (now > behind_at_ + kForgivenAfter) tries_ = 0;
     const bool is_new = std::exchange(shadow_, shadow) != shadow;
     if (is_new || (!is_behind && now > behind_at_ + kCaughtUpAfter)) since_ = kNever;
-    if (is_new || now > behind_at_ + kCutRemembered) relapsing_since_ = kNever;
+    if (is_new || now > relapsed_at_ + kCutRemembered) relapsing_since_ = kNever;
     if (!is_behind) return;
     if (since_ == kNever) patience_ = kPatience * (1 << std::min(tries_, kMostDoublings));
     since_ = std::min(since_, now);
-    relapsing_since_ = std::min(relapsing_since_, now);
     behind_at_ = now;
+    if (!is_lasting()) return;
+    relapsing_since_ = std::min(relapsing_since_, now);
+    relapsed_at_ = now;
   }
 
   // Hosts send each other no datagrams, so only its cuts show that the link between the two flaps.
@@ -63,7 +65,7 @@ class ShadowLag {
   [[nodiscard]] bool is_lasting() const { return since_ != kNever && behind_at_ - since_ >= kCaughtUpAfter; }
   [[nodiscard]] bool is_too_long() const {
     return (since_ != kNever && behind_at_ - since_ >= patience_) ||
-           (relapsing_since_ != kNever && behind_at_ - relapsing_since_ >= kLongestRelapses + patience_);
+           (relapsing_since_ != kNever && relapsed_at_ - relapsing_since_ >= kLongestRelapses + patience_);
   }
 
  private:
@@ -79,6 +81,7 @@ class ShadowLag {
   Incarnation left_{};
   Time since_ = kNever;
   Time relapsing_since_ = kNever;  // it has caught up in between, but never for long
+  Time relapsed_at_ = Time::min();
   Time behind_at_ = Time::min();
   Time swapped_at_ = Time::min();
   Duration patience_ = kPatience;
