@@ -9,6 +9,6 @@ Bug P6. Fixed.
 
 **Fix.** The customer's term record in etcd says so.
 
-**Test.** `tests/controller/health_test.cc`: `Health.IsStillLostWithRoutersThatNeverReturnAfterAnElection`
+**Test.** `tests/controller/health_test.cc`: `Health.IsStillLostWithRoutersThatNeverReturnAfterAnElection`, `ARouterThatComesUpAsItsCustomerIsDeletedLeavesNoRecord`.
 
 **Cost.** One more write to etcd in each customer's life. The term record's format has changed.

@@ -69,6 +69,20 @@ TEST(Health, IsStillLostWithRoutersThatNeverReturnAfterAnElection) {
   EXPECT_FALSE(problem(site, "sessions_down").is_null());
 }
 
+TEST(Health, ARouterThatComesUpAsItsCustomerIsDeletedLeavesNoRecord) {
+  TestSite site;
+  site.provision("acme", 25);
+  for (int number = 0; number < 25; ++number) {
+    const std::string name = fmt::format("acme-{}", number);
+    const std::string target = "/v1/customers/" + name;
+    site.run_for(20ms - site.timeline.now().time_since_epoch() % 20ms + number * 1ms);
+    site.stage.session_states[name].set_neighbours_up(1);
+    ASSERT_EQ(site.call("DELETE", target).status, 200);
+  }
+  site.run_for(1s);
+  EXPECT_EQ(site.etcd.list("perch/state/term/").size(), 0u);
+}
+
 TEST(Health, NamesADeletionThatHasNotReachedItsNodesUnderAnyLeader) {
   TestSite site;
   site.provision("acme", 1);

@@ -76,7 +76,8 @@ bool awaits_trials(Cell& cell, const Customer& customer, const Members& next) {
     if ((is_in_use(customer, witness, peer) && !is_graded) || !fleet.up(witness) || !fleet.up(peer)) return;
     const bool has_time = try_link(cell, witness, peer) < kLongestTrial;
     if (fleet.is_severed(witness, peer)) {
-      waits |= has_other_moves(customer, next);  // which will replace one of its ends
+      // Another move will replace one of its ends. A customer that has no shadow has nothing to wait for.
+      waits |= has_other_moves(customer, next) && has_shadow_in_step(customer, fleet);
     } else {
       waits |=
           has_time && (!fleet.have_met(witness, peer) || (is_graded && !has_grade(fleet, witness, peer)));
