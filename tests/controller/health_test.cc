@@ -80,7 +80,7 @@ TEST(Health, ARouterThatComesUpAsItsCustomerIsDeletedLeavesNoRecord) {
     ASSERT_EQ(site.call("DELETE", target).status, 200);
   }
   site.run_for(1s);
-  EXPECT_EQ(site.etcd.list("perch/state/term/").size(), 0u);
+  EXPECT_EQ(site.etcd.list("perch/state/term/").entries.size(), 0u);
 }
 
 TEST(Health, NamesADeletionThatHasNotReachedItsNodesUnderAnyLeader) {

@@ -1,5 +1,6 @@
 // A term that never started can be fenced only by an I/O node that reaches its gate.
 
+#include "../known_bug.h"
 #include "seats_fixture.h"
 
 namespace perch::sim {
@@ -21,6 +22,45 @@ TEST_F(BetterWitness, BecomesTheGateWhenTheOwnerDiesInAMoveBetweenGatesThatAreCu
   EXPECT_EQ(get(customer)["shadow_in_step"], true) << get("status")["problems"];
   EXPECT_FALSE(owner.is_up());
   EXPECT_EQ(resets(), 0u);
+}
+
+TEST_F(BetterWitness, BecomesTheGateWhenBothHostsAreLostAndTheGateIsCutFromItsStandby) {
+  const KnownBug bug("P11");
+  start_customers();
+  Machine& owner = holder_of("owner");
+  Machine& shadow = holder_of("shadow");
+  cut(holder_of("gate"), {&holder_of("standby")});
+  owner.power_off();
+  shadow.power_off();
+  timeline.run_for(30s);
+  EXPECT_EQ(get(customer)["state"], "serving") << get("status")["problems"];
+  EXPECT_EQ(sessions_down(), 0u);
+}
+
+class LastIoNodeCutFromTheOwner : public SeatsTest {
+ protected:
+  LastIoNodeCutFromTheOwner() : SeatsTest({.name = "c"}, {.io_nodes = 2, .hosts = 4}, {.pps = 20}) {
+    start_customers();
+    gate = &holder_of("gate");
+    cut(holder_of("standby"), {&holder_of("owner")});
+    timeline.run_for(600ms);
+    gate->power_off();
+    timeline.run_for(20s);
+  }
+
+  Machine* gate = nullptr;
+};
+
+TEST_F(LastIoNodeCutFromTheOwner, TakesOverFromADeadGate) {
+  const KnownBug bug("P12");
+  EXPECT_EQ(get(customer)["state"], "serving");
+}
+
+// The control.
+TEST_F(LastIoNodeCutFromTheOwner, TakesOverOnceTheGateIsFencedAsTheStatusAdvises) {
+  EXPECT_NE(get("status")["problems"].dump().find("perch fence " + gate->name()), std::string::npos);
+  call("POST", "fence", {{"nodes", {gate->name()}}});
+  EXPECT_TRUE(becomes(customer, "/state", "serving"));
 }
 
 }  // namespace
