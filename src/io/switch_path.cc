@@ -20,6 +20,7 @@ constexpr Duration kUnsteadyFor = 200ms;
 // A node that is behind with its socket may have the replies there. It must have read through this much
 // silence before it says `down`, unless it stays behind.
 constexpr Duration kSilenceRead = 150ms;
+constexpr int kRetriesRead = 10;  // as well, since a stall is silence in which nothing was asked
 constexpr int kRetriesWhileBehind = 100;
 
 // Longer than a path stays lossy or flapping after its last loss.
@@ -302,8 +303,10 @@ void SwitchPath::count_retry(Time now, node::SocketWatch& socket) {
     found_.state = PathState::unknown;
     found_.is_failing = !socket.has_overflowed(now) && socket.has_read_up_to(now - 2 * kRetryInterval);
   }
+  if (retries_ == kRetriesRead) retried_at_ = now;
   if (retries_ < kRetriesUntilDown) return;
-  if (retries_ < kRetriesWhileBehind && !socket.has_read_up_to(answered_at_ + kSilenceRead)) return;
+  const Time silent_until = std::max(answered_at_ + kSilenceRead, retried_at_);
+  if (retries_ < kRetriesWhileBehind && !socket.has_read_up_to(silent_until)) return;
   found_.state = PathState::down;
   found_.is_measured = false;
   rounds_measured_ = 0;

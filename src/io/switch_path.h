@@ -142,6 +142,7 @@ class SwitchPath {
   int rounds_measured_ = 0;
   Time probe_at_{};
   Time answered_at_{};
+  Time retried_at_{};
   Time hold_down_until_{};
   Time unsteady_until_{};
   Time outage_began_at_{};  // the latest

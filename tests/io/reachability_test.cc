@@ -185,6 +185,15 @@ TEST(Reachability, AFloodOfDataHidesNoLostPathUnlessTheRepliesWaitBehindIt) {
   }
 }
 
+TEST(Reachability, AStallAndThenABacklogLoseNoPath) {
+  Path path(2);
+  path.run_for(3s);
+  path.stall(200ms);
+  path.fall_behind_for(400ms);
+  path.run_for(390ms);
+  EXPECT_FALSE(path.node.has_lost(kSwitch));
+}
+
 TEST(Reachability, ALostPathIsKnownWithin225Milliseconds) {
   for (Duration phase{}; phase < 50ms; phase += 1ms) {
     Path path;
