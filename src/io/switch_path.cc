@@ -109,7 +109,9 @@ void SwitchPath::on_answer(Time now, ProbedRouter& router, ProbedRouter::Tally t
     router.loss.add(tally.answered, tally.lost);
   }
   if (retries_ > 0) quick_rounds_ = std::max(quick_rounds_, 1);  // which tells lost from late
-  if (retries_ >= kRetriesUntilUnsteady) unsteady_until_ = now + kUnsteadyFor;
+  // A router that is always slow has as many retries in each round, and answers them all.
+  const int usual_retries = tally.lost == 0 ? std::clamp(tally.answered - 1, 0, kRetriesUntilUnsteady) : 0;
+  if (retries_ >= kRetriesUntilUnsteady + usual_retries) unsteady_until_ = now + kUnsteadyFor;
   // The first reply to a retry does not show that the other routers are silent.
   if (found_.state != PathState::up || found_.sole_witness) review_witnesses();
   review_mtu();
