@@ -19,7 +19,9 @@ Bug L8. Open.
 - The leader's pulse also beats for a thread that is kept from its core.
 
 With seed 178894 on 26 cores that other work shared, at a load of 600, all 900,000 sessions and their routes came up with 118 failovers, no repair and 6 changes of leader. Time 0 was not reached in 5.5 minutes: the machine stayed full,
-and most customers were truly not protected at any one moment. Three of its sites on 8 cores reach time 0, with no failover.
+and most customers were truly not protected at any one moment. Three of its sites on 8 cores reached time 0 in three runs of three.
+No run of two or three sites has passed to its end: each was stopped during the patch, which filled cores that other work shared. They had at most three failovers. Three of the four lost packets, and one had duplicates ([Z4](bug-reclaimed-waiting-packet-leaves-twice.md)).
+In the other, the kill of two hosts restarted five customers whose shadows were behind, three of which the API had last called protected.
 
 The lab's switches dropped nothing in the smaller runs, so the paths that were given up had been late, and had flapped. One cause of that was found afterwards: a gate that stalled and then fell behind with its socket
 counted the stall as silence that it had read through. It must now have read through ten retries too.
@@ -28,11 +30,11 @@ Two things remain. A switch that drops at random for every node can still, by ch
 slow down the leaving of a path that is really lossy. Such a move is a handover, and does not repeat by itself. And a leader still steps down when its etcd answers no probe within 300 ms for 1.5 s.
 
 **Test.** Expected to fail: `tests/sim/lossy_link_test.cc`: `ASwitchThatLosesSomeAtRandomForEveryNodeMovesNoGate`. These pass: there, `ASwitchThatFaltersForEveryNodeMovesNoGate`, `ASwitchThatFaltersForEveryNodeMakesNoWorkForEachCustomer`,
-`ASwitchThatFaltersWhileTheStandbyIsStalledMovesNoGate`, `ToASwitchIsKeptIfItHasMendedByTheTimeThatTheStandbyIsHeard` and `ToASwitchThatIsLostIsGivenUpForAStandbyThatKeepsStalling`;
+`ASwitchThatFaltersWhileTheStandbyIsStalledMovesNoGate`, `ToASwitchIsKeptIfItHasMendedByTheTimeThatTheStandbyIsHeard` `DoNotKeepAGateOnALostPathUntilBfdNotices` and `ToASwitchThatIsLostIsGivenUpForAStandbyThatKeepsStalling`;
 `tests/io/reachability_test.cc`: `AStallAndThenABacklogLoseNoPath`; `tests/daemon/etcd_store_test.cc`: `APulseBeatsForALeaderThatIsKeptFromItsCore`; `tests/node/fabric_busy_test.cc`; `tests/runtime/deputy_test.cc`.
 
 **Cost.** A node that alone is kept from its core is waited for, for up to 3 s, unless BFD cannot wait; so is a leader. One that falls silent while it is late is given 125 ms and not 50.
-A gate leaves a failing or lossy path one round trip to its standby later. If the standby has itself just stalled or lost probes, or its routers take 30 ms to answer, a lost path is left up to 0.3 s later, and a lossy one
+A gate leaves a failing or lossy path one round trip to its standby later. If the standby has itself just stalled or lost probes, or its routers take over 50 ms to answer, a lost path is left up to 0.3 s later, and a lossy one
 when the standby has been sound for as long as the gate took to lose three probes. The unit no longer has `RestrictRealtime`, and allows a real-time priority of 1 and a nice value of -10.
 The fabric has the datagram `busy` and the records `path_question` and `path_answer`, and `LeaveRequest` has one more field.
 

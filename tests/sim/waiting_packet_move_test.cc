@@ -1,5 +1,6 @@
 // A packet waits at the owner for a host that is slow to answer ARP, and the customer moves meanwhile.
 
+#include "../known_bug.h"
 #include "seats_fixture.h"
 #include "wire/arp.h"
 #include "wire/ip_frame.h"
@@ -82,6 +83,38 @@ TEST_P(WaitingPacket, IsDeliveredOnceAfterAMove) {
 
 INSTANTIATE_TEST_SUITE_P(To, WaitingPacket, testing::Values("spare", "shadow", "standby"),
                          [](const auto& test) { return test.param; });
+
+// The gate reclaims the packet from the owner, and then from the stand-in. So the owner is sent it twice.
+class ReclaimedWaitingPacket : public WaitingPacket {
+ protected:
+  void expect_one_delivery(bool changes_shadow) {
+    timeline.run_for(3s);
+    Machine& owner = holder_of("owner");
+    Machine& shadow = holder_of("shadow");
+    send_packet();
+    owner.starve();
+    timeline.run_for(15ms);
+    shadow.starve();
+    timeline.run_for(60ms);
+    owner.resume();
+    timeline.run_for(20ms);
+    shadow.resume();
+    if (changes_shadow) call("POST", "drain", {{"nodes", {shadow.name()}}});
+    timeline.run_for(500ms);
+    ASSERT_EQ(get(customer)["shadow"] != shadow.name(), changes_shadow);
+    answer_arp();
+    timeline.run_for(4s);
+    EXPECT_EQ(delivered, 1);
+  }
+};
+
+// The control.
+TEST_F(ReclaimedWaitingPacket, IsDeliveredOnce) { expect_one_delivery(/*changes_shadow=*/false); }
+
+TEST_F(ReclaimedWaitingPacket, IsDeliveredOnceAfterAChangeOfShadow) {
+  const KnownBug bug("Z4");
+  expect_one_delivery(/*changes_shadow=*/true);
+}
 
 }  // namespace
 }  // namespace perch::sim
