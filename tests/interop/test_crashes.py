@@ -37,6 +37,10 @@ def test_killing_the_owner_in_mid_transfer_resets_no_session(world, daemon, reco
         near = backbone.add_customer("near").add_router(65001)
         far = backbone.add_customer("far").add_router(65002)
         feeders = add_feeder(world, near, 65101), add_feeder(world, far, 65102)
+        # BBR takes the crawling link for a policer, and crawls on when it is fast again. GoBGP ends a session if one write
+        # blocks for the hold time, which it then does until a third of a large buffer has left.
+        for link in near, far:
+            link.router.run("cd /proc/sys/net/ipv4; echo reno > tcp_congestion_control; echo 4096 16384 65536 > tcp_wmem")
         backbone.start()
         tables = random_table(1, ROUTES), random_table(2, ROUTES)
 
