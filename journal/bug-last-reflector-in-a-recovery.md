@@ -13,5 +13,5 @@ overdue, its routes by that PE are filtered from 112 s after the fault.
 **Test.** `tests/bgp/dead_reflector_test.cc`: `TheLastOneDoesNotProlongARouteFromBeforeAnotherSandboxsRestart`, `OneThatOutlivesThatRestartKeepsItsRoutesAsEver`.
 `tests/forwarding/pe_watch_test.cc`: `RestartedPe.*`. `tests/sandbox/pe_watch_test.cc`: `AreAnsweredWithTheAgeOfTheFaultForAsLongAsThatMatters`.
 
-**Cost.** That PE's living routes go with the dead ones, so a last reflector that is lost then has less time to come back. A reflector that falls silent
+**Cost.** That PE's living routes go with the dead ones, so a last reflector that is lost then has less time to come back, and they return only with its End-of-RIB. A reflector that falls silent
 cannot be told from a living one until its keepalive is due, which is after 3 s at the default hold time. The answer to a probe and the layout of a copy changed.

@@ -14,10 +14,11 @@ our first probe. As the date is unknown, its routes are filtered whenever their 
 112 s shows that the PE lives. Probes take turns, and 32,768 PEs are watched, which is more than all sites have customers.
 
 **Test.** `tests/sandbox/pe_watch_test.cc`: `PeProbes.FindAPeThatWasDeadBeforeTheFirst`. `tests/forwarding/pe_watch_test.cc`: `UnheardPe.*`.
-`tests/bgp/dead_reflector_test.cc`: `TheLastOneDoesNotProlongTheRouteOfAPeThatWasNeverHeard`, `APeThatWasNeverHeardLivesIfTheOtherOutlastsItsTimers`.
+`tests/bgp/dead_reflector_test.cc`: `TheLastOneDoesNotProlongTheRouteOfAPeThatWasNeverHeard`, `APeThatWasNeverHeardLivesIfTheOtherOutlastsItsTimers`,
+`APeThatHasBeenShownToLiveKeepsItsRoutesThroughOurOwnRestart`.
 `tests/interop/test_dead_next_hop.py`: `test_a_dual_homed_prefix_leaves_a_sandbox_that_was_down_before_its_route_came`.
 
 **Cost.** Every UPDATE to a reflector is 8 bytes longer, and the layout of a copy changed. A backbone that drops the probes, against its
 requirements, now has a price: for 112 s after a sandbox first sees another, it prefers any other path, and with a hold time over 15 s it filters that
-one's routes between the reflectors' keepalives. Nor are those routes kept through the loss of the last reflector. OpenBGPD 7.7, which is
+one's routes between the reflectors' keepalives. Afterwards it is as for a PE that does not answer probes at all. OpenBGPD 7.7, which is
 no fit reflector anyway, blanks the mark.

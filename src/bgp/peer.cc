@@ -63,11 +63,12 @@ routing::ImportRules Peer::import_rules(const PeerContext& context) const {
   const Channel* channel = session_.established();
   const bool is_in_step =
       channel != nullptr && !retired() && fresh_routes(context.table) == received_routes(context.table);
+  const Time last_heard = is_in_step ? channel->last_heard() : stale_since_;
   const auto is_heard_since = [&](Time time) { return is_in_step && channel->last_heard() >= time; };
   for (const auto& [address, since, was_heard] : context.silent_pes) {
     const Time withdrawn_by = since + kWithdrawnWithin;
     // It lives, and our probes do not reach it.
-    if (!was_heard && is_heard_since(withdrawn_by)) continue;
+    if (!was_heard && last_heard >= withdrawn_by) continue;
     const Time due = was_heard ? withdrawn_by : std::min(withdrawn_by, context.now - kWaitForReflector);
     const bool is_lost = context.now >= due && !is_heard_since(due);
     (is_lost ? rules.lost_next_hops : rules.silent_next_hops).push_back(address);
@@ -76,7 +77,6 @@ routing::ImportRules Peer::import_rules(const PeerContext& context) const {
   // one's fault.
   if (is_in_step && context.now <= channel->last_heard() + channel->hold_time() / 3 + kLateKeepalive)
     return rules;
-  const Time last_heard = is_in_step ? channel->last_heard() : stale_since_;
   for (const auto& [address, first_fault, last_fault] : context.restarted_pes) {
     if (context.now >= first_fault + kWithdrawnWithin && last_heard < last_fault + kWithdrawnWithin)
       rules.lost_next_hops.push_back(address);
