@@ -10,7 +10,8 @@ that gave it up had to cross it.
 
 **Fix.** Each node dates the spell in which a peer's datagrams have been losing over a quarter of their number (`node/loss_meter.h`), and a host tells its gate of one. Once
 a spell has lasted two thirds of the silence that the customer's BFD allows, the gate promotes the shadow, if that is in step and its link is clean. That needs
-no controller, and crosses no bad link. Rule 1 lets a gate promote at any time, so the model is unchanged.
+no controller, and crosses no bad link. Rule 1 lets a gate promote at any time, so the model is unchanged. Lighter loss is left to the handover. With BFD at 3 x 100 ms, 100 trials at each of eleven
+losses from 10 to 95%, one way or both, reset no session.
 
 **Test.** `tests/sim/lossy_link_test.cc`: `LossyLinkUnderFastBfd.*`, `QuietLossyLinkUnderFastBfd.*`.
 

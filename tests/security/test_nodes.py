@@ -174,7 +174,7 @@ def test_a_bystander_cannot_speak_at_the_owners_epoch(target, claims, reason):
 def test_a_host_cannot_act_as_a_gate(target, what):
     owner, (name, address) = Owner(target, target.victim), target.rogue()
     header, listener = owner.next_header(sender=random.getrandbits(64)), owner.gate
-    records = owner.frame(kind=RELAYED) if what == "relays a frame" else record(SIGNAL, owner.id, 0, 0, bytes([1, 100, 102, 1, 1]) + bytes(6))
+    records = owner.frame(kind=RELAYED) if what == "relays a frame" else record(SIGNAL, owner.id, 0, 0, bytes([1, 100, 102, 1, 1]) + bytes(8))
     if what == "tells the owner what to do":
         header, listener = header._replace(receiver=owner.next_header().sender), owner.name
     rogue = FabricPeer(target.world, address, target.key_of(name), target.site.addresses[listener])
