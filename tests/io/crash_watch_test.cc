@@ -20,6 +20,7 @@ struct SilentPeers final : ownership::Peers {
   [[nodiscard]] Duration stamp_age(Incarnation /*peer*/) const override { return 1s; }
   [[nodiscard]] Duration stretched(Duration time) const override { return time; }
   [[nodiscard]] bool has_answered(Incarnation /*peer*/, Time /*until*/) const override { return false; }
+  [[nodiscard]] ownership::Loss loss(Incarnation /*peer*/) const override { return {}; }
 };
 
 class StuckOwner : public testing::Test {
