@@ -12,4 +12,5 @@ meanwhile, and ends by itself once the path is mended.
 
 **Test.** `tests/sim/stranded_standby_test.cc`: `NewGateWithoutASwitch.GivesItsCustomersToADrainedNodeUntilThePathIsMended`.
 
-**Cost.** None known. If the drained node is switched off after all, the customers are as they were.
+**Cost.** If the drained node is switched off after all, the customers are as they were. But it is now their gate, so if it goes together with an owner,
+that customer [waits for a fence](bug-gate-and-host-lost.md).
