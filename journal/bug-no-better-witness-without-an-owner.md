@@ -1,16 +1,14 @@
-# A customer whose gate has lost both hosts and its standby waits for a fence that a third I/O node would not need
+# A customer whose gate had lost both hosts and its standby waited for a fence that a third I/O node would not need
 
-Bug P11. Open.
+Bug P11. Fixed.
 
 **How it showed.** In 3 of 5,500 seeds of `perch-sim --ordeal second_fault`, each with three faults. The gate lived, but heard neither host, and its
 link to the standby was cut. The customer stayed down, and the status asked for a fence of the hosts.
 
-**Cause.** A new term must rule out that the standby has taken over, and this gate cannot ask it. The leader looks for an I/O node that reaches both only if the owner is up.
+**Cause.** A new term must rule out that the standby has taken over, and this gate cannot ask it. The leader looked for an I/O node that reaches both only if the owner was up.
 
-**Tried.** Nothing yet. The same search should run when no owner is up, and the hosts should then be chosen as for any new gate.
+**Fix.** The search also runs when the gate has lost the owner, and the hosts are then chosen as for any new gate.
 
-**Test.** Expected to fail: `tests/sim/better_witness_test.cc`: `BetterWitness.BecomesTheGateWhenBothHostsAreLostAndTheGateIsCutFromItsStandby`.
+**Test.** `tests/sim/better_witness_test.cc`: `BetterWitness.BecomesTheGateWhenBothHostsAreLostAndTheGateIsCutFromItsStandby`.
 
 **Cost.** None known.
-
-**Until it is fixed.** Switch off and fence the hosts that `perch status` names.

@@ -25,7 +25,6 @@ TEST_F(BetterWitness, BecomesTheGateWhenTheOwnerDiesInAMoveBetweenGatesThatAreCu
 }
 
 TEST_F(BetterWitness, BecomesTheGateWhenBothHostsAreLostAndTheGateIsCutFromItsStandby) {
-  const KnownBug bug("P11");
   start_customers();
   Machine& owner = holder_of("owner");
   Machine& shadow = holder_of("shadow");

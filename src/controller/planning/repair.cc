@@ -74,7 +74,7 @@ class Repairer {
   }
 
   [[nodiscard]] Repair next_term() const {
-    const auto gate = next_gate();
+    auto gate = next_gate();
     if (!gate) return blocked(gate.error());
     // Its hosts still hear it. A move away from it that has failed is called off all the same.
     if (!fleet_.up(*gate) && customer_.relieved != Seat::gate) return {};
@@ -85,6 +85,11 @@ class Repairer {
     auto missing = missing_witnesses(customer_, *gate, fleet_);
     if (!missing.empty() && overdue()) {
       if (const auto members = members_behind_better_witness(*gate)) return {.next = members};
+      if (const auto other = better_witness_without_owner(*gate)) {
+        gate = *other;
+        keeper = surviving_owner(*other);
+        missing.clear();
+      }
     }
     if (!missing.empty()) return {.obstacle = "it waits for a fence", .waiting_for = std::move(missing)};
     if (keeper) {
@@ -206,6 +211,19 @@ class Repairer {
       const bool is_kept_out = fleet_.cut(*other, running_->gate) && !gate_failed(*running_);
       if (!is_kept_out && missing_witnesses(customer_, *other, fleet_).empty())
         return Members{.gate = *other, .owner = *serving_, .shadow = surviving_shadow(*serving_, *other)};
+      tried.push_back(other->node);
+    }
+  }
+
+  // The running gate leaves for whoever asks, once it has lost its hosts.
+  [[nodiscard]] std::optional<Process> better_witness_without_owner(const Process& gate) const {
+    if (!serving_ || fleet_.up(*serving_) || !fleet_.up(running_->gate) ||
+        fleet_.silence(running_->gate, *serving_) < kHostLost)
+      return std::nullopt;
+    for (std::vector<std::string> tried{gate.node};;) {
+      const auto other = new_gate({}, tried);
+      if (!other) return std::nullopt;
+      if (missing_witnesses(customer_, *other, fleet_).empty()) return *other;
       tried.push_back(other->node);
     }
   }
