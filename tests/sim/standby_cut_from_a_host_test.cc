@@ -1,6 +1,5 @@
 // A site of two I/O nodes, in which the standby loses its link to some of the hosts for good.
 
-#include "../known_bug.h"
 #include "seats_fixture.h"
 
 namespace perch::sim {
@@ -37,7 +36,6 @@ TEST_P(StandbyCutFromAHost, SetsOffNoEndlessMovesIfNoOtherHostIsBetter) {
 using StandbyCutFromBothHosts = StandbyCutFromAHost;
 
 TEST_F(StandbyCutFromBothHosts, IsGivenTwoOthers) {
-  const KnownBug bug("P13");
   cut(holder_of("standby"), {&holder_of("owner"), &holder_of("shadow")});
   timeline.run_for(30s);
   EXPECT_EQ(get(customer)["protected"], true) << get("status")["problems"];

@@ -258,14 +258,13 @@ class Review {
     return racks_could_improve(Seat::shadow) ? Reason::racks : Reason::none;
   }
 
-  // The only I/O node that can be the standby has long been cut off from this host, and from it alone.
+  // The only I/O node that can be the standby has long been cut off from this host.
   [[nodiscard]] bool spoils_standby(Seat seat) const {
     const Process* standby = is_quiet_but_for(seat) ? lasting_standby(customer_, fleet_) : nullptr;
     if (!standby) return false;
     const Process& host = seat == Seat::owner ? owner_ : *shadow_;
-    const Process& other = seat == Seat::owner ? *shadow_ : owner_;
     return std::min(fleet_.silence(*standby, host), fleet_.silence(host, *standby)) >= kSettled &&
-           !fleet_.cut(*standby, other) && !needs_new_standby(customer_, fleet_);
+           !needs_new_standby(customer_, fleet_);
   }
 
   // The I/O node that should be the gate, because this one's cut links keep protection from the customer.
@@ -351,6 +350,7 @@ class Review {
     if (reason == Reason::lossy_link) return relief(seat) && target == *relief(seat);
     if (reason == Reason::lossy_path)
       return !has_poor_path(target) && !fleet_.is_lossy(target, seat == Seat::gate ? owner_ : gate_);
+    if (reason == Reason::standby && fleet_.cut(*lasting_standby(customer_, fleet_), target)) return false;
     const bool is_improvement =
         reason == Reason::racks || reason == Reason::load || reason == Reason::standby;
     if (is_improvement && customer_.cut_from_standby.contains(target.node)) return false;
@@ -465,6 +465,10 @@ class Review {
       vacancy.excluded.push_back(customer_.running()->standby->node);
     if (reason == Reason::standby) {
       for (const auto& [name, until] : customer_.cut_from_standby) vacancy.excluded.push_back(name);
+      const Process& standby = *lasting_standby(customer_, fleet_);
+      for (const auto& [name, node] : fleet_.nodes()) {
+        if (fleet_.cut(standby, node.process())) vacancy.excluded.push_back(name);
+      }
     } else if (seat == Seat::owner && reason != Reason::load) {
       return choose_or_swap(customer_, fleet_);
     }
