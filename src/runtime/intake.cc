@@ -114,6 +114,9 @@ void Intake::read_batch(Node& node, size_t index) {
     if (index == kData || index == kControl) senders_.forget_counts(queue);
   } else if (index != kExcess && source.standing.on_read(now, source.wait)) {
     on_standing(now, index);
+  } else if (index != kFabric && source.standing.take_fall()) {
+    // Over a long backlog, even a light sender's samples would add up to those of a heavy one.
+    senders_.forget_counts(queue);
   }
 }
 

@@ -23,16 +23,21 @@ class StandingQueue {
     const Duration step = std::min(now - std::exchange(read_at_, now), kStretch / 2);  // a stall is one step
     if (std::exchange(is_watching_, true) && (watched_for_ += step) < kStretch) return false;
     const bool has_stood = watched_for_ >= kStretch && wait >= std::max(first_wait_, kHarmlessWait);
+    has_fallen_ = watched_for_ >= kStretch && !has_stood;
     watched_for_ = {};
     first_wait_ = wait;
     return has_stood;
   }
+
+  // True once for each stretch in which it has not.
+  bool take_fall() { return std::exchange(has_fallen_, false); }
 
  private:
   static constexpr Duration kStretch = 80ms;  // inside the shortest silence that BFD allows
   static constexpr Duration kHarmlessWait = 10ms;
 
   bool is_watching_ = false;
+  bool has_fallen_ = false;
   Time read_at_{};
   Duration watched_for_{};
   Duration first_wait_{};

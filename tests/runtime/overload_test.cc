@@ -142,19 +142,9 @@ TEST_F(Sorter, HasRoomForAsManyCircuitsWithAllTheirAddressesAsAreDiverted) {
 
 TEST_F(Sorter, APortThatIsSharedIsStillInUseForOthers) { EXPECT_FALSE(UdpSocket::open(sockets[0]->local())); }
 
-// An I/O node that takes 20 ms for each batch of the heavy sender's datagrams. Its socket has 2 s of those,
-// and then one of the light sender's.
-class FloodedIntake : public testing::Test, public Node {
+// An I/O node that takes 20 ms for each batch of the heavy sender's datagrams.
+class SlowIntake : public testing::Test, public Node {
  protected:
-  FloodedIntake() {
-    const Buffer heavy = data_of(kHeavy);
-    const Buffer light = data_of(kLight);
-    intake.port(Socket::outside).set_batch_bytes(heavy.size() * 200);
-    peer->send(std::vector(20'000, Datagram{outside, heavy}));
-    peer->send(std::vector{Datagram{outside, light}});
-    sent_by = monotonic_now();
-  }
-
   void read() {
     intake.for_each_source([&](size_t source, Socket, const UdpSocket&) { intake.note_readable(source); });
     intake.read(*this, {});
@@ -176,9 +166,23 @@ class FloodedIntake : public testing::Test, public Node {
   const Endpoint outside{test::own_address(), 4789};
   Intake intake = *Intake::open({test::own_address(), 7400}, outside);
   std::unique_ptr<UdpSocket> peer = *UdpSocket::open({test::own_address(1), 0});
+  std::map<uint32_t, size_t> received;
+};
+
+// Its socket has 2 s of those, and then one of the light sender's.
+class FloodedIntake : public SlowIntake {
+ protected:
+  FloodedIntake() {
+    const Buffer heavy = data_of(kHeavy);
+    const Buffer light = data_of(kLight);
+    intake.port(Socket::outside).set_batch_bytes(heavy.size() * 200);
+    peer->send(std::vector(20'000, Datagram{outside, heavy}));
+    peer->send(std::vector{Datagram{outside, light}});
+    sent_by = monotonic_now();
+  }
+
   const Time began_at = monotonic_now();
   Time sent_by;
-  std::map<uint32_t, size_t> received;
 };
 
 TEST_F(FloodedIntake, LetsNobodysDataGrowStaleBehindWhatWasQueuedBeforeTheDiversion) {
@@ -203,6 +207,27 @@ TEST_F(FloodedIntake, IsUpToDateWithControlOnceItHasReadWhatWasNotSorted) {
   const Time now = monotonic_now();
   EXPECT_GE(intake.control_drained_at(), now);
   EXPECT_EQ(intake.control_overflows(), overflows);
+}
+
+class BackloggedIntake : public SlowIntake {};
+
+// The reader gains on the first 500 datagrams, and then no more.
+TEST_F(BackloggedIntake, DivertsNoLightSenderForAllThatItSentDuringALongBacklog) {
+  const Buffer light = data_of(kLight);
+  const auto send = [&] { peer->send(std::vector{Datagram{outside, light}}); };
+  intake.port(Socket::outside).set_batch_bytes(light.size() * 4);
+  send();
+  read();
+  for (int n = 0; n < 700; ++n, send()) std::this_thread::sleep_for(n < 500 ? 2ms : 0ms);
+  for (read(); !intake.is_drained(); read()) std::this_thread::sleep_for(5ms);
+
+  send();
+  intake.for_each_source([](size_t source, Socket socket, const UdpSocket& port) {
+    pollfd ready{.fd = port.fd(), .events = POLLIN};
+    if (socket == Socket::outside && source == raw(Queue::data)) {
+      EXPECT_EQ(::poll(&ready, 1, 5000), 1);
+    }
+  });
 }
 
 TEST(StandingQueue, IsOneWhoseWaitDoesNotFall) {
