@@ -72,6 +72,7 @@ struct Customer {
   ownership::GateFsm gate;
 
   std::vector<node::Watch> watches;
+  std::vector<Incarnation> io_nodes;  // of its terms; the other peers are hosts
 
   std::unique_ptr<Merge> merge;
   Epoch opened_in{};       // the term in which this node last became its gate

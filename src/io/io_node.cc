@@ -266,6 +266,11 @@ void IoNode::assign(Time now, const proto::Assign& order) {
     comparison_.add_standby(*term.members.standby);
   customer.state = State::assigned;
   customer.term = order.term().SerializeAsString();
+  customer.io_nodes.clear();
+  term.for_each_term([&](const ownership::Members& each) {
+    each.for_each_io_node(
+        [&](const ownership::Process& node) { customer.io_nodes.push_back(node.incarnation); });
+  });
   held_.insert(customer.id);
   customer.gate.keep_pledge(order.keeps_pledge());
   pass_on(order, customer.gate);
@@ -364,7 +369,8 @@ void IoNode::attend(Time now, Customer& customer) {
   if (now >= customer.unheeded_until) customer.unheeding_switch = {};
   const Time retire_at = retire(now, customer);
   const Time crashes_at = customer.crashes.poll(now);
-  const Time starvation_at = customer.starvation.poll(now, customer.bfd_silence, customer.watches);
+  const Time starvation_at =
+      customer.starvation.poll(now, customer.bfd_silence, customer.watches, customer.io_nodes);
   if (customer.paths_version != paths_version()) update_paths(now, customer);
   customer.gate.set_leaderless(is_leaderless_);
   if (customer.relieve_epoch != Epoch{}) customer.gate.relieve_gate(now, customer.relieve_epoch);

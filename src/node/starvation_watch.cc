@@ -4,13 +4,15 @@ namespace perch::node {
 
 using ownership::Liveness;
 
-Time StarvationWatch::poll(Time now, Duration bfd_silence, std::span<const Watch> members) {
+Time StarvationWatch::poll(Time now, Duration bfd_silence, std::span<const Watch> members,
+                           std::span<const Incarnation> bystanders) {
   if (given_up_ != Incarnation{} && !fabric_.has_stalled(given_up_)) given_up_ = {};
   if (bfd_silence == Duration::max() || given_up_ != Incarnation{}) return kNever;
 
   const Link* late = nullptr;
   bool has_company = false;
   for (const Watch& member : members) {
+    if (std::ranges::count(bystanders, member->incarnation()) != 0) continue;
     if (fabric_.is_prompt(now, *member)) {
       has_company = true;
     } else if (late == nullptr || late == member.get()) {

@@ -3,7 +3,7 @@
 // What one customer makes of a member that is kept from its core.
 //
 // The Fabric waits for a busy peer for longer than BFD does (fabric_busy.cc). So for a customer with BFD, a
-// peer counts as silent once it has stalled for most of the silence that BFD allows, unless another member
+// peer counts as silent once it has stalled for most of the silence that BFD allows, unless its substitute
 // has stalled lately too. Then the site is short of CPU, and a failover would only move the load and add to
 // it. To the rules of ownership, this is a pause like any other.
 
@@ -15,9 +15,11 @@ class StarvationWatch final : public ownership::Peers {
  public:
   explicit StarvationWatch(Fabric& fabric) : fabric_(fabric) {}
 
-  // `members` are the peers that this node watches for the customer. Returns when to call it again. A node
-  // that does not doubt busy peers must also call it after Fabric::take_stall().
-  Time poll(Time now, Duration bfd_silence, std::span<const Watch> members);
+  // `members` are the peers that this node watches for the customer. All but the `bystanders` can replace
+  // each other. Returns when to call it again. A node that does not doubt busy peers must also call it after
+  // Fabric::take_stall().
+  Time poll(Time now, Duration bfd_silence, std::span<const Watch> members,
+            std::span<const Incarnation> bystanders = {});
 
   [[nodiscard]] ownership::Liveness liveness(Incarnation peer) const override;
   [[nodiscard]] Duration observed_silence(Incarnation peer) const override;

@@ -40,6 +40,17 @@ TEST_P(StarvedMember, CostsNoBfdSessionIfItRunsOnlyNowAndThen) {
   EXPECT_EQ(get(customer)["protected"], true);
 }
 
+TEST_P(StarvedMember, CostsNoBfdSessionThoughAMemberThatCannotReplaceItHasStalled) {
+  start_customers();
+  Machine& starved = holder_of(GetParam());
+  const bool is_io_node = std::ranges::count(site.io_nodes(), &starved) != 0;
+  starve_for(holder_of(is_io_node ? "shadow" : "standby"), 80ms);
+  timeline.run_for(5s);
+  starve_for(starved, 700ms);
+  timeline.run_for(3s);
+  EXPECT_EQ(resets(), 0u);
+}
+
 INSTANTIATE_TEST_SUITE_P(InAnySeat, StarvedMember, testing::Values("gate", "owner", "standby", "shadow"));
 
 using StarvedWithItsSubstitute = StarvedMember;
