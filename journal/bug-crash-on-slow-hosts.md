@@ -13,6 +13,8 @@ That was checked. The lab used to excuse any reset at a crash if a node was slow
 were 240 resets, and none was of such a customer. The restarts were graceful: routes were stale for 20.4 s at most, and none was wrong at the end. In two of those runs each route that the reflectors swept was looked up. All 8,692 had been withdrawn by their own router, and
 their return was still waiting to be read.
 
+The API's word can be up to 0.9 s old, though, which is [Z27](bug-protection-is-lost-before-the-leader-hears.md). So beside a slow node the lab convicts only after a second of "protected"; those seven runs did without that allowance.
+
 **Tried.** To hold the segments for 2 s and not 250 ms: one run in two still reset sessions. No bound would do. A shadow can be slower than its owner by any factor, so either the owner leaves it behind in the end, or the shadow sets the pace
 of routing without limit, which was O13. To acknowledge a batch on receipt would only move the queue to the shadow, which must replay it before it can serve, and would let a stand-in forward by routes that peers have seen changed.
 

@@ -252,12 +252,17 @@ class Teller {
     });
   }
 
+  // Slow nodes report late, so the API's word on one that keeps losing its protection says little.
+  [[nodiscard]] bool was_steadily_protected(Duration moment) const {
+    return std::ranges::all_of(placements_in({moment - kSlack, moment}), &Placement::is_protected);
+  }
+
   [[nodiscard]] bool must_fail_over(const Fault& fault) const {
     const Duration began = fault.span.from;
     const std::vector<Placement> placements = placements_in({began, began + kSightingLag});
     if (placements.empty() || !placements.front().serving || !placements.front().is_protected) return false;
     const auto interferes = [&](const Fault& other) {
-      return &other != &fault && other.kind != Fault::Kind::slow &&
+      return &other != &fault && (other.kind != Fault::Kind::slow || !was_steadily_protected(began)) &&
              other.span.meets({last_known(began), began + kLongestFailover}) &&
              strikes_any(other, customer_.name.site, placements);
     };
