@@ -38,7 +38,8 @@ def check_health_in_faults(record, excuses):
 def check_shown(story, excuses):
     """A customer is not shown as serving while all its packets are lost, nor with a session that has long been over."""
     looks = [seen for seen in story.record.diary["shown"] if seen["customer"] == story.name]
-    outages = packets.outages(story)
+    outages = [(first, last) for first, last in packets.outages(story)  # a flooder is served, though its data is shed
+               if not any(fault.get("flooding") == story.name for fault in excuses.faults_at(first))]
     for seen, following in itertools.pairwise([*looks, {"not_before": story.record.end}]):
         answered = [look["at"] for look in story.record.diary["status"] if seen["at"] < look["start"] and look["at"] < following["not_before"]]
         for first, last in outages if seen["state"] == "serving" else []:
