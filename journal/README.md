@@ -271,7 +271,7 @@ fail names its bug by one of them, and so does [the list of promises](../docs/pr
 | M9 | [A customer that crashes two hosts resets innocent ones](bug-crashes-reset-innocents.md) | open |
 | L6 | [After a gate and an owner had restarted, the customer waited another 825 ms for nothing](bug-wait-for-a-gate-that-is-gone.md) | fixed |
 | Q2 | [A gate and its owner crash together, and the customer is down until somebody fences them](bug-gate-and-host-lost.md) | open |
-| Q5 | [With no copy left, packets are dropped while the replacement rebuilds](bug-no-copy-drops-packets.md) | open |
+| Q5 | [With owner and shadow lost together, packets were dropped while the replacement rebuilt](bug-no-copy-drops-packets.md) | fixed |
 
 ### Overload
 
@@ -281,7 +281,7 @@ fail names its bug by one of them, and so does [the list of promises](../docs/pr
 | L2 | [A slow leader fell behind without limit](bug-slow-leader-falls-behind.md) | fixed |
 | O13 | [A slow shadow holds up routing for 25 s](bug-slow-shadow-holds-routing.md) | fixed |
 | L7 | [The lab took a slow host's unread route changes for a second owner](bug-slow-hosts.md) | fixed |
-| L8 | [A fleet that is short of CPU goes on failing over, and does not settle](bug-busy-site-does-not-settle.md) | open |
+| L8 | [A fleet that is short of CPU still moves a few gates, and may not settle](bug-busy-site-does-not-settle.md) | open |
 
 ### Recovery that does not work, and the other security holes
 
@@ -309,48 +309,93 @@ fail names its bug by one of them, and so does [the list of promises](../docs/pr
 
 | ids | bug | state |
 | --- | --- | --- |
-| A11 | [A revoked token that the controllers' files still name comes back if its revocation is lost](bug-revoked-token-in-the-node-file.md) | open |
+| A11 | [A revoked token that the controllers' files still name came back if its revocation was lost](bug-revoked-token-in-the-node-file.md) | fixed |
 | A12 | [`perch` gave up after one try if it had itself been stopped meanwhile](bug-cli-gives-up-after-its-own-stall.md) | fixed |
+| A13 | [A restore can give a customer back a label that the lost writes had passed on, if the I/O nodes have restarted too](bug-restored-label-that-was-passed-on.md) | open |
+| A14 | [A revoked token that the controllers' files still name comes back if no disk and no running node knows of that](bug-revoked-token-with-nothing-left-running.md) | open |
+| A15 | [With no key, a machine at a dead controller's address cost the site its leader](bug-impostor-at-a-controllers-address.md) | fixed |
+| A16 | [Members of etcd went on talking to a revoked key that answered at a member's address](bug-revoked-key-that-is-dialled.md) | fixed |
+| A17, A18 | [A host's key could report as another host's ended process, and ping as a running one](bug-host-that-takes-anothers-name.md) | fixed |
+| A19, A20, A21 | [A host's key could take most of any node's memory, streams or processor with little effort](bug-one-key-takes-a-whole-node.md) | fixed |
+| A22 | [A customer's token could read the name of another customer](bug-customer-told-of-another.md) | fixed |
+| A23 | [The death of a controller that led neither the site nor etcd could leave a write in doubt](bug-write-through-another-controllers-member.md) | fixed |
+| A24 | [A host's key could speak as a process whose link was on trial, and have it taken for gone](bug-impostor-of-a-process-on-trial.md) | fixed |
 | B1 | [Handing out labels to many new customers took a time that grew with the square of their number](bug-label-search.md) | fixed |
 | B10 | [`perch patch` stopped with nothing wrong, because the I/O node before had not yet tested its paths](bug-patch-gives-up-at-once.md) | fixed |
-| B11 | [With two links cut, a shadow or a standby is put back again and again on a node that cannot serve](bug-cut-links-are-forgotten.md) | open |
-| B12 | [A planned move takes a customer onto a lossy link once the node at its end has restarted](bug-restart-forgets-lossy-link.md) | open |
+| B11 | [With two links cut, a shadow or a standby was put back again and again on a node that could not serve](bug-cut-links-are-forgotten.md) | fixed |
+| B12 | [A planned move took a customer onto a lossy link once the node at its end had restarted](bug-restart-forgets-lossy-link.md) | fixed |
 | B13 | [A customer that was deleted inside its gate's handover told no peer](bug-deletion-inside-gate-move.md) | fixed |
-| B14 | [A customer that is deleted just after its gate or owner has failed tells no peer](bug-deletion-inside-failover.md) | open |
+| B14 | [A customer that was deleted just after its gate or owner had failed told no peer](bug-deletion-inside-failover.md) | fixed |
+| B15 | [A gate's move to a standby that had just failed with the owner kept the shadow from taking over](bug-move-to-a-lost-standby.md) | fixed |
+| B16 | [A partition that began one way left neither side able to serve](bug-one-way-cut-catches-a-pledge.md) | fixed |
+| B17 | [A leader that has just been cut off shows repairs that it never makes](bug-totals-before-the-commit.md) | open |
+| B18 | [After a flood began, a light customer could be diverted with the flooder for a second](bug-light-sender-is-diverted.md) | fixed |
+| B19 | [The status is refused for a second after the leader is lost](bug-status-refused-as-the-leader-goes.md) | open |
+| B20 | [A customer that is being served is restarted when its dead owner and the dead target of a gate's move come back](bug-return-after-a-stalled-move.md) | open |
 | C1 | [An owner, its standby and most controllers fail at once, and the shadow cannot take over](bug-owner-standby-and-controllers-lost.md) | open |
+| C2 | [A shadow's stolen key can claim a promotion while its gate cannot deny it](bug-shadow-claims-a-promotion.md) | open |
+| C3 | [An owner's stolen key can send packets under another customer's label](bug-owner-sends-any-label.md) | open |
+| C4 | [A partition that forms in steps can swallow a pledge, and then neither side serves](bug-partition-swallows-a-pledge.md) | open |
 | D11 | [The event of a move often lacked its pause](bug-move-without-its-pause.md) | fixed |
 | E1 | [With no key, a few handshakes a second at etcd's ports could cost the site its leader](bug-costly-handshakes-at-etcd.md) | fixed |
 | E2 | [A revoked controller stayed in etcd if it had changed its member's URLs beforehand](bug-thief-changes-its-urls.md) | fixed |
 | E3 | [A revoked token could keep a patch's claim for ever](bug-revoked-token-keeps-claim.md) | fixed |
 | H1 | [An era could give away a VNI that a gate still held by the lost config](bug-vnis-of-lost-config.md) | fixed |
 | H2 | [The label and route targets of a customer that only etcd's lost writes knew were not held](bug-holds-of-lost-customers.md) | fixed |
-| H3 | [A lost customer's label and route targets are not held if its I/O nodes have restarted too](bug-holds-lost-with-io-nodes.md) | open |
-| I1 | [A move can give a customer an owner that cannot reach its shadow](bug-new-owner-cut-from-shadow.md) | open |
-| I2 | [On hosts that are very short of CPU, one crash can reset sessions](bug-crash-on-slow-hosts.md) | open |
-| I3 | [A starved leader that has lost its nodes' streams may not get them back](bug-starved-leader-loses-streams.md) | open |
-| I4 | [Packets that wait for a neighbour's answer are lost in a move](bug-move-loses-waiting-packets.md) | open |
+| H3 | [A lost customer's label and route targets were not held if its I/O nodes had restarted too](bug-holds-lost-with-io-nodes.md) | fixed |
+| H4 | [Customers stay on a gate that has lost their switch, though a drained I/O node reaches it](bug-drained-gate-not-used.md) | fixed |
+| H5 | [`perch trace` says "forwarded" of a packet that is too big for the gate's path](bug-trace-ignores-path-mtu.md) | fixed |
+| H6 | [One customer's route target makes `perch reflector-config` refuse the whole site](bug-one-target-refuses-reflector-config.md) | fixed |
+| I1 | [A move could give a customer an owner that could not reach its shadow](bug-new-owner-cut-from-shadow.md) | fixed |
+| I2 | [On hosts that are very short of CPU, one crash restarts the sessions of customers that are shown as unprotected](bug-crash-on-slow-hosts.md) | not a bug |
+| I3 | [A starved leader that had lost its nodes' streams did not get them back](bug-starved-leader-loses-streams.md) | fixed |
+| I4 | [Packets that waited for a neighbour's answer were lost in a move](bug-move-loses-waiting-packets.md) | fixed |
 | J1 | [A customer whose only possible standby cannot reach one of its hosts stays unprotected](bug-standby-cut-from-a-host.md) | fixed |
-| J2 | [An owner that reaches no controller keeps its customer on old config, though the shadow takes orders](bug-owner-without-controllers.md) | open |
+| J2 | [An owner that reached no controller kept its customer on old config, though the shadow took orders](bug-owner-without-controllers.md) | fixed |
 | J3 | [A customer waits for a fence that another I/O node would not need](bug-gate-is-a-poor-witness.md) | fixed |
 | P1 | [A drain is "done" though it has moved a customer to where its standby cannot reach it](bug-drain-strands-standby.md) | fixed |
 | P2 | [A shadow that answers just in time is called protection, though a change of gate would wait for it too long](bug-distant-shadow-called-protection.md) | fixed |
-| P3 | [With one undrained I/O node, customers are called protected though that node's loss would reset them](bug-lone-gate-called-protection.md) | open |
+| P3 | [With one undrained I/O node, customers were called protected though that node's loss would reset them](bug-lone-gate-called-protection.md) | fixed |
 | P4 | [A gate that reaches no other I/O node has its standby changed every second](bug-standbys-changed-without-end.md) | fixed |
 | P5 | [An I/O node is called drained though its customers' new gate has lost a switch that it reaches](bug-drained-though-new-gate-lost-a-switch.md) | fixed |
-| P6 | [An election makes a site "healthy" whose routers have not returned after a start from config](bug-election-forgets-fallen-routers.md) | open |
+| P6 | [An election made a site "healthy" whose routers had not returned after a start from config](bug-election-forgets-fallen-routers.md) | fixed |
+| P7 | [The leader kept replacing shadows when it was the owner's link that was slow](bug-slow-owner-link.md) | fixed |
+| P8 | [A shadow that fell behind every few seconds was never replaced](bug-relapsing-shadow.md) | fixed |
+| P9 | [A drain that BFD allowed no handover did not say so within two minutes](bug-bfd-blocks-a-drain-unsaid.md) | fixed |
+| P10 | [A gate that reaches no other I/O node, or an owner that reaches no other host, keeps its customer unprotected](bug-member-that-reaches-none-of-its-kind.md) | open |
+| P11 | [A customer whose gate had lost both hosts and its standby waited for a fence that a third I/O node would not need](bug-no-better-witness-without-an-owner.md) | fixed |
+| P12 | [A customer whose gate has died waits for a fence if no other I/O node reaches its owner](bug-last-io-node-cut-from-owner.md) | open |
+| P13 | [A customer stayed unprotected if its only possible standby reached neither of its hosts](bug-standby-cut-from-both-hosts.md) | fixed |
 | T1 | [A route of a crashed sandbox could live for 225 s if the last reflector died while it held that route as stale](bug-last-reflector.md) | fixed |
 | T2 | [After a resumption and then an overdue restart, every new session was reset at once](bug-sessions-reset-after-overdue-restart.md) | fixed |
-| T10 | [With an absent neighbour, a second crash that leaves no copy has the peers drop live routes until they are sent again](bug-absent-neighbour-and-no-copy.md) | open |
-| T11 | [A sandbox that has never heard a PE of another site does not find out that it is dead](bug-pe-never-heard.md) | open |
+| T10 | [With an absent neighbour, a second crash that left no copy had the peers drop live routes until they were sent again](bug-absent-neighbour-and-no-copy.md) | fixed |
+| T11 | [A sandbox that had never heard a PE of another site did not find out that it was dead](bug-pe-never-heard.md) | fixed |
 | T12 | [Memory that jumped past the limit got the next session that grew closed](bug-memory-jump-blames-next.md) | fixed |
+| T13 | [A switch that begins to flood just after a gate's move has frames pass twice](bug-flooding-begins-after-move.md) | open |
+| T14 | [With no copy left, not even a reserve, packets are dropped while the replacement rebuilds](bug-no-reserve-drops-packets.md) | open |
+| T15 | [A shadow counted as protection before it had acknowledged anything, so a drain could end too soon](bug-shadow-trusted-before-first-ack.md) | fixed |
+| T16 | [With owner and shadow lost together, nothing forwards until the leader has named a replacement](bug-gap-before-the-replacement.md) | open |
 | U1 | [A restore forgot the labels and route targets that were held for deleted customers](bug-restore-forgets-holds.md) | fixed |
 | U10 | [A customer whose word nobody can check can hold up its gate's drain](bug-lone-customer-blocks-drain.md) | open |
-| U11 | [BFD can fall before a link that loses most of its packets is given up](bug-heavy-loss-outruns-bfd.md) | open |
+| U11 | [BFD could fall before a link that lost most of its packets was given up](bug-heavy-loss-outruns-bfd.md) | fixed |
 | U12 | [A gate that was behind with its socket took its paths for lost](bug-backlog-loses-path.md) | fixed |
 | U13 | [A switch that began to flood just after a move kept the old gate relaying for ever](bug-late-flooding-prolongs-relay.md) | fixed |
 | W1 | [A customer that crashes its hosts kills two more if they are slow to come back](bug-blame-comes-late.md) | fixed |
+| W2 | [FRR 8.4, on the config that we print, never sent a sandbox a backup route that had come back](bug-frr-suppresses-a-route.md) | fixed |
+| W3 | [A route from before a crash could live for 195 s if the last reflector died while the replacement was recovering](bug-last-reflector-in-a-recovery.md) | fixed |
+| W4 | [During a storm, a peer that was being fed or swept was sent its backlog one prefix at a time](bug-backlog-starved-in-a-feed.md) | fixed |
 | Y1 | [A leader whose etcd had lost writes stopped both solos of a quarantined customer](bug-lost-writes-stop-solos.md) | fixed |
 | Y2 | [An era did not wait for a new I/O node, because others had been started again](bug-witness-names-too-few.md) | fixed |
 | Y3 | [A solo that a host's key registered while an era gathered was kept, and could later be given its customer](bug-unordered-solo-is-kept.md) | fixed |
-| Z1 | [A gate that is short of CPU can be taken for dead as it first meets its hosts](bug-starved-gate-meets-its-hosts.md) | open |
+| Z1 | [A gate that was short of CPU was taken for dead as it first met its hosts](bug-starved-gate-meets-its-hosts.md) | fixed |
 | Z2 | [A host's key could keep its gate deriving keys for busy notices](bug-notices-for-many-incarnations.md) | fixed |
+| Z3 | [A node sent no busy notice in its first round to a peer that had restarted 64 times](bug-no-notice-after-many-restarts.md) | fixed |
+| Z4 | [A packet that waits for its neighbour at a stalled owner can leave twice if the term changes meanwhile](bug-reclaimed-waiting-packet-leaves-twice.md) | open |
+| Z20 | [One node that was kept from its core cost its customers their BFD sessions](bug-starved-member-costs-bfd.md) | fixed |
+| Z21 | [A flood of data made a gate slow to find a lost path](bug-flood-hides-lost-path.md) | fixed |
+| Z22 | [As a flood began at a slow gate, other customers' packets grew stale behind it](bug-flood-begins-at-slow-gate.md) | fixed |
+| Z23 | [A flood in transit took its sender's sessions with it, on a circuit of over four addresses](bug-transit-flood-and-many-addresses.md) | fixed |
+| Z24 | [A repair waited 96 s for a member that was short of CPU, although the other was dead](bug-slow-member-delays-repair.md) | fixed |
+| Z25 | [Floods through long ACLs added up at one host, 8 ms for each gate](bug-flooders-behind-many-gates.md) | fixed |
+| Z26 | [The leader sent customers back to a gate that they had just failed over from](bug-leader-undoes-failover.md) | fixed |
+| Z27 | [A customer can be shown as protected for up to 0.9 s after its owner has gone on alone](bug-protection-is-lost-before-the-leader-hears.md) | open |
