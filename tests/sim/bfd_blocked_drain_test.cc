@@ -1,0 +1,19 @@
+// BFD at 2 x 20 ms ends every handover, and the drained node has no seat in the running term.
+
+#include <gmock/gmock.h>
+#include <spdlog/spdlog.h>
+
+#include "../known_bug.h"
+#include "hard_drains.h"
+
+namespace perch::sim {
+namespace {
+
+TEST(BfdBlockedDrain, OfAFormerTargetNamesBfd) {
+  const KnownBug bug("P14");
+  spdlog::set_level(spdlog::level::off);
+  EXPECT_THAT(drain_with_all_hardships(20642).violations, testing::IsEmpty());
+}
+
+}  // namespace
+}  // namespace perch::sim
