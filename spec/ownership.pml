@@ -41,6 +41,7 @@
  *   26  the owner and the standby end a term although one of them is pledged
  *   27  the owner ends a term without the standby
  *   28  the shadow and the standby end a term, as they would have to when gate and owner are both silent
+ *   29  a gate that still runs its term shows that no later one has started, although its owner has not answered
  */
 
 #ifndef TERMS
@@ -346,6 +347,17 @@ active [GATES] proctype gates() provided (!gate[_pid - 1].gone) {
          (WEAKEN == 6 || has_vetoed(host[asked.shadow], parent) ||
           has_vetoed(host[asked.owner], parent) && (!epoch[2 * parent + 1].served || WEAKEN == 16));
        ask_next
+     }
+
+  /* TermFencing::settle. Rule 3: a term whose gate and owner begin a handover has outlived the later ones, which are
+     dead by now. So they wrote nothing, and no mark was lost with them. The code learns of this from the LeaveAck. */
+#define is_serving(g, t) \
+  (g.running != 0 && term_of(g.running) == (t) && (host[host_at(g.running)].running == g.running || WEAKEN == 29))
+  :: d_step {
+       self.asking != 0 && self.found == position(2 * self.next, 0) &&
+         (is_serving(old_gate, self.asking) || asked.is_standby && is_serving(parents_gate, parent));
+       for (each : 2 * self.asking + 2 .. 2 * self.next - 1) { assert(epoch[each].batches == 0) };
+       self.found = 0
      }
 
   /* GateFsm::try_to_start. Rule 4: only the host that wrote the mark may go on before the old frames have expired. */

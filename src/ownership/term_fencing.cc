@@ -150,6 +150,12 @@ bool TermFencing::settle(Time now, const Earlier& term) {
   if (!term.parent || !may_be_running(now, *term.parent)) note_proof(now, members);
   const Answer* from_gate = answer(members, members.gate);
   if (from_gate != nullptr && (members.epoch != parent_ || has_consented(members, members.gate))) {
+    // Rule 3. This gate asks for a handover only once the later terms are dead, so a term that hands over to
+    // it has outlived them. They wrote nothing, and no mark was lost with them. Its own standby term is not
+    // dead by then, and may yet have started.
+    const bool has_outlived_later = from_gate->ack.handed_over && from_gate->ack.successor == next_ &&
+                                    (!members.standby || is_vetoed(members));
+    if (has_outlived_later && inheritance_.holder == Incarnation{}) inheritance_.high_water_mark = {};
     take_evidence(*from_gate);
     return true;
   }

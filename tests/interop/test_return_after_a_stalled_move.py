@@ -3,11 +3,9 @@
 import time
 from contextlib import closing
 
-import pytest
 from witness import Witness
 
 
-@pytest.mark.xfail(reason="B20", strict=False)
 def test_the_return_of_the_owner_and_of_a_moves_target_resets_no_session(world):
     with closing(Witness(world, controllers=1)) as witness:
         site = witness.site

@@ -227,6 +227,21 @@ TEST_F(GateOfALaterTerm, CountsTheMarkAsLostIfNobodyWroteInTheOldestListedTerm) 
   EXPECT_EQ(peers.take<Serve>(kTarget)->high_water_mark, (Position{Epoch{6}, 0}));
 }
 
+// The hosts may have consented to the standby after the owner had answered the marker.
+TEST_F(GateOfALaterTerm, TakesNoHandoverForProofThatTheStandbyTermWroteNothing) {
+  for (const Process& member : {kStandby, kOwner, kShadow}) peers.set(member, Liveness::gone);
+  gate.assign(now, move, Duration{});
+  tell(kTarget, Ready{Epoch{6}, true});
+  LeaveAck ack{.term = Epoch{2}, .successor = Epoch{6}, .last_epoch = Epoch{2}};
+  ack.high_water_mark = {Epoch{2}, 5};
+  ack.holder = kTarget.incarnation;
+  ack.handed_over = true;
+  tell(kGate, ack);
+  now += kExpiryWait;
+  tell(kTarget, Ready{Epoch{6}, true});
+  EXPECT_EQ(peers.take<Serve>(kTarget)->high_water_mark, (Position{Epoch{6}, 0}));
+}
+
 TEST_F(GateOfALaterTerm, AsksForNoHandoverWhileItLacksTheOwnersConfig) {
   gate.assign(now, move, Duration{});
   for (const Time until = now + 2 * kStaleGateWait; now < until; now += kRepeat)

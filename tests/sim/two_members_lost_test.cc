@@ -103,6 +103,23 @@ TEST_F(TwoMembersLost, TheShadowTakesOverFromOwnerAndStandbyThatAreLostAsTheGate
   EXPECT_FALSE(owner->is_up());
 }
 
+// The move's term never starts. Its gate and its owner cannot say so once they have restarted.
+TEST_F(TwoMembersLost, TheReturnOfTheOwnerAndOfAMovesTargetResetsNoSession) {
+  Machine& target = spare(site.io_nodes());
+  at_next<ownership::Ready>([&] {
+    owner->power_off();
+    target.power_off();
+  });
+  call("POST", customer + "/move", {{"to", target.name()}});
+  timeline.run_for(5s);
+  ASSERT_FALSE(owner->is_up());
+  ASSERT_EQ(&holder_of("owner"), shadow);
+  ASSERT_EQ(resets(), 0u);
+  owner->start();
+  target.start();
+  expect_to_be_served_without_a_reset();
+}
+
 TEST_F(TwoMembersLost, TheOwnerGoesOnWhenGateAndShadowLosePower) {
   gate->power_off();
   shadow->power_off();
