@@ -337,6 +337,7 @@ fail names its bug by one of them, and so does [the list of promises](../docs/pr
 | C2 | [A shadow's stolen key can claim a promotion while its gate cannot deny it](bug-shadow-claims-a-promotion.md) | open |
 | C3 | [An owner's stolen key can send packets under another customer's label](bug-owner-sends-any-label.md) | open |
 | C4 | [A partition that forms in steps can swallow a pledge, and then neither side serves](bug-partition-swallows-a-pledge.md) | open |
+| C5 | [A gate that took no orders was replaced for no need, at the cost of the customer's shadow or standby](bug-idle-gate-relieved-at-a-cost.md) | fixed |
 | D11 | [The event of a move often lacked its pause](bug-move-without-its-pause.md) | fixed |
 | E1 | [With no key, a few handshakes a second at etcd's ports could cost the site its leader](bug-costly-handshakes-at-etcd.md) | fixed |
 | E2 | [A revoked controller stayed in etcd if it had changed its member's URLs beforehand](bug-thief-changes-its-urls.md) | fixed |

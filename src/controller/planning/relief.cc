@@ -38,6 +38,14 @@ bool could_keep_two_copies(const Customer& customer, const Fleet& fleet) {
   return std::ranges::count_if(fleet.nodes(), fits) >= 2;
 }
 
+// A new gate or standby needs a new term, which leaves out any host that takes no orders.
+bool may_relieve_idle_gate(const Customer& customer, const Fleet& fleet, Time now) {
+  if (!has_waited(customer.running()->gate, fleet, now)) return false;
+  const Process* shadow = customer.standing_shadow();
+  const bool do_hosts_take_orders = fleet.up(*customer.serving()) && (!shadow || fleet.up(*shadow));
+  return do_hosts_take_orders || could_keep_two_copies(customer, fleet);
+}
+
 // A shadow gets its config through the journal. A new leader knows the owner's only from the gate.
 bool host_needs_orders(const Customer& customer, const Process& host, const Fleet& fleet, Time now) {
   const proto::GateReport* at_gate = customer.gate_report(customer.running()->gate);
@@ -64,7 +72,7 @@ bool should_standby_take_over(const Customer& customer, const Fleet& fleet, Time
   // With nothing to be done, only if the customer would have a standby afterwards.
   const Members after{.gate = *running.standby, .owner = running.owner, .shadow = running.shadow};
   return gate_needs_orders(customer, fleet) ||
-         (has_waited(running.gate, fleet, now) && could_have_standby(customer, after, fleet));
+         (may_relieve_idle_gate(customer, fleet, now) && could_have_standby(customer, after, fleet));
 }
 
 bool has_standby_failed_to(const Customer& customer, const Fleet& fleet, Time now) {
@@ -86,7 +94,7 @@ bool should_move_gate(const Customer& customer, const Fleet& fleet, Time now) {
   if (!fleet.is_out_of_reach(gate)) return false;
   if (!fleet.up(*customer.serving()) && !is_left_to_shadow(customer, fleet, now)) return false;
   if (has_fit_standby(customer, fleet) && !has_standby_failed_to(customer, fleet, now)) return false;
-  return gate_needs_orders(customer, fleet) || has_waited(gate, fleet, now);
+  return gate_needs_orders(customer, fleet) || may_relieve_idle_gate(customer, fleet, now);
 }
 
 }  // namespace
