@@ -12,6 +12,7 @@ def shows(bug, file, *options):
 
 
 @pytest.mark.parametrize("file, options", [
+    shows("I2", FILES / "slow-hosts.yaml"),
 ])
 def test_every_promise_holds(tmp_path, file, options):
     assert play(tmp_path, file, *options)["violations"] == []

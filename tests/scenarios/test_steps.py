@@ -46,7 +46,7 @@ def test_a_slow_shadow_holds_up_routing_for_two_seconds_at_most(tmp_path):
 
 
 def test_a_crash_among_slow_hosts_restarts_only_unprotected_customers(tmp_path):
-    held(tmp_path, "slow-hosts")
+    held(tmp_path, "slow-hosts-graceful")
 
 
 def test_drains_outlive_controllers_that_return_on_bad_disks(tmp_path):
