@@ -1,6 +1,7 @@
 import re
+import struct
 
-from .router import Route, Router, kind_of
+from .router import Route, Router, kind_of, sandbox_mark
 
 EXTENDED = {"rt": "target", "ro": "origin"}
 ATTRIBUTES = {"standard": "bgp_community", "extended": "bgp_ext_community", "large": "bgp_large_community"}
@@ -21,15 +22,16 @@ def parse_path(rd, prefix, text):
     communities = set()
     for value in re.findall(r"\((.*?)\)", " ".join(v for k, v in attributes.items() if k.endswith("community"))):
         first, *rest = value.replace(" ", "").split(",")
-        if not value.startswith("generic, 0xc050"):  # the sandbox's mark
-            communities.add(":".join([EXTENDED.get(first, first), *rest]))
+        communities.add(":".join([EXTENDED.get(first, first), *rest]))
+    next_hop = attributes["next_hop"].split()[0].removeprefix("::ffff:")
+    if rd:
+        communities.discard("generic:{:#x}:{:#x}".format(*struct.unpack("!II", sandbox_mark(next_hop))))
 
     def number(name):
         return int(attributes[name]) if name in attributes else None
 
     return Route(prefix, tuple(map(int, attributes["as_path"].split())), frozenset(communities), number("med"),
-                 number("local_pref"), attributes["next_hop"].split()[0].removeprefix("::ffff:"), rd,
-                 number("mpls_label_stack"))
+                 number("local_pref"), next_hop, rd, number("mpls_label_stack"))
 
 
 class Bird(Router):

@@ -1,11 +1,17 @@
+import base64
 import json
 import signal
 
-from .router import Route, Router
+from .router import Route, Router, sandbox_mark
 
 ESTABLISHED = 6
-SANDBOX_MARK = 0xc0
 AS_PATH, NEXT_HOP, MED, LOCAL_PREF, COMMUNITIES, MP_REACH, EXTENDED, LARGE = 2, 3, 4, 5, 8, 14, 16, 32
+
+
+def parse_extended(community):
+    if community["type"] <= 2 and community["subtype"] in (2, 3):
+        return f"{('target', 'origin')[community['subtype'] - 2]}:{community['value']}"
+    return f"{community['type']:#x}:{community.get('value')}"  # the other seven bytes of an unknown one, in base64
 
 
 def parse_path(path):
@@ -15,13 +21,14 @@ def parse_path(path):
         return attributes.get(kind, {}).get(key) or default
 
     communities = [f"{number >> 16}:{number & 0xffff}" for number in value(COMMUNITIES, "communities", [])]
-    communities += [f"{('target', 'origin')[c['subtype'] - 2]}:{c['value']}" for c in value(EXTENDED, "value", [])
-                    if c["type"] != SANDBOX_MARK]
+    communities += map(parse_extended, value(EXTENDED, "value", []))
     communities += [f"{c['ASN']}:{c['LocalData1']}:{c['LocalData2']}" for c in value(LARGE, "value", [])]
-    nlri = path["nlri"]
+    nlri, next_hop = path["nlri"], value(NEXT_HOP, "nexthop") or value(MP_REACH, "nexthop")
+    if "rd" in nlri:
+        mark = sandbox_mark(next_hop)
+        communities = set(communities) - {f"{mark[0]:#x}:{base64.b64encode(mark[1:]).decode()}"}
     return Route(nlri["prefix"], tuple(asn for segment in value(AS_PATH, "as_paths", []) for asn in segment["asns"]),
-                 frozenset(communities), value(MED, "metric"), value(LOCAL_PREF, "value"),
-                 value(NEXT_HOP, "nexthop") or value(MP_REACH, "nexthop"),
+                 frozenset(communities), value(MED, "metric"), value(LOCAL_PREF, "value"), next_hop,
                  "{admin}:{assigned}".format(**nlri["rd"]) if "rd" in nlri else None, nlri.get("labels", [None])[0])
 
 

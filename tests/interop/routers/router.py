@@ -1,6 +1,7 @@
 """What the tests ask of a BGP daemon, in one vocabulary. Each daemon's file translates it."""
 
 from dataclasses import dataclass
+from ipaddress import IPv4Address
 
 from world import eventually
 
@@ -45,6 +46,11 @@ class Session:
 
 def family_of(address):
     return "ipv6" if ":" in address else "ipv4"
+
+
+def sandbox_mark(next_hop):
+    """The extended community of src/bgp/sandbox_mark.h. The parsers leave it out of VPN routes, which only reflectors have."""
+    return b"\xc0\x50" + IPv4Address(next_hop.removeprefix("::ffff:")).packed + bytes(2)
 
 
 def kind_of(community):
