@@ -14,7 +14,7 @@ after the tidying in the same slice, and waits only when reading must too.
 
 **Test.** `tests/bgp/update_storm_test.cc`: `UpdateStorm.*`, and `RandomStorm.*`, which gives every withdrawal and
 policy 5 s while peers flap, refresh and read slowly. `tests/bgp/random_deadline_test.cc` gives every peer that
-reads 10 s, by a model, among up to 30. Its four seeds fail without the pacing of reading, and without either fix of [R6](bug-repeated-refresh.md). `tests/interop/test_update_storm.py`, with BIRD.
+reads 5 s, by a model, among up to 12 routers and two reflectors, and 10 s among up to 30 peers. In 200 seeds the longest waits were 3.4 s and 8.0 s. Its four seeds fail without the pacing of reading, and without either fix of [R6](bug-repeated-refresh.md). `tests/interop/test_update_storm.py`, with BIRD.
 
 **Cost.** A sandbox with many peers learns a large table only as fast as it passes it on, and reads nothing while a
 large flush or a backlog is being sent. A slice may both tidy and walk, so it can be 0.3 ms longer.

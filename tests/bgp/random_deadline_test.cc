@@ -1,6 +1,6 @@
 // When changes arrive. Some peers misbehave without end, each in a way that the seed picks, while a few
 // watched routes come, go and change, and so do the policies. Every peer that keeps reading must hold what a
-// plain model says within kDeadline of the last change that concerns it. Nothing is ever left to go quiet.
+// plain model says within `deadline` of the last change that concerns it. Nothing is ever left to go quiet.
 //
 // PERCH_SEED is the first seed, and PERCH_SEEDS their number.
 
@@ -13,6 +13,8 @@ namespace {
 
 // With a slice each millisecond, to send the largest table twice to each of 30 peers takes most of this.
 constexpr Duration kDeadline = 10s;
+constexpr Duration kDeadlineAmongFew = 5s;
+constexpr uint32_t kFewRouters = 12;
 constexpr Duration kLength = 17s;
 constexpr Duration kTick = 10ms;
 
@@ -208,7 +210,7 @@ class RandomDeadline : public ::testing::TestWithParam<uint64_t> {
       if (origin == due) continue;
       const Time since = std::max({route.changed_at, in.changed_at[of_class], out.changed_at[of_class]});
       longest_wait = std::max(longest_wait, sim.now - since);
-      ASSERT_LE(longest_wait / 1ms, kDeadline / 1ms)
+      ASSERT_LE(longest_wait / 1ms, deadline / 1ms)
           << "peer " << peer << " has " << route.prefix << " from " << origin << ", and not from " << due
           << ". Its source is " << route.source << ", and the peers are:" << describe_actors();
     }
@@ -226,6 +228,7 @@ class RandomDeadline : public ::testing::TestWithParam<uint64_t> {
 
   Random random{mix(GetParam())};
   const uint32_t routers = 5 + random.below(random.below(3) == 0 ? 24 : 8);
+  const Duration deadline = routers <= kFewRouters ? kDeadlineAmongFew : kDeadline;
   Sim sim{default_config(routers)};
   std::vector<Actor> actors{routers + 2};
   std::vector<Watched> watched;
@@ -243,7 +246,7 @@ INSTANTIATE_TEST_SUITE_P(Seed, RandomDeadline,
 INSTANTIATE_TEST_SUITE_P(FeedInAStorm, RandomDeadline, ::testing::Values(160),
                          ::testing::PrintToStringParamName());
 
-TEST_P(RandomDeadline, EveryChangeReachesEveryPeerThatReadsWithinTenSeconds) {
+TEST_P(RandomDeadline, EveryChangeReachesEveryPeerThatReadsInTime) {
   // In some seeds the config of one peer changes without end too.
   const uint64_t config_period = random.below(3) == 0 ? 1 + random.below(20) : UINT64_MAX;
   const Time start = sim.now;
@@ -266,6 +269,7 @@ TEST_P(RandomDeadline, EveryChangeReachesEveryPeerThatReadsWithinTenSeconds) {
     if (actors[n].vice > Vice::reads_slowly) continue;
     EXPECT_EQ(sim.routers[n].sessions, 1) << n << describe_actors();
   }
+  RecordProperty("routers", static_cast<int>(routers));
   RecordProperty("longest_wait_ms", static_cast<int>(longest_wait / 1ms));
 }
 
