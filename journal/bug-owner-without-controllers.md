@@ -19,4 +19,4 @@ What is left is promise 5's minority side: a gate and an owner that both reach n
 `AShadowIsReplacedInTheEnd`, `AnOwnerTellsThePeersOfADeletion*`, `AnElectionAloneMovesNoOwner`, `LeaderlessOneOfTwoHosts.*`, `AnOwnerThatTheLeaderNeverSawServingIsReplacedToo`. `tests/ownership/gate_fsm_test.cc`: `HandsOverToATermThatItLacksOnlyIfItHasNoLeader`.
 
 **Cost.** A host that is cut off from the controllers for 30 s loses all its seats, at a copy each, if two other hosts can have them. With only one other, a change of config costs the customer its shadow until the link is mended. There are two new signals, and a field each in `LeaveRequest`, `Assign` and
-`GateReport`. An I/O node's key can have a host that is without a leader give a copy of a customer whose gate it is; it has that customer's config and frames anyway.
+`GateReport`. An I/O node's key can have a host that is without a leader give another host a copy of a customer whose gate it is; it has that customer's config and frames anyway.
