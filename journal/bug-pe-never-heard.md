@@ -19,6 +19,6 @@ our first probe. As the date is unknown, its routes are filtered whenever their 
 `tests/interop/test_dead_next_hop.py`: `test_a_dual_homed_prefix_leaves_a_sandbox_that_was_down_before_its_route_came`.
 
 **Cost.** Every UPDATE to a reflector is 8 bytes longer, and the layout of a copy changed. A backbone that drops the probes, against its
-requirements, now has a price: for 112 s after a sandbox first sees another, it prefers any other path, and with a hold time over 15 s it filters that
+requirements, now has a price, which is [W5](bug-core-that-drops-probes.md): for 112 s after a sandbox first sees another, it prefers any other path, and with a hold time over 15 s it filters that
 one's routes between the reflectors' keepalives. Afterwards it is as for a PE that does not answer probes at all. OpenBGPD 7.7, which is
 no fit reflector anyway, blanks the mark.
