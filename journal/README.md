@@ -349,7 +349,7 @@ fail names its bug by one of them, and so does [the list of promises](../docs/pr
 | H5 | [`perch trace` says "forwarded" of a packet that is too big for the gate's path](bug-trace-ignores-path-mtu.md) | fixed |
 | H6 | [One customer's route target makes `perch reflector-config` refuse the whole site](bug-one-target-refuses-reflector-config.md) | fixed |
 | I1 | [A move could give a customer an owner that could not reach its shadow](bug-new-owner-cut-from-shadow.md) | fixed |
-| I2 | [On hosts that are very short of CPU, one crash restarts the sessions of customers that are shown as unprotected](bug-crash-on-slow-hosts.md) | not a bug |
+| I2 | [On hosts that are very short of CPU, one crash restarts the sessions of customers that are shown as unprotected](bug-crash-on-slow-hosts.md) | open |
 | I3 | [A starved leader that had lost its nodes' streams did not get them back](bug-starved-leader-loses-streams.md) | fixed |
 | I4 | [Packets that waited for a neighbour's answer were lost in a move](bug-move-loses-waiting-packets.md) | fixed |
 | J1 | [A customer whose only possible standby cannot reach one of its hosts stays unprotected](bug-standby-cut-from-a-host.md) | fixed |
@@ -387,6 +387,7 @@ fail names its bug by one of them, and so does [the list of promises](../docs/pr
 | W2 | [FRR 8.4, on the config that we print, never sent a sandbox a backup route that had come back](bug-frr-suppresses-a-route.md) | fixed |
 | W3 | [A route from before a crash could live for 195 s if the last reflector died while the replacement was recovering](bug-last-reflector-in-a-recovery.md) | fixed |
 | W4 | [During a storm, a peer that was being fed or swept was sent its backlog one prefix at a time](bug-backlog-starved-in-a-feed.md) | fixed |
+| W5 | [If the backbone drops probes, a living sandbox is taken for dead for 112 s](bug-core-that-drops-probes.md) | open |
 | Y1 | [A leader whose etcd had lost writes stopped both solos of a quarantined customer](bug-lost-writes-stop-solos.md) | fixed |
 | Y2 | [An era did not wait for a new I/O node, because others had been started again](bug-witness-names-too-few.md) | fixed |
 | Y3 | [A solo that a host's key registered while an era gathered was kept, and could later be given its customer](bug-unordered-solo-is-kept.md) | fixed |
