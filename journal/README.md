@@ -368,7 +368,7 @@ fail names its bug by one of them, and so does [the list of promises](../docs/pr
 | P11 | [A customer whose gate had lost both hosts and its standby waited for a fence that a third I/O node would not need](bug-no-better-witness-without-an-owner.md) | fixed |
 | P12 | [A customer whose gate has died waits for a fence if no other I/O node reaches its owner](bug-last-io-node-cut-from-owner.md) | open |
 | P13 | [A customer stayed unprotected if its only possible standby reached neither of its hosts](bug-standby-cut-from-both-hosts.md) | fixed |
-| P14 | [The drain of a move's target does not name BFD as what blocks it](bug-bfd-blocks-a-targets-drain.md) | open |
+| P14 | [The drain of a move's target did not name BFD as what blocked it](bug-bfd-blocks-a-targets-drain.md) | fixed |
 | T1 | [A route of a crashed sandbox could live for 225 s if the last reflector died while it held that route as stale](bug-last-reflector.md) | fixed |
 | T2 | [After a resumption and then an overdue restart, every new session was reset at once](bug-sessions-reset-after-overdue-restart.md) | fixed |
 | T10 | [With an absent neighbour, a second crash that left no copy had the peers drop live routes until they were sent again](bug-absent-neighbour-and-no-copy.md) | fixed |

@@ -3,14 +3,12 @@
 #include <gmock/gmock.h>
 #include <spdlog/spdlog.h>
 
-#include "../known_bug.h"
 #include "hard_drains.h"
 
 namespace perch::sim {
 namespace {
 
 TEST(BfdBlockedDrain, OfAFormerTargetNamesBfd) {
-  const KnownBug bug("P14");
   spdlog::set_level(spdlog::level::off);
   EXPECT_THAT(drain_with_all_hardships(20642).violations, testing::IsEmpty());
 }

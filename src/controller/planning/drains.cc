@@ -88,7 +88,12 @@ bool has_lost_a_path(const Node& drained, const Customer& customer, const Fleet&
 std::optional<std::string> overdue_wait(const Customer& customer, const Fleet& fleet, Duration waited) {
   if (waited < 1min + (customer.footprint() >> 20) * 1s) return std::nullopt;
   if (!is_served(customer, fleet)) return "it is not being served";
-  if (customer.pending()) return "its next term does not start";
+  if (customer.pending()) {
+    // A term that moves nobody takes a handover too, but has no target to count its failures against.
+    const proto::GateReport* report = customer.gate_report(customer.running()->gate);
+    if (!report || report->missed_bfd_limit_us() == 0) return "its next term does not start";
+    return "its next term does not start, as the handover takes longer than its BFD timers allow";
+  }
   if (awaits_standby(customer, fleet)) return "it waits for a standby";
   if (has_shadow_in_step(customer, fleet)) return std::nullopt;
   return fmt::format("it has no shadow that keeps up with {}", customer.serving()->node);
