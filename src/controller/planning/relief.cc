@@ -1,5 +1,6 @@
 #include "controller/planning/relief.h"
 
+#include "controller/planning/moves.h"
 #include "controller/planning/placement.h"
 #include "controller/planning/standby.h"
 #include "ownership/timing.h"
@@ -89,12 +90,22 @@ bool is_left_to_shadow(const Customer& customer, const Fleet& fleet, Time now) {
          fleet.unheard_for(owner, now) >= ownership::kLeaderlessAfter;
 }
 
+// A standby that takes no orders can still take over, but is named in no new term.
+bool would_move_cost_standby(const Customer& customer, const Fleet& fleet) {
+  const Members& running = *customer.running();
+  if (!running.standby || !fleet.is_out_of_reach(*running.standby)) return false;
+  const auto gate = choose(customer, vacancy_for(customer, Seat::gate, fleet), fleet);
+  return gate && !could_have_standby(
+                     customer, {.gate = *gate, .owner = running.owner, .shadow = running.shadow}, fleet);
+}
+
 bool should_move_gate(const Customer& customer, const Fleet& fleet, Time now) {
   const Process& gate = customer.running()->gate;
   if (!fleet.is_out_of_reach(gate)) return false;
   if (!fleet.up(*customer.serving()) && !is_left_to_shadow(customer, fleet, now)) return false;
   if (has_fit_standby(customer, fleet) && !has_standby_failed_to(customer, fleet, now)) return false;
-  return gate_needs_orders(customer, fleet) || may_relieve_idle_gate(customer, fleet, now);
+  return gate_needs_orders(customer, fleet) ||
+         (may_relieve_idle_gate(customer, fleet, now) && !would_move_cost_standby(customer, fleet));
 }
 
 }  // namespace
