@@ -328,7 +328,7 @@ fail names its bug by one of them, and so does [the list of promises](../docs/pr
 | B14 | [A customer that was deleted just after its gate or owner had failed told no peer](bug-deletion-inside-failover.md) | fixed |
 | B15 | [A gate's move to a standby that had just failed with the owner kept the shadow from taking over](bug-move-to-a-lost-standby.md) | fixed |
 | B16 | [A partition that began one way left neither side able to serve](bug-one-way-cut-catches-a-pledge.md) | fixed |
-| B17 | [A leader that has just been cut off shows repairs that it never makes](bug-totals-before-the-commit.md) | open |
+| B17 | [A leader that has just been cut off shows repairs that it never makes](bug-totals-before-the-commit.md) | fixed |
 | B18 | [After a flood began, a light customer could be diverted with the flooder for a second](bug-light-sender-is-diverted.md) | fixed |
 | B19 | [The status is refused for a second after the leader is lost](bug-status-refused-as-the-leader-goes.md) | open |
 | B20 | [A customer that is being served is restarted when its dead owner and the dead target of a gate's move come back](bug-return-after-a-stalled-move.md) | fixed |

@@ -53,6 +53,7 @@ Leader::Leader(const Options& options, uint64_t generation, runtime::Network& ne
       audit(ledger, stored),
       receipts(ledger, generation, stored),
       patch(cell, stored, std::bind_front(&Leader::process_of, this)),
+      committed_totals(stored.totals),
       callers_(callers),
       probes_(network, cell.fleet),
       outage_log_(cell, options, stored.outages),
@@ -344,7 +345,11 @@ void Leader::plan_some() {
     if (!cell.moving.empty()) admit_at_ = admitted_at_ + kAdmitGap;
   }
   // Moves are counted in the same transaction as their terms.
-  if (cell.totals != stored_totals_) cell.ledger.put(keys::kTotals, stored_totals_ = cell.totals);
+  if (cell.totals == stored_totals_) return;
+  cell.ledger.put(keys::kTotals, stored_totals_ = cell.totals);
+  cell.ledger.then([this, totals = cell.totals](Outcome outcome) {
+    if (outcome == Outcome::committed) committed_totals = totals;
+  });
 }
 
 void Leader::dispatch_some() {

@@ -65,6 +65,7 @@ class Leader {
   Receipts receipts;
   PatchClaim patch;
   Placements placements{generation};
+  Totals committed_totals;  // `cell.totals` is ahead by what etcd has yet to take, and may never
 
   // By node, of those that are connected: the seconds until its certificate expires, or since.
   [[nodiscard]] std::map<std::string, int64_t> certificates_left_s() const;

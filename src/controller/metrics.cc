@@ -134,19 +134,19 @@ void measure_site(const Leader& leader, Metrics& metrics) {
   metrics.add({"config_revision", "The latest that is stored."}, raw(leader.catalog.revision()));
   metrics.add({"customers_moving", "Customers with a move that is queued or under way."}, cell.moving.size());
   metrics.add({"moves_total", "Planned changes of owner or gate, in the life of the site."},
-              cell.totals.moves);
+              leader.committed_totals.moves);
   metrics.add({"moves_failed_total", "Moves that were given up, in the life of the site."},
-              cell.totals.moves_failed);
+              leader.committed_totals.moves_failed);
   metrics.add(
       {"gate_failovers_total", "Times that a standby gate took over unasked, in the life of the site."},
-      cell.totals.gate_failovers);
+      leader.committed_totals.gate_failovers);
   metrics.add({"repairs_total", "Terms made because a node was taken for failed, in the life of the site."},
-              cell.totals.repairs);
+              leader.committed_totals.repairs);
   metrics.add(
       {"copies_diverged_total", "Copies that no longer matched their owner, in the life of the site."},
-      cell.totals.copies_diverged);
+      leader.committed_totals.copies_diverged);
   metrics.add({"copied_bytes_total", "Bytes of sandboxes copied, in the life of the site."},
-              cell.totals.bytes_copied);
+              leader.committed_totals.bytes_copied);
   metrics.add(
       {"outage_seconds", "From a fault until a customer was wholly served again, as the leader saw it."},
       cell.outages);

@@ -1,4 +1,3 @@
-#include "../known_bug.h"
 #include "controller/store/records.h"
 #include "test_site.h"
 
@@ -56,7 +55,6 @@ TEST(Leadership, AMinorityRefusesAndNeverSaysSoOfWhatItStored) {
 }
 
 TEST(Leadership, AMinorityShowsNoRepairThatItCannotStore) {
-  const KnownBug bug("B17");
   TestSite site({.hosts = 6});
   site.provision("branch", 20);
   const std::string leader = site.leader();
@@ -69,6 +67,23 @@ TEST(Leadership, AMinorityShowsNoRepairThatItCannotStore) {
     ASSERT_TRUE(answer.status != 200 || answer.body["repairs"] == 0) << answer.body;
     site.run_for(20ms);
   }
+}
+
+TEST(Leadership, TheMetricsCountOnlyRepairsThatAreStored) {
+  TestSite site({.hosts = 6});
+  site.provision("branch", 20);
+  const auto shows_repairs = [&](const std::string& controller) {
+    const std::string text = site.machine(controller).metrics();
+    const size_t at = text.find("\nperch_repairs_total");
+    return at != std::string::npos && !text.substr(0, text.find('\n', at + 1)).ends_with(" 0");
+  };
+  const std::string leader = site.leader();
+  Names others = site.names("controller");
+  std::erase(others, leader);
+  site.cut({leader}, others);
+  site.power_off("host-0");
+  EXPECT_FALSE(site.within(2s, [&] { return shows_repairs(leader); }));
+  EXPECT_TRUE(site.within(10s, [&] { return std::ranges::any_of(others, shows_repairs); }));
 }
 
 TEST(Leadership, APausedLeaderWakesAndAnswersNothingStale) {

@@ -23,7 +23,7 @@ std::vector<std::string> gates_of(const Customer& customer, const Fleet& fleet) 
 }  // namespace
 
 Answer get_status(const Call& call) { return ok(status_view(call.leader)); }
-Answer list_moves(const Call& call) { return ok(moves_view(call.cell())); }
+Answer list_moves(const Call& call) { return ok(moves_view(call.leader)); }
 
 Answer list_events(const Call& call) {
   const auto number = [&](const char* key, uint64_t max) {

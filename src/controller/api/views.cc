@@ -225,7 +225,9 @@ Json drain_view(const Cell& cell, const Node& node, const DrainProgress& progres
   return view;
 }
 
-Json moves_view(const Cell& cell) {
+Json moves_view(const Leader& leader) {
+  const Cell& cell = leader.cell;
+  const Totals& totals = leader.committed_totals;
   Json in_progress = Json::array();
   size_t queued = 0;
   for (const CustomerId id : cell.moving) {
@@ -234,12 +236,12 @@ Json moves_view(const Cell& cell) {
       move.phase == Phase::queued ? void(++queued) : in_progress.push_back(move_view(customer, seat, move));
     }
   }
-  return {{"moves", cell.totals.moves},
-          {"moves_failed", cell.totals.moves_failed},
-          {"bytes_copied", cell.totals.bytes_copied},
-          {"gate_failovers", cell.totals.gate_failovers},
-          {"repairs", cell.totals.repairs},
-          {"copies_diverged", cell.totals.copies_diverged},
+  return {{"moves", totals.moves},
+          {"moves_failed", totals.moves_failed},
+          {"bytes_copied", totals.bytes_copied},
+          {"gate_failovers", totals.gate_failovers},
+          {"repairs", totals.repairs},
+          {"copies_diverged", totals.copies_diverged},
           {"queued", queued},
           {"in_progress", std::move(in_progress)}};
 }

@@ -26,7 +26,7 @@ Json identity_view(const config::Customer& customer);
 Json node_view(const Leader& leader, const Node& node);
 Json controller_view(const Leader& leader, const Peer& controller);
 Json drain_view(const Cell& cell, const Node& node, const DrainProgress& progress);
-Json moves_view(const Cell& cell);
+Json moves_view(const Leader& leader);
 Json events_view(const Leader& leader, uint64_t after, std::string_view customer);
 Json status_view(const Leader& leader);
 
