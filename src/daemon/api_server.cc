@@ -1,6 +1,7 @@
 #include "daemon/api_server.h"
 
 #include <future>
+#include <thread>
 
 #include <absl/cleanup/cleanup.h>
 #include <absl/strings/numbers.h>
@@ -21,6 +22,7 @@ constexpr size_t kSmallBodyBytes = 4 << 10;
 constexpr size_t kMaxBodyBytesInAll = 2 * ApiServer::kMaxBodyBytes;
 constexpr Duration kTokenCheck = 2s;  // while a body arrives
 constexpr Duration kStopCheck = 100ms;
+constexpr Duration kLossOfLeaderNoticed = 2s;  // twice what a follower takes
 constexpr Duration kLeaderConnectTimeout = 500ms;
 constexpr Duration kLeaderAnswerTimeout = 10s;
 constexpr Duration kWholeConfigTimeout = 60s;
@@ -237,8 +239,21 @@ Response ApiServer::answer_unless_throttled(controller::Request request, const h
     return controller::rate_limited("this token is over its limit; wait a moment and try again");
   bool was_rate_limited = false;
   const absl::Cleanup end = [&] { throttle_.end(client, was_rate_limited, runtime::monotonic_now()); };
-  Response response = answer(std::move(request), http);
+  const bool is_status = request.method == "GET" && request.path == "/v1/status" && !request.forwarded;
+  Response response = is_status ? answer_status(request, http) : answer(std::move(request), http);
   was_rate_limited = response.status == 429;
+  return response;
+}
+
+// The status is answered even with no leader, but only once this controller knows that there is none.
+Response ApiServer::answer_status(const controller::Request& request, const httplib::Request& http) {
+  Response response = answer(request, http);
+  const Time give_up_at = runtime::monotonic_now() + kLossOfLeaderNoticed;
+  while (response.status == 503 && runtime::monotonic_now() < give_up_at && !stopping_ &&
+         !HttpConnection::current().has_hung_up()) {
+    std::this_thread::sleep_for(kStopCheck);
+    response = answer(request, http);
+  }
   return response;
 }
 

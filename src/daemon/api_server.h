@@ -49,6 +49,7 @@ class ApiServer {
   controller::Response who_sent(const controller::Request& request);
   controller::Response change_in_turn(controller::Request request, const httplib::Request& http);
   controller::Response answer_unless_throttled(controller::Request request, const httplib::Request& http);
+  controller::Response answer_status(const controller::Request& request, const httplib::Request& http);
   controller::Response answer(controller::Request request, const httplib::Request& http);
   controller::Response ask_handler(controller::Request& request);
   controller::Response render_in_turn(size_t client, controller::Response response);

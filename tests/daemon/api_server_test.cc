@@ -89,6 +89,13 @@ TEST_F(Api, ARequestAndItsAnswerPassThroughAFollowerUnchanged) {
 
 TEST_F(Api, AChangeThatCannotReachTheLeaderIsRefused) { EXPECT_EQ(client.Post("/v1/apply")->status, 503); }
 
+TEST_F(Api, TheStatusIsAskedForAgainIfTheLeaderStepsDownMeanwhile) {
+  start_leader([asked = std::make_shared<std::atomic<int>>()](const Request&, const Reply& reply) {
+    reply({.status = ++*asked == 1 ? 503 : 200});
+  });
+  EXPECT_EQ(client.Get("/v1/status")->status, 200);
+}
+
 TEST_F(Api, AChangeThatTheLeaderTookToItsGraveHasAnUnknownOutcome) {
   start_leader([](const Request&, const Reply& reply) {
     shutdown(HttpConnection::current().socket(), SHUT_RDWR);

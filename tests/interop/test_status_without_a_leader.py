@@ -1,11 +1,9 @@
 """`GET /v1/status` is answered even when there is no leader (docs/api.md)."""
 
-import pytest
 from witness import SiteApart
 from world import eventually
 
 
-@pytest.mark.xfail(reason="B19", strict=False)
 def test_a_follower_answers_from_the_moment_that_its_leader_is_lost(world):
     site = SiteApart(world, hosts=1, controllers=3, io_nodes=1)
     leader = eventually(lambda: site.status().get("leader") or False)

@@ -88,7 +88,7 @@ def test_p42_p87_p166_without_a_majority(probe):
     site.kill("controller-0")
     assert probe.store(paper("one"))[0] == 0
     site.kill("controller-1")
-    eventually(lambda: probe.ask("GET", "status", via="controller-2")[1].get("verdict") == "no_leader", 10)  # not at once: B19
+    eventually(lambda: probe.ask("GET", "status", via="controller-2")[1].get("verdict") == "no_leader", 10)
     for name in "controller-0", "controller-1":
         probe.world.run(f"find /run/{name} -mindepth 1 -delete")
         site.start(name)
