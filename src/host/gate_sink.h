@@ -28,15 +28,15 @@ class GateSink final : public wire::FrameSink {
     return gate_->switch_mtus().toward(its_switch);
   }
 
-  // Tickets of an earlier epoch may be another gate's.
+  // Another gate's tickets mean nothing to this one.
   MutableBytes add_sequel(wire::Original original, wire::Port port, size_t size) override {
-    if (original.epoch != epoch_) return add_frame(port, size);
+    if (original.gate != incarnation()) return add_frame(port, size);
     Writer out(add(wire::RecordKind::sequel, port, sizeof original.ticket + size));
     out.u32(raw(original.ticket));
     return out.extend(size);
   }
 
-  [[nodiscard]] Epoch epoch() const { return epoch_; }
+  [[nodiscard]] Incarnation incarnation() const { return gate_->incarnation(); }
 
   MutableBytes add_splice(wire::Port port, const wire::Splice& splice, size_t size) const {
     Writer out(add(wire::RecordKind::splice, port, wire::Splice::kBytes + size));
@@ -88,7 +88,9 @@ class AnswerSink final : public wire::FrameSink {
     return gate_.add_splice(port, {.ticket = ticket_}, size);
   }
 
-  [[nodiscard]] std::optional<wire::Original> original() const override { return {{gate_.epoch(), ticket_}}; }
+  [[nodiscard]] std::optional<wire::Original> original() const override {
+    return {{gate_.incarnation(), ticket_}};
+  }
 
   MutableBytes add_sequel(wire::Original original, wire::Port port, size_t size) override {
     return gate_.add_sequel(original, port, size);

@@ -32,7 +32,7 @@ enum class Ticket : uint32_t {};
 
 // A parked frame, as its host knows it.
 struct Original {
-  Epoch epoch{};
+  Incarnation gate{};  // its tickets outlive epochs
   Ticket ticket{};
 };
 

@@ -149,7 +149,7 @@ TEST(Neighbours, APacketThatHasWaitedNamesItsParkedOriginal) {
 
   Edge edge;
   const Sent packet = frame_of(Edge::hop_on(kWest), udp({.from = "10.1.0.1", .to = "198.51.100.77"}));
-  gate.answering = {Epoch{2}, wire::Ticket{5}};
+  gate.answering = {Incarnation{2}, wire::Ticket{5}};
   ASSERT_EQ(edge.forwarder.on_frame(edge.now, packet.frame(), gate).kind,
             forwarding::Referral::Kind::resolve);
   gate.answering.reset();

@@ -59,8 +59,12 @@ Buffer after_table(Bytes chunk) {
 Buffer make_batch(Format format, const config::Router& config) {
   namespace input = sandbox::input;
   static constexpr std::array<uint8_t, 3> kFrame{1, 2, 3};
-  const forwarding::WaitingPacket waiting{
-      kNow, Vni{16}, ip("192.0.2.2"), {Vni{17}, {18}}, copy_of(kFrame), {{Epoch{19}, wire::Ticket{20}}}};
+  const forwarding::WaitingPacket waiting{kNow,
+                                          Vni{16},
+                                          ip("192.0.2.2"),
+                                          {Vni{17}, {18}},
+                                          copy_of(kFrame),
+                                          {{Incarnation{19}, wire::Ticket{20}}}};
   sandbox::Batch batch{.start = {.inputs = 7}, .outcome = {.digest = 8, .clock = kNow}};
   for (const sandbox::Input& each : std::initializer_list<sandbox::Input>{
            wire::Frame{{Vni{9}, {10}}, kFrame}, input::Poll{}, input::Work{11},

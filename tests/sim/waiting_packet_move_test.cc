@@ -87,10 +87,11 @@ INSTANTIATE_TEST_SUITE_P(To, WaitingPacket, testing::Values("spare", "shadow", "
 // The gate reclaims the packet from the owner, and then from the stand-in. So the owner is sent it twice.
 class ReclaimedWaitingPacket : public WaitingPacket {
  protected:
-  void expect_one_delivery(bool changes_shadow) {
+  void expect_one_delivery(const std::string& drained_seat) {
     timeline.run_for(3s);
     Machine& owner = holder_of("owner");
     Machine& shadow = holder_of("shadow");
+    const Json before = get(customer);
     send_packet();
     owner.starve();
     timeline.run_for(15ms);
@@ -99,9 +100,10 @@ class ReclaimedWaitingPacket : public WaitingPacket {
     owner.resume();
     timeline.run_for(20ms);
     shadow.resume();
-    if (changes_shadow) call("POST", "drain", {{"nodes", {shadow.name()}}});
+    if (!drained_seat.empty()) call("POST", "drain", {{"nodes", {before[drained_seat]}}});
     timeline.run_for(500ms);
-    ASSERT_EQ(get(customer)["shadow"] != shadow.name(), changes_shadow);
+    const std::string seat = drained_seat.empty() ? "shadow" : drained_seat;
+    ASSERT_EQ(get(customer)[seat] != before[seat], !drained_seat.empty());
     answer_arp();
     timeline.run_for(4s);
     EXPECT_EQ(delivered, 1);
@@ -109,11 +111,15 @@ class ReclaimedWaitingPacket : public WaitingPacket {
 };
 
 // The control.
-TEST_F(ReclaimedWaitingPacket, IsDeliveredOnce) { expect_one_delivery(/*changes_shadow=*/false); }
+TEST_F(ReclaimedWaitingPacket, IsDeliveredOnce) { expect_one_delivery(""); }
 
-TEST_F(ReclaimedWaitingPacket, IsDeliveredOnceAfterAChangeOfShadow) {
+TEST_F(ReclaimedWaitingPacket, IsDeliveredOnceAfterAChangeOfShadow) { expect_one_delivery("shadow"); }
+
+TEST_F(ReclaimedWaitingPacket, IsDeliveredOnceAfterAChangeOfOwner) { expect_one_delivery("owner"); }
+
+TEST_F(ReclaimedWaitingPacket, IsDeliveredOnceAfterAChangeOfGate) {
   const KnownBug bug("Z4");
-  expect_one_delivery(/*changes_shadow=*/true);
+  expect_one_delivery("gate");
 }
 
 }  // namespace
