@@ -67,6 +67,29 @@ TEST(Overload, ATermIsNotReplacedWhileItsGateIsShortOfCpu) {
   }
 }
 
+// The owner's report that it serves is ahead of the gate's.
+TEST(Overload, ATermThatStartsLateIsNotReplacedAsItStarts) {
+  TestSite site;
+  site.provision("acme", 1);
+  site.stage.hung_targets = {"host-0", "host-1", "host-2", "host-3"};
+  site.apply({customer_config("late", 777)});
+  site.run_for(18s);
+  for (const char* gate : {"io-0", "io-1"}) {
+    for (const char* controller : {"controller-0", "controller-1", "controller-2"})
+      site.underlay.set_delay(site.machine(gate).address(), site.machine(controller).address(), 100ms);
+  }
+  const auto count_repairs = [&] {
+    return std::ranges::count_if(site.get("/v1/events")["events"],
+                                 [](const auto& event) { return event["kind"] == "repaired"; });
+  };
+  const auto repairs = count_repairs();
+  ASSERT_GE(repairs, 2);
+  site.stage.hung_targets.clear();
+  site.run_for(3s);
+  EXPECT_EQ(site.get("/v1/customers/late")["state"], "serving");
+  EXPECT_EQ(count_repairs(), repairs) << site.get("/v1/events")["events"];
+}
+
 TEST(Overload, AGateThatIsShortOfCpuDoesNotDelayTheRepairOfADeadOwner) {
   TestSite site;
   site.provision("acme", 1);

@@ -77,6 +77,8 @@ void note_start(Cell& cell, Customer& customer) {
                        Epoch{report->epoch()} == customer.active;
   if (!says_so && !lacks_leader(customer, *customer.serving(), cell.fleet)) return;
   customer.record.started = customer.active;
+  // The terms that failed had made us patient, and the gate's report may be just behind the owner's.
+  if (customer.record.term->earlier.size() > 1 && !customer.pending()) customer.stuck_since = cell.now();
   forget_dead_terms(customer);
   if (!customer.pending()) finish_moves(cell, customer);
   cell.save(customer);
