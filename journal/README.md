@@ -281,7 +281,7 @@ fail names its bug by one of them, and so does [the list of promises](../docs/pr
 | L2 | [A slow leader fell behind without limit](bug-slow-leader-falls-behind.md) | fixed |
 | O13 | [A slow shadow holds up routing for 25 s](bug-slow-shadow-holds-routing.md) | fixed |
 | L7 | [The lab took a slow host's unread route changes for a second owner](bug-slow-hosts.md) | fixed |
-| L8 | [A fleet that is short of CPU still moves a few gates, and may not settle](bug-busy-site-does-not-settle.md) | open |
+| L8 | [A fleet that is short of CPU may not settle](bug-busy-site-does-not-settle.md) | open |
 
 ### Recovery that does not work, and the other security holes
 
@@ -349,6 +349,7 @@ fail names its bug by one of them, and so does [the list of promises](../docs/pr
 | H5 | [`perch trace` says "forwarded" of a packet that is too big for the gate's path](bug-trace-ignores-path-mtu.md) | fixed |
 | H6 | [One customer's route target makes `perch reflector-config` refuse the whole site](bug-one-target-refuses-reflector-config.md) | fixed |
 | H7 | [A term that starts late is replaced by an identical one as it starts](bug-late-term-replaced-as-it-starts.md) | fixed |
+| H8 | [A customer's own lossy circuit moved its gate, and had other gates refused](bug-shared-loss-moves-gates.md) | fixed |
 | I1 | [A move could give a customer an owner that could not reach its shadow](bug-new-owner-cut-from-shadow.md) | fixed |
 | I2 | [On hosts that are very short of CPU, one crash restarts the sessions of customers that are shown as unprotected](bug-crash-on-slow-hosts.md) | open |
 | I3 | [A starved leader that had lost its nodes' streams did not get them back](bug-starved-leader-loses-streams.md) | fixed |

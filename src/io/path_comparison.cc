@@ -28,7 +28,8 @@ void PathComparison::on_record(Time now, node::Link& from, const wire::Record& r
   }
   const Time since = now - (question.asked_at - question.troubled_since) - kAnswerWithin;
   if (const auto sound_for = paths_.sound_for(now, its_switch, since))
-    send(from, wire::RecordKind::path_answer, {its_switch, *sound_for}, question);
+    return send(from, wire::RecordKind::path_answer, {its_switch, *sound_for}, question);
+  paths_.look_closer(now, its_switch);
 }
 
 void PathComparison::discount_losses(Time now, Incarnation gate, std::vector<Ipv4Address>& lost) {

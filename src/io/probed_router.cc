@@ -39,8 +39,12 @@ std::optional<ProbedRouter::Tally> ProbedRouter::take_reply(Time now, uint8_t ad
   }
   if (address != address_ || unanswered_ == 0) return std::nullopt;
   unanswered_ = 0;
-  if (!answered_at_ || now - *answered_at_ > kLongestGap || previous_.lost > 0) sound_since_ = now;
-  if (previous_.lost > 0) lost_at_ = {lost_at_[1], lost_at_[2], previously_asked_at_};
+  const bool has_gap = !answered_at_ || now - *answered_at_ > kLongestGap;
+  if (has_gap || previous_.lost > 0 || loss.grade() != node::Grade::clean) sound_since_ = now;
+  if (previous_.lost > 0) lost_at_ = previously_asked_at_;
+  for (int lost = 0; lost < std::min<double>(previous_.lost, node::LossMeter::kMostPerSample); ++lost)
+    *std::shift_left(lost_while_lossy_at_.begin(), lost_while_lossy_at_.end(), 1) = previously_asked_at_;
+  if (loss.grade() != node::Grade::lossy) lost_while_lossy_at_ = {};
   answered_at_ = now;
   proven_at_ = asked_at_;
   return std::exchange(previous_, {});

@@ -45,15 +45,17 @@ class ProbedRouter {
   [[nodiscard]] bool is_alive() const { return answered_at_ && unanswered_ < kUnansweredIfDead; }
   [[nodiscard]] bool has_answered_since(Time time) const { return answered_at_ && *answered_at_ >= time; }
 
-  // Every probe since then has been answered, and there was no gap in which a loss could have gone unseen.
+  // It has been clean since then, every probe has been answered, and there was no gap in which a loss could
+  // have gone unseen.
   [[nodiscard]] bool is_sound_since(Time time) const { return answered_at_ && sound_since_ <= time; }
 
   // When the first of the probes that were last answered was sent.
   [[nodiscard]] Time proven_at() const { return proven_at_; }
 
-  // From then on it has lost as much as makes a path lossy.
-  [[nodiscard]] Time losing_since() const { return lost_at_.front(); }
-  [[nodiscard]] bool has_lost_since(Time time) const { return lost_at_.back() > std::max(time, Time{}); }
+  // From then on it has been lossy, and has lost more than chance would take from only one of two paths that
+  // are alike. Time{} until it has.
+  [[nodiscard]] Time losing_since() const { return lost_while_lossy_at_.front(); }
+  [[nodiscard]] bool has_lost_since(Time time) const { return lost_at_ > std::max(time, Time{}); }
 
   // With the interval between probes, three retries.
   static constexpr Duration kLongestGap = 80ms;
@@ -64,6 +66,9 @@ class ProbedRouter {
 
  private:
   static constexpr int kUnansweredIfDead = 2;  // one may be under way
+
+  // The node that is asked about them probes five times as often meanwhile.
+  static constexpr size_t kLossesBeyondChance = 5;
 
   uint8_t address_ = 0;
   uint8_t previous_address_ = 0;
@@ -78,7 +83,8 @@ class ProbedRouter {
   Time previously_asked_at_{};
   Time proven_at_{};
   Time sound_since_{};
-  std::array<Time, 3> lost_at_{};  // when the latest probes that had losses were sent, the oldest first
+  Time lost_at_{};  // when the latest probe that was lost was sent
+  std::array<Time, kLossesBeyondChance> lost_while_lossy_at_{};  // likewise, the oldest first
 };
 
 }  // namespace perch::io

@@ -132,6 +132,10 @@ std::optional<CustomerId> Reachability::sound_for(Time now, Ipv4Address its_swit
   return found == paths_.end() ? std::nullopt : found->second.sound_for(now, since);
 }
 
+void Reachability::look_closer(Time now, Ipv4Address its_switch) {
+  if (const auto found = paths_.find(its_switch); found != paths_.end()) found->second.look_closer(now);
+}
+
 Time Reachability::read_up_to() const {
   const bool wait_with_data = std::ranges::any_of(
       bundling_, [this](Ipv4Address address) { return troubled_.contains(address) || has_lost(address); });

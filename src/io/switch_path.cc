@@ -238,6 +238,10 @@ std::optional<CustomerId> SwitchPath::sound_for(Time now, Time since) const {
   return sound.sole().value_or(ProbeTarget{}).customer;
 }
 
+void SwitchPath::look_closer(Time now) {
+  if (may_be_clean(now)) quick_rounds_ = kRoundsOfBurst;
+}
+
 Time SwitchPath::troubled_since() const {
   if (found_.is_failing) return answered_at_;
   if (found_.grade != Grade::lossy) return outage_began_at_;

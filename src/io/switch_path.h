@@ -107,6 +107,9 @@ class SwitchPath {
   // For whom it is clean, and has been sound without a break since then. No customer means everybody.
   [[nodiscard]] std::optional<CustomerId> sound_for(Time now, Time since) const;
 
+  // Another node has trouble. If this path looks clean, a burst shows whether that is only luck.
+  void look_closer(Time now);
+
   // When the silence, the losses or the outage began for which the path `is_troubled()`.
   [[nodiscard]] Time troubled_since() const;
 

@@ -1,8 +1,10 @@
 """Scenarios that show bugs which are still open. The limits are in the files. Move each to test_steps.py with its fix."""
 
+import os
+
 import pytest
 
-from lab_program import FILES, play
+from lab_program import FILES, Lab, play
 
 pytestmark = pytest.mark.alone  # they are judged in real time, or overload the machine
 
@@ -16,3 +18,11 @@ def shows(bug, file, *options):
 ])
 def test_every_promise_holds(tmp_path, file, options):
     assert play(tmp_path, file, *options)["violations"] == []
+
+
+@pytest.mark.xfail(reason="L8", strict=False)
+def test_a_site_that_is_short_of_cpu_settles(tmp_path):
+    """Stands for scenarios/fleet-on-one-machine.yaml, which needs the whole machine."""
+    one_core = ("timeout", "90", "taskset", "-c", str(min(os.sched_getaffinity(0))))
+    with Lab(tmp_path, "run", FILES / "slow-site.yaml", "--no-pin", "--report", "report.json", before=one_core) as lab:
+        assert lab.report()["violations"] == []

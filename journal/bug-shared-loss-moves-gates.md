@@ -1,0 +1,16 @@
+# A customer's own lossy circuit moved its gate, and had other gates refused
+
+Bug H8. Fixed.
+
+**How it showed.** `tests/interop/test_bad_link.py`, whose routers lose 5% of their frames, failed now and then: on a busy machine in 15 runs of 40 at eff0256, and in 4 of 40 at 0238ea5.
+A gate that had just been moved went back, or the move was refused because the target "loses packets".
+
+**Cause.** Every node loses those routers' replies alike, but one notices first. It then probes in bursts, five times as often as the others, and so loses more. Three losses of its own against none of the
+standby's were taken for a difference between the paths. The leader likewise needed only half a second in which another node had been lucky.
+
+**Fix.** Only losses after the path has been graded lossy count, and five are needed. A standby that is asked probes in a burst, and vouches only for time in which it was clean. The leader waits 5 s if only one customer's routers lose.
+That test then passed in 60 runs of 60. Chance can still do it, but far more rarely.
+
+**Test.** `tests/sim/lossy_link_test.cc`: `ASwitchThatLosesAFewForEveryNodeIsHeldAgainstNone`, `ASwitchThatLosesSomeAtRandomForEveryNodeMovesNoGate`; `tests/interop/test_bad_link.py`.
+
+**Cost.** A lossy path is left five lost probes later, which is about 2.5 s at a loss of 10%. A standby probes five times as often while its gate's path is lossy.
