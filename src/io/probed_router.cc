@@ -43,11 +43,20 @@ std::optional<ProbedRouter::Tally> ProbedRouter::take_reply(Time now, uint8_t ad
   if (has_gap || previous_.lost > 0 || loss.grade() != node::Grade::clean) sound_since_ = now;
   if (previous_.lost > 0) lost_at_ = previously_asked_at_;
   for (int lost = 0; lost < std::min<double>(previous_.lost, node::LossMeter::kMostPerSample); ++lost)
-    *std::shift_left(lost_while_lossy_at_.begin(), lost_while_lossy_at_.end(), 1) = previously_asked_at_;
+    note_loss();
+  ++answers_;
+  if (previous_.lost == 0 && loss.grade() != node::Grade::lossy) heavy_since_ = {};
   if (loss.grade() != node::Grade::lossy) lost_while_lossy_at_ = {};
   answered_at_ = now;
   proven_at_ = asked_at_;
   return std::exchange(previous_, {});
+}
+
+void ProbedRouter::note_loss() {
+  *std::shift_left(lost_while_lossy_at_.begin(), lost_while_lossy_at_.end(), 1) = previously_asked_at_;
+  *std::shift_left(latest_losses_.begin(), latest_losses_.end(), 1) = {previously_asked_at_, answers_};
+  const Loss& first = latest_losses_.front();
+  if (answers_ - first.answers_before <= latest_losses_.size()) heavy_since_ = first.at;
 }
 
 }  // namespace perch::io

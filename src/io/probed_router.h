@@ -53,8 +53,8 @@ class ProbedRouter {
   [[nodiscard]] Time proven_at() const { return proven_at_; }
 
   // From then on it has been lossy, and has lost more than chance would take from only one of two paths that
-  // are alike. Time{} until it has.
-  [[nodiscard]] Time losing_since() const { return lost_while_lossy_at_.front(); }
+  // are alike, or so much that BFD cannot wait for that. Time{} until it has.
+  [[nodiscard]] Time losing_since() const { return std::max(lost_while_lossy_at_.front(), heavy_since_); }
   [[nodiscard]] bool has_lost_since(Time time) const { return lost_at_ > std::max(time, Time{}); }
 
   // With the interval between probes, three retries.
@@ -69,6 +69,16 @@ class ProbedRouter {
 
   // The node that is asked about them probes five times as often meanwhile.
   static constexpr size_t kLossesBeyondChance = 5;
+
+  // Loss is heavy once this many probes are lost while no more are answered.
+  static constexpr size_t kHeavyLosses = 6;
+
+  struct Loss {
+    Time at{};
+    uint64_t answers_before = 0;
+  };
+
+  void note_loss();
 
   uint8_t address_ = 0;
   uint8_t previous_address_ = 0;
@@ -85,6 +95,9 @@ class ProbedRouter {
   Time sound_since_{};
   Time lost_at_{};  // when the latest probe that was lost was sent
   std::array<Time, kLossesBeyondChance> lost_while_lossy_at_{};  // likewise, the oldest first
+  std::array<Loss, kHeavyLosses> latest_losses_{};
+  uint64_t answers_ = 0;
+  Time heavy_since_{};
 };
 
 }  // namespace perch::io
