@@ -26,15 +26,16 @@ In the other, the kill of two hosts restarted five customers whose shadows were 
 The lab's switches dropped nothing in the smaller runs, so the paths that were given up had been late, and had flapped. One cause of that was found afterwards: a gate that stalled and then fell behind with its socket
 counted the stall as silence that it had read through. It must now have read through ten retries too.
 
-[Moves by chance](bug-shared-loss-moves-gates.md) were mended later too. What remains is that the scenario has never passed, and that a leader still steps down when its etcd answers no probe within 300 ms for 1.5 s.
+The scenario has never passed. A switch that drops at random for every node can still, by chance, lose three of a gate's probes and none of the standby's. More samples
+[were tried](bug-shared-loss-moves-gates.md), and reset BFD on paths that were really lossy. Such a move is a handover, and does not repeat by itself. And a leader still steps down when its etcd answers no probe within 300 ms for 1.5 s.
 
-**Test.** Expected to fail: `tests/scenarios/test_known_bugs.py`: `test_a_site_that_is_short_of_cpu_settles`. These pass: `tests/sim/lossy_link_test.cc`: `ASwitchThatFaltersForEveryNodeMovesNoGate`, `ASwitchThatFaltersForEveryNodeMakesNoWorkForEachCustomer`,
+**Test.** Expected to fail: `tests/scenarios/test_known_bugs.py`: `test_a_site_that_is_short_of_cpu_settles`; `tests/sim/lossy_link_test.cc`: `ACoreSwitchThatLosesSomeAtRandomForEveryNodeMovesNoGate`. These pass: `tests/sim/lossy_link_test.cc`: `ASwitchThatFaltersForEveryNodeMovesNoGate`, `ASwitchThatFaltersForEveryNodeMakesNoWorkForEachCustomer`,
 `ASwitchThatFaltersWhileTheStandbyIsStalledMovesNoGate`, `ToASwitchIsKeptIfItHasMendedByTheTimeThatTheStandbyIsHeard` `DoNotKeepAGateOnALostPathUntilBfdNotices` and `ToASwitchThatIsLostIsGivenUpForAStandbyThatKeepsStalling`;
 `tests/io/reachability_test.cc`: `AStallAndThenABacklogLoseNoPath`; `tests/daemon/etcd_store_test.cc`: `APulseBeatsForALeaderThatIsKeptFromItsCore`; `tests/node/fabric_busy_test.cc`; `tests/runtime/deputy_test.cc`.
 
 **Cost.** A node that alone is kept from its core is waited for, for up to 3 s, unless BFD cannot wait; so is a leader. One that falls silent while it is late is given 125 ms and not 50.
 A gate leaves a failing or lossy path one round trip to its standby later. If the standby has itself just stalled or lost probes, or its routers take over 50 ms to answer, a lost path is left up to 0.3 s later, and a lossy one
-when the standby has been sound for as long as the gate took to lose five more probes. The unit no longer has `RestrictRealtime`, and allows a real-time priority of 1 and a nice value of -10.
+when the standby has been sound for as long as the gate took to lose three probes. The unit no longer has `RestrictRealtime`, and allows a real-time priority of 1 and a nice value of -10.
 The fabric has the datagram `busy` and the records `path_question` and `path_answer`, and `LeaveRequest` has one more field.
 
 **Until it is fixed.** Give each node a core of its own.

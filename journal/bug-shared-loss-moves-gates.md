@@ -8,13 +8,14 @@ A gate that had just been moved went back, or the move was refused because the t
 **Cause.** Every node loses those routers' replies alike, but one notices first. It then probes in bursts, five times as often as the others, and so loses more. Three losses of its own against none of the
 standby's were taken for a difference between the paths. The leader likewise needed only half a second in which another node had been lucky.
 
-**Fix.** Only losses after the path has been graded lossy count, and five are needed, unless half of the latest twelve probes were lost, which BFD cannot wait out.
-A standby that is asked probes in a burst, and vouches only for time in which it was clean. The leader waits 5 s if only one customer's routers lose.
-That test then passed in 60 runs of 60. Chance can still do it, but far more rarely.
+**Fix.** If only one customer's routers lose, only losses after the path has been graded lossy count, and five are needed, unless half of the latest twelve probes were lost, which BFD cannot wait out.
+A standby that is asked probes in a burst, and vouches only for time in which it was clean. The leader then waits 5 s.
+To ask as much of every path made BFD fall three times as often on a gate's own lossy uplink, so loss that the core or several customers share can still move a gate ([L8](bug-busy-site-does-not-settle.md)).
+That test then passed in 32 runs of 32. Chance can still do it, but far more rarely.
 
 **Test.** `tests/sim/lossy_link_test.cc`: `ASwitchThatLosesAFewForEveryNodeIsHeldAgainstNone`, `ASwitchThatLosesSomeAtRandomForEveryNodeMovesNoGate`,
 `ToASwitchThatLosesHalfIsGivenUpInTheTimeOfFastBfdOnAverage`; `tests/interop/test_bad_link.py`.
 
-**Cost.** A lossy path is left five lost probes later, unless it loses half. In the simulator the median time to leave grew from 2.1 s to about 4 s at a loss of 5%, from 0.7 s to 1.4 s at 10%, and from 0.23 s to 0.33 s at 30%.
-Over losses of 5% to 80%, BFD at 3 x 100 ms fell first in 53 cases of 680 instead of 35, and at 3 x 300 ms in 2 instead of none. The leader waits 5 s instead of 0.5 s if only one customer's routers lose.
+**Cost.** A lossy path to a switch with only one customer is left five lost probes later, unless it loses half: in the simulator after about 1.4 s and not 0.7 s at a loss of 10%. The leader waits 5 s for it and not 0.5 s.
+Over losses of 5% to 80%, BFD at 3 x 100 ms fell before the path was left in 43 cases of 680 instead of 35, and at 3 x 300 ms in 1 instead of none ([H9](bug-lossy-uplink-outruns-bfd.md)).
 A standby probes five times as often while its gate's path is lossy.

@@ -54,7 +54,12 @@ class ProbedRouter {
 
   // From then on it has been lossy, and has lost more than chance would take from only one of two paths that
   // are alike, or so much that BFD cannot wait for that. Time{} until it has.
-  [[nodiscard]] Time losing_since() const { return std::max(lost_while_lossy_at_.front(), heavy_since_); }
+  [[nodiscard]] Time beyond_chance_since() const {
+    return std::max(lost_while_lossy_at_.front(), heavy_since_);
+  }
+
+  // From then on it has lost as much as makes a path lossy.
+  [[nodiscard]] Time losing_since() const { return latest_losses_[kHeavyLosses - 3].at; }
   [[nodiscard]] bool has_lost_since(Time time) const { return lost_at_ > std::max(time, Time{}); }
 
   // With the interval between probes, three retries.

@@ -242,13 +242,14 @@ void SwitchPath::look_closer(Time now) {
   if (may_be_clean(now)) quick_rounds_ = kRoundsOfBurst;
 }
 
+// One customer's losses are most likely those of its own circuit, and so the same for every node.
 Time SwitchPath::troubled_since() const {
   if (found_.is_failing) return answered_at_;
   if (found_.grade != Grade::lossy) return outage_began_at_;
   Time since = answered_at_;
   for (const ProbedRouter& router : routers_) {
     if (router.has_answered_since(answered_at_ - kRemembered) && router.loss.grade() == Grade::lossy)
-      since = std::min(since, router.losing_since());
+      since = std::min(since, found_.sole_loser ? router.beyond_chance_since() : router.losing_since());
   }
   return since;
 }
