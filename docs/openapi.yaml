@@ -734,6 +734,7 @@ components:
         remaining: *count
         holds: *count
         moved_aside: *count
+        for_patch: *flag
         blocked:
           type: array
           items: {type: object, required: [customer, reason], properties: {customer: *text, reason: *text}}

@@ -159,6 +159,9 @@ fail names its bug by one of them, and so does [the list of promises](../docs/pr
 | X8 | [One request with a body of many objects froze the leader for 23 s](bug-many-objects.md) | fixed |
 | S6, N2 | [A hung etcd member was shown as voting, so a patch took the quorum away](bug-hung-etcd-member.md) | fixed |
 | N8 | [`perch patch --resume` rebooted two controllers at once](bug-resumed-patch.md) | fixed |
+| A40 | [A patch that stopped gave up its claim while a reboot was pending, and the next took the quorum away](bug-stopped-patch-gives-up-claim.md) | fixed |
+| A41 | [An undrain by hand put customers on a host that a patch was about to restart](bug-undrain-beside-a-patch.md) | fixed |
+| A42 | [A patch that was started again left drained what the last one had drained](bug-patch-started-again-leaves-drains.md) | fixed |
 | X1 | [With no key, ten datagrams a second stopped all forwarding, and two handshakes shut the API](bug-costly-certificate.md) | fixed |
 | X3, M3 | [With no token, requests for metrics starved a node, and false tokens were never limited](bug-scrape-flood.md) | fixed |
 | X4 | [With no token, 2 MB of requests made any node take 900 MB](bug-strangers-memory.md) | fixed |

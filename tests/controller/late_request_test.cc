@@ -207,6 +207,41 @@ TEST(PatchClaim, DoesNotLapseWhileACommandMayYetRestartANode) {
   }
 }
 
+TEST(PatchClaim, CannotBeGivenBackWhileACommandMayYetRestartAController) {
+  TestSite site;
+  ASSERT_EQ(site.call("POST", "/v1/patch/first").status, 200);
+  ASSERT_EQ(site.call("POST", "/v1/patch/first/commands", {{"nodes", Names{"controller-2"}}}).status, 200);
+  EXPECT_EQ(site.call("DELETE", "/v1/patch/first").body["deleted"], false);
+  site.run_for(3 * PatchClaim::kLapse);
+  EXPECT_THAT(site.call("POST", "/v1/patch/second").message(), HasSubstr("may yet restart controller-2"));
+
+  site.machine("controller-2").kill();
+  site.start("controller-2");
+  site.run_for(5s);
+  EXPECT_EQ(site.call("DELETE", "/v1/patch/first").body["deleted"], true);
+}
+
+TEST(PatchClaim, KeepsANodeDrainedFromItsCommandUntilThePatchIsThroughWithIt) {
+  TestSite site;
+  const Json for_patch{{"nodes", Names{"host-0"}}, {"for_patch", true}};
+  ASSERT_EQ(site.call("POST", "/v1/patch/first").status, 200);
+  ASSERT_EQ(site.call("POST", "/v1/drain", for_patch).status, 200);
+  ASSERT_EQ(site.call("POST", "/v1/patch/first/commands", {{"nodes", Names{"host-0"}}}).status, 200);
+  ASSERT_EQ(site.post("drain", {"host-0", "host-1"}).status, 200);
+  EXPECT_THAT(site.post("undrain", {"host-1", "host-0"}).message(), HasSubstr("may yet restart host-0"));
+  EXPECT_TRUE(site.node("host-1").contains("drain"));
+
+  site.machine("host-0").kill();
+  site.start("host-0");
+  site.run_for(1s);
+  site.replace_leader();
+  EXPECT_EQ(site.post("undrain", {"host-0"}).status, 409) << "that need not have been the command's work";
+
+  ASSERT_EQ(site.call("POST", "/v1/undrain", for_patch).status, 200);
+  EXPECT_TRUE(site.node("host-0").contains("drain"));
+  EXPECT_EQ(site.post("undrain", {"host-1", "host-0"}).status, 200);
+}
+
 TEST(PatchClaim, LastsWhileItIsRenewedAndThenLapsesForGood) {
   TestSite site;
   ASSERT_EQ(site.call("POST", "/v1/patch/first").status, 200);

@@ -28,6 +28,10 @@ std::string listed(const Names& names) { return fmt::to_string(fmt::join(names, 
 
 bool is_up(const Json& node) { return node.at("state") == "up"; }
 
+bool is_ready_for_command(const Json& node) {
+  return is_up(node) && (node.at("role") == "controller" || text_at(node, "drain/state") == "done");
+}
+
 // Controllers are patched last, and older ones cannot tell a patch's drains from others.
 Json as_patch(const Json& request, const std::function<Json(const Json&)>& send) {
   Json marked = request;
@@ -75,6 +79,13 @@ class SitePatch {
         tally_(tally),
         claim_(client_, log.id(), where_we_run()),
         promises_(client_, options_.allowed_resets) {}
+
+  SitePatch(const SitePatch&) = delete;
+
+  // A command that has succeeded is going to restart its node, whatever has stopped us.
+  ~SitePatch() {
+    if (log_.awaits_restart(site_.name())) claim_.keep();
+  }
 
   void run() {
     for (const std::string& name : site_.excused) promises_.excuse(name);
@@ -156,7 +167,8 @@ class SitePatch {
       std::vector<Json> before;
       // A command may return before its node does, so a restart shows only as the end of a known process.
       // A node that is down is about to come back from some earlier restart, as after a failed command.
-      while (before.empty() || !std::ranges::all_of(before, is_up)) {
+      // Until its command is announced, anybody may undrain it.
+      while (before.empty() || !std::ranges::all_of(before, is_ready_for_command)) {
         for (const std::string& node : to_run) {
           wait_until(node + " to be up, so that its command can be run",
                      [&] { return is_up(client_.get(node_path(node))); });
@@ -171,9 +183,7 @@ class SitePatch {
     for (const std::string& node : nodes) wait_for_return(node);
     claim_.renew();
     for (const std::string& node : nodes) {
-      if (role != "controller" && !entry(node).was_drained)
-        as_patch({{"nodes", Names{node}}},
-                 [&](const Json& body) { return client_.post("/v1/undrain", body.dump()); });
+      if (role != "controller") undrain(node);
       record(node, {Stage::done, "", entry(node).was_drained});
       ++tally_.done;
       if (!arguments_.json) fmt::print("{} {} is patched\n", site_.name(), node);
@@ -195,6 +205,14 @@ class SitePatch {
     wait_until_all_is_well();
     // A drained host is used again by a customer that has no other.
     wait_until_drained(nodes, drains, /*again=*/true);
+  }
+
+  // The leader knows whose the drain is by now. Only one that is too old for that is spared the question.
+  void undrain(const std::string& node) {
+    as_patch({{"nodes", Names{node}}}, [&](const Json& body) {
+      if (!body.contains("for_patch") && entry(node).was_drained) return Json();
+      return client_.post("/v1/undrain", body.dump());
+    });
   }
 
   void wait_until_drained(const Names& nodes, Json& drains, bool again = false) {

@@ -3,6 +3,7 @@
 #include <cstring>
 #include <filesystem>
 #include <fstream>
+#include <random>
 
 #include <nlohmann/json.hpp>
 #include <sys/file.h>
@@ -34,11 +35,18 @@ PatchLog::PatchLog(std::string file, bool resume) : file_(std::move(file)), stre
   for (std::string line; std::getline(lines, line);) {
     try {
       const auto json = nlohmann::json::parse(line);
-      entries_[{json.at("site"), json.at("node")}] = json.get<Entry>();
+      if (json.contains("nonce")) {
+        nonce_ = json.at("nonce");
+      } else {
+        entries_[{json.at("site"), json.at("node")}] = json.get<Entry>();
+      }
     } catch (const nlohmann::json::exception&) {
       give_up(Cause::bad_input, "{} has a line that `perch patch` did not write: {:?}", file_, line);
     }
   }
+  if (resume) return;
+  nonce_ = fmt::format("-{:08x}", std::random_device()());
+  append(nlohmann::json{{"nonce", nonce_}}.dump());
 }
 
 PatchLog::Entry PatchLog::find(const std::string& site, const std::string& node) const {
@@ -51,7 +59,18 @@ void PatchLog::record(const std::string& site, const std::string& node, const En
   const std::scoped_lock lock(mutex_);
   nlohmann::json json = entries_[{site, node}] = entry;
   json.update({{"site", site}, {"node", node}});
-  fmt::print(stream_.get(), "{}\n", json.dump());
+  append(json.dump());
+}
+
+bool PatchLog::awaits_restart(const std::string& site) const {
+  const std::scoped_lock lock(mutex_);
+  return std::ranges::any_of(entries_, [&](const auto& each) {
+    return each.first.first == site && each.second.stage == Stage::command_succeeded;
+  });
+}
+
+void PatchLog::append(const std::string& line) {
+  fmt::print(stream_.get(), "{}\n", line);
   if (std::fflush(stream_.get()) != 0 || fsync(fileno(stream_.get())) != 0) {
     give_up(Cause::failed, "cannot write {}: {}", file_, std::strerror(errno));
   }
@@ -62,7 +81,7 @@ std::string PatchLog::id() const {
   struct stat file {};
   if (!(std::ifstream("/proc/sys/kernel/random/boot_id") >> boot) || fstat(fileno(stream_.get()), &file) != 0)
     give_up(Cause::failed, "cannot tell {} from other machines' files: {}", file_, std::strerror(errno));
-  return fmt::format("{:.18}-{:x}-{:x}", boot, file.st_dev, file.st_ino);
+  return fmt::format("{:.18}-{:x}-{:x}{}", boot, file.st_dev, file.st_ino, nonce_);
 }
 
 void PatchLog::remove() const { std::filesystem::remove(file_); }

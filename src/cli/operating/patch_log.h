@@ -26,6 +26,9 @@ class PatchLog {
   [[nodiscard]] Entry find(const std::string& site, const std::string& node) const;
   void record(const std::string& site, const std::string& node, const Entry& entry);
 
+  // Whether a command has succeeded in the site, and its node has not been seen to return.
+  [[nodiscard]] bool awaits_restart(const std::string& site) const;
+
   // The same only for patches that the log's lock keeps apart, so --resume can take over a dead one's claims.
   [[nodiscard]] std::string id() const;
 
@@ -33,7 +36,10 @@ class PatchLog {
   void remove() const;
 
  private:
+  void append(const std::string& line);
+
   std::string file_;
+  std::string nonce_;  // a new file often gets the inode of one that was deleted
   std::unique_ptr<FILE, int (*)(FILE*)> stream_;
   mutable std::mutex mutex_;
   std::map<std::pair<std::string, std::string>, Entry> entries_;

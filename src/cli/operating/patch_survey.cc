@@ -10,7 +10,8 @@ namespace {
 constexpr size_t kControllersToSpareOne = 3;
 
 // The racks take turns: a customer mostly moves within its rack, and would otherwise go to a host that is
-// next. The leader goes last, so that the lead changes once.
+// next. The leader goes last, so that the lead changes once. What an earlier patch has left drained goes
+// first, as the site may have no more to spare.
 Site survey(const security::SiteContext& context, const Json& nodes, const PatchArguments& options) {
   Site site{Client(context)};
   for (const Json& node : nodes) {
@@ -34,7 +35,8 @@ Site survey(const security::SiteContext& context, const Json& nodes, const Patch
   std::map<std::pair<std::string, std::string>, int> turns;
   for (Json& node : site.nodes) node["turn"] = turns[{node.at("role"), node.value("rack", "")}]++;
   std::ranges::stable_sort(site.nodes, {}, [&](const Json& node) {
-    return std::tuple(is_controller(node), text_at(node, "role"), node.value("leader", false),
+    const bool is_left_over = node.value("drain", Json::object()).value("for_patch", false);
+    return std::tuple(is_controller(node), text_at(node, "role"), !is_left_over, node.value("leader", false),
                       node.at("turn").get<int>(), text_at(node, "rack"));
   });
   return site;

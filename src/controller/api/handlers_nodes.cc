@@ -132,7 +132,12 @@ Answer undrain(const Call& call) {
   if (!for_patch.is_boolean()) return invalid({"for_patch", "must be true or false"});
   const auto nodes = nodes_in(call, *body);
   if (!nodes) return nodes.error();
+  for (const Node* node : *nodes) {
+    const Result<> allowed = call.leader.patch.may_undrain(node->name());
+    if (for_patch == false && !allowed) return conflict(allowed.error().message);
+  }
   for (Node* node : *nodes) {
+    call.leader.patch.release(node->name());
     if (for_patch == false || node->record.drain == DrainMark::for_patch)
       call.leader.drains.mark(*node, DrainMark::none);
   }

@@ -11,11 +11,11 @@ PatchClaim::PatchClaim(Cell& cell, const Stored& stored, ProcessOf process_of)
 
 Result<> PatchClaim::take(const PatchRecord& claimant) {
   if (holder_ && holder_->id != claimant.id) {
-    if (!targets_.empty()) {
+    if (const std::string* node = awaited_node()) {
       return fail(
-          "{0} is patching this site ({1}), and its command may yet restart {2}; if that patch has died, "
+          "{0} is patching this site ({1}), and its command may yet restart {2}; if that patch has stopped, "
           "resume it, restart {2} yourself, or revoke the token {0}",
-          holder_->by, holder_->note, targets_.begin()->first);
+          holder_->by, holder_->note, *node);
     }
     return fail("{} is patching this site ({}); if that patch has died, its claim lapses in {:.0f} s",
                 holder_->by, holder_->note, to_seconds(left()));
@@ -42,18 +42,44 @@ Result<> PatchClaim::announce_commands(const std::string& id, const std::vector<
 
 bool PatchClaim::give_back(const std::string& id) {
   if (!holder_ || holder_->id != id) return false;
+  // Unlike the other nodes, a controller has no drain that would tell the next patch not to count on it.
+  for (const auto& target : targets_) {
+    if (is_controller(target.first) && is_awaited(target)) return false;
+  }
   end("has ended");
   return true;
 }
 
+Result<> PatchClaim::may_undrain(const std::string& node) const {
+  if (!holder_ || !targets_.contains(node)) return Ok{};
+  return fail(
+      "{0} is patching this site ({1}), and its command may yet restart {2}; wait until {2} is patched, or "
+      "if "
+      "that patch has stopped, resume it, or restart {2} yourself and wait {3} s",
+      holder_->by, holder_->note, node, kLapse / 1s);
+}
+
+void PatchClaim::release(const std::string& node) {
+  if (targets_.erase(node) != 0) cell_.ledger.put(keys::kPatchTargets, targets_);
+}
+
+bool PatchClaim::is_awaited(const PatchTargets::value_type& target) const {
+  const std::optional<Incarnation> process = process_of_(target.first);
+  return !process || (*process == target.second && *process != Incarnation{});
+}
+
+const std::string* PatchClaim::awaited_node() const {
+  const auto found =
+      std::ranges::find_if(targets_, [this](const auto& target) { return is_awaited(target); });
+  return found == targets_.end() ? nullptr : &found->first;
+}
+
 void PatchClaim::tick(const Tokens& tokens) {
-  const size_t ended = std::erase_if(targets_, [this](const auto& target) {
-    const std::optional<Incarnation> process = process_of_(target.first);
-    return process && (*process != target.second || *process == Incarnation{});
-  });
+  const size_t ended = std::erase_if(
+      targets_, [this](const auto& target) { return is_controller(target.first) && !is_awaited(target); });
   if (ended != 0) cell_.ledger.put(keys::kPatchTargets, targets_);
   // A token that has been revoked holds nothing.
-  if (holder_ && !targets_.empty() && !tokens.is_revoked(holder_->by)) lapses_at_ = cell_.now() + kLapse;
+  if (holder_ && awaited_node() && !tokens.is_revoked(holder_->by)) lapses_at_ = cell_.now() + kLapse;
   if (holder_ && left() <= 0s) end("has fallen silent, and its claim lapses");
 }
 

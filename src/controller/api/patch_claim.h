@@ -6,7 +6,8 @@
 // again.
 //
 // Nothing can stop a command that a patch is about to start, however late. So the claim does not lapse while
-// a process runs that such a command is to end.
+// a process runs that such a command is to end. A host or I/O node stays drained even after that, until the
+// patch is through with it: something else may have restarted it while the command was still at work.
 
 #include "controller/api/tokens.h"
 #include "controller/site/cell.h"
@@ -26,7 +27,11 @@ class PatchClaim {
   Result<> take(const PatchRecord& claimant);
   Result<> renew(const std::string& id);
   Result<> announce_commands(const std::string& id, const std::vector<std::string>& nodes);
-  bool give_back(const std::string& id);
+  bool give_back(const std::string& id);  // not while a command may yet restart a controller
+
+  // Fails from the announcement of a node's command until release(), or the end of the claim.
+  Result<> may_undrain(const std::string& node) const;
+  void release(const std::string& node);
 
   void tick(const Tokens& tokens);
 
@@ -34,6 +39,9 @@ class PatchClaim {
   [[nodiscard]] Duration left() const { return lapses_at_ - cell_.now(); }
 
  private:
+  [[nodiscard]] bool is_awaited(const PatchTargets::value_type& target) const;
+  [[nodiscard]] bool is_controller(const std::string& node) const { return !cell_.fleet.find(node); }
+  [[nodiscard]] const std::string* awaited_node() const;
   void end(std::string_view how);
 
   Cell& cell_;

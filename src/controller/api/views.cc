@@ -221,6 +221,7 @@ Json drain_view(const Cell& cell, const Node& node, const DrainProgress& progres
   for (const LostSessions& lost : progress.lost_sessions)
     view["lost_sessions"].push_back(
         {{"customer", lost.customer}, {"before", lost.before}, {"now", lost.now}});
+  if (node.record.drain == DrainMark::for_patch) view["for_patch"] = true;
   if (progress.moved_aside != 0) view["moved_aside"] = progress.moved_aside;
   return view;
 }

@@ -197,7 +197,7 @@ struct PatchRecord {
   std::string note;
 };
 
-// The processes, by node, that a patch's commands have yet to end.
+// The processes, by node, that a patch's commands were to end. See api/patch_claim.h.
 using PatchTargets = std::map<std::string, Incarnation>;
 
 namespace keys {
