@@ -589,7 +589,10 @@ components:
         numbering: *numbering
         customers:
           type: array
-          items: {type: object, required: [name, address, mac, rd, targets], properties: {name: *text, address: *text, mac: *text, rd: *text, targets: *names}}
+          items: {type: object, required: [name, address, mac, rd, targets], properties: {name: *text, address: *text, mac: *text, rd: *text, targets: *names, shared_with: &shared_with {type: object, additionalProperties: *names}}}
+        held:
+          type: array
+          items: {type: object, required: [name, targets], properties: {name: *text, address: *text, mac: *text, rd: *text, targets: *names, shared_with: *shared_with}}
     Problem:
       type: object
       required: [kind, message, nodes, customers, count]

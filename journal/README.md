@@ -162,6 +162,8 @@ fail names its bug by one of them, and so does [the list of promises](../docs/pr
 | A40 | [A patch that stopped gave up its claim while a reboot was pending, and the next took the quorum away](bug-stopped-patch-gives-up-claim.md) | fixed |
 | A41 | [An undrain by hand put customers on a host that a patch was about to restart](bug-undrain-beside-a-patch.md) | fixed |
 | A42 | [A patch that was started again left drained what the last one had drained](bug-patch-started-again-leaves-drains.md) | fixed |
+| A43 | [`perch check` said that nothing collided when strangers in two sites had one route target](bug-check-passes-strangers.md) | fixed |
+| A44 | [A route target that one site held was given to a stranger in another](bug-held-target-in-another-site.md) | fixed |
 | X1 | [With no key, ten datagrams a second stopped all forwarding, and two handshakes shut the API](bug-costly-certificate.md) | fixed |
 | X3, M3 | [With no token, requests for metrics starved a node, and false tokens were never limited](bug-scrape-flood.md) | fixed |
 | X4 | [With no token, 2 MB of requests made any node take 900 MB](bug-strangers-memory.md) | fixed |

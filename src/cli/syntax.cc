@@ -58,8 +58,8 @@ class Syntax : public CommandLine {
                    "find acme"),
                "search", "Part of a name, a VNI, or an address or prefix on a circuit")
         ->required();
-    add("check", check, "List the VPNs that span sites; exits 1 if sites' numbers or addresses collide",
-        "check");
+    add("check", check,
+        "List the VPNs that span sites; exits 1 if sites' numbers, addresses or targets collide", "check");
     auto& happenings =
         add("events", events, "Moves, failovers and all else that the leader has lately seen and done",
             "events --customer acme --follow");

@@ -149,7 +149,37 @@ def test_a_target_spans_sites_only_on_purpose(perch, write):
     assert "site-0/bank" in perch("--site", "site-2", "apply", "-f", stranger, exits=2).stderr
     perch("--site", "site-2", "apply", "-f", stranger, "--share-targets")
     perch("--site", "site-2", "apply", "-f", stranger)
-    assert "64500:4242 spans site-0/bank site-1/bank site-2/florist" in perch("check").stdout
+    assert "64500:4242 is shared by site-0/bank site-1/bank site-2/florist" in perch("check", exits=1).stdout
+
+    def name(site, own, other, exits):
+        shared = {"shared_targets": [{"target": "64500:4242", "with": [other]}]}
+        perch("--site", site, "apply", "-f", write(customer(own, 930000, vpn=vpn("64500:4242") | shared)))
+        return perch("check", exits=exits).stdout
+
+    name("site-2", "florist", "bank", exits=1)
+    assert "64500:4242 spans site-0/bank site-1/bank site-2/florist" in name("site-1", "bank", "florist", exits=0)
+
+
+def test_what_a_customer_has_just_given_up_goes_to_no_stranger_in_another_site(perch, write):
+    sites = [perch.json("--site", site, "get", "site")["config"] for site in SITES]
+
+    def using(site, name, target):
+        return write(customer(name, 935000, vpn=vpn(target)), site=sites[site])
+
+    perch("apply", "-f", using(0, "mill", "64500:4343"), "--wait")
+    moved, rival = using(0, "mill", "64500:4344"), using(1, "rival", "64500:4343")
+    assert "site-0/mill" in perch("apply", "-f", moved, "-f", rival, exits=2).stderr
+    perch("apply", "-f", moved)
+    assert "site-0/mill" in perch("apply", "-f", rival, exits=2).stderr
+    perch("apply", "-f", using(1, "mill", "64500:4343"))
+
+    perch("--site", "site-0", "apply", "-f", write(customer("forge", 935001, identity={"rd": "64500:666666"})))
+    perch("--site", "site-0", "rollback", "--confirm-within", "1h")
+    heir = write(customer("heir", 935001, identity={"rd": "64500:666666"}))
+    refused = perch("--site", "site-1", "apply", "-f", heir, exits=None)
+    perch("--site", "site-0", "confirm")
+    assert refused.returncode == 2 and "site-0/forge and site-1/heir both have the rd" in refused.stderr
+    perch("--site", "site-1", "apply", "-f", heir)
 
 
 def test_files_for_several_sites_are_all_checked_before_any_is_stored(perch, write):

@@ -89,6 +89,19 @@ Json identity_in(const config::Customer& customer) {
   return view;
 }
 
+bool are_partners(const SharedTarget& shared, const std::string& one, const std::string& other) {
+  const std::set<std::string>& others = shared.customers.at(other);
+  if (std::ranges::any_of(shared.customers.at(one), [&](const auto& name) { return others.contains(name); }))
+    return true;
+  if (!shared.consents.contains(one) || !shared.consents.contains(other)) return false;
+  for (const auto& [name, with] : shared.consents.at(one)) {
+    for (const auto& [partner, partners_with] : shared.consents.at(other)) {
+      if (config::names_customer(with, partner) && config::names_customer(partners_with, name)) return true;
+    }
+  }
+  return false;
+}
+
 }  // namespace
 
 std::set<std::string> find_collisions(const Identities& fleet) {
@@ -111,6 +124,17 @@ bool SharedTarget::has_namesake(const std::string& site) const {
   });
 }
 
+bool SharedTarget::is_one_vpn() const {
+  std::vector<std::string> joined{customers.begin()->first};
+  for (size_t i = 0; i < joined.size(); ++i) {
+    for (const auto& [site, names] : customers) {
+      if (std::ranges::count(joined, site) == 0 && are_partners(*this, joined[i], site))
+        joined.push_back(site);
+    }
+  }
+  return joined.size() == customers.size();
+}
+
 std::string SharedTarget::holders() const {
   std::vector<std::string> names;
   for (const auto& [site, of_site] : customers) {
@@ -125,10 +149,13 @@ std::vector<SharedTarget> find_shared_targets(const Identities& fleet) {
   std::map<std::string, SharedTarget> all;
   for (const auto& [site, identities] : fleet) {
     for (const Json& customer : customers_in(identities)) {
-      for (const std::string target : customer.value("targets", Json::array()))
-        all.try_emplace(target, SharedTarget{target})
-            .first->second.customers[site]
-            .insert(customer.value("name", ""));
+      const std::string name = customer.value("name", "");
+      const Json shared_with = customer.value("shared_with", Json::object());
+      for (const std::string target : customer.value("targets", Json::array())) {
+        SharedTarget& entry = all.try_emplace(target, SharedTarget{target}).first->second;
+        entry.customers[site].insert(name);
+        if (shared_with.contains(target)) shared_with.at(target).get_to(entry.consents[site][name]);
+      }
     }
   }
   std::vector<SharedTarget> shared;
@@ -136,6 +163,14 @@ std::vector<SharedTarget> find_shared_targets(const Identities& fleet) {
     if (entry.customers.size() > 1) shared.push_back(std::move(entry));
   }
   return shared;
+}
+
+Identities with_held(Identities fleet) {
+  for (auto& [site, identities] : fleet) {
+    for (Json& former : identities.value("held", Json::array()))
+      identities["customers"].push_back(std::move(former));
+  }
+  return fleet;
 }
 
 void overlay(Json& identities, const config::Document& document) {

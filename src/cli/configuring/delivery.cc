@@ -42,21 +42,40 @@ Identities proposals(std::vector<Delivery>& deliveries, Identities& present) {
   return proposed;
 }
 
+using Uses = std::set<std::pair<std::string, std::string>>;  // site and target
+
+Uses uses_in(const Identities& fleet) {
+  Uses uses;
+  for (const auto& [site, identities] : fleet) {
+    for (const Json& customer : identities.at("customers")) {
+      for (const std::string target : customer.value("targets", Json::array())) uses.emplace(site, target);
+    }
+  }
+  return uses;
+}
+
 // The routes of two customers who were given one target by accident would mix, with no error anywhere.
 std::set<std::string> find_strangers(const Identities& before, const Identities& after) {
-  std::set<std::pair<std::string, std::string>> known;  // site and target
-  for (const auto& [site, identities] : before) {
-    for (const Json& customer : identities.at("customers")) {
-      for (const std::string target : customer.at("targets")) known.emplace(site, target);
-    }
-  }
+  Uses taken = uses_in(after);
+  for (const auto& known : uses_in(before)) taken.erase(known);
   std::set<std::string> found;
-  for (const SharedTarget& shared : find_shared_targets(after)) {
-    for (const auto& [site, names] : shared.customers) {
-      if (!known.contains({site, shared.target}) && !shared.has_namesake(site))
-        found.insert(fmt::format("{} would be shared by {}", shared.target, shared.holders()));
+  const auto search = [&](const Identities& fleet, std::string_view remark) {
+    for (const SharedTarget& shared : find_shared_targets(fleet)) {
+      for (const auto& [site, names] : shared.customers) {
+        if (taken.contains({site, shared.target}) && !shared.has_namesake(site))
+          found.insert(fmt::format("{} would be shared by {}{}", shared.target, shared.holders(), remark));
+      }
     }
+  };
+  search(after, "");
+  if (taken.empty() || !found.empty()) return found;
+
+  Identities lately = with_held(after);
+  for (const auto& [site, identities] : before) {
+    for (const Json& customer : identities.at("customers")) lately[site]["customers"].push_back(customer);
   }
+  search(lately,
+         "; it is held for a customer that gives it up, until that is confirmed and its routes are gone");
   return found;
 }
 
@@ -102,9 +121,9 @@ void check_against_fleet(const Arguments& arguments, std::vector<Delivery>& deli
   for (auto& [site, identities] : answers.given) before.emplace(site, std::move(identities));
   after.insert(before.begin(), before.end());
 
-  std::set<std::string> collisions = find_collisions(after);
+  std::set<std::string> collisions = find_collisions(with_held(after));
   if (!collisions.empty()) {
-    for (const std::string& old : find_collisions(before)) collisions.erase(old);
+    for (const std::string& old : find_collisions(with_held(before))) collisions.erase(old);
   }
   refuse_if_any(collisions, "it would collide with another site");
   if (!arguments.share_targets)

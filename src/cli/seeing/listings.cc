@@ -102,12 +102,19 @@ void check(const Arguments& arguments) {
   Answers answers = get_each(arguments.api, "/v1/identities");
   Identities fleet;
   for (auto& [site, identities] : answers.given) fleet.emplace(site, std::move(identities));
-  const std::set<std::string> collisions = find_collisions(fleet);
+  std::set<std::string> collisions = find_collisions(fleet);
   const std::vector<SharedTarget> shared = find_shared_targets(fleet);
+  for (const SharedTarget& each : shared) {
+    if (each.is_one_vpn()) continue;
+    collisions.insert(
+        fmt::format("{} is shared by {}; if they are meant to be one VPN, have them name each other in "
+                    "vpn.shared_targets",
+                    each.target, each.holders()));
+  }
   if (arguments.json) {
     Json targets = Json::array();
-    for (const auto& [target, customers] : shared)
-      targets.push_back({{"target", target}, {"customers", customers}});
+    for (const SharedTarget& each : shared)
+      targets.push_back({{"target", each.target}, {"customers", each.customers}});
     print_json(
         {{"collisions", collisions}, {"shared_targets", targets}, {"unreachable", answers.unreachable()}});
   } else {

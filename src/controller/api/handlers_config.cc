@@ -154,10 +154,24 @@ Answer get_config(const Call& call) { return whole_config(call, {}); }
 
 // All that must differ from other sites', which only a client can compare.
 Answer list_identities(const Call& call) {
-  return deferred([site = call.cell().site, records = stored_customers(call.cell())] {
-    Json view{{"customers", Json::array()}};
+  const Catalog& catalog = call.leader.catalog;
+  Json held = Json::array();
+  for (const auto& [id, record] : catalog.vacated().records()) {
+    if (id != Vacated::kUnknown && !record.targets.empty())
+      held.push_back({{"name", record.customer}, {"targets", targets_view(record.targets)}});
+  }
+  std::function<std::optional<Changes>()> on_trial = [] { return std::nullopt; };
+  if (const RevisionRecord* trial = catalog.history().open_trial())
+    on_trial = catalog.history().changes_in(*trial);
+  return deferred([site = call.cell().site, records = stored_customers(call.cell()), held = std::move(held),
+                   on_trial = std::move(on_trial)] {
+    Json view{{"customers", Json::array()}, {"held", held}};
     if (site) view["numbering"] = numbering_view(*site);
     for (const auto& record : records) view["customers"].push_back(identity_view(record->config));
+    const Changes changes = on_trial().value_or(Changes{});
+    for (const auto& change : changes.customers) {
+      if (change.before) view["held"].push_back(identity_view(change.before->config));
+    }
     return view;
   });
 }

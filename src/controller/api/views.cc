@@ -148,14 +148,21 @@ Json numbering_view(const config::Site& site) {
 }
 
 Json identity_view(const config::Customer& customer) {
-  std::set<std::string> targets;
-  for (const auto& use : config::targets_used_by(customer)) targets.insert(config::to_string(use.target));
   const config::Identity& identity = customer.identity;
-  return {{"name", customer.name},
-          {"address", to_string(identity.address.value_or(Ipv4Address{}))},
-          {"mac", to_string(identity.mac.value_or(MacAddress{}))},
-          {"rd", config::to_string(identity.rd.value_or(config::RouteDistinguisher{}))},
-          {"targets", targets}};
+  Json view{{"name", customer.name},
+            {"address", to_string(identity.address.value_or(Ipv4Address{}))},
+            {"mac", to_string(identity.mac.value_or(MacAddress{}))},
+            {"rd", config::to_string(identity.rd.value_or(config::RouteDistinguisher{}))},
+            {"targets", targets_view(config::targets_used_by(customer))}};
+  for (const auto& [target, with] : customer.vpn.shared_targets)
+    view["shared_with"][config::to_string(target)] = with;
+  return view;
+}
+
+Json targets_view(const std::vector<config::SharedTarget>& uses) {
+  std::set<std::string> targets;
+  for (const auto& use : uses) targets.insert(config::to_string(use.target));
+  return targets;
 }
 
 Json node_view(const Leader& leader, const Node& node) {

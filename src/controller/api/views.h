@@ -23,6 +23,7 @@ Deferred customer_view(const Cell& cell, const Customer& customer, bool with_con
 
 Json numbering_view(const config::Site& site);
 Json identity_view(const config::Customer& customer);
+Json targets_view(const std::vector<config::SharedTarget>& uses);
 Json node_view(const Leader& leader, const Node& node);
 Json controller_view(const Leader& leader, const Peer& controller);
 Json drain_view(const Cell& cell, const Node& node, const DrainProgress& progress);
