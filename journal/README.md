@@ -325,6 +325,12 @@ fail names its bug by one of them, and so does [the list of promises](../docs/pr
 | A22 | [A customer's token could read the name of another customer](bug-customer-told-of-another.md) | fixed |
 | A23 | [The death of a controller that led neither the site nor etcd could leave a write in doubt](bug-write-through-another-controllers-member.md) | fixed |
 | A24 | [A host's key could speak as a process whose link was on trial, and have it taken for gone](bug-impostor-of-a-process-on-trial.md) | fixed |
+| A30 | [An apply was acknowledged, and then rolled back with the trial that it equalled](bug-acknowledged-on-trial.md) | fixed |
+| A31 | [Repeating `perch rollback`, as its error advised, undid it](bug-repeated-rollback.md) | fixed |
+| A32 | [A rollback that awaited confirmation made an unconfirmed change final](bug-rollback-on-trial.md) | fixed |
+| A33 | [A rollback to a lost revision succeeded, and gave another config](bug-rollback-to-a-lost-revision.md) | fixed |
+| A34 | [`perch rollback` failed until a new era had its first change](bug-rollback-in-a-new-era.md) | fixed |
+| A35 | [A trial could not be rolled back for 120 s after a partner had left the route target](bug-own-target-not-taken-back.md) | fixed |
 | B1 | [Handing out labels to many new customers took a time that grew with the square of their number](bug-label-search.md) | fixed |
 | B10 | [`perch patch` stopped with nothing wrong, because the I/O node before had not yet tested its paths](bug-patch-gives-up-at-once.md) | fixed |
 | B11 | [With two links cut, a shadow or a standby was put back again and again on a node that could not serve](bug-cut-links-are-forgotten.md) | fixed |

@@ -66,6 +66,15 @@ def test_a_change_is_in_the_history_and_can_be_rolled_back(perch):
     assert perch("history", number).stdout.endswith(diff)
 
 
+def test_a_repeated_rollback_does_not_undo_the_first(perch):
+    bad = perch.json("apply", "-f", "-", stdin=document(bakery("10.9.0.0/17")))["revision"]
+    perch("rollback", "--wait")
+    assert f"run: perch rollback {bad}" in perch("rollback", exits=1).stderr
+    assert route_in_effect(perch) == "10.9.0.0/16"
+    perch("rollback", bad, "--wait")
+    assert route_in_effect(perch) == "10.9.0.0/17"
+
+
 def test_of_several_edits_of_the_same_printout_exactly_one_is_stored(perch, tmp_path):
     printed = perch("get", "customer", "bakery").stdout
     files = {length: tmp_path / f"{length}.yaml" for length in range(17, 22)}

@@ -195,6 +195,48 @@ TEST(History, AnUnconfirmedChangeIsRolledBackOnTimeWhoeverLeads) {
   EXPECT_TRUE(site.settles());
 }
 
+TEST(History, WhatIsStoredOnlyOnTrialIsNotAcknowledged) {
+  TestSite site;
+  site.apply({acme(2), customer_config("zenith", 2)});
+  const int trial = apply(site, "confirm_within_s=5", acme(3)).body["revision"];
+  EXPECT_THAT(site.apply({acme(3)}).message(), HasSubstr("only on that trial"));
+  EXPECT_EQ(apply(site, "confirm_within_s=60", acme(3)).status, 409);
+  EXPECT_EQ(roll_back(site, trial).status, 409);
+  EXPECT_EQ(site.call("POST", "/v1/restore?replace=true", site.get("/v1/backup")).status, 409);
+  EXPECT_EQ(apply(site, "dry_run=true", acme(3)).status, 200);
+  EXPECT_EQ(site.apply({customer_config("zenith", 2)}).status, 200) << "it outlives the trial";
+  EXPECT_EQ(site.call("DELETE", "/v1/customers/nobody").status, 200);
+
+  ASSERT_EQ(roll_back(site, trial - 1).status, 200);
+  ASSERT_EQ(site.call("POST", "/v1/rollback?confirm_within_s=5", {{"to", 1}}).status, 200);
+  EXPECT_EQ(site.call("DELETE", "/v1/customers/zenith").status, 409);
+}
+
+TEST(History, ARollbackOnTrialDoesNotMakeAnUnconfirmedChangeFinal) {
+  TestSite site;
+  const int before = site.apply({acme(2)}).body["revision"];
+  apply(site, "confirm_within_s=5", acme(3));
+  EXPECT_EQ(site.call("POST", "/v1/rollback?confirm_within_s=3", {{"to", before}}).status, 409);
+  site.run_for(10s);
+  EXPECT_EQ(max_paths(site), 2);
+}
+
+TEST(History, ARevisionThatEtcdHasLostCannotBeReturnedTo) {
+  TestSite site;
+  const int kept = site.apply({acme(2)}).body["revision"];
+  ASSERT_TRUE(site.settles());
+  const Listing snapshot = site.etcd.list("");
+  const int lost = site.apply({acme(3)}).body["revision"];
+  ASSERT_TRUE(site.settles());
+  site.set_etcd_back_to(snapshot);
+  site.run_for(10s);
+  ASSERT_GT(site.apply({acme(4)}).body["revision"], kRevisionsPerEra);
+  EXPECT_THAT(roll_back(site, lost).message(), HasSubstr("etcd has lost"));
+  EXPECT_EQ(max_paths(site), 4);
+  EXPECT_EQ(roll_back(site, kept).status, 200);
+  EXPECT_EQ(max_paths(site), 2);
+}
+
 TEST(History, AConfirmedChangeStays) {
   TestSite site;
   apply(site, "confirm_within_s=5", acme(3));

@@ -136,6 +136,26 @@ TEST_F(SharedTargets, TheSameCustomerOrANamedSuccessorNeedNotWait) {
   store({member("successor", {"bank"})});
 }
 
+TEST_F(SharedTargets, TheWayBackIsOpenJustAfterAPartnerHasLeft) {
+  store({member("bank", {"florist"}), member("florist", {"bank"})});
+  remove("florist");
+  store({member("bank")});
+  const Json before = get("/v1/customers/bank")["config"];
+  ASSERT_EQ(call("POST", "/v1/apply?confirm_within_s=3", {{"customers", {outsider("bank")}}}).status, 200);
+  run_for(5s);
+  EXPECT_EQ(get("/v1/customers/bank")["config"], before);
+}
+
+TEST_F(SharedTargets, ATargetThatHasBeenAnothersSinceIsNotTakenBack) {
+  const Json earlier = store({member("bank", {"florist"})});
+  store({outsider("bank")});
+  store({member("florist", {"bank"})});
+  store({member("florist")});
+  remove("florist");
+  EXPECT_THAT(call("POST", "/v1/rollback", {{"to", earlier}}).message(),
+              HasSubstr("was used by customer florist"));
+}
+
 TEST_F(SharedTargets, ARollbackUndoesASharingButDoesNotHandATargetOver) {
   const Json alone = store({member("bank")});
   store({member("bank", {"florist"}), member("florist", {"bank"})});

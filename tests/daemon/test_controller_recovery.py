@@ -22,6 +22,19 @@ def test_changes_take_effect_after_a_sole_survivor_that_lagged(site):
     assert site.name_circuit("later") > max(lost)
 
 
+def test_a_rollback_finds_the_latest_revision_after_a_sole_survivor(site):
+    site.serve_customer()
+    site.name_circuit("second")
+    kill(*site)
+    for controller in site[:2]:
+        controller.swap_disk("empty")
+
+    (site[2].data / "sole-survivor").touch()
+    start(*site)
+    site.await_leader()
+    eventually(lambda: "nothing was stored" in site.perch("rollback", "--check", check=False))
+
+
 def test_changes_take_effect_after_a_restore_to_empty_disks(site):
     site.serve_customer()
     site.perch("backup", site.folder / "backup")

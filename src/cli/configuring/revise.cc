@@ -150,6 +150,21 @@ std::string summary_of(const Json& revision) {
   return fmt::to_string(fmt::join(parts, ", "));
 }
 
+// Where `perch rollback` goes if it is given no number. If the latest revision is a rollback, that may be an
+// earlier try of this one, or the leader's at the end of a trial.
+uint64_t before_latest(const Json& revisions) {
+  const Json& latest = revisions.back();
+  const uint64_t before = latest.at("revision").get<uint64_t>() - 1;
+  if (latest.at("action") == "rollback" && latest.value("confirmation", "") != "awaited") {
+    give_up(
+        Cause::failed,
+        "the latest revision, {} by {}, is already a rollback ({}); to bring back what it undid, run: perch "
+        "rollback {}",
+        before + 1, text_at(latest, "author"), text_at(latest, "comment"), before);
+  }
+  return before;
+}
+
 }  // namespace
 
 void apply(const Arguments& arguments) {
@@ -191,14 +206,20 @@ void history(const Arguments& arguments) {
 
 void rollback(const Arguments& arguments) {
   Client client(arguments.api);
-  const uint64_t latest = client.get("/v1/history").at("revision");
-  if (latest == 0) give_up(Cause::failed, "nothing has been stored yet");
-  const uint64_t to = arguments.revision.value_or(latest - 1);
+  const Json history = client.get("/v1/history");
+  if (history.at("revisions").empty()) give_up(Cause::failed, "nothing has been stored yet");
+  const uint64_t to = arguments.revision ? *arguments.revision : before_latest(history.at("revisions"));
   Arguments noted = arguments;
   if (noted.comment.empty()) noted.comment = fmt::format("to revision {}", to);
   const Query query = arguments.dry_run ? Query{{"diff", "true"}} : Query{};
-  report(client, arguments,
-         submit(client, noted, "/v1/rollback", Json{{"to", to}, {"based_on", latest}}.dump(), query), {});
+  const Json request{{"to", to}, {"based_on", history.at("revision")}};
+  try {
+    report(client, arguments, submit(client, noted, "/v1/rollback", request.dump(), query), {});
+  } catch (Failure& failure) {
+    if (failure.cause == Cause::outcome_unknown)
+      failure.message += fmt::format("\nRepeat it with its number: perch rollback {}", to);
+    throw;
+  }
 }
 
 void confirm(const Arguments& arguments) {

@@ -38,6 +38,18 @@ bool adds_target(const config::Customer& before, const config::Customer& after) 
                                 target);
 }
 
+// Whether it speaks of anything that `revision` changed. A rollback and a restore speak of everything.
+bool overlaps(const Edit& edit, const RevisionRecord& revision) {
+  if (edit.document->backup) return true;
+  if ((edit.document->site || edit.deletes_site) && revision.site != "unchanged") return true;
+  std::set<std::string_view> named(edit.deletions.begin(), edit.deletions.end());
+  for (const config::Customer& customer : edit.document->customers) named.insert(customer.name);
+  const auto has_named = [&](const std::vector<std::string>& names) {
+    return std::ranges::any_of(names, [&](const std::string& name) { return named.contains(name); });
+  };
+  return has_named(revision.created) || has_named(revision.changed) || has_named(revision.deleted);
+}
+
 // Fills in everything that a document may leave out, but for a new customer's identity.
 std::optional<Problem> inherit(CustomerRecord& record, const Customer* before) {
   config::Customer& config = record.config;
@@ -81,9 +93,10 @@ Result<Applied, Rejection> Catalog::apply(const Edit& edit) {
   auto plan = plan_for(edit);
   if (!plan) return Rejection{plan.error()};
   Applied applied = describe(edit, *plan);
+  if (auto rejection = check_trial(edit, *plan)) return *rejection;
   if (plan->empty()) return applied;
   if (auto rejection = check_turn(edit, *plan)) return *rejection;
-  if (auto rejection = check_free(*plan)) return *rejection;
+  if (auto rejection = check_free(edit, *plan)) return *rejection;
   const auto growth = size_.check(plan->customer_edits());
   if (!growth) return Rejection{growth.error()};
   if (edit.dry_run) return applied;
@@ -232,15 +245,24 @@ Applied Catalog::describe(const Edit& edit, const Plan& plan) const {
 
 // ---- Whether it may
 
+// Only a final rollback may follow a trial: one that lapsed would bring the unconfirmed config back for good.
+// An edit that changes nothing is refused too if the trial's rollback would undo what it asks for.
+std::optional<Rejection> Catalog::check_trial(const Edit& edit, const Plan& plan) const {
+  const RevisionRecord* trial = history_.open_trial();
+  if (!trial || edit.dry_run) return std::nullopt;
+  if (plan.empty() ? !overlaps(edit, *trial) : edit.is_rollback && !edit.confirm_within) return std::nullopt;
+  const char* consequence = plan.empty()       ? "what this asks for is stored, but only on that trial"
+                            : edit.is_rollback ? "its rollback cannot await confirmation too"
+                                               : "nothing else can change until then";
+  return Rejection{{"", fmt::format("revision {} by {} awaits `perch confirm` or `perch rollback`; {}",
+                                    raw(trial->revision), trial->signature.author, consequence)},
+                   Rejection::Kind::conflict};
+}
+
 std::optional<Rejection> Catalog::check_turn(const Edit& edit, const Plan& plan) const {
   const auto conflict = [](std::string message) {
     return Rejection{{"", std::move(message)}, Rejection::Kind::conflict};
   };
-  if (const RevisionRecord* trial = history_.open_trial(); trial && !edit.is_rollback && !edit.dry_run) {
-    return conflict(fmt::format(
-        "revision {} by {} awaits `perch confirm` or `perch rollback`; nothing else can change until then",
-        raw(trial->revision), trial->signature.author));
-  }
   if (!plan.site && cell_.ids.size() != plan.deletions.size()) {
     return conflict(fmt::format("the site still has {} customers", cell_.ids.size()));
   }
@@ -276,14 +298,23 @@ std::optional<Rejection> Catalog::check_turn(const Edit& edit, const Plan& plan)
 }
 
 // Whether the gates and the reflectors have let go of all that the edit takes.
-std::optional<Rejection> Catalog::check_free(const Plan& plan) const {
+std::optional<Rejection> Catalog::check_free(const Edit& edit, const Plan& plan) const {
   if (plan.site && (!cell_.site || cell_.site->core.vni != plan.site->core.vni) && vacated_.awaited_gate()) {
     const std::string& gate = vacated_.awaited_gate()->node;
     return Rejection{
         {"site.core.vni", fmt::format("cannot change until {} has confirmed letting its customers go", gate)},
         Rejection::Kind::not_free_yet};
   }
-  if (const auto conflict = vacated_.check_targets(plan.customer_edits()))
+  // A customer may take back the targets that it gave up in the latest revision, as no stranger can have had
+  // them since, unless writes were lost.
+  const bool undoes_latest = edit.is_rollback && edit.replaces && history_.find(revision_);
+  std::vector<CustomerEdit> takers;
+  for (const Change& change : plan.changes) {
+    const config::Customer& next = change.record->config;
+    if (undoes_latest && change.before && vacated_.takes_only_its_own(*change.before, next)) continue;
+    takers.push_back({change.before ? &change.before->config() : nullptr, &next});
+  }
+  if (const auto conflict = vacated_.check_targets(takers))
     return Rejection{plan.locate(*conflict), Rejection::Kind::conflict};
   for (const Change& change : plan.changes) {
     if (const auto problem = change.before ? std::nullopt : vacated_.check_label(change.record->config))

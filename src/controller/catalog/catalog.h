@@ -87,8 +87,9 @@ class Catalog {
   std::optional<config::Problem> claim_in_place_of_the_present(Plan& plan);
   std::optional<config::Problem> claim(std::vector<Change>& changes, const config::Site& site);
   [[nodiscard]] Applied describe(const Edit& edit, const Plan& plan) const;
+  [[nodiscard]] std::optional<Rejection> check_trial(const Edit& edit, const Plan& plan) const;
   [[nodiscard]] std::optional<Rejection> check_turn(const Edit& edit, const Plan& plan) const;
-  [[nodiscard]] std::optional<Rejection> check_free(const Plan& plan) const;
+  [[nodiscard]] std::optional<Rejection> check_free(const Edit& edit, const Plan& plan) const;
   void store(const Edit& edit, Plan& plan);
   void store_catalog(bool changes_site);
   void store(Change& change);

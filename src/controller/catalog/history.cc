@@ -156,15 +156,18 @@ Result<UndoRecord> History::undo_to(Revision revision) const {
   const Revision latest = revisions_.empty() ? Revision{} : revisions_.rbegin()->first;
   if (revision > latest) return fail("there is no revision {}; the latest is {}", raw(revision), raw(latest));
   UndoRecord all;
-  // Numbers are skipped between eras. Otherwise a gap before the oldest record is what trim() has erased.
   const auto first = revisions_.upper_bound(revision);
-  const bool is_trimmed =
-      first == revisions_.begin() && first != revisions_.end() && raw(first->first) != raw(revision) + 1;
   const auto not_kept =
       fail("the config of revision {} is no longer kept; see `perch history`", raw(revision));
+  // A gap before the oldest record is what trim() has erased. Any other lies between two eras.
+  if (first != revisions_.end() && !find(revision) && raw(first->first) != raw(revision) + 1) {
+    if (first == revisions_.begin()) return not_kept;
+    return fail("revision {} was never made, or is among the writes that etcd has lost; see `perch history`",
+                raw(revision));
+  }
   for (auto next = first; next != revisions_.end(); ++next) {
     const RevisionRecord& record = next->second;
-    if (is_trimmed || !undos_.contains(record.revision)) return not_kept;
+    if (!undos_.contains(record.revision)) return not_kept;
     // Only the first revision to touch a thing knows what it was, so most undos need not be decoded.
     if (record.deleted.empty()) {  // or one that it created may have replaced another of that name
       for (const std::string& name : record.created) all.customers.try_emplace(name);

@@ -133,6 +133,15 @@ std::optional<TargetConflict> Vacated::check_targets(std::span<const CustomerEdi
   return conflict;
 }
 
+bool Vacated::takes_only_its_own(const Customer& customer, const config::Customer& next) const {
+  const auto own = records_.find(customer.id);
+  return own != records_.end() &&
+         std::ranges::all_of(
+             targets_given_up(next, &customer.config()), [&](const config::SharedTarget& use) {
+               return std::ranges::count(own->second.targets, use.target, &config::SharedTarget::target) > 0;
+             });
+}
+
 std::vector<config::Hold> Vacated::holds() const {
   std::vector<config::Hold> holds;
   if (holds_unknown()) holds.push_back({raw(kUnknown), "unknown"});

@@ -34,6 +34,9 @@ class Vacated {
   // Fails if an edited customer takes a route target that is not free yet.
   [[nodiscard]] std::optional<TargetConflict> check_targets(std::span<const CustomerEdit> edits) const;
 
+  // Whether every route target that is new in `next` is held because this very customer gave it up.
+  [[nodiscard]] bool takes_only_its_own(const Customer& customer, const config::Customer& next) const;
+
   // Fails if a new customer would get the packets that are still sent to a deleted one.
   [[nodiscard]] std::optional<config::Problem> check_label(const config::Customer& customer) const;
 
