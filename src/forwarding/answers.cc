@@ -46,9 +46,10 @@ Passage::Outcome Passage::answer_echo(const wire::IpPacket& packet) {
                 *message);
 }
 
-// Tells the sender, if it should be told, and returns `reason`.
+// Tells the sender, if it should be told, and returns `reason`. So does a stand-in: the error leaves in the
+// place of the packet, which the owner will never get.
 Drop Passage::refuse(const wire::IpPacket& packet, Drop reason, const wire::IcmpMeaning& error, size_t mtu) {
-  if (mode_ == Mode::stand_in || !deserves_error(packet)) return reason;
+  if (!deserves_error(packet)) return reason;
   if (!(reason == Drop::too_big ? meters_.too_big_errors : meters_.errors).take(now_, kErrorRate))
     return reason;
   const Family family = packet.family();

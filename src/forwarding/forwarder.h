@@ -38,7 +38,7 @@ class Forwarder {
 
   [[nodiscard]] Referral on_frame(Time now, const wire::Frame& frame, wire::FrameSink& out);
 
-  // Forwards, but sends nothing of its own and refers nothing.
+  // Forwards, or says by ICMP why not. Refers nothing, and drops what is for the sandbox itself.
   void stand_in(Time now, const wire::Frame& frame, wire::FrameSink& out);
 
   // In place of either of those. False, with nothing changed, if the frame needs them after all.

@@ -126,7 +126,7 @@ class Sandbox {
   // and can restart(), but must not resume.
   Result<> replay(Time now, Bytes batch, Formats spoken = kFormats);
 
-  // Forwards a data packet and changes no journalled state; anything else is dropped.
+  // Forwards a data packet, or refuses it by ICMP, and changes no journalled state. Anything else is dropped.
   void stand_in(Time now, const wire::Frame& frame, wire::FrameSink& out);
 
   // --- As either.
