@@ -28,7 +28,8 @@ uint8_t ProbedRouter::note_probe(Time now, Random& random) {
 
 std::optional<ProbedRouter::Tally> ProbedRouter::take_reply(Time now, uint8_t address) {
   if (address != address_ && address != previous_address_) {
-    if (now > used_at_[address] + kOvertakenFor)
+    // The replies to a probe and its retries are late together. To repeat a wrong guess gains nothing.
+    if (now > used_at_[address] + kOvertakenFor && std::exchange(wrong_guess_, address) != address)
       distrust_ = std::min(distrust_ + kDistrustPerGuess, 2 * kDistrustPerGuess);
     return std::nullopt;
   }

@@ -92,7 +92,8 @@ class ProbedRouter {
   Tally present_;
   Tally previous_;
   bool is_counted_ = false;
-  int distrust_ = 0;  // in probes
+  int distrust_ = 0;                    // in probes
+  std::optional<uint8_t> wrong_guess_;  // the latest
   std::optional<Time> answered_at_;
   Time asked_at_{};  // first, from the present address
   Time previously_asked_at_{};

@@ -123,7 +123,14 @@ class Backbone:
         if self.moving:
             self.mover = Mover(self.site, [customer.name for customer in self.customers])
 
+    def _resolve_underlay(self):
+        """A switch whose first ARP request is lost cannot answer that I/O node for a second, and no gate may move there."""
+        for machine in [self.reflector.machine, *(link.router.machine for link in self.links)]:
+            machine.run("\n".join(f"ping -n -c 1 -W 10 {node}" for node in self.site.io_addresses))
+
     def start(self, wait=True):
+        if self.moving:
+            self._resolve_underlay()
         self.apply()
         self.start_moves()
         self.configure_reflector()

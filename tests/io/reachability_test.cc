@@ -69,6 +69,15 @@ class Path final : public runtime::Network, wire::FrameSink {
   [[nodiscard]] bool is_clean_for(uint32_t customer) const {
     return node.is_clean_for(now_, CustomerId{customer}, kSwitch);
   }
+  // Those to the probes of that time are overtaken, and come when the returned function is called.
+  auto detain_replies_for(Duration time) {
+    fall_behind_for(time);
+    behind_since = kNever;
+    run_for(time);
+    return [this, detained = std::exchange(replies_, {})] {
+      replies_.insert(replies_.end(), detained.begin(), detained.end());
+    };
+  }
   void stall(Duration time) { now_ += time; }
   [[nodiscard]] size_t mtu() const { return node.mtus().toward(kSwitch); }
   [[nodiscard]] PathState state() const { return node.state(kSwitch); }
@@ -276,6 +285,20 @@ TEST(Reachability, RoutersThatGuessAtTheProbesHideNoLostPath) {
         path.run_for(gap);
         ASSERT_TRUE(time < 1s || !path.node.reaches(kSwitch)) << gap / 1ms << " ms, " << int{at_once};
       }
+    }
+  }
+}
+
+TEST(Reachability, RepliesThatWereOvertakenLoseNoPath) {
+  Path path;
+  for (int round = 0; round < 20; ++round) {
+    path.run_for(5s);
+    const auto release = path.detain_replies_for(80ms);
+    path.run_for(200ms);
+    release();
+    for (int ms = 0; ms < 1000; ++ms) {
+      path.run_for(1ms);
+      ASSERT_EQ(path.state(), PathState::up) << "round " << round;
     }
   }
 }
