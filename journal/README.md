@@ -417,3 +417,6 @@ fail names its bug by one of them, and so does [the list of promises](../docs/pr
 | Z25 | [Floods through long ACLs added up at one host, 8 ms for each gate](bug-flooders-behind-many-gates.md) | fixed |
 | Z26 | [The leader sent customers back to a gate that they had just failed over from](bug-leader-undoes-failover.md) | fixed |
 | Z27 | [A customer can be shown as protected for up to 0.9 s after its owner has gone on alone](bug-protection-is-lost-before-the-leader-hears.md) | open |
+| Z30 | [Replies that had been overtaken lost a sound path for seconds](bug-overtaken-replies-lose-a-path.md) | fixed |
+| Z31 | [A stand-in sent no ICMP errors](bug-stand-in-sends-no-errors.md) | fixed |
+| Z32 | [A state that took over 3 s to read could not be read at all](bug-read-that-outlasts-its-call.md) | fixed |

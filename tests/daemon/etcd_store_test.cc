@@ -78,8 +78,13 @@ class Etcd : public testing::Test {
     return running.await<Result<Listing>>([&](auto done) { store->read(prefix, done); });
   }
 
-  void wait_for_quorum() {
-    for (int tries = 0; !read("/nothing"); ++tries) ASSERT_LT(tries, 40);
+  // Returns the read that has found it.
+  Listing wait_for_quorum(const std::string& prefix = "/nothing") {
+    for (int tries = 0; tries <= 40; ++tries) {
+      if (auto listing = read(prefix)) return *std::move(listing);
+    }
+    ADD_FAILURE() << "no quorum";
+    return {};
   }
 
   size_t leader() {
@@ -121,16 +126,17 @@ TEST_F(Etcd, TakesTheLargestTransactionAndRefusesALargerOne) {
     const std::string key = fmt::format("/{:07}", i);
     largest.puts.push_back({key, std::string(kMaxTransactionBytes / kMaxTransactionOps - key.size(), 'x')});
   }
-  // On a starved machine so large an entry can cost etcd its leader. Callers repeat what has no known
-  // outcome.
+  // On a starved machine so large an entry can cost etcd its leader, at any time until all have stored it.
+  // Callers repeat what has no known outcome, and what has found no quorum.
+  const auto lacks_quorum = [](const std::string& reason) { return reason.ends_with("with a quorum"); };
   Commit result;
-  for (int tries = 0; tries < 20 && result.outcome == Outcome::unknown; ++tries) {
+  for (int tries = 0; tries < 20 && (result.outcome == Outcome::unknown || lacks_quorum(result.reason));
+       ++tries) {
     wait_for_quorum();
     result = commit(largest);
   }
   EXPECT_EQ(result.outcome, Outcome::committed) << result.reason;
-  wait_for_quorum();
-  EXPECT_EQ(read("/")->entries.size(), kMaxTransactionOps);
+  EXPECT_EQ(wait_for_quorum("/").entries.size(), kMaxTransactionOps);
 
   largest.puts.push_back({"/one-more", ""});
   EXPECT_EQ(commit(largest).outcome, Outcome::refused);

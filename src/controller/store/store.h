@@ -69,7 +69,8 @@ class Store {
  public:
   virtual ~Store() = default;
 
-  // Linearizable: sees every transaction that committed before the call. Fails without a quorum.
+  // Linearizable: sees every transaction that committed before the call. Fails without a quorum. A long
+  // listing takes as long as it needs.
   virtual void read(std::string prefix, std::function<void(Result<Listing>)> done) = 0;
 
   virtual void commit(Transaction transaction, std::function<void(Commit)> done) = 0;

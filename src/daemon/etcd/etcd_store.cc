@@ -17,6 +17,7 @@ constexpr Duration kQuorumPatience = 1500ms;  // long enough for an election
 constexpr Duration kShunnedFor = 10s;         // or a member that stalls now and then would get many writes
 constexpr Duration kCallTimeout = 3s;
 constexpr size_t kCallBytesPerSecond = 4 << 20;  // a large transaction gets longer
+constexpr int64_t kKeysPerPage = 512;
 
 // The first key after all that start with `prefix`. To etcd, "\0" is the end of all keys.
 std::string end_of(std::string prefix) {
@@ -31,18 +32,27 @@ pb::TxnRequest encode_read(std::string prefix) {
   pb::RangeRequest& range = *request.add_success()->mutable_request_range();
   range.set_range_end(end_of(prefix));
   range.set_key(prefix.empty() ? std::string{'\0'} : std::move(prefix));
+  range.set_limit(kKeysPerPage);
   return request;
 }
 
-controller::Listing decode_read(pb::TxnResponse& response, size_t prefix_size) {
-  controller::Listing listing{StoreRevision{response.header().revision()}};
+pb::RangeRequest& range_of(pb::TxnRequest& read) { return *read.mutable_success(0)->mutable_request_range(); }
+
+// Adds the page to the listing. If there is another, returns true, and `range` asks for it.
+bool take_page(pb::TxnResponse& response, size_t prefix_size, controller::Listing& listing,
+               pb::RangeRequest& range) {
+  if (range.revision() == 0) range.set_revision(response.header().revision());
+  listing.revision = StoreRevision{range.revision()};
+  bool has_more = false;
   for (pb::ResponseOp& part : *response.mutable_responses()) {
     for (mvccpb::KeyValue& entry : *part.mutable_response_range()->mutable_kvs()) {
       listing.entries.push_back({entry.key().substr(prefix_size), std::move(*entry.mutable_value()),
                                  StoreRevision{entry.mod_revision()}});
+      range.set_key(entry.key() + '\0');
+      has_more = part.response_range().more();
     }
   }
-  return listing;
+  return has_more;
 }
 
 pb::TxnRequest encode(controller::Transaction transaction, const std::string& prefix) {
@@ -96,6 +106,14 @@ struct EtcdStore::Request {
     return transaction.success_size() == 1 && transaction.success(0).has_request_range();
   }
 
+  // For a read. Nobody knows the size of a page beforehand, and it may have been too much for the member.
+  void ask_for_less(Time now) {
+    pb::RangeRequest& range = range_of(transaction);
+    if (range.limit() == 1) return;
+    range.set_limit(std::max<int64_t>(range.limit() / 8, 1));
+    refuse_at = now + kQuorumPatience;
+  }
+
   [[nodiscard]] controller::Commit outcome() const {
     if (!call)
       return {.outcome = Outcome::refused, .reason = "this controller is not in touch with a quorum"};
@@ -126,11 +144,19 @@ EtcdStore::~EtcdStore() {
 }
 
 void EtcdStore::read(std::string prefix, std::function<void(Result<controller::Listing>)> done) {
-  submit(encode_read(cluster_.prefix + prefix), [this, done = std::move(done)](Request& request) {
-    const controller::Commit result = request.outcome();
-    if (result.outcome != Outcome::committed) return done(Error{result.reason});
-    done(decode_read(request.response, cluster_.prefix.size()));
-  });
+  read_on(encode_read(cluster_.prefix + prefix), {}, std::move(done));
+}
+
+void EtcdStore::read_on(pb::TxnRequest page, controller::Listing listing,
+                        std::function<void(Result<controller::Listing>)> done) {
+  submit(std::move(page),
+         [this, listing = std::move(listing), done = std::move(done)](Request& request) mutable {
+           const controller::Commit result = request.outcome();
+           if (result.outcome != Outcome::committed) return done(Error{result.reason});
+           if (!take_page(request.response, cluster_.prefix.size(), listing, range_of(request.transaction)))
+             return done(std::move(listing));
+           read_on(std::move(request.transaction), std::move(listing), std::move(done));
+         });
 }
 
 void EtcdStore::commit(controller::Transaction transaction, std::function<void(controller::Commit)> done) {
@@ -252,6 +278,9 @@ void EtcdStore::on_answered(const std::shared_ptr<Request>& request) {
   const bool repeatable = is_worth_another_try(status) || (request->is_read() && !is_rejection(status));
   request->call->member->has_answered = status.ok() && request->response.header().raft_term() == term_;
   if (status.ok() || !repeatable) return finish(request);
+  const bool was_slow = status.error_code() == grpc::StatusCode::DEADLINE_EXCEEDED ||
+                        status.error_code() == grpc::StatusCode::CANCELLED;
+  if (was_slow) request->ask_for_less(loop_.now());
   request->call.reset();  // it waits for the next probe
 }
 

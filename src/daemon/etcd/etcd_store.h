@@ -8,6 +8,8 @@
 // refused with certainty. A transaction that has left is sent again only if etcd said that it did nothing
 // with it.
 //
+// A read goes by pages, all at the revision of the first, so that no call's time grows with the site.
+//
 // The controller's own member is preferred, so that no write is in doubt because another machine has died.
 
 #include <list>
@@ -54,6 +56,8 @@ class EtcdStore final : public controller::Store {
   void abandon_lost_calls();
   [[nodiscard]] bool is_preferred(const Member& member) const;
 
+  void read_on(pb::TxnRequest page, controller::Listing listing,
+               std::function<void(Result<controller::Listing>)> done);
   void submit(pb::TxnRequest transaction, std::function<void(Request&)> done);
   void send_waiting();
   void refuse_overdue();
