@@ -420,3 +420,4 @@ fail names its bug by one of them, and so does [the list of promises](../docs/pr
 | Z30 | [Replies that had been overtaken lost a sound path for seconds](bug-overtaken-replies-lose-a-path.md) | fixed |
 | Z31 | [A stand-in sent no ICMP errors](bug-stand-in-sends-no-errors.md) | fixed |
 | Z32 | [A state that took over 3 s to read could not be read at all](bug-read-that-outlasts-its-call.md) | fixed |
+| Z33 | [Two controllers that were revoked and renewed together could stay out for good](bug-retired-members-resume.md) | fixed |

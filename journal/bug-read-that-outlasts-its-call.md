@@ -4,7 +4,7 @@ Bug Z32. Fixed.
 
 **Found by** the project's own tests.
 
-**How it showed.** On a very busy machine `TakesTheLargestTransactionAndRefusesALargerOne` once failed to read back its 32 MB. A new leader reads
+**How it showed.** On a very busy machine `TakesTheLargestTransactionAndRefusesALargerOne` once failed to read back its 32 MB. It does so with etcd's answers limited to 60 Mbit/s. A new leader reads
 the site's whole state in the same way, and steps down if it cannot.
 
 **Cause.** A read was one call. A transaction gets more time for its size, but a read got 3 s whatever it returned, and was given up sooner if it

@@ -48,7 +48,7 @@ These were argued; only the last was built.
    only after a linearizable look at the list has shown that the voters that are not retired have, by themselves, a
    quorum as large as a majority of the configured controllers.
 5. **A cluster is founded only when every controller answers and none has ever known one.** The first by name starts a
-   cluster of one, and the others join by rule 4. The store is closed until the test of rule 4 passes. A sole survivor is
+   cluster of one, and the others join by rule 4. The store is closed until the quorum is a majority of the controllers. A sole survivor is
    the same case, but [takes a snapshot first](bug-sole-survivor.md).
 
 **Why rule 4 needs no lock.** Take the last look that allowed a removal. It saw enough voters that were not retired. Each

@@ -86,6 +86,26 @@ TEST(Membership, VotersAreEnoughWhenTheirQuorumIsAMajorityOfTheControllers) {
   }
 }
 
+TEST(Membership, OfTwoRetiredVotersOneAtATimeMakesWay) {
+  const std::vector<Member> members{{.id = 1}, {.id = 2}, {.id = 3, .address = {3}}};
+  const auto who_goes = [&](State a, State b) {
+    const std::vector<Standing> all{{.name = "a", .state = a, .record = {.member = 1}},
+                                    {.name = "b", .state = b, .record = {.member = 2}},
+                                    {.name = "c", .state = State::voting, .record = {.member = 3}}};
+    std::string names;
+    for (const Standing& self : all) {
+      std::vector<Standing> others = all;
+      std::erase_if(others, [&](const Standing& other) { return other.name == self.name; });
+      if (should_make_way(self, others, members)) names += self.name;
+    }
+    return names;
+  };
+  EXPECT_EQ(who_goes(State::voting, State::voting), "a");
+  EXPECT_EQ(who_goes(State::starting, State::voting), "a");
+  EXPECT_EQ(who_goes(State::voting, State::stalled), "b");
+  EXPECT_EQ(who_goes(State::starting, State::stalled), "");
+}
+
 TEST(Standing, OfAReleaseThatKeptNoCertificatesIsRead) {
   const std::string record =
       R"({"cluster":7,"member":5,"moved":{},"outdated":false,"progress":12,"remembered":{}})";

@@ -30,6 +30,27 @@ bool has_enough_voters(const std::vector<Member>& members, size_t controllers) {
   return voters > 0 && voters / 2 >= controllers / 2;
 }
 
+size_t quorum_of(const std::vector<Member>& members) {
+  return static_cast<size_t>(std::ranges::count(members, false, &Member::is_learner)) / 2 + 1;
+}
+
+bool should_make_way(const Standing& self, const std::vector<Standing>& others,
+                     const std::vector<Member>& members) {
+  const auto voter_of = [&](const Standing& standing) {
+    const auto found = std::ranges::find(members, standing.record.member, &Member::id);
+    return found == members.end() || found->is_learner ? nullptr : &*found;
+  };
+  if (const Member* own = voter_of(self); own == nullptr || !own->is_retired()) return false;
+  size_t votes = 0;
+  for (const Standing& other : others) {
+    const Member* voter = voter_of(other);
+    if (voter == nullptr || other.state != State::voting) continue;
+    if (voter->is_retired() && other.name < self.name && self.state == State::voting) return false;
+    ++votes;
+  }
+  return votes >= quorum_of(members);
+}
+
 Result<> set_url(Client& quorum, const Member& member, const std::string& url) {
   pb::MemberUpdateRequest request;
   request.set_id(member.id);

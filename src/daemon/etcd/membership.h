@@ -8,6 +8,7 @@
 // be removed after a later look, so controllers that act at once, or late, need no lock.
 
 #include "daemon/etcd/client.h"
+#include "daemon/etcd/standing.h"
 
 namespace perch::daemon::etcd {
 
@@ -26,6 +27,15 @@ Result<std::vector<Member>> list_members(Client& member);
 
 // Whether a quorum of the voters that are not retired is a majority of the controllers.
 bool has_enough_voters(const std::vector<Member>& members, size_t controllers);
+
+// How many votes a commit takes. Retired voters count, and one that still runs can give its vote.
+size_t quorum_of(const std::vector<Member>& members);
+
+// Whether the member `self` should stop and join afresh: it votes though it is retired, and the others can
+// do without it. Nobody can dial such a member, so two of them never hear each other. Of those that could
+// each go, but count on each other, the first by name does.
+bool should_make_way(const Standing& self, const std::vector<Standing>& others,
+                     const std::vector<Member>& members);
 
 Result<> set_url(Client& quorum, const Member& member, const std::string& url);
 Result<> retire(Client& quorum, const Member& member);

@@ -223,6 +223,7 @@ std::string Supervisor::watch(const Server& server) {
     if (const auto saved = disk_.save(record_); !saved) return saved.error().message;
     publish(state_, room ? "" : room.error().message);
 
+    if (is_in_the_way(member, *others)) return "this member is retired, and will join afresh";
     const Result<> step = state_ == State::voting ? Ok{} : become_voter(member, *others);
     if (!step) return step.error().message;
     if (state_ != State::voting) continue;
@@ -232,6 +233,17 @@ std::string Supervisor::watch(const Server& server) {
     if (must_reconnect_) return "ending the connections of a revoked controller";
   }
   return "perchd is stopping";
+}
+
+// A member that was retired for its revoked key resumes with a new one if the others have no quorum. It may
+// then hear no leader, and so have to ask another for the list.
+bool Supervisor::is_in_the_way(Client& member, const std::vector<Standing>& others) {
+  if (trust_.revoked() == 0) return false;
+  auto members = list_members(member);
+  if (!members) {
+    if (std::optional<Client> quorum = others_.find_quorum(others)) members = list_members(*quorum);
+  }
+  return members && should_make_way(standing(), others, *members);
 }
 
 // Takes the next step, if it can. Fails if this member will never vote.
@@ -289,7 +301,7 @@ Result<std::vector<Member>> Supervisor::read_members(Client& member) {
       return fail("{} has been replaced, and is now at {}", other.name, other.address);
     record_.moved[other.name] = other.address.value;
   }
-  if (etcd::has_enough_voters(*members, config_.controllers.size())) has_enough_voters_ = true;
+  if (quorum_of(*members) > config_.controllers.size() / 2) has_enough_voters_ = true;
   return members;
 }
 

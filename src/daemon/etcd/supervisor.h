@@ -40,6 +40,7 @@ class Supervisor {
   Result<Flags> rejoin(Client& quorum, const std::vector<Member>& members);
 
   std::string watch(const Server& server);
+  bool is_in_the_way(Client& member, const std::vector<Standing>& others);
   Result<> become_voter(Client& member, const std::vector<Standing>& others);
   Result<> ask_for_promotion(Client& learner, Client& quorum);
   Result<std::vector<Member>> read_members(Client& member);
