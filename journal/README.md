@@ -164,6 +164,8 @@ fail names its bug by one of them, and so does [the list of promises](../docs/pr
 | A42 | [A patch that was started again left drained what the last one had drained](bug-patch-started-again-leaves-drains.md) | fixed |
 | A43 | [`perch check` said that nothing collided when strangers in two sites had one route target](bug-check-passes-strangers.md) | fixed |
 | A44 | [A route target that one site held was given to a stranger in another](bug-held-target-in-another-site.md) | fixed |
+| A45 | [A drain of an I/O node was called safe although the standby that replaced it was dead](bug-new-standby-dies-in-a-drain.md) | fixed |
+| A46 | [Customers whose nodes all lost power during a move were shown as serving](bug-serving-in-a-dead-handover.md) | fixed |
 | X1 | [With no key, ten datagrams a second stopped all forwarding, and two handshakes shut the API](bug-costly-certificate.md) | fixed |
 | X3, M3 | [With no token, requests for metrics starved a node, and false tokens were never limited](bug-scrape-flood.md) | fixed |
 | X4 | [With no token, 2 MB of requests made any node take 900 MB](bug-strangers-memory.md) | fixed |

@@ -88,8 +88,11 @@ std::string_view state_of(const Customer& customer, const Fleet& fleet) {
   if (is_served(customer, fleet)) return customer.recovering() ? "recovering" : "serving";
   if (!customer.waiting_for.empty()) return "waiting";
   if (customer.record.started == Epoch{}) return "starting";
-  // The members' reports of a handover do not arrive together.
-  return customer.pending() && customer.record.planned && !customer.down_since ? "serving" : "down";
+  // The members' reports of a handover do not arrive together. That excuses none who are all silent.
+  const bool is_heard =
+      customer.serving() && (fleet.up(*customer.serving()) || fleet.up(customer.running()->gate));
+  return customer.pending() && customer.record.planned && !customer.down_since && is_heard ? "serving"
+                                                                                           : "down";
 }
 
 Whereabouts whereabouts_of(const Cell& cell, const Customer& customer) {
@@ -137,6 +140,12 @@ Deferred customer_view(const Cell& cell, const Customer& customer, bool with_con
   if (reader == Access::customer && !customer.latest() && !facts.problem.empty())
     facts.problem = "it cannot be started yet; the site's operators can see why";
   if (const proto::ReplicaReport* report = customer.owner_report()) facts.figures = *report;
+  // The last word of an owner that has fallen silent holds only while its gate vouches for it.
+  if (customer.serving() && !cell.fleet.up(*customer.serving()) && facts.whereabouts.state != "serving" &&
+      facts.whereabouts.state != "recovering") {
+    facts.figures.set_established(0);
+    facts.figures.set_packets_per_s(0);
+  }
 
   return [facts = std::move(facts), with_config] { return to_json(facts, with_config); };
 }

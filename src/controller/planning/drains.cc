@@ -163,6 +163,29 @@ bool Drains::has_stranded_standby(const Node& node, const Customer& customer) co
          cell_.fleet.up(*running->standby) && !is_standby_in_touch(*running, cell_.fleet);
 }
 
+// The node that took a drained I/O node's place can fail, even after the customer was through. The drained
+// one is then not safe to switch off until there is another standby.
+std::set<CustomerId> Drains::bereft_of_standby(const Node& node) const {
+  const Fleet& fleet = cell_.fleet;
+  const auto is_missing = [&](const auto& entry) {
+    const Node& other = entry.second;
+    return other.record.role == Role::io && !other.draining() && !fleet.up(other.process());
+  };
+  const auto drain = drains_.find(node.name());
+  if (node.record.role != Role::io || !node.up || node.mark() == DrainMark::allow_unprotected ||
+      drain == drains_.end() || !fleet.allows_standbys() || std::ranges::none_of(fleet.nodes(), is_missing))
+    return {};
+  std::set<CustomerId> bereft;
+  for (const CustomerId id : drain->second.had_standby) {
+    const Customer* customer = cell_.find(id);
+    const Members* running = customer && !customer->keeps_crashing() ? customer->running() : nullptr;
+    if (running && !(running->standby && fleet.up(*running->standby)) &&
+        !turns_a_standby_down(*customer, *running, fleet))
+      bereft.insert(id);
+  }
+  return bereft;
+}
+
 bool Drains::is_through(const Node& node, CustomerId id, bool was_protected) const {
   const Customer* customer = cell_.find(id);
   if (!customer) return true;
@@ -262,6 +285,8 @@ DrainProgress Drains::progress_of_moves(const Node& node) const {
       if (!is_through(node, id, was_protected)) remaining.insert(id);
     }
   }
+  const std::set<CustomerId> bereft = bereft_of_standby(node);
+  remaining.insert(bereft.begin(), bereft.end());
   std::vector<DrainProgress::Blocker> in_line;
   bool is_any_copy_held_up = false;
   for (const CustomerId id : remaining) {
@@ -288,6 +313,9 @@ DrainProgress Drains::progress_of_moves(const Node& node) const {
       progress.blocked.push_back({customer.name(), *std::move(wait)});
     } else if (waits_its_turn(customer)) {
       in_line.push_back({customer.name(), "its copy waits behind others that do not end"});
+    } else if (bereft.contains(id) && !could_have_standby(customer, *customer.running(), cell_.fleet)) {
+      progress.blocked.push_back(
+          {customer.name(), "it has lost its standby, and no other I/O node can be that"});
     } else if (has_stranded_standby(node, customer) && has_no_sound_standby(customer, cell_.fleet)) {
       progress.blocked.push_back(
           {customer.name(),

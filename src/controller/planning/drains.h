@@ -56,6 +56,7 @@ class Drains {
   [[nodiscard]] Duration waited(const Node& node, CustomerId id) const;
   [[nodiscard]] DrainProgress progress_of_moves(const Node& node) const;
   [[nodiscard]] bool has_stranded_standby(const Node& node, const Customer& customer) const;
+  [[nodiscard]] std::set<CustomerId> bereft_of_standby(const Node& node) const;
   [[nodiscard]] bool is_through(const Node& node, CustomerId id, bool was_protected) const;
 
   Cell& cell_;

@@ -89,12 +89,7 @@ bool is_impaired(const Customer& customer, const Node& standby, const Members& m
 const Node* drained_standby(const Customer& customer, const Members& members, const Fleet& fleet) {
   const Members& latest = *customer.latest();
   if (!latest.standby || !fleet.allows_standbys()) return nullptr;
-  // Or a customer could hold up any drain, by not answering that node's probes.
-  for (const auto& [name, node] : fleet.nodes()) {
-    const bool lacks_only_its_answer =
-        node.paths.lost_switch_of(customer.config()) && !node.paths.lost.has_one_for_all_customers();
-    if (node.in_service() && node.process() != members.gate && lacks_only_its_answer) return nullptr;
-  }
+  if (turns_a_standby_down(customer, members, fleet)) return nullptr;
   const Process& other = *latest.standby == members.gate ? latest.gate : *latest.standby;
   const Node* node = fleet.up(other) ? fleet.running(other) : nullptr;
   return node && node->mark() == DrainMark::keep_protection ? node : nullptr;
@@ -165,6 +160,14 @@ const Process* lasting_standby(const Customer& customer, const Fleet& fleet) {
     return &*running.standby;
   const Node* best = best_standby(customer, running, fleet);
   return best ? &best->process() : nullptr;
+}
+
+bool turns_a_standby_down(const Customer& customer, const Members& members, const Fleet& fleet) {
+  return std::ranges::any_of(fleet.nodes(), [&](const auto& entry) {
+    const Node& node = entry.second;
+    return node.in_service() && node.process() != members.gate &&
+           node.paths.lost_switch_of(customer.config()) && !node.paths.lost.has_one_for_all_customers();
+  });
 }
 
 bool could_have_standby(const Customer& customer, const Members& members, const Fleet& fleet) {

@@ -15,6 +15,9 @@ bool needs_new_standby(const Customer& customer, const Fleet& fleet);
 
 bool could_have_standby(const Customer& customer, const Members& members, const Fleet& fleet);
 
+// An I/O node lacks only the customer's answer to its probes. That must not let it hold up any drain.
+bool turns_a_standby_down(const Customer& customer, const Members& members, const Fleet& fleet);
+
 // Fails if the standby for `members` would have to be a node that is being drained.
 Result<> check_drain_of_standby(const Customer& customer, const Members& members, const Fleet& fleet);
 
