@@ -5,12 +5,23 @@ Bug H9. Open.
 **How it showed.** In the simulator. If the other I/O nodes had lost packets to that switch 3 s earlier, a gate kept its own lossy path for about 7 s, and sessions were reset in 99 cases of 144.
 With no such earlier loss, BFD at 3 x 100 ms fell first in 43 cases of 680, and at 3 x 300 ms in one.
 
-**Cause.** A gate leaves only for a path that is clean, which a path is again only after 10 s without loss. And loss has to be seen before it can be acted on, which the first three lost BFD packets may not allow.
+**Cause.** A gate left only for a path that was clean, which a path is again only after 10 s without loss. And loss has to be seen before it can be acted on, which the first three lost BFD packets may not allow.
 
-**Tried.** Seven settings of how much evidence is needed. Less of it [moves gates by chance](bug-shared-loss-moves-gates.md). Left to try: a standby that is only doubtful could vouch against a gate that loses half.
+**Tried.** Seven settings of how much evidence is needed. Less of it [moves gates by chance](bug-shared-loss-moves-gates.md).
 
-**Test.** Expected to fail: `tests/sim/lossy_link_test.cc`: `ToASwitchIsGivenUpBeforeBfdNoticesThoughTheOtherNodesHaveJustBeenLossy`.
+A standby that is not yet clean now vouches against a gate that loses half, or has fallen silent. It must have had 50 answers in a row, and must have been probing in a burst throughout the gate's spell. That removes most of the first cause, and none of the second.
 
-**Cost.** None known.
+| in the simulator | before | without the burst | now |
+| --- | --- | --- | --- |
+| Resets with BFD at 3 x 300 ms, when the gate loses 10 to 70% each way, 0.1 to 8 s after the others | 173 of 220 | | 10 |
+| The same at 50% and after 3 s, with BFD at 3 x 100 ms | 20 of 20 | 6 | 15 |
+| Runs of a minute in which a gate moved, though the switch lost 20 to 70% for every node | 31 of 360 | 58 | 30 |
+
+So fast BFD can be had only with more needless moves, each of which takes all the gate's customers along ([L8](bug-busy-site-does-not-settle.md)).
+
+**Test.** `tests/sim/lossy_link_test.cc`: `LossyLink.ToASwitchIsGivenUpBeforeBfdNoticesThoughTheOtherNodesHaveJustBeenLossy`, `ASwitchThatLosesMuchForEveryNodeAgainAndAgainMovesNoGate`.
+Expected to fail: the first of those under `LossyLinkUnderFastBfd`.
+
+**Cost.** A gate's question is 8 bytes longer. An older release ignores them, and vouches only if it is clean. A standby that is not clean also probes five times as often while it is asked and loses nothing.
 
 **Until it is fixed.** Use BFD at 3 x 1,000 ms or slower where uplinks are known to degrade rather than fail.

@@ -408,7 +408,9 @@ bool IoNode::update_paths(Time now, Customer& customer) {
     if (reachability_.has_lost(address)) paths.lost.push_back(address);
     const bool counts = customer.gate.epoch() == Epoch{} || comparison_.is_outdone_for(customer.id, address);
     if (counts && reachability_.is_poor_for(customer.id, address)) paths.poor.push_back(address);
-    if (reachability_.is_clean_for(now, customer.id, address)) paths.clean.push_back(address);
+    const bool has_mended =
+        customer.gate.epoch() == Epoch{} && comparison_.has_vouched_for(now, customer.id, address);
+    if (has_mended || reachability_.is_clean_for(now, customer.id, address)) paths.clean.push_back(address);
   }
   const bool are_impaired = paths.are_impaired();
   customer.gate.set_paths(std::move(paths));

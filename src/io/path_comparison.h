@@ -6,6 +6,9 @@
 // the nodes notice at different times. So the gate asks its standbys about the very interval in which its
 // probes went missing, and one answers only if all of its own came back then. Until that answer the gate does
 // nothing for any customer, so a common fault costs it no work either.
+//
+// As a rule the standby must be clean. A gate that loses half cannot wait for that, and says since when it
+// has. A standby whose own losses are over then answers too.
 
 #include <map>
 
@@ -39,7 +42,10 @@ class PathComparison {
     return found != verdicts_.end() && found->first.first == its_switch;
   }
 
-  // Rises whenever that changes.
+  // At a standby: it has lately told a gate that its own path has mended, and that still holds.
+  [[nodiscard]] bool has_vouched_for(Time now, CustomerId customer, Ipv4Address its_switch) const;
+
+  // Rises whenever is_outdone_for() changes.
   [[nodiscard]] uint64_t version() const { return version_; }
 
   // Whether it has come to hold for some switch since the last call.
@@ -50,6 +56,7 @@ class PathComparison {
   struct Question {
     Time troubled_since{};
     Time asked_at{};
+    Time heavy_since{};  // Time{} unless it is losing half. An older release leaves it out.
   };
 
   struct Answer {
@@ -75,6 +82,7 @@ class PathComparison {
   std::map<Subject, Answer> answers_;
   std::map<Subject, Time> verdicts_;  // until when each holds
   std::map<std::pair<Incarnation, Ipv4Address>, Complaint> complaints_;
+  std::map<Ipv4Address, Time> vouched_at_;  // for a mended path
   uint64_t version_ = 0;
   bool has_new_verdict_ = false;
 };

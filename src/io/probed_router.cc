@@ -41,7 +41,8 @@ std::optional<ProbedRouter::Tally> ProbedRouter::take_reply(Time now, uint8_t ad
   if (address != address_ || unanswered_ == 0) return std::nullopt;
   unanswered_ = 0;
   const bool has_gap = !answered_at_ || now - *answered_at_ > kLongestGap;
-  if (has_gap || previous_.lost > 0 || loss.grade() != node::Grade::clean) sound_since_ = now;
+  if (has_gap || previous_.lost > 0) unbroken_since_ = now;
+  if (unbroken_since_ == now || loss.grade() != node::Grade::clean) sound_since_ = now;
   if (previous_.lost > 0) lost_at_ = previously_asked_at_;
   for (int lost = 0; lost < std::min<double>(previous_.lost, node::LossMeter::kMostPerSample); ++lost)
     note_loss();

@@ -49,6 +49,9 @@ class ProbedRouter {
   // have gone unseen.
   [[nodiscard]] bool is_sound_since(Time time) const { return answered_at_ && sound_since_ <= time; }
 
+  // The same, whatever it had lost before.
+  [[nodiscard]] bool is_unbroken_since(Time time) const { return answered_at_ && unbroken_since_ <= time; }
+
   // When the first of the probes that were last answered was sent.
   [[nodiscard]] Time proven_at() const { return proven_at_; }
 
@@ -56,6 +59,12 @@ class ProbedRouter {
   // are alike, or so much that BFD cannot wait for that. Time{} until it has.
   [[nodiscard]] Time beyond_chance_since() const {
     return std::max(lost_while_lossy_at_.front(), heavy_since_);
+  }
+
+  // When the latest spell began in which it lost half. Time{} if there has been none since it became lossy.
+  [[nodiscard]] Time heavy_since() const { return heavy_since_; }
+  [[nodiscard]] bool is_losing_heavily() const {
+    return heavy_since_ != Time{} && answers_ - latest_losses_.front().answers_before <= kHeavyLosses + 1;
   }
 
   // From then on it has lost as much as makes a path lossy.
@@ -99,6 +108,7 @@ class ProbedRouter {
   Time previously_asked_at_{};
   Time proven_at_{};
   Time sound_since_{};
+  Time unbroken_since_{};
   Time lost_at_{};  // when the latest probe that was lost was sent
   std::array<Time, kLossesBeyondChance> lost_while_lossy_at_{};  // likewise, the oldest first
   std::array<Loss, kHeavyLosses> latest_losses_{};

@@ -132,8 +132,19 @@ std::optional<CustomerId> Reachability::sound_for(Time now, Ipv4Address its_swit
   return found == paths_.end() ? std::nullopt : found->second.sound_for(now, since);
 }
 
-void Reachability::look_closer(Time now, Ipv4Address its_switch) {
-  if (const auto found = paths_.find(its_switch); found != paths_.end()) found->second.look_closer(now);
+std::optional<Time> Reachability::heavy_since(Ipv4Address its_switch) const {
+  const auto found = paths_.find(its_switch);
+  return found == paths_.end() ? std::nullopt : found->second.heavy_since();
+}
+
+std::optional<CustomerId> Reachability::mended_for(Time now, Ipv4Address its_switch, Time since) const {
+  const auto found = paths_.find(its_switch);
+  return found == paths_.end() ? std::nullopt : found->second.mended_for(now, since);
+}
+
+void Reachability::look_closer(Time now, Ipv4Address its_switch, Time since) {
+  if (const auto found = paths_.find(its_switch); found != paths_.end())
+    found->second.look_closer(now, since);
 }
 
 Time Reachability::read_up_to() const {

@@ -59,7 +59,12 @@ class Reachability {
   [[nodiscard]] const std::set<Ipv4Address>& troubled() const { return troubled_; }
   [[nodiscard]] std::optional<Time> troubled_since(Ipv4Address its_switch) const;
   [[nodiscard]] std::optional<CustomerId> sound_for(Time now, Ipv4Address its_switch, Time since) const;
-  void look_closer(Time now, Ipv4Address its_switch);
+  [[nodiscard]] std::optional<Time> heavy_since(Ipv4Address its_switch) const;
+  [[nodiscard]] std::optional<CustomerId> mended_for(Time now, Ipv4Address its_switch, Time since) const;
+  void look_closer(Time now, Ipv4Address its_switch, Time since);
+  [[nodiscard]] bool is_in_burst_since(Ipv4Address its_switch, Time since) const {
+    return reaches(its_switch) && paths_.at(its_switch).is_in_burst_since(since);
+  }
 
   // Every reply that had come by then has been read, of the switches whose paths are lost or troubled.
   [[nodiscard]] Time read_up_to() const;

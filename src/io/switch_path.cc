@@ -31,6 +31,8 @@ constexpr Duration kBeyondChance = 300ms;
 
 constexpr int kRoundsOfBurst = 20;
 constexpr int kAnswersThatClear = 3;  // in a row
+// Whatever share two paths lose alike, one hardly ever has such a run while the other loses half.
+constexpr int kAnswersThatMend = 50;
 constexpr int kFewestRoundsMeasured = 3;
 constexpr int kMostRoundsMeasured = 1000;  // one router can keep a search from ending
 
@@ -132,6 +134,7 @@ void SwitchPath::on_answer(Time now, ProbedRouter& router, ProbedRouter::Tally t
   // once.
   const Duration phase = mac_.octets[4] % (kInterval / kRetryInterval) * kRetryInterval;
   probe_at_ = next_tick(now, interval(), phase);
+  if (interval() > kRetryInterval) quick_since_ = probe_at_;
 }
 
 void SwitchPath::review_record(Time now) {
@@ -225,10 +228,12 @@ void SwitchPath::review_grade(Time now) {
   found_.grade = std::max(grade, flaps_.grade(now));
 }
 
-bool SwitchPath::may_be_clean(Time now) const {
-  return found_.state == PathState::up && found_.grade == Grade::clean && now >= unsteady_until_ &&
-         !found_.mtu && found_.is_measured;
+bool SwitchPath::is_steady(Time now) const {
+  return found_.state == PathState::up && now >= unsteady_until_ && !found_.mtu && found_.is_measured &&
+         flaps_.grade(now) == Grade::clean;
 }
+
+bool SwitchPath::may_be_clean(Time now) const { return found_.grade == Grade::clean && is_steady(now); }
 
 std::optional<CustomerId> SwitchPath::sound_for(Time now, Time since) const {
   const Voices sound(routers_, [&](const ProbedRouter& router) {
@@ -238,8 +243,31 @@ std::optional<CustomerId> SwitchPath::sound_for(Time now, Time since) const {
   return sound.sole().value_or(ProbeTarget{}).customer;
 }
 
-void SwitchPath::look_closer(Time now) {
-  if (may_be_clean(now)) quick_rounds_ = kRoundsOfBurst;
+std::optional<CustomerId> SwitchPath::mended_for(Time now, Time since) const {
+  const Voices mended(routers_, [&](const ProbedRouter& router) {
+    return router.has_answered_since(now - kFresh) && router.is_unbroken_since(since) &&
+           router.loss.sound_samples() >= kAnswersThatMend;
+  });
+  if (mended.empty() || !is_steady(now)) return std::nullopt;
+  return mended.sole().value_or(ProbeTarget{}).customer;
+}
+
+void SwitchPath::look_closer(Time now, Time since) {
+  const auto is_unbroken = [&](const ProbedRouter& r) { return r.is_alive() && r.is_unbroken_since(since); };
+  if (may_be_clean(now) || (is_steady(now) && std::ranges::any_of(routers_, is_unbroken)))
+    quick_rounds_ = kRoundsOfBurst;
+}
+
+std::optional<Time> SwitchPath::heavy_since() const {
+  if (found_.is_failing) return answered_at_;
+  Time since = kNever;
+  bool goes_on = false;
+  for (const ProbedRouter& router : routers_) {
+    if (!router.has_answered_since(answered_at_ - kRemembered)) continue;
+    since = std::min(since, router.heavy_since());
+    goes_on |= router.is_losing_heavily();
+  }
+  return goes_on && since != Time{} ? std::optional(since) : std::nullopt;
 }
 
 // One customer's losses are most likely those of its own circuit, and so the same for every node.
@@ -258,8 +286,8 @@ bool SwitchPath::outdoes_lost_path(Time now, Duration lost_for) const {
   // If the switch has only just returned, the other node has yet to find that out.
   if (now < resumed_at_ + 2 * kIntervalWhenDown) return false;
   return std::ranges::any_of(routers_, [&](const ProbedRouter& router) {
-    const bool is_steady = now >= unsteady_until_ && !router.has_lost_since(now - 2 * kSilenceRead);
-    return router.proven_at() >= now - kSilenceRead && (is_steady || lost_for >= kBeyondChance);
+    const bool is_calm = now >= unsteady_until_ && !router.has_lost_since(now - 2 * kSilenceRead);
+    return router.proven_at() >= now - kSilenceRead && (is_calm || lost_for >= kBeyondChance);
   });
 }
 

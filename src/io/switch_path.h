@@ -107,8 +107,18 @@ class SwitchPath {
   // For whom it is clean, and has been sound without a break since then. No customer means everybody.
   [[nodiscard]] std::optional<CustomerId> sound_for(Time now, Time since) const;
 
-  // Another node has trouble. If this path looks clean, a burst shows whether that is only luck.
-  void look_closer(Time now);
+  // The same for a path that may still be graded by earlier losses, if a long run of answers shows that they
+  // are over. That is enough only against a node that has been losing half since then.
+  [[nodiscard]] std::optional<CustomerId> mended_for(Time now, Time since) const;
+
+  // Another node has had trouble since then. If this path looks better, a burst shows whether that is only
+  // luck.
+  void look_closer(Time now, Time since);
+
+  [[nodiscard]] bool is_in_burst_since(Time since) const { return quick_since_ <= since; }
+
+  // From then on it has been silent, or every router has had a spell of losing half and one is still in it.
+  [[nodiscard]] std::optional<Time> heavy_since() const;
 
   // When the silence, the losses or the outage began for which the path `is_troubled()`.
   [[nodiscard]] Time troubled_since() const;
@@ -118,6 +128,7 @@ class SwitchPath {
   [[nodiscard]] bool outdoes_lost_path(Time now, Duration lost_for) const;
 
  private:
+  [[nodiscard]] bool is_steady(Time now) const;
   [[nodiscard]] bool may_be_clean(Time now) const;
   void on_answer(Time now, ProbedRouter& router, ProbedRouter::Tally tally, node::SocketWatch& socket);
   void count_retry(Time now, node::SocketWatch& socket);
@@ -144,6 +155,7 @@ class SwitchPath {
   int quick_rounds_ = 0;  // that are left of a burst
   int rounds_measured_ = 0;
   Time probe_at_{};
+  Time quick_since_{};  // it has been probed at the shorter interval
   Time answered_at_{};
   Time retried_at_{};
   Time hold_down_until_{};
