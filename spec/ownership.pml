@@ -42,6 +42,7 @@
  *   27  the owner ends a term without the standby
  *   28  the shadow and the standby end a term, as they would have to when gate and owner are both silent
  *   29  a gate that still runs its term shows that no later one has started, although its owner has not answered
+ *   30  a standby takes no evidence from the shadow, although it or the owner is pledged
  */
 
 #ifndef TERMS
@@ -261,7 +262,9 @@ active proctype controllers() {
   (is_mute(asked.shadow) && !is_shadow_barred || \
    (!wrote_here(asked.shadow) && (is_mute(asked.owner) || (hides_earlier && !wrote_here(asked.owner)))))
 
-/* TermFencing::has_promoted_shadow_left. A promotion is for good, so the term has had one host since. */
+/* TermFencing::has_promoted_shadow_left. A promotion is for good, so the term has had one host since. No host lies
+   here; weakening 15 shows what a shadow's lie would do. So the code takes this step less often: while it hears the gate,
+   or as a standby the owner, it waits for one of them to bear the shadow out. */
 #define has_promoted_shadow_left \
   (asked.shadow != NONE && has_left(host[asked.shadow], self.asking) && \
    (epoch_of(host[asked.shadow].wrote) == 2 * self.asking + 1 || WEAKEN == 15))
@@ -274,6 +277,11 @@ active proctype controllers() {
   (has_standby(self.asking) && (!asked.pledged || WEAKEN == 26) && \
    (has_left(host[asked.owner], self.asking) || WEAKEN == 28 && has_left(host[asked.shadow], self.asking)) && \
    (has_left(standbys_gate(self.asking), self.asking + 1) || WEAKEN == 27))
+
+/* TermFencing::is_shadow_unused. Without a pledge the shadow has written nothing in the term, whatever it says. The
+   standby that is taking over knows that of itself. */
+#define is_shadow_unused \
+  (is_shadow_barred || is_failover && has_left(host[asked.owner], self.asking) && (!asked.pledged || WEAKEN == 30))
 
 /* Pledge::take. A member that is gone has forgotten its pledge, and also that it left. */
 #define may_pledge(m, t) (!m.gone && (!has_left(m, t) || WEAKEN == 24))
@@ -331,7 +339,10 @@ active [GATES] proctype gates() provided (!gate[_pid - 1].gone) {
                        : old_gate.gone || has_promoted_shadow_left || is_shadow_barred ||
                            (is_out(asked.owner) && (WEAKEN == 2 || is_out(asked.shadow))));
        take_evidence(asked.owner);
-       take_evidence(asked.shadow);
+       if
+       :: is_shadow_unused && term_of(epoch_of(host[asked.shadow].wrote)) == self.asking
+       :: else -> take_evidence(asked.shadow)
+       fi;
        if
        :: is_mark_lost ->
             self.found = higher(self.found, position(2 * self.next, 0));

@@ -125,6 +125,7 @@ class HostFsm {
   // host_fsm_leave.cc
   void on_standby_check(Time now, const Process& from, const StandbyCheck& check);
   void on_leave_request(Time now, const Process& from, const LeaveRequest& request);
+  void witness_promotion(const Process& asker, const LeaveRequest& request) const;
   [[nodiscard]] bool may_leave(Time now, const Process& asker, const LeaveRequest& request) const;
   void leave(Time now, const Process& asker, const LeaveRequest& request);
   void note_end_of_ownership(Time now);

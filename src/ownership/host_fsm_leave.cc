@@ -16,10 +16,17 @@ void HostFsm::on_standby_check(Time now, const Process& from, const StandbyCheck
 
 void HostFsm::on_leave_request(Time now, const Process& from, const LeaveRequest& request) {
   if (!left_.contains(request.term)) {
-    if (!may_leave(now, from, request)) return;
+    if (!may_leave(now, from, request)) return witness_promotion(from, request);
     leave(now, from, request);
   }
   port_.send(from, leave_ack(now, request.term));
+}
+
+// A deposed owner that still hears its gate does not leave, and the standby would wait for it.
+void HostFsm::witness_promotion(const Process& asker, const LeaveRequest& request) const {
+  if (epoch_ == promoted(request.term) && port_.is_self(current_->owner) &&
+      current_->has_standby_term(request.next))
+    port_.send(asker, StandbyCheck{.term = request.term, .is_promoted = true});
 }
 
 bool HostFsm::may_leave(Time now, const Process& asker, const LeaveRequest& request) const {

@@ -135,7 +135,8 @@ struct ServeAck {
 
 // The gate of `term` to its standby, which answers with Ready if it holds that term. A standby that has the
 // better paths then asks the gate to leave. A gate that does not hear its standby tells the hosts: the owner
-// passes it on, and both then consent although they hear the gate.
+// passes it on, and both then consent although they hear the gate. A gate that has promoted, and the owner
+// that it has deposed, also answer the standby's LeaveRequest with one.
 struct StandbyCheck {
   Epoch term{};
   SwitchPaths paths;

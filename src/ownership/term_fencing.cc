@@ -47,7 +47,8 @@ bool TermFencing::on_leave_ack(Time now, const Process& from, const LeaveAck& ac
 }
 
 bool TermFencing::poll(Time now, const Approach& approach) {
-  pledged_ = approach.pledged;
+  witnessed_ = approach.witnessed;
+  is_unpledged_ = approach.is_unpledged;
   while (!remaining_.empty() && settle(now, remaining_.back())) {
     const Epoch dead = remaining_.back().members.epoch;
     remaining_.pop_back();
@@ -97,11 +98,14 @@ bool TermFencing::has_vetoed(const Members& term, const Process& member) const {
   return found != nullptr && found->ack.successor != Epoch{} && !has_consented(term, member);
 }
 
-// A promotion is for good, so the term has had one host since. A gate that is heard can speak for itself, so
-// that a shadow's stolen key cannot take the customer from an owner that works.
+// A promotion is for good, so the term has had one host since. Whoever could bear that out is waited for
+// while it is heard, so that a shadow's stolen key cannot take the customer from an owner that works. Only a
+// standby waits for the owner, which might never answer a later term's gate.
 bool TermFencing::has_promoted_shadow_left(const Members& term) const {
-  if (port_.liveness(term.gate) == Liveness::up && term.epoch != pledged_) return false;
-  const Answer* found = term.shadow ? answer(term, *term.shadow) : nullptr;
+  const bool awaits_owner = term.epoch == parent_ && port_.liveness(term.owner) == Liveness::up &&
+                            answer(term, term.owner) == nullptr;
+  if (term.epoch != witnessed_ && (port_.liveness(term.gate) == Liveness::up || awaits_owner)) return false;
+  const Answer* found = shadows_evidence(term);
   return found != nullptr && found->ack.high_water_mark.epoch == promoted(term.epoch);
 }
 
@@ -110,6 +114,20 @@ bool TermFencing::is_shadow_barred(const Members& term) const {
   if (!term.standby) return false;
   const auto is_unpledged = [](const Answer* found) { return found != nullptr && found->ack.is_unpledged; };
   return is_unpledged(answer(term, term.owner)) && is_unpledged(answer(term.standby_term(), *term.standby));
+}
+
+// Rule 8 again: the shadow has not been promoted so far. A standby that is taking over knows its own pledge.
+bool TermFencing::is_shadow_unused(const Members& term) const {
+  if (term.epoch != parent_) return is_shadow_barred(term);
+  const Answer* owner = answer(term, term.owner);
+  return is_unpledged_ && owner != nullptr && owner->ack.is_unpledged;
+}
+
+// Null if the shadow has not answered, or speaks only of a term that cannot have let it out.
+const TermFencing::Answer* TermFencing::shadows_evidence(const Members& term) const {
+  const Answer* found = term.shadow ? answer(term, *term.shadow) : nullptr;
+  const bool is_of_later_term = found != nullptr && term_of(found->ack.high_water_mark.epoch) > term.epoch;
+  return is_of_later_term || !is_shadow_unused(term) ? found : nullptr;
 }
 
 // A standby needs the consent of the gate or of every host, so the gate and any one host can bar it. An owner
@@ -208,7 +226,7 @@ void TermFencing::take_evidence(const Answer& answer) {
 
 void TermFencing::take_hosts_evidence(Time now, const Members& term) {
   const Answer* owner = answer(term, term.owner);
-  const Answer* shadow = term.shadow ? answer(term, *term.shadow) : nullptr;
+  const Answer* shadow = shadows_evidence(term);
   if (owner != nullptr) take_evidence(*owner);
   if (shadow != nullptr) take_evidence(*shadow);
 
@@ -216,7 +234,7 @@ void TermFencing::take_hosts_evidence(Time now, const Members& term) {
   // Nor does an owner that wrote nothing say what was written in the terms that are no longer listed.
   const bool was_promoted = shadow != nullptr && shadow->ack.holder != Incarnation{};
   const bool is_mute = owner == nullptr || (term.epoch == oldest_ && owner->ack.holder == Incarnation{});
-  if ((term.shadow && shadow == nullptr && !is_shadow_barred(term)) || (is_mute && !was_promoted))
+  if ((term.shadow && shadow == nullptr && !is_shadow_unused(term)) || (is_mute && !was_promoted))
     inheritance_ = {.high_water_mark = {next_, 0},
                     .expires_at = std::max(inheritance_.expires_at, now + unexpired(term))};
 }

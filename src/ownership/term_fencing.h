@@ -39,7 +39,8 @@ class TermFencing {
     bool gate_wants_to_leave = false;
     bool is_for_paths = false;  // as in LeaveRequest
     Epoch served{};             // the latest at which a host says that it was the owner
-    Epoch pledged{};  // the term whose gate holds this node's pledge, as it does after most promotions
+    Epoch witnessed{};          // the term whose gate or owner has said that its shadow was promoted
+    bool is_unpledged = false;  // this node, as a standby, to the gate that it is to replace
   };
 
   // Asks whoever has still to answer. Returns true once every earlier term is dead.
@@ -74,6 +75,8 @@ class TermFencing {
   [[nodiscard]] bool has_vetoed(const Members& term, const Process& member) const;
   [[nodiscard]] bool has_promoted_shadow_left(const Members& term) const;
   [[nodiscard]] bool is_shadow_barred(const Members& term) const;
+  [[nodiscard]] bool is_shadow_unused(const Members& term) const;
+  [[nodiscard]] const Answer* shadows_evidence(const Members& term) const;
   [[nodiscard]] bool is_vetoed(const Members& parent) const;
 
   void note_proof(Time now, const Members& term);
@@ -95,7 +98,8 @@ class TermFencing {
 
   SignalPort port_;
   Epoch next_;
-  Epoch pledged_{};
+  Epoch witnessed_{};
+  bool is_unpledged_ = false;
   Epoch parent_{};                  // if `next_` is a standby term
   Epoch oldest_{};                  // that is listed, if this gate knows nothing of what came before it
   std::vector<Earlier> remaining_;  // oldest first

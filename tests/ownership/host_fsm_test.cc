@@ -133,6 +133,16 @@ TEST_F(OwnerWithStandby, LeavesOnlyForAStandbyThatItHears) {
   EXPECT_TRUE(peers.take<LeaveAck>(kGate));
 }
 
+TEST_F(OwnerWithStandby, BearsOutAPromotionWithoutLeavingAGateThatItHears) {
+  const LeaveRequest request{Epoch{2}, Epoch{4}};
+  tell(kStandby, request);
+  EXPECT_FALSE(peers.take<StandbyCheck>(kStandby));
+  tell(kGate, Serve{Epoch{3}});
+  tell(kStandby, request);
+  EXPECT_TRUE(peers.take<StandbyCheck>(kStandby).value_or(StandbyCheck{}).is_promoted);
+  EXPECT_FALSE(peers.take<LeaveAck>(kStandby));
+}
+
 TEST_F(OwnerWithStandby, KeepsItsVetoWhenTheStandbyAsksLater) {
   host.assign(kProtectedMove);
   tell(kGate, LeaveRequest{.term = Epoch{2}, .next = Epoch{6}, .gate_unexpired = Duration{}});

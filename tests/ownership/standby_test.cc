@@ -104,6 +104,7 @@ TEST_F(Standby, DoesNotTakeAMemberThatIsGoneForOneThatConsented) {
 }
 
 TEST_F(Standby, NeedsOnlyTheConsentOfAShadowThatWasPromoted) {
+  peers.set(kOwner, Liveness::down);
   peers.set(kGate, Liveness::silent);
   tell(kShadow, Ready{.term = Epoch{4}, .served = Epoch{3}});
   EXPECT_TRUE(peers.take<LeaveRequest>(kShadow));
@@ -118,19 +119,67 @@ TEST_F(Standby, AsksAGateThatItHearsBeforeItBelievesInAPromotion) {
   EXPECT_TRUE(peers.take<LeaveRequest>(kGate));
 }
 
-TEST_F(Standby, BelievesInAPromotionForWhichItHasPledged) {
+class StandbyToldOfAPromotion : public Standby {
+ protected:
+  void claim() {
+    tell(kShadow, Ready{.term = Epoch{4}, .served = Epoch{3}});
+    tell(kShadow, left_as_owner(kShadow, {Epoch{3}, 9}, 4));
+    tell(kShadow, witness);
+  }
+
+  const StandbyCheck witness{.term = Epoch{2}, .is_promoted = true};
+};
+
+// The gate asks for one whenever the owner is late.
+TEST_F(StandbyToldOfAPromotion, TakesTheGatesWordForItAndNotItsOwnPledge) {
   tell(kGate, PledgeRequest{Epoch{2}, 1});
-  tell(kShadow, Ready{.term = Epoch{4}, .served = Epoch{3}});
-  tell(kShadow, left_as_owner(kShadow, {Epoch{3}, 9}, 4));
+  claim();
+  EXPECT_EQ(gate.epoch(), Epoch{});
+  tell(kGate, witness);
+  EXPECT_EQ(gate.epoch(), Epoch{5});
+}
+
+TEST_F(StandbyToldOfAPromotion, TakesTheOwnersWordIfItIsCutOffFromTheGate) {
+  peers.set(kGate, Liveness::long_down);
+  claim();
+  EXPECT_EQ(gate.epoch(), Epoch{});
+  EXPECT_TRUE(peers.take<LeaveRequest>(kOwner));
+  tell(kOwner, witness);
+  EXPECT_EQ(gate.epoch(), Epoch{5});
+}
+
+TEST_F(StandbyToldOfAPromotion, IsNotBarredByTheVetoOfTheDeposedOwner) {
+  peers.set(kGate, Liveness::long_down);
+  claim();
+  tell(kOwner, left_for(2, 6));
+  EXPECT_EQ(gate.epoch(), Epoch{5});
+}
+
+TEST_F(StandbyToldOfAPromotion, ForWhichNobodyHasPledgedGoesOnWithTheOwner) {
+  peers.set(kGate, Liveness::silent);
+  claim();
+  LeaveAck ack = left_as_owner(kOwner, {Epoch{2}, 9}, 4);
+  ack.is_unpledged = true;
+  tell(kOwner, ack);
+  EXPECT_EQ(gate.epoch(), Epoch{4});
+  EXPECT_EQ(peers.take<Serve>(kOwner).value_or(Serve{}).high_water_mark, (Position{Epoch{2}, 9}));
+}
+
+TEST_F(StandbyToldOfAPromotion, ForWhichItHasPledgedGoesOnWithTheShadow) {
+  tell(kGate, PledgeRequest{Epoch{2}, 1});
+  peers.set(kGate, Liveness::silent);
+  claim();
+  LeaveAck ack = left_as_owner(kOwner, {Epoch{2}, 9}, 4);
+  ack.is_unpledged = true;
+  tell(kOwner, ack);
   EXPECT_EQ(gate.epoch(), Epoch{5});
 }
 
 // The gate still lets the owner out.
-TEST_F(Standby, CutOffFromTheGateDoesNotBelieveAShadowThatLies) {
+TEST_F(StandbyToldOfAPromotion, DoesNotBelieveAShadowThatLiesWhileGateAndOwnerAreCutOff) {
   const KnownBug bug("C2");
-  peers.set(kGate, Liveness::long_down);
-  tell(kShadow, Ready{.term = Epoch{4}, .served = Epoch{3}});
-  tell(kShadow, left_as_owner(kShadow, {Epoch{3}, 9}, 4));
+  for (const Process& member : {kGate, kOwner}) peers.set(member, Liveness::long_down);
+  claim();
   EXPECT_EQ(gate.epoch(), Epoch{});
 }
 
@@ -273,6 +322,19 @@ TEST_F(GateWithStandby, StartsTheNextTermOnlyOnceAHostHasVetoedTheStandbyToo) {
   EXPECT_FALSE(peers.take<LeaveRequest>(kStandby));
   tell(kOwner, left_for(2, 6));
   EXPECT_EQ(*gate.steering().owner, kTarget);
+}
+
+TEST_F(GateWithStandby, BearsOutAPromotionWhenTheStandbyAsks) {
+  const LeaveRequest request{Epoch{2}, Epoch{4}};
+  peers.take<StandbyCheck>(kStandby);
+  tell(kStandby, request);
+  EXPECT_FALSE(peers.take<StandbyCheck>(kStandby));
+  peers.set(kOwner, Liveness::gone);
+  wait(kRepeatUrgent);
+  tell(kStandby, Pledged{*peers.take<PledgeRequest>(kStandby)});
+  ASSERT_EQ(gate.epoch(), Epoch{3});
+  tell(kStandby, request);
+  EXPECT_TRUE(peers.take<StandbyCheck>(kStandby).value_or(StandbyCheck{}).is_promoted);
 }
 
 TEST_F(GateWithStandby, MovesNothingUntilTheNextStandbyHoldsItsTerm) {

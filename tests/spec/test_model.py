@@ -16,7 +16,7 @@ def test_the_protocol_keeps_its_promises(options):
     assert done.returncode == 0, done.stdout + done.stderr
 
 
-@pytest.mark.parametrize("weakening", range(1, 30))
+@pytest.mark.parametrize("weakening", range(1, 31))
 def test_every_rule_is_needed(weakening):
     options = WITH_CONFIG if weakening in (18, 19, 20) else {22: WITH_LATER_STANDBY, 29: THREE_TERMS}.get(weakening, WITH_STANDBY)
     done = subprocess.run([CHECK, *options.split(), f"-DWEAKEN={weakening}"], capture_output=True, text=True)
