@@ -2,6 +2,7 @@
 
 #include "controller/planning/moves.h"
 #include "controller/planning/new_links.h"
+#include "controller/planning/placement.h"
 #include "controller/planning/relief.h"
 #include "controller/planning/repair.h"
 #include "controller/planning/standby.h"
@@ -127,9 +128,22 @@ Epoch next_epoch(const Cell& cell, const Customer& customer) {
   return customer.latest() ? std::max(first, customer.latest()->end()) : first;
 }
 
+// The operator has chosen neither a gate that the customer comes back to, nor an owner that has ended up in
+// the gate's rack.
+bool outlives_choice_of_gate(const Customer& customer, const Members& next, const Fleet& fleet) {
+  const TermRecord& record = customer.record;
+  if (!customer.latest() || record.move_to == record.chosen_gate) return false;
+  if (next.gate.node != record.chosen_gate) return true;
+  const std::string& owner = next.owner.node;
+  return owner != customer.latest()->owner.node && owner != record.move_to &&
+         owner != customer.config().preferred_host &&
+         rack_risk({.owner = &next.owner, .gate = &next.gate}, fleet) > 0;
+}
+
 void propose(Cell& cell, Customer& customer, Members members, bool planned) {
   members.standby = choose_standby(customer, members, cell.fleet);
   TermRecord& record = customer.record;
+  if (outlives_choice_of_gate(customer, members, cell.fleet)) record.chosen_gate.clear();
   members.epoch = next_epoch(cell, customer);
   if (record.term) {
     record.term->earlier.push_back(std::exchange(record.term->members, std::move(members)));
