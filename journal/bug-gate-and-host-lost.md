@@ -20,7 +20,7 @@ second owner. So does an explicit withdrawal, which must be sent from the custom
 is serving. Weakening 28 of the model is that rule, and fails. The routes go by the timers that we offered, within 120 s.
 
 The same argument holds for a gate and a shadow that are lost while a pledge is out: after a promotion; within 400 ms of a doubt of
-the owner, a silence of the standby or a time without a leader; and where one rack holds the owner, the standby and the controllers' majority. A partition that
+the owner, a silence of the standby or a time without a leader; and where one rack holds the owner, the standby and the controllers' majority, or [any controller](bug-rack-with-owner-standby-and-leader.md). A partition that
 swallows a pledge has [its own page](bug-partition-swallows-a-pledge.md).
 
 **Test.** `tests/sim/two_members_lost_test.cc`; `tests/ownership/pledges_test.cc`; weakenings 21 to 28 in `tests/spec/test_model.py`.
@@ -32,5 +32,5 @@ That cannot be avoided: if gate and shadow could go on alone, owner and standby 
 usual time and keeps the sessions, but does not stand in before. [Without one](bug-owner-standby-and-controllers-lost.md), the customer is down. A
 stand-in begins a round trip later. Gates and standbys exchange heartbeats. There are two new signals, a field in `LeaveAck` three in reports and one in `Assign`.
 
-**Until it is fixed.** With only two racks, or no leader, this also holds for a gate and its shadow. Have the service manager restart `perchd`, which gives the proof after a crash. For machines that fail, configure the
+**Until it is fixed.** With I/O nodes in only two racks, or no leader, this also holds for a gate and its shadow. Have the service manager restart `perchd`, which gives the proof after a crash. For machines that fail, configure the
 power-status hook, or run the `perch fence` that the status gives.

@@ -71,9 +71,12 @@ void Leader::note_rack(const std::string& controller, const std::string& rack) {
   if (std::exchange(controllers_racks_[controller], rack) == rack) return;
   std::map<std::string, size_t> held;
   for (const auto& [name, each] : controllers_racks_) ++held[each];
+  held.erase("");
+  cell.controller_racks.clear();
   cell.vital_racks.clear();
   for (const auto& [each, count] : held) {
-    if (!each.empty() && 2 * count >= options.controllers.size()) cell.vital_racks.insert(each);
+    cell.controller_racks.insert(each);
+    if (2 * count >= options.controllers.size()) cell.vital_racks.insert(each);
   }
 }
 

@@ -222,6 +222,39 @@ TEST_P(TwoRacks, TheShadowTakesOverWhenTheOwnersRackLosesPower) {
 
 INSTANTIATE_TEST_SUITE_P(MajorityInEither, TwoRacks, testing::Values("a", "b"));
 
+// As in docs/installing.md. The parameters are the member whose rack is lost, and how far the controllers are
+// shifted along the racks, so that the leader is in each in turn.
+class ThreeRacksWithTwoIoNodes : public SeatsTest,
+                                 public testing::WithParamInterface<std::tuple<const char*, int>> {
+ protected:
+  static std::map<std::string, std::string> racks() {
+    std::map<std::string, std::string> racks{{"io-0", "0"}, {"io-1", "1"}};
+    for (int i = 0; i < 3; ++i) {
+      racks[fmt::format("host-{}", i)] = std::to_string(i);
+      racks[fmt::format("controller-{}", i)] = std::to_string((i + std::get<int>(GetParam())) % 3);
+    }
+    return racks;
+  }
+  ThreeRacksWithTwoIoNodes()
+      : SeatsTest({.name = "c", .bfd = 1, .bfd_ms = 300}, {.io_nodes = 2, .hosts = 3, .racks = racks()}) {}
+};
+
+TEST_P(ThreeRacksWithTwoIoNodes, TheLossOfOneRackResetsNothing) {
+  start_customers();
+  call("POST", customer + "/move", {{"to", "host-" + racks().at(holder_of("standby").name())}});
+  timeline.run_for(10s);
+  ASSERT_EQ(racks().at(holder_of("owner").name()), racks().at(holder_of("standby").name()));
+  const std::string rack = racks().at(holder_of(std::get<const char*>(GetParam())).name());
+  for (Machine* machine : site.all()) {
+    if (racks().at(machine->name()) == rack) machine->power_off();
+  }
+  timeline.run_for(10s);
+  EXPECT_EQ(sessions_down() + resets(), 0u);
+}
+
+INSTANTIATE_TEST_SUITE_P(WhereverTheLeaderIs, ThreeRacksWithTwoIoNodes,
+                         testing::Combine(testing::Values("owner", "shadow", "gate"), testing::Range(0, 3)));
+
 // Their successors prove them gone, and a gate that is gone has no late frames to wait out.
 TEST_F(TwoMembersLost, TheShadowForwardsAsSoonAsGateAndOwnerHaveRestarted) {
   timeline.run_for(1s);

@@ -60,6 +60,7 @@ struct Cell {
 
   Time diverged_at = Time::min();  // when any copy last did
 
+  std::set<std::string> controller_racks;
   std::set<std::string> vital_racks;  // without one of which the controllers have no majority
 
   EraRecord era;

@@ -71,13 +71,19 @@ class Dispatcher {
   }
 
   // Rule 8 of ownership. If one rack held the owner, the standby and the controllers' majority, nobody could
-  // give the shadow the customer after its loss.
-  [[nodiscard]] bool would_lose_pledges_and_majority() const {
+  // give the shadow the customer after its loss. With any one controller there, that could take an election,
+  // which outlasts BFD. The pledge makes a loss of gate and shadow wait for proof instead, so for that lesser
+  // risk it is held only if no one rack has those two.
+  [[nodiscard]] bool would_lose_pledges_and_leader() const {
     const Members& members = term_.members;
     const Node* owner = cell_.fleet.running(members.owner);
     const Node* standby = members.standby ? cell_.fleet.running(*members.standby) : nullptr;
-    return owner && standby && owner->record.rack == standby->record.rack &&
-           cell_.vital_racks.contains(owner->record.rack);
+    if (!owner || !standby || owner->record.rack != standby->record.rack) return false;
+    if (cell_.vital_racks.contains(owner->record.rack)) return true;
+    const Node* gate = cell_.fleet.running(members.gate);
+    const Node* shadow = members.shadow ? cell_.fleet.running(*members.shadow) : nullptr;
+    return cell_.controller_racks.contains(owner->record.rack) && gate && shadow &&
+           gate->record.rack != shadow->record.rack;
   }
 
   [[nodiscard]] bool awaits_pledge_at(const Node& node) const {
@@ -95,7 +101,7 @@ class Dispatcher {
     const Members* running = customer_.relief_since ? term_.find(customer_.active) : nullptr;
     if (running && running->standby == node.process()) orders.relieve_epoch = customer_.active;
     orders.keeps_pledge =
-        node.record.role == Role::io && (would_lose_pledges_and_majority() || awaits_pledge_at(node));
+        node.record.role == Role::io && (would_lose_pledges_and_leader() || awaits_pledge_at(node));
     if (node.record.role == Role::io) {
       if (!is_go_between(node)) return orders;
       orders.unreached = customer_.unreached;
