@@ -335,6 +335,9 @@ fail names its bug by one of them, and so does [the list of promises](../docs/pr
 | A33 | [A rollback to a lost revision succeeded, and gave another config](bug-rollback-to-a-lost-revision.md) | fixed |
 | A34 | [`perch rollback` failed until a new era had its first change](bug-rollback-in-a-new-era.md) | fixed |
 | A35 | [A trial could not be rolled back for 120 s after a partner had left the route target](bug-own-target-not-taken-back.md) | fixed |
+| A36 | [`--check` passed what a trial would refuse, so an apply to several sites stopped half way](bug-check-passes-during-a-trial.md) | fixed |
+| A37 | [With a fleet file, the commands that `perch` advised for one site failed as printed](bug-advice-lacks-its-site.md) | fixed |
+| A38 | [`perch delete` said that a running controller or customer did not exist](bug-running-things-said-not-to-exist.md) | fixed |
 | B1 | [Handing out labels to many new customers took a time that grew with the square of their number](bug-label-search.md) | fixed |
 | B10 | [`perch patch` stopped with nothing wrong, because the I/O node before had not yet tested its paths](bug-patch-gives-up-at-once.md) | fixed |
 | B11 | [With two links cut, a shadow or a standby was put back again and again on a node that could not serve](bug-cut-links-are-forgotten.md) | fixed |
@@ -387,6 +390,10 @@ fail names its bug by one of them, and so does [the list of promises](../docs/pr
 | P12 | [A customer whose gate has died waits for a fence if no other I/O node reaches its owner](bug-last-io-node-cut-from-owner.md) | open |
 | P13 | [A customer stayed unprotected if its only possible standby reached neither of its hosts](bug-standby-cut-from-both-hosts.md) | fixed |
 | P14 | [The drain of a move's target did not name BFD as what blocked it](bug-bfd-blocks-a-targets-drain.md) | fixed |
+| R20 | [The router on a circuit that was removed was not told, and kept the routes for 105 s](bug-removed-circuit-says-nothing.md) | fixed |
+| R21 | [A family whose only address on the circuit was link-local was silently left out of the session](bug-link-local-family-left-out.md) | fixed |
+| R22 | [A neighbour that had broken a `max_prefix` with no retry came back with its config unchanged](bug-no-retry-is-retried.md) | fixed |
+| R23 | [In a recovery a change was called in effect while the peers kept the old routes for 72 s more](bug-in-effect-in-a-recovery.md) | fixed |
 | T1 | [A route of a crashed sandbox could live for 225 s if the last reflector died while it held that route as stale](bug-last-reflector.md) | fixed |
 | T2 | [After a resumption and then an overdue restart, every new session was reset at once](bug-sessions-reset-after-overdue-restart.md) | fixed |
 | T10 | [With an absent neighbour, a second crash that left no copy had the peers drop live routes until they were sent again](bug-absent-neighbour-and-no-copy.md) | fixed |
@@ -401,6 +408,9 @@ fail names its bug by one of them, and so does [the list of promises](../docs/pr
 | U11 | [BFD could fall before a link that lost most of its packets was given up](bug-heavy-loss-outruns-bfd.md) | fixed |
 | U12 | [A gate that was behind with its socket took its paths for lost](bug-backlog-loses-path.md) | fixed |
 | U13 | [A switch that began to flood just after a move kept the old gate relaying for ever](bug-late-flooding-prolongs-relay.md) | fixed |
+| V20 | [Pages of `perch show neighbours` missed and repeated hosts that were there all along](bug-neighbours-shift-between-pages.md) | fixed |
+| V21 | [BMP showed routes of another VPN under a customer's name](bug-bmp-shows-foreign-routes.md) | fixed |
+| V22 | [The docs said that taking BFD off a neighbour resets nothing](bug-bfd-removal-resets.md) | fixed |
 | W1 | [A customer that crashes its hosts kills two more if they are slow to come back](bug-blame-comes-late.md) | fixed |
 | W2 | [FRR 8.4, on the config that we print, never sent a sandbox a backup route that had come back](bug-frr-suppresses-a-route.md) | fixed |
 | W3 | [A route from before a crash could live for 195 s if the last reflector died while the replacement was recovering](bug-last-reflector-in-a-recovery.md) | fixed |

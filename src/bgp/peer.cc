@@ -43,8 +43,8 @@ void Peer::configure(PeerContext& context, const PeerConfig& config) {
   if (is_reflector() && customer.identity != old_customer.identity) {
     stop(context, {ErrorCode::config_change}, context.now);
   }
-  const bool limits_may_differ =
-      config.neighbour() != before.neighbour() || customer.limits != old_customer.limits;
+  const bool limits_may_differ = config.neighbour() != before.neighbour() ||
+                                 (customer.limits != old_customer.limits && !awaits_new_config());
   if (limits_may_differ && context.now < session_.idle_until()) session_.release(context.now);
 
   context.table.set_import_rules(id_, import_rules(context));
@@ -120,6 +120,10 @@ std::optional<Time> Peer::last_heard_if_told() const {
 }
 
 void Peer::restart(PeerContext& context) {
+  if (awaits_new_config()) {
+    told_ = true;  // its Cease has left it none of our routes
+    return;
+  }
   // Routes that it has not sent again since an earlier fault keep their deadline.
   const Time stale_until =
       std::min(context.recovery.stale_deadline(),

@@ -103,6 +103,7 @@ class Peer {
   }
   // Whether the last change of config has yet to be worked through the routes that it is sent.
   bool is_catching_up(const routing::Table& table, bool wait_for_slow_reader);
+  [[nodiscard]] bool keeps_routes_of_predecessor(const Recovery& recovery) const;
 
   void report_to(Recovery::Progress& progress, const routing::Table& table) const;
   [[nodiscard]] nlohmann::json describe(Time now, const routing::Table& table) const;  // peer_report.cc
@@ -150,6 +151,8 @@ class Peer {
   [[nodiscard]] Time quiet_deadline() const;
   void on_quiet(PeerContext& context);
   void enforce_max_prefix(PeerContext& context);
+  // It has broken a `max_prefix` that has no retry.
+  [[nodiscard]] bool awaits_new_config() const { return session_.idle_until() == kNever; }
   [[nodiscard]] bool awaits_flush(const routing::Table& table) const;
 
   // peer_output.cc

@@ -33,6 +33,8 @@ uint32_t PeerKey::digest() const {
   return static_cast<uint32_t>(digest);
 }
 
+std::string PeerKey::cursor() const { return fmt::format("{}-{}", raw(circuit), address); }
+
 std::vector<std::pair<PeerKey, PeerConfig>> PeerConfig::all_of(const config::Packed& config) {
   std::vector<std::pair<PeerKey, PeerConfig>> peers;
   PeerConfig peer;
@@ -153,7 +155,9 @@ std::optional<IpAddress> PeerConfig::own_next_hop(const IpAddress& remote, Famil
   for (const Prefix& own : circuit().addresses) {
     if (own.family() == family && !own.address.is_link_local()) return own.address;
   }
-  return local.family == family ? std::optional(local) : std::nullopt;
+  if (local.family == family) return local;
+  const auto link_local = std::ranges::find(circuit().addresses, family, &Prefix::family);
+  return link_local == circuit().addresses.end() ? std::nullopt : std::optional(link_local->address);
 }
 
 bool PeerConfig::reaches(const IpAddress& next_hop) const {

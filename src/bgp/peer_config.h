@@ -13,7 +13,8 @@ struct PeerKey {
   Vni circuit{};
   IpAddress address;
 
-  [[nodiscard]] uint32_t digest() const;  // the same on every node
+  [[nodiscard]] uint32_t digest() const;     // the same on every node
+  [[nodiscard]] std::string cursor() const;  // for a page that begins here
   auto operator<=>(const PeerKey&) const = default;
 };
 

@@ -143,7 +143,9 @@ void Peer::announce(PeerContext& context, const Channel& channel, const Update& 
     prefixes = slice.take(prefixes, [&](std::span<const Prefix> rest, Cost allowance) {
       return context.table.announce(id_, via, update.attributes, rest, allowance);
     });
-    if (context.monitor != nullptr) context.monitor->on_routes(*this, via, &update.attributes, prefixes);
+    if (context.monitor == nullptr) return;
+    const bool is_kept = !context.table.discards(id_, update.attributes);
+    context.monitor->on_routes(*this, via, is_kept ? &update.attributes : nullptr, prefixes);
   });
 }
 

@@ -125,6 +125,14 @@ bool Peer::is_catching_up(const routing::Table& table, bool wait_for_slow_reader
   return is_owed && (wait_for_slow_reader || can_send_updates(table));
 }
 
+// Only End-of-RIB takes from a peer what the sandbox before the restart had sent it. One that stays away
+// cannot be told, and is not waited for once the others are being sent their tables.
+bool Peer::keeps_routes_of_predecessor(const Recovery& recovery) const {
+  if (told_ || !recovery.active() || retired() || session_.settings().shutdown) return false;
+  const Channel* channel = session_.established();
+  return channel != nullptr ? channel->graceful() : recovery.deferring();
+}
+
 void Peer::update_export(PeerContext& context, const PeerConfig& before) {
   const Channel* channel = session_.established();
   if (channel == nullptr) return;

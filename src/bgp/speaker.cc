@@ -103,6 +103,17 @@ void Speaker::poll(Time now, SegmentSink& out) {
   find_next_deadline();
 }
 
+void Speaker::poll_retired_peers(Time now, SegmentSink& out) {
+  PeerContext context = context_at(now);
+  for (size_t index = 0; index < peers_.size(); ++index) {
+    if (!peers_[index].retired()) continue;
+    CircuitSink sink(peers_[index].key().circuit, out);
+    peers_[index].poll(context, sink);
+    glance_at(index);
+  }
+  forget_retired_peers();
+}
+
 void Speaker::configure(Time now, std::shared_ptr<const config::Packed> config) {
   const auto before = std::exchange(config_, std::move(config));  // the peers still point into it
   PeerContext context = context_at(now);
@@ -151,6 +162,7 @@ void Speaker::restart(Time now, std::optional<Duration> outage, const std::optio
   PeerContext context = context_at(now);
   if (!std::exchange(running_, true)) {
     apply_config(context);
+    if (outage) revision_ = {};  // the peers may hold what an older one let through
     // Only without a copy, whose own routes may be from before the first fault.
     if (told && outage) redate_recovery(now, *told);
   }

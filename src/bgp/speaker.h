@@ -44,9 +44,9 @@ struct Summary {
   bool recovering = false;     // from a restart after an outage until no peer can hold routes from before it
 };
 
-// Which peers to describe. If there are more, the answer's `next` is the place of the first of them.
+// Which peers to describe. If there are more, the answer's `next` is the cursor of the first of them.
 struct PeerSelection {
-  size_t first = 0;
+  PeerKey first;
   size_t count = SIZE_MAX;
   std::optional<IpAddress> address;
 };
@@ -76,6 +76,8 @@ class Speaker {
 
   // Runs the timers that are due and sends what other calls left to send.
   void poll(Time now, SegmentSink& out);
+  // Sends only what is for peers that are no longer configured.
+  void poll_retired_peers(Time now, SegmentSink& out);
   [[nodiscard]] Time next_deadline() const {
     if (!refusals_.empty()) return Time{};
     return monitor_ ? std::min(next_deadline_, monitor_->next_deadline()) : next_deadline_;
@@ -119,6 +121,10 @@ class Speaker {
   // For `perch explain`: what the peer at one place is sent. Nothing for a peer that is being removed.
   [[nodiscard]] std::optional<Advertisement> explain(const Prefix& prefix, size_t place) const;
   [[nodiscard]] size_t peer_places() const { return peers_.size(); }
+  [[nodiscard]] size_t first_place_from(const PeerKey& key) const {
+    return static_cast<size_t>(std::ranges::lower_bound(peers_, key, {}, &Peer::key) - peers_.begin());
+  }
+  [[nodiscard]] PeerKey key_at(size_t place) const { return peers_[place].key(); }
 
   // Everything but the config and the routing table. To load, construct a speaker with the config that the
   // saved one had and a complete copy of its table.

@@ -48,11 +48,11 @@ Summary Speaker::summary() const {
 
 nlohmann::json Speaker::describe_peers(Time now, const PeerSelection& selection) const {
   nlohmann::json page{{"peers", nlohmann::json::array()}};
-  for (size_t place = selection.first; place < peers_.size(); ++place) {
+  for (size_t place = first_place_from(selection.first); place < peers_.size(); ++place) {
     const Peer& peer = peers_[place];
     if (peer.retired() || (selection.address && peer.key().address != selection.address)) continue;
     if (page["peers"].size() == selection.count) {
-      page["next"] = std::to_string(place);
+      page["next"] = peer.key().cursor();
       break;
     }
     page["peers"].push_back(peer.describe(now, table_));

@@ -95,7 +95,9 @@ void Speaker::review(PeerContext& context) {
   if (revision_ == config_->outline().revision) return;
   const Time patient_until = configured_at_ + kPatienceWithSlowReaders;
   bool unfinished = running_ && table_.is_revising();
-  for (Peer& peer : peers_) unfinished |= peer.is_catching_up(table_, now < patient_until);
+  for (Peer& peer : peers_)
+    unfinished |=
+        peer.is_catching_up(table_, now < patient_until) || peer.keeps_routes_of_predecessor(recovery_);
   if (!unfinished) {
     revision_ = config_->outline().revision;
   } else if (now < patient_until) {

@@ -85,9 +85,11 @@ struct Customer {
   Ipv4Address unheeding_switch;                          // still sends here, long after this gate has left
   Time unheeded_until{};
   Epoch logged_epoch{};
-  Epoch relieve_epoch{};        // see Assign
-  bool lacks_stand_in = false;  // since its frames last flowed
-  uint64_t paths_version = 0;   // of the Reachability, when the gate was last given its paths
+  Epoch relieve_epoch{};                  // see Assign
+  bool lacks_stand_in = false;            // since its frames last flowed
+  uint64_t paths_version = 0;             // of the Reachability, when the gate was last given its paths
+  std::vector<Circuit> removed_circuits;  // segments may still leave by them, for the Cease to their routers
+  Time removed_until{};
   Time drop_at{};
   Time drop_by{};
 

@@ -33,6 +33,10 @@ using State = Customer::State;
 // A gate that has been released relays until no frame has come for this long.
 constexpr Duration kQuiet = 1s;
 
+// For the owner to get the same config, and its shadow to confirm that. A change that wants the VNI of a
+// circuit which has been removed waits for longer.
+constexpr Duration kTimeForCease = 1s;
+
 class IoNode final : public node::Member {
  public:
   IoNode(const node::Settings& settings, runtime::Network& network)
@@ -112,6 +116,15 @@ void pass_on(const proto::Assign& order, ownership::GateFsm& gate) {
   for (const proto::Process& host : order.learners())
     learners.push_back({Incarnation{host.incarnation()}, {host.address()}});
   gate.pass_on(std::move(unreached), std::move(learners));
+}
+
+void keep_removed_circuits(Time now, Customer& customer, const Attachment& before) {
+  if (customer.gate.epoch() == Epoch{} || customer.state == State::dropped) return;
+  for (const Circuit& circuit : before.circuits()) {
+    if (customer.attachment.find_circuit(circuit.vni) != nullptr) continue;
+    if (customer.removed_circuits.empty()) customer.removed_until = now + kTimeForCease;
+    customer.removed_circuits.push_back(circuit);
+  }
 }
 
 Customer& IoNode::find_or_add(CustomerId id) {
@@ -249,7 +262,7 @@ void IoNode::assign(Time now, const proto::Assign& order) {
       customer.data_policer = {};
       customer.control_policer = {};
     }
-    customer.attachment = Attachment(*config);
+    keep_removed_circuits(now, customer, std::exchange(customer.attachment, Attachment(*config)));
     classifier_.add(customer);
     claims_.note(now, *config);
     customer.crashes.configure(*config);
@@ -367,6 +380,8 @@ void IoNode::wake_watchers() {
 
 void IoNode::attend(Time now, Customer& customer) {
   if (now >= customer.unheeded_until) customer.unheeding_switch = {};
+  if (now >= customer.removed_until) customer.removed_circuits.clear();
+  const Time forget_at = customer.removed_circuits.empty() ? kNever : customer.removed_until;
   const Time retire_at = retire(now, customer);
   const Time crashes_at = customer.crashes.poll(now);
   const Time starvation_at =
@@ -385,7 +400,7 @@ void IoNode::attend(Time now, Customer& customer) {
   watch_peers(now, customer);
   follow_steering(now, customer);
 
-  agenda_.set(customer.id, std::min({gate_at, retire_at, crashes_at, starvation_at}));
+  agenda_.set(customer.id, std::min({gate_at, forget_at, retire_at, crashes_at, starvation_at}));
 
   if (std::string news = report_of(customer).SerializeAsString(); news != customer.reported) {
     customer.reported = std::move(news);

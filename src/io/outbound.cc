@@ -65,7 +65,13 @@ void Outbound::let_out(Time now, const node::Bundle& bundle, const Leaver& leave
     if (!in.ok()) return drop(Drop::malformed);
     if (customer.parked.was_reclaimed(ticket)) return;
   }
-  if (!in.empty()) send(now, leaver, in.rest());
+  if (in.empty()) return;
+  if (leaver.circuit == nullptr && wire::is_segment(header.kind)) [[unlikely]] {
+    const auto removed = std::ranges::find(customer.removed_circuits, header.port.vni, &Circuit::vni);
+    if (removed != customer.removed_circuits.end())
+      return send(now, {record, &customer, &*removed}, in.rest());
+  }
+  send(now, leaver, in.rest());
 }
 
 void Outbound::splice(Time now, const Leaver& leaver) {

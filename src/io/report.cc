@@ -19,6 +19,7 @@ proto::GateReport report_of(const Customer& customer) {
   report.set_epoch(raw(customer.gate.epoch()));
   report.set_term_epoch(raw(customer.gate.latest_term()));
   report.set_assigned_revision(raw(customer.attachment.revision()));
+  report.set_keeps_removed_circuit(!customer.removed_circuits.empty());
   report.set_failover_us(static_cast<uint32_t>(std::min<Duration>(customer.gate.last_failover(), 1h) / 1us));
   report.set_recovering(customer.gate.is_recovering());
   report.set_noted_revision(raw(customer.gate.noted_revision()));

@@ -122,7 +122,7 @@ size_t Table::announce(PeerId id, const Via& via, const Attributes& attributes,
                        std::span<const Prefix> prefixes, Cost allowance) {
   if (prefixes.empty()) return 0;
   const Cost until = state_->spent + allowance;
-  if (state_->peer(id).rules->discards(attributes)) return withdraw(id, via.rd, prefixes, allowance);
+  if (discards(id, attributes)) return withdraw(id, via.rd, prefixes, allowance);
 
   prefetch_all(*state_, prefixes);
   const Family family = prefixes.front().family();
@@ -152,6 +152,10 @@ size_t Table::withdraw(PeerId peer, config::RouteDistinguisher rd, std::span<con
   return take_within(*state_, state_->spent + allowance, prefixes, [&](const Prefix& prefix) {
     writer.put(prefix, {peer, rd}, kNoPath);
   });
+}
+
+bool Table::discards(PeerId peer, const Attributes& attributes) const {
+  return state_->peer(peer).rules->discards(attributes);
 }
 
 bool Table::is_congested() const { return is_log_full(*state_); }

@@ -68,6 +68,9 @@ class Table {
   // Runs the peer's routes through the rules again, if they differ. Those of a new target must come again.
   void set_import_rules(PeerId peer, ImportRules rules);
 
+  // Whether announce() takes such routes of the peer for withdrawals, as they are another VPN's.
+  [[nodiscard]] bool discards(PeerId peer, const Attributes& attributes) const;
+
   // Drops the peer's routes whose next hop is not on a circuit with these addresses.
   void renumber(PeerId peer, std::span<const Prefix> addresses);
 

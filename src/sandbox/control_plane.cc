@@ -35,9 +35,10 @@ class ControlPlane::Step final : wire::FrameSink, bgp::SegmentSink, forwarding::
 
   void on(const input::Configure& change) {
     plane_.config_ = change.config;
-    links_.configure(now_, change.config);
     plane_.table_.configure(change.router()->customer);
     speaker_.configure(now_, change.config);
+    speaker_.poll_retired_peers(now_, *this);  // their circuits may be about to go
+    links_.configure(now_, change.config);
     poll();
   }
 

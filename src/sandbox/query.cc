@@ -1,4 +1,5 @@
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 
 #include "sandbox/show.h"
 #include "sandbox/state.h"
@@ -47,10 +48,13 @@ Result<Question> read_question(const json& arguments) {
 
 }  // namespace
 
-Result<size_t> Question::first_row() const {
-  size_t first = 0;
-  if (!after.empty() && !absl::SimpleAtoi(after, &first)) return bad_cursor();
-  return first;
+Result<bgp::PeerKey> Question::first_row() const {
+  if (after.empty()) return bgp::PeerKey{};
+  const std::pair<std::string, std::string> parts = absl::StrSplit(after, absl::MaxSplits('-', 1));
+  const auto address = IpAddress::parse(parts.second);
+  uint32_t vni = 0;
+  if (!address || !absl::SimpleAtoi(parts.first, &vni)) return bad_cursor();
+  return bgp::PeerKey{Vni{vni}, *address};
 }
 
 Error Question::bad_cursor() const { return fail("after: '{}' is not the `next` of a page", after); }

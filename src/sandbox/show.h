@@ -26,8 +26,8 @@ struct Question {
   std::string after;  // the `next` of the page before
   size_t limit = kSliceRows;
 
-  // For lists whose cursor is a place in them.
-  [[nodiscard]] Result<size_t> first_row() const;
+  // For lists in the order of circuit and address. A count of rows would shift as others come and go.
+  [[nodiscard]] Result<bgp::PeerKey> first_row() const;
   [[nodiscard]] Error bad_cursor() const;
 };
 

@@ -6,7 +6,7 @@ namespace {
 using forwarding::Interface;
 using nlohmann::json;
 
-// Makes one page from rows that are offered in order. Its cursor is the number of rows before it.
+// Makes one page from rows that are offered in order.
 class Page {
  public:
   static Result<Page> open(const Question& question) {
@@ -15,23 +15,24 @@ class Page {
     return Page(*first, question.limit);
   }
 
-  void offer(const auto& make_row) {
-    if (offered_++ >= first_ && rows_.size() < limit_) rows_.push_back(make_row());
+  void offer(const bgp::PeerKey& key, const auto& make_row) {
+    if (next_ || key < first_) return;
+    if (rows_.size() < limit_) return rows_.push_back(make_row());
+    next_ = key;
   }
 
   json close(const char* name) {
-    const size_t next = first_ + rows_.size();
     json page{{name, std::move(rows_)}};
-    if (next < offered_) page["next"] = std::to_string(next);
+    if (next_) page["next"] = next_->cursor();
     return page;
   }
 
  private:
-  Page(size_t first, size_t limit) : first_(first), limit_(limit) {}
+  Page(const bgp::PeerKey& first, size_t limit) : first_(first), limit_(limit) {}
 
-  size_t first_;
+  bgp::PeerKey first_;
   size_t limit_;
-  size_t offered_ = 0;
+  std::optional<bgp::PeerKey> next_;
   json rows_ = json::array();
 };
 
@@ -96,7 +97,7 @@ Result<json> show_circuits(const forwarding::Interfaces& interfaces, const forwa
   auto page = Page::open(question);
   if (!page) return page.error();
   for (const Interface& interface : interfaces.all()) {
-    page->offer([&] { return circuit_json(interface, meters.circuits[interface.index]); });
+    page->offer({interface.vni}, [&] { return circuit_json(interface, meters.circuits[interface.index]); });
   }
   json answer = page->close("circuits");
   answer["forwarded_packets"] = meters.forwarded;
@@ -111,7 +112,8 @@ Result<json> show_neighbours(const forwarding::Links& links, const Question& que
     for (const forwarding::Neighbour& neighbour : links.neighbours().on(interface)) {
       if (question.within && !question.within->contains(neighbour.address)) continue;
       if (question.address && *question.address != neighbour.address) continue;
-      page->offer([&] { return neighbour_json(links, interface, neighbour); });
+      page->offer({interface.vni, neighbour.address},
+                  [&] { return neighbour_json(links, interface, neighbour); });
     }
   }
   return page->close("neighbours");

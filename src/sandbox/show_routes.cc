@@ -165,18 +165,20 @@ Result<json> show_fib(const routing::Table& table, const forwarding::Interfaces&
   });
 }
 
-// Each row runs a policy, so a slice has one. The cursor counts the peers, and is a Cursor among the paths.
+// Each row runs a policy, so a slice has one. The cursor names a peer, and is a Cursor among the paths.
 Result<json> show_explanation(const routing::Table& table, const forwarding::Interfaces& interfaces,
                               const bgp::Speaker& speaker, const Question& question) {
   if (!question.within && !question.address) return fail("prefix: is missing");
   const std::optional<Cursor> cursor = Cursor::parse(question.after);
-  const auto place = cursor ? Result<size_t>(SIZE_MAX) : question.first_row();
-  if (!place) return place.error();
+  const auto first = cursor ? Result<bgp::PeerKey>(bgp::PeerKey{}) : question.first_row();
+  if (!first) return first.error();
+  const size_t place = cursor ? SIZE_MAX : speaker.first_place_from(*first);
   const Prefix prefix = cursor ? cursor->prefix : prefix_to_explain(table, question);
   json answer{{"prefix", to_string(prefix)}, {"paths", json::array()}, {"peers", json::array()}};
-  if (*place < speaker.peer_places()) {
-    if (const auto row = speaker.explain(prefix, *place)) answer["peers"].push_back(advertisement_json(*row));
-    answer["next"] = std::to_string(*place + 1);
+  if (place < speaker.peer_places()) {
+    if (const auto row = speaker.explain(prefix, place)) answer["peers"].push_back(advertisement_json(*row));
+    answer["next"] =
+        place + 1 < speaker.peer_places() ? speaker.key_at(place + 1).cursor() : Cursor{prefix}.text();
     return answer;
   }
   const auto part = table.read_part(prefix, {.from = cursor ? cursor->path : std::nullopt, .bytes = 1});

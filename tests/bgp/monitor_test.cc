@@ -239,5 +239,18 @@ TEST(Monitor, ASandboxThatShutsDownResetsACollectorThatDoesNotRead) {
   EXPECT_TRUE(scene.collector.is_closed());
 }
 
+TEST(Monitor, IsNotToldOfAnotherVpnsRoutes) {
+  Scene scene;
+  scene.sim.start();
+  scene.announce(scene.sim.reflector(0), many_prefixes(5), 7);
+  scene.sim.run_for(5s);
+  ASSERT_EQ(scene.collector.routes.size(), 5);
+  routing::Attributes foreign = from_backbone();
+  foreign.extended_communities = {extended("target:64500:8")};
+  scene.sim.reflector(0).announce(many_prefixes(10), foreign);
+  scene.sim.run_for(1s);
+  EXPECT_EQ(scene.collector.routes, Routes());
+}
+
 }  // namespace
 }  // namespace perch::bgp::testing

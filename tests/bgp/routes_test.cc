@@ -340,6 +340,43 @@ TEST(Limits, MaxPrefixWithNoRetryWaitsForThatNeighboursConfig) {
   EXPECT_TRUE(sim.ce(0).established);
 }
 
+TEST(Limits, MaxPrefixWithNoRetryOutlastsOtherLimitsAndARestartFromACopy) {
+  Sim sim;
+  sim.neighbour(0).max_prefix = {.limit = 1, .retry_s = 0};
+  sim.start();
+  sim.ce(0).announce(many_prefixes(2), via_ases({65001}));
+  sim.run_for(10s);
+  sim.config.customer.limits.data_pps = 1000;
+  sim.reconfigure();
+  sim.run_for(10s);
+  EXPECT_EQ(sim.ce(0).sessions, 1);
+  sim.crash(1s, /*with_copy=*/true);
+  for (FakeRouter& router : sim.routers) {
+    if (router.established) router.send_end_of_rib();
+  }
+  sim.run_for(10s);
+  EXPECT_EQ(sim.ce(0).sessions, 1);
+  EXPECT_FALSE(sim.speaker().summary().recovering) << "it is not waited for";
+  sim.neighbour(0).max_prefix->limit = 2;
+  sim.reconfigure();
+  EXPECT_TRUE(sim.ce(0).established);
+}
+
+TEST(Families, OneWhoseOnlyAddressIsLinkLocalIsOffered) {
+  for (const auto& [router, ipv4, ipv6] : {std::array{"2001:db8::2", "169.254.1.1/30", "2001:db8::1/64"},
+                                           std::array{"10.0.0.2", "10.0.0.1/24", "fe80::1/64"}}) {
+    config::Router config = default_config(1);
+    config.customer.circuits[0].addresses = {prefix(ipv4), prefix(ipv6)};
+    config.customer.neighbours[0].address = ip(router);
+    const config::Packed packed(config);
+    const PeerConfig peer = PeerConfig::all_of(packed).back().second;
+    EXPECT_EQ(peer.session_settings(ip(router)).families, (AfiSafiSet{AfiSafi::ipv4, AfiSafi::ipv6}))
+        << router;
+    EXPECT_EQ(peer.own_next_hop(ip(router), Family::ipv4), prefix(ipv4).address);
+    EXPECT_EQ(peer.own_next_hop(ip(router), Family::ipv6), prefix(ipv6).address);
+  }
+}
+
 TEST(Limits, MaxPrefixHoldsThroughOneGracefulRestartAfterAnother) {
   Sim sim;
   sim.neighbour(0).max_prefix = {.limit = 100};

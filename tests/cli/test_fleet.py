@@ -160,6 +160,15 @@ def test_a_target_spans_sites_only_on_purpose(perch, write):
     assert "64500:4242 spans site-0/bank site-1/bank site-2/florist" in name("site-1", "bank", "florist", exits=0)
 
 
+def test_advice_names_its_site(perch, write):
+    trial = perch("--site", "site-1", "apply", "-f", write(customer("tailor", 937000)), "--confirm-within", "1h")
+    try:
+        assert "run: perch --site site-1 confirm" in trial.stdout
+        assert "next: perch --site site-1 confirm" in perch("--site", "site-1", "status", exits=None).stdout
+    finally:
+        perch("--site", "site-1", "rollback")
+
+
 def test_what_a_customer_has_just_given_up_goes_to_no_stranger_in_another_site(perch, write):
     sites = [perch.json("--site", site, "get", "site")["config"] for site in SITES]
 

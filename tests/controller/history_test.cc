@@ -203,13 +203,32 @@ TEST(History, WhatIsStoredOnlyOnTrialIsNotAcknowledged) {
   EXPECT_EQ(apply(site, "confirm_within_s=60", acme(3)).status, 409);
   EXPECT_EQ(roll_back(site, trial).status, 409);
   EXPECT_EQ(site.call("POST", "/v1/restore?replace=true", site.get("/v1/backup")).status, 409);
-  EXPECT_EQ(apply(site, "dry_run=true", acme(3)).status, 200);
   EXPECT_EQ(site.apply({customer_config("zenith", 2)}).status, 200) << "it outlives the trial";
   EXPECT_EQ(site.call("DELETE", "/v1/customers/nobody").status, 200);
 
   ASSERT_EQ(roll_back(site, trial - 1).status, 200);
   ASSERT_EQ(site.call("POST", "/v1/rollback?confirm_within_s=5", {{"to", 1}}).status, 200);
   EXPECT_EQ(site.call("DELETE", "/v1/customers/zenith").status, 409);
+}
+
+TEST(History, ADryRunIsRefusedDuringATrialButADiffIsNot) {
+  TestSite site;
+  apply(site, "confirm_within_s=5", acme(3));
+  EXPECT_THAT(apply(site, "dry_run=true", acme(4)).message(), HasSubstr("awaits"));
+  EXPECT_EQ(apply(site, "dry_run=true&diff=true", acme(4)).status, 200);
+}
+
+TEST(Backup, UntilItIsRestoredNothingThatRunsIsSaidNotToExist) {
+  TestSite site;
+  site.stage.gates_recall_terms = true;
+  site.apply({acme(2)});
+  ASSERT_TRUE(site.settles());
+  EXPECT_THAT(site.call("DELETE", "/v1/nodes/controller-1").body.dump(), HasSubstr("is a controller"));
+  site.set_etcd_back_to({});
+  site.run_for(10s);
+  EXPECT_THAT(site.call("DELETE", "/v1/customers/acme").body.dump(), HasSubstr("perch restore"));
+  EXPECT_THAT(site.call("POST", "/v1/drain?dry_run=true", {{"nodes", {"host-0"}}}).body.dump(),
+              HasSubstr("perch restore"));
 }
 
 TEST(History, ARollbackOnTrialDoesNotMakeAnUnconfirmedChangeFinal) {

@@ -232,6 +232,25 @@ TEST_F(Sandbox, ShowsEveryRouteOnceAcrossPages) {
   EXPECT_EQ(shown, expected);
 }
 
+TEST_F(Sandbox, ShowsEachNeighbourOnceThoughOthersAreLearnedBetweenPages) {
+  const auto learn = [&](int host) {
+    const Sent request = arp({{Vni{101}}, mac(100 + host), mac(2)}, wire::ArpOperation::request,
+                             ip(fmt::format("192.168.1.{}", host)), ip("192.168.1.1"));
+    Capture out;
+    vpn.west.owner().on_frame(vpn.now, request.frame(), {out, out});
+  };
+  for (int host = 50; host < 60; ++host) learn(host);
+  json arguments{{"prefix", "192.168.1.0/24"}, {"limit", 4}};
+  std::multiset<std::string> shown;
+  for (int host = 10;; learn(host++)) {
+    const json page = vpn.west.show(vpn.now, "neighbours", arguments);
+    for (const json& row : page["neighbours"]) shown.insert(row["address"].get<std::string>());
+    if (!page.contains("next")) break;
+    arguments["after"] = page["next"];
+  }
+  for (int host = 50; host < 60; ++host) EXPECT_EQ(shown.count(fmt::format("192.168.1.{}", host)), 1) << host;
+}
+
 TEST_F(Sandbox, TracesAnyPacketThatAQueryCanDescribe) {
   const std::vector<std::vector<const char*>> families{
       {"21.0.0.1", "20.0.0.1", "192.168.1.1", "192.168.1.2", "192.168.1.9", "100.64.2.1", "0.0.0.0",

@@ -93,7 +93,7 @@ void wait_if_asked(Client& client, const Arguments& arguments, const Json& answe
 
 void report(Client& client, const Arguments& arguments, const Json& answer,
             const config::Document& document) {
-  arguments.json ? print_json(answer) : print_answer(arguments, answer, "");
+  arguments.json ? print_json(answer) : print_answer(arguments, answer, site_option(arguments.api));
   wait_if_asked(client, arguments, answer, document);
 }
 
@@ -152,15 +152,15 @@ std::string summary_of(const Json& revision) {
 
 // Where `perch rollback` goes if it is given no number. If the latest revision is a rollback, that may be an
 // earlier try of this one, or the leader's at the end of a trial.
-uint64_t before_latest(const Json& revisions) {
+uint64_t before_latest(const Json& revisions, const std::string& site_option) {
   const Json& latest = revisions.back();
   const uint64_t before = latest.at("revision").get<uint64_t>() - 1;
   if (latest.at("action") == "rollback" && latest.value("confirmation", "") != "awaited") {
     give_up(
         Cause::failed,
         "the latest revision, {} by {}, is already a rollback ({}); to bring back what it undid, run: perch "
-        "rollback {}",
-        before + 1, text_at(latest, "author"), text_at(latest, "comment"), before);
+        "{}rollback {}",
+        before + 1, text_at(latest, "author"), text_at(latest, "comment"), site_option, before);
   }
   return before;
 }
@@ -208,7 +208,8 @@ void rollback(const Arguments& arguments) {
   Client client(arguments.api);
   const Json history = client.get("/v1/history");
   if (history.at("revisions").empty()) give_up(Cause::failed, "nothing has been stored yet");
-  const uint64_t to = arguments.revision ? *arguments.revision : before_latest(history.at("revisions"));
+  const uint64_t to = arguments.revision ? *arguments.revision
+                                         : before_latest(history.at("revisions"), site_option(arguments.api));
   Arguments noted = arguments;
   if (noted.comment.empty()) noted.comment = fmt::format("to revision {}", to);
   const Query query = arguments.dry_run ? Query{{"diff", "true"}} : Query{};
@@ -217,7 +218,8 @@ void rollback(const Arguments& arguments) {
     report(client, arguments, submit(client, noted, "/v1/rollback", request.dump(), query), {});
   } catch (Failure& failure) {
     if (failure.cause == Cause::outcome_unknown)
-      failure.message += fmt::format("\nRepeat it with its number: perch rollback {}", to);
+      failure.message +=
+          fmt::format("\nRepeat it with its number: perch {}rollback {}", site_option(arguments.api), to);
     throw;
   }
 }

@@ -34,7 +34,7 @@ void print_counts(const Json& status) {
   if (status.contains("lacks")) fmt::print("  {:<12} {}\n", "Lacks", text_at(status, "lacks"));
 }
 
-void print_problem(const Json& problem) {
+void print_problem(const Json& problem, const std::string& site_option = "") {
   fmt::print("  - {}\n", text_at(problem, "message"));
   if (const auto names = problem.value("customers", std::vector<std::string>()); !names.empty()) {
     const size_t count = problem.value("count", names.size());
@@ -42,7 +42,7 @@ void print_problem(const Json& problem) {
                count > names.size() ? fmt::format(" and {} more", count - names.size()) : "");
   }
   if (const std::string command = text_at(problem, "command"); command != "-")
-    fmt::print("    next: {}\n", command);
+    fmt::print("    next: {}\n", absl::StrReplaceAll(command, {{"perch ", "perch " + site_option}}));
 }
 
 void print_patch(const Json& status, const std::string& lead) {
@@ -126,10 +126,7 @@ void print_problems_of(const Json& site) {
   for (size_t i = 0; i < std::min(problems.size(), kMostOfOneSite); ++i) {
     Json problem = problems[i];
     problem["message"] = name + ": " + text_at(problem, "message");
-    if (problem.contains("command"))
-      problem["command"] =
-          absl::StrReplaceAll(text_at(problem, "command"), {{"perch ", "perch --site " + name + " "}});
-    print_problem(problem);
+    print_problem(problem, "--site " + name + " ");
   }
   if (problems.size() > kMostOfOneSite)
     fmt::print("  - {0}: and {1} more; see `perch --site {0} status`\n", name,
@@ -175,7 +172,7 @@ void status(const Arguments& arguments) {
     print_patch(status, "  It is ");
     const Json problems = status.value("problems", Json::array());
     if (!problems.empty()) fmt::print("\nProblems\n");
-    for (const Json& problem : problems) print_problem(problem);
+    for (const Json& problem : problems) print_problem(problem, site_option(arguments.api));
   }
   if (verdict == "down") give_up(Cause::failed, "some customers are not served");
   if (verdict == "no_leader")

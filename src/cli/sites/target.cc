@@ -77,6 +77,10 @@ std::optional<Target> whole_fleet(const Target& target) {
   return !target.addresses.starts_with(kPlain) && is_fleet(all) ? std::optional(all) : std::nullopt;
 }
 
+std::string site_option(const Target& target) {
+  return whole_fleet(target) ? fmt::format("--site {} ", chosen_site(target).name) : "";
+}
+
 SiteContext chosen_site(const Target& target) {
   std::vector<SiteContext> sites = chosen_sites(target);
   if (sites.size() > 1) {

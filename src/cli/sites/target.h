@@ -22,4 +22,7 @@ bool is_fleet(const Target& target);
 // Every site in the target's file, if that has several.
 std::optional<Target> whole_fleet(const Target& target);
 
+// What a command that is printed as advice needs after "perch ", to reach the one site of this target.
+std::string site_option(const Target& target);
+
 }  // namespace perch::cli

@@ -71,6 +71,10 @@ Answer reinstate_token(const Call& call);
 Answer list_audit(const Call& call);
 Response who_am_i(Cell& cell, const Principal& caller);
 
+inline Response config_is_lost() {
+  return conflict("etcd has no config, but the nodes still serve customers; run `perch restore` first");
+}
+
 // The body as a JSON object; with `keys`, one that has no others. An empty body is an empty object.
 Result<Json, Response> object_in(const Request& request);
 Result<Json, Response> object_in(const Request& request, std::initializer_list<std::string_view> keys);

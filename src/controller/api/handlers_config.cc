@@ -58,6 +58,7 @@ Response cannot_roll_back(const Edit& edit, config::Problem problem) {
 Answer submit(const Call& call, Edit edit, const char* action) {
   edit.signature = signature_of(call, action);
   edit.dry_run = call.flag("dry_run");
+  edit.only_compares = edit.dry_run && call.flag("diff");
   if (const auto within = config::parse_number(call.argument("confirm_within_s"), kMaxConfirmWithinS)) {
     edit.confirm_within = std::chrono::seconds(*within);
   }
@@ -79,6 +80,7 @@ Answer submit(const Call& call, Edit edit, const char* action) {
 }
 
 Answer submit_deletion(const Call& call, Edit edit) {
+  if (call.cell().has_lost_config()) return config_is_lost();
   edit.signature = signature_of(call, "delete");
   const auto applied = call.leader.catalog.apply(edit);
   if (!applied) return conflict(to_string(applied.error().problem));

@@ -61,6 +61,8 @@ Answer get_node(const Call& call) {
 
 Answer delete_node(const Call& call) {
   Cell& cell = call.cell();
+  if (std::ranges::count(call.leader.options.controllers, call.names[0], &Peer::name) != 0)
+    return conflict(fmt::format("{} is a controller; see `perch replace-controller`", call.names[0]));
   const Node* node = cell.fleet.find(call.names[0]);
   if (!node) return ok({{"deleted", false}});
   if (!cell.fleet.gone(node->process())) {
@@ -111,6 +113,7 @@ Answer drain(const Call& call) {
   Drains& drains = call.leader.drains;
   std::vector<DrainProgress> progress;
   if (call.flag("dry_run")) {
+    if (call.cell().has_lost_config()) return config_is_lost();
     progress = drains.rehearse(*nodes, mark);
   } else {
     for (Node* node : *nodes) {

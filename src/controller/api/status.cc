@@ -265,7 +265,7 @@ void add_nodes(const Leader& leader, Json& status) {
 }
 
 void add_era(const Cell& cell, Json& status) {
-  if (cell.is_blank() && !cell.reported_terms.empty()) {
+  if (cell.has_lost_config()) {
     status["problems"].push_back(
         node_problem("config_lost", status["leader"],
                      fmt::format("etcd has no config, but the nodes still serve {} customers",

@@ -249,7 +249,7 @@ Applied Catalog::describe(const Edit& edit, const Plan& plan) const {
 // An edit that changes nothing is refused too if the trial's rollback would undo what it asks for.
 std::optional<Rejection> Catalog::check_trial(const Edit& edit, const Plan& plan) const {
   const RevisionRecord* trial = history_.open_trial();
-  if (!trial || edit.dry_run) return std::nullopt;
+  if (!trial || edit.only_compares) return std::nullopt;
   if (plan.empty() ? !overlaps(edit, *trial) : edit.is_rollback && !edit.confirm_within) return std::nullopt;
   const char* consequence = plan.empty()       ? "what this asks for is stored, but only on that trial"
                             : edit.is_rollback ? "its rollback cannot await confirmation too"

@@ -26,6 +26,7 @@ struct Edit {
   std::optional<Revision> based_on;  // conflict if anything that it would change has changed since
   std::optional<Duration> confirm_within;
   bool dry_run = false;
+  bool only_compares = false;  // a dry run for its diff, which no trial stands in the way of
 };
 
 struct Applied {

@@ -41,8 +41,8 @@ bool runs_stored_config(const Cell& cell, const Node& gate) {
            if (!customer.in_any_term(gate.process())) return true;
            // A gate that has dropped the customer ignores its old terms, and so reports nothing of it.
            const proto::GateReport* report = customer.gate_report(gate.process());
-           return !report ||
-                  (!customer.deleted && Revision{report->assigned_revision()} >= cell.revision_of(customer));
+           return !report || (!customer.deleted && !report->keeps_removed_circuit() &&
+                              Revision{report->assigned_revision()} >= cell.revision_of(customer));
          });
 }
 

@@ -279,7 +279,8 @@ bool Vacated::has_heard(const Process& gate, CustomerId id, Revision revision) c
   if (!customer) return !cell_.fleet.running(gate)->strays.contains(id);
   if (customer->committed.revision < revision) return false;
   const proto::GateReport* report = customer->gate_report(gate);
-  return report ? Revision{report->assigned_revision()} >= revision : !customer->link(gate);
+  if (!report) return !customer->link(gate);
+  return Revision{report->assigned_revision()} >= revision && !report->keeps_removed_circuit();
 }
 
 std::vector<Vacated::Deletion> Vacated::deletions_not_in_effect() const {

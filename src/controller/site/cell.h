@@ -22,6 +22,7 @@ struct Cell {
 
   // No config has ever been stored. Nodes that hold customers all the same are waiting for `perch restore`.
   [[nodiscard]] bool is_blank() const { return site_revision == Revision{}; }
+  [[nodiscard]] bool has_lost_config() const { return is_blank() && !reported_terms.empty(); }
 
   // Counts the site's changes too.
   [[nodiscard]] Revision revision_of(const Customer& customer) const;
