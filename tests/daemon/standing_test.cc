@@ -75,6 +75,23 @@ TEST(Standing, AWitnessKeepsTheMostThatItEverHeard) {
   EXPECT_EQ(start_of(old, {witness, member("c")}), kWait);
 }
 
+TEST(Standing, ADiskFromBeforeASoleSurvivorIsOldAndNoWitness) {
+  Standing dark = member("c");
+  dark.record.progress = 800;
+  dark.record.remembered = {{"a", 800}, {"b", 800}};
+  Standing a = member("a");
+  Standing b = member("b");
+  a.record.lineage = b.record.lineage = next_lineage(a.record, 0);
+
+  remember(a.record, dark);
+  EXPECT_TRUE(a.record.remembered.empty());
+  EXPECT_FALSE(remembers_more(dark, "b", b.record));
+  EXPECT_TRUE(remembers_more(a, "c", dark.record));
+  EXPECT_EQ(start_of(b, {dark}), kWait);
+  EXPECT_EQ(start_of(b, {a, dark}), Start::resume);
+  EXPECT_EQ(parse_record(to_json(a.record)), a.record);
+}
+
 TEST(Membership, VotersAreEnoughWhenTheirQuorumIsAMajorityOfTheControllers) {
   const std::array<size_t, 7> fewest{1, 2, 2, 4, 4, 6, 6};
   for (size_t controllers = 1; controllers <= fewest.size(); ++controllers) {

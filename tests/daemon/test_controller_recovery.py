@@ -1,5 +1,6 @@
 """What an operator does about lost controllers, while a real host and I/O node keep running."""
 
+import json
 import os
 import signal
 import subprocess
@@ -33,6 +34,26 @@ def test_a_rollback_finds_the_latest_revision_after_a_sole_survivor(site):
     start(*site)
     site.await_leader()
     eventually(lambda: "nothing was stored" in site.perch("rollback", "--check", check=False))
+
+
+def test_a_disk_from_before_a_sole_survivor_puts_no_good_one_out(site):
+    survivor, emptied, dark = site
+    kill(survivor)
+    behind = json.loads((survivor.data / "record.json").read_text())["progress"]
+    eventually(lambda: emptied.etcdctl("put", "lost", "") and dark.standing()["record"]["remembered"].get(emptied.name, 0) > behind + 150)
+    kill(emptied, dark)
+    emptied.swap_disk("empty")
+    (survivor.data / "sole-survivor").touch()
+    start(survivor, emptied)
+    site.await_voting(emptied)
+    site.writes = eventually(lambda: survivor.etcdctl("get", "--prefix", "test/")).get("count", 0)  # its disk may have lacked the last
+    site.write(survivor)
+
+    kill(emptied)
+    start(dark)
+    eventually(lambda: dark.standing()["state"] != "down")
+    start(emptied)
+    site.await_whole()
 
 
 def test_changes_take_effect_after_a_restore_to_empty_disks(site):

@@ -14,9 +14,10 @@ NLOHMANN_JSON_SERIALIZE_ENUM(State, {{State::waiting, "waiting"},
                                      {State::stalled, "stalled"}})
 
 void to_json(nlohmann::json& json, const Record& record) {
-  json = {{"cluster", record.cluster},       {"member", record.member}, {"progress", record.progress},
-          {"remembered", record.remembered}, {"moved", record.moved},   {"certificates", record.certificates},
-          {"outdated", record.outdated}};
+  json = {{"cluster", record.cluster},   {"member", record.member},
+          {"progress", record.progress}, {"remembered", record.remembered},
+          {"moved", record.moved},       {"certificates", record.certificates},
+          {"outdated", record.outdated}, {"lineage", record.lineage}};
 }
 
 void from_json(const nlohmann::json& json, Record& record) {
@@ -27,7 +28,8 @@ void from_json(const nlohmann::json& json, Record& record) {
   json.at("moved").get_to(record.moved);
   json.at("outdated").get_to(record.outdated);
   if (json.contains("certificates"))
-    json.at("certificates").get_to(record.certificates);  // not in older releases
+    json.at("certificates").get_to(record.certificates);                    // not in older releases
+  if (json.contains("lineage")) json.at("lineage").get_to(record.lineage);  // nor is this
 }
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Standing, name, state, reason, record, has_log)
@@ -52,6 +54,14 @@ std::optional<T> parse(std::string_view json) {
   }
 }
 
+bool share_history(const Record& one, const Record& other) {
+  return one.cluster == other.cluster && one.lineage == other.lineage;
+}
+
+bool is_superseded(const Record& record, const Record& by) {
+  return record.cluster == by.cluster && record.lineage < by.lineage;
+}
+
 // A majority of empty disks is not enough: the one that is missing may hold the site's config.
 Result<Start> first_start(const Situation& situation) {
   const size_t answering = situation.others.size() + 1;
@@ -64,6 +74,10 @@ Result<Start> first_start(const Situation& situation) {
 Result<Start> start_as_sole_survivor(const Situation& situation) {
   const auto rival = std::ranges::find(situation.others, true, &Standing::has_log);
   if (rival == situation.others.end()) return Start::force;
+  if (const Record& own = situation.self.record; own.lineage != rival->record.lineage) {
+    return fail("marked as the sole survivor, but {} has a disk too, of {} lineage; empty the older",
+                rival->name, own.lineage < rival->record.lineage ? "a later" : "an earlier");
+  }
   return fail("marked as the sole survivor at index {}, but {} has a disk too, at index {}; empty the older",
               situation.self.record.progress, rival->name, rival->record.progress);
 }
@@ -76,8 +90,8 @@ Result<Start> resume_among_witnesses(const Situation& situation) {
   size_t witnesses = 1;
   size_t empty = 0;
   for (const Standing& other : situation.others) {
-    witnesses += other.record.cluster == record.cluster ? 1 : 0;
-    empty += other.record.cluster == 0 ? 1 : 0;
+    witnesses += share_history(other.record, record) ? 1 : 0;
+    empty += other.record.cluster == 0 || is_superseded(other.record, record) ? 1 : 0;
   }
   if (witnesses + empty == situation.controllers) return Start::resume;  // nobody is left to ask
   const size_t majority = situation.controllers / 2 + 1;
@@ -103,15 +117,28 @@ Result<Start> start_without_quorum(const Situation& situation) {
   return first_start(situation);
 }
 
+uint64_t next_lineage(const Record& record, uint64_t unix_time_s) {
+  return std::max(record.lineage + 1, unix_time_s);
+}
+
+uint64_t lineage_of_voters(const std::vector<Standing>& others) {
+  uint64_t lineage = 0;
+  for (const Standing& other : others) {
+    if (other.state == State::voting) lineage = std::max(lineage, other.record.lineage);
+  }
+  return lineage;
+}
+
 void remember(Record& record, const Standing& other) {
-  if (record.cluster == 0 || record.cluster != other.record.cluster) return;
+  if (record.cluster == 0 || !share_history(record, other.record)) return;
   uint64_t& highest = record.remembered[other.name];
   highest = std::max(highest, other.record.progress);
 }
 
 bool remembers_more(const Standing& other, const std::string& name, const Record& record) {
+  if (is_superseded(record, other.record)) return true;
   const auto heard = other.record.remembered.find(name);
-  return other.record.cluster == record.cluster && heard != other.record.remembered.end() &&
+  return share_history(record, other.record) && heard != other.record.remembered.end() &&
          heard->second > record.progress;
 }
 

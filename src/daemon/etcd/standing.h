@@ -25,6 +25,10 @@ struct Record {
   std::set<std::string> certificates;          // of controllers, revoked ones too; see trust.h
   bool outdated = false;                       // this disk never votes again
 
+  // Rises with each sole survivor, whose cluster keeps its id while the index goes back. Progress can be
+  // compared only within one lineage.
+  uint64_t lineage = 0;
+
   bool operator==(const Record&) const = default;
 };
 
@@ -73,9 +77,15 @@ inline constexpr Duration kWitnessPatience = 3s;
 // An error is the reason to wait.
 Result<Start> start_without_quorum(const Situation& situation);
 
+// For a sole survivor. It goes by the date too, so as to pass any that this disk has not heard of.
+uint64_t next_lineage(const Record& record, uint64_t unix_time_s);
+
+// For a member that joins them.
+uint64_t lineage_of_voters(const std::vector<Standing>& others);
+
 void remember(Record& record, const Standing& other);
 
-// Whether `other` has heard of more progress from `name` than its disk now shows.
+// Whether `other` has heard of more progress from `name` than its disk now shows, or of a later lineage.
 bool remembers_more(const Standing& other, const std::string& name, const Record& record);
 
 }  // namespace perch::daemon::etcd

@@ -1,6 +1,7 @@
 #include "daemon/etcd/supervisor.h"
 
 #include <csignal>
+#include <ctime>
 
 #include <spdlog/spdlog.h>
 
@@ -138,7 +139,7 @@ Result<Supervisor::Flags> Supervisor::try_to_start(Duration waited) {
     if (!member.is_learner || member.is_retired() || member.address == config_.address) continue;
     if (const auto evicted = evict_learner(*quorum, member, others, waited); !evicted) return evicted.error();
   }
-  return rejoin(*quorum, *members);
+  return rejoin(*quorum, *members, lineage_of_voters(others));
 }
 
 Result<Supervisor::Flags> Supervisor::start_alone(const std::vector<Standing>& others, Duration waited) {
@@ -154,7 +155,10 @@ Result<Supervisor::Flags> Supervisor::start_alone(const std::vector<Standing>& o
   if (*start == Start::resume) return Flags{"--initial-cluster-state=existing"};
   if (*start == Start::force) {
     if (const auto taken = snapshot_survivor(config_, program_, disk_, stop_); !taken) return taken.error();
-    record_ = {.cluster = record_.cluster, .member = record_.member, .certificates = record_.certificates};
+    record_ = {.cluster = record_.cluster,
+               .member = record_.member,
+               .certificates = record_.certificates,
+               .lineage = next_lineage(record_, static_cast<uint64_t>(std::time(nullptr)))};
     return Flags{"--force-new-cluster"};
   }
   if (const auto erased = disk_.erase_log(); !erased) return erased.error();
@@ -162,7 +166,8 @@ Result<Supervisor::Flags> Supervisor::start_alone(const std::vector<Standing>& o
 }
 
 // The log is erased only after a quorum has committed entries without it.
-Result<Supervisor::Flags> Supervisor::rejoin(Client& quorum, const std::vector<Member>& members) {
+Result<Supervisor::Flags> Supervisor::rejoin(Client& quorum, const std::vector<Member>& members,
+                                             uint64_t lineage) {
   if (has_failed_on_disk_ && !record_.outdated) spdlog::warn("event=etcd_disk_unreadable");
   record_.outdated = true;
   if (const auto saved = disk_.save(record_); !saved) return saved.error();
@@ -187,7 +192,8 @@ Result<Supervisor::Flags> Supervisor::rejoin(Client& quorum, const std::vector<M
              .member = added->member().id(),
              .progress = status->raftindex(),
              .moved = record_.moved,
-             .certificates = record_.certificates};
+             .certificates = record_.certificates,
+             .lineage = lineage};
   if (const auto saved = disk_.save(record_); !saved) return saved.error();
   spdlog::info("event=etcd_start how=join");
 

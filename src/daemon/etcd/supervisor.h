@@ -37,7 +37,7 @@ class Supervisor {
   Result<std::vector<Standing>> hear_others();
   Result<Flags> try_to_start(Duration waited);
   Result<Flags> start_alone(const std::vector<Standing>& others, Duration waited);
-  Result<Flags> rejoin(Client& quorum, const std::vector<Member>& members);
+  Result<Flags> rejoin(Client& quorum, const std::vector<Member>& members, uint64_t lineage);
 
   std::string watch(const Server& server);
   bool is_in_the_way(Client& member, const std::vector<Standing>& others);
