@@ -435,5 +435,5 @@ fail names its bug by one of them, and so does [the list of promises](../docs/pr
 | Z31 | [A stand-in sent no ICMP errors](bug-stand-in-sends-no-errors.md) | fixed |
 | Z32 | [A state that took over 3 s to read could not be read at all](bug-read-that-outlasts-its-call.md) | fixed |
 | Z33 | [Two controllers that were revoked and renewed together could stay out for good](bug-retired-members-resume.md) | fixed |
-| Z34 | [With I/O nodes in two racks of three, the loss of one rack reset BFD sessions](bug-owner-in-the-only-standbys-rack.md) | fixed |
+| Z34 | [An I/O node that is missing from a switch's flood list passes the test of paths](bug-node-missing-from-a-flood-list.md) | open |
 | Z35 | [A disk from before a sole survivor made good disks count as old](bug-disk-from-before-a-sole-survivor.md) | fixed |
