@@ -422,7 +422,7 @@ fail names its bug by one of them, and so does [the list of promises](../docs/pr
 | Z1 | [A gate that was short of CPU was taken for dead as it first met its hosts](bug-starved-gate-meets-its-hosts.md) | fixed |
 | Z2 | [A host's key could keep its gate deriving keys for busy notices](bug-notices-for-many-incarnations.md) | fixed |
 | Z3 | [A node sent no busy notice in its first round to a peer that had restarted 64 times](bug-no-notice-after-many-restarts.md) | fixed |
-| Z4 | [A packet that waits for its neighbour at a stalled owner can leave twice if the gate changes meanwhile](bug-reclaimed-waiting-packet-leaves-twice.md) | open |
+| Z4 | [A packet that waited for its neighbour at a stalled owner could leave twice if the gate changed meanwhile](bug-reclaimed-waiting-packet-leaves-twice.md) | fixed |
 | Z20 | [One node that was kept from its core cost its customers their BFD sessions](bug-starved-member-costs-bfd.md) | fixed |
 | Z21 | [A flood of data made a gate slow to find a lost path](bug-flood-hides-lost-path.md) | fixed |
 | Z22 | [As a flood began at a slow gate, other customers' packets grew stale behind it](bug-flood-begins-at-slow-gate.md) | fixed |

@@ -105,12 +105,19 @@ void Forwarder::release_waiting(Time now, wire::FrameSink& out) {
     const bool is_overdue = now - packet.since >= kMaxWait;
     if (neighbour != nullptr && !neighbour->resolved && !is_overdue) {
       waiting_.push_back(std::move(packet));
-    } else if (neighbour != nullptr && neighbour->resolved && is_overdue) {
+    } else if ((neighbour != nullptr && neighbour->resolved && is_overdue) ||
+               (packet.original && !out.takes_sequels_of(*packet.original))) {
       ++meters_.drops[Drop::unresolved];
     } else {
       wire::SequelSink sink(out, packet.original);
       Passage(*this, now, {packet.port, packet.frame}, Passage::Mode::second_try, sink).run();
     }
+  }
+}
+
+void Forwarder::on_granted(wire::Original original) {
+  for (WaitingPacket& packet : waiting_) {
+    if (packet.original == original) packet.original.reset();
   }
 }
 

@@ -57,6 +57,9 @@ class Forwarder {
   // After the links have changed: sends the packets that waited for a neighbour, or gives up on them.
   void release_waiting(Time now, wire::FrameSink& out);
 
+  // No other copy of that waiting packet is about, so it may leave by any gate.
+  void on_granted(wire::Original original);
+
   // Another host is the owner now.
   void forget_waiting();
 

@@ -121,7 +121,7 @@ Passage::Outcome Passage::wait_for(const Exit& exit) {
   }
   if (!forwarder_.has_room_to_wait_for(circuit, exit.neighbour)) return Drop::unresolved;
   forwarder_.waiting_.push_back(
-      {now_, circuit, exit.neighbour, frame_.port, copy_of(frame_.bytes), out_.original()});
+      {now_, circuit, exit.neighbour, frame_.port, copy_of(frame_.bytes), out_.keep_original()});
   return std::nullopt;
 }
 

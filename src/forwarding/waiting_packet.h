@@ -12,7 +12,7 @@ struct WaitingPacket {
   IpAddress neighbour;
   wire::Port port;
   Buffer frame;
-  std::optional<wire::Original> original;
+  std::optional<wire::Original> original;  // until its gate has granted it
 };
 
 }  // namespace perch::forwarding

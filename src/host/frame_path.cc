@@ -19,6 +19,8 @@ void FramePath::on_bundle(Time now, const node::Bundle& bundle) {
     if (arrival.record.header.kind == wire::RecordKind::silent_gateway) {
       forward_group();
       on_silent_gateway(now, *bundle.from, arrival.record.header);
+    } else if (arrival.record.header.kind == wire::RecordKind::granted) {
+      on_granted(*bundle.from, arrival.record);
     } else if (arrival.record.header.kind != wire::RecordKind::frame && !arrival.head) {
       forward_group();
       on_signal(now, *bundle.from, arrival.record);
@@ -117,6 +119,17 @@ void FramePath::on_silent_gateway(Time now, const node::Link& gate, const wire::
   if (replica == nullptr) return;
   replica->on_silent_gateway(now, gate, header.epoch, header.port.via);
   if (replica->is_stirred()) agenda_.wake(header.customer);
+}
+
+void FramePath::on_granted(const node::Link& gate, const wire::Record& record) {
+  const Suspect suspect(record.header.customer);
+  Reader in(record.payload);
+  const wire::Ticket ticket{in.u32()};
+  if (!in.ok()) {
+    ++malformed_;
+  } else if (Replica* replica = replicas_.find(record.header.customer)) {
+    replica->on_granted({gate.incarnation(), ticket});
+  }
 }
 
 }  // namespace perch::host

@@ -28,9 +28,11 @@ class GateSink final : public wire::FrameSink {
     return gate_->switch_mtus().toward(its_switch);
   }
 
-  // Another gate's tickets mean nothing to this one.
+  [[nodiscard]] bool takes_sequels_of(wire::Original original) const override {
+    return original.gate == incarnation();
+  }
+
   MutableBytes add_sequel(wire::Original original, wire::Port port, size_t size) override {
-    if (original.gate != incarnation()) return add_frame(port, size);
     Writer out(add(wire::RecordKind::sequel, port, sizeof original.ticket + size));
     out.u32(raw(original.ticket));
     return out.extend(size);
@@ -84,12 +86,17 @@ class AnswerSink final : public wire::FrameSink {
   AnswerSink(GateSink gate, wire::Ticket ticket) : gate_(std::move(gate)), ticket_(ticket) {}
 
   MutableBytes add_frame(wire::Port port, size_t size) override {
-    if (std::exchange(has_answered_, true)) return gate_.add_sequel(*original(), port, size);
+    if (std::exchange(has_answered_, true)) return gate_.add_sequel(original(), port, size);
     return gate_.add_splice(port, {.ticket = ticket_}, size);
   }
 
-  [[nodiscard]] std::optional<wire::Original> original() const override {
-    return {{gate_.incarnation(), ticket_}};
+  [[nodiscard]] std::optional<wire::Original> keep_original() override {
+    if (!std::exchange(has_answered_, true)) gate_.add_splice({}, wire::Splice::keeping(ticket_), 0);
+    return original();
+  }
+
+  [[nodiscard]] bool takes_sequels_of(wire::Original original) const override {
+    return gate_.takes_sequels_of(original);
   }
 
   MutableBytes add_sequel(wire::Original original, wire::Port port, size_t size) override {
@@ -103,6 +110,8 @@ class AnswerSink final : public wire::FrameSink {
   }
 
  private:
+  [[nodiscard]] wire::Original original() const { return {gate_.incarnation(), ticket_}; }
+
   GateSink gate_;
   wire::Ticket ticket_;
   bool has_answered_ = false;

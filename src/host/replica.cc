@@ -86,6 +86,11 @@ bool Replica::refuse(Time now, node::Link& gate, Epoch epoch, const wire::Head& 
   return true;
 }
 
+// A grant holds for good, so the epoch does not matter.
+void Replica::on_granted(wire::Original original) {
+  if (sandbox() != nullptr) holding_.sandbox()->on_granted(original);
+}
+
 void Replica::on_stale_frame(Time now, const node::Link& gate, Epoch epoch) {
   if (now - corrected_at_ < kCorrectionGap) return;
   corrected_at_ = now;

@@ -58,6 +58,7 @@ class Replica final : public ownership::ReplicaControl {
   // After the HostFsm has had it.
   void on_signal(Time now, const ownership::Process& from, const ownership::Signal& signal);
   void on_silent_gateway(Time now, const node::Link& gate, Epoch epoch, Ipv4Address gateway);
+  void on_granted(wire::Original original);
 
   void on_assign(Time now, const proto::Assign& order, std::optional<config::Router> config);
   void set_reserve(Incarnation host);

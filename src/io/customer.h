@@ -74,6 +74,7 @@ struct Customer {
   std::vector<node::Watch> watches;
   std::vector<Incarnation> io_nodes;  // of its terms; the other peers are hosts
 
+  std::vector<wire::Ticket> granted_in_hold;
   std::unique_ptr<Merge> merge;
   Epoch opened_in{};       // the term in which this node last became its gate
   uint32_t turns = 0;      // how often it has begun to collect the customer's frames

@@ -130,6 +130,21 @@ bool Dispatcher::can_hold(const Customer& customer) const {
   return customer.backlog.bytes() < kMaxHeldBytesEach / 2 && held_bytes_ < kMaxHeldBytes / 4 * 3;
 }
 
+[[gnu::noinline]] void Dispatcher::grant(Customer& customer, node::Link& host, wire::Ticket ticket) {
+  if (format_ < kWholeHeadFormat) return;
+  send_grant(customer, host, ticket);
+  if (customer.steering == Kind::hold) customer.granted_in_hold.push_back(ticket);
+}
+
+void Dispatcher::repeat_grants(Customer& customer, node::Link& next_owner) {
+  for (const wire::Ticket ticket : std::exchange(customer.granted_in_hold, {}))
+    send_grant(customer, next_owner, ticket);
+}
+
+void Dispatcher::send_grant(const Customer& customer, node::Link& host, wire::Ticket ticket) {
+  Writer(fabric_.add(host, {wire::RecordKind::granted, customer.id}, sizeof ticket)).u32(raw(ticket));
+}
+
 void Dispatcher::recall(Time now, Customer& customer, wire::Ticket from) {
   if (customer.parked.find(from) == nullptr) return;  // an earlier refusal has seen to it
   ++recalls_;

@@ -46,6 +46,12 @@ class Dispatcher {
   // A parked frame has left for its switch.
   void unpark(Customer& customer, wire::Ticket ticket) { customer.parked.remove(lot_, ticket); }
 
+  // The host keeps that frame's packet, and the frame is about to be unparked.
+  void grant(Customer& customer, node::Link& host, wire::Ticket ticket);
+
+  // A hold has ended. Its grants came too late for the packets that the old owner has passed on.
+  void repeat_grants(Customer& customer, node::Link& next_owner);
+
   // The owner has refused that head, and needs its frame and all later ones whole.
   void recall(Time now, Customer& customer, wire::Ticket from);
 
@@ -64,6 +70,7 @@ class Dispatcher {
   bool has_had_its_share(Customer& customer) const;
   bool pass_on(Time now, Customer& customer, Plane plane, const wire::Frame& frame);
   bool park(Time now, Customer& customer, const wire::Frame& frame);
+  void send_grant(const Customer& customer, node::Link& host, wire::Ticket ticket);
   void keep(Time now, Backlog& frames, const wire::Frame& frame);
   void send_again(Customer& customer, Backlog frames);
   [[nodiscard]] bool has_full_window(const Customer& customer) const;

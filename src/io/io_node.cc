@@ -127,6 +127,12 @@ void keep_removed_circuits(Time now, Customer& customer, const Attachment& befor
   }
 }
 
+ownership::Process assigned_owner(const Customer& customer) {
+  proto::Term assigned;
+  assigned.ParseFromString(customer.term);
+  return ownership::from_proto(assigned).members.owner;
+}
+
 Customer& IoNode::find_or_add(CustomerId id) {
   auto& customer = customers_[id];
   if (!customer) customer = std::make_unique<Customer>(settings().self.incarnation, id, fabric());
@@ -459,6 +465,10 @@ void IoNode::follow_steering(Time now, Customer& customer) {
   const ownership::Steering onward = customer.gate.onward_steering();
   customer.relays_backlog = onward.kind == Kind::relay && customer.state != State::dropped;
   if (customer.relays_backlog) customer.data = customer.control = {link_to(*onward.owner), onward.epoch};
+  if (!customer.granted_in_hold.empty() && steering.kind != Kind::hold) {
+    const ownership::Process owner = steering.kind == Kind::open ? *steering.owner : assigned_owner(customer);
+    dispatcher_.repeat_grants(customer, *link_to(owner));
+  }
   customer.lacks_stand_in |= steering.lacks_stand_in;
   if (customer.steering == Kind::closed || customer.steering == Kind::hold) return;
 

@@ -54,7 +54,7 @@ void Outbound::let_out(Time now, const node::Bundle& bundle, const Leaver& leave
                                                               header.kind == wire::RecordKind::lone_segment)
                              : customer.gate.lets_out(sender, header.epoch);
   if (!may_leave) return drop(Drop::stale_epoch);
-  if (header.kind == wire::RecordKind::splice) return splice(now, leaver);
+  if (header.kind == wire::RecordKind::splice) return splice(now, *bundle.from, leaver);
   if (header.kind == wire::RecordKind::head) return drop(Drop::malformed);
   if (header.kind == wire::RecordKind::refusal) {
     const wire::Ticket ticket{in.u32()};
@@ -74,7 +74,7 @@ void Outbound::let_out(Time now, const node::Bundle& bundle, const Leaver& leave
   send(now, leaver, in.rest());
 }
 
-void Outbound::splice(Time now, const Leaver& leaver) {
+void Outbound::splice(Time now, node::Link& host, const Leaver& leaver) {
   Customer& customer = *leaver.customer;
   Reader in(leaver.record.payload);
   const auto [ticket, from, to] = wire::read_splice(in);
@@ -82,7 +82,11 @@ void Outbound::splice(Time now, const Leaver& leaver) {
   const ParkingLot::Place* place = customer.parked.find(ticket);
   if (place == nullptr) return;  // it has been reclaimed
   if (to > place->size || in.remaining() + to - from > wire::kMaxPayloadBytes) return drop(Drop::malformed);
-  if (!in.empty()) send(now, leaver, in.rest(), place->bytes().first(to).subspan(from));
+  if (!in.empty()) {
+    send(now, leaver, in.rest(), place->bytes().first(to).subspan(from));
+  } else if (wire::Splice{ticket, from, to} == wire::Splice::keeping(ticket)) {
+    dispatcher_.grant(customer, host, ticket);
+  }
   dispatcher_.unpark(customer, ticket);
 }
 

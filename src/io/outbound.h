@@ -30,7 +30,7 @@ class Outbound {
 
  private:
   void let_out(Time now, const node::Bundle& bundle, const Leaver& leaver);
-  void splice(Time now, const Leaver& leaver);
+  void splice(Time now, node::Link& host, const Leaver& leaver);
   void send(Time now, const Leaver& leaver, Bytes start, Bytes rest = {});
   void transmit(const Circuit& circuit, Endpoint to, Bytes start, Bytes rest);
   void drop(Drop reason) { drops_.count(reason); }

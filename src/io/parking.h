@@ -17,6 +17,9 @@
 // More can come of a frame than its answer: further fragments, or the packet itself once its next hop is
 // resolved. These *sequels* name the ticket too, and leave unless it was reclaimed.
 //
+// The next gate would not know that. So a host says when it keeps a packet, and the gate *grants* it if that
+// answer finds the frame still here. Only a granted packet may leave by another gate.
+//
 // With no room left, frames travel without being parked for a while. They first wait until the host has
 // answered for those that are parked, or they would overtake any that it refuses.
 //

@@ -136,6 +136,8 @@ void Sandbox::pass_on_waiting_packets(Time now, Format format) {
   state_->apply(time, input, {nowhere, nowhere});
 }
 
+void Sandbox::on_granted(wire::Original original) { state_->forwarder.on_granted(original); }
+
 void Sandbox::end_hold(Time now, Duration held, bool takes_over, Output out) {
   state_->has_packets_passed_on = false;
   state_->forwarder.expect_late_frames(state_->clock(now), takes_over ? 2 * held : held);

@@ -91,6 +91,9 @@ class Sandbox {
   // copy that goes on with end_hold() sends them.
   void pass_on_waiting_packets(Time now, Format format = kFormats.newest);
 
+  // See io/parking.h. This is no input, as waiting packets are no part of the state.
+  void on_granted(wire::Original original);
+
   // The gate no longer hears that gateway of the core. Flows take the others until it answers us.
   void doubt_gateway(Time now, Ipv4Address gateway, Output out);
 

@@ -72,6 +72,7 @@ enum class RecordKind : uint8_t {
   // Between I/O nodes, of the switch at `port.via`; see io/path_comparison.h.
   path_question,
   path_answer,
+  granted,  // gate to host: the Ticket of a frame that the host has kept, and that the gate will not reclaim
 };
 
 constexpr bool is_between_gates(RecordKind kind) {
@@ -155,7 +156,7 @@ inline bool read_record(Reader& in, Record& record) {
   record.header.customer = CustomerId{fields.u32()};
   record.header.epoch = Epoch{fields.u32()};
   record.payload = in.take(size);
-  return in.ok() && size <= kMaxPayloadBytes && record.header.kind <= RecordKind::path_answer;
+  return in.ok() && size <= kMaxPayloadBytes && record.header.kind <= RecordKind::granted;
 }
 
 inline std::optional<Record> read_record(Reader& in) {

@@ -34,6 +34,8 @@ enum class Ticket : uint32_t {};
 struct Original {
   Incarnation gate{};  // its tickets outlive epochs
   Ticket ticket{};
+
+  bool operator==(const Original&) const = default;
 };
 
 // Takes frames, which are built in place: the room is filled before the next call.
@@ -45,8 +47,11 @@ class FrameSink {
   // The largest IP packet that the underlay carries to the switch, if that is known to be a limit.
   [[nodiscard]] virtual size_t path_mtu(Ipv4Address /*its_switch*/) const { return kMaxFrameBytes; }
 
-  // The parked frame of which this sink's frames come, if any.
-  [[nodiscard]] virtual std::optional<Original> original() const { return std::nullopt; }
+  // The packet of which this sink's frames come is kept for later. Returns its parked frame, if any.
+  [[nodiscard]] virtual std::optional<Original> keep_original() { return std::nullopt; }
+
+  // Only the gate that parked a frame knows whether it has reclaimed it.
+  [[nodiscard]] virtual bool takes_sequels_of(Original /*original*/) const { return true; }
 
   // For a frame that must not leave if the gate has since given its original to another host.
   virtual MutableBytes add_sequel(Original /*original*/, Port port, size_t size) {

@@ -26,6 +26,10 @@ struct Splice {
   Ticket ticket{};
   uint8_t from = 0;
   uint16_t to = 0;
+
+  // With no bytes: the host keeps the packet, and asks to be granted it.
+  static constexpr Splice keeping(Ticket ticket) { return {ticket, 1, 1}; }
+  bool operator==(const Splice&) const = default;
 };
 
 inline void write(Writer& out, const Head& head) {

@@ -136,7 +136,7 @@ TEST(Neighbours, APacketIsNotSentWhenItsAnswerIsReadTooLate) {
 TEST(Neighbours, APacketThatHasWaitedNamesItsParkedOriginal) {
   struct Gate final : wire::FrameSink {
     MutableBytes add_frame(wire::Port port, size_t size) override { return frames.add_frame(port, size); }
-    [[nodiscard]] std::optional<wire::Original> original() const override { return answering; }
+    [[nodiscard]] std::optional<wire::Original> keep_original() override { return answering; }
     MutableBytes add_sequel(wire::Original original, wire::Port port, size_t size) override {
       sequels_of.push_back(original.ticket);
       return add_frame(port, size);

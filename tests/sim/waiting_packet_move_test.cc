@@ -1,6 +1,5 @@
 // A packet waits at the owner for a host that is slow to answer ARP, and the customer moves meanwhile.
 
-#include "../known_bug.h"
 #include "seats_fixture.h"
 #include "wire/arp.h"
 #include "wire/ip_frame.h"
@@ -26,15 +25,17 @@ class WaitingPacket : public SeatsTest, public testing::WithParamInterface<const
     timeline.run_for(2s);
   }
 
-  void send_packet() {
-    send(wire::kEthernetHeaderBytes + wire::kIpv4HeaderBytes, [&](Writer& out) {
+  void send_packet() { send_packet(holder_of("gate")); }
+
+  void send_packet(const Machine& gate) {
+    send(gate, wire::kEthernetHeaderBytes + wire::kIpv4HeaderBytes, [&](Writer& out) {
       wire::write_ethernet(out, {sandbox_mac_, kHostMac, wire::EtherType::ipv4});
       wire::write_ip(out, {IpAddress::from(kSender), IpAddress::from(kSlowHost), wire::Protocol{253}, 64}, 0);
     });
   }
 
   void answer_arp() {
-    send(wire::kArpFrameBytes, [&](Writer& out) {
+    send(holder_of("gate"), wire::kArpFrameBytes, [&](Writer& out) {
       wire::write_arp_frame(out, sandbox_mac_,
                             {wire::ArpOperation::reply, kHostMac, kSlowHost, sandbox_mac_, kOurs});
     });
@@ -43,13 +44,13 @@ class WaitingPacket : public SeatsTest, public testing::WithParamInterface<const
   int delivered = 0;
 
  private:
-  void send(size_t size, const std::function<void(Writer&)>& write) {
+  void send(const Machine& gate, size_t size, const std::function<void(Writer&)>& write) {
     Buffer datagram(wire::kVxlanHeaderBytes + size);
     Writer out(datagram);
     wire::write_vxlan(out, vni_);
     write(out);
     underlay.send({switch_address(lab::SwitchRole::customers), kOutsidePort},
-                  {{holder_of("gate").address(), kOutsidePort}, datagram});
+                  {{gate.address(), kOutsidePort}, datagram});
   }
 
   void observe(const Machine& /*gate*/, runtime::Socket socket, bool sent, const Datagram& datagram) {
@@ -87,7 +88,8 @@ INSTANTIATE_TEST_SUITE_P(To, WaitingPacket, testing::Values("spare", "shadow", "
 // The gate reclaims the packet from the owner, and then from the stand-in. So the owner is sent it twice.
 class ReclaimedWaitingPacket : public WaitingPacket {
  protected:
-  void expect_one_delivery(const std::string& drained_seat) {
+  // The seat is drained, unless a fault is to empty it.
+  void expect_one_delivery(const std::string& drained_seat, const std::function<void()>& fault = {}) {
     timeline.run_for(3s);
     Machine& owner = holder_of("owner");
     Machine& shadow = holder_of("shadow");
@@ -100,7 +102,12 @@ class ReclaimedWaitingPacket : public WaitingPacket {
     owner.resume();
     timeline.run_for(20ms);
     shadow.resume();
-    if (!drained_seat.empty()) call("POST", "drain", {{"nodes", {before[drained_seat]}}});
+    if (fault) {
+      timeline.run_for(500ms);
+      fault();
+    } else if (!drained_seat.empty()) {
+      call("POST", "drain", {{"nodes", {before[drained_seat]}}});
+    }
     timeline.run_for(500ms);
     const std::string seat = drained_seat.empty() ? "shadow" : drained_seat;
     ASSERT_EQ(get(customer)[seat] != before[seat], !drained_seat.empty());
@@ -117,9 +124,74 @@ TEST_F(ReclaimedWaitingPacket, IsDeliveredOnceAfterAChangeOfShadow) { expect_one
 
 TEST_F(ReclaimedWaitingPacket, IsDeliveredOnceAfterAChangeOfOwner) { expect_one_delivery("owner"); }
 
-TEST_F(ReclaimedWaitingPacket, IsDeliveredOnceAfterAChangeOfGate) {
-  const KnownBug bug("Z4");
-  expect_one_delivery("gate");
+TEST_F(ReclaimedWaitingPacket, IsDeliveredOnceAfterAChangeOfGate) { expect_one_delivery("gate"); }
+
+TEST_F(ReclaimedWaitingPacket, IsDeliveredOnceAfterTheGateCrashes) {
+  Machine& gate = holder_of("gate");
+  expect_one_delivery("gate", [&] { gate.power_off(); });
+}
+
+class GrantedPacket : public WaitingPacket {
+ protected:
+  // Sends packets until that seat has changed. Some reach the owner just before the marker, so that their
+  // grants come after it has stopped.
+  void send_until_changed(const char* seat, const std::string& path, const Json& body) {
+    timeline.run_for(3s);
+    const Json before = get(customer);
+    underlay.set_delay(holder_of("gate").address(), holder_of("owner").address(), 8ms);
+    at_next<ownership::Marker>([this] { is_sending_ = false; });
+    keep_sending(holder_of("gate"));
+    call("POST", path, body);
+    for (int i = 0; i < 100 && get(customer)[seat] == before[seat]; ++i) timeline.run_for(10ms);
+    ASSERT_NE(get(customer)[seat], before[seat]);
+  }
+
+  void expect_all_delivered_once() {
+    ASSERT_EQ(delivered, 0);
+    answer_arp();
+    timeline.run_for(4s);
+    EXPECT_EQ(delivered, sent_);
+  }
+
+ private:
+  void keep_sending(const Machine& gate) {
+    send_packet(gate);
+    ++sent_;
+    timeline.after(7ms, [this, &gate] {
+      if (is_sending_) keep_sending(gate);
+    });
+  }
+
+  bool is_sending_ = true;
+  int sent_ = 0;
+};
+
+TEST_F(GrantedPacket, OutlivesItsGate) {
+  timeline.run_for(3s);
+  const std::string standby = holder_of("standby").name();
+  send_packet();
+  timeline.run_for(50ms);
+  holder_of("gate").power_off();
+  ASSERT_TRUE(becomes(customer, "/gate", standby));
+  answer_arp();
+  timeline.run_for(4s);
+  EXPECT_EQ(delivered, 1);
+}
+
+TEST_F(GrantedPacket, OutlivesAMoveOfTheOwnerAndThenOfTheGate) {
+  send_until_changed("owner", customer + "/move", {{"to", holder_of("shadow").name()}});
+  const std::string standby = holder_of("standby").name();
+  call("POST", customer + "/move", {{"to", standby}});
+  ASSERT_TRUE(becomes(customer, "/gate", standby));
+  expect_all_delivered_once();
+}
+
+TEST_F(GrantedPacket, OutlivesADrainOfOwnerAndGateTogether) {
+  const Json before = get(customer);
+  send_until_changed("owner", "drain", {{"nodes", {before["owner"], before["gate"]}}});
+  timeline.run_for(500ms);
+  ASSERT_NE(get(customer)["gate"], before["gate"]);
+  expect_all_delivered_once();
 }
 
 }  // namespace
