@@ -43,7 +43,10 @@ bool HeavySenders::pardon_light() {
   if (most < kLightPart * kLightPart) return false;  // too few to tell
   return std::erase_if(diverted_, [&](const auto& entry) {
            const auto found = counts.find(std::get<CustomerId>(entry));
-           return kLightPart * (found == counts.end() ? 0 : found->second.samples) < most;
+           if (found == counts.end() || kLightPart * found->second.samples < most) return true;
+           // Strangers count as one sender, but a mark of theirs may since have become a customer's.
+           return found->first == CustomerId{} &&
+                  !found->second.marks.contains(std::get<Sender::Mark>(entry));
          }) != 0;
 }
 

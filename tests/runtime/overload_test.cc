@@ -263,5 +263,21 @@ TEST(HeavySenders, AreDivertedUntilTheySendLittle) {
   EXPECT_EQ(senders.diversions().front().mark.value, kHeavy);
 }
 
+TEST(HeavySenders, DoNotIncludeAStrangerThatHasBecomeALightCustomer) {
+  HeavySenders senders;
+  const auto flood = [&](Queue queue) {
+    for (int i = 0; i < 1000; ++i) senders.count(queue, {CustomerId{}, {true, kHeavy}});
+  };
+  flood(Queue::data);
+  senders.count(Queue::data, {CustomerId{}, {true, kLight}});  // a broadcast, which every node is sent
+  ASSERT_TRUE(senders.divert_from(Queue::data));
+
+  flood(Queue::excess);
+  senders.count(Queue::excess, {CustomerId{kLight}, {true, kLight}});
+  senders.pardon_light();
+  ASSERT_EQ(senders.diversions().size(), 1);
+  EXPECT_EQ(senders.diversions().front().mark.value, kHeavy);
+}
+
 }  // namespace
 }  // namespace perch::runtime
