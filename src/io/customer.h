@@ -59,6 +59,7 @@ struct Customer {
   uint64_t packets = 0;
   uint32_t spell = 0;  // see dispatcher.h
   uint32_t passed_in_spell = 0;
+  uint64_t offered = 0;    // to its backlog, on the scale of Dispatcher::allowance()
   Time backlog_seen_at{};  // since then it has waited for nothing but the gate's time
   size_t backlog_seen_bytes = 0;
   Time relayed_until{};  // an earlier gate may be relaying

@@ -21,6 +21,7 @@ static_assert(kSweepInterval > ownership::kExpiry, "no answer that would be let 
 // While the gate is overloaded.
 constexpr uint32_t kFramesInSpell = 32;
 constexpr uint32_t kRoundsPerHeavyTurn = 16;  // while it is behind
+constexpr uint64_t kLongestSurplus = uint64_t{kFramesInSpell} * kRoundsPerHeavyTurn;
 constexpr size_t kLightBytes = 64 << 10;
 constexpr Duration kShedAfter = 200ms;
 constexpr Duration kReleaseSlice = 50us;
@@ -109,6 +110,7 @@ bool Dispatcher::park(Time now, Customer& customer, const wire::Frame& frame) {
   const size_t before = customer.backlog.bytes();
   // Part of the room is kept for customers that use little of it, and the last part for handovers.
   const bool is_handover = customer.steering == Kind::hold;
+  customer.offered = std::clamp(customer.offered, allowance(), allowance() + kLongestSurplus) + 1;
   if (!load_.is_overloaded || before == 0 || is_handover) {
     customer.is_shed = false;
     watch_backlog(now, customer);
@@ -213,6 +215,13 @@ void Dispatcher::count_pools() {
   });
 }
 
+uint64_t Dispatcher::allowance() const { return rounds_behind_ * kFramesInSpell; }
+
+// A long backlog alone proves nothing: a hold or a stall leaves one too, and with fewer turns it would grow.
+bool Dispatcher::is_heavy(const Customer& customer) const {
+  return customer.backlog.bytes() > kLightBytes && customer.offered > allowance();
+}
+
 Time Dispatcher::release(Time now) {
   const Time until = load_.is_overloaded ? network_.now() + kReleaseSlice : kNever;
   bool is_time_up = false;
@@ -223,8 +232,7 @@ Time Dispatcher::release(Time now) {
     // Those who were served go to the back, so that the next opening goes to someone else.
     std::vector<Customer*> served;
     std::erase_if(waiting_, [&](Customer* customer) {
-      if (is_time_up || (customer->backlog.bytes() > kLightBytes && !serves_heavy) ||
-          !release_block(now, *customer))
+      if (is_time_up || (is_heavy(*customer) && !serves_heavy) || !release_block(now, *customer))
         return false;
       is_time_up = load_.is_overloaded && network_.now() >= until;
       ++blocks;

@@ -14,8 +14,9 @@
 //
 // An overloaded gate must read on, as its socket would drop blindly. So in each *spell*, which lasts until
 // it has read everything, a customer may pass only a few frames. The rest take turns in the backlogs, for the
-// time that reading leaves. A customer whose backlog grows although it has its turns is *shed*: it keeps only
-// a short one.
+// time that reading leaves. A *heavy* customer, whose backlog is long and is offered more than those few
+// frames in each round, has fewer turns. A customer whose backlog grows although it has its turns is *shed*:
+// it keeps only a short one.
 //
 // Of a data frame the owner is sent only the head, as a rule; see parking.h.
 
@@ -77,6 +78,8 @@ class Dispatcher {
   [[nodiscard]] bool awaits_window(Time now, const Customer& customer) const;
   void draw_on_pool(Customer& customer);
   void count_pools();
+  [[nodiscard]] uint64_t allowance() const;
+  [[nodiscard]] bool is_heavy(const Customer& customer) const;
   Time release(Time now);
   bool release_block(Time now, Customer& customer);
   Time sweep(Time now);
@@ -88,7 +91,7 @@ class Dispatcher {
 
   runtime::Load load_;  // as of the last round
   uint32_t spell_ = 0;
-  uint32_t rounds_behind_ = 0;
+  uint64_t rounds_behind_ = 0;
 
   std::vector<Customer*> waiting_;  // those with a backlog, in turn
   size_t held_bytes_ = 0;

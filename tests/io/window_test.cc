@@ -169,6 +169,29 @@ TEST_F(Window, AnOverloadedGateDoesNotShedALightCustomerForAHold) {
   EXPECT_EQ(drops.counts()[raw(Drop::overload)], 0u);
 }
 
+// The gate is slow, so its rounds are long. It stays behind for as long as the flood lasts.
+TEST_F(Window, ALightCustomerWorksOffWhatAHoldHasLeftBesideAFlood) {
+  Customer& heavy = add_customer(1);
+  Customer& light = add_customer(1);
+  const test::Sent large = test::frame_of({{kCircuit, kSwitch}, mac(2), mac(1)},
+                                          test::udp({.from = "10.0.0.1", .to = "10.0.1.1", .size = 650}));
+  network.present_load = {.is_overloaded = true, .is_behind = true};
+  network.tick = 20us;
+  size_t offered = 0;
+  for (uint64_t round = 0; round < 200; ++round) {
+    host = fabric.watch({"host", Incarnation{10 + round}, {{2}, 7400}});
+    heavy.data = heavy.control = light.data = light.control = {host.get(), Epoch{2}};
+    light.steering = round < 16 ? ownership::Steering::Kind::hold : ownership::Steering::Kind::open;
+    offer(heavy, 1000);
+    for (int i = 0; i < 10; ++i, ++offered) dispatcher.steer(network.time, light, Plane::data, large.frame());
+    dispatcher.poll(network.time += 25ms);
+    answer(heavy);
+    answer(light);
+  }
+  EXPECT_EQ(next_ticket[light.id], offered);
+  EXPECT_GT(drops.counts()[raw(Drop::overload)], 0u);
+}
+
 TEST_F(Window, AFloodLeavesRoomForAHandover) {
   Customer& customer = add_customer(1000);
   offer(customer, 300'000);

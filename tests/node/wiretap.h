@@ -12,7 +12,7 @@ struct Wiretap final : runtime::Network {
     Buffer bytes;
   };
 
-  [[nodiscard]] Time now() const override { return time; }
+  [[nodiscard]] Time now() const override { return time += tick; }
   void send(runtime::Socket socket, std::span<const Datagram> datagrams) override {
     for (const Datagram& datagram : datagrams)
       sent.push_back({socket, datagram.peer, copy_of(datagram.bytes)});
@@ -29,7 +29,8 @@ struct Wiretap final : runtime::Network {
 
   runtime::Load present_load;
   std::shared_ptr<const runtime::BusyNotices> notices;
-  Time time{100s};
+  mutable Time time{100s};
+  Duration tick{};  // by which each look at the clock advances it
   uint64_t streams = 0;
   bool connects = true;
   std::vector<Sent> sent;
