@@ -95,6 +95,12 @@ class AnswerSink final : public wire::FrameSink {
     return original();
   }
 
+  [[nodiscard]] bool defer_original() override {
+    if (std::exchange(has_answered_, true)) return false;
+    gate_.add_splice({}, wire::Splice::deferring(ticket_), 0);
+    return true;
+  }
+
   [[nodiscard]] bool takes_sequels_of(wire::Original original) const override {
     return gate_.takes_sequels_of(original);
   }

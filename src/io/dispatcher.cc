@@ -18,6 +18,10 @@ constexpr Duration kLongestHold = 1s;
 constexpr Duration kSweepInterval = 1s;
 static_assert(kSweepInterval > ownership::kExpiry, "no answer that would be let out may find its frame gone");
 
+// As much, and for as long, as an owner would keep them.
+constexpr size_t kMaxDeferredBytes = 512 << 10;
+constexpr Duration kLongestDeferral = 3s;
+
 // While the gate is overloaded.
 constexpr uint32_t kFramesInSpell = 32;
 constexpr uint32_t kRoundsPerHeavyTurn = 16;  // while it is behind
@@ -147,6 +151,35 @@ void Dispatcher::send_grant(const Customer& customer, node::Link& host, wire::Ti
   Writer(fabric_.add(host, {wire::RecordKind::granted, customer.id}, sizeof ticket)).u32(raw(ticket));
 }
 
+[[gnu::noinline]] void Dispatcher::defer(Time now, Customer& customer, const wire::Frame& frame) {
+  Deferred& deferred = deferred_[customer.id];
+  deferred.customer = &customer;
+  if (deferred.bytes >= kMaxDeferredBytes || held_bytes_ >= kPlentyBytes) return drop(Drop::hold_overflow);
+  deferred.packets.push_back({now, frame.port, copy_of(frame.bytes)});
+  deferred.bytes += frame.bytes.size();
+  held_bytes_ += frame.bytes.size();
+}
+
+// Once there is no stand-in they join the backlog, which knows what to do in a hold or after this gate's
+// leaving.
+void Dispatcher::release_deferred(Time now) {
+  for (auto& [id, deferred] : deferred_) {
+    auto& [customer, packets, bytes] = deferred;
+    const bool has_stand_in = customer->steering == Kind::open && !goes_to_owner(*customer);
+    Backlog frames;
+    for (; !packets.empty(); packets.pop_front()) {
+      const auto& [since, port, frame] = packets.front();
+      const bool is_overdue = now - since > kLongestDeferral;
+      if (has_stand_in && !is_overdue) break;
+      bytes -= frame.size();
+      held_bytes_ -= frame.size();
+      is_overdue ? drop(Drop::hold_overflow) : frames.push(now, {port, frame});
+    }
+    send_again(*customer, std::move(frames));
+  }
+  std::erase_if(deferred_, [](const auto& entry) { return entry.second.packets.empty(); });
+}
+
 void Dispatcher::recall(Time now, Customer& customer, wire::Ticket from) {
   if (customer.parked.find(from) == nullptr) return;  // an earlier refusal has seen to it
   ++recalls_;
@@ -179,6 +212,7 @@ Time Dispatcher::poll(Time now) {
   load_ = network_.load();
   if (!load_.is_behind) ++spell_;
   count_pools();
+  release_deferred(now);
   const Time release_at = release(now);
   return std::min(release_at, sweep(now));
 }

@@ -20,6 +20,9 @@
 //
 // Of a data frame the owner is sent only the head, as a rule; see parking.h.
 
+#include <deque>
+#include <map>
+
 #include <absl/container/flat_hash_map.h>
 
 #include "io/customer.h"
@@ -50,6 +53,9 @@ class Dispatcher {
   // The host keeps that frame's packet, and the frame is about to be unparked.
   void grant(Customer& customer, node::Link& host, wire::Ticket ticket);
 
+  // A stand-in cannot ask for that frame's next hop. It waits here until the owner, old or new, takes frames.
+  void defer(Time now, Customer& customer, const wire::Frame& frame);
+
   // A hold has ended. Its grants came too late for the packets that the old owner has passed on.
   void repeat_grants(Customer& customer, node::Link& next_owner);
 
@@ -68,10 +74,23 @@ class Dispatcher {
  private:
   static constexpr Cost kLargestPool = 8 * kMillisecond;  // for each host, so one customer alone gets half
 
+  struct Deferred {
+    struct Packet {
+      Time since;
+      wire::Port port;
+      Buffer frame;
+    };
+
+    Customer* customer = nullptr;
+    std::deque<Packet> packets;
+    size_t bytes = 0;
+  };
+
   bool has_had_its_share(Customer& customer) const;
   bool pass_on(Time now, Customer& customer, Plane plane, const wire::Frame& frame);
   bool park(Time now, Customer& customer, const wire::Frame& frame);
   void send_grant(const Customer& customer, node::Link& host, wire::Ticket ticket);
+  void release_deferred(Time now);
   void keep(Time now, Backlog& frames, const wire::Frame& frame);
   void send_again(Customer& customer, Backlog frames);
   [[nodiscard]] bool has_full_window(const Customer& customer) const;
@@ -94,6 +113,7 @@ class Dispatcher {
   uint64_t rounds_behind_ = 0;
 
   std::vector<Customer*> waiting_;  // those with a backlog, in turn
+  std::map<CustomerId, Deferred> deferred_;
   size_t held_bytes_ = 0;
 
   Cost pool_ = kLargestPool;

@@ -86,6 +86,8 @@ void Outbound::splice(Time now, node::Link& host, const Leaver& leaver) {
     send(now, leaver, in.rest(), place->bytes().first(to).subspan(from));
   } else if (wire::Splice{ticket, from, to} == wire::Splice::keeping(ticket)) {
     dispatcher_.grant(customer, host, ticket);
+  } else if (wire::Splice{ticket, from, to} == wire::Splice::deferring(ticket)) {
+    dispatcher_.defer(now, customer, place->frame());
   }
   dispatcher_.unpark(customer, ticket);
 }

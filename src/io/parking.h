@@ -20,6 +20,8 @@
 // The next gate would not know that. So a host says when it keeps a packet, and the gate *grants* it if that
 // answer finds the frame still here. Only a granted packet may leave by another gate.
 //
+// A stand-in cannot resolve a next hop. It *defers* such a frame, and the gate keeps that for the owner.
+//
 // With no room left, frames travel without being parked for a while. They first wait until the host has
 // answered for those that are parked, or they would overtake any that it refuses.
 //

@@ -27,8 +27,9 @@ struct Splice {
   uint8_t from = 0;
   uint16_t to = 0;
 
-  // With no bytes: the host keeps the packet, and asks to be granted it.
+  // With no bytes: the host keeps the packet, and asks to be granted it; or it leaves that to the owner.
   static constexpr Splice keeping(Ticket ticket) { return {ticket, 1, 1}; }
+  static constexpr Splice deferring(Ticket ticket) { return {ticket, 2, 2}; }
   bool operator==(const Splice&) const = default;
 };
 

@@ -194,5 +194,40 @@ TEST_F(GrantedPacket, OutlivesADrainOfOwnerAndGateTogether) {
   expect_all_delivered_once();
 }
 
+// The packets reach the shadow while it stands in: the first because the gate reclaims it.
+class DeferredPacket : public WaitingPacket {
+ protected:
+  void silence_the_owner_and_send() {
+    timeline.run_for(3s);
+    owner = &holder_of("owner");
+    const Machine& gate = holder_of("gate");
+    owner->pause();
+    for (int i = 0; i < kPackets; ++i, timeline.run_for(10ms)) send_packet(gate);
+  }
+
+  void expect_all_delivered_once() {
+    timeline.run_for(1s);
+    answer_arp();
+    timeline.run_for(4s);
+    EXPECT_EQ(delivered, kPackets);
+  }
+
+  static constexpr int kPackets = 25;
+  Machine* owner = nullptr;
+};
+
+TEST_F(DeferredPacket, IsDeliveredByAnOwnerThatWakes) {
+  silence_the_owner_and_send();
+  owner->resume();
+  expect_all_delivered_once();
+  EXPECT_EQ(&holder_of("owner"), owner);
+}
+
+TEST_F(DeferredPacket, IsDeliveredByThePromotedShadow) {
+  silence_the_owner_and_send();
+  expect_all_delivered_once();
+  EXPECT_NE(&holder_of("owner"), owner);
+}
+
 }  // namespace
 }  // namespace perch::sim
