@@ -351,6 +351,11 @@ fail names its bug by one of them, and so does [the list of promises](../docs/pr
 | B19 | [The status is refused for a second after the leader is lost](bug-status-refused-as-the-leader-goes.md) | fixed |
 | B20 | [A customer that is being served is restarted when its dead owner and the dead target of a gate's move come back](bug-return-after-a-stalled-move.md) | fixed |
 | B21 | [A light customer can lose half its packets for seconds at the gate of one that floods](bug-light-customer-loses-beside-a-flood.md) | open |
+| B30 | [A customer that came to an overloaded gate could stay diverted with a stranger that floods](bug-stranger-stays-diverted.md) | fixed |
+| B31 | [A stall or crash of the owner lost every packet to a host that was not yet resolved](bug-stand-in-drops-first-packets.md) | fixed |
+| B32 | [At an overloaded gate, a light customer whose backlog had once passed 64 kB lost most of its packets](bug-long-backlog-loses-its-turns.md) | fixed |
+| B33 | [One office's scan or flood cost another its first packets and its ICMP errors](bug-scan-blocks-other-offices.md) | fixed |
+| B34 | [A flood of pings at a circuit's address reset that circuit's sessions](bug-pings-use-up-control.md) | fixed |
 | C1 | [An owner, its standby and most controllers fail at once, and the shadow cannot take over](bug-owner-standby-and-controllers-lost.md) | open |
 | C2 | [A shadow's stolen key can claim a promotion while its gate cannot deny it](bug-shadow-claims-a-promotion.md) | open |
 | C3 | [An owner's stolen key can send packets under another customer's label](bug-owner-sends-any-label.md) | open |

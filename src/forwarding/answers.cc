@@ -36,7 +36,8 @@ Passage::Outcome Passage::answer_echo(const wire::IpPacket& packet) {
     message->body = body = forwarder_.links_.pes().body_of_reply(now_);
   } else {
     if (message->kind != wire::kEchoRequest.in(packet.family())) return take_answer(packet, *message);
-    if (!meters_.echoes.take(now_, kEchoRate)) return Drop::echo_limit;
+    if (!forwarder_.guarantee_of(*in_, &Forwarder::Guarantees::echoes, kEchoRate, &meters_.echoes).take(now_))
+      return Drop::echo_limit;
     message->kind = wire::kEchoReply.in(packet.family());
   }
   return answer({.source = packet.destination,
@@ -50,8 +51,12 @@ Passage::Outcome Passage::answer_echo(const wire::IpPacket& packet) {
 // place of the packet, which the owner will never get.
 Drop Passage::refuse(const wire::IpPacket& packet, Drop reason, const wire::IcmpMeaning& error, size_t mtu) {
   if (!deserves_error(packet)) return reason;
-  if (!(reason == Drop::too_big ? meters_.too_big_errors : meters_.errors).take(now_, kErrorRate))
-    return reason;
+  const SharedRate rate =
+      reason == Drop::too_big
+          ? forwarder_.guarantee_of(*in_, &Forwarder::Guarantees::too_big_errors, kErrorRate,
+                                    &meters_.too_big_errors)
+          : forwarder_.guarantee_of(*in_, &Forwarder::Guarantees::errors, kErrorRate, &meters_.errors);
+  if (!rate.take(now_)) return reason;
   const Family family = packet.family();
   const size_t room = longest_error(family) - wire::ip_header_bytes(family) - wire::kIcmpHeaderBytes;
   const Bytes quoted = packet.bytes.first(std::min(room, packet.bytes.size()));

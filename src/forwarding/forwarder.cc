@@ -74,24 +74,30 @@ void Forwarder::end_switch_check(Time now, const Interface& in) {
   switches_checked_.set(in.index % switches_checked_.size());
 }
 
-bool Forwarder::has_room_to_wait_for(Vni circuit, const IpAddress& neighbour) {
-  if (std::ranges::count(no_room_.on_circuits, circuit) != 0 ||
-      std::ranges::count(no_room_.for_neighbours, neighbour) != 0)
+// A scan uses up the room of the circuit that it comes from and of the one that it goes to. Either will do.
+bool Forwarder::has_room_to_wait_for(Vni from, Vni circuit, const IpAddress& neighbour) {
+  const bool was_source_full = std::ranges::count(no_room_.from_circuits, from) != 0;
+  const bool was_circuit_full = std::ranges::count(no_room_.on_circuits, circuit) != 0;
+  if ((was_source_full && was_circuit_full) || std::ranges::count(no_room_.for_neighbours, neighbour) != 0)
     return false;
   size_t all = 0;
+  size_t from_source = 0;
   size_t on_circuit = 0;
   size_t for_neighbour = 0;
   for (const WaitingPacket& each : waiting_) {
     const size_t bytes = std::max(each.frame.size(), kLeastWaitingBytes);
     all += bytes;
+    if (each.port.vni == from) from_source += bytes;
     if (each.circuit == circuit) on_circuit += bytes;
     if (each.neighbour == neighbour) for_neighbour += bytes;
   }
+  const bool source_is_full = from_source + all >= kMaxWaitingBytes;
   const bool circuit_is_full = on_circuit + all >= kMaxWaitingBytes;
   const bool neighbour_is_full = for_neighbour >= kMaxWaitingBytesForOne;
-  if (circuit_is_full) no_room_.on_circuits.push_back(circuit);
+  if (source_is_full && !was_source_full) no_room_.from_circuits.push_back(from);
+  if (circuit_is_full && !was_circuit_full) no_room_.on_circuits.push_back(circuit);
   if (neighbour_is_full) no_room_.for_neighbours.push_back(neighbour);
-  return !circuit_is_full && !neighbour_is_full;
+  return !(source_is_full && circuit_is_full) && !neighbour_is_full;
 }
 
 void Forwarder::release_waiting(Time now, wire::FrameSink& out) {
@@ -154,6 +160,12 @@ SharedRate Forwarder::share_of(const Interface& interface, TokenBucket ControlBu
   TokenBucket& own = meters_.circuits[interface.index].control.*bucket;
   if (interface.core) return {rate, 1, own, nullptr};
   return {rate, meters_.circuits.size() - 1, own, &(meters_.control.*bucket)};
+}
+
+SharedRate Forwarder::guarantee_of(const Interface& in, TokenBucket Guarantees::*bucket, Rate rate,
+                                   TokenBucket* common) {
+  guarantees_.resize(meters_.circuits.size());
+  return {rate, guarantees_.size(), guarantees_[in.index].*bucket, common};
 }
 
 }  // namespace perch::forwarding

@@ -88,8 +88,17 @@ class Forwarder {
 
   // What the last count of the waiting packets showed, so that a flood does not count them over and over.
   struct NoRoom {
+    std::vector<Vni> from_circuits;
     std::vector<Vni> on_circuits;
     std::vector<IpAddress> for_neighbours;
+  };
+
+  // What a circuit is guaranteed, whatever the others send. No part of the meters: each copy starts afresh.
+  struct Guarantees {
+    TokenBucket resolutions;  // for the packets that it brings
+    TokenBucket errors;
+    TokenBucket too_big_errors;
+    TokenBucket echoes;
   };
 
   struct Awaited {
@@ -106,13 +115,15 @@ class Forwarder {
   }
   void end_switch_check(Time now, const Interface& in);
 
-  bool has_room_to_wait_for(Vni circuit, const IpAddress& neighbour);
+  bool has_room_to_wait_for(Vni from, Vni circuit, const IpAddress& neighbour);
   [[nodiscard]] Rate control_rate() const;
   [[nodiscard]] Rate as_of_arrival(Time now, Rate rate) const {
     if (now < late_frames_until_) rate.waited = held_;
     return rate;
   }
   SharedRate share_of(const Interface& interface, TokenBucket ControlBuckets::*bucket, Rate rate);
+  SharedRate guarantee_of(const Interface& in, TokenBucket Guarantees::*bucket, Rate rate,
+                          TokenBucket* common);
 
   void prefetch(const Interface& interface) const {
     prefetch_object(interface);
@@ -131,6 +142,7 @@ class Forwarder {
   Time check_switches_at_{};
   std::bitset<64> switches_checked_;  // until then, by circuit; some of very many share a bit
   Meters meters_;
+  std::vector<Guarantees> guarantees_;  // beside Interfaces::all(), once one is needed
   std::vector<WaitingPacket> waiting_;  // oldest first
   uint64_t neighbours_version_ = 0;     // when they were last gone through
   NoRoom no_room_;

@@ -115,11 +115,13 @@ Passage::Outcome Passage::wait_for(const Exit& exit) {
   const Vni circuit = exit.interface->vni;
   const Neighbour* known = forwarder_.links_.neighbours().find(*exit.interface, exit.neighbour);
   if (known == nullptr || known->is_past_asking()) {
-    if (!forwarder_.share_of(*exit.interface, &ControlBuckets::resolutions, kResolutionRate).take(now_))
+    if (!forwarder_.share_of(*exit.interface, &ControlBuckets::resolutions, kResolutionRate).take(now_) &&
+        !forwarder_.guarantee_of(*in_, &Forwarder::Guarantees::resolutions, kResolutionRate, nullptr)
+             .take(now_))
       return Drop::unresolved;
     referral_ = {Referral::Kind::resolve, circuit, exit.neighbour};
   }
-  if (!forwarder_.has_room_to_wait_for(circuit, exit.neighbour)) return Drop::unresolved;
+  if (!forwarder_.has_room_to_wait_for(in_->vni, circuit, exit.neighbour)) return Drop::unresolved;
   forwarder_.waiting_.push_back(
       {now_, circuit, exit.neighbour, frame_.port, copy_of(frame_.bytes), out_.keep_original()});
   return std::nullopt;

@@ -1,6 +1,5 @@
 #include "io/control_policer.h"
 
-#include "base/shared_rate.h"
 #include "config/control_weight.h"
 
 namespace perch::io {
@@ -9,6 +8,8 @@ namespace {
 // Of flooded frames a sandbox uses only ARP and ND, and of those at most 1,000 a second from hosts that the
 // config does not name. The rest of this rate is for the broadcasts that it ignores.
 constexpr Rate kFloodedRate{5000, 1s};
+
+constexpr Rate kPingRate{4000, 1s};  // twice what a sandbox answers
 
 Rate unicast_rate(const config::Limits& limits) { return {uint64_t{2} * limits.control_pps, 500ms}; }
 
@@ -19,10 +20,19 @@ bool ControlPolicer::admit(Time now, const Attachment& attachment, const Circuit
   const uint64_t packets = config::control_packets_in(frame_bytes);
   const Rate rate = is_flooded ? kFloodedRate : unicast_rate(attachment.limits());
   const auto bucket = is_flooded ? &Buckets::flooded : &Buckets::unicast;
-  if (circuit.is_core) return (core_.*bucket).take(now, rate, packets);
+  return share_of(attachment, circuit, bucket, rate).take(now, packets);
+}
+
+bool ControlPolicer::admit_ping(Time now, const Attachment& attachment, const Circuit& circuit) {
+  return share_of(attachment, circuit, &Buckets::pings, kPingRate).take(now);
+}
+
+SharedRate ControlPolicer::share_of(const Attachment& attachment, const Circuit& circuit,
+                                    TokenBucket Buckets::*bucket, Rate rate) {
+  if (circuit.is_core) return {rate, 1, core_.*bucket, nullptr};
   circuits_.resize(attachment.circuits().size());
   Buckets& own = circuits_[static_cast<size_t>(&circuit - attachment.circuits().data())];
-  return SharedRate{rate, circuits_.size(), own.*bucket, &(common_.*bucket)}.take(now, packets);
+  return {rate, circuits_.size(), own.*bucket, &(common_.*bucket)};
 }
 
 }  // namespace perch::io

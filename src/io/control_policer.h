@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "base/token_bucket.h"
+#include "base/shared_rate.h"
 #include "io/attachment.h"
 
 namespace perch::io {
@@ -10,17 +10,23 @@ namespace perch::io {
 // Keeps a flood of control frames off the fabric; the sandbox enforces the customer's limit exactly.
 //
 // Each circuit is guaranteed an equal share, and the core circuit has a whole limit to itself. Broadcasts and
-// multicasts are policed apart, so a storm does not even cost its own circuit a BGP or BFD session.
+// multicasts are policed apart, and so are pings, so a storm does not even cost its own circuit a BGP or BFD
+// session.
 class ControlPolicer {
  public:
   bool admit(Time now, const Attachment& attachment, const Circuit& circuit, bool is_flooded,
              size_t frame_bytes);
+  bool admit_ping(Time now, const Attachment& attachment, const Circuit& circuit);
 
  private:
   struct Buckets {
     TokenBucket unicast;
     TokenBucket flooded;
+    TokenBucket pings;
   };
+
+  SharedRate share_of(const Attachment& attachment, const Circuit& circuit, TokenBucket Buckets::*bucket,
+                      Rate rate);
 
   Buckets core_;
   Buckets common_;

@@ -2,6 +2,7 @@
 
 #include "wire/arp.h"
 #include "wire/bfd.h"
+#include "wire/icmp.h"
 #include "wire/vxlan.h"
 
 namespace perch::io {
@@ -27,6 +28,18 @@ bool is_bfd_for(const Attachment& attachment, const wire::Frame& frame) {
   const auto packet = ethernet ? wire::parse_ip(*ethernet) : std::nullopt;
   return packet && circuit != nullptr && wire::parse_bfd(*packet) &&
          std::ranges::count(circuit->addresses, packet->destination) != 0;
+}
+
+[[gnu::noinline]] bool admits_control(Time now, Customer& customer, const Circuit& circuit,
+                                      const wire::Frame& frame) {
+  const auto ethernet = wire::parse_ethernet(frame.bytes);
+  const auto packet = ethernet ? wire::parse_ip(*ethernet) : std::nullopt;
+  const bool is_ping = packet && packet->protocol == wire::icmp_protocol(packet->family()) &&
+                       !packet->payload.empty() &&
+                       packet->payload[0] == wire::kEchoRequest.in(packet->family()).type;
+  return is_ping ? customer.control_policer.admit_ping(now, customer.attachment, circuit)
+                 : customer.control_policer.admit(now, customer.attachment, circuit, is_multicast(frame),
+                                                  frame.bytes.size());
 }
 
 }  // namespace
@@ -105,9 +118,7 @@ void Inbound::admit(Time now, Customer& customer, const Circuit& circuit, const 
   const auto plane = customer.attachment.admit(circuit, frame);
   if (!plane) return drop(plane.error());
   if (*plane == Plane::control) {
-    if (!customer.control_policer.admit(now, customer.attachment, circuit, is_multicast(frame),
-                                        frame.bytes.size()))
-      return drop(Drop::control_limit);
+    if (!admits_control(now, customer, circuit, frame)) return drop(Drop::control_limit);
     if (!circuit.is_core) reachability_.note_neighbour(now, customer.id, frame);
   } else if (!customer.data_policer.admit(now, customer.attachment, circuit)) {
     return drop(Drop::data_limit);

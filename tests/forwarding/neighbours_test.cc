@@ -238,6 +238,19 @@ TEST(ControlPackets, AScanOfOneSubnetDoesNotKeepAnotherFromResolving) {
       << "its packet waited";
 }
 
+TEST(ControlPackets, AScanOfASubnetDoesNotKeepAnotherCircuitFromItsHosts) {
+  Edge edge;
+  for (int host = 1; host <= 3000; ++host) {
+    edge.run_for(300us);
+    edge.send(kEast, udp({"2001:db8:b::2", fmt::format("2001:db8:b::1:{:x}", host).c_str()}));
+  }
+  EXPECT_THAT(eastward(edge, "198.51.100.77"), Contains("east to all: arp 1 198.51.100.1 > 198.51.100.77"));
+  edge.stations[ip("198.51.100.77")] = {mac(0x77)};
+  edge.run_for(1500ms);
+  EXPECT_THAT(lines(edge, edge.unanswered), Contains(StartsWith("east to 198.51.100.77:")))
+      << "its packet waited";
+}
+
 TEST(Neighbours, AnnouncementsAreRepeatedOnEveryCircuit) {
   Edge edge;
   edge.links.announce(edge.now);

@@ -201,6 +201,28 @@ TEST(Limits, ErrorsAreLimitedButDoNotStarvePathMtuDiscovery) {
   EXPECT_EQ(edge.send(kWest, udp({.from = "10.1.0.1", .to = "10.2.0.1", .size = 1600})).size(), 1u);
 }
 
+TEST(Limits, OneCircuitDoesNotUseUpTheErrorsOfAnother) {
+  Edge edge;
+  for (const size_t size : {100, 1600}) {
+    const char* nowhere = "10.7.0.1";
+    while (
+        !edge.send(kWest, udp({.from = "10.1.0.1", .to = size == 100 ? nowhere : "10.2.0.1", .size = size}))
+             .empty())
+      continue;
+    EXPECT_EQ(
+        edge.send(kEast, udp({.from = "10.2.0.1", .to = size == 100 ? nowhere : "10.1.0.1", .size = size}))
+            .size(),
+        1u)
+        << size;
+  }
+}
+
+TEST(Limits, OneCircuitDoesNotUseUpTheEchoesOfAnother) {
+  Edge edge;
+  while (!edge.send(kWest, icmp("10.1.0.1", "192.0.2.1", wire::kEchoRequest)).empty()) continue;
+  EXPECT_EQ(edge.send(kEast, icmp("10.2.0.1", "198.51.100.1", wire::kEchoRequest)).size(), 1u);
+}
+
 TEST(Limits, AFloodFromStrangersLeavesRoomForTheCustomersRouters) {
   Edge edge;
   const auto ask = [&](const char* sender) {
