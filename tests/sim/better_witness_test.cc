@@ -36,6 +36,16 @@ TEST_F(BetterWitness, BecomesTheGateWhenBothHostsAreLostAndTheGateIsCutFromItsSt
   EXPECT_EQ(sessions_down(), 0u);
 }
 
+TEST_F(BetterWitness, IsNotNeededWhenBothHostsAreLostAndTheGateReachesNoOtherIoNode) {
+  const KnownBug bug("P12");
+  start_customers();
+  const std::array hosts{&holder_of("owner"), &holder_of("shadow")};
+  cut(holder_of("gate"), {&holder_of("standby"), &spare(site.io_nodes())});
+  for (Machine* host : hosts) host->power_off();
+  timeline.run_for(30s);
+  EXPECT_EQ(get(customer)["state"], "serving");
+}
+
 class LastIoNodeCutFromTheOwner : public SeatsTest {
  protected:
   LastIoNodeCutFromTheOwner() : SeatsTest({.name = "c"}, {.io_nodes = 2, .hosts = 4}, {.pps = 20}) {
