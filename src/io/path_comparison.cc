@@ -92,6 +92,9 @@ void PathComparison::ask(Time now, Ipv4Address its_switch, Time troubled_since) 
   const bool is_urgent = !is_outdone_for({}, its_switch) && is_news;
   if (!is_urgent && now < last.asked_at + ownership::kRepeat) return;
   last = {troubled_since, now, heavy_since};
+  std::erase_if(standbys_, [this](const auto& entry) {
+    return fabric_.liveness(entry.second.incarnation) == ownership::Liveness::gone;
+  });
   for (const auto& [name, standby] : standbys_)
     send(*fabric_.watch(standby), wire::RecordKind::path_question, {its_switch, {}}, last);
 }

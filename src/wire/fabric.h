@@ -48,10 +48,10 @@ struct FabricHeader {
 };
 
 // A gap among the even sequence numbers is a loss. A probe of the MTU is often lost on a sound path, so it
-// takes an odd one.
+// takes an odd one. So does a "gone", which no link counts as having arrived.
 constexpr bool counts_for_loss(uint64_t sequence) { return sequence != 0 && sequence % 2 == 0; }
 constexpr uint64_t next_sequence(uint64_t last, BundleKind kind) {
-  return kind == BundleKind::mtu_probe ? (last + 1) | 1 : (last | 1) + 1;
+  return kind == BundleKind::mtu_probe || kind == BundleKind::gone ? (last + 1) | 1 : (last | 1) + 1;
 }
 
 enum class RecordKind : uint8_t {
