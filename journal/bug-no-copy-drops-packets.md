@@ -20,6 +20,6 @@ would have been. A snapshot every few seconds would cost less, but would announc
 `LostHosts.LeaveTheLastRoutesForwarding` and its variants, `LeaveNoRoutesThatWereStaleLongBefore`, `LeaveNoRoutesOfOlderConfig`.
 
 **Cost.** Where there is room, half as much memory, journal traffic and replay again. A reserve is as a rule copied anew after each change of term, once the site's
-moves are over. Like a shadow that is behind, it can announce again a route that was withdrawn just before
+moves are over. Like a shadow that is behind, it can forward by (and until [H20](bug-old-copy-announces-withdrawn-routes.md), announce again) a route that was withdrawn just before
 the fault, until that router is back: 3 s before if its link was cut, as its stream takes 2 s to close, and 2 s more if it lagged. A third host has each customer's BGP
 passwords, until 80 s after a deletion. The leader has a new order, and a host's report a new field.

@@ -167,6 +167,8 @@ void Speaker::restart(Time now, std::optional<Duration> outage, const std::optio
     if (told && outage) redate_recovery(now, *told);
   }
   for (Peer& peer : peers_) peer.restart(context);
+  // The last owner may have withdrawn any route of this copy. The peers keep the true ones until End-of-RIB.
+  table_.withhold_received();
   if (monitor_) monitor_->restart(now);
   configure_monitor(now);
   review(context);

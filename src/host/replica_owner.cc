@@ -10,7 +10,7 @@ namespace perch::host {
 namespace {
 
 constexpr Duration kCountersInterval = 5s;
-constexpr Duration kStalestReserve = 1s;  // or routes that were withdrawn would be announced again
+constexpr Duration kStalestReserve = 1s;  // or it would forward by routes that were withdrawn
 constexpr Duration kLongDeafness = ownership::kFailOverAfter;
 
 // A peer that sends this much at once may be waiting for the ACK to send more.

@@ -20,6 +20,10 @@ void Upload::on_fetch(Time now, const Surroundings& host) {
 bool Upload::is_losing(Time now) const { return is_outpaced() && now - kLosingAfter >= kept_up_at_; }
 
 bool Upload::send_chunk(Time now, CustomerId customer, Position position, Surroundings& host) {
+  if (sender_->is_spoiled()) {
+    host.channels.send(stream_, {customer, NoCopy{request_}});
+    return true;
+  }
   if (!sender_->has_snapshot()) snapshot_at_ = position;
   // The pace bounds a copy's progress. If it also bounded what is sent again, heavy churn could use it all
   // up.

@@ -24,6 +24,9 @@ class TableSender {
   // the work that changes it.
   [[nodiscard]] bool is_outpaced() const;
 
+  // It would not be exact, and must be given up. See Table::withhold_received().
+  [[nodiscard]] bool is_spoiled() const;
+
  private:
   class Stream;
   std::unique_ptr<Stream> stream_;

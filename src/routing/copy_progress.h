@@ -35,6 +35,10 @@ class CopyProgress {
   [[nodiscard]] bool is_in_debt() const;
   void pay(size_t bytes) { debt_bytes_ -= std::min(debt_bytes_, bytes); }
 
+  // What was sent has changed in a way that cannot be sent again.
+  void spoil() { is_spoiled_ = true; }
+  [[nodiscard]] bool is_spoiled() const { return is_spoiled_; }
+
   // What the sender holds, for the table to count.
   [[nodiscard]] size_t allocated_bytes() const { return names_bytes_ + changed_bytes_; }
   void set_names_bytes(size_t bytes) { names_bytes_ = bytes; }
@@ -45,6 +49,7 @@ class CopyProgress {
   size_t names_bytes_ = 0;
   size_t changed_bytes_ = 0;
   size_t debt_bytes_ = 0;
+  bool is_spoiled_ = false;
 };
 
 }  // namespace perch::routing

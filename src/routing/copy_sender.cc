@@ -53,6 +53,7 @@ class TableSender::Stream {
   ~Stream() { std::erase(table_.copies, &progress_); }
 
   [[nodiscard]] bool is_outpaced() const { return progress_.is_in_debt(); }
+  [[nodiscard]] bool is_spoiled() const { return progress_.is_spoiled(); }
 
   [[nodiscard]] Format format() const { return format_; }
 
@@ -362,6 +363,8 @@ TableSender::~TableSender() = default;
 Format TableSender::format() const { return stream_->format(); }
 
 bool TableSender::is_outpaced() const { return stream_->is_outpaced(); }
+
+bool TableSender::is_spoiled() const { return stream_->is_spoiled(); }
 
 bool TableSender::next(size_t size, Buffer& out) { return stream_->next(size, out); }
 

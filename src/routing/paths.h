@@ -283,6 +283,11 @@ class Paths {
   // The path that peers are offered, if any.
   [[nodiscard]] PathId offer_of(Entry entry) const;
 
+  // Makes every peer's paths `forwarding_only`. Their generations must all be over.
+  void withhold_received() {
+    pool<SourceId>().change_all([](Source& source) { source.forwarding_only |= source.peer != kNoPeer; });
+  }
+
   // No peer could tell the two apart.
   [[nodiscard]] bool same_offer(PathId a, PathId b) const;
 

@@ -55,6 +55,15 @@ class Pool {
     remove(id);
   }
 
+  // `change` must leave each value's hash as it is, and make no two of them equal.
+  void change_all(auto change) {
+    for (Page& page : pages_) {
+      for (Slot& each : page.slots) {
+        if (each.references > 0) change(each.value);
+      }
+    }
+  }
+
   void prefetch(Id id) const {
     prefetch_line(&slot(id).value);
     prefetch_line(&slot(id).serial);

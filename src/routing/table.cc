@@ -205,6 +205,11 @@ void Table::retain_stale(PeerId id, Family family) {
   request_revisit(*state_);
 }
 
+void Table::withhold_received() {
+  state_->paths.withhold_received();
+  for (CopyProgress* copy : state_->copies) copy->spoil();
+}
+
 void Table::set_export_view(PeerId peer, ExportView view) {
   Outbound& out = state_->peer(peer).out;
   if (out.active() && *latest_view(out) == view) return;

@@ -80,6 +80,9 @@ class Table {
   void flush_stale(PeerId peer, Family family);  // what it has not sent again since
   // Tags those LLGR_STALE, or drops them if they carry NO_LLGR (RFC 9494).
   void retain_stale(PeerId peer, Family family);
+  // The routes that peers have sent so far go on forwarding, but are offered to nobody. All must be stale or
+  // flushed, and no peer may have an export view. It spoils the copies that are under way.
+  void withhold_received();
 
   // --- Routes out
 

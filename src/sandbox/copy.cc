@@ -81,6 +81,8 @@ CopySender::Chunk CopySender::next(Time now, size_t size, Format format) {
 
 bool CopySender::is_outpaced() const { return state_->table && state_->table->is_outpaced(); }
 
+bool CopySender::is_spoiled() const { return state_->table && state_->table->is_spoiled(); }
+
 bool CopySender::has_snapshot() const { return state_->snapshot.has_value(); }
 
 struct CopyReceiver::State {

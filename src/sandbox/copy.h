@@ -30,6 +30,9 @@ class CopySender {
   // The routes change so fast that the copy may never end, unless chunks go before the sandbox's other work.
   [[nodiscard]] bool is_outpaced() const;
 
+  // The sandbox has restarted while its table was being sent, so the copy must be given up.
+  [[nodiscard]] bool is_spoiled() const;
+
  private:
   struct State;
   std::unique_ptr<State> state_;

@@ -254,6 +254,27 @@ TEST_P(Restart, HoldsBackOnlyEndOfRibForARouterThatStaysAwayAndOnlyUntilTheDeadl
   EXPECT_FALSE(sim.speaker().summary().recovering);
 }
 
+TEST_P(Restart, AnnouncesNoRouteOfItsCopyUntilItsRouterHasSentItAgain) {
+  start_with_routes(sim);
+  sim.ce(0).silent = true;
+  // As if the last owner had withdrawn them.
+  for (FakeRouter* router : {&sim.reflector(0), &sim.ce(1)}) router->routes.clear();
+  crash(1s);
+  feed_again_but_for(sim, &sim.ce(0));
+  sim.run_for(10s);
+  EXPECT_EQ(sim.routes("20.0.1.1"), GetParam());
+  EXPECT_TRUE(sim.ce(1).has(kRemote));
+  EXPECT_FALSE(sim.reflector(0).has(kKept));
+  EXPECT_FALSE(sim.ce(1).has(kGone));
+
+  sim.ce(0).silent = false;
+  sim.run_for(10s);
+  feed_again(sim, sim.ce(0));
+  sim.settle();
+  EXPECT_TRUE(sim.reflector(0).has(kKept));
+  EXPECT_FALSE(sim.reflector(0).has(kGone));
+}
+
 TEST_P(Restart, CountsItsDeadlineFromTheFirstFault) {
   start_with_routes(sim);
   sim.ce(0).silent = true;
