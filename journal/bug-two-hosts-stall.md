@@ -15,4 +15,4 @@ time it waits two thirds of that less 1.5 s, but at least the 1.5 s of before. H
 `test_hosts_that_stall_together_for_seconds_reset_no_session`. `TwoHostsAreReplacedAtOnceIfGoneButNotIfOnlySilent` had the old wait in it, and now has the new.
 
 **Cost.** When both hosts, or the only one, really lose power, the customer is down for 3 s longer: 4.5 s in place of 1.5. A peer that has
-negotiated a hold time under 9 s, where the config says more, may then drop the routes before the restart.
+negotiated a hold time under 9 s, where the config says more, could then drop the routes before the restart, until [H21](bug-negotiated-hold-time.md) was fixed.

@@ -13,6 +13,7 @@ struct SessionStates {
   bool has_reflector_fallen = false;
   uint32_t neighbours_up = 0;
   uint32_t neighbours_fallen = 0;
+  uint32_t shortest_hold_s = 0;  // that a session which is up has negotiated; zero if none is
   // In a recovery in which some peer has been told, those that have not; see told_peers.h.
   std::optional<std::vector<uint32_t>> untold;
 };

@@ -20,6 +20,10 @@ SessionStates Speaker::session_states() const {
     if (states.untold && !peer.is_told()) states.untold->push_back(peer.key().digest());
     const bool is_up = peer.session().established() != nullptr;
     const bool has_fallen = !is_up && peer.session().resets() > 0 && !peer.session().settings().shutdown;
+    if (is_up) {
+      const auto hold_s = static_cast<uint32_t>(peer.session().established()->hold_time().count());
+      if (states.shortest_hold_s == 0 || hold_s < states.shortest_hold_s) states.shortest_hold_s = hold_s;
+    }
     if (peer.is_reflector()) {
       states.has_reflector_fallen |= has_fallen;
       if (is_up)

@@ -8,28 +8,31 @@ namespace {
 
 // A restart must still fit into the 6 s for which a hold time of 9 s can be relied on.
 constexpr Duration kTimeForOthers = 3s;
+constexpr Duration kSilence = kTimeForOthers + 1s;
+
+bool allows(uint32_t hold_s) { return hold_s * 2s >= 3 * kSilence; }
 
 }  // namespace
 
 void CrashWatch::configure(const config::Router& config) {
-  constexpr Duration kSilence = kTimeForOthers + 1s;
-  const auto allows = [&](uint16_t hold_s) { return hold_s * 2s >= 3 * kSilence; };
   const config::Customer& customer = config.customer;
   can_wait_ = config::bfd_silence(customer) >= kSilence &&
               allows(customer.vpn.hold_s != 0 ? customer.vpn.hold_s : config.site.hold_s) &&
               std::ranges::all_of(customer.neighbours, allows, &config::Neighbour::hold_s);
 }
 
+void CrashWatch::set_short_hold(uint32_t hold_s) { has_hasty_peer_ = hold_s != 0 && !allows(hold_s); }
+
 void CrashWatch::on_last_words(Time now, Incarnation host, bool conceal) {
   // After a hang, the wait that has begun goes on.
   const bool was_stuck = stuck_ && stuck_->host == host;
   const Time until =
       was_stuck ? std::max(stuck_->wait_until, now + ownership::kReportInterval) : now + kTimeForOthers;
-  if (crashed_.try_emplace(host, until).second && conceal && can_wait_) concealed_ = host;
+  if (crashed_.try_emplace(host, until).second && conceal && can_wait_ && !has_hasty_peer_) concealed_ = host;
 }
 
 void CrashWatch::on_stuck(Time now, Incarnation host) {
-  if (!can_wait_) return;
+  if (!can_wait_ || has_hasty_peer_) return;
   if (!stuck_ || stuck_->host != host) stuck_ = {.host = host, .wait_until = now + kTimeForOthers};
   stuck_->lapses_at = now + ownership::kDownAfter;
 }

@@ -24,6 +24,7 @@ class CrashWatch final : public ownership::Peers {
 
   // A customer whose sessions would not outlive the wait is spared it, as it may be blamed by mistake.
   void configure(const config::Router& config);
+  void set_short_hold(uint32_t hold_s);  // that a peer has negotiated; zero if none has
 
   // Only the first from each process counts.
   void on_last_words(Time now, Incarnation host, bool conceal);
@@ -70,7 +71,8 @@ class CrashWatch final : public ownership::Peers {
   std::map<Incarnation, Time> crashed_;  // and until when that is news
   std::optional<Incarnation> concealed_;
   std::optional<Stuck> stuck_;
-  bool can_wait_ = false;
+  bool can_wait_ = false;  // by the config
+  bool has_hasty_peer_ = false;
 };
 
 }  // namespace perch::io

@@ -292,6 +292,7 @@ void IoNode::assign(Time now, const proto::Assign& order) {
   });
   held_.insert(customer.id);
   customer.gate.keep_pledge(order.keeps_pledge());
+  customer.crashes.set_short_hold(order.short_hold_s());
   pass_on(order, customer.gate);
   customer.relieve_epoch = Epoch{order.relieve_epoch()};
   if (order.captured()) captures_.keep(now, customer);

@@ -79,5 +79,11 @@ TEST_F(StuckOwner, IsNotAwaitedIfTheSessionsWouldNotOutliveThat) {
   EXPECT_FALSE(is_awaited());
 }
 
+TEST_F(StuckOwner, IsNotAwaitedIfAPeerHasNegotiatedTooShortAHoldTime) {
+  watch.set_short_hold(3);
+  hang_for(200ms);
+  EXPECT_FALSE(is_awaited());
+}
+
 }  // namespace
 }  // namespace perch::io

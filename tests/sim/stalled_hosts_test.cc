@@ -52,5 +52,23 @@ TEST_F(StalledHosts, ThatAreDeadAreReplacedBeforeAnyRouteIsWithdrawn) {
   EXPECT_EQ(finish().backbone_withdrawals, 0u);
 }
 
+class DeadHostsOfAHastyRouter : public SeatsTest {
+ protected:
+  DeadHostsOfAHastyRouter() : SeatsTest({.name = "c", .hold_s = 3}) {}
+};
+
+TEST_F(DeadHostsOfAHastyRouter, AreReplacedByTheHoldTimeThatWasNegotiated) {
+  start_customers();
+  Json config = lab_config();
+  for (Json& neighbour : config["neighbours"]) neighbour["hold_s"] = 90;
+  config["vpn"]["hold_s"] = 90;
+  apply(config);
+  timeline.run_for(10s);
+  const std::array hosts{&holder_of("owner"), &holder_of("shadow")};
+  for (Machine* host : hosts) host->power_off();
+  timeline.run_for(2500ms);
+  EXPECT_EQ(std::ranges::count(hosts, &holder_of("owner")), 0);
+}
+
 }  // namespace
 }  // namespace perch::sim

@@ -27,13 +27,14 @@ constexpr Duration kLongestStall = 4500ms;
 Duration longest_stall(const Customer& customer) {
   constexpr Duration kRestartTakes = 1500ms;
   Duration wait = kLongestStall;
-  const auto allow_for = [&](uint16_t hold_s) {
+  const auto allow_for = [&](uint32_t hold_s) {
     if (hold_s != 0) wait = std::min(wait, Duration{hold_s * 1s} * 2 / 3 - kRestartTakes);
   };
   const config::Customer& config = customer.config();
   allow_for(config.vpn.hold_s != 0 || !customer.committed.site ? config.vpn.hold_s
                                                                : customer.committed.site->hold_s);
   for (const config::Neighbour& neighbour : config.neighbours) allow_for(neighbour.hold_s);
+  allow_for(customer.short_hold_s);
   return wait;
 }
 

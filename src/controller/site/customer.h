@@ -54,6 +54,7 @@ struct Orders {
   std::vector<Incarnation> learners;
   Epoch relieve_epoch{};
   bool keeps_pledge = false;
+  uint32_t short_hold_s = 0;
   std::vector<Incarnation> unreached;
 
   bool operator==(const Orders&) const = default;
@@ -114,6 +115,7 @@ struct Customer {
 
   // As reported.
   std::map<std::string, Link> links;
+  uint32_t short_hold_s = 0;        // as in proto::Assign, by its owner's latest report
   Epoch active{};                   // the highest that a gate has let out
   Revision revision_at_owner{};     // that serves at `active`
   Revision revision_at_gate{};      // likewise

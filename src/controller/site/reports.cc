@@ -7,6 +7,8 @@
 namespace perch::controller {
 namespace {
 
+constexpr uint32_t kHoldThatOutlastsWaitsS = 9;  // the leader's for stalled hosts, and a gate's after a crash
+
 using Replica = proto::ReplicaReport;
 using Gate = proto::GateReport;
 
@@ -58,6 +60,10 @@ class Intake {
     if (epoch != customer->active) return;
     if (report.session_states().neighbours_up() > 0 && !std::exchange(customer->record.had_router, true))
       cell_.save(*customer);
+    const uint32_t hold_s = report.session_states().shortest_hold_s();
+    const uint32_t short_hold_s = hold_s < kHoldThatOutlastsWaitsS ? hold_s : 0;
+    if (std::exchange(customer->short_hold_s, short_hold_s) != short_hold_s)
+      cell_.to_plan.insert(customer->id);
     Time& lacking_since = customer->lacks_reflector_since;
     lacking_since =
         report.session_states().reflectors_down().empty() ? kNever : std::min(lacking_since, cell_.now());
