@@ -6,6 +6,7 @@ namespace {
 constexpr Duration kOvertakenFor = 60ms;  // too short for every address to have been used
 constexpr int kDistrustPerGuess = 50;     // the first is forgiven
 constexpr int kMostCounted = 1000;
+constexpr Duration kLongestRoundTrip = 1s;
 
 }  // namespace
 
@@ -46,12 +47,18 @@ std::optional<ProbedRouter::Tally> ProbedRouter::take_reply(Time now, uint8_t ad
   if (previous_.lost > 0) lost_at_ = previously_asked_at_;
   for (int lost = 0; lost < std::min<double>(previous_.lost, node::LossMeter::kMostPerSample); ++lost)
     note_loss();
-  ++answers_;
+  round_trips_ms_[answers_++ % round_trips_ms_.size()] =
+      static_cast<uint16_t>(std::min(now - asked_at_, kLongestRoundTrip) / 1ms);
   if (previous_.lost == 0 && loss.grade() != node::Grade::lossy) heavy_since_ = {};
   if (loss.grade() != node::Grade::lossy) lost_while_lossy_at_ = {};
   answered_at_ = now;
   proven_at_ = asked_at_;
   return std::exchange(previous_, {});
+}
+
+std::optional<Duration> ProbedRouter::round_trip() const {
+  if (answers_ < 2) return std::nullopt;
+  return std::ranges::min(std::span(round_trips_ms_).first(std::min(answers_, round_trips_ms_.size()))) * 1ms;
 }
 
 void ProbedRouter::note_loss() {

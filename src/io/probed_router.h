@@ -52,6 +52,10 @@ class ProbedRouter {
   // The same, whatever it had lost before.
   [[nodiscard]] bool is_unbroken_since(Time time) const { return answered_at_ && unbroken_since_ <= time; }
 
+  // The shortest of its latest ones, as a loss or a queue only adds to it. Nothing until it has answered
+  // twice.
+  [[nodiscard]] std::optional<Duration> round_trip() const;
+
   // When the first of the probes that were last answered was sent.
   [[nodiscard]] Time proven_at() const { return proven_at_; }
 
@@ -113,6 +117,7 @@ class ProbedRouter {
   std::array<Time, kLossesBeyondChance> lost_while_lossy_at_{};  // likewise, the oldest first
   std::array<Loss, kHeavyLosses> latest_losses_{};
   uint64_t answers_ = 0;
+  std::array<uint16_t, 16> round_trips_ms_{};  // a ring, by `answers_`
   Time heavy_since_{};
 };
 

@@ -29,6 +29,9 @@ constexpr Duration kLossMatters = 15s;
 // Where a switch loses most of what all nodes send it, one of them goes `down` now and then by chance.
 constexpr Duration kBeyondChance = 300ms;
 
+// A router that answers sooner needs no more time than the retries give it.
+constexpr Duration kNearRoundTrip = 40ms;
+
 constexpr int kRoundsOfBurst = 20;
 constexpr int kAnswersThatClear = 3;  // in a row
 // Whatever share two paths lose alike, one hardly ever has such a run while the other loses half.
@@ -106,6 +109,7 @@ bool SwitchPath::take_reply(Time now, const wire::Frame& frame, node::SocketWatc
 void SwitchPath::on_answer(Time now, ProbedRouter& router, ProbedRouter::Tally tally,
                            node::SocketWatch& socket) {
   review_record(now);
+  review_distance(now);
   if (tally.answered > 0 && (tally.lost == 0 || !socket.has_overflowed(now))) {
     if (tally.lost > 0 && router.loss.grade() != Grade::lossy) quick_rounds_ = kRoundsOfBurst;
     router.loss.add(tally.answered, tally.lost);
@@ -138,7 +142,7 @@ void SwitchPath::on_answer(Time now, ProbedRouter& router, ProbedRouter::Tally t
 }
 
 void SwitchPath::review_record(Time now) {
-  const Duration gap = now - answered_at_;
+  const Duration gap = now - answered_at_ - far_wait_;
   if (gap >= kSilenceRead) resumed_at_ = now;
   // A gap that is full of retries was watched.
   const bool has_stalled = gap > ProbedRouter::kLongestGap + retries_ * kRetryInterval;
@@ -148,6 +152,17 @@ void SwitchPath::review_record(Time now) {
       now >= may_have_missed_loss_until_ && std::ranges::any_of(routers_, [&](const ProbedRouter& r) {
         return r.is_alive() && !r.has_lost_since(now - kLossMatters);
       });
+}
+
+// The nearest router decides, so a customer cannot make a lost path slow to be found for the others. A
+// quarter is added for jitter.
+void SwitchPath::review_distance(Time now) {
+  std::optional<Duration> nearest;
+  for (const ProbedRouter& router : routers_) {
+    const auto round_trip = router.has_answered_since(now - kRemembered) ? router.round_trip() : std::nullopt;
+    if (round_trip && (!nearest || *round_trip < *nearest)) nearest = round_trip;
+  }
+  if (nearest) far_wait_ = std::max(*nearest - kNearRoundTrip, Duration{}) * 5 / 4;
 }
 
 // A router that has missed a probe is soon asked again, so that this node stops counting it as a witness
@@ -287,7 +302,7 @@ bool SwitchPath::outdoes_lost_path(Time now, Duration lost_for) const {
   if (now < resumed_at_ + 2 * kIntervalWhenDown) return false;
   return std::ranges::any_of(routers_, [&](const ProbedRouter& router) {
     const bool is_calm = now >= unsteady_until_ && !router.has_lost_since(now - 2 * kSilenceRead);
-    return router.proven_at() >= now - kSilenceRead && (is_calm || lost_for >= kBeyondChance);
+    return router.proven_at() >= now - kSilenceRead - 2 * far_wait_ && (is_calm || lost_for >= kBeyondChance);
   });
 }
 
@@ -328,7 +343,7 @@ void SwitchPath::poll(Time now, ProbeSender& out, node::SocketWatch& socket) {
   probe_routers(now, out, is_retry);
   const bool is_down = found_.state == PathState::down;
   if (needs_spares) probe_spares(now, out, is_retry && !is_down ? kSparesPerRetry : kSparesPerRound);
-  probe_at_ = now + (is_down ? kIntervalWhenDown : kRetryInterval);
+  probe_at_ = now + (is_down ? kIntervalWhenDown : kRetryInterval + (is_retry ? Duration{} : far_wait_));
 }
 
 void SwitchPath::count_retry(Time now, node::SocketWatch& socket) {
@@ -339,7 +354,8 @@ void SwitchPath::count_retry(Time now, node::SocketWatch& socket) {
     found_.is_failing = !socket.has_overflowed(now) && socket.has_read_up_to(now - 2 * kRetryInterval);
   }
   if (retries_ == kRetriesRead) retried_at_ = now;
-  if (retries_ < kRetriesUntilDown) return;
+  // When a switch dies, another node may only just have had its reply, and then has a whole wait before it.
+  if (retries_ < kRetriesUntilDown + far_wait_ / kRetryInterval) return;
   const Time silent_until = std::max(answered_at_ + kSilenceRead, retried_at_);
   if (retries_ < kRetriesWhileBehind && !socket.has_read_up_to(silent_until)) return;
   found_.state = PathState::down;

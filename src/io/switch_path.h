@@ -12,7 +12,8 @@
 //      |                                                      |     v
 //      +----------------------- 17 retries ----------------->  down
 //
-// Retries are counted and not timed, so a stall of this node costs one retry at most.
+// Retries are counted and not timed, so a stall of this node costs one retry at most. Where every router is
+// far away, the first retry waits for their round trip, and `down` waits for it once more.
 //
 // Now and then a probe has a padded one before it, by which the MTU toward that router is found. A lost probe
 // is followed by a burst, which soon shows whether the path is lossy.
@@ -136,6 +137,7 @@ class SwitchPath {
   [[nodiscard]] bool is_searching() const;
   [[nodiscard]] bool is_confirmed(size_t limit) const;
   void review_record(Time now);
+  void review_distance(Time now);
   void review_mtu();
   void review_witnesses();
   void review_grade(Time now);
@@ -151,6 +153,7 @@ class SwitchPath {
   Findings found_;
   node::FlapCounter flaps_;
   bool awaits_reply_ = false;
+  Duration far_wait_{};  // for a reply, on top of what a near router is given
   int retries_ = 0;
   int quick_rounds_ = 0;  // that are left of a burst
   int rounds_measured_ = 0;
