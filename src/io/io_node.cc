@@ -118,13 +118,20 @@ void pass_on(const proto::Assign& order, ownership::GateFsm& gate) {
   gate.pass_on(std::move(unreached), std::move(learners));
 }
 
+// Those too that have lost a switch, as they were.
 void keep_removed_circuits(Time now, Customer& customer, const Attachment& before) {
   if (customer.gate.epoch() == Epoch{} || customer.state == State::dropped) return;
-  for (const Circuit& circuit : before.circuits()) {
-    if (customer.attachment.find_circuit(circuit.vni) != nullptr) continue;
+  const auto keep_unless_whole = [&](const Circuit& circuit) {
+    const Circuit* left = customer.attachment.find_circuit(circuit.vni);
+    const auto is_left = [&](Endpoint its_switch) {
+      return left != nullptr && left->find_switch(its_switch.address) != nullptr;
+    };
+    if (std::ranges::all_of(circuit.switches, is_left)) return;
     if (customer.removed_circuits.empty()) customer.removed_until = now + kTimeForCease;
     customer.removed_circuits.push_back(circuit);
-  }
+  };
+  std::ranges::for_each(before.circuits(), keep_unless_whole);
+  keep_unless_whole(before.core());
 }
 
 ownership::Process assigned_owner(const Customer& customer) {

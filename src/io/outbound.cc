@@ -19,6 +19,18 @@ std::optional<wire::Ticket> ticket_in(const wire::Record& record) {
   leaver.customer->capture->add(now, Capture::Direction::out, {leaver.record.header.port, whole});
 }
 
+// The circuit as it was, if it has just been removed, or the switch that the record names has.
+const Circuit* removed_way(const Outbound::Leaver& leaver) {
+  const wire::Port port = leaver.record.header.port;
+  for (const Circuit& removed : leaver.customer->removed_circuits) {
+    if (removed.vni != port.vni) continue;
+    if (leaver.circuit == nullptr ||
+        (leaver.circuit->find_switch(port.via) == nullptr && removed.find_switch(port.via) != nullptr))
+      return &removed;
+  }
+  return nullptr;
+}
+
 }  // namespace
 
 Outbound::Outbound(runtime::Network& network, size_t bundle_bytes, const wire::SwitchMtus& mtus,
@@ -66,12 +78,12 @@ void Outbound::let_out(Time now, const node::Bundle& bundle, const Leaver& leave
     if (customer.parked.was_reclaimed(ticket)) return;
   }
   if (in.empty()) return;
-  if (leaver.circuit == nullptr && wire::is_segment(header.kind)) [[unlikely]] {
-    const auto removed = std::ranges::find(customer.removed_circuits, header.port.vni, &Circuit::vni);
-    if (removed != customer.removed_circuits.end())
-      return send(now, {record, &customer, &*removed}, in.rest());
+  const Bytes frame = in.rest();
+  if (const Circuit* removed = wire::is_segment(header.kind) ? removed_way(leaver) : nullptr) [[unlikely]] {
+    send(now, {record, &customer, removed}, frame);
+    if (leaver.circuit == nullptr) return;  // or else its router may be behind another switch by now
   }
-  send(now, leaver, in.rest());
+  send(now, leaver, frame);
 }
 
 void Outbound::splice(Time now, node::Link& host, const Leaver& leaver) {

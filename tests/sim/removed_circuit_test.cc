@@ -28,6 +28,22 @@ TEST_F(RemovedCircuit, ItsRouterIsSentACease) {
   EXPECT_EQ(outside.shard().progress().established, before - 1);
 }
 
+using RemovedSwitch = SeatsTest;
+
+TEST_F(RemovedSwitch, TheReflectorBehindItIsSentACease) {
+  start_customers();
+  const uint64_t before = outside.shard().progress().established;
+  Json config = get("config")["site"];
+  for (Json* list : {&config["reflectors"], &config["core"]["gateways"], &config["core"]["switches"]}) {
+    ASSERT_EQ(list->size(), 2u);
+    list->erase(1);
+  }
+  const Json answer = call("POST", "apply", {{"site", config}});
+  EXPECT_FALSE(answer.contains("error")) << answer;
+  timeline.run_for(500ms);
+  EXPECT_EQ(outside.shard().progress().established, before - 1);
+}
+
 TEST_F(RemovedCircuit, ItsVniIsAnothersOnlyWhenTheGateHasClosedIt) {
   start_customers();
   const Time removed_at = timeline.now();
