@@ -446,3 +446,5 @@ fail names its bug by one of them, and so does [the list of promises](../docs/pr
 | Z33 | [Two controllers that were revoked and renewed together could stay out for good](bug-retired-members-resume.md) | fixed |
 | Z34 | [An I/O node that is missing from a switch's flood list passes the test of paths](bug-node-missing-from-a-flood-list.md) | open |
 | Z35 | [A disk from before a sole survivor made good disks count as old](bug-disk-from-before-a-sole-survivor.md) | fixed |
+| Z36 | [A used ticket answered 200 to another change of the same length](bug-ticket-for-another-body.md) | fixed |
+| Z37 | [A router that was removed together with its switch was not told](bug-removed-switch-says-nothing.md) | fixed |

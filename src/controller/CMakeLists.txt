@@ -1,2 +1,2 @@
 perch_library(controller USES base config ownership proto runtime security nlohmann_json::nlohmann_json spdlog::spdlog absl::strings
-                              absl::btree PkgConfig::zstd)
+                              absl::btree PkgConfig::xxhash PkgConfig::zstd)

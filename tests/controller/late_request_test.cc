@@ -150,6 +150,18 @@ TEST(Ticket, IsVoidOnceWhatFollowedItIsForgotten) {
   EXPECT_EQ(on_host("drain").with_ticket(site).send(site).status, 200);
 }
 
+TEST(Ticket, ServesNoOtherChangeOfTheSameThingAndLength) {
+  TestSite site;
+  const Change change = apply(acme(2)).with_ticket(site);
+  const Json first = change.send(site).body;
+  for (int leaders = 0; leaders < 2; ++leaders, site.replace_leader()) {
+    EXPECT_THAT(site.call("POST", change.path, apply(acme(3)).body).message(), HasSubstr("another change"));
+    EXPECT_THAT(site.call("POST", change.path + "&confirm_within_s=60", change.body).message(),
+                HasSubstr("another change"));
+    EXPECT_EQ(change.send(site).body["revision"], first["revision"]);
+  }
+}
+
 TEST(Ticket, ServesOneChangeAndCannotBeMadeUp) {
   TestSite site;
   const Change drain = on_host("drain").with_ticket(site);

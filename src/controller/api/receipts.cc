@@ -1,6 +1,7 @@
 #include "controller/api/receipts.h"
 
 #include <absl/strings/str_split.h>
+#include <xxhash.h>
 
 #include "config/text.h"
 #include "controller/api/handlers.h"
@@ -35,6 +36,37 @@ Subjects named_in(const Request& request, const char* key, const std::string& ki
 
 std::string outline_of(const Request& request) {
   return fmt::format("{} {} {}", request.method, request.path, request.body.size());
+}
+
+// A receipt keeps this inside its answer. An older release compares all the rest, and must still know a
+// repeat.
+constexpr char kDigestKey[] = "request_digest";
+
+std::string digest_of(const Request& request) {
+  uint64_t digest = XXH3_64bits(request.body.data(), request.body.size());
+  for (const auto& [key, value] : request.query) {
+    if (key == "ticket") continue;
+    for (const std::string* text : {&key, &value})
+      digest = XXH3_64bits_withSeed(text->data(), text->size(), digest);
+  }
+  return fmt::format("{:x}", digest);
+}
+
+std::string with_digest(const std::string& answer, const Request& request) {
+  Json json = Json::parse(answer, nullptr, false);
+  if (!json.is_object()) return answer;
+  json[kDigestKey] = digest_of(request);
+  return to_text(json);
+}
+
+// Nothing if it was the answer to another request.
+std::optional<std::string> answer_for(const ReceiptRecord& receipt, const Request& request) {
+  if (receipt.request != outline_of(request) || receipt.subjects != subjects_of(request)) return std::nullopt;
+  Json json = Json::parse(receipt.answer, nullptr, false);
+  if (!json.contains(kDigestKey)) return receipt.answer;
+  if (json[kDigestKey] != digest_of(request)) return std::nullopt;
+  json.erase(kDigestKey);
+  return to_text(json);
 }
 
 size_t size_of(const ReceiptRecord& receipt) {
@@ -83,15 +115,12 @@ Receipts::Receipts(Ledger& ledger, uint64_t generation, const Stored& stored)
 std::optional<Response> Receipts::check(Ticket ticket, const Request& request) const {
   if (ticket.generation > issued_.generation) return refused("the ticket is a later leader's; try again");
   if (ticket > issued_) return invalid({"ticket", "has not been given out"});
-  const Subjects subjects = subjects_of(request);
   if (const auto found = kept_.find({ticket, request.caller.name}); found != kept_.end()) {
-    const ReceiptRecord& receipt = found->second;
-    if (receipt.request == outline_of(request) && receipt.subjects == subjects)
-      return Response{.body = receipt.answer};
+    if (auto answer = answer_for(found->second, request)) return Response{.body = *std::move(answer)};
     return invalid({"ticket", "has been used for another change"});
   }
   if (ticket <= forgotten_) return overtaken("this request is too old to tell what has come after it");
-  for (const std::string& subject : subjects) {
+  for (const std::string& subject : subjects_of(request)) {
     const auto found = latest_.find(crossed_by(subject));
     if (found != latest_.end() && found->second > ticket)
       return overtaken(fmt::format("a later request has dealt with {}", subject));
@@ -101,7 +130,7 @@ std::optional<Response> Receipts::check(Ticket ticket, const Request& request) c
 
 void Receipts::add(Ticket ticket, const Request& request, const Response& response) {
   ReceiptRecord receipt{ticket, request.caller.name, outline_of(request), subjects_of(request)};
-  receipt.answer = response.render ? response.brief() : response.body;
+  receipt.answer = with_digest(response.render ? response.brief() : response.body, request);
   ledger_.put(keys::receipt(receipt.ticket, receipt.by), receipt);
   remember(std::move(receipt));
   while (kept_.size() > kMaxKept || (kept_.size() > 1 && bytes_ > kMaxBytes)) forget_oldest();
