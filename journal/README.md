@@ -168,6 +168,9 @@ fail names its bug by one of them, and so does [the list of promises](../docs/pr
 | A46 | [Customers whose nodes all lost power during a move were shown as serving](bug-serving-in-a-dead-handover.md) | fixed |
 | A47 | [After a gate was moved by hand, a later drain left gate and owner in one rack for ever](bug-chosen-gate-stays-for-ever.md) | fixed |
 | A48 | [With three racks and two I/O nodes, the loss of one rack reset BFD sessions](bug-rack-with-owner-standby-and-leader.md) | fixed |
+| A49 | [`perch replace-controller` asked one site whether another's controller was down](bug-replacement-asks-another-site.md) | fixed |
+| A50 | [A sole survivor could not go on if both other machines needed new addresses](bug-two-machines-at-new-addresses.md) | fixed |
+| A51 | [A site that had lost its disks took another site's backup](bug-blank-site-takes-any-backup.md) | fixed |
 | X1 | [With no key, ten datagrams a second stopped all forwarding, and two handshakes shut the API](bug-costly-certificate.md) | fixed |
 | X3, M3 | [With no token, requests for metrics starved a node, and false tokens were never limited](bug-scrape-flood.md) | fixed |
 | X4 | [With no token, 2 MB of requests made any node take 900 MB](bug-strangers-memory.md) | fixed |

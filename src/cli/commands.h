@@ -107,6 +107,9 @@ void revoke(const Arguments& arguments);
 // Rewrites the site's folder for a new machine in a controller's place. Returns that machine's address.
 Ipv4Address reissue_controller(const Arguments& arguments);
 
+// As PEM, of the site whose folder that is.
+std::string authority_certificate(const std::string& folder);
+
 // operating/replace_controller.cc
 void replace_controller(const Arguments& arguments);
 

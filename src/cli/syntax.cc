@@ -287,6 +287,10 @@ class Syntax : public CommandLine {
                     "wait until "
                     "{node} votes")
         ->type_name("COMMAND");
+    replacing
+        .add_flag("--unchecked", arguments_.unchecked,
+                  "Do not ask the site, which has no leader; you vouch that the old machine is off")
+        ->excludes("--run");
   }
 
   void add_access() {

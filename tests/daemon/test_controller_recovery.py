@@ -6,7 +6,7 @@ import signal
 import subprocess
 
 import pytest
-from controller_site import PERCHD, Controller, address_of, eventually, kill, site, start, stays_out  # noqa: F401
+from controller_site import PERCHD, SITE, Controller, address_of, eventually, kill, site, start, stays_out  # noqa: F401
 
 
 def test_changes_take_effect_after_a_sole_survivor_that_lagged(site):
@@ -158,3 +158,49 @@ def test_a_replacement_that_is_refused_changes_no_file(site, which, complaint):
                             capture_output=True, text=True)
     assert result.returncode != 0 and complaint in result.stderr
     assert files() == before
+
+
+def test_a_replacement_goes_by_no_other_sites_word(site):
+    other, perch = site.folder / "other", PERCHD.with_name("perch")
+    subprocess.run([perch, "init", other, "--site", "test", *(f"--controller={each.name}={each.address}" for each in site)], check=True)
+    key = (other / site[2].name / "node.pem").read_bytes()
+    kill(site[2])
+    site.await_leader()
+    result = subprocess.run([perch, "--config", site.keys / "admin.yaml", "replace-controller", other, site[2].name], capture_output=True, text=True)
+    assert result.returncode == 2 and "is not the folder of" in result.stderr
+    assert (other / site[2].name / "node.pem").read_bytes() == key
+
+
+def test_a_sole_survivor_goes_on_with_two_new_machines_at_other_addresses(site):
+    site.serve_customer()
+    eventually(lambda: site[2].etcdctl("put", "caught-up", ""))
+    kill(*site)
+    for index in range(2):
+        new = Controller(index, site.folder)
+        new.address = address_of(6 + index)
+        site.perch("replace-controller", site.keys, f"{new.name}={new.address}", "--unchecked")
+        site[index].swap_disk("empty")
+        site[index] = new
+
+    (site[2].data / "sole-survivor").touch()
+    start(*site)
+    site.await_whole()
+    site.await_leader()
+    site.name_circuit("later")
+
+
+@pytest.mark.parametrize("site", [1], indirect=True)
+def test_an_empty_site_takes_another_sites_backup_only_if_it_is_named(site):
+    backup = site.folder / "backup"
+    site.await_leader()
+    site.perch("apply", "-f", "-", text=SITE.replace("name: test", "name: elsewhere"))
+    site.perch("backup", backup)
+    site.perch("restore", backup, "--check")
+    kill(*site)
+    site[0].swap_disk("empty")
+    start(*site)
+    site.await_leader()
+
+    result = subprocess.run([PERCHD.with_name("perch"), "--config", site.keys / "admin.yaml", "restore", backup], capture_output=True, text=True)
+    assert result.returncode == 2 and "is a backup of site elsewhere" in result.stderr
+    site.perch("--site", "test", "restore", backup)

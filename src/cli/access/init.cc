@@ -250,11 +250,16 @@ void renew(const Arguments& arguments) {
   }
 }
 
+std::string authority_certificate(const std::string& folder) {
+  return read_authority(folder).certificate_pem();
+}
+
 Ipv4Address reissue_controller(const Arguments& arguments) {
   const fs::path folder = arguments.file;
   const Authority authority = read_authority(folder);
   const std::string name = arguments.node.substr(0, arguments.node.find('='));
   const security::Identity old = read_identity(folder / name);
+  if (old.role != NodeRole::controller) give_up(Cause::bad_input, "{} is not a controller", name);
   const NewNode node =
       name == arguments.node ? NewNode{old} : parse_node(NodeRole::controller, arguments.node);
   for (const fs::path& each : node_folders(folder)) {

@@ -125,6 +125,32 @@ void deliver_to_fleet(const Arguments& arguments, std::vector<Delivery>& deliver
     wait_if_asked(client, arguments, answers[client.site().name], file.document);
 }
 
+// A site that has a config refuses another's backup. A blank one cannot, and would delete its running
+// customers.
+void check_that_backup_is_the_sites(const Arguments& arguments, Delivery& delivery) {
+  const config::Document& document = delivery.file.document;
+  const security::SiteContext& site = delivery.client.site();
+  if (!document.backup || !document.site || document.site->name == site.name || site.ca.empty() ||
+      !arguments.api.sites.empty())
+    return;
+  // The two names need not be the same.
+  const Json nodes = delivery.client.get("/v1/nodes").at("nodes");
+  for (const config::IoNode& listed : document.backup->io_nodes) {
+    const auto is_it = [&](const Json& node) {
+      return text_at(node, "address") == to_string(listed.address);
+    };
+    if (std::ranges::any_of(nodes, is_it)) return;
+  }
+  try {
+    delivery.client.get("/v1/site");
+  } catch (const Failure& failure) {
+    if (failure.code != "not_found") throw;
+    give_up(Cause::bad_input,
+            "{0} is a backup of site {1}, and nothing was changed; if it is meant for {2}, give --site {2}",
+            delivery.file.name, document.site->name, site.name);
+  }
+}
+
 void deliver(const Arguments& arguments, const std::vector<std::string>& files, const char* path,
              const Query& query) {
   std::vector<Delivery> deliveries;
@@ -134,6 +160,7 @@ void deliver(const Arguments& arguments, const std::vector<std::string>& files, 
       file.refuse(0, fmt::format("is a second file for {}; join them, or apply one after the other",
                                  client.site().name));
   }
+  for (Delivery& delivery : deliveries) check_that_backup_is_the_sites(arguments, delivery);
   check_against_fleet(arguments, deliveries);
   for (const Delivery& delivery : deliveries) warn_of_fast_bfd(delivery.file);
   if (is_fleet(arguments.api)) return deliver_to_fleet(arguments, deliveries, path, query);

@@ -2,6 +2,9 @@
 
 #include <filesystem>
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+
 #include "cli/commands.h"
 #include "cli/operating/shell.h"
 #include "cli/progress.h"
@@ -31,15 +34,27 @@ void start_and_wait(Client& client, const Arguments& arguments,
     give_up(Cause::failed, "{} does not vote yet; its log says why", name);
 }
 
+// The context file at hand may be another site's, whose controller of that name is down too.
+security::SiteContext site_of_folder(const Arguments& arguments) {
+  const std::filesystem::path own_file = std::filesystem::path(arguments.file) / "admin.yaml";
+  Target target = arguments.api;
+  if (target.config.empty() && exists(own_file)) target.config = own_file;
+  const std::string authority = authority_certificate(arguments.file);
+  for (security::SiteContext& site : chosen_sites(target)) {
+    if (site.ca.empty() || absl::StrContains(site.ca, absl::StripAsciiWhitespace(authority)))
+      return std::move(site);
+  }
+  give_up(Cause::bad_input, "{} is not the folder of a site that you have chosen; give --config {}",
+          arguments.file, own_file.string());
+}
+
 }  // namespace
 
 void replace_controller(const Arguments& arguments) {
   const std::filesystem::path folder = arguments.file;
-  Target target = arguments.api;
-  if (target.config.empty() && exists(folder / "admin.yaml")) target.config = folder / "admin.yaml";
-  Client client(target);
+  Client client(site_of_folder(arguments));
   const std::string name = arguments.node.substr(0, arguments.node.find('='));
-  check_that_it_is_down(client, name, arguments);
+  if (!arguments.unchecked) check_that_it_is_down(client, name, arguments);
 
   const std::string address = to_string(reissue_controller(arguments));
   if (arguments.command.empty()) {
