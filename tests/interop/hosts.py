@@ -105,8 +105,9 @@ class Ping:
 class Capture:
     """All VXLAN on a machine's uplink, as tshark decodes it."""
 
-    CHECKED = ("ip", "udp", "tcp", "icmp", "icmpv6")
-    FAULTY = " || ".join(["!vxlan", "_ws.malformed", "_ws.expert.severity == error", *(f"{p}.checksum.status == 0" for p in CHECKED)])
+    # Where a TCP checksum comes to zero, Linux writes 0xffff. That adds up, but tshark calls it bad.
+    FAULTY = " || ".join(["!vxlan", "_ws.malformed", "_ws.expert.severity == error", "(tcp.checksum.status == 0 && !tcp.checksum.ffff)",
+                          *(f"{p}.checksum.status == 0" for p in ("ip", "udp", "icmp", "icmpv6"))])
 
     def __init__(self, world, machine):
         # Outer checksums are otherwise left for a network card to fill in.
