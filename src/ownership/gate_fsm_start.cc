@@ -42,7 +42,7 @@ void GateFsm::on_standby_check(Time now, const Process& from, const StandbyCheck
     if (!is_from_gate) return;
   }
   if (is_from_gate) port_.send(from, Ready{term->epoch});
-  gates_loss_ = {check.paths.lost, now};
+  if (check.paths.are_impaired()) gates_loss_ = {check.paths.lost, now};
   const Process& owner = check.is_promoted && term->shadow ? *term->shadow : term->owner;
   if (!paths_.are_better_than(check.paths) || port_.liveness(owner) != Liveness::up) return;
   if (PendingTerm* failover = prepare_failover(next_term(term->epoch)))
@@ -116,6 +116,7 @@ void GateFsm::start(Time now, Members members, Epoch epoch, Inheritance inherite
   started_ = members.epoch;
   left_.leave_below(started_);
   retries_ = {};
+  report_paths_at_ = {};
   active_.emplace(now, port_, std::move(members), serve, std::move(pledges));
   enter(State::active);
   failover_.reset();

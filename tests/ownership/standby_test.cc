@@ -229,6 +229,15 @@ TEST_F(Standby, ThatHasLostASwitchWaitsUnlessTheGateHadLostItToo) {
   EXPECT_TRUE(peers.take<LeaveRequest>(kShadow));
 }
 
+TEST_F(Standby, RemembersTheGatesLostSwitchesWhenItIsAskedWhetherItHoldsATerm) {
+  const SwitchPaths paths{.reached = {kOtherSwitch}, .lost = {kSwitch}};
+  gate.set_paths(paths);
+  tell(kGate, StandbyCheck{Epoch{2}, paths});
+  tell(kGate, StandbyCheck{Epoch{2}});
+  tell(kOwner, Ready{.term = Epoch{4}, .served = Epoch{2}});
+  EXPECT_TRUE(peers.take<LeaveRequest>(kShadow));
+}
+
 class GateOfALaterTerm : public GateTest {
  protected:
   GateOfALaterTerm() : GateTest(kOtherGate) {}
@@ -335,6 +344,16 @@ TEST_F(GateWithStandby, BearsOutAPromotionWhenTheStandbyAsks) {
   ASSERT_EQ(gate.epoch(), Epoch{3});
   tell(kStandby, request);
   EXPECT_TRUE(peers.take<StandbyCheck>(kStandby).value_or(StandbyCheck{}).is_promoted);
+}
+
+TEST_F(GateWithStandby, TellsTheStandbyOfItsLostSwitchesAsATermStarts) {
+  gate.set_paths({.lost = {kSwitch}});
+  propose(kProtectedMove);
+  hand_over();
+  peers.take<StandbyCheck>(kStandby);
+  tell(kOwner, left_for(2, 6));
+  ASSERT_EQ(gate.epoch(), Epoch{6});
+  EXPECT_EQ(peers.take<StandbyCheck>(kStandby).value_or(StandbyCheck{}).paths.lost, std::vector{kSwitch});
 }
 
 TEST_F(GateWithStandby, MovesNothingUntilTheNextStandbyHoldsItsTerm) {
