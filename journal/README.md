@@ -452,3 +452,4 @@ fail names its bug by one of them, and so does [the list of promises](../docs/pr
 | Z35 | [A disk from before a sole survivor made good disks count as old](bug-disk-from-before-a-sole-survivor.md) | fixed |
 | Z36 | [A used ticket answered 200 to another change of the same length](bug-ticket-for-another-body.md) | fixed |
 | Z37 | [A router that was removed together with its switch was not told](bug-removed-switch-says-nothing.md) | fixed |
+| Z38 | [A deletion could not be undone just after a partner had left](bug-deletion-that-cannot-be-undone.md) | fixed |

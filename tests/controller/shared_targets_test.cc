@@ -146,6 +146,18 @@ TEST_F(SharedTargets, TheWayBackIsOpenJustAfterAPartnerHasLeft) {
   EXPECT_EQ(get("/v1/customers/bank")["config"], before);
 }
 
+TEST_F(SharedTargets, SoIsItForACustomerThatWasDeleted) {
+  store({member("bank", {"florist"}), member("florist", {"bank"})});
+  remove("florist");
+  const Json before = store({member("bank")});
+  remove("bank");
+  run_for(5s);
+  const Answer answer = call("POST", "/v1/rollback", {{"to", before}});
+  ASSERT_EQ(answer.status, 200) << answer.body;
+  run_for(5s);
+  EXPECT_EQ(get("/v1/customers/bank")["state"], "serving");
+}
+
 TEST_F(SharedTargets, ATargetThatHasBeenAnothersSinceIsNotTakenBack) {
   const Json earlier = store({member("bank", {"florist"})});
   store({outsider("bank")});

@@ -312,6 +312,8 @@ std::optional<Rejection> Catalog::check_free(const Edit& edit, const Plan& plan)
   for (const Change& change : plan.changes) {
     const config::Customer& next = change.record->config;
     if (undoes_latest && change.before && vacated_.takes_only_its_own(*change.before, next)) continue;
+    if (undoes_latest && !change.before && vacated_.returns_at_once(next, Revision{raw(revision_) + 1}))
+      continue;
     takers.push_back({change.before ? &change.before->config() : nullptr, &next});
   }
   if (const auto conflict = vacated_.check_targets(takers))

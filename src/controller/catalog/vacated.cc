@@ -85,10 +85,10 @@ Result<> Vacated::check(const config::Customer& customer, CustomerId id) const {
   return Ok{};
 }
 
-TargetUsers Vacated::former_users() const {
+TargetUsers Vacated::former_users(Revision since) const {
   TargetUsers former;
   for (const auto& [id, record] : records_) {
-    if (id != kUnknown) former.add(record.customer, record.targets);
+    if (id != kUnknown && record.revision >= since) former.add(record.customer, record.targets);
   }
   return former;
 }
@@ -109,7 +109,12 @@ void Vacated::review_heirs() {
   const auto obstacle_to = [&](const Customer& heir) -> std::string {
     if (const auto free = check(heir.config(), heir.id); !free) return free.error().message;
     if (const auto problem = check_label(heir.config())) return problem->message;
-    const auto conflict = former.check_as_former(std::array{CustomerEdit{nullptr, &heir.config()}});
+    const std::array edits{CustomerEdit{nullptr, &heir.config()}};
+    auto conflict = former.check_as_former(edits);
+    // It ran with these targets beside all that had been given up until then.
+    if (conflict && heir.id > cell_.era.last_earlier_id &&
+        returns_at_once(heir.config(), heir.stored->revision))
+      conflict = former_users(heir.stored->revision).check_as_former(edits);
     if (conflict) return conflict->problem.message;
     if (heir.id <= cell_.era.last_earlier_id) return "";
     const std::string doubt = doubt_about_label(heir);
@@ -140,6 +145,18 @@ bool Vacated::takes_only_its_own(const Customer& customer, const config::Custome
              targets_given_up(next, &customer.config()), [&](const config::SharedTarget& use) {
                return std::ranges::count(own->second.targets, use.target, &config::SharedTarget::target) > 0;
              });
+}
+
+bool Vacated::returns_at_once(const config::Customer& customer, Revision created) const {
+  const auto own = std::ranges::find_if(records_, [&](const auto& entry) {
+    const VacatedRecord& record = entry.second;
+    return record.revision != Revision{} && raw(record.revision) + 1 == raw(created) && record.address &&
+           record.customer == customer.name;
+  });
+  return own != records_.end() &&
+         std::ranges::all_of(config::targets_used_by(customer), [&](const config::SharedTarget& use) {
+           return std::ranges::count(own->second.targets, use.target, &config::SharedTarget::target) > 0;
+         });
 }
 
 std::vector<config::Hold> Vacated::holds() const {

@@ -37,6 +37,10 @@ class Vacated {
   // Whether every route target that is new in `next` is held because this very customer gave it up.
   [[nodiscard]] bool takes_only_its_own(const Customer& customer, const config::Customer& next) const;
 
+  // Whether `customer`, if created by that revision, had all its route targets until the one before deleted
+  // it.
+  [[nodiscard]] bool returns_at_once(const config::Customer& customer, Revision created) const;
+
   // Fails if a new customer would get the packets that are still sent to a deleted one.
   [[nodiscard]] std::optional<config::Problem> check_label(const config::Customer& customer) const;
 
@@ -84,7 +88,7 @@ class Vacated {
 
   using Targets = std::set<config::ExtendedCommunity>;
 
-  [[nodiscard]] TargetUsers former_users() const;
+  [[nodiscard]] TargetUsers former_users(Revision since = {}) const;
   [[nodiscard]] Targets known_targets() const;
   [[nodiscard]] std::string doubt_about_targets(const config::Customer& customer, const Targets& known) const;
   [[nodiscard]] std::string doubt_about_label(const Customer& customer) const;
