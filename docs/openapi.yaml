@@ -423,7 +423,7 @@ paths:
     delete:
       summary: Gives the claim back
       x-role: operator
-      parameters: [*ticket]
+      parameters: [*ticket, {name: force, in: query, schema: *flag, description: Even if a command may yet restart a controller}]
       responses: *deleted
   /v1/patch/{name}/commands:
     parameters: [*name]
@@ -590,6 +590,7 @@ components:
         customers:
           type: array
           items: {type: object, required: [name, address, mac, rd, targets], properties: {name: *text, address: *text, mac: *text, rd: *text, targets: *names, shared_with: &shared_with {type: object, additionalProperties: *names}}}
+        held_numbering: *numbering
         held:
           type: array
           items: {type: object, required: [name, targets], properties: {name: *text, address: *text, mac: *text, rd: *text, targets: *names, shared_with: *shared_with}}

@@ -191,6 +191,21 @@ def test_what_a_customer_has_just_given_up_goes_to_no_stranger_in_another_site(p
     perch("--site", "site-1", "apply", "-f", heir)
 
 
+def test_a_pool_that_a_trial_would_bring_back_goes_to_no_other_site(perch, write):
+    sites = [perch.json("--site", site, "get", "site")["config"] for site in SITES]
+
+    def with_pool(site, pool):
+        return write(site={**sites[site], "core": {**sites[site]["core"], "subnet": "100.64.0.0/10", "sandbox_addresses": pool}})
+
+    perch("apply", "-f", with_pool(0, "100.100.0.0/17"))
+    perch("apply", "-f", with_pool(0, "100.101.0.0/17"), "--confirm-within", "1h")
+    refused = perch("apply", "-f", with_pool(1, "100.100.0.0/17"), "--check", exits=None)
+    perch("--site", "site-0", "confirm")
+    perch("apply", "-f", with_pool(1, "100.100.0.0/17"), "--check")
+    perch("apply", "-f", write(site=sites[0]))
+    assert refused.returncode == 2 and "overlap" in refused.stderr
+
+
 def test_files_for_several_sites_are_all_checked_before_any_is_stored(perch, write):
     sites = [perch.json("--site", site, "get", "site")["config"] for site in SITES]
     good, twin = [write(customer("chain", 940000, identity={"rd": "64500:888888"}), site=site) for site in sites[:2]]

@@ -233,6 +233,16 @@ TEST(PatchClaim, CannotBeGivenBackWhileACommandMayYetRestartAController) {
   EXPECT_EQ(site.call("DELETE", "/v1/patch/first").body["deleted"], true);
 }
 
+TEST(PatchClaim, IsGivenBackByForceThoughAControllerHasNotReturned) {
+  TestSite site;
+  ASSERT_EQ(site.call("POST", "/v1/patch/first").status, 200);
+  ASSERT_EQ(site.call("POST", "/v1/patch/first/commands", {{"nodes", Names{"controller-2"}}}).status, 200);
+  site.power_off("controller-2");
+  site.run_for(5s);
+  EXPECT_EQ(site.call("DELETE", "/v1/patch/first?force=true").body["deleted"], true);
+  EXPECT_EQ(site.call("POST", "/v1/patch/second").status, 200);
+}
+
 TEST(PatchClaim, KeepsANodeDrainedFromItsCommandUntilThePatchIsThroughWithIt) {
   TestSite site;
   const Json for_patch{{"nodes", Names{"host-0"}}, {"for_patch", true}};

@@ -10,6 +10,7 @@ namespace perch::cli {
 namespace {
 
 constexpr size_t kMaxHoldersNamed = 6;
+constexpr char kSecondNumbering[] = "second_numbering";  // only from with_held()
 
 // What a site's controller hands out from.
 struct Ranges {
@@ -22,11 +23,13 @@ struct Ranges {
 std::vector<Ranges> ranges_of(const Identities& fleet) {
   std::vector<Ranges> all;
   for (const auto& [site, identities] : fleet) {
-    if (!identities.contains("numbering")) continue;
-    const Json& numbering = identities.at("numbering");
-    const auto pool = Prefix::parse(numbering.at("sandbox_addresses").get<std::string>());
-    if (!pool) give_up(Cause::failed, "{} gives no prefix as its sandbox_addresses", site);
-    all.push_back({site, numbering.at("number"), numbering.at("asn"), *pool});
+    for (const char* key : {"numbering", kSecondNumbering}) {
+      if (!identities.contains(key)) continue;
+      const Json& numbering = identities.at(key);
+      const auto pool = Prefix::parse(numbering.at("sandbox_addresses").get<std::string>());
+      if (!pool) give_up(Cause::failed, "{} gives no prefix as its sandbox_addresses", site);
+      all.push_back({site, numbering.at("number"), numbering.at("asn"), *pool});
+    }
   }
   return all;
 }
@@ -53,6 +56,7 @@ void find_trespasses(const Ranges& own, const Json& customer, const std::vector<
   const auto address = IpAddress::parse(customer.value("address", ""));
   const auto rd = config::parse_route_distinguisher(customer.value("rd", ""));
   for (const Ranges& other : all) {
+    if (other.site == own.site) continue;
     const auto note = [&](const char* key) {
       found.insert(fmt::format("the {} of {}/{}, {}, is one that {} hands out", key, own.site,
                                customer.value("name", ""), customer.value(key, ""), other.site));
@@ -167,6 +171,7 @@ std::vector<SharedTarget> find_shared_targets(const Identities& fleet) {
 
 Identities with_held(Identities fleet) {
   for (auto& [site, identities] : fleet) {
+    if (identities.contains("held_numbering")) identities[kSecondNumbering] = identities.at("held_numbering");
     for (Json& former : identities.value("held", Json::array()))
       identities["customers"].push_back(std::move(former));
   }

@@ -103,6 +103,7 @@ class SitePatch {
       }
     }
     refill();
+    claim_.finish();
   }
 
  private:

@@ -22,7 +22,10 @@ SiteClaim::SiteClaim(Client& client, const std::string& id, const std::string& n
 
 SiteClaim::~SiteClaim() {
   try {
-    if (!path_.empty() && !is_kept_) client_.remove(path_);
+    if (path_.empty() || (is_kept_ && !is_finished_)) return;
+    // Older controllers know no force, and need none.
+    if (client_.remove(path_).at("deleted") == false && is_finished_)
+      client_.remove(path_, {{"force", "true"}});
   } catch (const Failure& failure) {
     fmt::print(stderr, "{}: the claim on it is left to lapse: {}\n", client_.site().name, failure.message);
   }

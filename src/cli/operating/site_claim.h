@@ -23,10 +23,14 @@ class SiteClaim {
   // Leaves it with the site at the end, for a command that may yet do its work.
   void keep() { is_kept_ = true; }
 
+  // The patch is through, and cannot be resumed. What it has skipped is the operator's affair.
+  void finish() { is_finished_ = true; }
+
  private:
   Client& client_;
   std::string path_;
   bool is_kept_ = false;
+  bool is_finished_ = false;
   std::chrono::steady_clock::time_point renewed_at_ = std::chrono::steady_clock::now();
 };
 

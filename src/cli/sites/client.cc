@@ -114,7 +114,7 @@ Json Client::post(const std::string& path, std::string body, bool dry_run, Query
 
 Json Client::ask(const std::string& path, const Json& body) { return call({"POST", path, body.dump()}); }
 
-Json Client::remove(const std::string& path) { return change("DELETE", path, {}, ""); }
+Json Client::remove(const std::string& path, const Query& query) { return change("DELETE", path, query, ""); }
 
 // All tries show one ticket, so none can undo a later change. A ticket that is overtaken before any try is in
 // doubt has changed nothing: the two changes merely crossed, and ours takes a new place in line.

@@ -36,7 +36,7 @@ class Client {
   Json get(const std::string& path, const Query& query = {});
   Json post(const std::string& path, std::string body, bool dry_run = false, Query query = {});
   Json ask(const std::string& path, const Json& body);  // a POST that changes nothing
-  Json remove(const std::string& path);
+  Json remove(const std::string& path, const Query& query = {});
 
   // Prefers the word of a controller that has a leader.
   Json status();

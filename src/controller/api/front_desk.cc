@@ -74,7 +74,9 @@ std::optional<Response> check_query(const Route& route, const Request& request) 
   if (route.needs != Needs::commit || checks_its_own) return std::nullopt;
   for (const auto& [key, value] : request.query) {
     if (key == "ticket") continue;
-    if (key != "dry_run" || route.handler != drain) {
+    const bool is_its_flag =
+        (key == "dry_run" && route.handler == drain) || (key == "force" && route.handler == end_patch);
+    if (!is_its_flag) {
       return invalid({config::abridged(key), "is not an argument of this request"});
     }
     if (value != "true" && value != "false") return invalid({key, "must be true or false"});

@@ -171,6 +171,7 @@ Answer list_identities(const Call& call) {
     if (site) view["numbering"] = numbering_view(*site);
     for (const auto& record : records) view["customers"].push_back(identity_view(record->config));
     const Changes changes = on_trial().value_or(Changes{});
+    if (changes.site.before) view["held_numbering"] = numbering_view(*changes.site.before);
     for (const auto& change : changes.customers) {
       if (change.before) view["held"].push_back(identity_view(change.before->config));
     }

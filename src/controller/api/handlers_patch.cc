@@ -42,6 +42,8 @@ Answer announce_commands(const Call& call) {
   return claim_view(call.leader.patch.announce_commands(call.names[0], nodes));
 }
 
-Answer end_patch(const Call& call) { return ok({{"deleted", call.leader.patch.give_back(call.names[0])}}); }
+Answer end_patch(const Call& call) {
+  return ok({{"deleted", call.leader.patch.give_back(call.names[0], call.flag("force"))}});
+}
 
 }  // namespace perch::controller

@@ -14,7 +14,7 @@ Result<> PatchClaim::take(const PatchRecord& claimant) {
     if (const std::string* node = awaited_node()) {
       return fail(
           "{0} is patching this site ({1}), and its command may yet restart {2}; if that patch has stopped, "
-          "resume it, restart {2} yourself, or revoke the token {0}",
+          "resume it, restart {2} yourself, fence or replace it if it is dead, or revoke the token {0}",
           holder_->by, holder_->note, *node);
     }
     return fail("{} is patching this site ({}); if that patch has died, its claim lapses in {:.0f} s",
@@ -40,11 +40,11 @@ Result<> PatchClaim::announce_commands(const std::string& id, const std::vector<
   return Ok{};
 }
 
-bool PatchClaim::give_back(const std::string& id) {
+bool PatchClaim::give_back(const std::string& id, bool force) {
   if (!holder_ || holder_->id != id) return false;
   // Unlike the other nodes, a controller has no drain that would tell the next patch not to count on it.
   for (const auto& target : targets_) {
-    if (is_controller(target.first) && is_awaited(target)) return false;
+    if (!force && is_controller(target.first) && is_awaited(target)) return false;
   }
   end("has ended");
   return true;

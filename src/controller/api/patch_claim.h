@@ -27,7 +27,7 @@ class PatchClaim {
   Result<> take(const PatchRecord& claimant);
   Result<> renew(const std::string& id);
   Result<> announce_commands(const std::string& id, const std::vector<std::string>& nodes);
-  bool give_back(const std::string& id);  // not while a command may yet restart a controller
+  bool give_back(const std::string& id, bool force);  // only by force while a controller may yet restart
 
   // Fails from the announcement of a node's command until release(), or the end of the claim.
   Result<> may_undrain(const std::string& node) const;
