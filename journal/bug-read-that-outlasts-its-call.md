@@ -11,11 +11,9 @@ the site's whole state in the same way, and steps down if it cannot.
 kept its member from answering probes. By then its 1.5 s of patience had passed, so it failed with "not in touch with a quorum".
 
 **Fix.** A read goes by pages of 512 keys, all at the revision of the first. A page that does not come in time is asked for again with an eighth of
-the keys, down to one.
+the keys, down to one. If etcd compacts that revision meanwhile, the read begins again.
 
-The test was also wrong to expect a quorum at a given moment: with nine busy loops on its core, the store once refused the transaction for want of one.
-It now waits for a quorum there as it does elsewhere.
+**Test.** `tests/daemon/slow_member_test.cc`: `IsReadToTheEndAndAtOneRevision`, `IsReadAgainIfItCompactsMeanwhile`.
 
-**Test.** `tests/daemon/slow_member_test.cc`: `IsReadToTheEndAndAtOneRevision`.
-
-**Cost.** A new leader makes one round trip for 512 keys. A read that outlasts etcd's history, which is a minute, fails and is begun again by the next leader.
+**Cost.** A new leader makes one round trip for 512 keys. A read that always outlasts etcd's history, which is a minute, never ends.
+A starved etcd can still lose its quorum under that test: with nine busy loops on its one core, the transaction was refused in 1 run of 13.

@@ -78,13 +78,8 @@ class Etcd : public testing::Test {
     return running.await<Result<Listing>>([&](auto done) { store->read(prefix, done); });
   }
 
-  // Returns the read that has found it.
-  Listing wait_for_quorum(const std::string& prefix = "/nothing") {
-    for (int tries = 0; tries <= 40; ++tries) {
-      if (auto listing = read(prefix)) return *std::move(listing);
-    }
-    ADD_FAILURE() << "no quorum";
-    return {};
+  void wait_for_quorum() {
+    for (int tries = 0; !read("/nothing"); ++tries) ASSERT_LT(tries, 40);
   }
 
   size_t leader() {
@@ -126,17 +121,16 @@ TEST_F(Etcd, TakesTheLargestTransactionAndRefusesALargerOne) {
     const std::string key = fmt::format("/{:07}", i);
     largest.puts.push_back({key, std::string(kMaxTransactionBytes / kMaxTransactionOps - key.size(), 'x')});
   }
-  // On a starved machine so large an entry can cost etcd its leader, at any time until all have stored it.
-  // Callers repeat what has no known outcome, and what has found no quorum.
-  const auto lacks_quorum = [](const std::string& reason) { return reason.ends_with("with a quorum"); };
+  // On a starved machine so large an entry can cost etcd its leader. Callers repeat what has no known
+  // outcome.
   Commit result;
-  for (int tries = 0; tries < 20 && (result.outcome == Outcome::unknown || lacks_quorum(result.reason));
-       ++tries) {
+  for (int tries = 0; tries < 20 && result.outcome == Outcome::unknown; ++tries) {
     wait_for_quorum();
     result = commit(largest);
   }
   EXPECT_EQ(result.outcome, Outcome::committed) << result.reason;
-  EXPECT_EQ(wait_for_quorum("/").entries.size(), kMaxTransactionOps);
+  wait_for_quorum();
+  EXPECT_EQ(read("/")->entries.size(), kMaxTransactionOps);
 
   largest.puts.push_back({"/one-more", ""});
   EXPECT_EQ(commit(largest).outcome, Outcome::refused);

@@ -18,6 +18,9 @@ constexpr size_t kMostBytesInTime = 1 << 20;
 // Every value is rewritten after each read, and is its revision over and over. Those in the middle are long.
 class SlowMember final : public pb::KV::Service {
  public:
+  // The history up to `compacted` goes after the second read.
+  explicit SlowMember(int64_t compacted) : compacted_(compacted) {}
+
   static std::string key_of(size_t number) { return fmt::format("/{:04}", number); }
   static std::string value_of(size_t number, int64_t revision) {
     return std::string(number / 100 == 10 ? kMostBytesInTime / 80 : 100, static_cast<char>(revision));
@@ -34,6 +37,8 @@ class SlowMember final : public pb::KV::Service {
     response->set_succeeded(true);
     response->mutable_header()->set_revision(++revision_);
     const int64_t revision = range.revision() != 0 ? range.revision() : response->header().revision();
+    if (revision_ > 2 && revision <= compacted_)
+      return {grpc::StatusCode::OUT_OF_RANGE, "etcdserver: mvcc: required revision has been compacted"};
     pb::RangeResponse& page = *response->add_responses()->mutable_response_range();
     for (size_t number = 0; number < kKeys; ++number) {
       if (key_of(number) < range.key() || key_of(number) >= range.range_end()) continue;
@@ -48,11 +53,11 @@ class SlowMember final : public pb::KV::Service {
   }
 
  private:
+  int64_t compacted_;
   std::atomic<int64_t> revision_ = 0;
 };
 
-TEST(SlowMember, IsReadToTheEndAndAtOneRevision) {
-  SlowMember member;
+void expect_to_read_all_at_one_revision(SlowMember member) {
   int port = 0;
   const std::unique_ptr<grpc::Server> server = grpc::ServerBuilder()
                                                    .AddListeningPort(fmt::format("{}:0", test::own_address()),
@@ -75,6 +80,10 @@ TEST(SlowMember, IsReadToTheEndAndAtOneRevision) {
     ASSERT_TRUE(entry.value == SlowMember::value_of(number++, raw(listing->revision))) << entry.key;
   }
 }
+
+TEST(SlowMember, IsReadToTheEndAndAtOneRevision) { expect_to_read_all_at_one_revision(SlowMember(0)); }
+
+TEST(SlowMember, IsReadAgainIfItCompactsMeanwhile) { expect_to_read_all_at_one_revision(SlowMember(2)); }
 
 }  // namespace
 }  // namespace perch::daemon::etcd

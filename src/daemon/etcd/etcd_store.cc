@@ -80,6 +80,9 @@ pb::TxnRequest encode(controller::Transaction transaction, const std::string& pr
 bool is_worth_another_try(const grpc::Status& status) {
   return status.error_message() == kNoLeader || status.error_message() == "etcdserver: too many requests";
 }
+bool is_compacted(const grpc::Status& status) {
+  return status.error_message().ends_with("revision has been compacted");
+}
 bool is_rejection(const grpc::Status& status) {
   return status.error_code() == grpc::StatusCode::INVALID_ARGUMENT ||
          status.error_message().starts_with("grpc: received message larger than max");
@@ -144,19 +147,21 @@ EtcdStore::~EtcdStore() {
 }
 
 void EtcdStore::read(std::string prefix, std::function<void(Result<controller::Listing>)> done) {
-  read_on(encode_read(cluster_.prefix + prefix), {}, std::move(done));
+  pb::TxnRequest page = encode_read(cluster_.prefix + prefix);
+  read_on(std::move(prefix), std::move(page), {}, std::move(done));
 }
 
-void EtcdStore::read_on(pb::TxnRequest page, controller::Listing listing,
+void EtcdStore::read_on(std::string prefix, pb::TxnRequest page, controller::Listing listing,
                         std::function<void(Result<controller::Listing>)> done) {
-  submit(std::move(page),
-         [this, listing = std::move(listing), done = std::move(done)](Request& request) mutable {
-           const controller::Commit result = request.outcome();
-           if (result.outcome != Outcome::committed) return done(Error{result.reason});
-           if (!take_page(request.response, cluster_.prefix.size(), listing, range_of(request.transaction)))
-             return done(std::move(listing));
-           read_on(std::move(request.transaction), std::move(listing), std::move(done));
-         });
+  submit(std::move(page), [this, prefix = std::move(prefix), listing = std::move(listing),
+                           done = std::move(done)](Request& request) mutable {
+    if (request.call && is_compacted(request.call->status)) return read(std::move(prefix), std::move(done));
+    const controller::Commit result = request.outcome();
+    if (result.outcome != Outcome::committed) return done(Error{result.reason});
+    if (!take_page(request.response, cluster_.prefix.size(), listing, range_of(request.transaction)))
+      return done(std::move(listing));
+    read_on(std::move(prefix), std::move(request.transaction), std::move(listing), std::move(done));
+  });
 }
 
 void EtcdStore::commit(controller::Transaction transaction, std::function<void(controller::Commit)> done) {
@@ -277,7 +282,7 @@ void EtcdStore::on_answered(const std::shared_ptr<Request>& request) {
   const grpc::Status& status = request->call->status;
   const bool repeatable = is_worth_another_try(status) || (request->is_read() && !is_rejection(status));
   request->call->member->has_answered = status.ok() && request->response.header().raft_term() == term_;
-  if (status.ok() || !repeatable) return finish(request);
+  if (status.ok() || is_compacted(status) || !repeatable) return finish(request);
   const bool was_slow = status.error_code() == grpc::StatusCode::DEADLINE_EXCEEDED ||
                         status.error_code() == grpc::StatusCode::CANCELLED;
   if (was_slow) request->ask_for_less(loop_.now());

@@ -56,7 +56,7 @@ class EtcdStore final : public controller::Store {
   void abandon_lost_calls();
   [[nodiscard]] bool is_preferred(const Member& member) const;
 
-  void read_on(pb::TxnRequest page, controller::Listing listing,
+  void read_on(std::string prefix, pb::TxnRequest page, controller::Listing listing,
                std::function<void(Result<controller::Listing>)> done);
   void submit(pb::TxnRequest transaction, std::function<void(Request&)> done);
   void send_waiting();
