@@ -29,6 +29,21 @@ TEST(FaultInADrain, TheLossOfTheNewStandbyBlocksItUntilThereIsAnother) {
   }
 }
 
+TEST(FaultInADrain, SoDoesANewStandbyThatStopsOnSigterm) {
+  TestSite site({.io_nodes = 3});
+  site.provision("c", 1);
+  const std::string gate = site.customer("c-0")["gate"];
+  site.post("drain", {gate});
+  ASSERT_TRUE(site.drain_becomes("done", {gate}));
+  const std::string standby = site.customer("c-0")["standby"];
+  site.machine(standby).post([&] { site.process(standby).leave(); });
+  site.run_for(1ms);
+  ASSERT_TRUE(site.within(10s, [&] { return site.process(standby).has_left(); }));
+  site.power_off(standby);
+  site.run_for(2s);
+  EXPECT_EQ(site.node(gate)["drain"]["state"], "blocked");
+}
+
 TEST(FaultInADrain, ACustomerWhoseNodesAreAllSilentIsDownThoughATermIsPlanned) {
   TestSite site({.io_nodes = 3});
   site.provision("c", 24);

@@ -165,8 +165,8 @@ Answer list_identities(const Call& call) {
   std::function<std::optional<Changes>()> on_trial = [] { return std::nullopt; };
   if (const RevisionRecord* trial = catalog.history().open_trial())
     on_trial = catalog.history().changes_in(*trial);
-  return deferred([site = call.cell().site, records = stored_customers(call.cell()), held = std::move(held),
-                   on_trial = std::move(on_trial)] {
+  Response response = deferred([site = call.cell().site, records = stored_customers(call.cell()),
+                                held = std::move(held), on_trial = std::move(on_trial)] {
     Json view{{"customers", Json::array()}, {"held", held}};
     if (site) view["numbering"] = numbering_view(*site);
     for (const auto& record : records) view["customers"].push_back(identity_view(record->config));
@@ -177,6 +177,8 @@ Answer list_identities(const Call& call) {
     }
     return view;
   });
+  response.is_bulky = catalog.history().open_trial() != nullptr;
+  return response;
 }
 
 Answer get_site(const Call& call) {

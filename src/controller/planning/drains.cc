@@ -167,13 +167,17 @@ bool Drains::has_stranded_standby(const Node& node, const Customer& customer) co
 // one is then not safe to switch off until there is another standby.
 std::set<CustomerId> Drains::bereft_of_standby(const Node& node) const {
   const Fleet& fleet = cell_.fleet;
-  const auto is_missing = [&](const auto& entry) {
-    const Node& other = entry.second;
-    return other.record.role == Role::io && !other.draining() && !fleet.up(other.process());
-  };
+  // One that stops on SIGTERM counts as drained, but not by anybody who has allowed for this drain.
+  int unmarked = 0;
+  bool is_any_missing = false;
+  for (const auto& [name, other] : fleet.nodes()) {
+    if (other.record.role != Role::io || other.record.drain != DrainMark::none) continue;
+    ++unmarked;
+    is_any_missing |= other.leaving || !fleet.up(other.process());
+  }
   const auto drain = drains_.find(node.name());
   if (node.record.role != Role::io || !node.up || node.mark() == DrainMark::allow_unprotected ||
-      drain == drains_.end() || !fleet.allows_standbys() || std::ranges::none_of(fleet.nodes(), is_missing))
+      drain == drains_.end() || unmarked < 2 || !is_any_missing)
     return {};
   std::set<CustomerId> bereft;
   for (const CustomerId id : drain->second.had_standby) {
