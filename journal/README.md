@@ -361,6 +361,7 @@ fail names its bug by one of them, and so does [the list of promises](../docs/pr
 | B32 | [At an overloaded gate, a light customer whose backlog had once passed 64 kB lost most of its packets](bug-long-backlog-loses-its-turns.md) | fixed |
 | B33 | [One office's scan or flood cost another its first packets and its ICMP errors](bug-scan-blocks-other-offices.md) | fixed |
 | B34 | [A flood of pings at a circuit's address reset that circuit's sessions](bug-pings-use-up-control.md) | fixed |
+| B35 | [After a restart from a copy, an absent router's path hid the fresh path of another](bug-withheld-path-hides-a-fresh-one.md) | fixed |
 | C1 | [An owner, its standby and most controllers fail at once, and the shadow cannot take over](bug-owner-standby-and-controllers-lost.md) | open |
 | C2 | [A shadow's stolen key can claim a promotion while its gate cannot deny it](bug-shadow-claims-a-promotion.md) | open |
 | C3 | [An owner's stolen key can send packets under another customer's label](bug-owner-sends-any-label.md) | open |

@@ -15,5 +15,5 @@ config, and keep the last owner's true routes until End-of-RIB. That needs no li
 
 **Test.** `tests/bgp/restart_test.cc`: `AnnouncesNoRouteOfItsCopyUntilItsRouterHasSentItAgain`.
 
-**Cost.** A peer that keeps no routes through a restart lacks a prefix until the router of its best path is back, or for 75 s if that stays away; it used to get the copy's after 5 s.
+**Cost.** A peer that keeps no routes through a restart lacks a prefix until a router that has it is back, or for 75 s if all stay away; it used to get the copy's after 5 s.
 A copy that is being taken from a sandbox as it restarts begins again. An older release that replays such a restart can diverge, and then copies afresh.

@@ -170,7 +170,15 @@ size_t Paths::imported_weight(PathId path) const {
 PathId Paths::offer_of(Entry entry) const {
   if (entry.hops().empty()) return kNoPath;
   const PathId best = entry.is_list() ? (*this)[entry.list()].best : entry.path();
-  return source_of(best).forwarding_only ? kNoPath : best;
+  const Source& source = source_of(best);
+  if (!source.forwarding_only) return best;
+  if (source.peer == kNoPeer || !entry.is_list()) return kNoPath;
+  // Peers hear what they would if the withheld paths were not there.
+  PathIds fresh;
+  for_each_path(entry, [&](PathId path) {
+    if (!source_of(path).forwarding_only) fresh.push_back(path);
+  });
+  return choose(*this, fresh, 1).best;
 }
 
 bool Paths::same_offer(PathId a, PathId b) const {

@@ -275,6 +275,22 @@ TEST_P(Restart, AnnouncesNoRouteOfItsCopyUntilItsRouterHasSentItAgain) {
   EXPECT_FALSE(sim.reflector(0).has(kGone));
 }
 
+TEST_P(Restart, AnnouncesASecondRoutersPathThoughItsCopyHasABetterOne) {
+  start_with_routes(sim);
+  sim.ce(0).silent = true;
+  sim.reflector(0).routes.clear();
+  crash(1s);
+  sim.ce(1).announce(kKept, via_ases({sim.ce(1).open.asn, 64999}));
+  feed_again_but_for(sim, &sim.ce(0));
+  sim.run_for(10s);
+  ASSERT_TRUE(sim.reflector(0).has(kKept));
+  EXPECT_TRUE(sim.reflector(0).route(kKept).path().ends_with("64999"));
+
+  sim.ce(1).withdraw(kKept);
+  sim.settle();
+  EXPECT_FALSE(sim.reflector(0).has(kKept));
+}
+
 TEST_P(Restart, CountsItsDeadlineFromTheFirstFault) {
   start_with_routes(sim);
   sim.ce(0).silent = true;
