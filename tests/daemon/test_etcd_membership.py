@@ -146,11 +146,26 @@ def test_a_sole_survivor_acknowledges_nothing_until_a_majority_holds_it(site):
     site[0].swap_disk("empty")
     (site[2].data / "sole-survivor").touch()
     start(site[2])
-    site.await_voting(site[2])
+    stays_out(site[2], "2 controllers must answer")
     time.sleep(LONGER_THAN_PATIENCE_S)
     assert site.perch("status", "--json", check=False)["verdict"] == "no_leader"
     start(site[0])
     site.await_leader()
+
+
+def test_a_mark_on_a_controller_that_ran_alone_costs_a_later_quorum_nothing(site):
+    marked = site[0]
+    kill(*site)
+    (marked.data / "sole-survivor").touch()
+    start(marked)
+    eventually(lambda: marked.standing()["state"] == "voting" or "marked" in marked.standing()["reason"])
+    kill(marked)
+
+    start(*site[1:])
+    site.write(site[1])
+    start(marked)
+    site.await_whole()
+    assert not (marked.data / "sole-survivor").exists()
 
 
 def test_a_sole_survivor_waits_while_another_controller_has_a_disk(site):

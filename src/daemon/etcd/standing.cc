@@ -71,9 +71,17 @@ Result<Start> first_start(const Situation& situation) {
   return Start::found;
 }
 
+// A forced cluster supersedes every other disk. So those that do not answer must be too few for a quorum,
+// with which they could have acknowledged something, or could yet.
 Result<Start> start_as_sole_survivor(const Situation& situation) {
   const auto rival = std::ranges::find(situation.others, true, &Standing::has_log);
-  if (rival == situation.others.end()) return Start::force;
+  if (rival == situation.others.end()) {
+    const size_t answering = situation.others.size() + 1;
+    const size_t majority = situation.controllers / 2 + 1;
+    if (answering >= majority) return Start::force;
+    return fail("marked as the sole survivor, but {} controllers must answer, and {} do", majority,
+                answering);
+  }
   if (const Record& own = situation.self.record; own.lineage != rival->record.lineage) {
     return fail("marked as the sole survivor, but {} has a disk too, of {} lineage; empty the older",
                 rival->name, own.lineage < rival->record.lineage ? "a later" : "an earlier");
