@@ -1,5 +1,10 @@
 option(PERCH_TESTS "Build the tests and benchmarks" ON)
+# Finds memory errors and undefined behaviour. Off, as it distorts time and memory (journal/bounding-cost.md),
+# by how much was not measured. Turn it on to chase a crash; scripts/test does so in a build of its own.
 option(PERCH_SANITIZE "Build with the address and undefined-behaviour sanitizers" OFF)
+# Searches for input that breaks a decoder, as in journal/bug-copy-with-long-prefix.md; the gain was not
+# measured. Off, as it needs clang and brings the sanitizers. Turn it on, by scripts/fuzz, after you change a
+# decoder.
 option(PERCH_FUZZ "Build the libFuzzer targets (needs clang)" OFF)
 
 set(CMAKE_CXX_STANDARD 20)

@@ -32,10 +32,14 @@ void add_playing_options(CLI::App* command, Options& options) {
   command
       ->add_option("--sample", options.sample, "Customers to probe from start to end, whatever the steps do")
       ->capture_default_str();
+  // Lets several labs share cores. Off, as nodes that wait for a core miss limits on time. Give it to run
+  // labs side by side, or to starve one (journal/late-packets-and-churn.md). The gain was not measured.
   command->add_flag("!--no-pin", options.pin, "Do not give hosts and I/O nodes cores of their own");
   command
       ->add_option("--linger-us", options.linger_us, "Let packets gather this long, where datagrams are dear")
       ->check(CLI::Range(0, 10000));
+  // Gains 26 ns a packet in full bundles (journal/sealing-bundles.md). Off, so that the lab tests what users
+  // run. Give it only to measure that cost.
   command->add_flag("--insecure", options.insecure, "No TLS, seals or tokens, to measure what they cost");
 }
 

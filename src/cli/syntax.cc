@@ -75,6 +75,8 @@ class Syntax : public CommandLine {
         .add_option("-f,--file", arguments_.files, "YAML or JSON, one for each site; - is standard input")
         ->type_name("FILE")
         ->required();
+    // Applies a file that is out of date. Off, as that undoes others' changes. Give it once `perch diff`
+    // shows only what you want. Nothing was measured; see journal/bug-stale-file.md.
     applying.add_flag("--force", arguments_.force, "Overwrite what has changed since the file's `based_on`");
     add("diff", diff, "Show what applying a file would change", "diff -f customers.yaml")
         .add_option("-f,--file", arguments_.file, "YAML or JSON; - is standard input")
@@ -93,6 +95,8 @@ class Syntax : public CommandLine {
     auto& restoring = with_edit_options(
         add("restore", restore, "Make the site what a backup says", "restore ams.backup --wait"));
     with_fleet_checks(restoring).add_option("file", arguments_.file)->required();
+    // Sets a running site back. Off, as it deletes customers that are newer than the backup. Give it when the
+    // backup is to be the whole truth. Nothing was measured; see journal/bug-restore-with-replace.md.
     restoring.add_flag("--replace", arguments_.replace,
                        "Even if it has customers; those not in the backup are deleted");
   }
@@ -125,6 +129,8 @@ class Syntax : public CommandLine {
     reflector.add_option("daemon", arguments_.daemon)->required()->check(CLI::IsMember(reflector_daemons()));
     reflector.add_option("--reflector", arguments_.reflector,
                          "Which of the site's reflectors; by default the first");
+    // Allows a fourth daemon. Off, as dead routes would stay for ever. Give it for a version that you have
+    // seen withdraw them. Nothing was measured; see journal/bug-openbgpd-as-reflector.md.
     reflector.add_flag("--despite-lost-withdrawals", arguments_.despite_lost_withdrawals,
                        "Print for openbgpd, though version 7.7 never withdraws a VPN route");
     reflector.add_option("-f,--file", arguments_.file,
@@ -240,8 +246,13 @@ class Syntax : public CommandLine {
         with_nodes(add("drain", drain, "Empty nodes; exits 0 only when they are safe to switch off",
                        "drain host-3 --timeout 5m")));
     draining.add_flag("--dry-run", arguments_.dry_run, "Only say what would block it");
+    // Lets a script go on. Off, as the drain may be what lost them. Give it once you know that the customers'
+    // own routers are at fault. Nothing was measured; see journal/lost-sessions-in-a-drain.md.
     draining.add_flag("--allow-lost-sessions", arguments_.allow_lost_sessions,
                       "Exit 0 though customers have fewer BGP sessions than before the drain");
+    // Empties a node in a site with no room. Off, as one more failure then resets sessions. Give it if the
+    // node must go before room can be added. Nothing was measured; see
+    // journal/bug-drain-takes-last-standby.md.
     draining.add_flag("--unprotected", arguments_.unprotected,
                       "Go ahead even if customers are left without a shadow");
     with_nodes(add("undrain", undrain, "Return nodes to service", "undrain host-3"));

@@ -13,7 +13,10 @@ struct BackboneFilter {
   uint16_t max_as_path_length = 128;  // AS numbers, those in sets included
   uint16_t max_attribute_bytes = 2048;
 
-  // What Perch does not know is removed from a route, unless it is named here.
+  // What Perch does not know is removed from a route, unless it is named here; with none named, 295 of the
+  // 577,700 routes of one real table lost something. All three are off, as all customers share the
+  // reflectors, and single UPDATEs have crashed them. Name what a customer's sites must pass to each other.
+  // See journal/backbone-filter.md.
   std::vector<uint8_t> pass_attributes;  // type codes
   std::vector<ExtendedType> pass_extended_communities;
   bool pass_reserved_communities = false;  // 65535:*

@@ -49,13 +49,22 @@ struct Circuit {
   std::string name;
   Vni vni{};
   std::vector<Endpoint> switches;  // frames are taken from these addresses only, and sent to these ports
+  // With `bundled`, an I/O node held 1.8 to 2.0 million packets a second, against 250,000 to 300,000 (at
+  // 2886437). Off, as no switch that we know of speaks it. Turn it on only toward one that does, such as the
+  // lab's. See journal/bundles.md.
   Framing framing = Framing::plain;
   std::vector<Prefix> addresses;  // ours, with the length of their subnet
   uint16_t mtu = 1500;
   std::string acl_in;  // by name; for forwarded packets
   std::string acl_out;
+  // Drops packets with forged sources. Off, as it also drops honest ones from sources that have no route, or
+  // with `strict` another way back. Turn it on if the customer announces all its sources. Not measured; no
+  // journal entry.
   Urpf urpf = Urpf::off;
-  uint32_t rate_kbps = 0;  // polices what the circuit sends us; zero is unlimited
+  // Polices what the circuit sends us. Off (zero), as only the operator knows the rate that was sold. Set it
+  // to hold a customer to that. The gain was not measured; journal/bug-raised-policer.md has what a change
+  // does.
+  uint32_t rate_kbps = 0;
 
   bool operator==(const Circuit&) const = default;
 };

@@ -32,21 +32,58 @@ struct Neighbour {
   uint16_t hold_s = 90;
   std::string import_policy;  // by name; with none, no routes (RFC 8212)
   std::string export_policy;
-  bool default_originate = false;  // a default route in each family, whatever the export policy says
+  // Sends a default route in each family, whatever the export policy says, so that the router needs no table.
+  // Off, as it draws all the router's traffic here. Turn it on if Perch is that router's way out. Not
+  // measured; no journal entry.
+  bool default_originate = false;
+  // Only accepts connections, which spares a router our attempts. Off, as two passive ends never meet. Turn
+  // it on for a router that must be the one to connect. Not measured; no journal entry.
   bool passive = false;
+  // Keeps the session down and its config in place. Off, as a neighbour is there to peer. Turn it on for as
+  // long as a router must be kept out. Not measured; no journal entry.
   bool shutdown = false;
-  bool graceful_restart = true;    // RFC 4724, 8538 and 9494, in both roles
-  bool graceful_shutdown = false;  // RFC 8326: tag what we send and least prefer what we receive
-  bool blackhole = false;          // RFC 7999: discard packets to routes that carry BLACKHOLE
+  bool graceful_restart = true;  // RFC 4724, 8538 and 9494, in both roles
+  // RFC 8326: tags what we send and least prefers what we receive, so that traffic leaves before the session
+  // ends. Off, as it makes this the worst path. Turn it on ahead of work on the circuit; a drain does not
+  // need it. Not measured; no journal entry.
+  bool graceful_shutdown = false;
+  // RFC 7999: discards packets to routes that carry BLACKHOLE, which keeps an attack off the circuit. Off, as
+  // the RFC wants both sides to agree first. Turn it on for a customer that has. Not measured; no journal
+  // entry.
+  bool blackhole = false;
+  // Puts our AS in place of the neighbour's, so that sites with one AS number take each other's routes. Off,
+  // as it defeats their check for loops. Turn it on for such sites, with `site_of_origin` if one has two
+  // circuits. Not measured; journal/lab-model.md has a case.
   bool as_override = false;
+  // Keeps a site's routes from being sent back to it. Off, as only the operator knows which routers are one
+  // site. Set it on each neighbour of a site that has several. Not measured; no journal entry.
   std::optional<ExtendedCommunity> site_of_origin;
+  // Takes paths that hold our AS this often. Off, as such a path is normally a loop. Raise it for a hub that
+  // passes routes back to us. Not measured; journal/real-daemons.md has what reflectors need for it.
   uint8_t allowas_in = 0;
+  // Shows the router another AS than the site's, so that its config can stay. Off, as most expect the site's.
+  // Set it for a customer that was taken over from another AS. Not measured; no journal entry.
   std::optional<Asn> local_as;
+  // Removes private AS numbers from the paths that we send. Off, as sites with such numbers need them to see
+  // loops. Turn it on toward a router that passes routes to the Internet. Not measured; no journal entry.
   bool remove_private_as = false;
+  // Stops one router's leak before it reaches the customer's `limits.routes`. Off, as no number suits every
+  // router, and too low a one ends a good session. Set it once you know how many to expect. Not measured;
+  // journal/bug-limit-blames-wrong-session.md has how the limits meet.
   std::optional<MaxPrefix> max_prefix;
-  std::string md5_password;   // RFC 2385
-  bool ttl_security = false;  // RFC 5082
-  uint32_t send_hold_s = 0;   // RFC 9687; zero is the longer of 8 minutes and twice the hold time
+  // RFC 2385: keeps forged segments out of the session. Off, as the router needs the same password, and it is
+  // nine tenths of TCP's cost when on. Set it if others can send on the circuit. The gain was not measured;
+  // journal/tcp-in-the-sandbox.md has the cost.
+  std::string md5_password;
+  // RFC 5082: refuses segments from beyond the circuit. Off, as a router that does not send TTL 255 gets no
+  // session. Turn it on at both ends together. Not measured; journal/real-daemons.md has what it does to
+  // FRR's BFD.
+  bool ttl_security = false;
+  uint32_t send_hold_s = 0;  // RFC 9687; zero is the longer of 8 minutes and twice the hold time
+  // Finds a dead router in 0.9 s at the default timers, and not in the 90 s of `hold_s`; that is arithmetic,
+  // not a measurement. Off, as the router must run it too, and it leaves a move or a failover less time. Turn
+  // it on if the customer has another path to go to. See journal/bug-uplink-resets-unwarned-bfd.md before you
+  // choose faster timers.
   std::optional<Bfd> bfd;
 
   bool operator==(const Neighbour&) const = default;
@@ -94,7 +131,9 @@ struct Limits {
   uint32_t memory_mb = 512;
   uint8_t cpu_percent = 50;  // of a core, for BGP, while other customers are waiting for it
   uint32_t control_pps = 50'000;
-  uint32_t data_pps = 0;  // zero is a fair share of whatever is scarce
+  // Caps the packets that are forwarded. Off, as zero is a fair share of whatever is scarce. Set it for a
+  // customer whose flood holds up a drain. The gain was not measured; see journal/bug-overloaded-io-nodes.md.
+  uint32_t data_pps = 0;
 
   bool operator==(const Limits&) const = default;
 };
@@ -106,8 +145,13 @@ struct Customer {
   std::vector<Circuit> circuits;
   std::vector<Neighbour> neighbours;
   std::vector<StaticRoute> static_routes;
-  bool advertise_connected = false;  // offer the circuits' subnets to the export policies
-  uint8_t max_paths = 1;             // equal-cost next hops for a prefix
+  // Offers the circuits' subnets to the export policies, so that other sites can reach them. Off, so that no
+  // route is sent unasked. Turn it on if hosts on a circuit have no router to announce them. Not measured; no
+  // journal entry.
+  bool advertise_connected = false;
+  // Equal-cost next hops for a prefix: more than one shares its traffic between them. Off, as BGP chooses one
+  // best path. Raise it for a customer with parallel circuits. Not measured; no journal entry.
+  uint8_t max_paths = 1;
   std::vector<PrefixList> prefix_lists;
   std::vector<Policy> policies;
   std::vector<Acl> acls;

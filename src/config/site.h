@@ -9,7 +9,7 @@ namespace perch::config {
 struct Core {
   Vni vni{};
   std::vector<Endpoint> switches;
-  Framing framing = Framing::plain;
+  Framing framing = Framing::plain;  // `bundled` is off as for a Circuit, which says why; journal/bundles.md
   Prefix subnet;
   Prefix sandbox_addresses;           // the part of the subnet that the controller hands out
   std::vector<Ipv4Address> gateways;  // carry packets to any next hop but a reflector or a gateway, by flow
@@ -35,6 +35,9 @@ struct Site {
   uint16_t hold_s = 9;
   uint32_t recovery_updates_per_s = 400'000;  // prefixes that restarted sandboxes may send the reflectors
 
+  // Shows a collector every peer's routes before policy. Off, as it needs a collector, and costs a connection
+  // and up to 512 kB for each customer. Set it if you keep such a record. The gain was not measured; see
+  // journal/bmp.md.
   std::optional<Collector> bmp;
 
   Format since(const void* field) const { return field == &bmp ? kMonitoringFormat : kFirstFormat; }

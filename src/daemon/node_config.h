@@ -57,10 +57,19 @@ struct NodeConfig {
   uint32_t copy_mb_per_s = 40;
   uint32_t drain_timeout_s = 240;
   std::filesystem::path data_dir = "/var/lib/perch";
+  // Lets the leader fence a dead machine itself, where its customers would wait for `perch fence`. Off, as
+  // only the operator can ask a machine's power, and a false `off` can give two owners. Set it wherever
+  // machines have a BMC. The time saved was not measured; see journal/bug-gate-and-host-lost.md.
   std::string power_status_command;
-  std::optional<EtcdCluster> etcd;    // the operator's own, in place of a member on each controller
+  // The operator's own, in place of a member on each controller: controllers then need no disk, and one is
+  // enough to lead. Off, as Perch can guard against old and empty disks only in members that it runs
+  // (journal/etcd-membership.md). Set it if you already look after an etcd. The gain was not measured.
+  std::optional<EtcdCluster> etcd;
   std::vector<Ipv4Address> replaces;  // the addresses of machines that had this controller's name before
 
+  // No TLS, seals or tokens, so no keys to make. It saves 26 ns a packet in full bundles, which did not stand
+  // out from the noise in a running site (journal/sealing-bundles.md). Off, as anyone who reaches a node can
+  // then forge frames and change config. Turn it on only in a lab.
   bool insecure = false;
   std::filesystem::path key_file = "node.pem";  // these three from the folder of node.yaml
   std::filesystem::path ca_file = "ca.pem";

@@ -8,6 +8,9 @@ import os
 import pytest
 from routers import DAEMONS
 
+# Tries every daemon, still and moving, and so finds what only one of them minds (journal/backbone-filter.md
+# has two cases); that gain was not measured. Off, to keep scripts/test short. Turn it on, by scripts/interop,
+# after you change what a peer sees.
 FULL = os.environ.get("PERCH_INTEROP") == "full"
 
 
