@@ -21,4 +21,4 @@ left was shed for its age; it must now grow while it has its turns.
 `AGateThatIsBehindForAMomentLosesNothing`, `AnOverloadedGateDoesNotShedALightCustomerForAHold`; `tests/controller/overload_test.cc`.
 
 **Cost.** The kernel stamps each datagram, and runs a program for each that comes from outside. Packets may be reordered as an overload begins and ends. A customer that overloads the only other I/O node blocks a drain, until
-it is limited or `--allow-unprotected` is given. Reports have two more fields.
+it is limited or `--unprotected` is given. Reports have two more fields.
