@@ -2,12 +2,14 @@
 
 import collections
 import json
+from types import SimpleNamespace
 
 import pytest
 
 from . import plan
 from .checker.excuses import Excuses
 from .checker.record import Record
+from .checker.sessions import Sessions
 
 ADDRESSES = [f"192.0.2.{n}" for n in range(plan.FEWEST_MACHINES)]
 LAYOUT, CUSTOMER = plan.Layout(ADDRESSES), plan.CUSTOMERS[0]
@@ -181,6 +183,13 @@ def test_a_quick_restart_of_all_forwarders_excuses_no_withdrawal():
     assert not excuses(earlier, down(*LAYOUT.forwarders), for_s=2).allow_withdrawal(CUSTOMER, FAULT_AT + 3)
     assert [excuses(down(*LAYOUT.forwarders), for_s=20).allow_withdrawal(CUSTOMER, FAULT_AT + after_s)
             for after_s in (3, 6)] == [False, True]
+
+
+@pytest.mark.parametrize("last_heard, is_excused", [(FAULT_AT, True), (FAULT_AT + 14, False)])
+def test_a_session_that_nobody_closed_is_over_a_hold_time_after_its_last_message(last_heard, is_excused):
+    session = SimpleNamespace(established=10, ended=None, streams={True: SimpleNamespace(messages=[SimpleNamespace(at=last_heard)])})
+    story = SimpleNamespace(customer=CUSTOMER, lost=[], sessions={name: [session] for name in plan.REFLECTORS})
+    assert Sessions(story, excuses(down(*LAYOUT.forwarders), for_s=20)).may_withdraw(FAULT_AT + 15) == is_excused
 
 
 def test_a_majority_is_controllers_that_run_and_reach_each_other():

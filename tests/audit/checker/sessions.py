@@ -30,7 +30,13 @@ class Sessions:
         self._spans = {peer: spans(sessions) for peer, sessions in story.sessions.items()}
         self._gaps = [Span(window[0].at, window[-1].at) for window in packets.windows(story.lost)
                       if window[-1].at - window[0].at > packets.MOVE_LOSS_S]
+        self._without_a_session = [Span(lost - HOLD_S, back) for _, lost, back in self.absences()] + [
+            Span(expiry, span.end) for peer, sessions in story.sessions.items() for each, span in zip(sessions, self._spans[peer])
+            if (expiry := each.streams[True].messages[-1].at + self._hold_s(peer)) < span.end]
         self._without_far_route = list(self._find_far_route_gaps())
+
+    def _hold_s(self, peer):
+        return self._customer.hold_s if peer in plan.ROUTER_ADDRESS else HOLD_S
 
     def _session(self, peer, at):
         return next((span for span in self._spans[peer] if span.start < at <= span.end), None)
@@ -48,15 +54,18 @@ class Sessions:
                     yield peer, lost.end, back.start
 
     def may_withdraw(self, at):
-        """A steady route goes only with a session. The peer may be the last to find that it is over."""
-        return any(lost - HOLD_S < at < back + RELEARNING_S for _, lost, back in self.absences()) and self._excuses.allow_withdrawal(
+        """A steady route goes only with a session. The peer may be the last to find that it is over.
+
+        With every host dead no capture shows its end, and it is over a hold time after Perch's last message.
+        """
+        return any(span.start < at < span.end + RELEARNING_S for span in self._without_a_session) and self._excuses.allow_withdrawal(
             self._customer, at)
 
     def may_reset(self, peer, at):
         """A fault may end a session that it found, by taking its state or by starving it. It may end no later one."""
         if not (session := self._session(peer, at)):
             return False
-        hold_s = self._customer.hold_s if peer in plan.ROUTER_ADDRESS else HOLD_S
+        hold_s = self._hold_s(peer)
         is_starved = sum(max(0, min(gap.end, at) - max(gap.start, at - hold_s)) for gap in self._gaps) > hold_s / 2
         return self._excuses.allow_reset(self._customer, at, peer, session.start, is_starved)
 
