@@ -344,6 +344,7 @@ fail names its bug by one of them, and so does [the list of promises](../docs/pr
 | A36 | [`--check` passed what a trial would refuse, so an apply to several sites stopped half way](bug-check-passes-during-a-trial.md) | fixed |
 | A37 | [With a fleet file, the commands that `perch` advised for one site failed as printed](bug-advice-lacks-its-site.md) | fixed |
 | A38 | [`perch delete` said that a running controller or customer did not exist](bug-running-things-said-not-to-exist.md) | fixed |
+| A39 | [A rollback was called safe to repeat, though the repeat deleted a customer that somebody had added meanwhile](bug-repeat-undoes-others.md) | fixed |
 | B1 | [Handing out labels to many new customers took a time that grew with the square of their number](bug-label-search.md) | fixed |
 | B10 | [`perch patch` stopped with nothing wrong, because the I/O node before had not yet tested its paths](bug-patch-gives-up-at-once.md) | fixed |
 | B11 | [With two links cut, a shadow or a standby was put back again and again on a node that could not serve](bug-cut-links-are-forgotten.md) | fixed |

@@ -8,7 +8,7 @@ Bug A31. Fixed.
 
 **Cause.** With no number, each run went to the revision before the latest, whatever that was.
 
-**Fix.** With no number it refuses to undo a rollback, unless that awaits confirmation, and prints the command that does. After an unknown outcome it says which number to repeat it with.
+**Fix.** With no number it refuses to undo a rollback, unless that awaits confirmation, and prints the command that does. Nor is a rollback [called safe to repeat](bug-repeat-undoes-others.md).
 
 **Test.** `tests/cli/test_revisions.py`: `test_a_repeated_rollback_does_not_undo_the_first`. Two tests in `tests/daemon` that made many revisions by undoing each other now give the numbers, and make the same revisions.
 

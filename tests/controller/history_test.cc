@@ -216,6 +216,9 @@ TEST(History, ADryRunIsRefusedDuringATrialButADiffIsNot) {
   apply(site, "confirm_within_s=5", acme(3));
   EXPECT_THAT(apply(site, "dry_run=true", acme(4)).message(), HasSubstr("awaits"));
   EXPECT_EQ(apply(site, "dry_run=true&diff=true", acme(4)).status, 200);
+  EXPECT_EQ(apply(site, "dry_run=true", acme(3)).status, 409);
+  EXPECT_EQ(site.call("POST", "/v1/rollback?dry_run=true&diff=true&confirm_within_s=5", {{"to", 1}}).status,
+            409);
 }
 
 TEST(Backup, UntilItIsRestoredNothingThatRunsIsSaidNotToExist) {

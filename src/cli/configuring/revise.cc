@@ -241,14 +241,7 @@ void rollback(const Arguments& arguments) {
   if (noted.comment.empty()) noted.comment = fmt::format("to revision {}", to);
   const Query query = arguments.dry_run ? Query{{"diff", "true"}} : Query{};
   const Json request{{"to", to}, {"based_on", history.at("revision")}};
-  try {
-    report(client, arguments, submit(client, noted, "/v1/rollback", request.dump(), query), {});
-  } catch (Failure& failure) {
-    if (failure.cause == Cause::outcome_unknown)
-      failure.message +=
-          fmt::format("\nRepeat it with its number: perch {}rollback {}", site_option(arguments.api), to);
-    throw;
-  }
+  report(client, arguments, submit(client, noted, "/v1/rollback", request.dump(), query), {});
 }
 
 void confirm(const Arguments& arguments) {

@@ -34,6 +34,11 @@ std::string target_of(std::string path, const Query& query) {
   return path;
 }
 
+// It sets the whole site's config, and not only what it names.
+bool undoes_others(std::string_view target) {
+  return target.starts_with("/v1/rollback") || target.starts_with("/v1/restore");
+}
+
 std::string path_part(std::string_view name) {
   if (name.empty() || name.find('/') != std::string_view::npos)
     give_up(Cause::bad_input, "\"{}\" is not a name", name);
@@ -180,8 +185,12 @@ Json Client::call(const Request& request) {
   for (const auto& [controller, excuse] : excuses)
     detail += fmt::format("\n  {}: {}", controller, excuse.message);
   if (in_doubt) {
-    give_up(Cause::outcome_unknown,
-            "the change may have been stored, or may yet be; it is safe to repeat it{}", detail);
+    give_up(
+        Cause::outcome_unknown, "the change may have been stored, or may yet be; {}{}",
+        undoes_others(request.target)
+            ? "read `perch history` before you repeat it, as it undoes whatever others have stored meanwhile"
+            : "it is safe to repeat it",
+        detail);
   }
   give_up(Cause::refused, "no controller could answer{}; check `perch status` and try again{}",
           request.changes ? ", and nothing was changed" : "", detail);

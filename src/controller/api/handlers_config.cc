@@ -58,10 +58,10 @@ Response cannot_roll_back(const Edit& edit, config::Problem problem) {
 Answer submit(const Call& call, Edit edit, const char* action) {
   edit.signature = signature_of(call, action);
   edit.dry_run = call.flag("dry_run");
-  edit.only_compares = edit.dry_run && call.flag("diff");
   if (const auto within = config::parse_number(call.argument("confirm_within_s"), kMaxConfirmWithinS)) {
     edit.confirm_within = std::chrono::seconds(*within);
   }
+  edit.only_compares = edit.dry_run && call.flag("diff") && !edit.confirm_within;
   auto applied = call.leader.catalog.apply(edit);
   if (applied) {
     const auto done = std::make_shared<const Applied>(std::move(*applied));
