@@ -2,6 +2,8 @@
 
 Bug T10. Fixed.
 
+**Found by** a developer or a reviewer; which was not recorded.
+
 **How it showed.** In virtual time. A neighbour has always been down, and both hosts are lost 80 to 120 s after an earlier restart. The replacement
 sent End-of-RIB at once, so the reflector withdrew routes that came back a moment later.
 

@@ -2,6 +2,8 @@
 
 Bug R10. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** A neighbour had always been down. At a second takeover 100 s after a crash, a live route was dropped at once.
 
 **Cause.** A recovery lasts 120 s for the absent peer, and the next inherited its date for all peers. The gate dates it alike.

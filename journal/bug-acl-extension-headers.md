@@ -2,6 +2,8 @@
 
 Bug F12. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** `deny protocol 43` let a packet with a routing header through, and `permit protocol 51` denied IPsec AH.
 
 **Cause.** Only the last protocol of the chain was compared.

@@ -2,6 +2,8 @@
 
 Bug N17. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** An I/O node that stopped on SIGTERM and never returned counted as drained. The outage of a customer whose gate and owner
 lost power was counted as 0 s. A controller whose machine was lost fired nothing for 15 minutes.
 

@@ -2,6 +2,8 @@
 
 Bug F10. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** A static route's packets went to the old MAC after an hour of answers from the new one.
 
 **Cause.** Such an address is advertised without Override, and a configured entry stays resolved for ever, so every answer was ignored.

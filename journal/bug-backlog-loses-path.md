@@ -2,6 +2,8 @@
 
 Bug U12. Fixed.
 
+**Found by** a developer or a reviewer; which was not recorded.
+
 **How it showed.** Starved gates logged `path_down` and handed their customers to standbys that were as busy.
 
 **Cause.** Retries were counted although the replies lay unread in the node's own socket.

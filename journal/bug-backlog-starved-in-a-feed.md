@@ -2,6 +2,8 @@
 
 Bug W4. Fixed.
 
+**Found by** a developer, with the project's own tests and scenarios.
+
 **How it showed.** In the timed random test. A healthy router came back while another flapped 16,000 prefixes. After 50 s it still had no End-of-RIB, and
 so kept a route that a policy had forbidden. With a larger table that would have taken far longer.
 

@@ -2,6 +2,8 @@
 
 Bug F5. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** The far site lost the routes in 20 of 20 restarts with BFD at 3 x 100 ms.
 
 **Cause.** The copy said Up and granted one fast detection time. The router's BFD had gone down in the outage and spoke once a second, so the time ran out just after BGP was back.

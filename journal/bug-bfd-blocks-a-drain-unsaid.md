@@ -2,6 +2,8 @@
 
 Bug P9. Fixed.
 
+**Found by** a developer, with random seeds of the simulator.
+
 **How it showed.** In about one seed of 600 of `perch-sim --ordeal hard_drains`, with BFD at 3 x 10 ms and slow handovers. The drain stayed `draining`.
 
 **Cause.** A drain was blocked only while a move was under way to a node where four handovers had failed. But after each failure the customer is put

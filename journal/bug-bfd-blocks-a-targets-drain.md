@@ -2,6 +2,8 @@
 
 Bug P14. Fixed.
 
+**Found by** a developer, with random seeds of the simulator.
+
 **How it showed.** `perch-sim 20642 --ordeal hard_drains`. BFD at 2 x 20 ms ended most handovers. The drain of a host that was only the target of a
 move was blocked with "its next term does not start", which is true but does not say why.
 

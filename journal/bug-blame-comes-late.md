@@ -2,6 +2,8 @@
 
 Bug W1. Fixed.
 
+**Found by** a developer, with the project's own tests and scenarios.
+
 **How it showed.** On an overloaded machine `test_a_customer_that_kills_hosts_kills_only_two` lost four hosts.
 
 **Cause.** A host named the culprit only once it had started again. The leader waited 200 ms for that, and then gave the

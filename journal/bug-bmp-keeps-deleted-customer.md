@@ -2,6 +2,8 @@
 
 Bug V9. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** A collector that was behind got no Termination, FIN or RST, and kept all 2,000 routes.
 
 **Cause.** A sandbox that shut down did not wait for its monitor, whose Termination was queued behind the backlog.

@@ -2,6 +2,8 @@
 
 Bug V5. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** On a 1,500-byte underlay the collector got part of a table, and lowering `core.mtu` did not mend it.
 With the collector cut off, `perch show bmp` said `in_step` a minute later.
 

@@ -2,6 +2,8 @@
 
 Bug L8. Open.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** `scenarios/fleet-on-one-machine.yaml` never settled: 171,817 failovers and 46,253 repairs with no fault. After a first fix it made 34,837 failovers, and its leaders changed 95 times.
 
 **Cause.** A gate has the most to do, so it waits longest for its share of a busy core. Its heartbeats waited with it, and several loops followed.

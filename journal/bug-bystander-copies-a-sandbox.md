@@ -2,6 +2,8 @@
 
 Bug G2, M1. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** With the key of a host that had never run, one `Fetch` to an owner returned a copy with the
 `md5_password` in it.
 

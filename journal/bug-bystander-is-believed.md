@@ -2,6 +2,8 @@
 
 Bug X6, M2. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** One `LeaveAck` from a host with no part in a customer left it down after its owner's second crash,
 although the key had been revoked. One report made the leader record a failover that never happened.
 

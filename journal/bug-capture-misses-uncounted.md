@@ -2,6 +2,8 @@
 
 Bug V7. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** A reader that stalled for 12 s lacked 702 of 732 pings, and the last line said `0 missed`.
 
 **Cause.** The gate forgets a capture after 10 s, and then raises the reader's position to the new capture's start without counting.

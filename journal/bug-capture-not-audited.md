@@ -2,6 +2,8 @@
 
 Bug X12, V3. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** While one token captured, a second was given pages of the capture, and the log never named it.
 
 **Cause.** A capture was recorded when the customer's lease began, whoever read it afterwards.

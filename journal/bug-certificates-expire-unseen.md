@@ -2,6 +2,8 @@
 
 Bug G10. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** The status did not change when they expired. After the next election every node was `silent`, with no cause given.
 
 **Cause.** The only notice was a line in the log at a start.

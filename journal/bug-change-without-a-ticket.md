@@ -2,6 +2,8 @@
 
 Bug K3, Q6. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** The network held a POST until its client had gone. It then replaced a later config, revived a revoked
 token, or undrained a node that had been called safe to switch off. Seed 43581 of the simulator was the same bug.
 

@@ -2,6 +2,8 @@
 
 Bug K9, M14. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** Routes announced again at 60 MB/s kept a 34 MB copy unfinished for 90 s, and it was never called blocked. A shadow that
 began to crawl after the first 3 s of a copy was never given up, and a copy began again when its source was released.
 

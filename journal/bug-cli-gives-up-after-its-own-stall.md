@@ -2,6 +2,8 @@
 
 Bug A12. Fixed.
 
+**Found by** a developer or a reviewer; which was not recorded.
+
 **How it showed.** `perch capture` was stopped for 5 s, as by a pager, and then ended with "no controller could answer: cannot
 connect" while the controller ran. It was seen once, on a busy machine.
 

@@ -2,6 +2,8 @@
 
 Bug G4. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** One customer went through 26,818 epochs in 94 s, and the status flickered with no cause named.
 
 **Cause.** Peers keep the original as gone for good, while each of its own reports erases that proof. So it was given terms with nodes that

@@ -2,6 +2,8 @@
 
 Bug V6. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** A customer that used 0.57 of 1 MB changed 100 routes while the collector did not read, and got Cease.
 
 **Cause.** The queue for the collector counted toward `memory_mb`.

@@ -2,6 +2,8 @@
 
 Bug X9. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** Six configs of 925 bytes, full of YAML aliases, were expanded before they were refused with 403.
 
 **Cause.** Only the role `customer` was turned away before the body was read.

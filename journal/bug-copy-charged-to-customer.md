@@ -2,6 +2,8 @@
 
 Bug R3. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** Of four customers that used 26.4 of 28 MB, two got Cease during `perch drain`. The copy for a new
 shadow did the same.
 

@@ -2,6 +2,8 @@
 
 Bug G12. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** `table_copy_fuzz` found it under the sanitizers.
 
 **Cause.** The loader did refuse the length, but the receiver compiled the prefix list, or the policy, before it asked

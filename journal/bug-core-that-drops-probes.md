@@ -2,6 +2,8 @@
 
 Bug W5. Open.
 
+**Found by** a developer or a reviewer; which was not recorded.
+
 **How it showed.** In virtual time. It came with the fix of [T11](bug-pe-never-heard.md). For 112 s after a sandbox first sees the routes of another
 that its probes do not reach, it prefers any other path. If the hold time toward the reflectors is over 15 s (the default is 9), it also filters those routes
 between the reflectors' keepalives: at 90 s, a route was there for 21 s of the first 120.

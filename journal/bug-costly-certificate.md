@@ -2,6 +2,8 @@
 
 Bug X1. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** A certificate of 618 bytes that spells out its own curve takes OpenSSL 200 ms to decode. Sent as a hello
 it stopped the I/O nodes. In a TLS chain it stalled the leader, or ran up a debt that kept everybody from the API.
 

@@ -2,6 +2,8 @@
 
 Bug F2. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** 50,000 ARP frames a second, beside a few packets for absent hosts, made steps of up to 331 ms. Four other customers had 22 promotions in 10 s. One second's allowance of jumbo TCP-MD5 segments cost 1.4 s of CPU, and of flapping BFD beside 400 neighbours 1.0 s.
 
 **Cause.** `control_pps` counts frames, and some frames cost a hundred times as much as others. Every journalled input rebuilt the list of packets that wait for a neighbour. Every change of a BFD session walked all the peers. Length and signature were free.

@@ -2,6 +2,8 @@
 
 Bug E1. Fixed.
 
+**Found by** a developer or a reviewer; which was not recorded.
+
 **How it showed.** A stranger showed each member's peer port a chain whose issuer has an RSA key of 240,000 bits. With
 182 handshakes in 20 s, and all three controllers on four cores, the status at times named no leader.
 

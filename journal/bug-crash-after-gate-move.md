@@ -2,6 +2,8 @@
 
 Bug O15. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** It needed the owner's LeaveAck to overtake the old gate's.
 
 **Cause.** The owner's answer stands in for the gate's, but carried the last batch written and not the last let out. So a shadow that had all

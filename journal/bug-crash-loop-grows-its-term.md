@@ -2,6 +2,8 @@
 
 Bug N3. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** Its list of earlier terms grew by two a second, and was sent whole with each crash. At 40,000 terms
 single steps of its I/O nodes took over a second. Its gate could not be drained.
 

@@ -2,6 +2,8 @@
 
 Bug I2. Open.
 
+**Found by** a developer, with the project's own tests and scenarios.
+
 **How it showed.** In `tests/scenarios/files/slow-hosts.yaml` every host runs 5% of the time under heavy churn, and one is killed. In most runs,
 1 to 10 of its 10 customers restarted their sessions on their shadows.
 

@@ -2,6 +2,8 @@
 
 Bug M9. Open.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** A customer with one copy on each of those hosts lost both, and all its sessions.
 
 **Cause.** The gate promoted the shadow within milliseconds, which was then given the same input and crashed too, before anything could be copied.

@@ -2,6 +2,8 @@
 
 Bug A22. Fixed.
 
+**Found by** a developer or a reviewer; which was not recorded.
+
 **How it showed.** A restored customer was held back, since its route target had been another's. Its `problem` said whose, also to its own token.
 
 **Cause.** The view of a customer was the same for every role.

@@ -2,6 +2,8 @@
 
 Bug B11. Fixed.
 
+**Found by** a developer, with random seeds of the simulator.
+
 **How it showed.** In about one seed of 120 of `perch-sim --ordeal second_fault`. At 9f2f967, seed 1473 cut a gate from two of five hosts. The
 leader gave the customer a shadow on each of those two in turn, every 1.5 s for ever, though two others were free. So it stayed unprotected, and
 some of the handovers took 370 ms. A standby went round in the same way (seed 1101), and a drain that waited for it was blocked though a move of the

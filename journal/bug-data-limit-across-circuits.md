@@ -2,6 +2,8 @@
 
 Bug F9. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** With `data_pps: 1000` and a flooding circuit policed to 100 packets a second, two other offices lost 67 and 71% of their pings.
 
 **Cause.** The gate charged one bucket for all circuits, before any filter or policer.

@@ -2,6 +2,8 @@
 
 Bug K11. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** The gap was 10 to 12 s.
 
 **Cause.** Only each sandbox's own ARP, every 10 s, could find that a gateway had died.

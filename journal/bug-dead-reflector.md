@@ -2,6 +2,8 @@
 
 Bug R2. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** One of two BIRD reflectors died with a sandbox's hosts. The other withdrew the route at 75 s, but a
 far router held it until 240 s. A prefix that moved to another PE was forwarded to the old one for 120 s.
 

@@ -2,6 +2,8 @@
 
 Bug N5. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** The shadow's host lost all TCP while its UDP worked. Ten minutes later the customer was still `protected`, and the
 owner's crash reset every session.
 

@@ -2,6 +2,8 @@
 
 Bug O5. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** A gate was cut off from the controllers, and both its hosts restarted; or an owner was, and both its
 I/O nodes did. Ten minutes later the customer was still down.
 

@@ -2,6 +2,8 @@
 
 Bug S5. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** A change was not in effect five minutes later, and a customer whose hosts had restarted stayed down.
 
 **Cause.** Orders and reports went only over the leader's own streams. The followers heard the nodes, and did nothing with that.

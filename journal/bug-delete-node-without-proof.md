@@ -2,6 +2,8 @@
 
 Bug N15. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** A firewall rejected the leader's connections to a deleted customer's nodes. Deleting its gate and
 standby freed its VNI, on which it still had a session.
 

@@ -2,6 +2,8 @@
 
 Bug B14. Fixed.
 
+**Found by** a developer or a reviewer; which was not recorded.
+
 **How it showed.** In the simulator, with the deletion within 20 ms of the crash, or 50 ms of a lost uplink. No Cease was sent, and the sessions
 lasted until their hold time.
 

@@ -2,6 +2,8 @@
 
 Bug B13. Fixed.
 
+**Found by** the audit.
+
 **How it showed.** In `scripts/audit --tour heavy --seed 9107`, a customer was deleted 40 ms after its gate began to move. No peer was sent a
 Cease, and a reflector kept its routes for 110 s.
 

@@ -2,6 +2,8 @@
 
 Bug Q12, N16b. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** With its gate and owner cut off from the controllers, a deleted customer kept its sessions and packets. `perch rollback
 --wait` printed "in effect".
 

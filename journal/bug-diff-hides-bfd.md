@@ -2,6 +2,8 @@
 
 Bug V11. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** With `bfd: {}` added or removed beside another change, only the other change was printed.
 
 **Cause.** An empty object and an absent one were compared key by key, and there is no key.

@@ -2,6 +2,8 @@
 
 Bug P2. Fixed.
 
+**Found by** a developer or a reviewer; which was not recorded.
+
 **How it showed.** The simulator delayed a shadow's journal by 546 ms, and the customer stayed `protected`. Its gate then lost a switch, and
 BFD fell during the failover.
 

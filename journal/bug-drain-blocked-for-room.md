@@ -2,6 +2,8 @@
 
 Bug L5, M20. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** In `scenarios/nearly-full.yaml` with seed 552901 the first drain was blocked for want of 27 MB. A new customer or a lost
 shadow waited for ever while the room that it needed lay in crumbs.
 

@@ -2,6 +2,8 @@
 
 Bug K6, N4. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** The status already reported `path_mtu` for an I/O node. A drain chose it all the same; full-size packets were lost and a
 session was reset. A switch with no router in the config was never tested at all.
 

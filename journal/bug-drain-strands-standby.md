@@ -2,6 +2,8 @@
 
 Bug P1. Fixed.
 
+**Found by** a developer or a reviewer; which was not recorded.
+
 **How it showed.** The simulator cut one link between an I/O node and a host that shared no customer, and drained another node. The drain
 was `done`, and a customer that had been protected no longer was.
 

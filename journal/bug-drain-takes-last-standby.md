@@ -2,6 +2,8 @@
 
 Bug N9, Q8. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** With one of three I/O nodes dead or without an uplink, the drain of a second ended as done, with none
 of twelve customers protected.
 

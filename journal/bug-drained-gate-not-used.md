@@ -2,6 +2,8 @@
 
 Bug H4. Fixed.
 
+**Found by** a developer or a reviewer; which was not recorded.
+
 **How it showed.** In the simulator one of two I/O nodes was drained and still running. The other then lost the customers' switch. Their
 sessions fell, and stayed down until somebody undrained the first.
 

@@ -2,6 +2,8 @@
 
 Bug P5. Fixed.
 
+**Found by** a developer or a reviewer; which was not recorded.
+
 **How it showed.** In the simulator the only other I/O node lost the customers' switch 35 ms before a drain. The drain was `done` a second later.
 
 **Cause.** Paths were looked at before a gate's move, and not after it.

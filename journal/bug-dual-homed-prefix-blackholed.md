@@ -2,6 +2,8 @@
 
 Bug K10. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** The primary sandbox was lost and not replaced. Its stale route stayed best until the reflector's timers ran out.
 
 **Cause.** Nothing lowered a stale route's preference, and the choice of best path never asked whether a next hop lives.

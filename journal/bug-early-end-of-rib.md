@@ -2,6 +2,8 @@
 
 Bug R8. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** The only reflector came back after 101 s of its 120, and a far router lost 45,000 of 50,000 live
 routes.
 

@@ -2,6 +2,8 @@
 
 Bug S4. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** With etcd lost, the leader changed before the restore came. A customer whose nodes were cut off got a
 second owner; or, if the restore came before the gates' reports, every customer got a new id and its sessions reset.
 

@@ -2,6 +2,8 @@
 
 Bug P6. Fixed.
 
+**Found by** a developer or a reviewer; which was not recorded.
+
 **How it showed.** With scripted nodes. Two customers were started from config, their routers stayed away, and the status said
 `sessions_down`. Under the next leader it no longer did.
 

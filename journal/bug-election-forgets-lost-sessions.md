@@ -2,6 +2,8 @@
 
 Bug K18. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** A drain that listed `lost_sessions` was plain `done` under the next leader, with the sessions still
 down.
 

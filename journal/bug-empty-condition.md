@@ -2,6 +2,8 @@
 
 Bug K7. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** With `prefixes: []`, `communities: []` or `prefix_list: ""`, a customer's 8.8.8.0/24 reached its
 other router.
 

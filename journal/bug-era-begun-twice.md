@@ -2,6 +2,8 @@
 
 Bug S10. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** The wrong snapshot was put in place, then the right one. The nodes kept the first one's config, and
 the site was healthy.
 

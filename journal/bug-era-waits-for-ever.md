@@ -2,6 +2,8 @@
 
 Bug N19, M17. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** The status advised `perch fence io-2`, which was refused as the new process was reporting. Nothing
 was placed, moved or repaired.
 

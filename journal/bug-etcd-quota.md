@@ -2,6 +2,8 @@
 
 Bug S15. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** 93 rollbacks of a large config within a minute filled etcd's 2 GB. It refused all writes from then
 on, and the status said only that a leader was being elected.
 

@@ -2,6 +2,8 @@
 
 Bug R4. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** With 500,000 prefixes in 5.5 MB and `memory_mb: 13`, a second router got Cease.
 
 **Cause.** A feed's index was taken to add two thirds to a table at most, but adds 30 bytes a prefix, and it counted

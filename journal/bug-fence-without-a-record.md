@@ -2,6 +2,8 @@
 
 Bug S11. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** The status advised `perch fence host-0 io-0`, which answered that there is no such node.
 
 **Cause.** Only nodes with a record could be fenced, but restored terms name processes that never reported to the new

@@ -2,6 +2,8 @@
 
 Bug V2. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** A fleet file had one site as `perch` writes it and a second on one line, as docs/cli.md prints it. The page listed one
 site, took the second site's controllers for the first's, and sent them the first site's token.
 

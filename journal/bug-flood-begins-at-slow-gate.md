@@ -2,6 +2,8 @@
 
 Bug Z22. Fixed.
 
+**Found by** a developer, with the project's own tests and scenarios.
+
 **How it showed.** On a busy machine `scenarios/flood-at-slow-gates.yaml` lost 0.5 to 1.4% of the light customers' packets, all as the flood began: in three runs of four with 5 or 10 busy loops on its five cores.
 
 **Cause.** A slow gate takes up to 170 ms to see that its queue stands and to divert the flooder. By then 85,000 of the flooder's datagrams are in the data queue, ahead of everybody's. The gate dealt with each of them, which took it over

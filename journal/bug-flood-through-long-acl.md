@@ -2,6 +2,8 @@
 
 Bug F1. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** 150,000 small packets a second into an `acl_in` of 1,000 rules gave four other customers on the same two hosts 6 to 10 resets and 4 to 8 promotions in 10 s.
 
 **Cause.** A gate let 2 MB be unread at a host, whatever the packets cost there, so heartbeats and control frames waited up to 0.8 s behind them. After a stall the host's event loop counted any batch of datagrams as 1 ms, and so worked for up to 500 ms without polling.

@@ -2,6 +2,8 @@
 
 Bug K13. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** A minute after one flooded frame the gate moved, the switch took 250 ms to learn, and BFD at 3 x 100 ms fell.
 
 **Cause.** The switch is taken for one that floods, and BFD packets, being identical, are dropped as duplicates.

@@ -2,6 +2,8 @@
 
 Bug Z25. Fixed.
 
+**Found by** a developer or a reviewer; which was not recorded.
+
 **How it showed.** By reading, and then in a test of one gate. In a site of 27 I/O nodes, flooders behind each could put 216 ms of work ahead of a host's heartbeats and its other customers' BFD. It was left over from F1.
 
 **Cause.** Each gate had a pool of 8 ms at each host, and knew nothing of the others.

@@ -2,6 +2,8 @@
 
 Bug T13. Open.
 
+**Found by** a developer or a reviewer; which was not recorded.
+
 **How it showed.** In the simulator, at 1,000 packets a second, the switches stop learning 100 ms after a gate has moved, and 711 packets
 arrive twice. At d166386 the same story gave 9,899, as it went on until the relay ended after 10 s. It is what [U13](bug-late-flooding-prolongs-relay.md)
 has left. A switch that floods is against [our assumptions](../docs/guarantees.md#assumptions).

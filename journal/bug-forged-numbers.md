@@ -2,6 +2,8 @@
 
 Bug S13, X5. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** A host named customer 8,388,607. No customer could be created after that, and `perch restore` refused
 every later backup. The same key could jump to the last era, or end a VNI's wait by calling its gate gone (both are
 parts of M2).

@@ -2,6 +2,8 @@
 
 Bug W2. Fixed.
 
+**Found by** a developer or a reviewer; which was not recorded.
+
 **How it showed.** A backup PE withdraws its route for the primary's, a third sandbox asks for a route refresh, and the primary is lost. The backup
 announces its route again. FRR listed it as advertised to that sandbox, which had not got it 130 s later, and so had no route that worked.
 

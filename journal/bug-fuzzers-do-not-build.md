@@ -2,6 +2,8 @@
 
 Bug G11. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** With no arguments it fuzzed nothing, as `api_fuzz` failed to compile.
 
 **Cause.** `tests/sim/underlay.cc` initialised an aggregate with parentheses, which Debian's clang lacks. `scripts/test` replays the

@@ -2,6 +2,8 @@
 
 Bug T16. Open.
 
+**Found by** the audit.
+
 **How it showed.** In an audit, all packets were lost for 2.6 s after both hosts had been killed. Hosts that fall silent are awaited for up to 4.5 s, and
 with no leader the gap lasts. It is what [Q5](bug-no-copy-drops-packets.md) has left where there is a reserve.
 

@@ -2,6 +2,8 @@
 
 Bug Q2. Open.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** A gate and either host were killed. The customer was still down after 124 s, with the other host, the standby and the
 controllers all well, and nothing was withdrawn until the peers' timers ran out.
 

@@ -2,6 +2,8 @@
 
 Bug O7. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** Two I/O nodes could not reach each other, and the site was `healthy`. When the gate lost its uplink, every session fell
 and stayed down.
 

@@ -2,6 +2,8 @@
 
 Bug J3. Fixed.
 
+**Found by** a developer, with random seeds of the simulator.
+
 **How it showed.** `perch-sim 78 --ordeal second_fault`: a gate's move was committed over a cut link and could not start, and then the owner died. The
 customer had no shadow for good.
 

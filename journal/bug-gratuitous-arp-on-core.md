@@ -2,6 +2,8 @@
 
 Bug F4. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** A second core router took over the gateway's address and announced it five times. The gap was 12.1 s.
 
 **Cause.** A broadcast ARP on the core went only to the sandbox that owns its target address.

@@ -2,6 +2,8 @@
 
 Bug K1. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** A router sent End-of-RIB first and its table after. A host with `memory_mb: 200` reached 448 MB.
 
 **Cause.** A full host limited only the sessions that still owed End-of-RIB, and a shadow took whatever its owner

@@ -2,6 +2,8 @@
 
 Bug O6. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** All sessions stayed down beside a sound gate; with a leader, the customer was passed to and fro.
 
 **Cause.** A standby looked neither at its hosts nor at its paths before it asked for the term.

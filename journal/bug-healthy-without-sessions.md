@@ -2,6 +2,8 @@
 
 Bug K17, N11, Q14. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** With the only reflector dead, or with a wrong `site.asn`, the status was `healthy` and exited 0.
 
 **Cause.** The status never looked at sessions.

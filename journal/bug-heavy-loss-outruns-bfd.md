@@ -2,6 +2,8 @@
 
 Bug U11. Fixed.
 
+**Found by** a developer or a reviewer; which was not recorded.
+
 **How it showed.** In the simulator, with BFD at 3 x 300 ms and loss both ways between gate and owner, sessions were reset in 5 of 100
 trials at 90% and in 19 at 95%. Faster BFD fell at lighter loss.
 

@@ -2,6 +2,8 @@
 
 Bug G1. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** With one of two reflectors dead, a customer was deleted and a stranger was given its address and
 label. The stranger received the packets of the deleted customer's VPN for 240 s.
 

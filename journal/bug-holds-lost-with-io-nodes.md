@@ -2,6 +2,8 @@
 
 Bug H3. Fixed.
 
+**Found by** a developer or a reviewer; which was not recorded.
+
 **How it showed.** With scripted nodes: as [H2](bug-holds-of-lost-customers.md), but with every I/O node restarted between the
 customer's deletion and the restore, all within 5 minutes.
 

@@ -2,6 +2,8 @@
 
 Bug H2. Fixed.
 
+**Found by** a developer or a reviewer; which was not recorded.
+
 **How it showed.** With scripted nodes. A customer was created after the backup, and deleted. After the restore, another
 name was given its address and label, and another its route target, while routes to it could still have been alive. So it
 was for such a customer that the restore itself deletes, and for a target that only the lost writes gave to a customer.

@@ -2,6 +2,8 @@
 
 Bug A17, A18. Fixed.
 
+**Found by** a developer or a reviewer; which was not recorded.
+
 **How it showed.** A17: a customer's owner restarted, and a bystander joined with the incarnation that it had had, which the customer's term
 still named. The leader goes by incarnations when it asks who may report on a customer. A18: a bystander opened a stream to an owner in the name of its
 shadow. Its pings counted as the shadow's, which would hide a cut between the two.

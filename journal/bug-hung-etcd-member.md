@@ -2,6 +2,8 @@
 
 Bug S6, N2. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** With one follower's etcd stopped, as on a stuck disk, the status stayed healthy with 3/3 ready.
 `perch patch` then stopped another controller, and the site had no leader.
 

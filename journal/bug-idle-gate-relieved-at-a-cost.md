@@ -2,6 +2,8 @@
 
 Bug C5. Fixed.
 
+**Found by** a developer or a reviewer; which was not recorded.
+
 **How it showed.** In the simulator, on a site with two hosts. The gate and one host were cut off from the controllers, and nothing was to be done. After 30 s the standby took over.
 If that host was the shadow, the next term had none. If it was the owner, no next term could be made, so there was no standby. One more failure then stopped the customer.
 With three I/O nodes, a gate and a standby that both took no orders were likewise given up for a gate with no standby.

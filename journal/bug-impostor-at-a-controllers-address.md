@@ -2,6 +2,8 @@
 
 Bug A15. Fixed.
 
+**Found by** a developer or a reviewer; which was not recorded.
+
 **How it showed.** One of three controllers was down, and a stranger answered at its etcd ports with [a costly chain](bug-costly-handshakes-at-etcd.md).
 Another controller then used 1.4 cores, and within 5 s the site had no leader.
 

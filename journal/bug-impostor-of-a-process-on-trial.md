@@ -2,6 +2,8 @@
 
 Bug A24. Fixed.
 
+**Found by** a developer or a reviewer; which was not recorded.
+
 **How it showed.** By reading, and then in a test of one node. A bystander speaks to a gate as another host that the gate has never shared a term
 with, and says that this process is gone. When the leader has the gate test its link to that host, the gate reports it gone, on which the leader starts it afresh.
 

@@ -2,6 +2,8 @@
 
 Bug R9. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** An import policy rejected 100,000 routes while a reflector paused for 5 s. The revision was reported
 with 87,004 withdrawals unsent.
 

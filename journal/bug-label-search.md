@@ -2,6 +2,8 @@
 
 Bug B1. Fixed.
 
+**Found by** a developer or a reviewer; which was not recorded.
+
 **How it showed.** An apply of 20,000 new customers held the leader for 12 s.
 
 **Cause.** Past the site's own 4,095 labels, each customer's search tried every label that those before it had taken.

@@ -2,6 +2,8 @@
 
 Bug O3. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** With the shadow's host starved of CPU under 10,000 changes a second, the site was `healthy` and the customer `protected`.
 Killing the owner then reset every session.
 

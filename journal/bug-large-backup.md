@@ -2,6 +2,8 @@
 
 Bug S3. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** With 2,500 customers of 30 sessions and 48 switches a circuit, each try of `perch restore` deposed
 the leader. With 320 static routes each, the backup was refused as too large.
 

@@ -2,6 +2,8 @@
 
 Bug L3. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** `scenarios/hub.yaml` was refused: "applying it would hold up a host for 11.7 ms". So were 1,024 neighbours, 10,000 static routes and 50,000 prefix ranges.
 
 **Cause.** A host applies a config in one step of at most 10 ms, and applying was slow. Each neighbour searched all circuits, each BFD session all others, and each next hop was inserted into a sorted table by itself. Static routes went through a tree, prefix lists into a trie, and the config was unpacked twice though it was at hand. No test applied the scenarios' config.

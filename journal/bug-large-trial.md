@@ -2,6 +2,8 @@
 
 Bug S12. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** With 5,500 new customers, or 250 with 18,000 prefixes each, the revision stayed and blocked all other
 config. The status blamed its VNIs.
 

@@ -2,6 +2,8 @@
 
 Bug P12. Open.
 
+**Found by** a developer, with random seeds of the simulator.
+
 **How it showed.** In 1 of 5,500 seeds of `perch-sim --ordeal second_fault`. Of three I/O nodes two were lost, the gate last, and the third had been cut
 from the owner for 0.6 s. The customer stayed down, and the status asked for a fence of the gate.
 

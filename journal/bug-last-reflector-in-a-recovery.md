@@ -2,6 +2,8 @@
 
 Bug W3. Fixed.
 
+**Found by** a developer or a reviewer; which was not recorded.
+
 **How it showed.** By reading, and in virtual time. A sandbox starts from config, and one of its routers stays away, so End-of-RIB waits for 75 s. The only
 reflector that is left dies before that. Other sandboxes kept the absent router's routes for 115 s more.
 

@@ -2,6 +2,8 @@
 
 Bug T1. Fixed.
 
+**Found by** a developer or a reviewer; which was not recorded.
+
 **How it showed.** In virtual time: a sandbox is lost with no replacement, and 100 s later, before it has withdrawn the
 routes, so is the only reflector that is left. Other sandboxes kept those routes for 115 s more.
 

@@ -2,6 +2,8 @@
 
 Bug U13. Fixed.
 
+**Found by** a developer or a reviewer; which was not recorded.
+
 **How it showed.** In the simulator every packet came twice, and the drain stayed blocked. The fix of [Q10](bug-switch-misses-new-gate.md)
 caused this; the relay used to end after 10 s.
 

@@ -2,6 +2,8 @@
 
 Bug M18. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** A patch that is stopped for over 30 s just before or after it starts a command loses its claim. A
 second patch can then stop one controller while that command stops another.
 

@@ -2,6 +2,8 @@
 
 Bug H7. Fixed.
 
+**Found by** a developer, with random seeds of the simulator.
+
 **How it showed.** In `perch-sim 20642 --ordeal hard_drains`, a term started after several had not, and the leader superseded it within a millisecond. That cost another
 handover, and prolonged a drain.
 

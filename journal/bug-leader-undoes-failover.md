@@ -2,6 +2,8 @@
 
 Bug Z26. Fixed.
 
+**Found by** a developer or a reviewer; which was not recorded.
+
 **How it showed.** On real processes, an I/O node was kept from its core for 1.5 s. Its customers failed over, went back to it when it next ran, and failed over again, at the cost of more packets.
 After a pause of 0.3 s, two to four of four went back. The documents say that nothing fails back.
 

@@ -2,6 +2,8 @@
 
 Bug S18. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** The drain still held one customer after 5 min, with nothing blocked.
 
 **Cause.** The host was released before the leader knew which term had started. It refused, and was never asked again.

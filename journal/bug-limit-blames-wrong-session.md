@@ -2,6 +2,8 @@
 
 Bug R5. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** A router that stopped reading got the healthy sender closed. An UPDATE that passed `limits.routes`
 during a flush, or a lowered limit, got both reflectors closed. A `max_prefix` with no retry was retried.
 

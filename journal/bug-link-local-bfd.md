@@ -2,6 +2,8 @@
 
 Bug F11. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** A BFD Down from fe80::2 on the east circuit failed the session with fe80::2 on the west one.
 
 **Cause.** BFD asked only whether the sender could be on the circuit, which holds for any link-local address on any IPv6 circuit.

@@ -2,6 +2,8 @@
 
 Bug F8. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** A packet with DF for a 1,400-byte circuit numbered from 169.254/16 or fe80::/64 got no answer, and the sender's PE counted a martian.
 
 **Cause.** The error took the circuit's link-local address as its source, and no router forwards from one.

@@ -2,6 +2,8 @@
 
 Bug V10. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** Of 40,000 listings of paths that never changed, 14 to 22 were missing and 10 to 17 were there twice.
 
 **Cause.** The cursor was a place in an order by status, which changes between slices. `perch explain` had the same.

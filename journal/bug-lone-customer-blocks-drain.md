@@ -2,6 +2,8 @@
 
 Bug U10. Open.
 
+**Found by** a developer or a reviewer; which was not recorded.
+
 **How it showed.** The only customer behind a switch answers the probes of its gate and of no other I/O node. The drain of that gate is
 `blocked`, and says that the others cannot reach the switch. The only customer that needs the largest MTU there can do the same by ignoring
 padded probes.

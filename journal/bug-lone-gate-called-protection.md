@@ -2,6 +2,8 @@
 
 Bug P3. Fixed.
 
+**Found by** a developer or a reviewer; which was not recorded.
+
 **How it showed.** One of two I/O nodes was drained and switched off. The status had `lacks`, but every customer was `protected`. The
 simulator's test of the API's claims had to spare the gate in such a site.
 

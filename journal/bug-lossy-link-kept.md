@@ -2,6 +2,8 @@
 
 Bug O4, Q3. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** 30% loss between gate and owner, or gate and switch, cost half the packets and reset sessions for as long as it lasted.
 Heavier loss was reported as a narrow MTU.
 

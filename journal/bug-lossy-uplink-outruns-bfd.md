@@ -2,6 +2,8 @@
 
 Bug H9. Open.
 
+**Found by** a developer or a reviewer; which was not recorded.
+
 **How it showed.** In the simulator. If the other I/O nodes had lost packets to that switch 3 s earlier, a gate kept its own lossy path for about 7 s, and sessions were reset in 99 cases of 144.
 With no such earlier loss, BFD at 3 x 100 ms fell first in 43 cases of 680, and at 3 x 300 ms in one.
 

@@ -2,6 +2,8 @@
 
 Bug O16. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** The `ServeAck` that ends a recovery was lost. Five minutes later both hosts crashed, and the routes
 were withdrawn at once.
 

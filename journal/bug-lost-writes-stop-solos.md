@@ -2,6 +2,8 @@
 
 Bug Y1. Fixed.
 
+**Found by** a developer or a reviewer; which was not recorded.
+
 **How it showed.** With real processes and BIRD. A quarantined customer ran in two solos, and the controller came back
 on an empty disk. Both solos were ended before any restore, and the customer lost its sessions. With scripted nodes, a
 sole survivor from before the quarantine did the same.

@@ -2,6 +2,8 @@
 
 Bug X8. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** An operator's `DELETE /v1/patch/x` with 1 MB of `[{},{},...]` cost the leader its lead.
 
 **Cause.** The JSON parser is quadratic when it is given a callback, which bounded the depth. The audit log parsed even

@@ -2,6 +2,8 @@
 
 Bug P10. Open.
 
+**Found by** a developer or a reviewer; which was not recorded.
+
 **How it showed.** In the simulator, with two or more links cut for good. The customer is served and loses nothing, and the status says that it is
 unprotected. The other nodes reach each other, and could protect it if it were on them.
 

@@ -2,6 +2,8 @@
 
 Bug T12. Fixed.
 
+**Found by** a developer or a reviewer; which was not recorded.
+
 **How it showed.** In virtual time: a router's 100,000 routes fill the limit, the allocation jumps past it, and a reflector is
 closed for announcing one route. This was left of [R5](bug-limit-blames-wrong-session.md).
 

@@ -2,6 +2,8 @@
 
 Bug I4. Fixed.
 
+**Found by** a developer or a reviewer; which was not recorded.
+
 **How it showed.** In virtual time: a packet to a host that answers ARP after 200 ms was delivered, but not if the customer moved meanwhile.
 It was first listed as a part of M20.
 

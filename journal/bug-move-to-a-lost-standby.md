@@ -2,6 +2,8 @@
 
 Bug B15. Fixed.
 
+**Found by** the audit.
+
 **How it showed.** In the audit, an owner and its standby lost power together, and a move of the gate to that standby was asked for within 0.3 s. The customer was down until the two
 came back, and its sessions were reset. Gate, shadow and controllers were well. [The mend for a gate and a shadow that are lost](bug-gate-and-host-lost.md) had caused this.
 

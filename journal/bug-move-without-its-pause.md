@@ -2,6 +2,8 @@
 
 Bug D11. Fixed.
 
+**Found by** a developer, with the project's own tests and scenarios.
+
 **How it showed.** `test_events_give_the_cause_and_duration_of_moves_and_failovers` failed about one time in six on one busy core: the
 `moved` event never got its `pause_s`.
 

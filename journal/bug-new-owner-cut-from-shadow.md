@@ -2,6 +2,8 @@
 
 Bug I1. Fixed.
 
+**Found by** a developer, with random seeds of the simulator.
+
 **How it showed.** In the simulator's `cut_drains`, seeds 24, 43, 299 and 390. The link between the target and the shadow was cut for good. The
 target took its copy from the owner and took over, and the old owner was released. The customer was served, but unprotected.
 

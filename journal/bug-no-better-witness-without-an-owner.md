@@ -2,6 +2,8 @@
 
 Bug P11. Fixed.
 
+**Found by** a developer, with random seeds of the simulator.
+
 **How it showed.** In 3 of 5,500 seeds of `perch-sim --ordeal second_fault`, each with three faults. The gate lived, but heard neither host, and its
 link to the standby was cut. The customer stayed down, and the status asked for a fence of the hosts.
 

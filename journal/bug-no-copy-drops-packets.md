@@ -2,6 +2,8 @@
 
 Bug Q5. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** For 19 s with one slow router, and about 1.5 s with 50 routes. The brief has the last routes keep forwarding.
 
 **Cause.** No forwarding table outlived both hosts.

@@ -2,6 +2,8 @@
 
 Bug O12. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** In two ways: a standby that missed the gate's consent, and a term that started under a host which was never sent it.
 
 **Cause.** The standby asked the gate only after a host's consent, and the owner did not repeat its own. The gate of a pending term barred a

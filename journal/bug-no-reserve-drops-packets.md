@@ -2,6 +2,8 @@
 
 Bug T14. Open.
 
+**Found by** a developer or a reviewer; which was not recorded.
+
 **How it showed.** In the simulator, when a customer's owner and shadow die and all other hosts restart at that moment. It is what [Q5](bug-no-copy-drops-packets.md) has left.
 A customer also has [no reserve](../docs/controller.md#reserves) in a site with two hosts, in one whose hosts are over a third full or short of CPU, or
 from a change of its term until the site's moves are over.

@@ -2,6 +2,8 @@
 
 Bug Z2. Fixed.
 
+**Found by** a developer or a reviewer; which was not recorded.
+
 **How it showed.** In a unit test, 2,000 bundles from one host, each with a new incarnation, cost the gate 8 s of CPU. The work on
 [L8](bug-busy-site-does-not-settle.md) caused this.
 

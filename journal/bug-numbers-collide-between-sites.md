@@ -2,6 +2,8 @@
 
 Bug M5. Open.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** Through the API, a rollback, a fleet file that lacks a site, or two people at once. Two sites that were given
 one number also handed out the same route targets, RDs and MACs.
 

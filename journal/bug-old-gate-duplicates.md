@@ -2,6 +2,8 @@
 
 Bug O17. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** With the path between the gates cut from 0.5 to 5.5 s after a move, 944 packets came twice.
 
 **Cause.** The old gate holds its copies while the path is down, and the new one stopped counting direct copies after 3 s.

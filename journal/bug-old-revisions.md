@@ -2,6 +2,8 @@
 
 Bug S7. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** After 40 changes of all of 2,500 customers, `perch history 3` took the site through three elections,
 and `perch rollback 2` always ended in "outcome unknown".
 

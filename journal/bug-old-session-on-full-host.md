@@ -2,6 +2,8 @@
 
 Bug R11. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** A router without graceful restart, which sent a route every 3 s, got Cease an hour after its table,
 when the host passed 90%.
 

@@ -2,6 +2,8 @@
 
 Bug F13. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** One was sent after an hour in virtual time, and after 26 s with `perch move` to the shadow and back.
 
 **Cause.** A follower never emptied the list, and a packet's age was checked only while its neighbour was unresolved.

@@ -2,6 +2,8 @@
 
 Bug N12, Q7. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** An acknowledged change was not in effect after ten minutes, and a lost shadow was not replaced, though two controllers
 reached the node. A drain that needed such a node ran for ever, with no reason given.
 

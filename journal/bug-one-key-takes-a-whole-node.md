@@ -2,6 +2,8 @@
 
 Bug A19, A20, A21. Fixed.
 
+**Found by** a developer or a reviewer; which was not recorded.
+
 **How it showed.** A19: ten streams, each with 59 MB of an unfinished message, took a controller and a host from 31 to 630 MB, and nothing
 bounded the streams of one key but the node's 4,096. A20: 450 datagrams a second, each from an invented process, took an idle gate from 10% to 80% of a core.
 A21: a Hello put a rack of a megabyte into etcd for good. A report of empty entries was decoded whatever their number, at over 100 bytes for each 2.

@@ -2,6 +2,8 @@
 
 Bug H6. Fixed.
 
+**Found by** a developer or a reviewer; which was not recorded.
+
 **How it showed.** A valid customer imported `64500L:7`. No config was printed for any daemon, not even for GoBGP, which needs no filter.
 
 **Cause.** The daemons choose a target's type by the size of its AS number, and have no notation for a short number in the long field.

@@ -2,6 +2,8 @@
 
 Bug B16. Fixed.
 
+**Found by** the audit.
+
 **How it showed.** In the audit, a gate and its shadow ceased to hear the rest of the site, which still heard them, for good or for the first 0.1 s. The customer was down until the partition healed.
 [The mend for a gate and a shadow that are lost](bug-gate-and-host-lost.md) had caused this.
 

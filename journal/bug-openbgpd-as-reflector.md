@@ -2,6 +2,8 @@
 
 Bug M11. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** OpenBGPD 7.7 ignores every withdrawal of a VPN route, which `tests/interop/test_reflectors.py` shows.
 The command printed its config all the same, with a comment.
 

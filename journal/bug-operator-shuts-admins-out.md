@@ -2,6 +2,8 @@
 
 Bug X10. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** Two unfinished bodies of 128 MiB took the room that all bodies share. 256 waits for events took every connection.
 And a token that spent each ticket as it was given out kept `perch token revoke` from working.
 

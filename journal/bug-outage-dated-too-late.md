@@ -2,6 +2,8 @@
 
 Bug K15, M10. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** Power failed within a second of a restore, and routes stayed stale for 135 s. The same could follow
 if a controller's clock came back from a blackout at the time that it had last saved.
 

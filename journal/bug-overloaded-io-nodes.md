@@ -2,6 +2,8 @@
 
 Bug L1, Q11, M21. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** In `scenarios/overloaded-gates.yaml`: 86 resets, 1,081 failovers, and 27% of the light customers' packets lost.
 
 **Cause.** All customers and all control traffic shared one socket, which dropped blindly. After each stall a gate read that socket for 10 ms of its own time before it sent a heartbeat, so it was taken for dead.

@@ -2,6 +2,8 @@
 
 Bug C3. Open.
 
+**Found by** a developer or a reviewer; which was not recorded.
+
 **How it showed.** With the key of one customer's owner, a packet left for the backbone with the address and the label of another customer's sandbox, which would deliver it. No customer can do that, only a host's key.
 
 **Cause.** The gate checks the source of a packet on the core circuit, but not its destination or label.

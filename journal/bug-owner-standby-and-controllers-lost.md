@@ -2,6 +2,8 @@
 
 Bug C1. Open.
 
+**Found by** a developer or a reviewer; which was not recorded.
+
 **How it showed.** The gate and the shadow were well, and the customer was down until a leader was back. Before
 [rule 8](../docs/ownership.md#the-rules) the gate promoted the shadow by itself.
 

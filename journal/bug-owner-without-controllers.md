@@ -2,6 +2,8 @@
 
 Bug J2. Fixed.
 
+**Found by** a developer, with random seeds of the simulator.
+
 **How it showed.** `perch-sim 60 --ordeal lost_link`: one host was cut from every controller for good, and from nobody else. As it had only just
 begun to serve, the status called its customer down, though it forwarded. Such an owner also got no new shadow (`23 --ordeal second_fault`), and a gate that had
 no standby to relieve it stayed on old config likewise (`7 --ordeal second_fault`).

@@ -2,6 +2,8 @@
 
 Bug O14. Open.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** All sessions were down for as long as the partition lasted. The window is one round trip between nodes for a gate's
 move, and about two for an owner's: under 1 ms in a rack.
 

@@ -2,6 +2,8 @@
 
 Bug C4. Open.
 
+**Found by** a developer or a reviewer; which was not recorded.
+
 **How it showed.** In the simulator, the gate lost the owner and asked the standby for a pledge. Gate and shadow were parted from the rest just as it was given. The customer was down for as long as the partition lasted.
 
 **Cause.** The standby is pledged, so its side must wait. The gate has no pledge, so its side must too.

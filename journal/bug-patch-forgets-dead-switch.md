@@ -2,6 +2,8 @@
 
 Bug V1. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** A customer's only switch was cut off and the status said so. After every node had been restarted it was `healthy`, and
 the alert had ended.
 

@@ -2,6 +2,8 @@
 
 Bug B10. Fixed.
 
+**Found by** the audit.
+
 **How it showed.** In `scripts/audit --tour patch`, with three I/O nodes. 0.1 s after io-0 was back, the dry run for io-1 said "no other
 I/O node can be its standby", and the patch gave up.
 

@@ -2,6 +2,8 @@
 
 Bug N7. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** `perch drain host-0`, while a patch was at that host, said that it was safe to switch off. The patch
 then undrained and filled it.
 

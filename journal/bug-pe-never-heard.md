@@ -2,6 +2,8 @@
 
 Bug T11. Fixed.
 
+**Found by** a developer or a reviewer; which was not recorded.
+
 **How it showed.** By reasoning, and in virtual time. A sandbox starts from config, or first gets a route of another, in the 110 s for which
 the reflectors keep that one's routes after its loss. For it [K10](bug-dual-homed-prefix-blackholed.md) and
 [T1](bug-last-reflector.md) were as before. So they were for PEs beyond the 2,048 with the lowest addresses.

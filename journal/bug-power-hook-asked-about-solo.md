@@ -2,6 +2,8 @@
 
 Bug G6. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** It was asked about `host-0+1`, so a quarantined customer waited for ever on a machine that was off.
 
 **Cause.** The solo's name was passed in place of its host's.

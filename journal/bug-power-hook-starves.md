@@ -2,6 +2,8 @@
 
 Bug G8. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** Of 41 awaited nodes, 7 were not asked once in 50 s.
 
 **Cause.** They were asked in the same order each round, and no more than 32 at once.

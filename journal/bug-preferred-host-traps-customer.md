@@ -2,6 +2,8 @@
 
 Bug N14. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** A customer whose preferred host had lost power stayed on a full host with its sessions down. With an
 I/O node as its `preferred_host`, the leader tried again and again to copy the owner there.
 

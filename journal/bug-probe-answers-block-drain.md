@@ -2,6 +2,8 @@
 
 Bug M6. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** Its router was the only one that answered probes, and it answered only its gate. The drain was blocked for good, which
 stopped `perch patch`.
 

@@ -2,6 +2,8 @@
 
 Bug K5, M7. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** A router that repeated an old probe reply kept ten customers on a gate with no uplink. Two that answered only one node
 drew all 30 gates to it. With one customer answering, a lost path was mended for that one alone until the leader had found a second.
 

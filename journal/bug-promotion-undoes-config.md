@@ -2,6 +2,8 @@
 
 Bug S8. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** A shadow heard only its gate. An ACL was applied and dropped packets, and the owner died 100 ms
 later. The shadow was promoted, forwarded what the ACL denied, and the change was still shown as in effect.
 

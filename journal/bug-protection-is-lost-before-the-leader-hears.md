@@ -2,6 +2,8 @@
 
 Bug Z27. Open.
 
+**Found by** a developer, with the project's own tests and scenarios.
+
 **How it showed.** Three sites of `scenarios/fleet-on-one-machine.yaml` ran at a load of 150 on 8 cores, and two hosts were killed. In one run of three, the lab found that 3 of the 5 customers which restarted their sessions
 had been called protected. That run is not traced, and the lab's own view may have been late. The simulator shows the same when reports take 300 ms.
 

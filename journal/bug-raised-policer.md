@@ -2,6 +2,8 @@
 
 Bug F14. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** From `rate_kbps: 1` to 100000, the circuit dropped everything for 12 s more.
 
 **Cause.** A bucket keeps its debt as a time, which was carried over to the new config.

@@ -2,6 +2,8 @@
 
 Bug N1. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** A refilled host was cut from the other hosts by one firewall rule. After 15 s the leader died of SIGSEGV.
 The refill is stored in etcd, so the next leader died too, and with it the quorum. `perch patch` ends every site with a refill.
 

@@ -2,6 +2,8 @@
 
 Bug X11. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** A solo's heartbeat to its gate, sent to its host as if from the gate, drew a sealed word that the gate was
 gone, and the solo believed it. A changed source port did the same to a host, in a gate's eyes.
 

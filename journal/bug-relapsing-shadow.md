@@ -2,6 +2,8 @@
 
 Bug P8. Fixed.
 
+**Found by** a developer, with random seeds of the simulator.
+
 **How it showed.** In the simulator's `flapping_link`: the link between owner and shadow was down for 80 ms in every 250. The customer was unprotected
 most of the time, for good.
 

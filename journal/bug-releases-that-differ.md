@@ -2,6 +2,8 @@
 
 Bug M15. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** With one host planted to differ, its copies diverged 62 times, and a drain onto it ended as done with customers
 unprotected.
 

@@ -2,6 +2,8 @@
 
 Bug R7, F7. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** A route through a subnet that had been removed stayed best, beside a working backup. Routes through
 one that had been added were never learned.
 

@@ -2,6 +2,8 @@
 
 Bug R6, M8. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** 300 s after a policy forbade 200/8, a router that asked every 2 s still held it and was sent more. A
 new session that did so never got its whole table.
 

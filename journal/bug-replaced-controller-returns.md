@@ -2,6 +2,8 @@
 
 Bug G5. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** The old machine was switched on again while the new one of its name led. There were 55 elections in
 10 s.
 

@@ -2,6 +2,8 @@
 
 Bug S16. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** After a replacement at a wrong address and then at the right one, the new machine waited for ever.
 Once another controller was given the first machine's address, the first refused to start, or retired that healthy
 controller.

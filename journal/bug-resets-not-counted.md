@@ -2,6 +2,8 @@
 
 Bug V8. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** Owner and shadow were killed, and all three routers got new connections, but
 `perch_bgp_session_resets_total` stayed 0.
 

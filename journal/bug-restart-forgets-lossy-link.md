@@ -2,6 +2,8 @@
 
 Bug B12. Fixed.
 
+**Found by** the audit.
+
 **How it showed.** In `scripts/audit --tour lasting --seed 9105`. A gate gave up a lossy link to a host, and was drained and restarted.
 The next drain moved a customer back to it, which lost packets for 161 ms until the link was given up again.
 

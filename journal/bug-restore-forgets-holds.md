@@ -2,6 +2,8 @@
 
 Bug U1. Fixed.
 
+**Found by** a developer or a reviewer; which was not recorded.
+
 **How it showed.** A customer was deleted, a backup was taken, and all disks were lost. Right after the restore, 24 s
 after the deletion, another name could have that customer's address and label, and so [its
 packets](bug-heir-of-an-address.md).

@@ -2,6 +2,8 @@
 
 Bug K2, Q4. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** After etcd was set back or restored, a customer whose gate and standby were cut off was placed again.
 Two gates spoke for it, its sessions reset again and again, and the status named no problem.
 

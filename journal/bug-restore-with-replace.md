@@ -2,6 +2,8 @@
 
 Bug S17. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** The restore got "identity.address: cannot change" if a customer had been deleted and made again, and
 "7 belongs to customer zenith" if its VNI had gone to a customer that the restore would delete.
 

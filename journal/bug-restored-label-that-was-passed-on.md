@@ -2,6 +2,8 @@
 
 Bug A13. Open.
 
+**Found by** a developer or a reviewer; which was not recorded.
+
 **How it showed.** With scripted nodes. After the backup a customer is deleted, and five minutes later another is given its address
 and label by hand. Then etcd's disks are lost and the I/O nodes restart. The restore starts the first customer at once, while other
 PEs may still send the second's packets to that label. So it is with a route target.

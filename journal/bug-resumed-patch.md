@@ -2,6 +2,8 @@
 
 Bug N8. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** A command rebooted a controller and failed, as ssh does. The patch was resumed while the machine was
 down, and the repeated command asked for another reboot. The patch took the return from the first for the end of the
 second, and went on to the next controller.

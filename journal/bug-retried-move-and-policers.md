@@ -2,6 +2,8 @@
 
 Bug O8, F6. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** With the path from owner to target cut for a while, handovers were retried with longer holds, and a customer within its
 `data_pps` lost 1,749 packets.
 

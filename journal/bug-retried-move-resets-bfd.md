@@ -2,6 +2,8 @@
 
 Bug O9, K14. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** At 3 x 40 ms or faster, or with a lower multiplier at the router, a handover that was called off reset sessions.
 
 **Cause.** A hold could always last 100 ms, whatever silence BFD allowed, and was called off up to 5 ms late. Meanwhile the sandbox's own

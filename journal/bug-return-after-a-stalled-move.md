@@ -2,6 +2,8 @@
 
 Bug B20. Fixed.
 
+**Found by** the audit.
+
 **How it showed.** In `scripts/audit --tour twice --seed 31018` at 063dc27b. An owner and an I/O node lost power together, and 0.2 s later a drain moved the gate to that node.
 The shadow was promoted, and served for 12 s with every session. When the two machines were back, the leader made a term with the same gate and owner, which restarted all four sessions.
 The test fails at d166386 too.

@@ -2,6 +2,8 @@
 
 Bug X2. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** With the list on the other two, and both restarted, the revoked machine read a key that was written
 afterwards and wrote one of its own. After `perch replace-controller` the old key still got into a member's client port.
 

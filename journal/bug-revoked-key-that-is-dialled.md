@@ -2,6 +2,8 @@
 
 Bug A16. Fixed.
 
+**Found by** a developer or a reviewer; which was not recorded.
+
 **How it showed.** With no quorum to remove its member, a revoked controller was sent Raft's requests without end. So it is if a thief runs
 a changed etcd that leads, and ignores its removal. And a key that `perch revoke --earlier` had revoked was spoken to by the member and by the
 controller's own client, at the address of a controller that was down.

@@ -2,6 +2,8 @@
 
 Bug G3, M4. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** The first admin token, revoked before a backup, was an admin's again after its restore. After the sole-survivor
 step, so was any token that had been revoked since that disk.
 

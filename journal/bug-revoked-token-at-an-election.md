@@ -2,6 +2,8 @@
 
 Bug X7. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** A token made by `perch token create` was named in `admin_token_sha256`, and later revoked. The next leader
 took it for a new `admin`.
 

@@ -2,6 +2,8 @@
 
 Bug A11. Fixed.
 
+**Found by** a developer or a reviewer; which was not recorded.
+
 **How it showed.** The token `admin` is revoked, and its hash is left in `admin_token_sha256`. Then the site is set back to a disk or
 a backup from before the revocation. The token works again. So it does on empty disks, until a later backup is restored.
 

@@ -2,6 +2,8 @@
 
 Bug E3. Fixed.
 
+**Found by** a developer or a reviewer; which was not recorded.
+
 **How it showed.** An operator's token claimed the site and announced a command for the leader. The claim outlasted the
 token.
 

@@ -2,6 +2,8 @@
 
 Bug A14. Open.
 
+**Found by** a developer or a reviewer; which was not recorded.
+
 **How it showed.** As [A11](bug-revoked-token-in-the-node-file.md), but every host and I/O node that had heard of the revocation has
 restarted too, or is out of reach.
 

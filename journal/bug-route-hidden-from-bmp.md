@@ -2,6 +2,8 @@
 
 Bug V4. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** A route padded with 4,030 bytes of attributes reached the reflector, while the collector was sent a
 withdrawal.
 

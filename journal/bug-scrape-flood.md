@@ -2,6 +2,8 @@
 
 Bug X3, M3. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** 250 connections that repeated `GET /metrics` made an I/O node lose packets and sessions. At the API, a
 stranger with a new false token each time had the leader judge as many as it could send.
 

@@ -2,6 +2,8 @@
 
 Bug F3. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** A core switch died and the reflector's frames came by the second: 20 of 20 customers were reset. On a customer's circuit it was a reset at a hold time of 9 s, and a black hole of 56 s at 90 s.
 
 **Cause.** A neighbour's switch was learned only from ARP and neighbour discovery, which are refreshed after 10 or 60 s.

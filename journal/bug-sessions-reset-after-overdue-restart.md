@@ -2,6 +2,8 @@
 
 Bug T2. Fixed.
 
+**Found by** a developer, with random seeds of the simulator.
+
 **How it showed.** In the simulator's seed 721332, a sandbox had no session for over 70 s.
 
 **Cause.** The recent date of the resumption made it set the F bits, while the older date of the restart said that

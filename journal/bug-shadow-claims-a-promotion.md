@@ -2,6 +2,8 @@
 
 Bug C2. Open.
 
+**Found by** a developer or a reviewer; which was not recorded.
+
 **How it showed.** One report from a shadow that it served made the leader depose a working owner. One `LeaveAck` made the standby start under that shadow, beside a gate and an
 owner that still served.
 

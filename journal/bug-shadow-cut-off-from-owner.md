@@ -2,6 +2,8 @@
 
 Bug K16, N13, Q13. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** With only the link between owner and shadow cut, the customer was `protected` for about 2 s more, and had no new shadow
 for 63 s, though hosts were free.
 

@@ -2,6 +2,8 @@
 
 Bug N10. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** After one strike, a drain or a move left the owner on `host-0` and the shadow on `host-0+1`. The
 customer was called protected, and the loss of that machine reset its sessions.
 

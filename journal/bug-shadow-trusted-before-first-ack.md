@@ -2,6 +2,8 @@
 
 Bug T15. Fixed.
 
+**Found by** a developer or a reviewer; which was not recorded.
+
 **How it showed.** In the simulator, with 400 ms between the hosts, a drain was done 0.1 s after its move, though the new owner's shadow could never keep up.
 It showed when [reserves](bug-no-copy-drops-packets.md) changed the moment at which the move ends.
 

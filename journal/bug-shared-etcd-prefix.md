@@ -2,6 +2,8 @@
 
 Bug G7. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** A controller of another site, given the same `etcd` lines, led on the first site's state, listed its
 customers, and replaced its admin token.
 

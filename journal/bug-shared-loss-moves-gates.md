@@ -2,6 +2,8 @@
 
 Bug H8. Fixed.
 
+**Found by** a developer, with the project's own tests and scenarios.
+
 **How it showed.** `tests/interop/test_bad_link.py`, whose routers lose 5% of their frames, failed now and then: on a busy machine in 15 runs of 40 at eff0256, and in 4 of 40 at 0238ea5.
 A gate that had just been moved went back, or the move was refused because the target "loses packets".
 

@@ -2,6 +2,8 @@
 
 Bug K12. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** With a host drained, the site was `healthy` and all were protected. A rack lost power, and two of six customers were
 still down ten minutes later.
 

@@ -2,6 +2,8 @@
 
 Bug L7. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** With every host short of CPU, a few packets left by routes that had been withdrawn seconds before, or missed routes that had
 come back, at another exit of their own customer. The lab called that misdelivery and a second owner.
 

@@ -2,6 +2,8 @@
 
 Bug L2. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** In `scenarios/slow-leader.yaml` no move was made for 135 s, the patch gave up, and config took 136 s. Nothing was lost or
 reset.
 

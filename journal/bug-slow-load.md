@@ -2,6 +2,8 @@
 
 Bug S2. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** After one restart of the leader of 2,500 customers with 900 policy terms each, every winner was
 deposed while it loaded.
 

@@ -2,6 +2,8 @@
 
 Bug Z24. Fixed.
 
+**Found by** a developer or a reviewer; which was not recorded.
+
 **How it showed.** By reading, and then in a test. A new customer's gate was short of CPU and had yet to read its term when the owner lost power. No other host was tried.
 
 **Cause.** The leader gave a term 96 s to start if either its gate or its owner was short of CPU.

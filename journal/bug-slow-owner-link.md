@@ -2,6 +2,8 @@
 
 Bug P7. Fixed.
 
+**Found by** a developer or a reviewer; which was not recorded.
+
 **How it showed.** Found by reading, and then in the simulator: with 400 ms of delay from all other hosts to the owner, the customer got one new
 shadow after another, less and less often, and stayed unprotected.
 

@@ -2,6 +2,8 @@
 
 Bug O13. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** With the shadow's host stopped 90% of the time, announcements took 25 s. The documents allow 2 s.
 
 **Cause.** The bound was on the age of the oldest batch that was not replayed, which the brake itself kept low, so it never let go.

@@ -2,6 +2,8 @@
 
 Bug S1, Q1. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** All controllers lost power, and the site went on from one disk. Three changes were then acknowledged,
 and the members held 3, 0 and 0 of them. The status said 3/3 ready.
 

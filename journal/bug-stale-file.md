@@ -2,6 +2,8 @@
 
 Bug G9. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** An old `perch get customer` was applied, and the customer was created again with its old identity.
 
 **Cause.** Deletions were known only from the 100 revisions of the history.

@@ -2,6 +2,8 @@
 
 Bug J1. Fixed.
 
+**Found by** a developer, with random seeds of the simulator.
+
 **How it showed.** `perch-sim 48 --ordeal second_fault`: two I/O nodes were left, one link was cut, and two customers had no standby for good, beside a free host.
 
 **Cause.** The leader would replace such a standby, but never the host.

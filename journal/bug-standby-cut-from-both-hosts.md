@@ -2,6 +2,8 @@
 
 Bug P13. Fixed.
 
+**Found by** a developer, with random seeds of the simulator.
+
 **How it showed.** In 1 of 5,500 seeds of `perch-sim --ordeal second_fault`. Two I/O nodes were left, and two links were cut. Two other hosts reached both.
 
 **Cause.** A host was moved for its standby's sake only if the other host reaches that standby, so that a standby which reaches nobody sets off no moves.

@@ -2,6 +2,8 @@
 
 Bug K4. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** An owner lost power, its shadow was promoted, and then the gate lost power. The customer was down
 until somebody fenced them.
 

@@ -2,6 +2,8 @@
 
 Bug S9, O1, N16a. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** A standby was cut off from the controllers, and a circuit was added. The gate stalled for 70 ms, or
 died. The new circuit was dead for good, and `perch status` had the change in effect.
 

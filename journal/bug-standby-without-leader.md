@@ -2,6 +2,8 @@
 
 Bug O2. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** A host's drain ran for as long as the cut, with no reason given.
 
 **Cause.** The gate waits for that standby to be ready for a term that it is never sent, and the leader named it again each time.

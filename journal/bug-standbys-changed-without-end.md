@@ -2,6 +2,8 @@
 
 Bug P4. Fixed.
 
+**Found by** a developer or a reviewer; which was not recorded.
+
 **How it showed.** The simulator cut a gate from two I/O nodes. The customer went through 126 terms, and a drain was neither done nor blocked.
 
 **Cause.** A standby that is cut from its gate is replaced. The cut shows only while the two share a term, so it was forgotten at once.

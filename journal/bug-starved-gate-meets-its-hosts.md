@@ -2,6 +2,8 @@
 
 Bug Z1. Fixed.
 
+**Found by** a developer, with the project's own tests and scenarios.
+
 **How it showed.** With 37 nodes on one core, 2 starts in 14 had a failover or a few repairs, all within a second or two of the first placement. None followed them.
 
 **Cause.** There were three.

@@ -2,6 +2,8 @@
 
 Bug I3. Fixed.
 
+**Found by** a developer, with the project's own tests and scenarios.
+
 **How it showed.** `tests/scenarios/files/slow-site.yaml` on one core, in one run of four. The leader stalled for 3.5 s, took all 34 hosts for silent, and
 heard none of them in the remaining 35 s. Nothing was placed or moved meanwhile.
 

@@ -2,6 +2,8 @@
 
 Bug Z20. Fixed.
 
+**Found by** a developer or a reviewer; which was not recorded.
+
 **How it showed.** In the simulator, a gate or an owner that did not run for over 200 ms, while its deputy said that it was busy, took down BFD at 3 x 100 ms. The standby or the shadow was idle.
 
 **Cause.** The fix of [L8](bug-busy-site-does-not-settle.md) waits 3 s for any busy peer, whatever the customer allows and whether or not there is a better node.

@@ -2,6 +2,8 @@
 
 Bug B19. Fixed.
 
+**Found by** the audit.
+
 **How it showed.** A probe of the audit, at 063dc27b and eff0256. For a second after the leader was killed, a follower answered `GET /v1/status` with 503,
 and only then with the verdict `no_leader`. So does a leader for a request that is under way when it loses its quorum. No answer is false.
 

@@ -2,6 +2,8 @@
 
 Bug X4. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** 250 connections, each with a `Range` header of 8 kB.
 
 **Cause.** httplib matches that header, and the path, with a `std::regex`, which recurses for each character. It also keeps over 100

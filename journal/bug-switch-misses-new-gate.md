@@ -2,6 +2,8 @@
 
 Bug Q10. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** A switch that heard nothing for 3 s around the move went on sending to the old gate, which relayed for 10 s and then
 dropped. The drain called that node safe.
 

@@ -2,6 +2,8 @@
 
 Bug E2. Fixed.
 
+**Found by** a developer or a reviewer; which was not recorded.
+
 **How it showed.** With `etcdctl member update` the thief put an honest address before its own, or spelt its own as an
 IPv6 address. After [the revocation](bug-revoked-controller.md) it still read and wrote.
 

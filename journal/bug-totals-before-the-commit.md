@@ -2,6 +2,8 @@
 
 Bug B17. Fixed.
 
+**Found by** the audit.
+
 **How it showed.** In `scripts/audit --minutes 7 --seed 31011` at 14a8e67, `GET /v1/moves` gave 212 repairs, then 224 from a leader that a partition had
 just parted from etcd, and then 212 from the next. No `repaired` event was logged for the twelve.
 

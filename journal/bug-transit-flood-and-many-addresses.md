@@ -2,6 +2,8 @@
 
 Bug Z23. Fixed.
 
+**Found by** a developer or a reviewer; which was not recorded.
+
 **How it showed.** By reading, and then in a test. An overloaded gate diverts a flood in transit to the port of BGP or BFD, but spares what is for the sandbox's own addresses. It spared only the first 4 of a circuit's 16.
 
 **Cause.** The kernel's program was given room for four.

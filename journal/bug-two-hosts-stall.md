@@ -2,6 +2,8 @@
 
 Bug Q9, L4. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** 560 sessions were reset, though their hold time was 9 s.
 
 **Cause.** The leader gave up both copies after 1.5 s of silence, and started a replacement from config.

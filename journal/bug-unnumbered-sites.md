@@ -2,6 +2,8 @@
 
 Bug K8. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** The first customers of two sites, each set up by itself, both got `target:64500:2147483649`, and the
 same RD and MAC.
 

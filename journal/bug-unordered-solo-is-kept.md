@@ -2,6 +2,8 @@
 
 Bug Y3. Fixed.
 
+**Found by** a developer or a reviewer; which was not recorded.
+
 **How it showed.** By reading [the fix of Y1](bug-lost-writes-stop-solos.md). Such a solo was still a node of the site a minute
 after a restore, and would have been preferred at that customer's first strike. That fix also had a race: if the era had gathered
 before a serving solo called again, the first orders left it out, and its host stopped it.

@@ -2,6 +2,8 @@
 
 Bug O10. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** A gate stalled for 70 ms. The customer was called protected again, its owner was killed, and every
 BFD session was reset.
 

@@ -2,6 +2,8 @@
 
 Bug N6. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** With two hosts cut off from the others, or one link between I/O nodes cut, a drain was still running after ten minutes
 and hundreds of failed moves, under a `healthy` status.
 

@@ -2,6 +2,8 @@
 
 Bug S14. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** An older backup was sent to a leader that had just lost its quorum. Nothing was stored, but the
 customer that it lacked was shut down.
 

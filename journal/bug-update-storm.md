@@ -2,6 +2,8 @@
 
 Bug R1. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** One of 14 routers flapped 20,000 prefixes, and for 120 s the reflector was sent nothing. Customers
 that shared a route target with it kept withdrawn routes too.
 

@@ -2,6 +2,8 @@
 
 Bug M19. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** At 3 x 75 ms, the fastest that draws no warning, a lost uplink reset sessions in the simulator. On separate machines one
 has taken 214 ms, and the 3 x 100 ms that the warning recommends allow 200.
 

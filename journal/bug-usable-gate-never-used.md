@@ -2,6 +2,8 @@
 
 Bug O11. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** The other I/O node was cut from the shadow only, and the customer was still down after five minutes.
 
 **Cause.** A repair wanted a gate that reaches both hosts, and never gave one of them up.

@@ -2,6 +2,8 @@
 
 Bug H1. Fixed.
 
+**Found by** a developer or a reviewer; which was not recorded.
+
 **How it showed.** By reading, and then with scripted nodes. A gate reported to the new era, but was not reached by the
 stored config. A new customer was placed on a VNI that a lost change had given to one of that gate's customers.
 

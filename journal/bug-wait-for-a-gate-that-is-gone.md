@@ -2,6 +2,8 @@
 
 Bug L6. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** `mostly-ipv6` with seed 552901 killed both for 3 s, and had a gap of 4,233 ms where 4,000 are allowed.
 
 **Cause.** With the owner gone nobody could say when its frames expire, so the next gate waited the whole time of rule 4. But the gate

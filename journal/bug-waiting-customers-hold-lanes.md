@@ -2,6 +2,8 @@
 
 Bug N18. Fixed.
 
+**Found by** a review from outside, at d166386.
+
 **How it showed.** A served customer's new shadow was still queued after ten minutes.
 
 **Cause.** The moves of waiting customers are not reviewed, but still occupied their target's lanes.

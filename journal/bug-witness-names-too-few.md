@@ -2,6 +2,8 @@
 
 Bug Y2. Fixed.
 
+**Found by** a developer or a reviewer; which was not recorded.
+
 **How it showed.** With scripted nodes. The host whose word had begun an era named four new processes of known I/O
 nodes, and then an I/O node that etcd had lost. The era ended without that node, which may have been serving unheard.
 

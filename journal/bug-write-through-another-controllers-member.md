@@ -2,6 +2,8 @@
 
 Bug A23. Fixed.
 
+**Found by** a developer or a reviewer; which was not recorded.
+
 **How it showed.** A change that was sent 3 ms after a follower was killed got 504, and the leader stepped down, though a majority was well.
 
 **Cause.** The store kept to whichever member had answered first, which could be on any machine.

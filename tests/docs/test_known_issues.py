@@ -38,3 +38,7 @@ def test_each_open_bug_has_a_test_that_is_expected_to_fail():
 
 def test_only_open_bugs_excuse_a_test():
     assert marked() - set().union(*OPEN.values()) == set()
+
+
+def test_each_entry_says_who_found_its_bug():
+    assert [file.name for file in ROOT.glob("journal/bug-*.md") if "**Found by**" not in file.read_text()] == []
