@@ -36,6 +36,12 @@ struct Customer {
     int times_both_ways = 0;     // in a row
   };
 
+  // Segments may still leave by it, for the Cease to its routers.
+  struct RemovedCircuit {
+    Circuit circuit;
+    Time until{};
+  };
+
   enum class State : uint8_t {
     dropped,
     assigned,
@@ -87,11 +93,10 @@ struct Customer {
   Ipv4Address unheeding_switch;                          // still sends here, long after this gate has left
   Time unheeded_until{};
   Epoch logged_epoch{};
-  Epoch relieve_epoch{};                  // see Assign
-  bool lacks_stand_in = false;            // since its frames last flowed
-  uint64_t paths_version = 0;             // of the Reachability, when the gate was last given its paths
-  std::vector<Circuit> removed_circuits;  // segments may still leave by them, for the Cease to their routers
-  Time removed_until{};
+  Epoch relieve_epoch{};        // see Assign
+  bool lacks_stand_in = false;  // since its frames last flowed
+  uint64_t paths_version = 0;   // of the Reachability, when the gate was last given its paths
+  std::vector<RemovedCircuit> removed_circuits;  // the earliest first
   Time drop_at{};
   Time drop_by{};
 

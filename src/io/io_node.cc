@@ -127,8 +127,7 @@ void keep_removed_circuits(Time now, Customer& customer, const Attachment& befor
       return left != nullptr && left->find_switch(its_switch.address) != nullptr;
     };
     if (std::ranges::all_of(circuit.switches, is_left)) return;
-    if (customer.removed_circuits.empty()) customer.removed_until = now + kTimeForCease;
-    customer.removed_circuits.push_back(circuit);
+    customer.removed_circuits.push_back({circuit, now + kTimeForCease});
   };
   std::ranges::for_each(before.circuits(), keep_unless_whole);
   keep_unless_whole(before.core());
@@ -394,8 +393,8 @@ void IoNode::wake_watchers() {
 
 void IoNode::attend(Time now, Customer& customer) {
   if (now >= customer.unheeded_until) customer.unheeding_switch = {};
-  if (now >= customer.removed_until) customer.removed_circuits.clear();
-  const Time forget_at = customer.removed_circuits.empty() ? kNever : customer.removed_until;
+  std::erase_if(customer.removed_circuits, [&](const auto& removed) { return now >= removed.until; });
+  const Time forget_at = customer.removed_circuits.empty() ? kNever : customer.removed_circuits.front().until;
   const Time retire_at = retire(now, customer);
   const Time crashes_at = customer.crashes.poll(now);
   const Time starvation_at =

@@ -22,7 +22,7 @@ std::optional<wire::Ticket> ticket_in(const wire::Record& record) {
 // The circuit as it was, if it has just been removed, or the switch that the record names has.
 const Circuit* removed_way(const Outbound::Leaver& leaver) {
   const wire::Port port = leaver.record.header.port;
-  for (const Circuit& removed : leaver.customer->removed_circuits) {
+  for (const auto& [removed, until] : leaver.customer->removed_circuits) {
     if (removed.vni != port.vni) continue;
     if (leaver.circuit == nullptr ||
         (leaver.circuit->find_switch(port.via) == nullptr && removed.find_switch(port.via) != nullptr))

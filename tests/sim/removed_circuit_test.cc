@@ -9,11 +9,12 @@ namespace {
 class RemovedCircuit : public SeatsTest {
  protected:
   // Returns the circuit.
-  Json remove_last_circuit() {
+  Json remove_last_circuit(const std::function<void()>& just_before = [] {}) {
     Json config = get(customer)["config"];
     const Json circuit = config["circuits"].back();
     config["circuits"].erase(config["circuits"].size() - 1);
     config["neighbours"].erase(config["neighbours"].size() - 1);
+    just_before();
     const Json answer = call("POST", "apply", {{"customers", {config}}});
     EXPECT_FALSE(answer.contains("error")) << answer;
     return circuit;
@@ -26,6 +27,19 @@ TEST_F(RemovedCircuit, ItsRouterIsSentACease) {
   remove_last_circuit();
   timeline.run_for(500ms);
   EXPECT_EQ(outside.shard().progress().established, before - 1);
+}
+
+TEST_F(RemovedCircuit, ASecondOneHasItsOwnTime) {
+  start_customers();
+  const uint64_t before = outside.shard().progress().established;
+  Machine& owner = holder_of("owner");
+  remove_last_circuit();
+  timeline.run_for(800ms);
+  remove_last_circuit([&] { owner.pause(); });
+  timeline.run_for(300ms);
+  owner.resume();
+  timeline.run_for(500ms);
+  EXPECT_EQ(outside.shard().progress().established, before - 2);
 }
 
 using RemovedSwitch = SeatsTest;
