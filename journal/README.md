@@ -364,6 +364,9 @@ fail names its bug by one of them, and so does [the list of promises](../docs/pr
 | B33 | [One office's scan or flood cost another its first packets and its ICMP errors](bug-scan-blocks-other-offices.md) | fixed |
 | B34 | [A flood of pings at a circuit's address reset that circuit's sessions](bug-pings-use-up-control.md) | fixed |
 | B35 | [After a restart from a copy, an absent router's path hid the fresh path of another](bug-withheld-path-hides-a-fresh-one.md) | fixed |
+| B36 | [After a stall, the gate dropped the owner's ARP request along with a packet that it had reclaimed](bug-request-dropped-with-a-reclaimed-packet.md) | fixed |
+| B37 | [During a stall of the owner, a stream to a dead host cost other offices their first packets](bug-dead-host-takes-the-deferred-room.md) | fixed |
+| B38 | [A flood of long pings, or of UDP, at a circuit's address reset that circuit's sessions](bug-other-floods-use-up-control.md) | fixed |
 | C1 | [An owner, its standby and most controllers fail at once, and the shadow cannot take over](bug-owner-standby-and-controllers-lost.md) | open |
 | C2 | [A shadow's stolen key can claim a promotion while its gate cannot deny it](bug-shadow-claims-a-promotion.md) | open |
 | C3 | [An owner's stolen key can send packets under another customer's label](bug-owner-sends-any-label.md) | open |

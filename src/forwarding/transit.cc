@@ -111,8 +111,9 @@ Passage::Outcome Passage::route(const wire::IpPacket& packet, Exit& exit) const 
 
 // RFC 1122, 2.3.2.2: the first packets to a neighbour are kept while we ask for it.
 Passage::Outcome Passage::wait_for(const Exit& exit) {
-  if (mode_ != Mode::owner) return out_.defer_original() ? Outcome{} : Drop::unresolved;
   const Vni circuit = exit.interface->vni;
+  if (mode_ != Mode::owner)
+    return out_.defer_original(circuit, exit.neighbour) ? Outcome{} : Drop::unresolved;
   const Neighbour* known = forwarder_.links_.neighbours().find(*exit.interface, exit.neighbour);
   if (known == nullptr || known->is_past_asking()) {
     if (!forwarder_.share_of(*exit.interface, &ControlBuckets::resolutions, kResolutionRate).take(now_) &&

@@ -95,9 +95,9 @@ class AnswerSink final : public wire::FrameSink {
     return original();
   }
 
-  [[nodiscard]] bool defer_original() override {
+  [[nodiscard]] bool defer_original(Vni circuit, const IpAddress& neighbour) override {
     if (std::exchange(has_answered_, true)) return false;
-    gate_.add_splice({}, wire::Splice::deferring(ticket_), 0);
+    gate_.add_splice(wire::next_hop_as_port(circuit, neighbour), wire::Splice::deferring(ticket_), 0);
     return true;
   }
 

@@ -60,7 +60,7 @@ bool Replica::on_head(Time now, node::Link& gate, Epoch epoch, const wire::Head&
 bool Replica::take_long_way(Time now, node::Link& gate, Epoch epoch, const wire::Frame& frame,
                             wire::FrameSink& sink) {
   if (runs_for(gate, epoch)) [[likely]] {
-    holding_.sandbox()->on_frame(now, frame, {sink, outbox_.output().segments});
+    holding_.sandbox()->on_frame(now, frame, sink, outbox_.output());
     return true;
   }
   // A stopped owner gets frames only if the word that the handover is off was lost. It forwards them as a

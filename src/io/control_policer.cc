@@ -9,7 +9,8 @@ namespace {
 // config does not name. The rest of this rate is for the broadcasts that it ignores.
 constexpr Rate kFloodedRate{5000, 1s};
 
-constexpr Rate kPingRate{4000, 1s};  // twice what a sandbox answers
+constexpr Rate kPingRate{4000, 1s};   // twice what a sandbox answers
+constexpr Rate kOtherRate{4000, 1s};  // it refuses 500 by ICMP; the rest is for answers to `perch ping`
 
 Rate unicast_rate(const config::Limits& limits) { return {uint64_t{2} * limits.control_pps, 500ms}; }
 
@@ -23,8 +24,16 @@ bool ControlPolicer::admit(Time now, const Attachment& attachment, const Circuit
   return share_of(attachment, circuit, bucket, rate).take(now, packets);
 }
 
-bool ControlPolicer::admit_ping(Time now, const Attachment& attachment, const Circuit& circuit) {
-  return share_of(attachment, circuit, &Buckets::pings, kPingRate).take(now);
+bool ControlPolicer::admit_ping(Time now, const Attachment& attachment, const Circuit& circuit,
+                                size_t frame_bytes) {
+  return share_of(attachment, circuit, &Buckets::pings, kPingRate)
+      .take(now, config::control_packets_in(frame_bytes));
+}
+
+bool ControlPolicer::admit_other(Time now, const Attachment& attachment, const Circuit& circuit,
+                                 size_t frame_bytes) {
+  return share_of(attachment, circuit, &Buckets::others, kOtherRate)
+      .take(now, config::control_packets_in(frame_bytes));
 }
 
 SharedRate ControlPolicer::share_of(const Attachment& attachment, const Circuit& circuit,

@@ -20,6 +20,7 @@ static_assert(kSweepInterval > ownership::kExpiry, "no answer that would be let 
 
 // As much, and for as long, as an owner would keep them.
 constexpr size_t kMaxDeferredBytes = 512 << 10;
+constexpr size_t kMaxDeferredBytesForOne = 128 << 10;
 constexpr Duration kLongestDeferral = 3s;
 
 // While the gate is overloaded.
@@ -52,7 +53,43 @@ bool awaits_answer(Time now, const Customer& customer) {
   return customer.parked.awaits_answer(now) && goes_to_owner(customer);
 }
 
+template <typename Key>
+size_t count_of(const std::map<Key, size_t>& counts, Key key) {
+  const auto found = counts.find(key);
+  return found != counts.end() ? found->second : 0;
+}
+
+template <typename Key>
+void deduct(std::map<Key, size_t>& counts, Key key, size_t bytes) {
+  if ((counts[key] -= bytes) == 0) counts.erase(key);
+}
+
 }  // namespace
+
+// The owner's rule, so that neither a stream to a dead host nor a scan takes the room of the others.
+bool Dispatcher::Deferred::has_room(Vni from, wire::Port next_hop) const {
+  const size_t own = std::min(count_of(bytes_from, from), count_of(bytes_to, next_hop.vni));
+  return own + bytes < kMaxDeferredBytes && count_of(bytes_for_next_hop, next_hop) < kMaxDeferredBytesForOne;
+}
+
+void Dispatcher::Deferred::push(Packet packet) {
+  const size_t size = packet.frame.size();
+  bytes += size;
+  bytes_from[packet.port.vni] += size;
+  bytes_to[packet.next_hop.vni] += size;
+  bytes_for_next_hop[packet.next_hop] += size;
+  packets.push_back(std::move(packet));
+}
+
+void Dispatcher::Deferred::pop() {
+  const Packet& packet = packets.front();
+  const size_t size = packet.frame.size();
+  bytes -= size;
+  deduct(bytes_from, packet.port.vni, size);
+  deduct(bytes_to, packet.next_hop.vni, size);
+  deduct(bytes_for_next_hop, packet.next_hop, size);
+  packets.pop_front();
+}
 
 void Dispatcher::set_io_nodes(uint32_t count) {
   const auto all = static_cast<Cost>(fabric_.stretched(kAllPools) / 1us) * kMicrosecond;
@@ -151,12 +188,13 @@ void Dispatcher::send_grant(const Customer& customer, node::Link& host, wire::Ti
   Writer(fabric_.add(host, {wire::RecordKind::granted, customer.id}, sizeof ticket)).u32(raw(ticket));
 }
 
-[[gnu::noinline]] void Dispatcher::defer(Time now, Customer& customer, const wire::Frame& frame) {
+[[gnu::noinline]] void Dispatcher::defer(Time now, Customer& customer, const wire::Frame& frame,
+                                         wire::Port next_hop) {
   Deferred& deferred = deferred_[customer.id];
   deferred.customer = &customer;
-  if (deferred.bytes >= kMaxDeferredBytes || held_bytes_ >= kPlentyBytes) return drop(Drop::hold_overflow);
-  deferred.packets.push_back({now, frame.port, copy_of(frame.bytes)});
-  deferred.bytes += frame.bytes.size();
+  if (!deferred.has_room(frame.port.vni, next_hop) || held_bytes_ >= kPlentyBytes)
+    return drop(Drop::hold_overflow);
+  deferred.push({now, frame.port, next_hop, copy_of(frame.bytes)});
   held_bytes_ += frame.bytes.size();
 }
 
@@ -164,14 +202,13 @@ void Dispatcher::send_grant(const Customer& customer, node::Link& host, wire::Ti
 // leaving.
 void Dispatcher::release_deferred(Time now) {
   for (auto& [id, deferred] : deferred_) {
-    auto& [customer, packets, bytes] = deferred;
+    Customer* customer = deferred.customer;
     const bool has_stand_in = customer->steering == Kind::open && !goes_to_owner(*customer);
     Backlog frames;
-    for (; !packets.empty(); packets.pop_front()) {
-      const auto& [since, port, frame] = packets.front();
+    for (; !deferred.packets.empty(); deferred.pop()) {
+      const auto& [since, port, next_hop, frame] = deferred.packets.front();
       const bool is_overdue = now - since > kLongestDeferral;
       if (has_stand_in && !is_overdue) break;
-      bytes -= frame.size();
       held_bytes_ -= frame.size();
       is_overdue ? drop(Drop::hold_overflow) : frames.push(now, {port, frame});
     }

@@ -54,7 +54,7 @@ class Dispatcher {
   void grant(Customer& customer, node::Link& host, wire::Ticket ticket);
 
   // A stand-in cannot ask for that frame's next hop. It waits here until the owner, old or new, takes frames.
-  void defer(Time now, Customer& customer, const wire::Frame& frame);
+  void defer(Time now, Customer& customer, const wire::Frame& frame, wire::Port next_hop);
 
   // A hold has ended. Its grants came too late for the packets that the old owner has passed on.
   void repeat_grants(Customer& customer, node::Link& next_owner);
@@ -78,12 +78,20 @@ class Dispatcher {
     struct Packet {
       Time since;
       wire::Port port;
+      wire::Port next_hop;
       Buffer frame;
     };
+
+    [[nodiscard]] bool has_room(Vni from, wire::Port next_hop) const;
+    void push(Packet packet);
+    void pop();
 
     Customer* customer = nullptr;
     std::deque<Packet> packets;
     size_t bytes = 0;
+    std::map<Vni, size_t> bytes_from;
+    std::map<Vni, size_t> bytes_to;
+    std::map<wire::Port, size_t> bytes_for_next_hop;
   };
 
   bool has_had_its_share(Customer& customer) const;

@@ -3,6 +3,8 @@
 #include "wire/arp.h"
 #include "wire/bfd.h"
 #include "wire/icmp.h"
+#include "wire/nd.h"
+#include "wire/udp.h"
 #include "wire/vxlan.h"
 
 namespace perch::io {
@@ -30,16 +32,36 @@ bool is_bfd_for(const Attachment& attachment, const wire::Frame& frame) {
          std::ranges::count(circuit->addresses, packet->destination) != 0;
 }
 
+bool is_icmp(const wire::IpPacket& packet, const wire::IcmpMeaning& meaning) {
+  return packet.protocol == wire::icmp_protocol(packet.family()) && !packet.payload.empty() &&
+         packet.payload[0] == meaning.in(packet.family()).type;
+}
+
+// TCP, BFD, ND, and the probes by which PEs watch each other. A sandbox takes no fragments.
+bool is_for_control_plane(const Circuit& circuit, const wire::IpPacket& packet) {
+  if ((packet.fragmentation & (wire::kMoreFragments | wire::kFragmentOffsetMask)) != 0) return false;
+  if (packet.protocol == wire::Protocol::udp) {
+    const auto udp = wire::parse_udp(packet.payload);
+    return udp && udp->destination_port == wire::kBfdPort;
+  }
+  return packet.protocol == wire::Protocol::tcp || wire::is_nd(packet) ||
+         (circuit.is_core &&
+          (is_icmp(packet, wire::kExtendedEchoRequest) || is_icmp(packet, wire::kExtendedEchoReply)));
+}
+
 [[gnu::noinline]] bool admits_control(Time now, Customer& customer, const Circuit& circuit,
                                       const wire::Frame& frame) {
   const auto ethernet = wire::parse_ethernet(frame.bytes);
   const auto packet = ethernet ? wire::parse_ip(*ethernet) : std::nullopt;
-  const bool is_ping = packet && packet->protocol == wire::icmp_protocol(packet->family()) &&
-                       !packet->payload.empty() &&
-                       packet->payload[0] == wire::kEchoRequest.in(packet->family()).type;
-  return is_ping ? customer.control_policer.admit_ping(now, customer.attachment, circuit)
-                 : customer.control_policer.admit(now, customer.attachment, circuit, is_multicast(frame),
-                                                  frame.bytes.size());
+  ControlPolicer& policer = customer.control_policer;
+  const size_t size = frame.bytes.size();
+  if (packet && is_icmp(*packet, wire::kEchoRequest))
+    return policer.admit_ping(now, customer.attachment, circuit, size);
+  const bool is_needed =
+      packet ? is_for_control_plane(circuit, *packet) : ethernet && ethernet->type == wire::EtherType::arp;
+  return is_needed || is_multicast(frame)
+             ? policer.admit(now, customer.attachment, circuit, is_multicast(frame), size)
+             : policer.admit_other(now, customer.attachment, circuit, size);
 }
 
 }  // namespace

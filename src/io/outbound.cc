@@ -99,7 +99,7 @@ void Outbound::splice(Time now, node::Link& host, const Leaver& leaver) {
   } else if (wire::Splice{ticket, from, to} == wire::Splice::keeping(ticket)) {
     dispatcher_.grant(customer, host, ticket);
   } else if (wire::Splice{ticket, from, to} == wire::Splice::deferring(ticket)) {
-    dispatcher_.defer(now, customer, place->frame());
+    dispatcher_.defer(now, customer, place->frame(), leaver.record.header.port);
   }
   dispatcher_.unpark(customer, ticket);
 }

@@ -62,9 +62,9 @@ Sandbox::Sandbox(std::unique_ptr<State> state) : state_(std::move(state)) {}
 
 Sandbox::~Sandbox() = default;
 
-void Sandbox::on_frame(Time now, const wire::Frame& frame, Output out) {
+void Sandbox::on_frame(Time now, const wire::Frame& frame, wire::FrameSink& answer, Output out) {
   using Kind = forwarding::Referral::Kind;
-  const forwarding::Referral referral = state_->forwarder.on_frame(state_->clock(now), frame, out.frames);
+  const forwarding::Referral referral = state_->forwarder.on_frame(state_->clock(now), frame, answer);
   if (referral.kind == Kind::control) {
     // Our TCP knows only the configured MTU. The host clamps our own SYNs as they leave.
     const size_t mtu = out.frames.path_mtu(frame.port.via);

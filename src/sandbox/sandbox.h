@@ -60,7 +60,10 @@ class Sandbox {
 
   // --- As the owner. Each of these is journalled, but for the packets that on_frame() only forwards.
 
-  void on_frame(Time now, const wire::Frame& frame, Output out);
+  // What comes of the packet itself goes to `answer`, and may be void if the gate has reclaimed it. What the
+  // control plane sends goes to `out`: it will not send that again for the packet's other copy.
+  void on_frame(Time now, const wire::Frame& frame, wire::FrameSink& answer, Output out);
+  void on_frame(Time now, const wire::Frame& frame, Output out) { on_frame(now, frame, out.frames, out); }
   void configure(Time now, const config::Router& config, Output out);
 
   // Runs the timers that are due and sends what the calls above left to send, such as one ACK for many

@@ -50,8 +50,9 @@ class FrameSink {
   // The packet of which this sink's frames come is kept for later. Returns its parked frame, if any.
   [[nodiscard]] virtual std::optional<Original> keep_original() { return std::nullopt; }
 
-  // That packet is left with the gate, for the owner. False if the gate does not have it.
-  [[nodiscard]] virtual bool defer_original() { return false; }
+  // That packet is left with the gate, for the owner to resolve that neighbour. False if the gate does not
+  // have it.
+  [[nodiscard]] virtual bool defer_original(Vni /*circuit*/, const IpAddress& /*neighbour*/) { return false; }
 
   // Only the gate that parked a frame knows whether it has reclaimed it.
   [[nodiscard]] virtual bool takes_sequels_of(Original /*original*/) const { return true; }

@@ -33,6 +33,13 @@ struct Splice {
   bool operator==(const Splice&) const = default;
 };
 
+// In the record of a deferring splice. IPv6 is folded, and neighbours that collide only share their room.
+inline Port next_hop_as_port(Vni circuit, const IpAddress& neighbour) {
+  Port port{circuit, {}};
+  for (Reader in(neighbour.bytes()); !in.empty();) port.via.value ^= in.u32();
+  return port;
+}
+
 inline void write(Writer& out, const Head& head) {
   Writer fields(out.extend(Head::kBytes));
   fields.u32(raw(head.ticket));

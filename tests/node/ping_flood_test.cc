@@ -7,7 +7,7 @@
 namespace perch::node {
 namespace {
 
-TEST(Gate, PassesACircuitsControlFramesThroughAFloodOfPings) {
+void expect_bfd_to_pass_a_flood_of(const Buffer& flood) {
   GateAndHost site(/*host_owns=*/true);
   for (int round = 0; round < 20; ++round) site.run_round();
   const auto offer = [&](const Buffer& packet) {
@@ -19,14 +19,27 @@ TEST(Gate, PassesACircuitsControlFramesThroughAFloodOfPings) {
     site.gate.deliver(datagram, {hop.port.via, 4789}, runtime::Socket::outside);
   };
 
-  const Buffer ping = test::icmp("192.0.2.2", "192.0.2.1", wire::kEchoRequest);
-  for (uint32_t i = 0; i < 2 * config::Limits{}.control_pps; ++i) offer(ping);
+  for (uint32_t i = 0; i < 2 * config::Limits{}.control_pps; ++i) offer(flood);
   const Buffer bfd = test::udp({"192.0.2.2", "192.0.2.1", 3784});
   offer(bfd);
   site.gate.node->poll();
   EXPECT_TRUE(std::ranges::any_of(site.gate.network.sent, [&](const Wiretap::Sent& sent) {
     return !std::ranges::search(sent.bytes, bfd).empty();
   }));
+}
+
+TEST(Gate, PassesACircuitsControlFramesThroughAFloodOfPings) {
+  expect_bfd_to_pass_a_flood_of(test::icmp("192.0.2.2", "192.0.2.1", wire::kEchoRequest));
+}
+
+TEST(Gate, PassesACircuitsControlFramesThroughAFloodOfFragments) {
+  wire::IpHeader header{*IpAddress::parse("192.0.2.2"), *IpAddress::parse("192.0.2.1"), wire::Protocol::icmp};
+  header.fragmentation = 185;
+  expect_bfd_to_pass_a_flood_of(test::packet_of(header, Buffer(28)));
+}
+
+TEST(Gate, PassesACircuitsControlFramesThroughAFloodAtAClosedPort) {
+  expect_bfd_to_pass_a_flood_of(test::udp({"192.0.2.2", "192.0.2.1", 33434}));
 }
 
 }  // namespace

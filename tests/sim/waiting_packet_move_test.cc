@@ -11,6 +11,7 @@ namespace {
 constexpr Ipv4Address kOurs{0x0afa0001};
 constexpr Ipv4Address kSender{0x0afa0002};
 constexpr Ipv4Address kSlowHost{0x0afa004d};
+constexpr Ipv4Address kDeadHost{0x0afa0063};
 constexpr MacAddress kHostMac{{2, 0, 0, 0, 0, 77}};
 
 class WaitingPacket : public SeatsTest, public testing::WithParamInterface<const char*> {
@@ -27,10 +28,11 @@ class WaitingPacket : public SeatsTest, public testing::WithParamInterface<const
 
   void send_packet() { send_packet(holder_of("gate")); }
 
-  void send_packet(const Machine& gate) {
-    send(gate, wire::kEthernetHeaderBytes + wire::kIpv4HeaderBytes, [&](Writer& out) {
+  void send_packet(const Machine& gate, Ipv4Address to = kSlowHost, size_t payload_bytes = 0) {
+    send(gate, wire::kEthernetHeaderBytes + wire::kIpv4HeaderBytes + payload_bytes, [&](Writer& out) {
       wire::write_ethernet(out, {sandbox_mac_, kHostMac, wire::EtherType::ipv4});
-      wire::write_ip(out, {IpAddress::from(kSender), IpAddress::from(kSlowHost), wire::Protocol{253}, 64}, 0);
+      wire::write_ip(out, {IpAddress::from(kSender), IpAddress::from(to), wire::Protocol{253}, 64},
+                     payload_bytes);
     });
   }
 
@@ -42,6 +44,7 @@ class WaitingPacket : public SeatsTest, public testing::WithParamInterface<const
   }
 
   int delivered = 0;
+  int arp_requests = 0;
 
  private:
   void send(const Machine& gate, size_t size, const std::function<void(Writer&)>& write) {
@@ -57,6 +60,8 @@ class WaitingPacket : public SeatsTest, public testing::WithParamInterface<const
     if (socket != runtime::Socket::outside || !sent) return;
     std::ignore = wire::for_each_frame(datagram.bytes, [&](Vni vni, Bytes frame) {
       const wire::EthernetFrame ethernet = wire::parse_ethernet(frame).value();
+      if (ethernet.type == wire::EtherType::arp)
+        arp_requests += wire::parse_arp(ethernet.payload).value().target == kSlowHost ? 1 : 0;
       const auto packet = wire::parse_ip(ethernet);
       if (!packet || vni != vni_) return;
       if (packet->protocol == wire::Protocol::tcp) sandbox_mac_ = ethernet.source;
@@ -197,12 +202,15 @@ TEST_F(GrantedPacket, OutlivesADrainOfOwnerAndGateTogether) {
 // The packets reach the shadow while it stands in: the first because the gate reclaims it.
 class DeferredPacket : public WaitingPacket {
  protected:
-  void silence_the_owner_and_send() {
+  void silence_the_owner_and_send(int dead_packets_before_each = 0) {
     timeline.run_for(3s);
     owner = &holder_of("owner");
     const Machine& gate = holder_of("gate");
     owner->pause();
-    for (int i = 0; i < kPackets; ++i, timeline.run_for(10ms)) send_packet(gate);
+    for (int i = 0; i < kPackets; ++i, timeline.run_for(10ms)) {
+      for (int dead = 0; dead < dead_packets_before_each; ++dead) send_packet(gate, kDeadHost, 1400);
+      send_packet(gate);
+    }
   }
 
   void expect_all_delivered_once() {
@@ -221,6 +229,19 @@ TEST_F(DeferredPacket, IsDeliveredByAnOwnerThatWakes) {
   owner->resume();
   expect_all_delivered_once();
   EXPECT_EQ(&holder_of("owner"), owner);
+}
+
+TEST_F(DeferredPacket, HasItsNeighbourAskedForAsSoonAsTheOwnerWakes) {
+  silence_the_owner_and_send();
+  owner->resume();
+  timeline.run_for(100ms);
+  EXPECT_EQ(arp_requests, 1);
+}
+
+TEST_F(DeferredPacket, IsDeliveredBesideAStreamToADeadHost) {
+  silence_the_owner_and_send(/*dead_packets_before_each=*/40);
+  owner->resume();
+  expect_all_delivered_once();
 }
 
 TEST_F(DeferredPacket, IsDeliveredByThePromotedShadow) {
