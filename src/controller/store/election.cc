@@ -40,11 +40,15 @@ void Election::read() {
 void Election::on_read(const Listing& listing, Time asked_at) {
   const bool has_leader = !listing.entries.empty() && listing.entries.front().key == keys::kLeader;
   const StoreRevision revision = has_leader ? listing.entries.front().modified : kAbsent;
-  if (revision_ && revision < *revision_) return;  // overtaken by a later read
-  if (revision != revision_) {
-    const auto leader =
-        revision == kAbsent ? LeaderRecord{} : decode<LeaderRecord>(listing.entries.front().value);
-    if (!leader) return;
+  // Revisions go back with a sole survivor, and are then used again. A read that began after the last change
+  // was seen cannot have been overtaken, so it is believed whatever it says.
+  const bool is_lower = revision_ && revision < *revision_;
+  if (is_lower && asked_at <= changed_at_) return;
+  const auto leader = has_leader ? decode<LeaderRecord>(listing.entries.front().value) : LeaderRecord{};
+  if (!leader) return;
+  if (revision != revision_ || leader->generation != leader_.generation ||
+      leader->process != leader_.process) {
+    if (revision_ && revision <= *revision_) pulse_ = {};
     leader_ = *leader;
     revision_ = revision;
     changed_at_ = clock_.now();
@@ -71,6 +75,7 @@ void Election::stand() {
                   if (commit.outcome != Outcome::committed || commit.revision < *revision_) return;
                   leader_ = leader;
                   revision_ = commit.revision;
+                  changed_at_ = clock_.now();
                   may_stand_ = false;
                   victory_ = {leader, commit.revision};
                 });
