@@ -463,3 +463,6 @@ fail names its bug by one of them, and so does [the list of promises](../docs/pr
 | Z36 | [A used ticket answered 200 to another change of the same length](bug-ticket-for-another-body.md) | fixed |
 | Z37 | [A router that was removed together with its switch was not told](bug-removed-switch-says-nothing.md) | fixed |
 | Z38 | [A deletion could not be undone just after a partner had left](bug-deletion-that-cannot-be-undone.md) | fixed |
+| Z40 | [A controller that ran through a sole-survivor step ignored the new leader, and then deposed it](bug-follower-of-a-lost-history.md) | fixed |
+| Z41 | [A sole survivor asked for the successors at addresses of earlier replacements](bug-survivor-asks-at-former-addresses.md) | fixed |
+| Z42 | [A sole survivor's mark that was deleted or forgotten still forced a cluster](bug-mark-that-is-no-longer-meant.md) | fixed |

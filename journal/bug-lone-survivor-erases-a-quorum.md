@@ -14,7 +14,7 @@ that instant, even if none answered at all.
 **Fix.** It waits until a majority of the controllers answer, itself included, and the others of them have no disk. The
 rest are then too few to acknowledge anything. A forgotten mark still takes effect if that comes about later, through a
 lost disk beside a controller that is off: a marked disk, an empty one and a silent third are exactly the state for which
-the step exists, so no controller can tell the two apart.
+the step exists, so no controller can tell the two apart. So [a mark lapses after an hour](bug-mark-that-is-no-longer-meant.md).
 
 **Test.** `tests/daemon/test_etcd_membership.py`:
 `test_a_mark_on_a_controller_that_ran_alone_costs_a_later_quorum_nothing`.

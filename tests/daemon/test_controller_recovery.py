@@ -1,5 +1,6 @@
 """What an operator does about lost controllers, while a real host and I/O node keep running."""
 
+import ipaddress
 import json
 import os
 import signal
@@ -187,6 +188,22 @@ def test_a_sole_survivor_goes_on_with_two_new_machines_at_other_addresses(site):
     site.await_whole()
     site.await_leader()
     site.name_circuit("later")
+
+
+def test_a_sole_survivor_finds_the_successor_of_a_controller_that_had_moved_before(site):
+    survivor, new = site[2], Controller(0, site.folder)
+    kill(*site)
+    record = survivor.data / "record.json"
+    earlier = int(ipaddress.IPv4Address(address_of(4)))
+    record.write_text(json.dumps({**json.loads(record.read_text()), "moved": {new.name: earlier}}))
+    new.address = address_of(6)
+    site.perch("replace-controller", site.keys, f"{new.name}={new.address}", "--unchecked")
+    site[0].swap_disk("empty")
+    site[0] = new
+
+    (survivor.data / "sole-survivor").touch()
+    start(survivor, new)
+    site.await_leader()
 
 
 @pytest.mark.parametrize("site", [1], indirect=True)

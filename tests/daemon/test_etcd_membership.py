@@ -168,6 +168,31 @@ def test_a_mark_on_a_controller_that_ran_alone_costs_a_later_quorum_nothing(site
     assert not (marked.data / "sole-survivor").exists()
 
 
+@pytest.mark.parametrize("fate", ["deleted", "forgotten"])
+def test_a_mark_that_is_no_longer_meant_erases_no_disk(site, fate):
+    marked, emptied, sound = site
+    mark = marked.data / "sole-survivor"
+    kill(marked)
+    site.write(sound)
+    kill(emptied, sound)
+    emptied.swap_disk("empty")
+    mark.touch()
+    start(marked)
+    eventually(lambda: "marked" in marked.standing()["reason"])
+    if fate == "deleted":
+        mark.unlink()
+        eventually(lambda: "marked" not in marked.standing()["reason"], 30)
+        start(emptied)
+    else:
+        os.utime(mark, (time.time() - 2 * 3600,) * 2)
+        start(emptied)
+        eventually(lambda: "not in the last hour" in marked.standing()["reason"], 30)
+        mark.unlink()
+
+    start(sound)
+    site.await_whole()
+
+
 def test_a_sole_survivor_waits_while_another_controller_has_a_disk(site):
     kill(*site)
     (site[2].data / "sole-survivor").touch()

@@ -69,6 +69,13 @@ bool Disk::has_sole_survivor_mark() const {
   return std::filesystem::exists(folder_ / kSoleSurvivorFile, error);
 }
 
+bool Disk::was_marked_within(Duration span) const {
+  std::error_code error;
+  const auto marked_at = std::filesystem::last_write_time(folder_ / kSoleSurvivorFile, error);
+  const auto now = std::filesystem::file_time_type::clock::now();
+  return !error && marked_at > now - span && marked_at < now + span;
+}
+
 void Disk::remove_sole_survivor_mark() {
   std::error_code error;
   std::filesystem::remove(folder_ / kSoleSurvivorFile, error);

@@ -20,6 +20,7 @@ class Disk {
 
   // Whether the operator has declared this the only disk left.
   [[nodiscard]] bool has_sole_survivor_mark() const;
+  [[nodiscard]] bool was_marked_within(Duration span) const;
   void remove_sole_survivor_mark();
 
  private:

@@ -9,14 +9,14 @@ namespace perch::daemon::etcd {
 constexpr Duration kAnswerTimeout = 300ms;  // for each step
 constexpr Duration kExchangeTimeout = 1s;
 
-std::vector<Standing> Others::standings() {
+std::vector<Standing> Others::standings(bool files_are_new) {
   const size_t revoked = config_.credentials ? config_.credentials->revocations().count() : 0;
   if (std::exchange(revoked_, revoked) != revoked || !api_)
     api_.emplace(config_.address, config_.credentials);
   std::vector<std::future<std::optional<Standing>>> answers;
   for (const controller::Peer& peer : config_.controllers) {
     if (peer.name != config_.name)
-      answers.push_back(std::async(std::launch::async, &Others::standing_of, this, peer.name));
+      answers.push_back(std::async(std::launch::async, &Others::standing_of, this, peer, files_are_new));
   }
   std::vector<Standing> standings;
   for (auto& answer : answers) {
@@ -50,9 +50,14 @@ std::optional<Standing> Others::standing_at(Ipv4Address address) {
   return result ? parse_standing(result->body) : std::nullopt;
 }
 
-std::optional<Standing> Others::standing_of(const std::string& name) {
-  auto standing = standing_at(address_of(name));
-  return standing && standing->name == name ? standing : std::nullopt;
+std::optional<Standing> Others::standing_of(const controller::Peer& peer, bool files_are_new) {
+  const auto ask_at = [&](Ipv4Address address) {
+    auto standing = standing_at(address);
+    return standing && standing->name == peer.name ? standing : std::nullopt;
+  };
+  const Ipv4Address recorded = address_of(peer.name);
+  auto standing = ask_at(recorded);
+  return !standing && files_are_new && recorded != peer.address ? ask_at(peer.address) : standing;
 }
 
 }  // namespace perch::daemon::etcd

@@ -17,8 +17,9 @@ class Others {
  public:
   Others(const NodeConfig& config, const Record& record) : config_(config), record_(record) {}
 
-  // Of those that answer.
-  std::vector<Standing> standings();
+  // Of those that answer. With `files_are_new`, one that is not where `record` has it is sought at its
+  // address in node.yaml.
+  std::vector<Standing> standings(bool files_are_new);
 
   // Of whichever controller is there. Only after standings().
   std::optional<Standing> standing_at(Ipv4Address address);
@@ -29,7 +30,7 @@ class Others {
 
  private:
   [[nodiscard]] Ipv4Address address_of(const std::string& name) const;
-  std::optional<Standing> standing_of(const std::string& name);
+  std::optional<Standing> standing_of(const controller::Peer& peer, bool files_are_new);
 
   const NodeConfig& config_;
   const Record& record_;

@@ -23,6 +23,7 @@ constexpr Duration kRestartPause = 500ms;
 constexpr Duration kAbandonedLearnerPatience = 5s;
 constexpr Duration kLearnerPatience = 60s;
 constexpr Duration kExitPatience = 2s;
+constexpr Duration kMarkLasts = 1h;   // an older one may be forgotten, and speak of another loss
 constexpr int kKilledBySignal = 128;  // and above, as an exit status
 
 // By its name too, since the address may have passed to another controller.
@@ -101,7 +102,7 @@ void Supervisor::run() {
 
 // Fails if this controller's member may not run.
 Result<std::vector<Standing>> Supervisor::hear_others() {
-  std::vector<Standing> others = others_.standings();
+  std::vector<Standing> others = others_.standings(/*files_are_new=*/is_sole_survivor_);
   for (const Standing& other : others) {
     remember(record_, other);
     trust_.learn(other.record.certificates);
@@ -121,6 +122,7 @@ Result<Supervisor::Flags> Supervisor::try_to_start(Duration waited) {
   for (const Standing& other : others) record_.outdated |= remembers_more(other, config_.name, record_);
   if (const auto saved = disk_.save(record_); !saved) return saved.error();
   std::optional<Client> quorum = others_.find_quorum(others);
+  if (!has_forced_ && !disk_.has_sole_survivor_mark()) is_sole_survivor_ = false;
   if (!quorum) return start_alone(others, waited);
 
   if (std::exchange(is_sole_survivor_, false)) {
@@ -151,9 +153,12 @@ Result<Supervisor::Flags> Supervisor::start_alone(const std::vector<Standing>& o
                                                     is_sole_survivor_,
                                                     waited});
   if (!start) return start.error();
+  if (*start == Start::force && !has_forced_ && !disk_.was_marked_within(kMarkLasts))
+    return fail("marked as the sole survivor, but not in the last hour; delete the mark, or touch it again");
   spdlog::info("event=etcd_start how={}", std::array{"found", "resume", "sole_survivor"}[raw(*start)]);
   if (*start == Start::resume) return Flags{"--initial-cluster-state=existing"};
   if (*start == Start::force) {
+    has_forced_ = true;
     if (const auto taken = snapshot_survivor(config_, program_, disk_, stop_); !taken) return taken.error();
     record_ = {.cluster = record_.cluster,
                .member = record_.member,
