@@ -391,6 +391,21 @@ TEST_F(HoldsAfterARestore, CoverALabelOfTheBackupThatTheLostWritesHadPassedOn) {
   EXPECT_FALSE(has_started("bank"));
 }
 
+TEST_F(HoldsAfterARestore, OutlastTheDeletionAndReturnOfACustomerThatTheyHoldBack) {
+  add_bank();
+  const Json backup = get("/v1/backup");
+  remove("bank");
+  run_for(125s);
+  store({member("stranger")});
+  restore(backup);
+  run_for(1s);
+  const Json restored = get("/v1/history")["revision"];
+  remove("bank");
+  const Answer answer = call("POST", "/v1/rollback", {{"to", restored}});
+  ASSERT_EQ(answer.status, 409) << answer.body;
+  EXPECT_THAT(answer.message(), HasSubstr("was used by customer stranger"));
+}
+
 TEST_F(HoldsAfterARestore, LetALostCustomerBeAppliedAgainAtOnce) {
   const Listing before = etcd.list("");
   add_bank();

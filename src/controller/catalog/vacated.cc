@@ -44,7 +44,8 @@ void Vacated::note(const Customer& customer, const config::Customer* next, Revis
 
   VacatedRecord& record = records_[customer.id];
   record.customer = customer.name();
-  record.revision = revision;
+  // One that is deleted before it has started may have been held back, and must not return at once.
+  record.revision = next || customer.record.term ? revision : Revision{};
   record.vnis.merge(vnis);
   for (const config::SharedTarget& use : targets) {
     std::erase_if(record.targets, [&](const auto& earlier) { return earlier.target == use.target; });
@@ -88,7 +89,8 @@ Result<> Vacated::check(const config::Customer& customer, CustomerId id) const {
 TargetUsers Vacated::former_users(Revision since) const {
   TargetUsers former;
   for (const auto& [id, record] : records_) {
-    if (id != kUnknown && record.revision >= since) former.add(record.customer, record.targets);
+    if (id != kUnknown && (record.revision >= since || record.revision == Revision{}))
+      former.add(record.customer, record.targets);
   }
   return former;
 }
