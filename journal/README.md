@@ -466,3 +466,6 @@ fail names its bug by one of them, and so does [the list of promises](../docs/pr
 | Z40 | [A controller that ran through a sole-survivor step ignored the new leader, and then deposed it](bug-follower-of-a-lost-history.md) | fixed |
 | Z41 | [A sole survivor asked for the successors at addresses of earlier replacements](bug-survivor-asks-at-former-addresses.md) | fixed |
 | Z42 | [A sole survivor's mark that was deleted or forgotten still forced a cluster](bug-mark-that-is-no-longer-meant.md) | fixed |
+| Z43 | [A held-back customer that was deleted and brought back started on a stranger's route target](bug-held-back-customer-returns-at-once.md) | fixed |
+| Z44 | [One `perch apply` of two files handed a pool to another site on trial](bug-pool-handed-over-on-trial.md) | fixed |
+| Z45 | [A `perch confirm` with no number was called safe to repeat, and confirmed somebody else's trial](bug-repeated-confirm.md) | fixed |

@@ -194,3 +194,9 @@ def test_a_rollback_whose_outcome_is_unknown_is_not_called_safe_to_repeat(perch_
     history = 200, {"revision": 3, "revisions": [{"revision": 3, "action": "apply"}]}
     said = perch_for(controller(history, UNKNOWN))("rollback", exits=1).stderr
     assert "outcome unknown" in said and "read `perch history`" in said and "safe to repeat" not in said
+
+
+def test_a_confirm_whose_outcome_is_unknown_is_safe_to_repeat_only_with_its_number(perch_for, controller):
+    perch = perch_for(controller(UNKNOWN))
+    assert "revision's number" in perch("confirm", exits=1).stderr
+    assert "safe to repeat" in perch("confirm", "3", exits=1).stderr

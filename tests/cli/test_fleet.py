@@ -198,12 +198,16 @@ def test_a_pool_that_a_trial_would_bring_back_goes_to_no_other_site(perch, write
         return write(site={**sites[site], "core": {**sites[site]["core"], "subnet": "100.64.0.0/10", "sandbox_addresses": pool}})
 
     perch("apply", "-f", with_pool(0, "100.100.0.0/17"))
+    handover = "apply", "-f", with_pool(0, "100.101.0.0/17"), "-f", with_pool(1, "100.100.0.0/17"), "--check"
+    perch(*handover)
+    at_once = perch(*handover, "--confirm-within", "1h", exits=None)
     perch("apply", "-f", with_pool(0, "100.101.0.0/17"), "--confirm-within", "1h")
     refused = perch("apply", "-f", with_pool(1, "100.100.0.0/17"), "--check", exits=None)
     perch("--site", "site-0", "confirm")
     perch("apply", "-f", with_pool(1, "100.100.0.0/17"), "--check")
     perch("apply", "-f", write(site=sites[0]))
     assert refused.returncode == 2 and "overlap" in refused.stderr
+    assert at_once.returncode == 2 and "overlap" in at_once.stderr
 
 
 def test_files_for_several_sites_are_all_checked_before_any_is_stored(perch, write):

@@ -42,6 +42,16 @@ Identities proposals(std::vector<Delivery>& deliveries, Identities& present) {
   return proposed;
 }
 
+// As the site will itself, once the trial has begun.
+void hold_for_trial(Json& proposed, const Json& present) {
+  if (present.contains("numbering") && present.at("numbering") != proposed.at("numbering"))
+    proposed["held_numbering"] = present.at("numbering");
+  const Json& former = present.at("customers");
+  for (size_t i = 0; i < former.size(); ++i) {
+    if (former[i] != proposed.at("customers").at(i)) proposed["held"].push_back(former[i]);
+  }
+}
+
 using Uses = std::set<std::pair<std::string, std::string>>;  // site and target
 
 Uses uses_in(const Identities& fleet) {
@@ -109,6 +119,9 @@ void check_against_fleet(const Arguments& arguments, std::vector<Delivery>& deli
   Identities before;
   Identities after = proposals(deliveries, before);
   if (after.empty()) return;
+  if (arguments.confirm_within_s != 0) {
+    for (auto& [site, identities] : after) hold_for_trial(identities, before.at(site));
+  }
 
   Answers answers = get_each(*fleet, "/v1/identities");
   std::erase_if(answers.missing, [&](const auto& entry) { return before.contains(entry.first); });

@@ -34,9 +34,13 @@ std::string target_of(std::string path, const Query& query) {
   return path;
 }
 
-// It sets the whole site's config, and not only what it names.
-bool undoes_others(std::string_view target) {
-  return target.starts_with("/v1/rollback") || target.starts_with("/v1/restore");
+// Some changes reach beyond what they name, so a repeat may meet somebody else's.
+std::string_view advice_on_repeating(std::string_view target, std::string_view body) {
+  if (target.starts_with("/v1/rollback") || target.starts_with("/v1/restore"))
+    return "read `perch history` before you repeat it, as it undoes whatever others have stored meanwhile";
+  if (target.starts_with("/v1/confirm") && body.find("revision") == std::string_view::npos)
+    return "repeat it with your revision's number from `perch history`, or it may confirm somebody else's";
+  return "it is safe to repeat it";
 }
 
 std::string path_part(std::string_view name) {
@@ -185,12 +189,8 @@ Json Client::call(const Request& request) {
   for (const auto& [controller, excuse] : excuses)
     detail += fmt::format("\n  {}: {}", controller, excuse.message);
   if (in_doubt) {
-    give_up(
-        Cause::outcome_unknown, "the change may have been stored, or may yet be; {}{}",
-        undoes_others(request.target)
-            ? "read `perch history` before you repeat it, as it undoes whatever others have stored meanwhile"
-            : "it is safe to repeat it",
-        detail);
+    give_up(Cause::outcome_unknown, "the change may have been stored, or may yet be; {}{}",
+            advice_on_repeating(request.target, request.body), detail);
   }
   give_up(Cause::refused, "no controller could answer{}; check `perch status` and try again{}",
           request.changes ? ", and nothing was changed" : "", detail);
