@@ -1,5 +1,6 @@
 // A packet waits at the owner for a host that is slow to answer ARP, and the customer moves meanwhile.
 
+#include "../known_bug.h"
 #include "seats_fixture.h"
 #include "wire/arp.h"
 #include "wire/ip_frame.h"
@@ -178,6 +179,19 @@ TEST_F(GrantedPacket, OutlivesItsGate) {
   timeline.run_for(50ms);
   holder_of("gate").power_off();
   ASSERT_TRUE(becomes(customer, "/gate", standby));
+  answer_arp();
+  timeline.run_for(4s);
+  EXPECT_EQ(delivered, 1);
+}
+
+TEST_F(GrantedPacket, OutlivesItsOwner) {
+  const KnownBug bug("B39");
+  timeline.run_for(3s);
+  const std::string shadow = holder_of("shadow").name();
+  send_packet();
+  timeline.run_for(50ms);
+  holder_of("owner").power_off();
+  ASSERT_TRUE(becomes(customer, "/owner", shadow));
   answer_arp();
   timeline.run_for(4s);
   EXPECT_EQ(delivered, 1);
