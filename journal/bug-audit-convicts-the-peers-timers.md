@@ -8,8 +8,8 @@ Bug R24. Fixed.
 
 **Cause.** It excuses a withdrawal only once a session has ended. With no host to answer, no capture shows an end.
 
-**Fix.** For that purpose a session is also over a hold time after Perch's last message on it. The fault must still be one that allows a withdrawal. Perch is unchanged.
+**Fix.** For that purpose, while every host is dead, a session is also over when the peer's timers run out: a hold time, and the restart time that Perch offered, after Perch's last message on it, less 2 s. A first fix left out the restart time, and excused any silent session. A review found that too wide, and it missed a doctored record. The fault must still be one that allows a withdrawal. Perch is unchanged.
 
-**Test.** `tests/audit/test_excuses.py`: `test_a_session_that_nobody_closed_is_over_a_hold_time_after_its_last_message`.
+**Test.** `tests/audit/test_excuses.py`: `test_the_routes_of_a_session_that_nobody_closed_go_when_the_peers_timers_run_out`.
 
 **Cost.** The audit excuses that much more.

@@ -7,6 +7,7 @@ from types import SimpleNamespace
 import pytest
 
 from . import plan
+from .checker import wire
 from .checker.excuses import Excuses
 from .checker.record import Record
 from .checker.sessions import Sessions
@@ -185,11 +186,14 @@ def test_a_quick_restart_of_all_forwarders_excuses_no_withdrawal():
             for after_s in (3, 6)] == [False, True]
 
 
-@pytest.mark.parametrize("last_heard, is_excused", [(FAULT_AT, True), (FAULT_AT + 14, False)])
-def test_a_session_that_nobody_closed_is_over_a_hold_time_after_its_last_message(last_heard, is_excused):
-    session = SimpleNamespace(established=10, ended=None, streams={True: SimpleNamespace(messages=[SimpleNamespace(at=last_heard)])})
+@pytest.mark.parametrize("restart_s, after_s, is_excused", [(101, 15, False), (101, 105, False), (101, 110, True), (30, 39, True), (None, 110, False)])
+def test_the_routes_of_a_session_that_nobody_closed_go_when_the_peers_timers_run_out(restart_s, after_s, is_excused):
+    offer = bytes([wire.CAPABILITIES, 4, wire.GRACEFUL_RESTART, 2, 0x40, restart_s]) if restart_s else b""
+    ours = wire.Stream(0)
+    ours.messages = [wire.Message(10, wire.OPEN, bytes(9) + bytes([len(offer)]) + offer), wire.Message(FAULT_AT, wire.KEEPALIVE, b"")]
+    session = SimpleNamespace(established=10, ended=None, streams={True: ours})
     story = SimpleNamespace(customer=CUSTOMER, lost=[], sessions={name: [session] for name in plan.REFLECTORS})
-    assert Sessions(story, excuses(down(*LAYOUT.forwarders), for_s=20)).may_withdraw(FAULT_AT + 15) == is_excused
+    assert Sessions(story, excuses(down(*LAYOUT.forwarders), for_s=120)).may_withdraw(FAULT_AT + after_s) == is_excused
 
 
 def test_a_majority_is_controllers_that_run_and_reach_each_other():

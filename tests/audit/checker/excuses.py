@@ -252,6 +252,9 @@ class Excuses:
     def _has_woken(self, customer, at):
         return self._is_a_brief_stall(customer, at) and all(at > fault["healed"] + HOST_CRASH_S for fault in self._harmful_at(at))
 
+    def has_lost_every_host(self, at):
+        return any(fault["what"] == "kill_all_hosts" or set(fault["down"]) >= set(self._layout.forwarders) for fault in self.faults_at(at))
+
     def allow_withdrawal(self, customer, at):
         """Only if the sandbox could not hear its routers for a hold time, or nothing was left to replace it."""
         def is_a_quick_restart(fault):  # which graceful restart must hide, however old the leader is

@@ -8,11 +8,12 @@ import itertools
 import math
 
 from .. import plan
-from . import packets
+from . import packets, wire
 from .excuses import FAR_ROUTES_FROM, HOLD_S
 
 LEARNING_S = 1  # for a new session's first routes
 RELEARNING_S = 40  # and for all of them
+TIMER_SLACK_S = 2
 
 Span = collections.namedtuple("Span", "start end")
 
@@ -32,11 +33,16 @@ class Sessions:
                       if window[-1].at - window[0].at > packets.MOVE_LOSS_S]
         self._without_a_session = [Span(lost - HOLD_S, back) for _, lost, back in self.absences()] + [
             Span(expiry, span.end) for peer, sessions in story.sessions.items() for each, span in zip(sessions, self._spans[peer])
-            if (expiry := each.streams[True].messages[-1].at + self._hold_s(peer)) < span.end]
+            if (expiry := self._expiry(peer, each.streams[True])) < span.end and excuses.has_lost_every_host(expiry)]
         self._without_far_route = list(self._find_far_route_gaps())
 
     def _hold_s(self, peer):
         return self._customer.hold_s if peer in plan.ROUTER_ADDRESS else HOLD_S
+
+    def _expiry(self, peer, ours):
+        """When the peer's timers remove the routes. A session that was offered no graceful restart has no such excuse."""
+        restart_s = (opening := ours.first(wire.OPEN)) and wire.restart_time_s(opening.body)
+        return ours.messages[-1].at + self._hold_s(peer) + restart_s - TIMER_SLACK_S if restart_s else math.inf
 
     def _session(self, peer, at):
         return next((span for span in self._spans[peer] if span.start < at <= span.end), None)
@@ -56,7 +62,7 @@ class Sessions:
     def may_withdraw(self, at):
         """A steady route goes only with a session. The peer may be the last to find that it is over.
 
-        With every host dead no capture shows its end, and it is over a hold time after Perch's last message.
+        With every host dead no capture shows its end, and its routes go a hold time and a restart time after Perch's last message.
         """
         return any(span.start < at < span.end + RELEARNING_S for span in self._without_a_session) and self._excuses.allow_withdrawal(
             self._customer, at)

@@ -9,6 +9,7 @@ FIN, SYN, RST, ACK = 1, 2, 4, 16
 OPEN, UPDATE, NOTIFICATION, KEEPALIVE, ROUTE_REFRESH = range(1, 6)
 AS_PATH, MED, LOCAL_PREF, COMMUNITIES, MP_REACH, MP_UNREACH, EXTENDED, LARGE = 2, 4, 5, 8, 14, 15, 16, 32
 SAFI_VPN = 128
+CAPABILITIES, GRACEFUL_RESTART = 2, 64
 VXLAN_AT = 16 + 20 + 8  # behind the headers of Linux's "any" device, IP and UDP
 
 
@@ -150,6 +151,17 @@ def connections(segments, sandbox):
                 if not ours and True in connection.streams and segment.flags & ACK:
                     connection.missed_bytes |= connection.streams[True].lacks(segment.acknowledged)
     return found
+
+
+def restart_time_s(body):
+    """What that OPEN offers for graceful restart (RFC 4724, 3), or None."""
+    def fields(data):
+        while data:
+            yield data[0], data[2:2 + data[1]]
+            data = data[2 + data[1]:]
+
+    return next((int.from_bytes(value[:2], "big") & 0xFFF for kind, parameter in fields(body[10:]) if kind == CAPABILITIES
+                 for code, value in fields(parameter) if code == GRACEFUL_RESTART), None)
 
 
 def entries(data):
