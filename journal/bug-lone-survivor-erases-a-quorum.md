@@ -19,6 +19,6 @@ the step exists, so no controller can tell the two apart. So [a mark lapses afte
 **Test.** `tests/daemon/test_etcd_membership.py`:
 `test_a_mark_on_a_controller_that_ran_alone_costs_a_later_quorum_nothing`.
 `test_a_sole_survivor_acknowledges_nothing_until_a_majority_holds_it` used to wait for the lone survivor to vote, and
-now sees it wait.
+now sees it wait. `test_a_forced_cluster_of_one_voter_does_not_lead` checks what it did.
 
 **Cost.** None: a survivor could not lead without a majority anyway.

@@ -29,6 +29,22 @@ TEST(FaultInADrain, TheLossOfTheNewStandbyBlocksItUntilThereIsAnother) {
   }
 }
 
+TEST(FaultInADrain, ItIsNotDoneAgainBeforeTheNodeThatHasReturnedIsTheStandby) {
+  TestSite site({.io_nodes = 3});
+  site.provision("c", 1);
+  const std::string gate = site.customer("c-0")["gate"];
+  site.post("drain", {gate});
+  ASSERT_TRUE(site.drain_becomes("done", {gate}));
+  const std::string standby = site.customer("c-0")["standby"];
+  site.machine(standby).kill();
+  ASSERT_TRUE(site.drain_becomes("blocked", {gate}));
+  site.run_for(2s);
+
+  site.start(standby);
+  ASSERT_TRUE(site.drain_becomes("done", {gate}));
+  EXPECT_EQ(site.customer("c-0")["standby"], standby);
+}
+
 TEST(FaultInADrain, SoDoesANewStandbyThatStopsOnSigterm) {
   TestSite site({.io_nodes = 3});
   site.provision("c", 1);

@@ -153,6 +153,18 @@ def test_a_sole_survivor_acknowledges_nothing_until_a_majority_holds_it(site):
     site.await_leader()
 
 
+def test_a_forced_cluster_of_one_voter_does_not_lead(site):
+    kill(*site)
+    site[0].swap_disk("empty")
+    (site[2].data / "sole-survivor").touch()
+    with eventually(lambda: listener_at(site[0].address, 7478)):  # it answers, but its member cannot start
+        start(site[0], site[2])
+        site.await_voting(site[2])
+        time.sleep(LONGER_THAN_PATIENCE_S)
+        assert site.perch("status", "--json", check=False)["verdict"] == "no_leader"
+    site.await_leader()
+
+
 def test_a_mark_on_a_controller_that_ran_alone_costs_a_later_quorum_nothing(site):
     marked = site[0]
     kill(*site)

@@ -177,14 +177,15 @@ std::set<CustomerId> Drains::bereft_of_standby(const Node& node) const {
   }
   const auto drain = drains_.find(node.name());
   if (node.record.role != Role::io || !node.up || node.mark() == DrainMark::allow_unprotected ||
-      drain == drains_.end() || unmarked < 2 || !is_any_missing)
+      drain == drains_.end() || unmarked < 2)
     return {};
   std::set<CustomerId> bereft;
-  for (const CustomerId id : drain->second.had_standby) {
+  for (const CustomerId id : is_any_missing ? drain->second.had_standby : drain->second.bereft) {
     const Customer* customer = cell_.find(id);
     const Members* running = customer && !customer->keeps_crashing() ? customer->running() : nullptr;
-    if (running && !(running->standby && fleet.up(*running->standby)) &&
-        !turns_a_standby_down(*customer, *running, fleet))
+    if (!running || turns_a_standby_down(*customer, *running, fleet)) continue;
+    if (!running->standby || !fleet.up(*running->standby) ||
+        (drain->second.bereft.contains(id) && awaits_standby(*customer, fleet)))
       bereft.insert(id);
   }
   return bereft;
@@ -233,6 +234,7 @@ void Drains::tick() {
     }
     std::erase_if(drain.customers,
                   [&](const auto& each) { return is_through(node, each.first, each.second); });
+    drain.bereft = bereft_of_standby(node);
     note_waits(drain, node);
     const bool emptied = drain.customers.empty() && progress_of_moves(node).state == State::done;
     drain.sessions.tick(cell_, emptied);

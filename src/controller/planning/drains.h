@@ -48,6 +48,7 @@ class Drains {
     size_t total = 0;
     std::set<CustomerId> had_standby;
     bool announced = false;
+    std::set<CustomerId> bereft{};             // of a standby, by the loss of a node, until they have another
     std::map<CustomerId, Time> waits_since{};  // for anything but a move off the node; in listening time
   };
 
