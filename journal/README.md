@@ -471,3 +471,4 @@ fail names its bug by one of them, and so does [the list of promises](../docs/pr
 | Z44 | [One `perch apply` of two files handed a pool to another site on trial](bug-pool-handed-over-on-trial.md) | fixed |
 | Z45 | [A `perch confirm` with no number was called safe to repeat, and confirmed somebody else's trial](bug-repeated-confirm.md) | fixed |
 | Z46 | [A drain was done the moment that the lost standby restarted](bug-drain-done-as-standby-returns.md) | fixed |
+| Z47 | [A sole survivor's mark that is given up but not deleted can erase a later disk within the hour](bug-fresh-mark-that-is-not-meant.md) | open |

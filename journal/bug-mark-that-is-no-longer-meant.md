@@ -13,7 +13,7 @@ disk was erased with an acknowledged revision on it. A forgotten mark did the sa
 **Fix.** It is read again at each try, until the forced start has begun. A mark that was not touched in the last hour
 forces nothing: the controller waits, and says that it must be deleted or touched again. Within that hour a mark is the
 operator's word. Nothing that the controller can see tells a mistaken one from one that is meant, since a controller
-that is switched off looks like one that is lost.
+that is switched off looks like one that is lost ([Z47](bug-fresh-mark-that-is-not-meant.md)).
 
 **Test.** `tests/daemon/test_etcd_membership.py`: `test_a_mark_that_is_no_longer_meant_erases_no_disk`.
 

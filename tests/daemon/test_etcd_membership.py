@@ -180,6 +180,20 @@ def test_a_mark_on_a_controller_that_ran_alone_costs_a_later_quorum_nothing(site
     assert not (marked.data / "sole-survivor").exists()
 
 
+@pytest.mark.xfail(reason="Z47", strict=False)
+def test_a_fresh_mark_that_is_not_meant_erases_no_disk(site):
+    marked, emptied, sound = site
+    kill(marked)
+    (marked.data / "sole-survivor").touch()
+    site.write(sound)
+    kill(emptied, sound)
+    emptied.swap_disk("empty")
+    start(marked, emptied)
+    time.sleep(LONGER_THAN_PATIENCE_S)
+    start(sound)
+    site.await_whole()
+
+
 @pytest.mark.parametrize("fate", ["deleted", "forgotten"])
 def test_a_mark_that_is_no_longer_meant_erases_no_disk(site, fate):
     marked, emptied, sound = site
