@@ -45,8 +45,12 @@ class Doctor:
         self.record.captures[key] = lambda: segments
 
     def _put_real_resets_far_back(self):
-        for peer in self._story.sessions:
-            self._change_capture(peer, lambda segments: [dataclasses.replace(each, at=each.at - 1000) for each in segments])
+        def is_teardown(segment, session):  # a router may close its session then, and that must not move into the record
+            return segment.at > self._end and (segment.source != session.sandbox or segment.flags & (wire.FIN | wire.RST))
+
+        for peer, (*_, last) in self._story.sessions.items():
+            self._change_capture(peer, lambda segments, last=last: [
+                dataclasses.replace(each, at=each.at - 1000) for each in segments if not is_teardown(each, last)])
 
     def _say(self, kind, body, peer="bird"):
         """Has Perch send one more message."""
