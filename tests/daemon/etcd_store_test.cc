@@ -104,7 +104,11 @@ TEST_F(Etcd, ComparesAndSets) {
   EXPECT_EQ(commit({.compares = {{"/a/1", kAbsent}}, .puts = {{"/a/1", "no"}}}).outcome,
             Outcome::compare_failed);
   EXPECT_EQ(commit({.puts = {{"/a/3", "once"}, {"/a/3", "twice"}}}).outcome, Outcome::refused);
-  const Commit second = commit({.compares = {{"/a/1", first.revision}}, .deletes = {"/a/2"}});
+  EXPECT_EQ(commit({.compares = {{"/a/1", first.revision, "y"}}, .deletes = {"/a/1"}}).outcome,
+            Outcome::compare_failed);
+  EXPECT_EQ(commit({.compares = {{"/a/1", kAbsent, "x"}}, .deletes = {"/a/1"}}).outcome,
+            Outcome::compare_failed);
+  const Commit second = commit({.compares = {{"/a/1", first.revision, "x"}}, .deletes = {"/a/2"}});
   EXPECT_EQ(second.outcome, Outcome::committed);
 
   const Listing listing = *read("/a/");

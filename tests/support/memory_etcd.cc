@@ -34,10 +34,11 @@ const std::string* MemoryEtcd::find(const std::string& key) const {
 
 Commit MemoryEtcd::apply(const Transaction& transaction) {
   if (is_too_large(transaction)) return {.outcome = Outcome::refused, .reason = "too large"};
-  for (const auto& [key, modified] : transaction.compares) {
+  for (const auto& [key, modified, value] : transaction.compares) {
     const auto found = entries_.find(key);
     if ((found == entries_.end() ? kAbsent : found->second.modified) != modified)
       return {Outcome::compare_failed};
+    if (value && (found == entries_.end() || found->second.value != *value)) return {Outcome::compare_failed};
   }
   revision_ = StoreRevision{raw(revision_) + 1};
   std::set<std::string_view> written;

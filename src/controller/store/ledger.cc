@@ -53,7 +53,9 @@ void Ledger::send(Time now) {
   queue_.pop_front();
   sent_at_ = now;
 
-  Transaction transaction{.compares = {{keys::kLeader, revision_}}, .puts = {{keys::kLeader, leader_}}};
+  // The revision alone is not enough: after a sole survivor the same ones are used again.
+  Transaction transaction{.compares = {{keys::kLeader, revision_, std::exchange(stored_leader_, leader_)}},
+                          .puts = {{keys::kLeader, leader_}}};
   for (auto& [key, value] : in_flight_->writes) {
     if (value) {
       transaction.puts.push_back({key, std::move(*value)});

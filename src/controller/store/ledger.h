@@ -68,6 +68,7 @@ class Ledger {
 
   Store& store_;
   std::string leader_;
+  std::string stored_leader_ = leader_;  // differs only as it resigns
   bool resigning_ = false;
   StoreRevision revision_;
   Time sent_at_;

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -33,7 +34,8 @@ struct Listing {
 struct Transaction {
   struct Compare {
     std::string key;
-    StoreRevision modified{};  // holds if the key was last written at exactly this revision
+    StoreRevision modified{};          // holds if the key was last written at exactly this revision
+    std::optional<std::string> value;  // and, if this is given, with this value
   };
   struct Put {
     std::string key;

@@ -57,12 +57,16 @@ bool take_page(pb::TxnResponse& response, size_t prefix_size, controller::Listin
 
 pb::TxnRequest encode(controller::Transaction transaction, const std::string& prefix) {
   pb::TxnRequest request;
-  for (auto& [key, modified] : transaction.compares) {
+  for (auto& [key, modified, value] : transaction.compares) {
     pb::Compare& compare = *request.add_compare();
     compare.set_key(prefix + key);
     compare.set_target(pb::Compare::MOD);
     compare.set_result(pb::Compare::EQUAL);
     compare.set_mod_revision(raw(modified));
+    if (!value) continue;
+    pb::Compare& same_value = *request.add_compare() = compare;
+    same_value.set_target(pb::Compare::VALUE);
+    same_value.set_value(std::move(*value));
   }
   for (auto& [key, value] : transaction.puts) {
     pb::PutRequest& put = *request.add_success()->mutable_request_put();
