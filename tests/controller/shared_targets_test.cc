@@ -391,6 +391,37 @@ TEST_F(HoldsAfterARestore, CoverALabelOfTheBackupThatTheLostWritesHadPassedOn) {
   EXPECT_FALSE(has_started("bank"));
 }
 
+TEST_F(HoldsAfterARestore, OutlastAChangeOfACustomerThatTheyHoldBackAndItsRollback) {
+  Json both = member("bank");
+  both["vpn"]["export_targets"].push_back("64500:998");
+  store({both});
+  const Json backup = get("/v1/backup");
+  remove("bank");
+  run_for(125s);
+  store({member("stranger")});
+  restore(backup);
+  run_for(1s);
+  const Json restored = get("/v1/history")["revision"];
+  both["vpn"] = {{"export_targets", {"64500:998"}}};
+  ASSERT_EQ(apply({both}).status, 200);
+  ASSERT_TRUE(within(20s, [&] { return customer("bank")["state"] == "serving"; }));
+  const Answer answer = call("POST", "/v1/rollback", {{"to", restored}});
+  ASSERT_EQ(answer.status, 409) << answer.body;
+  EXPECT_THAT(answer.message(), HasSubstr("was used by customer stranger"));
+}
+
+TEST_F(HoldsAfterARestore, HoldBackACustomerThatASoleSurvivorStillHasRunning) {
+  const KnownBug bug("A55");
+  add_bank();
+  const Listing before = etcd.list("");
+  remove("bank");
+  run_for(125s);
+  store({member("stranger")});
+  set_etcd_back_to(before);
+  run_for(30s);
+  EXPECT_NE(customer("bank")["state"], "serving");
+}
+
 TEST_F(HoldsAfterARestore, OutlastTheDeletionAndReturnOfACustomerThatTheyHoldBack) {
   add_bank();
   const Json backup = get("/v1/backup");

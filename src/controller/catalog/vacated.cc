@@ -44,8 +44,8 @@ void Vacated::note(const Customer& customer, const config::Customer* next, Revis
 
   VacatedRecord& record = records_[customer.id];
   record.customer = customer.name();
-  // One that is deleted before it has started may have been held back, and must not return at once.
-  record.revision = next || customer.record.term ? revision : Revision{};
+  // One that has not started may have been held back from these targets, and must not take them back at once.
+  record.revision = customer.record.term ? revision : Revision{};
   record.vnis.merge(vnis);
   for (const config::SharedTarget& use : targets) {
     std::erase_if(record.targets, [&](const auto& earlier) { return earlier.target == use.target; });
@@ -142,7 +142,7 @@ std::optional<TargetConflict> Vacated::check_targets(std::span<const CustomerEdi
 
 bool Vacated::takes_only_its_own(const Customer& customer, const config::Customer& next) const {
   const auto own = records_.find(customer.id);
-  return own != records_.end() &&
+  return own != records_.end() && own->second.revision != Revision{} &&
          std::ranges::all_of(
              targets_given_up(next, &customer.config()), [&](const config::SharedTarget& use) {
                return std::ranges::count(own->second.targets, use.target, &config::SharedTarget::target) > 0;
@@ -324,8 +324,9 @@ std::vector<Vacated::Deletion> Vacated::deletions_not_in_effect() const {
 // A deleted customer sends no route once its gates have heard. Any other must be running the new config.
 Duration Vacated::let_go_for(CustomerId id, const VacatedRecord& record) {
   const Customer* customer = cell_.find(id);
-  if (!record.gates.empty() || cell_.era.is_gathering ||
-      (customer && customer->revision_at_owner < record.revision))
+  const bool is_undated = customer && customer->record.term && record.revision == Revision{};
+  const Revision needed = is_undated ? cell_.revision_of(*customer) : record.revision;
+  if (!record.gates.empty() || cell_.era.is_gathering || (customer && customer->revision_at_owner < needed))
     return 0s;
   return cell_.now() - let_go_at_.try_emplace(id, cell_.now()).first->second;
 }
