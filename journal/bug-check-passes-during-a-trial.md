@@ -12,4 +12,4 @@ Bug A36. Fixed.
 
 **Test.** `tests/controller/history_test.cc`: `ADryRunIsRefusedDuringATrialButADiffIsNot`.
 
-**Cost.** `perch apply --check` exits with 1 during a trial.
+**Cost.** `perch apply --check` exits with 1 during a trial. The audit's dry runs now ask for the diff, and must get the same answers as before.

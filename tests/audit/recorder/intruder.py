@@ -83,7 +83,8 @@ class Intruder:
         """Each is a document that would be right but for that."""
         other, circuit = plan.CUSTOMERS[0], documents.circuit(self._layout, plan.CUSTOMERS[1], "bird") | {"vni": plan.FIRST_VNI - 1}
         right = {"name": "newcomer", "circuits": [circuit], "neighbours": [{"address": plan.ROUTER_ADDRESS["bird"], "asn": plan.BIRD_AS}]}
-        return {what: ("POST", "apply?dry_run=true", {"body": {"customers": [right | mistake]}}) for what, mistake in {
+        # With its diff, a dry run is answered during a trial too.
+        return {what: ("POST", "apply?dry_run=true&diff=true", {"body": {"customers": [right | mistake]}}) for what, mistake in {
             "a document is right": {}, "a key is unknown": {"neighbors": []},
             "a hold time is too short": {"neighbours": [right["neighbours"][0] | {"hold_s": 2}]},
             "a VNI is another customer's": {"circuits": [circuit | {"vni": other.vni("bird")}]},
