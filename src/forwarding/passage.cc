@@ -9,6 +9,7 @@ namespace perch::forwarding {
 namespace {
 
 constexpr Rate kStrangerRate{1000, 1s};
+constexpr uint16_t kBgpPort = 179;
 
 }  // namespace
 
@@ -118,8 +119,12 @@ Passage::Outcome Passage::deliver(const wire::IpPacket& packet) {
       if (tunnelled_ || !interfaces_.owns(*in_, packet.destination)) {
         return refuse(packet, Drop::closed_port, wire::kPortUnreachable);
       }
-      if (const auto segment = tcp::decode(packet.source, packet.destination, packet.payload))
+      if (const auto segment = tcp::decode(packet.source, packet.destination, packet.payload)) {
+        const bool is_bgp = segment->tuple.local_port == kBgpPort || segment->tuple.remote_port == kBgpPort;
+        // The core also carries BMP.
+        if (!is_bgp && !in_->core) return refuse(packet, Drop::closed_port, wire::kPortUnreachable);
         return refer_to_control(packet.source, !segment->signature.empty());
+      }
       return wire::transport_checksum(packet, packet.payload) != 0 ? Drop::bad_checksum : Drop::malformed;
     case wire::Protocol::udp:
       return deliver_udp(packet);

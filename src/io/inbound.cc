@@ -13,6 +13,8 @@ namespace {
 using Kind = ownership::Steering::Kind;
 using State = ownership::GateFsm::State;
 
+constexpr uint16_t kBgpPort = 179;
+
 constexpr Duration kRelayMayResume = 3s;  // outlasts the quiet after which an old gate stops
 
 // The longest time between the arrivals of two copies of a frame that a switch has flooded to two nodes.
@@ -37,16 +39,21 @@ bool is_icmp(const wire::IpPacket& packet, const wire::IcmpMeaning& meaning) {
          packet.payload[0] == meaning.in(packet.family()).type;
 }
 
-// TCP, BFD, ND, and the probes by which PEs watch each other. A sandbox takes no fragments.
+// BGP, BMP on the core, BFD, ND, and the probes by which PEs watch each other. A sandbox takes no fragments.
 bool is_for_control_plane(const Circuit& circuit, const wire::IpPacket& packet) {
   if ((packet.fragmentation & (wire::kMoreFragments | wire::kFragmentOffsetMask)) != 0) return false;
   if (packet.protocol == wire::Protocol::udp) {
     const auto udp = wire::parse_udp(packet.payload);
     return udp && udp->destination_port == wire::kBfdPort;
   }
-  return packet.protocol == wire::Protocol::tcp || wire::is_nd(packet) ||
-         (circuit.is_core &&
-          (is_icmp(packet, wire::kExtendedEchoRequest) || is_icmp(packet, wire::kExtendedEchoReply)));
+  if (packet.protocol == wire::Protocol::tcp) {
+    Reader ports(packet.payload);
+    const uint16_t source = ports.u16();
+    const uint16_t destination = ports.u16();
+    return circuit.is_core || source == kBgpPort || destination == kBgpPort;
+  }
+  return wire::is_nd(packet) || (circuit.is_core && (is_icmp(packet, wire::kExtendedEchoRequest) ||
+                                                     is_icmp(packet, wire::kExtendedEchoReply)));
 }
 
 [[gnu::noinline]] bool admits_control(Time now, Customer& customer, const Circuit& circuit,

@@ -49,6 +49,13 @@ TEST(Packets, AreForwarded) {
   });
 }
 
+Buffer syn(uint8_t to_port) {
+  const wire::IpHeader header{ip("192.0.2.2"), ip("192.0.2.1"), wire::Protocol::tcp, 64};
+  Buffer segment{0xc0, 0, 0, to_port, 0, 0, 0, 1, 0, 0, 0, 0, 0x50, 0x02, 0xff, 0xff, 0, 0, 0, 0};
+  Writer(MutableBytes(segment).subspan(16)).u16(wire::transport_checksum(header, segment));
+  return packet_of(header, segment);
+}
+
 TEST(Packets, AreAnswered) {
   check(edge_config(), {
     {"ping", kWest, icmp("10.1.0.1", "192.0.2.1", wire::kEchoRequest), "", "west to sender: icmp 0/0 192.0.2.1 > 10.1.0.1"},
@@ -60,6 +67,7 @@ TEST(Packets, AreAnswered) {
     {"last hop in IPv6", kWest, udp({.from = "2001:db8:100::1", .to = "2001:db8:200::1", .ttl = 1}), "ttl_expired", "west to sender: icmp 3/0 2001:db8:a::1 > .*"},
     {"last hop from the backbone", kCore, from_backbone(udp({.from = "10.9.0.1", .to = "10.2.0.1", .ttl = 1})), "ttl_expired", "core to .*: label 200 .*, icmp 11/0 198.51.100.1 > 10.9.0.1"},
     {"traceroute to us", kWest, udp({.from = "10.1.0.1", .to = "198.51.100.1", .ttl = 1}), "closed_port", "west to sender: icmp 3/3 198.51.100.1 > 10.1.0.1"},
+    {"TCP that is not BGP's", kWest, syn(80), "closed_port", "west to sender: icmp 3/3 192.0.2.1 > 192.0.2.2"},
     {"no route", kWest, udp({"10.1.0.1", "10.7.0.1"}), "no_route", "west to sender: icmp 3/0 .*"},
     {"no route in IPv6", kWest, udp({"2001:db8:100::1", "2001:db8:700::1"}), "no_route", "west to sender: icmp 1/0 .*"},
     {"too big", kWest, udp({.from = "10.1.0.1", .to = "10.9.0.1", .size = 1469}), "too_big", "west to sender: icmp 3/4 mtu 1468 .*"},

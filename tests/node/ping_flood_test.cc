@@ -42,5 +42,11 @@ TEST(Gate, PassesACircuitsControlFramesThroughAFloodAtAClosedPort) {
   expect_bfd_to_pass_a_flood_of(test::udp({"192.0.2.2", "192.0.2.1", 33434}));
 }
 
+TEST(Gate, PassesACircuitsControlFramesThroughAFloodAtAClosedTcpPort) {
+  const Buffer syn{0xc0, 0, 0, 80, 0, 0, 0, 1, 0, 0, 0, 0, 0x50, 0x02, 0xff, 0xff, 0, 0, 0, 0};
+  expect_bfd_to_pass_a_flood_of(test::packet_of(
+      {*IpAddress::parse("192.0.2.2"), *IpAddress::parse("192.0.2.1"), wire::Protocol::tcp}, syn));
+}
+
 }  // namespace
 }  // namespace perch::node

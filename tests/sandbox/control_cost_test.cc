@@ -94,7 +94,8 @@ Sent segment(size_t payload_bytes, std::string_view md5_key) {
     }
     Buffer bytes;
   } sink;
-  tcp::send({.local = kRouter, .remote = kOurs}, {.flags = tcp::kAck}, Buffer(payload_bytes), md5_key, sink);
+  tcp::send({.local = kRouter, .remote = kOurs, .remote_port = 179}, {.flags = tcp::kAck},
+            Buffer(payload_bytes), md5_key, sink);
   return frame_of(kFromRouter, packet_of({kRouter, kOurs, wire::Protocol::tcp, 255}, sink.bytes));
 }
 
