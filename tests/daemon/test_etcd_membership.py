@@ -1,6 +1,7 @@
 """Real controllers and real etcd members, killed and brought back on good, old and empty disks."""
 
 import contextlib
+import json
 import os
 import signal
 import socket
@@ -217,6 +218,33 @@ def test_a_mark_that_is_no_longer_meant_erases_no_disk(site, fate):
 
     start(sound)
     site.await_whole()
+
+
+def occupy(address, port):
+    """None while a killed etcd still has the port."""
+    try:
+        return socket.create_server((address, port))
+    except OSError:
+        return None
+
+
+def test_a_disk_whose_forced_start_was_cut_short_waits_for_a_mark(site):
+    marked, emptied, _ = site
+    mark = marked.data / "sole-survivor"
+    kill(*site)
+    emptied.swap_disk("empty")
+    mark.touch()
+    with eventually(lambda: occupy(marked.address, 7478)):  # so that the forced start fails
+        start(marked, emptied)
+        eventually(lambda: json.loads((marked.data / "record.json").read_text()).get("forcing"), 30)
+        kill(marked)
+    mark.unlink()
+    start(marked)
+    eventually(lambda: "a forced start was begun" in marked.standing()["reason"], 30)
+
+    mark.touch()
+    site.await_voting(emptied)
+    assert not marked.standing()["record"]["forcing"]
 
 
 def test_a_sole_survivor_waits_while_another_controller_has_a_disk(site):

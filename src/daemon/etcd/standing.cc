@@ -14,10 +14,10 @@ NLOHMANN_JSON_SERIALIZE_ENUM(State, {{State::waiting, "waiting"},
                                      {State::stalled, "stalled"}})
 
 void to_json(nlohmann::json& json, const Record& record) {
-  json = {{"cluster", record.cluster},   {"member", record.member},
-          {"progress", record.progress}, {"remembered", record.remembered},
-          {"moved", record.moved},       {"certificates", record.certificates},
-          {"outdated", record.outdated}, {"lineage", record.lineage}};
+  json = {
+      {"cluster", record.cluster},       {"member", record.member},   {"progress", record.progress},
+      {"remembered", record.remembered}, {"moved", record.moved},     {"certificates", record.certificates},
+      {"outdated", record.outdated},     {"lineage", record.lineage}, {"forcing", record.forcing}};
 }
 
 void from_json(const nlohmann::json& json, Record& record) {
@@ -30,6 +30,7 @@ void from_json(const nlohmann::json& json, Record& record) {
   if (json.contains("certificates"))
     json.at("certificates").get_to(record.certificates);                    // not in older releases
   if (json.contains("lineage")) json.at("lineage").get_to(record.lineage);  // nor is this
+  if (json.contains("forcing")) json.at("forcing").get_to(record.forcing);  // nor this
 }
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Standing, name, state, reason, record, has_log)
@@ -94,6 +95,8 @@ Result<Start> resume_among_witnesses(const Situation& situation) {
   const Record& record = situation.self.record;
   if (!situation.self.has_log) return fail("this disk is empty, and the others have no quorum");
   if (record.outdated) return fail("this disk is old, and the others have no quorum");
+  if (record.forcing)
+    return fail("a forced start was begun on this disk; mark it again, or empty it and mark another");
 
   size_t witnesses = 1;
   size_t empty = 0;

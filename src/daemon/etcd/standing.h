@@ -29,6 +29,10 @@ struct Record {
   // compared only within one lineage.
   uint64_t lineage = 0;
 
+  // From before a forced start touches the log until the loss of history is written in it. Such a log may be
+  // a cluster of one voter already, so it never resumes.
+  bool forcing = false;
+
   bool operator==(const Record&) const = default;
 };
 

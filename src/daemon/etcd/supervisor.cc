@@ -122,13 +122,14 @@ Result<Supervisor::Flags> Supervisor::try_to_start(Duration waited) {
   for (const Standing& other : others) record_.outdated |= remembers_more(other, config_.name, record_);
   if (const auto saved = disk_.save(record_); !saved) return saved.error();
   std::optional<Client> quorum = others_.find_quorum(others);
-  if (!has_forced_ && !disk_.has_sole_survivor_mark()) is_sole_survivor_ = false;
+  is_sole_survivor_ = disk_.has_sole_survivor_mark();
   if (!quorum) return start_alone(others, waited);
 
   if (std::exchange(is_sole_survivor_, false)) {
     spdlog::error("event=sole_survivor_refused cause=\"the other controllers have a quorum\"");
     disk_.remove_sole_survivor_mark();
   }
+  record_.outdated |= record_.forcing;
   const auto members = read_members(*quorum);
   if (!members) return members.error();
   if (disk_.has_log() && !record_.outdated && !has_failed_on_disk_ && find_own(*members) != nullptr) {
@@ -153,17 +154,19 @@ Result<Supervisor::Flags> Supervisor::start_alone(const std::vector<Standing>& o
                                                     is_sole_survivor_,
                                                     waited});
   if (!start) return start.error();
-  if (*start == Start::force && !has_forced_ && !disk_.was_marked_within(kMarkLasts))
+  if (*start == Start::force && !disk_.was_marked_within(kMarkLasts))
     return fail("marked as the sole survivor, but not in the last hour; delete the mark, or touch it again");
   spdlog::info("event=etcd_start how={}", std::array{"found", "resume", "sole_survivor"}[raw(*start)]);
   if (*start == Start::resume) return Flags{"--initial-cluster-state=existing"};
   if (*start == Start::force) {
-    has_forced_ = true;
+    record_.forcing = true;
+    if (const auto saved = disk_.save(record_); !saved) return saved.error();
     if (const auto taken = snapshot_survivor(config_, program_, disk_, stop_); !taken) return taken.error();
     record_ = {.cluster = record_.cluster,
                .member = record_.member,
                .certificates = record_.certificates,
-               .lineage = next_lineage(record_, static_cast<uint64_t>(std::time(nullptr)))};
+               .lineage = next_lineage(record_, static_cast<uint64_t>(std::time(nullptr))),
+               .forcing = true};
     return Flags{"--force-new-cluster"};
   }
   if (const auto erased = disk_.erase_log(); !erased) return erased.error();
@@ -266,6 +269,8 @@ Result<> Supervisor::become_voter(Client& member, const std::vector<Standing>& o
     pb::PutRequest history_lost;
     history_lost.set_key(controller::keys::kHistoryLost);
     if (is_sole_survivor_ && !member.call(&pb::KV::Stub::Put, history_lost)) return Ok{};
+    record_.forcing = false;
+    if (const auto saved = disk_.save(record_); !saved) return saved.error();
     if (std::exchange(is_sole_survivor_, false)) disk_.remove_sole_survivor_mark();
     note_answer(monotonic_now());
     publish(State::voting);

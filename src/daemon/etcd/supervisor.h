@@ -61,7 +61,6 @@ class Supervisor {
   State state_ = State::waiting;  // never `stalled`
   std::string logged_;
   bool is_sole_survivor_;
-  bool has_forced_ = false;  // from then on the mark cannot be taken back
   bool has_failed_on_disk_ = false;
   size_t revoked_ = 0;           // controllers' certificates on etcd's copy of the list
   bool must_reconnect_ = false;  // its member may have connections to a revoked controller
