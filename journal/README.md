@@ -421,6 +421,7 @@ fail names its bug by one of them, and so does [the list of promises](../docs/pr
 | R23 | [In a recovery a change was called in effect while the peers kept the old routes for 72 s more](bug-in-effect-in-a-recovery.md) | fixed |
 | R24 | [The audit took the routes that must go, when every host is dead, for false withdrawals](bug-audit-convicts-the-peers-timers.md) | fixed |
 | R25 | [A circuit that was removed within a second of another had only the rest of that second for its Cease](bug-second-removed-circuit.md) | fixed |
+| R26 | [Brief faults that recur keep a dead router's routes for ever](bug-brief-faults-keep-a-dead-router.md) | fixed |
 | T1 | [A route of a crashed sandbox could live for 225 s if the last reflector died while it held that route as stale](bug-last-reflector.md) | fixed |
 | T2 | [After a resumption and then an overdue restart, every new session was reset at once](bug-sessions-reset-after-overdue-restart.md) | fixed |
 | T10 | [With an absent neighbour, a second crash that left no copy had the peers drop live routes until they were sent again](bug-absent-neighbour-and-no-copy.md) | fixed |

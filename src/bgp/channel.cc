@@ -114,20 +114,24 @@ Time Channel::next_deadline(Duration send_hold) const {
   return std::min({tcp_.next_deadline(), hold_deadline_, next_keepalive_, send_hold_deadline(send_hold)});
 }
 
-void Channel::resume(Time now) {
+// The peer's TCP has backed off, and may take as long again to repeat what we missed. A whole hold time from
+// now would never run out while brief faults recur.
+void Channel::resume(Time now, Duration outage) {
   tcp_.retransmit_now();
   if (phase_ == Phase::connecting || phase_ == Phase::closing) return;
-  restart_hold_timer(now);
-  last_progress_ = now;
+  const Duration missed = std::max(outage, now - std::min(now, next_keepalive_));
+  const Duration excused = 2 * std::min(missed, silence_allowed());
+  hold_deadline_ = std::min(hold_deadline_, now + silence_allowed() - excused) + excused;
+  last_progress_ = std::min(last_progress_ + excused, now);
 }
 
 Duration Channel::own_silence(Time now) const {
   return now - std::max(last_progress_, next_keepalive_ - keepalive_interval());
 }
 
-void Channel::restart_hold_timer(Time now) {
-  hold_deadline_ = now + (phase_ == Phase::open_sent ? kOpenTimeout : hold_time());
-}
+Duration Channel::silence_allowed() const { return phase_ == Phase::open_sent ? kOpenTimeout : hold_time(); }
+
+void Channel::restart_hold_timer(Time now) { hold_deadline_ = now + silence_allowed(); }
 
 void Channel::send_keepalive(Time now) {
   Buffer message;

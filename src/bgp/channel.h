@@ -46,8 +46,8 @@ class Channel {
   std::optional<ErrorCode> run_timers(Time now, Duration send_hold);
   [[nodiscard]] Time next_deadline(Duration send_hold) const;
 
-  // It was we who were deaf: the peer gets its whole hold time again.
-  void resume(Time now);
+  // It was we who were deaf, for `outage` at least: that does not count against the peer.
+  void resume(Time now, Duration outage);
   // Since the peer last had a message from us, as far as we can tell.
   [[nodiscard]] Duration own_silence(Time now) const;
 
@@ -86,6 +86,7 @@ class Channel {
  private:
   static constexpr uint32_t kUnwritten = UINT32_MAX;
 
+  [[nodiscard]] Duration silence_allowed() const;
   void restart_hold_timer(Time now);
   void send_keepalive(Time now);
   [[nodiscard]] Duration keepalive_interval() const;

@@ -144,7 +144,7 @@ void Peer::restart(PeerContext& context) {
 // misses the time for which a batch waited at a paused host. The peer's next segment will tell.
 void Peer::resume(Time now, Duration outage) {
   if (session_.established() != nullptr) resumed_after_ = std::min(resumed_after_, now - outage);
-  session_.resume(now);
+  session_.resume(now, outage);
   last_update_ = now;
 }
 

@@ -101,8 +101,8 @@ void Session::release(Time now) {
   failures_ = 0;
 }
 
-void Session::resume(Time now) {
-  for (Channel& channel : channels_) channel.resume(now);
+void Session::resume(Time now, Duration outage) {
+  for (Channel& channel : channels_) channel.resume(now, outage);
 }
 
 void Session::retransmit_now() {

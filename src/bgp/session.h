@@ -87,7 +87,7 @@ class Session {
   void configure(const SessionContext& context, SessionSettings settings);
   // Ends the wait that stop() began.
   void release(Time now);
-  void resume(Time now);
+  void resume(Time now, Duration outage);
   void retransmit_now();
 
   // While Established, forgets the connections of earlier sessions. False if there were none.

@@ -79,9 +79,9 @@ class Sandbox {
                 bool room_for_feeds = true);
   [[nodiscard]] bool has_work(bool with_backbone_allowance) const;
 
-  // Takes over from an owner that failed, with TCP intact: retransmits at once, and gives peers a whole
-  // hold and BFD detection time from now, as it was we who were deaf. `outage` is at least as long as the
-  // peers have heard nothing.
+  // Takes over from an owner that failed, with TCP intact: retransmits at once, puts off the hold timers,
+  // and gives a whole BFD detection time from now, as it was we who were deaf. `outage` is at least as long
+  // as the peers have heard nothing.
   void resume(Time now, Duration outage, Output out);
 
   // The gate holds the customer's frames for a handover. Policers and BFD take them as of their arrival, so

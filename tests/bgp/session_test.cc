@@ -90,9 +90,35 @@ TEST(Session, GivesThePeerAWholeHoldTimeAfterAFailover) {
   sim.start();
   sim.ce(0).silent = true;
   sim.run_for(7s);
+  sim.speaker().resume(sim.now, 7s);
+  sim.run_for(8s);
+  EXPECT_EQ(sim.peer(sim.ce(0))["resets"], 0);
+}
+
+TEST(Session, ExcusesAPeerForAnOutageThatOnlyItsOwnTimersShow) {
+  Sim sim;
+  sim.start();
+  sim.ce(0).silent = true;
+  sim.now += 7s;
   sim.speaker().resume(sim.now, 0s);
   sim.run_for(8s);
   EXPECT_EQ(sim.peer(sim.ce(0))["resets"], 0);
+}
+
+TEST(Session, EndsWithASilentPeerThoughBriefFaultsRecur) {
+  Sim sim;
+  sim.start();
+  sim.ce(0).announce("198.51.100.0/24");
+  sim.settle();
+  sim.ce(0).silent = true;
+  for (int fault = 0; fault < 5; ++fault) {
+    sim.run_for(2s);
+    sim.now += 100ms;
+    sim.speaker().resume(sim.now, 100ms);
+  }
+  sim.run_for(100ms);
+  EXPECT_FALSE(sim.ce(1).has("198.51.100.0/24"));
+  EXPECT_EQ(sim.peer(sim.ce(1))["resets"], 0);
 }
 
 TEST(Session, LooksForKeepalivesAfterAPauseBeforeItBlamesThePeer) {
