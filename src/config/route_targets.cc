@@ -24,6 +24,11 @@ std::vector<SharedTarget> targets_used_by(const Customer& customer) {
   return used;
 }
 
+bool adds_target(const Customer& before, const Customer& after) {
+  const auto target = &SharedTarget::target;
+  return !std::ranges::includes(targets_used_by(before), targets_used_by(after), {}, target, target);
+}
+
 bool names_customer(const std::vector<std::string>& with, std::string_view name) {
   return std::ranges::any_of(with, [&](std::string_view pattern) {
     return pattern.ends_with('*') ? name.starts_with(pattern.substr(0, pattern.size() - 1)) : name == pattern;

@@ -82,6 +82,7 @@ class Replica final : public ownership::ReplicaControl {
 
   [[nodiscard]] const sandbox::Sandbox* sandbox() const { return holding_.sandbox(); }
   [[nodiscard]] wire::SwitchMtus switch_mtus() const { return outbox_.switch_mtus(); }
+  [[nodiscard]] config::Router latest_config() const { return holding_.latest_config(); }
   [[nodiscard]] const config::Limits& limits() const { return holding_.latest_outline().customer.limits; }
 
   [[nodiscard]] bool has_bfd() const { return bfd_silence_ != Duration::max(); }

@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/archive.h"
+#include "config/route_targets.h"
 #include "ownership/timing.h"
 
 namespace perch::controller::test {
@@ -75,7 +76,10 @@ void ScriptedNode::on_closed(runtime::StreamId stream, runtime::CloseReason) {
 void ScriptedNode::assign(const proto::Assign& order) {
   stage_.on_assign(order);
   const CustomerId id{order.customer()};
-  const auto config = load<config::Router>(bytes_of(order.config()), Format(order.config_format()));
+  auto config = load<config::Router>(bytes_of(order.config()), Format(order.config_format()));
+  if (config && order.gains_no_target() &&
+      (!held_.contains(id) || config::adds_target(held_.at(id).config.customer, config->customer)))
+    config.reset();
   if (!config && !held_.contains(id)) return void(dropped_.insert(id));
   Holding& holding = held_[id];
   if (config) holding.config = *config;

@@ -411,7 +411,6 @@ TEST_F(HoldsAfterARestore, OutlastAChangeOfACustomerThatTheyHoldBackAndItsRollba
 }
 
 TEST_F(HoldsAfterARestore, HoldBackACustomerThatASoleSurvivorStillHasRunning) {
-  const KnownBug bug("A55");
   add_bank();
   const Listing before = etcd.list("");
   remove("bank");
@@ -420,6 +419,125 @@ TEST_F(HoldsAfterARestore, HoldBackACustomerThatASoleSurvivorStillHasRunning) {
   set_etcd_back_to(before);
   run_for(30s);
   EXPECT_NE(customer("bank")["state"], "serving");
+  EXPECT_THAT(get("/v1/status").dump(), HasSubstr("was used by customer stranger"));
+  replace_leader();
+  run_for(100s);
+  EXPECT_NE(customer("bank")["state"], "serving");
+  EXPECT_TRUE(settles(30s));
+}
+
+// In the lost writes bank has gone from kTarget to another, and runs on.
+class PassedOnTarget : public HoldsAfterARestore {
+ protected:
+  static constexpr auto kOther = "64500:998";
+
+  PassedOnTarget() {
+    stage.gates_recall_terms = true;
+    store({member("bank"), outsider("stranger")});
+    backup = get("/v1/backup");
+    disk = etcd.list("");
+    store({member("bank", {}, kOther)});
+    run_for(125s);
+  }
+
+  bool is_in_effect(const std::string& name) {
+    const Json shown = customer(name);
+    return shown["revision_in_effect"] == shown["revision"];
+  }
+
+  void expect_bank_to_run_on_until_the_target_is_free() {
+    const int cold_starts = stage.cold_starts;
+    run_for(10s);
+    replace_leader();
+    run_for(100s);
+    EXPECT_EQ(customer("bank")["state"], "serving");
+    EXPECT_FALSE(is_in_effect("bank"));
+    EXPECT_THAT(get("/v1/status").dump(),
+                HasSubstr("not running the stored config: target:64500:7 was used by customer stranger"));
+    EXPECT_TRUE(settles(30s));
+    EXPECT_EQ(stage.cold_starts, cold_starts);
+  }
+
+  Json backup;
+  Listing disk;
+};
+
+TEST_F(PassedOnTarget, IsNotReturnedToARunningCustomerByARestore) {
+  store({member("stranger")});
+  restore(backup);
+  expect_bank_to_run_on_until_the_target_is_free();
+}
+
+TEST_F(PassedOnTarget, IsNotReturnedToARunningCustomerByASoleSurvivor) {
+  store({member("stranger")});
+  set_etcd_back_to(disk);
+  expect_bank_to_run_on_until_the_target_is_free();
+}
+
+TEST_F(PassedOnTarget, IsNotReturnedBeforeTheIoNodesHaveSaidWhoHadIt) {
+  store({member("stranger")});
+  cut(names("controller"), names("io"));
+  set_etcd_back_to(disk);
+  run_for(5s);
+  heal();
+  expect_bank_to_run_on_until_the_target_is_free();
+}
+
+TEST_F(PassedOnTarget, IsNotReturnedByAChangeAndItsRollback) {
+  store({member("stranger")});
+  set_etcd_back_to(disk);
+  const Json restored = get("/v1/history")["revision"];
+  Json bank = member("bank");
+  bank["vpn"] = {{"export_targets", {kOther}}};
+  store({bank});
+  const Answer answer = call("POST", "/v1/rollback", {{"to", restored}});
+  ASSERT_EQ(answer.status, 409) << answer.body;
+  EXPECT_THAT(answer.message(), HasSubstr("was used by customer stranger"));
+}
+
+TEST_F(PassedOnTarget, IsNotNamedToTheCustomerThatWaitsForIt) {
+  store({member("stranger")});
+  name_admin_token(token = "admin");
+  set_etcd_back_to(disk);
+  ASSERT_THAT(customer("bank").dump(), HasSubstr("stranger"));
+  const Json own{
+      {"name", "own"}, {"role", "customer"}, {"customer", "bank"}, {"sha256", security::hash_token("own")}};
+  ASSERT_EQ(call("POST", "/v1/tokens", own).status, 200);
+  token = "own";
+  EXPECT_TRUE(customer("bank").contains("problem"));
+  EXPECT_THAT(customer("bank").dump(), testing::Not(HasSubstr("stranger")));
+}
+
+TEST_F(PassedOnTarget, IsReturnedAtOnceIfNobodyElseHasHadIt) {
+  restore(backup);
+  EXPECT_TRUE(settles());
+}
+
+TEST_F(PassedOnTarget, IsReturnedInTimeThoughTwoCustomersWaitForEachOther) {
+  store({member("bank", {}, "64500:999")});
+  store({member("stranger")});
+  disk = etcd.list("");
+  store({member("bank", {}, "64500:1000"), member("stranger", {}, "64500:1001")});
+  run_for(125s);
+  store({member("bank"), member("stranger", {}, "64500:999")});
+  set_etcd_back_to(disk);
+  run_for(100s);
+  EXPECT_FALSE(is_in_effect("bank"));
+  EXPECT_FALSE(is_in_effect("stranger"));
+  EXPECT_TRUE(settles(30s));
+}
+
+TEST_F(HoldsAfterARestore, DelayNoCustomerThatHasHadItsTargetAllAlong) {
+  stage.gates_recall_terms = true;
+  store({member("bank", {"partner"}), member("partner", {"bank"})});
+  remove("partner");
+  store({member("bank")});
+  restore(get("/v1/backup"));
+  ASSERT_TRUE(settles());
+  replace_leader();
+  power_off(customer("bank")["shadow"]);
+  run_for(2s);
+  EXPECT_TRUE(settles());
 }
 
 TEST_F(HoldsAfterARestore, OutlastTheDeletionAndReturnOfACustomerThatTheyHoldBack) {

@@ -77,7 +77,8 @@ std::optional<Trouble> trouble_of(const Customer& customer, std::string_view sta
   if (state == "serving") {
     if (customer.revision_in_effect() < customer.committed.revision &&
         cell.now() > customer.revised_at + kTimeToTakeEffect)
-      return Trouble{Kind::behind};
+      return Trouble{.kind = Kind::behind,
+                     .cause = cell.may_gain_no_target(customer) ? customer.obstacle : ""};
     if (is_protected_as_site_allows(customer, cell.fleet, cell.now()) || is_changing_term(customer, cell))
       return std::nullopt;
     if (const Process* unheard = unheard_member(customer, cell))

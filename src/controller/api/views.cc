@@ -139,6 +139,8 @@ Deferred customer_view(const Cell& cell, const Customer& customer, bool with_con
   // The reason for which it is held back may name another customer.
   if (reader == Access::customer && !customer.latest() && !facts.problem.empty())
     facts.problem = "it cannot be started yet; the site's operators can see why";
+  else if (reader == Access::customer && cell.predates_era(customer) && !facts.problem.empty())
+    facts.problem = "its config cannot take effect yet; the site's operators can see why";
   if (const proto::ReplicaReport* report = customer.owner_report()) facts.figures = *report;
   // The last word of an owner that has fallen silent holds only while its gate vouches for it.
   if (customer.serving() && !cell.fleet.up(*customer.serving()) && facts.whereabouts.state != "serving" &&

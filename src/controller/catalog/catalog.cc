@@ -32,12 +32,6 @@ bool adds_vni(const config::Customer& before, const config::Customer& after) {
   });
 }
 
-bool adds_target(const config::Customer& before, const config::Customer& after) {
-  const auto target = &config::SharedTarget::target;
-  return !std::ranges::includes(config::targets_used_by(before), config::targets_used_by(after), {}, target,
-                                target);
-}
-
 // Whether it speaks of anything that `revision` changed. A rollback and a restore speak of everything.
 bool overlaps(const Edit& edit, const RevisionRecord& revision) {
   if (edit.document->backup) return true;
@@ -405,6 +399,23 @@ void Catalog::skip_to(Revision revision, CustomerId last_id) {
   last_id_ = std::max(last_id_, last_id);
   if (changes_site) cell_.site_revision = revision_;
   store_catalog(changes_site);
+}
+
+void Catalog::replace_deadlocked() {
+  const std::vector<CustomerId> ids = vacated_.deadlocked_heirs();
+  if (ids.empty() || raw(last_id_) + ids.size() > raw(kMaxCustomerId)) return;
+  for (const CustomerId id : ids) {
+    Customer& customer = cell_.customers.at(id);
+    cell_.log({.kind = "era",
+               .customer = customer.name(),
+               .message = "it is made anew, to give up a route target that the lost writes gave it"});
+    Change change{.id = CustomerId{raw(last_id_) + 1},
+                  .record = std::make_shared<CustomerRecord>(*customer.stored)};
+    remove(customer);
+    store(change);
+  }
+  store_catalog(/*changes_site=*/false);
+  vacated_.hold_back_heirs();
 }
 
 void Catalog::store_catalog(bool changes_site) {

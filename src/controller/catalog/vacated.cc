@@ -44,8 +44,8 @@ void Vacated::note(const Customer& customer, const config::Customer* next, Revis
 
   VacatedRecord& record = records_[customer.id];
   record.customer = customer.name();
-  // One that has not started may have been held back from these targets, and must not take them back at once.
-  record.revision = customer.record.term ? revision : Revision{};
+  // One that may have been held back from these targets must not take them back at once.
+  record.revision = customer.record.term && !cell_.may_gain_no_target(customer) ? revision : Revision{};
   record.vnis.merge(vnis);
   for (const config::SharedTarget& use : targets) {
     std::erase_if(record.targets, [&](const auto& earlier) { return earlier.target == use.target; });
@@ -95,10 +95,14 @@ TargetUsers Vacated::former_users(Revision since) const {
   return former;
 }
 
+bool Vacated::may_be_held_back(const Customer& customer) const {
+  return !customer.deleted && (!customer.record.term || cell_.predates_era(customer));
+}
+
 void Vacated::hold_back_heirs() {
   if (records_.empty()) return;
   for (const auto& [id, customer] : cell_.customers) {
-    if (!customer.deleted && !customer.record.term) heirs_.insert(id);
+    if (may_be_held_back(customer)) heirs_.insert(id);
   }
   review_heirs();
 }
@@ -126,8 +130,26 @@ void Vacated::review_heirs() {
     Customer* heir = cell_.find(id);
     if (!heir) return true;
     cell_.to_plan.insert(id);
-    return (heir->held_back = obstacle_to(*heir)).empty();
+    return (heir->held_back = may_be_held_back(*heir) ? obstacle_to(*heir) : "").empty();
   });
+}
+
+// A held-back customer that has a term does not let go of what the lost writes gave it. So whoever waits for
+// none of those will be freed in time, and the rest never.
+std::vector<CustomerId> Vacated::deadlocked_heirs() const {
+  std::vector<CustomerId> waiting;
+  for (const CustomerId id : heirs_) {
+    const Customer* heir = cell_.find(id);
+    if (heir && !heir->deleted && cell_.predates_era(*heir) && records_.contains(id)) waiting.push_back(id);
+  }
+  for (;;) {
+    TargetUsers holders;
+    for (const CustomerId id : waiting) holders.add(records_.at(id).customer, records_.at(id).targets);
+    const auto will_be_freed = [&](CustomerId id) {
+      return !holders.check_as_former(std::array{CustomerEdit{nullptr, &cell_.find(id)->config()}});
+    };
+    if (std::erase_if(waiting, will_be_freed) == 0) return waiting;
+  }
 }
 
 std::optional<TargetConflict> Vacated::check_targets(std::span<const CustomerEdit> edits) const {
@@ -202,7 +224,7 @@ void Vacated::hold_lost(config::Hold claim) {
   }
   VacatedRecord& record = records_[id];
   if (record.customer.empty()) record.customer = is_stored ? customer->name() : claim.name;
-  if (is_stored) record.revision = std::max(record.revision, cell_.revision_of(*customer));
+  if (is_stored) record.revision = {};
   if (!is_stored && !record.label && claim.address && claim.label) {
     record.address = claim.address;
     record.label = claim.label;
@@ -263,7 +285,8 @@ std::string Vacated::doubt_about_label(const Customer& customer) const {
 
 std::optional<config::Problem> Vacated::check_unknown(const Customer& customer,
                                                       const config::Customer& next) const {
-  if (!holds_unknown() || !customer.held_back.empty() || targets_given_up(next, &customer.config()).empty())
+  const bool will_wait = customer.id > cell_.era.last_earlier_id && !customer.held_back.empty();
+  if (!holds_unknown() || will_wait || targets_given_up(next, &customer.config()).empty())
     return std::nullopt;
   std::string doubt = doubt_about_targets(next, known_targets());
   return doubt.empty() ? std::nullopt : std::optional(config::Problem{"vpn", std::move(doubt)});
@@ -296,7 +319,8 @@ bool Vacated::has_heard(const Process& gate, CustomerId id, Revision revision) c
   if (!cell_.fleet.up(gate)) return false;
   const Customer* customer = cell_.find(id);
   if (!customer) return !cell_.fleet.running(gate)->strays.contains(id);
-  if (customer->committed.revision < revision) return false;
+  if (revision == Revision{}) revision = cell_.revision_of(*customer);
+  if (customer->deleted || customer->committed.revision < revision) return false;
   const proto::GateReport* report = customer->gate_report(gate);
   if (!report) return !customer->link(gate);
   return Revision{report->assigned_revision()} >= revision && !report->keeps_removed_circuit();

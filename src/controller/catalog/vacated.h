@@ -45,9 +45,13 @@ class Vacated {
   [[nodiscard]] std::optional<config::Problem> check_label(const config::Customer& customer) const;
 
   // Keeps each customer that has never had a term from starting while it uses anything that is not free yet.
-  // Only an Edit that `replaces` stores such a customer, or any while unknown ones are held.
+  // Only an Edit that `replaces` stores such a customer, or any while unknown ones are held. One that
+  // predates the era gets no new term either, and its hosts take no config that adds a route target.
   void hold_back_heirs();
   void review_heirs();
+
+  // Those that wait for each other's route targets.
+  [[nodiscard]] std::vector<CustomerId> deadlocked_heirs() const;
 
   // For a backup, and from one that is restored to a blank site.
   [[nodiscard]] std::vector<config::Hold> holds() const;
@@ -88,6 +92,7 @@ class Vacated {
 
   using Targets = std::set<config::ExtendedCommunity>;
 
+  [[nodiscard]] bool may_be_held_back(const Customer& customer) const;
   [[nodiscard]] TargetUsers former_users(Revision since = {}) const;
   [[nodiscard]] Targets known_targets() const;
   [[nodiscard]] std::string doubt_about_targets(const config::Customer& customer, const Targets& known) const;

@@ -252,11 +252,13 @@ void relieve(Cell& cell, Customer& customer) {
 }
 
 void decide(Cell& cell, Customer& customer) {
+  // Its owner has taken the stored config, and so had those targets all along.
+  if (customer.latest() && !cell.predates_era(customer)) customer.held_back.clear();
   if (cell.era.is_gathering) {
     customer.obstacle = cell.era.obstacle();
     return;
   }
-  if (!customer.latest() && !customer.held_back.empty()) {
+  if (!customer.held_back.empty()) {
     customer.obstacle = customer.held_back;
     return;
   }

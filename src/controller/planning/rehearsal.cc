@@ -80,8 +80,8 @@ Obstacles play_the_planner(Cell& cell) {
 
 // The seat that the customer waits for, if any.
 std::optional<Vacancy> empty_seat(const Customer& customer, const Fleet& fleet) {
-  if (customer.deleted || customer.obstacle.empty()) return std::nullopt;
-  if (!customer.latest()) return customer.held_back.empty() ? std::optional(Vacancy{}) : std::nullopt;
+  if (customer.deleted || customer.obstacle.empty() || !customer.held_back.empty()) return std::nullopt;
+  if (!customer.latest()) return Vacancy{};
   if (!may_move(customer, fleet) || sound_shadow(customer, fleet) || !customer.moves.empty())
     return std::nullopt;
   Vacancy vacancy = vacancy_for(customer, Seat::shadow, fleet);

@@ -54,6 +54,7 @@ struct Orders {
   std::vector<Incarnation> learners;
   Epoch relieve_epoch{};
   bool keeps_pledge = false;
+  bool gains_no_target = false;
   uint32_t short_hold_s = 0;
   std::vector<Incarnation> unreached;
 
@@ -145,7 +146,7 @@ struct Customer {
   std::map<std::string, Time> shunned;           // hosts to which a copy failed, and until when
   std::map<std::string, Time> cut_from_standby;  // hosts that it had to leave for that, and until when
   std::string relieves;              // a node that is too busy, and which it has been asked to leave
-  std::string held_back;             // why it may not have its first term yet; see catalog/vacated.h
+  std::string held_back;             // why it may have no term of this era yet; see catalog/vacated.h
   std::string obstacle;              // to whatever should happen next
   std::vector<Process> waiting_for;  // one of them must speak, or be proven gone
   Reserve reserve;

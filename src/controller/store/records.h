@@ -110,7 +110,7 @@ struct DrainRecord {
 // What a customer has given up, but its gates may not know yet. Nobody else may have it until they do.
 struct VacatedRecord {
   std::string customer;
-  Revision revision{};  // the first without it
+  Revision revision{};  // the first without it; if there is none, the customer's present one
   std::set<Vni> vnis;
   std::optional<Ipv4Address> address;
   std::vector<Process> gates;                 // those that have not heard
