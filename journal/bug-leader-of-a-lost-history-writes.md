@@ -10,6 +10,6 @@ Bug Z48. Fixed.
 
 **Fix.** They depend on the key's value too, which names the leader and its generation.
 
-**Test.** `tests/controller/ledger_test.cc`; `tests/daemon/etcd_store_test.cc`: `ComparesAndSets`.
+**Test.** `tests/controller/ledger_test.cc`, which fails without the fix; `tests/daemon/etcd_store_test.cc`: `ComparesAndSets`.
 
 **Cost.** One more comparison in each transaction.

@@ -15,7 +15,9 @@ class Follower final : runtime::Network, Store {
 
   void answer_latest(uint64_t generation, const std::string& node, int64_t revision) {
     const Entry entry{keys::kLeader, encode(LeaderRecord{generation, {node}}), StoreRevision{revision}};
-    reads_.back()(Listing{entry.modified, {entry}});
+    Listing listing{entry.modified, {entry}};
+    if (pulse != 0) listing.entries.push_back({keys::kPulse, "", StoreRevision{pulse}});
+    reads_.back()(listing);
     reads_.pop_back();
   }
 
@@ -27,6 +29,7 @@ class Follower final : runtime::Network, Store {
 
   Election election{{"self"}, 1, *this, *this};
   int times_stood = 0;
+  int64_t pulse = 0;
 
  private:
   void read(std::string, std::function<void(Result<Listing>)> done) override {
@@ -60,6 +63,20 @@ TEST(Election, DeposesNoLeaderThatHasReachedTheRevisionOfALostOne) {
   follower.read_after(30s, 1'000'001, "survivor", 500);
   EXPECT_EQ(follower.election.generation(), 1'000'001);
   EXPECT_EQ(follower.times_stood, 0);
+}
+
+TEST(Election, HeedsAPulseThatHasNotReachedTheRevisionOfALostOne) {
+  Follower follower;
+  follower.pulse = 600;
+  follower.read_after(1s, 1, "lost", 500);
+  follower.pulse = 0;
+  follower.read_after(30s, 1'000'001, "survivor", 510);
+  for (follower.pulse = 511; follower.pulse < 530; ++follower.pulse)
+    follower.read_after(200ms, 1'000'001, "survivor", 510);
+  EXPECT_EQ(follower.times_stood, 0);
+  follower.read_after(200ms, 1'000'001, "survivor", 510);
+  follower.read_after(1s, 1'000'001, "survivor", 510);
+  EXPECT_EQ(follower.times_stood, 1);
 }
 
 TEST(Election, IgnoresAReadThatWasOvertaken) {

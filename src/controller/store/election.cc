@@ -48,7 +48,7 @@ void Election::on_read(const Listing& listing, Time asked_at) {
   if (!leader) return;
   if (revision != revision_ || leader->generation != leader_.generation ||
       leader->process != leader_.process) {
-    if (revision_ && revision <= *revision_) pulse_ = {};
+    pulse_ = {};  // it may be of a lost history
     leader_ = *leader;
     revision_ = revision;
     changed_at_ = clock_.now();
