@@ -45,6 +45,26 @@ TEST(FaultInADrain, ItIsNotDoneAgainBeforeTheNodeThatHasReturnedIsTheStandby) {
   EXPECT_EQ(site.customer("c-0")["standby"], standby);
 }
 
+// The only standby that is left misses the owner. The owner's move would mend that, but its copy is stuck.
+TEST(FaultInADrain, ACustomerWithNoShadowWaitsForNoOtherMove) {
+  for (const size_t stuck : {0, 1}) {
+    TestSite site({.io_nodes = 3});
+    site.provision("c", 1);
+    const Json before = site.customer("c-0");
+    Names hosts = site.names("host");
+    Names io_nodes = site.names("io");
+    for (const char* seat : {"owner", "shadow"}) std::erase(hosts, before[seat]);
+    for (const char* seat : {"gate", "standby"}) std::erase(io_nodes, before[seat]);
+    site.cut(io_nodes, {before["owner"]});
+    site.stage.stuck_copies = {hosts[stuck]};
+    for (const char* seat : {"shadow", "standby"}) site.machine(before[seat]).kill();
+    site.run_for(200ms);
+    site.post("drain", {before["owner"]});
+    site.run_for(3s);
+    EXPECT_EQ(site.customer("c-0")["shadow_in_step"], true);
+  }
+}
+
 TEST(FaultInADrain, SoDoesANewStandbyThatStopsOnSigterm) {
   TestSite site({.io_nodes = 3});
   site.provision("c", 1);
