@@ -88,7 +88,10 @@ class SitePatch {
   }
 
   void run() {
-    for (const std::string& name : site_.excused) promises_.excuse(name);
+    for (const std::string& name : site_.excused) {
+      refuse_if_restart_is_due(name);
+      promises_.excuse(name);
+    }
     // What an earlier run took away comes back before anything else is taken.
     for (const Json& node : site_.nodes) {
       if (is_away(node.at("name"))) promises_.excuse(node.at("name"));
@@ -110,6 +113,16 @@ class SitePatch {
   [[nodiscard]] PatchLog::Entry entry(const std::string& node) const { return log_.find(site_.name(), node); }
   [[nodiscard]] bool is_away(const std::string& node) const {
     return entry(node).stage != Stage::untouched && entry(node).stage != Stage::done;
+  }
+
+  // A controller has no drain that would tell this patch, or the next, not to count on it.
+  void refuse_if_restart_is_due(const std::string& skipped) {
+    if (entry(skipped).stage != Stage::command_succeeded) return;
+    const Json node = client_.get(node_path(skipped));
+    if (node.at("role") == "controller" && is_up(node) &&
+        node.at("incarnation") == entry(skipped).incarnation)
+      give_up(Cause::failed, "the command may yet restart {0}; do not skip {0}, or restart it yourself first",
+              skipped);
   }
 
   [[nodiscard]] Names waiting(const std::string& role, bool away) const {
